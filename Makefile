@@ -1,0 +1,50 @@
+# The front door. CMake does the building; CONTRIBUTING.md explains each target.
+BUILD ?= build
+JOBS ?= $(shell nproc)
+# Debian's own interpreter, because that is where Debian's numpy and pytest are.
+PYTHON ?= /usr/bin/python3
+PYTEST = CORVANE=$(abspath $(BUILD))/corvane $(PYTHON) -m pytest
+SOURCES = $(shell find src tests $(wildcard bench) -name '*.[ch]pp')
+
+.PHONY: corvane everything packages demo test lint unit blackbox realtime soak format clean
+.NOTPARALLEL:
+
+corvane: $(BUILD)/build.ninja
+	cmake --build $(BUILD) -j $(JOBS) --target corvane
+
+everything: $(BUILD)/build.ninja
+	cmake --build $(BUILD) -j $(JOBS)
+
+packages:
+	@tools/install-packages
+
+$(BUILD)/build.ninja: | packages
+	cmake -S . -B $(BUILD) -G Ninja
+
+demo: corvane
+	$(BUILD)/corvane rehearse shows/club.toml scenarios/quiet.toml --out out/quiet
+	$(BUILD)/corvane rehearse shows/club.toml scenarios/bad-night.toml --out out/bad-night
+
+test: lint unit blackbox realtime
+
+lint: packages
+	clang-format --dry-run --Werror $(SOURCES)
+
+unit: everything
+	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error
+
+blackbox: everything
+	$(PYTEST) -m 'not realtime and not soak'
+
+# Last, and one at a time: these share the machine's real time with nothing else.
+realtime: everything
+	$(PYTEST) -m 'realtime and not soak'
+
+soak: everything
+	$(PYTEST) -m soak
+
+format: packages
+	clang-format -i $(SOURCES)
+
+clean:
+	rm -rf $(BUILD) out

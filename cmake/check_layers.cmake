@@ -1,0 +1,17 @@
+# Fails when a file under SOURCE includes a folder that comes after its own in LAYERS.
+cmake_minimum_required(VERSION 3.25)
+
+set(allowed)
+foreach(layer IN LISTS LAYERS)
+  list(APPEND allowed ${layer})
+  file(GLOB_RECURSE files ${SOURCE}/${layer}/*.cpp ${SOURCE}/${layer}/*.hpp)
+  foreach(file IN LISTS files)
+    file(STRINGS ${file} includes REGEX "^ *# *include *[\"<][^/\">]+/")
+    foreach(include IN LISTS includes)
+      string(REGEX REPLACE "^[^\"<]*[\"<]([^/]+)/.*" "\\1" folder "${include}")
+      if((folder IN_LIST LAYERS OR folder STREQUAL "..") AND NOT folder IN_LIST allowed)
+        message(SEND_ERROR "${file}: ${include}: ${layer}/ may include only these folders: ${allowed}")
+      endif()
+    endforeach()
+  endforeach()
+endforeach()

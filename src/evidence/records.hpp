@@ -1,0 +1,137 @@
+// Every kind of thing that the evidence can say. docs/evidence.md gives the form that each has on disk.
+#pragma once
+
+#include <cstdint>
+#include <type_traits>
+#include <variant>
+
+#include "evidence/true_time.hpp"
+#include "media/route.hpp"
+#include "show/fault.hpp"
+#include "timing/status.hpp"
+
+namespace corvane::evidence {
+
+// ---- Measured by a node's stand-ins
+
+/// The first record of each of a node's lives.
+struct Boot {};
+
+/// The last record of a node that lived to the end of the run.
+struct End {};
+
+/// At each steering and at least every 250 ms once the clock is set, so that it is straight in between.
+/// A step is two readings at one instant.
+struct ClockReading {
+  ShowTime reading;
+};
+
+/// Packets whose content the sender took from its converter.
+struct Captured {
+  StreamId stream = 0;
+  media::PacketNumber first = 0;
+  std::uint32_t packets = 1;
+};
+
+enum class Outcome : std::uint8_t {
+  intact,  ///< in time, and the content is the source's at that stamp
+  wrong,   ///< in time, with any other content
+  late,    ///< handed over after its time, so never heard
+};
+
+/// Samples handed to the audio converter. They fire when the node's clock reaches `fire`, if it still has power.
+struct Played {
+  media::OutputId output = 0;
+  std::uint16_t channels = 0;
+  StreamId stream = 0;
+  std::uint16_t first_channel = 0;
+  Outcome outcome = Outcome::intact;
+  bool unlocked = false;
+  std::uint32_t samples = 0;
+  media::SampleTime stamp;
+  media::SampleTime fire;
+  Duration ready{};  ///< from the first sample's capture to the hand-over
+};
+
+enum class Harm : std::uint8_t { dropped, corrupted, delayed, flooded_out, overflowed };
+
+/// A media packet that was harmed as it left this node. All but `overflowed` are the work of an injected fault.
+struct Harmed {
+  PortId port = 0;
+  Harm harm = Harm::dropped;
+  StreamId stream = 0;
+  std::uint32_t rtp_timestamp = 0;
+  std::uint16_t position = 0;  ///< within a video frame
+  Duration delay{};
+};
+
+/// Totals since power-up, once a second while they change.
+struct PortCounters {
+  PortId port = 0;
+  bool carrier = false;
+  std::uint64_t frames_in = 0;
+  std::uint64_t frames_out = 0;
+  std::uint64_t bytes_out = 0;
+  std::uint64_t overflowed = 0;
+  std::uint64_t no_carrier = 0;
+  std::uint64_t malformed = 0;
+  std::uint64_t unwanted = 0;
+};
+
+// ---- Said by a node, and so to be checked: timing::ClockStatus, media::Gap, media::RouteStats and these
+
+struct RouteStarted {
+  media::OutputId output = 0;
+  std::uint16_t channels = 0;
+  StreamId stream = 0;
+  std::uint16_t first_channel = 0;
+  std::int32_t delay_samples = 0;
+  media::SampleTime from;
+};
+
+struct RouteStopped {
+  media::OutputId output = 0;
+  media::SampleTime from;
+};
+
+// ---- Done by the conductor
+
+/// Pairs a fault's beginning with its end.
+using FaultId = std::uint32_t;
+
+struct LinkFaultBegan {
+  FaultId id = 0;
+  LinkId link = 0;
+  show::LinkFault fault;
+};
+
+/// Also each node's first power-up. Power off and power on have no end.
+struct NodeFaultBegan {
+  FaultId id = 0;
+  NodeId node = 0;
+  show::NodeFault fault;
+};
+
+struct FaultEnded {
+  FaultId id = 0;
+};
+
+using Fact =
+    std::variant<Boot, End, ClockReading, Captured, Played, Harmed, PortCounters, timing::ClockStatus, media::Gap,
+                 media::RouteStats, RouteStarted, RouteStopped, LinkFaultBegan, NodeFaultBegan, FaultEnded>;
+
+struct Record {
+  TrueTime at;
+  Fact fact;
+};
+
+static_assert(std::is_trivially_copyable_v<Record>, "records cross between processes as bytes");
+
+/// Takes one witness's records, in order of time. A witness is a node or the conductor.
+class Sink {
+ public:
+  virtual ~Sink() = default;
+  virtual void write(const Record& record) = 0;
+};
+
+}  // namespace corvane::evidence

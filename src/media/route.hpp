@@ -1,0 +1,66 @@
+// A route, which is what a receiver plays and where, and what the receiver reports about it.
+#pragma once
+
+#include <cstdint>
+
+#include "base/ids.hpp"
+#include "base/time.hpp"
+#include "media/sample_time.hpp"
+#include "media/stream.hpp"
+
+namespace corvane::media {
+
+/// A receiver's audio channel or display, counted from 0 in code and from 1 for people.
+using OutputId = std::uint16_t;
+
+inline constexpr std::int32_t kMaxDelaySamples = 6 * kSampleRate;
+
+/// Consecutive channels of a stream on consecutive outputs. One route feeds an output, so `output` names the route.
+/// A video route has one channel, and its delay is the lip-sync offset.
+struct Route {
+  Stream stream;
+  std::uint16_t first_channel = 0;
+  std::uint16_t channels = 1;
+  OutputId output = 0;
+  std::int32_t delay_samples = 0;
+
+  bool operator==(const Route&) const = default;
+};
+
+/// Packets counted since 1970: a sample over samples_per_packet, or a frame times its packets plus a position.
+using PacketNumber = std::int64_t;
+
+enum class GapCause : std::uint8_t {
+  lost,     ///< no copy had come by the deadline
+  late,     ///< a copy came, but after the deadline
+  overrun,  ///< a copy came in time, but this device handed it over late
+};
+
+struct Gap {
+  OutputId output = 0;
+  StreamId stream = 0;
+  PacketNumber first = 0;
+  std::uint32_t packets = 0;
+  GapCause cause = GapCause::lost;
+};
+
+/// On each leg, every packet that fell due ends in exactly one of received, lost and late.
+struct LegStats {
+  std::uint64_t received = 0;
+  std::uint64_t lost = 0;
+  std::uint64_t late = 0;
+  std::uint64_t duplicates = 0;
+};
+
+/// Counts run from the route's start. Skew and margin are the worst since the last report.
+struct RouteStats {
+  OutputId output = 0;
+  StreamId stream = 0;
+  PerLeg<LegStats> legs;
+  std::uint64_t played = 0;
+  std::uint64_t gaps = 0;  ///< in packets
+  Duration skew{};         ///< positive when blue comes later than red
+  Duration margin{};       ///< from the first copy's arrival to its deadline
+};
+
+}  // namespace corvane::media

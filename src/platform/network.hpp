@@ -1,0 +1,38 @@
+// The network as UDP datagrams on two legs: what devices, grandmasters and controllers are built on.
+#pragma once
+
+#include "base/ids.hpp"
+#include "base/time.hpp"
+#include "platform/ports.hpp"
+#include "wire/datagram.hpp"
+
+namespace corvane::platform {
+
+/// The level of a kernel's sockets, so that the same hosts can run on real interfaces.
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  /// Never waits: a datagram that cannot leave is counted and dropped.
+  virtual void send(Leg leg, const wire::Datagram& datagram, StampTag tag) = 0;
+
+  /// Asks for a group's datagrams from one source, or from any when `source` is zero. Joins are counted.
+  virtual void join(Leg leg, wire::Endpoint group, wire::Ipv4 source) = 0;
+  virtual void leave(Leg leg, wire::Endpoint group, wire::Ipv4 source) = 0;
+
+  /// Asks for the datagrams sent to this host's own addresses on a UDP port.
+  virtual void listen(std::uint16_t udp_port) = 0;
+};
+
+/// A single-threaded state machine on a Network. It takes turns exactly as a Node does.
+class Host {
+ public:
+  virtual ~Host() = default;
+
+  virtual void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) = 0;
+  virtual void on_departure(Leg leg, StampTag tag, LocalTime departed) = 0;
+  virtual void on_carrier(Leg leg, bool up) = 0;
+  virtual LocalTime run() = 0;
+};
+
+}  // namespace corvane::platform

@@ -1,0 +1,19 @@
+// Everything that a node is given besides its network. A node can reach nothing else, least of all true time.
+#pragma once
+
+#include <cstdint>
+
+#include "platform/clock.hpp"
+#include "platform/converters.hpp"
+#include "platform/reporter.hpp"
+
+namespace corvane::platform {
+
+struct Platform {
+  Clock& clock;
+  AudioConverter& audio;
+  Reporter& reporter;
+  std::uint64_t entropy;  ///< different at each power-up
+};
+
+}  // namespace corvane::platform

@@ -1,0 +1,38 @@
+// What a node says about itself. Every call is safe in real time.
+#pragma once
+
+#include <cstdint>
+
+#include "media/route.hpp"
+#include "timing/status.hpp"
+
+namespace corvane::platform {
+
+/// Why a node threw a frame away.
+enum class Discard : std::uint8_t {
+  malformed,  ///< it does not parse, or fails a checksum
+  unwanted,   ///< sound, but nobody here or beyond has asked for it
+};
+
+class Reporter {
+ public:
+  virtual ~Reporter() = default;
+
+  /// On every change but a small one of the bound, at least once a second, and first thing after a pause.
+  virtual void clock_status(const timing::ClockStatus& status) = 0;
+
+  /// `route` plays the samples stamped `from` and later.
+  virtual void route_started(const media::Route& route, media::SampleTime from) = 0;
+
+  /// The route on `output` plays nothing stamped `from` or later.
+  virtual void route_stopped(media::OutputId output, media::SampleTime from) = 0;
+
+  virtual void gap(const media::Gap& gap) = 0;
+
+  /// Once a second for each route.
+  virtual void route_stats(const media::RouteStats& stats) = 0;
+
+  virtual void discarded(PortId port, Discard why) = 0;
+};
+
+}  // namespace corvane::platform

@@ -1,0 +1,87 @@
+// A show, written out in full: every node, link, stream and route. One that has been loaded is valid.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/time.hpp"
+#include "media/route.hpp"
+#include "media/stream.hpp"
+
+namespace corvane::show {
+
+enum class Role : std::uint8_t { device, network_switch, grandmaster, controller };
+enum class DeviceKind : std::uint8_t { stage_box, console, camera, amplifier, led_processor };
+
+struct Oscillator {
+  std::optional<double> error_ppm;  ///< drawn from the run's seed, within ±20, when the show does not say
+  double wander_ppb = 1;            ///< a random walk of the rate, for each √s
+};
+
+struct Node {
+  std::string name;
+  Role role = Role::device;
+  DeviceKind kind = DeviceKind::amplifier;  ///< of a device
+  Leg network = Leg::red;                   ///< of a switch
+  std::string zone;
+  std::vector<LinkId> ports;  ///< by PortId: red then blue, or a switch's uplink (if it has one) then the rest
+  Oscillator oscillator;
+  std::uint8_t priority1 = 128;
+  std::uint8_t priority2 = 128;
+  std::uint16_t outputs = 0;
+  std::int32_t delay_samples = 0;  ///< for routes that name no delay of their own
+  bool mute_when_unlocked = false;
+};
+
+/// Along a link: away from the root of its network's tree, or towards it.
+enum class Direction : std::uint8_t { down, up };
+
+struct LinkEnd {
+  NodeId node = 0;
+  PortId port = 0;
+};
+
+struct Link {
+  std::string name;  ///< after its lower end: "amp-1.red" for a host's, "stage-red.up" for a switch's
+  Leg network = Leg::red;
+  LinkEnd upper;  ///< always a switch
+  LinkEnd lower;
+  double length_m = 10;
+  std::uint64_t bits_per_second = 1'000'000'000;
+  std::uint32_t buffer_bytes = 512 * 1024;  ///< of the egress port at each end
+  Duration asymmetry{};                     ///< how much longer down takes than up
+  Duration calibration{};                   ///< how much of that the clocks have been told
+
+  const LinkEnd& from(Direction direction) const { return direction == Direction::down ? upper : lower; }
+  const LinkEnd& to(Direction direction) const { return direction == Direction::down ? lower : upper; }
+};
+
+struct Stream {
+  std::string name;
+  NodeId sender = 0;
+  media::Stream media;
+  std::filesystem::path wav;  ///< looped; empty for the test signal
+};
+
+struct Route {
+  NodeId receiver = 0;
+  media::Route media;
+};
+
+struct Show {
+  std::string name;
+  ShowTime start;               ///< what a correct calendar reads when the run begins
+  Duration latency = 4ms;       ///< from capture to playout, on every output
+  Duration skew_window = 2ms;   ///< between the legs, that the latency must hold
+  Duration stamp_noise = 20ns;  ///< a phy stamp is wrong by up to this much, either way
+  std::vector<Node> nodes;
+  std::vector<Link> links;
+  std::vector<Stream> streams;
+  std::vector<Route> routes;
+};
+
+}  // namespace corvane::show

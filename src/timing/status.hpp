@@ -1,0 +1,35 @@
+// What a clock says about itself.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/ids.hpp"
+#include "base/time.hpp"
+
+namespace corvane::timing {
+
+/// An IEEE 1588 clockIdentity. Zero means none.
+using ClockIdentity = std::uint64_t;
+
+enum class LockState : std::uint8_t {
+  unlocked,  ///< anything else, and always when cut off from both networks
+  holdover,  ///< cannot claim lock, but the bound is within half a sample
+  locked,    ///< follows the show's grandmaster with a bound within 500 ns, so any two are within 1 µs
+};
+
+/// Why a clock is in its state.
+enum class Reason : std::uint8_t { in_step, no_show_time, no_source, no_majority, bound_too_wide, slewing };
+
+struct ClockStatus {
+  LockState state = LockState::unlocked;
+  Reason reason = Reason::no_show_time;
+  Duration bound = Duration::max();  ///< on the distance from show time
+  ClockIdentity grandmaster = 0;     ///< its own identity while it leads
+  std::optional<PortId> source;      ///< the port that it follows
+  std::uint16_t steps_removed = 0;
+
+  bool operator==(const ClockStatus&) const = default;
+};
+
+}  // namespace corvane::timing

@@ -1,0 +1,22 @@
+# One GoogleTest program for each folder of C++ tests. The Python tests are run by the Makefile.
+find_package(GTest REQUIRED)
+find_package(rapidcheck REQUIRED)
+include(GoogleTest)
+
+function(add_suite folder library)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${folder}/*.cpp)
+  if(sources)
+    add_executable(${folder}_test ${sources})
+    target_include_directories(${folder}_test PRIVATE .)
+    target_compile_definitions(${folder}_test PRIVATE CORVANE_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+    target_link_libraries(${folder}_test PRIVATE ${library} GTest::gmock GTest::gtest_main rapidcheck)
+    gtest_discover_tests(${folder}_test TEST_PREFIX ${folder}. DISCOVERY_MODE PRE_TEST)
+  endif()
+endfunction()
+
+foreach(layer IN LISTS LAYERS)
+  add_suite(${layer} corvane_${layer})
+endforeach()
+
+# Whole plants in the simulator, judged by the checker.
+add_suite(plant corvane_audit)
