@@ -1,0 +1,57 @@
+// The part of every node that keeps show time: it joins the timing protocol to the node's ports, clock and reporter.
+#pragma once
+
+#include <optional>
+
+#include "platform/network.hpp"
+#include "platform/platform.hpp"
+#include "timing/settings.hpp"
+#include "wire/datagram.hpp"
+
+namespace corvane::nodes {
+
+/// Where a Timekeeper's datagrams leave. A switch frames them itself; a host uses HostTimekeeper.
+class TimingPorts {
+ public:
+  virtual ~TimingPorts() = default;
+  virtual void send_timing(PortId port, const wire::Datagram& datagram, platform::StampTag tag) = 0;
+};
+
+/// Takes its turns as a node does: any number of on_*() calls, then run(). A run() with nothing due is cheap.
+class Timekeeper {
+ public:
+  Timekeeper(const timing::Settings& settings, const platform::Platform& platform, TimingPorts& ports);
+
+  /// True of PTP, which a boundary clock takes in and never forwards.
+  static constexpr bool wants(const wire::Datagram& datagram) {
+    return datagram.destination.port == 319 || datagram.destination.port == 320;
+  }
+
+  void on_datagram(PortId port, const wire::Datagram& datagram, LocalTime arrived);
+  void on_departure(PortId port, platform::StampTag tag, LocalTime departed);
+  void on_carrier(PortId port, bool up);
+  LocalTime run();
+
+  /// What the clock runs along, as of the last run(). Empty until the node has show time: it may not send or play.
+  const std::optional<Timeline>& timeline() const { return timeline_; }
+
+  /// As of the last run(), so call that before marking any output in the same turn.
+  const timing::ClockStatus& status() const { return status_; }
+
+ private:
+  std::optional<Timeline> timeline_;
+  timing::ClockStatus status_;
+};
+
+/// A Timekeeper on a host's two legs. It joins PTP's group itself. Give it port_of(leg).
+class HostTimekeeper : private TimingPorts, public Timekeeper {
+ public:
+  HostTimekeeper(const timing::Settings& settings, const platform::Platform& platform, platform::Network& network);
+
+ private:
+  void send_timing(PortId port, const wire::Datagram& datagram, platform::StampTag tag) override;
+
+  platform::Network& network_;
+};
+
+}  // namespace corvane::nodes
