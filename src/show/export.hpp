@@ -1,0 +1,14 @@
+// Writes a show back out as a file.
+#pragma once
+
+#include <string>
+
+#include "show/show.hpp"
+
+namespace corvane::show {
+
+/// In listed form, with every node, link, stream and route by itself. Loading it gives the same show, with the same
+/// ids.
+std::string to_toml(const Show& show);
+
+}  // namespace corvane::show

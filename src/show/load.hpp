@@ -1,0 +1,42 @@
+// Reads shows, scenarios and single events. Every error names the file, the line and the fix.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.hpp"
+#include "show/scenario.hpp"
+#include "show/show.hpp"
+
+namespace corvane::show {
+
+struct LoadOptions {
+  std::optional<Duration> latency;  ///< from --latency-ms; checked like the file's own, which it replaces
+};
+
+Result<Show> load_show(const std::filesystem::path& file, const LoadOptions& options = {});
+
+/// `file` names the text in errors, and WAV files are found beside it.
+Result<Show> parse_show(std::string_view text, const std::filesystem::path& file = "show.toml",
+                        const LoadOptions& options = {});
+
+/// Names and patterns that match nothing in `show` are errors.
+Result<Scenario> load_scenario(const std::filesystem::path& file, const Show& show);
+Result<Scenario> parse_scenario(std::string_view text, const Show& show,
+                                const std::filesystem::path& file = "scenario.toml");
+
+/// One event as typed after `corvane fault`, such as {"loss", "link=stage-red.up", "share=0.1", "for=5s"}.
+/// Its time is zero.
+Result<Event> parse_event(std::span<const std::string> words, const Show& show);
+
+/// A record of faults made from outside, for `check --faults`: events as in a scenario, whose targets do not depend
+/// on the Situation. One that is dated by the wall clock needs `run_began`.
+Result<std::vector<Event>> load_faults(const std::filesystem::path& file, const Show& show,
+                                       std::optional<std::chrono::system_clock::time_point> run_began = {});
+
+}  // namespace corvane::show

@@ -1,0 +1,42 @@
+// A scenario: how long a run lasts, and what happens when.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/time.hpp"
+#include "show/fault.hpp"
+#include "show/target.hpp"
+
+namespace corvane::show {
+
+struct LinkEvent {
+  Target target;
+  LinkFault fault;
+};
+
+struct NodeEvent {
+  Target target;
+  NodeFault fault;
+  PowerOn power_back;  ///< how the same nodes return, when a power-off has a length
+};
+
+/// A new kind of event needs an alternative here, a verb in event_reader.cpp and a case in the conductor.
+using Action = std::variant<LinkEvent, NodeEvent>;
+
+struct Event {
+  Duration at{};                   ///< from the start of the run
+  std::optional<Duration> length;  ///< after which it is undone on the same targets; else it lasts to the end
+  Action action;
+  std::string note;  ///< for people: the author's words, or else the event as it would be typed
+};
+
+struct Scenario {
+  std::string name;
+  Duration duration{};
+  std::vector<Event> events;  ///< in order of time, with every repetition written out
+};
+
+}  // namespace corvane::show

@@ -1,0 +1,43 @@
+// What streams weigh on the wire, and the load that a set of routes puts on each link.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "show/show.hpp"
+#include "show/tree.hpp"
+
+namespace corvane::show {
+
+/// Media may fill this share of a link. The rest is for timing, control and catching up after a burst.
+inline constexpr double kMostLinkShare = 0.9;
+
+struct Load {
+  std::uint32_t streams = 0;
+  double packets_per_second = 0;
+  double bits_per_second = 0;     ///< on the wire, with preamble and gap
+  std::uint64_t audio_bytes = 0;  ///< in each millisecond's burst
+  std::uint64_t video_bytes = 0;  ///< if every stream sends its largest burst at once
+
+  Load& operator+=(const Load& more);
+};
+
+struct LinkLoad {
+  Load down;
+  Load up;
+
+  Load& operator[](Direction direction) { return direction == Direction::down ? down : up; }
+  const Load& operator[](Direction direction) const { return direction == Direction::down ? down : up; }
+};
+
+/// Of one copy.
+Load load_of(const media::Stream& stream);
+
+/// By LinkId. Every stream is sent whether or not it is routed, and crosses a link once however many want it there.
+std::vector<LinkLoad> link_loads(const Show& show, std::span<const Route> routes);
+
+/// The hops that `loads` fills beyond kMostLinkShare.
+std::vector<Hop> overloaded(const Show& show, std::span<const LinkLoad> loads);
+
+}  // namespace corvane::show

@@ -1,0 +1,61 @@
+#include "show/tree.hpp"
+
+#include <algorithm>
+
+#include "base/assert.hpp"
+
+namespace corvane::show {
+namespace {
+
+std::vector<LinkId> links_to_root(const Show& show, NodeId node, Leg network) {
+  std::vector<LinkId> links;
+  while (const auto link = uplink_of(show, node, network)) {
+    links.push_back(*link);
+    node = show.links[*link].upper.node;
+  }
+  return links;
+}
+
+template <class Named>
+std::optional<std::uint32_t> position_of(const std::vector<Named>& list, std::string_view name) {
+  const auto found = std::ranges::find(list, name, &Named::name);
+  if (found == list.end()) return std::nullopt;
+  return static_cast<std::uint32_t>(found - list.begin());
+}
+
+}  // namespace
+
+std::optional<LinkId> uplink_of(const Show& show, NodeId node, Leg network) {
+  const Node& below = show.nodes[node];
+  if (below.role != Role::network_switch) return below.ports[port_of(network)];
+  if (below.network != network || below.ports.empty()) return std::nullopt;
+  if (show.links[below.ports.front()].lower.node != node) return std::nullopt;
+  return below.ports.front();
+}
+
+bool has_switch_below(const Show& show, NodeId node) {
+  return std::ranges::any_of(show.nodes[node].ports, [&](LinkId link) {
+    const NodeId lower = show.links[link].lower.node;
+    return lower != node && show.nodes[lower].role == Role::network_switch;
+  });
+}
+
+std::vector<Hop> path_between(const Show& show, NodeId from, NodeId to, Leg network) {
+  CORVANE_ASSERT(from < show.nodes.size() && to < show.nodes.size());
+  std::vector<LinkId> climb = links_to_root(show, from, network);
+  std::vector<LinkId> descent = links_to_root(show, to, network);
+  while (!climb.empty() && !descent.empty() && climb.back() == descent.back()) {
+    climb.pop_back();
+    descent.pop_back();
+  }
+  std::vector<Hop> path;
+  for (const LinkId link : climb) path.push_back({link, Direction::up});
+  for (auto link = descent.rbegin(); link != descent.rend(); ++link) path.push_back({*link, Direction::down});
+  return path;
+}
+
+std::optional<NodeId> find_node(const Show& show, std::string_view name) { return position_of(show.nodes, name); }
+std::optional<LinkId> find_link(const Show& show, std::string_view name) { return position_of(show.links, name); }
+std::optional<StreamId> find_stream(const Show& show, std::string_view name) { return position_of(show.streams, name); }
+
+}  // namespace corvane::show

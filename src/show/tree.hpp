@@ -1,0 +1,34 @@
+// The two trees of switches: who hangs from whom, and the way from one node to another.
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "show/show.hpp"
+
+namespace corvane::show {
+
+/// One link, crossed one way.
+struct Hop {
+  LinkId link = 0;
+  Direction direction = Direction::down;
+
+  bool operator==(const Hop&) const = default;
+};
+
+/// The link from `node` towards the root of `network`. The root has none, nor has a switch of the other network.
+std::optional<LinkId> uplink_of(const Show& show, NodeId node, Leg network);
+
+/// Whether any switch hangs from this one.
+bool has_switch_below(const Show& show, NodeId node);
+
+/// Up to the first switch that the two share, then down. Both must be on `network`.
+std::vector<Hop> path_between(const Show& show, NodeId from, NodeId to, Leg network);
+
+// These search the whole list, so they are for commands and tests rather than for loops.
+std::optional<NodeId> find_node(const Show& show, std::string_view name);
+std::optional<LinkId> find_link(const Show& show, std::string_view name);
+std::optional<StreamId> find_stream(const Show& show, std::string_view name);
+
+}  // namespace corvane::show
