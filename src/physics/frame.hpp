@@ -1,0 +1,82 @@
+// Frames in transit: pooled, and shared rather than copied when a switch fans one out.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "wire/datagram.hpp"
+
+namespace corvane::physics {
+
+/// An untagged Ethernet frame without its checksum.
+inline constexpr std::size_t kMaxFrameBytes = 1514;
+
+struct alignas(64) FrameBuffer {
+  std::atomic<std::uint32_t> holders = 0;
+  std::uint16_t size = 0;
+  wire::Traffic traffic = wire::Traffic::other;
+  bool crosses_threads = false;
+  std::array<std::uint8_t, kMaxFrameBytes> bytes;
+};
+
+/// A share in a frame, whose bytes never change. It must not outlive its pool.
+class Frame {
+ public:
+  Frame() = default;
+  Frame(const Frame& other) : buffer_(other.buffer_) { count(+1); }
+  Frame(Frame&& other) noexcept : buffer_(std::exchange(other.buffer_, nullptr)) {}
+  Frame& operator=(Frame other) noexcept {
+    std::swap(buffer_, other.buffer_);
+    return *this;
+  }
+  ~Frame() { count(-1); }
+
+  explicit operator bool() const { return buffer_ != nullptr; }
+  Bytes bytes() const { return {buffer_->bytes.data(), buffer_->size}; }
+  std::size_t size() const { return buffer_->size; }
+  wire::Traffic traffic() const { return buffer_->traffic; }
+
+ private:
+  friend class FramePool;
+  explicit Frame(FrameBuffer* counted) : buffer_(counted) {}
+
+  void count(std::uint32_t change) {
+    if (buffer_ == nullptr) return;
+    std::atomic<std::uint32_t>& holders = buffer_->holders;
+    if (buffer_->crosses_threads) {
+      holders.fetch_add(change, std::memory_order_acq_rel);
+    } else {
+      holders.store(holders.load(std::memory_order_relaxed) + change, std::memory_order_relaxed);
+    }
+  }
+
+  FrameBuffer* buffer_ = nullptr;
+};
+
+/// The buffers of one node. There is no free list to lock: a buffer is free when nobody holds it.
+class FramePool {
+ public:
+  /// `reserve` buffers are allocated and touched now. The pool grows only when that many are held at once.
+  explicit FramePool(std::size_t reserve = 0, bool crosses_threads = false);
+
+  /// `bytes` is at most kMaxFrameBytes long.
+  Frame copy(Bytes bytes);
+
+  std::size_t capacity() const { return ring_.size(); }
+
+ private:
+  FrameBuffer& take();
+  void grow(std::size_t buffers);
+
+  std::vector<std::unique_ptr<FrameBuffer[]>> blocks_;
+  std::vector<FrameBuffer*> ring_;
+  std::size_t next_ = 0;
+  bool crosses_threads_;
+};
+
+}  // namespace corvane::physics

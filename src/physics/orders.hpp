@@ -1,0 +1,50 @@
+// What a world tells a node's hardware: how it powers up, and what is done to it afterwards.
+#pragma once
+
+#include <cstdint>
+#include <type_traits>
+#include <variant>
+
+#include "evidence/records.hpp"
+#include "show/fault.hpp"
+
+namespace corvane::physics {
+
+struct PowerUp {
+  TrueTime at;
+  std::uint32_t life = 0;     ///< how many power-ups came before this one
+  Duration calendar_error{};  ///< the battery clock's own, plus any that the scenario adds
+  show::DiskState disk = show::DiskState::kept;
+};
+
+struct SetCarrier {
+  PortId port = 0;
+  bool up = false;
+};
+
+/// Acts on the frames that leave `port`. Ramps and flaps count from `since`, which may be before the power-up.
+struct BeginLinkFault {
+  evidence::FaultId id = 0;
+  PortId port = 0;
+  TrueTime since;
+  show::Impairment impairment;
+  show::TrafficSet traffic;
+};
+
+struct BeginHeat {
+  evidence::FaultId id = 0;
+  TrueTime since;
+  show::Heat heat;
+};
+
+/// Ends a heat, or a link fault on every port that has it.
+struct EndFault {
+  evidence::FaultId id = 0;
+};
+
+using Order = std::variant<SetCarrier, BeginLinkFault, BeginHeat, EndFault>;
+
+static_assert(std::is_trivially_copyable_v<Order> && std::is_trivially_copyable_v<PowerUp>,
+              "these cross between processes as bytes");
+
+}  // namespace corvane::physics

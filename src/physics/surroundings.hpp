@@ -1,0 +1,49 @@
+// What a world gives a node's hardware: somewhere for frames, evidence and recordings to go, and true time.
+#pragma once
+
+#include <cstdint>
+
+#include "evidence/records.hpp"
+#include "physics/frame.hpp"
+
+namespace corvane::physics {
+
+enum class Stamps : std::uint8_t {
+  phy,     ///< frames leave at once, labelled with the true time at which they will arrive
+  kernel,  ///< the sender holds each frame until it is due, and the world stamps the real datagrams
+};
+
+/// A recording that somebody asked for, too bulky for the evidence.
+enum class Tap : std::uint8_t {
+  pcap,    ///< a frame as it reaches the far end of port `index`
+  listen,  ///< a piece of what the converters put out
+};
+
+struct Tapped {
+  Tap tap = Tap::pcap;
+  std::uint16_t index = 0;
+  TrueTime at;
+};
+
+/// A frame for the far end of a cable.
+struct Departure {
+  Frame frame;
+  TrueTime arrives;       ///< of its first bit. Faults can put this far ahead, and out of order
+  std::uint32_t tag = 0;  ///< only with kernel stamps: if not zero, the world owes the chassis a stamp_departure()
+};
+
+/// Every call must be safe in real time.
+class Surroundings {
+ public:
+  virtual ~Surroundings() = default;
+
+  virtual void carry(PortId port, Departure&& departure) = 0;
+
+  /// True time at this very moment, which in real time has moved on since the turn began. Only converters ask.
+  virtual TrueTime fresh_time(TrueTime turn_began) = 0;
+
+  /// `bytes` lasts only for this call, and is at most 64 KiB long. worlds::TapFiles turns these into files.
+  virtual void tap(const Tapped& what, Bytes bytes) = 0;
+};
+
+}  // namespace corvane::physics

@@ -1,0 +1,21 @@
+// The one place where a node of a show becomes a running node, for every world.
+#pragma once
+
+#include <memory>
+
+#include "platform/network.hpp"
+#include "platform/platform.hpp"
+#include "platform/ports.hpp"
+#include "show/show.hpp"
+
+namespace corvane::worlds {
+
+/// A device, a grandmaster or a controller, on any network. The references outlive it.
+std::unique_ptr<platform::Host> assemble_host(const show::Show& show, NodeId node, const platform::Platform& platform,
+                                              platform::Network& network);
+
+/// A switch, or else a host with its own IP stack. The references outlive it.
+std::unique_ptr<platform::Node> assemble_node(const show::Show& show, NodeId node, const platform::Platform& platform,
+                                              platform::Ports& ports);
+
+}  // namespace corvane::worlds

@@ -1,0 +1,95 @@
+// Walks a scenario: powers the plant up, does what each event says, undoes it, and writes all that down as evidence.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "physics/orders.hpp"
+#include "show/scenario.hpp"
+#include "worlds/run.hpp"
+
+namespace corvane::worlds {
+
+/// A world's hands. The conductor never asks for what is so already, and orders only nodes that have power.
+class Plant {
+ public:
+  virtual ~Plant() = default;
+
+  /// Orders follow at once for its carrier and for the faults that are still on it.
+  virtual void power_on(NodeId node, const physics::PowerUp& power_up) = 0;
+
+  /// A frozen node too. The evidence dates the kill at the conductor's `now`.
+  virtual void power_off(NodeId node) = 0;
+  virtual void set_frozen(NodeId node, bool frozen) = 0;
+  virtual void order(NodeId node, const physics::Order& order) = 0;
+};
+
+class Conductor {
+ public:
+  /// The references outlive it. `evidence` is the conductor's own witness.
+  Conductor(const show::Show& show, const show::Scenario& scenario, std::uint64_t seed, Plant& plant,
+            evidence::Sink& evidence);
+
+  /// Does everything that is due by `now`, dating it `now`. Returns when the next thing is.
+  TrueTime advance(TrueTime now);
+
+  /// Does `event` now, whatever its own time. Returns how many links or nodes it fell on. Call advance() afterwards.
+  std::size_t inject(const show::Event& event, TrueTime now);
+
+  /// To be told every ClockStatus record, since "the grandmaster" is whoever says that it leads.
+  void observe(NodeId node, const timing::ClockStatus& status) { nodes_[node].status = status; }
+
+  /// Thaws whoever is frozen, so that they can finish, and writes the End record.
+  void finish(TrueTime now);
+
+  Progress progress(TrueTime now) const;
+  bool has_power(NodeId node) const { return nodes_[node].power; }
+  bool is_frozen(NodeId node) const { return nodes_[node].freezes > 0; }
+
+ private:
+  struct NodeState {
+    bool power = false;
+    bool touched = false;  ///< by a power event, which overrules the first power-up
+    std::uint32_t lives = 0;
+    std::uint32_t freezes = 0;
+    timing::ClockStatus status;
+    std::map<evidence::FaultId, std::vector<physics::Order>> faults;  ///< to be ordered again after a reboot
+  };
+  struct LinkState {
+    std::uint32_t unplugs = 0;  ///< faults that hold its carrier down just now
+    bool carrier = false;
+  };
+  using Job = std::function<void()>;
+
+  std::size_t perform(const show::Event& event);
+  void begin(LinkId link, const show::LinkFault& fault, std::optional<Duration> length);
+  void begin(NodeId node, const show::NodeEvent& event, std::optional<Duration> length);
+  void power_on(NodeId node, const show::PowerOn& how);
+  void power_off(NodeId node);
+  void freeze(NodeId node, std::optional<Duration> length);
+  void impose(NodeId node, evidence::FaultId id, const physics::Order& order);
+  void lift(NodeId node, evidence::FaultId id);
+  void flap_carrier(LinkId link, show::Flap flap, TrueTime down_at, TrueTime until);
+  void unplug(LinkId link, TrueTime until);
+  void update_carrier(LinkId link);
+  evidence::FaultId record(NodeId node, const show::NodeFault& fault);
+  std::optional<NodeId> grandmaster() const;
+  TrueTime end_of(std::optional<Duration> length) const { return length ? now_ + *length : TrueTime::never(); }
+  void schedule(TrueTime at, Job job);
+
+  const show::Show& show_;
+  std::uint64_t seed_;
+  Plant& plant_;
+  evidence::Sink& evidence_;
+  std::multimap<TrueTime, Job> agenda_;
+  std::vector<NodeState> nodes_;
+  std::vector<LinkState> links_;
+  TrueTime now_;
+  evidence::FaultId last_fault_ = 0;
+  std::string last_note_;
+};
+
+}  // namespace corvane::worlds

@@ -1,0 +1,48 @@
+// What a run is asked to do and what it says of itself, in any world.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "physics/chassis.hpp"
+#include "show/show.hpp"
+
+namespace corvane::worlds {
+
+struct Progress {
+  TrueTime now;
+  std::uint32_t clocks = 0;  ///< devices with power
+  std::uint32_t locked = 0;
+  std::optional<NodeId> grandmaster;
+  std::string event;  ///< the note of the latest
+};
+
+struct RunOptions {
+  std::filesystem::path out;  ///< exists, and holds no older run
+  std::uint64_t seed = 1;
+  physics::Stamps stamps = physics::Stamps::phy;
+  std::vector<NodeId> listen;
+  std::vector<LinkId> pcap;
+  unsigned threads = 1;  ///< of the sim. The evidence does not depend on it
+
+  /// Called a few times in each second of wall time. Returning false ends the run early, and in good order.
+  std::function<bool(const Progress&)> on_progress;
+};
+
+/// What a run cost. The verdict comes from the evidence.
+struct RunOutcome {
+  Duration ran{};  ///< less than the scenario's duration when it was ended early
+  Duration wall{};
+  std::uint32_t processes = 1;
+  double cores = 0;
+  double memory_mib = 0;
+  std::optional<Duration> host_stall;
+};
+
+physics::ChassisSpec chassis_spec(const show::Show& show, const RunOptions& options, NodeId node,
+                                  const physics::PowerUp& power_up);
+
+}  // namespace corvane::worlds
