@@ -1,0 +1,35 @@
+#include "audit/report.hpp"
+
+#include <algorithm>
+
+namespace corvane::audit {
+
+void Finding::add(Violation violation) {
+  constexpr std::size_t kKept = 5;
+  exercised = true;
+  ++violations;
+  first.insert(std::ranges::upper_bound(first, violation.at, {}, &Violation::at), std::move(violation));
+  if (first.size() > kKept) first.pop_back();
+}
+
+Verdict Report::verdict(Promise promise) const {
+  const Finding& finding = (*this)[promise];
+  if (finding.violations > 0 || evidence.violations > 0) return Verdict::broken;
+  return finding.exercised ? Verdict::held : Verdict::untested;
+}
+
+bool Report::any_broken() const {
+  return std::ranges::any_of(kPromises, [this](Promise promise) { return verdict(promise) == Verdict::broken; });
+}
+
+std::string_view name(Promise promise) {
+  constexpr std::array kNames{"play", "gaps", "time", "align", "election", "slew", "status", "rejoin", "ack", "keep"};
+  return kNames.at(static_cast<std::size_t>(promise));
+}
+
+std::string_view name(Verdict verdict) {
+  constexpr std::array kNames{"untested", "held", "broken"};
+  return kNames.at(static_cast<std::size_t>(verdict));
+}
+
+}  // namespace corvane::audit

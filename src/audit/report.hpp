@@ -1,0 +1,91 @@
+// What the checker found: a verdict for each promise, and the figures of report.json.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "evidence/manifest.hpp"
+#include "evidence/true_time.hpp"
+
+namespace corvane::audit {
+
+enum class Promise : std::uint8_t { play, gaps, time, align, election, slew, status, rejoin, ack, keep };
+
+inline constexpr std::array kPromises{Promise::play,     Promise::gaps, Promise::time,   Promise::align,
+                                      Promise::election, Promise::slew, Promise::status, Promise::rejoin,
+                                      Promise::ack,      Promise::keep};
+
+enum class Verdict : std::uint8_t { untested, held, broken };
+
+struct Violation {
+  TrueTime at;
+  std::string who;
+  std::string what;
+};
+
+/// One promise's account. It counts every violation and keeps the first few.
+struct Finding {
+  bool exercised = false;
+  std::uint64_t violations = 0;
+  std::vector<Violation> first;
+
+  void add(Violation violation);
+};
+
+struct Percentiles {
+  Duration p50{};
+  Duration p99{};
+  Duration p99_99{};
+  Duration max{};
+};
+
+/// In packets, over all routes.
+struct MediaFigures {
+  std::uint64_t packets_played = 0;
+  std::uint64_t avoidable_gaps = 0;
+  std::uint64_t gaps_true = 0;
+  std::uint64_t gaps_reported = 0;
+  std::uint64_t deliveries = 0;  ///< copies that reached a route, over both networks
+  std::optional<Percentiles> latency_needed;
+};
+
+/// Each is the worst seen, and absent when the run gave nothing to measure.
+struct ClockFigures {
+  std::optional<Duration> spread;
+  std::optional<Duration> spread_settled;
+  std::optional<Duration> alignment;
+  std::optional<Duration> largest_step;
+  std::optional<Duration> election;
+  Duration unexcused_unlocked{};  ///< summed over devices, as are the next two
+  Duration locked{};
+  Duration awake{};
+  std::uint64_t bounds_claimed = 0;   ///< statuses whose bound could be compared with the true error
+  std::uint64_t bounds_exceeded = 0;  ///< those that the true error exceeded
+  bool all_locked_at_end = false;     ///< every device that is awake, and to one grandmaster
+};
+
+struct Report {
+  evidence::Manifest manifest;
+  Finding evidence;  ///< what is missing from it. Anything missing breaks every promise, as none can then be shown
+  std::array<Finding, kPromises.size()> findings;
+  MediaFigures media;
+  ClockFigures clocks;
+  std::optional<Duration> cold_start;           ///< until every device has locked and every route has played
+  std::optional<Duration> power_on_to_playing;  ///< the slowest, of devices powered on in mid-show
+  std::optional<Percentiles> route_ack;
+
+  Finding& operator[](Promise promise) { return findings[static_cast<std::size_t>(promise)]; }
+  const Finding& operator[](Promise promise) const { return findings[static_cast<std::size_t>(promise)]; }
+
+  Verdict verdict(Promise promise) const;
+  bool any_broken() const;
+};
+
+std::string_view name(Promise promise);
+std::string_view name(Verdict verdict);
+
+}  // namespace corvane::audit

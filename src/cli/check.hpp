@@ -1,0 +1,16 @@
+// `corvane check`: judges a run's evidence.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "cli/command.hpp"
+
+namespace corvane::cli {
+
+Action declare_check(CLI::App& options);
+
+/// Checks, leaves the reports in the first folder, and prints the verdict table. Every rehearsal ends with this.
+Result<Exit> judge(const std::vector<std::filesystem::path>& runs, const std::filesystem::path& outside_faults = {});
+
+}  // namespace corvane::cli

@@ -1,0 +1,38 @@
+// What was run and how, which makes a folder of evidence complete without the show's or the scenario's file.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "base/result.hpp"
+#include "base/time.hpp"
+#include "show/show.hpp"
+
+namespace corvane::evidence {
+
+/// What a world measures about itself. A world leaves out what has no meaning in it.
+struct Measurements {
+  Duration duration{};  ///< the true time at which the run ended, which is when the nodes were told to write End
+  Duration wall{};
+  std::uint32_t processes = 1;
+  std::optional<double> cores;  ///< processor time over wall time, of all processes
+  std::optional<double> memory_mib;
+  std::optional<Duration> host_stall;
+};
+
+struct Manifest {
+  std::string world = "sim";       ///< sim, rig or native
+  std::string timestamps = "phy";  ///< phy or kernel
+  std::string scenario;
+  std::uint64_t seed = 0;
+  std::uint32_t machines = 1;
+  show::Show show;                       ///< as run. Only what the checker needs is stored: see docs/evidence.md
+  std::optional<Measurements> measured;  ///< absent until the run has ended
+};
+
+Result<> save(const Manifest& manifest, const std::filesystem::path& file);
+Result<Manifest> load_manifest(const std::filesystem::path& file);
+
+}  // namespace corvane::evidence
