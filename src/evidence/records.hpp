@@ -1,6 +1,7 @@
 // Every kind of thing that the evidence can say. docs/evidence.md gives the form that each has on disk.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <type_traits>
 #include <variant>
@@ -51,6 +52,29 @@ struct Played {
   media::SampleTime stamp;
   media::SampleTime fire;
   Duration ready{};  ///< from the first sample's capture to the hand-over
+};
+
+/// Packets of pictures handed to a display. Each picture is shown `fire - stamp` after its own stamp.
+struct Shown {
+  media::OutputId output = 0;
+  StreamId stream = 0;
+  Outcome outcome = Outcome::intact;
+  bool unlocked = false;
+  media::PacketNumber first = 0;
+  std::uint32_t packets = 1;
+  media::SampleTime stamp;  ///< of the first
+  media::SampleTime fire;
+};
+
+/// A piece of what one output was given, from a device that is being listened to. It goes to listen/, not to evidence/.
+struct Tapped {
+  media::SampleTime fire;
+  media::OutputId output = 0;
+  std::uint16_t width = 0;  ///< of a picture; zero for audio, which is L24 of one channel
+  std::uint16_t height = 0;
+  std::uint16_t size = 0;
+  std::uint32_t offset = 0;  ///< of these bytes within the picture
+  std::array<std::uint8_t, 75> bytes{};
 };
 
 enum class Harm : std::uint8_t { dropped, corrupted, delayed, flooded_out, overflowed };
@@ -117,8 +141,8 @@ struct FaultEnded {
 };
 
 using Fact =
-    std::variant<Boot, End, ClockReading, Captured, Played, Harmed, PortCounters, timing::ClockStatus, media::Gap,
-                 media::RouteStats, RouteStarted, RouteStopped, LinkFaultBegan, NodeFaultBegan, FaultEnded>;
+    std::variant<Boot, End, ClockReading, Captured, Played, Shown, Tapped, Harmed, PortCounters, timing::ClockStatus,
+                 media::Gap, media::RouteStats, RouteStarted, RouteStopped, LinkFaultBegan, NodeFaultBegan, FaultEnded>;
 
 struct Record {
   TrueTime at;

@@ -34,7 +34,14 @@ enum class GapCause : std::uint8_t {
   lost,     ///< no copy had come by the deadline
   late,     ///< a copy came, but after the deadline
   overrun,  ///< a copy came in time, but this device handed it over late
+  muted,    ///< a copy came in time, but this device was unlocked and is set to mute
 };
+
+/// A running receiver reports each gap within this long of its deadline. It waits a little, to tell late from lost.
+inline constexpr Duration kGapNotice = 100ms;
+
+/// A new route begins with its stream's first packet, or after this long without one. From then on silence is a gap.
+inline constexpr Duration kRoutePatience = 5s;
 
 struct Gap {
   OutputId output = 0;
@@ -58,9 +65,10 @@ struct RouteStats {
   StreamId stream = 0;
   PerLeg<LegStats> legs;
   std::uint64_t played = 0;
-  std::uint64_t gaps = 0;  ///< in packets
-  Duration skew{};         ///< positive when blue comes later than red
-  Duration margin{};       ///< from the first copy's arrival to its deadline
+  std::uint64_t gaps = 0;            ///< in packets
+  std::uint64_t damaged_frames = 0;  ///< pictures with a gap in them
+  Duration skew{};                   ///< positive when blue comes later than red
+  Duration margin{};                 ///< from the first copy's arrival to its deadline
 };
 
 }  // namespace corvane::media

@@ -30,6 +30,8 @@ struct VideoFormat {
   bool operator==(const VideoFormat&) const = default;
 };
 
+using Format = std::variant<AudioFormat, VideoFormat>;
+
 /// Where one copy of a stream comes from and goes to.
 struct Flow {
   wire::Ipv4 source;
@@ -40,7 +42,7 @@ struct Flow {
 
 struct Stream {
   StreamId id = 0;
-  std::variant<AudioFormat, VideoFormat> format;
+  Format format;
   PerLeg<Flow> flows;
 
   bool operator==(const Stream&) const = default;

@@ -11,7 +11,7 @@ namespace corvane::platform {
 
 struct Platform {
   Clock& clock;
-  AudioConverter& audio;
+  Converters& converters;
   Reporter& reporter;
   std::uint64_t entropy;  ///< different at each power-up
 };

@@ -1,0 +1,67 @@
+#include "media/packetiser.hpp"
+
+#include "base/assert.hpp"
+#include "wire/raw_video.hpp"
+#include "wire/rtp.hpp"
+
+namespace corvane::media {
+namespace {
+
+constexpr std::uint8_t kVideoPayloadType = 96;
+constexpr std::uint8_t kAudioPayloadType = 97;
+constexpr std::uint32_t kFirstSsrc = 0xc0'00'00'01;
+
+}  // namespace
+
+AudioFormat audio_format(std::uint16_t channels) {
+  constexpr int kMostSamplesInPacket = 8 * 48;
+  AudioFormat format{channels};
+  while (format.samples_per_packet > 6 && channels * format.samples_per_packet > kMostSamplesInPacket) {
+    format.samples_per_packet /= 2;
+  }
+  return format;
+}
+
+Packetiser::Packetiser(const Stream& stream) : cadence_(stream.format), ssrc_(kFirstSsrc + stream.id) {
+  if (const auto* audio = std::get_if<AudioFormat>(&stream.format)) {
+    audio_bytes_ = kSampleBytes * audio->channels * audio->samples_per_packet;
+  } else {
+    raster_.emplace(std::get<VideoFormat>(stream.format));
+  }
+}
+
+std::size_t Packetiser::largest_packet() const {
+  if (!raster_) return wire::kRtpHeaderSize + audio_bytes_;
+  const wire::RowSegments first = raster_->segments(0);
+  return wire::kRtpHeaderSize + first.header_bytes() + first.pixel_bytes();
+}
+
+Packetiser::Blank Packetiser::begin(PacketNumber packet, MutableBytes buffer) const {
+  CORVANE_ASSERT(buffer.size() >= wire::kRtpHeaderSize + audio_bytes_);
+  const Place place = cadence_.place_of(packet);
+  const MutableBytes payload = wire::write_rtp({.marker = raster_ && place.position == raster_->packets() - 1,
+                                                .payload_type = raster_ ? kVideoPayloadType : kAudioPayloadType,
+                                                .sequence = static_cast<std::uint16_t>(packet),
+                                                .timestamp = place.timestamp,
+                                                .ssrc = ssrc_},
+                                               buffer);
+  const MutableBytes content = raster_ ? wire::write_raw_video(static_cast<std::uint16_t>(packet >> 16),
+                                                               raster_->segments(place.position), payload)
+                                       : payload.first(audio_bytes_);
+  return {{buffer.data(), content.data() + content.size()}, content};
+}
+
+std::optional<Packetiser::Opened> Packetiser::open(Bytes packet) const {
+  const auto rtp = wire::parse_rtp(packet);
+  if (!rtp) return std::nullopt;
+  if (!raster_) {
+    if (rtp->payload.size() != audio_bytes_) return std::nullopt;
+    return Opened{{rtp->header.timestamp}, rtp->payload};
+  }
+  const auto video = wire::parse_raw_video(rtp->payload);
+  const auto position = video ? raster_->position_of(video->segments) : std::nullopt;
+  if (!position) return std::nullopt;
+  return Opened{{rtp->header.timestamp, static_cast<std::uint16_t>(*position)}, video->pixels};
+}
+
+}  // namespace corvane::media

@@ -1,0 +1,29 @@
+// What a receiver asks of the device around it.
+#pragma once
+
+#include <cstdint>
+
+#include "media/block.hpp"
+#include "media/route.hpp"
+
+namespace corvane::media {
+
+enum class HandOver : std::uint8_t { played, too_late, muted };
+
+class ReceiverActions {
+ public:
+  virtual ~ReceiverActions() = default;
+
+  /// On both legs.
+  virtual void join(const Stream& stream) = 0;
+  virtual void leave(const Stream& stream) = 0;
+
+  virtual HandOver play(Block block) = 0;
+
+  virtual void route_started(const Route& route, SampleTime from) = 0;
+  virtual void route_stopped(OutputId output, SampleTime from) = 0;
+  virtual void gap(const Gap& gap) = 0;
+  virtual void route_stats(const RouteStats& stats) = 0;
+};
+
+}  // namespace corvane::media

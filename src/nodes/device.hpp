@@ -1,0 +1,55 @@
+// A stage box, console, camera, amplifier or LED processor: a timekeeper, some senders and a receiver.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "media/receiver.hpp"
+#include "media/sender.hpp"
+#include "nodes/timekeeper.hpp"
+#include "platform/network.hpp"
+#include "platform/platform.hpp"
+
+namespace corvane::nodes {
+
+struct DeviceConfig {
+  timing::Settings timing;
+  Duration latency = 4ms;
+  bool mute_when_unlocked = false;
+  std::vector<media::Stream> streams;  ///< that it sends
+  std::vector<media::Route> routes;    ///< that it plays from power-up
+};
+
+/// Sends and plays nothing until it has show time.
+class Device final : public platform::Host, private media::ReceiverActions {
+ public:
+  Device(const DeviceConfig& config, const platform::Platform& platform, platform::Network& network);
+
+  void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override;
+  void on_departure(Leg leg, platform::StampTag tag, LocalTime departed) override;
+  void on_carrier(Leg leg, bool up) override;
+  LocalTime run() override;
+
+ private:
+  void begin_turn();
+  LocalTime keep_time();
+  ShowTime send_due(media::Sender& sender, ShowTime now);
+
+  void join(const media::Stream& stream) override;
+  void leave(const media::Stream& stream) override;
+  media::HandOver play(media::Block block) override;
+  void route_started(const media::Route& route, media::SampleTime from) override;
+  void route_stopped(media::OutputId output, media::SampleTime from) override;
+  void gap(const media::Gap& gap) override;
+  void route_stats(const media::RouteStats& stats) override;
+
+  platform::Platform platform_;
+  platform::Network& network_;
+  bool mute_when_unlocked_;
+  HostTimekeeper timekeeper_;
+  std::vector<media::Sender> senders_;
+  media::Receiver receiver_;
+  std::optional<LocalTime> time_kept_;  ///< the turn in which the timekeeper last ran
+};
+
+}  // namespace corvane::nodes

@@ -1,0 +1,41 @@
+// The stand-in for a device's converters, cameras and displays. It records what really went in and came out.
+#pragma once
+
+#include "evidence/records.hpp"
+#include "physics/sources.hpp"
+#include "platform/converters.hpp"
+
+namespace corvane::physics {
+
+/// The steered clock as the converters feel it.
+class WordClock {
+ public:
+  struct Tick {
+    TrueTime at;
+    ShowTime reading;
+  };
+
+  virtual ~WordClock() = default;
+
+  /// This very instant, which in real time is later than the start of the node's turn.
+  virtual Tick tick() = 0;
+};
+
+/// Safe in real time.
+class Converters final : public platform::Converters {
+ public:
+  /// When `tapped`, what the outputs were given goes into the evidence too, for a Listener.
+  Converters(const Sources& sources, WordClock& clock, evidence::Sink& evidence, bool tapped = false)
+      : sources_(sources), clock_(clock), evidence_(evidence), tapped_(tapped) {}
+
+  bool capture(StreamId stream, media::PacketNumber packet, MutableBytes content) override;
+  bool play(const media::Block& block) override;
+
+ private:
+  const Sources& sources_;
+  WordClock& clock_;
+  evidence::Sink& evidence_;
+  bool tapped_;
+};
+
+}  // namespace corvane::physics

@@ -1,0 +1,38 @@
+// What every stream of a show carries, as a function of its stamp: senders capture it and outputs are checked against
+// it.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/result.hpp"
+#include "media/cadence.hpp"
+#include "show/show.hpp"
+
+namespace corvane::physics {
+
+/// One stream's content.
+class Source {
+ public:
+  virtual ~Source() = default;
+
+  /// Audio fills `content` from the sample `stamp` on; video fills it with the pixels of `packet`.
+  virtual void render(media::PacketNumber packet, media::SampleTime stamp, MutableBytes content) const = 0;
+};
+
+/// Read once at start-up and never changed, so one serves every node of a process.
+class Sources {
+ public:
+  /// Fails when a stream's WAV file cannot be used.
+  static Result<Sources> load(const show::Show& show);
+
+  const Source& source(StreamId stream) const { return *sources_.at(stream); }
+  const media::Cadence& cadence(StreamId stream) const { return cadences_.at(stream); }
+
+ private:
+  std::vector<std::shared_ptr<const Source>> sources_;
+  std::vector<media::Cadence> cadences_;
+};
+
+}  // namespace corvane::physics
