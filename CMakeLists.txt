@@ -13,12 +13,14 @@ add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initialize
 
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
+find_package(Boost 1.81 REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(tomlplusplus REQUIRED)
 pkg_check_modules(sndfile REQUIRED IMPORTED_TARGET sndfile)
+pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 
 # One library for each folder of src/. A folder may use only those listed before it.
@@ -28,7 +30,7 @@ add_layer(wire)
 add_layer(timing)
 add_layer(media)
 add_layer(fabric)
-add_layer(routing)
+add_layer(routing Boost::headers PkgConfig::sodium)
 add_layer(platform)
 add_layer(nodes)
 add_layer(show tomlplusplus::tomlplusplus)

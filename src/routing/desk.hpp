@@ -1,0 +1,114 @@
+// The controller's front door: what the API, and a scenario's crew, can ask and hear.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "routing/request.hpp"
+#include "routing/telemetry.hpp"
+
+namespace corvane::routing {
+
+/// How a route stands at this moment.
+enum class Standing : std::uint8_t {
+  unconfirmed,   ///< the receiver has not been heard lately, so this is only what the store says
+  pending,       ///< not yet synced in both places, or not proved on both networks
+  unprotected,   ///< synced, but arriving on one network only: an emergency patch, or a fault since it was proved
+  silent,        ///< it was acknowledged, but arrives on neither network now
+  acknowledged,  ///< synced in both places, and arriving on both networks
+};
+
+constexpr std::string_view name(Standing standing) {
+  constexpr std::string_view kNames[] = {"unconfirmed", "pending", "unprotected", "silent", "acknowledged"};
+  return kNames[static_cast<int>(standing)];
+}
+
+struct ListedRoute {
+  media::Route route;
+  std::string stream;
+  Standing standing = Standing::unconfirmed;
+  std::string reason;
+};
+
+struct ListedDevice {
+  NodeId node = 0;
+  std::string name;
+  bool reconciled = false;  ///< until then `routes` may be stale, and must not be exported as the live patch
+  Version version = 0;
+  std::vector<ListedRoute> routes;
+  PerLeg<bool> reachable;
+  std::optional<Health> health;
+  Duration health_age{};
+};
+
+struct ListedScene {
+  std::string name;
+  std::vector<std::string> receivers;
+  std::vector<Edit> routes;  ///< as additions
+};
+
+/// Who changed what.
+struct LogEntry {
+  std::uint64_t order = 0;
+  std::optional<ShowTime> time;  ///< when it was accepted, unless no device had told the time yet
+  std::string id;
+  std::string who;
+  std::string what;  ///< one line for people
+  Outcome outcome = Outcome::pending;
+  std::string reason;
+};
+
+struct Leadership {
+  bool leading = false;
+  std::uint64_t epoch = 0;
+  std::string trouble;  ///< with the store, for people. Empty when there is none
+};
+
+/// A receiver's table has a new version, or it was reconciled.
+struct TableChanged {
+  NodeId node = 0;
+  Version version = 0;
+};
+
+struct DeviceIncident {
+  NodeId node = 0;
+  Incident incident;
+};
+
+/// A Reply comes when a request is accepted, and again when it is final. Refusals at the door make none.
+/// When leadership is lost, pending requests get no more events here: retry them, by id, at the next leader.
+using Event = std::variant<Reply, TableChanged, DeviceIncident, Leadership>;
+
+/// Not for any thread but the controller's. Give the controller a turn after submit().
+class Desk {
+ public:
+  virtual ~Desk() = default;
+
+  /// Answers at once: `pending` if the request is new and sound, or how it stands if this is a retry.
+  virtual Reply submit(const Request& request) = 0;
+
+  /// How a request stands now, with what it waits for. Empty if the log does not have it.
+  virtual std::optional<Reply> reply(std::string_view id) const = 0;
+
+  /// Every device, in the show's order. These lists are empty unless this controller leads.
+  virtual std::vector<ListedDevice> devices() const = 0;
+  virtual std::vector<ListedScene> scenes() const = 0;
+
+  /// Up to `most` of the entries whose order is above `after`, oldest first.
+  virtual std::vector<LogEntry> log(std::uint64_t after, std::size_t most) const = 0;
+
+  virtual Leadership leadership() const = 0;
+
+  /// As the devices tell it, so a little behind. Empty until one has.
+  virtual std::optional<ShowTime> show_time() const = 0;
+
+  /// `listener` is called at the end of the controller's turns, and must not call submit().
+  virtual void subscribe(std::function<void(const Event&)> listener) = 0;
+};
+
+}  // namespace corvane::routing

@@ -1,0 +1,113 @@
+// What the crew asks of the controller, in the crew's own names, and what it is told.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "base/time.hpp"
+#include "media/route.hpp"
+#include "media/sample_time.hpp"
+
+namespace corvane::routing {
+
+enum class Verb : std::uint8_t {
+  add,     ///< puts channels of `stream` on the outputs from `output` on, in place of whatever fed them
+  remove,  ///< silences `channels` outputs, or else the whole route that feeds `output`
+  swap,    ///< gives the route that feeds `output` another source, with the same width and delay
+  delay,   ///< gives the route that feeds `output` another delay
+};
+
+/// Outputs and channels count from 0 here, and from 1 in every text for people.
+struct Edit {
+  Verb verb = Verb::add;
+  std::string receiver;
+  media::OutputId output = 0;
+  std::string stream;                         ///< add, swap
+  std::uint16_t first_channel = 0;            ///< add, swap
+  std::optional<std::uint16_t> channels;      ///< add (else the rest of the stream), remove
+  std::optional<std::int32_t> delay_samples;  ///< add (else the receiver's own), delay
+
+  bool operator==(const Edit&) const = default;
+};
+
+/// Edits, applied in order. Each receiver switches as soon as it can, unless they are to switch `together`.
+struct Patch {
+  std::vector<Edit> edits;
+  bool together = false;  ///< on one sample, as a scene does
+};
+
+/// Saves a whole patch for each receiver, in place of any scene of that name.
+struct SaveScene {
+  std::string name;
+  std::vector<std::string> receivers;       ///< if empty: those that `routes` names, or without `routes` all of them
+  std::optional<std::vector<Edit>> routes;  ///< additions to a blank patch; else the live patch is saved
+};
+
+/// Gives each of the scene's receivers exactly its saved patch, all on one sample.
+struct RecallScene {
+  std::string name;
+};
+
+struct DeleteScene {
+  std::string name;
+};
+
+using Action = std::variant<Patch, SaveScene, RecallScene, DeleteScene>;
+
+inline constexpr std::size_t kLongestName = 64;  ///< of a request's id, of `who` and of a scene
+inline constexpr std::size_t kMostEdits = 20'000;
+
+struct Request {
+  std::string id;   ///< chosen by the client, and the same in a retry, which then takes effect only once
+  std::string who;  ///< for the log
+  Action action;
+  std::optional<ShowTime> at;  ///< a patch or a recall switches together at this time, not at the earliest safe one
+  bool emergency = false;      ///< one network is enough: it ends as `unprotected`, never as `acknowledged`
+};
+
+/// All but `pending` are final, though a request that was `unavailable` is worth trying again.
+enum class Outcome : std::uint8_t {
+  pending,       ///< accepted, and may be playing already. It completes by itself
+  acknowledged,  ///< synced at the controller and at every receiver, and in force on red and on blue
+  unprotected,   ///< an emergency patch: synced in both places, and in force on at least one network
+  superseded,    ///< a later change overtook some of it before that was proved. The rest stands
+  refused,       ///< it changed nothing, except at any receivers that are listed with a version
+  unavailable,   ///< this controller does not lead, has not caught up, or cannot save. It did not take the request
+};
+
+constexpr std::string_view name(Outcome outcome) {
+  constexpr std::string_view kNames[] = {"pending",    "acknowledged", "unprotected",
+                                         "superseded", "refused",      "unavailable"};
+  return kNames[static_cast<int>(outcome)];
+}
+
+enum class Refusal : std::uint8_t { none, invalid, unknown_name, overload, id_reused };
+
+/// Orders one receiver's tables: a later one is greater. Zero is the show file's.
+using Version = std::uint64_t;
+
+/// How a request stands at one of its receivers.
+struct Progress {
+  std::string receiver;
+  Outcome outcome = Outcome::pending;
+  std::string reason;                     ///< what it waits for, or why it was not acknowledged
+  Version version = 0;                    ///< of the table that took it in. Zero until there is one
+  std::optional<media::SampleTime> from;  ///< the stamp from which it is in force, if it changed anything
+  bool late = false;                      ///< a straggler: it switched after the others
+};
+
+struct Reply {
+  std::string id;
+  Outcome outcome = Outcome::pending;
+  Refusal refusal = Refusal::none;
+  std::string reason;                   ///< one line for people. Empty when acknowledged without stragglers
+  std::uint64_t order = 0;              ///< its place in the log. At each receiver, requests take effect in this order
+  std::optional<media::SampleTime> at;  ///< the stamp at which its receivers switch together
+  std::vector<Progress> receivers;
+};
+
+}  // namespace corvane::routing

@@ -1,0 +1,40 @@
+// What a device tells the controller about its health, once a second.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/time.hpp"
+#include "media/route.hpp"
+#include "timing/status.hpp"
+
+namespace corvane::routing {
+
+struct Health {
+  timing::ClockStatus clock;
+  PerLeg<bool> carrier;
+  std::vector<media::RouteStats> routes;
+};
+
+struct PoweredUp {};
+
+struct CarrierChanged {
+  Leg leg = Leg::red;
+  bool up = false;
+};
+
+/// So many incidents did not fit in the device's buffer while no controller took them.
+struct IncidentsLost {
+  std::uint64_t count = 0;
+};
+
+/// Something that the show's log should have. A device keeps each until a controller has taken it.
+struct Incident {
+  std::optional<ShowTime> at;  ///< empty while the device had no show time
+  std::variant<PoweredUp, timing::ClockStatus, CarrierChanged, media::Gap, IncidentsLost> what;
+};
+
+}  // namespace corvane::routing
