@@ -1,0 +1,104 @@
+#include "nodes/host_stack.hpp"
+
+#include "base/assert.hpp"
+#include "wire/arp.hpp"
+
+namespace corvane::nodes {
+
+using platform::Discard;
+
+HostStack::HostStack(const PerLeg<wire::Ipv4>& addresses, const platform::Platform& platform, platform::Ports& ports)
+    : clock_(platform.clock),
+      reporter_(platform.reporter),
+      ports_(ports),
+      interfaces_{{addresses.red, {port_of(Leg::red), *this}}, {addresses.blue, {port_of(Leg::blue), *this}}} {}
+
+void HostStack::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
+  const Leg leg = leg_of(port);
+  const auto frame = wire::parse_frame(bytes);
+  if (!frame) return reporter_.discarded(port, Discard::malformed);
+  if (frame->content == wire::Content::udp && accepts(interfaces_[leg], frame->datagram)) {
+    return host_->on_datagram(leg, frame->datagram, arrived);
+  }
+  if (frame->content == wire::Content::igmp) return on_igmp(leg, frame->datagram.payload);
+  if (frame->content == wire::Content::arp) return on_arp(leg, frame->datagram.payload);
+  reporter_.discarded(port, Discard::unwanted);
+}
+
+bool HostStack::accepts(const Interface& interface, const wire::Datagram& datagram) const {
+  const auto [destination, udp_port] = datagram.destination;
+  if (!destination.is_multicast()) return destination == interface.address && listening_.contains(udp_port);
+  return interface.joins.contains({wire::Membership{destination, datagram.source.address}.key(), udp_port}) ||
+         interface.joins.contains({wire::Membership{destination, {}}.key(), udp_port});
+}
+
+void HostStack::on_igmp(Leg leg, Bytes payload) {
+  using Kind = wire::IgmpMessage::Kind;
+  const auto message = wire::IgmpMessage::parse(payload);
+  if (!message) return reporter_.discarded(port_of(leg), Discard::malformed);
+  if (message->kind() == Kind::report || message->kind() == Kind::other) {
+    return reporter_.discarded(port_of(leg), Discard::unwanted);
+  }
+  interfaces_[leg].subscriber.on_query(*message);
+}
+
+void HostStack::on_arp(Leg leg, Bytes payload) {
+  const auto request = wire::parse_arp_request(payload);
+  if (!request || request->target != interfaces_[leg].address) {
+    return reporter_.discarded(port_of(leg), Discard::unwanted);
+  }
+  wire::FrameBuffer buffer;
+  ports_.send(port_of(leg), wire::build_arp_reply_frame(buffer, *request), platform::kNoStamp);
+}
+
+void HostStack::on_departure(PortId port, platform::StampTag tag, LocalTime departed) {
+  host_->on_departure(leg_of(port), tag, departed);
+}
+
+void HostStack::on_carrier(PortId port, bool up) {
+  interfaces_[leg_of(port)].subscriber.on_carrier(up);
+  host_->on_carrier(leg_of(port), up);
+}
+
+LocalTime HostStack::run() {
+  LocalTime next = host_->run();
+  const LocalTime now = clock_.now();
+  for (const Leg leg : kLegs) {
+    fabric::Subscriber& subscriber = interfaces_[leg].subscriber;
+    if (now >= subscriber.due()) subscriber.run(now);
+    next = std::min(next, subscriber.due());
+  }
+  return next;
+}
+
+void HostStack::send(Leg leg, const wire::Datagram& datagram, platform::StampTag tag) {
+  wire::Datagram addressed = datagram;
+  addressed.source.address = interfaces_[leg].address;
+  wire::FrameBuffer buffer;
+  ports_.send(port_of(leg), wire::build_udp_frame(buffer, addressed), tag);
+}
+
+void HostStack::join(Leg leg, wire::Endpoint group, wire::Ipv4 source) {
+  const wire::Membership membership{group.address, source};
+  ++interfaces_[leg].joins[{membership.key(), group.port}];
+  interfaces_[leg].subscriber.set(membership, true);
+}
+
+void HostStack::leave(Leg leg, wire::Endpoint group, wire::Ipv4 source) {
+  const wire::Membership membership{group.address, source};
+  auto& joins = interfaces_[leg].joins;
+  const auto found = joins.find({membership.key(), group.port});
+  CORVANE_ASSERT(found != joins.end());
+  if (--found->second != 0) return;
+  joins.erase(found);
+  const auto on_another_port = [&](const auto& join) { return join.first.first == membership.key(); };
+  interfaces_[leg].subscriber.set(membership, std::any_of(joins.begin(), joins.end(), on_another_port));
+}
+
+void HostStack::send_igmp(PortId port, wire::Ipv4 destination, Bytes message) {
+  wire::FrameBuffer buffer;
+  const wire::Ipv4 source = interfaces_[leg_of(port)].address;
+  ports_.send(port, wire::build_igmp_frame(buffer, source, destination, message), platform::kNoStamp);
+}
+
+}  // namespace corvane::nodes

@@ -1,0 +1,94 @@
+#include "nodes/switch.hpp"
+
+#include "base/assert.hpp"
+
+namespace corvane::nodes {
+namespace {
+
+using platform::Discard;
+
+/// 224.0.0.x is never joined by IGMP, so a snooping switch floods it (RFC 4541 §2.1.2).
+bool is_snooped(wire::Ipv4 destination) { return destination.is_multicast() && destination.bits >> 8 != 0xe0'0000; }
+
+}  // namespace
+
+Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, platform::Ports& ports)
+    : address_(config.address),
+      clock_(platform.clock),
+      reporter_(platform.reporter),
+      ports_(ports),
+      carrier_(config.ports.size()),
+      multicast_(config.ports, platform.entropy, *this),
+      timekeeper_(config.timing, platform, *this) {
+  CORVANE_ASSERT(config.ports.size() == ports.count());
+}
+
+void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
+  const auto frame = wire::parse_frame(bytes);
+  if (!frame) return reporter_.discarded(port, Discard::malformed);
+  if (frame->content == wire::Content::foreign) return reporter_.discarded(port, Discard::unwanted);
+  if (frame->content == wire::Content::igmp) return on_igmp(port, *frame);
+  if (Timekeeper::wants(frame->datagram)) return on_timing(port, *frame, arrived);
+  if (is_snooped(frame->datagram.destination.address)) return forward_multicast(port, *frame, bytes);
+  forward_by_station(port, *frame, bytes);
+}
+
+// A boundary clock ends PTP at each port. This is the only place where the switch treats PTP unlike other traffic.
+void Switch::on_timing(PortId port, const wire::Frame& frame, LocalTime arrived) {
+  stations_.learn(frame.source, port);
+  timekeeper_.on_datagram(port, frame.datagram, arrived);
+}
+
+void Switch::on_igmp(PortId port, const wire::Frame& frame) {
+  const auto message = wire::IgmpMessage::parse(frame.datagram.payload);
+  if (!message) return reporter_.discarded(port, Discard::malformed);
+  stations_.learn(frame.source, port);
+  if (!multicast_.on_igmp(port, *message, clock_.now())) reporter_.discarded(port, Discard::unwanted);
+}
+
+void Switch::forward_multicast(PortId ingress, const wire::Frame& frame, Bytes bytes) {
+  const wire::Membership packet{frame.datagram.destination.address, frame.datagram.source.address};
+  const auto send = [&](PortId port) { ports_.send(port, bytes, platform::kNoStamp); };
+  if (!multicast_.forward(ingress, packet, send)) reporter_.discarded(ingress, Discard::unwanted);
+}
+
+// Flooding what it has not learned is what lets unicast cross a switch from the moment that it restarts.
+void Switch::forward_by_station(PortId ingress, const wire::Frame& frame, Bytes bytes) {
+  stations_.learn(frame.source, ingress);
+  if (const auto known = stations_.port_of(frame.destination)) {
+    if (*known == ingress) return reporter_.discarded(ingress, Discard::unwanted);
+    return ports_.send(*known, bytes, platform::kNoStamp);
+  }
+  for (PortId port = 0; port < carrier_.size(); ++port) {
+    if (port != ingress && carrier_[port]) ports_.send(port, bytes, platform::kNoStamp);
+  }
+}
+
+void Switch::on_departure(PortId port, platform::StampTag tag, LocalTime departed) {
+  timekeeper_.on_departure(port, tag, departed);
+}
+
+void Switch::on_carrier(PortId port, bool up) {
+  carrier_[port] = up;
+  multicast_.on_carrier(port, up, clock_.now());
+  timekeeper_.on_carrier(port, up);
+}
+
+LocalTime Switch::run() {
+  const LocalTime timing_due = timekeeper_.run();
+  return std::min(timing_due, multicast_.run(clock_.now()));
+}
+
+void Switch::send_timing(PortId port, const wire::Datagram& datagram, platform::StampTag tag) {
+  wire::Datagram addressed = datagram;
+  addressed.source.address = address_;
+  wire::FrameBuffer buffer;
+  ports_.send(port, wire::build_udp_frame(buffer, addressed), tag);
+}
+
+void Switch::send_igmp(PortId port, wire::Ipv4 destination, Bytes message) {
+  wire::FrameBuffer buffer;
+  ports_.send(port, wire::build_igmp_frame(buffer, address_, destination, message), platform::kNoStamp);
+}
+
+}  // namespace corvane::nodes

@@ -1,0 +1,49 @@
+// A switch: forwards frames to the ports that want them, and is a boundary clock. Its ports do the queueing.
+#pragma once
+
+#include <vector>
+
+#include "fabric/multicast.hpp"
+#include "fabric/stations.hpp"
+#include "nodes/timekeeper.hpp"
+#include "platform/platform.hpp"
+#include "platform/ports.hpp"
+#include "wire/frame.hpp"
+
+namespace corvane::nodes {
+
+struct SwitchConfig {
+  wire::Ipv4 address;  ///< the source of its own PTP and IGMP
+  std::vector<fabric::PortKind> ports;
+  timing::Settings timing;
+};
+
+class Switch final : public platform::Node, private TimingPorts, private fabric::IgmpPorts {
+ public:
+  Switch(const SwitchConfig& config, const platform::Platform& platform, platform::Ports& ports);
+
+  void on_frame(PortId port, Bytes bytes, LocalTime arrived) override;
+  void on_departure(PortId port, platform::StampTag tag, LocalTime departed) override;
+  void on_carrier(PortId port, bool up) override;
+  LocalTime run() override;
+
+ private:
+  void on_timing(PortId port, const wire::Frame& frame, LocalTime arrived);
+  void on_igmp(PortId port, const wire::Frame& frame);
+  void forward_multicast(PortId ingress, const wire::Frame& frame, Bytes bytes);
+  void forward_by_station(PortId ingress, const wire::Frame& frame, Bytes bytes);
+
+  void send_timing(PortId port, const wire::Datagram& datagram, platform::StampTag tag) override;
+  void send_igmp(PortId port, wire::Ipv4 destination, Bytes message) override;
+
+  wire::Ipv4 address_;
+  platform::Clock& clock_;
+  platform::Reporter& reporter_;
+  platform::Ports& ports_;
+  std::vector<bool> carrier_;
+  fabric::Stations stations_;
+  fabric::Multicast multicast_;
+  Timekeeper timekeeper_;
+};
+
+}  // namespace corvane::nodes

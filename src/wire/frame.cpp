@@ -1,0 +1,139 @@
+#include "wire/frame.hpp"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/assert.hpp"
+#include "wire/checksum.hpp"
+
+namespace corvane::wire {
+namespace {
+
+constexpr std::size_t kIpHeaderSize = 20;
+constexpr std::size_t kUdpHeaderSize = 8;
+constexpr std::uint8_t kProtocolIgmp = 2;
+constexpr std::uint8_t kProtocolUdp = 17;
+constexpr std::uint16_t kDontFragment = 0x4000;
+constexpr std::uint16_t kFragmentBits = 0x3fff;
+constexpr std::uint8_t kRouterAlert[] = {0x94, 4, 0, 0};
+
+struct IpHeader {
+  Ipv4 source;
+  Ipv4 destination;
+  std::uint8_t dscp = 0;
+  std::uint8_t protocol = 0;
+  std::uint8_t time_to_live = 0;
+  Bytes options;
+};
+
+/// Writes the Ethernet and IP headers, and returns the space for `payload_size` bytes after them.
+MutableBytes begin_ip_frame(MutableBytes buffer, const IpHeader& header, std::size_t payload_size) {
+  const std::size_t header_size = kIpHeaderSize + header.options.size();
+  CORVANE_ASSERT(kEthernetHeaderSize + header_size + payload_size <= std::min(buffer.size(), kMaxFrameSize));
+  write_ethernet_header(buffer.data(), mac_of(header.destination), mac_of(header.source), kEtherTypeIpv4);
+
+  std::uint8_t* ip = buffer.data() + kEthernetHeaderSize;
+  ip[0] = static_cast<std::uint8_t>(0x40 | header_size / 4);
+  ip[1] = static_cast<std::uint8_t>(header.dscp << 2);
+  store_be<std::uint16_t>(ip + 2, header_size + payload_size);
+  store_be<std::uint32_t>(ip + 4, kDontFragment);
+  ip[8] = header.time_to_live;
+  ip[9] = header.protocol;
+  store_be<std::uint16_t>(ip + 10, 0);
+  store_be(ip + 12, header.source.bits);
+  store_be(ip + 16, header.destination.bits);
+  std::ranges::copy(header.options, ip + kIpHeaderSize);
+  store_be(ip + 10, internet_checksum({ip, header_size}));
+  return {ip + header_size, payload_size};
+}
+
+std::uint16_t udp_checksum(const Datagram& datagram, Bytes segment) {
+  return internet_checksum(segment, std::uint64_t{datagram.source.address.bits} + datagram.destination.address.bits +
+                                        kProtocolUdp + segment.size());
+}
+
+/// No checksum covers the Ethernet header. A guest's may hold anything, but one bit away from ours is damage.
+bool one_bit_apart(std::uint64_t found, std::uint64_t expected) { return std::has_single_bit(found ^ expected); }
+
+bool open_udp(Datagram& datagram) {
+  const Bytes segment = datagram.payload;
+  if (segment.size() < kUdpHeaderSize || load_be<std::uint16_t>(&segment[4]) != segment.size()) return false;
+  const bool has_checksum = load_be<std::uint16_t>(&segment[6]) != 0;
+  if (has_checksum && udp_checksum(datagram, segment) != 0) return false;
+  datagram.source.port = load_be<std::uint16_t>(&segment[0]);
+  datagram.destination.port = load_be<std::uint16_t>(&segment[2]);
+  datagram.payload = segment.subspan(kUdpHeaderSize);
+  return true;
+}
+
+bool open_ip(Frame& frame) {
+  Datagram& datagram = frame.datagram;
+  const Bytes packet = datagram.payload;
+  if (packet.size() < kIpHeaderSize || packet[0] >> 4 != 4) return false;
+  const std::size_t header_size = (packet[0] & 0xf) * std::size_t{4};
+  const std::size_t size = load_be<std::uint16_t>(&packet[2]);
+  if (header_size < kIpHeaderSize || size < header_size || size > packet.size()) return false;
+  if (internet_checksum(packet.first(header_size)) != 0) return false;
+
+  datagram.dscp = packet[1] >> 2;
+  datagram.source.address = {load_be<std::uint32_t>(&packet[12])};
+  datagram.destination.address = {load_be<std::uint32_t>(&packet[16])};
+  datagram.payload = packet.subspan(header_size, size - header_size);
+  if (one_bit_apart(frame.source.bits, mac_of(datagram.source.address).bits)) return false;
+  if (one_bit_apart(frame.destination.bits, mac_of(datagram.destination.address).bits)) return false;
+
+  const bool whole = (load_be<std::uint16_t>(&packet[6]) & kFragmentBits) == 0;
+  if (whole && packet[9] == kProtocolUdp) {
+    frame.content = Content::udp;
+    return open_udp(datagram);
+  }
+  if (whole && packet[9] == kProtocolIgmp) {
+    frame.content = Content::igmp;
+    return internet_checksum(datagram.payload) == 0;
+  }
+  frame.content = Content::other_ip;
+  return true;
+}
+
+bool open_ethernet(Bytes bytes, Frame& frame) {
+  if (bytes.size() < kEthernetHeaderSize || bytes.size() > kMaxFrameSize) return false;
+  frame.destination = {load_be<std::uint64_t, 6>(&bytes[0])};
+  frame.source = {load_be<std::uint64_t, 6>(&bytes[6])};
+  frame.datagram.payload = bytes.subspan(kEthernetHeaderSize);
+  if (frame.source.is_group()) return false;
+
+  const auto ether_type = load_be<std::uint16_t>(&bytes[12]);
+  if (ether_type == kEtherTypeIpv4) return open_ip(frame);
+  frame.content = ether_type == kEtherTypeArp ? Content::arp : Content::foreign;
+  return !one_bit_apart(ether_type, kEtherTypeIpv4);
+}
+
+}  // namespace
+
+std::optional<Frame> parse_frame(Bytes frame) {
+  std::optional<Frame> parsed(std::in_place);
+  if (!open_ethernet(frame, *parsed)) parsed.reset();
+  return parsed;
+}
+
+Bytes build_udp_frame(MutableBytes buffer, const Datagram& datagram) {
+  const IpHeader header{datagram.source.address, datagram.destination.address, datagram.dscp, kProtocolUdp, 32};
+  const MutableBytes segment = begin_ip_frame(buffer, header, kUdpHeaderSize + datagram.payload.size());
+  store_be(&segment[0], datagram.source.port);
+  store_be(&segment[2], datagram.destination.port);
+  store_be<std::uint16_t>(&segment[4], segment.size());
+  store_be<std::uint16_t>(&segment[6], 0);
+  std::ranges::copy(datagram.payload, segment.data() + kUdpHeaderSize);
+  const std::uint16_t checksum = udp_checksum(datagram, segment);
+  store_be<std::uint16_t>(&segment[6], checksum == 0 ? 0xffff : checksum);  // zero would mean "none" (RFC 768)
+  return {buffer.data(), segment.data() + segment.size()};
+}
+
+Bytes build_igmp_frame(MutableBytes buffer, Ipv4 source, Ipv4 destination, Bytes message) {
+  const IpHeader header{source, destination, dscp_of(Traffic::control), kProtocolIgmp, 1, kRouterAlert};
+  const MutableBytes space = begin_ip_frame(buffer, header, message.size());
+  std::ranges::copy(message, space.data());
+  return {buffer.data(), space.data() + space.size()};
+}
+
+}  // namespace corvane::wire

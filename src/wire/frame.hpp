@@ -1,0 +1,39 @@
+// Ethernet frames that carry IPv4: building them, and checking and opening those that arrive.
+#pragma once
+
+#include <optional>
+
+#include "wire/datagram.hpp"
+#include "wire/ethernet.hpp"
+
+namespace corvane::wire {
+
+/// Ethernet, IPv4 without options, and UDP.
+inline constexpr std::size_t kUdpFrameOverhead = 42;
+
+enum class Content : std::uint8_t {
+  udp,
+  igmp,
+  arp,
+  other_ip,  ///< another protocol, or a fragment
+  foreign,   ///< neither IPv4 nor ARP
+};
+
+struct Frame {
+  Mac destination;
+  Mac source;
+  Content content = Content::foreign;
+  Datagram datagram;  ///< addresses only for IP, ports only for UDP; the payload is whatever follows the headers
+};
+
+/// Nothing when the frame is malformed. The checksums stand in for the frame check sequence: together with a look at
+/// the Ethernet header, they catch any one flipped bit in a frame built here.
+std::optional<Frame> parse_frame(Bytes frame);
+
+/// The builders return the part of `buffer` that they filled. The Ethernet addresses follow from the IP addresses.
+Bytes build_udp_frame(MutableBytes buffer, const Datagram& datagram);
+
+/// With a time to live of 1 and the router alert option (RFC 3376 §4).
+Bytes build_igmp_frame(MutableBytes buffer, Ipv4 source, Ipv4 destination, Bytes message);
+
+}  // namespace corvane::wire
