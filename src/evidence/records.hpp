@@ -51,7 +51,8 @@ struct Played {
   std::uint32_t samples = 0;
   media::SampleTime stamp;
   media::SampleTime fire;
-  Duration ready{};  ///< from the first sample's capture to the hand-over
+  Duration ready{};          ///< from the first sample's capture to the hand-over; of a run, the longest
+  bool singled_out = false;  ///< set by the writer: `ready` is in no ReadyTally, as these packets may not be owed
 };
 
 /// Packets of pictures handed to a display. Each picture is shown `fire - stamp` after its own stamp.
@@ -86,7 +87,8 @@ struct Harmed {
   StreamId stream = 0;
   std::uint32_t rtp_timestamp = 0;
   std::uint16_t position = 0;  ///< within a video frame
-  Duration delay{};
+  Duration delay{};            ///< of a run, the least
+  std::uint32_t packets = 1;
 };
 
 /// Totals since power-up, once a second while they change.
@@ -140,9 +142,22 @@ struct FaultEnded {
   FaultId id = 0;
 };
 
-using Fact =
-    std::variant<Boot, End, ClockReading, Captured, Played, Shown, Tapped, Harmed, PortCounters, timing::ClockStatus,
-                 media::Gap, media::RouteStats, RouteStarted, RouteStopped, LinkFaultBegan, NodeFaultBegan, FaultEnded>;
+// ---- Added by the writer
+
+/// Audio packets that were ready in `ready`, or in up to 1.6% less.
+struct ReadyTally {
+  Duration ready{};
+  std::uint64_t packets = 0;
+};
+
+/// A file's last line, which shows that none before it has been lost.
+struct Sealed {
+  std::uint64_t lines = 0;
+};
+
+using Fact = std::variant<Boot, End, ClockReading, Captured, Played, Shown, Tapped, Harmed, PortCounters,
+                          timing::ClockStatus, media::Gap, media::RouteStats, RouteStarted, RouteStopped,
+                          LinkFaultBegan, NodeFaultBegan, FaultEnded, ReadyTally, Sealed>;
 
 struct Record {
   TrueTime at;

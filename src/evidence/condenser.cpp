@@ -1,0 +1,181 @@
+#include "evidence/condenser.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace corvane::evidence {
+namespace {
+
+constexpr Duration kReportInterval = 16s;
+constexpr Duration kTallyInterval = 64s;
+
+/// A little under the second at which nodes repeat themselves, so that none of those is skipped.
+constexpr Duration kStatusInterval = 900ms;
+
+/// Delays, and the readiness of packets that are singled out, share a run while they share one of these bands.
+constexpr Duration kBand = 50us;
+static_assert(kPromisedSkew % kBand == 0ns, "no run may straddle the promise's limit");
+
+bool same_band(Duration a, Duration b) { return (a - 1ns) / kBand == (b - 1ns) / kBand; }
+
+// Each extend() adds `next` to `run` if it carries straight on from it.
+
+bool extend(Captured& run, const Captured& next) {
+  if (next.first != run.first + run.packets) return false;
+  run.packets += next.packets;
+  return true;
+}
+
+bool extend(Played& run, const Played& next) {
+  const bool alike = next.stream == run.stream && next.channels == run.channels &&
+                     next.first_channel == run.first_channel && next.outcome == run.outcome &&
+                     next.unlocked == run.unlocked && next.singled_out == run.singled_out &&
+                     (!run.singled_out || same_band(run.ready, next.ready));
+  if (!alike || next.stamp != run.stamp + run.samples || next.fire != run.fire + run.samples) return false;
+  run.samples += next.samples;
+  run.ready = std::max(run.ready, next.ready);
+  return true;
+}
+
+bool extend(Shown& run, const Shown& next) {
+  const bool alike = next.stream == run.stream && next.outcome == run.outcome && next.unlocked == run.unlocked;
+  if (!alike || next.first != run.first + run.packets || next.fire - next.stamp != run.fire - run.stamp) return false;
+  run.packets += next.packets;
+  return true;
+}
+
+template <class T>
+T& grown_to(std::vector<T>& list, std::size_t index) {
+  if (index >= list.size()) list.resize(index + 1);
+  return list[index];
+}
+
+TrueTime next_multiple(TrueTime now, Duration interval) { return now + (interval - (now - TrueTime{}) % interval); }
+
+}  // namespace
+
+void Condenser::write(const Record& record) {
+  // What is held is dated by the record before this one, so a pause or a power cut cannot make a run look longer.
+  if (record.at >= runs_due_) flush_what_is_due(record.at);
+  if (std::holds_alternative<End>(record.fact)) flush();
+  if (std::holds_alternative<Boot>(record.fact)) {
+    flush();
+    captured_.clear();
+    played_.clear();
+    shown_.clear();
+    status_.reset();
+  }
+  now_ = std::max(now_, record.at);
+  std::visit([this](const auto& fact) { take(fact); }, record.fact);
+}
+
+template <class Kind>
+void Condenser::add(Run<Kind>& run, const Kind& next) {
+  if (run.open && extend(*run.open, next)) return;
+  close(run);
+  run.open = next;
+  if (!std::exchange(run.begun, true)) close(run);
+}
+
+template <class Kind>
+void Condenser::close(Run<Kind>& run) {
+  if (run.open) pass(*run.open);
+  run.open.reset();
+}
+
+void Condenser::take(const Captured& captured) { add(captured_[captured.stream], captured); }
+
+void Condenser::take(const Played& played) {
+  Played next = played;
+  next.singled_out = !tally(played);
+  add(grown_to(played_, played.output), next);
+}
+
+void Condenser::take(const Shown& shown) { add(grown_to(shown_, shown.output), shown); }
+
+// A packet in doubt may still be tallied when one beyond doubt was as slow: it cannot then be the maximum.
+bool Condenser::tally(const Played& played) {
+  if (played.outcome == Outcome::late) return false;
+  if (played.ready > slowest_undoubted_) {
+    if (doubt_.covers(now_)) return false;
+    slowest_undoubted_ = played.ready;
+  }
+  ready_.add(played.ready);
+  return true;
+}
+
+void Condenser::take(const Harmed& harmed) {
+  const std::uint64_t key =
+      std::uint64_t{harmed.stream} << 32 | std::uint64_t{harmed.port} << 8 | static_cast<std::uint8_t>(harmed.harm);
+  const auto [entry, fresh] = harmed_.try_emplace(key, harmed);
+  if (fresh) return;
+  Harmed& run = entry->second;
+  if (continues(run, harmed)) {
+    run.packets += harmed.packets;
+    run.delay = std::min(run.delay, harmed.delay);
+  } else {
+    pass(run);
+    run = harmed;
+  }
+}
+
+bool Condenser::continues(const Harmed& run, const Harmed& next) const {
+  if (run.stream >= show_.streams.size() || !same_band(run.delay, next.delay)) return false;
+  if (const auto* audio = std::get_if<media::AudioFormat>(&show_.streams[run.stream].media.format)) {
+    return next.rtp_timestamp == run.rtp_timestamp + run.packets * audio->samples_per_packet;
+  }
+  return next.rtp_timestamp == run.rtp_timestamp && next.position == run.position + run.packets;
+}
+
+void Condenser::take(const timing::ClockStatus& status) {
+  if (status_) status_->bound = status.bound;
+  if (status_ == status && now_ - status_at_ < kStatusInterval) return;
+  status_ = status;
+  status_at_ = now_;
+  pass(status);
+}
+
+void Condenser::take(const media::RouteStats& stats) {
+  media::RouteStats& held = stats_.try_emplace(stats.output, stats).first->second;
+  const media::RouteStats before = std::exchange(held, stats);
+  if (before.stream != stats.stream || before.played > stats.played) return pass(before);  // another route's last
+  held.margin = std::min(before.margin, stats.margin);
+  if (abs(before.skew) > abs(stats.skew)) held.skew = before.skew;
+}
+
+void Condenser::flush() {
+  flush_runs();
+  flush_reports();
+  flush_tallies();
+}
+
+void Condenser::flush_what_is_due(TrueTime now) {
+  flush_runs();
+  if (now >= reports_due_) flush_reports();
+  if (now >= tallies_due_) flush_tallies();
+  runs_due_ = next_multiple(now, kLongestRun);
+  reports_due_ = next_multiple(now, kReportInterval);
+  tallies_due_ = next_multiple(now, kTallyInterval);
+}
+
+void Condenser::flush_runs() {
+  for (auto& [stream, run] : captured_) close(run);
+  for (auto& run : played_) close(run);
+  for (auto& run : shown_) close(run);
+  for (const auto& [key, run] : std::map(harmed_.begin(), harmed_.end())) pass(run);
+  harmed_.clear();
+}
+
+void Condenser::flush_reports() {
+  for (const auto& [port, counters] : std::exchange(counters_, {})) pass(counters);
+  for (const auto& [output, stats] : std::exchange(stats_, {})) pass(stats);
+}
+
+void Condenser::flush_tallies() {
+  for (const ReadyTally& bucket : ready_.buckets()) {
+    if (bucket.packets > 0) pass(bucket);
+  }
+  ready_.clear();
+}
+
+}  // namespace corvane::evidence

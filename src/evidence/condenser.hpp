@@ -1,0 +1,79 @@
+// Makes a node's thousands of records a second into a few lines: packets become runs, and reports are thinned.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "evidence/doubt.hpp"
+#include "evidence/histogram.hpp"
+#include "evidence/records.hpp"
+#include "show/show.hpp"
+
+namespace corvane::evidence {
+
+/// A run is dated when it is closed, which is no later than this after its first packet.
+inline constexpr Duration kLongestRun = 4s;
+
+class Condenser final : public Sink {
+ public:
+  Condenser(const show::Show& show, const Doubt& doubt, Sink& next) : show_(show), doubt_(doubt), next_(next) {}
+
+  void write(const Record& record) override;
+
+  /// Passes on everything that is held back.
+  void flush();
+
+ private:
+  /// The first packet of all is passed on alone, so that its line dates the start.
+  template <class Kind>
+  struct Run {
+    std::optional<Kind> open;
+    bool begun = false;
+  };
+
+  void take(const Captured& captured);
+  void take(const Played& played);
+  void take(const Shown& shown);
+  void take(const Tapped&) {}
+  void take(const Harmed& harmed);
+  void take(const timing::ClockStatus& status);
+  void take(const PortCounters& counters) { counters_[counters.port] = counters; }
+  void take(const media::RouteStats& stats);
+  void take(const auto& fact) { pass(fact); }
+
+  template <class Kind>
+  void add(Run<Kind>& run, const Kind& next);
+  template <class Kind>
+  void close(Run<Kind>& run);
+
+  bool tally(const Played& played);
+  bool continues(const Harmed& run, const Harmed& next) const;
+  void flush_what_is_due(TrueTime now);
+  void flush_runs();
+  void flush_reports();
+  void flush_tallies();
+  void pass(const Fact& fact) { next_.write({now_, fact}); }
+
+  const show::Show& show_;
+  const Doubt& doubt_;
+  Sink& next_;
+  TrueTime now_;
+  TrueTime runs_due_;
+  TrueTime reports_due_;
+  TrueTime tallies_due_;
+
+  std::map<StreamId, Run<Captured>> captured_;
+  std::vector<Run<Played>> played_;                   ///< by output
+  std::vector<Run<Shown>> shown_;                     ///< by output
+  std::unordered_map<std::uint64_t, Harmed> harmed_;  ///< by port, harm and stream
+  std::map<PortId, PortCounters> counters_;
+  std::map<media::OutputId, media::RouteStats> stats_;
+  std::optional<timing::ClockStatus> status_;
+  TrueTime status_at_;
+  Histogram ready_;
+  Duration slowest_undoubted_{};
+};
+
+}  // namespace corvane::evidence

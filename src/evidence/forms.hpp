@@ -1,0 +1,77 @@
+// The form of each record on disk: its word, then its fields in order. A new kind needs one line here.
+#pragma once
+
+#include <array>
+#include <string_view>
+#include <tuple>
+
+#include "evidence/records.hpp"
+
+namespace corvane::evidence {
+
+/// A part of a record has an empty word.
+template <class... Fields>
+struct Form {
+  constexpr explicit Form(std::string_view its_word, Fields&... its_fields) : word(its_word), fields(its_fields...) {}
+
+  std::string_view word;
+  std::tuple<Fields&...> fields;
+};
+
+// clang-format off
+inline auto form(Boot&)                  { return Form("boot"); }
+inline auto form(End&)                   { return Form("end"); }
+inline auto form(ClockReading& r)        { return Form("clock", r.reading.ns); }
+inline auto form(Captured& r)            { return Form("captured", r.stream, r.first, r.packets); }
+inline auto form(Played& r)              { return Form("played", r.output, r.channels, r.stream, r.first_channel, r.outcome,
+                                                       r.unlocked, r.samples, r.stamp.n, r.fire.n, r.ready, r.singled_out); }
+inline auto form(Shown& r)               { return Form("shown", r.output, r.stream, r.outcome, r.unlocked, r.first,
+                                                       r.packets, r.stamp.n, r.fire.n); }
+inline auto form(Tapped&)                { return Form("tapped"); }  // never written: it goes to listen/
+inline auto form(Harmed& r)              { return Form("harmed", r.port, r.harm, r.stream, r.rtp_timestamp, r.position,
+                                                       r.packets, r.delay); }
+inline auto form(PortCounters& r)        { return Form("port", r.port, r.carrier, r.frames_in, r.frames_out, r.bytes_out,
+                                                       r.overflowed, r.no_carrier, r.malformed, r.unwanted); }
+inline auto form(timing::ClockStatus& r) { return Form("status", r.state, r.reason, r.bound, r.grandmaster, r.source,
+                                                       r.steps_removed); }
+inline auto form(media::Gap& r)          { return Form("gap", r.output, r.stream, r.first, r.packets, r.cause); }
+inline auto form(media::LegStats& r)     { return Form("", r.received, r.lost, r.late, r.duplicates); }
+inline auto form(media::RouteStats& r)   { return Form("stats", r.output, r.stream, r.legs.red, r.legs.blue, r.played,
+                                                       r.gaps, r.damaged_frames, r.skew, r.margin); }
+inline auto form(RouteStarted& r)        { return Form("started", r.output, r.channels, r.stream, r.first_channel,
+                                                       r.delay_samples, r.from.n); }
+inline auto form(RouteStopped& r)        { return Form("stopped", r.output, r.from.n); }
+inline auto form(LinkFaultBegan& r)      { return Form("link-fault", r.id, r.link, r.fault.direction, r.fault.traffic.bits,
+                                                       r.fault.impairment); }
+inline auto form(NodeFaultBegan& r)      { return Form("node-fault", r.id, r.node, r.fault); }
+inline auto form(FaultEnded& r)          { return Form("fault-ended", r.id); }
+inline auto form(ReadyTally& r)          { return Form("ready", r.ready, r.packets); }
+inline auto form(Sealed& r)              { return Form("sealed", r.lines); }
+
+inline auto form(show::Cut& r)           { return Form("cut", r.carrier_down); }
+inline auto form(show::Flap& r)          { return Form("flap", r.down, r.up, r.carrier_down); }
+inline auto form(show::RandomLoss& r)    { return Form("loss", r.share, r.burst); }
+inline auto form(show::PatternLoss& r)   { return Form("pattern", r.bits, r.length); }
+inline auto form(show::Delay& r)         { return Form("delay", r.from, r.to, r.ramp); }
+inline auto form(show::Jitter& r)        { return Form("jitter", r.most); }
+inline auto form(show::Duplicate& r)     { return Form("duplicate", r.share); }
+inline auto form(show::Replay& r)        { return Form("replay", r.after, r.share); }
+inline auto form(show::Corrupt& r)       { return Form("corrupt", r.share); }
+inline auto form(show::Flood& r)         { return Form("flood", r.load, r.burst_frames); }
+inline auto form(show::PowerOff&)        { return Form("power-off"); }
+inline auto form(show::PowerOn& r)       { return Form("power-on", r.disk, r.clock_error); }
+inline auto form(show::Freeze&)          { return Form("freeze"); }
+inline auto form(show::Heat& r)          { return Form("heat", r.ppm, r.ramp); }
+
+// The words of each enumeration, in its order. A value beyond them is written as its number.
+constexpr auto words(Outcome)            { return std::array{"intact", "wrong", "late"}; }
+constexpr auto words(Harm)               { return std::array{"dropped", "corrupted", "delayed", "flooded-out", "overflowed"}; }
+constexpr auto words(timing::LockState)  { return std::array{"unlocked", "holdover", "locked"}; }
+constexpr auto words(timing::Reason)     { return std::array{"in-step", "no-show-time", "no-source", "no-majority",
+                                                             "bound-too-wide", "slewing"}; }
+constexpr auto words(media::GapCause)    { return std::array{"lost", "late", "overrun", "muted"}; }
+constexpr auto words(show::Direction)    { return std::array{"down", "up"}; }
+constexpr auto words(show::DiskState)    { return std::array{"kept", "empty", "older"}; }
+// clang-format on
+
+}  // namespace corvane::evidence

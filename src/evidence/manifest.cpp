@@ -1,0 +1,130 @@
+#include "evidence/manifest.hpp"
+
+#include <algorithm>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+// Each part lists the members that are stored, once for both directions.
+namespace nlohmann {
+
+template <>
+struct adl_serializer<corvane::Duration> {
+  static void to_json(json& out, corvane::Duration span) { out = span.count(); }
+  static void from_json(const json& in, corvane::Duration& span) { span = corvane::Duration{in.get<std::int64_t>()}; }
+};
+
+template <>
+struct adl_serializer<corvane::ShowTime> {
+  static void to_json(json& out, corvane::ShowTime time) { out = time.ns; }
+  static void from_json(const json& in, corvane::ShowTime& time) { in.get_to(time.ns); }
+};
+
+template <class T>
+struct adl_serializer<std::optional<T>> {
+  static void to_json(json& out, const std::optional<T>& value) { out = value ? json(*value) : json(); }
+  static void from_json(const json& in, std::optional<T>& value) {
+    if (!in.is_null()) value = in.get<T>();
+  }
+};
+
+}  // namespace nlohmann
+
+namespace corvane {
+NLOHMANN_JSON_SERIALIZE_ENUM(Leg, {{Leg::red, "red"}, {Leg::blue, "blue"}})
+}
+
+namespace corvane::media {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(Pacing, {{Pacing::even, "even"}, {Pacing::burst, "burst"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AudioFormat, channels, samples_per_packet)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VideoFormat, width, height, rate_numerator, rate_denominator, pacing)
+
+}  // namespace corvane::media
+
+namespace corvane::show {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(Role, {{Role::device, "device"},
+                                    {Role::network_switch, "switch"},
+                                    {Role::grandmaster, "grandmaster"},
+                                    {Role::controller, "controller"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Node, name, role, network, zone, ports, mute_when_unlocked)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkEnd, node, port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Link, name, network, upper, lower, asymmetry, calibration)
+
+static void to_json(nlohmann::json& out, const Stream& stream) {
+  out = {{"name", stream.name}, {"sender", stream.sender}};
+  std::visit([&](const auto& format) { out["format"] = format; }, stream.media.format);
+}
+
+static void from_json(const nlohmann::json& in, Stream& stream) {
+  in.at("name").get_to(stream.name);
+  in.at("sender").get_to(stream.sender);
+  const nlohmann::json& format = in.at("format");
+  stream.media.format = format.contains("width") ? media::Format{format.get<media::VideoFormat>()}
+                                                 : media::Format{format.get<media::AudioFormat>()};
+}
+
+static void to_json(nlohmann::json& out, const Route& route) {
+  out = {{"receiver", route.receiver},       {"stream", route.media.stream.id},
+         {"output", route.media.output},     {"first_channel", route.media.first_channel},
+         {"channels", route.media.channels}, {"delay_samples", route.media.delay_samples}};
+}
+
+static void from_json(const nlohmann::json& in, Route& route) {
+  in.at("receiver").get_to(route.receiver);
+  in.at("stream").get_to(route.media.stream.id);
+  in.at("output").get_to(route.media.output);
+  in.at("first_channel").get_to(route.media.first_channel);
+  in.at("channels").get_to(route.media.channels);
+  in.at("delay_samples").get_to(route.media.delay_samples);
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Show, name, start, latency, nodes, links, streams, routes)
+
+}  // namespace corvane::show
+
+namespace corvane::evidence {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, duration, wall, processes, cores, memory_mib, host_stall)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, world, timestamps, scenario, seed, machines, show, measured)
+
+namespace {
+
+/// Fills in what is not stored twice. Throws when a number names nothing.
+void link_up(show::Show& show) {
+  for (StreamId id = 0; id < show.streams.size(); ++id) {
+    show.streams[id].media.id = id;
+    std::ignore = show.nodes.at(show.streams[id].sender);
+  }
+  for (show::Route& route : show.routes) {
+    route.media.stream = show.streams.at(route.media.stream.id).media;
+    std::ignore = show.nodes.at(route.receiver);
+  }
+  for (const show::Link& link : show.links) std::ignore = show.nodes.at(std::max(link.upper.node, link.lower.node));
+  for (const show::Node& node : show.nodes) {
+    for (const LinkId link : node.ports) std::ignore = show.links.at(link);
+  }
+}
+
+}  // namespace
+
+Result<> save(const Manifest& manifest, const std::filesystem::path& file) {
+  std::ofstream out(file);
+  out << nlohmann::json(manifest).dump(1) << std::endl;
+  if (!out) return fail("cannot write {}", file.string());
+  return {};
+}
+
+Result<Manifest> load_manifest(const std::filesystem::path& file) {
+  std::ifstream in(file);
+  if (!in) return fail("cannot read {}; name a folder that `corvane rehearse --out` made", file.string());
+  try {
+    auto manifest = nlohmann::json::parse(in).get<Manifest>();
+    link_up(manifest.show);
+    return manifest;
+  } catch (const std::exception& error) {
+    return fail("{} is damaged: {}", file.string(), error.what());
+  }
+}
+
+}  // namespace corvane::evidence

@@ -1,0 +1,93 @@
+#include "evidence/text_file.hpp"
+
+#include <cerrno>
+#include <cstring>
+#include <fstream>
+#include <utility>
+
+#include "evidence/line.hpp"
+
+namespace corvane::evidence {
+namespace {
+
+/// Small, because ten festivals have 6,000 files on the go.
+constexpr std::size_t kBufferBytes = 16 * 1024;
+
+}  // namespace
+
+void FileSink::write(const Record& record) {
+  append_line(buffer_, record);
+  ++lines_;
+  last_ = record.at;
+  if (buffer_.size() >= kBufferBytes - 256) flush();
+}
+
+Result<> FileSink::close() {
+  if (lines_ == 0) return {};
+  append_line(buffer_, {last_, Sealed{lines_}});
+  flush();
+  return outcome_;
+}
+
+void FileSink::flush() {
+  std::ofstream file(path_, std::ios::app | std::ios::binary);
+  file << buffer_ << std::flush;
+  if (!file && outcome_) outcome_ = fail("cannot write {}: {}", path_.string(), std::strerror(errno));
+  buffer_.clear();
+}
+
+std::optional<Record> FileReader::next_before(TrueTime limit) {
+  if (!ahead_) ahead_ = next();
+  if (!ahead_ || ahead_->at >= limit) return std::nullopt;
+  return std::exchange(ahead_, std::nullopt);
+}
+
+std::optional<Record> FileReader::next() {
+  while (const auto line = next_line()) {
+    const std::optional<Record> record = parse_line(*line);
+    ++lines_;
+    sealed_ = false;
+    if (!record) {
+      complain(fmt::format("line {} is not a record", lines_));
+    } else if (const auto* seal = std::get_if<Sealed>(&record->fact)) {
+      sealed_ = true;
+      if (seal->lines != lines_ - 1) complain(fmt::format("it had {} lines, and now has {}", seal->lines, lines_ - 1));
+    } else if (record->at < last_) {
+      complain(fmt::format("time runs backwards at line {}", lines_));
+    } else {
+      last_ = record->at;
+      if (!damage_) sound_until_ = last_;
+      return record;
+    }
+  }
+  if (!sealed_) complain(offset_ == 0 ? "it is missing" : fmt::format("it is cut short after line {}", lines_));
+  return std::nullopt;
+}
+
+std::optional<std::string_view> FileReader::next_line() {
+  std::size_t end = 0;
+  while ((end = buffer_.find('\n', consumed_)) == std::string::npos) {
+    if (!refill()) return std::nullopt;
+  }
+  const std::size_t begin = std::exchange(consumed_, end + 1);
+  return std::string_view(buffer_).substr(begin, end - begin);
+}
+
+bool FileReader::refill() {
+  if (ended_) return false;
+  buffer_.erase(0, std::exchange(consumed_, 0));
+  const std::size_t kept = buffer_.size();
+  buffer_.resize(kBufferBytes);
+  std::ifstream file(path_, std::ios::binary);
+  file.seekg(offset_).read(buffer_.data() + kept, static_cast<std::streamsize>(kBufferBytes - kept));
+  offset_ += file.gcount();
+  buffer_.resize(kept + static_cast<std::size_t>(file.gcount()));
+  ended_ = file.gcount() == 0;
+  return !ended_;
+}
+
+void FileReader::complain(std::string what) {
+  if (!damage_) damage_ = std::move(what);
+}
+
+}  // namespace corvane::evidence
