@@ -9,17 +9,15 @@
 #include "base/timeline.hpp"
 #include "media/receiver_actions.hpp"
 #include "media/route.hpp"
+#include "media/subscription.hpp"
 #include "wire/datagram.hpp"
 
 namespace corvane::media {
-
-class Subscription;
 
 /// prepare() and patch() allocate. Everything else is safe in real time.
 class Receiver {
  public:
   Receiver(Duration latency, ReceiverActions& actions);
-  ~Receiver();
 
   /// Joins the streams of `routes` ahead of a patch, and plays nothing. It replaces the last preparation.
   void prepare(std::span<const Route> routes);
@@ -34,7 +32,7 @@ class Receiver {
   /// Whether the last patch has taken hold: its stamp has come, and the routes that it removed have left their groups.
   bool patched() const;
 
-  /// Whether a sound packet of `stream` has arrived on `leg` at or after `since`.
+  /// Whether a packet of `stream` has arrived, sound and in time, on `leg` at or after `since`.
   bool arrived_since(StreamId stream, Leg leg, LocalTime since) const;
 
   /// Tells the time of this turn. Until the first call there is no show time, and nothing plays.
@@ -47,8 +45,34 @@ class Receiver {
   ShowTime run();
 
  private:
+  /// Finds a datagram's subscription.
+  struct Membership {
+    std::uint64_t key;
+    Subscription* subscription;
+  };
+
+  Subscription& subscribe(const Stream& stream);
+  Subscription* subscription_for(Leg leg, const wire::Datagram& datagram) const;
+  void index_memberships();
+  void leave_unused();
+  SampleTime earliest_patch(std::span<const Route> routes, SampleTime from) const;
+  void remove_all_but(std::span<const Route> routes, SampleTime from);
+  void add(const Route& route, SampleTime from);
+  ShowTime retire_stopped();
+  void sweep();
+
   Duration latency_;
   ReceiverActions& actions_;
+  std::optional<Timeline> clock_;
+  LocalTime local_now_;
+  ShowTime now_;
+  std::vector<Membership> memberships_;  ///< sorted
+  std::vector<std::unique_ptr<Subscription>> subscriptions_;
+  std::vector<SampleTime> silent_from_;  ///< for each output: when the routes that it has lost stop firing
+  SampleTime last_patch_;
+  bool retiring_ = false;
+  ShowTime next_sweep_;
+  ShowTime next_stats_;
 };
 
 }  // namespace corvane::media

@@ -57,6 +57,7 @@ struct LegStats {
   std::uint64_t lost = 0;
   std::uint64_t late = 0;
   std::uint64_t duplicates = 0;
+  std::uint64_t strays = 0;  ///< copies stamped too far from now to place
 };
 
 /// Counts run from the route's start. Skew and margin are the worst since the last report.

@@ -32,6 +32,10 @@ class Converters final : public platform::Converters {
   bool play(const media::Block& block) override;
 
  private:
+  bool is_intact(const media::Block& block) const;
+  void tap_audio(const media::Block& block, const media::AudioFormat& format, TrueTime at);
+  void tap_video(const media::Block& block, const media::VideoFormat& format, TrueTime at);
+
   const Sources& sources_;
   WordClock& clock_;
   evidence::Sink& evidence_;

@@ -1,25 +1,15 @@
-// What every stream of a show carries, as a function of its stamp: senders capture it and outputs are checked against
-// it.
+// What every stream of a show carries.
 #pragma once
 
 #include <memory>
 #include <vector>
 
-#include "base/bytes.hpp"
 #include "base/result.hpp"
 #include "media/cadence.hpp"
+#include "physics/source.hpp"
 #include "show/show.hpp"
 
 namespace corvane::physics {
-
-/// One stream's content.
-class Source {
- public:
-  virtual ~Source() = default;
-
-  /// Audio fills `content` from the sample `stamp` on; video fills it with the pixels of `packet`.
-  virtual void render(media::PacketNumber packet, media::SampleTime stamp, MutableBytes content) const = 0;
-};
 
 /// Read once at start-up and never changed, so one serves every node of a process.
 class Sources {

@@ -1,0 +1,54 @@
+#include "media/merge.hpp"
+
+#include <bit>
+#include <utility>
+
+namespace corvane::media {
+
+Merge::Merge(std::size_t packets)
+    : slots_(std::bit_ceil(packets)), mask_(static_cast<PacketNumber>(slots_.size()) - 1) {}
+
+std::optional<Gap> Merge::settle(PacketNumber end) {
+  constexpr Slot kNothingCame;
+  end = std::min<PacketNumber>(end, unsettled_ + std::numeric_limits<decltype(Gap::packets)>::max());
+
+  std::optional<Gap> gap;
+  while (unsettled_ < end) {
+    const Slot& slot = slot_of(unsettled_).packet == unsettled_ ? slot_of(unsettled_) : kNothingCame;
+    const std::optional<GapCause> cause = cause_of(slot);
+    if (gap && cause != gap->cause) break;
+
+    const auto packets = static_cast<std::uint32_t>(unsettled_ > newest_ ? end - unsettled_ : 1);
+    count(slot, packets);
+    (cause ? stats_.gaps : stats_.played) += packets;
+    if (cause) {
+      if (!gap) gap = Gap{.first = unsettled_, .cause = *cause};
+      gap->packets += packets;
+    }
+    unsettled_ += packets;
+  }
+  return gap;
+}
+
+RouteStats Merge::take_stats() {
+  RouteStats stats = stats_;
+  if (least_margin_ != Duration::max()) stats.margin = std::exchange(least_margin_, Duration::max());
+  stats_.skew = {};
+  return stats;
+}
+
+std::optional<GapCause> Merge::cause_of(const Slot& slot) {
+  if (!slot.in_time) return slot.seen ? GapCause::late : GapCause::lost;
+  if (slot.hand_over == HandOver::played) return std::nullopt;
+  return slot.hand_over == HandOver::muted ? GapCause::muted : GapCause::overrun;
+}
+
+void Merge::count(const Slot& slot, std::uint64_t packets) {
+  for (const Leg leg : kLegs) {
+    LegStats& counts = stats_.legs[leg];
+    (slot.in_time & bit(leg) ? counts.received : slot.seen & bit(leg) ? counts.late : counts.lost) += packets;
+  }
+  if (slot.seen) least_margin_ = std::min(least_margin_, Duration{slot.first_margin_ns});
+}
+
+}  // namespace corvane::media

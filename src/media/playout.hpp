@@ -1,0 +1,78 @@
+// One route from its first stamp to its last: it merges the copies, hands blocks over, and reports what was missed.
+#pragma once
+
+#include <optional>
+
+#include "media/cadence.hpp"
+#include "media/merge.hpp"
+#include "media/receiver_actions.hpp"
+#include "media/route.hpp"
+
+namespace corvane::media {
+
+/// How far a sender's clock may be ahead of the receiver's. Copies stamped further ahead are strays.
+inline constexpr Duration kMostEarly = 250ms;
+
+/// How long after its deadline a packet is settled. A copy that comes within this makes its gap late and not lost.
+inline constexpr Duration kSettleAfter = 50ms;
+
+/// A sound packet that has been placed in its stream.
+struct Copy {
+  Leg leg = Leg::red;
+  PacketNumber packet = 0;
+  SampleTime stamp;
+  Duration margin{};  ///< from its arrival to its deadline
+  Bytes content;
+};
+
+class Playout {
+ public:
+  /// It waits, silent and without counting, until begin().
+  Playout(const Route& route, Duration latency, SampleTime not_before, ReceiverActions& actions);
+
+  const Route& route() const { return route_; }
+  bool begun() const { return begun_; }
+  bool stopped() const { return until_.has_value(); }
+
+  /// Samples from a stamp until it fires on this route's outputs.
+  std::int64_t fire_offset() const { return cadence_.playout_offset(latency_) + route_.delay_samples; }
+
+  /// Its first stamp; until it has begun, the earliest that may be.
+  SampleTime from() const { return from_; }
+  void hold_until(SampleTime not_before) { from_ = std::max(from_, not_before); }
+
+  /// Plays from `from`, or from its earliest stamp if that is later.
+  void begin(SampleTime from);
+
+  /// Plays nothing stamped `from` or later. Returns when its outputs fall silent.
+  SampleTime stop(SampleTime from);
+
+  /// When a stopped route can get no more copies in time.
+  ShowTime last_deadline() const { return cadence_.deadline(end_ - 1, latency_); }
+
+  void offer(const Copy& copy);
+  void stray(Leg leg) { merge_.stray(leg); }
+
+  /// Reports the gaps whose deadlines are at or before `time`.
+  void settle(ShowTime time);
+  void report_stats();
+
+ private:
+  HandOver hand_over(const Copy& copy);
+  void settle_before(PacketNumber end);
+
+  PacketNumber first_ = std::numeric_limits<PacketNumber>::max();
+  PacketNumber end_ = std::numeric_limits<PacketNumber>::max();
+  SampleTime from_;
+  std::optional<SampleTime> until_;
+  bool begun_ = false;
+  Route route_;
+  Cadence cadence_;
+  Duration latency_;
+  ReceiverActions* actions_;
+  Merge merge_;
+  std::int64_t last_damaged_frame_ = -1;
+  std::uint64_t damaged_frames_ = 0;
+};
+
+}  // namespace corvane::media

@@ -1,0 +1,236 @@
+#include "media/receiver.hpp"
+
+#include <algorithm>
+
+namespace corvane::media {
+namespace {
+
+constexpr Duration kSweepInterval = 40ms;
+constexpr Duration kStatsInterval = 1s;
+static_assert(kSettleAfter + kSweepInterval < kGapNotice);
+
+constexpr std::uint64_t key_of(Leg leg, wire::Endpoint group) {
+  return std::uint64_t{group.address.bits} << 32 | std::uint64_t{group.port} << 1 | port_of(leg);
+}
+
+/// The first whole millisecond at or after `sample`, where every audio stream begins a packet.
+constexpr SampleTime whole_millisecond(SampleTime sample) {
+  constexpr std::int64_t kSamples = samples_in(1ms);
+  return {(sample.n + kSamples - 1) / kSamples * kSamples};
+}
+
+bool among(std::span<const Route> routes, const Route& route) { return std::ranges::count(routes, route) > 0; }
+
+bool plays(const Subscription& subscription, const Route& route) {
+  return std::ranges::any_of(subscription.playouts,
+                             [&](const Playout& playout) { return !playout.stopped() && playout.route() == route; });
+}
+
+bool is_changed_by(const Subscription& subscription, std::span<const Route> routes) {
+  const auto added = [&](const Route& route) {
+    return route.stream == subscription.stream && !plays(subscription, route);
+  };
+  const auto removed = [&](const Playout& playout) { return !playout.stopped() && !among(routes, playout.route()); };
+  return std::ranges::any_of(routes, added) || std::ranges::any_of(subscription.playouts, removed);
+}
+
+}  // namespace
+
+Receiver::Receiver(Duration latency, ReceiverActions& actions) : latency_(latency), actions_(actions) {}
+
+// ---- Packets
+
+void Receiver::set_clock(const Timeline& clock, LocalTime now) {
+  const bool first = !clock_;
+  clock_ = clock;
+  local_now_ = now;
+  now_ = clock.show_time(now);
+  if (!first) return;
+
+  next_stats_ = now_ + kStatsInterval;
+  for (const auto& subscription : subscriptions_) {
+    for (Playout& playout : subscription->playouts) playout.hold_until(whole_millisecond(sample_at(now_) + 1));
+  }
+}
+
+Receiver::Verdict Receiver::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
+  Subscription* subscription = subscription_for(leg, datagram);
+  if (!subscription) return Verdict::unwanted;
+  const auto opened = subscription->packetiser.open(datagram.payload);
+  if (!opened) return Verdict::malformed;
+  if (!clock_) {
+    subscription->last_arrival[leg] = arrived;
+    return Verdict::taken;
+  }
+
+  const Cadence& cadence = subscription->packetiser.cadence();
+  const auto packet = cadence.packet_at(opened->place, now_);
+  if (!packet) return Verdict::malformed;
+  const SampleTime stamp = cadence.stamp(*packet);
+  if (time_of(stamp) > now_ + kMostEarly) {
+    for (Playout& playout : subscription->playouts) playout.stray(leg);
+    return Verdict::taken;
+  }
+
+  // A stamp's noise can put an arrival after the turn that it caused.
+  const ShowTime arrival = arrived < local_now_ ? clock_->show_time(arrived) : now_;
+  const Copy copy{leg, *packet, stamp, time_of(stamp + cadence.playout_offset(latency_)) - arrival, opened->content};
+  if (copy.margin > 0ns) {
+    subscription->last_arrival[leg] = arrived;
+    subscription->newest = std::max(*packet, subscription->newest.value_or(*packet));
+  }
+  for (Playout& playout : subscription->playouts) playout.offer(copy);
+  return Verdict::taken;
+}
+
+Subscription* Receiver::subscription_for(Leg leg, const wire::Datagram& datagram) const {
+  const std::uint64_t key = key_of(leg, datagram.destination);
+  auto found = std::ranges::lower_bound(memberships_, key, {}, &Membership::key);
+  for (; found != memberships_.end() && found->key == key; ++found) {
+    const wire::Ipv4 source = found->subscription->stream.flows[leg].source;
+    if (source == datagram.source.address || source == wire::Ipv4{}) return found->subscription;
+  }
+  return nullptr;
+}
+
+bool Receiver::arrived_since(StreamId stream, Leg leg, LocalTime since) const {
+  return std::ranges::any_of(subscriptions_, [&](const auto& subscription) {
+    return subscription->stream.id == stream && subscription->last_arrival[leg] >= since;
+  });
+}
+
+// ---- Reports
+
+ShowTime Receiver::run() {
+  if (!clock_) return ShowTime::never();
+  ShowTime next = retiring_ ? retire_stopped() : ShowTime::never();
+  if (now_ < time_of(last_patch_)) next = std::min(next, time_of(last_patch_));
+  if (subscriptions_.empty()) return next;
+  if (now_ >= next_sweep_) sweep();
+  return std::min(next, next_sweep_);
+}
+
+void Receiver::sweep() {
+  const bool stats_due = now_ >= next_stats_;
+  for (const auto& subscription : subscriptions_) {
+    for (Playout& playout : subscription->playouts) {
+      if (!playout.begun() && now_ >= time_of(playout.from()) + kRoutePatience) {
+        playout.begin(whole_millisecond(sample_at(now_) + 1));
+      }
+      playout.settle(now_ - kSettleAfter);
+      if (stats_due) playout.report_stats();
+    }
+  }
+  // On the grid of show time, so that a late turn does not push the next one later.
+  const auto next_multiple = [&](Duration step) { return now_ - Duration{now_.ns} % step + step; };
+  next_sweep_ = next_multiple(kSweepInterval);
+  if (stats_due) next_stats_ = next_multiple(kStatsInterval);
+}
+
+ShowTime Receiver::retire_stopped() {
+  ShowTime next = ShowTime::never();
+  const auto over = [&](const Playout& playout) { return playout.stopped() && playout.last_deadline() <= now_; };
+  for (const auto& subscription : subscriptions_) {
+    for (Playout& playout : subscription->playouts) {
+      if (over(playout)) {
+        playout.settle(now_);
+        playout.report_stats();
+      } else if (playout.stopped()) {
+        next = std::min(next, playout.last_deadline());
+      }
+    }
+    std::erase_if(subscription->playouts, over);
+  }
+  leave_unused();
+  retiring_ = next != ShowTime::never();
+  return next;
+}
+
+// ---- Changes
+
+void Receiver::prepare(std::span<const Route> routes) {
+  for (const auto& subscription : subscriptions_) subscription->prepared = false;
+  for (const Route& route : routes) subscribe(route.stream).prepared = true;
+  leave_unused();
+}
+
+SampleTime Receiver::patch(std::span<const Route> routes, SampleTime from) {
+  last_patch_ = clock_ ? earliest_patch(routes, from) : SampleTime{};
+  remove_all_but(routes, last_patch_);
+  for (const Route& route : routes) add(route, last_patch_);
+  leave_unused();
+  return last_patch_;
+}
+
+bool Receiver::patched() const { return !retiring_ && now_ >= time_of(last_patch_); }
+
+SampleTime Receiver::earliest_patch(std::span<const Route> routes, SampleTime from) const {
+  SampleTime earliest = sample_at(now_) + 1;
+  for (const auto& subscription : subscriptions_) {
+    if (!subscription->newest || !is_changed_by(*subscription, routes)) continue;
+    const Cadence& cadence = subscription->packetiser.cadence();
+    const PacketNumber newest = *subscription->newest;
+    earliest = std::max(earliest, cadence.is_video() ? cadence.stamp(newest) + 1 : cadence.stamp(newest + 1));
+  }
+  return std::max(from >= earliest ? from : whole_millisecond(earliest), last_patch_);
+}
+
+void Receiver::remove_all_but(std::span<const Route> routes, SampleTime from) {
+  for (const auto& subscription : subscriptions_) {
+    std::erase_if(subscription->playouts,
+                  [&](const Playout& playout) { return !playout.begun() && !among(routes, playout.route()); });
+    for (Playout& playout : subscription->playouts) {
+      const Route& route = playout.route();
+      if (playout.stopped() || among(routes, route)) continue;
+      std::ranges::fill(std::span(silent_from_).subspan(route.output, route.channels), playout.stop(from));
+      retiring_ = true;
+    }
+  }
+}
+
+void Receiver::add(const Route& route, SampleTime from) {
+  Subscription& subscription = subscribe(route.stream);
+  if (plays(subscription, route)) return;
+
+  Playout& playout = subscription.playouts.emplace_back(route, latency_, from, actions_);
+  // Under a shorter delay, the first samples would land on the old route's last. Skip those.
+  silent_from_.resize(std::max<std::size_t>(silent_from_.size(), route.output + route.channels));
+  for (const SampleTime silent : std::span(silent_from_).subspan(route.output, route.channels)) {
+    playout.hold_until(silent - playout.fire_offset());
+  }
+  if (subscription.newest) playout.begin(from);
+}
+
+// ---- Memberships
+
+Subscription& Receiver::subscribe(const Stream& stream) {
+  const auto found = std::ranges::find(subscriptions_, stream, &Subscription::stream);
+  if (found != subscriptions_.end()) return **found;
+
+  subscriptions_.push_back(std::make_unique<Subscription>(stream));
+  index_memberships();
+  actions_.join(stream);
+  return *subscriptions_.back();
+}
+
+void Receiver::leave_unused() {
+  const auto unused = [](const auto& subscription) {
+    return !subscription->prepared && subscription->playouts.empty();
+  };
+  for (const auto& subscription : subscriptions_) {
+    if (unused(subscription)) actions_.leave(subscription->stream);
+  }
+  if (std::erase_if(subscriptions_, unused) > 0) index_memberships();
+}
+
+void Receiver::index_memberships() {
+  memberships_.clear();
+  for (const auto& subscription : subscriptions_) {
+    for (const Leg leg : kLegs) {
+      memberships_.push_back({key_of(leg, subscription->stream.flows[leg].group), subscription.get()});
+    }
+  }
+  std::ranges::sort(memberships_, {}, &Membership::key);
+}
+
+}  // namespace corvane::media

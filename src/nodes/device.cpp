@@ -1,0 +1,112 @@
+#include "nodes/device.hpp"
+
+#include <algorithm>
+#include <array>
+
+namespace corvane::nodes {
+namespace {
+
+/// The soonest that a device asks for its next turn, should its converter's clock be a rounding behind its own.
+constexpr Duration kShortestSleep = 100ns;
+
+}  // namespace
+
+Device::Device(const DeviceConfig& config, const platform::Platform& platform, platform::Network& network)
+    : platform_(platform),
+      network_(network),
+      mute_when_unlocked_(config.mute_when_unlocked),
+      timekeeper_(config.timing, platform, network),
+      receiver_(config.latency, *this) {
+  for (const media::Stream& stream : config.streams) senders_.emplace_back(stream, config.latency);
+  receiver_.patch(config.routes);
+}
+
+void Device::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
+  if (Timekeeper::wants(datagram)) return timekeeper_.on_datagram(port_of(leg), datagram, arrived);
+
+  begin_turn();
+  using Verdict = media::Receiver::Verdict;
+  const Verdict verdict = receiver_.on_datagram(leg, datagram, arrived);
+  if (verdict == Verdict::taken) return;
+  platform_.reporter.discarded(
+      port_of(leg), verdict == Verdict::malformed ? platform::Discard::malformed : platform::Discard::unwanted);
+}
+
+void Device::on_departure(Leg leg, platform::StampTag tag, LocalTime departed) {
+  timekeeper_.on_departure(port_of(leg), tag, departed);
+}
+
+void Device::on_carrier(Leg leg, bool up) { timekeeper_.on_carrier(port_of(leg), up); }
+
+LocalTime Device::run() {
+  const LocalTime timing_due = keep_time();
+  const std::optional<Timeline>& clock = timekeeper_.timeline();
+  if (!clock) return timing_due;
+
+  const LocalTime local_now = platform_.clock.now();
+  const ShowTime now = clock->show_time(local_now);
+  ShowTime media_due = ShowTime::never();
+  for (media::Sender& sender : senders_) media_due = std::min(media_due, send_due(sender, now));
+  media_due = std::min(media_due, receiver_.run());
+  if (media_due == ShowTime::never()) return timing_due;
+  // local_time() may round to just before the instant, which would cost a second turn.
+  return std::min(timing_due, std::max(clock->local_time(media_due) + 2ns, local_now + kShortestSleep));
+}
+
+// After a pause the lock state is stale, and it must be true before the first block is marked with it.
+void Device::begin_turn() {
+  if (time_kept_ != platform_.clock.now()) keep_time();
+}
+
+LocalTime Device::keep_time() {
+  const LocalTime due = timekeeper_.run();
+  time_kept_ = platform_.clock.now();
+  if (timekeeper_.timeline()) receiver_.set_clock(*timekeeper_.timeline(), *time_kept_);
+  return due;
+}
+
+ShowTime Device::send_due(media::Sender& sender, ShowTime now) {
+  const media::Stream& stream = sender.stream();
+  const bool video = sender.packetiser().cadence().is_video();
+  const std::uint8_t dscp = wire::dscp_of(video ? wire::Traffic::video : wire::Traffic::audio);
+  std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
+
+  while (const auto packet = sender.due(now)) {
+    const media::Packetiser::Blank blank = sender.packetiser().begin(*packet, buffer);
+    if (!platform_.converters.capture(stream.id, *packet, blank.content)) break;
+    for (const Leg leg : kLegs) {
+      const wire::Endpoint group = stream.flows[leg].group;
+      network_.send(leg, {{.port = group.port}, group, dscp, blank.packet}, platform::kNoStamp);
+    }
+    sender.sent();
+  }
+  return sender.next_time();
+}
+
+void Device::join(const media::Stream& stream) {
+  for (const Leg leg : kLegs) network_.join(leg, stream.flows[leg].group, stream.flows[leg].source);
+}
+
+void Device::leave(const media::Stream& stream) {
+  for (const Leg leg : kLegs) network_.leave(leg, stream.flows[leg].group, stream.flows[leg].source);
+}
+
+media::HandOver Device::play(media::Block block) {
+  block.unlocked = timekeeper_.status().state == timing::LockState::unlocked;
+  if (block.unlocked && mute_when_unlocked_) return media::HandOver::muted;
+  return platform_.converters.play(block) ? media::HandOver::played : media::HandOver::too_late;
+}
+
+void Device::route_started(const media::Route& route, media::SampleTime from) {
+  platform_.reporter.route_started(route, from);
+}
+
+void Device::route_stopped(media::OutputId output, media::SampleTime from) {
+  platform_.reporter.route_stopped(output, from);
+}
+
+void Device::gap(const media::Gap& gap) { platform_.reporter.gap(gap); }
+
+void Device::route_stats(const media::RouteStats& stats) { platform_.reporter.route_stats(stats); }
+
+}  // namespace corvane::nodes

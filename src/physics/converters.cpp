@@ -1,0 +1,115 @@
+#include "physics/converters.hpp"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/assert.hpp"
+#include "media/packetiser.hpp"
+
+namespace corvane::physics {
+namespace {
+
+using evidence::Outcome;
+using media::kSampleBytes;
+
+/// An input overwrites what its node has not collected within this long.
+constexpr Duration kCaptureBuffer = 2s;
+
+evidence::Played played(const media::Block& block, const media::AudioFormat& format, Outcome outcome, ShowTime now) {
+  const media::Route& route = block.route;
+  return {.output = route.output,
+          .channels = route.channels,
+          .stream = route.stream.id,
+          .first_channel = route.first_channel,
+          .outcome = outcome,
+          .unlocked = block.unlocked,
+          .samples = static_cast<std::uint32_t>(block.content.size()) /
+                     static_cast<std::uint32_t>(format.channels * kSampleBytes),
+          .stamp = block.stamp,
+          .fire = block.fire,
+          .ready = now - media::time_of(block.stamp)};
+}
+
+evidence::Shown shown(const media::Block& block, Outcome outcome) {
+  return {.output = block.route.output,
+          .stream = block.route.stream.id,
+          .outcome = outcome,
+          .unlocked = block.unlocked,
+          .first = block.packet,
+          .stamp = block.stamp,
+          .fire = block.fire};
+}
+
+}  // namespace
+
+bool Converters::capture(StreamId stream, media::PacketNumber packet, MutableBytes content) {
+  const media::Cadence& cadence = sources_.cadence(stream);
+  const WordClock::Tick now = clock_.tick();
+  const Duration age = now.reading - cadence.send_time(packet);
+  if (age < 0ns || age > kCaptureBuffer) return false;
+
+  sources_.source(stream).render(packet, cadence.stamp(packet), content);
+  evidence_.write({now.at, evidence::Captured{stream, packet}});
+  return true;
+}
+
+bool Converters::play(const media::Block& block) {
+  const bool intact = is_intact(block);
+  const WordClock::Tick now = clock_.tick();
+  const bool in_time = now.reading < media::time_of(block.fire);
+  const Outcome outcome = !in_time ? Outcome::late : intact ? Outcome::intact : Outcome::wrong;
+
+  if (const auto* audio = std::get_if<media::AudioFormat>(&block.route.stream.format)) {
+    evidence_.write({now.at, played(block, *audio, outcome, now.reading)});
+    if (tapped_ && in_time) tap_audio(block, *audio, now.at);
+  } else {
+    evidence_.write({now.at, shown(block, outcome)});
+    if (tapped_ && in_time) tap_video(block, std::get<media::VideoFormat>(block.route.stream.format), now.at);
+  }
+  return in_time;
+}
+
+bool Converters::is_intact(const media::Block& block) const {
+  std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
+  CORVANE_ASSERT(block.content.size() <= buffer.size());
+  const MutableBytes expected = MutableBytes(buffer).first(block.content.size());
+  sources_.source(block.route.stream.id).render(block.packet, block.stamp, expected);
+  return std::equal(expected.begin(), expected.end(), block.content.begin());
+}
+
+void Converters::tap_audio(const media::Block& block, const media::AudioFormat& format, TrueTime at) {
+  const std::size_t stride = format.channels * kSampleBytes;
+  for (std::uint16_t channel = 0; channel < block.route.channels; ++channel) {
+    evidence::Tapped piece{.fire = block.fire, .output = static_cast<media::OutputId>(block.route.output + channel)};
+    for (std::size_t from = (block.route.first_channel + channel) * kSampleBytes; from < block.content.size();) {
+      std::copy_n(&block.content[from], kSampleBytes, &piece.bytes[piece.size]);
+      piece.size += kSampleBytes;
+      from += stride;
+      if (piece.size < piece.bytes.size() && from < block.content.size()) continue;
+      evidence_.write({at, piece});
+      piece.fire = piece.fire + static_cast<std::int64_t>(std::exchange(piece.size, 0) / kSampleBytes);
+    }
+  }
+}
+
+// Only the first picture of each second: nobody looks at more, and all of them would swamp the evidence.
+void Converters::tap_video(const media::Block& block, const media::VideoFormat& format, TrueTime at) {
+  const media::Cadence& cadence = sources_.cadence(block.route.stream.id);
+  const media::PacketNumber position =
+      block.packet - cadence.first_from({block.stamp.n / media::kSampleRate * media::kSampleRate});
+  if (position >= cadence.packets_per_frame()) return;
+
+  // A packet's segments are next to each other in the picture.
+  const wire::RowSegment first = media::Raster(format).segments(static_cast<int>(position)).list[0];
+  const auto pixels_before = static_cast<std::uint32_t>(first.row * format.width + first.first_pixel);
+  evidence::Tapped piece{block.fire, block.route.output, format.width, format.height};
+  piece.offset = pixels_before / media::kGroupPixels * media::kGroupBytes;
+  for (Bytes rest = block.content; !rest.empty(); rest = rest.subspan(piece.size), piece.offset += piece.size) {
+    piece.size = static_cast<std::uint16_t>(std::min(rest.size(), piece.bytes.size()));
+    std::copy_n(rest.begin(), piece.size, piece.bytes.begin());
+    evidence_.write({at, piece});
+  }
+}
+
+}  // namespace corvane::physics

@@ -1,0 +1,18 @@
+// One stream's content as a function of its stamp: a sender captures it, and outputs are checked against it.
+#pragma once
+
+#include "base/bytes.hpp"
+#include "media/route.hpp"
+#include "media/sample_time.hpp"
+
+namespace corvane::physics {
+
+class Source {
+ public:
+  virtual ~Source() = default;
+
+  /// Audio fills `content` from the sample `stamp` on; video fills it with the pixels of `packet`.
+  virtual void render(media::PacketNumber packet, media::SampleTime stamp, MutableBytes content) const = 0;
+};
+
+}  // namespace corvane::physics
