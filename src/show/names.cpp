@@ -4,7 +4,9 @@
 #include <fnmatch.h>
 
 #include <algorithm>
+#include <charconv>
 #include <numeric>
+#include <ranges>
 
 namespace corvane::show {
 namespace {
@@ -26,6 +28,27 @@ std::size_t edit_distance(std::string_view from, std::string_view to) {
   return row.back();
 }
 
+std::optional<std::uint32_t> whole_number(std::string_view text) {
+  std::uint32_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  return error == std::errc{} && end == text.end() ? std::optional(number) : std::nullopt;
+}
+
+/// What one pair of braces stands for. Empty when it is malformed or too many.
+std::vector<std::string> alternatives(std::string_view inside, std::size_t most) {
+  std::vector<std::string> all;
+  const std::size_t dots = inside.find("..");
+  if (dots == std::string_view::npos) {
+    for (const auto word : std::views::split(inside, ',')) all.emplace_back(word.begin(), word.end());
+    return all;
+  }
+  const auto first = whole_number(inside.substr(0, dots));
+  const auto last = whole_number(inside.substr(dots + 2));
+  if (!first || !last || *last < *first || *last - *first >= most) return {};
+  for (std::uint64_t n = *first; n <= *last; ++n) all.push_back(fmt::format("{:0{}}", n, dots));
+  return all;
+}
+
 }  // namespace
 
 bool is_pattern(std::string_view text) { return text.find_first_of("*?[") != std::string_view::npos; }
@@ -38,12 +61,33 @@ bool matches_any(std::span<const std::string> patterns, const std::string& name)
   return std::ranges::any_of(patterns, [&](const std::string& pattern) { return matches(pattern, name); });
 }
 
+std::optional<std::vector<std::string>> expand_braces(std::string_view text, std::size_t most) {
+  std::vector<std::string> names{""};
+  for (std::size_t open = 0; (open = text.find('{')) != std::string_view::npos;) {
+    const std::size_t close = text.find('}', open);
+    if (close == std::string_view::npos) return std::nullopt;
+    const auto endings = alternatives(text.substr(open + 1, close - open - 1), most);
+    if (endings.empty() || names.size() * endings.size() > most) return std::nullopt;
+    std::vector<std::string> longer;
+    for (const std::string& name : names) {
+      for (const std::string& ending : endings) longer.push_back(name + std::string(text.substr(0, open)) + ending);
+    }
+    names = std::move(longer);
+    text.remove_prefix(close + 1);
+  }
+  for (std::string& name : names) name += text;
+  return names;
+}
+
+bool is_near(std::string_view one, std::string_view other) {
+  return edit_distance(one, other) <= std::max<std::size_t>(one.size() < 5 ? 1 : 2, one.size() / 3);
+}
+
 std::string suggestion(std::string_view unknown, std::span<const std::string_view> known) {
   if (known.empty()) return "there are none";
-  const auto distance = [&](std::string_view name) { return edit_distance(unknown.substr(0, 200), name); };
+  const auto distance = [&](std::string_view name) { return edit_distance(unknown, name); };
   const std::string_view nearest = std::ranges::min(known, {}, distance);
-  const bool near = distance(nearest) <= std::max<std::size_t>(2, unknown.size() / 3);
-  if (near || known.size() > kMostListed) return fmt::format("did you mean \"{}\"?", nearest);
+  if (is_near(unknown, nearest) || known.size() > kMostListed) return fmt::format("did you mean \"{}\"?", nearest);
   return fmt::format("use one of: {}", fmt::join(known, ", "));
 }
 

@@ -1,6 +1,7 @@
 // Names: matching them against patterns, and guessing which one a mistyped name meant.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -14,13 +15,20 @@ bool is_pattern(std::string_view text);
 bool matches(const std::string& pattern, const std::string& name);
 bool matches_any(std::span<const std::string> patterns, const std::string& name);
 
+/// Writes out braces as the shell does: "{left,right}-{08..10}" is six names.
+/// Nothing when the braces are malformed or make more than `most`.
+std::optional<std::vector<std::string>> expand_braces(std::string_view text, std::size_t most);
+
+/// Whether one could be a slip of the fingers for the other.
+bool is_near(std::string_view one, std::string_view other);
+
 /// The fix for an unknown name: `did you mean "…"?` when one is near, or else some of those that are known.
 std::string suggestion(std::string_view unknown, std::span<const std::string_view> known);
 
-template <class Named>
-std::vector<std::string_view> names_of(const std::vector<Named>& list) {
+template <class List>
+std::vector<std::string_view> names_of(const List& list) {
   std::vector<std::string_view> names;
-  for (const Named& each : list) names.emplace_back(each.name);
+  for (const auto& each : list) names.emplace_back(each.name);
   return names;
 }
 

@@ -34,7 +34,7 @@ struct LinkLoad {
 /// Of one copy.
 Load load_of(const media::Stream& stream);
 
-/// By LinkId. Every stream is sent whether or not it is routed, and crosses a link once however many want it there.
+/// By LinkId. A stream reaches its sender's switch even if unrouted, and crosses any link once at most.
 std::vector<LinkLoad> link_loads(const Show& show, std::span<const Route> routes);
 
 /// The hops that `loads` fills beyond kMostLinkShare.

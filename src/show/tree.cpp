@@ -44,7 +44,9 @@ std::vector<Hop> path_between(const Show& show, NodeId from, NodeId to, Leg netw
   CORVANE_ASSERT(from < show.nodes.size() && to < show.nodes.size());
   std::vector<LinkId> climb = links_to_root(show, from, network);
   std::vector<LinkId> descent = links_to_root(show, to, network);
-  while (!climb.empty() && !descent.empty() && climb.back() == descent.back()) {
+  const bool loops_back = from == to && show.nodes[from].role != Role::network_switch;
+  const std::size_t kept = loops_back ? 1 : 0;
+  while (climb.size() > kept && descent.size() > kept && climb.back() == descent.back()) {
     climb.pop_back();
     descent.pop_back();
   }

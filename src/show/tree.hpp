@@ -24,6 +24,7 @@ std::optional<LinkId> uplink_of(const Show& show, NodeId node, Leg network);
 bool has_switch_below(const Show& show, NodeId node);
 
 /// Up to the first switch that the two share, then down. Both must be on `network`.
+/// A device hears its own streams through its switch.
 std::vector<Hop> path_between(const Show& show, NodeId from, NodeId to, Leg network);
 
 // These search the whole list, so they are for commands and tests rather than for loops.

@@ -1,0 +1,124 @@
+#include "show/export.hpp"
+
+#include <fmt/chrono.h>
+#include <toml++/toml.h>
+
+#include <sstream>
+
+#include "show/tree.hpp"
+#include "show/units.hpp"
+#include "show/words.hpp"
+
+namespace corvane::show {
+namespace {
+
+/// toml++ sorts keys, and a listing reads better with each name first, so it is asked only to quote.
+class Listing {
+ public:
+  void block(std::string_view heading) { text_ << "\n[[" << heading << "]]\n"; }
+
+  template <class T>
+  void put(std::string_view key, const T& value) {
+    text_ << key << " = ";
+    if constexpr (std::is_same_v<T, Duration>) {
+      text_ << '"' << format_duration(value) << '"';
+    } else if constexpr (std::is_arithmetic_v<T>) {
+      text_ << fmt::to_string(value);
+    } else if constexpr (std::is_same_v<T, ShowTime>) {
+      text_ << fmt::format("{:%FT%T}.{:09}Z", fmt::gmtime(value.ns / 1'000'000'000), value.ns % 1'000'000'000);
+    } else {
+      text_ << toml::toml_formatter(toml::value<std::string>(std::string(value)),
+                                    toml::format_flags::allow_unicode_strings);
+    }
+    text_ << '\n';
+  }
+
+  std::string text() const { return text_.str(); }
+
+ private:
+  std::ostringstream text_;
+};
+
+void list_cabling(Listing& out, const Show& show, NodeId id) {
+  const Node& node = show.nodes[id];
+  const bool is_switch = node.role == Role::network_switch;
+  if (is_switch) out.put("network", name(node.network));
+  for (const Leg leg : kLegs) {
+    const auto link = uplink_of(show, id, leg);
+    if (link) out.put(is_switch ? "uplink" : name(leg), show.nodes[show.links[*link].upper.node].name);
+  }
+}
+
+void list_node(Listing& out, const Show& show, NodeId id) {
+  const Node& node = show.nodes[id];
+  out.block(word_for(node.role, kRoleWords));
+  out.put("name", node.name);
+  if (node.role == Role::device) out.put("kind", word_for(node.kind, kKindWords));
+  if (!node.zone.empty()) out.put("zone", node.zone);
+  list_cabling(out, show, id);
+  if (node.oscillator.error_ppm) out.put("error_ppm", *node.oscillator.error_ppm);
+  out.put("wander_ppb", node.oscillator.wander_ppb);
+  if (node.role == Role::grandmaster) {
+    out.put("priority1", node.priority1);
+    out.put("priority2", node.priority2);
+  }
+  if (node.role == Role::device) {
+    out.put("outputs", node.outputs);
+    out.put("delay_samples", node.delay_samples);
+    out.put("mute_when_unlocked", node.mute_when_unlocked);
+  }
+}
+
+void list_link(Listing& out, const Link& link) {
+  out.block("link");
+  out.put("name", link.name);
+  out.put("length_m", link.length_m);
+  out.put("rate", format_bit_rate(static_cast<std::int64_t>(link.bits_per_second)));
+  out.put("buffer", format_byte_size(link.buffer_bytes));
+  out.put("asymmetry", link.asymmetry);
+  out.put("calibration", link.calibration);
+}
+
+void list_stream(Listing& out, const Show& show, const Stream& stream) {
+  out.block("stream");
+  out.put("name", stream.name);
+  out.put("from", show.nodes[stream.sender].name);
+  if (const auto* audio = std::get_if<media::AudioFormat>(&stream.media.format)) {
+    out.put("channels", audio->channels);
+    out.put("packet_samples", audio->samples_per_packet);
+    if (!stream.wav.empty()) out.put("wav", stream.wav);
+    return;
+  }
+  const auto& video = std::get<media::VideoFormat>(stream.media.format);
+  out.put("picture", fmt::format("{}x{}", video.width, video.height));
+  out.put("rate", fmt::format("{}/{}", video.rate_numerator, video.rate_denominator));
+  out.put("pacing", word_for(video.pacing, kPacingWords));
+}
+
+void list_route(Listing& out, const Show& show, const Route& route) {
+  out.block("route");
+  out.put("stream", show.streams[route.media.stream.id].name);
+  out.put("to", show.nodes[route.receiver].name);
+  out.put("first_channel", route.media.first_channel + 1);
+  out.put("channels", route.media.channels);
+  out.put("output", route.media.output + 1);
+  out.put("delay_samples", route.media.delay_samples);
+}
+
+}  // namespace
+
+std::string to_toml(const Show& show) {
+  Listing out;
+  out.put("name", show.name);
+  out.put("start", show.start);
+  out.put("latency", show.latency);
+  out.put("skew_window", show.skew_window);
+  out.put("stamp_noise", show.stamp_noise);
+  for (NodeId node = 0; node < show.nodes.size(); ++node) list_node(out, show, node);
+  for (const Link& link : show.links) list_link(out, link);
+  for (const Stream& stream : show.streams) list_stream(out, show, stream);
+  for (const Route& route : show.routes) list_route(out, show, route);
+  return out.text();
+}
+
+}  // namespace corvane::show

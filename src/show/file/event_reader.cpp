@@ -1,0 +1,174 @@
+#include "show/file/event_reader.hpp"
+
+namespace corvane::show::file {
+namespace {
+
+constexpr TrafficSet kMedia{TrafficSet::only(wire::Traffic::audio).bits | TrafficSet::only(wire::Traffic::video).bits};
+
+constexpr Word<TrafficSet> kTrafficWords[] = {{"all", TrafficSet{}},
+                                              {"timing", TrafficSet::only(wire::Traffic::timing)},
+                                              {"control", TrafficSet::only(wire::Traffic::control)},
+                                              {"media", kMedia},
+                                              {"audio", TrafficSet::only(wire::Traffic::audio)},
+                                              {"video", TrafficSet::only(wire::Traffic::video)},
+                                              {"other", TrafficSet::only(wire::Traffic::other)}};
+
+constexpr Word<DiskState> kDiskWords[] = {
+    {"kept", DiskState::kept}, {"empty", DiskState::empty}, {"older", DiskState::older}};
+
+constexpr Duration kLongestDelay = 10min;
+
+// ---- On a link
+
+Impairment read_cut(Table& table) {
+  Cut cut;
+  table.read("carrier_down", cut.carrier_down);
+  return cut;
+}
+
+Impairment read_flap(Table& table) {
+  Flap flap{table.need("down").duration(100us, kLongestRun), table.need("up").duration(100us, kLongestRun)};
+  table.read("carrier_down", flap.carrier_down);
+  return flap;
+}
+
+Impairment read_loss(Table& table) {
+  if (const auto pattern = table.find("pattern")) {
+    const std::string marks = pattern->text();
+    if (marks.empty() || marks.size() > 64 || marks.find_first_not_of("x.") != std::string::npos) {
+      pattern->expected("up to 64 marks, x for lost and . for kept, such as \"x...\"");
+    }
+    PatternLoss loss{.length = static_cast<std::uint8_t>(marks.size())};
+    for (std::size_t n = 0; n < marks.size(); ++n) loss.bits |= std::uint64_t{marks[n] == 'x'} << n;
+    return loss;
+  }
+  RandomLoss loss{table.need("share").number(0, 1)};
+  table.read("burst", loss.burst, 1, 1e6);
+  return loss;
+}
+
+Impairment read_delay(Table& table) {
+  Delay delay{.to = table.need("by").duration(0s, kLongestDelay)};
+  table.read("ramp", delay.ramp, 0s, kLongestRun);
+  delay.from = delay.ramp > 0s ? 0s : delay.to;
+  if (delay.ramp > 0s) table.read("from", delay.from, 0s, kLongestDelay);
+  return delay;
+}
+
+Impairment read_jitter(Table& table) { return Jitter{table.need("by").duration(0s, kLongestDelay)}; }
+
+Impairment read_duplicate(Table& table) {
+  Duplicate duplicate;
+  table.read("share", duplicate.share, 0, 1);
+  return duplicate;
+}
+
+Impairment read_replay(Table& table) {
+  Replay replay{table.need("after").duration(0s, kLongestDelay)};
+  table.read("share", replay.share, 0, 1);
+  return replay;
+}
+
+Impairment read_corrupt(Table& table) { return Corrupt{table.need("share").number(0, 1)}; }
+
+Impairment read_flood(Table& table) {
+  Flood flood;
+  table.read("load", flood.load, 0.001, 10);
+  table.read("burst", flood.burst_frames, 1, 100'000);
+  return flood;
+}
+
+template <Impairment (*kRead)(Table&)>
+Action on_link(Table& table, const Show&) {
+  LinkEvent event{.fault = {kRead(table)}};
+  table.read("direction", event.fault.direction, kDirectionWords);
+  table.read("traffic", event.fault.traffic, kTrafficWords);
+  return event;
+}
+
+// ---- On a node
+
+PowerOn read_return(Table& table) {
+  PowerOn power;
+  table.read("disk", power.disk, kDiskWords);
+  table.read("clock_error", power.clock_error, -kLongestRun, kLongestRun);
+  return power;
+}
+
+Action read_power_off(Table& table, const Show&) {
+  return NodeEvent{.fault = PowerOff{}, .power_back = table.find("for") ? read_return(table) : PowerOn{}};
+}
+
+Action read_power_on(Table& table, const Show&) {
+  if (const auto length = table.find("for")) length->reject("power-on takes no `for`; add a power-off event");
+  return NodeEvent{.fault = read_return(table)};
+}
+
+Action read_freeze(Table&, const Show&) { return NodeEvent{.fault = Freeze{}}; }
+
+Action read_heat(Table& table, const Show&) {
+  Heat heat{table.need("ppm").number(-100, 100)};
+  table.read("ramp", heat.ramp, 0s, kLongestRun);
+  return NodeEvent{.fault = heat};
+}
+
+// ---- Every verb, with the reader of its own keys
+
+using Verb = Action (*)(Table&, const Show&);
+
+constexpr Word<Verb> kVerbs[] = {
+    {"cut", on_link<read_cut>},
+    {"flap", on_link<read_flap>},
+    {"loss", on_link<read_loss>},
+    {"delay", on_link<read_delay>},
+    {"jitter", on_link<read_jitter>},
+    {"duplicate", on_link<read_duplicate>},
+    {"replay", on_link<read_replay>},
+    {"corrupt", on_link<read_corrupt>},
+    {"flood", on_link<read_flood>},
+    {"power-off", read_power_off},
+    {"power-on", read_power_on},
+    {"freeze", read_freeze},
+    {"heat", read_heat},
+};
+
+/// A role that nobody plays is no mistake, because the standard scenarios must run on any show. Names are.
+void check_target(Table& table, const Show& show, const Target& target, bool on_links) {
+  if (!on_links && !target.links.empty()) {
+    table.need("link").reject("{} is done to a node; name one with `node`", table.need("do").text());
+  }
+  if (target.part != Part::any) return;
+  if (target.nodes.empty() && target.links.empty() && target.zones.empty()) {
+    table.finish();
+    table.reject("this event has no target; add {}`node`, `zone` or `role`", on_links ? "`link`, " : "");
+  }
+  if (on_links ? resolve_links(show, target, {}).empty() : resolve_nodes(show, target, {}).empty()) {
+    table.reject("no {} passes all of this event's tests; drop one of them",
+                 on_links ? "link (a root has none)" : "node");
+  }
+}
+
+}  // namespace
+
+Target* target_of(Action& action) {
+  return std::visit(
+      [](auto& event) -> Target* {
+        if constexpr (requires { event.target; }) return &event.target;
+        return nullptr;
+      },
+      action);
+}
+
+Event read_event(Table& table, const Show& show, std::uint64_t draw) {
+  Event event{.action = table.need("do").choice(kVerbs)(table, show)};
+  table.read("for", event.length, 1ns, kLongestRun);
+  table.read("note", event.note);
+  if (Target* target = target_of(event.action)) {
+    *target = read_target(table, show, draw);
+    check_target(table, show, *target, std::holds_alternative<LinkEvent>(event.action));
+  }
+  if (event.note.empty()) event.note = table.as_typed("do", {"at", "every", "until", "times"});
+  return event;
+}
+
+}  // namespace corvane::show::file

@@ -1,0 +1,43 @@
+// A key added here also needs a line in export.cpp and in docs/shows.md.
+#include "show/file/node_keys.hpp"
+
+#include "media/sample_time.hpp"
+
+namespace corvane::show::file {
+
+void read_node_keys(Table& table, Node& node) {
+  read_oscillator_keys(table, node.oscillator);
+  if (node.role == Role::grandmaster) {
+    table.read("priority1", node.priority1, 0, 255);
+    table.read("priority2", node.priority2, 0, 255);
+  }
+  if (node.role == Role::device) {
+    table.read("outputs", node.outputs, 0, kMostOutputs);
+    table.read("mute_when_unlocked", node.mute_when_unlocked);
+    read_delay_keys(table, node.delay_samples);
+  }
+}
+
+void read_oscillator_keys(Table& table, Oscillator& oscillator) {
+  table.read("error_ppm", oscillator.error_ppm, -100, 100);
+  table.read("wander_ppb", oscillator.wander_ppb, 0, 1000);
+}
+
+void read_link_keys(Table& table, Link& link) {
+  table.read("length_m", link.length_m, 0, 200'000);
+  if (const auto rate = table.find("rate")) link.bits_per_second = rate->bit_rate(10'000'000, 800'000'000'000);
+  if (const auto buffer = table.find("buffer")) link.buffer_bytes = buffer->byte_size(2 << 10, 256 << 20);
+  table.read("asymmetry", link.asymmetry, -1ms, 1ms);
+  table.read("calibration", link.calibration, -1ms, 1ms);
+}
+
+void read_delay_keys(Table& table, std::int32_t& samples) {
+  table.read("delay_samples", samples, 0, media::kMaxDelaySamples);
+  if (const auto delay = table.find("delay")) {
+    if (table.find("delay_samples")) delay->reject("`delay` and `delay_samples` say the same thing; keep one");
+    const Duration most = 1s * media::kMaxDelaySamples / media::kSampleRate;
+    samples = static_cast<std::int32_t>(std::lround(seconds(delay->duration(0s, most)) * media::kSampleRate));
+  }
+}
+
+}  // namespace corvane::show::file

@@ -1,0 +1,88 @@
+// Reads the routes of a show, and finds each its outputs.
+#include "show/file/draft.hpp"
+#include "show/file/node_keys.hpp"
+
+namespace corvane::show::file {
+namespace {
+
+/// Every stream to every receiver, or with `deal` the longer list shared out over the shorter.
+std::vector<std::pair<StreamId, NodeId>> read_pairs(Table& block, const Draft& draft) {
+  const std::vector<StreamId> streams = draft.streams.select(block.need("stream"));
+  const std::vector<NodeId> receivers = draft.devices.select(block.need("to"));
+  bool deal = false;
+  block.read("deal", deal);
+
+  std::vector<std::pair<StreamId, NodeId>> pairs;
+  if (deal) {
+    const std::size_t count = std::max(streams.size(), receivers.size());
+    for (std::size_t n = 0; n < count; ++n) pairs.emplace_back(dealt(streams, n, count), dealt(receivers, n, count));
+    return pairs;
+  }
+  if (streams.size() > kMostOutputs) block.reject("no device has {} outputs; add `deal = true`", streams.size());
+  for (const NodeId receiver : receivers) {
+    for (const StreamId stream : streams) pairs.emplace_back(stream, receiver);
+  }
+  return pairs;
+}
+
+void read_channels(Table& block, const Stream& stream, media::Route& route) {
+  const auto* audio = std::get_if<media::AudioFormat>(&stream.media.format);
+  const int width = audio ? audio->channels : 1;
+  int first = 1;
+  block.read("first_channel", first, 1, kMostOutputs);
+  int channels = std::max(1, width - first + 1);
+  block.read("channels", channels, 1, kMostOutputs);
+  if (first + channels - 1 > width) {
+    block.reject("stream \"{}\" has no channel {}; choose `first_channel` and `channels` within its {}", stream.name,
+                 first + channels - 1, width);
+  }
+  route.first_channel = static_cast<std::uint16_t>(first - 1);
+  route.channels = static_cast<std::uint16_t>(channels);
+}
+
+/// One device's outputs: for each so far, the line of the route that feeds it, or zero.
+using Outputs = std::vector<std::uint32_t>;
+
+/// A route that names no output takes those after the last one in use.
+void take_outputs(Table& block, const Node& receiver, Outputs& outputs, media::Route& route) {
+  std::size_t first = outputs.size() + 1;
+  block.read("output", first, 1, kMostOutputs);
+  const std::size_t last = first + route.channels - 1;
+  const std::size_t available = receiver.outputs > 0 ? receiver.outputs : kMostOutputs;
+  if (last > available) {
+    block.reject("this route needs output {} of \"{}\", which has {}; route fewer channels, or raise its `outputs`",
+                 last, receiver.name, available);
+  }
+  outputs.resize(std::max(outputs.size(), last));
+  for (std::size_t output = first; output <= last; ++output) {
+    if (const std::uint32_t taken = std::exchange(outputs[output - 1], block.line)) {
+      block.reject("output {} of \"{}\" is already fed by the route on line {}; choose another `output`", output,
+                   receiver.name, taken);
+    }
+  }
+  route.output = static_cast<media::OutputId>(first - 1);
+}
+
+}  // namespace
+
+void read_routes(std::span<Table> blocks, Draft& draft) {
+  Show& show = draft.show;
+  std::vector<Outputs> outputs(show.nodes.size());
+  for (Table& block : blocks) {
+    std::size_t member = 0;
+    for (const auto& [stream, receiver] : read_pairs(block, draft)) {
+      block.speak_for(member++);
+      media::Route route{.stream = show.streams[stream].media, .delay_samples = show.nodes[receiver].delay_samples};
+      read_channels(block, show.streams[stream], route);
+      read_delay_keys(block, route.delay_samples);
+      take_outputs(block, show.nodes[receiver], outputs[receiver], route);
+      show.routes.push_back({receiver, route});
+    }
+    block.finish();
+  }
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (show.nodes[node].outputs == 0) show.nodes[node].outputs = static_cast<std::uint16_t>(outputs[node].size());
+  }
+}
+
+}  // namespace corvane::show::file

@@ -1,0 +1,18 @@
+// Reads lists of timed events: a scenario, or a record of faults made from outside.
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <vector>
+
+#include "show/file/table.hpp"
+#include "show/scenario.hpp"
+
+namespace corvane::show::file {
+
+Scenario read_scenario(Table& top, const Show& show);
+
+std::vector<Event> read_outside_faults(Table& top, const Show& show,
+                                       std::optional<std::chrono::system_clock::time_point> run_began);
+
+}  // namespace corvane::show::file

@@ -1,0 +1,81 @@
+// Reads a show's own settings, has its parts read, and checks what only the whole can tell.
+#include "show/budget.hpp"
+#include "show/file/draft.hpp"
+#include "show/traffic.hpp"
+#include "show/units.hpp"
+
+namespace corvane::show::file {
+namespace {
+
+constexpr Duration kLongestLatency = 2s;
+constexpr ShowTime kDefaultStart{1'800'000'000'000'000'000};
+
+/// A key added here also needs a line in export.cpp and in docs/shows.md.
+void read_settings(Table& top, Show& show) {
+  show.name = std::filesystem::path(top.file).stem();
+  top.read("name", show.name);
+  const auto start = top.find("start");
+  show.start = start ? ShowTime{start->date().count()} : kDefaultStart;
+  top.read("latency", show.latency, 0s, kLongestLatency);
+  top.read("skew_window", show.skew_window, 0s, 500ms);
+  top.read("stamp_noise", show.stamp_noise, 0s, 100us);
+}
+
+void check_latency(Table& top, const Show& show, bool from_option) {
+  const Duration least = packet_time(show) + show.skew_window;
+  if (show.latency >= least && show.latency <= kLongestLatency) return;
+
+  const auto latency = top.find("latency");
+  const auto window = top.find("skew_window");
+  Place place = top;
+  if (latency) place = *latency;
+  if (window && (from_option || !latency)) place = *window;
+  if (show.latency > kLongestLatency) {
+    place.reject("--latency-ms is too long; keep it within {}", format_duration(kLongestLatency));
+  }
+  place.reject(
+      "a latency of {} cannot hold a {} packet and the {} skew window; raise {} above {}, or narrow `skew_window`",
+      format_duration(show.latency), format_duration(packet_time(show)), format_duration(show.skew_window),
+      from_option ? "--latency-ms" : "`latency`", format_duration(least));
+}
+
+void check_loads(const Draft& draft) {
+  const Show& show = draft.show;
+  const std::vector<LinkLoad> loads = link_loads(show, show.routes);
+  for (const Hop hop : overloaded(show, loads)) {
+    const Link& link = show.links[hop.link];
+    const Load& load = loads[hop.link][hop.direction];
+    draft.link_places[hop.link].reject(
+        "link \"{}\" would carry {:.0f} Mb/s {} to \"{}\", over {:.0f}% of its {}; raise its `rate`, or send fewer "
+        "streams "
+        "across it",
+        link.name, load.bits_per_second / 1e6, word_for(hop.direction, kDirectionWords),
+        show.nodes[link.to(hop.direction).node].name, kMostLinkShare * 100,
+        format_bit_rate(static_cast<std::int64_t>(link.bits_per_second)));
+  }
+}
+
+}  // namespace
+
+Show read_show(Table& top, const LoadOptions& options) {
+  Draft draft;
+  read_settings(top, draft.show);
+  draft.show.latency = options.latency.value_or(draft.show.latency);
+  PlantBlocks plant(top);
+  std::vector<Table> streams = top.blocks("stream");
+  std::vector<Table> routes = top.blocks("route");
+  top.finish();  // before the parts, so that a mistyped heading is not reported as the names that it left undefined
+
+  read_plant(plant, draft);
+  read_streams(streams, draft);
+  read_routes(routes, draft);
+
+  if (std::ranges::count(draft.show.nodes, Role::grandmaster, &Node::role) == 0) {
+    top.reject("the show has no clock; add a [[grandmaster]]");
+  }
+  check_latency(top, draft.show, options.latency.has_value());
+  check_loads(draft);
+  return std::move(draft.show);
+}
+
+}  // namespace corvane::show::file

@@ -1,0 +1,118 @@
+// Reads the streams of a show: who sends each, and in what format.
+#include <sndfile.hh>
+
+#include <cstdio>
+
+#include "media/packetiser.hpp"
+#include "show/addresses.hpp"
+#include "show/file/draft.hpp"
+
+namespace corvane::show::file {
+namespace {
+
+constexpr std::size_t kMostAudioPayload = 1440;  // ST 2110-10's datagram limit, less the UDP and RTP headers
+
+/// Gives the file's channels.
+int check_wav(const Value& value, const std::filesystem::path& path) {
+  std::error_code unreadable;
+  if (!std::filesystem::is_regular_file(path, unreadable)) {
+    value.reject("there is no file {}; give its path from the show file's folder", path.string());
+  }
+  const SndfileHandle wav(path.string());
+  if (wav.error() != 0 || wav.frames() == 0) {
+    value.reject("{} holds no audio that can be read; export it again as a WAV", path.string());
+  }
+  if (wav.samplerate() != media::kSampleRate || wav.channels() > media::kMaxChannels) {
+    value.reject("{} has {} channels at {} Hz; convert it to 48000 Hz, with {} channels at most", path.string(),
+                 wav.channels(), wav.samplerate(), media::kMaxChannels);
+  }
+  return wav.channels();
+}
+
+void read_wav(Table& block, Stream& stream, media::AudioFormat& format) {
+  const auto wav = block.find("wav");
+  if (!wav) return;
+  stream.wav = (std::filesystem::absolute(block.file).parent_path() / wav->text()).lexically_normal();
+  const int channels = check_wav(*wav, stream.wav);
+  if (const auto given = block.find("channels"); given && channels != format.channels) {
+    given->reject("{} has {} channels, not {}; leave `channels` out", wav->text(), channels, format.channels);
+  }
+  format.channels = static_cast<std::uint16_t>(channels);
+}
+
+void read_packet_size(Table& block, media::AudioFormat& format) {
+  format.samples_per_packet = media::audio_format(format.channels).samples_per_packet;
+  const auto given = block.find("packet_samples");
+  if (!given) return;
+  const std::int64_t samples = given->integer(6, 48);
+  if (48 % samples != 0) given->expected("one of 6, 8, 12, 16, 24 and 48");
+  if (samples * format.channels * media::kSampleBytes > kMostAudioPayload) {
+    given->reject("{} samples of {} channels do not fit in a packet; use {}", samples, format.channels,
+                  format.samples_per_packet);
+  }
+  format.samples_per_packet = static_cast<std::uint16_t>(samples);
+}
+
+media::AudioFormat read_audio(Table& block, Stream& stream) {
+  media::AudioFormat format;
+  block.read("channels", format.channels, 1, media::kMaxChannels);
+  read_wav(block, stream, format);
+  read_packet_size(block, format);
+  return format;
+}
+
+/// Two whole numbers of up to six digits, with `between` between them.
+std::optional<std::pair<unsigned, unsigned>> parse_pair(const std::string& text, char between) {
+  std::pair<unsigned, unsigned> pair;
+  char middle = 0;
+  char extra = 0;
+  const int found = std::sscanf(text.c_str(), "%6u%c%6u%c", &pair.first, &middle, &pair.second, &extra);
+  const bool sound = found == 3 && middle == between && text.find('-') == std::string::npos;
+  return sound && pair.first > 0 && pair.second > 0 ? std::optional(pair) : std::nullopt;
+}
+
+media::VideoFormat read_video(Table& block, const Value& picture) {
+  media::VideoFormat format;
+  const auto size = parse_pair(picture.text(), 'x');
+  if (!size || size->first % 2 != 0 || size->first > 7680 || size->second > 4320) {
+    picture.expected("a size such as \"128x72\", with an even width, up to \"7680x4320\"");
+  }
+  std::tie(format.width, format.height) = *size;
+  if (const auto rate = block.find("rate"); rate && rate->is_text()) {
+    const auto ratio = parse_pair(rate->text(), '/');
+    if (!ratio || ratio->first < ratio->second || ratio->first > 240 * ratio->second) {
+      rate->expected("from 1 to 240 frames a second, such as 50 or \"60000/1001\"");
+    }
+    std::tie(format.rate_numerator, format.rate_denominator) = *ratio;
+  } else {
+    block.read("rate", format.rate_numerator, 1, 240);
+  }
+  block.read("pacing", format.pacing, kPacingWords);
+  return format;
+}
+
+}  // namespace
+
+void read_streams(std::span<Table> blocks, Draft& draft) {
+  for (Table& block : blocks) {
+    const std::vector<std::string> names = names_defined(block);
+    const std::vector<NodeId> senders = draft.devices.select(block.need("from"));
+    for (std::size_t member = 0; member < names.size(); ++member) {
+      block.speak_for(member);
+      Stream stream{.name = names[member], .sender = dealt(senders, member, names.size())};
+      stream.media.id = static_cast<StreamId>(draft.show.streams.size());
+      if (stream.media.id == kMostNames) block.reject("a show can have {} streams at most; split it", kMostNames);
+      if (const auto picture = block.find("picture")) {
+        stream.media.format = read_video(block, *picture);
+      } else {
+        stream.media.format = read_audio(block, stream);
+      }
+      for (const Leg leg : kLegs) stream.media.flows[leg] = flow_of(stream.media.id, stream.sender, leg);
+      draft.streams.add(stream.name, stream.media.id, block);
+      draft.show.streams.push_back(std::move(stream));
+    }
+    block.finish();
+  }
+}
+
+}  // namespace corvane::show::file

@@ -1,0 +1,69 @@
+#include "show/traffic.hpp"
+
+#include <cmath>
+#include <utility>
+
+#include "media/packetiser.hpp"
+#include "wire/ethernet.hpp"
+#include "wire/frame.hpp"
+
+namespace corvane::show {
+
+Load& Load::operator+=(const Load& more) {
+  streams += more.streams;
+  packets_per_second += more.packets_per_second;
+  bits_per_second += more.bits_per_second;
+  audio_bytes += more.audio_bytes;
+  video_bytes += more.video_bytes;
+  return *this;
+}
+
+Load load_of(const media::Stream& stream) {
+  const media::Packetiser packetiser(stream);
+  const std::size_t bytes = wire::line_size(wire::kUdpFrameOverhead + packetiser.largest_packet());
+  const double rate = packetiser.cadence().packets_per_second();
+  Load load{.streams = 1, .packets_per_second = rate, .bits_per_second = rate * static_cast<double>(bytes * 8)};
+
+  const auto* video = std::get_if<media::VideoFormat>(&stream.format);
+  const bool whole_frames = video && video->pacing == media::Pacing::burst;
+  const std::int64_t burst =
+      whole_frames ? packetiser.cadence().packets_per_frame() : std::llround(std::ceil(rate / 1000));
+  (video ? load.video_bytes : load.audio_bytes) = burst * bytes;
+  return load;
+}
+
+std::vector<LinkLoad> link_loads(const Show& show, std::span<const Route> routes) {
+  std::vector<std::vector<NodeId>> receivers(show.streams.size());
+  for (const Route& route : routes) receivers[route.media.stream.id].push_back(route.receiver);
+
+  std::vector<LinkLoad> loads(show.links.size());
+  std::vector<const Stream*> last_counted(2 * show.links.size());
+  for (const Stream& stream : show.streams) {
+    const Load load = load_of(stream.media);
+    const auto count = [&](Hop hop) {
+      const Stream*& last = last_counted[2 * hop.link + static_cast<std::size_t>(hop.direction)];
+      if (std::exchange(last, &stream) != &stream) loads[hop.link][hop.direction] += load;
+    };
+    for (const Leg leg : kLegs) {
+      const LinkId own = *uplink_of(show, stream.sender, leg);
+      count({own, Direction::up});
+      for (const NodeId receiver : receivers[stream.media.id]) {
+        for (const Hop hop : path_between(show, stream.sender, receiver, leg)) count(hop);
+      }
+    }
+  }
+  return loads;
+}
+
+std::vector<Hop> overloaded(const Show& show, std::span<const LinkLoad> loads) {
+  std::vector<Hop> hops;
+  for (LinkId link = 0; link < loads.size(); ++link) {
+    const double most = kMostLinkShare * static_cast<double>(show.links[link].bits_per_second);
+    for (const Direction direction : {Direction::down, Direction::up}) {
+      if (loads[link][direction].bits_per_second > most) hops.push_back({link, direction});
+    }
+  }
+  return hops;
+}
+
+}  // namespace corvane::show

@@ -1,0 +1,41 @@
+// The word that files and people use for each choice.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <string_view>
+
+#include "show/show.hpp"
+
+namespace corvane::show {
+
+template <class T>
+struct Word {
+  std::string_view name;
+  T meaning;
+};
+
+template <class T, std::size_t N>
+constexpr std::string_view word_for(T meaning, const Word<T> (&words)[N]) {
+  return std::ranges::find(words, meaning, &Word<T>::meaning)->name;
+}
+
+inline constexpr Word<Leg> kLegWords[] = {{"red", Leg::red}, {"blue", Leg::blue}};
+
+inline constexpr Word<Direction> kDirectionWords[] = {{"down", Direction::down}, {"up", Direction::up}};
+
+/// In the order in which a loaded show lists its nodes.
+inline constexpr Word<Role> kRoleWords[] = {{"switch", Role::network_switch},
+                                            {"grandmaster", Role::grandmaster},
+                                            {"controller", Role::controller},
+                                            {"device", Role::device}};
+
+inline constexpr Word<DeviceKind> kKindWords[] = {{"stage-box", DeviceKind::stage_box},
+                                                  {"console", DeviceKind::console},
+                                                  {"camera", DeviceKind::camera},
+                                                  {"amplifier", DeviceKind::amplifier},
+                                                  {"led-processor", DeviceKind::led_processor}};
+
+inline constexpr Word<media::Pacing> kPacingWords[] = {{"even", media::Pacing::even}, {"burst", media::Pacing::burst}};
+
+}  // namespace corvane::show
