@@ -1,0 +1,38 @@
+// What a device's displays showed, as PNG files named for the display and the true time.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "evidence/records.hpp"
+#include "physics/clock_span.hpp"
+
+namespace corvane::physics {
+
+/// Pixels that never came are black.
+class PictureRecorder {
+ public:
+  explicit PictureRecorder(std::filesystem::path folder) : folder_(std::move(folder)) {}
+
+  void load(const evidence::Tapped& piece);
+  void fire(const ClockSpan& span);
+
+  /// Forgets what had not been shown.
+  void lose_power() { loaded_.clear(); }
+
+ private:
+  struct Picture {
+    std::uint16_t width = 0;
+    std::uint16_t height = 0;
+    std::vector<std::uint8_t> rgb;
+  };
+
+  void save(const Picture& picture, media::OutputId display, TrueTime shown) const;
+
+  std::filesystem::path folder_;
+  std::map<std::pair<media::SampleTime, media::OutputId>, Picture> loaded_;
+};
+
+}  // namespace corvane::physics

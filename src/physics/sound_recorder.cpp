@@ -1,0 +1,57 @@
+#include "physics/sound_recorder.hpp"
+
+#include "media/packetiser.hpp"
+
+namespace corvane::physics {
+namespace {
+
+constexpr std::int64_t kSamples = media::samples_in(1ms);
+
+}  // namespace
+
+Result<SoundRecorder> SoundRecorder::open(const std::filesystem::path& stem, std::uint16_t outputs) {
+  SoundRecorder recorder;
+  recorder.outputs_ = outputs;
+  recorder.wav_ = {stem.string() + ".wav", SFM_WRITE, SF_FORMAT_WAV | SF_FORMAT_PCM_24, outputs, media::kSampleRate};
+  if (recorder.wav_.error()) return fail("cannot write {}.wav: {}", stem.string(), recorder.wav_.strError());
+  recorder.csv_.open(stem.string() + ".csv");
+  if (!(recorder.csv_ << "sample,true_ns\n")) return fail("cannot write {}.csv", stem.string());
+  return recorder;
+}
+
+void SoundRecorder::load(const evidence::Tapped& piece) {
+  if (piece.output >= outputs_) return;
+  std::int64_t sample = piece.fire.n;
+  for (std::size_t at = 0; at < piece.size; at += media::kSampleBytes, ++sample) {
+    std::vector<int>& samples = loaded_.try_emplace(sample / kSamples, kSamples * outputs_).first->second;
+    // libsndfile takes the top 24 bits.
+    samples[static_cast<std::size_t>(sample % kSamples) * outputs_ + piece.output] =
+        static_cast<int>(load_be<std::uint32_t, media::kSampleBytes>(&piece.bytes[at]) << 8);
+  }
+}
+
+// A millisecond is written only when the next begins, since until then a block can still be loaded into its end.
+void SoundRecorder::fire(const ClockSpan& span) {
+  const auto start_of = [](Millisecond millisecond) { return media::time_of({millisecond * kSamples}); };
+  Millisecond next = media::sample_at(span.first).n / kSamples + 1;
+  if (firing_) next = std::max(next, firing_->millisecond + 1);
+  for (; start_of(next) <= span.last; ++next) {
+    if (firing_) write(*firing_);
+    firing_ = {next, span.when(start_of(next))};
+  }
+}
+
+void SoundRecorder::lose_power() {
+  loaded_.clear();
+  firing_.reset();
+}
+
+void SoundRecorder::write(const Firing& firing) {
+  const auto samples = loaded_.try_emplace(firing.millisecond, kSamples * outputs_).first;
+  wav_.writef(samples->second.data(), kSamples);
+  loaded_.erase(loaded_.begin(), std::next(samples));
+  csv_ << samples_written_ << ',' << firing.began.ns << '\n';
+  samples_written_ += kSamples;
+}
+
+}  // namespace corvane::physics

@@ -1,0 +1,47 @@
+// What a device's audio outputs fired, as a WAV file and a table of when each millisecond of it began.
+#pragma once
+
+#include <filesystem>
+#include <fstream>
+#include <map>
+#include <optional>
+#include <sndfile.hh>
+#include <vector>
+
+#include "base/result.hpp"
+#include "evidence/records.hpp"
+#include "physics/clock_span.hpp"
+
+namespace corvane::physics {
+
+/// An output that was given nothing fires silence. A device with no power or no clock fires nothing at all.
+class SoundRecorder {
+ public:
+  /// Writes `stem`.wav, with a channel for each output, and `stem`.csv.
+  static Result<SoundRecorder> open(const std::filesystem::path& stem, std::uint16_t outputs);
+
+  void load(const evidence::Tapped& piece);
+  void fire(const ClockSpan& span);
+
+  /// Forgets what had not fired.
+  void lose_power();
+
+ private:
+  using Millisecond = std::int64_t;  ///< of show time
+
+  struct Firing {
+    Millisecond millisecond;
+    TrueTime began;
+  };
+
+  void write(const Firing& firing);
+
+  SndfileHandle wav_;
+  std::ofstream csv_;
+  std::size_t outputs_ = 0;
+  std::map<Millisecond, std::vector<int>> loaded_;
+  std::optional<Firing> firing_;
+  std::int64_t samples_written_ = 0;
+};
+
+}  // namespace corvane::physics
