@@ -85,7 +85,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Show, name, start, latency, nodes, links, str
 
 namespace corvane::evidence {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, duration, wall, processes, cores, memory_mib, host_stall)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, duration, wall, processes, cores, memory_mib, host_stall,
+                                   datagrams_lost, failures, warnings)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, world, timestamps, scenario, seed, machines, show, measured)
 
 namespace {

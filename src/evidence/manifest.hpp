@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/result.hpp"
 #include "base/time.hpp"
@@ -20,6 +21,9 @@ struct Measurements {
   std::optional<double> cores;  ///< processor time over wall time, of all processes
   std::optional<double> memory_mib;
   std::optional<Duration> host_stall;
+  std::optional<std::uint64_t> datagrams_lost;  ///< by the host, and so by no injected fault
+  std::vector<std::string> failures;            ///< such as a crash or lost records. Each one fails the run
+  std::vector<std::string> warnings;            ///< such as an overload, for the verdict to repeat
 };
 
 struct Manifest {
