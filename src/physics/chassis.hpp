@@ -5,11 +5,11 @@
 #include <memory>
 #include <vector>
 
-#include "physics/orders.hpp"
-#include "physics/surroundings.hpp"
+#include "physics/converters.hpp"
+#include "physics/port_bank.hpp"
+#include "physics/steered_clock.hpp"
+#include "physics/testimony.hpp"
 #include "platform/platform.hpp"
-#include "platform/ports.hpp"
-#include "show/show.hpp"
 
 namespace corvane::physics {
 
@@ -23,39 +23,68 @@ struct ChassisSpec {
 };
 
 /// A world builds one, seats a node in it, and then repeats: obey() and receive() whatever has come, and turn().
-/// To freeze a node, give it no turns: its inbox fills and then drops. To cut its power, destroy it.
-class Chassis {
+/// To freeze a node, give it no turns. To cut its power, destroy it.
+class Chassis final : private WordClock {
  public:
   /// Writes the Boot record. Everything passed by reference outlives the chassis.
-  Chassis(const show::Show& show, const ChassisSpec& spec, Surroundings& world, evidence::Sink& evidence,
-          FramePool& frames);
-  ~Chassis();
+  Chassis(const show::Show& show, const Sources& sources, const ChassisSpec& spec, Surroundings& world,
+          evidence::Sink& evidence, FramePool& frames);
 
-  const platform::Platform& platform() const;
-  platform::Ports& ports();
-  void seat(std::unique_ptr<platform::Node> node);
+  const platform::Platform& platform() const { return platform_; }
+  PortBank& ports() { return ports_; }
+  void seat(std::unique_ptr<platform::Node> node) { node_ = std::move(node); }
 
   /// The hardware obeys at once, and the node hears of it in its next turn.
   void obey(const Order& order, TrueTime now);
 
   /// In any order. A frame that is early is held until it is due; a late one is stamped from the oscillator's past.
   /// With kernel stamps, `arrives` is the kernel's stamp. Returns when the frame will be wholly in, and wants a turn.
-  TrueTime receive(PortId port, Frame frame, TrueTime arrives);
+  TrueTime receive(PortId port, Frame frame, TrueTime arrives) {
+    return ports_.receive(port, std::move(frame), arrives);
+  }
 
   /// With kernel stamps: when the datagram of a tagged Departure really left.
-  void stamp_departure(PortId port, std::uint32_t tag, TrueTime departed);
+  void stamp_departure(PortId port, std::uint32_t tag, TrueTime departed) {
+    ports_.stamp_departure({departed, port, tag});
+  }
 
   /// Gives the node what is in by `now`, runs it, and carries off every frame that starts to leave by `horizon`.
   /// A frame that a switch passes on joins its egress queue as of its arrival; a node's own joins it at `now`.
-  /// Returns when the next turn is wanted if nothing more comes. `now` never goes back, and `horizon` is not before it.
+  /// Returns when the next turn is wanted if nothing more comes. `now` never goes back, nor is `horizon` before it.
   TrueTime turn(TrueTime now, TrueTime horizon);
 
-  /// The run is over: writes the last readings and counters, and the End record.
+  /// The run is over, or the power is about to go in a world that knows it beforehand: the last reading and counters.
+  void settle(TrueTime now);
+
+  /// Settles, and writes the End record.
   void finish(TrueTime now);
 
+  // The steps of a turn, which the sim takes in an order of its own. ports() has the rest.
+  void deliver(PortRange from, TrueTime now) {
+    if (now > witness_.now()) clock_.move_to(now);
+    ports_.deliver(*node_, from, now);
+  }
+  void run();
+
+  /// When the node itself wants its next turn, and when it or any of the hardware does.
+  TrueTime wake() const { return wake_; }
+  TrueTime next_turn() const { return std::min({wake_, clock_.reading_due(), ports_.next_delivery()}); }
+
  private:
-  struct Parts;
-  std::unique_ptr<Parts> parts_;
+  Tick tick() override;
+
+  ChassisSpec spec_;
+  Witness witness_;
+  Backplane backplane_;
+  Oscillator oscillator_;
+  SteeredClock clock_;
+  PortBank ports_;
+  Converters converters_;
+  Testimony testimony_;
+  platform::Platform platform_;
+  TrueTime wake_;
+  TrueTime counters_due_;
+  std::unique_ptr<platform::Node> node_;
 };
 
 }  // namespace corvane::physics

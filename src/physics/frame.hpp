@@ -9,19 +9,16 @@
 #include <vector>
 
 #include "base/bytes.hpp"
-#include "wire/datagram.hpp"
+#include "wire/ethernet.hpp"
 
 namespace corvane::physics {
-
-/// An untagged Ethernet frame without its checksum.
-inline constexpr std::size_t kMaxFrameBytes = 1514;
 
 struct alignas(64) FrameBuffer {
   std::atomic<std::uint32_t> holders = 0;
   std::uint16_t size = 0;
   wire::Traffic traffic = wire::Traffic::other;
   bool crosses_threads = false;
-  std::array<std::uint8_t, kMaxFrameBytes> bytes;
+  wire::FrameBuffer bytes{};
 };
 
 /// A share in a frame, whose bytes never change. It must not outlive its pool.
@@ -40,6 +37,7 @@ class Frame {
   Bytes bytes() const { return {buffer_->bytes.data(), buffer_->size}; }
   std::size_t size() const { return buffer_->size; }
   wire::Traffic traffic() const { return buffer_->traffic; }
+  bool is_media() const { return traffic() == wire::Traffic::audio || traffic() == wire::Traffic::video; }
 
  private:
   friend class FramePool;
@@ -61,10 +59,10 @@ class Frame {
 /// The buffers of one node. There is no free list to lock: a buffer is free when nobody holds it.
 class FramePool {
  public:
-  /// `reserve` buffers are allocated and touched now. The pool grows only when that many are held at once.
+  /// `reserve` buffers are allocated and touched now. The pool grows only when most of them are held at once.
   explicit FramePool(std::size_t reserve = 0, bool crosses_threads = false);
 
-  /// `bytes` is at most kMaxFrameBytes long.
+  /// `bytes` is at most wire::kMaxFrameSize long.
   Frame copy(Bytes bytes);
 
   std::size_t capacity() const { return ring_.size(); }
@@ -76,6 +74,7 @@ class FramePool {
   std::vector<std::unique_ptr<FrameBuffer[]>> blocks_;
   std::vector<FrameBuffer*> ring_;
   std::size_t next_ = 0;
+  std::size_t found_held_ = 0;  ///< in this lap of the ring
   bool crosses_threads_;
 };
 

@@ -1,4 +1,4 @@
-// What a world gives a node's hardware: somewhere for frames, evidence and recordings to go, and true time.
+// What a world gives a node's hardware: somewhere for frames to go, and true time.
 #pragma once
 
 #include <cstdint>
@@ -13,23 +13,12 @@ enum class Stamps : std::uint8_t {
   kernel,  ///< the sender holds each frame until it is due, and the world stamps the real datagrams
 };
 
-/// A recording that somebody asked for, too bulky for the evidence.
-enum class Tap : std::uint8_t {
-  pcap,    ///< a frame as it reaches the far end of port `index`
-  listen,  ///< a piece of what the converters put out
-};
-
-struct Tapped {
-  Tap tap = Tap::pcap;
-  std::uint16_t index = 0;
-  TrueTime at;
-};
-
 /// A frame for the far end of a cable.
 struct Departure {
   Frame frame;
   TrueTime arrives;       ///< of its first bit. Faults can put this far ahead, and out of order
   std::uint32_t tag = 0;  ///< only with kernel stamps: if not zero, the world owes the chassis a stamp_departure()
+  Duration held{};        ///< by a fault. That is time on the cable, so it comes off a kernel's departure stamp
 };
 
 /// Every call must be safe in real time.
@@ -42,8 +31,8 @@ class Surroundings {
   /// True time at this very moment, which in real time has moved on since the turn began. Only converters ask.
   virtual TrueTime fresh_time(TrueTime turn_began) = 0;
 
-  /// `bytes` lasts only for this call, and is at most 64 KiB long. worlds::TapFiles turns these into files.
-  virtual void tap(const Tapped& what, Bytes bytes) = 0;
+  /// A copy of each frame that a port named by --pcap carries. `frame` lasts only for this call.
+  virtual void tap(PortId port, TrueTime arrives, Bytes frame) = 0;
 };
 
 }  // namespace corvane::physics

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "physics/orders.hpp"
@@ -47,16 +48,16 @@ class Conductor {
 
   Progress progress(TrueTime now) const;
   bool has_power(NodeId node) const { return nodes_[node].power; }
-  bool is_frozen(NodeId node) const { return nodes_[node].freezes > 0; }
+  bool is_frozen(NodeId node) const { return !nodes_[node].freezes.empty(); }
 
  private:
   struct NodeState {
     bool power = false;
     bool touched = false;  ///< by a power event, which overrules the first power-up
     std::uint32_t lives = 0;
-    std::uint32_t freezes = 0;
+    std::set<evidence::FaultId> freezes;
     timing::ClockStatus status;
-    std::map<evidence::FaultId, std::vector<physics::Order>> faults;  ///< to be ordered again after a reboot
+    std::map<evidence::FaultId, physics::Order> faults;  ///< to be ordered again after a reboot
   };
   struct LinkState {
     std::uint32_t unplugs = 0;  ///< faults that hold its carrier down just now

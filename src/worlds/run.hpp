@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "evidence/manifest.hpp"
 #include "physics/chassis.hpp"
 #include "show/show.hpp"
 
@@ -33,13 +34,12 @@ struct RunOptions {
 };
 
 /// What a run cost. The verdict comes from the evidence.
-struct RunOutcome {
-  Duration ran{};  ///< less than the scenario's duration when it was ended early
-  Duration wall{};
-  std::uint32_t processes = 1;
-  double cores = 0;
-  double memory_mib = 0;
-  std::optional<Duration> host_stall;
+using RunOutcome = evidence::Measurements;  ///< less than the scenario's duration when it was ended early
+Duration wall{};
+std::uint32_t processes = 1;
+double cores = 0;
+double memory_mib = 0;
+std::optional<Duration> host_stall;
 };
 
 physics::ChassisSpec chassis_spec(const show::Show& show, const RunOptions& options, NodeId node,

@@ -1,0 +1,88 @@
+#include "physics/chassis.hpp"
+
+#include "base/overloaded.hpp"
+#include "physics/draws.hpp"
+
+namespace corvane::physics {
+namespace {
+
+/// A switch that wakes later than this has been frozen or stalled, and what waited meanwhile hits its queues at once.
+constexpr Duration kLongestTick = 2ms;
+
+Random draws_for(const ChassisSpec& spec, Draw purpose) {
+  return draws(spec.seed, purpose, spec.node, spec.power_up.life);
+}
+
+}  // namespace
+
+Chassis::Chassis(const show::Show& show, const Sources& sources, const ChassisSpec& spec, Surroundings& world,
+                 evidence::Sink& evidence, FramePool& frames)
+    : spec_(spec),
+      witness_(evidence, spec.power_up.at),
+      backplane_{show, world, witness_, frames, spec.stamps},
+      oscillator_(show.nodes[spec.node].oscillator, draws(spec.seed, Draw::crystal, spec.node),
+                  draws_for(spec, Draw::wander), spec.power_up.at),
+      clock_(oscillator_, witness_, show.start + spec.power_up.calendar_error),
+      ports_(backplane_, spec.node, spec.pcap_ports, oscillator_, draws_for(spec, Draw::stamp_noise)),
+      converters_(sources, *this, witness_, spec.listen),
+      testimony_(witness_, ports_),
+      platform_{clock_, converters_, testimony_, draws_for(spec, Draw::entropy).next()},
+      wake_(spec.power_up.at),
+      counters_due_(spec.power_up.at + 1s) {
+  witness_.write(evidence::Boot{});
+}
+
+void Chassis::obey(const Order& order, TrueTime now) {
+  if (now > witness_.now()) clock_.move_to(now);
+  std::visit(Overloaded{
+                 [&](const SetCarrier& carrier) { ports_.set_carrier(carrier); },
+                 [&](const BeginLinkFault& fault) {
+                   ports_.begin_fault(fault, draws_for(spec_, Draw::link_fault).fork(fault.id));
+                 },
+                 [&](const BeginHeat& heat) { oscillator_.begin_heat(heat); },
+                 [&](const EndFault& fault) {
+                   ports_.end_fault(fault.id);
+                   oscillator_.end_heat(fault.id, now);
+                 },
+             },
+             order);
+}
+
+TrueTime Chassis::turn(TrueTime now, TrueTime horizon) {
+  ports_.offer_from(now - kLongestTick, now);
+  do {
+    deliver(ports_.all(), now);
+    run();
+    ports_.transmit(ports_.all(), horizon);
+  } while (ports_.next_stamp() <= now);  // so that a Follow_Up leaves in the same turn as its Sync
+  return std::min(next_turn(), ports_.next_transmission());
+}
+
+void Chassis::run() {
+  const TrueTime now = witness_.now();
+  const LocalTime wanted = node_->run();
+  // A turn at least once a second, even for a node that wants none, keeps its counters fresh.
+  if (now >= counters_due_) {
+    ports_.write_counters();
+    counters_due_ = now + 1s;
+  }
+  wake_ = std::max(now + 1ns, oscillator_.when(std::clamp(wanted, clock_.now(), clock_.now() + 1s)));
+}
+
+void Chassis::settle(TrueTime now) {
+  if (now > witness_.now()) clock_.move_to(now);
+  clock_.write_reading();
+  ports_.write_counters();
+}
+
+void Chassis::finish(TrueTime now) {
+  settle(now);
+  witness_.write(evidence::End{});
+}
+
+WordClock::Tick Chassis::tick() {
+  const TrueTime now = backplane_.world.fresh_time(witness_.now());
+  return {now, clock_.is_set() ? clock_.reading_at(now) : ShowTime{}};
+}
+
+}  // namespace corvane::physics

@@ -1,0 +1,48 @@
+// A node's clock as hardware: it runs on whether or not the node does, and its readings go into the evidence.
+#pragma once
+
+#include <optional>
+
+#include "physics/oscillator.hpp"
+#include "physics/witness.hpp"
+#include "platform/clock.hpp"
+
+namespace corvane::physics {
+
+class SteeredClock final : public platform::Clock {
+ public:
+  /// The calendar reads `calendar_origin` at true time zero.
+  SteeredClock(Oscillator& oscillator, Witness& witness, ShowTime calendar_origin)
+      : oscillator_(oscillator), witness_(witness), calendar_origin_(calendar_origin), now_(oscillator.read(turn())) {}
+
+  LocalTime now() const override { return now_; }
+  ShowTime calendar() const override { return calendar_origin_ + (turn() - TrueTime{}); }
+  void steer(const Timeline& timeline) override;
+
+  /// Begins a turn, and first writes the readings that fell due since the last, however long ago that was.
+  void move_to(TrueTime now) {
+    if (now >= reading_due_) write_due_readings(now);
+    witness_.move_to(now);
+    now_ = oscillator_.read(now);
+  }
+  void write_reading();
+  TrueTime reading_due() const { return reading_due_; }
+
+  // For the converters, which run on this clock. The last two need a clock that is set.
+  TrueTime turn() const { return witness_.now(); }
+  bool is_set() const { return timeline_.has_value(); }
+  ShowTime reading_at(TrueTime at) const { return timeline_->show_time(at == turn() ? now_ : oscillator_.read(at)); }
+  TrueTime when(ShowTime reading) const { return oscillator_.when(timeline_->local_time(reading)); }
+
+ private:
+  void write_due_readings(TrueTime now);
+
+  Oscillator& oscillator_;
+  Witness& witness_;
+  ShowTime calendar_origin_;
+  LocalTime now_;
+  std::optional<Timeline> timeline_;
+  TrueTime reading_due_ = TrueTime::never();
+};
+
+}  // namespace corvane::physics

@@ -1,0 +1,31 @@
+// Writes down what a node says about itself, dated in true time, for the checker to hold it to.
+#pragma once
+
+#include "physics/port_bank.hpp"
+#include "physics/witness.hpp"
+#include "platform/reporter.hpp"
+
+namespace corvane::physics {
+
+class Testimony final : public platform::Reporter {
+ public:
+  Testimony(Witness& witness, PortBank& ports) : witness_(witness), ports_(ports) {}
+
+  void clock_status(const timing::ClockStatus& status) override { witness_.write(status); }
+  void route_started(const media::Route& route, media::SampleTime from) override {
+    witness_.write(evidence::RouteStarted{route.output, route.channels, route.stream.id, route.first_channel,
+                                          route.delay_samples, from});
+  }
+  void route_stopped(media::OutputId output, media::SampleTime from) override {
+    witness_.write(evidence::RouteStopped{output, from});
+  }
+  void gap(const media::Gap& gap) override { witness_.write(gap); }
+  void route_stats(const media::RouteStats& stats) override { witness_.write(stats); }
+  void discarded(PortId port, platform::Discard why) override { ports_.count_discard(port, why); }
+
+ private:
+  Witness& witness_;
+  PortBank& ports_;
+};
+
+}  // namespace corvane::physics

@@ -1,0 +1,141 @@
+#include "physics/transmitter.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+
+namespace corvane::physics {
+namespace {
+
+constexpr std::size_t kJunkSize = wire::kMaxFrameSize;
+
+std::size_t rank_of(wire::Traffic traffic) { return static_cast<std::size_t>(traffic); }
+
+wire::Traffic least_urgent(show::TrafficSet set) {
+  const unsigned classes = set.bits & ((1u << fabric::kTrafficClasses) - 1);
+  return classes == 0 ? wire::Traffic::other : static_cast<wire::Traffic>(std::bit_width(classes) - 1);
+}
+
+}  // namespace
+
+Transmitter::Transmitter(const Backplane& backplane, const show::Link& link, show::Direction direction, bool tapped,
+                         TimedQueue<DepartureStamp>& stamps)
+    : kernel_stamps_(backplane.stamps == Stamps::kernel),
+      port_(link.from(direction).port),
+      cable_(backplane, port_, propagation(link, direction), tapped),
+      queue_(link.bits_per_second, link.buffer_bytes),
+      stamps_(stamps),
+      bits_per_second_(link.bits_per_second) {}
+
+void Transmitter::reserve(std::size_t frames) {
+  offers_.reserve(frames);
+  queue_.reserve(frames);
+}
+
+TrueTime Transmitter::transmit(TrueTime horizon) {
+  for (;;) {
+    const TrueTime offered = offers_.next();
+    const TrueTime starts = queue_.next_start();
+    const TrueTime next = std::min({offered, starts, next_flood_});
+    if (next > horizon) {
+      if (cable_.next_release() <= horizon) cable_.release(horizon);
+      return std::min(next, cable_.next_release());
+    }
+    if (next == starts) {
+      leave_queue();
+    } else if (next == offered) {
+      admit(offers_.pop());
+    } else {
+      pour_flood();
+    }
+  }
+}
+
+void Transmitter::admit(Offer&& offer) {
+  const std::size_t size = offer.frame.size();
+  if (!carrier_) {
+    ++no_carrier_;
+    lose(std::move(offer), evidence::Harm::dropped);
+  } else if (queue_.send_if_idle(size, offer.at)) {
+    leave(std::move(offer), offer.at);
+  } else {
+    enqueue(std::move(offer), size, offer.frame.traffic());
+  }
+}
+
+void Transmitter::enqueue(Offer&& offer, std::size_t size, wire::Traffic traffic) {
+  const TrueTime now = offer.at;
+  queue_.push(std::move(offer), size, traffic, now, [this](Offer&& lost) {
+    const bool flooded = lost.frame && junk_waiting_[rank_of(lost.frame.traffic())] > 0;
+    lose(std::move(lost), flooded ? evidence::Harm::flooded_out : evidence::Harm::overflowed);
+  });
+}
+
+void Transmitter::leave_queue() {
+  auto [offer, start, end] = queue_.pop();
+  if (!offer.frame) {
+    std::ranges::fill(std::span(junk_sent_).subspan(rank_of(offer.junk_class)), end);
+    return count_junk(offer.junk_class, -1);
+  }
+  if (junk_sent_[rank_of(offer.frame.traffic())] > offer.at) {
+    cable_.record(offer.frame, evidence::Harm::delayed, start - offer.at);
+  }
+  leave(std::move(offer), start);
+}
+
+void Transmitter::leave(Offer&& offer, TrueTime start) {
+  if (offer.tag != 0 && !kernel_stamps_) stamps_.push({start, port_, std::exchange(offer.tag, 0)});
+  cable_.send(std::move(offer.frame), start, offer.tag);
+}
+
+void Transmitter::lose(Offer&& offer, evidence::Harm harm) {
+  offer.frame ? cable_.record(offer.frame, harm) : count_junk(offer.junk_class, -1);
+}
+
+void Transmitter::set_carrier(bool up) {
+  carrier_ = up;
+  if (!up) queue_.flush([this](Offer&& lost) { lose(std::move(lost), evidence::Harm::dropped); });
+}
+
+// ---- Floods
+
+void Transmitter::begin_fault(const BeginLinkFault& order, Random random, TrueTime now) {
+  const auto* flood = std::get_if<show::Flood>(&order.impairment);
+  if (flood == nullptr) return cable_.faults().begin(order, random);
+  const double burst_bits = 8.0 * wire::line_size(kJunkSize) * flood->burst_frames;
+  const double interval_s = burst_bits / (flood->load * static_cast<double>(bits_per_second_));
+  floods_.push_back({order.id, least_urgent(order.traffic), flood->burst_frames, interval_s, random, now});
+  next_flood_ = std::min(next_flood_, now);
+}
+
+void Transmitter::end_fault(evidence::FaultId id) {
+  cable_.faults().end(id);
+  std::erase_if(floods_, [id](const Flood& flood) { return flood.id == id; });
+  next_flood_ = floods_.empty() ? TrueTime::never() : std::ranges::min_element(floods_, {}, &Flood::next)->next;
+}
+
+void Transmitter::pour_flood() {
+  Flood& flood = *std::ranges::min_element(floods_, {}, &Flood::next);
+  for (std::uint32_t poured = 0; carrier_ && poured < flood.burst_frames; ++poured) {
+    count_junk(flood.traffic, +1);
+    enqueue({.at = flood.next, .junk_class = flood.traffic}, kJunkSize, flood.traffic);
+  }
+  // Uneven, so that the flood cannot fall into step with the media or with PTP.
+  flood.next += std::max(1ns, from_seconds(flood.mean_interval_s * flood.random.uniform(0.5, 1.5)));
+  next_flood_ = std::ranges::min_element(floods_, {}, &Flood::next)->next;
+}
+
+void Transmitter::count_junk(wire::Traffic traffic, int change) {
+  for (int& waiting : std::span(junk_waiting_).subspan(rank_of(traffic))) waiting += change;
+}
+
+void Transmitter::count_into(evidence::PortCounters& counters) const {
+  const fabric::EgressCounters& queued = queue_.counters();
+  counters.carrier = carrier_;
+  counters.frames_out = queued.frames;
+  counters.bytes_out = queued.bytes;
+  counters.overflowed = std::reduce(queued.overflowed.begin(), queued.overflowed.end());
+  counters.no_carrier = no_carrier_ + queued.flushed;
+}
+
+}  // namespace corvane::physics

@@ -1,0 +1,84 @@
+// The sending side of one port: frames wait in its egress queue, beside any flood of junk, and leave on its cable.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "fabric/egress_queue.hpp"
+#include "physics/cable.hpp"
+#include "physics/timed_queue.hpp"
+
+namespace corvane::physics {
+
+/// When a tagged frame left its port.
+struct DepartureStamp {
+  TrueTime at;
+  PortId port = 0;
+  std::uint32_t tag = 0;
+};
+
+/// Offers are only noted down, and the queue is played through afterwards in order of time. So frames may be offered
+/// out of order, and none needs an event of its own, yet each waits exactly as long as it would have.
+class Transmitter {
+ public:
+  Transmitter(const Backplane& backplane, const show::Link& link, show::Direction direction, bool tapped,
+              TimedQueue<DepartureStamp>& stamps);
+
+  void reserve(std::size_t frames);
+
+  void offer(Frame&& frame, TrueTime ready, std::uint32_t tag) { offers_.push({ready, std::move(frame), tag}); }
+
+  /// Sends off every frame that starts to leave by `horizon`, and returns when there will next be work to do.
+  TrueTime transmit(TrueTime horizon);
+
+  void set_carrier(bool up);
+  void begin_fault(const BeginLinkFault& order, Random random, TrueTime now);
+  void end_fault(evidence::FaultId id);
+
+  bool carrier() const { return carrier_; }
+  void count_into(evidence::PortCounters& counters) const;
+
+ private:
+  /// Junk has no frame: it takes up the buffer and the line, and the far end never sees it.
+  struct Offer {
+    TrueTime at;
+    Frame frame;
+    std::uint32_t tag = 0;
+    wire::Traffic junk_class = wire::Traffic::other;
+  };
+  struct Flood {
+    evidence::FaultId id;
+    wire::Traffic traffic;
+    std::uint32_t burst_frames;
+    double mean_interval_s;
+    Random random;
+    TrueTime next;
+  };
+
+  void admit(Offer&& offer);
+  void enqueue(Offer&& offer, std::size_t size, wire::Traffic traffic);
+  void pour_flood();
+  void leave(Offer&& offer, TrueTime start);
+  void leave_queue();
+  void lose(Offer&& offer, evidence::Harm harm);
+  void count_junk(wire::Traffic traffic, int change);
+
+  TimedQueue<Offer> offers_;
+  TrueTime next_flood_ = TrueTime::never();
+  bool carrier_ = false;
+  bool kernel_stamps_;
+  PortId port_;
+  Cable cable_;
+  fabric::EgressQueue<Offer, TrueTime> queue_;
+  TimedQueue<DepartureStamp>& stamps_;
+  std::uint64_t bits_per_second_;
+  std::uint64_t no_carrier_ = 0;
+  std::vector<Flood> floods_;
+
+  // By class, with the junk of that class and of all more urgent ones. Junk of a lower class excuses nothing: keeping
+  // it out of the way is what the priorities are for.
+  std::array<int, fabric::kTrafficClasses> junk_waiting_{};
+  std::array<TrueTime, fabric::kTrafficClasses> junk_sent_{};
+};
+
+}  // namespace corvane::physics

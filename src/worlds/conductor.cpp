@@ -1,0 +1,233 @@
+#include "worlds/conductor.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/overloaded.hpp"
+#include "physics/draws.hpp"
+#include "show/addresses.hpp"
+
+namespace corvane::worlds {
+namespace {
+
+using physics::Draw;
+
+/// No two racks on one breaker boot in the same millisecond, and their timers must not line up by accident.
+constexpr Duration kPowerUpScatter = 200ms;
+
+/// A grandmaster's battery clock is a good one, and still thousands of times worse than show time must be.
+Duration own_calendar_error(const show::Node& node, Random random) {
+  return from_seconds(random.uniform(-1, 1) * (node.role == show::Role::grandmaster ? 0.005 : 2));
+}
+
+}  // namespace
+
+Conductor::Conductor(const show::Show& show, const show::Scenario& scenario, std::uint64_t seed, Plant& plant,
+                     evidence::Sink& evidence)
+    : show_(show),
+      seed_(seed),
+      plant_(plant),
+      evidence_(evidence),
+      nodes_(show.nodes.size()),
+      links_(show.links.size()) {
+  for (const show::Event& event : scenario.events) schedule(TrueTime{} + event.at, [this, &event] { perform(event); });
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    const Duration wait{1 + physics::draws(seed, Draw::power_up, node).below(kPowerUpScatter.count())};
+    schedule(TrueTime{} + wait, [this, node] {
+      if (!nodes_[node].touched) power_on(node, {});
+    });
+  }
+}
+
+TrueTime Conductor::advance(TrueTime now) {
+  now_ = now;
+  while (!agenda_.empty() && agenda_.begin()->first <= now) agenda_.extract(agenda_.begin()).mapped()();
+  return agenda_.empty() ? TrueTime::never() : agenda_.begin()->first;
+}
+
+std::size_t Conductor::inject(const show::Event& event, TrueTime now) {
+  advance(now);
+  return perform(event);
+}
+
+void Conductor::finish(TrueTime now) {
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    if (!std::exchange(nodes_[node].freezes, {}).empty()) plant_.set_frozen(node, false);
+  }
+  evidence_.write({now, evidence::End{}});
+}
+
+Progress Conductor::progress(TrueTime now) const {
+  Progress progress{.now = now, .grandmaster = grandmaster(), .event = last_note_};
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    if (show_.nodes[node].role != show::Role::device || !nodes_[node].power) continue;
+    ++progress.clocks;
+    progress.locked += nodes_[node].status.state == timing::LockState::locked;
+  }
+  return progress;
+}
+
+// In a partition several may lead. The present one is then the one that the most nodes follow.
+std::optional<NodeId> Conductor::grandmaster() const {
+  std::optional<NodeId> best;
+  std::ptrdiff_t most = 0;
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    const auto follows = [&](const NodeState& state) {
+      return state.power && state.freezes.empty() && state.status.grandmaster == show::identity_of(node);
+    };
+    if (show_.nodes[node].role != show::Role::grandmaster || !follows(nodes_[node])) continue;
+    if (const auto followers = std::ranges::count_if(nodes_, follows); followers > most) {
+      std::tie(best, most) = std::pair(node, followers);
+    }
+  }
+  return best;
+}
+
+std::size_t Conductor::perform(const show::Event& event) {
+  last_note_ = event.note;
+  const show::Situation situation{seed_, grandmaster()};
+  return std::visit(Overloaded{
+                        [&](const show::LinkEvent& action) {
+                          const std::vector<LinkId> links = resolve_links(show_, action.target, situation);
+                          for (const LinkId link : links) begin(link, action.fault, event.length);
+                          return links.size();
+                        },
+                        [&](const show::NodeEvent& action) {
+                          const std::vector<NodeId> nodes = resolve_nodes(show_, action.target, situation);
+                          for (const NodeId node : nodes) begin(node, action, event.length);
+                          return nodes.size();
+                        },
+                    },
+                    event.action);
+}
+
+// ---- Links
+
+void Conductor::begin(LinkId link, const show::LinkFault& fault, std::optional<Duration> length) {
+  const evidence::FaultId id = ++last_fault_;
+  evidence_.write({now_, evidence::LinkFaultBegan{id, link, fault}});
+  for (const show::Direction direction : {show::Direction::down, show::Direction::up}) {
+    if (fault.direction.value_or(direction) != direction) continue;
+    const show::LinkEnd& end = show_.links[link].from(direction);
+    impose(end.node, id, physics::BeginLinkFault{id, end.port, now_, fault.impairment, fault.traffic});
+  }
+  schedule(end_of(length), [this, id, link] {
+    evidence_.write({now_, evidence::FaultEnded{id}});
+    lift(show_.links[link].upper.node, id);
+    lift(show_.links[link].lower.node, id);
+  });
+
+  if (const auto* cut = std::get_if<show::Cut>(&fault.impairment); cut && cut->carrier_down) {
+    unplug(link, end_of(length));
+  } else if (const auto* flap = std::get_if<show::Flap>(&fault.impairment); flap && flap->carrier_down) {
+    flap_carrier(link, *flap, now_, end_of(length));
+  }
+}
+
+void Conductor::flap_carrier(LinkId link, show::Flap flap, TrueTime down_at, TrueTime until) {
+  if (down_at >= until) return;
+  schedule(down_at, [=, this] {
+    unplug(link, std::min(down_at + flap.down, until));
+    flap_carrier(link, flap, down_at + flap.down + flap.up, until);
+  });
+}
+
+void Conductor::unplug(LinkId link, TrueTime until) {
+  ++links_[link].unplugs;
+  update_carrier(link);
+  schedule(until, [this, link] {
+    --links_[link].unplugs;
+    update_carrier(link);
+  });
+}
+
+void Conductor::update_carrier(LinkId link) {
+  const show::Link& cable = show_.links[link];
+  const bool carrier = links_[link].unplugs == 0 && has_power(cable.upper.node) && has_power(cable.lower.node);
+  if (std::exchange(links_[link].carrier, carrier) == carrier) return;
+  for (const show::LinkEnd& end : {cable.upper, cable.lower}) {
+    if (has_power(end.node)) plant_.order(end.node, physics::SetCarrier{end.port, carrier});
+  }
+}
+
+// ---- Nodes
+
+void Conductor::begin(NodeId node, const show::NodeEvent& event, std::optional<Duration> length) {
+  std::visit(Overloaded{
+                 [&](const show::PowerOff&) {
+                   power_off(node);
+                   schedule(end_of(length), [this, node, how = event.power_back] { power_on(node, how); });
+                 },
+                 [&](const show::PowerOn& how) {
+                   power_on(node, how);
+                   schedule(end_of(length), [this, node] { power_off(node); });
+                 },
+                 [&](const show::Freeze&) { freeze(node, length); },
+                 [&](const show::Heat& heat) {
+                   const evidence::FaultId id = record(node, heat);
+                   impose(node, id, physics::BeginHeat{id, now_, heat});
+                   schedule(end_of(length), [this, node, id] {
+                     evidence_.write({now_, evidence::FaultEnded{id}});
+                     lift(node, id);
+                   });
+                 },
+             },
+             event.fault);
+}
+
+void Conductor::power_on(NodeId node, const show::PowerOn& how) {
+  NodeState& state = nodes_[node];
+  state.touched = true;
+  if (std::exchange(state.power, true)) return;
+  record(node, how);
+  const std::uint32_t life = state.lives++;
+  const Duration error = own_calendar_error(show_.nodes[node], physics::draws(seed_, Draw::calendar, node, life));
+  state.status = {};
+  plant_.power_on(node, {now_, life, error + how.clock_error, how.disk});
+  for (const auto& [id, order] : state.faults) plant_.order(node, order);
+  for (const LinkId link : show_.nodes[node].ports) update_carrier(link);
+}
+
+void Conductor::power_off(NodeId node) {
+  NodeState& state = nodes_[node];
+  state.touched = true;
+  if (!std::exchange(state.power, false)) return;
+  record(node, show::PowerOff{});
+  for (const evidence::FaultId id : std::exchange(state.freezes, {})) evidence_.write({now_, evidence::FaultEnded{id}});
+  plant_.power_off(node);
+  for (const LinkId link : show_.nodes[node].ports) update_carrier(link);
+}
+
+void Conductor::freeze(NodeId node, std::optional<Duration> length) {
+  if (!has_power(node)) return;
+  const evidence::FaultId id = record(node, show::Freeze{});
+  if (!is_frozen(node)) plant_.set_frozen(node, true);
+  nodes_[node].freezes.insert(id);
+  schedule(end_of(length), [this, node, id] {
+    if (nodes_[node].freezes.erase(id) == 0) return;  // a power-off has ended it
+    evidence_.write({now_, evidence::FaultEnded{id}});
+    if (!is_frozen(node)) plant_.set_frozen(node, false);
+  });
+}
+
+// ---- Bookkeeping
+
+evidence::FaultId Conductor::record(NodeId node, const show::NodeFault& fault) {
+  evidence_.write({now_, evidence::NodeFaultBegan{++last_fault_, node, fault}});
+  return last_fault_;
+}
+
+void Conductor::impose(NodeId node, evidence::FaultId id, const physics::Order& order) {
+  nodes_[node].faults.emplace(id, order);
+  if (has_power(node)) plant_.order(node, order);
+}
+
+void Conductor::lift(NodeId node, evidence::FaultId id) {
+  if (nodes_[node].faults.erase(id) > 0 && has_power(node)) plant_.order(node, physics::EndFault{id});
+}
+
+void Conductor::schedule(TrueTime at, Job job) {
+  if (at != TrueTime::never()) agenda_.emplace(at, std::move(job));
+}
+
+}  // namespace corvane::worlds

@@ -1,0 +1,49 @@
+#include "worlds/recorder.hpp"
+
+#include "physics/listener.hpp"
+
+namespace corvane::worlds {
+
+Result<std::unique_ptr<Recorder>> Recorder::open(std::string_view world, const show::Show& show,
+                                                 const show::Scenario& scenario, const RunOptions& options) {
+  std::unique_ptr<Recorder> recorder(new Recorder(show));
+  auto writer =
+      evidence::Writer::create(options.out, {.world = std::string(world),
+                                             .timestamps = options.stamps == physics::Stamps::phy ? "phy" : "kernel",
+                                             .scenario = scenario.name,
+                                             .seed = options.seed,
+                                             .show = show});
+  if (!writer) return tl::unexpected(writer.error());
+  recorder->writer_ = std::move(*writer);
+
+  for (const NodeId device : options.listen) {
+    if (recorder->listened_.contains(device)) continue;
+    auto listener = physics::open_listener(show, device, options.out / "listen");
+    if (!listener) return tl::unexpected(listener.error());
+    recorder->listened_.try_emplace(device, recorder->writer_->node(device), std::move(*listener));
+  }
+  for (const LinkId link : options.pcap) {
+    recorder->captures_.try_emplace(link, options.out / "pcap" / (show.links[link].name + ".pcap"), show.start);
+  }
+  return recorder;
+}
+
+void Recorder::Tee::write(const evidence::Record& record) {
+  listener->write(record);
+  if (!std::holds_alternative<evidence::Tapped>(record.fact)) evidence.write(record);
+}
+
+void Recorder::tap(NodeId node, PortId port, TrueTime arrives, Bytes frame) {
+  captures_.at(show_.nodes[node].ports[port]).add(arrives, frame);
+}
+
+Result<> Recorder::finish(const RunOutcome& outcome) {
+  listened_.clear();
+  Result<> result = writer_->finish(outcome);
+  for (auto& [link, capture] : captures_) {
+    if (Result<> closed = capture.close(); result) result = closed;
+  }
+  return result;
+}
+
+}  // namespace corvane::worlds
