@@ -68,6 +68,7 @@ class Chassis final : private WordClock {
 
   /// When the node itself wants its next turn, and when it or any of the hardware does.
   TrueTime wake() const { return wake_; }
+  TrueTime next_transmission() const { return ports_.next_transmission(); }
   TrueTime next_turn() const { return std::min({wake_, clock_.reading_due(), ports_.next_delivery()}); }
 
  private:

@@ -27,20 +27,14 @@ struct RunOptions {
   physics::Stamps stamps = physics::Stamps::phy;
   std::vector<NodeId> listen;
   std::vector<LinkId> pcap;
-  unsigned threads = 1;  ///< of the sim. The evidence does not depend on it
+  unsigned threads = 0;  ///< of the sim; zero lets it choose. The evidence does not depend on it
 
   /// Called a few times in each second of wall time. Returning false ends the run early, and in good order.
   std::function<bool(const Progress&)> on_progress;
 };
 
 /// What a run cost. The verdict comes from the evidence.
-using RunOutcome = evidence::Measurements;  ///< less than the scenario's duration when it was ended early
-Duration wall{};
-std::uint32_t processes = 1;
-double cores = 0;
-double memory_mib = 0;
-std::optional<Duration> host_stall;
-};
+using RunOutcome = evidence::Measurements;
 
 physics::ChassisSpec chassis_spec(const show::Show& show, const RunOptions& options, NodeId node,
                                   const physics::PowerUp& power_up);

@@ -1,0 +1,48 @@
+// A few threads that share out a list of jobs, thousands of times a second.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <thread>
+#include <vector>
+
+#include "base/ids.hpp"
+
+namespace corvane::worlds::sim {
+
+/// They spin between lists, since a list lasts less time than a sleeping thread takes to wake.
+class Workers {
+ public:
+  using Job = std::function<void(NodeId)>;
+
+  /// The caller is one of the `threads`.
+  explicit Workers(unsigned threads);
+  ~Workers();
+
+  unsigned threads() const { return static_cast<unsigned>(shares_.size()); }
+
+  /// Returns when `job` has been done once for each of `nodes`. A node goes to the same thread each time, which has its
+  /// state in its cache, unless that thread is behind: so one that the host has put aside holds nobody up.
+  void share_out(std::span<const NodeId> nodes, const Job& job);
+
+ private:
+  struct alignas(64) Share {
+    std::atomic<std::int32_t> left = 0;  ///< counts down through `nodes`, and may go below zero
+    std::vector<NodeId> nodes;
+  };
+
+  void serve(unsigned thread, const std::stop_token& stop);
+  void work(unsigned thread);
+
+  std::vector<Share> shares_;
+  const Job* job_ = nullptr;
+  alignas(64) std::atomic<std::size_t> undone_ = 0;
+  std::vector<std::jthread> helpers_;
+};
+
+/// How many processors this process may run on.
+unsigned usable_cores();
+
+}  // namespace corvane::worlds::sim
