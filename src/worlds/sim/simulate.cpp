@@ -20,7 +20,9 @@ struct Usage {
 Usage usage_now() {
   rusage used{};
   getrusage(RUSAGE_SELF, &used);
-  const auto in_seconds = [](timeval time) { return static_cast<double>(time.tv_sec * 1'000'000 + time.tv_usec) / 1e6; };
+  const auto in_seconds = [](timeval time) {
+    return static_cast<double>(time.tv_sec * 1'000'000 + time.tv_usec) / 1e6;
+  };
   return {.processor_s = in_seconds(used.ru_utime) + in_seconds(used.ru_stime),
           .peak_mib = static_cast<double>(used.ru_maxrss) / 1024};
 }

@@ -32,7 +32,8 @@ void Workers::share_out(std::span<const NodeId> nodes, const Job& job) {
   for (Share& share : shares_) share.nodes.clear();
   for (const NodeId node : nodes) shares_[node % shares_.size()].nodes.push_back(node);
   for (Share& share : shares_) {
-    if (!share.nodes.empty()) share.left.store(static_cast<std::int32_t>(share.nodes.size()), std::memory_order_release);
+    if (!share.nodes.empty())
+      share.left.store(static_cast<std::int32_t>(share.nodes.size()), std::memory_order_release);
   }
   work(0);
   spin_until([this] { return undone_.load(std::memory_order_acquire) == 0; });
