@@ -5,11 +5,21 @@
 #include <vector>
 
 #include "cli/command.hpp"
+#include "cli/fault.hpp"
+#include "cli/node.hpp"
+#include "cli/status.hpp"
 
 namespace corvane::cli {
 namespace {
 
-const std::vector<Command> kCommands = {};
+const std::vector<Command> kCommands = {
+    {"status", "Show the clocks and the routes of a running plant", declare_status},
+    {"fault", "Break something in a running plant", declare_fault},
+    {"device", "Run one device", declare_node},
+    {"switch", "Run one switch", declare_node},
+    {"grandmaster", "Run one grandmaster", declare_node},
+    {"controller", "Run one controller", declare_node},
+};
 
 int finish(const Result<Exit>& result) {
   if (!result) fmt::print(stderr, "corvane: {}\n", result.error().message);

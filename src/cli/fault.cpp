@@ -1,0 +1,44 @@
+#include "cli/fault.hpp"
+
+#include <memory>
+
+#include "cli/remote.hpp"
+
+namespace corvane::cli {
+namespace {
+
+constexpr const char* kExamples = R"(Examples:
+  corvane fault cut link=amp-1.red for=5s
+  corvane fault loss role=uplink network=blue share=0.01
+  corvane fault power-off role=grandmaster for=20s
+docs/scenarios.md lists every event and every way to choose its targets.)";
+
+struct Arguments {
+  Remote remote;
+  std::vector<std::string> words;
+};
+
+Result<Exit> inject(const Arguments& arguments) {
+  std::vector<std::string> request = arguments.words;
+  request.insert(request.begin(), "fault");
+  return arguments.remote.ask(request).map([&](const Json& reply) {
+    const auto targets = reply["targets"].get<std::size_t>();
+    if (!arguments.remote.json) {
+      fmt::print("{:.3f} s  {}: {}\n", reply["at_s"].get<double>(), reply["event"].get<std::string>(),
+                 targets == 0 ? "nothing fits that just now" : fmt::format("{} affected", targets));
+    }
+    return targets == 0 ? Exit::failed : Exit::ok;
+  });
+}
+
+}  // namespace
+
+Action declare_fault(CLI::App& options) {
+  auto arguments = std::make_shared<Arguments>();
+  options.add_option("EVENT", arguments->words, "A scenario's event, then its keys as key=value")->required();
+  arguments->remote.declare(options);
+  options.footer(kExamples);
+  return [arguments] { return inject(*arguments); };
+}
+
+}  // namespace corvane::cli

@@ -1,0 +1,24 @@
+#include "cli/node.hpp"
+
+#include <memory>
+
+#include "worlds/rig/node_process.hpp"
+
+namespace corvane::cli {
+
+Action declare_node(CLI::App& options) {
+  auto name = std::make_shared<std::string>();
+  auto umbilical = std::make_shared<int>(-1);
+  options.add_option("NAME", *name, "The node's name in its show")->required();
+  options.add_option("--umbilical", *umbilical, "The descriptor that joins it to the rig's launcher");
+  return [name, umbilical]() -> Result<Exit> {
+    if (*umbilical < 0) {
+      return fail("{} has no plant to join: `corvane up SHOW` and `corvane rehearse` start each node's process", *name);
+    }
+    const Result<> lived = rig::run_node(rig::Descriptor(*umbilical));
+    if (!lived) return fail("{}: {}", *name, lived.error().message);
+    return Exit::ok;
+  };
+}
+
+}  // namespace corvane::cli

@@ -1,0 +1,145 @@
+#include "cli/status.hpp"
+
+#include <algorithm>
+#include <memory>
+
+#include "cli/remote.hpp"
+#include "show/names.hpp"
+
+namespace corvane::cli {
+namespace {
+
+using Row = std::vector<std::string>;
+
+/// Beyond this many rows, a table lists only what needs a look, unless nodes are named.
+constexpr std::size_t kScreenful = 100;
+
+struct Arguments {
+  Remote remote;
+  std::vector<std::string> nodes;
+};
+
+/// `alignments` has a '<' or a '>' for each column.
+void print_table(const Row& headings, std::string_view alignments, std::vector<Row> rows) {
+  if (rows.empty()) return;
+  rows.insert(rows.begin(), headings);
+  std::vector<std::size_t> widths(headings.size());
+  for (const Row& row : rows) {
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  fmt::print("\n");
+  for (const Row& row : rows) {
+    std::string line;
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      const std::string padding(widths[column] - row[column].size(), ' ');
+      line += (alignments[column] == '<' ? row[column] + padding : padding + row[column]) + "  ";
+    }
+    fmt::print("{}\n", line.erase(line.find_last_not_of(' ') + 1));
+  }
+}
+
+std::string text(const Json& value) {
+  return value.is_null() ? "-" : value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+std::string bound_text(const Json& bound_ns) {
+  if (bound_ns.is_null()) return "-";
+  const auto ns = bound_ns.get<double>();
+  if (ns < 1e3) return fmt::format("{:.0f} ns", ns);
+  return ns < 1e6 ? fmt::format("{:.1f} us", ns / 1e3) : fmt::format("{:.1f} ms", ns / 1e6);
+}
+
+bool is_locked(const Json& node) { return node["power"] == "on" && node["clock"]["state"] == "locked"; }
+
+bool is_clean(const Json& route) {
+  const auto harmed = [&](const char* leg) { return route[leg]["lost"] != 0 || route[leg]["late"] != 0; };
+  return route["gaps"] == 0 && !harmed("red") && !harmed("blue");
+}
+
+Row clock_row(const Json& node) {
+  const Json& clock = node["clock"];
+  if (clock.is_null()) return {text(node["name"]), text(node["power"])};
+  std::string reason = text(clock["reason"]);
+  std::ranges::replace(reason, '-', ' ');
+  const std::string source = clock["grandmaster"] == node["name"] ? "(leads)" : text(clock["source"]);
+  return {text(node["name"]),
+          text(clock["state"]),
+          bound_text(clock["bound_ns"]),
+          source,
+          text(clock["grandmaster"]),
+          reason};
+}
+
+Row route_row(const Json& route) {
+  const auto leg = [&](const char* name) {
+    const Json& counts = route[name];
+    return fmt::format("{} / {} / {}", text(counts["received"]), text(counts["lost"]), text(counts["late"]));
+  };
+  const auto ms = [&](const char* name) { return fmt::format("{:.2f} ms", route[name].get<double>()); };
+  const int first = route["output"];
+  const int last = first + route["channels"].get<int>() - 1;
+  Row row{text(route["receiver"]),
+          first == last ? text(first) : fmt::format("{}-{}", first, last),
+          text(route["stream"]),
+          leg("red"),
+          leg("blue"),
+          ms("skew_ms"),
+          ms("margin_ms"),
+          text(route["gaps"])};
+  if (const Json& gap = route["last_gap"]; !gap.is_null()) {
+    row.push_back(
+        fmt::format("{} {} at {:.1f} s", text(gap["packets"]), text(gap["cause"]), gap["at_s"].get<double>()));
+  }
+  return row;
+}
+
+std::vector<Row> rows_of(const Json& items, const char* key, const Arguments& arguments, bool (*is_well)(const Json&),
+                         Row (*row_of)(const Json&)) {
+  std::vector<Row> rows;
+  for (const Json& item : items) {
+    const bool wanted = arguments.nodes.empty() ? items.size() <= kScreenful || !is_well(item)
+                                                : show::matches_any(arguments.nodes, text(item[key]));
+    if (wanted) rows.push_back(row_of(item));
+  }
+  return rows;
+}
+
+void print_status(const Json& status, const Arguments& arguments) {
+  const Json& nodes = status["nodes"];
+  const Json& routes = status["routes"];
+  fmt::print("{}: running for {:.0f} s at a latency of {} ms, {}\n", text(status["show"]),
+             status["running_s"].get<double>(), status["latency_ms"].get<double>(),
+             status["grandmaster"].is_null() ? "with no grandmaster" : "led by " + text(status["grandmaster"]));
+  fmt::print("{} of {} clocks locked; {} of {} routes have lost nothing on either leg\n",
+             std::ranges::count_if(nodes, is_locked), nodes.size(), std::ranges::count_if(routes, is_clean),
+             routes.size());
+  for (const Json& failure : status["failures"]) fmt::print("FAILED: {}\n", text(failure));
+  for (const Json& warning : status["warnings"]) fmt::print("warning: {}\n", text(warning));
+
+  print_table({"CLOCK", "STATE", "BOUND", "SOURCE", "GRANDMASTER", "REASON"}, "<<><<<",
+              rows_of(nodes, "name", arguments, is_locked, clock_row));
+  print_table({"RECEIVER", "OUT", "STREAM", "RED got / lost / late", "BLUE got / lost / late", "SKEW", "MARGIN", "GAPS",
+               "LAST GAP"},
+              "<<<>>>>><", rows_of(routes, "receiver", arguments, is_clean, route_row));
+  if (arguments.nodes.empty() && std::max(nodes.size(), routes.size()) > kScreenful) {
+    fmt::print("\nLong lists show only what needs a look. Name nodes to see theirs, or '*' for all.\n");
+  }
+}
+
+}  // namespace
+
+Action declare_status(CLI::App& options) {
+  auto arguments = std::make_shared<Arguments>();
+  options.add_option("NODE", arguments->nodes, "List only these nodes: names or patterns. JSON always has them all");
+  arguments->remote.declare(options);
+  return [arguments] {
+    return arguments->remote.ask({"status"}).map([&](const Json& status) {
+      if (!arguments->remote.json) print_status(status, *arguments);
+      return Exit::ok;
+    });
+  };
+}
+
+}  // namespace corvane::cli

@@ -1,0 +1,10 @@
+// `corvane status`: every clock and every route of a running plant.
+#pragma once
+
+#include "cli/command.hpp"
+
+namespace corvane::cli {
+
+Action declare_status(CLI::App& options);
+
+}  // namespace corvane::cli

@@ -1,0 +1,10 @@
+// `corvane up`: runs a plant in the rig until Ctrl-C.
+#pragma once
+
+#include "cli/command.hpp"
+
+namespace corvane::cli {
+
+Action declare_up(CLI::App& options);
+
+}  // namespace corvane::cli

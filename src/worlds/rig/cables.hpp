@@ -1,0 +1,41 @@
+// How frames cross between one node's process and its neighbours'. What a cable does to them is the chassis's work.
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.hpp"
+#include "base/ids.hpp"
+#include "evidence/true_time.hpp"
+
+namespace corvane::rig {
+
+class FrameSink {
+ public:
+  virtual ~FrameSink() = default;
+
+  /// `frame` lasts only for this call. `arrival` may be in the past or in the future.
+  virtual void arrive(PortId port, Bytes frame, TrueTime arrival) = 0;
+};
+
+struct CableTotals {
+  std::uint64_t junk = 0;    ///< datagrams that were not bundles of this run
+  std::uint64_t unsent = 0;  ///< bundles that the host refused to take
+};
+
+/// All the cables of one node. No call waits or allocates.
+class Cables {
+ public:
+  virtual ~Cables() = default;
+
+  /// The frame may stay here until flush().
+  virtual void send(PortId port, Bytes frame, TrueTime arrival) = 0;
+  virtual void flush() = 0;
+
+  /// Hands over what has come, in the order in which each cable was given it.
+  virtual void receive(FrameSink& sink) = 0;
+
+  /// Since the last call.
+  virtual CableTotals take_totals() = 0;
+};
+
+}  // namespace corvane::rig

@@ -1,0 +1,78 @@
+#include "worlds/rig/child.hpp"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "worlds/rig/descriptor.hpp"
+#include "worlds/rig/scheduling.hpp"
+
+namespace corvane::rig {
+namespace {
+
+/// Runs between vfork() and exec, on the parent's memory: it may make system calls and nothing else.
+[[noreturn]] void become(char* const* arguments, std::span<const int> inherited, pid_t parent) {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent) _exit(1);
+  for (const int descriptor : inherited) fcntl(descriptor, F_SETFD, 0);
+
+  // A terminal sends Ctrl-C to every process of the plant, and the launcher must end them in good order.
+  sigset_t blocked;
+  sigemptyset(&blocked);
+  sigaddset(&blocked, SIGINT);
+  sigprocmask(SIG_SETMASK, &blocked, nullptr);
+
+  // The running program, even if a build has since replaced its file.
+  execv("/proc/self/exe", arguments);
+  _exit(127);
+}
+
+// fork() would make every other thread of the launcher fault on its own pages.
+[[gnu::noinline]] pid_t spawn(char* const* arguments, std::span<const int> inherited, pid_t parent) {
+  const pid_t id = vfork();
+  if (id == 0) become(arguments, inherited, parent);
+  return id;
+}
+
+void signal_if_alive(pid_t id, int signal) {
+  if (id != 0) kill(id, signal);
+}
+
+}  // namespace
+
+Result<Child> Child::start(const std::vector<std::string>& arguments, std::span<const int> inherited) {
+  std::vector<char*> pointers{program_invocation_name};
+  for (const std::string& argument : arguments) pointers.push_back(const_cast<char*>(argument.c_str()));
+  pointers.push_back(nullptr);
+  const pid_t id = spawn(pointers.data(), inherited, getpid());
+  if (id < 0) return refused("start a process");
+  return Child(id);
+}
+
+Child::~Child() {
+  kill();
+  while (id_ != 0 && waitpid(id_, nullptr, 0) < 0 && errno == EINTR) {
+  }
+}
+
+void Child::kill() const {
+  signal_if_alive(id_, SIGKILL);
+  // Giving its memory back takes milliseconds, which at real-time priority its neighbours would spend waiting.
+  if (id_ != 0) set_priority(Priority::ordinary, id_);
+}
+
+void Child::freeze() const { signal_if_alive(id_, SIGSTOP); }
+void Child::thaw() const { signal_if_alive(id_, SIGCONT); }
+
+std::optional<std::string> Child::reap() {
+  int status = 0;
+  if (id_ == 0 || waitpid(id_, &status, WNOHANG) != id_) return std::nullopt;
+  id_ = 0;
+  if (WIFEXITED(status)) return fmt::format("exit code {}", WEXITSTATUS(status));
+  return fmt::format("signal {}, {}", WTERMSIG(status), sigdescr_np(WTERMSIG(status)));
+}
+
+}  // namespace corvane::rig

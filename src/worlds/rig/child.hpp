@@ -1,0 +1,42 @@
+// A process started from this same program, which cannot outlive the thread that started it.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.hpp"
+
+namespace corvane::rig {
+
+class Child {
+ public:
+  /// The descriptors in `inherited` keep their numbers.
+  static Result<Child> start(const std::vector<std::string>& arguments, std::span<const int> inherited);
+
+  Child(Child&& other) noexcept : id_(std::exchange(other.id_, 0)) {}
+  Child& operator=(Child&&) = delete;
+
+  /// Kills it, and waits until it has gone.
+  ~Child();
+
+  /// Zero once it has gone.
+  pid_t id() const { return id_; }
+
+  void kill() const;
+  void freeze() const;
+  void thaw() const;
+
+  /// Never waits. Says how it ended, such as "exit code 2", on the first call after it has; else nothing.
+  std::optional<std::string> reap();
+
+ private:
+  explicit Child(pid_t id) : id_(id) {}
+
+  pid_t id_;
+};
+
+}  // namespace corvane::rig

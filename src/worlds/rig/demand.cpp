@@ -1,0 +1,91 @@
+#include "worlds/rig/demand.hpp"
+
+#include <fmt/core.h>
+
+#include <cmath>
+
+#include "show/traffic.hpp"
+
+namespace corvane::rig {
+namespace {
+
+// Seconds of one core, fitted to the runs in journal/rig-full-size.md.
+constexpr double kHostAwake = 8e-3;  // each second
+constexpr double kSwitchAwake = 20e-3;
+constexpr double kHostPacket = 1e-6;  // for each copy, in or out
+constexpr double kSwitchPacket = 0.5e-6;
+constexpr double kBusiestShare = 0.75;
+
+/// The longest stalls that lose nothing. Frames that have waited longer are too late to play, but files can be slow.
+constexpr Duration kNodeStall = 300ms;
+constexpr Duration kScribeStall = 4s;
+
+constexpr Duration kFramesHeld = 20ms;
+constexpr std::size_t kSpareFrames = 128;
+
+constexpr double kRecordBytes = 64;
+
+/// Routes that the crew add later, faults and control traffic are not in the show's loads.
+constexpr std::size_t kSpareBacklogBytes = 2 << 20;
+constexpr std::size_t kSpareEvidenceBytes = 1 << 20;
+
+struct Traffic {
+  show::Load in;
+  show::Load out;
+  double packets_played = 0;
+};
+
+std::vector<Traffic> traffic_of(const show::Show& show) {
+  std::vector<Traffic> traffic(show.nodes.size());
+  const std::vector<show::LinkLoad> loads = show::link_loads(show, show.routes);
+  for (LinkId link = 0; link < loads.size(); ++link) {
+    for (const show::Direction direction : {show::Direction::down, show::Direction::up}) {
+      traffic[show.links[link].from(direction).node].out += loads[link][direction];
+      traffic[show.links[link].to(direction).node].in += loads[link][direction];
+    }
+  }
+  for (const show::Route& route : show.routes) {
+    traffic[route.receiver].packets_played += show::load_of(route.media.stream).packets_per_second;
+  }
+  return traffic;
+}
+
+Demand demand_of(show::Role role, const Traffic& traffic) {
+  const double packets = traffic.in.packets_per_second + traffic.out.packets_per_second;
+  const bool is_switch = role == show::Role::network_switch;
+  // At worst every packet that leaves is harmed, and each harm is a record.
+  const double records = traffic.packets_played + traffic.out.packets_per_second / (is_switch ? 4 : 1);
+  return {
+      .cores = is_switch ? kSwitchAwake + packets * kSwitchPacket : kHostAwake + packets * kHostPacket,
+      .frames = kSpareFrames + static_cast<std::size_t>(packets * seconds(kFramesHeld)),
+      .backlog_bytes =
+          kSpareBacklogBytes + static_cast<std::size_t>(traffic.in.bits_per_second / 8 * seconds(kNodeStall)),
+      .evidence_bytes = kSpareEvidenceBytes + static_cast<std::size_t>(records * kRecordBytes * seconds(kScribeStall)),
+  };
+}
+
+}  // namespace
+
+std::vector<Demand> demands_of(const show::Show& show) {
+  const std::vector<Traffic> traffic = traffic_of(show);
+  std::vector<Demand> demands;
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    demands.push_back(demand_of(show.nodes[node].role, traffic[node]));
+  }
+  return demands;
+}
+
+double cores_needed(const show::Show& show) {
+  double cores = 0;
+  for (const Demand& demand : demands_of(show)) cores += demand.cores;
+  return cores / kBusiestShare;
+}
+
+std::optional<std::string> too_small(const show::Show& show, std::size_t cores) {
+  const double needed = std::ceil(cores_needed(show));
+  if (needed <= static_cast<double>(cores)) return std::nullopt;
+  return fmt::format("this machine is too small: {} needs about {} cores in real time, and has {}. Try --sim",
+                     show.name, needed, cores);
+}
+
+}  // namespace corvane::rig

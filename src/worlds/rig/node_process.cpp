@@ -1,0 +1,147 @@
+#include "worlds/rig/node_process.hpp"
+
+#include <malloc.h>
+#include <sys/prctl.h>
+
+#include <optional>
+
+#include "base/overloaded.hpp"
+#include "physics/chassis.hpp"
+#include "show/load.hpp"
+#include "worlds/assemble.hpp"
+#include "worlds/rig/record_ring.hpp"
+#include "worlds/rig/umbilical.hpp"
+
+namespace corvane::rig {
+namespace {
+
+constexpr Duration kStandbyPoll = 10ms;
+
+class Life final : physics::Surroundings, FrameSink {
+ public:
+  Life(const show::Show& show, const physics::Sources& sources, const Briefing& briefing, const Umbilical& umbilical,
+       const Start& start)
+      : briefing_(briefing),
+        clock_(start.epoch),
+        born_(start.power_up.at),
+        vitals_(umbilical.vitals()),
+        cues_(umbilical.cues()),
+        taps_(umbilical.taps()),
+        evidence_(umbilical.evidence()),
+        cables_(std::make_unique<SocketCables>(briefing.wiring)),
+        frames_(briefing.frames),
+        chassis_(show, sources, worlds::chassis_spec(show, briefing.options, briefing.node, start.power_up), *this,
+                 evidence_, frames_) {
+    chassis_.ports().reserve(briefing.frames / chassis_.ports().count());
+    chassis_.seat(worlds::assemble_node(show, briefing.node, chassis_.platform(), chassis_.ports()));
+  }
+
+  void live() {
+    take_seat();
+    while (obey_cues()) clock_.sleep_until(take_turn());
+    chassis_.finish(clock_.now());
+  }
+
+ private:
+  /// Until now the process has had ordinary priority, so that a node which boots in mid-show holds nobody up.
+  void take_seat() {
+    touch_all_memory();
+    wake_promptly();
+    const Seat& seat = briefing_.seat;
+    vitals_.real_time = keep_to(seat.cores) && seat.priority != Priority::ordinary && set_priority(seat.priority);
+  }
+
+  /// False when the run is over.
+  bool obey_cues() {
+    bool over = false;
+    cues_.read([&](Bytes message) {
+      std::visit(Overloaded{[&](const physics::Order& order) { chassis_.obey(order, clock_.now()); },
+                            [&](Finish) { over = true; }, [](const Start&) {}},
+                 take_value<Cue>(message));
+    });
+    return !over;
+  }
+
+  /// Returns when the next is due.
+  TrueTime take_turn() {
+    cables_->receive(*this);
+    const TrueTime now = clock_.now();
+    const TrueTime next = next_tick(now, briefing_.tick);
+    chassis_.turn(now, next);
+    cables_->flush();
+    note_vitals(clock_.now() > next);
+    return next;
+  }
+
+  void note_vitals(bool overran) {
+    const CableTotals totals = cables_->take_totals();
+    vitals_.turns += 1;
+    if (overran) vitals_.overruns += 1;
+    if (totals.junk != 0) vitals_.junk += totals.junk;
+    if (totals.unsent != 0) vitals_.unsent += totals.unsent;
+  }
+
+  /// The socket outlives the node, so it may hold frames that came while there was no power.
+  void arrive(PortId port, Bytes frame, TrueTime arrival) override {
+    if (arrival >= born_) chassis_.receive(port, frames_.copy(frame), arrival);
+  }
+
+  void carry(PortId port, physics::Departure&& departure) override {
+    cables_->send(port, departure.frame.bytes(), departure.arrives);
+  }
+
+  TrueTime fresh_time(TrueTime /*turn_began*/) override { return clock_.now(); }
+  void tap(PortId port, TrueTime arrives, Bytes frame) override {
+    taps_.write(bytes_of(TappedFrame{arrives, port}), frame);
+  }
+
+  const Briefing& briefing_;
+  RigClock clock_;
+  TrueTime born_;
+  Vitals& vitals_;
+  Ring cues_;
+  Ring taps_;
+  RecordWriter evidence_;
+  std::unique_ptr<Cables> cables_;
+  physics::FramePool frames_;
+  physics::Chassis chassis_;
+};
+
+Result<show::Show> read_show(int descriptor) {
+  Result<show::Show> show = SharedMemory::map(Descriptor(descriptor)).and_then([](const SharedMemory& memory) {
+    return show::parse_show(memory.text());
+  });
+  malloc_trim(0);  // The parser's tree is many times the size of the show.
+  return show;
+}
+
+/// Nothing, if the run ends before this node has had power.
+std::optional<Start> stand_by(const Umbilical& umbilical) {
+  umbilical.vitals().standing_by = true;
+  std::optional<Cue> cue;
+  while (!umbilical.cues().read_one([&](Bytes message) { cue = take_value<Cue>(message); })) {
+    sleep_until(next_tick(host_now(), kStandbyPoll));
+  }
+  if (const Start* start = std::get_if<Start>(&*cue)) return *start;
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<> run_node(Descriptor inherited) {
+  prctl(PR_SET_NAME, "corvane");
+  const Result<Umbilical> umbilical = Umbilical::attach(std::move(inherited));
+  if (!umbilical) return tl::unexpected(umbilical.error());
+  const Briefing briefing = umbilical->briefing();
+  const Result<show::Show> show = read_show(briefing.show);
+  if (!show) return tl::unexpected(show.error());
+  const Result<physics::Sources> sources = physics::Sources::load(*show);
+  if (!sources) return tl::unexpected(sources.error());
+
+  umbilical->touch();
+  if (const std::optional<Start> start = stand_by(*umbilical))
+    Life(*show, *sources, briefing, *umbilical, *start).live();
+  return {};
+}
+
+}  // namespace corvane::rig

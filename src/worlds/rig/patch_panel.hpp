@@ -1,0 +1,30 @@
+// Every cable socket of a plant, and which one each port of each node ends at.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "show/show.hpp"
+#include "worlds/rig/demand.hpp"
+#include "worlds/rig/socket_cables.hpp"
+
+namespace corvane::rig {
+
+class PatchPanel {
+ public:
+  /// A node gets one socket, which costs least to poll, unless the host caps a socket below the node's backlog.
+  static Result<PatchPanel> open(const show::Show& show, std::span<const Demand> demands, std::size_t bundle_bytes);
+
+  Wiring wiring_of(const show::Show& show, NodeId node) const;
+  std::vector<std::uint16_t> udp_ports_of(NodeId node) const;
+
+  /// Datagrams that have found one of the node's sockets full.
+  std::uint64_t overflowed(NodeId node) const;
+
+ private:
+  RunToken run_ = 0;
+  std::size_t bundle_bytes_ = 0;
+  std::vector<std::vector<CableSocket>> sockets_;  ///< by NodeId. A node's ports take its sockets in turn
+};
+
+}  // namespace corvane::rig

@@ -1,0 +1,18 @@
+// A running plant as `corvane status --json` shows it. All of it but the processes is the nodes' own word.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "evidence/manifest.hpp"
+#include "worlds/conductor.hpp"
+#include "worlds/rig/board.hpp"
+#include "worlds/rig/process_plant.hpp"
+
+namespace corvane::rig {
+
+using Json = nlohmann::ordered_json;
+
+Json plant_status(const show::Show& show, const worlds::Conductor& conductor, const ProcessPlant& plant,
+                  const Board& board, const evidence::Measurements& so_far);
+
+}  // namespace corvane::rig

@@ -1,0 +1,174 @@
+#include "worlds/rig/process_plant.hpp"
+
+#include <algorithm>
+
+#include "show/export.hpp"
+
+namespace corvane::rig {
+namespace {
+
+constexpr Duration kPoll = 5ms;
+constexpr Duration kLongestStart = 120s;
+constexpr Duration kLongestFinish = 10s;
+
+/// For a node to empty the sockets that filled while it was dead or frozen.
+constexpr Duration kCatchUp = 1s;
+
+/// Each costs a few system calls, so a big plant takes a few calls of tend() to go round.
+constexpr std::size_t kTendedAtOnce = 16;
+
+/// Some seconds of a busy cable, or of all that a wide receiver plays.
+constexpr std::size_t kRecordingBytes = 64 << 20;
+
+Result<Umbilical> umbilical_for(const show::Show& show, const Briefing& briefing, const Demand& demand) {
+  const physics::ChassisSpec spec = worlds::chassis_spec(show, briefing.options, briefing.node, {});
+  return Umbilical::create(briefing, demand.evidence_bytes + (spec.listen ? kRecordingBytes : 0),
+                           spec.pcap_ports.empty() ? 0 : kRecordingBytes);
+}
+
+}  // namespace
+
+const char* command_of(show::Role role) {
+  constexpr const char* kCommands[] = {"device", "switch", "grandmaster", "controller"};
+  return kCommands[static_cast<int>(role)];
+}
+
+Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& show, const worlds::RunOptions& options,
+                                                           const Settings& settings, const Seating& seating) {
+  const std::vector<Demand> demands = demands_of(show);
+  Result<SharedMemory> text = SharedMemory::holding(show::to_toml(show));
+  if (!text) return tl::unexpected(text.error());
+  Result<PatchPanel> panel = PatchPanel::open(show, demands, settings.bundle_bytes);
+  if (!panel) return tl::unexpected(panel.error());
+
+  std::unique_ptr<ProcessPlant> plant(new ProcessPlant(show, std::move(*text), std::move(*panel)));
+  for (NodeId id = 0; id < show.nodes.size(); ++id) {
+    const bool is_switch = show.nodes[id].role == show::Role::network_switch;
+    const Briefing briefing{.node = id,
+                            .show = plant->text_.descriptor(),
+                            .options = options,
+                            .wiring = plant->panel_.wiring_of(show, id),
+                            .seat = seating.seats[id],
+                            .tick = is_switch ? settings.switch_tick : settings.host_tick,
+                            .frames = demands[id].frames};
+    Result<Umbilical> umbilical = umbilical_for(show, briefing, demands[id]);
+    if (!umbilical) return tl::unexpected(umbilical.error());
+    std::vector<int> inherited = briefing.wiring.sockets;
+    inherited.insert(inherited.end(), {briefing.show, umbilical->descriptor()});
+    plant->nodes_.push_back({std::move(*umbilical), std::move(inherited)});
+    if (const Result<> started = plant->start(id); !started) return tl::unexpected(started.error());
+  }
+  return plant->await_standby().map([&] { return std::move(plant); });
+}
+
+Result<> ProcessPlant::start(NodeId id) {
+  Node& node = nodes_[id];
+  node.child.reset();
+  node.dismissed = false;
+  node.waiting.clear();
+  node.umbilical.cues().read([](Bytes /*for the last life*/) {});
+  const std::vector<std::string> arguments{command_of(show_.nodes[id].role), show_.nodes[id].name, "--umbilical",
+                                           std::to_string(node.umbilical.descriptor())};
+  return Child::start(arguments, node.inherited).map([&](Child&& child) { node.child.emplace(std::move(child)); });
+}
+
+Result<> ProcessPlant::await_standby() {
+  const HostTime deadline = host_now() + kLongestStart;
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    while (!nodes_[id].umbilical.vitals().standing_by) {
+      if (const auto how = nodes_[id].child->reap()) return fail("{} did not start: {}", show_.nodes[id].name, *how);
+      if (host_now() > deadline) return fail("{} did not start in {} s", show_.nodes[id].name, seconds(kLongestStart));
+      sleep_until(host_now() + kPoll);
+    }
+    nodes_[id].umbilical.touch();
+  }
+  epoch_ = host_now();
+  return {};
+}
+
+void ProcessPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
+  if (power_up.life > 0) {
+    if (const Result<> started = start(node); !started) return report(node, started.error().message);
+  }
+  nodes_[node].listening_from = power_up.at + kCatchUp;
+  cue(node, Start{epoch_, power_up});
+}
+
+void ProcessPlant::power_off(NodeId id) {
+  Node& node = nodes_[id];
+  reap(id);  // A crash must not pass for this kill.
+  if (node.child) node.child->kill();
+  node.dismissed = true;
+  count_losses(id);
+  node.listening_from.reset();
+}
+
+void ProcessPlant::set_frozen(NodeId id, bool frozen) {
+  Node& node = nodes_[id];
+  if (!node.child) return;
+  frozen ? node.child->freeze() : node.child->thaw();
+  count_losses(id);
+  node.listening_from = frozen ? std::nullopt : std::optional(clock().now() + kCatchUp);
+}
+
+void ProcessPlant::cue(NodeId node, const Cue& cue) {
+  nodes_[node].waiting.push_back(cue);
+  pass_cues(nodes_[node]);
+}
+
+void ProcessPlant::pass_cues(Node& node) {
+  while (!node.waiting.empty() && node.umbilical.cues().write(bytes_of(node.waiting.front()))) node.waiting.pop_front();
+}
+
+void ProcessPlant::tend() {
+  for (std::size_t i = 0; i < std::min(kTendedAtOnce, nodes_.size()); ++i) {
+    tended_ = static_cast<NodeId>((tended_ + 1) % nodes_.size());
+    reap(tended_);
+    pass_cues(nodes_[tended_]);
+    count_losses(tended_);
+  }
+}
+
+void ProcessPlant::reap(NodeId id) {
+  Node& node = nodes_[id];
+  const std::optional<std::string> how = node.child ? node.child->reap() : std::nullopt;
+  if (!how) return;
+  node.child.reset();
+  node.listening_from.reset();
+  if (!node.dismissed) report(id, fmt::format("its process ended unbidden ({})", *how));
+}
+
+void ProcessPlant::count_losses(NodeId id) {
+  Node& node = nodes_[id];
+  const std::uint64_t before = std::exchange(node.overflowed, panel_.overflowed(id));
+  if (node.listening_from && clock().now() >= *node.listening_from) node.lost += node.overflowed - before;
+}
+
+std::uint64_t ProcessPlant::datagrams_lost() const {
+  std::uint64_t datagrams = 0;
+  for (const Node& node : nodes_) datagrams += node.lost + node.umbilical.vitals().unsent;
+  return datagrams;
+}
+
+void ProcessPlant::finish() {
+  for (NodeId id = 0; id < nodes_.size(); ++id) cue(id, Finish{});
+  const HostTime deadline = host_now() + kLongestFinish;
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    Node& node = nodes_[id];
+    node.dismissed = true;  // A crash from now on leaves its evidence without an end, which fails the run.
+    for (reap(id); node.child && host_now() < deadline; reap(id)) {
+      pass_cues(node);
+      sleep_until(host_now() + kPoll);
+    }
+    if (node.child) report(id, "its process would not end, and was killed");
+    node.child.reset();
+  }
+}
+
+void ProcessPlant::report(NodeId node, std::string_view what) {
+  failures_.push_back(
+      fmt::format("{} at {:.3f} s: {}", show_.nodes[node].name, seconds(clock().now() - TrueTime{}), what));
+  fmt::print(stderr, "\ncorvane: {}\n", failures_.back());
+}
+
+}  // namespace corvane::rig

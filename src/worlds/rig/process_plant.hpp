@@ -1,0 +1,84 @@
+// The conductor's hands in the rig: a process for each node, where power off is SIGKILL and a freeze is SIGSTOP.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "worlds/conductor.hpp"
+#include "worlds/rig/child.hpp"
+#include "worlds/rig/patch_panel.hpp"
+#include "worlds/rig/settings.hpp"
+#include "worlds/rig/umbilical.hpp"
+
+namespace corvane::rig {
+
+/// The subcommand that runs a node of this role.
+const char* command_of(show::Role role);
+
+/// For one thread, which must outlive it. Destroying it kills every process.
+class ProcessPlant final : public worlds::Plant {
+ public:
+  /// Starts every process, and returns when all stand by. True time begins then.
+  static Result<std::unique_ptr<ProcessPlant>> launch(const show::Show& show, const worlds::RunOptions& options,
+                                                      const Settings& settings, const Seating& seating);
+
+  void power_on(NodeId node, const physics::PowerUp& power_up) override;
+  void power_off(NodeId node) override;
+  void set_frozen(NodeId node, bool frozen) override;
+  void order(NodeId node, const physics::Order& order) override { cue(node, order); }
+
+  /// To be called often: notices the processes that have ended, and passes on cues that had found no room.
+  void tend();
+
+  /// Tells every node that the run is over, and waits for them to end.
+  void finish();
+
+  RigClock clock() const { return RigClock(epoch_); }
+  const Umbilical& umbilical(NodeId node) const { return nodes_[node].umbilical; }
+
+  /// Zero when it has none.
+  pid_t process_of(NodeId node) const { return nodes_[node].child ? nodes_[node].child->id() : 0; }
+
+  std::vector<std::uint16_t> udp_ports_of(NodeId node) const { return panel_.udp_ports_of(node); }
+
+  /// By the host, on the way to a node that was running. What a dead or frozen one misses is the fault's doing.
+  std::uint64_t datagrams_lost() const;
+
+  /// A sentence for each process that ended unbidden, or would not start or end.
+  const std::vector<std::string>& failures() const { return failures_; }
+
+ private:
+  struct Node {
+    Umbilical umbilical;
+    std::vector<int> inherited;
+    std::optional<Child> child;
+    bool dismissed = false;
+    std::deque<Cue> waiting;
+    std::optional<TrueTime> listening_from;  ///< nothing while it is dead or frozen
+    std::uint64_t overflowed = 0;            ///< when last looked at
+    std::uint64_t lost = 0;
+  };
+
+  ProcessPlant(const show::Show& show, SharedMemory text, PatchPanel panel)
+      : show_(show), text_(std::move(text)), panel_(std::move(panel)) {}
+
+  Result<> start(NodeId node);
+  Result<> await_standby();
+  void cue(NodeId node, const Cue& cue);
+  void pass_cues(Node& node);
+  void reap(NodeId node);
+  void count_losses(NodeId node);
+  void report(NodeId node, std::string_view what);
+
+  const show::Show& show_;
+  SharedMemory text_;
+  PatchPanel panel_;
+  std::deque<Node> nodes_;
+  HostTime epoch_;
+  NodeId tended_ = 0;
+  std::vector<std::string> failures_;
+};
+
+}  // namespace corvane::rig

@@ -1,0 +1,33 @@
+#include "worlds/rig/run_rig.hpp"
+
+#include "worlds/rig/launcher.hpp"
+
+namespace corvane::worlds {
+
+Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenario, const RunOptions& options,
+                           const rig::Settings& settings) {
+  const rig::HostTime began = rig::host_now();
+  const std::vector<rig::Core> cores = rig::allowed_cores();
+  if (const auto warning = rig::too_small(show, cores.size())) fmt::print(stderr, "corvane: warning: {}\n", *warning);
+  rig::raise_descriptor_limit();
+
+  // A bad WAV file is reported once from here, rather than by every node.
+  if (const auto sources = physics::Sources::load(show); !sources) return tl::unexpected(sources.error());
+  const auto recorder = options.out.empty() ? nullptr : Recorder::open("rig", show, scenario, options);
+  if (!recorder) return tl::unexpected(recorder.error());
+  const rig::Seating seating = rig::seat_nodes(show, cores);
+  const Result<std::unique_ptr<rig::ProcessPlant>> plant = rig::ProcessPlant::launch(show, options, settings, seating);
+  if (!plant) return tl::unexpected(plant.error());
+
+  rig::keep_to(seating.backstage);
+  rig::Launcher launcher(show, scenario, options, **plant, recorder->get(), cores);
+  Result<evidence::Measurements> measured = launcher.run(settings.rehearsal);
+  rig::keep_to(cores);
+  if (!measured) return tl::unexpected(measured.error());
+
+  measured->wall = rig::host_now() - began;
+  const Result<> written = *recorder ? (*recorder)->finish(*measured) : Result<>{};
+  return written.map([&] { return *measured; });
+}
+
+}  // namespace corvane::worlds

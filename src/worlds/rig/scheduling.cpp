@@ -1,0 +1,86 @@
+#include "worlds/rig/scheduling.hpp"
+
+#include <malloc.h>
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include <cstdint>
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+#include <fstream>
+#include <string>
+
+namespace corvane::rig {
+namespace {
+
+/// For the control plane, which may allocate, and for the deepest turn.
+constexpr std::size_t kSpareHeapBytes = 256 * 1024;
+constexpr std::size_t kSpareStackBytes = 64 * 1024;
+
+[[gnu::noinline]] void touch_stack() {
+  std::uint8_t stack[kSpareStackBytes];
+  explicit_bzero(stack, sizeof stack);
+}
+
+void touch_spare_heap() {
+  mallopt(M_TRIM_THRESHOLD, -1);
+  mallopt(M_MMAP_MAX, 0);
+  std::vector<std::uint8_t> spare(kSpareHeapBytes);
+  explicit_bzero(spare.data(), spare.size());
+}
+
+}  // namespace
+
+std::vector<Core> allowed_cores() {
+  cpu_set_t mask;
+  sched_getaffinity(0, sizeof mask, &mask);
+  std::vector<Core> cores;
+  for (Core core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &mask)) cores.push_back(core);
+  }
+  return cores;
+}
+
+bool keep_to(std::span<const Core> cores, int id) {
+  cpu_set_t mask;
+  CPU_ZERO(&mask);
+  for (const Core core : cores) CPU_SET(core, &mask);
+  return sched_setaffinity(id, sizeof mask, &mask) == 0;
+}
+
+bool set_priority(Priority priority, int id) {
+  const sched_param parameters{static_cast<int>(priority)};
+  const int policy = priority == Priority::ordinary ? SCHED_OTHER : SCHED_FIFO;
+  return sched_setscheduler(id, policy | SCHED_RESET_ON_FORK, &parameters) == 0;
+}
+
+void wake_promptly() { prctl(PR_SET_TIMERSLACK, 1); }
+
+// mlockall() would do this too, but an ordinary user may lock only 8 MiB.
+void touch_all_memory() {
+  touch_stack();
+  touch_spare_heap();
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    std::uintptr_t start = 0;
+    std::uintptr_t end = 0;
+    char access[5] = {};
+    if (std::sscanf(line.c_str(), "%lx-%lx %4s", &start, &end, access) != 3 || access[0] != 'r') continue;
+    const bool code = access[2] == 'x';
+    const bool data = access[1] == 'w' && line.find('/') == std::string::npos;
+    if (!code && !data) continue;
+    madvise(reinterpret_cast<void*>(start), end - start, data ? MADV_POPULATE_WRITE : MADV_POPULATE_READ);
+  }
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace corvane::rig

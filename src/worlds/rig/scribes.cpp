@@ -1,0 +1,79 @@
+#include "worlds/rig/scribes.hpp"
+
+namespace corvane::rig {
+namespace {
+
+constexpr Duration kRound = 20ms;
+constexpr std::size_t kNodesForEachScribe = 200;
+
+class Tee final : public evidence::Sink {
+ public:
+  Tee(NodeId node, Board& board, evidence::Sink* file) : node_(node), board_(board), file_(file) {}
+
+  void write(const evidence::Record& record) override {
+    board_.note(node_, record);
+    if (file_ != nullptr) file_->write(record);
+  }
+
+ private:
+  NodeId node_;
+  Board& board_;
+  evidence::Sink* file_;
+};
+
+}  // namespace
+
+Scribes::Scribes(const show::Show& show, const worlds::RunOptions& options, const ProcessPlant& plant,
+                 worlds::Recorder* recorder, Board& board)
+    : show_(show), plant_(plant), recorder_(recorder), board_(board) {
+  const auto nodes = static_cast<NodeId>(show.nodes.size());
+  const auto scribes = static_cast<NodeId>(nodes / kNodesForEachScribe + 1);
+  for (NodeId first = 0; first < scribes; ++first) {
+    hire([=, this] {
+      for (NodeId node = first; node < nodes; node += scribes) copy_evidence(node);
+    });
+  }
+  if (options.pcap.empty()) return;
+  hire([=, this] {
+    for (NodeId node = 0; node < nodes; ++node) copy_taps(node);
+  });
+}
+
+template <class Round>
+void Scribes::hire(Round round) {
+  threads_.emplace_back([round](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      round();
+      sleep_until(next_tick(host_now(), kRound));
+    }
+    round();
+  });
+}
+
+void Scribes::copy_evidence(NodeId node) {
+  Tee tee(node, board_, recorder_ != nullptr ? &recorder_->node(node) : nullptr);
+  read_records(plant_.umbilical(node).evidence(), tee);
+}
+
+void Scribes::copy_taps(NodeId node) {
+  plant_.umbilical(node).taps().read([&](Bytes message) {
+    const auto what = take_value<TappedFrame>(message);
+    recorder_->tap(node, what.port, what.arrives, message);
+  });
+}
+
+std::vector<std::string> Scribes::failures() const {
+  std::vector<std::string> failures;
+  for (NodeId node = 0; node < show_.nodes.size(); ++node) {
+    const auto note = [&](const Ring& ring, std::string_view what) {
+      if (ring.lost() == 0) return;
+      failures.push_back(fmt::format("{}: {} {} are missing, because the launcher could not write them fast enough",
+                                     show_.nodes[node].name, ring.lost(), what));
+    };
+    note(plant_.umbilical(node).evidence(), "records of evidence");
+    note(plant_.umbilical(node).taps(), "frames of its --pcap");
+  }
+  return failures;
+}
+
+}  // namespace corvane::rig

@@ -1,0 +1,41 @@
+// The launcher's threads that empty the nodes' rings into files, so that no node ever waits for a disk.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "worlds/recorder.hpp"
+#include "worlds/rig/board.hpp"
+#include "worlds/rig/process_plant.hpp"
+#include "worlds/rig/record_ring.hpp"
+
+namespace corvane::rig {
+
+class Scribes {
+ public:
+  /// Without a `recorder`, records reach only the board. Everything passed outlives them.
+  Scribes(const show::Show& show, const worlds::RunOptions& options, const ProcessPlant& plant,
+          worlds::Recorder* recorder, Board& board);
+
+  /// Writes the last of everything, once the nodes have ended.
+  void finish() { threads_.clear(); }
+
+  /// A sentence for each node whose ring overflowed.
+  std::vector<std::string> failures() const;
+
+ private:
+  template <class Round>
+  void hire(Round round);
+  void copy_evidence(NodeId node);
+  void copy_taps(NodeId node);
+
+  const show::Show& show_;
+  const ProcessPlant& plant_;
+  worlds::Recorder* recorder_;
+  Board& board_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace corvane::rig

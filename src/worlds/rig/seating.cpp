@@ -1,0 +1,71 @@
+#include "worlds/rig/seating.hpp"
+
+#include <algorithm>
+
+#include "worlds/rig/demand.hpp"
+
+namespace corvane::rig {
+namespace {
+
+constexpr std::size_t kCoresForEachBackstageCore = 16;
+constexpr std::size_t kFewestCoresToDivide = 4;
+
+/// Nodes that share a set of cores.
+struct Section {
+  std::vector<NodeId> nodes;
+  double demand = 0;
+  std::size_t cores = 1;
+
+  double crowding() const { return demand / static_cast<double>(cores); }
+};
+
+std::vector<Section> sections_of(const show::Show& show, std::span<const Demand> demands, std::size_t cores) {
+  std::vector<Section> sections(cores < kFewestCoresToDivide ? 1 : 3);
+  for (NodeId id = 0; id < show.nodes.size(); ++id) {
+    const show::Node& node = show.nodes[id];
+    const bool apart = sections.size() > 1 && node.role == show::Role::network_switch;
+    Section& section = sections[apart ? 1 + port_of(node.network) : 0];
+    section.nodes.push_back(id);
+    section.demand += demands[id].cores;
+  }
+  for (std::size_t given = sections.size(); given < cores; ++given) {
+    ++std::ranges::max_element(sections, {}, &Section::crowding)->cores;
+  }
+  return sections;
+}
+
+/// The heaviest node first, each on the core that has least so far.
+void seat_section(Section section, std::span<const Core> cores, std::span<const Demand> demands, Seating& seating) {
+  std::ranges::stable_sort(section.nodes, std::greater{}, [&](NodeId node) { return demands[node].cores; });
+  std::vector<double> loads(cores.size());
+  for (const NodeId node : section.nodes) {
+    const auto lightest = std::ranges::min_element(loads);
+    *lightest += demands[node].cores;
+    seating.seats[node].cores = {cores[static_cast<std::size_t>(lightest - loads.begin())]};
+  }
+}
+
+}  // namespace
+
+Seating seat_nodes(const show::Show& show, std::span<const Core> cores) {
+  const std::vector<Core> anywhere(cores.begin(), cores.end());
+  Seating seating{std::vector(show.nodes.size(), Seat{anywhere}), anywhere};
+  if (too_small(show, cores.size())) return seating;
+
+  if (const std::size_t kept = cores.size() / kCoresForEachBackstageCore; kept > 0) {
+    seating.backstage.resize(kept);
+    cores = cores.subspan(kept);
+  }
+  const std::vector<Demand> demands = demands_of(show);
+  for (const Section& section : sections_of(show, demands, cores.size())) {
+    seat_section(section, cores.first(section.cores), demands, seating);
+    cores = cores.subspan(section.cores);
+  }
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    const bool is_switch = show.nodes[node].role == show::Role::network_switch;
+    seating.seats[node].priority = is_switch ? Priority::network_switch : Priority::host;
+  }
+  return seating;
+}
+
+}  // namespace corvane::rig

@@ -1,0 +1,27 @@
+// Which core each node's process runs on.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "show/show.hpp"
+#include "worlds/rig/scheduling.hpp"
+
+namespace corvane::rig {
+
+struct Seat {
+  std::vector<Core> cores;
+  Priority priority = Priority::ordinary;  ///< real time only on one core: unpinned, it costs five times the CPU
+};
+
+struct Seating {
+  std::vector<Seat> seats;      ///< by NodeId
+  std::vector<Core> backstage;  ///< for the launcher's threads, and for nodes while they boot
+};
+
+/// Red switches, blue switches and hosts get cores of their own where there are enough, so that a core which the
+/// host takes away stalls only one leg. A plant too big for `cores` is left to the ordinary scheduler, because at
+/// real-time priority it would lock the machine up.
+Seating seat_nodes(const show::Show& show, std::span<const Core> cores);
+
+}  // namespace corvane::rig

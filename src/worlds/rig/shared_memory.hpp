@@ -1,0 +1,38 @@
+// Memory that the launcher shares with a process that it starts. It has no name, so nothing is left behind.
+#pragma once
+
+#include <memory>
+
+#include "base/bytes.hpp"
+#include "worlds/rig/descriptor.hpp"
+
+namespace corvane::rig {
+
+class SharedMemory {
+ public:
+  /// All zeros. Pages are not allocated until touch().
+  static Result<SharedMemory> create(std::size_t size);
+  static Result<SharedMemory> holding(std::string_view text);
+  static Result<SharedMemory> map(Descriptor file);
+
+  /// Takes every page fault now, so that none is taken in real time.
+  void touch() const;
+
+  MutableBytes bytes() const { return {mapping_.get(), mapping_.get_deleter().size}; }
+  std::string_view text() const { return {reinterpret_cast<const char*>(bytes().data()), bytes().size()}; }
+  int descriptor() const { return file_.number(); }
+
+ private:
+  struct Unmap {
+    std::size_t size;
+    void operator()(std::uint8_t* start) const;
+  };
+  using Mapping = std::unique_ptr<std::uint8_t, Unmap>;
+
+  SharedMemory(Descriptor file, Mapping mapping) : file_(std::move(file)), mapping_(std::move(mapping)) {}
+
+  Descriptor file_;
+  Mapping mapping_;
+};
+
+}  // namespace corvane::rig

@@ -1,0 +1,126 @@
+#include "worlds/rig/socket_cables.hpp"
+
+#include <linux/sock_diag.h>
+
+#include <algorithm>
+#include <climits>
+
+namespace corvane::rig {
+namespace {
+
+/// A flood of junk must not keep a node from its turn.
+constexpr std::size_t kMostDatagramsInATurn = 2048;
+
+sockaddr_in on_loopback(std::uint16_t udp_port) { return {AF_INET, htons(udp_port), {htonl(INADDR_LOOPBACK)}}; }
+
+std::size_t batch_size(const Wiring& wiring) { return std::clamp<std::size_t>(2 * wiring.far_ends.size(), 8, 32); }
+
+}  // namespace
+
+Result<CableSocket> CableSocket::open(std::size_t backlog_bytes) {
+  Descriptor made(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const sockaddr_in any_port = on_loopback(0);
+  if (!made || bind(made.number(), reinterpret_cast<const sockaddr*>(&any_port), sizeof any_port) != 0) {
+    return refused("open a UDP socket on loopback for a cable");
+  }
+  // The kernel doubles this for its own overhead. Only a privileged user may go beyond net.core.rmem_max.
+  const int bytes = static_cast<int>(std::min<std::size_t>(backlog_bytes, INT_MAX / 2));
+  if (setsockopt(made.number(), SOL_SOCKET, SO_RCVBUFFORCE, &bytes, sizeof bytes) != 0) {
+    setsockopt(made.number(), SOL_SOCKET, SO_RCVBUF, &bytes, sizeof bytes);
+  }
+  return CableSocket(std::move(made));
+}
+
+std::uint16_t CableSocket::udp_port() const {
+  sockaddr_in address{};
+  socklen_t size = sizeof address;
+  getsockname(descriptor(), reinterpret_cast<sockaddr*>(&address), &size);
+  return ntohs(address.sin_port);
+}
+
+std::size_t CableSocket::backlog_bytes() const {
+  int bytes = 0;
+  socklen_t size = sizeof bytes;
+  getsockopt(descriptor(), SOL_SOCKET, SO_RCVBUF, &bytes, &size);
+  return static_cast<std::size_t>(bytes) / 2;
+}
+
+std::uint32_t CableSocket::overflowed() const {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  getsockopt(descriptor(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  return memory[SK_MEMINFO_DROPS];
+}
+
+SocketCables::Batch::Batch(std::size_t size) : buffers(size), messages(size) {
+  for (std::size_t i = 0; i < size; ++i) {
+    messages[i].msg_hdr.msg_iov = &buffers[i];
+    messages[i].msg_hdr.msg_iovlen = 1;
+  }
+}
+
+SocketCables::SocketCables(Wiring wiring)
+    : wiring_(std::move(wiring)),
+      reader_(wiring_.run, static_cast<PortId>(wiring_.far_ends.size())),
+      outgoing_(wiring_.far_ends.size()),
+      incoming_(batch_size(wiring_)),
+      inbox_(batch_size(wiring_) * wiring_.bundle_bytes) {
+  for (const FarEnd& end : wiring_.far_ends) {
+    addresses_.push_back(on_loopback(end.udp_port));
+    writers_.emplace_back(wiring_.run, end.port, wiring_.bundle_bytes);
+  }
+  for (std::size_t i = 0; i < incoming_.buffers.size(); ++i) {
+    incoming_.buffers[i] = {&inbox_[i * wiring_.bundle_bytes], wiring_.bundle_bytes};
+  }
+}
+
+void SocketCables::send(PortId port, Bytes frame, TrueTime arrival) {
+  writers_[port].add(frame, arrival, [&](Bytes full) {
+    stage(0, port, full);
+    ship(1);
+  });
+}
+
+void SocketCables::flush() {
+  std::size_t staged = 0;
+  for (PortId port = 0; port < writers_.size(); ++port) {
+    if (!writers_[port].empty()) stage(staged++, port, writers_[port].take());
+  }
+  ship(staged);
+}
+
+void SocketCables::stage(std::size_t slot, PortId port, Bytes bundle) {
+  outgoing_.buffers[slot] = {const_cast<std::uint8_t*>(bundle.data()), bundle.size()};
+  outgoing_.messages[slot].msg_hdr.msg_name = &addresses_[port];
+  outgoing_.messages[slot].msg_hdr.msg_namelen = sizeof(sockaddr_in);
+}
+
+void SocketCables::ship(std::size_t staged) {
+  for (std::size_t done = 0; done < staged;) {
+    const int sent = sendmmsg(wiring_.sockets[0], &outgoing_.messages[done], static_cast<unsigned>(staged - done), 0);
+    if (sent <= 0) ++totals_.unsent;
+    done += static_cast<std::size_t>(std::max(sent, 1));
+  }
+}
+
+void SocketCables::receive(FrameSink& sink) {
+  const std::size_t batch = incoming_.messages.size();
+  for (const int socket : wiring_.sockets) {
+    for (std::size_t taken = 0; taken < kMostDatagramsInATurn; taken += batch) {
+      if (receive_batch(socket, sink) < batch) break;
+    }
+  }
+}
+
+std::size_t SocketCables::receive_batch(int socket, FrameSink& sink) {
+  const auto room = static_cast<unsigned>(incoming_.messages.size());
+  const auto count = static_cast<std::size_t>(std::max(0, recvmmsg(socket, incoming_.messages.data(), room, 0, {})));
+  for (std::size_t i = 0; i < count; ++i) {
+    const mmsghdr& message = incoming_.messages[i];
+    const Bytes datagram(&inbox_[i * wiring_.bundle_bytes], message.msg_len);
+    if ((message.msg_hdr.msg_flags & MSG_TRUNC) != 0 || !reader_.read(datagram, sink)) ++totals_.junk;
+  }
+  return count;
+}
+
+}  // namespace corvane::rig

@@ -1,0 +1,78 @@
+// Cables made of UDP sockets on loopback, which carry bundles as a NIC moves batches.
+#pragma once
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <vector>
+
+#include "worlds/rig/bundle.hpp"
+#include "worlds/rig/cables.hpp"
+#include "worlds/rig/descriptor.hpp"
+
+namespace corvane::rig {
+
+/// Where a node's cables end. The launcher keeps it open, so its address outlives the node and is no other run's.
+class CableSocket {
+ public:
+  /// On a port that the kernel chooses. It may hold less than `backlog_bytes`, if the host allows no more.
+  static Result<CableSocket> open(std::size_t backlog_bytes);
+
+  int descriptor() const { return socket_.number(); }
+  std::uint16_t udp_port() const;
+  std::size_t backlog_bytes() const;
+
+  /// Datagrams that found it full, since it was opened.
+  std::uint32_t overflowed() const;
+
+ private:
+  explicit CableSocket(Descriptor socket) : socket_(std::move(socket)) {}
+
+  Descriptor socket_;
+};
+
+struct FarEnd {
+  std::uint16_t udp_port = 0;
+  PortId port = 0;
+};
+
+struct Wiring {
+  RunToken run = 0;
+  std::size_t bundle_bytes = 0;
+  std::vector<int> sockets;      ///< each takes the bundles of any number of ports
+  std::vector<FarEnd> far_ends;  ///< by this node's PortId
+};
+
+class SocketCables final : public Cables {
+ public:
+  explicit SocketCables(Wiring wiring);
+
+  void send(PortId port, Bytes frame, TrueTime arrival) override;
+  void flush() override;
+  void receive(FrameSink& sink) override;
+  CableTotals take_totals() override { return std::exchange(totals_, {}); }
+
+ private:
+  /// The arguments of one sendmmsg() or recvmmsg().
+  struct Batch {
+    explicit Batch(std::size_t size);
+
+    std::vector<iovec> buffers;
+    std::vector<mmsghdr> messages;
+  };
+
+  void stage(std::size_t slot, PortId port, Bytes bundle);
+  void ship(std::size_t staged);
+  std::size_t receive_batch(int socket, FrameSink& sink);
+
+  Wiring wiring_;
+  std::vector<sockaddr_in> addresses_;
+  std::vector<BundleWriter> writers_;
+  BundleReader reader_;
+  Batch outgoing_;
+  Batch incoming_;
+  std::vector<std::uint8_t> inbox_;
+  CableTotals totals_;
+};
+
+}  // namespace corvane::rig

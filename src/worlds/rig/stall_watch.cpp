@@ -1,0 +1,23 @@
+#include "worlds/rig/stall_watch.hpp"
+
+namespace corvane::rig {
+
+StallWatch::StallWatch(std::span<const Core> cores, RigClock clock) {
+  for (const Core core : cores) {
+    watchers_.emplace_back([this, core, clock](const std::stop_token& stop) { watch(stop, core, clock); });
+  }
+}
+
+void StallWatch::watch(const std::stop_token& stop, Core core, RigClock clock) {
+  if (keep_to({&core, 1})) set_priority(Priority::watcher);
+  wake_promptly();
+  for (TrueTime now = clock.now(); !stop.stop_requested();) {
+    const TrueTime due = next_tick(now, 1ms);
+    clock.sleep_until(due);
+    now = clock.now();
+    for (Duration known = worst(); now - due > known && !worst_.compare_exchange_weak(known, now - due);) {
+    }
+  }
+}
+
+}  // namespace corvane::rig

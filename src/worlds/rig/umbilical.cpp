@@ -1,0 +1,41 @@
+#include "worlds/rig/umbilical.hpp"
+
+#include <algorithm>
+
+namespace corvane::rig {
+namespace {
+
+constexpr std::uint64_t kMark = 0x656e'6176'726f'63;  // "corvane"
+constexpr std::size_t kCueBytes = 32 * 1024;
+
+}  // namespace
+
+Result<Umbilical> Umbilical::create(const Briefing& briefing, std::size_t evidence_bytes, std::size_t tap_bytes) {
+  const std::string text = encode(briefing);
+  std::size_t end = sizeof(Head);
+  const auto next = [&end](std::size_t size) { return Region{std::exchange(end, end + size), size}; };
+  const Region cues = next(Ring::footprint(kCueBytes));
+  const Region evidence = next(Ring::footprint(evidence_bytes));
+  const Region taps = next(Ring::footprint(tap_bytes));
+  const Region briefed = next(text.size());
+
+  return SharedMemory::create(end).map([&](SharedMemory&& memory) {
+    new (memory.bytes().data()) Head{kMark, cues, evidence, taps, briefed};
+    std::ranges::copy(text, &memory.bytes()[briefed.offset]);
+    return Umbilical(std::move(memory));
+  });
+}
+
+Result<Umbilical> Umbilical::attach(Descriptor inherited) {
+  return SharedMemory::map(std::move(inherited)).and_then([](SharedMemory&& memory) -> Result<Umbilical> {
+    Umbilical umbilical(std::move(memory));
+    if (umbilical.head().mark != kMark) return fail("the descriptor is not one that a launcher passed on");
+    return umbilical;
+  });
+}
+
+Briefing Umbilical::briefing() const {
+  return decode_briefing(memory_.text().substr(head().briefing.offset, head().briefing.size));
+}
+
+}  // namespace corvane::rig

@@ -1,0 +1,77 @@
+// All that joins the launcher to one node's process: a briefing, orders going down, evidence and taps coming up.
+#pragma once
+
+#include <atomic>
+#include <variant>
+
+#include "physics/orders.hpp"
+#include "worlds/rig/briefing.hpp"
+#include "worlds/rig/rig_clock.hpp"
+#include "worlds/rig/ring.hpp"
+#include "worlds/rig/shared_memory.hpp"
+
+namespace corvane::rig {
+
+/// The first cue of each life. Until it comes, a process stands by.
+struct Start {
+  HostTime epoch;
+  physics::PowerUp power_up;
+};
+
+struct Finish {};
+
+using Cue = std::variant<Start, physics::Order, Finish>;
+
+/// In the ring of taps, each is followed by its frame.
+struct TappedFrame {
+  TrueTime arrives;
+  PortId port = 0;
+};
+
+/// What a process says about itself as a process, over all its lives.
+struct Vitals {
+  std::atomic<bool> standing_by;
+  std::atomic<bool> real_time;  ///< the host granted its seat's priority
+  std::atomic<std::uint64_t> junk;
+  std::atomic<std::uint64_t> unsent;
+  std::atomic<std::uint64_t> turns;
+  std::atomic<std::uint64_t> overruns;  ///< turns that ended after the next was due
+};
+
+/// It is shared memory that serves all of a node's lives, so what a process wrote before a SIGKILL is not lost.
+class Umbilical {
+ public:
+  static Result<Umbilical> create(const Briefing& briefing, std::size_t evidence_bytes, std::size_t tap_bytes);
+  static Result<Umbilical> attach(Descriptor inherited);
+
+  int descriptor() const { return memory_.descriptor(); }
+
+  /// Each side calls this once before real time begins.
+  void touch() const { memory_.touch(); }
+
+  Briefing briefing() const;
+  Vitals& vitals() const { return head().vitals; }
+  Ring cues() const { return Ring(region(head().cues)); }
+  Ring evidence() const { return Ring(region(head().evidence)); }
+  Ring taps() const { return Ring(region(head().taps)); }
+
+ private:
+  struct Region {
+    std::size_t offset;
+    std::size_t size;
+  };
+  struct alignas(64) Head {
+    std::uint64_t mark;
+    Region cues, evidence, taps, briefing;
+    Vitals vitals;
+  };
+
+  explicit Umbilical(SharedMemory memory) : memory_(std::move(memory)) {}
+
+  Head& head() const { return *reinterpret_cast<Head*>(memory_.bytes().data()); }
+  MutableBytes region(Region where) const { return memory_.bytes().subspan(where.offset, where.size); }
+
+  SharedMemory memory_;
+};
+
+}  // namespace corvane::rig

@@ -1,0 +1,33 @@
+// Finding a running plant, and choosing among several.
+#include "worlds/rig/control_socket.hpp"
+
+#include <gmock/gmock.h>
+
+namespace corvane::rig {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(ControlSocket, APlantIsFoundAndAnswersOnlyWhileItRuns) {
+  const std::string id = std::to_string(getpid());
+  auto socket = ControlSocket::open({getpid(), true, "a show"}, [](const std::string& text) { return text + "!"; });
+  const PlantAddress found = choose_plant(running_plants(), id).value();
+  EXPECT_EQ(found.show, "a show");
+  EXPECT_EQ(ask(found, "hello").value(), "hello!");
+  socket->reset();
+  EXPECT_FALSE(choose_plant(running_plants(), id));
+}
+
+TEST(ControlSocket, TwoPlantsMustBeToldApart) {
+  const std::vector<PlantAddress> plants{{10, false, "club"}, {11, false, "arena"}};
+  EXPECT_THAT(choose_plant(plants, "").error().message, HasSubstr("--plant 11"));
+  EXPECT_EQ(choose_plant(plants, "arena")->launcher, 11);
+  EXPECT_EQ(choose_plant(plants, "10")->show, "club");
+}
+
+TEST(ControlSocket, APlantThatIsUpComesBeforeARehearsal) {
+  EXPECT_EQ(choose_plant({{10, true, "club"}, {11, false, "club"}}, "")->launcher, 11);
+}
+
+}  // namespace
+}  // namespace corvane::rig

@@ -1,0 +1,43 @@
+// Which cores the nodes are given.
+#include "worlds/rig/seating.hpp"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <set>
+
+#include "show/load.hpp"
+#include "worlds/rig/demand.hpp"
+
+namespace corvane::rig {
+namespace {
+
+show::Show club() { return show::load_show(CORVANE_SOURCE_DIR "/shows/club.toml").value(); }
+
+TEST(Seating, TheClubFitsTwoCoresAndStaysInsideThem) {
+  for (const Seat& seat : seat_nodes(club(), std::vector{3, 9}).seats) {
+    EXPECT_TRUE(seat.cores == std::vector{3} || seat.cores == std::vector{9});
+    EXPECT_NE(seat.priority, Priority::ordinary);
+  }
+}
+
+TEST(Seating, RedAndBlueSwitchesNeverShareACore) {
+  const show::Show show = club();
+  const Seating seating = seat_nodes(show, std::vector{0, 1, 2, 3});
+  std::map<Core, std::set<Leg>> legs;
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (show.nodes[node].role != show::Role::network_switch) continue;
+    legs[seating.seats[node].cores.front()].insert(show.nodes[node].network);
+  }
+  for (const auto& [core, sharing] : legs) EXPECT_EQ(sharing.size(), 1u) << core;
+}
+
+TEST(Seating, APlantTooBigForTheMachineGetsNoRealTimePriority) {
+  show::Show show = club();
+  show.nodes.resize(1000, show.nodes.back());
+  EXPECT_TRUE(too_small(show, 2));
+  for (const Seat& seat : seat_nodes(show, std::vector{0, 1}).seats) EXPECT_EQ(seat.priority, Priority::ordinary);
+}
+
+}  // namespace
+}  // namespace corvane::rig

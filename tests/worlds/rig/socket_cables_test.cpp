@@ -1,0 +1,47 @@
+// Cables over real sockets on loopback, which deliver before a send returns.
+#include "worlds/rig/socket_cables.hpp"
+
+#include <gtest/gtest.h>
+
+#include "worlds/rig/arrivals.hpp"
+
+namespace corvane::rig {
+namespace {
+
+constexpr RunToken kRun = 77;
+
+struct SocketCablesTest : testing::Test {
+  CableSocket near_socket = CableSocket::open(200'000).value();
+  CableSocket far_socket = CableSocket::open(200'000).value();
+  SocketCables far{{kRun, 9000, {far_socket.descriptor()}, {{}, {near_socket.udp_port(), 0}}}};
+  Arrivals arrivals;
+
+  void send(const std::vector<Arrival>& frames, RunToken run = kRun) {
+    SocketCables near({run, 9000, {near_socket.descriptor()}, {{far_socket.udp_port(), 1}}});
+    for (const Arrival& frame : frames) near.send(0, frame.frame, frame.at);
+    near.flush();
+  }
+};
+
+TEST_F(SocketCablesTest, FramesReachTheFarPortInOrder) {
+  const std::vector<Arrival> frames = random_frames(1, 100, 1);
+  send(frames);
+  far.receive(arrivals);
+  EXPECT_EQ(arrivals.all, frames);
+}
+
+TEST_F(SocketCablesTest, AStrangersDatagramsAreCountedAndDropped) {
+  send(random_frames(1, 1, 2), kRun + 1);
+  far.receive(arrivals);
+  EXPECT_TRUE(arrivals.all.empty());
+  EXPECT_EQ(far.take_totals().junk, 1u);
+}
+
+TEST_F(SocketCablesTest, WhatAFullSocketLosesIsCounted) {
+  EXPECT_EQ(far_socket.overflowed(), 0u);
+  send(random_frames(1, 2000, 3));
+  EXPECT_GT(far_socket.overflowed(), 0u);
+}
+
+}  // namespace
+}  // namespace corvane::rig
