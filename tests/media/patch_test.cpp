@@ -1,0 +1,145 @@
+// Live changes to a receiver's routes, judged sample by sample at its outputs.
+#include "media/receiver_bench.hpp"
+
+namespace corvane::media {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// A stretch in which an output fired consecutive samples of one stream. Times are samples from the bench's start.
+struct Take {
+  StreamId stream;
+  std::int64_t stamp;
+  std::int64_t fire;
+  std::int64_t samples;
+
+  bool operator==(const Take&) const = default;
+};
+
+class Patch : public testing::Test {
+ protected:
+  Patch() { bench.arrive_on_both(0, 1000); }
+
+  SampleTime at(std::int64_t sample) const { return bench.cadence.stamp(bench.origin) + sample; }
+
+  void send(const Stream& stream, std::int64_t first) {
+    for (std::int64_t n = first; n < 1000; ++n) {
+      bench.deliver(bench.sent(n) + 2ms, Leg::blue, stream, ReceiverBench::bytes_of(stream, bench.origin + n));
+    }
+  }
+
+  std::vector<Take> takes(OutputId output) {
+    std::ranges::sort(bench.handed, {}, &ReceiverBench::Handed::fire);
+    std::vector<Take> heard;
+    for (const auto& block : bench.handed) {
+      if (block.route.output != output) continue;
+      EXPECT_EQ((load_be<std::int64_t, 3>(block.content.data())), block.stamp.n * 2 % (1 << 24));
+      const Take piece{block.route.stream.id, block.stamp - at(0), block.fire - at(168), std::ssize(block.content) / 6};
+      Take* last = heard.empty() ? nullptr : &heard.back();
+      if (last && piece == Take{last->stream, last->stamp + last->samples, last->fire + last->samples, piece.samples}) {
+        last->samples += piece.samples;
+      } else {
+        heard.push_back(piece);
+      }
+    }
+    return heard;
+  }
+
+  ReceiverBench bench;
+  const Route spare{.stream = stream_of(1)};
+};
+
+TEST_F(Patch, ASwapChangesSourceOnOneSampleWithNoGapAndNoOverlap) {
+  send(spare.stream, 0);
+  bench.receiver.prepare({&spare, 1});
+  bench.run_until(bench.sent(20));
+  EXPECT_EQ(bench.receiver.patch({&spare, 1}, at(2011)), at(2011));
+  bench.finish(100);
+  EXPECT_THAT(takes(0), ElementsAre(Take{0, 0, 0, 2011}, Take{1, 2011, 2011, 4800 - 2011}));
+  EXPECT_THAT(bench.gaps, IsEmpty());
+}
+
+TEST_F(Patch, AStampThatIsPastBecomesTheNextWholeMillisecond) {
+  bench.run_until(bench.sent(19) + 300us);
+  EXPECT_EQ(bench.receiver.patch({}, at(5)), at(21 * 48));
+}
+
+TEST_F(Patch, NeverCutsIntoWhatAnEarlySenderHasDeliveredAlready) {
+  bench.arrive(60, Leg::red, bench.sent(10));
+  bench.run_until(bench.sent(20));
+  EXPECT_EQ(bench.receiver.patch({}, at(30 * 48)), at(61 * 48));
+}
+
+TEST_F(Patch, ALongerDelayPlaysEverySampleOnceAfterASilence) {
+  Route delayed = bench.route;
+  delayed.delay_samples = kMaxDelaySamples;
+  bench.run_until(bench.sent(20));
+  bench.receiver.patch({&delayed, 1}, at(2400));
+  bench.finish(100);
+  EXPECT_THAT(takes(0), ElementsAre(Take{0, 0, 0, 2400}, Take{0, 2400, 2400 + kMaxDelaySamples, 2400}));
+  EXPECT_THAT(bench.gaps, IsEmpty());
+}
+
+TEST_F(Patch, AShorterDelaySkipsExactlyTheDifference) {
+  Route delayed = bench.route;
+  delayed.delay_samples = 10'007;
+  bench.receiver.patch({&delayed, 1}, at(0));
+  bench.run_until(bench.sent(20));
+  bench.receiver.patch({&bench.route, 1}, at(2400));
+  bench.finish(500);
+  EXPECT_THAT(takes(0), ElementsAre(Take{0, 0, 10'007, 2400}, Take{0, 12'407, 12'407, 24'000 - 12'407}));
+  EXPECT_THAT(bench.gaps, IsEmpty());
+}
+
+TEST_F(Patch, RoutesOfOneStreamShareAMembershipAndComeAndGoAlone) {
+  const std::array both{bench.route, Route{.stream = bench.route.stream, .first_channel = 1, .output = 3}};
+  bench.run_until(bench.sent(20));
+  bench.receiver.patch(both, at(2400));
+  bench.run_until(bench.sent(60));
+  bench.receiver.patch({&bench.route, 1}, at(4800));
+  bench.run_until(bench.sent(150));
+  EXPECT_EQ(bench.memberships[0], 1);
+  bench.finish(200);
+  EXPECT_THAT(takes(0), ElementsAre(Take{0, 0, 0, 9600}));
+  EXPECT_THAT(takes(3), ElementsAre(Take{0, 2400, 2400, 2400}));
+}
+
+TEST_F(Patch, ARemovalHoldsOnlyOnceItsLastSampleIsDueAndItsGroupsAreLeft) {
+  bench.receiver.patch({}, at(480));
+  bench.run_until(bench.deadline(9) - 1ns);
+  EXPECT_FALSE(bench.receiver.patched());
+  EXPECT_EQ(bench.memberships[0], 1);
+  bench.run_until(bench.deadline(9));
+  EXPECT_TRUE(bench.receiver.patched());
+  EXPECT_EQ(bench.memberships[0], 0);
+}
+
+TEST_F(Patch, AnUnpreparedRouteBeginsWithItsFirstPacket) {
+  send(spare.stream, 300);
+  bench.receiver.patch({&spare, 1}, at(0));
+  bench.run_until(bench.sent(350));
+  bench.finish(400);
+  EXPECT_THAT(takes(0), ElementsAre(Take{1, 14'400, 14'400, 4800}));
+  EXPECT_THAT(bench.gaps, IsEmpty());
+}
+
+TEST_F(Patch, AStreamThatNeverComesBecomesAGap) {
+  bench.receiver.patch({&spare, 1}, at(0));
+  bench.run_until(bench.sent(0) + kRoutePatience + 1s);
+  ASSERT_THAT(bench.missed(), testing::SizeIs(1));
+  EXPECT_EQ(bench.gaps.front().first * 48, bench.started[0].n);
+  EXPECT_GT(bench.missed().front().packets, 850);
+}
+
+TEST_F(Patch, ProofOfArrivalIsForOneLegAndMustBeFresh) {
+  send(spare.stream, 990);
+  bench.receiver.prepare({&spare, 1});
+  bench.run_until(bench.sent(1100));
+  EXPECT_TRUE(bench.receiver.arrived_since(1, Leg::blue, {bench.sent(995).ns}));
+  EXPECT_FALSE(bench.receiver.arrived_since(1, Leg::red, {bench.sent(995).ns}));
+  EXPECT_FALSE(bench.receiver.arrived_since(1, Leg::blue, {bench.sent(1050).ns}));
+}
+
+}  // namespace
+}  // namespace corvane::media
