@@ -8,13 +8,20 @@ namespace corvane::media {
 Merge::Merge(std::size_t packets)
     : slots_(std::bit_ceil(packets)), mask_(static_cast<PacketNumber>(slots_.size()) - 1) {}
 
+bool Merge::has_all_before(PacketNumber end) const {
+  if (unsettled_ < end && history_of(end - 1).in_time != (bit(Leg::red) | bit(Leg::blue))) return false;
+  for (PacketNumber packet = unsettled_; packet < end; ++packet) {
+    if (!history_of(packet).in_time) return false;
+  }
+  return true;
+}
+
 std::optional<Gap> Merge::settle(PacketNumber end) {
-  constexpr Slot kNothingCame;
   end = std::min<PacketNumber>(end, unsettled_ + std::numeric_limits<decltype(Gap::packets)>::max());
 
   std::optional<Gap> gap;
   while (unsettled_ < end) {
-    const Slot& slot = slot_of(unsettled_).packet == unsettled_ ? slot_of(unsettled_) : kNothingCame;
+    const Slot& slot = history_of(unsettled_);
     const std::optional<GapCause> cause = cause_of(slot);
     if (gap && cause != gap->cause) break;
 
@@ -35,6 +42,12 @@ RouteStats Merge::take_stats() {
   if (least_margin_ != Duration::max()) stats.margin = std::exchange(least_margin_, Duration::max());
   stats_.skew = {};
   return stats;
+}
+
+const Merge::Slot& Merge::history_of(PacketNumber packet) const {
+  static constexpr Slot kNothingCame;
+  const Slot& slot = slots_[static_cast<std::size_t>(packet & mask_)];
+  return slot.packet == packet ? slot : kNothingCame;
 }
 
 std::optional<GapCause> Merge::cause_of(const Slot& slot) {

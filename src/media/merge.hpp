@@ -39,6 +39,9 @@ class Merge {
   /// A copy that is too far ahead to place.
   void stray(Leg leg) { ++stats_.legs[leg].strays; }
 
+  /// Whether every open packet before `end` has come in time, and the last on both legs, so that neither is behind.
+  bool has_all_before(PacketNumber end) const;
+
   /// Settles packets before `end` until it has a whole gap to return. Its work is bounded by the ring, however long
   /// the outage. The gap's output and stream are left for the caller.
   std::optional<Gap> settle(PacketNumber end);
@@ -57,6 +60,7 @@ class Merge {
 
   static constexpr std::uint8_t bit(Leg leg) { return leg == Leg::red ? 1 : 2; }
   Slot& slot_of(PacketNumber packet) { return slots_[static_cast<std::size_t>(packet & mask_)]; }
+  const Slot& history_of(PacketNumber packet) const;
   void measure(Slot& slot, Leg leg, Duration margin);
   static std::optional<GapCause> cause_of(const Slot& slot);
   void count(const Slot& slot, std::uint64_t packets);

@@ -41,6 +41,15 @@ SampleTime Playout::stop(SampleTime from) {
   return *until_ + fire_offset();
 }
 
+ShowTime Playout::try_to_retire(ShowTime now) {
+  const ShowTime last_deadline = cadence_.deadline(end_ - 1, latency_);
+  if (now < last_deadline && !merge_.has_all_before(end_)) return last_deadline;
+  settle_before(end_);
+  report_stats();
+  retired_ = true;
+  return ShowTime::never();
+}
+
 void Playout::offer(const Copy& copy) {
   if (!begun_) [[unlikely]] {
     if (copy.margin <= 0ns) return;

@@ -47,8 +47,9 @@ class Playout {
   /// Plays nothing stamped `from` or later. Returns when its outputs fall silent.
   SampleTime stop(SampleTime from);
 
-  /// When a stopped route can get no more copies in time.
-  ShowTime last_deadline() const { return cadence_.deadline(end_ - 1, latency_); }
+  /// Makes a stopped route's last reports once no copy can matter to it. Until then, returns when to try again.
+  ShowTime try_to_retire(ShowTime now);
+  bool retired() const { return retired_; }
 
   void offer(const Copy& copy);
   void stray(Leg leg) { merge_.stray(leg); }
@@ -66,6 +67,7 @@ class Playout {
   SampleTime from_;
   std::optional<SampleTime> until_;
   bool begun_ = false;
+  bool retired_ = false;
   Route route_;
   Cadence cadence_;
   Duration latency_;

@@ -93,10 +93,11 @@ Subscription* Receiver::subscription_for(Leg leg, const wire::Datagram& datagram
   return nullptr;
 }
 
-bool Receiver::arrived_since(StreamId stream, Leg leg, LocalTime since) const {
-  return std::ranges::any_of(subscriptions_, [&](const auto& subscription) {
-    return subscription->stream.id == stream && subscription->last_arrival[leg] >= since;
-  });
+std::optional<LocalTime> Receiver::last_arrival(StreamId stream, Leg leg) const {
+  for (const auto& subscription : subscriptions_) {
+    if (subscription->stream.id == stream) return subscription->last_arrival[leg];
+  }
+  return std::nullopt;
 }
 
 // ---- Reports
@@ -129,17 +130,11 @@ void Receiver::sweep() {
 
 ShowTime Receiver::retire_stopped() {
   ShowTime next = ShowTime::never();
-  const auto over = [&](const Playout& playout) { return playout.stopped() && playout.last_deadline() <= now_; };
   for (const auto& subscription : subscriptions_) {
     for (Playout& playout : subscription->playouts) {
-      if (over(playout)) {
-        playout.settle(now_);
-        playout.report_stats();
-      } else if (playout.stopped()) {
-        next = std::min(next, playout.last_deadline());
-      }
+      if (playout.stopped()) next = std::min(next, playout.try_to_retire(now_));
     }
-    std::erase_if(subscription->playouts, over);
+    std::erase_if(subscription->playouts, [](const Playout& playout) { return playout.retired(); });
   }
   leave_unused();
   retiring_ = next != ShowTime::never();

@@ -29,11 +29,12 @@ class Receiver {
   /// A route whose stream was not prepared begins with the first packet to arrive. Before show time, `from` is ignored.
   SampleTime patch(std::span<const Route> routes, SampleTime from = {});
 
-  /// Whether the last patch has taken hold: its stamp has come, and the routes that it removed have left their groups.
+  /// Whether the last patch has taken hold: its stamp has come, and the routes that it removed have handed over their
+  /// last samples and left their groups. Those samples still sound for the latency and the output's delay.
   bool patched() const;
 
-  /// Whether a packet of `stream` has arrived, sound and in time, on `leg` at or after `since`.
-  bool arrived_since(StreamId stream, Leg leg, LocalTime since) const;
+  /// When a packet of `stream` last arrived on `leg`, sound and in time.
+  std::optional<LocalTime> last_arrival(StreamId stream, Leg leg) const;
 
   /// Tells the time of this turn. Until the first call there is no show time, and nothing plays.
   void set_clock(const Timeline& clock, LocalTime now);

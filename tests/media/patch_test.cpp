@@ -105,14 +105,23 @@ TEST_F(Patch, RoutesOfOneStreamShareAMembershipAndComeAndGoAlone) {
   EXPECT_THAT(takes(3), ElementsAre(Take{0, 2400, 2400, 2400}));
 }
 
-TEST_F(Patch, ARemovalHoldsOnlyOnceItsLastSampleIsDueAndItsGroupsAreLeft) {
+TEST_F(Patch, ARemovalHoldsAsSoonAsBothLegsHaveBroughtItsLastPacket) {
   bench.receiver.patch({}, at(480));
-  bench.run_until(bench.deadline(9) - 1ns);
+  bench.run_until(bench.sent(9) + kTransit - 1ns);
   EXPECT_FALSE(bench.receiver.patched());
   EXPECT_EQ(bench.memberships[0], 1);
-  bench.run_until(bench.deadline(9));
+  bench.run_until(bench.sent(9) + kTransit);
   EXPECT_TRUE(bench.receiver.patched());
   EXPECT_EQ(bench.memberships[0], 0);
+}
+
+TEST_F(Patch, ARemovalWaitsUntilTheDeadlineForAMissingPacket) {
+  bench.arrive_on_both(1001, 1002);
+  bench.arrive(1000, Leg::blue, bench.deadline(1000) - 1ns);
+  bench.receiver.patch({}, at(1002 * 48));
+  bench.run_until(bench.deadline(1001));
+  EXPECT_TRUE(bench.receiver.patched());
+  EXPECT_EQ(bench.played(), range(0, 1002));
 }
 
 TEST_F(Patch, AnUnpreparedRouteBeginsWithItsFirstPacket) {
@@ -132,13 +141,13 @@ TEST_F(Patch, AStreamThatNeverComesBecomesAGap) {
   EXPECT_GT(bench.missed().front().packets, 850);
 }
 
-TEST_F(Patch, ProofOfArrivalIsForOneLegAndMustBeFresh) {
+TEST_F(Patch, ProofOfArrivalIsForOneLegAndIgnoresStaleCopies) {
+  bench.deliver(bench.sent(1050), Leg::red, spare.stream, ReceiverBench::bytes_of(spare.stream, bench.origin));
   send(spare.stream, 990);
   bench.receiver.prepare({&spare, 1});
   bench.run_until(bench.sent(1100));
-  EXPECT_TRUE(bench.receiver.arrived_since(1, Leg::blue, {bench.sent(995).ns}));
-  EXPECT_FALSE(bench.receiver.arrived_since(1, Leg::red, {bench.sent(995).ns}));
-  EXPECT_FALSE(bench.receiver.arrived_since(1, Leg::blue, {bench.sent(1050).ns}));
+  EXPECT_EQ(bench.receiver.last_arrival(1, Leg::blue), LocalTime{(bench.sent(999) + 2ms).ns});
+  EXPECT_EQ(bench.receiver.last_arrival(1, Leg::red), std::nullopt);
 }
 
 }  // namespace
