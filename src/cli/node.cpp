@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "cli/native.hpp"
 #include "worlds/rig/node_process.hpp"
 
 namespace corvane::cli {
@@ -11,7 +12,10 @@ Action declare_node(CLI::App& options) {
   auto umbilical = std::make_shared<int>(-1);
   options.add_option("NAME", *name, "The node's name in its show")->required();
   options.add_option("--umbilical", *umbilical, "The descriptor that joins it to the rig's launcher");
-  return [name, umbilical]() -> Result<Exit> {
+  // On real interfaces the switches are real ones.
+  const NativeAction native = options.get_name() == "switch" ? nullptr : declare_native(options);
+  return [name, umbilical, native]() -> Result<Exit> {
+    if (*umbilical < 0 && native) return native(*name);
     if (*umbilical < 0) {
       return fail("{} has no plant to join: `corvane up SHOW` and `corvane rehearse` start each node's process", *name);
     }

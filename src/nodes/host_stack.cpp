@@ -1,6 +1,5 @@
 #include "nodes/host_stack.hpp"
 
-#include "base/assert.hpp"
 #include "wire/arp.hpp"
 
 namespace corvane::nodes {
@@ -28,8 +27,7 @@ void HostStack::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
 bool HostStack::accepts(const Interface& interface, const wire::Datagram& datagram) const {
   const auto [destination, udp_port] = datagram.destination;
   if (!destination.is_multicast()) return destination == interface.address && listening_.contains(udp_port);
-  return interface.joins.contains({wire::Membership{destination, datagram.source.address}.key(), udp_port}) ||
-         interface.joins.contains({wire::Membership{destination, {}}.key(), udp_port});
+  return interface.joins.cover(datagram, interface.address);
 }
 
 void HostStack::on_igmp(Leg leg, Bytes payload) {
@@ -79,20 +77,12 @@ void HostStack::send(Leg leg, const wire::Datagram& datagram, platform::StampTag
 }
 
 void HostStack::join(Leg leg, wire::Endpoint group, wire::Ipv4 source) {
-  const wire::Membership membership{group.address, source};
-  ++interfaces_[leg].joins[{membership.key(), group.port}];
-  interfaces_[leg].subscriber.set(membership, true);
+  interfaces_[leg].joins.add(group, source);
+  interfaces_[leg].subscriber.set({group.address, source}, true);
 }
 
 void HostStack::leave(Leg leg, wire::Endpoint group, wire::Ipv4 source) {
-  const wire::Membership membership{group.address, source};
-  auto& joins = interfaces_[leg].joins;
-  const auto found = joins.find({membership.key(), group.port});
-  CORVANE_ASSERT(found != joins.end());
-  if (--found->second != 0) return;
-  joins.erase(found);
-  const auto on_another_port = [&](const auto& join) { return join.first.first == membership.key(); };
-  interfaces_[leg].subscriber.set(membership, std::any_of(joins.begin(), joins.end(), on_another_port));
+  if (interfaces_[leg].joins.remove(group, source)) interfaces_[leg].subscriber.set({group.address, source}, false);
 }
 
 void HostStack::send_igmp(PortId port, wire::Ipv4 destination, Bytes message) {

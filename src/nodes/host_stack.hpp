@@ -2,10 +2,10 @@
 #pragma once
 
 #include <boost/container/flat_set.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <utility>
 
+#include "fabric/joins.hpp"
 #include "fabric/subscriber.hpp"
 #include "platform/network.hpp"
 #include "platform/platform.hpp"
@@ -32,13 +32,10 @@ class HostStack final : public platform::Node, public platform::Network, private
   void listen(std::uint16_t udp_port) override { listening_.insert(udp_port); }
 
  private:
-  /// A membership's key and a UDP port.
-  using Socket = std::pair<std::uint64_t, std::uint16_t>;
-
   struct Interface {
     wire::Ipv4 address;
     fabric::Subscriber subscriber;
-    boost::unordered_flat_map<Socket, std::uint32_t> joins;
+    fabric::Joins joins;
   };
 
   bool accepts(const Interface& interface, const wire::Datagram& datagram) const;

@@ -3,10 +3,10 @@
 
 #include <vector>
 
+#include "physics/discard_counter.hpp"
 #include "physics/oscillator.hpp"
 #include "physics/transmitter.hpp"
 #include "platform/ports.hpp"
-#include "platform/reporter.hpp"
 
 namespace corvane::physics {
 
@@ -16,7 +16,7 @@ struct PortRange {
   PortId end = 0;
 };
 
-class PortBank final : public platform::Ports {
+class PortBank final : public platform::Ports, public DiscardCounter {
  public:
   PortBank(const Backplane& backplane, NodeId node, std::span<const PortId> tapped, Oscillator& oscillator,
            Random stamp_noise);
@@ -54,7 +54,7 @@ class PortBank final : public platform::Ports {
   void begin_fault(const BeginLinkFault& order, Random random);
   void end_fault(evidence::FaultId id);
 
-  void count_discard(PortId port, platform::Discard why);
+  void count_discard(PortId port, platform::Discard why) override;
   void write_counters();
 
  private:

@@ -1,7 +1,7 @@
 // Writes down what a node says about itself, dated in true time, for the checker to hold it to.
 #pragma once
 
-#include "physics/port_bank.hpp"
+#include "physics/discard_counter.hpp"
 #include "physics/witness.hpp"
 #include "platform/reporter.hpp"
 
@@ -9,7 +9,7 @@ namespace corvane::physics {
 
 class Testimony final : public platform::Reporter {
  public:
-  Testimony(Witness& witness, PortBank& ports) : witness_(witness), ports_(ports) {}
+  Testimony(Witness& witness, DiscardCounter& ports) : witness_(witness), ports_(ports) {}
 
   void clock_status(const timing::ClockStatus& status) override { witness_.write(status); }
   void route_started(const media::Route& route, media::SampleTime from) override {
@@ -25,7 +25,7 @@ class Testimony final : public platform::Reporter {
 
  private:
   Witness& witness_;
-  PortBank& ports_;
+  DiscardCounter& ports_;
 };
 
 }  // namespace corvane::physics

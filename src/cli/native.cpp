@@ -1,0 +1,75 @@
+#include "cli/native.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <memory>
+
+#include "show/load.hpp"
+#include "show/names.hpp"
+#include "show/tree.hpp"
+#include "show/words.hpp"
+#include "worlds/native/native_node.hpp"
+
+namespace corvane::cli {
+namespace {
+
+struct Arguments {
+  std::string command;
+  std::filesystem::path show;
+  native::Options options;
+  bool verbose = false;
+};
+
+volatile std::sig_atomic_t interrupted = 0;
+
+Result<NodeId> find_node(const show::Show& show, const std::string& name, const Arguments& arguments) {
+  const std::optional<NodeId> node = show::find_node(show, name);
+  if (!node) {
+    return fail("{} has no node \"{}\"; {}", arguments.show.string(), name,
+                show::suggestion(name, show::names_of(show.nodes)));
+  }
+  const std::string_view role = show::word_for(show.nodes[*node].role, show::kRoleWords);
+  if (role != arguments.command) return fail("\"{0}\" is a {1}; run it with `corvane {1} {0}`", name, role);
+  return *node;
+}
+
+Result<Exit> run_native(const std::string& name, const Arguments& arguments) {
+  if (arguments.show.empty()) {
+    return fail("say where {} is to run: --show FILE --red INTERFACE --blue INTERFACE, or else `corvane up SHOW`",
+                name);
+  }
+  const Result<show::Show> show = show::load_show(arguments.show);
+  if (!show) return tl::unexpected(show.error());
+  const Result<NodeId> node = find_node(*show, name, arguments);
+  if (!node) return tl::unexpected(node.error());
+
+  spdlog::set_pattern("%T.%e %^%l%$ " + name + ": %v");
+  spdlog::set_level(arguments.verbose ? spdlog::level::debug : spdlog::level::info);
+  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = 1; });
+  return native::run_node(*show, *node, arguments.options, [] { return interrupted != 0; }).map([] {
+    return Exit::ok;
+  });
+}
+
+}  // namespace
+
+NativeAction declare_native(CLI::App& options) {
+  auto arguments = std::make_shared<Arguments>();
+  arguments->command = options.get_name();
+  native::Options& world = arguments->options;
+  auto* red = options.add_option("--red", world.interfaces.red, "The interface on the red network");
+  auto* blue = options.add_option("--blue", world.interfaces.blue, "The interface on the blue network");
+  options.add_option("--show", arguments->show, "The show that it belongs to")->needs(red, blue);
+  if (arguments->command == "device") {
+    options.add_option("--listen", world.listen, "A folder for NAME.wav, with all that its outputs play");
+  }
+  options.add_option("--error-ppm", world.error_ppm, "Detune its oscillator, when nodes share a machine's crystal")
+      ->check(CLI::Range(-100.0, 100.0));
+  options.add_flag("--verbose", arguments->verbose, "Log the clock's bound and all counters each second");
+  options.footer(
+      fmt::format("Example:\n  corvane {} NAME --show shows/club.toml --red eth0 --blue eth1", options.get_name()));
+  return [arguments](const std::string& name) { return run_native(name, *arguments); };
+}
+
+}  // namespace corvane::cli

@@ -1,0 +1,67 @@
+#include "worlds/native/interface.hpp"
+
+#include <arpa/inet.h>
+#include <ifaddrs.h>
+#include <linux/ethtool.h>
+#include <linux/net_tstamp.h>
+#include <linux/sockios.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+
+#include <memory>
+
+namespace corvane::native {
+namespace {
+
+bool has_address(const std::string& name, wire::Ipv4 address) {
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) return false;
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list(first, freeifaddrs);
+  for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
+    if (each->ifa_name != name || each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET) continue;
+    if (ntohl(reinterpret_cast<const sockaddr_in*>(each->ifa_addr)->sin_addr.s_addr) == address.bits) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::string dotted(wire::Ipv4 address) {
+  const std::uint32_t bits = address.bits;
+  return fmt::format("{}.{}.{}.{}", bits >> 24, bits >> 16 & 0xff, bits >> 8 & 0xff, bits & 0xff);
+}
+
+Result<Interface> Interface::find(const std::string& name, wire::Ipv4 address) {
+  if (if_nametoindex(name.c_str()) == 0) return fail("there is no interface \"{}\"; `ip link` lists them", name);
+  if (!has_address(name, address)) {
+    return fail("{0} lacks the address that the show gives this node; add it with: ip address add {1}/16 dev {0}", name,
+                dotted(address));
+  }
+  Descriptor control(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (!control) return refused("open a socket");
+  return Interface(name, address, std::move(control));
+}
+
+LinkState Interface::state() const {
+  ifreq request = request_for(name_);
+  if (ioctl(control_.number(), SIOCGIFINDEX, &request) != 0) return {};
+  const int index = request.ifr_ifindex;
+  return {index, ioctl(control_.number(), SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & IFF_RUNNING) != 0};
+}
+
+std::optional<int> Interface::enable_hardware_stamps() const {
+  constexpr unsigned kNeeded = SOF_TIMESTAMPING_TX_HARDWARE | SOF_TIMESTAMPING_RX_HARDWARE;
+  ethtool_ts_info abilities{.cmd = ETHTOOL_GET_TS_INFO};
+  ifreq request = request_for(name_, &abilities);
+  if (ioctl(control_.number(), SIOCETHTOOL, &request) != 0) return {};
+  if ((abilities.so_timestamping & kNeeded) != kNeeded || abilities.phc_index < 0) return {};
+
+  for (const int filter : {HWTSTAMP_FILTER_PTP_V2_EVENT, HWTSTAMP_FILTER_PTP_V2_L4_EVENT, HWTSTAMP_FILTER_ALL}) {
+    hwtstamp_config wanted{.tx_type = HWTSTAMP_TX_ON, .rx_filter = filter};
+    request = request_for(name_, &wanted);
+    if (ioctl(control_.number(), SIOCSHWTSTAMP, &request) == 0) return abilities.phc_index;
+  }
+  return {};
+}
+
+}  // namespace corvane::native

@@ -1,0 +1,43 @@
+// What the kernel says of a real network interface.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/result.hpp"
+#include "wire/datagram.hpp"
+#include "worlds/native/system.hpp"
+
+namespace corvane::native {
+
+struct LinkState {
+  int index = 0;  ///< zero while there is no such interface; another number when it is plugged in again
+  bool carrier = false;
+};
+
+class Interface {
+ public:
+  /// Fails unless it exists and has `address`.
+  static Result<Interface> find(const std::string& name, wire::Ipv4 address);
+
+  const std::string& name() const { return name_; }
+  wire::Ipv4 address() const { return address_; }
+
+  /// Takes no lock in the kernel, so it is safe in real time.
+  LinkState state() const;
+
+  /// Turns on the card's stamping of PTP, if it has any and we may, and returns the number of its clock.
+  std::optional<int> enable_hardware_stamps() const;
+
+ private:
+  Interface(std::string name, wire::Ipv4 address, Descriptor control)
+      : name_(std::move(name)), address_(address), control_(std::move(control)) {}
+
+  std::string name_;
+  wire::Ipv4 address_;
+  Descriptor control_;
+};
+
+std::string dotted(wire::Ipv4 address);
+
+}  // namespace corvane::native

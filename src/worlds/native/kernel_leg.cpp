@@ -1,0 +1,130 @@
+#include "worlds/native/kernel_leg.hpp"
+
+#include <algorithm>
+
+namespace corvane::native {
+namespace {
+
+/// The only port whose stamps must be exact (IEEE 1588 annex C).
+constexpr std::uint16_t kPtpEventPort = 319;
+
+}  // namespace
+
+KernelLeg::KernelLeg(Leg leg, Interface interface)
+    : leg_(leg), interface_(std::move(interface)), index_(interface_.state().index), counters_{.port = port_of(leg)} {
+  reopen();
+}
+
+void KernelLeg::send(const wire::Datagram& datagram, platform::StampTag tag) {
+  const UdpSocket* socket = socket_for({datagram.source.port, interface_.address()});
+  if (socket == nullptr || !counters_.carrier) {
+    ++counters_.no_carrier;
+    return;
+  }
+  if (!socket->send(datagram, tag != platform::kNoStamp)) {
+    ++(errno == EAGAIN || errno == ENOBUFS ? counters_.overflowed : counters_.no_carrier);
+    return;
+  }
+  ++counters_.frames_out;
+  counters_.bytes_out += datagram.payload.size();
+  if (tag == platform::kNoStamp) return;
+  awaited_.push_back({tag});
+  auto& opening = awaited_.back().opening;
+  opening.assign(datagram.payload.data(),
+                 datagram.payload.data() + std::min(datagram.payload.size(), opening.capacity()));
+}
+
+void KernelLeg::join(wire::Endpoint group, wire::Ipv4 source) {
+  socket_for({group.port, {}});
+  joins_.add(group, source);
+  note(memberships_.join({group.address, source}));
+}
+
+void KernelLeg::leave(wire::Endpoint group, wire::Ipv4 source) {
+  if (joins_.remove(group, source)) memberships_.leave({group.address, source});
+}
+
+void KernelLeg::listen(std::uint16_t udp_port) {
+  listening_.insert(udp_port);
+  socket_for({udp_port, interface_.address()});
+}
+
+const UdpSocket* KernelLeg::socket_for(SocketName name) {
+  const auto [entry, is_new] = sockets_.try_emplace(name);
+  if (is_new && index_ != 0) {
+    note(UdpSocket::open(index_, {name.second, name.first}, stamper()).map([&, at = entry](UdpSocket opened) {
+      at->second = std::move(opened);
+    }));
+  }
+  return entry->second ? &*entry->second : nullptr;
+}
+
+void KernelLeg::note(const Result<>& outcome) {
+  if (!outcome) trouble_ = Error{fmt::format("{}: {}", interface_.name(), outcome.error().message)};
+}
+
+bool KernelLeg::check_link() {
+  const LinkState state = interface_.state();
+  if (std::exchange(index_, state.index) != state.index) reopen();
+  return std::exchange(counters_.carrier, state.carrier) != state.carrier;
+}
+
+void KernelLeg::reopen() {
+  const std::optional<int> card = index_ != 0 ? interface_.enable_hardware_stamps() : std::nullopt;
+  card_clock_ = card ? StampClock::of_card(*card) : std::nullopt;
+  for (const auto& [name, old] : std::exchange(sockets_, {})) socket_for(name);
+  note(memberships_.move_to(index_));
+}
+
+void KernelLeg::watch(std::vector<pollfd>& watched) const {
+  for (const auto& [name, socket] : sockets_) {
+    if (socket) watched.push_back({.fd = socket->number(), .events = POLLIN});
+  }
+}
+
+void KernelLeg::collect(const pollfd& ready, Inbox& inbox, Turn& turn) {
+  const auto found =
+      std::ranges::find_if(sockets_, [&](auto& entry) { return entry.second && entry.second->number() == ready.fd; });
+  if (found == sockets_.end()) return;
+
+  const bool departures = (ready.revents & POLLERR) != 0;
+  const std::span<const Stamped> batch = departures ? found->second->departures(inbox) : found->second->arrivals(inbox);
+  compare_clocks(found->first.first);
+  turn.begin();
+  for (const Stamped& stamped : batch) departures ? take_departure(stamped, turn) : take_arrival(stamped, turn);
+}
+
+// Reading a card's clock crosses the bus, which is too slow to do for media.
+void KernelLeg::compare_clocks(std::uint16_t udp_port) {
+  system_clock_.compare();
+  if (card_clock_ && udp_port == kPtpEventPort) card_clock_->compare();
+}
+
+std::optional<TrueTime> KernelLeg::event_time(const Stamped& stamped) const {
+  return card_clock_ ? card_clock_->translate(stamped.by_card) : system_clock_.translate(stamped.by_kernel);
+}
+
+void KernelLeg::take_arrival(const Stamped& stamped, Turn& turn) {
+  const wire::Datagram& datagram = stamped.datagram;
+  const auto [destination, udp_port] = datagram.destination;
+  ++counters_.frames_in;
+  const bool wanted = destination.is_multicast() ? joins_.cover(datagram, interface_.address())
+                                                 : destination == interface_.address() && listening_.contains(udp_port);
+  if (stamped.truncated || !wanted) {
+    ++(stamped.truncated ? counters_.malformed : counters_.unwanted);
+  } else if (udp_port != kPtpEventPort) {
+    turn.arrived(leg_, datagram, system_clock_.translate(stamped.by_kernel).value_or(TrueTime::never()));
+  } else if (const std::optional<TrueTime> at = event_time(stamped)) {
+    turn.arrived(leg_, datagram, *at);
+  }
+}
+
+void KernelLeg::take_departure(const Stamped& stamped, Turn& turn) {
+  const auto awaited = std::find_if(awaited_.rbegin(), awaited_.rend(), [&](const AwaitedStamp& each) {
+    return !std::ranges::search(stamped.datagram.payload, each.opening).empty();
+  });
+  const std::optional<TrueTime> at = event_time(stamped);
+  if (awaited != awaited_.rend() && at) turn.departed(leg_, awaited->tag, *at);
+}
+
+}  // namespace corvane::native

@@ -1,0 +1,90 @@
+// One leg of a native node: its interface, its sockets, its memberships and its stamps.
+#pragma once
+
+#include <poll.h>
+
+#include <boost/circular_buffer.hpp>
+#include <boost/container/static_vector.hpp>
+#include <map>
+#include <set>
+
+#include "evidence/records.hpp"
+#include "fabric/joins.hpp"
+#include "platform/network.hpp"
+#include "worlds/native/crystal.hpp"
+#include "worlds/native/memberships.hpp"
+#include "worlds/native/udp_socket.hpp"
+
+namespace corvane::native {
+
+/// Takes what a leg has collected from one socket.
+class Turn {
+ public:
+  virtual ~Turn() = default;
+
+  /// Comes after the socket is read, so that no stamp lies in the turn's future.
+  virtual void begin() = 0;
+
+  /// `at` is never() when the stamp is missing, which only matters to PTP, and so is never true of it.
+  virtual void arrived(Leg leg, const wire::Datagram& datagram, TrueTime at) = 0;
+  virtual void departed(Leg leg, platform::StampTag tag, TrueTime at) = 0;
+};
+
+/// It shares nothing with the other leg, and never waits, so its failure cannot hold that one up.
+class KernelLeg {
+ public:
+  KernelLeg(Leg leg, Interface interface);
+
+  void send(const wire::Datagram& datagram, platform::StampTag tag);
+  void join(wire::Endpoint group, wire::Ipv4 source);
+  void leave(wire::Endpoint group, wire::Ipv4 source);
+  void listen(std::uint16_t udp_port);
+
+  /// Notices a change of carrier, and an interface that has gone or come back. True when the carrier changed.
+  bool check_link();
+
+  /// Adds its sockets to `watched`, PTP's event port before its general one.
+  void watch(std::vector<pollfd>& watched) const;
+
+  /// Reads one batch at most, and nothing unless `ready` is one of its own sockets.
+  void collect(const pollfd& ready, Inbox& inbox, Turn& turn);
+
+  const Interface& interface() const { return interface_; }
+  Stamper stamper() const { return card_clock_ ? Stamper::card : Stamper::kernel; }
+  evidence::PortCounters& counters() { return counters_; }
+
+  /// The last thing that the kernel refused since the last call.
+  std::optional<Error> take_trouble() { return std::exchange(trouble_, {}); }
+
+ private:
+  /// The kernel gives a stamped frame back whole, and it is known again by how its payload begins.
+  struct AwaitedStamp {
+    platform::StampTag tag;
+    boost::container::static_vector<std::uint8_t, 34> opening;
+  };
+
+  using SocketName = std::pair<std::uint16_t, wire::Ipv4>;  ///< a port, then our address or zero
+
+  const UdpSocket* socket_for(SocketName name);
+  void reopen();
+  void note(const Result<>& outcome);
+  void compare_clocks(std::uint16_t udp_port);
+  std::optional<TrueTime> event_time(const Stamped& stamped) const;
+  void take_arrival(const Stamped& stamped, Turn& turn);
+  void take_departure(const Stamped& stamped, Turn& turn);
+
+  Leg leg_;
+  Interface interface_;
+  int index_ = 0;
+  StampClock system_clock_;
+  std::optional<StampClock> card_clock_;
+  std::map<SocketName, std::optional<UdpSocket>> sockets_;  ///< empty while there is no interface
+  std::set<std::uint16_t> listening_;
+  fabric::Joins joins_;
+  Memberships memberships_;
+  boost::circular_buffer<AwaitedStamp> awaited_{64};
+  evidence::PortCounters counters_;
+  std::optional<Error> trouble_;
+};
+
+}  // namespace corvane::native

@@ -1,0 +1,106 @@
+#include "worlds/native/logbook.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/overloaded.hpp"
+#include "evidence/forms.hpp"
+#include "show/addresses.hpp"
+
+namespace corvane::native {
+namespace {
+
+constexpr Duration kDrainInterval = 10ms;
+constexpr int kDrainsBetweenGapReports = 100;
+
+/// About half a second: a record for each packet, and two more for each channel that is listened to.
+std::size_t room_for(const show::Node& node) { return 16'384 + 1'500 * std::size_t{node.outputs}; }
+
+template <class Choice>
+const char* word(Choice choice) {
+  return evidence::words(choice).at(static_cast<std::size_t>(choice));
+}
+
+std::string grandmaster_name(const show::Show& show, timing::ClockIdentity identity) {
+  const timing::ClockIdentity node = identity - show::identity_of(0);
+  if (node < show.nodes.size()) return show.nodes[node].name;
+  return identity == 0 ? "none" : fmt::format("{:016x}", identity);
+}
+
+}  // namespace
+
+Logbook::Logbook(const show::Show& show, NodeId node, std::unique_ptr<evidence::Sink> listener)
+    : show_(show),
+      listener_(std::move(listener)),
+      queue_(room_for(show.nodes[node])),
+      gap_packets_(show.streams.size()) {
+  thread_ = std::jthread([this](const std::stop_token& stop) {
+    for (int drains = 1; !stop.stop_requested(); ++drains) {
+      std::this_thread::sleep_for(kDrainInterval);
+      drain();
+      if (drains % kDrainsBetweenGapReports == 0) tell_gaps();
+    }
+    drain();
+    tell_gaps();
+  });
+}
+
+void Logbook::write(const evidence::Record& record) {
+  if (!queue_.push(record)) ++lost_;
+}
+
+void Logbook::drain() {
+  queue_.consume_all([this](const evidence::Record& record) {
+    if (listener_) listener_->write(record);
+    tell(record.fact);
+  });
+  if (const std::uint64_t lost = lost_.exchange(0)) spdlog::warn("{} records were lost: the disk is too slow", lost);
+}
+
+void Logbook::tell(const evidence::Fact& fact) {
+  std::visit(Overloaded{
+                 [&](const timing::ClockStatus& status) { tell_clock(status); },
+                 [&](const evidence::PortCounters& counters) { tell_port(counters); },
+                 [&](const evidence::RouteStarted& route) {
+                   spdlog::info("output {} plays {}", route.output + 1, show_.streams.at(route.stream).name);
+                 },
+                 [&](const evidence::RouteStopped& route) { spdlog::info("output {} stops", route.output + 1); },
+                 [&](const media::Gap& gap) { gap_packets_.at(gap.stream) += gap.packets; },
+                 [&](const media::RouteStats& stats) {
+                   spdlog::debug("output {}: played {}, gaps {}, lost on red {}, lost on blue {}", stats.output + 1,
+                                 stats.played, stats.gaps, stats.legs.red.lost, stats.legs.blue.lost);
+                 },
+                 [](const auto&) {},
+             },
+             fact);
+}
+
+void Logbook::tell_clock(const timing::ClockStatus& status) {
+  const bool changed = !clock_ || clock_->state != status.state || clock_->reason != status.reason ||
+                       clock_->grandmaster != status.grandmaster;
+  clock_ = status;
+  const std::string bound =
+      status.bound < 1s ? fmt::format(", within {:.1f} µs", seconds(status.bound) * 1e6) : std::string();
+  spdlog::log(changed ? spdlog::level::info : spdlog::level::debug, "clock {} ({}), grandmaster {}{}",
+              word(status.state), word(status.reason), grandmaster_name(show_, status.grandmaster), bound);
+}
+
+void Logbook::tell_port(const evidence::PortCounters& counters) {
+  const Leg leg = leg_of(counters.port);
+  if (std::exchange(carrier_[leg], counters.carrier) != counters.carrier) {
+    spdlog::log(counters.carrier ? spdlog::level::info : spdlog::level::warn, "{} is {}", name(leg),
+                counters.carrier ? "up" : "down");
+  }
+  spdlog::debug("{}: in {}, out {}, overflowed {}, no carrier {}, malformed {}, unwanted {}", name(leg),
+                counters.frames_in, counters.frames_out, counters.overflowed, counters.no_carrier, counters.malformed,
+                counters.unwanted);
+}
+
+void Logbook::tell_gaps() {
+  for (StreamId stream = 0; stream < gap_packets_.size(); ++stream) {
+    if (const std::uint64_t packets = std::exchange(gap_packets_[stream], 0)) {
+      spdlog::warn("gap: {} packets of {} were not played", packets, show_.streams[stream].name);
+    }
+  }
+}
+
+}  // namespace corvane::native

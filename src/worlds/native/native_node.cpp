@@ -1,0 +1,167 @@
+#include "worlds/native/native_node.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "physics/listener.hpp"
+#include "physics/testimony.hpp"
+#include "show/addresses.hpp"
+#include "worlds/assemble.hpp"
+#include "worlds/native/kernel_leg.hpp"
+#include "worlds/native/logbook.hpp"
+#include "worlds/native/software_clock.hpp"
+#include "worlds/rig/scheduling.hpp"
+
+namespace corvane::native {
+namespace {
+
+constexpr Duration kLinkCheckInterval = 50ms;
+constexpr Duration kCountersInterval = 1s;
+
+/// What a clock must allow for in each stamp. A card's includes the reading of its clock across the bus.
+constexpr Duration stamp_noise(Stamper stamper) { return stamper == Stamper::card ? 100ns : 10us; }
+
+std::uint64_t entropy() {
+  std::random_device source;
+  return std::uint64_t{source()} << 32 | source();
+}
+
+class Life final : platform::Network, physics::DiscardCounter, Turn {
+ public:
+  Life(const show::Show& show, NodeId node, const physics::Sources& sources, PerLeg<KernelLeg>& legs,
+       const Options& options, Logbook& logbook)
+      : legs_(legs),
+        witness_(logbook, machine_now()),
+        clock_(Crystal(options.error_ppm), witness_),
+        converters_(sources, clock_, witness_, options.listen.has_value()),
+        testimony_(witness_, *this),
+        platform_{clock_, converters_, testimony_, entropy()},
+        host_(worlds::assemble_host(show, node, platform_, *this)) {}
+
+  /// What the kernel refuses in the first turn is an error. Later, the show goes on without it.
+  Result<> live(const std::function<bool()>& stop) {
+    take_turn();
+    if (const std::optional<Error> trouble = take_trouble()) return tl::unexpected(*trouble);
+    rig::touch_all_memory();
+    rig::wake_promptly();
+    while (!stop()) {
+      wait();
+      for (const pollfd& socket : watched_) {
+        if (socket.revents == 0) continue;
+        for (const Leg leg : kLegs) legs_[leg].collect(socket, *inbox_, *this);
+      }
+      take_turn();
+      if (const std::optional<Error> trouble = take_trouble()) spdlog::warn(trouble->message);
+    }
+    clock_.write_reading();
+    return {};
+  }
+
+ private:
+  void wait() {
+    watched_.clear();
+    for (const Leg leg : kLegs) legs_[leg].watch(watched_);
+    const LocalTime until = std::min(wake_, links_due_);
+    const Duration left = std::max(0ns, until - clock_.now() - (machine_now() - witness_.now()));
+    const timespec timeout{left / 1s, (left % 1s).count()};
+    ppoll(watched_.data(), watched_.size(), &timeout, nullptr);
+  }
+
+  void take_turn() {
+    end_turn();
+    clock_.begin_turn();
+    if (clock_.now() >= links_due_) check_links();
+    wake_ = host_->run();
+  }
+
+  void check_links() {
+    links_due_ = clock_.now() + kLinkCheckInterval;
+    const bool counters_due = clock_.now() >= counters_due_;
+    if (counters_due) counters_due_ = clock_.now() + kCountersInterval;
+    for (const Leg leg : kLegs) {
+      const bool changed = legs_[leg].check_link();
+      if (changed) host_->on_carrier(leg, legs_[leg].counters().carrier);
+      if (changed || counters_due) witness_.write(legs_[leg].counters());
+    }
+  }
+
+  std::optional<Error> take_trouble() {
+    const std::optional<Error> red = legs_.red.take_trouble();
+    return red ? red : legs_.blue.take_trouble();
+  }
+
+  void begin() override {
+    end_turn();
+    clock_.begin_turn();
+    in_turn_ = true;
+  }
+  void end_turn() {
+    if (std::exchange(in_turn_, false)) wake_ = host_->run();
+  }
+  void arrived(Leg leg, const wire::Datagram& datagram, TrueTime at) override {
+    host_->on_datagram(leg, datagram, clock_.stamp(at));
+  }
+  void departed(Leg leg, platform::StampTag tag, TrueTime at) override {
+    host_->on_departure(leg, tag, clock_.stamp(at));
+  }
+
+  void send(Leg leg, const wire::Datagram& datagram, platform::StampTag tag) override {
+    legs_[leg].send(datagram, tag);
+  }
+  void join(Leg leg, wire::Endpoint group, wire::Ipv4 source) override { legs_[leg].join(group, source); }
+  void leave(Leg leg, wire::Endpoint group, wire::Ipv4 source) override { legs_[leg].leave(group, source); }
+  void listen(std::uint16_t udp_port) override {
+    for (const Leg leg : kLegs) legs_[leg].listen(udp_port);
+  }
+
+  void count_discard(PortId port, platform::Discard why) override {
+    evidence::PortCounters& counters = legs_[leg_of(port)].counters();
+    ++(why == platform::Discard::malformed ? counters.malformed : counters.unwanted);
+  }
+
+  PerLeg<KernelLeg>& legs_;
+  physics::Witness witness_;
+  SoftwareClock clock_;
+  physics::Converters converters_;
+  physics::Testimony testimony_;
+  platform::Platform platform_;
+  std::unique_ptr<Inbox> inbox_ = std::make_unique<Inbox>();
+  std::vector<pollfd> watched_;
+  bool in_turn_ = false;
+  LocalTime wake_;
+  LocalTime links_due_;
+  LocalTime counters_due_;
+  std::unique_ptr<platform::Host> host_;
+};
+
+Result<PerLeg<KernelLeg>> open_legs(NodeId node, const Options& options) {
+  Result<Interface> red = Interface::find(options.interfaces.red, show::address_of(node, Leg::red));
+  if (!red) return fail("--red: {}", red.error().message);
+  Result<Interface> blue = Interface::find(options.interfaces.blue, show::address_of(node, Leg::blue));
+  if (!blue) return fail("--blue: {}", blue.error().message);
+  return PerLeg<KernelLeg>{KernelLeg(Leg::red, std::move(*red)), KernelLeg(Leg::blue, std::move(*blue))};
+}
+
+}  // namespace
+
+Result<> run_node(show::Show show, NodeId node, const Options& options, const std::function<bool()>& stop) {
+  Result<PerLeg<KernelLeg>> legs = open_legs(node, options);
+  if (!legs) return tl::unexpected(legs.error());
+  const Result<physics::Sources> sources = physics::Sources::load(show);
+  if (!sources) return tl::unexpected(sources.error());
+  Result<std::unique_ptr<evidence::Sink>> listener = nullptr;
+  if (options.listen) listener = physics::open_listener(show, node, *options.listen);
+  if (!listener) return tl::unexpected(listener.error());
+
+  for (const Leg leg : kLegs) {
+    const KernelLeg& each = (*legs)[leg];
+    show.stamp_noise = std::max(show.stamp_noise, stamp_noise(each.stamper()));
+    spdlog::info("{} is {} on {}, stamped by the {}", name(leg), dotted(each.interface().address()),
+                 each.interface().name(), each.stamper() == Stamper::card ? "card" : "kernel");
+  }
+  Logbook logbook(show, node, std::move(*listener));
+  return Life(show, node, *sources, *legs, options, logbook).live(stop);
+}
+
+}  // namespace corvane::native

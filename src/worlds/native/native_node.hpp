@@ -1,0 +1,23 @@
+// The native world: one device, grandmaster or controller on a machine's real red and blue interfaces.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "base/result.hpp"
+#include "show/show.hpp"
+
+namespace corvane::native {
+
+struct Options {
+  PerLeg<std::string> interfaces;
+  std::optional<std::filesystem::path> listen;  ///< the folder for what the outputs play
+  double error_ppm = 0;                         ///< added to the crystal's own
+};
+
+/// Runs until `stop` says so, which it is asked at least ten times a second.
+Result<> run_node(show::Show show, NodeId node, const Options& options, const std::function<bool()>& stop);
+
+}  // namespace corvane::native

@@ -1,0 +1,33 @@
+#include "worlds/native/software_clock.hpp"
+
+namespace corvane::native {
+
+ShowTime SoftwareClock::calendar() const {
+  timespec tai{};
+  clock_gettime(CLOCK_TAI, &tai);
+  return {tai.tv_sec * 1'000'000'000 + tai.tv_nsec};
+}
+
+void SoftwareClock::steer(const Timeline& timeline) {
+  write_reading();
+  timeline_ = timeline;
+  write_reading();
+}
+
+physics::WordClock::Tick SoftwareClock::tick() {
+  const TrueTime fresh = machine_now();
+  return {fresh, timeline_ ? timeline_->show_time(crystal_.read(fresh)) : ShowTime{}};
+}
+
+void SoftwareClock::begin_turn() {
+  witness_.move_to(machine_now());
+  if (witness_.now() >= reading_due_) write_reading();
+}
+
+void SoftwareClock::write_reading() {
+  if (!timeline_) return;
+  witness_.write(evidence::ClockReading{timeline_->show_time(now())});
+  reading_due_ = witness_.now() + 250ms;
+}
+
+}  // namespace corvane::native

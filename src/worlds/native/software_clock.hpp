@@ -1,0 +1,36 @@
+// A native node's steerable clock: a straight line over the crystal, kept in this process. No real clock is ever set.
+#pragma once
+
+#include <optional>
+
+#include "physics/converters.hpp"
+#include "physics/witness.hpp"
+#include "platform/clock.hpp"
+#include "worlds/native/crystal.hpp"
+
+namespace corvane::native {
+
+class SoftwareClock final : public platform::Clock, public physics::WordClock {
+ public:
+  SoftwareClock(Crystal crystal, physics::Witness& witness) : crystal_(crystal), witness_(witness) {}
+
+  LocalTime now() const override { return crystal_.read(witness_.now()); }
+  ShowTime calendar() const override;
+  void steer(const Timeline& timeline) override;
+  Tick tick() override;
+
+  void begin_turn();
+
+  /// A stamp, which is never later than the turn that hears of it.
+  LocalTime stamp(TrueTime at) const { return crystal_.read(std::min(at, witness_.now())); }
+
+  void write_reading();
+
+ private:
+  Crystal crystal_;
+  physics::Witness& witness_;
+  std::optional<Timeline> timeline_;
+  TrueTime reading_due_ = TrueTime::never();
+};
+
+}  // namespace corvane::native

@@ -1,0 +1,34 @@
+// Small conveniences for calling the kernel's networking.
+#pragma once
+
+#include <net/if.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <string>
+
+#include "wire/datagram.hpp"
+#include "worlds/rig/descriptor.hpp"
+
+namespace corvane::native {
+
+using rig::Descriptor;
+using rig::refused;
+
+inline sockaddr_in socket_address(wire::Endpoint endpoint) {
+  return {AF_INET, htons(endpoint.port), {htonl(endpoint.address.bits)}};
+}
+
+template <class T>
+bool set_option(const Descriptor& socket, int level, int name, const T& value) {
+  return setsockopt(socket.number(), level, name, &value, sizeof value) == 0;
+}
+
+inline ifreq request_for(const std::string& interface, void* data = nullptr) {
+  ifreq request{};
+  interface.copy(request.ifr_name, IFNAMSIZ - 1);
+  request.ifr_data = static_cast<char*>(data);
+  return request;
+}
+
+}  // namespace corvane::native
