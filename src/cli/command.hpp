@@ -11,7 +11,7 @@
 namespace corvane::cli {
 
 /// Outside scripts depend on these numbers.
-enum class Exit { ok = 0, failed = 1, bad_input = 2 };
+enum class Exit { ok = 0, failed = 1, bad_input = 2, interrupted = 130 };
 
 /// Runs after parsing. An error is printed, and ends the process with Exit::bad_input.
 using Action = std::function<Result<Exit>()>;

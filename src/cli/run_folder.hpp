@@ -1,0 +1,18 @@
+// The folder that a run writes to: one run at a time, and never mixed with an older run's files.
+#pragma once
+
+#include <cstdio>
+#include <filesystem>
+#include <memory>
+
+#include "base/result.hpp"
+
+namespace corvane::cli {
+
+/// Keeps other runs out of the folder for as long as it lives.
+using FolderClaim = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
+
+/// Makes the folder, and clears away what an older run left in it. Refuses to clear away anything else.
+Result<FolderClaim> claim_run_folder(const std::filesystem::path& folder);
+
+}  // namespace corvane::cli

@@ -1,0 +1,63 @@
+// Plays a whole plant in the simulator and judges it: a show, a scenario and a seed in, a report out.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "audit/report.hpp"
+#include "evidence/records.hpp"
+#include "evidence/scratch.hpp"
+#include "show/scenario.hpp"
+#include "worlds/run.hpp"
+
+namespace corvane::test {
+
+/// These take the text of a file, or its path in the repository, such as "shows/club.toml". They throw on bad input.
+show::Show load_show(const std::string& text_or_path, std::optional<Duration> latency = 3500us);
+show::Scenario load_scenario(const std::string& text_or_path, const show::Show& show);
+
+/// The evidence lasts as long as this does.
+class Rehearsal {
+ public:
+  Rehearsal(const std::string& show, const std::string& scenario, std::uint64_t seed = 1);
+
+  /// `options.out` is filled in here.
+  Rehearsal(show::Show show, const std::string& scenario, worlds::RunOptions options = {});
+  Rehearsal(show::Show show, const show::Scenario& scenario, worlds::RunOptions options = {});
+
+  const show::Show& show() const { return show_; }
+  const audit::Report& report() const { return report_; }
+  const std::filesystem::path& folder() const { return folder_.path(); }
+
+  /// Fails, with the verdict table, if any promise broke or if one of `exercised` went untested.
+  testing::AssertionResult holds(const std::vector<audit::Promise>& exercised = {}) const;
+
+  /// All that a node wrote down, or the conductor if `node` is empty.
+  std::vector<evidence::Record> records(const std::string& node) const;
+
+  template <class Fact>
+  struct Dated : Fact {
+    TrueTime when;
+  };
+
+  template <class Fact>
+  std::vector<Dated<Fact>> facts(const std::string& node) const {
+    std::vector<Dated<Fact>> found;
+    for (const evidence::Record& record : records(node)) {
+      if (const Fact* fact = std::get_if<Fact>(&record.fact)) found.push_back({*fact, record.at});
+    }
+    return found;
+  }
+
+ private:
+  void play(const show::Scenario& scenario, worlds::RunOptions options);
+
+  show::Show show_;
+  evidence::Scratch folder_;
+  audit::Report report_;
+};
+
+}  // namespace corvane::test
