@@ -7,12 +7,14 @@
 #include "cli/command.hpp"
 #include "cli/fault.hpp"
 #include "cli/node.hpp"
+#include "cli/plan.hpp"
 #include "cli/status.hpp"
 
 namespace corvane::cli {
 namespace {
 
 const std::vector<Command> kCommands = {
+    {"plan", "Validate a show; print link loads, the latency budget and the machine needed", declare_plan},
     {"status", "Show the clocks and the routes of a running plant", declare_status},
     {"fault", "Break something in a running plant", declare_fault},
     {"device", "Run one device", declare_node},

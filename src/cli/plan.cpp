@@ -1,0 +1,59 @@
+#include "cli/plan.hpp"
+
+#include <memory>
+
+#include "cli/machine.hpp"
+#include "show/export.hpp"
+#include "show/load.hpp"
+#include "show/plan.hpp"
+
+namespace corvane::cli {
+namespace {
+
+struct PlanOptions {
+  std::string show;
+  std::vector<std::string> scenarios;
+  std::optional<double> latency_ms;
+  bool every_link = false;
+  bool json = false;
+  bool listed = false;
+};
+
+Result<Exit> plan(const PlanOptions& options) {
+  show::LoadOptions how;
+  if (options.latency_ms) how.latency = from_seconds(*options.latency_ms / 1e3);
+  const auto show = show::load_show(options.show, how);
+  if (!show) return tl::unexpected(show.error());
+  for (const std::string& file : options.scenarios) {
+    if (const auto scenario = show::load_scenario(file, *show); !scenario) return tl::unexpected(scenario.error());
+  }
+
+  if (options.listed) {
+    fmt::print("{}", show::to_toml(*show));
+  } else if (options.json) {
+    fmt::print("{}", to_json(show::Plan(*show)));
+  } else {
+    fmt::print("{}", to_text(show::Plan(*show), options.every_link));
+    std::fflush(stdout);
+    warn_if_machine_is_too_small(*show);
+  }
+  return Exit::ok;
+}
+
+}  // namespace
+
+Action declare_plan(CLI::App& options) {
+  const auto given = std::make_shared<PlanOptions>();
+  options.add_option("show", given->show, "The show file")->required();
+  options.add_option("scenarios", given->scenarios, "Scenario files to validate against it");
+  options.add_option("--latency-ms", given->latency_ms, "Plan for this latency, not the show's")
+      ->check(CLI::Range(0.0, 1e6));
+  options.add_flag("--links", given->every_link, "List every link, not the busiest of each group");
+  auto* json = options.add_flag("--json", given->json, "Print the plan as JSON");
+  options.add_flag("--listed", given->listed, "Print the show with every node, link, stream and route written out")
+      ->excludes(json);
+  options.footer("Example: corvane plan shows/stenholt.toml scenarios/bad-night.toml --latency-ms 3.5");
+  return [given] { return plan(*given); };
+}
+
+}  // namespace corvane::cli

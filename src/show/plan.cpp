@@ -1,0 +1,99 @@
+#include "show/plan.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "show/units.hpp"
+
+namespace corvane::show {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+std::vector<std::string> warnings_of(const Plan& plan) {
+  const Show& show = plan.show;
+  std::vector<std::string> warnings;
+  if (plan.budget.needed() > show.latency) {
+    warnings.push_back(
+        fmt::format("the slowest route may miss its deadline on a late leg; raise `latency` to {}",
+                    format_duration(std::chrono::ceil<std::chrono::microseconds>(plan.budget.needed()))));
+  }
+  for (LinkId id = 0; id < show.links.size(); ++id) {
+    const auto burst = [](const Load& load) { return load.audio_bytes + load.video_bytes; };
+    const std::uint64_t largest = std::max(burst(plan.loads[id].down), burst(plan.loads[id].up));
+    if (largest <= show.links[id].buffer_bytes) continue;
+    warnings.push_back(
+        fmt::format("link \"{}\" may overflow when its streams send at once; raise its `buffer` to {}KiB",
+                    show.links[id].name, largest / 1024 + 1));
+  }
+  if (plan.census.grandmasters < 2) warnings.emplace_back("there is no backup clock; add a second [[grandmaster]]");
+  return warnings;
+}
+
+double milliseconds(Duration span) { return static_cast<double>(span.count()) / 1e6; }
+
+Json json_of(const Load& load) {
+  return {{"streams", load.streams},
+          {"packets_per_s", load.packets_per_second},
+          {"bits_per_s", load.bits_per_second},
+          {"burst_bytes", load.audio_bytes + load.video_bytes}};
+}
+
+Json json_of_links(const Plan& plan) {
+  Json links = Json::array();
+  for (LinkId id = 0; id < plan.loads.size(); ++id) {
+    const Link& link = plan.show.links[id];
+    links.push_back({{"name", link.name},
+                     {"network", name(link.network)},
+                     {"upper", plan.show.nodes[link.upper.node].name},
+                     {"lower", plan.show.nodes[link.lower.node].name},
+                     {"rate_bits_per_s", link.bits_per_second},
+                     {"share", plan.share_of(id)},
+                     {"down", json_of(plan.loads[id].down)},
+                     {"up", json_of(plan.loads[id].up)}});
+  }
+  return links;
+}
+
+}  // namespace
+
+Plan::Plan(const Show& planned)
+    : show(planned), census(census_of(show)), budget(latency_budget(show)), loads(link_loads(show, show.routes)) {
+  warnings = warnings_of(*this);
+}
+
+double Plan::share_of(LinkId link) const {
+  return std::max(loads[link].down.bits_per_second, loads[link].up.bits_per_second) /
+         static_cast<double>(show.links[link].bits_per_second);
+}
+
+std::string to_json(const Plan& plan) {
+  const Census& census = plan.census;
+  const Json json = {{"show", plan.show.name},
+                     {"processes", census.processes()},
+                     {"devices", census.devices},
+                     {"switches", census.switches},
+                     {"tiers", census.tiers},
+                     {"audio_streams", census.audio_streams},
+                     {"video_streams", census.video_streams},
+                     {"routes", census.routes},
+                     {"audio_packets_per_s", census.audio_packets_per_second},
+                     {"video_packets_per_s", census.video_packets_per_second},
+                     {"deliveries_per_s", census.deliveries_per_second},
+                     {"latency_ms", milliseconds(plan.show.latency)},
+                     {"budget_ms",
+                      {{"packet", milliseconds(plan.budget.packet)},
+                       {"skew", milliseconds(plan.budget.skew)},
+                       {"cable", milliseconds(plan.budget.cable)},
+                       {"queueing", milliseconds(plan.budget.queueing)},
+                       {"needed", milliseconds(plan.budget.needed())}}},
+                     {"cores_busy", census.busy_cores()},
+                     {"cores_needed", census.cores_needed()},
+                     {"warnings", plan.warnings},
+                     {"links", json_of_links(plan)}};
+  return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace corvane::show

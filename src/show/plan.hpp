@@ -1,0 +1,32 @@
+// Everything that can be worked out about a show without running it, for people and for programs.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "show/budget.hpp"
+#include "show/census.hpp"
+#include "show/traffic.hpp"
+
+namespace corvane::show {
+
+struct Plan {
+  /// `planned` must outlive it.
+  explicit Plan(const Show& planned);
+
+  const Show& show;
+  Census census;
+  Budget budget;
+  std::vector<LinkLoad> loads;        ///< by LinkId
+  std::vector<std::string> warnings;  ///< what is legal, but likely to be heard
+
+  /// Of the link's rate, in its busier direction.
+  double share_of(LinkId link) const;
+};
+
+/// Links whose loads are alike share a row, unless `every_link`.
+std::string to_text(const Plan& plan, bool every_link);
+
+std::string to_json(const Plan& plan);
+
+}  // namespace corvane::show

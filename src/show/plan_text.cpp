@@ -1,0 +1,112 @@
+// A plan as a page for people.
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+
+#include "show/plan.hpp"
+#include "show/units.hpp"
+#include "show/words.hpp"
+
+namespace corvane::show {
+namespace {
+
+std::string with_commas(double count) {
+  std::string digits = fmt::format("{:.0f}", count);
+  for (auto at = std::ssize(digits) - 3; at > 0; at -= 3) digits.insert(digits.begin() + at, ',');
+  return digits;
+}
+
+std::string summary(const Plan& plan) {
+  const Census& census = plan.census;
+  return fmt::format(
+      "{} is a valid show.\n"
+      "  {} devices, {} switches in {} tiers; {} audio and {} video streams on {} routes\n"
+      "  {} audio and {} video packets a second on each network; {} deliveries a second over both\n",
+      plan.show.name, census.devices, census.switches, census.tiers, census.audio_streams, census.video_streams,
+      with_commas(static_cast<double>(census.routes)), with_commas(census.audio_packets_per_second),
+      with_commas(census.video_packets_per_second), with_commas(census.deliveries_per_second));
+}
+
+/// Links that a reader would think of together: a pair of uplinks, or a zone's hosts of one kind.
+std::string family_of(const Show& show, const Link& link) {
+  const Node& lower = show.nodes[link.lower.node];
+  if (lower.role == Role::network_switch) {
+    const std::string suffix = fmt::format("-{}", name(link.network));
+    return lower.name.ends_with(suffix) ? lower.name.substr(0, lower.name.size() - suffix.size()) : lower.name;
+  }
+  return fmt::format("{} {}", lower.zone,
+                     lower.role == Role::device ? word_for(lower.kind, kKindWords) : word_for(lower.role, kRoleWords));
+}
+
+struct Row {
+  LinkId busiest = 0;
+  std::string family;
+  std::size_t links = 0;
+};
+
+std::vector<Row> rows_of(const Plan& plan, bool every_link) {
+  std::vector<Row> rows;
+  std::map<std::string, std::size_t> row_of;
+  for (LinkId id = 0; id < plan.loads.size(); ++id) {
+    const std::string family = every_link ? plan.show.links[id].name : family_of(plan.show, plan.show.links[id]);
+    const auto [found, is_new] = row_of.emplace(family, rows.size());
+    Row& row = is_new ? rows.emplace_back(Row{id, family}) : rows[found->second];
+    if (plan.share_of(id) > plan.share_of(row.busiest)) row.busiest = id;
+    ++row.links;
+  }
+  return rows;
+}
+
+std::string link_table(const Plan& plan, bool every_link) {
+  constexpr auto kRow = "  {:<28} {:>5} {:>10} {:>10} {:>6}  {}\n";
+  std::string text = every_link ? "Links\n" : "Links: the busiest of each group (--links lists every one)\n";
+  text += fmt::format(kRow, "link", "rate", "Mb/s down", "Mb/s up", "load", every_link ? "switch" : "group");
+  for (const Row& row : rows_of(plan, every_link)) {
+    const Link& link = plan.show.links[row.busiest];
+    const LinkLoad& load = plan.loads[row.busiest];
+    const bool is_uplink = plan.show.nodes[link.lower.node].role == Role::network_switch;
+    text += fmt::format(
+        kRow, link.name, format_bit_rate(static_cast<std::int64_t>(link.bits_per_second)),
+        fmt::format("{:.1f}", load.down.bits_per_second / 1e6), fmt::format("{:.1f}", load.up.bits_per_second / 1e6),
+        fmt::format("{:.1f}%", plan.share_of(row.busiest) * 100),
+        every_link ? plan.show.nodes[link.upper.node].name
+                   : fmt::format("{:>3} {} {}", row.links, row.family, is_uplink ? "uplinks" : "links"));
+  }
+  return text;
+}
+
+std::string budget_table(const Plan& plan) {
+  const Budget& budget = plan.budget;
+  std::string text = "Latency budget";
+  if (budget.route) {
+    const Route& route = plan.show.routes[*budget.route];
+    text += fmt::format(", of the slowest route: {} to {}, across {} {} links",
+                        plan.show.streams[route.media.stream.id].name, plan.show.nodes[route.receiver].name,
+                        budget.hops, name(budget.network));
+  }
+  text += '\n';
+  const auto line = [&](std::string_view what, Duration span) {
+    text += fmt::format("  {:<28} {:>8.3f} ms\n", what, seconds(span) * 1e3);
+  };
+  line("packet time", budget.packet);
+  line("skew window", budget.skew);
+  line("cable", budget.cable);
+  line("queueing, at most", budget.queueing);
+  line("needed", budget.needed());
+  line("the show's latency", plan.show.latency);
+  line("left for the hosts", plan.show.latency - budget.needed());
+  return text;
+}
+
+}  // namespace
+
+std::string to_text(const Plan& plan, bool every_link) {
+  std::string text = fmt::format("{}\n{}\n{}\n", summary(plan), link_table(plan, every_link), budget_table(plan));
+  text += fmt::format("Machine, to rehearse in real time\n  {} processes keep about {:.1f} cores busy: allow {}\n",
+                      plan.census.processes(), plan.census.busy_cores(), plan.census.cores_needed());
+  for (const std::string& warning : plan.warnings) text += fmt::format("\nWarning: {}\n", warning);
+  return text;
+}
+
+}  // namespace corvane::show
