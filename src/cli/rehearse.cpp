@@ -8,6 +8,7 @@
 #include "show/load.hpp"
 #include "show/names.hpp"
 #include "show/tree.hpp"
+#include "worlds/rig/run_rig.hpp"
 #include "worlds/sim/simulate.hpp"
 
 namespace corvane::cli {
@@ -47,8 +48,7 @@ Result<worlds::RunOutcome> play(const Arguments& arguments, const show::Show& sh
                                 worlds::RunOptions options) {
   ProgressLine line(show, scenario.duration);
   options.on_progress = [&line](const worlds::Progress& progress) { return line.update(progress); };
-  if (!arguments.sim) return fail("this build has only the simulator; add --sim");
-  return worlds::simulate(show, scenario, options);
+  return arguments.sim ? worlds::simulate(show, scenario, options) : worlds::run_rig(show, scenario, options);
 }
 
 Result<Exit> rehearse(const Arguments& arguments) {
