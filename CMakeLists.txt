@@ -48,3 +48,4 @@ target_link_libraries(corvane PRIVATE corvane_cli)
 
 enable_testing()
 add_subdirectory(tests)
+add_subdirectory(bench)

@@ -1,0 +1,6 @@
+# Single functions under Google Benchmark, with the rival designs that journal/ compares them to.
+find_package(benchmark REQUIRED)
+
+file(GLOB sources CONFIGURE_DEPENDS micro/*.cpp)
+add_executable(micro_bench ${sources})
+target_link_libraries(micro_bench PRIVATE corvane_physics benchmark::benchmark_main)
