@@ -1,0 +1,44 @@
+"""`corvane plan`, on shows that another program generates."""
+import json
+import os
+import subprocess
+
+import pytest
+
+SITES = """
+switch = [{ name = "spine" },
+          { name = "site-{01..10}", uplink = "spine" },
+          { name = "leaf-{01..10}-{01..25}", uplink = "site-*" }]
+grandmaster = [{ name = "gm", count = 2, switch = "spine" }]
+device = [{ name = "box", count = 1400, kind = "stage-box", switch = "leaf-*" },
+          { name = "amp", count = 4600, kind = "amplifier", switch = "leaf-*" }]
+stream = [{ name = "input", count = 4200, from = "box-*", channels = [8, 1, 4] }]
+route = [{ stream = "input-*", to = "amp-*", deal = true },
+         { stream = "input-{1..3}", to = "amp-*" }]
+"""
+
+
+def plan(*words, **how):
+    return subprocess.run([os.environ["CORVANE"], "plan", *words], capture_output=True, text=True, check=True, **how)
+
+
+@pytest.fixture
+def sites(tmp_path):
+    (tmp_path / "sites.toml").write_text(SITES)
+    return tmp_path / "sites.toml"
+
+
+def test_six_thousand_devices_plan_the_same_compact_and_listed(sites, tmp_path):
+    (tmp_path / "listed.toml").write_text(plan(sites, "--listed").stdout)
+    compact = json.loads(plan(sites, "--json").stdout)
+    assert (compact["devices"], compact["routes"]) == (6000, 4 * 4600)
+    assert json.loads(plan(tmp_path / "listed.toml", "--json").stdout) == compact
+
+
+def test_a_small_machine_is_warned(sites):
+    one_core = {min(os.sched_getaffinity(0))}
+    assert "this machine gives it 1." in plan(sites, preexec_fn=lambda: os.sched_setaffinity(0, one_core)).stderr
+
+
+def test_a_latency_that_leaves_nothing_for_transit_is_warned_of(sites):
+    assert "raise `latency` to 3." in plan(sites, "--latency-ms", "3.01").stdout
