@@ -37,8 +37,8 @@ Result<toml::table> parse_toml(std::string_view text, const std::string& origin)
   try {
     return toml::parse(text);
   } catch (const toml::parse_error& error) {
-    return fail("{}:{}: this is not TOML ({}); correct it near column {}", origin, error.source().begin.line,
-                error.description(), error.source().begin.column);
+    return fail("{}:{}: this is not TOML ({}); correct it near column {}, and mind that names and times need quotes",
+                origin, error.source().begin.line, error.description(), error.source().begin.column);
   }
 }
 

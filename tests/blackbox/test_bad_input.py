@@ -1,9 +1,9 @@
 """A wrong show or scenario exits 2, naming the file, the line and the fix."""
-import os
 import subprocess
 import wave
 
 import pytest
+from product import CORVANE
 
 SHOW = """
 [[switch]]
@@ -94,7 +94,7 @@ def refusal(folder, files, *command):
         if "!" in text:
             line = text[: text.index("!")].count("\n") + 1
     (culprit,) = (name for name, text in files.items() if "!" in text)
-    run = subprocess.run([os.environ["CORVANE"], *command], cwd=folder, capture_output=True, text=True, timeout=60)
+    run = subprocess.run([CORVANE, *command], cwd=folder, capture_output=True, text=True, timeout=60)
     assert run.returncode == 2, run.stderr
     assert run.stderr.startswith(f"corvane: {culprit}:{line}: "), run.stderr
     return run.stderr
@@ -116,7 +116,7 @@ def test_a_bad_block_is_refused(tmp_path, lines, fix):
 @each(BAD_EVENTS)
 def test_a_bad_event_is_refused(tmp_path, lines, fix):
     night = {"night.toml": f'duration = "10s"|{lines}'}
-    assert fix in refusal(tmp_path, night, "plan", "show.toml", "night.toml")
+    assert fix in refusal(tmp_path, night, "rehearse", "show.toml", "night.toml", "--out", "out")
 
 
 def test_a_latency_from_the_command_line_must_hold_the_skew_window(tmp_path):

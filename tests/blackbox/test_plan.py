@@ -4,6 +4,7 @@ import os
 import subprocess
 
 import pytest
+from product import CORVANE
 
 SITES = """
 switch = [{ name = "spine" },
@@ -19,7 +20,7 @@ route = [{ stream = "input-*", to = "amp-*", deal = true },
 
 
 def plan(*words, **how):
-    return subprocess.run([os.environ["CORVANE"], "plan", *words], capture_output=True, text=True, check=True, **how)
+    return subprocess.run([CORVANE, "plan", *words], capture_output=True, text=True, check=True, **how)
 
 
 @pytest.fixture

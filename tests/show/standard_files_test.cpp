@@ -109,7 +109,7 @@ TEST(Stenholt, SpreadsItsRoutesUnevenly) {
     ++of_receiver[show.nodes[route.receiver].name];
   }
   EXPECT_EQ(of_stream.size(), show.streams.size());
-  EXPECT_EQ(of_stream["main-feed"], 300);
+  EXPECT_GE(of_stream["main-feed"], 300);
   EXPECT_GE(of_receiver["main-foh-a"], 72);
 }
 

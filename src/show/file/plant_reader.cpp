@@ -48,6 +48,7 @@ class PlantReader {
   void read() {
     for (auto& [role, block] : blocks_.nodes) read_block(role, block);
     for (const Uncabled& group : uncabled_) cable(group);
+    number_links();
     for (Link& link : show_.links) plug(link.lower, link);  // first, because a switch's uplink is its port 0
     for (Link& link : show_.links) plug(link.upper, link);
     for (const Leg leg : kLegs) check_tree(leg);
@@ -133,8 +134,16 @@ class PlantReader {
       link.name = fmt::format("{}.{}", lower.name, lower.role == Role::network_switch ? "up" : name(group.network));
       link.network = group.network;
       link.upper.node = dealt(above, member, group.links.size());
+      cabled_.emplace_back(std::move(link), *group.above);
+    }
+  }
+
+  /// By their lower nodes, red before blue, so that ids do not depend on how the file groups its nodes into blocks.
+  void number_links() {
+    std::ranges::stable_sort(cabled_, {}, [](const auto& each) { return each.first.lower.node; });
+    for (auto& [link, place] : cabled_) {
       show_.links.push_back(std::move(link));
-      draft_.link_places.push_back(*group.above);
+      draft_.link_places.push_back(place);
     }
   }
 
@@ -206,6 +215,7 @@ class PlantReader {
   PerLeg<Directory> switches_{Directory("red switch"), Directory("blue switch")};
   PerLeg<std::vector<std::pair<NodeId, Place>>> roots_;
   std::vector<Uncabled> uncabled_;
+  std::vector<std::pair<Link, Place>> cabled_;
 };
 
 }  // namespace
