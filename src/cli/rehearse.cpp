@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "cli/check.hpp"
+#include "cli/machine.hpp"
 #include "cli/progress_line.hpp"
 #include "cli/run_folder.hpp"
 #include "show/load.hpp"
@@ -46,6 +47,7 @@ Result<worlds::RunOptions> run_options(const Arguments& arguments, const show::S
 
 Result<worlds::RunOutcome> play(const Arguments& arguments, const show::Show& show, const show::Scenario& scenario,
                                 worlds::RunOptions options) {
+  if (!arguments.sim) warn_if_machine_is_too_small(show);
   ProgressLine line(show, scenario.duration);
   options.on_progress = [&line](const worlds::Progress& progress) { return line.update(progress); };
   return arguments.sim ? worlds::simulate(show, scenario, options) : worlds::run_rig(show, scenario, options);
