@@ -35,7 +35,9 @@ class IgmpTree {
 
   /// When each copy of a message arrives.
   std::function<std::vector<Duration>(const Message&)> cable = [](const Message&) { return std::vector{kHop}; };
-  std::size_t messages = 0;
+
+  /// Strips the challenge from every report, so that switches fall back on RFC 3376's timers.
+  bool stock = false;
 
   bool is_host(Id id) const { return !nodes_[id].is_switch; }
   void set(Id host, wire::Membership membership, bool wanted) { nodes_[host].subscriber->set(membership, wanted); }
@@ -86,8 +88,8 @@ class IgmpTree {
  private:
   struct Node : IgmpPorts {
     void send_igmp(PortId port, wire::Ipv4, Bytes bytes) override {
-      const Message message{far_ends[port].first, far_ends[port].second, {bytes.begin(), bytes.end()}};
-      ++tree->messages;
+      Message message{far_ends[port].first, far_ends[port].second, {bytes.begin(), bytes.end()}};
+      if (tree->stock && bytes[0] == 0x22) message.bytes[4] = 0;
       for (const Duration delay : tree->cable(message)) tree->in_flight_.emplace(tree->now_ + delay, message);
     }
 

@@ -105,20 +105,32 @@ TEST_F(Membership, WhatChangedDuringACutIsLearnedWithinHalfASecondOfItsEnd) {
   EXPECT_THAT(tree.send(kBox, stream(0)), ElementsAre(kCore, kStage, kFoyer, kBar));
 }
 
-TEST_F(Membership, ReplayedLeavesAndTheirOldAnswersCostNoPacket) {
+/// Once with challenges, and once with only the timers of RFC 3376, which is the comparison in journal/multicast.md.
+class Replay : public Membership, public testing::WithParamInterface<std::tuple<bool, double>> {};
+
+TEST_P(Replay, OfOldLeavesCostsAPacketOnlyWithoutChallenges) {
+  const auto [stock, loss] = GetParam();
+  tree.stock = stock;
   std::vector<IgmpTree::Message> recording;
-  tree.cable = [&](const auto& message) { return recording.push_back(message), Delays{IgmpTree::kHop}; };
   start_playing();
+  tree.cable = [&](const auto& message) { return recording.push_back(message), Delays{IgmpTree::kHop}; };
   tree.set(kAmp, stream(0), false);
   play_for(1s);
+  tree.cable = [](const auto&) { return Delays{IgmpTree::kHop}; };
   start_playing();
 
-  tree.cable = [](const auto&) { return Delays{}; };  // so that nobody can speak up for the stream
-  for (auto message = recording.rbegin(); message != recording.rend(); ++message) tree.inject(*message), play_for(2ms);
-  for (const auto& message : recording) tree.inject(message), play_for(2ms);
-  play_for(5s);
-  EXPECT_EQ(missed, 0);
+  Random random(1);
+  tree.cable = [&, share = loss](const auto&) { return random.chance(share) ? Delays{} : Delays{IgmpTree::kHop}; };
+  for (int round = 0; round < 100; ++round) {
+    std::ranges::reverse(recording);
+    for (const auto& message : recording) tree.inject(message), play_for(1ms);
+    play_for(1s);
+  }
+  RecordProperty("missed", static_cast<int>(missed));
+  EXPECT_EQ(missed > 0, stock) << missed;
 }
+
+INSTANTIATE_TEST_SUITE_P(Loss, Replay, testing::Combine(testing::Bool(), testing::Values(0.5, 0.8)));
 
 TEST_F(Membership, ARestartedSwitchRelearnsThousandsOfStreamsInAMillisecond) {
   for (std::uint32_t n = 0; n < 4'700; ++n) tree.set(kAmp, stream(n), true);
@@ -163,40 +175,49 @@ TEST_F(Membership, AGuestsLeaveTakesEffectOnceItsQueriesGoUnanswered) {
   EXPECT_THAT(tree.send(kBox, stream(0)), ElementsAre(kStage));
 }
 
-/// Loses half of all messages, delays the rest by up to 5 ms, and replays a third of them up to 2 s later.
-auto hostile_cable(Random& random) {
-  return [&random](const auto&) {
+/// Loses a share of all messages, delays the rest by up to 5 ms, and replays a third of them up to 2 s later.
+auto hostile_cable(Random& random, double loss) {
+  return [&random, loss](const auto&) {
     Delays delays;
-    if (random.chance(0.5)) delays.push_back(Duration{random.below(5'000'000)});
+    if (random.chance(loss)) return delays;
+    delays.push_back(Duration{random.below(5'000'000)});
     if (random.chance(0.3)) delays.push_back(Duration{random.below(2'000'000'000)});
     return delays;
   };
 }
 
-TEST(MembershipSwarm, OnHostileCablesChurnNeverCostsASteadyListenerAPacketAndEndsExact) {
-  for (std::uint64_t seed = 0; seed < 30; ++seed) {
-    Random random(seed);
-    std::vector<IgmpTree::Id> parents;
-    for (IgmpTree::Id node = 1; node < 10; ++node) parents.push_back(node - 1 - random.below(std::min(node, 3ul)));
-    for (IgmpTree::Id node = 0; node < 20; ++node) parents.push_back(node % 10);
-    const auto any_host = [&] { return 10 + random.below(20); };
-    IgmpTree tree(parents);
-    const IgmpTree::Id sender = any_host();
-    const IgmpTree::Id steady = any_host();
-    const auto play = [&] { ASSERT_EQ(tree.send(sender, stream(0)).count(steady), 1) << "seed " << seed; };
-    tree.set(steady, stream(0), true);
-    tree.run_for(2ms);
-    const std::multiset<IgmpTree::Id> path = tree.send(sender, stream(0));
+/// Packets that a steady listener misses in a random tree, while its neighbours join and leave over hostile cables.
+std::size_t missed_through_churn(std::uint64_t seed, double loss) {
+  Random random(seed);
+  std::vector<IgmpTree::Id> parents;
+  for (IgmpTree::Id node = 1; node < 10; ++node) parents.push_back(node - 1 - random.below(std::min(node, 3ul)));
+  for (IgmpTree::Id node = 0; node < 20; ++node) parents.push_back(node % 10);
+  const auto any_host = [&] { return 10 + random.below(20); };
+  IgmpTree tree(parents);
+  const IgmpTree::Id sender = any_host();
+  const IgmpTree::Id steady = any_host();
+  std::size_t missed = 0;
+  const auto play = [&] { missed += tree.send(sender, stream(0)).count(steady) == 1 ? 0 : 1; };
 
-    const auto whole = std::exchange(tree.cable, hostile_cable(random));
-    for (int edit = 0; edit < 200; ++edit) {
-      if (const auto host = any_host(); host != steady) tree.set(host, stream(0), random.chance(0.3));
-      tree.run_for(Duration{random.below(50'000'000)}, play);
-    }
-    for (IgmpTree::Id host = 10; host < 30; ++host) tree.set(host, stream(0), host == steady);
-    tree.cable = whole;
-    tree.run_for(4s, play);
-    EXPECT_EQ(tree.send(sender, stream(0)), path) << "seed " << seed;
+  tree.set(steady, stream(0), true);
+  tree.run_for(2ms);
+  const std::multiset<IgmpTree::Id> path = tree.send(sender, stream(0));
+  const auto whole = std::exchange(tree.cable, hostile_cable(random, loss));
+  for (int edit = 0; edit < 200; ++edit) {
+    const IgmpTree::Id host = any_host();
+    if (host != steady) tree.set(host, stream(0), random.chance(0.3));
+    tree.run_for(Duration{random.below(50'000'000)}, play);
+  }
+  for (IgmpTree::Id host = 10; host < 30; ++host) tree.set(host, stream(0), host == steady);
+  tree.cable = whole;
+  tree.run_for(4s, play);
+  EXPECT_EQ(tree.send(sender, stream(0)), path) << "only one path is left open; seed " << seed;
+  return missed;
+}
+
+TEST(MembershipSwarm, ChurnOnHostileCablesNeverCostsASteadyListenerAPacket) {
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    for (const double loss : {0.2, 0.5, 0.8}) EXPECT_EQ(missed_through_churn(seed, loss), 0) << "seed " << seed;
   }
 }
 
