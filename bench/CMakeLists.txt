@@ -4,3 +4,6 @@ find_package(benchmark REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS micro/*.cpp)
 add_executable(micro_bench ${sources})
 target_link_libraries(micro_bench PRIVATE corvane_physics benchmark::benchmark_main)
+
+add_executable(switch_rate switch_rate.cpp)
+target_link_libraries(switch_rate PRIVATE corvane_worlds)
