@@ -65,9 +65,17 @@ void Condenser::write(const Record& record) {
     shown_.clear();
     status_.reset();
   }
-  now_ = std::max(now_, record.at);
+  now_ = record.at;
   std::visit([this](const auto& fact) { take(fact); }, record.fact);
 }
+
+// A converter in the rig dates its records a little after the turn that they belong to, but a file must be in order.
+void Condenser::pass(const Fact& fact) {
+  passed_ = std::max(passed_, now_);
+  next_.write({passed_, fact});
+}
+
+void Condenser::take(const ClockReading& clock) { pass(ClockReading{clock.reading + std::max(passed_ - now_, 0ns)}); }
 
 template <class Kind>
 void Condenser::add(Run<Kind>& run, const Kind& next) {

@@ -33,6 +33,7 @@ class Condenser final : public Sink {
     bool begun = false;
   };
 
+  void take(const ClockReading& clock);
   void take(const Captured& captured);
   void take(const Played& played);
   void take(const Shown& shown);
@@ -54,12 +55,13 @@ class Condenser final : public Sink {
   void flush_runs();
   void flush_reports();
   void flush_tallies();
-  void pass(const Fact& fact) { next_.write({now_, fact}); }
+  void pass(const Fact& fact);
 
   const show::Show& show_;
   const Doubt& doubt_;
   Sink& next_;
   TrueTime now_;
+  TrueTime passed_;
   TrueTime runs_due_;
   TrueTime reports_due_;
   TrueTime tallies_due_;

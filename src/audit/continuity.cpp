@@ -1,0 +1,80 @@
+#include "audit/continuity.hpp"
+
+#include "audit/limits.hpp"
+#include "audit/words.hpp"
+
+namespace corvane::audit {
+
+std::optional<std::size_t> ContinuityJudge::hear(NodeId node, const evidence::Record& record) {
+  Witness& witness = witnesses_[node];
+  if (std::holds_alternative<evidence::Boot>(record.fact)) boot(node, record.at);
+  const bool alive = witness.life && !witness.ended &&
+                     record.at <= end_of(hearing_.history.node(node).lives[*witness.life]) + kLongestSilence;
+  if (witness.stray(!alive)) complain(node, record.at, "has records from a time when it was not running");
+  if (!alive) return std::nullopt;
+
+  expect_heard(node, record.at);
+  witness.spoke = record.at;
+  witness.ended = std::holds_alternative<evidence::End>(record.fact);
+  const auto* status = std::get_if<timing::ClockStatus>(&record.fact);
+  const bool claims_time = status != nullptr && status->reason != timing::Reason::no_show_time;
+  if (std::holds_alternative<evidence::ClockReading>(record.fact) || (claims_time && !witness.clock_known)) {
+    witness.clock_known = record.at;
+  }
+  return witness.life;
+}
+
+void ContinuityJudge::boot(NodeId node, TrueTime at) {
+  const std::optional<std::size_t> life = hearing_.history.node(node).life_at(at);
+  if (life == witnesses_[node].life) {
+    complain(node, at, "started with no record of a power-up");
+    return;
+  }
+  close_lives(node, *life);
+  witnesses_[node] = {.life = life, .spoke = start_of(hearing_.history.node(node).lives[*life])};
+}
+
+void ContinuityJudge::finish() {
+  for (NodeId node = 0; node < witnesses_.size(); ++node) close_lives(node, hearing_.history.node(node).lives.size());
+}
+
+void ContinuityJudge::close_lives(NodeId node, std::size_t before) {
+  const Witness& witness = witnesses_[node];
+  const std::vector<Span>& lives = hearing_.history.node(node).lives;
+  const auto last_of = [&](std::size_t life) { return std::min(end_of(lives[life]), hearing_.history.end()); };
+  if (witness.life) {
+    const bool killed = lives[*witness.life].upper() != kForever;
+    if (!killed && !witness.ended) {
+      complain(node, witness.spoke, "its evidence stops here, and it was not killed");
+    } else {
+      expect_heard(node, last_of(*witness.life));
+    }
+  }
+  for (std::size_t life = witness.life ? *witness.life + 1 : 0; life < before; ++life) {
+    if (!too_long(node, start_of(lives[life]), last_of(life))) continue;
+    complain(node, start_of(lives[life]), "was powered up, and left no evidence");
+  }
+}
+
+void ContinuityJudge::expect_heard(NodeId node, TrueTime until) {
+  if (hearing_.show.nodes[node].role == show::Role::controller) return;
+  Witness& witness = witnesses_[node];
+  if (too_long(node, witness.spoke, until)) {
+    complain(node, witness.spoke, fmt::format("has no evidence for {}", in_words(until - witness.spoke)));
+    witness.clock_known.reset();
+  } else if (witness.clock_known && too_long(node, *witness.clock_known, until)) {
+    complain(node, *witness.clock_known, "has no readings of its clock");
+    witness.clock_known.reset();
+  }
+}
+
+bool ContinuityJudge::too_long(NodeId node, TrueTime from, TrueTime until) const {
+  if (until - from <= kLongestSilence) return false;
+  return Duration(count(Spans(between(from, until)) - hearing_.history.node(node).frozen)) > kLongestSilence;
+}
+
+void ContinuityJudge::complain(NodeId node, TrueTime at, std::string what) {
+  hearing_.report.evidence.add({at, hearing_.name(node), std::move(what)});
+}
+
+}  // namespace corvane::audit

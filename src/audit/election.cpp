@@ -1,0 +1,77 @@
+#include "audit/election.hpp"
+
+#include "audit/limits.hpp"
+#include "audit/words.hpp"
+#include "show/addresses.hpp"
+
+namespace corvane::audit {
+
+void ElectionJudge::judge(const Moment& moment) {
+  const std::optional<Dispute> dispute = find_dispute(moment);
+  if (moment.reach_changed) {
+    // A fault in mid-election starts the two seconds again.
+    after_failure_ = dispute && ((dispute->leaderless && was_led_) || (after_failure_ && disputed_));
+    since_ = moment.from;
+  }
+  was_led_ = false;
+  for (NodeId node = 0; node < hearing_.node_count(); ++node) {
+    const bool candidate = is_candidate(moment, node);
+    if (candidate && !was_candidate_[node] && dispute) since_ = moment.from;
+    was_candidate_[node] = candidate;
+    was_led_ |= candidate && moment.leads(node);
+  }
+  disputed_ = dispute.has_value();
+
+  Finding& finding = hearing_.report[Promise::election];
+  if (after_failure_ && !dispute) finding.exercised = true;
+  if (after_failure_ && dispute) note_worst(hearing_.report.clocks.election, moment.until - since_);
+
+  const TrueTime due = !dispute         ? TrueTime::never()
+                       : after_failure_ ? since_ + kElectionLimit
+                                        : std::max(since_ + kSettling, moment.settled_at(dispute->node));
+  if (overdue_(moment.until > due)) {
+    const TrueTime at = std::max(due, moment.from);
+    finding.add({at, hearing_.name(dispute->node),
+                 fmt::format("{}, {} after {}", dispute->what, in_words(at - since_),
+                             after_failure_ ? "the grandmaster failed" : "the last fault")});
+  }
+}
+
+bool ElectionJudge::is_candidate(const Moment& moment, NodeId node) const {
+  return hearing_.is_grandmaster(node) && moment.claims[node].speaks && moment.claims[node].has_time;
+}
+
+std::optional<ElectionJudge::Dispute> ElectionJudge::find_dispute(const Moment& moment) const {
+  const Parts& possible = moment.reach.possible();
+  const Parts& sound = moment.reach.sound();
+  std::vector<NodeId> candidates;
+  std::vector<NodeId> leaders;
+  for (NodeId node = 0; node < hearing_.node_count(); ++node) {
+    if (is_candidate(moment, node)) candidates.push_back(node);
+    if (moment.leads(node)) leaders.push_back(node);
+  }
+
+  for (const NodeId candidate : candidates) {
+    const auto leads_here = [&](NodeId node) { return possible[node] == possible[candidate] && moment.leads(node); };
+    if (std::ranges::none_of(candidates, leads_here)) return Dispute{candidate, "had not taken over", true};
+  }
+  for (const NodeId leader : leaders) {
+    if (!hearing_.is_grandmaster(leader)) continue;
+    bool alone = true;
+    for (const NodeId rival : leaders) {
+      if (rival == leader) continue;
+      if (sound[rival] == sound[leader]) return Dispute{rival, "led as well as " + hearing_.name(leader)};
+      alone &= possible[rival] != possible[leader];
+    }
+    // An election is over when its result is known everywhere.
+    for (NodeId node = 0; alone && node < hearing_.node_count(); ++node) {
+      const Claim& claim = moment.claims[node];
+      if (sound[node] != sound[leader] || !claim.speaks || !claim.has_time) continue;
+      if (claim.grandmaster != show::identity_of(leader))
+        return Dispute{node, "did not follow " + hearing_.name(leader)};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace corvane::audit

@@ -1,0 +1,36 @@
+// Judges `election`: within 2 s of a grandmaster's failure there is exactly one in each part that has a candidate.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "audit/moments.hpp"
+
+namespace corvane::audit {
+
+class ElectionJudge {
+ public:
+  explicit ElectionJudge(Hearing& hearing) : hearing_(hearing), was_candidate_(hearing.node_count()) {}
+
+  void judge(const Moment& moment);
+
+ private:
+  struct Dispute {
+    NodeId node = 0;
+    std::string what;
+    bool leaderless = false;
+  };
+
+  bool is_candidate(const Moment& moment, NodeId node) const;
+  std::optional<Dispute> find_dispute(const Moment& moment) const;
+
+  Hearing& hearing_;
+  std::vector<bool> was_candidate_;
+  TrueTime since_;  ///< the last fault, or the last arrival of a candidate
+  bool after_failure_ = false;
+  bool was_led_ = false;
+  bool disputed_ = false;
+  Onset overdue_;
+};
+
+}  // namespace corvane::audit

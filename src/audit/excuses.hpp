@@ -1,0 +1,63 @@
+// Decides which packets are not owed: those that injected faults took from both networks, the sender or the receiver.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <tuple>
+#include <vector>
+
+#include "audit/hearing.hpp"
+#include "media/cadence.hpp"
+#include "show/tree.hpp"
+
+namespace corvane::audit {
+
+/// Some of one stream's packets at one receiver.
+struct Delivery {
+  NodeId receiver = 0;
+  StreamId stream = 0;
+  const media::Cadence& cadence;
+  Span packets;
+  Span time;                                ///< true, with room to spare on both sides of their stamps
+  std::function<ShowTime(TrueTime)> clock;  ///< the receiver's
+
+  /// Those stamped within `times`, or so shortly before that they had not fallen due `in_flight` later.
+  Spans stamped_in(const Spans& times, Duration in_flight = {}) const;
+};
+
+class Excuses {
+ public:
+  explicit Excuses(const Hearing& hearing) : hearing_(hearing) {}
+
+  void hear(const Testimony& testimony);
+  void forget_before(TrueTime limit);
+
+  /// The packets of `delivery` that faults took, or that its sender had no show time to send.
+  Spans excused(const Delivery& delivery);
+
+  Spans captured(StreamId stream) const;
+
+ private:
+  template <class Kind>
+  using Log = std::deque<std::pair<TrueTime, Kind>>;
+
+  struct Path {
+    std::vector<show::Hop> hops;
+    Spans outages;
+  };
+  struct Paths {
+    PerLeg<Path> legs;
+    Spans end_outages;  ///< of the sender and the receiver
+  };
+
+  const Paths& paths_of(const Delivery& delivery);
+  Spans harmed_on(const Path& path, const Delivery& delivery) const;
+
+  const Hearing& hearing_;
+  std::map<std::tuple<NodeId, PortId, StreamId>, Log<evidence::Harmed>> harmed_;
+  std::map<StreamId, Log<evidence::Captured>> captured_;
+  std::map<std::pair<StreamId, NodeId>, Paths> paths_;
+};
+
+}  // namespace corvane::audit

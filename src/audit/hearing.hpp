@@ -1,0 +1,63 @@
+// What all the judges share while a run is being checked.
+#pragma once
+
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "audit/clock_track.hpp"
+#include "audit/history.hpp"
+#include "audit/report.hpp"
+
+namespace corvane::audit {
+
+/// A node's record, with whose it is.
+struct Testimony {
+  NodeId node = 0;
+  std::size_t life = 0;
+  TrueTime at;
+  const evidence::Fact& fact;
+
+  template <class Kind>
+  const Kind* as() const {
+    return std::get_if<Kind>(&fact);
+  }
+};
+
+/// Evidence is heard some seconds ahead of the time being judged, since a run of packets is dated at its end.
+struct Hearing {
+  Hearing(Report& its_report, History its_history)
+      : report(its_report),
+        show(its_report.manifest.show),
+        history(std::move(its_history)),
+        clocks(show.nodes.size()),
+        without_time(show.nodes.size()) {}
+
+  const std::string& name(NodeId node) const { return show.nodes[node].name; }
+  bool is_device(NodeId node) const { return show.nodes[node].role == show::Role::device; }
+  bool is_grandmaster(NodeId node) const { return show.nodes[node].role == show::Role::grandmaster; }
+  NodeId node_count() const { return static_cast<NodeId>(show.nodes.size()); }
+
+  Report& report;
+  const show::Show& show;
+  History history;
+  std::vector<ClockTrack> clocks;
+  std::vector<Spans> without_time;  ///< when each device had good reason neither to send nor to play
+};
+
+/// Raises `worst` to `value`.
+inline void note_worst(std::optional<Duration>& worst, Duration value) {
+  worst = std::max(worst.value_or(value), value);
+}
+
+/// Makes a wrong that lasts count as one violation.
+class Onset {
+ public:
+  /// True when `wrong` is, and was not the last time.
+  bool operator()(bool wrong) { return !std::exchange(wrong_, wrong) && wrong; }
+
+ private:
+  bool wrong_ = false;
+};
+
+}  // namespace corvane::audit

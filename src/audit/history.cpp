@@ -1,0 +1,125 @@
+#include "audit/history.hpp"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/overloaded.hpp"
+
+namespace corvane::audit {
+
+bool LinkEpisode::drops_carrier() const {
+  return std::visit(
+      Overloaded{[](const show::Cut& cut) { return cut.carrier_down; },
+                 [](const show::Flap& flap) { return flap.carrier_down; }, [](const auto&) { return false; }},
+      fault.impairment);
+}
+
+bool LinkEpisode::touches(show::Direction direction, wire::Traffic traffic) const {
+  if (std::holds_alternative<show::Flood>(fault.impairment)) {
+    // A flood holds up its own class and those below it. One that names no class is in the lowest.
+    const bool outranks = fault.traffic != show::TrafficSet{} && std::countr_zero(fault.traffic.bits) <= int(traffic);
+    return outranks && fault.direction.value_or(direction) == direction;
+  }
+  return drops_carrier() || (fault.direction.value_or(direction) == direction && fault.traffic.has(traffic));
+}
+
+double LinkEpisode::loss() const {
+  return std::visit(Overloaded{[](const show::Cut&) { return 1.0; }, [](const show::Flap&) { return 1.0; },
+                               [](const show::RandomLoss& random) { return random.share; },
+                               [](const show::Corrupt& corrupt) { return corrupt.share; },
+                               [](const show::PatternLoss& pattern) {
+                                 return std::popcount(pattern.bits) / std::max<double>(pattern.length, 1);
+                               },
+                               [](const auto&) { return 0.0; }},
+                    fault.impairment);
+}
+
+Spans LinkEpisode::bites() const {
+  const auto* flap = std::get_if<show::Flap>(&fault.impairment);
+  if (flap == nullptr || flap->down <= 0ns || flap->up <= 0ns) return Spans(span);
+  Spans downs;
+  for (TrueTime at = start_of(span); at < end_of(span); at += flap->down + flap->up) {
+    downs += between(at, std::min(at + flap->down, end_of(span)));
+  }
+  return downs;
+}
+
+std::optional<std::size_t> NodeHistory::life_at(TrueTime at) const {
+  const auto later = std::ranges::upper_bound(lives, at, {}, start_of);
+  if (later == lives.begin()) return std::nullopt;
+  return later - lives.begin() - 1;
+}
+
+Spans NodeHistory::off() const {
+  Spans off(Span{-kForever, kForever});
+  for (const Span life : lives) off -= life;
+  return off;
+}
+
+bool History::add(const evidence::Record& record) {
+  if (std::holds_alternative<evidence::End>(record.fact)) return true;
+  events_.insert(record.at);
+  return std::visit(Overloaded{[&](const evidence::LinkFaultBegan& began) {
+                                 return began.link < links_.size() && open_.emplace(began.id, record).second;
+                               },
+                               [&](const evidence::NodeFaultBegan& began) { return begin(record.at, began); },
+                               [&](const evidence::FaultEnded& ended) {
+                                 const auto began = open_.extract(ended.id);
+                                 if (began) finish(began.mapped(), record.at);
+                                 return !began.empty();
+                               },
+                               [](const auto&) { return true; }},
+                    record.fact);
+}
+
+bool History::begin(TrueTime at, const evidence::NodeFaultBegan& began) {
+  if (began.node >= nodes_.size()) return false;
+  std::vector<Span>& lives = nodes_[began.node].lives;
+  const bool has_power = !lives.empty() && lives.back().upper() == kForever;
+  if (std::holds_alternative<show::PowerOn>(began.fault)) {
+    if (!has_power) lives.emplace_back(at.ns, kForever);
+    return !has_power;
+  }
+  if (std::holds_alternative<show::PowerOff>(began.fault)) {
+    if (has_power) lives.back() = {lives.back().lower(), at.ns};
+    return has_power;
+  }
+  return open_.emplace(began.id, evidence::Record{at, began}).second;
+}
+
+void History::finish(const evidence::Record& began, TrueTime at) {
+  if (const auto* on_link = std::get_if<evidence::LinkFaultBegan>(&began.fact)) {
+    links_[on_link->link].push_back({on_link->fault, between(began.at, at)});
+    return;
+  }
+  const auto& on_node = std::get<evidence::NodeFaultBegan>(began.fact);
+  if (std::holds_alternative<show::Freeze>(on_node.fault)) nodes_[on_node.node].frozen += between(began.at, at);
+}
+
+void History::close() {
+  for (const auto& [id, began] : open_) finish(began, end_);
+  open_.clear();
+}
+
+void History::add_outside(LinkId link, const show::LinkFault& fault, Span span) {
+  links_[link].push_back({fault, span, true});
+  note(span);
+}
+
+void History::add_outside_power_cut(NodeId node, Span span) {
+  std::vector<Span> lives;
+  for (const Span life : nodes_[node].lives) {
+    for (const Span part : Spans(life) - span) lives.push_back(part);
+  }
+  nodes_[node].lives = std::move(lives);
+  note(span);
+}
+
+void History::add_outside_freeze(NodeId node, Span span) {
+  nodes_[node].frozen += span;
+  note(span);
+}
+
+void History::note(Span span) { events_.insert({start_of(span), end_of(span)}); }
+
+}  // namespace corvane::audit

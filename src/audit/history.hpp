@@ -1,0 +1,72 @@
+// Everything that was done to the plant. It is small, so it is read whole before any node's evidence.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "audit/spans.hpp"
+#include "evidence/records.hpp"
+#include "show/show.hpp"
+
+namespace corvane::audit {
+
+struct LinkEpisode {
+  show::LinkFault fault;
+  Span span;
+  bool outside = false;  ///< made from outside the product, so no record says which packets it harmed
+
+  /// A carrier is lost both ways and for all traffic, whatever else the fault says.
+  bool drops_carrier() const;
+  bool touches(show::Direction direction, wire::Traffic traffic) const;
+
+  /// The share of frames that it loses while it bites: all, for a cut or a flap.
+  double loss() const;
+
+  /// When it bites: all its span, or a flap's times down.
+  Spans bites() const;
+};
+
+struct NodeHistory {
+  std::vector<Span> lives;  ///< with power, in order. One that was never killed lasts for ever
+  Spans frozen;
+
+  std::optional<std::size_t> life_at(TrueTime at) const;
+  Spans off() const;
+};
+
+class History {
+ public:
+  History(const show::Show& show, TrueTime end) : nodes_(show.nodes.size()), links_(show.links.size()), end_(end) {}
+
+  /// Takes the conductor's records. False when one names a node, a link or a fault that there is not.
+  bool add(const evidence::Record& record);
+
+  void add_outside(LinkId link, const show::LinkFault& fault, Span span);
+  void add_outside_power_cut(NodeId node, Span span);
+  void add_outside_freeze(NodeId node, Span span);
+
+  /// Ends the faults that outlast the run.
+  void close();
+
+  const NodeHistory& node(NodeId node) const { return nodes_[node]; }
+  const std::vector<LinkEpisode>& link(LinkId link) const { return links_[link]; }
+  TrueTime end() const { return end_; }
+
+  /// When anything began or ended, power-ups included.
+  const std::set<TrueTime>& events() const { return events_; }
+
+ private:
+  bool begin(TrueTime at, const evidence::NodeFaultBegan& began);
+  void finish(const evidence::Record& began, TrueTime at);
+  void note(Span span);
+
+  std::vector<NodeHistory> nodes_;
+  std::vector<std::vector<LinkEpisode>> links_;
+  std::map<evidence::FaultId, evidence::Record> open_;
+  std::set<TrueTime> events_;
+  TrueTime end_;
+};
+
+}  // namespace corvane::audit

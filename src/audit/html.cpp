@@ -1,0 +1,49 @@
+// report.html: one file that needs nothing else.
+#include "audit/publish.hpp"
+#include "audit/summary.hpp"
+
+namespace corvane::audit {
+namespace {
+
+constexpr std::string_view kStyle = R"(
+body { font: 16px/1.5 system-ui, sans-serif; max-width: 64rem; margin: 2rem auto; padding: 0 1rem; color: #1c2128; }
+h1 { font-size: 1.5rem; margin-bottom: 0; } h2 { font-size: 1.1rem; margin-top: 2rem; } p { color: #57606a; }
+table { border-collapse: collapse; width: 100%; }
+th, td { text-align: left; vertical-align: top; padding: .45rem .9rem .45rem 0; border-top: 1px solid #d8dee4; }
+ul { margin: .3rem 0 0; padding-left: 1.1rem; color: #b3261e; }
+.held { color: #1a7f37; } .broken { color: #b3261e; font-weight: bold; } .untested { color: #6e7781; }
+)";
+
+std::string escaped(std::string_view text) {
+  std::string safe;
+  for (const char each : text) safe += each == '<' ? "&lt;" : each == '&' ? "&amp;" : std::string(1, each);
+  return safe;
+}
+
+std::string row(std::string_view promise, Verdict verdict, std::string_view says, std::string_view figure,
+                const Finding& finding) {
+  std::string list;
+  for (const std::string& line : details(finding)) list += "<li>" + escaped(line);
+  return fmt::format("<tr><th>{0}<td class={1}>{1}<td>{2}<td>{3}{4}\n", promise, name(verdict), says, figure,
+                     list.empty() ? "" : "<ul>" + list + "</ul>");
+}
+
+}  // namespace
+
+std::string as_html(const Report& report) {
+  std::string page = fmt::format(
+      "<!doctype html>\n<html lang=en>\n<meta charset=utf-8>\n<title>{}</title>\n<style>{}</style>\n"
+      "<h1 class={}>{}</h1>\n<p>{}</p>\n<h2>Promises</h2>\n<table>\n",
+      escaped(report.manifest.show.name), kStyle, report.any_broken() ? "broken" : "held", conclusion(report),
+      escaped(headline(report)));
+  if (report.evidence.violations > 0)
+    page += row("evidence", Verdict::broken, "the record is complete", "", report.evidence);
+  for (const Promise promise : kPromises) {
+    page += row(name(promise), report.verdict(promise), meaning(promise), measure(report, promise), report[promise]);
+  }
+  page += "</table>\n<h2>Figures</h2>\n<table>\n";
+  for (const auto& [what, figure] : other_figures(report)) page += fmt::format("<tr><th>{}<td>{}\n", what, figure);
+  return page + "</table>\n";
+}
+
+}  // namespace corvane::audit

@@ -1,0 +1,99 @@
+// report.json. Outside scripts depend on its names; a figure that the run did not measure is null.
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "audit/publish.hpp"
+
+namespace corvane::audit {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+Json in_s(std::optional<Duration> span) { return span ? Json(seconds(*span)) : Json(); }
+Json in_ms(std::optional<Duration> span) { return span ? Json(static_cast<double>(span->count()) / 1e6) : Json(); }
+Json in_ns(std::optional<Duration> span) { return span ? Json(span->count()) : Json(); }
+Json or_null(std::optional<double> value) { return value ? Json(*value) : Json(); }
+
+Json in_ms(const std::optional<Percentiles>& all) {
+  const auto one = [&](Duration Percentiles::*which) { return all ? in_ms((*all).*which) : Json(); };
+  return {{"p50", one(&Percentiles::p50)},
+          {"p99", one(&Percentiles::p99)},
+          {"p99_99", one(&Percentiles::p99_99)},
+          {"max", one(&Percentiles::max)}};
+}
+
+Json what_ran(const evidence::Manifest& run, const evidence::Measurements& measured) {
+  const auto nodes = [&](show::Role role) { return std::ranges::count(run.show.nodes, role, &show::Node::role); };
+  const auto video = std::ranges::count_if(run.show.streams, [](const show::Stream& stream) {
+    return std::holds_alternative<media::VideoFormat>(stream.media.format);
+  });
+  return {{"show", run.show.name},
+          {"scenario", run.scenario},
+          {"world", run.world},
+          {"timestamps", run.timestamps},
+          {"machines", run.machines},
+          {"seed", run.seed},
+          {"duration_s", in_s(measured.duration)},
+          {"wall_s", in_s(measured.wall)},
+          {"latency_ms", in_ms(run.show.latency)},
+          {"processes", measured.processes},
+          {"devices", nodes(show::Role::device)},
+          {"switches", nodes(show::Role::network_switch)},
+          {"audio_streams", std::ssize(run.show.streams) - video},
+          {"video_streams", video},
+          {"routes", run.show.routes.size()}};
+}
+
+Json figures(const Report& report, const evidence::Measurements& measured) {
+  const MediaFigures& media = report.media;
+  const ClockFigures& clocks = report.clocks;
+  return {{"packets_played", media.packets_played},
+          {"avoidable_gaps", media.avoidable_gaps},
+          {"gaps_true", media.gaps_true},
+          {"gaps_reported", media.gaps_reported},
+          {"clock_spread_ns", in_ns(clocks.spread)},
+          {"clock_spread_settled_ns", in_ns(clocks.spread_settled)},
+          {"alignment_ns", in_ns(clocks.alignment)},
+          {"largest_step_ns", in_ns(clocks.largest_step)},
+          {"election_s", in_s(clocks.election)},
+          {"cold_start_s", in_s(report.cold_start)},
+          {"power_on_to_playing_s", in_s(report.power_on_to_playing)},
+          {"unexcused_unlocked_s", in_s(clocks.unexcused_unlocked)},
+          {"locked_share", clocks.locked_share()},
+          {"all_locked_at_end", clocks.all_locked_at_end},
+          {"bounds_claimed", clocks.bounds_claimed},
+          {"bounds_exceeded", clocks.bounds_exceeded},
+          {"route_ack_ms", in_ms(report.route_ack)},
+          {"latency_needed_ms", in_ms(media.latency_needed)},
+          {"host_stall_ms", in_ms(measured.host_stall)},
+          {"deliveries_per_s", static_cast<double>(media.deliveries) / seconds(measured.duration)},
+          {"cores", or_null(measured.cores)},
+          {"memory_mib", or_null(measured.memory_mib)}};
+}
+
+void add_violations(Json& all, std::string_view name, const Finding& finding) {
+  if (finding.violations == 0) return;
+  Json& entry = all[std::string(name)] = {{"count", finding.violations}};
+  for (const Violation& each : finding.first) {
+    entry["first"].push_back({{"at_s", in_s(each.at - TrueTime{})}, {"who", each.who}, {"what", each.what}});
+  }
+}
+
+}  // namespace
+
+std::string as_json(const Report& report) {
+  const evidence::Measurements measured = report.manifest.measured.value_or(evidence::Measurements{});
+  Json out = what_ran(report.manifest, measured);
+  Json violations = Json::object();
+  add_violations(violations, "evidence", report.evidence);
+  for (const Promise promise : kPromises) {
+    out["promises"][std::string(name(promise))] = name(report.verdict(promise));
+    add_violations(violations, name(promise), report[promise]);
+  }
+  out["evidence_complete"] = report.evidence.violations == 0;
+  out.update(figures(report, measured));
+  out["violations"] = violations;
+  return out.dump(2) + '\n';
+}
+
+}  // namespace corvane::audit

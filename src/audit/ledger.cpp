@@ -1,0 +1,221 @@
+#include "audit/ledger.hpp"
+
+#include "audit/limits.hpp"
+#include "audit/words.hpp"
+
+namespace corvane::audit {
+namespace {
+
+using evidence::Outcome;
+
+bool is_route(const evidence::RouteStarted& started, const media::Route& route) {
+  return started.channels == route.channels && started.first_channel == route.first_channel &&
+         started.delay_samples == route.delay_samples;
+}
+
+}  // namespace
+
+Ledger::Ledger(Books& books, NodeId receiver, std::size_t life, media::OutputId output, StreamId stream)
+    : books_(books),
+      receiver_(receiver),
+      life_(life),
+      output_(output),
+      stream_(stream),
+      cadence_(books.hearing.show.streams[stream].media.format),
+      units_per_packet_(cadence_.is_video() ? 1 : cadence_.stamp(1).n),
+      playout_(media::time_of({cadence_.playout_offset(books.hearing.show.latency)}) - ShowTime{}) {
+  const Span span = books.hearing.history.node(receiver).lives[life];
+  judged_until_ = start_of(span);
+  life_ends_ = std::min(end_of(span), books.hearing.history.end());
+  last_stamp_ = life_ends_ - playout_ - order_lag(books.hearing.report.manifest);
+}
+
+// ---- Hearing
+
+void Ledger::start(TrueTime at, const evidence::RouteStarted& started) {
+  spells_.push_back({started, {unit_from(started.from), kForever}});
+  if (!wanted_ || !is_route(started, *wanted_)) complain(Promise::play, at, "began a route that nobody asked for");
+}
+
+void Ledger::stop(media::SampleTime from) {
+  if (spells_.empty()) return;
+  Span& units = spells_.back().units;
+  units = {units.lower(), std::min(units.upper(), unit_from(from))};
+}
+
+std::optional<std::int64_t> Ledger::play(TrueTime at, const evidence::Played& played) {
+  const Span units{played.stamp.n, played.stamp.n + played.samples};
+  if (played.singled_out) singled_out_.push_back({packets_of(units), played.ready});
+  const Spell* spell = spell_of(units);
+  if (spell && (spell->route.channels != played.channels || spell->route.first_channel != played.first_channel)) {
+    complain(Promise::play, at, Spans(packets_of(units)), "played from the wrong channels");
+  }
+  return enter(at, units, played.outcome, played.fire - played.stamp);
+}
+
+void Ledger::show(TrueTime at, const evidence::Shown& shown) {
+  enter(at, {shown.first, shown.first + shown.packets}, shown.outcome, shown.fire - shown.stamp);
+}
+
+std::optional<std::int64_t> Ledger::enter(TrueTime at, Span units, Outcome outcome, std::int64_t offset) {
+  const Spans packets(packets_of(units));
+  if (outcome == Outcome::late) {
+    late_ += packets;
+    return std::nullopt;
+  }
+  const Spell* spell = spell_of(units);
+  if (spell == nullptr) {
+    complain(Promise::play, at, packets, "played outside any route");
+    return std::nullopt;
+  }
+  const std::int64_t slip = offset - cadence_.playout_offset(books_.hearing.show.latency) - spell->route.delay_samples;
+  if (slip != 0) {
+    const std::string amount = counted(static_cast<std::uint64_t>(std::abs(slip)), "sample");
+    complain(Promise::play, at, packets, fmt::format("played {} {}", amount, slip > 0 ? "late" : "early"));
+  }
+  if (outcome == Outcome::wrong) complain(Promise::play, at, packets, "played with the wrong content");
+  complain(Promise::play, at, packets_of(played_ & units), "played twice");
+  if (next_) complain(Promise::play, at, packets & Span{-kForever, *next_}, "played seconds after its time");
+
+  played_ += units;
+  first_played_ = first_played_.value_or(at);
+  books_.hearing.report.media.packets_played += count(packets);
+  books_.hearing.report[Promise::play].exercised = books_.hearing.report[Promise::gaps].exercised = true;
+  return slip;
+}
+
+void Ledger::report(TrueTime at, const media::Gap& gap) {
+  const Span packets{gap.first, gap.first + gap.packets};
+  books_.hearing.report.media.gaps_reported += gap.packets;
+  complain(Promise::gaps, at, gaps_.report(packets), "reported as a gap once too often");
+
+  // Whether it had any right to be unlocked is for `status` to say.
+  if (gap.cause == media::GapCause::muted && books_.hearing.show.nodes[receiver_].mute_when_unlocked) muted_ += packets;
+}
+
+void Ledger::count_deliveries(const media::RouteStats& stats) {
+  const std::uint64_t total =
+      stats.legs.red.received + stats.legs.red.late + stats.legs.blue.received + stats.legs.blue.late;
+  books_.hearing.report.media.deliveries += total - (total >= deliveries_ ? deliveries_ : 0);
+  deliveries_ = total;
+}
+
+// ---- Judging
+
+void Ledger::judge(TrueTime until, TrueTime heard) {
+  until = std::min(until, last_stamp_);
+  if (until > judged_until_) {
+    // Without a clock it can have played nothing, and any packets of the right number will do for those it missed.
+    const Duration nominal = books_.hearing.show.start - ShowTime{};
+    const auto clock = [&](TrueTime at) { return ShowTime{at.ns} + clock_offset(at).value_or(nominal); };
+    const auto first_from = [&](TrueTime at) { return cadence_.first_from(media::sample_at(clock(at))); };
+    const Span packets{next_.value_or(first_from(judged_until_)), first_from(until)};
+    if (!is_empty(packets)) {
+      judge({receiver_, stream_, cadence_, packets, between(judged_until_ - 1s, until + playout_ + 1s), clock});
+      if (clock_offset(until)) next_ = packets.upper();
+    }
+    judged_until_ = until;
+  }
+  await_reports(heard);
+}
+
+void Ledger::judge(const Delivery& delivery) {
+  const Span units{delivery.packets.lower() * units_per_packet_, delivery.packets.upper() * units_per_packet_};
+  Spans routed;
+  for (const Spell& spell : spells_) routed += spell.units & units;
+  const Spans gaps = packets_of(routed - played_);
+  const Spans unstarted = wanted_ ? Spans(delivery.packets) - packets_of(routed) : Spans{};
+  if (!gaps.empty() || !unstarted.empty() || !singled_out_.empty()) judge_missing(delivery, gaps, unstarted);
+  if (!clock_offset(judged_until_)) return;
+
+  complain(Promise::gaps, judged_until_, gaps_.settle(gaps, delivery.packets.upper()),
+           "reported as a gap that did not happen");
+  forget_before(played_, units.upper());
+  forget_before(late_, delivery.packets.upper());
+  forget_before(muted_, delivery.packets.upper());
+}
+
+void Ledger::judge_missing(const Delivery& delivery, const Spans& gaps, const Spans& unstarted) {
+  const Spans excused = books_.excuses.excused(delivery) + muted_;
+  const Spans never_routed = unstarted - excused - delivery.stamped_in(books_.hearing.without_time[receiver_]);
+  const Spans lost = gaps - excused;
+  const Spans avoidable = lost + never_routed;
+  MediaFigures& figures = books_.hearing.report.media;
+  figures.gaps_true += count(gaps) + count(never_routed);
+  figures.avoidable_gaps += count(avoidable);
+  if (!cadence_.is_video()) tally_latency(delivery, excused, avoidable);
+  if (avoidable.empty()) return;
+
+  const Spans captured = books_.excuses.captured(stream_);
+  complain(Promise::play, judged_until_, never_routed, "owed, but the route was not running");
+  complain(Promise::play, judged_until_, lost & late_, "owed, but handed to the converter too late");
+  complain(Promise::play, judged_until_, lost - late_ - captured, "owed, but never captured by the sender");
+  complain(Promise::play, judged_until_, (lost - late_) & captured, "owed, but not played");
+  books_.rejoin.hear_gap(receiver_, time_of(first(avoidable), judged_until_), count(avoidable));
+}
+
+void Ledger::tally_latency(const Delivery& delivery, const Spans& excused, Spans avoidable) {
+  for (const SingledOut& run : singled_out_) {
+    if (!intersects(run.packets, delivery.packets)) continue;
+    const Spans owed = Spans(run.packets & delivery.packets) - excused;
+    if (!owed.empty()) books_.ready.add(run.ready, count(owed));
+    avoidable -= owed;
+  }
+  std::erase_if(singled_out_, [&](const SingledOut& run) { return run.packets.upper() <= delivery.packets.upper(); });
+
+  // All that is known of a packet that never reached the converter is that the latency was not enough for it.
+  if (!avoidable.empty()) books_.ready.add(books_.hearing.show.latency + 1us, count(avoidable));
+}
+
+void Ledger::await_reports(TrueTime heard) {
+  life_heard_ = heard - 1s >= life_ends_;
+  if (!gaps_.awaits_reports()) return;
+  const Duration notice = kGapReport + order_lag(books_.hearing.report.manifest);
+  const Spans& frozen = books_.hearing.history.node(receiver_).frozen;
+  const TrueTime stamped = last_clear(frozen, std::min(heard - 1s, life_ends_), notice) - playout_;
+  const ShowTime reading = ShowTime{stamped.ns} + clock_offset(stamped).value_or(0ns);
+  complain(Promise::gaps, judged_until_, gaps_.give_up(cadence_.first_from(media::sample_at(reading))),
+           "missed, and never reported as a gap");
+}
+
+void Ledger::complain(Promise promise, TrueTime near, const Spans& packets, std::string_view what) {
+  if (packets.empty()) return;
+  complain(promise, time_of(first(packets), near), fmt::format("{} {}", counted(count(packets), "packet"), what));
+}
+
+void Ledger::complain(Promise promise, TrueTime at, std::string what) {
+  const Hearing& hearing = books_.hearing;
+  const std::string& stream = hearing.show.streams[stream_].name;
+  books_.hearing.report[promise].add(
+      {at, fmt::format("{} output {} ({})", hearing.name(receiver_), output_ + 1, stream), std::move(what)});
+}
+
+// ---- Units
+
+const Ledger::Spell* Ledger::spell_of(Span units) const {
+  const auto spell = std::ranges::find_if(spells_, [&](const Spell& each) { return contains(each.units, units); });
+  return spell == spells_.end() ? nullptr : &*spell;
+}
+
+std::int64_t Ledger::unit_from(media::SampleTime stamp) const {
+  return cadence_.is_video() ? cadence_.first_from(stamp) : stamp.n;
+}
+
+Span Ledger::packets_of(Span units) const {
+  return {units.lower() / units_per_packet_, (units.upper() + units_per_packet_ - 1) / units_per_packet_};
+}
+
+Spans Ledger::packets_of(const Spans& units) const {
+  return mapped(units, [this](Span span) { return packets_of(span); });
+}
+
+std::optional<Duration> Ledger::clock_offset(TrueTime at) const {
+  return books_.hearing.clocks[receiver_].offset_near(at, life_);
+}
+
+TrueTime Ledger::time_of(media::PacketNumber packet, TrueTime near) const {
+  const auto offset = clock_offset(near);
+  return offset ? TrueTime{(media::time_of(cadence_.stamp(packet)) - *offset).ns} : near;
+}
+
+}  // namespace corvane::audit

@@ -1,0 +1,97 @@
+// The account of one stream on one output for one life of its receiver: what was due, played, missed and reported.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "audit/excuses.hpp"
+#include "audit/gaps.hpp"
+#include "audit/rejoin.hpp"
+#include "evidence/histogram.hpp"
+
+namespace corvane::audit {
+
+class Ledger {
+ public:
+  /// What all ledgers share.
+  struct Books {
+    Hearing& hearing;
+    RejoinJudge& rejoin;
+    Excuses excuses;
+    evidence::Histogram ready;  ///< of owed audio packets
+  };
+
+  Ledger(Books& books, NodeId receiver, std::size_t life, media::OutputId output, StreamId stream);
+
+  /// The route is owed for the whole life, whether or not the receiver starts it.
+  void expect(const media::Route& route) { wanted_ = route; }
+
+  void start(TrueTime at, const evidence::RouteStarted& started);
+  void stop(media::SampleTime from);
+
+  /// Returns by how many samples the block was misplaced, unless it never fired.
+  std::optional<std::int64_t> play(TrueTime at, const evidence::Played& played);
+  void show(TrueTime at, const evidence::Shown& shown);
+  void report(TrueTime at, const media::Gap& gap);
+  void count_deliveries(const media::RouteStats& stats);
+
+  /// Judges the packets stamped up to `until`. The evidence must have been heard up to `heard`.
+  void judge(TrueTime until, TrueTime heard);
+
+  bool is_wanted() const { return wanted_.has_value(); }
+  bool is_closed() const { return judged_until_ >= last_stamp_ && (!gaps_.awaits_reports() || life_heard_); }
+  std::optional<TrueTime> first_played() const { return first_played_; }
+
+ private:
+  /// Ledgers count in units: samples of audio, since a route may change in mid-packet, and packets of video.
+  struct Spell {
+    evidence::RouteStarted route;
+    Span units;
+  };
+  struct SingledOut {
+    Span packets;
+    Duration ready{};
+  };
+
+  std::optional<std::int64_t> enter(TrueTime at, Span units, evidence::Outcome outcome, std::int64_t offset);
+  const Spell* spell_of(Span units) const;
+  void judge(const Delivery& delivery);
+  void judge_missing(const Delivery& delivery, const Spans& gaps, const Spans& unstarted);
+  void tally_latency(const Delivery& delivery, const Spans& excused, Spans avoidable);
+  void await_reports(TrueTime heard);
+  void complain(Promise promise, TrueTime near, const Spans& packets, std::string_view what);
+  void complain(Promise promise, TrueTime at, std::string what);
+
+  std::int64_t unit_from(media::SampleTime stamp) const;
+  Span packets_of(Span units) const;
+  Spans packets_of(const Spans& units) const;
+  std::optional<Duration> clock_offset(TrueTime at) const;
+  TrueTime time_of(media::PacketNumber packet, TrueTime near) const;
+
+  Books& books_;
+  NodeId receiver_;
+  std::size_t life_;
+  media::OutputId output_;
+  StreamId stream_;
+  media::Cadence cadence_;
+  std::int64_t units_per_packet_;
+  Duration playout_;     ///< from a stamp to its deadline
+  TrueTime life_ends_;   ///< at the kill, or with the run
+  TrueTime last_stamp_;  ///< whose deadline falls within the life
+
+  std::optional<media::Route> wanted_;
+  std::vector<Spell> spells_;
+  Spans played_;  ///< in units, and not judged yet
+  Spans late_;    ///< in packets, as is the next
+  Spans muted_;
+  std::deque<SingledOut> singled_out_;
+  GapAccount gaps_;
+  TrueTime judged_until_;
+  std::optional<media::PacketNumber> next_;  ///< to be judged, once the receiver has a clock
+  bool life_heard_ = false;
+  std::optional<TrueTime> first_played_;
+  std::uint64_t deliveries_ = 0;
+};
+
+}  // namespace corvane::audit

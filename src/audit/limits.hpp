@@ -1,0 +1,58 @@
+// Every limit that a promise sets and every allowance that the checker makes. docs/promises.md gives the reasons.
+#pragma once
+
+#include "base/time.hpp"
+#include "evidence/manifest.hpp"
+#include "media/route.hpp"
+
+namespace corvane::audit {
+
+// ---- The promises' own
+
+inline constexpr Duration kMostSpread = 1us;
+inline constexpr Duration kMostMisalignment = 20'800ns;
+inline constexpr Duration kMostStep = 1us;
+inline constexpr Duration kStepWindow = 1ms;
+inline constexpr Duration kElectionLimit = 2s;
+inline constexpr Duration kAdmissionLimit = 2s;  ///< to say that the source is gone
+inline constexpr Duration kLockLimit = 10s;
+inline constexpr Duration kSettling = 10s;
+
+// ---- Allowances
+
+/// 500 ppm, less the most by which two oscillators differ.
+inline constexpr double kSlewRate = 460e-6;
+
+/// From first having show time to sending and playing.
+inline constexpr Duration kStartUp = 500ms;
+
+/// For a path to learn its streams again, once the joins can get through; and when they must get through losses.
+inline constexpr Duration kRelearning = 500ms;
+inline constexpr Duration kLossyRelearning = 3s;
+
+/// A port that has been without carrier for this long may have forgotten its streams.
+inline constexpr Duration kForgetting = 30s;
+
+/// After a thaw, for the frames that piled up to drain.
+inline constexpr Duration kBacklog = 50ms;
+
+/// A gap must have been reported once its receiver has run for this long after the deadline.
+inline constexpr Duration kGapReport = media::kGapNotice + 10ms;
+
+/// Timing must lock through this share of loss, and joins must get through this share.
+inline constexpr double kLightLoss = 0.1;
+inline constexpr double kHeavyLoss = 0.5;
+
+/// A link whose uncalibrated asymmetry is more than this is not a sound path.
+inline constexpr Duration kSoundAsymmetry = 200ns;
+
+/// A link that flaps is taken to work between its cuts only when that lasts this long.
+inline constexpr Duration kShortestUptime = 1s;
+
+/// A running clock writes at least once a second. This much silence is missing evidence.
+inline constexpr Duration kLongestSilence = 3s;
+
+/// From the conductor's record of an order to its effect. Real processes take a moment; simulated ones take none.
+inline Duration order_lag(const evidence::Manifest& manifest) { return manifest.world == "sim" ? 0ms : 50ms; }
+
+}  // namespace corvane::audit

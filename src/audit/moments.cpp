@@ -1,0 +1,121 @@
+#include "audit/moments.hpp"
+
+#include <algorithm>
+
+#include "audit/limits.hpp"
+#include "show/addresses.hpp"
+
+namespace corvane::audit {
+namespace {
+
+TrueTime thaw_after(const Spans& frozen, TrueTime at) {
+  const auto freeze = frozen.lower_bound({at.ns, at.ns + 1});
+  return freeze == frozen.end() ? TrueTime::never() : end_of(*freeze);
+}
+
+}  // namespace
+
+bool Moment::leads(NodeId node) const {
+  return claims[node].speaks && claims[node].has_time && claims[node].grandmaster == show::identity_of(node);
+}
+
+TrueTime Moment::settled_at(NodeId node) const { return std::max(calm_since, slewed_by[node]) + kSettling; }
+
+Moments::Moments(Hearing& hearing)
+    : hearing_(hearing),
+      reach_(hearing.show, hearing.history),
+      claims_(hearing.node_count()),
+      slewed_by_(hearing.node_count()) {
+  for (NodeId node = 0; node < hearing.node_count(); ++node) {
+    next_thaw_.push_back(thaw_after(hearing.history.node(node).frozen, {}));
+  }
+}
+
+void Moments::hear(const Testimony& testimony) {
+  const auto say = [&](std::optional<timing::ClockStatus> status) {
+    sayings_.push_back({testimony.at, testimony.node, status});
+    sorted_ = false;
+  };
+  if (testimony.at >= next_thaw_[testimony.node]) {
+    next_thaw_[testimony.node] = thaw_after(hearing_.history.node(testimony.node).frozen, testimony.at);
+    say(std::nullopt);
+  }
+  if (testimony.as<evidence::Boot>()) say(timing::ClockStatus{});
+  if (const auto* status = testimony.as<timing::ClockStatus>()) say(*status);
+}
+
+std::optional<Moment> Moments::next(TrueTime limit) {
+  if (now_ >= limit) return std::nullopt;
+  if (!std::exchange(sorted_, true)) std::ranges::stable_sort(sayings_, {}, &Saying::at);
+
+  const bool reach_changed = reach_.next_change() <= now_;
+  if (reach_changed) change_reach();
+  TrueTime until = std::min(limit, reach_.next_change());
+  for (; !sayings_.empty() && sayings_.front().at < until; sayings_.pop_front()) {
+    const Saying& saying = sayings_.front();
+    const Claim claim = claim_after(saying);
+    if (saying.at > now_ && claim != claims_[saying.node]) {
+      until = saying.at;
+      break;
+    }
+    claims_[saying.node] = claim;
+    compare_bound(saying);
+  }
+  return Moment{std::exchange(now_, until), until, reach_, claims_, reach_changed, calm_since_, slewed_by_};
+}
+
+void Moments::change_reach() {
+  reach_.advance();
+  calm_since_ = now_;
+  for (NodeId node = 0; node < claims_.size(); ++node) {
+    if (!reach_.has_power(node)) claims_[node] = {};
+    if (!reach_.is_awake(node)) claims_[node].speaks = false;
+  }
+  allow_for_slewing();
+}
+
+// The error is the widest between any two clocks of a part, since a device can lock no sooner than its source.
+void Moments::allow_for_slewing() {
+  std::vector<std::optional<std::pair<Duration, Duration>>> extremes(claims_.size());
+  for (NodeId node = 0; node < claims_.size(); ++node) {
+    const auto life = hearing_.history.node(node).life_at(now_);
+    const auto offset = claims_[node].has_time ? hearing_.clocks[node].offset_near(now_, *life) : std::nullopt;
+    if (!offset) continue;
+    auto& part = extremes[reach_.possible()[node]];
+    part =
+        part ? std::pair(std::min(part->first, *offset), std::max(part->second, *offset)) : std::pair(*offset, *offset);
+  }
+  for (NodeId node = 0; node < claims_.size(); ++node) {
+    const auto& part = extremes[reach_.possible()[node]];
+    if (!part || part->second - part->first <= kMostSpread) continue;
+    const double slewing = std::min(seconds(part->second - part->first) / kSlewRate, seconds(24h * 365));
+    slewed_by_[node] = now_ + from_seconds(slewing);
+  }
+}
+
+Claim Moments::claim_after(const Saying& saying) const {
+  if (!reach_.has_power(saying.node)) return {};
+  Claim claim = claims_[saying.node];
+  claim.speaks = reach_.is_awake(saying.node);
+  if (saying.status) {
+    claim.state = saying.status->state;
+    claim.has_time =
+        saying.status->reason != timing::Reason::no_show_time || claim.state != timing::LockState::unlocked;
+    claim.grandmaster = saying.status->grandmaster;
+  }
+  return claim;
+}
+
+// Show time is the clock of the grandmaster that a device names, for as long as that one leads.
+void Moments::compare_bound(const Saying& saying) {
+  if (!saying.status || saying.status->state == timing::LockState::unlocked || !hearing_.is_device(saying.node)) return;
+  const timing::ClockIdentity leader = saying.status->grandmaster - show::identity_of(0);
+  if (leader >= claims_.size() || claims_[leader].grandmaster != saying.status->grandmaster) return;
+  const auto own = hearing_.clocks[saying.node].offset_at(saying.at);
+  const auto leaders = hearing_.clocks[leader].offset_at(saying.at);
+  if (!own || !leaders) return;
+  ++hearing_.report.clocks.bounds_claimed;
+  hearing_.report.clocks.bounds_exceeded += abs(*own - *leaders) > saying.status->bound;
+}
+
+}  // namespace corvane::audit

@@ -1,0 +1,73 @@
+// Cuts the run into moments, within each of which no fault begins or ends and no clock changes what it says.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "audit/hearing.hpp"
+#include "audit/reach.hpp"
+
+namespace corvane::audit {
+
+/// What a node says of its clock. One that is off says nothing, nor does one from its freeze until its next record.
+struct Claim {
+  bool speaks = false;
+  bool has_time = false;
+  timing::LockState state = timing::LockState::unlocked;
+  timing::ClockIdentity grandmaster = 0;
+
+  bool locked() const { return speaks && state == timing::LockState::locked; }
+  bool operator==(const Claim&) const = default;
+};
+
+struct Moment {
+  TrueTime from;
+  TrueTime until;
+  const Reach& reach;
+  const std::vector<Claim>& claims;
+  bool reach_changed = false;  ///< at `from`
+  TrueTime calm_since;         ///< the last change of reach
+
+  /// By node: when the clocks that it may be joined to can have slewed away the error that the faults left.
+  const std::vector<TrueTime>& slewed_by;
+
+  bool leads(NodeId node) const;
+
+  /// When everything around `node` has had its time to settle.
+  TrueTime settled_at(NodeId node) const;
+};
+
+class Moments {
+ public:
+  explicit Moments(Hearing& hearing);
+
+  void hear(const Testimony& testimony);
+
+  /// The next moment, cut short at `limit`. Everything from before `limit` must have been heard.
+  std::optional<Moment> next(TrueTime limit);
+
+ private:
+  struct Saying {
+    TrueTime at;
+    NodeId node = 0;
+    std::optional<timing::ClockStatus> status;  ///< else it is only the first sign of life after a thaw
+  };
+
+  void change_reach();
+  void allow_for_slewing();
+  Claim claim_after(const Saying& saying) const;
+  void compare_bound(const Saying& saying);
+
+  Hearing& hearing_;
+  Reach reach_;
+  std::vector<Claim> claims_;
+  std::vector<TrueTime> slewed_by_;
+  std::vector<TrueTime> next_thaw_;
+  std::deque<Saying> sayings_;
+  bool sorted_ = true;
+  TrueTime now_;
+  TrueTime calm_since_;
+};
+
+}  // namespace corvane::audit

@@ -1,0 +1,17 @@
+// When injected faults kept a path from carrying a stream, other than by harming packets one by one.
+#pragma once
+
+#include <vector>
+
+#include "audit/hearing.hpp"
+#include "show/tree.hpp"
+
+namespace corvane::audit {
+
+/// In true time. `path` runs from the sender to the receiver, and both count as part of it.
+Spans outages_of(const Hearing& hearing, const std::vector<show::Hop>& path, wire::Traffic traffic);
+
+/// When `node` was off or frozen, or working off the backlog of a freeze.
+Spans outages_of(const Hearing& hearing, NodeId node);
+
+}  // namespace corvane::audit

@@ -1,0 +1,48 @@
+#include "audit/panel.hpp"
+
+#include "evidence/condenser.hpp"
+
+namespace corvane::audit {
+
+// A packet is handed over within the latency, and its run is written within kLongestRun of that.
+Duration Panel::lead() const { return hearing_.show.latency + evidence::kLongestRun + 2s; }
+
+void Panel::hear(NodeId node, const evidence::Record& record) {
+  const std::optional<std::size_t> life = continuity_.hear(node, record);
+  if (!life) return;
+  const Testimony testimony{node, *life, record.at, record.fact};
+  if (const auto* clock = testimony.as<evidence::ClockReading>()) {
+    hearing_.clocks[node].add({record.at, Duration{clock->reading.ns - record.at.ns}, *life});
+  }
+  moments_.hear(testimony);
+  slew_.hear(testimony);
+  play_.hear(testimony);
+}
+
+void Panel::judge(TrueTime until) {
+  while (const std::optional<Moment> moment = moments_.next(std::min(until, hearing_.history.end()))) {
+    time_.judge(*moment);
+    align_.judge(*moment);
+    election_.judge(*moment);
+    status_.judge(*moment);
+    rejoin_.judge(*moment);
+  }
+  play_.judge(until, until + lead());
+  for (ClockTrack& clock : hearing_.clocks) clock.forget_before(until - 2s);
+  for (Spans& times : hearing_.without_time) forget_before(times, (until - 2s).ns);
+}
+
+void Panel::finish() {
+  continuity_.finish();
+  play_.finish();
+
+  std::optional<TrueTime> up = play_.all_playing();
+  for (NodeId node = 0; node < hearing_.node_count() && up; ++node) {
+    if (!hearing_.is_device(node)) continue;
+    const std::optional<TrueTime> locked = status_.first_lock(node);
+    up = locked ? std::max(up, locked) : std::nullopt;
+  }
+  if (up) hearing_.report.cold_start = *up - TrueTime{};
+}
+
+}  // namespace corvane::audit

@@ -1,0 +1,41 @@
+// Judges `play` and `gaps`, by keeping a ledger for each route of each life of each receiver.
+#pragma once
+
+#include <map>
+#include <tuple>
+#include <vector>
+
+#include "audit/align.hpp"
+#include "audit/ledger.hpp"
+
+namespace corvane::audit {
+
+class PlayJudge {
+ public:
+  PlayJudge(Hearing& hearing, AlignJudge& align, RejoinJudge& rejoin);
+
+  void hear(const Testimony& testimony);
+
+  /// Judges the packets stamped up to `until`. The evidence must have been heard up to `heard`.
+  void judge(TrueTime until, TrueTime heard);
+  void finish();
+
+  /// When the last of the show's routes first played, if all did.
+  std::optional<TrueTime> all_playing() const;
+
+ private:
+  using Key = std::tuple<NodeId, std::size_t, media::OutputId, StreamId>;  ///< the second is the life
+
+  Ledger* ledger_of(const Testimony& testimony, media::OutputId output, StreamId stream);
+  void stop(const Testimony& testimony, media::OutputId output, media::SampleTime from);
+  void note_start(const Key& key, const Ledger& ledger);
+
+  Hearing& hearing_;
+  AlignJudge& align_;
+  Ledger::Books books_;
+  std::multimap<NodeId, const media::Route*> routes_;  ///< the show's, by receiver
+  std::map<Key, Ledger> ledgers_;
+  std::map<std::pair<NodeId, media::OutputId>, TrueTime> first_played_;
+};
+
+}  // namespace corvane::audit

@@ -1,0 +1,125 @@
+#include "audit/reach.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "audit/limits.hpp"
+
+namespace corvane::audit {
+namespace {
+
+using show::Direction;
+
+std::size_t index_of(Direction direction) { return static_cast<std::size_t>(direction); }
+
+/// Copies cost a clock nothing, so it must ride them out.
+bool is_harmless(const show::Impairment& impairment) {
+  return std::holds_alternative<show::Duplicate>(impairment) || std::holds_alternative<show::Replay>(impairment);
+}
+
+bool is_light_loss(const LinkEpisode& episode) {
+  const auto* random = std::get_if<show::RandomLoss>(&episode.fault.impairment);
+  return episode.loss() > 0 && episode.loss() * (random != nullptr ? random->burst : 1) <= kLightLoss;
+}
+
+}  // namespace
+
+Reach::Reach(const show::Show& show, const History& history)
+    : show_(show), nodes_(show.nodes.size()), ways_(show.links.size()) {
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    if (show.nodes[node].role == show::Role::controller) continue;
+    for (const Span life : history.node(node).lives) plan(nodes_[node].power, life, node);
+    for (const Span freeze : history.node(node).frozen) plan(nodes_[node].frozen, freeze, node);
+  }
+  for (LinkId link = 0; link < ways_.size(); ++link) {
+    ways_[link][0].unsound = abs(show.links[link].asymmetry - show.links[link].calibration) > kSoundAsymmetry;
+    for (const LinkEpisode& episode : history.link(link)) {
+      for (const Direction direction : {Direction::down, Direction::up}) plan(link, direction, episode);
+    }
+  }
+  changes_.push_back({{}, nullptr, 0, 0});
+  std::ranges::stable_sort(changes_, {}, &Change::at);
+}
+
+void Reach::plan(LinkId link, Direction direction, const LinkEpisode& episode) {
+  const NodeId node = show_.links[link].lower.node;
+  if (!episode.touches(direction, wire::Traffic::timing) || is_harmless(episode.fault.impairment)) return;
+  Way& way = ways_[link][index_of(direction)];
+  const auto* flap = std::get_if<show::Flap>(&episode.fault.impairment);
+  if (episode.loss() < 1 || (flap != nullptr && flap->up < kShortestUptime)) {
+    plan(is_light_loss(episode) ? way.lossy : way.unsound, episode.span, node);
+    return;
+  }
+  for (const Span cut : episode.bites()) {
+    plan(way.dead, cut, node);
+    if (episode.touches(direction, wire::Traffic::audio)) plan(way.dead_to_audio_too, cut, node);
+  }
+}
+
+void Reach::plan(int& counter, Span span, NodeId node) {
+  changes_.push_back({start_of(span), &counter, +1, node});
+  changes_.push_back({end_of(span), &counter, -1, node});
+}
+
+void Reach::advance() {
+  only_devices_ = true;
+  for (const TrueTime now = next_change(); next_ < changes_.size() && changes_[next_].at == now; ++next_) {
+    const Change& change = changes_[next_];
+    if (change.counter == nullptr) continue;  // the start of the run
+    *change.counter += change.step;
+    only_devices_ &= show_.nodes[change.node].role == show::Role::device;
+  }
+  possible_ = parts_joined_by([](const Way& down, const Way& up) { return down.dead == 0 || up.dead == 0; });
+  usable_ = parts_joined_by([](const Way& down, const Way& up) {
+    return down.dead + up.dead + down.unsound + up.unsound == 0 && down.lossy <= 1 && up.lossy <= 1;
+  });
+  sound_ = parts_joined_by([](const Way& down, const Way& up) {
+    return down.dead + up.dead + down.unsound + up.unsound + down.lossy + up.lossy == 0;
+  });
+  spread_from_grandmasters();
+}
+
+bool Reach::is_cut_off(NodeId node) const {
+  return std::ranges::all_of(show_.nodes[node].ports, [&](LinkId link) {
+    return ways_[link][index_of(Direction::down)].dead_to_audio_too > 0 || !is_awake(show_.links[link].upper.node);
+  });
+}
+
+Parts Reach::parts_joined_by(bool (*passes)(const Way&, const Way&)) const {
+  Parts parts(nodes_.size());
+  std::iota(parts.begin(), parts.end(), 0);
+  const auto root_of = [&](NodeId node) {
+    while (parts[node] != node) node = parts[node] = parts[parts[node]];
+    return node;
+  };
+  for (LinkId link = 0; link < ways_.size(); ++link) {
+    const NodeId upper = show_.links[link].upper.node;
+    const NodeId lower = show_.links[link].lower.node;
+    if (!is_awake(upper) || !is_awake(lower) || !passes(ways_[link][0], ways_[link][1])) continue;
+    const NodeId root = root_of(upper);
+    parts[root_of(lower)] = root;
+  }
+  for (NodeId node = 0; node < parts.size(); ++node) parts[node] = root_of(node);
+  return parts;
+}
+
+void Reach::spread_from_grandmasters() {
+  hears_.assign(nodes_.size(), false);
+  std::vector<NodeId> speakers;
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    if (show_.nodes[node].role == show::Role::grandmaster && is_awake(node)) speakers.push_back(node);
+  }
+  while (!speakers.empty()) {
+    const NodeId speaker = speakers.back();
+    speakers.pop_back();
+    for (const LinkId link : show_.nodes[speaker].ports) {
+      const Direction direction = show_.links[link].upper.node == speaker ? Direction::down : Direction::up;
+      const NodeId listener = show_.links[link].to(direction).node;
+      if (hears_[listener] || ways_[link][index_of(direction)].dead > 0) continue;
+      hears_[listener] = true;
+      if (is_awake(listener)) speakers.push_back(listener);
+    }
+  }
+}
+
+}  // namespace corvane::audit

@@ -1,0 +1,106 @@
+#include "audit/status.hpp"
+
+#include <set>
+
+#include "audit/limits.hpp"
+#include "audit/words.hpp"
+
+namespace corvane::audit {
+
+void StatusJudge::judge(const Moment& moment) {
+  const std::vector<bool> sound = parts_that_must_lock(moment, moment.reach.sound());
+  const std::vector<bool> usable = parts_that_must_lock(moment, moment.reach.usable());
+  if (moment.reach_changed &&
+      !std::ranges::all_of(leaders_, [&](NodeId node) { return usable[moment.reach.usable()[node]]; })) {
+    leaders_since_ = moment.from;
+  }
+  leaders_.clear();
+
+  std::set<timing::ClockIdentity> followed;
+  bool all_locked = true;
+  for (NodeId node = 0; node < devices_.size(); ++node) {
+    if (moment.leads(node) && usable[moment.reach.usable()[node]]) leaders_.push_back(node);
+    if (!hearing_.is_device(node)) continue;
+    Device& device = devices_[node];
+    const Claim& claim = moment.claims[node];
+    device.could_lock = sound[moment.reach.sound()[node]];
+    if (claim.locked() || !usable[moment.reach.usable()[node]]) device.locked_or_unable = moment.until;
+
+    // Once the plant is calm it must stay locked. Amid faults elsewhere, or light loss, it must lock now and then.
+    TrueTime due = std::max({device.locked_or_unable, leaders_since_, moment.slewed_by[node]}) + kLockLimit;
+    if (device.could_lock) due = std::min(due, moment.settled_at(node));
+
+    judge_admission(moment, node);
+    judge_lock(moment, node, due);
+    excuse_start(moment, node, due);
+    if (claim.locked()) followed.insert(claim.grandmaster);
+    all_locked &= claim.locked() || !moment.reach.is_awake(node);
+  }
+  hearing_.report.clocks.all_locked_at_end = all_locked && followed.size() == 1;
+}
+
+// By part. One whose leader lies beyond a faulty path cannot lock, although it holds a grandmaster of its own.
+std::vector<bool> StatusJudge::parts_that_must_lock(const Moment& moment, const Parts& parts) const {
+  const Parts& possible = moment.reach.possible();
+  std::vector<std::size_t> voters(parts.size());
+  std::vector<bool> led(parts.size());
+  std::vector<bool> possibly_led(parts.size());
+  std::vector<NodeId> grandmasters;
+  std::size_t all_voters = 0;
+  for (NodeId node = 0; node < parts.size(); ++node) {
+    all_voters += hearing_.is_device(node);
+    if (!moment.reach.is_awake(node)) continue;
+    voters[parts[node]] += hearing_.is_device(node);
+    if (!hearing_.is_grandmaster(node)) continue;
+    grandmasters.push_back(node);
+    if (moment.leads(node)) led[parts[node]] = possibly_led[possible[node]] = true;
+  }
+  std::vector<bool> must(parts.size());
+  for (const NodeId node : grandmasters) {
+    must[parts[node]] = 2 * voters[parts[node]] > all_voters && (led[parts[node]] || !possibly_led[possible[node]]);
+  }
+  return must;
+}
+
+void StatusJudge::judge_admission(const Moment& moment, NodeId node) {
+  Device& device = devices_[node];
+  if (moment.reach.may_hear_grandmaster(node)) device.had_source = moment.until;
+  const TrueTime due = device.had_source + kAdmissionLimit;
+  Finding& finding = hearing_.report[Promise::status];
+  finding.exercised |= moment.until > due && moment.claims[node].speaks;
+  if (device.boasting(moment.until > due && moment.claims[node].locked())) {
+    const TrueTime at = std::max(due, moment.from);
+    finding.add({at, hearing_.name(node),
+                 fmt::format("said locked {} after losing every source", in_words(at - device.had_source))});
+  }
+}
+
+void StatusJudge::judge_lock(const Moment& moment, NodeId node, TrueTime due) {
+  Device& device = devices_[node];
+  ClockFigures& figures = hearing_.report.clocks;
+  Finding& finding = hearing_.report[Promise::status];
+  const bool locked = moment.claims[node].locked();
+  if (moment.reach.is_awake(node)) figures.awake += moment.until - moment.from;
+  if (locked) {
+    figures.locked += moment.until - moment.from;
+    device.first_lock = device.first_lock.value_or(moment.from);
+    finding.exercised = true;
+  }
+  const TrueTime at = std::max(due, moment.from);
+  const bool idling = !locked && moment.until > due;
+  if (idling) figures.unexcused_unlocked += moment.until - at;
+  if (device.idling(idling)) {
+    finding.add({at, hearing_.name(node), "was not locked, after 10 s with a sound path to a grandmaster"});
+  }
+}
+
+void StatusJudge::excuse_start(const Moment& moment, NodeId node, TrueTime due) {
+  Device& device = devices_[node];
+  // A freeze stops the start-up's clock, as it stops the device.
+  const bool starting = moment.from < device.had_no_time + kStartUp;
+  const bool waiting = !moment.claims[node].has_time || (starting && !moment.reach.is_awake(node));
+  if (waiting && moment.from < due) device.had_no_time = std::min(moment.until, due);
+  hearing_.without_time[node] += between(moment.from, std::min(moment.until, device.had_no_time + kStartUp));
+}
+
+}  // namespace corvane::audit

@@ -1,0 +1,46 @@
+// Judges `status`: a device without a source says so within 2 s, and one with a sound path is locked within 10 s.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "audit/moments.hpp"
+
+namespace corvane::audit {
+
+/// It also decides how long a device that has no show time is excused from sending and playing.
+class StatusJudge {
+ public:
+  explicit StatusJudge(Hearing& hearing) : hearing_(hearing), devices_(hearing.node_count()) {}
+
+  void judge(const Moment& moment);
+
+  /// Whether, in the last moment, `node` had a sound path to a grandmaster that most voters reach.
+  bool could_lock(NodeId node) const { return devices_[node].could_lock; }
+
+  std::optional<TrueTime> first_lock(NodeId node) const { return devices_[node].first_lock; }
+
+ private:
+  /// Each time is the end of the last moment in which that was so.
+  struct Device {
+    TrueTime had_source;
+    TrueTime locked_or_unable;
+    TrueTime had_no_time;
+    std::optional<TrueTime> first_lock;
+    bool could_lock = false;
+    Onset boasting;
+    Onset idling;
+  };
+
+  std::vector<bool> parts_that_must_lock(const Moment& moment, const Parts& parts) const;
+  void judge_admission(const Moment& moment, NodeId node);
+  void judge_lock(const Moment& moment, NodeId node, TrueTime due);
+  void excuse_start(const Moment& moment, NodeId node, TrueTime due);
+
+  Hearing& hearing_;
+  std::vector<Device> devices_;
+  std::vector<NodeId> leaders_;
+  TrueTime leaders_since_;  ///< when a fault last took one away
+};
+
+}  // namespace corvane::audit

@@ -1,0 +1,126 @@
+#include "audit/summary.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "audit/words.hpp"
+
+namespace corvane::audit {
+namespace {
+
+std::string worst(std::string_view what, std::optional<Duration> figure) {
+  return figure ? fmt::format("{} {}", what, in_words(*figure)) : "";
+}
+
+std::string_view why_untested(Promise promise) {
+  switch (promise) {
+    case Promise::play:
+    case Promise::gaps:
+    case Promise::align:
+      return "too little was played";
+    case Promise::election:
+      return "no grandmaster failed";
+    case Promise::rejoin:
+      return "no device was cut off";
+    case Promise::ack:
+    case Promise::keep:
+      return "no route was changed";
+    default:
+      return "too few clocks locked";
+  }
+}
+
+}  // namespace
+
+std::string headline(const Report& report) {
+  const evidence::Manifest& run = report.manifest;
+  return fmt::format("{}{}{}: {:g} s in the {} with {} stamps, seed {}, {}, latency {}", run.show.name,
+                     run.scenario.empty() ? "" : " with ", run.scenario,
+                     run.measured ? std::round(seconds(run.measured->duration) * 10) / 10 : 0, run.world,
+                     run.timestamps, run.seed, counted(run.show.routes.size(), "route"), in_words(run.show.latency));
+}
+
+std::string_view meaning(Promise promise) {
+  constexpr std::array kMeanings{"every packet owed plays once, on time", "every gap is reported, and no other",
+                                 "locked clocks agree within 1 µs",       "outputs fire within one sample",
+                                 "one new grandmaster within 2 s",        "no clock jumps by over 1 µs",
+                                 "devices lock, or say that they cannot", "a cut-off device returns harmlessly",
+                                 "an acknowledged route is in force",     "acknowledged routes survive restarts"};
+  return kMeanings.at(static_cast<std::size_t>(promise));
+}
+
+std::string measure(const Report& report, Promise promise) {
+  if (report.evidence.violations > 0 && report[promise].violations == 0) return "cannot be shown without the evidence";
+  if (!report[promise].exercised) return std::string(why_untested(promise));
+  const MediaFigures& media = report.media;
+  const ClockFigures& clocks = report.clocks;
+  switch (promise) {
+    case Promise::play:
+      return fmt::format("{} played, {}", counted(media.packets_played, "packet"),
+                         counted(media.avoidable_gaps, "avoidable gap"));
+    case Promise::gaps:
+      return fmt::format("{} missed, {} reported", counted(media.gaps_true, "packet"),
+                         counted(media.gaps_reported, "packet"));
+    case Promise::time:
+      return worst("at worst", clocks.spread) + worst(", and when settled", clocks.spread_settled);
+    case Promise::align:
+      return worst("at worst", clocks.alignment);
+    case Promise::election:
+      return worst("at worst", clocks.election);
+    case Promise::slew:
+      return worst("at worst", clocks.largest_step) + " in a millisecond";
+    case Promise::status:
+      return fmt::format("locked {:.1f}% of the time, {:.1f} device-seconds unexcused", 100 * clocks.locked_share(),
+                         seconds(clocks.unexcused_unlocked));
+    default:
+      return "";
+  }
+}
+
+std::vector<std::string> details(const Finding& finding) {
+  std::vector<std::string> lines;
+  for (const Violation& violation : finding.first) {
+    lines.push_back(
+        fmt::format("at {:.3f} s, {}: {}", seconds(violation.at - TrueTime{}), violation.who, violation.what));
+  }
+  if (finding.violations > lines.size()) lines.push_back(fmt::format("and {} more", finding.violations - lines.size()));
+  return lines;
+}
+
+std::vector<std::pair<std::string, std::string>> other_figures(const Report& report) {
+  std::vector<std::pair<std::string, std::string>> figures;
+  if (const auto& needed = report.media.latency_needed) {
+    figures.emplace_back("Latency needed",
+                         fmt::format("{} typically, {} for 99.99%, {} at worst", in_words(needed->p50),
+                                     in_words(needed->p99_99), in_words(needed->max)));
+  }
+  figures.emplace_back("Cold start", report.cold_start
+                                         ? in_words(*report.cold_start) + " until all were locked and playing"
+                                         : "some device never locked, or some route never played");
+  if (report.power_on_to_playing) {
+    figures.emplace_back("Restart", in_words(*report.power_on_to_playing) + " from power to playing, at worst");
+  }
+  if (report.clocks.bounds_claimed > 0) {
+    figures.emplace_back("Error bounds",
+                         fmt::format("{} of {} fell short of the true error", report.clocks.bounds_exceeded,
+                                     counted(report.clocks.bounds_claimed, "claim")));
+  }
+  if (const auto& measured = report.manifest.measured; measured && measured->cores && measured->memory_mib) {
+    figures.emplace_back("Machine",
+                         fmt::format("{:.1f} cores and {:.0f} MiB for {}{}", *measured->cores, *measured->memory_mib,
+                                     in_words(measured->wall), worst("; it stalled for up to", measured->host_stall)));
+  }
+  return figures;
+}
+
+std::string conclusion(const Report& report) {
+  if (report.evidence.violations > 0) return "Evidence is missing, so no promise can be shown to have held.";
+  std::vector<std::string_view> broken;
+  for (const Promise promise : kPromises) {
+    if (report.verdict(promise) == Verdict::broken) broken.push_back(name(promise));
+  }
+  return broken.empty() ? "No promise broke." : fmt::format("Broken: {}.", fmt::join(broken, ", "));
+}
+
+}  // namespace corvane::audit

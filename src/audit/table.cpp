@@ -1,0 +1,27 @@
+// The verdict table, for a terminal.
+#include "audit/publish.hpp"
+#include "audit/summary.hpp"
+
+namespace corvane::audit {
+
+std::string as_table(const Report& report) {
+  std::string text = headline(report) + "\n\n";
+  const auto add_row = [&](std::string_view promise, Verdict verdict, std::string_view says, std::string_view figure,
+                           const Finding& finding) {
+    text += fmt::format("  {:<9} {:<9} {:<39} {}", promise, verdict == Verdict::broken ? "BROKEN" : name(verdict), says,
+                        figure);
+    text.erase(text.find_last_not_of(' ') + 1);
+    text += '\n';
+    for (const std::string& line : details(finding)) text += fmt::format("{:12}{}\n", "", line);
+  };
+  if (report.evidence.violations > 0)
+    add_row("evidence", Verdict::broken, "the record is complete", "", report.evidence);
+  for (const Promise promise : kPromises) {
+    add_row(name(promise), report.verdict(promise), meaning(promise), measure(report, promise), report[promise]);
+  }
+  text += '\n';
+  for (const auto& [what, figure] : other_figures(report)) text += fmt::format("  {:<19} {}\n", what, figure);
+  return text + '\n' + conclusion(report) + '\n';
+}
+
+}  // namespace corvane::audit

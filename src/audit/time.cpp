@@ -1,0 +1,44 @@
+#include "audit/time.hpp"
+
+#include "audit/limits.hpp"
+#include "audit/words.hpp"
+
+namespace corvane::audit {
+
+void TimeJudge::judge(const Moment& moment) {
+  // Media faults end no moment, but they are events all the same, so a moment may be settled only in part.
+  const std::set<TrueTime>& events = hearing_.history.events();
+  for (TrueTime from = moment.from; from < moment.until;) {
+    const auto next = events.upper_bound(from);
+    const TrueTime settles = (next == events.begin() ? TrueTime{} : *std::prev(next)) + kSettling;
+    const bool settled = from >= settles;
+    const TrueTime until =
+        std::min({moment.until, next == events.end() ? moment.until : *next, settled ? moment.until : settles});
+
+    const auto widest = measure(moment, from, until, settled);
+    if (apart_(widest && widest->distance > kMostSpread)) {
+      hearing_.report[Promise::time].add({widest->at, hearing_.name(widest->ahead),
+                                          fmt::format("was {} ahead of {}, and both said locked",
+                                                      in_words(widest->distance), hearing_.name(widest->behind))});
+    }
+    from = until;
+  }
+}
+
+std::optional<Spread::Widest> TimeJudge::measure(const Moment& moment, TrueTime from, TrueTime until, bool settled) {
+  spread_.clear();
+  for (NodeId node = 0; node < hearing_.node_count(); ++node) {
+    if (hearing_.is_device(node) && moment.claims[node].locked()) spread_.add(node, hearing_.clocks[node], from, until);
+  }
+  if (!spread_.has_several_nodes()) return std::nullopt;
+
+  ClockFigures& figures = hearing_.report.clocks;
+  const Duration known = (settled ? figures.spread_settled : figures.spread).value_or(0ns);
+  const auto widest = spread_.widest(std::min(known, kMostSpread));
+  hearing_.report[Promise::time].exercised = true;
+  note_worst(figures.spread, widest ? widest->distance : 0ns);
+  if (settled) note_worst(figures.spread_settled, widest ? widest->distance : 0ns);
+  return widest;
+}
+
+}  // namespace corvane::audit

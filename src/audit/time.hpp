@@ -1,0 +1,23 @@
+// Judges `time`: any two devices that say locked are within 1 µs, also across a partition.
+#pragma once
+
+#include "audit/moments.hpp"
+#include "audit/spread.hpp"
+
+namespace corvane::audit {
+
+class TimeJudge {
+ public:
+  explicit TimeJudge(Hearing& hearing) : hearing_(hearing) {}
+
+  void judge(const Moment& moment);
+
+ private:
+  std::optional<Spread::Widest> measure(const Moment& moment, TrueTime from, TrueTime until, bool settled);
+
+  Hearing& hearing_;
+  Spread spread_;
+  Onset apart_;
+};
+
+}  // namespace corvane::audit
