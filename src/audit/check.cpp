@@ -46,6 +46,9 @@ History read_history(const Folders& runs, Report& report) {
   } else if (!ended || !measured) {
     report.evidence.add({last, "the run", "never ended in good order"});
   }
+  if (measured) {
+    for (const std::string& failure : measured->failures) report.evidence.add({last, "the run", failure});
+  }
 
   History history(report.manifest.show, measured ? TrueTime{} + measured->duration : last);
   for (const evidence::Record& record : records) {

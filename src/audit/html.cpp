@@ -42,7 +42,8 @@ std::string as_html(const Report& report) {
     page += row(name(promise), report.verdict(promise), meaning(promise), measure(report, promise), report[promise]);
   }
   page += "</table>\n<h2>Figures</h2>\n<table>\n";
-  for (const auto& [what, figure] : other_figures(report)) page += fmt::format("<tr><th>{}<td>{}\n", what, figure);
+  for (const auto& [what, figure] : other_figures(report))
+    page += fmt::format("<tr><th>{}<td>{}\n", what, escaped(figure));
   return page + "</table>\n";
 }
 

@@ -67,6 +67,8 @@ Json figures(const Report& report, const evidence::Measurements& measured) {
           {"latency_needed_ms", in_ms(media.latency_needed)},
           {"host_stall_ms", in_ms(measured.host_stall)},
           {"deliveries_per_s", static_cast<double>(media.deliveries) / seconds(measured.duration)},
+          {"datagrams_lost", measured.datagrams_lost ? Json(*measured.datagrams_lost) : Json()},
+          {"warnings", measured.warnings},
           {"cores", or_null(measured.cores)},
           {"memory_mib", or_null(measured.memory_mib)}};
 }

@@ -111,6 +111,9 @@ std::vector<std::pair<std::string, std::string>> other_figures(const Report& rep
                          fmt::format("{:.1f} cores and {:.0f} MiB for {}{}", *measured->cores, *measured->memory_mib,
                                      in_words(measured->wall), worst("; it stalled for up to", measured->host_stall)));
   }
+  if (const auto& measured = report.manifest.measured) {
+    for (const std::string& warning : measured->warnings) figures.emplace_back("Warning", warning);
+  }
   return figures;
 }
 

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "cli/check.hpp"
 #include "cli/command.hpp"
 #include "cli/fault.hpp"
 #include "cli/node.hpp"
@@ -14,6 +15,7 @@ namespace corvane::cli {
 namespace {
 
 const std::vector<Command> kCommands = {
+    {"check", "Judge a run's evidence against the promises", declare_check},
     {"plan", "Validate a show; print link loads, the latency budget and the machine needed", declare_plan},
     {"status", "Show the clocks and the routes of a running plant", declare_status},
     {"fault", "Break something in a running plant", declare_fault},
