@@ -1,16 +1,72 @@
 #include "nodes/timekeeper.hpp"
 
-namespace corvane::nodes {
+#include <algorithm>
 
-Timekeeper::Timekeeper(const timing::Settings&, const platform::Platform&, TimingPorts&) {}
-void Timekeeper::on_datagram(PortId, const wire::Datagram&, LocalTime) {}
-void Timekeeper::on_departure(PortId, platform::StampTag, LocalTime) {}
-void Timekeeper::on_carrier(PortId, bool) {}
-LocalTime Timekeeper::run() { return LocalTime::never(); }
+#include "timing/limits.hpp"
+
+namespace corvane::nodes {
+namespace {
+
+constexpr Duration kLongestSilence = 800ms;
+
+/// A little wider than the bound is, within its state, so that the report stays true while the bound jitters.
+Duration with_headroom(const timing::ClockStatus& status) {
+  if (status.bound == Duration::max()) return status.bound;
+  const Duration wider = status.bound + status.bound / 4;
+  if (status.state == timing::LockState::unlocked) return wider;
+  const bool locked = status.state == timing::LockState::locked;
+  return std::min(wider, timing::from_nanoseconds(locked ? timing::kLockedNs : timing::kHoldoverNs));
+}
+
+}  // namespace
+
+Timekeeper::Timekeeper(const timing::Settings& settings, const platform::Platform& platform, TimingPorts& ports)
+    : clock_(platform.clock),
+      reporter_(platform.reporter),
+      ports_(ports),
+      protocol_(settings, clock_.now(), clock_.calendar(), platform.entropy, *this) {}
+
+void Timekeeper::on_datagram(PortId port, const wire::Datagram& datagram, LocalTime arrived) {
+  if (!protocol_.on_message(port, datagram, arrived)) reporter_.discarded(port, platform::Discard::malformed);
+}
+
+void Timekeeper::on_departure(PortId port, platform::StampTag tag, LocalTime departed) {
+  protocol_.on_departure(port, tag, departed);
+}
+
+void Timekeeper::on_carrier(PortId port, bool up) { protocol_.on_carrier(port, up); }
+
+LocalTime Timekeeper::run() {
+  const LocalTime now = clock_.now();
+  const timing::PtpClock::Turn turn = protocol_.run(now);
+  if (turn.steered) clock_.steer(*protocol_.timeline());
+  if (turn.judged) report(now);
+  return turn.next;
+}
+
+void Timekeeper::report(LocalTime now) {
+  timing::ClockStatus present = status();
+  const bool covered = present.bound <= reported_.bound && present.bound >= reported_.bound / 2;
+  present.bound = reported_.bound;
+  if (reported_at_ && now - *reported_at_ < kLongestSilence && covered && present == reported_) return;
+  reported_ = present;
+  reported_.bound = with_headroom(status());
+  reported_at_ = now;
+  reporter_.clock_status(reported_);
+}
+
+void Timekeeper::transmit(PortId port, const wire::Datagram& datagram, timing::Ticket ticket) {
+  ports_.send_timing(port, datagram, ticket);
+}
 
 HostTimekeeper::HostTimekeeper(const timing::Settings& settings, const platform::Platform& platform,
                                platform::Network& network)
-    : Timekeeper(settings, platform, *this), network_(network) {}
+    : Timekeeper(settings, platform, *this), network_(network) {
+  for (const std::uint16_t udp_port : {wire::ptp::kEventPort, wire::ptp::kGeneralPort}) {
+    network_.listen(udp_port);
+    for (const Leg leg : kLegs) network_.join(leg, {wire::ptp::kGroup, udp_port}, {});
+  }
+}
 
 void HostTimekeeper::send_timing(PortId port, const wire::Datagram& datagram, platform::StampTag tag) {
   network_.send(leg_of(port), datagram, tag);

@@ -5,7 +5,7 @@
 
 #include "platform/network.hpp"
 #include "platform/platform.hpp"
-#include "timing/settings.hpp"
+#include "timing/ptp_clock.hpp"
 #include "wire/datagram.hpp"
 
 namespace corvane::nodes {
@@ -18,13 +18,13 @@ class TimingPorts {
 };
 
 /// Takes its turns as a node does: any number of on_*() calls, then run(). A run() with nothing due is cheap.
-class Timekeeper {
+class Timekeeper : private timing::Transmitter {
  public:
   Timekeeper(const timing::Settings& settings, const platform::Platform& platform, TimingPorts& ports);
 
   /// True of PTP, which a boundary clock takes in and never forwards.
   static constexpr bool wants(const wire::Datagram& datagram) {
-    return datagram.destination.port == 319 || datagram.destination.port == 320;
+    return datagram.destination.port == wire::ptp::kEventPort || datagram.destination.port == wire::ptp::kGeneralPort;
   }
 
   void on_datagram(PortId port, const wire::Datagram& datagram, LocalTime arrived);
@@ -32,15 +32,26 @@ class Timekeeper {
   void on_carrier(PortId port, bool up);
   LocalTime run();
 
+  /// An operator's orders to a grandmaster: to take the lead, and to found show time without waiting for the voters.
+  void order_takeover() { protocol_.order_takeover(clock_.now()); }
+  void order_founding() { protocol_.order_founding(clock_.now()); }
+
   /// What the clock runs along, as of the last run(). Empty until the node has show time: it may not send or play.
-  const std::optional<Timeline>& timeline() const { return timeline_; }
+  const std::optional<Timeline>& timeline() const { return protocol_.timeline(); }
 
   /// As of the last run(), so call that before marking any output in the same turn.
-  const timing::ClockStatus& status() const { return status_; }
+  const timing::ClockStatus& status() const { return protocol_.status(); }
 
  private:
-  std::optional<Timeline> timeline_;
-  timing::ClockStatus status_;
+  void transmit(PortId port, const wire::Datagram& datagram, timing::Ticket ticket) override;
+  void report(LocalTime now);
+
+  platform::Clock& clock_;
+  platform::Reporter& reporter_;
+  TimingPorts& ports_;
+  timing::PtpClock protocol_;
+  timing::ClockStatus reported_;
+  std::optional<LocalTime> reported_at_;
 };
 
 /// A Timekeeper on a host's two legs. It joins PTP's group itself. Give it port_of(leg).

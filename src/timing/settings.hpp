@@ -11,9 +11,27 @@
 namespace corvane::timing {
 
 enum class ClockRole : std::uint8_t {
-  follower,   ///< a device or a controller: it never leads
+  listener,   ///< a controller: it only ever follows
+  device,     ///< it passes time from one network to the other when nothing else can
   boundary,   ///< a switch: it follows on one port and serves the others
   candidate,  ///< a grandmaster, leading or standing by
+};
+
+enum class ElectionKind : std::uint8_t {
+  show,   ///< a working leader stays, most voters must back it, and other people's clocks are ignored
+  stock,  ///< IEEE 1588 alone: the best dataset leads, whoever made it
+};
+
+enum class ServoKind : std::uint8_t { kalman, pi };
+
+/// What is the same for every clock of a show.
+struct Profile {
+  ElectionKind election = ElectionKind::show;
+  ServoKind servo = ServoKind::kalman;
+  std::uint8_t domain = 0;
+  Duration uncalibrated = 10ns;  ///< the most fixed asymmetry that is left on any one link
+  double wander_ppb = 1;         ///< the random walk of an oscillator's rate that the servo expects, for each √s
+  double drift_ppb = 500;        ///< the fastest that heat can move two oscillators' rates apart, for each second
 };
 
 struct PortSettings {
@@ -21,9 +39,12 @@ struct PortSettings {
   Duration calibration{};
 };
 
+/// As many as one datagram can name, beside the longest path trace.
+inline constexpr std::uint16_t kMostVoters = 6400;
+
 struct Settings {
   ClockIdentity identity = 0;
-  ClockRole role = ClockRole::follower;
+  ClockRole role = ClockRole::device;
   std::uint8_t priority1 = 128;
   std::uint8_t priority2 = 128;
   std::vector<PortSettings> ports;  ///< by PortId
@@ -32,6 +53,7 @@ struct Settings {
   std::uint16_t voters = 0;            ///< how many the show has
 
   Duration stamp_noise = 20ns;  ///< a timestamp is wrong by up to this much, either way
+  Profile profile;
 };
 
 }  // namespace corvane::timing

@@ -19,7 +19,16 @@ enum class LockState : std::uint8_t {
 };
 
 /// Why a clock is in its state.
-enum class Reason : std::uint8_t { in_step, no_show_time, no_source, no_majority, bound_too_wide, slewing };
+enum class Reason : std::uint8_t {
+  in_step,
+  no_show_time,    ///< it has had none since power-up, so it sends and plays nothing
+  no_source,       ///< it hears no leader
+  no_majority,     ///< most voters do not reach its leader: this is an island
+  bound_too_wide,  ///< its path is too uncertain, or a new leader is waiting for old claims to run out
+  slewing,         ///< it knows show time, and its clock is on the way there
+  no_grandmaster,  ///< a switch or a device keeps the plant in step until one comes back
+  legs_disagree,   ///< two paths give different times, and nothing says which is right
+};
 
 struct ClockStatus {
   LockState state = LockState::unlocked;

@@ -7,7 +7,8 @@ namespace {
 
 timing::ClockRole clock_role(show::Role role) {
   if (role == show::Role::grandmaster) return timing::ClockRole::candidate;
-  return role == show::Role::network_switch ? timing::ClockRole::boundary : timing::ClockRole::follower;
+  if (role == show::Role::network_switch) return timing::ClockRole::boundary;
+  return role == show::Role::device ? timing::ClockRole::device : timing::ClockRole::listener;
 }
 
 }  // namespace

@@ -1,0 +1,80 @@
+// The state decision (IEEE 1588 9.3.3): whether this clock follows, waits or leads, and so what it claims.
+#pragma once
+
+#include <optional>
+
+#include "base/random.hpp"
+#include "timing/mandate.hpp"
+#include "timing/selection.hpp"
+
+namespace corvane::timing {
+
+class Election {
+ public:
+  /// `calendar` is the time of day at `boot`, and serves only to found show time.
+  Election(const Settings& settings, LocalTime boot, ShowTime calendar, Random random);
+
+  /// Given the best that any neighbour offers.
+  void decide(const std::optional<Source>& best, LocalTime now);
+
+  /// While leading: sends a pulse, and takes the answers to the one sent at `sent`.
+  void pulse(LocalTime now);
+  void confirm(LocalTime sent, LocalTime now);
+  void set_support(std::uint16_t voters) { claim_.reign.support = voters; }
+
+  /// This clock did not run for a while, so whatever it led has been given up for dead.
+  void wake(LocalTime now);
+
+  /// An operator's orders. Each waits a little for its moment, and then lapses.
+  void order_takeover(LocalTime now) { takeover_until_ = now + kHoldoverWarrant; }
+  void order_founding(LocalTime now) { founding_until_ = now + kHoldoverWarrant; }
+
+  const Claim& claim() const { return claim_; }
+  const PathTrace& path() const { return path_; }
+  bool leading() const { return leading_; }
+  const std::optional<Source>& source() const { return source_; }
+
+  /// Empty until this clock has known show time. Without a source, the last that it knew.
+  const std::optional<Estimate>& estimate() const { return estimate_; }
+
+  /// Whether that came from a grandmaster, and not from an acting leader.
+  bool had_grandmaster() const { return had_grandmaster_; }
+
+  /// For how long it has followed or led the present reign.
+  Duration tenure(LocalTime now) const { return now - since_; }
+
+  /// When decide() and pulse() are next needed, if nothing is heard.
+  LocalTime next_decision() const;
+  LocalTime extra_pulse() const { return mandate_ ? mandate_->clears_at() : LocalTime::never(); }
+
+ private:
+  bool accepts(const Reign& offered) const;
+  bool should_succeed(LocalTime now) const;
+  std::optional<Duration> patience() const;
+  void follow(const Source& source, LocalTime now);
+  void stand_by(LocalTime now);
+  void lead(LocalTime now);
+  void found(LocalTime now);
+  Dataset own_dataset() const;
+  std::uint16_t relay_cost() const;
+  bool is_stock() const { return settings_.profile.election == ElectionKind::stock; }
+
+  const Settings& settings_;
+  Timeline calendar_;
+  Random random_;
+
+  Claim claim_;
+  PathTrace path_;
+  std::optional<Source> source_;
+  std::optional<Estimate> estimate_;
+  bool had_grandmaster_ = false;
+  bool leading_ = false;
+  std::optional<Mandate> mandate_;  ///< while it leads with show time
+  ShowTime seniority_;              ///< of the time that this clock holds
+  LocalTime since_;
+  LocalTime leader_heard_at_;
+  LocalTime takeover_until_;
+  LocalTime founding_until_;
+};
+
+}  // namespace corvane::timing

@@ -1,0 +1,38 @@
+#include "timing/estimate.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace corvane::timing {
+namespace {
+
+constexpr double kDeviations = 5;
+
+/// The fastest drift that a show declares stands out of the stamps' noise after about this long.
+constexpr Duration kUnnoticed = 400ms;
+
+}  // namespace
+
+double drift(Duration age, double drift_ppb) {
+  return drift_ppb * square(seconds(std::max(age, Duration{}) + kUnnoticed)) / 2;
+}
+
+double Uncertainty::distance(Duration age) const {
+  return doubt + kDeviations * (std::sqrt(offset_variance) + std::sqrt(rate_variance) * std::abs(seconds(age)));
+}
+
+double Uncertainty::distance_at(LocalTime time, double drift_ppb) const {
+  return distance(time - as_of) + drift(time - as_of, drift_ppb);
+}
+
+double Estimate::rival_margin(LocalTime time) const {
+  // A successor drops what it inherited early only when that is within kAdoptedNs, and so may its own successor.
+  if (time - confirmed_at > kHoldoverWarrant) return kUnknownNs;
+  return time - confirmed_at > kLockWarrant ? 2 * kAdoptedNs : 0;
+}
+
+double Estimate::bound(LocalTime time, double drift_ppb) const {
+  return uncertainty.distance_at(time, drift_ppb) + uncertainty.inherited + uncertainty.dispute + rival_margin(time);
+}
+
+}  // namespace corvane::timing

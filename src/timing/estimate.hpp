@@ -1,0 +1,48 @@
+// Show time as one node knows it, with everything that is needed to say how wrong it may be.
+#pragma once
+
+#include "base/timeline.hpp"
+#include "timing/limits.hpp"
+
+namespace corvane::timing {
+
+/// Gathered link by link from the leader. In nanoseconds: noise adds as variances, and everything else in full.
+struct Uncertainty {
+  double inherited = 0;        ///< how far the leader itself may be from show time
+  double doubt = 0;            ///< the asymmetry that the links may hide
+  double dispute = 0;          ///< how far another path disagrees, here or upstream
+  double offset_variance = 0;  ///< ns²
+  double rate_variance = 0;    ///< ppb²
+  double reach = 0;            ///< the path's whole delay: no asymmetry could cause an error beyond this
+  LocalTime as_of;             ///< the oldest measurement on the path
+
+  /// From the leader's time, `age` after the measurements, if no oscillator is warming or cooling.
+  double distance(Duration age = {}) const;
+
+  /// From the leader's time, whatever heat has done since, at up to `drift_ppb` a second.
+  double distance_at(LocalTime time, double drift_ppb) const;
+};
+
+/// What heat can do in `age`, given that it may have begun a little before a servo could notice.
+double drift(Duration age, double drift_ppb);
+
+struct Estimate {
+  Timeline timeline;
+  Uncertainty uncertainty;
+  LocalTime heard_at;      ///< when the leader sent the latest pulse to come this way
+  LocalTime confirmed_at;  ///< when it sent the latest that most voters answered
+
+  /// How far another leader, elected since, may have moved show time away from ours.
+  double rival_margin(LocalTime time) const;
+
+  /// From show time.
+  double bound(LocalTime time, double drift_ppb) const;
+};
+
+/// A bound that says nothing.
+inline constexpr double kUnknownNs = 1e12;
+
+/// For the age of something that has never happened.
+inline constexpr Duration kLongAgo = 1h;
+
+}  // namespace corvane::timing

@@ -1,0 +1,118 @@
+#include "timing/extensions.hpp"
+
+#include <cmath>
+
+namespace corvane::timing {
+namespace {
+
+using wire::ptp::TlvType;
+
+/// A locally administered organizationId, "CV", and then our subtypes.
+enum class Tag : std::uint64_t { reading = 0x024356'000001, claim, echo, ballot };
+constexpr std::size_t kTagSize = 6;
+
+void reading_fields(auto& field, auto& reading) { field(reading.life, reading.oscillator, reading.shortest_round_trip); }
+
+void claim_fields(auto& field, auto& claim) {
+  auto& [id, office, backed, held, seniority, support, leader] = claim.reign;
+  field(id, office, backed, held, seniority, support);
+  field(leader.priority1, leader.clock_class, leader.accuracy, leader.variance, leader.priority2, leader.identity);
+  field(claim.pulse, claim.steps_removed, claim.cost);
+  auto& [timeline, error, heard_at, confirmed_at] = claim.estimate;
+  field(timeline.anchor, timeline.reading, timeline.rate, heard_at, confirmed_at);
+  field(error.inherited, error.doubt, error.dispute, error.offset_variance, error.rate_variance, error.reach);
+  field(error.as_of);
+}
+
+void echo_fields(auto& field, auto& echo) {
+  auto& exchange = echo.exchange;
+  field(echo.master, exchange.they_sent, exchange.we_received, exchange.we_sent, exchange.they_received);
+}
+
+/// Small enough that no sum or difference of a few can overflow.
+bool in_range(auto... times) {
+  constexpr std::int64_t kLimit = std::int64_t{1} << 61;
+  return ((times.ns > -kLimit / 16 && times.ns < kLimit) && ...);
+}
+
+bool are_sizes(auto... values) { return ((values >= 0 && values < square(kUnknownNs)) && ...); }
+
+bool is_sane(const Claim& claim) {
+  const auto& [timeline, error, heard_at, confirmed_at] = claim.estimate;
+  return claim.reign.office <= Office::grandmaster && std::abs(timeline.rate) < 0.01 &&
+         in_range(claim.pulse, timeline.anchor, heard_at, confirmed_at, error.as_of) &&
+         in_range(ShowTime{timeline.reading.ns / 2}, ShowTime{claim.reign.seniority.ns / 2}) &&
+         are_sizes(error.inherited, error.doubt, error.dispute, error.offset_variance, error.rate_variance, error.reach);
+}
+
+bool parse_ours(Tag tag, ByteReader& in, Extensions& into) {
+  switch (tag) {
+    case Tag::reading:
+      reading_fields(in, into.reading.emplace());
+      return in_range(into.reading->oscillator) && are_sizes(into.reading->shortest_round_trip);
+    case Tag::claim:
+      claim_fields(in, into.claim.emplace());
+      return is_sane(*into.claim);
+    case Tag::echo: {
+      echo_fields(in, into.echo.emplace());
+      const Exchange& exchange = into.echo->exchange;
+      return in_range(exchange.they_sent, exchange.we_received, exchange.we_sent, exchange.they_received);
+    }
+    case Tag::ballot: {
+      BallotView& ballot = into.ballot.emplace();
+      in(ballot.reign, ballot.pulse, ballot.first);
+      ballot.bits = in.rest();
+      return in_range(ballot.pulse);
+    }
+  }
+  return true;
+}
+
+void write_ours(ByteWriter& out, Tag tag, auto fill) {
+  wire::ptp::write_tlv(out, TlvType::organization_extension, [&] {
+    out.sized<kTagSize>(tag);
+    fill();
+  });
+}
+
+}  // namespace
+
+bool parse_extensions(Bytes tlvs, Extensions& into) {
+  while (const auto tlv = wire::ptp::next_tlv(tlvs)) {
+    if (tlv->type == TlvType::path_trace) into.path_trace = tlv->value;
+    if (tlv->type != TlvType::organization_extension) continue;
+    ByteReader in(tlv->value);
+    Tag tag{};
+    in.sized<kTagSize>(tag);
+    if (!parse_ours(tag, in, into) || !in.ok()) return false;
+  }
+  return true;
+}
+
+void write(ByteWriter& out, const Reading& reading) {
+  write_ours(out, Tag::reading, [&] { reading_fields(out, reading); });
+}
+
+void write(ByteWriter& out, const Claim& claim) {
+  write_ours(out, Tag::claim, [&] { claim_fields(out, claim); });
+}
+
+void write(ByteWriter& out, const Echo& echo) {
+  write_ours(out, Tag::echo, [&] { echo_fields(out, echo); });
+}
+
+void write(ByteWriter& out, const Ballot& ballot) {
+  if (ballot.voters.bits().empty()) return;
+  write_ours(out, Tag::ballot, [&] {
+    out(ballot.reign, ballot.pulse, static_cast<std::uint16_t>(ballot.voters.first()));
+    out.append(ballot.voters.bits());
+  });
+}
+
+void write(ByteWriter& out, const PathTrace& path) {
+  wire::ptp::write_tlv(out, TlvType::path_trace, [&] {
+    for (const ClockIdentity clock : path.clocks()) out(clock);
+  });
+}
+
+}  // namespace corvane::timing

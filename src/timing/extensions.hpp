@@ -1,0 +1,53 @@
+// What our clocks add to PTP's messages, in TLVs that other clocks skip (IEEE 1588 14.3).
+#pragma once
+
+#include <optional>
+
+#include "timing/claim.hpp"
+#include "timing/link.hpp"
+#include "timing/votes.hpp"
+
+namespace corvane::timing {
+
+/// Tells one power-up of a clock from another.
+using Life = std::uint64_t;
+
+/// The sender's oscillator: at the event that a Follow_Up or a Delay_Resp reports, else at the time of writing.
+struct Reading {
+  Life life = 0;
+  PeerTime oscillator;
+  double shortest_round_trip = 0;  ///< to the one addressed, in ns; zero when it is not known
+};
+
+/// A follower's last exchange, sent back so that its master has a model of the link too.
+struct Echo {
+  Life master = 0;
+  Exchange exchange;  ///< as the master sees it
+};
+
+struct BallotView {
+  ReignId reign = 0;
+  Pulse pulse;
+  std::uint16_t first = 0;
+  Bytes bits;
+};
+
+/// What one message carried. A stock clock's has none of it, but for a path trace.
+struct Extensions {
+  std::optional<Reading> reading;
+  std::optional<Claim> claim;
+  std::optional<Echo> echo;
+  std::optional<BallotView> ballot;
+  Bytes path_trace;
+};
+
+/// False when one of ours is cut short or holds numbers that no clock would send.
+bool parse_extensions(Bytes tlvs, Extensions& into);
+
+void write(ByteWriter& out, const Reading& reading);
+void write(ByteWriter& out, const Claim& claim);
+void write(ByteWriter& out, const Echo& echo);
+void write(ByteWriter& out, const Ballot& ballot);
+void write(ByteWriter& out, const PathTrace& path);
+
+}  // namespace corvane::timing

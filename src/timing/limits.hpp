@@ -1,0 +1,41 @@
+// The periods and thresholds that the protocol's promises rest on. docs/timing.md shows how they fit together.
+#pragma once
+
+#include "base/time.hpp"
+
+namespace corvane::timing {
+
+/// Between a leader's pulses. Each crosses the plant as one wave of Announce, Sync and Delay_Req.
+inline constexpr Duration kInterval = 125ms;
+inline constexpr int kLogInterval = -3;
+
+/// A leader whose last pulse is this old is dead, everywhere at once: three pulses have been missed.
+inline constexpr Duration kLeaderTimeout = 440ms;
+
+/// A link is gone when nothing has made the round trip for this long.
+inline constexpr Duration kLinkTimeout = 750ms;
+
+/// A vote binds its voter for this long after the pulse that it answers.
+inline constexpr Duration kLease = 500ms;
+
+/// For how long after a pulse that most voters answered a clock may say locked, and then holdover.
+inline constexpr Duration kLockWarrant = 750ms;
+inline constexpr Duration kHoldoverWarrant = 2500ms;
+
+/// The widest bounds that locked and holdover allow: half of 1 µs, and half a sample.
+inline constexpr double kLockedNs = 500;
+inline constexpr double kHoldoverNs = 10'400;
+
+/// A clock this near to its leader has adopted show time, and may continue it.
+inline constexpr double kAdoptedNs = 2'000;
+
+inline constexpr double kFastestSlew = 500e-6;
+
+/// No two oscillators are further apart than this.
+inline constexpr double kWidestRate = 200e-6;
+
+constexpr double nanoseconds(Duration span) { return static_cast<double>(span.count()); }
+constexpr Duration from_nanoseconds(double span) { return from_seconds(span / 1e9); }
+constexpr double square(double value) { return value * value; }
+
+}  // namespace corvane::timing

@@ -1,0 +1,88 @@
+// A model of a neighbour's free-running oscillator against ours, learned from delay exchanges (IEEE 1588 11.3).
+//
+// Neither oscillator is ever steered, so a link's model owes nothing to any other link or to who leads. All the links
+// of a chain settle at once, none amplifies another's noise, and a spare one is ready the moment that it is needed.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "timing/delay_filter.hpp"
+#include "timing/estimate.hpp"
+#include "timing/estimator.hpp"
+
+namespace corvane::timing {
+
+/// A neighbour's oscillator. For a stock clock, which does not show its oscillator, the time that it serves.
+using PeerTime = Instant<struct PeerBase>;
+
+/// One stamped message each way, in either order.
+struct Exchange {
+  PeerTime they_sent;
+  LocalTime we_received;
+  LocalTime we_sent;
+  PeerTime they_received;
+};
+
+class Link {
+ public:
+  Link(const Settings& settings, const PortSettings& port);
+
+  void add(const Exchange& exchange);
+
+  /// The neighbour's oscillator has a new origin. What is known of the cable stays.
+  void forget_oscillator() { started_ = false; }
+
+  /// Another neighbour altogether.
+  void forget_everything();
+
+  DelayFilter& delay() { return delay_; }
+  const DelayFilter& delay() const { return delay_; }
+
+  /// When something last made the round trip. Empty when nothing has, and then there is no model.
+  std::optional<LocalTime> last_exchange() const { return started_ ? std::optional(last_.at) : std::nullopt; }
+
+  /// Turns an estimate that is in terms of the neighbour's oscillator into one in terms of ours.
+  Estimate translate(const Estimate& theirs) const;
+
+ private:
+  struct Sample {
+    LocalTime at;
+    double offset = 0;  ///< from origin_, were the path symmetric
+    double round_trip = 0;
+    double slack = 0;  ///< of the round trip
+  };
+
+  Sample sample_of(const Exchange& exchange) const;
+  void start(const Sample& sample);
+  void take_steady(const Sample& sample);
+  void take_stray(const Sample& sample);
+  void follow_move(const Sample& first);
+  double doubt() const;
+  double error_at(LocalTime time) const;
+  LocalTime to_local(PeerTime theirs) const;
+
+  double stamp_error_;
+  double variance_;  ///< of an offset, from the stamps alone
+  double calibration_;
+  double uncalibrated_;
+  double drift_ppb_;
+  std::unique_ptr<Estimator> estimator_;
+  DelayFilter delay_;
+
+  bool started_ = false;
+  std::int64_t origin_ = 0;  ///< the first offset, so that the rest fit a double
+  Sample last_;
+  LocalTime measured_at_;
+
+  /// While the round trip is longer than it used to be: what that does to the offset, and how well we know.
+  struct Detour {
+    double round_trip = 0;
+    double skew = 0;
+    double doubt = 0;
+  };
+  std::optional<Detour> detour_;
+  double passing_doubt_ = 0;  ///< until the next steady sample
+};
+
+}  // namespace corvane::timing

@@ -1,0 +1,35 @@
+#include "timing/mandate.hpp"
+
+#include <algorithm>
+
+namespace corvane::timing {
+
+Mandate::Mandate(const Estimate& inherited, double drift_ppb) : estimate_(inherited), drift_ppb_(drift_ppb) {
+  Uncertainty& error = estimate_.uncertainty;
+  error.inherited = std::min(error.inherited + error.doubt + error.dispute, kUnknownNs);
+  error.doubt = error.dispute = error.reach = 0;
+}
+
+void Mandate::confirm(LocalTime sent, LocalTime now) {
+  if (now >= sent + kLease) return;
+  if (!held(now)) {
+    // Any rival's last confirmed pulse is at least a lease old, and its followers' warrants run from that.
+    Uncertainty& error = estimate_.uncertainty;
+    const double margin = estimate_.rival_margin(now);
+    const bool close = margin < kUnknownNs && error.inherited + error.distance_at(now, drift_ppb_) <= kAdoptedNs;
+    clears_at_ = now + (close ? kLockWarrant : kHoldoverWarrant) - kLease;
+    error.inherited = std::min(error.inherited + margin, kUnknownNs);
+  }
+  estimate_.confirmed_at = std::max(estimate_.confirmed_at, sent);
+  held_until_ = std::max(held_until_.value_or(sent), sent + kLease);
+}
+
+const Estimate& Mandate::pulse(LocalTime now) {
+  if (!held(now) || now >= clears_at_) clears_at_ = LocalTime::never();
+  if (held(now) && clears_at_ == LocalTime::never()) estimate_.uncertainty = {.as_of = now};
+  estimate_.heard_at = now;
+  estimate_.confirmed_at = std::max(estimate_.confirmed_at, now - kLongAgo);
+  return estimate_;
+}
+
+}  // namespace corvane::timing

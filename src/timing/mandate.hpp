@@ -1,0 +1,36 @@
+// A leader's right to say that its time is show time, which it has only while it holds most of the votes.
+//
+// Another leader may have held them before, and that one's followers may still be saying locked or holdover. So a
+// leader that gains the votes goes on carrying the error that it came in with until those claims have run out.
+#pragma once
+
+#include <optional>
+
+#include "timing/estimate.hpp"
+
+namespace corvane::timing {
+
+class Mandate {
+ public:
+  /// Continues `inherited`, which is all that this clock knew of show time as it took office.
+  Mandate(const Estimate& inherited, double drift_ppb);
+
+  /// Most voters have answered the pulse sent at `sent`.
+  void confirm(LocalTime sent, LocalTime now);
+
+  /// What to tell the plant in a pulse sent now.
+  const Estimate& pulse(LocalTime now);
+
+  bool held(LocalTime now) const { return held_until_ && now < *held_until_; }
+
+  /// When the inherited error will be dropped, if the votes hold.
+  LocalTime clears_at() const { return clears_at_; }
+
+ private:
+  Estimate estimate_;
+  double drift_ppb_;
+  std::optional<LocalTime> held_until_;
+  LocalTime clears_at_ = LocalTime::never();
+};
+
+}  // namespace corvane::timing

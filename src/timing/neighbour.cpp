@@ -1,0 +1,93 @@
+#include "timing/neighbour.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace corvane::timing {
+
+Neighbour::Neighbour(const Settings& settings, PortId port)
+    : own_identity_(settings.identity),
+      port_(port),
+      link_(settings, settings.ports[port]),
+      ballot_{.voters = VoterSet(settings.voters)} {}
+
+void Neighbour::become(PortIdentity identity) {
+  identity_ = identity;
+  life_ = 0;
+  earlier_lives_ = {};
+  link_.forget_everything();
+  forget_life();
+}
+
+bool Neighbour::greet(Life life, LocalTime arrived) {
+  if (life != life_) {
+    if (std::ranges::find(earlier_lives_, life) != earlier_lives_.end() && speaks(arrived)) return false;
+    earlier_lives_ = {life_, earlier_lives_[0]};
+    life_ = life;
+    forget_life();
+  }
+  spoke_at_ = seen_at_ = arrived;
+  return true;
+}
+
+void Neighbour::forget_life() {
+  link_.forget_oscillator();
+  written_at_.reset();
+  stock_ = looped_ = false;
+  patience_ = {};
+  claim_ = {};
+  ballot_.open(0);
+}
+
+void Neighbour::hear(const Extensions& said) {
+  if (written_at_ && said.reading->oscillator < *written_at_) return;
+  written_at_ = said.reading->oscillator;
+  claim_ = *said.claim;
+  take_path(said.path_trace);
+  ballot_.open(said.ballot ? said.ballot->reign : 0);
+  if (!said.ballot) return;
+  ballot_.pulse = said.ballot->pulse;
+  ballot_.voters.merge(said.ballot->first, said.ballot->bits);
+}
+
+void Neighbour::hear_stock(const wire::ptp::Message& announce, Bytes path_trace, LocalTime arrived) {
+  // Behind a stock boundary clock, another grandmaster may be another time.
+  const ReignId id = announce.grandmaster.identity;
+  if (id != claim_.reign.id) link_.forget_oscillator();
+  stock_ = true;
+  patience_ = 3 * from_seconds(std::exp2(std::clamp<int>(announce.log_interval, kLogInterval, 4)));
+  claim_ = {.reign = {.id = id, .office = Office::grandmaster, .backed = true, .leader = announce.grandmaster},
+            .pulse = {arrived.ns},
+            .steps_removed = announce.steps_removed,
+            .cost = announce.steps_removed};
+  take_path(path_trace);
+}
+
+void Neighbour::take_path(Bytes path_trace) {
+  path_.clear();
+  for (; path_trace.size() >= sizeof(ClockIdentity) && !path_.full(); path_trace = path_trace.subspan(8)) {
+    path_.append(load_be<ClockIdentity>(path_trace.data()));
+  }
+  looped_ = path_.contains(own_identity_) || path_.full() || claim_.steps_removed >= 255 ||
+            claim_.reign.leader.identity == own_identity_;
+}
+
+bool Neighbour::answers(LocalTime now) const {
+  const std::optional<LocalTime> exchange = link_.last_exchange();
+  return speaks(now) && exchange && now - *exchange < kLinkTimeout + patience_;
+}
+
+std::optional<Estimate> Neighbour::offer(LocalTime now) const {
+  if (looped_ || claim_.reign.office == Office::vacant || !answers(now)) return std::nullopt;
+  if (stock_) {
+    // It says nothing of its own error or of any vote, so all that can be bounded is the distance from it.
+    Estimate estimate = link_.translate({.uncertainty = {.as_of = {Instant<PeerBase>::never().ns / 2}}});
+    estimate.heard_at = estimate.confirmed_at = now;
+    return estimate;
+  }
+  const Estimate estimate = link_.translate(claim_.estimate);
+  if (now - estimate.heard_at >= kLeaderTimeout) return std::nullopt;
+  return estimate;
+}
+
+}  // namespace corvane::timing

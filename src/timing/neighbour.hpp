@@ -1,0 +1,72 @@
+// Another clock at the far end of a port: the model of its oscillator, and the latest that it has said.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "timing/extensions.hpp"
+
+namespace corvane::timing {
+
+using wire::ptp::PortIdentity;
+
+class Neighbour {
+ public:
+  Neighbour(const Settings& settings, PortId port);
+
+  /// Makes this the record of a clock that has not been heard before.
+  void become(PortIdentity identity);
+
+  /// Notes a message. False when it is a replay from one of the neighbour's earlier lives.
+  bool greet(Life life, LocalTime arrived);
+
+  /// Takes the claim, path and ballot of one of our own clocks, unless they are older than the ones in hand.
+  void hear(const Extensions& said);
+
+  /// Takes a stock clock's Announce as a claim that the time which it serves is show time.
+  void hear_stock(const wire::ptp::Message& announce, Bytes path_trace, LocalTime arrived);
+
+  void lose_carrier() { spoke_at_.reset(); }
+
+  /// Whether it is heard at all, which a one-way link allows.
+  bool speaks(LocalTime now) const { return spoke_at_ && now - *spoke_at_ < kLeaderTimeout + patience_; }
+
+  /// Whether it is heard and hears us.
+  bool answers(LocalTime now) const;
+
+  /// Its estimate in terms of our oscillator, if it answers, its leader is alive and its time did not come through us.
+  std::optional<Estimate> offer(LocalTime now) const;
+
+  PortId port() const { return port_; }
+  PortIdentity identity() const { return identity_; }
+  Life life() const { return life_; }
+  LocalTime last_seen() const { return seen_at_; }
+  bool follows_us() const { return looped_; }
+  const Claim& claim() const { return claim_; }
+  const PathTrace& path() const { return path_; }
+  const Ballot& ballot() const { return ballot_; }
+  Link& link() { return link_; }
+
+ private:
+  void forget_life();
+  void take_path(Bytes path_trace);
+
+  ClockIdentity own_identity_;
+  PortId port_;
+  PortIdentity identity_;
+  Life life_ = 0;
+  std::array<Life, 2> earlier_lives_{};
+  Link link_;
+
+  LocalTime seen_at_;
+  std::optional<LocalTime> spoke_at_;
+  std::optional<PeerTime> written_at_;  ///< of the claim
+  bool stock_ = false;
+  Duration patience_{};  ///< for a stock clock with a slower profile
+  Claim claim_;
+  PathTrace path_;
+  bool looped_ = false;
+  Ballot ballot_;
+};
+
+}  // namespace corvane::timing

@@ -1,0 +1,22 @@
+// The usual proportional-integral servo, run on a model of the neighbour's oscillator. It is kept for comparison.
+#pragma once
+
+#include "timing/estimator.hpp"
+
+namespace corvane::timing {
+
+class Pi final : public Estimator {
+ public:
+  void restart(const Measurement& first) override;
+  void add(const Measurement& measurement) override;
+  void expect_shift(double shift) override { shifted_ = shifted_ || shift != 0; }
+  const Fit& fit() const override { return fit_; }
+
+ private:
+  Fit fit_;
+  double error_variance_ = 0;  ///< a running mean, as the loop has no model of its own error
+  bool seeded_ = false;
+  bool shifted_ = false;
+};
+
+}  // namespace corvane::timing

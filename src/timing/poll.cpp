@@ -1,0 +1,53 @@
+#include "timing/poll.hpp"
+
+namespace corvane::timing {
+namespace {
+
+/// A ballot is as old as its oldest vote, so a neighbour that has missed more than two pulses is left out.
+constexpr Duration kStraggler = 2 * kInterval + 30ms;
+
+}  // namespace
+
+Poll::Poll(const Settings& settings, LocalTime boot)
+    : settings_(settings), lease_(boot), ballot_{.voters = VoterSet(settings.voters)} {}
+
+void Poll::collect(const Claim& claim, std::span<const Port> ports, Pulse since, LocalTime now) {
+  ballot_.open(claim.reign.id);
+  waiting_ = false;
+  if (claim.reign.office == Office::vacant || settings_.profile.election == ElectionKind::stock) return;
+  if (settings_.voter) {
+    waiting_ = !lease_.vote(claim.reign.id, claim.pulse, now);
+    if (!waiting_) {
+      ballot_.voters.insert(*settings_.voter);
+      ballot_.pulse = claim.pulse;
+    }
+  }
+  for (const Port& port : ports) {
+    if (!port.serving()) continue;
+    for (const auto& neighbour : port.neighbours()) ballot_.count(neighbour->ballot(), since);
+  }
+}
+
+bool Poll::gather(const Claim& claim, std::span<const Port> ports, LocalTime now) {
+  collect(claim, ports, claim.pulse - kStraggler, now);
+  const std::uint16_t voters = ballot_.voters.size();
+  return voters > 0 && (ballot_.reign != sent_.reign || ballot_.pulse > sent_.pulse || voters > sent_.voters);
+}
+
+void Poll::note_sent() { sent_ = {ballot_.reign, ballot_.pulse, ballot_.voters.size()}; }
+
+Poll::Result Poll::count(const Claim& claim, std::span<const Port> ports, LocalTime now) {
+  if (settings_.voters == 0) return {.confirmed = now};
+  Result result;
+  for (Duration age = kLease - 1ms; age > Duration{}; age -= kInterval) {
+    collect(claim, ports, Pulse{now.ns} - age, now);
+    const std::uint16_t voters = ballot_.voters.size();
+    result.support = std::max(result.support, voters);
+    if (2 * voters <= settings_.voters || ballot_.pulse > claim.pulse) break;
+    result.confirmed = LocalTime{ballot_.pulse.ns};
+  }
+  ballot_.open(0);
+  return result;
+}
+
+}  // namespace corvane::timing

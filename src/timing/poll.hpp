@@ -1,0 +1,47 @@
+// Gathers the votes that pass through a clock: its own, and those that its neighbours have gathered.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "timing/port.hpp"
+
+namespace corvane::timing {
+
+class Poll {
+ public:
+  Poll(const Settings& settings, LocalTime boot);
+
+  /// A follower's ballot for the reign in `claim`. True when it says more than the last one that was sent.
+  bool gather(const Claim& claim, std::span<const Port> ports, LocalTime now);
+  const Ballot& ballot() const { return ballot_; }
+  void note_sent();
+
+  /// When a vote that is being held back by an earlier lease can be cast.
+  LocalTime next_vote() const { return waiting_ ? lease_.free_at() : LocalTime::never(); }
+
+  struct Result {
+    std::uint16_t support = 0;
+    std::optional<LocalTime> confirmed;  ///< when the latest pulse that most voters answered was sent
+  };
+
+  /// A leader's count.
+  Result count(const Claim& claim, std::span<const Port> ports, LocalTime now);
+
+ private:
+  void collect(const Claim& claim, std::span<const Port> ports, Pulse since, LocalTime now);
+
+  const Settings& settings_;
+  Lease lease_;
+  bool waiting_ = false;
+  Ballot ballot_;
+
+  struct Summary {
+    ReignId reign = 0;
+    Pulse pulse;
+    std::uint16_t voters = 0;
+  };
+  Summary sent_;
+};
+
+}  // namespace corvane::timing

@@ -1,0 +1,181 @@
+#include "timing/port.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace corvane::timing {
+namespace {
+
+namespace ptp = wire::ptp;
+
+constexpr std::size_t kMostNeighbours = kMostVoters;
+
+/// Beyond a second, a correctionField is a fault or an attack, not time spent in a switch.
+constexpr Duration kLongestCorrection = 1s;
+
+PeerTime peer_time(const ptp::Message& message, const Extensions& said) {
+  return said.reading ? said.reading->oscillator : PeerTime{message.timestamp.ns};
+}
+
+Exchange mirrored(const Exchange& ours) {
+  return {{ours.we_sent.ns}, {ours.they_received.ns}, {ours.they_sent.ns}, {ours.we_received.ns}};
+}
+
+void recall(Neighbour& neighbour, const Extensions& said) {
+  if (said.reading && said.reading->shortest_round_trip > 0) {
+    neighbour.link().delay().recall(said.reading->shortest_round_trip);
+  }
+}
+
+/// Noise can make a short cable's round trip come out below zero, which on the wire means "not known".
+double shortest_to(Neighbour* neighbour) {
+  const std::optional<double> shortest = neighbour ? neighbour->link().delay().shortest() : std::nullopt;
+  return shortest ? std::max(*shortest, 1.0) : 0;
+}
+
+}  // namespace
+
+Port::Port(const Settings& settings, PortId id, Voice& voice) : settings_(settings), id_(id), voice_(voice) {
+  neighbours_.push_back(std::make_unique<Neighbour>(settings, id));
+}
+
+News Port::receive(const ptp::Message& message, const Extensions& said, wire::Ipv4 from, LocalTime arrived) {
+  if (!carrier_ || std::chrono::abs(message.corrected_by()) > kLongestCorrection) return {};
+  const bool ours = said.reading && said.claim;
+  const bool announce = message.type == ptp::Type::announce;
+  const bool stock = announce && !ours && settings_.profile.election == ElectionKind::stock;
+
+  // Followers that share a port hear one another, and have no need to know one another.
+  Neighbour* neighbour = find(message.source);
+  if (!neighbour && (stock || (ours && (announce || serving())))) neighbour = &admit(message.source);
+  if (neighbour && !neighbour->greet(said.reading ? said.reading->life : neighbour->life(), arrived)) return {};
+
+  if (message.type == ptp::Type::delay_req) answer(neighbour, message, said, from, arrived);
+  if (!neighbour) return {};
+  if (ours) neighbour->hear(said);
+  if (stock) neighbour->hear_stock(message, said.path_trace, arrived);
+  if (ours || stock) return {.from = neighbour, .claim = true};
+
+  // The Announce that makes a new master may have come in this same turn.
+  if (neighbour != master_ && message.type == ptp::Type::sync) decide_state(arrived);
+  return neighbour == master_ ? measure(message, said, arrived) : News{};
+}
+
+void Port::answer(Neighbour* from, const ptp::Message& request, const Extensions& said, wire::Ipv4 address,
+                  LocalTime arrived) {
+  if (from && said.echo && said.echo->master == voice_.life()) {
+    recall(*from, said);
+    from->link().add(said.echo->exchange);
+  }
+  if (serving()) voice_.delay_resp(id_, request, address, arrived, shortest_to(from));
+}
+
+News Port::measure(const ptp::Message& message, const Extensions& said, LocalTime arrived) {
+  if (master_->life() != master_life_) follow(master_);
+  const PeerTime stamp = peer_time(message, said);
+  bool synced = false;
+  switch (message.type) {
+    case ptp::Type::sync:
+      synced = requester_.sync_arrived(message.sequence, arrived, message.corrected_by());
+      if ((message.flags & ptp::kTwoStep) == 0) synced = requester_.sync_left(message.sequence, stamp, arrived);
+      break;
+    case ptp::Type::follow_up:
+      synced = requester_.sync_left(message.sequence, stamp + message.corrected_by(), arrived);
+      break;
+    case ptp::Type::delay_resp:
+      if (message.target != PortIdentity{settings_.identity, static_cast<std::uint16_t>(id_ + 1)}) break;
+      recall(*master_, said);
+      return finish(requester_.request_arrived(message.sequence, stamp - message.corrected_by()));
+    default:
+      break;
+  }
+  return {.from = master_, .sync = synced};
+}
+
+News Port::departed(Ticket ticket, LocalTime at) {
+  const auto sequence = static_cast<std::uint16_t>(ticket);
+  if (ticket == ticket_of(ptp::Type::sync, sequence)) voice_.follow_up(id_, sequence, at);
+  if (ticket != ticket_of(ptp::Type::delay_req, sequence) || !master_) return {};
+  return finish(requester_.request_left(sequence, at));
+}
+
+News Port::finish(const std::optional<Exchange>& exchange) {
+  if (!exchange || master_->life() != master_life_) return {};
+  master_->link().add(*exchange);
+  echo_ = Echo{master_life_, mirrored(*exchange)};
+  return {.from = master_, .exchange = true};
+}
+
+void Port::set_carrier(bool up) {
+  carrier_ = up;
+  if (up) return;
+  for (const auto& neighbour : neighbours_) neighbour->lose_carrier();
+}
+
+bool Port::decide_state(LocalTime now) {
+  Neighbour* best = nullptr;
+  for (const auto& neighbour : neighbours_) {
+    if (!neighbour->speaks(now) || neighbour->follows_us()) continue;
+    const Claim& rival = best ? best->claim() : voice_.claim();
+    const ClockIdentity rival_clock = best ? best->identity().clock : settings_.identity;
+    if (precedes(neighbour->claim(), neighbour->identity().clock, rival, rival_clock)) best = neighbour.get();
+  }
+  if (best == master_) return false;
+  follow(best);
+  return true;
+}
+
+/// Figures 27 and 28: by leader first, then by topology.
+bool Port::precedes(const Claim& one, ClockIdentity one_clock, const Claim& other, ClockIdentity other_clock) const {
+  if (one.reign.id != other.reign.id) return outranks(one.reign, other.reign, settings_.profile.election);
+  return std::pair(one.cost, one_clock) < std::pair(other.cost, other_clock);
+}
+
+void Port::follow(Neighbour* master) {
+  master_ = master;
+  master_life_ = master ? master->life() : 0;
+  requester_.reset();
+  echo_.reset();
+}
+
+void Port::pulse(LocalTime now) {
+  if (!carrier_) return;
+  if (serving()) {
+    speak(now);
+    voice_.sync(id_, syncs_++);
+  } else if (!spoke_at_ || now - *spoke_at_ > kInterval * 3 / 2) {
+    speak(now);  // no Sync has come to answer, perhaps because the other end thinks that we serve
+  }
+}
+
+void Port::speak(LocalTime now) {
+  if (!carrier_) return;
+  spoke_at_ = now;
+  if (serving()) return voice_.announce(id_, announces_++, now);
+  voice_.signal(id_, signals_++, now);
+}
+
+void Port::request_delay(LocalTime now) {
+  const std::optional<std::uint16_t> sequence = carrier_ && master_ ? requester_.request(now) : std::nullopt;
+  if (!sequence) return;
+  spoke_at_ = now;
+  voice_.delay_req(id_, *sequence, now, echo_, shortest_to(master_));
+}
+
+Neighbour* Port::find(PortIdentity identity) const {
+  const auto found = std::ranges::find(neighbours_, identity, &Neighbour::identity);
+  return found == neighbours_.end() ? nullptr : found->get();
+}
+
+Neighbour& Port::admit(PortIdentity identity) {
+  Neighbour* place = find({});
+  if (!place && neighbours_.size() < kMostNeighbours) {
+    place = neighbours_.emplace_back(std::make_unique<Neighbour>(settings_, id_)).get();
+  }
+  if (!place) place = std::ranges::min_element(neighbours_, {}, &Neighbour::last_seen)->get();
+  if (place == master_) follow(nullptr);
+  place->become(identity);
+  return *place;
+}
+
+}  // namespace corvane::timing

@@ -1,0 +1,72 @@
+// One PTP port: two-step, with end-to-end delay. It serves unless a neighbour has a better claim (IEEE 1588 9.3.3).
+//
+// Both ends of a link know each other's claim and oscillator whichever of them serves, so a port's state decides only
+// which messages it sends, and can change without a pause.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "timing/neighbour.hpp"
+#include "timing/requester.hpp"
+#include "timing/voice.hpp"
+
+namespace corvane::timing {
+
+/// What a message or a stamp changed.
+struct News {
+  Neighbour* from = nullptr;
+  bool claim = false;     ///< and ballot
+  bool exchange = false;  ///< one of ours was completed
+  bool sync = false;      ///< request_delay() should follow
+};
+
+class Port {
+ public:
+  Port(const Settings& settings, PortId id, Voice& voice);
+
+  News receive(const wire::ptp::Message& message, const Extensions& said, wire::Ipv4 from, LocalTime arrived);
+  News departed(Ticket ticket, LocalTime at);
+  void set_carrier(bool up);
+
+  /// MASTER, or else SLAVE or PASSIVE, which are alike here. True when that changed.
+  bool decide_state(LocalTime now);
+  bool serving() const { return master_ == nullptr && settings_.role != ClockRole::listener; }
+
+  /// This port's part in a pulse.
+  void pulse(LocalTime now);
+
+  /// Passes on a changed claim or ballot at once.
+  void speak(LocalTime now);
+  void request_delay(LocalTime now);
+
+  std::span<const std::unique_ptr<Neighbour>> neighbours() const { return neighbours_; }
+
+ private:
+  Neighbour* find(PortIdentity identity) const;
+  Neighbour& admit(PortIdentity identity);
+  bool precedes(const Claim& one, ClockIdentity one_clock, const Claim& other, ClockIdentity other_clock) const;
+  void answer(Neighbour* from, const wire::ptp::Message& request, const Extensions& said, wire::Ipv4 address,
+              LocalTime arrived);
+  News measure(const wire::ptp::Message& message, const Extensions& said, LocalTime arrived);
+  News finish(const std::optional<Exchange>& exchange);
+  void follow(Neighbour* master);
+
+  const Settings& settings_;
+  PortId id_;
+  Voice& voice_;
+  bool carrier_ = false;
+  std::vector<std::unique_ptr<Neighbour>> neighbours_;  ///< one, unless the port leads to a switch that forwards PTP
+
+  Neighbour* master_ = nullptr;
+  Life master_life_ = 0;
+  Requester requester_;
+  std::optional<Echo> echo_;
+  std::optional<LocalTime> spoke_at_;
+  std::uint16_t announces_ = 0;
+  std::uint16_t syncs_ = 0;
+  std::uint16_t signals_ = 0;
+};
+
+}  // namespace corvane::timing

@@ -1,0 +1,171 @@
+#include "timing/ptp_clock.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace corvane::timing {
+namespace {
+
+/// A follower passes each pulse on as it comes, so that the whole plant is measured within a few milliseconds and no
+/// estimate waits at each step. It sends one of its own when the leader's is this late.
+constexpr Duration kLatePulse = 20ms;
+
+/// Ballots that come this close together go up as one.
+constexpr Duration kCounting = 2ms;
+
+/// The clock is set only once, so it waits up to this long for a leader that is backed and a path that is measured.
+constexpr Duration kLongestFirstWait = 6 * kInterval;
+
+}  // namespace
+
+PtpClock::PtpClock(Settings settings, LocalTime boot, ShowTime calendar, std::uint64_t entropy,
+                   Transmitter& transmitter)
+    : settings_(std::move(settings)),
+      election_(settings_, boot, calendar, Random(entropy).fork(settings_.identity)),
+      poll_(settings_, boot),
+      voice_(settings_, Random(entropy).next() | 1, {election_.claim(), election_.path(), poll_.ballot()}, transmitter),
+      selection_(settings_),
+      pulse_at_(boot),
+      due_(boot),
+      pulsed_at_(boot),
+      ran_at_(boot) {
+  ports_.reserve(settings_.ports.size());
+  synced_.reserve(settings_.ports.size());
+  for (PortId id = 0; id < settings_.ports.size(); ++id) ports_.emplace_back(settings_, id, voice_);
+}
+
+bool PtpClock::on_message(PortId port, const wire::Datagram& datagram, LocalTime arrived) {
+  const std::optional<wire::ptp::Message> message = wire::ptp::parse(datagram.payload);
+  Extensions said;
+  if (!message || !parse_extensions(message->tlvs, said)) return false;
+  const ClockIdentity sender = message->source.clock;
+  if (message->domain != settings_.profile.domain || sender == settings_.identity || sender == 0) return true;
+  take(ports_[port].receive(*message, said, datagram.source.address, arrived), arrived);
+  return true;
+}
+
+void PtpClock::on_departure(PortId port, Ticket ticket, LocalTime departed) {
+  take(ports_[port].departed(ticket, departed), departed);
+}
+
+void PtpClock::on_carrier(PortId port, bool up) {
+  ports_[port].set_carrier(up);
+  undecided_ = true;
+}
+
+void PtpClock::order_takeover(LocalTime now) {
+  if (!election_.leading()) election_.order_takeover(now);
+  undecided_ = true;
+}
+
+void PtpClock::order_founding(LocalTime now) {
+  election_.order_founding(now);
+  undecided_ = true;
+}
+
+void PtpClock::take(const News& news, LocalTime at) {
+  if (!news.from) return;
+  const PortId port = news.from->port();
+  const bool from_source = election_.source() && election_.source()->neighbour == news.from;
+  if (news.sync && std::ranges::find(synced_, port) == synced_.end()) synced_.push_back(port);
+  if (news.exchange) undecided_ = true;
+  if (news.exchange && from_source) wave_arrived_ = true;
+  if (!news.claim) return;
+
+  // Most claims come from followers that have nothing new to offer, and a switch hears dozens in each pulse.
+  const Claim& own = election_.claim();
+  const Claim& theirs = news.from->claim();
+  const bool downstream = theirs.reign.id == own.reign.id && theirs.cost > own.cost;
+  if (from_source || !downstream || !ports_[port].serving()) undecided_ = true;
+  if (ports_[port].serving()) count_at_ = std::min(count_at_, at + kCounting);
+}
+
+PtpClock::Turn PtpClock::run(LocalTime now) {
+  if (now - std::exchange(ran_at_, now) > kLeaderTimeout) election_.wake(now);
+  if (now < std::min(due_, count_at_) && !undecided_ && synced_.empty()) return {std::min(due_, count_at_)};
+
+  const bool wave = std::exchange(wave_arrived_, false) && now - pulsed_at_ > kInterval / 2;
+  const bool pulse = wave || now >= pulse_at_;
+  const bool judged = std::exchange(undecided_, false) || now >= due_;
+  if (judged) decide(now);
+  if (election_.leading() && (pulse || now >= election_.extra_pulse())) election_.pulse(now);
+  if (judged || now >= count_at_) count_votes(now);
+  const bool changed = gist() != told_;
+  talk(pulse, now);
+  if (!judged && !changed) return {std::min(due_, count_at_)};
+
+  const bool steered = steer(now);
+  lock_ = judge_lock(election_, steering_.timeline(), cut_off(now), settings_.profile, now);
+  due_ = std::min({pulse_at_, election_.next_decision(), election_.extra_pulse(), poll_.next_vote(),
+                   steering_.arrives_at(), lock_.good_until});
+  return {std::min(due_, count_at_), steered, true};
+}
+
+void PtpClock::decide(LocalTime now) {
+  election_.decide(selection_.choose(ports_, now), now);
+  for (Port& port : ports_) {
+    if (port.decide_state(now) && gist() == told_) port.speak(now);
+  }
+}
+
+void PtpClock::count_votes(LocalTime now) {
+  const bool counting = now >= count_at_ || now >= poll_.next_vote();
+  if (counting) count_at_ = LocalTime::never();
+  if (!election_.leading()) {
+    ballot_grew_ = poll_.gather(election_.claim(), ports_, now) && counting;
+    return;
+  }
+  const Poll::Result result = poll_.count(election_.claim(), ports_, now);
+  election_.set_support(result.support);
+  if (result.confirmed) election_.confirm(*result.confirmed, now);
+}
+
+void PtpClock::talk(bool pulse, LocalTime now) {
+  const bool changed = gist() != told_;
+  told_ = gist();
+  const bool upward = std::exchange(ballot_grew_, false) || changed;
+  if (pulse) {
+    pulsed_at_ = now;
+    pulse_at_ = now + kInterval + (election_.source() ? kLatePulse : Duration{});
+  }
+  if (pulse || upward) {
+    for (Port& port : ports_) {
+      if (port.serving() ? changed && !pulse : upward) port.speak(now);
+      if (pulse) port.pulse(now);
+    }
+  }
+  if (upward) poll_.note_sent();
+  for (const PortId port : synced_) ports_[port].request_delay(now);
+  synced_.clear();
+}
+
+bool PtpClock::steer(LocalTime now) {
+  const std::optional<Estimate>& estimate = election_.estimate();
+  if (!estimate) return false;
+  const std::optional<Source>& source = election_.source();
+  const bool sure = election_.claim().reign.backed && estimate->uncertainty.distance(kInterval) <= kAdoptedNs;
+  if (!timeline() && source && !sure && election_.tenure(now) < kLongestFirstWait) return false;
+  Timeline target = estimate->timeline;
+  if (source) target.reading += source->second_opinion;
+  return steering_.steer(target, now);
+}
+
+bool PtpClock::cut_off(LocalTime now) const {
+  const auto answers = [now](const auto& neighbour) { return neighbour->answers(now); };
+  return std::ranges::none_of(ports_, [&](const Port& port) { return std::ranges::any_of(port.neighbours(), answers); });
+}
+
+PtpClock::Gist PtpClock::gist() const {
+  const Claim& claim = election_.claim();
+  const Uncertainty& error = claim.estimate.uncertainty;
+  return {.reign = claim.reign.id,
+          .office = claim.reign.office,
+          .backed = claim.reign.backed,
+          .held = claim.reign.held,
+          .inherits = error.inherited > 0,
+          .disputed = error.dispute > 0,
+          .parent = election_.source() ? election_.source()->neighbour->identity().clock : 0,
+          .cost = claim.cost};
+}
+
+}  // namespace corvane::timing

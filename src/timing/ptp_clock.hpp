@@ -1,0 +1,84 @@
+// One node's whole part in the timing hierarchy. Messages, stamps and time go in; messages and a timeline come out.
+#pragma once
+
+#include <vector>
+
+#include "timing/election.hpp"
+#include "timing/lock.hpp"
+#include "timing/poll.hpp"
+#include "timing/steering.hpp"
+
+namespace corvane::timing {
+
+class PtpClock {
+ public:
+  /// `calendar` is the time of day at `boot`. `entropy` is different at each power-up.
+  PtpClock(Settings settings, LocalTime boot, ShowTime calendar, std::uint64_t entropy, Transmitter& transmitter);
+  PtpClock(const PtpClock&) = delete;
+
+  /// False when the message is malformed.
+  bool on_message(PortId port, const wire::Datagram& datagram, LocalTime arrived);
+  void on_departure(PortId port, Ticket ticket, LocalTime departed);
+  void on_carrier(PortId port, bool up);
+
+  /// An operator's orders to a grandmaster: to take the lead, and to found show time without waiting for the voters.
+  void order_takeover(LocalTime now);
+  void order_founding(LocalTime now);
+
+  struct Turn {
+    LocalTime next;  ///< when it next needs one
+    bool steered = false;  ///< timeline() has changed
+    bool judged = false;  ///< status() may have changed
+  };
+  Turn run(LocalTime now);
+
+  const std::optional<Timeline>& timeline() const { return steering_.timeline(); }
+  const ClockStatus& status() const { return lock_.status; }
+
+ private:
+  /// The parts of a claim that neighbours must hear of at once.
+  struct Gist {
+    ReignId reign = 0;
+    Office office = Office::vacant;
+    bool backed = false;
+    bool held = false;
+    bool inherits = false;
+    bool disputed = false;
+    ClockIdentity parent = 0;
+    std::uint16_t cost = 0;
+
+    bool operator==(const Gist&) const = default;
+  };
+
+  void take(const News& news, LocalTime at);
+  void decide(LocalTime now);
+  void count_votes(LocalTime now);
+  void talk(bool pulse, LocalTime now);
+  bool steer(LocalTime now);
+  bool cut_off(LocalTime now) const;
+  Gist gist() const;
+
+  Settings settings_;
+  Election election_;
+  Poll poll_;
+  Voice voice_;
+  std::vector<Port> ports_;
+  Selection selection_;
+  Steering steering_;
+  Lock lock_;
+
+  // What the next run() has to do.
+  bool undecided_ = true;
+  bool wave_arrived_ = false;
+  bool ballot_grew_ = false;
+  std::vector<PortId> synced_;
+  LocalTime count_at_ = LocalTime::never();
+  LocalTime pulse_at_;
+  LocalTime due_;
+
+  LocalTime pulsed_at_;
+  LocalTime ran_at_;
+  Gist told_;
+};
+
+}  // namespace corvane::timing

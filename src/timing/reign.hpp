@@ -1,0 +1,39 @@
+// One leader's time in office, and the order that decides between two (IEEE 1588 9.3.4, behind our own rules).
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.hpp"
+#include "timing/settings.hpp"
+#include "wire/ptp.hpp"
+
+namespace corvane::timing {
+
+using wire::ptp::Dataset;
+
+/// Drawn at random when a reign begins, so that it needs no disk.
+using ReignId = std::uint64_t;
+
+enum class Office : std::uint8_t {
+  vacant,       ///< no leader is heard
+  proposed,     ///< a grandmaster without show time asks for the votes to found it
+  acting,       ///< a switch or a device continues show time for want of a grandmaster
+  grandmaster,  ///< a grandmaster founded show time, or continues it
+};
+
+struct Reign {
+  ReignId id = 0;
+  Office office = Office::vacant;
+  bool backed = false;        ///< most voters answered it, or the reign that it continues, within kLockWarrant
+  bool held = false;          ///< their leases are its own, and have not run out
+  ShowTime seniority;         ///< when they last answered
+  std::uint16_t support = 0;  ///< how many answer it now
+  Dataset leader;
+
+  bool has_time() const { return office >= Office::acting; }
+};
+
+/// Under the show's rules the time that the plant has been using wins, and priorities only break ties.
+bool outranks(const Reign& one, const Reign& other, ElectionKind election);
+
+}  // namespace corvane::timing

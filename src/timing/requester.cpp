@@ -1,0 +1,72 @@
+#include "timing/requester.hpp"
+
+#include <utility>
+
+namespace corvane::timing {
+
+bool Requester::sync_arrived(std::uint16_t sequence, LocalTime arrived, Duration correction) {
+  Sync* sync = sync_slot(sequence, arrived);
+  if (!sync || sync->arrived) return false;
+  sync->arrived = arrived;
+  sync->correction = correction;
+  return complete(*sync);
+}
+
+bool Requester::sync_left(std::uint16_t sequence, PeerTime left, LocalTime heard) {
+  Sync* sync = sync_slot(sequence, heard);
+  if (!sync || sync->left) return false;
+  sync->left = left;
+  return complete(*sync);
+}
+
+Requester::Sync* Requester::sync_slot(std::uint16_t sequence, LocalTime heard) {
+  Sync& slot = syncs_[sequence % kInFlight];
+  if (slot.first_heard && slot.sequence == sequence) return &slot;
+  // A replayed Sync must not push out one that is still waiting for its Follow_Up.
+  const bool waiting = slot.first_heard && !(slot.arrived && slot.left) && heard - *slot.first_heard < kInterval / 2;
+  if (waiting) return nullptr;
+  slot = {.sequence = sequence, .first_heard = heard};
+  return &slot;
+}
+
+bool Requester::complete(const Sync& sync) {
+  if (!sync.arrived || !sync.left) return false;
+  const bool replayed = latest_ && *sync.left <= *latest_->left && *sync.arrived - *latest_->arrived < kLinkTimeout;
+  if (!replayed) latest_ = sync;
+  return !replayed;
+}
+
+std::optional<std::uint16_t> Requester::request(LocalTime now) {
+  if (!latest_ || now - *latest_->arrived > kInterval) return std::nullopt;
+  const std::uint16_t sequence = next_sequence_++;
+  requests_[sequence % kInFlight] = {.sequence = sequence, .sync = latest_};
+  return sequence;
+}
+
+std::optional<Exchange> Requester::request_left(std::uint16_t sequence, LocalTime left) {
+  Request& request = requests_[sequence % kInFlight];
+  if (request.sequence != sequence || request.left) return std::nullopt;
+  request.left = left;
+  return complete(request);
+}
+
+std::optional<Exchange> Requester::request_arrived(std::uint16_t sequence, PeerTime arrived) {
+  Request& request = requests_[sequence % kInFlight];
+  if (request.sequence != sequence || request.arrived) return std::nullopt;
+  request.arrived = arrived;
+  return complete(request);
+}
+
+std::optional<Exchange> Requester::complete(Request& request) {
+  if (!request.sync || !request.left || !request.arrived) return std::nullopt;
+  const Sync sync = *std::exchange(request.sync, std::nullopt);
+  return Exchange{*sync.left + sync.correction, *sync.arrived, *request.left, *request.arrived};
+}
+
+void Requester::reset() {
+  syncs_ = {};
+  requests_ = {};
+  latest_.reset();
+}
+
+}  // namespace corvane::timing

@@ -1,0 +1,55 @@
+// The follower's side of the delay request-response mechanism: it matches up the four stamps (IEEE 1588 11.3).
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "timing/link.hpp"
+
+namespace corvane::timing {
+
+/// The parts may come in any order, twice, or never. The first copy of each counts.
+class Requester {
+ public:
+  /// Each is true when it completes a Sync, so that a Delay_Req should follow.
+  bool sync_arrived(std::uint16_t sequence, LocalTime arrived, Duration correction);
+  bool sync_left(std::uint16_t sequence, PeerTime left, LocalTime heard);
+
+  /// Starts an exchange with the latest Sync, and gives the Delay_Req's sequence. Empty when that Sync is too old.
+  std::optional<std::uint16_t> request(LocalTime now);
+
+  /// Each gives the exchange that it completes.
+  std::optional<Exchange> request_left(std::uint16_t sequence, LocalTime left);
+  std::optional<Exchange> request_arrived(std::uint16_t sequence, PeerTime arrived);
+
+  /// Drops every unfinished exchange, as the master is another one now.
+  void reset();
+
+ private:
+  struct Sync {
+    std::uint16_t sequence = 0;
+    std::optional<LocalTime> first_heard;
+    std::optional<LocalTime> arrived;
+    std::optional<PeerTime> left;
+    Duration correction{};
+  };
+  struct Request {
+    std::uint16_t sequence = 0;
+    std::optional<Sync> sync;  ///< empty once it is finished
+    std::optional<LocalTime> left;
+    std::optional<PeerTime> arrived;
+  };
+
+  Sync* sync_slot(std::uint16_t sequence, LocalTime heard);
+  bool complete(const Sync& sync);
+  static std::optional<Exchange> complete(Request& request);
+
+  static constexpr std::size_t kInFlight = 4;
+  std::array<Sync, kInFlight> syncs_{};
+  std::array<Request, kInFlight> requests_{};
+  std::optional<Sync> latest_;
+  std::uint16_t next_sequence_ = 0;
+};
+
+}  // namespace corvane::timing

@@ -1,0 +1,86 @@
+#include "timing/selection.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace corvane::timing {
+namespace {
+
+/// A path that has missed two pulses gives way, well before its leader would be taken for dead.
+constexpr Duration kFresh = 2 * kInterval + 30ms;
+
+// In nanoseconds of bound: what a step costs, and by how much another path must be better to be worth a change.
+constexpr double kStepCost = 10;
+constexpr double kLoyalty = 60;
+
+double apart(const Estimate& one, const Estimate& other, LocalTime now) {
+  return nanoseconds(other.timeline.show_time(now) - one.timeline.show_time(now));
+}
+
+}  // namespace
+
+Selection::Selection(const Settings& settings) : settings_(settings) { offers_.reserve(settings.ports.size()); }
+
+std::optional<Source> Selection::choose(std::span<const Port> ports, LocalTime now) {
+  gather(ports, now);
+  if (offers_.empty()) return std::nullopt;
+  convict(now);
+  const Offer& chosen = best();
+  last_choice_ = chosen.neighbour;
+  return cross_check(chosen, now);
+}
+
+void Selection::gather(std::span<const Port> ports, LocalTime now) {
+  offers_.clear();
+  const Reign* leading = nullptr;
+  for (const Port& port : ports) {
+    for (const auto& neighbour : port.neighbours()) {
+      const std::optional<Estimate> estimate = neighbour->offer(now);
+      if (!estimate) continue;
+      const double distance = estimate->uncertainty.distance_at(now, settings_.profile.drift_ppb);
+      offers_.push_back({neighbour.get(), *estimate, distance, now - estimate->heard_at < kFresh});
+      const Reign& reign = neighbour->claim().reign;
+      if (!leading || outranks(reign, *leading, settings_.profile.election)) leading = &reign;
+    }
+  }
+  std::erase_if(offers_, [&](const Offer& offer) {
+    const Reign& reign = offer.neighbour->claim().reign;
+    return reign.id != leading->id || reign.office != leading->office;
+  });
+}
+
+const Selection::Offer& Selection::best() const {
+  return *std::ranges::min_element(offers_, {}, [this](const Offer& offer) {
+    const double cost = kStepCost * offer.neighbour->claim().cost - (offer.neighbour == last_choice_ ? kLoyalty : 0);
+    const double width = offer.distance + offer.estimate.uncertainty.dispute;
+    return std::tuple(offer.convicted, !offer.fresh, width > kLockedNs, width + cost);
+  });
+}
+
+/// When two paths disagree by more than the whole delay of one of them, the other is certainly at fault.
+void Selection::convict(LocalTime now) {
+  const auto innocence = [](const Offer& offer) { return offer.estimate.uncertainty.reach + offer.distance; };
+  const Offer& witness = *std::ranges::min_element(offers_, {}, innocence);
+  for (Offer& offer : offers_) {
+    offer.convicted = std::abs(apart(witness.estimate, offer.estimate, now)) > innocence(witness) + offer.distance;
+  }
+}
+
+Source Selection::cross_check(const Offer& chosen, LocalTime now) const {
+  Source source{chosen.neighbour, chosen.estimate};
+  double& dispute = source.estimate.uncertainty.dispute;
+  const Uncertainty& own = chosen.estimate.uncertainty;
+  for (const Offer& other : offers_) {
+    if (&other == &chosen || other.convicted || !other.fresh) continue;
+    const double difference = apart(chosen.estimate, other.estimate, now);
+    const Uncertainty& theirs = other.estimate.uncertainty;
+    if (std::abs(difference) > chosen.distance + other.distance) {
+      dispute = std::max(dispute, std::abs(difference) + other.distance);
+    } else if (theirs.distance(now - theirs.as_of) < 1.5 * own.distance(now - own.as_of)) {
+      source.second_opinion = from_nanoseconds(difference / 2);
+    }
+  }
+  return source;
+}
+
+}  // namespace corvane::timing

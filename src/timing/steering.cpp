@@ -1,0 +1,37 @@
+#include "timing/steering.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "timing/limits.hpp"
+
+namespace corvane::timing {
+namespace {
+
+/// An error this small is mostly noise. It is taken out gently, so that a clock which stops being steered, as in a
+/// freeze, is left at the averaged rate.
+constexpr double kNoiseNs = 30;
+constexpr Duration kGentle = 4 * kInterval;
+constexpr Duration kGentlePause = kInterval * 3 / 2;
+
+}  // namespace
+
+bool Steering::steer(const Timeline& target, LocalTime now) {
+  if (!timeline_) {
+    timeline_ = target.slewed(now, target.rate);
+    return true;
+  }
+  const auto behind = [&](LocalTime time) { return nanoseconds(target.show_time(time) - timeline_->show_time(time)); };
+  const bool slewing = arrives_at_ != LocalTime::never();
+  const bool on_course = std::abs(behind(slewing ? arrives_at_ : now + kInterval)) <= kNoiseNs;
+  if (on_course && (slewing ? now < arrives_at_ : now - timeline_->anchor < kGentlePause)) return false;
+
+  const double error = behind(now);
+  const bool gentle = std::abs(error) <= kNoiseNs;
+  const Duration span = gentle ? kGentle : std::max(kInterval, from_nanoseconds(std::abs(error) / kFastestSlew));
+  timeline_ = timeline_->slewed(now, std::clamp(target.rate, -kWidestRate, kWidestRate) + error / nanoseconds(span));
+  arrives_at_ = gentle ? LocalTime::never() : now + span;
+  return true;
+}
+
+}  // namespace corvane::timing

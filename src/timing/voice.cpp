@@ -1,0 +1,90 @@
+#include "timing/voice.hpp"
+
+namespace corvane::timing {
+
+namespace ptp = wire::ptp;
+
+void Voice::announce(PortId port, std::uint16_t sequence, LocalTime now) {
+  ptp::Message announce = message(ptp::Type::announce, port, sequence);
+  announce.flags = ptp::kPtpTimescale;
+  announce.grandmaster = claim().reign.leader;
+  announce.steps_removed = claim().steps_removed;
+  ByteWriter out = begin(announce);
+  write_stance(out, now, 0);
+  send(out, announce);
+}
+
+void Voice::sync(PortId port, std::uint16_t sequence) {
+  ptp::Message sync = message(ptp::Type::sync, port, sequence);
+  sync.flags = ptp::kTwoStep;
+  ByteWriter out = begin(sync);
+  send(out, sync);
+}
+
+void Voice::follow_up(PortId port, std::uint16_t sequence, LocalTime departed) {
+  ptp::Message follow_up = message(ptp::Type::follow_up, port, sequence);
+  follow_up.timestamp = served(departed);
+  ByteWriter out = begin(follow_up);
+  write(out, Reading{life_, {departed.ns}});
+  send(out, follow_up);
+}
+
+void Voice::delay_req(PortId port, std::uint16_t sequence, LocalTime now, const std::optional<Echo>& echo,
+                      double shortest) {
+  const ptp::Message request = message(ptp::Type::delay_req, port, sequence);
+  ByteWriter out = begin(request);
+  write_stance(out, now, shortest);
+  write(out, stance_.ballot);
+  if (echo) write(out, *echo);
+  send(out, request);
+}
+
+void Voice::delay_resp(PortId port, const ptp::Message& request, wire::Ipv4 to, LocalTime arrived, double shortest) {
+  ptp::Message response = message(ptp::Type::delay_resp, port, request.sequence);
+  response.flags = request.flags & ptp::kUnicast;
+  response.correction = request.correction;
+  response.timestamp = served(arrived);
+  response.target = request.source;
+  ByteWriter out = begin(response);
+  write(out, Reading{life_, {arrived.ns}, shortest});
+  send(out, response, response.flags != 0 ? to : ptp::kGroup);
+}
+
+void Voice::signal(PortId port, std::uint16_t sequence, LocalTime now) {
+  ptp::Message signal = message(ptp::Type::signaling, port, sequence);
+  signal.target = {~std::uint64_t{0}, 0xffff};
+  ByteWriter out = begin(signal);
+  write_stance(out, now, 0);
+  write(out, stance_.ballot);
+  send(out, signal);
+}
+
+ptp::Message Voice::message(ptp::Type type, PortId port, std::uint16_t sequence) const {
+  ptp::Message header{.type = type,
+                      .domain = settings_.profile.domain,
+                      .source = {settings_.identity, static_cast<std::uint16_t>(port + 1)},
+                      .sequence = sequence};
+  if (type != ptp::Type::delay_req && type != ptp::Type::signaling) header.log_interval = kLogInterval;
+  return header;
+}
+
+ByteWriter Voice::begin(const ptp::Message& message) {
+  ByteWriter out(buffer_);
+  ptp::begin(out, message);
+  return out;
+}
+
+void Voice::write_stance(ByteWriter& out, LocalTime now, double shortest) const {
+  write(out, stance_.path);
+  write(out, Reading{life_, {now.ns}, shortest});
+  write(out, stance_.claim);
+}
+
+void Voice::send(ByteWriter& out, const ptp::Message& message, wire::Ipv4 to) {
+  const std::uint16_t udp_port = ptp::is_event(message.type) ? ptp::kEventPort : ptp::kGeneralPort;
+  transmitter_.transmit(message.source.number - 1,
+                        {{{}, udp_port}, {to, udp_port}, wire::dscp_of(wire::Traffic::timing), ptp::finish(out)},
+                        ticket_of(message.type, message.sequence));
+}
+
+}  // namespace corvane::timing

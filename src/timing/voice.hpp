@@ -1,0 +1,61 @@
+// How a clock speaks: what it is saying at present, and the messages that say it.
+#pragma once
+
+#include <array>
+
+#include "timing/extensions.hpp"
+
+namespace corvane::timing {
+
+/// Names an event message whose departure is to be stamped. Zero asks for no stamp.
+using Ticket = std::uint32_t;
+
+class Transmitter {
+ public:
+  virtual ~Transmitter() = default;
+  virtual void transmit(PortId port, const wire::Datagram& datagram, Ticket ticket) = 0;
+};
+
+constexpr Ticket ticket_of(wire::ptp::Type type, std::uint16_t sequence) {
+  return wire::ptp::is_event(type) ? (static_cast<Ticket>(type) + 1) << 16 | sequence : 0;
+}
+
+/// What all of a clock's ports say.
+struct Stance {
+  const Claim& claim;
+  const PathTrace& path;
+  const Ballot& ballot;
+};
+
+class Voice {
+ public:
+  Voice(const Settings& settings, Life life, const Stance& stance, Transmitter& transmitter)
+      : settings_(settings), life_(life), stance_(stance), transmitter_(transmitter) {}
+
+  Life life() const { return life_; }
+  const Claim& claim() const { return stance_.claim; }
+
+  void announce(PortId port, std::uint16_t sequence, LocalTime now);
+  void sync(PortId port, std::uint16_t sequence);
+  void follow_up(PortId port, std::uint16_t sequence, LocalTime departed);
+  void delay_req(PortId port, std::uint16_t sequence, LocalTime now, const std::optional<Echo>& echo, double shortest);
+  void delay_resp(PortId port, const wire::ptp::Message& request, wire::Ipv4 to, LocalTime arrived, double shortest);
+
+  /// A follower's claim and ballot, when they cannot wait for its next Delay_Req.
+  void signal(PortId port, std::uint16_t sequence, LocalTime now);
+
+ private:
+  wire::ptp::Message message(wire::ptp::Type type, PortId port, std::uint16_t sequence) const;
+  ByteWriter begin(const wire::ptp::Message& message);
+  void write_stance(ByteWriter& out, LocalTime now, double shortest) const;
+  void send(ByteWriter& out, const wire::ptp::Message& message, wire::Ipv4 to = wire::ptp::kGroup);
+  ShowTime served(LocalTime time) const { return claim().estimate.timeline.show_time(time); }
+
+  const Settings& settings_;
+  Life life_;
+  Stance stance_;
+  Transmitter& transmitter_;
+  std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer_{};
+};
+
+}  // namespace corvane::timing

@@ -1,0 +1,54 @@
+#include "timing/votes.hpp"
+
+#include <algorithm>
+#include <bit>
+
+namespace corvane::timing {
+
+void VoterSet::clear() {
+  std::ranges::fill(std::span(bits_).subspan(first_, end_ - first_), 0);
+  first_ = end_ = 0;
+}
+
+void VoterSet::insert(std::uint16_t voter) {
+  const auto bit = static_cast<std::uint8_t>(1 << voter % 8);
+  merge(voter / 8, Bytes(&bit, 1));
+}
+
+void VoterSet::merge(std::size_t first, Bytes bits) {
+  const std::size_t end = std::min(first + bits.size(), bits_.size());
+  if (first >= end) return;
+  for (std::size_t i = first; i < end; ++i) bits_[i] |= bits[i - first];
+  first_ = first_ == end_ ? first : std::min(first_, first);
+  end_ = std::max(end_, end);
+}
+
+std::uint16_t VoterSet::size() const {
+  int total = 0;
+  for (const std::uint8_t byte : bits()) total += byte == 0 ? 0 : std::popcount(byte);
+  return static_cast<std::uint16_t>(total);
+}
+
+void Ballot::open(ReignId id) {
+  reign = id;
+  pulse = Pulse::never();
+  voters.clear();
+}
+
+void Ballot::count(const Ballot& other, Pulse since) {
+  if (other.reign != reign || other.pulse < since || other.voters.bits().empty()) return;
+  voters.merge(other.voters);
+  pulse = std::min(pulse, other.pulse);
+}
+
+bool Lease::vote(ReignId reign, Pulse pulse, LocalTime now) {
+  if (reign != reign_ && now < free_at_) return false;
+  if (reign != reign_ || pulse > pulse_) {
+    reign_ = reign;
+    pulse_ = pulse;
+    free_at_ = now + kHeld;
+  }
+  return true;
+}
+
+}  // namespace corvane::timing

@@ -1,0 +1,66 @@
+// Votes: short leases to one leader, which travel up as sets of voters so that none is counted twice.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "timing/claim.hpp"
+
+namespace corvane::timing {
+
+/// A bitmap that touches only the stretch that is in use, as a switch's voters are mostly numbered together.
+class VoterSet {
+ public:
+  explicit VoterSet(std::uint16_t voters) : bits_((voters + 7u) / 8) {}
+
+  void clear();
+  void insert(std::uint16_t voter);
+
+  /// Adds the voters in `bits`, which start at byte `first`. Any beyond the show's number are left out.
+  void merge(std::size_t first, Bytes bits);
+  void merge(const VoterSet& other) { merge(other.first(), other.bits()); }
+
+  std::size_t first() const { return first_; }
+  Bytes bits() const { return Bytes(bits_).subspan(first_, end_ - first_); }
+  std::uint16_t size() const;
+
+ private:
+  std::vector<std::uint8_t> bits_;
+  std::size_t first_ = 0;
+  std::size_t end_ = 0;
+};
+
+/// Each of `voters` has answered `pulse` of `reign`, or a later one. That stays true however late it is heard.
+struct Ballot {
+  ReignId reign = 0;
+  Pulse pulse;
+  VoterSet voters;
+
+  void open(ReignId id);
+
+  /// Counts `other` in, if it is for the same reign and no older than `since`.
+  void count(const Ballot& other, Pulse since);
+};
+
+/// One voter's word: after a vote it votes for nobody else for kLease.
+class Lease {
+ public:
+  /// It may have voted just before it lost power.
+  explicit Lease(LocalTime boot) : free_at_(boot + kHeld) {}
+
+  /// Whether the voter may answer this pulse. If so, it is bound by having done so.
+  bool vote(ReignId reign, Pulse pulse, LocalTime now);
+
+  LocalTime free_at() const { return free_at_; }
+
+ private:
+  /// The leader measures the lease on another oscillator.
+  static constexpr Duration kHeld = kLease + 1ms;
+
+  ReignId reign_ = 0;
+  Pulse pulse_;
+  LocalTime free_at_;
+};
+
+}  // namespace corvane::timing
