@@ -11,7 +11,9 @@ using wire::ptp::TlvType;
 enum class Tag : std::uint64_t { reading = 0x024356'000001, claim, echo, ballot };
 constexpr std::size_t kTagSize = 6;
 
-void reading_fields(auto& field, auto& reading) { field(reading.life, reading.oscillator, reading.shortest_round_trip); }
+void reading_fields(auto& field, auto& reading) {
+  field(reading.life, reading.oscillator, reading.shortest_round_trip);
+}
 
 void claim_fields(auto& field, auto& claim) {
   auto& [id, office, backed, held, seniority, support, leader] = claim.reign;
@@ -42,7 +44,8 @@ bool is_sane(const Claim& claim) {
   return claim.reign.office <= Office::grandmaster && std::abs(timeline.rate) < 0.01 &&
          in_range(claim.pulse, timeline.anchor, heard_at, confirmed_at, error.as_of) &&
          in_range(ShowTime{timeline.reading.ns / 2}, ShowTime{claim.reign.seniority.ns / 2}) &&
-         are_sizes(error.inherited, error.doubt, error.dispute, error.offset_variance, error.rate_variance, error.reach);
+         are_sizes(error.inherited, error.doubt, error.dispute, error.offset_variance, error.rate_variance,
+                   error.reach);
 }
 
 bool parse_ours(Tag tag, ByteReader& in, Extensions& into) {

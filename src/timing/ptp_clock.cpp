@@ -152,7 +152,8 @@ bool PtpClock::steer(LocalTime now) {
 
 bool PtpClock::cut_off(LocalTime now) const {
   const auto answers = [now](const auto& neighbour) { return neighbour->answers(now); };
-  return std::ranges::none_of(ports_, [&](const Port& port) { return std::ranges::any_of(port.neighbours(), answers); });
+  return std::ranges::none_of(ports_,
+                              [&](const Port& port) { return std::ranges::any_of(port.neighbours(), answers); });
 }
 
 PtpClock::Gist PtpClock::gist() const {

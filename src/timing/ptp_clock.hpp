@@ -26,9 +26,9 @@ class PtpClock {
   void order_founding(LocalTime now);
 
   struct Turn {
-    LocalTime next;  ///< when it next needs one
+    LocalTime next;        ///< when it next needs one
     bool steered = false;  ///< timeline() has changed
-    bool judged = false;  ///< status() may have changed
+    bool judged = false;   ///< status() may have changed
   };
   Turn run(LocalTime now);
 
