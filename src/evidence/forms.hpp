@@ -68,7 +68,7 @@ constexpr auto words(Outcome)            { return std::array{"intact", "wrong", 
 constexpr auto words(Harm)               { return std::array{"dropped", "corrupted", "delayed", "flooded-out", "overflowed"}; }
 constexpr auto words(timing::LockState)  { return std::array{"unlocked", "holdover", "locked"}; }
 constexpr auto words(timing::Reason)     { return std::array{"in-step", "no-show-time", "no-source", "no-majority",
-                                                             "bound-too-wide", "slewing"}; }
+                                                             "bound-too-wide", "slewing", "no-grandmaster", "legs-disagree"}; }
 constexpr auto words(media::GapCause)    { return std::array{"lost", "late", "overrun", "muted"}; }
 constexpr auto words(show::Direction)    { return std::array{"down", "up"}; }
 constexpr auto words(show::DiskState)    { return std::array{"kept", "empty", "older"}; }

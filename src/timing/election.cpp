@@ -8,7 +8,7 @@ namespace {
 /// How much less senior than its own time a reign may be for a clock to follow it: a few missed pulses.
 constexpr Duration kSenioritySlack = 4 * kInterval;
 
-/// After power-up, enough to hear a running show before proposing a new one.
+/// A proposal stands for this long before it can succeed: enough to hear of a running show, or of a better proposal.
 constexpr Duration kListening = 5 * kInterval;
 
 /// A grandmaster follows an acting leader for this long before it succeeds it: once it has adopted the time, or anyway.
@@ -43,7 +43,7 @@ void Election::decide(const std::optional<Source>& best, LocalTime now) {
     stand_by(now);
     if (now >= next_decision()) lead(now);
   }
-  if (leading_ && !estimate_ && (now < founding_until_ || is_stock())) found(now);
+  if (leading_ && !estimate_ && grandmaster(now) != 0 && (now < founding_until_ || is_stock())) found(now);
 }
 
 bool Election::accepts(const Reign& offered) const {
@@ -66,7 +66,7 @@ bool Election::should_succeed(LocalTime now) const {
 
 /// How long after the last pulse this clock takes the lead, if it ever does. Grandmasters get the first chance.
 std::optional<Duration> Election::patience() const {
-  if (settings_.role == ClockRole::candidate) return estimate_ ? kLeaderTimeout : kListening;
+  if (settings_.role == ClockRole::candidate) return estimate_ ? kLeaderTimeout : Duration{};
   if (!estimate_ || settings_.role == ClockRole::listener) return std::nullopt;
   return settings_.role == ClockRole::boundary ? 6 * kInterval : 8 * kInterval;
 }
@@ -147,6 +147,7 @@ void Election::pulse(LocalTime now) {
 }
 
 void Election::confirm(LocalTime sent, LocalTime now) {
+  if (grandmaster(now) == 0 && !estimate_) return;
   if (!estimate_) found(now);
   const bool held = mandate_->held(now);
   mandate_->confirm(sent, now);
@@ -158,6 +159,12 @@ void Election::confirm(LocalTime sent, LocalTime now) {
 void Election::wake(LocalTime now) {
   stand_by(now);
   leader_heard_at_ = now;
+}
+
+ClockIdentity Election::grandmaster(LocalTime now) const {
+  const Office office = claim_.reign.office;
+  const bool elected = office == Office::grandmaster || (office == Office::proposed && tenure(now) >= kListening);
+  return elected ? claim_.reign.leader.identity : 0;
 }
 
 Dataset Election::own_dataset() const {

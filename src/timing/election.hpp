@@ -34,6 +34,9 @@ class Election {
   bool leading() const { return leading_; }
   const std::optional<Source>& source() const { return source_; }
 
+  /// Zero under an acting leader, and under a proposal that is still new.
+  ClockIdentity grandmaster(LocalTime now) const;
+
   /// Empty until this clock has known show time. Without a source, the last that it knew.
   const std::optional<Estimate>& estimate() const { return estimate_; }
 

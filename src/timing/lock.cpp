@@ -25,21 +25,12 @@ Reason reason_for(const Election& election, double off_course, LocalTime until) 
   return off_course > kLockedNs / 2 ? Reason::slewing : Reason::bound_too_wide;
 }
 
-ClockStatus place_in_hierarchy(const Election& election) {
-  const Claim& claim = election.claim();
-  ClockStatus status{.steps_removed = claim.steps_removed};
-  if (claim.reign.office == Office::grandmaster || claim.reign.office == Office::proposed) {
-    status.grandmaster = claim.reign.leader.identity;
-  }
-  if (election.source()) status.source = election.source()->neighbour->port();
-  return status;
-}
-
 }  // namespace
 
 Lock judge_lock(const Election& election, const std::optional<Timeline>& clock, bool cut_off, const Profile& profile,
                 LocalTime now) {
-  ClockStatus status = place_in_hierarchy(election);
+  ClockStatus status{.grandmaster = election.grandmaster(now), .steps_removed = election.claim().steps_removed};
+  if (election.source()) status.source = election.source()->neighbour->port();
   if (!clock) return {status, now + kFarSight};
 
   const Estimate& estimate = *election.estimate();
