@@ -10,6 +10,7 @@
 #include "cli/node.hpp"
 #include "cli/plan.hpp"
 #include "cli/status.hpp"
+#include "cli/up.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -17,6 +18,7 @@ namespace {
 const std::vector<Command> kCommands = {
     {"check", "Judge a run's evidence against the promises", declare_check},
     {"plan", "Validate a show; print link loads, the latency budget and the machine needed", declare_plan},
+    {"up", "Run a plant until Ctrl-C", declare_up},
     {"status", "Show the clocks and the routes of a running plant", declare_status},
     {"fault", "Break something in a running plant", declare_fault},
     {"device", "Run one device", declare_node},

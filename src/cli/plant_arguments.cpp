@@ -1,0 +1,73 @@
+#include "cli/plant_arguments.hpp"
+
+#include "show/load.hpp"
+#include "show/names.hpp"
+#include "show/tree.hpp"
+
+namespace corvane::cli {
+namespace {
+
+void declare_rig(CLI::App& options, rig::Settings& settings) {
+  constexpr const char* kGroup = "The rig's own";
+  options
+      .add_option_function<int>(
+          "--switch-tick-us", [&](int us) { settings.switch_tick = us * 1us; }, "Between a switch's turns")
+      ->check(CLI::Range(50, 1000))
+      ->default_str(std::to_string(settings.switch_tick / 1us))
+      ->group(kGroup);
+  options.add_option("--bundle-bytes", settings.bundle_bytes, "The longest datagram on a cable")
+      ->check(CLI::Range(512, 65'507))
+      ->capture_default_str()
+      ->group(kGroup);
+}
+
+}  // namespace
+
+CLI::Option* PlantArguments::declare(CLI::App& options) {
+  options.add_option("SHOW", show, "The show's file")->required();
+  CLI::Option* folder =
+      options.add_option("--out", out, "Where the evidence and the reports go; replaces an older run there")
+          ->type_name("DIR");
+  options.add_option("--seed", seed, "Decides every crystal's error and every random fault")->capture_default_str();
+  options.add_option("--latency-ms", latency_ms, "From capture to playout, instead of the show's")
+      ->check(CLI::Range(0.0, 60'000.0));
+  options.add_option("--timestamps", timestamps, "Modelled PTP hardware, or the kernel's stamps of datagrams")
+      ->check(CLI::IsMember({"phy", "kernel"}))
+      ->capture_default_str();
+  options.add_option("--listen", listen, "Keep what this device puts out, in DIR/listen")
+      ->type_name("DEVICE")
+      ->allow_extra_args(false)
+      ->needs(folder);
+  options.add_option("--pcap", pcap, "Keep this link's frames, in DIR/pcap")
+      ->type_name("LINK")
+      ->allow_extra_args(false)
+      ->needs(folder);
+  declare_rig(options, rig);
+  return folder;
+}
+
+Result<show::Show> PlantArguments::load_show() const {
+  show::LoadOptions overrides;
+  if (latency_ms) overrides.latency = from_seconds(*latency_ms / 1000);
+  return show::load_show(show, overrides);
+}
+
+Result<worlds::RunOptions> PlantArguments::run_options(const show::Show& loaded) const {
+  worlds::RunOptions options{.out = out, .seed = seed};
+  if (timestamps == "kernel") options.stamps = physics::Stamps::kernel;
+  for (const std::string& name : listen) {
+    const std::optional<NodeId> node = show::find_node(loaded, name);
+    if (!node)
+      return fail("--listen {}: no such device; {}", name, show::suggestion(name, show::names_of(loaded.nodes)));
+    if (loaded.nodes[*node].outputs == 0) return fail("--listen {}: it has no outputs; name a device that has", name);
+    options.listen.push_back(*node);
+  }
+  for (const std::string& name : pcap) {
+    const std::optional<LinkId> link = show::find_link(loaded, name);
+    if (!link) return fail("--pcap {}: no such link; {}", name, show::suggestion(name, show::names_of(loaded.links)));
+    options.pcap.push_back(*link);
+  }
+  return options;
+}
+
+}  // namespace corvane::cli

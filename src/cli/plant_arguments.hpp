@@ -1,0 +1,31 @@
+// The arguments that `rehearse` and `up` share: which show to run, and how.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/command.hpp"
+#include "worlds/rig/settings.hpp"
+#include "worlds/run.hpp"
+
+namespace corvane::cli {
+
+struct PlantArguments {
+  std::string show;
+  std::string out;
+  std::uint64_t seed = 1;
+  std::optional<double> latency_ms;
+  std::string timestamps = "phy";
+  std::vector<std::string> listen;
+  std::vector<std::string> pcap;
+  rig::Settings rig;
+
+  /// Returns the option --out.
+  CLI::Option* declare(CLI::App& options);
+
+  Result<show::Show> load_show() const;
+  Result<worlds::RunOptions> run_options(const show::Show& loaded) const;
+};
+
+}  // namespace corvane::cli

@@ -1,0 +1,68 @@
+#include "cli/up.hpp"
+
+#include <unistd.h>
+
+#include <memory>
+
+#include "cli/check.hpp"
+#include "cli/plant_arguments.hpp"
+#include "cli/progress_line.hpp"
+#include "cli/remote.hpp"
+#include "cli/run_folder.hpp"
+#include "worlds/rig/run_rig.hpp"
+
+namespace corvane::cli {
+namespace {
+
+constexpr Duration kForever = std::chrono::years{10};
+
+struct Arguments : PlantArguments {
+  bool json = false;
+};
+
+void announce(const show::Show& show, bool json) {
+  if (json) {
+    fmt::print("{}\n", Json{{"show", show.name}, {"plant", getpid()}, {"processes", show.nodes.size()}}.dump());
+  } else {
+    fmt::print("{} is up, as {} processes. Try `corvane status` and `corvane fault --help`. Ctrl-C ends it.\n",
+               show.name, show.nodes.size());
+  }
+  std::fflush(stdout);
+}
+
+Result<worlds::RunOutcome> run(const Arguments& arguments, const show::Show& show, worlds::RunOptions options) {
+  ProgressLine line(show, std::nullopt);
+  options.on_progress = [&, announced = false](const worlds::Progress& progress) mutable {
+    if (!std::exchange(announced, true)) announce(show, arguments.json);
+    return line.update(progress);
+  };
+  rig::Settings settings = arguments.rig;
+  settings.rehearsal = false;
+  return worlds::run_rig(show, {.name = "live", .duration = kForever}, options, settings);
+}
+
+Result<Exit> up(const Arguments& arguments) {
+  const Result<show::Show> show = arguments.load_show();
+  if (!show) return tl::unexpected(show.error());
+  const Result<worlds::RunOptions> options = arguments.run_options(*show);
+  if (!options) return tl::unexpected(options.error());
+  if (options->out.empty()) {
+    return run(arguments, *show, *options).map([](const worlds::RunOutcome& outcome) {
+      return outcome.failures.empty() ? Exit::ok : Exit::failed;
+    });
+  }
+  const Result<FolderClaim> claim = claim_run_folder(options->out);
+  if (!claim) return tl::unexpected(claim.error());
+  return run(arguments, *show, *options).and_then([&](const worlds::RunOutcome&) { return judge({options->out}); });
+}
+
+}  // namespace
+
+Action declare_up(CLI::App& options) {
+  const auto arguments = std::make_shared<Arguments>();
+  arguments->declare(options)->description("Keep the evidence there, and judge it at the end; else none is kept");
+  options.add_flag("--json", arguments->json, "Say that it is up in a line of JSON");
+  return [arguments] { return up(*arguments); };
+}
+
+}  // namespace corvane::cli

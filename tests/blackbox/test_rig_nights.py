@@ -1,0 +1,32 @@
+"""Whole nights in the rig: real processes, real sockets and real time, judged by the checker."""
+
+import os
+from pathlib import Path
+
+import pytest
+from live import LATENCY
+from product import BAD_NIGHT, CLUB, PLANT_PROMISES, REPOSITORY, rehearse
+
+pytestmark = pytest.mark.realtime
+
+EVERY_EVENT = Path(__file__).with_name("every-event.toml")
+
+
+def assert_only_faults_made_gaps(report):
+    assert report["world"] == "rig"
+    assert report["avoidable_gaps"] == 0
+    assert report["gaps_true"] > 0
+    assert report["gaps_reported"] == report["gaps_true"]
+
+
+def test_the_club_survives_a_bad_night(tmp_path):
+    run = rehearse(tmp_path, CLUB, BAD_NIGHT, *LATENCY)
+    run.assert_holds(*PLANT_PROMISES)
+    assert_only_faults_made_gaps(run.report)
+    assert run.report["processes"] > run.report["devices"] + run.report["switches"]
+
+
+def test_every_link_and_node_event_is_done_and_survived(tmp_path):
+    run = rehearse(tmp_path, CLUB, EVERY_EVENT, *LATENCY)
+    run.assert_holds("play", "gaps", "time", "align", "slew", "status")
+    assert_only_faults_made_gaps(run.report)
