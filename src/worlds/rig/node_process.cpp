@@ -1,15 +1,14 @@
 #include "worlds/rig/node_process.hpp"
 
-#include <malloc.h>
 #include <sys/prctl.h>
 
 #include <optional>
 
 #include "base/overloaded.hpp"
 #include "physics/chassis.hpp"
-#include "show/load.hpp"
 #include "worlds/assemble.hpp"
 #include "worlds/rig/record_ring.hpp"
+#include "worlds/rig/snapshot.hpp"
 #include "worlds/rig/umbilical.hpp"
 
 namespace corvane::rig {
@@ -107,14 +106,6 @@ class Life final : physics::Surroundings, FrameSink {
   physics::Chassis chassis_;
 };
 
-Result<show::Show> read_show(int descriptor) {
-  Result<show::Show> show = SharedMemory::map(Descriptor(descriptor)).and_then([](const SharedMemory& memory) {
-    return show::parse_show(memory.text());
-  });
-  malloc_trim(0);  // The parser's tree is many times the size of the show.
-  return show;
-}
-
 /// Nothing, if the run ends before this node has had power.
 std::optional<Start> stand_by(const Umbilical& umbilical) {
   umbilical.vitals().standing_by = true;
@@ -133,7 +124,9 @@ Result<> run_node(Descriptor inherited) {
   const Result<Umbilical> umbilical = Umbilical::attach(std::move(inherited));
   if (!umbilical) return tl::unexpected(umbilical.error());
   const Briefing briefing = umbilical->briefing();
-  const Result<show::Show> show = read_show(briefing.show);
+  const Result<show::Show> show = SharedMemory::map(Descriptor(briefing.show)).map([](const SharedMemory& memory) {
+    return restore<show::Show>(memory.bytes());
+  });
   if (!show) return tl::unexpected(show.error());
   const Result<physics::Sources> sources = physics::Sources::load(*show);
   if (!sources) return tl::unexpected(sources.error());

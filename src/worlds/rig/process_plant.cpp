@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "show/export.hpp"
+#include "worlds/rig/snapshot.hpp"
 
 namespace corvane::rig {
 namespace {
@@ -36,16 +36,16 @@ const char* command_of(show::Role role) {
 Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& show, const worlds::RunOptions& options,
                                                            const Settings& settings, const Seating& seating) {
   const std::vector<Demand> demands = demands_of(show);
-  Result<SharedMemory> text = SharedMemory::holding(show::to_toml(show));
-  if (!text) return tl::unexpected(text.error());
+  Result<SharedMemory> snapshot = SharedMemory::holding(snapshot_of(show));
+  if (!snapshot) return tl::unexpected(snapshot.error());
   Result<PatchPanel> panel = PatchPanel::open(show, demands, settings.bundle_bytes);
   if (!panel) return tl::unexpected(panel.error());
 
-  std::unique_ptr<ProcessPlant> plant(new ProcessPlant(show, std::move(*text), std::move(*panel)));
+  std::unique_ptr<ProcessPlant> plant(new ProcessPlant(show, std::move(*snapshot), std::move(*panel)));
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
     const bool is_switch = show.nodes[id].role == show::Role::network_switch;
     const Briefing briefing{.node = id,
-                            .show = plant->text_.descriptor(),
+                            .show = plant->snapshot_.descriptor(),
                             .options = options,
                             .wiring = plant->panel_.wiring_of(show, id),
                             .seat = seating.seats[id],

@@ -61,8 +61,8 @@ class ProcessPlant final : public worlds::Plant {
     std::uint64_t lost = 0;
   };
 
-  ProcessPlant(const show::Show& show, SharedMemory text, PatchPanel panel)
-      : show_(show), text_(std::move(text)), panel_(std::move(panel)) {}
+  ProcessPlant(const show::Show& show, SharedMemory snapshot, PatchPanel panel)
+      : show_(show), snapshot_(std::move(snapshot)), panel_(std::move(panel)) {}
 
   Result<> start(NodeId node);
   Result<> await_standby();
@@ -73,7 +73,7 @@ class ProcessPlant final : public worlds::Plant {
   void report(NodeId node, std::string_view what);
 
   const show::Show& show_;
-  SharedMemory text_;
+  SharedMemory snapshot_;
   PatchPanel panel_;
   std::deque<Node> nodes_;
   HostTime epoch_;

@@ -13,9 +13,9 @@ Result<SharedMemory> SharedMemory::create(std::size_t size) {
   return map(std::move(file));
 }
 
-Result<SharedMemory> SharedMemory::holding(std::string_view text) {
-  Result<SharedMemory> memory = create(text.size());
-  if (memory) std::ranges::copy(text, memory->bytes().begin());
+Result<SharedMemory> SharedMemory::holding(Bytes content) {
+  Result<SharedMemory> memory = create(content.size());
+  if (memory) std::ranges::copy(content, memory->bytes().begin());
   return memory;
 }
 

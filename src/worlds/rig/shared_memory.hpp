@@ -12,14 +12,13 @@ class SharedMemory {
  public:
   /// All zeros. Pages are not allocated until touch().
   static Result<SharedMemory> create(std::size_t size);
-  static Result<SharedMemory> holding(std::string_view text);
+  static Result<SharedMemory> holding(Bytes content);
   static Result<SharedMemory> map(Descriptor file);
 
   /// Takes every page fault now, so that none is taken in real time.
   void touch() const;
 
   MutableBytes bytes() const { return {mapping_.get(), mapping_.get_deleter().size}; }
-  std::string_view text() const { return {reinterpret_cast<const char*>(bytes().data()), bytes().size()}; }
   int descriptor() const { return file_.number(); }
 
  private:

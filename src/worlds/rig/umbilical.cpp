@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "worlds/rig/snapshot.hpp"
+
 namespace corvane::rig {
 namespace {
 
@@ -11,17 +13,17 @@ constexpr std::size_t kCueBytes = 32 * 1024;
 }  // namespace
 
 Result<Umbilical> Umbilical::create(const Briefing& briefing, std::size_t evidence_bytes, std::size_t tap_bytes) {
-  const std::string text = encode(briefing);
+  const std::vector<std::uint8_t> snapshot = snapshot_of(briefing);
   std::size_t end = sizeof(Head);
   const auto next = [&end](std::size_t size) { return Region{std::exchange(end, end + size), size}; };
   const Region cues = next(Ring::footprint(kCueBytes));
   const Region evidence = next(Ring::footprint(evidence_bytes));
   const Region taps = next(Ring::footprint(tap_bytes));
-  const Region briefed = next(text.size());
+  const Region briefed = next(snapshot.size());
 
   return SharedMemory::create(end).map([&](SharedMemory&& memory) {
     new (memory.bytes().data()) Head{kMark, cues, evidence, taps, briefed};
-    std::ranges::copy(text, &memory.bytes()[briefed.offset]);
+    std::ranges::copy(snapshot, &memory.bytes()[briefed.offset]);
     return Umbilical(std::move(memory));
   });
 }
@@ -34,8 +36,6 @@ Result<Umbilical> Umbilical::attach(Descriptor inherited) {
   });
 }
 
-Briefing Umbilical::briefing() const {
-  return decode_briefing(memory_.text().substr(head().briefing.offset, head().briefing.size));
-}
+Briefing Umbilical::briefing() const { return restore<Briefing>(region(head().briefing)); }
 
 }  // namespace corvane::rig
