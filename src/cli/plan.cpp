@@ -2,10 +2,10 @@
 
 #include <memory>
 
-#include "cli/machine.hpp"
 #include "show/export.hpp"
 #include "show/load.hpp"
 #include "show/plan.hpp"
+#include "worlds/rig/machine.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -35,7 +35,7 @@ Result<Exit> plan(const PlanOptions& options) {
   } else {
     fmt::print("{}", to_text(show::Plan(*show), options.every_link));
     std::fflush(stdout);
-    warn_if_machine_is_too_small(*show);
+    if (const auto warning = rig::too_small(*show)) fmt::print(stderr, "corvane: warning: {}\n", *warning);
   }
   return Exit::ok;
 }

@@ -27,6 +27,11 @@ double Census::busy_cores() const {
          kCoresForEachSwitch * static_cast<double>(switches) + kSecondsForEachCrossing * crossings_per_second;
 }
 
+double busy_cores(Role role, double packets_per_second) {
+  const double awake = role == Role::network_switch ? kCoresForEachSwitch : kCoresForEachHost;
+  return awake + kSecondsForEachCrossing / 2 * packets_per_second;
+}
+
 unsigned Census::cores_needed() const { return static_cast<unsigned>(std::ceil(busy_cores() * kHeadroom)); }
 
 Census census_of(const Show& show) {

@@ -31,6 +31,9 @@ struct Census {
   unsigned cores_needed() const;
 };
 
+/// One process's part of Census::busy_cores(), from the packets that enter and leave it.
+double busy_cores(Role role, double packets_per_second);
+
 Census census_of(const Show& show);
 
 }  // namespace corvane::show

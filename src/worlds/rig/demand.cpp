@@ -1,20 +1,10 @@
 #include "worlds/rig/demand.hpp"
 
-#include <fmt/core.h>
-
-#include <cmath>
-
+#include "show/census.hpp"
 #include "show/traffic.hpp"
 
 namespace corvane::rig {
 namespace {
-
-// Seconds of one core, fitted to the runs in journal/rig-full-size.md.
-constexpr double kHostAwake = 8e-3;  // each second
-constexpr double kSwitchAwake = 20e-3;
-constexpr double kHostPacket = 1e-6;  // for each copy, in or out
-constexpr double kSwitchPacket = 0.5e-6;
-constexpr double kBusiestShare = 0.75;
 
 /// The longest stalls that lose nothing. Frames that have waited longer are too late to play, but files can be slow.
 constexpr Duration kNodeStall = 300ms;
@@ -56,7 +46,7 @@ Demand demand_of(show::Role role, const Traffic& traffic) {
   // At worst every packet that leaves is harmed, and each harm is a record.
   const double records = traffic.packets_played + traffic.out.packets_per_second / (is_switch ? 4 : 1);
   return {
-      .cores = is_switch ? kSwitchAwake + packets * kSwitchPacket : kHostAwake + packets * kHostPacket,
+      .cores = show::busy_cores(role, packets),
       .frames = kSpareFrames + static_cast<std::size_t>(packets * seconds(kFramesHeld)),
       .backlog_bytes =
           kSpareBacklogBytes + static_cast<std::size_t>(traffic.in.bits_per_second / 8 * seconds(kNodeStall)),
@@ -73,19 +63,6 @@ std::vector<Demand> demands_of(const show::Show& show) {
     demands.push_back(demand_of(show.nodes[node].role, traffic[node]));
   }
   return demands;
-}
-
-double cores_needed(const show::Show& show) {
-  double cores = 0;
-  for (const Demand& demand : demands_of(show)) cores += demand.cores;
-  return cores / kBusiestShare;
-}
-
-std::optional<std::string> too_small(const show::Show& show, std::size_t cores) {
-  const double needed = std::ceil(cores_needed(show));
-  if (needed <= static_cast<double>(cores)) return std::nullopt;
-  return fmt::format("this machine is too small: {} needs about {} cores in real time, and has {}. Try --sim",
-                     show.name, needed, cores);
 }
 
 }  // namespace corvane::rig

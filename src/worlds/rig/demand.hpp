@@ -2,8 +2,6 @@
 #pragma once
 
 #include <cstddef>
-#include <optional>
-#include <string>
 #include <vector>
 
 #include "show/show.hpp"
@@ -19,11 +17,5 @@ struct Demand {
 
 /// By NodeId.
 std::vector<Demand> demands_of(const show::Show& show);
-
-/// For the whole plant, launcher included, with the headroom that real time needs.
-double cores_needed(const show::Show& show);
-
-/// The warning, if `cores` are fewer than that.
-std::optional<std::string> too_small(const show::Show& show, std::size_t cores);
 
 }  // namespace corvane::rig

@@ -45,7 +45,6 @@ Launcher::Launcher(const show::Show& show, const show::Scenario& scenario, const
       scenario_(scenario),
       options_(options),
       plant_(plant),
-      cores_(cores.size()),
       clock_(plant.clock()),
       board_(show.nodes.size()),
       scribes_(show, options, plant, recorder, board_),
@@ -126,7 +125,6 @@ evidence::Measurements Launcher::measure(TrueTime ended) const {
   measured.datagrams_lost = plant_.datagrams_lost();
   measured.failures = plant_.failures();
   measured.warnings = overload_warnings(show_, plant_);
-  if (const auto warning = too_small(show_, cores_)) measured.warnings.push_back(*warning);
   return measured;
 }
 

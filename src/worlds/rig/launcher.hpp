@@ -38,7 +38,6 @@ class Launcher {
   const show::Scenario& scenario_;
   const worlds::RunOptions& options_;
   ProcessPlant& plant_;
-  std::size_t cores_;
   RigClock clock_;
   Board board_;
   Scribes scribes_;

@@ -1,6 +1,7 @@
 #include "worlds/rig/run_rig.hpp"
 
 #include "worlds/rig/launcher.hpp"
+#include "worlds/rig/machine.hpp"
 
 namespace corvane::worlds {
 
@@ -8,7 +9,8 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenari
                            const rig::Settings& settings) {
   const rig::HostTime began = rig::host_now();
   const std::vector<rig::Core> cores = rig::allowed_cores();
-  if (const auto warning = rig::too_small(show, cores.size())) fmt::print(stderr, "corvane: warning: {}\n", *warning);
+  const std::optional<std::string> warning = rig::too_small(show);
+  if (warning) fmt::print(stderr, "corvane: warning: {}\n", *warning);
   rig::raise_descriptor_limit();
 
   // A bad WAV file is reported once from here, rather than by every node.
@@ -25,6 +27,7 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenari
   rig::keep_to(cores);
   if (!measured) return tl::unexpected(measured.error());
 
+  if (warning) measured->warnings.push_back(*warning);
   measured->wall = rig::host_now() - began;
   const Result<> written = *recorder ? (*recorder)->finish(*measured) : Result<>{};
   return written.map([&] { return *measured; });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "show/census.hpp"
 #include "worlds/rig/demand.hpp"
 
 namespace corvane::rig {
@@ -50,7 +51,7 @@ void seat_section(Section section, std::span<const Core> cores, std::span<const 
 Seating seat_nodes(const show::Show& show, std::span<const Core> cores) {
   const std::vector<Core> anywhere(cores.begin(), cores.end());
   Seating seating{std::vector(show.nodes.size(), Seat{anywhere}), anywhere};
-  if (too_small(show, cores.size())) return seating;
+  if (show::census_of(show).busy_cores() > static_cast<double>(cores.size())) return seating;
 
   if (const std::size_t kept = cores.size() / kCoresForEachBackstageCore; kept > 0) {
     seating.backstage.resize(kept);

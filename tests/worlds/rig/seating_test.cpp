@@ -7,7 +7,6 @@
 #include <set>
 
 #include "show/load.hpp"
-#include "worlds/rig/demand.hpp"
 
 namespace corvane::rig {
 namespace {
@@ -35,7 +34,6 @@ TEST(Seating, RedAndBlueSwitchesNeverShareACore) {
 TEST(Seating, APlantTooBigForTheMachineGetsNoRealTimePriority) {
   show::Show show = club();
   show.nodes.resize(1000, show.nodes.back());
-  EXPECT_TRUE(too_small(show, 2));
   for (const Seat& seat : seat_nodes(show, std::vector{0, 1}).seats) EXPECT_EQ(seat.priority, Priority::ordinary);
 }
 
