@@ -10,6 +10,7 @@ from product import BAD_NIGHT, CLUB, PLANT_PROMISES, REPOSITORY, rehearse
 pytestmark = pytest.mark.realtime
 
 EVERY_EVENT = Path(__file__).with_name("every-event.toml")
+SHORT_NIGHT = Path(__file__).with_name("short-night.toml")
 
 
 def assert_only_faults_made_gaps(report):
@@ -30,3 +31,11 @@ def test_every_link_and_node_event_is_done_and_survived(tmp_path):
     run = rehearse(tmp_path, CLUB, EVERY_EVENT, *LATENCY)
     run.assert_holds("play", "gaps", "time", "align", "slew", "status")
     assert_only_faults_made_gaps(run.report)
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 24, reason="the full-size rig run needs 24 cores")
+def test_the_whole_festival_plays_through_failures(tmp_path):
+    run = rehearse(tmp_path, REPOSITORY / "shows" / "stenholt.toml", SHORT_NIGHT, *LATENCY)
+    run.assert_holds(*PLANT_PROMISES)
+    assert_only_faults_made_gaps(run.report)
+    assert run.report["devices"] == 600 and run.report["processes"] > 660
