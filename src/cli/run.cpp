@@ -9,6 +9,7 @@
 #include "cli/fault.hpp"
 #include "cli/node.hpp"
 #include "cli/plan.hpp"
+#include "cli/rehearse.hpp"
 #include "cli/status.hpp"
 #include "cli/up.hpp"
 
@@ -16,6 +17,7 @@ namespace corvane::cli {
 namespace {
 
 const std::vector<Command> kCommands = {
+    {"rehearse", "Play a scenario on a show, and judge the evidence", declare_rehearse},
     {"check", "Judge a run's evidence against the promises", declare_check},
     {"plan", "Validate a show; print link loads, the latency budget and the machine needed", declare_plan},
     {"up", "Run a plant until Ctrl-C", declare_up},
