@@ -60,13 +60,18 @@ TrueTime Chassis::turn(TrueTime now, TrueTime horizon) {
 
 void Chassis::run() {
   const TrueTime now = witness_.now();
-  const LocalTime wanted = node_->run();
   // A turn at least once a second, even for a node that wants none, keeps its counters fresh.
+  wanted_ = std::clamp(node_->run(), clock_.now(), clock_.now() + 1s);
+  wake_ = std::max(now + 1ns, oscillator_.when(wanted_));
   if (now >= counters_due_) {
     ports_.write_counters();
     counters_due_ = now + 1s;
   }
-  wake_ = std::max(now + 1ns, oscillator_.when(std::clamp(wanted, clock_.now(), clock_.now() + 1s)));
+}
+
+// A sender wakes a few nanoseconds after its packet is whole, and must not be taken to have missed it.
+TrueTime Chassis::next_capture(Duration packet_time) const {
+  return clock_.is_set() ? std::max(wake_, clock_.next_multiple(wanted_ - 1us, packet_time)) : TrueTime::never();
 }
 
 void Chassis::settle(TrueTime now) {

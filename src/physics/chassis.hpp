@@ -66,8 +66,8 @@ class Chassis final : private WordClock {
   }
   void run();
 
-  /// When the node itself wants its next turn, and when it or any of the hardware does.
-  TrueTime wake() const { return wake_; }
+  /// The end of the packet time in which the node next wakes, which is when a sender has audio to send.
+  TrueTime next_capture(Duration packet_time) const;
   TrueTime next_transmission() const { return ports_.next_transmission(); }
   TrueTime next_turn() const { return std::min({wake_, clock_.reading_due(), ports_.next_delivery()}); }
 
@@ -83,7 +83,8 @@ class Chassis final : private WordClock {
   Converters converters_;
   Testimony testimony_;
   platform::Platform platform_;
-  TrueTime wake_;
+  LocalTime wanted_;  ///< by the node
+  TrueTime wake_;     ///< the same instant
   TrueTime counters_due_;
   std::unique_ptr<platform::Node> node_;
 };

@@ -28,11 +28,17 @@ class SteeredClock final : public platform::Clock {
   void write_reading();
   TrueTime reading_due() const { return reading_due_; }
 
-  // For the converters, which run on this clock. The last two need a clock that is set.
+  // For the converters, which run on this clock. The last three need a clock that is set.
   TrueTime turn() const { return witness_.now(); }
   bool is_set() const { return timeline_.has_value(); }
   ShowTime reading_at(TrueTime at) const { return timeline_->show_time(at == turn() ? now_ : oscillator_.read(at)); }
   TrueTime when(ShowTime reading) const { return oscillator_.when(timeline_->local_time(reading)); }
+
+  /// When the clock will next read a whole multiple of `step`, from `from` on.
+  TrueTime next_multiple(LocalTime from, Duration step) const {
+    const ShowTime reading = timeline_->show_time(from);
+    return when(reading + (step - Duration{reading.ns} % step));
+  }
 
  private:
   void write_due_readings(TrueTime now);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "show/budget.hpp"
 #include "show/tree.hpp"
 #include "worlds/assemble.hpp"
 
@@ -9,7 +10,7 @@ namespace corvane::worlds::sim {
 namespace {
 
 /// The longest that a frame of PTP, IGMP or control waits to leave the node that made it.
-constexpr Duration kLongestWindow = 250us;
+constexpr Duration kLongestWindow = 1ms;
 
 /// The same for media. Locked senders wake within a microsecond of each other, so they share a window.
 constexpr Duration kCaptureSlack = 2us;
@@ -41,6 +42,7 @@ VirtualPlant::VirtualPlant(const show::Show& show, const physics::Sources& sourc
       recorder_(recorder),
       on_status_(std::move(on_status)),
       workers_(threads_for(show, options)),
+      packet_time_(show::packet_time(show)),
       needs_(show.nodes.size()) {
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     berths_.push_back(std::make_unique<Berth>(*this, node));
@@ -53,7 +55,9 @@ VirtualPlant::VirtualPlant(const show::Show& show, const physics::Sources& sourc
     tiers_[depth].push_back(node);
     berths_[node]->uplinks = depth > 0;
   }
-  for (const show::Stream& stream : show.streams) berths_[stream.sender]->sends_media = true;
+  for (const show::Stream& stream : show.streams) {
+    berths_[stream.sender]->sends_audio |= std::holds_alternative<media::AudioFormat>(stream.media.format);
+  }
 }
 
 // A chassis holds frames from other berths' pools.
@@ -138,7 +142,7 @@ void VirtualPlant::note_needs(const Berth& berth) {
   const bool awake = berth.chassis && !berth.frozen;
   needs.turn = awake ? berth.chassis->next_turn() : TrueTime::never();
   needs.transmission = awake ? berth.chassis->next_transmission() : TrueTime::never();
-  needs.capture = awake && berth.sends_media ? berth.chassis->wake() : TrueTime::never();
+  needs.capture = awake && berth.sends_audio ? berth.chassis->next_capture(packet_time_) : TrueTime::never();
 }
 
 // ---- The conductor's orders, which come between windows

@@ -50,7 +50,7 @@ class VirtualPlant final : public Plant {
     evidence::Sink& witness;
     std::vector<show::LinkEnd> far_ends;
     PortId uplinks = 0;  ///< of a switch: one, or none at the root
-    bool sends_media = false;
+    bool sends_audio = false;
     bool frozen = false;
     physics::FramePool frames;
     std::optional<physics::Chassis> chassis;
@@ -79,6 +79,7 @@ class VirtualPlant final : public Plant {
   Recorder& recorder_;
   StatusListener on_status_;
   Workers workers_;
+  Duration packet_time_;
   std::vector<std::unique_ptr<Berth>> berths_;
   std::vector<Needs> needs_;
   std::vector<NodeId> hosts_;
