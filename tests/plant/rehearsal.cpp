@@ -1,0 +1,70 @@
+#include "plant/rehearsal.hpp"
+
+#include <stdexcept>
+
+#include "audit/check.hpp"
+#include "audit/publish.hpp"
+#include "evidence/layout.hpp"
+#include "evidence/text_file.hpp"
+#include "show/load.hpp"
+#include "show/tree.hpp"
+#include "worlds/sim/simulate.hpp"
+
+namespace corvane::test {
+namespace {
+
+const std::filesystem::path kRepository = CORVANE_SOURCE_DIR;
+
+template <class T>
+T must(Result<T> result) {
+  if (!result) throw std::runtime_error(result.error().message);
+  return std::move(*result);
+}
+
+}  // namespace
+
+show::Show load_show(const std::string& text_or_path, std::optional<Duration> latency) {
+  if (text_or_path.ends_with(".toml")) return must(show::load_show(kRepository / text_or_path, {latency}));
+  return must(show::parse_show(text_or_path, kRepository / "shows" / "in-the-test.toml", {latency}));
+}
+
+show::Scenario load_scenario(const std::string& text_or_path, const show::Show& show) {
+  if (text_or_path.ends_with(".toml")) return must(show::load_scenario(kRepository / text_or_path, show));
+  return must(show::parse_scenario(text_or_path, show));
+}
+
+Rehearsal::Rehearsal(const std::string& show, const std::string& scenario, std::uint64_t seed)
+    : Rehearsal(load_show(show), scenario, {.seed = seed}) {}
+
+Rehearsal::Rehearsal(show::Show show, const std::string& scenario, worlds::RunOptions options)
+    : show_(std::move(show)) {
+  play(load_scenario(scenario, show_), std::move(options));
+}
+
+Rehearsal::Rehearsal(show::Show show, const show::Scenario& scenario, worlds::RunOptions options)
+    : show_(std::move(show)) {
+  play(scenario, std::move(options));
+}
+
+void Rehearsal::play(const show::Scenario& scenario, worlds::RunOptions options) {
+  options.out = folder();
+  must(worlds::simulate(show_, scenario, options));
+  report_ = must(audit::check({folder()}));
+}
+
+testing::AssertionResult Rehearsal::holds(const std::vector<audit::Promise>& exercised) const {
+  const auto held = [this](audit::Promise promise) { return report_.verdict(promise) == audit::Verdict::held; };
+  if (!report_.any_broken() && std::ranges::all_of(exercised, held)) return testing::AssertionSuccess();
+  return testing::AssertionFailure() << "\n" << audit::as_table(report_);
+}
+
+std::vector<evidence::Record> Rehearsal::records(const std::string& node) const {
+  evidence::FileReader file(node.empty()
+                                ? evidence::conductor_file(folder())
+                                : evidence::node_file(folder(), show_.nodes[show::find_node(show_, node).value()]));
+  std::vector<evidence::Record> all;
+  while (const auto record = file.next_before(TrueTime::never())) all.push_back(*record);
+  return all;
+}
+
+}  // namespace corvane::test
