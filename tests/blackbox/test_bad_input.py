@@ -116,10 +116,10 @@ def test_a_bad_block_is_refused(tmp_path, lines, fix):
 @each(BAD_EVENTS)
 def test_a_bad_event_is_refused(tmp_path, lines, fix):
     night = {"night.toml": f'duration = "10s"|{lines}'}
-    assert fix in refusal(tmp_path, night, "plan", "show.toml", "night.toml")
+    assert fix in refusal(tmp_path, night, "rehearse", "show.toml", "night.toml", "--out", "out")
 
 
 def test_a_latency_from_the_command_line_must_hold_the_skew_window(tmp_path):
     show = {"show.toml": f'# A show|!latency = "9ms"{SHOW}'}
-    message = refusal(tmp_path, show, "plan", "show.toml", "night.toml", "--latency-ms", "2.5")
+    message = refusal(tmp_path, show, "rehearse", "show.toml", "night.toml", "--out", "out", "--latency-ms", "2.5")
     assert "raise --latency-ms above 3ms" in message
