@@ -35,7 +35,7 @@ inline auto form(PortCounters& r)        { return Form("port", r.port, r.carrier
 inline auto form(timing::ClockStatus& r) { return Form("status", r.state, r.reason, r.bound, r.grandmaster, r.source,
                                                        r.steps_removed); }
 inline auto form(media::Gap& r)          { return Form("gap", r.output, r.stream, r.first, r.packets, r.cause); }
-inline auto form(media::LegStats& r)     { return Form("", r.received, r.lost, r.late, r.duplicates); }
+inline auto form(media::LegStats& r)     { return Form("", r.received, r.lost, r.late, r.duplicates, r.strays); }
 inline auto form(media::RouteStats& r)   { return Form("stats", r.output, r.stream, r.legs.red, r.legs.blue, r.played,
                                                        r.gaps, r.damaged_frames, r.skew, r.margin); }
 inline auto form(RouteStarted& r)        { return Form("started", r.output, r.channels, r.stream, r.first_channel,

@@ -35,7 +35,11 @@ Json clock_of(const show::Show& show, NodeId node, const timing::ClockStatus& cl
 }
 
 Json leg_of(const media::LegStats& leg) {
-  return {{"received", leg.received}, {"lost", leg.lost}, {"late", leg.late}, {"duplicates", leg.duplicates}};
+  return {{"received", leg.received},
+          {"lost", leg.lost},
+          {"late", leg.late},
+          {"duplicates", leg.duplicates},
+          {"strays", leg.strays}};
 }
 
 Json last_gap_of(const Latest::Route& route) {

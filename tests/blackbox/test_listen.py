@@ -1,0 +1,104 @@
+"""Judges what the speakers really fired, from the --listen files alone: no evidence, no checker, no product code."""
+
+import wave
+
+import numpy as np
+import pytest
+from product import BAD_NIGHT, CLUB, REPOSITORY, rehearse
+
+RATE = 48_000
+SAMPLE_NS = 1e9 / RATE
+RIFF = REPOSITORY / "shows" / "audio" / "riff.wav"
+
+# The arrays hear the show over different networks, one of them 2 ms late, and then lose their grandmaster.
+ROUGH = """
+duration = "16s"
+event = [
+  { at = "7s", for = "4s", do = "cut", link = "stage-array.blue", traffic = "media" },
+  { at = "7s", for = "4s", do = "cut", link = "field-array.red", traffic = "media" },
+  { at = "7s", for = "4s", do = "delay", link = "field-array.blue", traffic = "media", by = "2ms" },
+  { at = "12s", do = "power-off", role = "grandmaster" },
+]
+"""
+
+
+def read_wav(path):
+    """The first two channels of a 24-bit file, as integers."""
+    with wave.open(str(path)) as file:
+        assert (file.getframerate(), file.getsampwidth()) == (RATE, 3)
+        raw = np.frombuffer(file.readframes(file.getnframes()), np.uint8).reshape(-1, file.getnchannels(), 3)[:, :2]
+    return raw[..., 2].astype(np.int8).astype(np.int64) << 16 | raw[..., 1].astype(np.int64) << 8 | raw[..., 0]
+
+
+class Speaker:
+    def __init__(self, run, name):
+        self.samples = read_wav(run.out / "listen" / f"{name}.wav")
+        self.marks, self.true_ns = np.loadtxt(run.out / "listen" / f"{name}.csv", delimiter=",", skiprows=1).T
+
+    def window(self, second, length):
+        """The samples from a true time on, and the true time at which the first of them fired."""
+        first = int(np.interp(second * 1e9, self.true_ns, self.marks))
+        assert first + length <= len(self.samples)
+        return self.samples[first : first + length], np.interp(first, self.marks, self.true_ns)
+
+
+def best_shift(piece, whole):
+    """The peak of the normalised cross-correlation of `piece` with `whole`, which is taken as a loop."""
+
+    def correlate(short, long):
+        return np.fft.irfft(np.fft.rfft(long) * np.conj(np.fft.rfft(short, len(long))), len(long))
+
+    piece, whole = piece[:, 0].astype(float), whole[:, 0].astype(float)
+    energy = correlate(np.ones(len(piece)), whole**2)
+    return int(np.argmax(correlate(piece, whole) / np.sqrt(np.maximum(energy, 1))))
+
+
+def lag_ns(first, second, at):
+    """How much later `second` fires the sound that `first` fires at a true time."""
+    piece, piece_ns = first.window(at, RATE // 10)
+    around, _ = second.window(at - 0.3, RATE * 7 // 10)
+    start = int(np.interp((at - 0.3) * 1e9, second.true_ns, second.marks))
+    shift = best_shift(piece, around)
+    assert piece.any() and np.array_equal(around[shift : shift + len(piece)], piece)
+    return np.interp(start + shift, second.marks, second.true_ns) - piece_ns
+
+
+def wrong_samples(speaker):
+    """Compares all that was fired, from the first sound on, with the looped file. Returns the samples that differ."""
+    riff = read_wav(RIFF)
+    fired = speaker.samples[np.argmax(speaker.samples.any(axis=1)) :]
+    assert len(fired) > 10 * RATE
+    expected = riff[(best_shift(fired[: len(riff)], riff) + np.arange(len(fired))) % len(riff)]
+    return fired[(fired != expected).any(axis=1)]
+
+
+def listen(folder, scenario, *options):
+    names = "stage-array", "field-array", "field-delay"
+    run = rehearse(folder, CLUB, scenario, *options, *(word for name in names for word in ("--listen", name)))
+    run.assert_holds("play", "align")
+    return [Speaker(run, name) for name in names]
+
+
+@pytest.mark.parametrize(
+    "world",
+    [pytest.param(["--sim", "--latency-ms", 3.5], id="sim"), pytest.param([], id="rig", marks=pytest.mark.realtime)],
+)
+def test_arrays_two_kilometres_apart_fire_the_file_bit_exact_and_within_one_sample(tmp_path, world):
+    stage, field, tower = listen(tmp_path, ROUGH, *world)
+
+    seconds = np.arange(6, 15.2, 0.25)
+    worst = max(abs(lag_ns(stage, field, at)) for at in seconds)
+    print(f"the arrays are at most {worst:.0f} ns apart")
+    assert worst < SAMPLE_NS
+    assert all(abs(lag_ns(stage, tower, at) - 262e6) < SAMPLE_NS for at in seconds)
+    assert all(len(wrong_samples(speaker)) == 0 for speaker in (stage, field, tower))
+
+
+def test_a_bad_night_is_heard_as_nothing_but_the_silence_that_both_networks_caused(tmp_path):
+    stage, field, _ = listen(tmp_path, BAD_NIGHT, "--sim", "--latency-ms", 3.5)
+
+    for speaker in stage, field:
+        wrong = wrong_samples(speaker)
+        assert not wrong.any()
+        assert 0.036 * RATE < len(wrong) < 0.05 * RATE
+    assert all(abs(lag_ns(stage, field, at)) < SAMPLE_NS for at in range(26, 104, 3))
