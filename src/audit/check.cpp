@@ -90,7 +90,7 @@ Result<Report> check(const Folders& runs, const std::filesystem::path& outside_f
   Report report{.manifest = std::move(*manifest)};
   Hearing hearing(report, read_history(runs, report));
   if (!outside_faults.empty()) {
-    const Result<> added = add_outside_faults(outside_faults, hearing.show, hearing.history);
+    const Result<> added = add_outside_faults(outside_faults, report.manifest, hearing.history);
     if (!added) return tl::unexpected(added.error());
   }
   hear_nodes(runs, hearing);

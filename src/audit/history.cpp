@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "base/overloaded.hpp"
 
@@ -102,21 +103,21 @@ void History::close() {
 }
 
 void History::add_outside(LinkId link, const show::LinkFault& fault, Span span) {
-  links_[link].push_back({fault, span, true});
+  links_[link].push_back({fault, span & between({}, end_), true});
   note(span);
 }
 
-void History::add_outside_power_cut(NodeId node, Span span) {
-  std::vector<Span> lives;
-  for (const Span life : nodes_[node].lives) {
-    for (const Span part : Spans(life) - span) lives.push_back(part);
+void History::add_outside(NodeId node, const show::NodeFault& fault, Span span) {
+  NodeHistory& history = nodes_[node];
+  if (std::holds_alternative<show::Freeze>(fault)) history.frozen += span;
+  if (std::holds_alternative<show::PowerOn>(fault) && contains(history.off(), span)) {
+    history.lives.insert(std::ranges::upper_bound(history.lives, start_of(span), {}, start_of), span);
   }
-  nodes_[node].lives = std::move(lives);
-  note(span);
-}
-
-void History::add_outside_freeze(NodeId node, Span span) {
-  nodes_[node].frozen += span;
+  if (std::holds_alternative<show::PowerOff>(fault)) {
+    for (const Span life : std::exchange(history.lives, {})) {
+      for (const Span part : Spans(life) - span) history.lives.push_back(part);
+    }
+  }
   note(span);
 }
 

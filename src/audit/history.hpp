@@ -44,8 +44,7 @@ class History {
   bool add(const evidence::Record& record);
 
   void add_outside(LinkId link, const show::LinkFault& fault, Span span);
-  void add_outside_power_cut(NodeId node, Span span);
-  void add_outside_freeze(NodeId node, Span span);
+  void add_outside(NodeId node, const show::NodeFault& fault, Span span);
 
   /// Ends the faults that outlast the run.
   void close();

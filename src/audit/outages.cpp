@@ -3,12 +3,21 @@
 #include <set>
 
 #include "audit/limits.hpp"
+#include "evidence/doubt.hpp"
 
 namespace corvane::audit {
 namespace {
 
 Spans prolonged(const Spans& spans, Duration by) {
   return mapped(spans, [&](Span span) { return between(start_of(span), end_of(span) + by); });
+}
+
+bool is_flood(const LinkEpisode& episode) { return std::holds_alternative<show::Flood>(episode.fault.impairment); }
+
+/// Whether it can take packets without a record of which. A flood does so by delaying them.
+bool takes_unrecorded(const LinkEpisode& episode) {
+  const bool takes = episode.loss() > 0 || evidence::longest_delay(episode.fault.impairment) > evidence::kPromisedSkew;
+  return episode.drops_carrier() || is_flood(episode) || (episode.outside && takes);
 }
 
 /// What a path goes through, gathered link by link and node by node.
@@ -26,9 +35,8 @@ class Ordeal {
   void add(const show::Hop& hop, wire::Traffic traffic) {
     Spans no_carrier;
     for (const LinkEpisode& episode : hearing_.history.link(hop.link)) {
-      // A flood delays packets and leaves no record of which.
-      const bool unrecorded = episode.outside || episode.drops_carrier() || is_flood(episode);
-      if (unrecorded && episode.touches(hop.direction, traffic)) out_ += prolonged(episode.bites(), lag_);
+      if (takes_unrecorded(episode) && episode.touches(hop.direction, traffic))
+        out_ += prolonged(episode.bites(), lag_);
       if (episode.drops_carrier()) no_carrier += episode.bites();
       hinder_joins(episode);
     }
@@ -48,16 +56,12 @@ class Ordeal {
   }
 
  private:
-  static bool is_flood(const LinkEpisode& episode) {
-    return std::holds_alternative<show::Flood>(episode.fault.impairment);
-  }
-
   void hinder_joins(const LinkEpisode& episode) {
     if (!episode.touches(show::Direction::down, wire::Traffic::control) &&
         !episode.touches(show::Direction::up, wire::Traffic::control)) {
       return;
     }
-    const bool blocks = episode.loss() > kHeavyLoss || episode.outside || is_flood(episode);
+    const bool blocks = episode.loss() > kHeavyLoss || is_flood(episode);
     (blocks ? joins_blocked_ : joins_hindered_) += prolonged(episode.bites(), lag_);
   }
 

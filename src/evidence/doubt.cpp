@@ -12,18 +12,21 @@ constexpr Duration kUnbounded = 1h;
 /// For what was held up to drain.
 constexpr Duration kAftermath = 2s;
 
-Duration holdup_of(const show::LinkFault& fault) {
-  if (!fault.traffic.has(wire::Traffic::audio) && !fault.traffic.has(wire::Traffic::video)) return {};
-  return std::visit(
-      Overloaded{[](const show::Delay& delay) { return std::max(delay.from, delay.to); },
-                 [](const show::Jitter& jitter) { return jitter.most; },
-                 [](const show::Replay& replay) { return replay.after; },
-                 [&](const show::Flood&) { return fault.traffic == show::TrafficSet{} ? 0ns : kUnbounded; },
-                 [](const auto&) { return 0ns; }},
-      fault.impairment);
+}  // namespace
+
+Duration longest_delay(const show::Impairment& impairment) {
+  return std::visit(Overloaded{[](const show::Delay& delay) { return std::max(delay.from, delay.to); },
+                               [](const show::Jitter& jitter) { return jitter.most; }, [](const auto&) { return 0ns; }},
+                    impairment);
 }
 
-}  // namespace
+Duration Doubt::holdup_of(const show::LinkFault& fault) {
+  if (!fault.traffic.has(wire::Traffic::audio) && !fault.traffic.has(wire::Traffic::video)) return {};
+  if (const auto* replay = std::get_if<show::Replay>(&fault.impairment)) return replay->after;
+  const bool floods_media =
+      std::holds_alternative<show::Flood>(fault.impairment) && fault.traffic != show::TrafficSet{};
+  return floods_media ? kUnbounded : longest_delay(fault.impairment);
+}
 
 void Doubt::write(const Record& record) {
   std::visit(Overloaded{[&](const LinkFaultBegan& began) { holdups_[began.id] = holdup_of(began.fault); },

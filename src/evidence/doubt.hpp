@@ -19,11 +19,16 @@ class Doubt final : public Sink {
   bool covers(TrueTime at) const { return at.ns < until_.load(std::memory_order_relaxed); }
 
  private:
+  static Duration holdup_of(const show::LinkFault& fault);
+
   Sink& next_;
   std::map<FaultId, Duration> holdups_;  ///< the most that each present fault can delay a packet
   bool active_ = false;
   std::atomic<std::int64_t> until_ = 0;
 };
+
+/// The most that a delay or a jitter adds.
+Duration longest_delay(const show::Impairment& impairment);
 
 /// The injected delay that takes nothing from what is owed. It is the promise's, and no show can change it.
 inline constexpr Duration kPromisedSkew = 2ms;

@@ -47,7 +47,12 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Role, {{Role::device, "device"},
                                     {Role::network_switch, "switch"},
                                     {Role::grandmaster, "grandmaster"},
                                     {Role::controller, "controller"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Node, name, role, network, zone, ports, mute_when_unlocked)
+NLOHMANN_JSON_SERIALIZE_ENUM(DeviceKind, {{DeviceKind::stage_box, "stage-box"},
+                                          {DeviceKind::console, "console"},
+                                          {DeviceKind::camera, "camera"},
+                                          {DeviceKind::amplifier, "amplifier"},
+                                          {DeviceKind::led_processor, "led-processor"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Node, name, role, kind, network, zone, ports, mute_when_unlocked)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkEnd, node, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Link, name, network, upper, lower, asymmetry, calibration)
 
@@ -85,7 +90,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Show, name, start, latency, nodes, links, str
 
 namespace corvane::evidence {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, duration, wall, processes, cores, memory_mib, host_stall,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, duration, wall, began_unix, processes, cores, memory_mib, host_stall,
                                    datagrams_lost, failures, warnings)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, world, timestamps, scenario, seed, machines, show, measured)
 

@@ -17,6 +17,7 @@ namespace corvane::evidence {
 struct Measurements {
   Duration duration{};  ///< the true time at which the run ended, which is when the nodes were told to write End
   Duration wall{};
+  std::optional<Duration> began_unix;  ///< the wall clock at true time zero, to date faults made from outside
   std::uint32_t processes = 1;
   std::optional<double> cores;  ///< processor time over wall time, of all processes
   std::optional<double> memory_mib;

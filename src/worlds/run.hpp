@@ -10,6 +10,7 @@
 #include "evidence/manifest.hpp"
 #include "physics/chassis.hpp"
 #include "show/show.hpp"
+#include "worlds/assemble.hpp"
 
 namespace corvane::worlds {
 
@@ -31,6 +32,9 @@ struct RunOptions {
 
   /// Called a few times in each second of wall time. Returning false ends the run early, and in good order.
   std::function<bool(const Progress&)> on_progress;
+
+  /// How the sim makes each node. A test of the checker puts a misbehaving one here.
+  std::function<decltype(assemble_node)> assemble = assemble_node;
 };
 
 /// What a run cost. The verdict comes from the evidence.

@@ -152,7 +152,7 @@ void VirtualPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
   physics::Chassis& chassis =
       berth.chassis.emplace(show_, sources_, chassis_spec(show_, options_, node, power_up), berth, berth, berth.frames);
   chassis.ports().offer_from(now_, now_);
-  chassis.seat(assemble_node(show_, node, chassis.platform(), chassis.ports()));
+  chassis.seat(options_.assemble(show_, node, chassis.platform(), chassis.ports()));
   note_needs(berth);
 }
 

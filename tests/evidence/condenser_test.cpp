@@ -1,0 +1,108 @@
+// The writer makes few lines of many records, and loses nothing that a promise turns on.
+#include "evidence/condenser.hpp"
+
+#include <gtest/gtest.h>
+
+#include "base/random.hpp"
+
+namespace corvane::evidence {
+namespace {
+
+class Condensing : public testing::Test, public Sink {
+ protected:
+  Condensing() { show_.streams.resize(1); }
+
+  void write(const Record& record) override { lines_.push_back(record); }
+  void at(Duration time, const Fact& fact) { condenser_.write({TrueTime{} + time, fact}); }
+
+  void play(std::int64_t packet, Duration ready = 1100us) {
+    at(packet * 1ms + ready, Played{.samples = 48, .stamp{packet * 48}, .fire{packet * 48 + 168}, .ready = ready});
+  }
+
+  template <class Kind>
+  std::vector<Kind> written() {
+    condenser_.flush();
+    std::vector<Kind> found;
+    for (const Record& line : lines_) {
+      if (const Kind* kind = std::get_if<Kind>(&line.fact)) found.push_back(*kind);
+    }
+    return found;
+  }
+
+  std::vector<Record> lines_;
+  show::Show show_;
+  Doubt doubt_{*this};
+  Condenser condenser_{show_, doubt_, *this};
+};
+
+TEST_F(Condensing, AMinuteOfPacketsIsAFewRunsThatLeaveNoneOut) {
+  for (int packet = 0; packet < 60'000; ++packet) play(packet);
+  media::SampleTime next;
+  for (const Played& run : written<Played>()) {
+    EXPECT_EQ(run.stamp, next);
+    next = next + run.samples;
+  }
+  EXPECT_EQ(next.n, 60'000 * 48);
+  EXPECT_LE(lines_.size(), 20);
+}
+
+TEST_F(Condensing, ARepeatOrAHoleEndsARun) {
+  for (const int packet : {0, 1, 2, 2, 3, 5}) play(packet);
+  std::vector<std::int64_t> firsts;
+  for (const Played& run : written<Played>()) firsts.push_back(run.stamp.n / 48);
+  EXPECT_EQ(firsts, (std::vector<std::int64_t>{0, 1, 2, 5}));
+}
+
+TEST_F(Condensing, ARunThatAPauseHeldBackIsDatedBeforeThePause) {
+  for (int packet = 0; packet < 10; ++packet) play(packet);
+  at(30s, ClockReading{});
+  ASSERT_TRUE(std::holds_alternative<Played>(lines_[1].fact));
+  EXPECT_LT(lines_[1].at, TrueTime{} + 11ms);
+}
+
+TEST_F(Condensing, NoRunOfDelaysStraddlesThePromisedSkew) {
+  std::uint32_t timestamp = 0;
+  for (const Duration delay : {2ms - 1ns, 2ms + 0ns, 2ms + 1ns, 2ms + 2ns}) {
+    at(1s, Harmed{.harm = Harm::delayed, .rtp_timestamp = timestamp += 48, .delay = delay});
+  }
+  const auto runs = written<Harmed>();
+  ASSERT_EQ(runs.size(), 2);
+  EXPECT_EQ(runs[1].delay, 2ms + 1ns);
+  EXPECT_EQ(runs[1].packets, 2);
+}
+
+TEST_F(Condensing, OnlyRecordSlowPacketsUnderALongDelayAreSingledOut) {
+  play(0, 2ms);
+  doubt_.write({{}, LinkFaultBegan{1, 0, {show::Delay{3ms, 3ms}}}});
+  play(1, 2ms);
+  play(2, 4ms);
+  const auto runs = written<Played>();
+  ASSERT_EQ(runs.size(), 3);
+  EXPECT_FALSE(runs[1].singled_out);
+  EXPECT_TRUE(runs[2].singled_out);
+  EXPECT_EQ(written<ReadyTally>().back().ready, 2ms);
+}
+
+TEST_F(Condensing, AChangeOfStateIsNeverThinnedAway) {
+  for (int turn = 0; turn < 100; ++turn) {
+    at(turn * 1ms, timing::ClockStatus{.state = turn == 50 ? timing::LockState::holdover : timing::LockState::locked,
+                                       .bound = turn * 1ns});
+  }
+  EXPECT_EQ(written<timing::ClockStatus>().size(), 3);
+}
+
+TEST(Histogram, NeverUnderstatesAndIsExactAtTheTop) {
+  Random random(1);
+  Histogram histogram;
+  std::vector<Duration> values;
+  for (int i = 0; i < 20'000; ++i) histogram.add(values.emplace_back(from_seconds(std::exp(random.normal() - 5))));
+  std::ranges::sort(values);
+  for (const std::size_t rank : {10'000, 19'800, 19'998}) {
+    EXPECT_GE(histogram.at(static_cast<double>(rank) / 20'000), values[rank - 1]);
+    EXPECT_LE(histogram.at(static_cast<double>(rank) / 20'000), values[rank - 1] * 1.016);
+  }
+  EXPECT_EQ(histogram.at(1), values.back());
+}
+
+}  // namespace
+}  // namespace corvane::evidence

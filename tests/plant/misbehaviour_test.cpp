@@ -1,0 +1,117 @@
+// Plants faults below the evidence: one device misbehaves on the real stand-ins, and the checker must name it.
+#include <gmock/gmock.h>
+
+#include "plant/rehearsal.hpp"
+#include "show/tree.hpp"
+
+namespace corvane::test {
+namespace {
+
+using audit::Promise;
+using testing::HasSubstr;
+
+/// Stands between a device and its converters, and passes on all but one packet.
+class Saboteur final : public platform::Converters {
+ public:
+  struct Deeds {
+    std::function<void(platform::Converters&, media::Block)> on_block;
+    Duration hold{};  ///< the block waits for about this long first
+    bool skip_capture = false;
+  };
+
+  Saboteur(platform::Converters& real, Deeds deeds) : real_(real), deeds_(std::move(deeds)) {}
+
+  bool capture(StreamId stream, media::PacketNumber packet, MutableBytes content) override {
+    return !(deeds_.skip_capture && ++packets_ == kVictim) && real_.capture(stream, packet, content);
+  }
+
+  bool play(const media::Block& block) override {
+    if (!deeds_.on_block) return real_.play(block);
+    if (++packets_ == kVictim) {
+      content_.assign(block.content.begin(), block.content.end());
+      held_.emplace(block).content = content_;
+    }
+    if (packets_ == kVictim + deeds_.hold / 1ms) deeds_.on_block(real_, *held_);
+    return packets_ == kVictim || real_.play(block);
+  }
+
+ private:
+  static constexpr std::int64_t kVictim = 1000;
+
+  platform::Converters& real_;
+  Deeds deeds_;
+  std::int64_t packets_ = 0;
+  std::vector<std::uint8_t> content_;
+  std::optional<media::Block> held_;
+};
+
+audit::Report rehearse_with(const std::string& device, const Saboteur::Deeds& deeds) {
+  std::optional<Saboteur> saboteur;
+  std::optional<platform::Platform> tampered;
+  worlds::RunOptions options;
+  options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& real, platform::Ports& ports) {
+    if (show.nodes[node].name != device) return worlds::assemble_node(show, node, real, ports);
+    tampered.emplace(
+        platform::Platform{real.clock, saboteur.emplace(real.converters, deeds), real.reporter, real.entropy});
+    return worlds::assemble_node(show, node, *tampered, ports);
+  };
+  return Rehearsal(load_show("shows/club.toml"), "duration = '8s'", options).report();
+}
+
+std::string first_complaint(const audit::Report& report, Promise promise) {
+  const auto& first = report[promise].first;
+  return first.empty() ? "none" : first.front().who + ": " + first.front().what;
+}
+
+TEST(Misbehaviour, AFaithfulGoBetweenBreaksNothing) {
+  EXPECT_FALSE(rehearse_with("bar-amp", {[](auto& converters, auto block) { converters.play(block); }}).any_broken());
+}
+
+TEST(Misbehaviour, OneFlippedBitIsWrongContent) {
+  const auto report = rehearse_with("bar-amp", {[](platform::Converters& converters, media::Block block) {
+                                      std::vector<std::uint8_t> content(block.content.begin(), block.content.end());
+                                      content.back() ^= 1;
+                                      block.content = content;
+                                      converters.play(block);
+                                    }});
+  EXPECT_EQ(first_complaint(report, Promise::play), "bar-amp output 1 (bar): 1 packet played with the wrong content");
+}
+
+TEST(Misbehaviour, ALateHandOverIsAnAvoidableGapThoughTheDeviceThinksItPlayed) {
+  const auto report = rehearse_with("bar-amp", {[](auto& converters, auto block) { converters.play(block); }, 5ms});
+  EXPECT_THAT(first_complaint(report, Promise::play), HasSubstr("1 packet owed, but handed to the converter too late"));
+  EXPECT_THAT(first_complaint(report, Promise::gaps), HasSubstr("never reported"));
+  EXPECT_EQ(report.media.avoidable_gaps, 1);
+  EXPECT_GT(report.media.latency_needed->max, 5ms);
+}
+
+TEST(Misbehaviour, ABlockHandedOverTwiceIsPlayedTwice) {
+  const auto report = rehearse_with("bar-amp", {[](auto& converters, auto block) {
+                                      converters.play(block);
+                                      converters.play(block);
+                                    }});
+  EXPECT_THAT(first_complaint(report, Promise::play), HasSubstr("1 packet played twice"));
+}
+
+TEST(Misbehaviour, ABlockThreeSamplesOutBreaksAlignment) {
+  const auto report = rehearse_with("bar-amp", {[](auto& converters, auto block) {
+                                      block.fire = block.fire + 3;
+                                      converters.play(block);
+                                    }});
+  EXPECT_THAT(first_complaint(report, Promise::play), HasSubstr("played 3 samples late"));
+  EXPECT_THAT(first_complaint(report, Promise::align), HasSubstr("before bar-amp"));
+}
+
+TEST(Misbehaviour, APictureWithAPacketMissingIsNoticed) {
+  const auto report = rehearse_with("field-screen", {.on_block = [](auto&, auto) {}});
+  EXPECT_THAT(first_complaint(report, Promise::play), HasSubstr("(stage-view): 1 packet owed, but not played"));
+}
+
+TEST(Misbehaviour, ASenderThatSkipsAPacketIsNoExcuse) {
+  const auto report = rehearse_with("system-drive", {.skip_capture = true});
+  EXPECT_THAT(first_complaint(report, Promise::play), HasSubstr("(main): 1 packet owed, but never captured"));
+  EXPECT_EQ(report.verdict(Promise::gaps), audit::Verdict::held);
+}
+
+}  // namespace
+}  // namespace corvane::test
