@@ -9,8 +9,8 @@ namespace {
 constexpr Duration kReportInterval = 16s;
 constexpr Duration kTallyInterval = 64s;
 
-/// A little under the second at which nodes repeat themselves, so that none of those is skipped.
-constexpr Duration kStatusInterval = 900ms;
+/// Well under the second within which nodes repeat themselves, so that none of those is skipped.
+constexpr Duration kStatusInterval = 700ms;
 
 /// Delays, and the readiness of packets that are singled out, share a run while they share one of these bands.
 constexpr Duration kBand = 50us;

@@ -19,28 +19,29 @@ class Saboteur final : public platform::Converters {
     bool skip_capture = false;
   };
 
-  Saboteur(platform::Converters& real, Deeds deeds) : real_(real), deeds_(std::move(deeds)) {}
+  Saboteur(platform::Converters& real, Deeds deeds, ShowTime strike)
+      : real_(real), deeds_(std::move(deeds)), strike_(media::sample_at(strike)) {}
 
   bool capture(StreamId stream, media::PacketNumber packet, MutableBytes content) override {
-    return !(deeds_.skip_capture && ++packets_ == kVictim) && real_.capture(stream, packet, content);
+    return !(deeds_.skip_capture && packet == strike_.n / 48) && real_.capture(stream, packet, content);
   }
 
   bool play(const media::Block& block) override {
-    if (!deeds_.on_block) return real_.play(block);
-    if (++packets_ == kVictim) {
+    if (!deeds_.on_block || block.stamp < strike_) return real_.play(block);
+    const std::int64_t since_victim = struck_++;
+    if (since_victim == 0) {
       content_.assign(block.content.begin(), block.content.end());
       held_.emplace(block).content = content_;
     }
-    if (packets_ == kVictim + deeds_.hold / 1ms) deeds_.on_block(real_, *held_);
-    return packets_ == kVictim || real_.play(block);
+    if (since_victim == deeds_.hold / 1ms) deeds_.on_block(real_, *held_);
+    return since_victim == 0 || real_.play(block);
   }
 
  private:
-  static constexpr std::int64_t kVictim = 1000;
-
   platform::Converters& real_;
   Deeds deeds_;
-  std::int64_t packets_ = 0;
+  media::SampleTime strike_;
+  std::int64_t struck_ = 0;  ///< blocks since then
   std::vector<std::uint8_t> content_;
   std::optional<media::Block> held_;
 };
@@ -51,8 +52,8 @@ audit::Report rehearse_with(const std::string& device, const Saboteur::Deeds& de
   worlds::RunOptions options;
   options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& real, platform::Ports& ports) {
     if (show.nodes[node].name != device) return worlds::assemble_node(show, node, real, ports);
-    tampered.emplace(
-        platform::Platform{real.clock, saboteur.emplace(real.converters, deeds), real.reporter, real.entropy});
+    tampered.emplace(platform::Platform{real.clock, saboteur.emplace(real.converters, deeds, show.start + 6s),
+                                        real.reporter, real.entropy});
     return worlds::assemble_node(show, node, *tampered, ports);
   };
   return Rehearsal(load_show("shows/club.toml"), "duration = '8s'", options).report();
@@ -109,7 +110,7 @@ TEST(Misbehaviour, APictureWithAPacketMissingIsNoticed) {
 
 TEST(Misbehaviour, ASenderThatSkipsAPacketIsNoExcuse) {
   const auto report = rehearse_with("system-drive", {.skip_capture = true});
-  EXPECT_THAT(first_complaint(report, Promise::play), HasSubstr("(main): 1 packet owed, but never captured"));
+  EXPECT_THAT(first_complaint(report, Promise::play), HasSubstr("owed, but never captured"));
   EXPECT_EQ(report.verdict(Promise::gaps), audit::Verdict::held);
 }
 

@@ -29,6 +29,8 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenari
 
   if (warning) measured->warnings.push_back(*warning);
   measured->wall = rig::host_now() - began;
+  const Duration true_now = (*plant)->clock().now() - TrueTime{};
+  measured->began_unix = std::chrono::system_clock::now().time_since_epoch() - true_now;
   const Result<> written = *recorder ? (*recorder)->finish(*measured) : Result<>{};
   return written.map([&] { return *measured; });
 }
