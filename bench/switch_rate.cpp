@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "physics/chassis.hpp"
+#include "platform/absent_disk.hpp"
 #include "show/addresses.hpp"
 #include "show/load.hpp"
 #include "show/tree.hpp"
@@ -73,6 +74,10 @@ class Bench final : physics::Surroundings, evidence::Sink {
     chassis_.turn(now_, now_ + 1ms);
   }
 
+  platform::Disk& disk() override {
+    static platform::AbsentDisk none;
+    return none;
+  }
   void carry(PortId, physics::Departure&& departure) override { sent_ += departure.frame.is_media() ? 1 : 0; }
   TrueTime fresh_time(TrueTime turn_began) override { return turn_began; }
   void tap(PortId, TrueTime, Bytes) override {}

@@ -64,6 +64,9 @@ NativeAction declare_native(CLI::App& options) {
   if (arguments->command == "device") {
     options.add_option("--listen", world.listen, "A folder for NAME.wav, with all that its outputs play");
   }
+  if (arguments->command != "grandmaster") {
+    options.add_option("--disk", world.disk, "A file for its routes. Without one, no change is acknowledged");
+  }
   options.add_option("--error-ppm", world.error_ppm, "Detune its oscillator, when nodes share a machine's crystal")
       ->check(CLI::Range(-100.0, 100.0));
   options.add_flag("--verbose", arguments->verbose, "Log the clock's bound and all counters each second");

@@ -41,6 +41,7 @@ inline auto form(media::RouteStats& r)   { return Form("stats", r.output, r.stre
 inline auto form(RouteStarted& r)        { return Form("started", r.output, r.channels, r.stream, r.first_channel,
                                                        r.delay_samples, r.from.n); }
 inline auto form(RouteStopped& r)        { return Form("stopped", r.output, r.from.n); }
+inline auto form(routing::TableStatus& r){ return Form("table", r.version, r.confirmed); }
 inline auto form(LinkFaultBegan& r)      { return Form("link-fault", r.id, r.link, r.fault.direction, r.fault.traffic.bits,
                                                        r.fault.impairment); }
 inline auto form(NodeFaultBegan& r)      { return Form("node-fault", r.id, r.node, r.fault); }

@@ -8,6 +8,7 @@
 
 #include "evidence/true_time.hpp"
 #include "media/route.hpp"
+#include "routing/telemetry.hpp"
 #include "show/fault.hpp"
 #include "timing/status.hpp"
 
@@ -104,7 +105,8 @@ struct PortCounters {
   std::uint64_t unwanted = 0;
 };
 
-// ---- Said by a node, and so to be checked: timing::ClockStatus, media::Gap, media::RouteStats and these
+// ---- Said by a node, and so to be checked: timing::ClockStatus, media::Gap, media::RouteStats,
+// routing::TableStatus and these
 
 struct RouteStarted {
   media::OutputId output = 0;
@@ -157,7 +159,7 @@ struct Sealed {
 
 using Fact = std::variant<Boot, End, ClockReading, Captured, Played, Shown, Tapped, Harmed, PortCounters,
                           timing::ClockStatus, media::Gap, media::RouteStats, RouteStarted, RouteStopped,
-                          LinkFaultBegan, NodeFaultBegan, FaultEnded, ReadyTally, Sealed>;
+                          routing::TableStatus, LinkFaultBegan, NodeFaultBegan, FaultEnded, ReadyTally, Sealed>;
 
 struct Record {
   TrueTime at;

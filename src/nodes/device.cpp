@@ -18,11 +18,16 @@ Device::Device(const DeviceConfig& config, const platform::Platform& platform, p
       timekeeper_(config.timing, platform, network),
       receiver_(config.latency, *this) {
   for (const media::Stream& stream : config.streams) senders_.emplace_back(stream, config.latency);
-  receiver_.patch(config.routes);
+  if (config.keeper) {
+    keeper_.emplace(*config.keeper, platform, network, receiver_);
+  } else {
+    receiver_.patch(config.routes);
+  }
 }
 
 void Device::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
   if (Timekeeper::wants(datagram)) return timekeeper_.on_datagram(port_of(leg), datagram, arrived);
+  if (keeper_ && RouteOutlet::wants(datagram)) return keeper_->on_datagram(leg, datagram);
 
   begin_turn();
   using Verdict = media::Receiver::Verdict;
@@ -36,21 +41,29 @@ void Device::on_departure(Leg leg, platform::StampTag tag, LocalTime departed) {
   timekeeper_.on_departure(port_of(leg), tag, departed);
 }
 
-void Device::on_carrier(Leg leg, bool up) { timekeeper_.on_carrier(port_of(leg), up); }
+void Device::on_carrier(Leg leg, bool up) {
+  timekeeper_.on_carrier(port_of(leg), up);
+  if (keeper_) keeper_->logbook().note_carrier(leg, up);
+}
 
 LocalTime Device::run() {
-  const LocalTime timing_due = keep_time();
+  LocalTime due = keep_time();
+  due = std::min(due, run_media());
+  return keeper_ ? std::min(due, keeper_->run(timekeeper_.timeline(), timekeeper_.status())) : due;
+}
+
+LocalTime Device::run_media() {
   const std::optional<Timeline>& clock = timekeeper_.timeline();
-  if (!clock) return timing_due;
+  if (!clock) return LocalTime::never();
 
   const LocalTime local_now = platform_.clock.now();
   const ShowTime now = clock->show_time(local_now);
   ShowTime media_due = ShowTime::never();
   for (media::Sender& sender : senders_) media_due = std::min(media_due, send_due(sender, now));
   media_due = std::min(media_due, receiver_.run());
-  if (media_due == ShowTime::never()) return timing_due;
+  if (media_due == ShowTime::never()) return LocalTime::never();
   // local_time() may round to just before the instant, which would cost a second turn.
-  return std::min(timing_due, std::max(clock->local_time(media_due) + 2ns, local_now + kShortestSleep));
+  return std::max(clock->local_time(media_due) + 2ns, local_now + kShortestSleep);
 }
 
 // After a pause the lock state is stale, and it must be true before the first block is marked with it.
@@ -105,8 +118,14 @@ void Device::route_stopped(media::OutputId output, media::SampleTime from) {
   platform_.reporter.route_stopped(output, from);
 }
 
-void Device::gap(const media::Gap& gap) { platform_.reporter.gap(gap); }
+void Device::gap(const media::Gap& gap) {
+  platform_.reporter.gap(gap);
+  if (keeper_) keeper_->logbook().note_gap(gap);
+}
 
-void Device::route_stats(const media::RouteStats& stats) { platform_.reporter.route_stats(stats); }
+void Device::route_stats(const media::RouteStats& stats) {
+  platform_.reporter.route_stats(stats);
+  if (keeper_) keeper_->logbook().note_stats(stats);
+}
 
 }  // namespace corvane::nodes

@@ -6,6 +6,7 @@
 
 #include "media/receiver.hpp"
 #include "media/sender.hpp"
+#include "nodes/route_keeper.hpp"
 #include "nodes/timekeeper.hpp"
 #include "platform/network.hpp"
 #include "platform/platform.hpp"
@@ -17,7 +18,8 @@ struct DeviceConfig {
   Duration latency = 4ms;
   bool mute_when_unlocked = false;
   std::vector<media::Stream> streams;  ///< that it sends
-  std::vector<media::Route> routes;    ///< that it plays from power-up
+  std::vector<media::Route> routes;    ///< that it plays from power-up, unless it has a keeper
+  std::optional<RouteKeeperConfig> keeper;
 };
 
 /// Sends and plays nothing until it has show time.
@@ -33,6 +35,7 @@ class Device final : public platform::Host, private media::ReceiverActions {
  private:
   void begin_turn();
   LocalTime keep_time();
+  LocalTime run_media();
   ShowTime send_due(media::Sender& sender, ShowTime now);
 
   void join(const media::Stream& stream) override;
@@ -49,6 +52,7 @@ class Device final : public platform::Host, private media::ReceiverActions {
   HostTimekeeper timekeeper_;
   std::vector<media::Sender> senders_;
   media::Receiver receiver_;
+  std::optional<RouteKeeper> keeper_;
   std::optional<LocalTime> time_kept_;  ///< the turn in which the timekeeper last ran
 };
 

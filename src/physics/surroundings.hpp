@@ -5,6 +5,7 @@
 
 #include "evidence/records.hpp"
 #include "physics/frame.hpp"
+#include "platform/disk.hpp"
 
 namespace corvane::physics {
 
@@ -25,6 +26,9 @@ struct Departure {
 class Surroundings {
  public:
   virtual ~Surroundings() = default;
+
+  /// Asked once, at power-up.
+  virtual platform::Disk& disk() = 0;
 
   virtual void carry(PortId port, Departure&& departure) = 0;
 

@@ -19,6 +19,7 @@ class Testimony final : public platform::Reporter {
   void route_stopped(media::OutputId output, media::SampleTime from) override {
     witness_.write(evidence::RouteStopped{output, from});
   }
+  void table_status(const routing::TableStatus& status) override { witness_.write(status); }
   void gap(const media::Gap& gap) override { witness_.write(gap); }
   void route_stats(const media::RouteStats& stats) override { witness_.write(stats); }
   void discarded(PortId port, platform::Discard why) override { ports_.count_discard(port, why); }

@@ -5,6 +5,7 @@
 
 #include "platform/clock.hpp"
 #include "platform/converters.hpp"
+#include "platform/disk.hpp"
 #include "platform/reporter.hpp"
 
 namespace corvane::platform {
@@ -13,6 +14,7 @@ struct Platform {
   Clock& clock;
   Converters& converters;
   Reporter& reporter;
+  Disk& disk;
   std::uint64_t entropy;  ///< different at each power-up
 };
 

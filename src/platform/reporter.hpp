@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "media/route.hpp"
+#include "routing/telemetry.hpp"
 #include "timing/status.hpp"
 
 namespace corvane::platform {
@@ -26,6 +27,9 @@ class Reporter {
 
   /// The route on `output` plays nothing stamped `from` or later.
   virtual void route_stopped(media::OutputId output, media::SampleTime from) = 0;
+
+  /// When it first plays a table, and on every change. Never, in a show without a controller.
+  virtual void table_status(const routing::TableStatus& status) = 0;
 
   virtual void gap(const media::Gap& gap) = 0;
 

@@ -35,10 +35,8 @@ class Encoder {
     }
   }
   void put(Duration span) { put(span.count()); }
-  void put(const std::string& text) {
-    put(text.size());
-    out_.insert(out_.end(), text.begin(), text.end());
-  }
+  void put(const std::string& text) { put_bytes(text); }
+  void put(const Blob& bytes) { put_bytes(bytes); }
   template <class T>
   void put(const std::vector<T>& list) {
     put(list.size());
@@ -56,6 +54,10 @@ class Encoder {
   }
 
  private:
+  void put_bytes(const auto& bytes) {
+    put(bytes.size());
+    out_.insert(out_.end(), bytes.begin(), bytes.end());
+  }
   void put_number(std::uint64_t number) {
     for (; number >= 0x80; number >>= 7) out_.push_back(static_cast<std::uint8_t>(number | 0x80));
     out_.push_back(static_cast<std::uint8_t>(number));
@@ -88,11 +90,8 @@ class Decoder {
     get(count);
     span = Duration{count};
   }
-  void get(std::string& text) {
-    const Bytes letters = in_.first(get_length());
-    text.assign(letters.begin(), letters.end());
-    in_ = in_.subspan(letters.size());
-  }
+  void get(std::string& text) { get_bytes(text); }
+  void get(Blob& bytes) { get_bytes(bytes); }
   template <class T>
   void get(std::vector<T>& list) {
     list.clear();
@@ -111,6 +110,12 @@ class Decoder {
   }
 
  private:
+  void get_bytes(auto& bytes) {
+    const std::size_t length = get_length();
+    bytes.assign(in_.begin(), in_.begin() + static_cast<std::ptrdiff_t>(length));
+    in_ = in_.subspan(length);
+  }
+
   std::uint64_t get_number() {
     std::uint64_t number = 0;
     for (int shift = 0; shift < 64 && !in_.empty(); shift += 7) {

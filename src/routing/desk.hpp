@@ -67,9 +67,11 @@ struct Leadership {
   bool leading = false;
   std::uint64_t epoch = 0;
   std::string trouble;  ///< with the store, for people. Empty when there is none
+
+  bool operator==(const Leadership&) const = default;
 };
 
-/// A receiver's table has a new version, or it was reconciled.
+/// A receiver's table has a new version in the store.
 struct TableChanged {
   NodeId node = 0;
   Version version = 0;

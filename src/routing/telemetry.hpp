@@ -9,9 +9,18 @@
 #include "base/ids.hpp"
 #include "base/time.hpp"
 #include "media/route.hpp"
+#include "routing/request.hpp"
 #include "timing/status.hpp"
 
 namespace corvane::routing {
+
+/// Which table a device plays.
+struct TableStatus {
+  Version version = 0;
+  bool confirmed = false;  ///< by a controller, since power-up. Until then it may be stale
+
+  bool operator==(const TableStatus&) const = default;
+};
 
 struct Health {
   timing::ClockStatus clock;

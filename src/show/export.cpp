@@ -110,6 +110,7 @@ void list_route(Listing& out, const Show& show, const Route& route) {
 std::string to_toml(const Show& show) {
   Listing out;
   out.put("name", show.name);
+  if (!show.key.empty()) out.put("key", show.key);
   out.put("start", show.start);
   out.put("latency", show.latency);
   out.put("skew_window", show.skew_window);

@@ -74,6 +74,7 @@ struct Route {
 
 struct Show {
   std::string name;
+  std::string key;              ///< the secret that authenticates control messages. If it is empty, the name serves
   ShowTime start;               ///< what a correct calendar reads when the run begins
   Duration latency = 4ms;       ///< from capture to playout, on every output
   Duration skew_window = 2ms;   ///< between the legs, that the latency must hold

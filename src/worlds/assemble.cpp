@@ -6,6 +6,7 @@
 #include "nodes/host_stack.hpp"
 #include "nodes/switch.hpp"
 #include "show/addresses.hpp"
+#include "worlds/routing_settings.hpp"
 #include "worlds/timing_settings.hpp"
 
 namespace corvane::worlds {
@@ -14,7 +15,8 @@ namespace {
 nodes::DeviceConfig device_config(const show::Show& show, NodeId node) {
   nodes::DeviceConfig config{.timing = timing_settings(show, node),
                              .latency = show.latency,
-                             .mute_when_unlocked = show.nodes[node].mute_when_unlocked};
+                             .mute_when_unlocked = show.nodes[node].mute_when_unlocked,
+                             .keeper = route_keeper_config(show, node)};
   for (const show::Stream& stream : show.streams) {
     if (stream.sender == node) config.streams.push_back(stream.media);
   }
@@ -33,33 +35,29 @@ nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
   return {show::address_of(node, show.nodes[node].network), kinds, timing_settings(show, node)};
 }
 
-/// A controller's place on the network, with nobody at the desk.
-class IdleHost final : public platform::Host {
-  void on_datagram(Leg, const wire::Datagram&, LocalTime) override {}
-  void on_departure(Leg, platform::StampTag, LocalTime) override {}
-  void on_carrier(Leg, bool) override {}
-  LocalTime run() override { return LocalTime::never(); }
-};
-
 }  // namespace
 
 std::unique_ptr<platform::Host> assemble_host(const show::Show& show, NodeId node, const platform::Platform& platform,
-                                              platform::Network& network) {
+                                              platform::Network& network, routing::Desk** desk) {
   const show::Role role = show.nodes[node].role;
   CORVANE_ASSERT(role != show::Role::network_switch);
   if (role == show::Role::device) return std::make_unique<nodes::Device>(device_config(show, node), platform, network);
-  if (role == show::Role::controller) return std::make_unique<IdleHost>();
+  if (role == show::Role::controller) {
+    auto controller = std::make_unique<nodes::Controller>(controller_config(show, node), platform, network);
+    if (desk) *desk = &controller->desk();
+    return controller;
+  }
   return std::make_unique<nodes::Grandmaster>(timing_settings(show, node), platform, network);
 }
 
 std::unique_ptr<platform::Node> assemble_node(const show::Show& show, NodeId node, const platform::Platform& platform,
-                                              platform::Ports& ports) {
+                                              platform::Ports& ports, routing::Desk** desk) {
   if (show.nodes[node].role == show::Role::network_switch) {
     return std::make_unique<nodes::Switch>(switch_config(show, node), platform, ports);
   }
   const PerLeg<wire::Ipv4> addresses{show::address_of(node, Leg::red), show::address_of(node, Leg::blue)};
   auto stack = std::make_unique<nodes::HostStack>(addresses, platform, ports);
-  stack->attach(assemble_host(show, node, platform, *stack));
+  stack->attach(assemble_host(show, node, platform, *stack, desk));
   return stack;
 }
 

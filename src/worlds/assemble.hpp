@@ -6,16 +6,18 @@
 #include "platform/network.hpp"
 #include "platform/platform.hpp"
 #include "platform/ports.hpp"
+#include "routing/desk.hpp"
 #include "show/show.hpp"
 
 namespace corvane::worlds {
 
 /// A device, a grandmaster or a controller, on any network. The references outlive it.
+/// A controller leaves its front door in `desk`.
 std::unique_ptr<platform::Host> assemble_host(const show::Show& show, NodeId node, const platform::Platform& platform,
-                                              platform::Network& network);
+                                              platform::Network& network, routing::Desk** desk = nullptr);
 
 /// A switch, or else a host with its own IP stack. The references outlive it.
 std::unique_ptr<platform::Node> assemble_node(const show::Show& show, NodeId node, const platform::Platform& platform,
-                                              platform::Ports& ports);
+                                              platform::Ports& ports, routing::Desk** desk = nullptr);
 
 }  // namespace corvane::worlds

@@ -7,6 +7,7 @@
 
 #include "media/packetiser.hpp"
 #include "physics/chassis.hpp"
+#include "platform/absent_disk.hpp"
 #include "show/addresses.hpp"
 #include "show/load.hpp"
 #include "wire/classify.hpp"
@@ -95,6 +96,7 @@ class OneCable : public testing::Test, private Surroundings, private evidence::S
   std::vector<Carried> carried_;
   std::vector<evidence::Harmed> harms_;
   Heard heard_;
+  platform::AbsentDisk disk_;
   std::optional<Chassis> chassis_;
   TrueTime now_;
   evidence::FaultId last_fault_ = 0;
@@ -116,6 +118,7 @@ class OneCable : public testing::Test, private Surroundings, private evidence::S
     Todo& todo;
   };
 
+  platform::Disk& disk() override { return disk_; }
   void carry(PortId, Departure&& departure) override {
     carried_.push_back({departure.frame, departure.arrives, now_, departure.tag});
   }

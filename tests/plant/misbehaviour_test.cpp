@@ -50,10 +50,11 @@ audit::Report rehearse_with(const std::string& device, const Saboteur::Deeds& de
   std::optional<Saboteur> saboteur;
   std::optional<platform::Platform> tampered;
   worlds::RunOptions options;
-  options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& real, platform::Ports& ports) {
-    if (show.nodes[node].name != device) return worlds::assemble_node(show, node, real, ports);
+  options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& real, platform::Ports& ports,
+                         routing::Desk** desk) {
+    if (show.nodes[node].name != device) return worlds::assemble_node(show, node, real, ports, desk);
     tampered.emplace(platform::Platform{real.clock, saboteur.emplace(real.converters, deeds, show.start + 6s),
-                                        real.reporter, real.entropy});
+                                        real.reporter, real.disk, real.entropy});
     return worlds::assemble_node(show, node, *tampered, ports);
   };
   return Rehearsal(load_show("shows/club.toml"), "duration = '8s'", options).report();

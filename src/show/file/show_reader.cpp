@@ -14,6 +14,7 @@ constexpr ShowTime kDefaultStart{1'800'000'000'000'000'000};
 void read_settings(Table& top, Show& show) {
   show.name = std::filesystem::path(top.file).stem();
   top.read("name", show.name);
+  top.read("key", show.key);
   const auto start = top.find("start");
   show.start = start ? ShowTime{start->date().count()} : kDefaultStart;
   top.read("latency", show.latency, 0s, kLongestLatency);

@@ -6,11 +6,13 @@
 
 #include "physics/listener.hpp"
 #include "physics/testimony.hpp"
+#include "platform/absent_disk.hpp"
 #include "show/addresses.hpp"
 #include "worlds/assemble.hpp"
 #include "worlds/native/kernel_leg.hpp"
 #include "worlds/native/logbook.hpp"
 #include "worlds/native/software_clock.hpp"
+#include "worlds/rig/file_disk.hpp"
 #include "worlds/rig/scheduling.hpp"
 
 namespace corvane::native {
@@ -27,6 +29,11 @@ std::uint64_t entropy() {
   return std::uint64_t{source()} << 32 | source();
 }
 
+std::unique_ptr<platform::Disk> mount_disk(const Options& options) {
+  if (options.disk) return std::make_unique<rig::FileDisk>(*options.disk);
+  return std::make_unique<platform::AbsentDisk>("it was started without --disk");
+}
+
 class Life final : platform::Network, physics::DiscardCounter, Turn {
  public:
   Life(const show::Show& show, NodeId node, const physics::Sources& sources, PerLeg<KernelLeg>& legs,
@@ -36,7 +43,8 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
         clock_(Crystal(options.error_ppm), witness_),
         converters_(sources, clock_, witness_, options.listen.has_value()),
         testimony_(witness_, *this),
-        platform_{clock_, converters_, testimony_, entropy()},
+        disk_(mount_disk(options)),
+        platform_{clock_, converters_, testimony_, *disk_, entropy()},
         host_(worlds::assemble_host(show, node, platform_, *this)) {}
 
   /// What the kernel refuses in the first turn is an error. Later, the show goes on without it.
@@ -125,6 +133,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
   SoftwareClock clock_;
   physics::Converters converters_;
   physics::Testimony testimony_;
+  std::unique_ptr<platform::Disk> disk_;
   platform::Platform platform_;
   std::unique_ptr<Inbox> inbox_ = std::make_unique<Inbox>();
   std::vector<pollfd> watched_;

@@ -14,6 +14,7 @@ namespace corvane::native {
 struct Options {
   PerLeg<std::string> interfaces;
   std::optional<std::filesystem::path> listen;  ///< the folder for what the outputs play
+  std::optional<std::filesystem::path> disk;    ///< the file for its routes
   double error_ppm = 0;                         ///< added to the crystal's own
 };
 

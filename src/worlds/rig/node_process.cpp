@@ -6,7 +6,10 @@
 
 #include "base/overloaded.hpp"
 #include "physics/chassis.hpp"
+#include "physics/draws.hpp"
+#include "platform/absent_disk.hpp"
 #include "worlds/assemble.hpp"
+#include "worlds/rig/file_disk.hpp"
 #include "worlds/rig/record_ring.hpp"
 #include "worlds/rig/snapshot.hpp"
 #include "worlds/rig/umbilical.hpp"
@@ -15,6 +18,16 @@ namespace corvane::rig {
 namespace {
 
 constexpr Duration kStandbyPoll = 10ms;
+
+std::unique_ptr<platform::Disk> mount_disk(const show::Show& show, const Briefing& briefing,
+                                           const physics::PowerUp& power_up) {
+  const show::Node& node = show.nodes[briefing.node];
+  if (node.outputs == 0 && node.role != show::Role::controller) return std::make_unique<platform::AbsentDisk>();
+  const worlds::RunOptions& options = briefing.options;
+  return std::make_unique<FileDisk>(
+      (options.disks.empty() ? options.out / "disks" : options.disks) / (node.name + ".disk"), power_up.disk,
+      physics::draws(options.seed, physics::Draw::disk, briefing.node, power_up.life));
+}
 
 class Life final : physics::Surroundings, FrameSink {
  public:
@@ -29,6 +42,7 @@ class Life final : physics::Surroundings, FrameSink {
         evidence_(umbilical.evidence()),
         cables_(std::make_unique<SocketCables>(briefing.wiring)),
         frames_(briefing.frames),
+        disk_(mount_disk(show, briefing, start.power_up)),
         chassis_(show, sources, worlds::chassis_spec(show, briefing.options, briefing.node, start.power_up), *this,
                  evidence_, frames_) {
     chassis_.ports().reserve(briefing.frames / chassis_.ports().count());
@@ -85,6 +99,8 @@ class Life final : physics::Surroundings, FrameSink {
     if (arrival >= born_) chassis_.receive(port, frames_.copy(frame), arrival);
   }
 
+  platform::Disk& disk() override { return *disk_; }
+
   void carry(PortId port, physics::Departure&& departure) override {
     cables_->send(port, departure.frame.bytes(), departure.arrives);
   }
@@ -103,6 +119,7 @@ class Life final : physics::Surroundings, FrameSink {
   RecordWriter evidence_;
   std::unique_ptr<Cables> cables_;
   physics::FramePool frames_;
+  std::unique_ptr<platform::Disk> disk_;
   physics::Chassis chassis_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "physics/draws.hpp"
 #include "show/budget.hpp"
 #include "show/tree.hpp"
 #include "worlds/assemble.hpp"
@@ -46,6 +47,7 @@ VirtualPlant::VirtualPlant(const show::Show& show, const physics::Sources& sourc
       needs_(show.nodes.size()) {
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     berths_.push_back(std::make_unique<Berth>(*this, node));
+    if (show.nodes[node].role == show::Role::controller) controllers_.push_back(node);
     if (show.nodes[node].role != show::Role::network_switch) {
       hosts_.push_back(node);
       continue;
@@ -58,11 +60,15 @@ VirtualPlant::VirtualPlant(const show::Show& show, const physics::Sources& sourc
   for (const show::Stream& stream : show.streams) {
     berths_[stream.sender]->sends_audio |= std::holds_alternative<media::AudioFormat>(stream.media.format);
   }
+  if (controllers_.size() > 1) medium(controllers_.front()).shared = true;
 }
 
 // A chassis holds frames from other berths' pools.
 VirtualPlant::~VirtualPlant() {
-  for (const auto& berth : berths_) berth->chassis.reset();
+  for (const auto& berth : berths_) {
+    berth->chassis.reset();
+    berth->mounted.reset();
+  }
 }
 
 // ---- The sweep
@@ -149,10 +155,13 @@ void VirtualPlant::note_needs(const Berth& berth) {
 
 void VirtualPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
   Berth& berth = *berths_[node];
+  berth.mounted.emplace(medium(node), power_up.disk,
+                        physics::draws(options_.seed, physics::Draw::disk, node, power_up.life),
+                        [this] { return now_; });
   physics::Chassis& chassis =
       berth.chassis.emplace(show_, sources_, chassis_spec(show_, options_, node, power_up), berth, berth, berth.frames);
   chassis.ports().offer_from(now_, now_);
-  chassis.seat(options_.assemble(show_, node, chassis.platform(), chassis.ports()));
+  chassis.seat(options_.assemble(show_, node, chassis.platform(), chassis.ports(), &berth.desk));
   note_needs(berth);
 }
 
@@ -160,6 +169,7 @@ void VirtualPlant::power_off(NodeId node) {
   Berth& berth = *berths_[node];
   berth.chassis->settle(now_);
   berth.chassis.reset();
+  berth.mounted.reset();
   set_frozen(node, false);
 }
 
@@ -171,6 +181,22 @@ void VirtualPlant::set_frozen(NodeId node, bool frozen) {
 void VirtualPlant::order(NodeId node, const physics::Order& order) {
   berths_[node]->chassis->obey(order, now_);
   note_needs(*berths_[node]);
+}
+
+bool VirtualPlant::at_desk(NodeId controller, const std::function<void(routing::Desk&)>& visit) {
+  Berth& berth = *berths_[controller];
+  if (!berth.chassis || berth.frozen) return false;
+  physics::Chassis& chassis = *berth.chassis;
+  chassis.ports().offer_from(now_, now_);
+  chassis.deliver(chassis.ports().all(), now_);
+  visit(*berth.desk);
+  chassis.run();
+  note_needs(berth);
+  return true;
+}
+
+physics::Medium& VirtualPlant::medium(NodeId node) {
+  return berths_[show_.nodes[node].role == show::Role::controller ? controllers_.front() : node]->medium;
 }
 
 void VirtualPlant::finish() {

@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "physics/chassis.hpp"
+#include "physics/modelled_disk.hpp"
+#include "routing/desk.hpp"
 #include "worlds/conductor.hpp"
 #include "worlds/recorder.hpp"
 #include "worlds/sim/workers.hpp"
@@ -30,6 +32,12 @@ class VirtualPlant final : public Plant {
   void step(TrueTime limit);
   void finish();
 
+  /// Between windows: lets `visit` use a controller's desk, and gives it a turn. False if it is off or frozen.
+  bool at_desk(NodeId controller, const std::function<void(routing::Desk&)>& visit);
+
+  /// What a node's disk holds, through all its lives. Several controllers have one between them.
+  physics::Medium& medium(NodeId node);
+
   void power_on(NodeId node, const physics::PowerUp& power_up) override;
   void power_off(NodeId node) override;
   void set_frozen(NodeId node, bool frozen) override;
@@ -40,6 +48,7 @@ class VirtualPlant final : public Plant {
   struct Berth final : physics::Surroundings, evidence::Sink {
     Berth(VirtualPlant& owner, NodeId id);
 
+    platform::Disk& disk() override { return *mounted; }
     void carry(PortId port, physics::Departure&& departure) override;
     TrueTime fresh_time(TrueTime turn_began) override { return turn_began; }
     void tap(PortId port, TrueTime arrives, Bytes frame) override { plant.recorder_.tap(node, port, arrives, frame); }
@@ -53,7 +62,10 @@ class VirtualPlant final : public Plant {
     bool sends_audio = false;
     bool frozen = false;
     physics::FramePool frames;
+    physics::Medium medium;
+    std::optional<physics::ModelledDisk> mounted;
     std::optional<physics::Chassis> chassis;
+    routing::Desk* desk = nullptr;
   };
 
   /// When a node next needs the sweep. Apart from the berths, so that finding the busy ones is quick.
@@ -83,6 +95,7 @@ class VirtualPlant final : public Plant {
   std::vector<std::unique_ptr<Berth>> berths_;
   std::vector<Needs> needs_;
   std::vector<NodeId> hosts_;
+  std::vector<NodeId> controllers_;
   std::vector<std::vector<NodeId>> tiers_;  ///< the switches of both networks, from the roots down
   std::vector<NodeId> busy_;
   TrueTime now_;

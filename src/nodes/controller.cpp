@@ -1,0 +1,25 @@
+#include "nodes/controller.hpp"
+
+#include <algorithm>
+
+namespace corvane::nodes {
+
+Controller::Controller(ControllerConfig config, const platform::Platform& platform, platform::Network& network)
+    : reporter_(platform.reporter),
+      outlet_(std::move(config.devices), platform, network),
+      controller_(std::move(config.routing), platform.entropy, outlet_,
+                  [&clock = platform.clock] { return clock.now(); }) {}
+
+void Controller::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
+  if (!RouteOutlet::wants(datagram)) return reporter_.discarded(port_of(leg), platform::Discard::unwanted);
+  if (controller_.on_datagram(leg, datagram.payload, arrived)) return;
+  reporter_.discarded(port_of(leg), platform::Discard::malformed);
+}
+
+LocalTime Controller::run() {
+  outlet_.poll_disk(controller_);
+  const LocalTime due = controller_.run();
+  return std::min(due, outlet_.poll_due());
+}
+
+}  // namespace corvane::nodes

@@ -1,0 +1,31 @@
+// The controller as a host. It keeps no show time of its own, and the show runs on without it.
+#pragma once
+
+#include "nodes/route_outlet.hpp"
+#include "routing/controller.hpp"
+
+namespace corvane::nodes {
+
+struct ControllerConfig {
+  routing::ControllerSettings routing;
+  Peers devices;
+};
+
+class Controller final : public platform::Host {
+ public:
+  Controller(ControllerConfig config, const platform::Platform& platform, platform::Network& network);
+
+  routing::Desk& desk() { return controller_; }
+
+  void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override;
+  void on_departure(Leg, platform::StampTag, LocalTime) override {}
+  void on_carrier(Leg, bool) override {}
+  LocalTime run() override;
+
+ private:
+  platform::Reporter& reporter_;
+  RouteOutlet outlet_;
+  routing::Controller controller_;
+};
+
+}  // namespace corvane::nodes

@@ -1,0 +1,29 @@
+#include "nodes/route_keeper.hpp"
+
+#include <algorithm>
+
+namespace corvane::nodes {
+
+RouteKeeper::RouteKeeper(const RouteKeeperConfig& config, const platform::Platform& platform,
+                         platform::Network& network, media::Receiver& receiver)
+    : clock_(platform.clock),
+      reporter_(platform.reporter),
+      receiver_(receiver),
+      outlet_(config.controllers, platform, network),
+      agent_(config.routing, platform.entropy, outlet_, *this) {}
+
+void RouteKeeper::on_datagram(Leg leg, const wire::Datagram& datagram) {
+  if (!agent_.on_datagram(datagram.payload)) reporter_.discarded(port_of(leg), platform::Discard::malformed);
+}
+
+LocalTime RouteKeeper::run(const std::optional<Timeline>& clock, const timing::ClockStatus& status) {
+  const LocalTime now = clock_.now();
+  if (clock) logbook().note_time(clock->show_time(now));
+  logbook().note_clock(status);
+  outlet_.poll_disk(agent_);
+  const LocalTime due = agent_.run(now, clock);
+  if (agent_.table_status() != reported_) reporter_.table_status(*(reported_ = agent_.table_status()));
+  return std::min(due, outlet_.poll_due());
+}
+
+}  // namespace corvane::nodes

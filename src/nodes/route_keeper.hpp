@@ -1,0 +1,47 @@
+// The part of a device that answers to the controllers: it joins the route agent to the receiver, network and disk.
+#pragma once
+
+#include <optional>
+
+#include "media/receiver.hpp"
+#include "nodes/route_outlet.hpp"
+#include "routing/agent.hpp"
+
+namespace corvane::nodes {
+
+struct RouteKeeperConfig {
+  routing::AgentSettings routing;
+  Peers controllers;
+};
+
+class RouteKeeper final : private routing::Playout {
+ public:
+  RouteKeeper(const RouteKeeperConfig& config, const platform::Platform& platform, platform::Network& network,
+              media::Receiver& receiver);
+
+  void on_datagram(Leg leg, const wire::Datagram& datagram);
+
+  /// After the receiver has been told the time of this turn.
+  LocalTime run(const std::optional<Timeline>& clock, const timing::ClockStatus& status);
+
+  routing::Logbook& logbook() { return agent_.logbook(); }
+
+ private:
+  void prepare(std::span<const media::Route> routes) override { receiver_.prepare(routes); }
+  media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) override {
+    return receiver_.patch(routes, from);
+  }
+  bool patched() const override { return receiver_.patched(); }
+  std::optional<LocalTime> last_arrival(StreamId stream, Leg leg) const override {
+    return receiver_.last_arrival(stream, leg);
+  }
+
+  platform::Clock& clock_;
+  platform::Reporter& reporter_;
+  media::Receiver& receiver_;
+  RouteOutlet outlet_;
+  routing::Agent agent_;
+  std::optional<routing::TableStatus> reported_;
+};
+
+}  // namespace corvane::nodes

@@ -1,0 +1,30 @@
+// How a device's disk is laid out: a log of checksummed transactions, so that a torn write loses only itself.
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/key_value.hpp"
+
+namespace corvane::platform {
+
+/// The bytes to append.
+Blob log_record(const Transaction& transaction);
+
+struct Replayed {
+  Contents contents;
+  std::vector<std::size_t> ends{0};  ///< zero, then where each sound record ends. Cut at any, it is an older log
+};
+
+/// Reads up to the first record that is torn or damaged.
+Replayed replay_log(Bytes log);
+
+constexpr bool wants_compacting(std::size_t size, std::size_t size_when_last_compacted) {
+  return size > 1024 * 1024 + 2 * size_when_last_compacted;
+}
+
+/// One record that says all that `log` does.
+Blob compacted(Bytes log);
+
+}  // namespace corvane::platform

@@ -1,0 +1,41 @@
+// Counts what the receivers' streams put on every link, so that a route that would overload one can be refused.
+#pragma once
+
+#include <map>
+#include <set>
+#include <unordered_map>
+#include <vector>
+
+#include "base/result.hpp"
+#include "routing/plant.hpp"
+
+namespace corvane::routing {
+
+using Streams = std::set<StreamId>;
+
+/// A stream crosses a link once, however many want it there. Devices are positions in Plant::devices.
+class Admission {
+ public:
+  explicit Admission(const Plant& plant);
+
+  /// All that `device` takes or is about to, old and new alike: during a switch it has both.
+  void claim(std::size_t device, const Streams& streams);
+
+  /// Whether there is room for these devices to take these streams too. If not, it names the fullest link.
+  Result<> admit(const std::map<std::size_t, Streams>& more) const;
+
+ private:
+  /// A link in one direction: twice its id, plus one for up.
+  using Lane = std::uint32_t;
+
+  static std::uint64_t crossing(Lane lane, StreamId stream) { return std::uint64_t{lane} << 32 | stream; }
+  std::vector<Lane> path(StreamId stream, std::size_t receiver) const;
+  void count(Lane lane, StreamId stream, int step);
+
+  const Plant& plant_;
+  std::vector<Streams> claims_;
+  std::vector<double> load_;
+  std::unordered_map<std::uint64_t, int> takers_;  ///< by crossing
+};
+
+}  // namespace corvane::routing

@@ -1,0 +1,169 @@
+#include "routing/agent.hpp"
+
+#include <algorithm>
+
+#include "routing/stored.hpp"
+
+namespace corvane::routing {
+namespace {
+
+constexpr char kTableKey[] = "table";
+constexpr Duration kHealthInterval = 1s;
+/// While it is unconfirmed, or has incidents that no controller has taken.
+constexpr Duration kReminderInterval = 200ms;
+constexpr Duration kSaveRetry = 500ms;
+
+}  // namespace
+
+Agent::Agent(const AgentSettings& settings, std::uint64_t entropy, Outlet& outlet, Playout& playout)
+    : controllers_(settings.controllers),
+      random_(entropy),
+      outlet_(outlet),
+      courier_(settings.node, settings.key, outlet),
+      switcher_(playout),
+      logbook_(settings.outputs) {
+  status().device = random_.next() | 1;
+  hold(settings.first_table);
+}
+
+void Agent::hold(Table table) {
+  table_ = std::move(table);
+  table_followed_ = false;
+  status().table = table_.id();
+}
+
+void Agent::on_opened(const Contents& contents) {
+  const auto found = contents.find(kTableKey);
+  auto stored = found == contents.end() ? std::nullopt : from_stored<Table>(found->second);
+  // A spare's disk may come from another rack.
+  if (stored && stored->receiver == table_.receiver && stored->version > table_.version) {
+    hold(std::move(*stored));
+    status().synced = table_.version;
+    // If it has answered with another table, it must be reconciled afresh.
+    status().device = random_.next() | 1;
+    status().confirmed = false;
+  }
+  disk_ = Disk::open;
+  status().disk_trouble.clear();
+  stirred_ = owes_status_ = true;
+}
+
+void Agent::on_committed() {
+  status().synced = *std::exchange(saving_, std::nullopt);
+  status().disk_trouble.clear();
+  stirred_ = owes_status_ = true;
+}
+
+void Agent::on_failed(std::string why) {
+  if (disk_ == Disk::opening) disk_ = Disk::broken;
+  save_failed_ = saving_.has_value();
+  saving_.reset();
+  status().disk_trouble = std::move(why);
+  stirred_ = owes_status_ = true;
+}
+
+bool Agent::on_datagram(Bytes datagram) {
+  Courier::Delivery delivery = courier_.receive(datagram);
+  if (!delivery.authentic || std::ranges::count(controllers_, delivery.from) == 0) return false;
+  // To answer before it has read its disk would be to deny holding what may be the only current copy.
+  if (!delivery.message || disk_ == Disk::opening) return true;
+  auto* directive = std::get_if<Directive>(&*delivery.message);
+  if (!directive) return false;
+
+  stirred_ = true;
+  const Leader& leader = status().leader;
+  if (directive->device == status().device && (directive->leader == leader || directive->leader.epoch > leader.epoch)) {
+    obey(delivery.from, std::move(*directive));
+  } else {
+    strangers_[delivery.from] = {directive->leader.life, directive->count};
+  }
+  return true;
+}
+
+void Agent::obey(NodeId controller, Directive&& directive) {
+  if (directive.leader != status().leader) last_count_ = 0;
+  if (directive.count < last_count_) return;
+  // The same directive again means that the answer was lost. Obeying it twice changes nothing.
+  last_count_ = directive.count;
+  status().leader = directive.leader;
+  leader_node_ = controller;
+  owes_status_ = true;
+  owes_table_ = directive.wants_table;
+
+  // Two show files can disagree about version zero, and then the controller's is right.
+  if (directive.table && (directive.table->version > table_.version || table_.version == 0)) {
+    hold(std::move(*directive.table));
+  }
+  if (directive.current == status().table) status().confirmed = true;
+  logbook_.taken(directive.incidents_taken);
+}
+
+LocalTime Agent::run(LocalTime now, const std::optional<Timeline>& clock) {
+  if (!stirred_ && now < next_run_ && clock.has_value() == had_time_) return next_run_;
+  stirred_ = false;
+  had_time_ = clock.has_value();
+
+  next_run_ = std::min(release(now, had_time_), save(now));
+  next_run_ = std::min(next_run_, switcher_.run(now, clock));
+  owes_status_ |= switcher_.take_news();
+  if (disk_ != Disk::opening) next_run_ = std::min(next_run_, report(now, clock));
+  return next_run_;
+}
+
+/// A stored table may be stale, so it plays unconfirmed only when no controller answers.
+LocalTime Agent::release(LocalTime now, bool has_time) {
+  if (has_time && !patience_ends_) patience_ends_ = now + kPatience;
+  if (!status().confirmed && !(patience_ends_ && now >= *patience_ends_)) {
+    return patience_ends_.value_or(LocalTime::never());
+  }
+  if (disk_ == Disk::opening) return LocalTime::never();
+  if (!std::exchange(table_followed_, true)) switcher_.follow(table_);
+  table_status_ = {table_.version, status().confirmed};
+  return LocalTime::never();
+}
+
+LocalTime Agent::save(LocalTime now) {
+  if (std::exchange(save_failed_, false)) save_after_ = now + kSaveRetry;
+  if (disk_ != Disk::open || saving_ || status().synced == table_.version) return LocalTime::never();
+  if (save_after_ && now < *save_after_) return *save_after_;
+  saving_ = table_.version;
+  outlet_.commit({{kTableKey, to_stored(table_)}});
+  return LocalTime::never();
+}
+
+LocalTime Agent::report(LocalTime now, const std::optional<Timeline>& clock) {
+  // A plant powers up all at once, and must not report all at once.
+  if (!next_health_) next_health_ = now + from_seconds(random_.uniform() * seconds(kHealthInterval));
+  const auto next_report = [&] {
+    const bool reminds = !status().confirmed || logbook_.has_incidents();
+    return reminds ? std::min(*next_health_, last_report_ + kReminderInterval) : *next_health_;
+  };
+  owes_status_ |= now >= next_report();
+  if (now >= *next_health_) next_health_ = now + kHealthInterval;
+  if (!owes_status_ && strangers_.empty()) return next_report();
+
+  status().time = clock ? std::optional(clock->show_time(now)) : std::nullopt;
+  ++status().sequence;
+  switcher_.describe(status(), now);
+  logbook_.describe(status());
+  for (const auto& [controller, challenge] : std::exchange(strangers_, {})) send_status(controller, challenge);
+  if (std::exchange(owes_status_, false)) {
+    last_report_ = now;
+    for (const NodeId controller : controllers_) {
+      const bool leads = status().leader.life != 0 && controller == leader_node_;
+      if (leads) send_status(controller, {status().leader.life, last_count_});
+      if (!leads && !status().confirmed) send_status(controller, {});
+    }
+  }
+  if (std::exchange(owes_table_, false)) {
+    courier_.send(leader_node_, Handover{status().leader.life, status().device, table_});
+  }
+  return next_report();
+}
+
+void Agent::send_status(NodeId controller, Challenge echo) {
+  status().echo = echo;
+  courier_.send(controller, status_);
+}
+
+}  // namespace corvane::routing

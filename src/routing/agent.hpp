@@ -1,0 +1,89 @@
+// The device's end of the route protocol: it keeps the table on its disk, plays it, and says how it stands.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/random.hpp"
+#include "routing/courier.hpp"
+#include "routing/logbook.hpp"
+#include "routing/switcher.hpp"
+
+namespace corvane::routing {
+
+struct AgentSettings {
+  NodeId node = 0;
+  Key key{};
+  std::vector<NodeId> controllers;
+  std::uint16_t outputs = 0;
+  Table first_table;  ///< the show file's, for a disk that has none
+};
+
+/// A turn is any number of on_*() calls, then run(). A run() with nothing due is cheap.
+class Agent {
+ public:
+  /// With show time but no word from a controller for this long, it plays what its disk holds.
+  static constexpr Duration kPatience = 1s;
+
+  Agent(const AgentSettings& settings, std::uint64_t entropy, Outlet& outlet, Playout& playout);
+
+  /// False if it is not from the show's controllers.
+  bool on_datagram(Bytes datagram);
+
+  void on_opened(const Contents& contents);
+  void on_committed();
+  void on_failed(std::string why);
+  void on_fenced() { on_failed("another node has its disk"); }
+
+  LocalTime run(LocalTime now, const std::optional<Timeline>& clock);
+
+  Logbook& logbook() { return logbook_; }
+
+  /// Empty while it plays nothing, because it waits for its disk or for a controller.
+  const std::optional<TableStatus>& table_status() const { return table_status_; }
+
+ private:
+  enum class Disk : std::uint8_t { opening, broken, open };
+
+  void obey(NodeId controller, Directive&& directive);
+  void hold(Table table);
+  LocalTime release(LocalTime now, bool has_time);
+  LocalTime save(LocalTime now);
+  LocalTime report(LocalTime now, const std::optional<Timeline>& clock);
+  void send_status(NodeId controller, Challenge echo);
+  Status& status() { return std::get<Status>(status_); }
+
+  std::vector<NodeId> controllers_;
+  Random random_;
+  Outlet& outlet_;
+  Courier courier_;
+  Switcher switcher_;
+  Logbook logbook_;
+
+  Table table_;
+  bool table_followed_ = false;
+  std::optional<TableStatus> table_status_;
+  std::optional<LocalTime> patience_ends_;
+
+  Disk disk_ = Disk::opening;
+  std::optional<Version> saving_;
+  bool save_failed_ = false;
+  std::optional<LocalTime> save_after_;
+
+  Message status_{Status{}};  ///< kept up to date, and reused so that a report allocates nothing
+  NodeId leader_node_ = 0;
+  std::uint64_t last_count_ = 0;
+  std::map<NodeId, Challenge> strangers_;  ///< who asked in this turn, without being obeyed
+  bool owes_status_ = true;
+  bool owes_table_ = false;
+  std::optional<LocalTime> next_health_;
+  LocalTime last_report_;
+
+  bool stirred_ = true;
+  bool had_time_ = false;
+  LocalTime next_run_;
+};
+
+}  // namespace corvane::routing

@@ -1,0 +1,107 @@
+#include "routing/controller.hpp"
+
+#include <algorithm>
+
+#include "routing/term.hpp"
+
+namespace corvane::routing {
+
+Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outlet& outlet,
+                       std::function<LocalTime()> now)
+    : plant_(std::move(settings.plant)),
+      random_(entropy),
+      outlet_(outlet),
+      now_(std::move(now)),
+      courier_(settings.node, settings.key, outlet) {
+  for (std::size_t i = 0; i < plant_.devices.size(); ++i) positions_[plant_.devices[i].node] = i;
+}
+
+Controller::~Controller() = default;
+
+bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived) {
+  if (!term_) return true;
+  Courier::Delivery delivery = courier_.receive(datagram);
+  const auto device = positions_.find(delivery.from);
+  if (!delivery.authentic || device == positions_.end()) return false;
+  if (!delivery.message) return true;
+
+  if (auto* status = std::get_if<Status>(&*delivery.message)) {
+    term_->hear(leg, device->second, std::move(*status), arrived);
+  } else if (auto* handover = std::get_if<Handover>(&*delivery.message)) {
+    term_->hear(device->second, std::move(*handover));
+  }
+  return true;
+}
+
+void Controller::on_opened(const Contents& contents) {
+  trouble_.clear();
+  term_ = std::make_unique<Term>(plant_, random_.next() | 1, contents, courier_, outlet_, events_, now_());
+}
+
+void Controller::on_committed() { term_->on_committed(now_()); }
+
+void Controller::on_failed(std::string why) {
+  if (term_) return term_->on_failed(std::move(why), now_());
+  trouble_ = std::move(why);
+}
+
+void Controller::on_fenced() { term_.reset(); }
+
+LocalTime Controller::run() {
+  const LocalTime next = term_ ? term_->run(now_()) : LocalTime::never();
+  if (const Leadership present = leadership(); present != announced_) events_.push_back(announced_ = present);
+  for (const Event& event : std::exchange(events_, {})) {
+    for (const auto& listener : listeners_) listener(event);
+  }
+  return next;
+}
+
+Reply Controller::submit(const Request& request) {
+  if (term_) return term_->submit(request, now_());
+  return {request.id,
+          Outcome::unavailable,
+          {},
+          trouble_.empty() ? "this controller does not lead" : "the controller cannot open its store: " + trouble_};
+}
+
+std::optional<Reply> Controller::reply(std::string_view id) const {
+  return term_ ? term_->reply(key_of(id), now_()) : std::nullopt;
+}
+
+std::vector<ListedDevice> Controller::devices() const {
+  std::vector<ListedDevice> listed;
+  if (!term_) return listed;
+  for (const Station& station : term_->stations()) listed.push_back(station.list(now_()));
+  return listed;
+}
+
+std::vector<ListedScene> Controller::scenes() const {
+  if (!term_) return {};
+  std::map<std::string, ListedScene> by_name;
+  for (const Station& station : term_->stations()) {
+    const Table table = station.ledger.outlook({});
+    for (const Share& share : table.shares) {
+      ListedScene& scene = by_name.try_emplace(share.scene, ListedScene{share.scene}).first->second;
+      scene.receivers.push_back(table.receiver);
+      for (const Feed& feed : share.feeds) {
+        scene.routes.push_back({Verb::add, table.receiver, feed.outputs.first, plant_.streams[feed.stream].source.name,
+                                feed.first_channel, feed.outputs.count, feed.delay_samples});
+      }
+    }
+  }
+  std::vector<ListedScene> listed;
+  for (auto& each : by_name) listed.push_back(std::move(each.second));
+  return listed;
+}
+
+std::vector<LogEntry> Controller::log(std::uint64_t after, std::size_t most) const {
+  return term_ ? term_->history().log(after, most) : std::vector<LogEntry>{};
+}
+
+Leadership Controller::leadership() const { return term_ ? term_->leadership() : Leadership{.trouble = trouble_}; }
+
+std::optional<ShowTime> Controller::show_time() const { return term_ ? term_->show_time(now_()) : std::nullopt; }
+
+void Controller::subscribe(std::function<void(const Event&)> listener) { listeners_.push_back(std::move(listener)); }
+
+}  // namespace corvane::routing

@@ -1,0 +1,66 @@
+// The controller's end of the route protocol. It leads while it has the store, and is a standby otherwise.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/random.hpp"
+#include "routing/courier.hpp"
+#include "routing/desk.hpp"
+#include "routing/plant.hpp"
+
+namespace corvane::routing {
+
+class Term;
+
+struct ControllerSettings {
+  NodeId node = 0;
+  Key key{};
+  Plant plant;
+};
+
+/// A turn is any number of on_*() and Desk calls, then run().
+class Controller final : public Desk {
+ public:
+  /// The desk is called between turns, so it asks `now` for the time.
+  Controller(ControllerSettings settings, std::uint64_t entropy, Outlet& outlet, std::function<LocalTime()> now);
+  ~Controller() override;
+
+  /// False if it is not from the show's devices.
+  bool on_datagram(Leg leg, Bytes datagram, LocalTime arrived);
+
+  void on_opened(const Contents& contents);
+  void on_committed();
+  void on_failed(std::string why);
+  void on_fenced();
+
+  LocalTime run();
+
+  Reply submit(const Request& request) override;
+  std::optional<Reply> reply(std::string_view id) const override;
+  std::vector<ListedDevice> devices() const override;
+  std::vector<ListedScene> scenes() const override;
+  std::vector<LogEntry> log(std::uint64_t after, std::size_t most) const override;
+  Leadership leadership() const override;
+  std::optional<ShowTime> show_time() const override;
+  void subscribe(std::function<void(const Event&)> listener) override;
+
+ private:
+  Plant plant_;
+  std::map<NodeId, std::size_t> positions_;
+  Random random_;
+  Outlet& outlet_;
+  std::function<LocalTime()> now_;
+  Courier courier_;
+
+  std::unique_ptr<Term> term_;
+  std::string trouble_;  ///< why the store does not open
+  Leadership announced_;
+  std::vector<Event> events_;
+  std::vector<std::function<void(const Event&)>> listeners_;
+};
+
+}  // namespace corvane::routing

@@ -1,0 +1,117 @@
+#include "routing/history.hpp"
+
+#include <algorithm>
+
+#include "routing/stored.hpp"
+
+namespace corvane::routing {
+namespace {
+
+/// About 10,000 single edits, or 200 scenes of 500 receivers: a few megabytes.
+constexpr std::size_t kMostWeight = 110'000;
+constexpr std::size_t kMostNamed = 3;
+
+std::size_t weight_of(const History::Entry& entry) { return 10 + entry.reply.receivers.size(); }
+
+template <class Chosen, class Describe>
+std::string some_of(const std::vector<Progress>& receivers, std::string_view separator, Chosen chosen,
+                    Describe describe) {
+  std::string text;
+  std::size_t count = 0;
+  for (const Progress& each : receivers) {
+    if (chosen(each) && ++count <= kMostNamed) text += fmt::format("{}{}", count > 1 ? separator : "", describe(each));
+  }
+  return count > kMostNamed ? fmt::format("{}{}and {} more", text, separator, count - kMostNamed) : text;
+}
+
+}  // namespace
+
+void sum_up(Reply& reply) {
+  reply.outcome = Outcome::acknowledged;
+  for (const Outcome worse : {Outcome::unprotected, Outcome::superseded, Outcome::refused, Outcome::pending}) {
+    if (std::ranges::count(reply.receivers, worse, &Progress::outcome) > 0) reply.outcome = worse;
+  }
+  if (reply.outcome == Outcome::refused) reply.refusal = Refusal::invalid;
+  reply.reason = some_of(
+      reply.receivers, "; ",
+      [&](const Progress& each) { return each.outcome == reply.outcome && !each.reason.empty(); },
+      [](const Progress& each) { return each.receiver + ": " + each.reason; });
+  if (!reply.reason.empty()) return;
+
+  const std::string late =
+      some_of(reply.receivers, ", ", std::mem_fn(&Progress::late), std::mem_fn(&Progress::receiver));
+  if (!late.empty()) reply.reason = "switched late: " + late;
+  if (reply.outcome == Outcome::unprotected) reply.reason = "an emergency patch, which may rest on one network";
+}
+
+bool History::load(Bytes stored) {
+  auto entry = from_stored<Entry>(stored);
+  if (entry) insert(std::move(*entry));
+  return entry.has_value();
+}
+
+const History::Entry& History::insert(Entry entry) {
+  const std::uint64_t order = entry.reply.order;
+  orders_[key_of(entry.reply.id)] = order;
+  weight_ += weight_of(entry);
+  return entries_[order] = std::move(entry);
+}
+
+const History::Entry& History::add(Entry entry) {
+  entry.reply.order = entries_.empty() ? 1 : entries_.rbegin()->first + 1;
+  for (auto old = entries_.begin(); old != entries_.end() && weight_ > kMostWeight;) {
+    if (old->second.reply.outcome == Outcome::pending) {
+      ++old;
+      continue;
+    }
+    weight_ -= weight_of(old->second);
+    orders_.erase(key_of(old->second.reply.id));
+    unsaved_.insert(old->first);
+    old = entries_.erase(old);
+  }
+  unsaved_.insert(entry.reply.order);
+  return insert(std::move(entry));
+}
+
+const Reply* History::complete(const Ticket& ticket, Progress progress) {
+  const auto order = orders_.find(ticket.request);
+  if (order == orders_.end()) return nullptr;
+  Reply& reply = entries_.at(order->second).reply;
+  // Only a damaged store leaves an operation whose entry is another's.
+  if (ticket.part >= reply.receivers.size()) return nullptr;
+  Progress& part = reply.receivers[ticket.part];
+  if (part.receiver != progress.receiver || part.outcome != Outcome::pending) return nullptr;
+
+  part = std::move(progress);
+  unsaved_.insert(reply.order);
+  if (std::ranges::find(reply.receivers, Outcome::pending, &Progress::outcome) != reply.receivers.end()) return nullptr;
+  sum_up(reply);
+  return &reply;
+}
+
+const History::Entry* History::find(RequestKey request) const {
+  const auto order = orders_.find(request);
+  return order == orders_.end() ? nullptr : &entries_.at(order->second);
+}
+
+std::vector<LogEntry> History::log(std::uint64_t after, std::size_t most) const {
+  std::vector<LogEntry> lines;
+  for (auto each = entries_.upper_bound(after); each != entries_.end() && lines.size() < most; ++each) {
+    const auto& [order, entry] = *each;
+    lines.push_back(
+        {order, entry.time, entry.reply.id, entry.who, entry.what, entry.reply.outcome, entry.reply.reason});
+  }
+  return lines;
+}
+
+void History::begin_save(Transaction& transaction) {
+  saving_.merge(unsaved_);
+  unsaved_.clear();
+  for (const std::uint64_t order : saving_) {
+    const auto entry = entries_.find(order);
+    transaction[fmt::format("{}{:012}", kPrefix, order)] =
+        entry == entries_.end() ? std::nullopt : std::optional(to_stored(entry->second));
+  }
+}
+
+}  // namespace corvane::routing

@@ -1,0 +1,57 @@
+// The log of who changed what, which is also the controller's memory of each request's outcome.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string_view>
+#include <unordered_map>
+
+#include "base/key_value.hpp"
+#include "routing/desk.hpp"
+#include "routing/operation.hpp"
+
+namespace corvane::routing {
+
+/// Gives a reply the outcome and the reason that its receivers' add up to.
+void sum_up(Reply& reply);
+
+class History {
+ public:
+  static constexpr std::string_view kPrefix = "log/";
+
+  struct Entry {
+    Reply reply;  ///< with no reasons for the receivers that are still pending
+    std::optional<ShowTime> time;
+    std::string who;
+    std::string what;
+    std::uint64_t digest = 0;  ///< of what was asked, to tell a retry from a reused id
+  };
+
+  /// False if the record is damaged.
+  bool load(Bytes stored);
+
+  /// Gives it the next order, and forgets the oldest that are final if there are too many.
+  const Entry& add(Entry entry);
+
+  /// Records one receiver's outcome. Returns the reply if that was the last.
+  const Reply* complete(const Ticket& ticket, Progress progress);
+
+  const Entry* find(RequestKey request) const;
+  const std::map<std::uint64_t, Entry>& entries() const { return entries_; }
+  std::vector<LogEntry> log(std::uint64_t after, std::size_t most) const;
+
+  /// Adds what has changed since the last end_save().
+  void begin_save(Transaction& transaction);
+  void end_save() { saving_.clear(); }
+
+ private:
+  const Entry& insert(Entry entry);
+
+  std::map<std::uint64_t, Entry> entries_;  ///< by order
+  std::unordered_map<RequestKey, std::uint64_t> orders_;
+  std::size_t weight_ = 0;
+  std::set<std::uint64_t> unsaved_;
+  std::set<std::uint64_t> saving_;
+};
+
+}  // namespace corvane::routing

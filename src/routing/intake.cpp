@@ -1,0 +1,231 @@
+#include "routing/intake.hpp"
+
+#include <algorithm>
+
+#include "base/overloaded.hpp"
+
+namespace corvane::routing {
+namespace {
+
+constexpr std::size_t kMostWaiting = 1000;
+constexpr Duration kFurthestAhead = 96h;
+/// The controller sends the tables one after another.
+constexpr Duration kLeadForEachReceiver = 200us;
+
+template <class... Args>
+tl::unexpected<Rejection> reject(Refusal refusal, fmt::format_string<Args...> format, Args&&... args) {
+  return tl::unexpected(Rejection{refusal, fmt::format(format, std::forward<Args>(args)...)});
+}
+
+bool is_name(std::string_view text) {
+  return !text.empty() && text.size() <= kLongestName &&
+         std::ranges::none_of(text, [](unsigned char letter) { return letter < ' ' || letter == 0x7f; });
+}
+
+std::string describe(const Edit& edit) {
+  const std::string output = fmt::format("{} output {}", edit.receiver, edit.output + 1);
+  const std::string source = fmt::format("{} channel {}", edit.stream, edit.first_channel + 1);
+  switch (edit.verb) {
+    case Verb::add:
+      return fmt::format("add {} to {}", source, output);
+    case Verb::remove:
+      return "remove the route on " + output;
+    case Verb::swap:
+      return fmt::format("swap {} to {}", output, source);
+    case Verb::delay:
+      break;
+  }
+  return fmt::format("delay {} by {} samples", output, edit.delay_samples.value_or(0));
+}
+
+std::string describe(const std::vector<Edit>& edits) {
+  constexpr std::size_t kMostTold = 8;
+  std::string text;
+  for (std::size_t i = 0; i < std::min(edits.size(), kMostTold); ++i) text += (i > 0 ? "; " : "") + describe(edits[i]);
+  return edits.size() > kMostTold ? fmt::format("{}; and {} more", text, edits.size() - kMostTold) : text;
+}
+
+}  // namespace
+
+std::string describe(const Request& request) {
+  const auto action = std::visit(Overloaded{
+                                     [](const Patch& patch) { return describe(patch.edits); },
+                                     [](const SaveScene& save) { return "save scene " + save.name; },
+                                     [](const RecallScene& recall) { return "recall scene " + recall.name; },
+                                     [](const DeleteScene& deletion) { return "delete scene " + deletion.name; },
+                                 },
+                                 request.action);
+  return request.emergency ? "emergency: " + action : action;
+}
+
+Intake::Intake(const Plant& plant, const std::vector<Station>& stations, const Admission& admission)
+    : plant_(plant), stations_(stations), admission_(admission) {
+  for (std::size_t i = 0; i < plant.devices.size(); ++i) devices_[plant.devices[i].name] = i;
+  for (const Plant::Stream& stream : plant.streams) streams_[stream.source.name] = stream.source.stream.id;
+}
+
+std::optional<std::size_t> Intake::device_named(std::string_view name) const {
+  const auto found = devices_.find(name);
+  return found == devices_.end() ? std::nullopt : std::optional(found->second);
+}
+
+Intake::Checked<std::size_t> Intake::receiver_named(const std::string& name) const {
+  const auto device = device_named(name);
+  if (!device) return reject(Refusal::unknown_name, "the show has no device named \"{:.64}\"", name);
+  if (plant_.devices[*device].outputs == 0) return reject(Refusal::invalid, "{} has no outputs", name);
+  return *device;
+}
+
+Intake::Checked<Step> Intake::step_of(const Edit& edit, const Plant::Device& device) const {
+  Step step{edit.verb, {{edit.output, edit.channels.value_or(0)}, 0, edit.first_channel}};
+  step.feed.delay_samples = edit.delay_samples.value_or(device.delay_samples);
+  if (edit.channels == 0) return reject(Refusal::invalid, "an edit needs at least one channel");
+  if (const int last = edit.output + edit.channels.value_or(1); last > device.outputs) {
+    return reject(Refusal::invalid, "{} has no output {}: it has {}", device.name, last, device.outputs);
+  }
+  if (edit.verb == Verb::delay && !edit.delay_samples) return reject(Refusal::invalid, "give the new delay");
+  if (edit.verb == Verb::remove || edit.verb == Verb::delay) return step;
+
+  const auto stream = streams_.find(edit.stream);
+  if (stream == streams_.end())
+    return reject(Refusal::unknown_name, "the show has no stream named \"{:.64}\"", edit.stream);
+  step.feed.stream = stream->second;
+  if (edit.verb == Verb::swap) return step;
+
+  const auto* audio = std::get_if<media::AudioFormat>(&plant_.streams[stream->second].source.stream.format);
+  const int rest = std::max((audio ? audio->channels : 1) - edit.first_channel, 1);
+  step.feed.outputs.count = edit.channels.value_or(rest);
+  if (const auto fits = check_fit(step.feed, device, plant_); !fits) {
+    return reject(Refusal::invalid, "{}", fits.error().message);
+  }
+  return step;
+}
+
+Intake::Checked<Operations> Intake::split(const std::vector<Edit>& edits) const {
+  if (edits.size() > kMostEdits) return reject(Refusal::invalid, "a request holds at most {} edits", kMostEdits);
+  Operations operations;
+  for (const Edit& edit : edits) {
+    const auto device = receiver_named(edit.receiver);
+    const auto step = device.and_then([&](std::size_t index) { return step_of(edit, plant_.devices[index]); });
+    if (!step) return tl::unexpected(step.error());
+    std::get<Steps>(operations[*device].deed).list.push_back(*step);
+  }
+  return operations;
+}
+
+Intake::Checked<Operations> Intake::split(const SaveScene& save) const {
+  if (!is_name(save.name)) return reject(Refusal::invalid, "a scene's name has 1 to {} plain characters", kLongestName);
+  auto operations = split(save.routes.value_or(std::vector<Edit>{}));
+  if (!operations) return operations;
+  for (const std::string& name : save.receivers) {
+    const auto device = receiver_named(name);
+    if (!device) return tl::unexpected(device.error());
+    operations->try_emplace(*device);
+  }
+  for (std::size_t i = 0; i < plant_.devices.size() && !save.routes && save.receivers.empty(); ++i) {
+    if (plant_.devices[i].outputs > 0) operations->try_emplace(i);
+  }
+  if (operations->empty()) return operations;
+
+  for (auto& [device, operation] : *operations) {
+    const Result<Change> patch = resolve(operation, {}, plant_.devices[device], plant_);
+    if (!patch) return reject(Refusal::invalid, "{}", patch.error().message);
+    operation.deed = SaveShare{save.name, save.routes ? std::optional(patch->added) : std::nullopt};
+  }
+  // The scene that it replaces may have had other receivers.
+  operations->merge(holders_of(save.name, {DeleteScene{save.name}}));
+  return operations;
+}
+
+/// A receiver that is not reconciled may hold a share that the store has lost, so it counts too.
+Operations Intake::holders_of(const std::string& scene, const Operation& operation) const {
+  Operations operations;
+  for (std::size_t i = 0; i < stations_.size(); ++i) {
+    if (plant_.devices[i].outputs == 0) continue;
+    if (!stations_[i].reconciled() || stations_[i].ledger.outlook({}).share(scene)) operations[i] = operation;
+  }
+  return operations;
+}
+
+Intake::Checked<Operations> Intake::split(const std::string& scene, const Operation& operation,
+                                          RequestKey request) const {
+  Operations operations = holders_of(scene, operation);
+  bool known = false;
+  for (std::size_t i = 0; i < stations_.size(); ++i) {
+    const bool retried = stations_[i].ledger.table().took(request);
+    if (retried) operations[i] = operation;
+    known = known || retried || (operations.contains(i) && stations_[i].ledger.outlook({}).share(scene));
+  }
+  if (known) return operations;
+  if (operations.empty()) return reject(Refusal::unknown_name, "there is no scene named \"{:.64}\"", scene);
+  return reject(Refusal::none, "there is no scene named \"{:.64}\", unless {} has it, which has not been heard yet",
+                scene, plant_.devices[operations.begin()->first].name);
+}
+
+Intake::Checked<std::optional<media::SampleTime>> Intake::sample_for(const Request& request,
+                                                                     const Operations& operations,
+                                                                     std::optional<ShowTime> time,
+                                                                     Duration lead) const {
+  const auto* patch = std::get_if<Patch>(&request.action);
+  if (!patch && !std::holds_alternative<RecallScene>(request.action)) {
+    if (request.at) return reject(Refusal::invalid, "only a patch or a recall can be given a time");
+    return std::nullopt;
+  }
+  if (patch && !patch->together && !request.at) return std::nullopt;
+  if (!time) return reject(Refusal::none, "no device has told the controller the show time yet");
+
+  if (request.at) {
+    const bool retried = std::ranges::any_of(
+        operations, [&](const auto& each) { return stations_[each.first].ledger.table().took(key_of(request.id)); });
+    if (*request.at < *time && !retried) return reject(Refusal::invalid, "that time has passed");
+    if (*request.at > *time + kFurthestAhead) return reject(Refusal::invalid, "that time is more than four days ahead");
+    return media::sample_at(std::max(*request.at, ShowTime{}));
+  }
+  // After the scene before it, so that each is heard and proved.
+  ShowTime start = *time;
+  for (const auto& each : operations) start = std::max(start, media::time_of(stations_[each.first].ledger.last_cue()));
+  return whole_millisecond_after(start + lead + kLeadForEachReceiver * std::ssize(operations));
+}
+
+/// Those for a receiver that is not reconciled cannot be judged yet, and are vetted when they leave its queue.
+Intake::Checked<void> Intake::vet(Operations& operations, std::optional<ShowTime> time) const {
+  std::map<std::size_t, Streams> streams;
+  for (auto& [device, operation] : operations) {
+    const Ledger& ledger = stations_[device].ledger;
+    if (ledger.queued().size() + ledger.awaited().size() >= kMostWaiting) {
+      return reject(Refusal::none, "{} has {} requests pending already", ledger.device().name, kMostWaiting);
+    }
+    operation.admitted = stations_[device].reconciled();
+    if (!operation.admitted || ledger.table().took(operation.ticket.request)) continue;
+    const Result<Change> change = resolve(operation, ledger.outlook(time), ledger.device(), plant_);
+    if (!change) return reject(Refusal::invalid, "{}", change.error().message);
+    for (const Feed& feed : change->added) streams[device].insert(feed.stream);
+  }
+  if (const auto room = admission_.admit(streams); !room) return reject(Refusal::overload, "{}", room.error().message);
+  return {};
+}
+
+tl::expected<Operations, Rejection> Intake::check(const Request& request, std::optional<ShowTime> time,
+                                                  Duration lead) const {
+  if (!is_name(request.id) || (!request.who.empty() && !is_name(request.who))) {
+    return reject(Refusal::invalid, "a request's id and its author have 1 to {} plain characters", kLongestName);
+  }
+  const RequestKey key = key_of(request.id);
+  auto operations = std::visit(Overloaded{
+                                   [&](const Patch& patch) { return split(patch.edits); },
+                                   [&](const SaveScene& save) { return split(save); },
+                                   [&](const auto& of_scene) { return split(of_scene.name, {of_scene}, key); },
+                               },
+                               request.action);
+  if (!operations) return operations;
+  if (operations->empty()) return reject(Refusal::invalid, "the request names no receiver");
+
+  const auto at = sample_for(request, *operations, time, lead);
+  if (!at) return tl::unexpected(at.error());
+  std::uint32_t part = 0;
+  for (auto& each : *operations) each.second.ticket = {key, part++, *at, request.at.has_value(), request.emergency};
+  if (const auto sound = vet(*operations, time); !sound) return tl::unexpected(sound.error());
+  return operations;
+}
+
+}  // namespace corvane::routing

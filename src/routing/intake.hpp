@@ -1,0 +1,53 @@
+// Checks a request at the door, and splits it into one operation for each receiver.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "routing/station.hpp"
+
+namespace corvane::routing {
+
+/// By position in Plant::devices.
+using Operations = std::map<std::size_t, Operation>;
+
+struct Rejection {
+  Refusal refusal = Refusal::invalid;  ///< none, if it is only unavailable for now
+  std::string reason;
+};
+
+class Intake {
+ public:
+  Intake(const Plant& plant, const std::vector<Station>& stations, const Admission& admission);
+
+  /// It changes nothing. `lead` is how far ahead the earliest safe sample is, for one receiver.
+  tl::expected<Operations, Rejection> check(const Request& request, std::optional<ShowTime> time, Duration lead) const;
+
+  std::optional<std::size_t> device_named(std::string_view name) const;
+
+ private:
+  template <class T>
+  using Checked = tl::expected<T, Rejection>;
+
+  Checked<std::size_t> receiver_named(const std::string& name) const;
+  Checked<Step> step_of(const Edit& edit, const Plant::Device& device) const;
+  Checked<Operations> split(const std::vector<Edit>& edits) const;
+  Checked<Operations> split(const SaveScene& save) const;
+  Checked<Operations> split(const std::string& scene, const Operation& operation, RequestKey request) const;
+  Operations holders_of(const std::string& scene, const Operation& operation) const;
+  Checked<std::optional<media::SampleTime>> sample_for(const Request& request, const Operations& operations,
+                                                       std::optional<ShowTime> time, Duration lead) const;
+  Checked<void> vet(Operations& operations, std::optional<ShowTime> time) const;
+
+  const Plant& plant_;
+  const std::vector<Station>& stations_;
+  const Admission& admission_;
+  std::map<std::string, std::size_t, std::less<>> devices_;
+  std::map<std::string, StreamId, std::less<>> streams_;
+};
+
+/// One line for the log.
+std::string describe(const Request& request);
+
+}  // namespace corvane::routing

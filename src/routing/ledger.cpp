@@ -1,0 +1,196 @@
+#include "routing/ledger.hpp"
+
+#include <algorithm>
+
+#include "routing/stored.hpp"
+
+namespace corvane::routing {
+namespace {
+
+/// Several times what a proof takes while both networks are whole.
+constexpr Duration kHold = 150ms;
+
+bool is_cued(const Table& table, RequestKey request) {
+  return std::ranges::count(table.cues, request, &Cue::request) > 0;
+}
+
+}  // namespace
+
+Ledger::Ledger(const Plant& plant, const Plant::Device& device, std::uint64_t fingerprint)
+    : plant_(plant), device_(device), record_{.fingerprint = fingerprint} {
+  hold(first_table(device.name, device.feeds, plant.source_of()));
+  saved_ = {record_.table, id_};
+}
+
+void Ledger::hold(Table table) {
+  record_.table = std::move(table);
+  id_ = record_.table.id();
+}
+
+bool Ledger::load(Bytes stored) {
+  std::optional<Record> found = from_stored<Record>(stored);
+  if (!found || found->table.receiver != device_.name) return false;
+  // Version zero belongs to the show file, which may have changed.
+  if (found->table.version > 0) {
+    saved_ = {found->table, found->table.id()};
+    hold(plant_.refit(found->table, device_).value_or(found->table));
+  }
+  if (found->fingerprint != record_.fingerprint) return true;
+
+  record_.queued = std::move(found->queued);
+  record_.awaited = std::move(found->awaited);
+  for (Operation& operation : record_.queued) operation.inherited = true;
+  for (Awaited& awaited : record_.awaited) awaited.revision = 0;
+  return true;
+}
+
+void Ledger::adopt(Table table) {
+  static constexpr char kOutOfDate[] = "the controller's store was out of date: check the patch, and edit again";
+  hold(plant_.refit(table, device_).value_or(table));
+  touch();
+  for (Awaited& awaited : record_.awaited) {
+    awaited.revision = revision_;
+    if (table.took(awaited.ticket.request)) {
+      awaited.version = id_.version;
+      awaited.folded = is_cued(table, awaited.ticket.request) ? 0 : id_.version;
+    } else if (awaited.verdict == Outcome::pending) {
+      awaited.verdict = Outcome::superseded;
+      awaited.reason = kOutOfDate;
+    }
+  }
+  // A queue from an old store may have been applied and overwritten so long ago that the table has forgotten it.
+  std::erase_if(record_.queued, [&](const Operation& operation) {
+    if (!operation.inherited || table.took(operation.ticket.request)) return false;
+    turn_away(operation.ticket, Outcome::superseded, kOutOfDate);
+    return true;
+  });
+}
+
+void Ledger::enqueue(Operation operation) {
+  record_.queued.push_back(std::move(operation));
+  touch();
+}
+
+void Ledger::turn_away(const Ticket& ticket, Outcome verdict, std::string reason) {
+  record_.awaited.push_back({.ticket = ticket, .verdict = verdict, .reason = std::move(reason), .revision = touch()});
+}
+
+/// A retry of something that the table has taken in, though the store has forgotten it: prove it, but do not redo it.
+void Ledger::await_again(const Operation& operation, const Table& table, ShowTime device_time) {
+  Awaited awaited{.ticket = operation.ticket, .version = id_.version, .held_until = device_time + kHold};
+  awaited.ticket.at.reset();
+  awaited.ticket.scheduled = false;
+  if (const auto cue = std::ranges::find(table.cues, operation.ticket.request, &Cue::request);
+      cue != table.cues.end()) {
+    awaited.ticket.at = cue->at;
+    awaited.ticket.scheduled = cue->scheduled;
+    awaited.change = cue->change;
+  } else if (auto change = resolve({operation.deed}, table, device_, plant_); change && holds(*change, table.feeds)) {
+    awaited.change = std::move(*change);
+  } else {
+    return turn_away(operation.ticket, Outcome::superseded, "it was applied once, and has been changed since");
+  }
+  awaited.revision = touch();
+  record_.awaited.push_back(std::move(awaited));
+}
+
+bool Ledger::would_overtake(const Change& change, const Table& table, ShowTime device_time, bool patient) const {
+  const auto imminent = [&](const Cue& cue) { return !cue.scheduled && cue.change.touches(change); };
+  const auto unproved = [&](const Awaited& awaited) {
+    return device_time < awaited.held_until && !awaited.ticket.scheduled && awaited.change.touches(change);
+  };
+  return std::ranges::any_of(table.cues, imminent) || (patient && std::ranges::any_of(record_.awaited, unproved));
+}
+
+bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Result<>(const Change&)>& admit) {
+  Table next = record_.table;
+  next.parent = id_;
+  next.version = std::max(id_.version + 1, static_cast<Version>(std::max<std::int64_t>(device_time.ns, 0) / 1000));
+  bool enacted = false;
+
+  auto operation = record_.queued.begin();
+  for (; operation != record_.queued.end(); ++operation) {
+    const Ticket& ticket = operation->ticket;
+    next.fold_cues(media::sample_at(device_time));
+    if (next.took(ticket.request)) {
+      await_again(*operation, next, device_time);
+      continue;
+    }
+    const Result<Change> change = resolve(*operation, next, device_, plant_);
+    const Result<> allowed =
+        change.and_then([&](const Change& it) { return operation->admitted ? Result<>() : admit(it); });
+    if (!allowed) {
+      turn_away(ticket, Outcome::refused, allowed.error().message);
+      continue;
+    }
+    if (!ticket.at && would_overtake(*change, next, device_time, patient)) break;
+    enact(*operation, *change, next);
+    enacted = true;
+    const ShowTime due = std::max(device_time, media::time_of(ticket.at.value_or(media::SampleTime{})));
+    record_.awaited.push_back(
+        {.ticket = ticket, .change = *change, .version = next.version, .held_until = due + kHold, .revision = touch()});
+  }
+  const bool moved = operation != record_.queued.begin();
+  record_.queued.erase(record_.queued.begin(), operation);
+  if (!enacted) return moved;
+
+  for (Awaited& awaited : record_.awaited) {
+    if (awaited.folded == 0 && !is_cued(next, awaited.ticket.request)) awaited.folded = next.version;
+  }
+  next.describe_sources(plant_.source_of());
+  hold(std::move(next));
+  return true;
+}
+
+void Ledger::retire(const std::function<bool(const Awaited&)>& done) { std::erase_if(record_.awaited, done); }
+
+Blob Ledger::begin_save() {
+  saving_ = {record_.table, id_, revision_};
+  return to_stored(record_);
+}
+
+void Ledger::end_save() { saved_ = std::move(saving_); }
+
+Table Ledger::outlook(std::optional<ShowTime> time) const {
+  Table table = record_.table;
+  if (time) table.fold_cues(media::sample_at(*time));
+  table.feeds = table.feeds_soon();
+  std::erase_if(table.cues, [](const Cue& cue) { return !cue.scheduled; });
+  for (Operation operation : record_.queued) {
+    if (table.took(operation.ticket.request)) continue;
+    if (!operation.ticket.scheduled) operation.ticket.at.reset();
+    if (const auto change = resolve(operation, table, device_, plant_)) enact(operation, *change, table);
+  }
+  return table;
+}
+
+media::SampleTime Ledger::last_cue() const {
+  media::SampleTime last;
+  for (const Cue& cue : record_.table.cues) {
+    if (!cue.scheduled) last = std::max(last, cue.at);
+  }
+  for (const Operation& operation : record_.queued) {
+    if (operation.ticket.at && !operation.ticket.scheduled) last = std::max(last, *operation.ticket.at);
+  }
+  return last;
+}
+
+Streams Ledger::streams(std::optional<ShowTime> time) const {
+  Streams streams;
+  const auto add = [&](const Feeds& feeds) {
+    for (const Feed& feed : feeds) streams.insert(feed.stream);
+  };
+  Table table = record_.table;
+  if (time) table.fold_cues(media::sample_at(*time));
+  add(table.feeds);
+  for (const Cue& cue : table.cues) add(cue.change.added);
+  for (const Operation& operation : record_.queued) {
+    const auto change = resolve(operation, table, device_, plant_);
+    if (!change) continue;
+    enact(operation, *change, table);
+    if (operation.admitted) add(change->added);
+  }
+  return streams;
+}
+
+}  // namespace corvane::routing

@@ -1,0 +1,101 @@
+// The controller's copy of one receiver's table, with the operations that wait for a version or for proof.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/key_value.hpp"
+#include "routing/admission.hpp"
+#include "routing/operation.hpp"
+
+namespace corvane::routing {
+
+/// Counts a ledger's changes, within one spell of leadership.
+using Revision = std::uint64_t;
+
+/// An operation that has left the queue, until its outcome is known.
+struct Awaited {
+  Ticket ticket;
+  Change change;
+  Version version = 0;
+  Version folded = 0;                  ///< the first version that has its cue among the feeds
+  ShowTime held_until;                 ///< a later edit of the same outputs gives it this long to be proved
+  Outcome verdict = Outcome::pending;  ///< unless it was turned away without being enacted
+  std::string reason;
+  Revision revision = 0;  ///< nothing is said of it before this is saved
+};
+
+/// It is saved whole, so that an operation is in the queue or in the table, and never in both.
+class Ledger {
+ public:
+  Ledger(const Plant& plant, const Plant::Device& device, std::uint64_t fingerprint);
+
+  /// False if the record is damaged. It then starts as from an empty store.
+  bool load(Bytes stored);
+
+  /// Takes the device's table, which is newer.
+  void adopt(Table table);
+
+  void enqueue(Operation operation);
+
+  /// Issues one version for all the operations that can go now. Only when reconciled. `admit` vets those that
+  /// were accepted before that. With `patient`, an edit waits a little for the proof of one that it would overtake.
+  bool issue(ShowTime device_time, bool patient, const std::function<Result<>(const Change&)>& admit);
+
+  /// Drops those for which `done` is true.
+  void retire(const std::function<bool(const Awaited&)>& done);
+
+  /// Asks for a commit, and says which revision will show that it has happened.
+  Revision touch() { return ++revision_; }
+  Blob begin_save();
+  void end_save();
+  bool saved(Revision revision) const { return revision <= saved_.revision; }
+
+  const Plant::Device& device() const { return device_; }
+  const Table& table() const { return record_.table; }
+  TableId id() const { return id_; }
+  const Table& saved_table() const { return saved_.table; }
+  TableId saved_id() const { return saved_.id; }
+  const std::vector<Operation>& queued() const { return record_.queued; }
+  const std::vector<Awaited>& awaited() const { return record_.awaited; }
+
+  /// The table as it will be once the queue and the cues for the earliest safe sample have passed.
+  Table outlook(std::optional<ShowTime> time) const;
+
+  /// The last sample at which it is to switch together with others, leaving out those that the crew scheduled.
+  media::SampleTime last_cue() const;
+
+  /// What it plays, and all that it is going to.
+  Streams streams(std::optional<ShowTime> time) const;
+
+ private:
+  struct Record {
+    Table table;
+    std::vector<Operation> queued;
+    std::vector<Awaited> awaited;
+    std::uint64_t fingerprint = 0;  ///< of the plant that gives the two lists their meaning
+  };
+
+  struct Snapshot {
+    Table table;
+    TableId id;
+    Revision revision = 0;
+  };
+
+  void hold(Table table);
+  void turn_away(const Ticket& ticket, Outcome verdict, std::string reason);
+  void await_again(const Operation& operation, const Table& table, ShowTime device_time);
+  bool would_overtake(const Change& change, const Table& table, ShowTime device_time, bool patient) const;
+
+  const Plant& plant_;
+  const Plant::Device& device_;
+  Record record_;
+  TableId id_;
+  Revision revision_ = 0;
+  Snapshot saving_;
+  Snapshot saved_;
+};
+
+}  // namespace corvane::routing

@@ -1,0 +1,82 @@
+#include "routing/logbook.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace corvane::routing {
+namespace {
+
+constexpr std::size_t kIncidentsAtOnce = 32;
+
+}  // namespace
+
+Logbook::Logbook(std::size_t outputs) {
+  health_.routes.reserve(outputs);
+  incidents_.reserve(kCapacity);
+  add({{}, PoweredUp{}});
+}
+
+void Logbook::note_clock(const timing::ClockStatus& status) {
+  const bool changed = status.state != health_.clock.state || status.grandmaster != health_.clock.grandmaster;
+  health_.clock = status;
+  if (changed) add({time_, status});
+}
+
+void Logbook::note_carrier(Leg leg, bool up) {
+  if (std::exchange(health_.carrier[leg], up) != up) add({time_, CarrierChanged{leg, up}});
+}
+
+void Logbook::note_gap(const media::Gap& gap) {
+  // A long outage is reported piece by piece, and must not fill the book.
+  for (std::size_t i = incidents_.size(); i > told_; --i) {
+    auto* earlier = std::get_if<media::Gap>(&incidents_[i - 1].what);
+    if (!earlier || earlier->output != gap.output) continue;
+    if (earlier->stream != gap.stream || earlier->cause != gap.cause ||
+        earlier->first + earlier->packets != gap.first) {
+      break;
+    }
+    earlier->packets += gap.packets;
+    return;
+  }
+  add({time_, gap});
+}
+
+void Logbook::note_stats(const media::RouteStats& stats) {
+  const auto known = std::ranges::find(health_.routes, stats.output, &media::RouteStats::output);
+  if (known == health_.routes.end()) {
+    health_.routes.push_back(stats);
+  } else {
+    *known = stats;
+  }
+}
+
+void Logbook::add(const Incident& incident) {
+  if (incidents_.size() == kCapacity) {
+    ++lost_;
+  } else {
+    incidents_.push_back(incident);
+  }
+}
+
+void Logbook::describe(Status& status) {
+  std::erase_if(health_.routes, [&](const media::RouteStats& stats) {
+    return std::ranges::none_of(status.playing, [&](const Playing& each) {
+      return each.feed.outputs.first == stats.output && each.feed.stream == stats.stream;
+    });
+  });
+  status.health = health_;
+  told_ = std::min(incidents_.size(), kIncidentsAtOnce);
+  status.first_incident = forgotten_;
+  status.incidents.assign(incidents_.begin(), incidents_.begin() + static_cast<std::ptrdiff_t>(told_));
+}
+
+void Logbook::taken(std::uint64_t count) {
+  if (count <= forgotten_) return;
+  const std::size_t more = std::min<std::uint64_t>(count - forgotten_, told_);
+  incidents_.erase(incidents_.begin(), incidents_.begin() + static_cast<std::ptrdiff_t>(more));
+  forgotten_ += more;
+  told_ -= more;
+  if (lost_ > 0 && more > 0) add({time_, IncidentsLost{std::exchange(lost_, 0)}});
+}
+
+}  // namespace corvane::routing

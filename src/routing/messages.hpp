@@ -1,0 +1,92 @@
+// The three messages that controllers and devices exchange. Each states how things stand, so none is harmed by
+// repeating.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "routing/table.hpp"
+#include "routing/telemetry.hpp"
+
+namespace corvane::routing {
+
+/// A nonce that names one power-up of a device, or one spell of a controller's leadership. Never zero.
+using Life = std::uint64_t;
+
+/// Whom a device obeys. It changes only for a higher epoch.
+struct Leader {
+  std::uint64_t epoch = 0;
+  Life life = 0;
+
+  bool operator==(const Leader&) const = default;
+};
+
+/// Names a directive. A message that echoes one was made after it.
+struct Challenge {
+  Life life = 0;
+  std::uint64_t count = 0;
+};
+
+/// From a controller. A device answers any, but obeys only one that names its life and is newer than the last.
+struct Directive {
+  Leader leader;
+  std::uint64_t count = 0;
+  Life device = 0;
+  std::optional<Table> table;      ///< never one that is not in the store
+  bool wants_table = false;        ///< the device's is newer than the store's
+  std::optional<TableId> current;  ///< this table is the newest, and the sender led after the device powered up
+  std::uint64_t incidents_taken = 0;
+};
+
+/// Counts a device's switches from 1, within one life.
+using Serial = std::uint32_t;
+
+/// The device made its outputs what a table says.
+struct Switch {
+  Serial serial = 0;
+  Version version = 0;
+  media::SampleTime cues_until;
+  media::SampleTime from;
+};
+
+struct Playing {
+  Feed feed;
+  PerLeg<bool> arriving;
+  Serial proved_on_both = 0;  ///< the last switch after which its stream came on both legs at once
+  Serial proved_on_one = 0;
+};
+
+/// From a device: on every change, in answer to a directive, and once a second.
+struct Status {
+  Challenge echo;
+  Life device = 0;
+  std::uint64_t sequence = 0;
+  Leader leader;
+  std::optional<ShowTime> time;
+
+  TableId table;
+  Version synced = 0;
+  std::string disk_trouble;
+  bool confirmed = false;
+
+  std::vector<Switch> switches;  ///< the last few that have taken hold, oldest first
+  std::vector<Playing> playing;  ///< since the last of them
+
+  Health health;
+  std::uint64_t first_incident = 0;  ///< how many came before these, in this life
+  std::vector<Incident> incidents;
+};
+
+/// From a device whose table the controller wants.
+struct Handover {
+  Life controller = 0;
+  Life device = 0;
+  Table table;
+};
+
+using Message = std::variant<Directive, Status, Handover>;
+
+}  // namespace corvane::routing

@@ -1,0 +1,115 @@
+#include "routing/operation.hpp"
+
+#include <algorithm>
+
+#include "base/overloaded.hpp"
+
+namespace corvane::routing {
+namespace {
+
+// These bound a table, which travels whole.
+constexpr std::size_t kMostShares = 256;
+constexpr std::size_t kMostCues = 256;
+
+Result<Change> resolve_step(const Step& step, const Feeds& feeds, const Plant::Device& device, const Plant& plant) {
+  const Span asked = step.feed.outputs;
+  const auto there = std::ranges::find_if(feeds, [&](const Feed& feed) {
+    return feed.outputs.overlaps({asked.first, 1});
+  });
+  if (step.verb == Verb::remove) {
+    if (asked.count > 0) return Change{{asked}};
+    return Change{{there == feeds.end() ? Span{asked.first, 1} : there->outputs}};
+  }
+
+  Feed feed = step.feed;
+  if (step.verb != Verb::add) {
+    if (there == feeds.end()) return fail("nothing feeds output {} of {}: add a route", asked.first + 1, device.name);
+    feed = *there;
+  }
+  if (step.verb == Verb::swap) {
+    feed.stream = step.feed.stream;
+    feed.first_channel = step.feed.first_channel;
+  }
+  if (step.verb == Verb::delay) feed.delay_samples = step.feed.delay_samples;
+  return check_fit(feed, device, plant).map([&] { return Change{{feed.outputs}, {feed}}; });
+}
+
+Result<Change> resolve_steps(const Steps& steps, Feeds feeds, const Plant::Device& device, const Plant& plant) {
+  Change whole;
+  for (const Step& step : steps.list) {
+    const Result<Change> change = resolve_step(step, feeds, device, plant);
+    if (!change) return change;
+    apply(*change, feeds);
+    apply(*change, whole.added);
+    const Span cleared = change->cleared.front();
+    if (std::ranges::count(whole.cleared, cleared) == 0) whole.cleared.push_back(cleared);
+  }
+  return whole;
+}
+
+}  // namespace
+
+Result<> check_fit(const Feed& feed, const Plant::Device& device, const Plant& plant) {
+  const Plant::Stream& stream = plant.streams[feed.stream];
+  const std::string& name = stream.source.name;
+  const auto* audio = std::get_if<media::AudioFormat>(&stream.source.stream.format);
+  const int channels = audio ? audio->channels : 1;
+
+  if (plant.devices[stream.sender].node == device.node) return fail("{} sends {} itself", device.name, name);
+  if (const int last = feed.first_channel + std::max<int>(feed.outputs.count, 1); last > channels) {
+    return fail("{} has no channel {}: it has {}", name, last, channels);
+  }
+  if (feed.outputs.count == 0) return fail("a route needs at least one channel");
+  if (feed.outputs.end() > device.outputs) {
+    return fail("{} has no output {}: it has {}", device.name, feed.outputs.end(), device.outputs);
+  }
+  if (feed.delay_samples < 0 || feed.delay_samples > media::kMaxDelaySamples) {
+    return fail("a delay of {} samples is out of range: give 0 to {}", feed.delay_samples, media::kMaxDelaySamples);
+  }
+  return {};
+}
+
+Result<Change> resolve(const Operation& operation, const Table& table, const Plant::Device& device,
+                       const Plant& plant) {
+  const Ticket& ticket = operation.ticket;
+  if (ticket.at && table.cues.size() >= kMostCues)
+    return fail("{} has {} cues waiting already", device.name, kMostCues);
+  return std::visit(Overloaded{
+                        [&](const Steps& steps) {
+                          return resolve_steps(
+                              steps, ticket.scheduled ? table.feeds_at(*ticket.at) : table.feeds_soon(), device, plant);
+                        },
+                        [&](const SaveShare& save) -> Result<Change> {
+                          if (table.shares.size() < kMostShares || table.share(save.scene)) return Change{};
+                          return fail("{} is in {} scenes already: delete one", device.name, kMostShares);
+                        },
+                        [&](const RecallScene& recall) -> Result<Change> {
+                          const Share* share = table.share(recall.name);
+                          return share ? Change{{kAllOutputs}, share->feeds} : Change{};
+                        },
+                        [](const DeleteScene&) -> Result<Change> { return Change{}; },
+                    },
+                    operation.deed);
+}
+
+void enact(const Operation& operation, const Change& change, Table& table) {
+  const Ticket& ticket = operation.ticket;
+  const auto forget = [&](const std::string& scene) {
+    std::erase_if(table.shares, [&](const Share& share) { return share.scene == scene; });
+  };
+  if (const auto* save = std::get_if<SaveShare>(&operation.deed)) {
+    forget(save->scene);
+    table.shares.push_back({save->scene, save->feeds.value_or(table.feeds_soon())});
+  } else if (const auto* deletion = std::get_if<DeleteScene>(&operation.deed)) {
+    forget(deletion->name);
+  } else if (!ticket.at) {
+    apply(change, table.feeds);
+  } else if (!change.cleared.empty()) {
+    table.cues.insert(std::ranges::upper_bound(table.cues, *ticket.at, {}, &Cue::at),
+                      {*ticket.at, ticket.scheduled, ticket.request, change});
+  }
+  if (table.recent.size() == Table::kMostRecent) table.recent.erase(table.recent.begin());
+  table.recent.push_back(ticket.request);
+}
+
+}  // namespace corvane::routing

@@ -1,0 +1,54 @@
+// One receiver's part of a request, before it has a version, and what it does to a table.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/result.hpp"
+#include "routing/plant.hpp"
+
+namespace corvane::routing {
+
+/// An Edit with its names looked up. No outputs means the whole route that feeds the first.
+struct Step {
+  Verb verb = Verb::add;
+  Feed feed;
+};
+
+struct Steps {
+  std::vector<Step> list;
+};
+
+struct SaveShare {
+  std::string scene;
+  std::optional<Feeds> feeds;  ///< else the live patch
+};
+
+/// Where a request stands in the log, and how it is to be judged.
+struct Ticket {
+  RequestKey request = 0;
+  std::uint32_t part = 0;  ///< which of the request's receivers
+  std::optional<media::SampleTime> at;
+  bool scheduled = false;
+  bool emergency = false;
+};
+
+struct Operation {
+  std::variant<Steps, SaveShare, RecallScene, DeleteScene> deed;
+  Ticket ticket;
+  bool admitted = false;   ///< against a table that had been reconciled
+  bool inherited = false;  ///< it was found in the store, rather than accepted by this leader
+};
+
+/// Whether `device` can play `feed`.
+Result<> check_fit(const Feed& feed, const Plant::Device& device, const Plant& plant);
+
+/// What `operation` would do to the outputs, given this table. Nothing, if it only saves or deletes a scene.
+Result<Change> resolve(const Operation& operation, const Table& table, const Plant::Device& device, const Plant& plant);
+
+/// Makes the change that resolve() gave, now or as a cue.
+void enact(const Operation& operation, const Change& change, Table& table);
+
+}  // namespace corvane::routing

@@ -1,0 +1,24 @@
+// Where both ends of the route protocol put their actions.
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.hpp"
+#include "base/ids.hpp"
+#include "base/key_value.hpp"
+
+namespace corvane::routing {
+
+inline constexpr std::uint16_t kUdpPort = 5320;
+
+class Outlet {
+ public:
+  virtual ~Outlet() = default;
+
+  virtual void send(Leg leg, NodeId to, Bytes datagram) = 0;
+
+  /// One at a time. The answer comes in a later call, never within this one.
+  virtual void commit(Transaction transaction) = 0;
+};
+
+}  // namespace corvane::routing

@@ -1,0 +1,87 @@
+#include "routing/session.hpp"
+
+#include <algorithm>
+
+namespace corvane::routing {
+namespace {
+
+constexpr Duration kFirstRepeat = 20ms;
+constexpr Duration kSlowestRepeat = 400ms;
+/// Three reports missed.
+constexpr Duration kSilence = 3500ms;
+/// Statuses this close show that both legs reached the device at once.
+constexpr Duration kAtOnce = 20ms;
+
+}  // namespace
+
+Session::News Session::hear(Leg leg, Status&& status, LocalTime arrived) {
+  const bool new_life = !status_ || status.device != status_->device;
+  if (new_life) {
+    if (status.echo.life != controller_ || status.echo.count <= count_at_binding_) {
+      prompted_ = true;
+      return News::doubtful;
+    }
+    const std::uint64_t count = count_;
+    *this = Session(controller_);
+    count_at_binding_ = count_ = count;
+  }
+
+  if (status.sequence <= sequence_[leg]) return News::old;
+  sequence_[leg] = status.sequence;
+  heard_[leg] = arrived;
+  if (status.sequence <= sequence_[other(leg)]) {
+    if (!status.switches.empty() && arrived - *heard_[other(leg)] <= kAtOnce) {
+      heard_on_both_ = std::max(heard_on_both_, status.switches.back().serial);
+    }
+    return News::old;
+  }
+  prompted_ |= !status.incidents.empty();
+  status_ = std::move(status);
+  status_at_ = arrived;
+  return new_life ? News::new_life : News::fresh;
+}
+
+bool Session::reachable(Leg leg, LocalTime now) const { return heard_[leg] && now - *heard_[leg] < kSilence; }
+
+std::optional<ShowTime> Session::device_time(LocalTime now) const {
+  if (!status_ || !status_->time) return std::nullopt;
+  // Less 100 ppm, for the two oscillators: to guess ahead of the device would fire its cues early.
+  return *status_->time + status_age(now) - status_age(now) / 10'000;
+}
+
+std::vector<Incident> Session::take_incidents() {
+  std::vector<Incident> taken;
+  std::uint64_t number = status_->first_incident;
+  for (const Incident& incident : status_->incidents) {
+    if (++number <= incidents_taken_) continue;
+    taken.push_back(incident);
+    incidents_taken_ = number;
+    wished_.reset();
+  }
+  return taken;
+}
+
+LocalTime Session::due(const Wish& wish, LocalTime now) const {
+  const bool content = status_ && status_->leader == wish.leader && status_->confirmed && !wish.offered &&
+                       !wish.wants_table && !wish.wants_news;
+  if (content && !prompted_) return LocalTime::never();
+  if (wished_ != wish) return now;
+  return sent_at_ + (prompted_ ? kFirstRepeat : backoff_);
+}
+
+Directive Session::direct(const Wish& wish, LocalTime now) {
+  const bool repeat = wished_ == wish;
+  if (!repeat) ++count_;
+  backoff_ = repeat ? std::min(2 * backoff_, kSlowestRepeat) : kFirstRepeat;
+  wished_ = wish;
+  sent_at_ = now;
+  prompted_ = false;
+  return {.leader = wish.leader,
+          .count = count_,
+          .device = status_ ? status_->device : 0,
+          .wants_table = wish.wants_table,
+          .current = wish.current,
+          .incidents_taken = incidents_taken_};
+}
+
+}  // namespace corvane::routing

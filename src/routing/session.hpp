@@ -1,0 +1,75 @@
+// The controller's conversation with one device: which statuses to believe, and when to repeat a directive.
+#pragma once
+
+#include <optional>
+
+#include "routing/messages.hpp"
+
+namespace corvane::routing {
+
+class Session {
+ public:
+  enum class News : std::uint8_t {
+    doubtful,  ///< from a life that has not answered a fresh challenge: a new one, or a replay
+    old,       ///< the other leg's copy, or overtaken
+    fresh,
+    new_life,  ///< the first from this power-up, or the first that this leader has heard
+  };
+
+  explicit Session(Life controller) : controller_(controller) {}
+
+  News hear(Leg leg, Status&& status, LocalTime arrived);
+
+  /// The latest that it believes.
+  const std::optional<Status>& status() const { return status_; }
+  Duration status_age(LocalTime now) const { return now - status_at_; }
+
+  bool reachable(Leg leg, LocalTime now) const;
+  bool reachable(LocalTime now) const { return reachable(Leg::red, now) || reachable(Leg::blue, now); }
+
+  Leg last_leg() const { return heard_.blue > heard_.red ? Leg::blue : Leg::red; }
+
+  /// The last switch that the device has reported over both legs at once.
+  Serial heard_on_both() const { return heard_on_both_; }
+
+  /// What the device's clock reads, or a little less.
+  std::optional<ShowTime> device_time(LocalTime now) const;
+
+  /// The incidents of the latest status that no earlier call has given.
+  std::vector<Incident> take_incidents();
+
+  /// What the controller wants of the device.
+  struct Wish {
+    Leader leader;
+    std::optional<TableId> offered;
+    bool wants_table = false;
+    std::optional<TableId> current;
+    bool wants_news = false;  ///< a request waits on it, and the status that would end the wait may be lost
+
+    bool operator==(const Wish&) const = default;
+  };
+
+  /// When a directive should next be sent: never, if the device is as wished.
+  LocalTime due(const Wish& wish, LocalTime now) const;
+
+  /// The directive to send now, but for its table. A repeat is the same bytes, so that pieces of each can be joined.
+  Directive direct(const Wish& wish, LocalTime now);
+
+ private:
+  Life controller_;
+  std::optional<Status> status_;
+  LocalTime status_at_;
+  PerLeg<std::uint64_t> sequence_;
+  PerLeg<std::optional<LocalTime>> heard_;
+  Serial heard_on_both_ = 0;
+  std::uint64_t incidents_taken_ = 0;
+
+  std::uint64_t count_ = 0;
+  std::uint64_t count_at_binding_ = 0;  ///< only a later life than the one believed can echo more than this
+  std::optional<Wish> wished_;          ///< in the last directive, unless the next must differ anyway
+  bool prompted_ = false;
+  LocalTime sent_at_;
+  Duration backoff_{};
+};
+
+}  // namespace corvane::routing

@@ -1,0 +1,196 @@
+#include "routing/station.hpp"
+
+#include <algorithm>
+
+namespace corvane::routing {
+namespace {
+
+constexpr char kUnreachable[] = "it cannot be reached on either network";
+constexpr char kCatchingUp[] = "the controller is catching up with its table";
+constexpr char kUnsaved[] = "the controller has not saved it yet";
+constexpr char kNoShowTime[] = "it has no show time yet";
+constexpr char kSwitching[] = "it is switching";
+
+std::string_view missing_legs(PerLeg<bool> arriving) {
+  return arriving.red == arriving.blue ? "red and blue" : name(arriving.red ? Leg::blue : Leg::red);
+}
+
+}  // namespace
+
+bool Station::device_is_ahead() const {
+  const TableId theirs = session.status()->table;
+  // The store's copy may never have been acknowledged, so a tie goes to the device.
+  return theirs.version > 0 && theirs != ledger.id() && theirs.version >= ledger.id().version;
+}
+
+Session::News Station::hear(Leg leg, Status&& status, LocalTime arrived) {
+  const Session::News news = session.hear(leg, std::move(status), arrived);
+  if (news != Session::News::fresh && news != Session::News::new_life) return news;
+  if (news == Session::News::new_life) confirming_ = ledger.touch();
+
+  const Status& latest = *session.status();
+  const Serial last_switch = latest.switches.empty() ? 0 : latest.switches.back().serial;
+  news_ |= std::exchange(last_switch_, last_switch) != last_switch || news == Session::News::new_life;
+
+  // Once a device obeys this leader, it takes tables from nobody else.
+  if (news == Session::News::new_life || latest.leader.life != controller_) {
+    const bool ours = latest.table == ledger.id() || latest.table == ledger.saved_id();
+    ours_from_ = !ours ? latest.table.version + 1 : latest.synced == latest.table.version ? 0 : latest.synced + 1;
+  }
+  return news;
+}
+
+bool Station::hear(Handover&& handover) {
+  const auto& status = session.status();
+  if (!status || handover.controller != controller_ || handover.device != status->device) return false;
+  if (!device_is_ahead() || handover.table.id() != status->table) return false;
+  ledger.adopt(std::move(handover.table));
+  news_ = true;
+  confirming_ = ledger.touch();
+  ours_from_ = std::min(ledger.id().version, status->synced == status->table.version ? 0 : status->synced + 1);
+  return true;
+}
+
+Session::Wish Station::wish(Leader leader) const {
+  Session::Wish wish{.leader = leader};
+  if (!session.status()) return wish;
+  wish.wants_table = device_is_ahead();
+  if (wish.wants_table) return wish;
+
+  const TableId theirs = session.status()->table;
+  const TableId saved = ledger.saved_id();
+  if (theirs != saved && (theirs.version < saved.version || theirs.version == 0)) wish.offered = saved;
+  if (ledger.saved(confirming_)) wish.current = saved;
+  wish.wants_news = std::ranges::any_of(ledger.awaited(), [&](const Awaited& it) { return ledger.saved(it.revision); });
+  return wish;
+}
+
+Streams Station::streams(LocalTime now) const {
+  Streams streams = ledger.streams(session.device_time(now));
+  if (!session.status()) return streams;
+  for (const Playing& playing : session.status()->playing) {
+    if (playing.feed.stream < plant_.streams.size()) streams.insert(playing.feed.stream);
+  }
+  return streams;
+}
+
+const char* Station::queue_waits_for(LocalTime now) const {
+  if (!session.reachable(now)) return kUnreachable;
+  if (!reconciled()) return kCatchingUp;
+  if (!session.device_time(now)) return kNoShowTime;
+  return ledger.awaited().empty() ? kUnsaved : "an earlier change is under way";
+}
+
+std::optional<Progress> Station::judge(RequestKey request, LocalTime now) const {
+  const auto is_its = [&](const auto& each) { return each.ticket.request == request; };
+  if (const auto awaited = std::ranges::find_if(ledger.awaited(), is_its); awaited != ledger.awaited().end()) {
+    return judge(*awaited, now);
+  }
+  if (std::ranges::none_of(ledger.queued(), is_its)) return std::nullopt;
+  return Progress{ledger.device().name, Outcome::pending, queue_waits_for(now)};
+}
+
+Progress Station::judge(const Awaited& awaited, LocalTime now) const {
+  Progress progress{.receiver = ledger.device().name, .version = awaited.version};
+  if (!ledger.saved(awaited.revision)) {
+    progress.reason = kUnsaved;
+    return progress;
+  }
+  if (awaited.verdict != Outcome::pending) return {progress.receiver, awaited.verdict, awaited.reason};
+
+  progress.reason = reconciled() ? lacks(awaited, progress) : kCatchingUp;
+  if (progress.reason.empty()) {
+    progress.outcome = awaited.ticket.emergency ? Outcome::unprotected : Outcome::acknowledged;
+    return progress;
+  }
+  if (!session.reachable(now)) progress.reason = kUnreachable;
+
+  const media::SampleTime stamp = std::max(media::sample_at(session.device_time(now).value_or(ShowTime{})),
+                                           awaited.ticket.at.value_or(media::SampleTime{}));
+  const bool waits_for_cue = awaited.ticket.at == stamp && awaited.folded == 0;
+  if (reconciled() && !waits_for_cue && !holds(awaited.change, ledger.saved_table().feeds_at(stamp))) {
+    progress.outcome = Outcome::superseded;
+    progress.reason = "a later change overtook it";
+  }
+  return progress;
+}
+
+/// What stands between it and its acknowledgement. Empty if nothing does.
+std::string Station::lacks(const Awaited& awaited, Progress& progress) const {
+  const Status& status = *session.status();
+  const Version needed = std::max(awaited.version, ours_from_);
+  if (status.table.version < needed) return "it has not received the change yet";
+
+  const auto made = std::ranges::find_if(status.switches, [&](const Switch& each) {
+    const bool folded = awaited.folded > 0 && each.version >= awaited.folded;
+    return each.version >= needed && (!awaited.ticket.at || each.cues_until >= *awaited.ticket.at || folded);
+  });
+  const bool switches = !awaited.change.cleared.empty();
+  if (switches && made != status.switches.end()) {
+    progress.from = made->from;
+    progress.late = awaited.ticket.at && made->from != *awaited.ticket.at;
+  }
+
+  if (status.synced < needed) {
+    return status.disk_trouble.empty() ? "it has not saved the change yet" : "it cannot save: " + status.disk_trouble;
+  }
+  if (!status.confirmed) return "its table has not been confirmed since it powered up";
+  if (!switches) return {};
+  if (!status.time) return kNoShowTime;
+  if (made == status.switches.end()) return awaited.ticket.at ? "it is armed, and waits for its sample" : kSwitching;
+  return lacks_proof(awaited, *made);
+}
+
+std::string Station::lacks_proof(const Awaited& awaited, const Switch& made) const {
+  Feeds feeds;
+  for (const Playing& playing : session.status()->playing) feeds.push_back(playing.feed);
+  if (!holds(awaited.change, feeds)) return kSwitching;
+
+  for (const Playing& playing : session.status()->playing) {
+    const Serial proved = awaited.ticket.emergency ? playing.proved_on_one : playing.proved_on_both;
+    if (proved >= made.serial || !awaited.change.touches(playing.feed.outputs)) continue;
+    return fmt::format("waiting for {} to arrive on {}", plant_.streams[playing.feed.stream].source.name,
+                       missing_legs(playing.arriving));
+  }
+  // A removal has no stream to show that a leg is alive. The report that followed its leave down each cable does.
+  if (awaited.change.added.empty() && !awaited.ticket.emergency && session.heard_on_both() < made.serial) {
+    return fmt::format("waiting to hear from it on {}", name(other(session.last_leg())));
+  }
+  return {};
+}
+
+ListedRoute Station::list(const Feed& feed, LocalTime now) const {
+  const Source& source = plant_.streams[feed.stream].source;
+  const auto listed = [&](Standing standing, std::string reason) {
+    return ListedRoute{route_of(feed, source.stream), source.name, standing, std::move(reason)};
+  };
+  if (!reconciled() || !session.reachable(now)) return listed(Standing::unconfirmed, queue_waits_for(now));
+  for (const Awaited& awaited : ledger.awaited()) {
+    if (awaited.ticket.scheduled || !awaited.change.touches(feed.outputs)) continue;
+    return listed(Standing::pending, judge(awaited, now).reason);
+  }
+
+  const Status& status = *session.status();
+  const auto playing = std::ranges::find(status.playing, feed, &Playing::feed);
+  if (playing == status.playing.end()) return listed(Standing::pending, status.time ? kSwitching : kNoShowTime);
+  if (ledger.awaited().empty() && status.synced != ledger.id().version) {
+    return listed(Standing::pending,
+                  status.disk_trouble.empty() ? "it has not saved its table yet" : status.disk_trouble);
+  }
+  if (playing->arriving.red && playing->arriving.blue) return listed(Standing::acknowledged, {});
+  return listed(playing->arriving.red || playing->arriving.blue ? Standing::unprotected : Standing::silent,
+                fmt::format("{} is not arriving on {}", source.name, missing_legs(playing->arriving)));
+}
+
+ListedDevice Station::list(LocalTime now) const {
+  ListedDevice listed{ledger.device().node, ledger.device().name, reconciled(), ledger.id().version};
+  for (const Feed& feed : ledger.outlook(session.device_time(now)).feeds) listed.routes.push_back(list(feed, now));
+  for (const Leg leg : kLegs) listed.reachable[leg] = session.reachable(leg, now);
+  if (session.status()) {
+    listed.health = session.status()->health;
+    listed.health_age = session.status_age(now);
+  }
+  return listed;
+}
+
+}  // namespace corvane::routing

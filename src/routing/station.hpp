@@ -1,0 +1,60 @@
+// One device as the leading controller sees it: reconciles the two copies of its table, and judges its requests.
+#pragma once
+
+#include <string>
+#include <utility>
+
+#include "routing/desk.hpp"
+#include "routing/ledger.hpp"
+#include "routing/session.hpp"
+
+namespace corvane::routing {
+
+class Station {
+ public:
+  Station(const Plant& plant, const Plant::Device& device, std::uint64_t fingerprint, Life controller)
+      : ledger(plant, device, fingerprint), session(controller), plant_(plant), controller_(controller) {}
+
+  Ledger ledger;
+  Session session;
+
+  Session::News hear(Leg leg, Status&& status, LocalTime arrived);
+
+  /// Whether the ledger took the table.
+  bool hear(Handover&& handover);
+
+  /// The ledger is at least as new as the device's table, by a status that is fresh for both their lives.
+  bool reconciled() const { return session.status() && !device_is_ahead(); }
+
+  Session::Wish wish(Leader leader) const;
+
+  /// What it takes from the network now, and all that it is going to.
+  Streams streams(LocalTime now) const;
+
+  /// Whether streams() may have changed since the last call, other than by a change of the queue.
+  bool take_news() { return std::exchange(news_, false); }
+
+  /// How an operation stands: the one place that says "acknowledged".
+  Progress judge(const Awaited& awaited, LocalTime now) const;
+
+  /// Empty if it has no part of `request`.
+  std::optional<Progress> judge(RequestKey request, LocalTime now) const;
+
+  ListedDevice list(LocalTime now) const;
+
+ private:
+  bool device_is_ahead() const;
+  const char* queue_waits_for(LocalTime now) const;
+  std::string lacks(const Awaited& awaited, Progress& progress) const;
+  std::string lacks_proof(const Awaited& awaited, const Switch& made) const;
+  ListedRoute list(const Feed& feed, LocalTime now) const;
+
+  const Plant& plant_;
+  Life controller_;
+  bool news_ = true;
+  Serial last_switch_ = 0;
+  Revision confirming_ = 0;  ///< its commit shows that this controller still led after the device powered up
+  Version ours_from_ = 0;    ///< the device's versions below this may be of another history
+};
+
+}  // namespace corvane::routing

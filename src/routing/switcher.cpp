@@ -1,0 +1,172 @@
+#include "routing/switcher.hpp"
+
+#include <algorithm>
+
+namespace corvane::routing {
+namespace {
+
+constexpr Duration kPoll = 1ms;
+constexpr Duration kSlowPoll = 50ms;
+constexpr std::size_t kSwitchesKept = 8;
+
+/// A patch cannot be taken back, so a cue's is made only this far ahead: enough to outlast a stall of the host.
+constexpr Duration kCueAhead = 60ms;
+/// So near its time, a cue no longer waits for the patch before it to take hold.
+constexpr Duration kCueLatest = 10ms;
+
+/// How long a switch waits for a new stream's second leg, and for its first.
+constexpr Duration kSecondLegWait = 10ms;
+constexpr Duration kFirstLegWait = 100ms;
+
+/// Longer than the pause between two frames of video.
+constexpr Duration kLately = 150ms;
+/// Arrivals this close show that both legs carried the stream at once.
+constexpr Duration kAtOnce = 3ms;
+
+bool has_stream(const Feeds& feeds, StreamId stream) { return std::ranges::count(feeds, stream, &Feed::stream) > 0; }
+
+}  // namespace
+
+void Switcher::follow(const Table& table) {
+  table_ = table;
+  table_is_new_ = true;
+  joining_since_.reset();
+}
+
+LocalTime Switcher::run(LocalTime now, const std::optional<Timeline>& clock) {
+  if (!table_) return LocalTime::never();
+  if (!clock) {
+    // Patched now, it plays from the first moment of show time. Only a table with cues must know the time first.
+    if (table_is_new_ && table_->cues.empty()) patch({}, now);
+    return LocalTime::never();
+  }
+  const auto taking_hold = [this] { return last_.serial != (held_.empty() ? 0 : held_.back().made.serial); };
+  if (taking_hold() && playout_.patched()) take_hold(now);
+  LocalTime next = advance(now, *clock, taking_hold());
+  if (taking_hold()) next = std::min(next, std::max(clock->local_time(media::time_of(last_.from)), now + kPoll));
+  return std::min(next, prove(now));
+}
+
+const Cue* Switcher::next_cue() const {
+  const auto cue = std::ranges::upper_bound(table_->cues, last_.cues_until, {}, &Cue::at);
+  return cue == table_->cues.end() ? nullptr : &*cue;
+}
+
+LocalTime Switcher::advance(LocalTime now, const Timeline& clock, bool taking_hold) {
+  const ShowTime time = clock.show_time(now);
+  const media::SampleTime earliest = std::max(whole_millisecond_after(time), last_.cues_until);
+  const Cue* cue = next_cue();
+  const Duration to_cue = cue ? media::time_of(cue->at) - time : Duration::max();
+
+  if (to_cue > 0ns && to_cue <= kCueAhead) {
+    if (!joining_since_) join(table_->feeds_at(cue->at), now);
+    const bool ready = !taking_hold && new_streams_arrive(table_->feeds_at(cue->at), now);
+    if (ready || to_cue <= kCueLatest) patch(cue->at, now);
+    return now + kPoll;
+  }
+  if (table_is_new_ || to_cue <= 0ns) {
+    const Feeds target = table_->feeds_at(earliest);
+    if (!joining_since_) join(target, now);
+    if (!taking_hold && new_streams_arrive(target, now)) patch(earliest, now);
+    return now + kPoll;
+  }
+  return cue ? now + std::max(std::min<Duration>(to_cue - kCueAhead, 1s), kPoll) : LocalTime::never();
+}
+
+void Switcher::join(const Feeds& target, LocalTime now) {
+  prepare(target);
+  joining_since_ = now;
+  one_leg_since_.reset();
+}
+
+/// Joins the streams of `target`, and of every cue to come.
+void Switcher::prepare(Feeds target) {
+  for (const Cue& cue : table_->cues) {
+    if (cue.at > last_.cues_until) target.insert(target.end(), cue.change.added.begin(), cue.change.added.end());
+  }
+  playout_.prepare(routes_of(target));
+}
+
+bool Switcher::new_streams_arrive(const Feeds& target, LocalTime now) {
+  int fewest_legs = 2;
+  for (const Feed& feed : target) {
+    if (has_stream(patched_, feed.stream)) continue;
+    const int legs = arriving(feed.stream, Leg::red, now) + arriving(feed.stream, Leg::blue, now);
+    fewest_legs = std::min(fewest_legs, legs);
+  }
+  if (fewest_legs == 1 && !one_leg_since_) one_leg_since_ = now;
+  return fewest_legs == 2 || (one_leg_since_ && now - *one_leg_since_ >= kSecondLegWait) ||
+         now - *joining_since_ >= kFirstLegWait;
+}
+
+void Switcher::patch(media::SampleTime from, LocalTime now) {
+  patched_ = table_->feeds_at(from);
+  last_ = {last_.serial + 1, table_->version, from, from};
+
+  // A route whose stream has not come begins with its first packet, rather than with a gap, if it is not prepared.
+  Feeds come = patched_;
+  std::erase_if(come, [&](const Feed& feed) {
+    return !arriving(feed.stream, Leg::red, now) && !arriving(feed.stream, Leg::blue, now);
+  });
+  prepare(come);
+  last_.from = playout_.patch(routes_of(patched_), from);
+  prepare({});
+  table_is_new_ = false;
+  joining_since_.reset();
+}
+
+void Switcher::take_hold(LocalTime now) {
+  std::vector<Playing> playing;
+  for (const Feed& feed : patched_) {
+    const auto before = std::ranges::find(playing_, feed, &Playing::feed);
+    playing.push_back(before == playing_.end() ? Playing{feed} : *before);
+  }
+  playing_ = std::move(playing);
+  if (held_.size() == kSwitchesKept) held_.erase(held_.begin());
+  held_.push_back({last_, now + kPoll});
+  news_ = true;
+}
+
+LocalTime Switcher::prove(LocalTime now) {
+  if (held_.empty()) return LocalTime::never();
+  const auto raise = [this](Serial& proved, LocalTime arrival) {
+    for (const Held& held : held_) {
+      if (held.made.serial <= proved || arrival < held.proof_from) continue;
+      proved = held.made.serial;
+      news_ = true;
+    }
+  };
+  bool unproved = false;
+  for (Playing& each : playing_) {
+    if (each.proved_on_both == held_.back().made.serial) continue;
+    const auto red = playout_.last_arrival(each.feed.stream, Leg::red);
+    const auto blue = playout_.last_arrival(each.feed.stream, Leg::blue);
+    if (red || blue) raise(each.proved_on_one, *std::max(red, blue));
+    if (red && blue && std::chrono::abs(*red - *blue) <= kAtOnce) raise(each.proved_on_both, std::min(*red, *blue));
+    unproved |= each.proved_on_both != held_.back().made.serial;
+  }
+  if (!unproved) return LocalTime::never();
+  return now + (now - held_.back().proof_from < kLately ? kPoll : kSlowPoll);
+}
+
+bool Switcher::arriving(StreamId stream, Leg leg, LocalTime now) const {
+  const auto last = playout_.last_arrival(stream, leg);
+  return last && now - *last <= kLately;
+}
+
+std::vector<media::Route> Switcher::routes_of(const Feeds& feeds) const {
+  std::vector<media::Route> routes;
+  for (const Feed& feed : feeds) routes.push_back(route_of(feed, table_->source(feed.stream).stream));
+  return routes;
+}
+
+void Switcher::describe(Status& status, LocalTime now) const {
+  status.switches.clear();
+  for (const Held& held : held_) status.switches.push_back(held.made);
+  status.playing = playing_;
+  for (Playing& each : status.playing) {
+    for (const Leg leg : kLegs) each.arriving[leg] = arriving(each.feed.stream, leg, now);
+  }
+}
+
+}  // namespace corvane::routing

@@ -1,0 +1,72 @@
+// Makes a device's outputs follow its table without a click, and gathers the proof that they do.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "base/timeline.hpp"
+#include "routing/messages.hpp"
+
+namespace corvane::routing {
+
+/// What the switcher needs of a media::Receiver, which documents each call.
+class Playout {
+ public:
+  virtual ~Playout() = default;
+
+  virtual void prepare(std::span<const media::Route> routes) = 0;
+  virtual media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) = 0;
+  virtual bool patched() const = 0;
+  virtual std::optional<LocalTime> last_arrival(StreamId stream, Leg leg) const = 0;
+};
+
+/// A switch goes: join the new streams, see them arrive, patch at a stamp, see the patch take hold, prove each leg.
+class Switcher {
+ public:
+  explicit Switcher(Playout& playout) : playout_(playout) {}
+
+  /// Nothing plays until the first call.
+  void follow(const Table& table);
+
+  /// Says when it next needs to run.
+  LocalTime run(LocalTime now, const std::optional<Timeline>& clock);
+
+  /// Whether a switch has taken hold or a proof has come since the last call.
+  bool take_news() { return std::exchange(news_, false); }
+
+  /// Fills in `switches` and `playing`.
+  void describe(Status& status, LocalTime now) const;
+
+ private:
+  struct Held {
+    Switch made;
+    LocalTime proof_from;  ///< what arrives earlier may have been sent before the switch
+  };
+
+  LocalTime advance(LocalTime now, const Timeline& clock, bool taking_hold);
+  void join(const Feeds& target, LocalTime now);
+  bool new_streams_arrive(const Feeds& target, LocalTime now);
+  void prepare(Feeds target);
+  void patch(media::SampleTime from, LocalTime now);
+  void take_hold(LocalTime now);
+  LocalTime prove(LocalTime now);
+  bool arriving(StreamId stream, Leg leg, LocalTime now) const;
+  std::vector<media::Route> routes_of(const Feeds& feeds) const;
+  const Cue* next_cue() const;
+
+  Playout& playout_;
+  std::optional<Table> table_;
+  bool table_is_new_ = false;  ///< no patch has been made from it
+  std::optional<LocalTime> joining_since_;
+  std::optional<LocalTime> one_leg_since_;
+
+  Switch last_;  ///< the last patch, which may not have taken hold
+  Feeds patched_;
+  std::vector<Held> held_;
+  std::vector<Playing> playing_;
+  bool news_ = false;
+};
+
+}  // namespace corvane::routing

@@ -1,0 +1,73 @@
+#include "routing/table.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "base/assert.hpp"
+#include "routing/stored.hpp"
+
+namespace corvane::routing {
+
+RequestKey key_of(std::string_view request_id) { return digest_of(encode(std::string(request_id))); }
+
+TableId Table::id() const { return {version, digest_of(encode(*this))}; }
+
+bool Table::took(RequestKey request) const {
+  return std::ranges::count(recent, request) > 0 || std::ranges::count(cues, request, &Cue::request) > 0;
+}
+
+Feeds Table::feeds_at(media::SampleTime stamp) const {
+  Feeds then = feeds;
+  for (const Cue& cue : cues) {
+    if (cue.at <= stamp) apply(cue.change, then);
+  }
+  return then;
+}
+
+Feeds Table::feeds_soon() const {
+  Feeds then = feeds;
+  for (const Cue& cue : cues) {
+    if (!cue.scheduled) apply(cue.change, then);
+  }
+  return then;
+}
+
+void Table::fold_cues(media::SampleTime stamp) {
+  feeds = feeds_at(stamp);
+  std::erase_if(cues, [&](const Cue& cue) { return cue.at <= stamp; });
+}
+
+const Share* Table::share(std::string_view scene) const {
+  const auto found = std::ranges::find(shares, scene, &Share::scene);
+  return found == shares.end() ? nullptr : &*found;
+}
+
+const Source& Table::source(StreamId stream) const {
+  const auto found = std::ranges::lower_bound(sources, stream, {}, [](const Source& each) { return each.stream.id; });
+  CORVANE_ASSERT(found != sources.end() && found->stream.id == stream);
+  return *found;
+}
+
+void Table::for_each_list(const std::function<void(Feeds&)>& visit) {
+  visit(feeds);
+  for (Cue& cue : cues) visit(cue.change.added);
+  for (Share& each : shares) visit(each.feeds);
+}
+
+void Table::describe_sources(const SourceOf& source_of) {
+  std::set<StreamId> named;
+  for_each_list([&](const Feeds& list) {
+    for (const Feed& feed : list) named.insert(feed.stream);
+  });
+  sources.clear();
+  for (const StreamId stream : named) sources.push_back(source_of(stream));
+}
+
+Table first_table(std::string receiver, const Feeds& feeds, const SourceOf& source_of) {
+  Table table{.receiver = std::move(receiver)};
+  apply({{}, feeds}, table.feeds);
+  table.describe_sources(source_of);
+  return table;
+}
+
+}  // namespace corvane::routing

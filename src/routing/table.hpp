@@ -1,0 +1,95 @@
+// A receiver's route table: the unit of consistency, kept whole on its disk and in the controller's store.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "routing/feed.hpp"
+#include "routing/request.hpp"
+
+namespace corvane::routing {
+
+/// The digest of a request's id.
+using RequestKey = std::uint64_t;
+RequestKey key_of(std::string_view request_id);
+
+/// Switches fall on whole milliseconds where they can, because packets do.
+constexpr media::SampleTime whole_millisecond_after(ShowTime time) {
+  constexpr std::int64_t kSamples = media::samples_in(1ms);
+  return {(media::sample_at(time).n / kSamples + 1) * kSamples};
+}
+
+/// A change that waits for its sample.
+struct Cue {
+  media::SampleTime at;
+  bool scheduled = false;  ///< for a time that the crew gave, rather than for the earliest safe one
+  RequestKey request = 0;
+  Change change;
+};
+
+/// This receiver's part of a saved scene. Keeping it here gives scenes their second copy.
+struct Share {
+  std::string scene;
+  Feeds feeds;
+};
+
+struct Source {
+  std::string name;
+  media::Stream stream;
+
+  bool operator==(const Source&) const = default;
+};
+
+using SourceOf = std::function<Source(StreamId)>;
+
+/// Tells one table from every other.
+struct TableId {
+  Version version = 0;
+  std::uint64_t hash = 0;
+
+  bool operator==(const TableId&) const = default;
+};
+
+struct Table {
+  static constexpr std::size_t kMostRecent = 128;
+
+  std::string receiver;
+  /// Show time in microseconds when it was issued, or else its parent's plus one. A count would let a table from
+  /// an abandoned history, on a disk that comes back, outrank a later one.
+  Version version = 0;
+  TableId parent;
+  Feeds feeds;
+  std::vector<Cue> cues;  ///< in order of time
+  std::vector<Share> shares;
+  std::vector<Source> sources;     ///< every stream that is named above, in order of id
+  std::vector<RequestKey> recent;  ///< the last requests that it took in, so that no retry is applied twice
+
+  TableId id() const;
+  bool took(RequestKey request) const;
+
+  /// What plays from `stamp` on, with the cues up to then.
+  Feeds feeds_at(media::SampleTime stamp) const;
+
+  /// What plays once the cues for the earliest safe sample have passed.
+  Feeds feeds_soon() const;
+
+  /// Moves the cues up to `stamp` into `feeds`.
+  void fold_cues(media::SampleTime stamp);
+
+  const Share* share(std::string_view scene) const;
+  const Source& source(StreamId stream) const;
+
+  /// Those that play, those that are cued, and those of each share.
+  void for_each_list(const std::function<void(Feeds&)>& visit);
+
+  /// Fills in `sources`.
+  void describe_sources(const SourceOf& source_of);
+};
+
+/// Version zero: what the show file says.
+Table first_table(std::string receiver, const Feeds& feeds, const SourceOf& source_of);
+
+}  // namespace corvane::routing

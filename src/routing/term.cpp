@@ -1,0 +1,285 @@
+#include "routing/term.hpp"
+
+#include <algorithm>
+
+#include "routing/stored.hpp"
+
+namespace corvane::routing {
+namespace {
+
+constexpr char kEpochKey[] = "epoch";
+constexpr std::string_view kTablePrefix = "table/";
+
+/// To reach every receiver despite some loss, join the streams, and arm the switch.
+constexpr Duration kSceneLead = 200ms;
+/// An outcome can be proved again after a crash, so it need not delay the next edit's commit.
+constexpr Duration kOutcomeSaveDelay = 200ms;
+constexpr Duration kSaveRetry = 500ms;
+constexpr Duration kQueuePoll = 10ms;
+
+/// Control traffic outranks audio in every queue, so a scene's tables leave at 200 Mb/s and not in one burst.
+constexpr Duration kByteTime = 40ns;
+constexpr Duration kLongestBurst = 1ms;
+
+/// Not its author, so that a colleague's retry is still a retry.
+std::uint64_t digest_of_request(Request request) {
+  request.who.clear();
+  return digest_of(encode(request));
+}
+
+}  // namespace
+
+Term::Term(const Plant& plant, Life life, const Contents& store, Courier& courier, Outlet& outlet,
+           std::vector<Event>& events, LocalTime now)
+    : plant_(plant),
+      courier_(courier),
+      outlet_(outlet),
+      events_(events),
+      admission_(plant),
+      intake_(plant, stations_, admission_),
+      leader_{1, life},
+      scheduled_(plant.devices.size(), LocalTime::never()),
+      in_outbox_(plant.devices.size()),
+      line_free_(now),
+      save_at_(now),
+      retry_at_(now) {
+  const std::uint64_t fingerprint = plant.fingerprint();
+  stations_.reserve(plant.devices.size());
+  for (const Plant::Device& device : plant.devices) stations_.emplace_back(plant, device, fingerprint, life);
+  load(store);
+  abandon_orphans();
+  epoch_wanted_ = leader_.epoch;
+  for (std::size_t device = 0; device < stations_.size(); ++device) stirred_.insert(device);
+}
+
+void Term::load(const Contents& store) {
+  std::size_t damaged = 0;
+  for (const auto& [key, value] : store) {
+    if (key == kEpochKey) {
+      leader_.epoch = from_stored<std::uint64_t>(value).value_or(0) + 1;
+    } else if (key.starts_with(History::kPrefix)) {
+      damaged += !history_.load(value);
+    } else if (key.starts_with(kTablePrefix)) {
+      const auto device = intake_.device_named(std::string_view(key).substr(kTablePrefix.size()));
+      damaged += device && !stations_[*device].ledger.load(value);
+    }
+  }
+  if (damaged > 0) {
+    damage_ = fmt::format("{} of the store's records were corrupt: routes and scenes come from the devices", damaged);
+  }
+}
+
+/// A damaged record, or another show file, can leave a request with no operation to complete it.
+void Term::abandon_orphans() {
+  for (const auto& [order, entry] : history_.entries()) {
+    const RequestKey request = key_of(entry.reply.id);
+    for (std::uint32_t part = 0; part < entry.reply.receivers.size(); ++part) {
+      const Progress& progress = entry.reply.receivers[part];
+      if (progress.outcome != Outcome::pending) continue;
+      const auto device = intake_.device_named(progress.receiver);
+      if (device && stations_[*device].judge(request, {})) continue;
+      history_.complete({request, part}, {progress.receiver, Outcome::superseded, "the store lost track of it"});
+    }
+  }
+}
+
+void Term::hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived) {
+  Station& station = stations_[device];
+  const Session::News news = station.hear(leg, std::move(status), arrived);
+  stirred_.insert(device);
+  if (news == Session::News::doubtful || news == Session::News::old) return;
+
+  const Status& latest = *station.session.status();
+  learn_time(latest, arrived);
+  for (Incident& incident : station.session.take_incidents()) {
+    events_.push_back(DeviceIncident{plant_.devices[device].node, incident});
+  }
+  // Either another controller leads, or this store is old. The next commit shows which.
+  const bool outranked = latest.leader.life != leader_.life && latest.leader.epoch >= epoch_wanted_;
+  if (outranked) epoch_wanted_ = latest.leader.epoch + 1;
+  if (news == Session::News::new_life) unsaved_.insert(device);
+  if (news == Session::News::new_life || outranked) save_at_ = std::min(save_at_, arrived);
+}
+
+void Term::hear(std::size_t device, Handover&& handover) {
+  if (!stations_[device].hear(std::move(handover))) return;
+  stirred_.insert(device);
+  unsaved_.insert(device);
+  save_at_ = retry_at_;
+}
+
+/// A status is late by its journey, so the one that is furthest ahead is the best.
+void Term::learn_time(const Status& status, LocalTime arrived) {
+  if (!status.time) return;
+  const bool locked = status.health.clock.state == timing::LockState::locked;
+  if (!time_heard_ || (locked && *status.time > *show_time(arrived)) ||
+      arrived - time_heard_->first > (locked ? 1500ms : 3000ms)) {
+    time_heard_ = {arrived, *status.time};
+  }
+}
+
+std::optional<ShowTime> Term::show_time(LocalTime now) const {
+  if (!time_heard_) return std::nullopt;
+  return time_heard_->second + (now - time_heard_->first);
+}
+
+Reply Term::submit(const Request& request, LocalTime now) {
+  const RequestKey key = key_of(request.id);
+  const std::uint64_t digest = digest_of_request(request);
+  if (const History::Entry* earlier = history_.find(key)) {
+    if (earlier->digest == digest) return *reply(key, now);
+    return {request.id, Outcome::refused, Refusal::id_reused, "another request had that id: " + earlier->what};
+  }
+  if (!failure_.empty()) return {request.id, Outcome::unavailable, {}, "the controller cannot save: " + failure_};
+
+  auto operations = intake_.check(request, show_time(now), kSceneLead + 2 * commit_took_);
+  if (!operations) {
+    const auto& [refusal, reason] = operations.error();
+    return {request.id, refusal == Refusal::none ? Outcome::unavailable : Outcome::refused, refusal, reason};
+  }
+  Reply accepted{.id = request.id, .at = operations->begin()->second.ticket.at};
+  for (auto& [device, operation] : *operations) {
+    accepted.receivers.push_back({plant_.devices[device].name});
+    stations_[device].ledger.enqueue(std::move(operation));
+    admission_.claim(device, stations_[device].streams(now));
+    stirred_.insert(device);
+    unsaved_.insert(device);
+  }
+  save_at_ = now;
+  history_.add({std::move(accepted), show_time(now), request.who, describe(request), digest});
+  return std::get<Reply>(events_.emplace_back(*reply(key, now)));
+}
+
+std::optional<Reply> Term::reply(RequestKey request, LocalTime now) const {
+  const History::Entry* entry = history_.find(request);
+  if (!entry) return std::nullopt;
+  Reply reply = entry->reply;
+  if (reply.outcome != Outcome::pending) return reply;
+  for (Progress& progress : reply.receivers) {
+    if (progress.outcome != Outcome::pending) continue;
+    progress = stations_[*intake_.device_named(progress.receiver)].judge(request, now).value_or(progress);
+    // Only attend() ends a wait, so that what is said here is never taken back.
+    progress.outcome = Outcome::pending;
+  }
+  sum_up(reply);
+  if (!failure_.empty()) reply.reason = "the controller cannot save: " + failure_;
+  return reply;
+}
+
+LocalTime Term::run(LocalTime now) {
+  while (!agenda_.empty() && agenda_.begin()->first <= now) {
+    stirred_.insert(agenda_.begin()->second);
+    schedule(agenda_.begin()->second, LocalTime::never());
+  }
+  for (const std::size_t device : std::exchange(stirred_, {})) attend(device, now);
+  const LocalTime next_save = save(now);
+  const LocalTime next_send = send(now);
+  return std::min({next_save, next_send, agenda_.empty() ? LocalTime::never() : agenda_.begin()->first});
+}
+
+void Term::schedule(std::size_t device, LocalTime when) {
+  agenda_.erase({std::exchange(scheduled_[device], when), device});
+  if (when != LocalTime::never()) agenda_.insert({when, device});
+}
+
+void Term::attend(std::size_t device, LocalTime now) {
+  Station& station = stations_[device];
+  station.ledger.retire([&](const Awaited& awaited) {
+    Progress progress = station.judge(awaited, now);
+    if (progress.outcome == Outcome::pending) return false;
+    if (const Reply* last = history_.complete(awaited.ticket, std::move(progress))) events_.push_back(*last);
+    unsaved_.insert(device);
+    save_at_ = std::min(save_at_, now + kOutcomeSaveDelay);
+    return true;
+  });
+  if (station.take_news()) admission_.claim(device, station.streams(now));
+
+  LocalTime next = station.session.due(station.wish(leader_), now);
+  if (next <= now) {
+    if (!in_outbox_[device]) outbox_.push_back(device);
+    in_outbox_[device] = true;
+    next = LocalTime::never();
+  }
+  schedule(device, next);
+  if (!station.ledger.queued().empty()) issuable_.insert(device);
+}
+
+void Term::issue(std::size_t device, LocalTime now) {
+  Station& station = stations_[device];
+  const auto time = station.session.device_time(now);
+  if (!station.reconciled() || !time) return;
+
+  const bool patient = station.session.reachable(Leg::red, now) && station.session.reachable(Leg::blue, now);
+  Streams admitted;
+  const auto admit = [&](const Change& change) {
+    Streams streams = admitted;
+    for (const Feed& feed : change.added) streams.insert(feed.stream);
+    return admission_.admit({{device, streams}}).map([&] { admitted = streams; });
+  };
+  if (station.ledger.issue(*time, patient, admit)) {
+    admission_.claim(device, station.streams(now));
+    unsaved_.insert(device);
+    save_at_ = now;
+  } else {
+    schedule(device, std::min(scheduled_[device], now + kQueuePoll));
+  }
+}
+
+/// One commit at a time, which takes in all that happened during the last.
+LocalTime Term::save(LocalTime now) {
+  if (commit_) return LocalTime::never();
+  if (now < retry_at_) return retry_at_;
+  for (const std::size_t device : std::exchange(issuable_, {})) issue(device, now);
+  if (now < save_at_) return save_at_;
+
+  commit_ = {std::exchange(unsaved_, {}), epoch_wanted_, now};
+  save_at_ = LocalTime::never();
+  Transaction transaction{{kEpochKey, to_stored(epoch_wanted_)}};
+  for (const std::size_t device : commit_->devices) {
+    transaction[std::string(kTablePrefix) + plant_.devices[device].name] = stations_[device].ledger.begin_save();
+  }
+  history_.begin_save(transaction);
+  outlet_.commit(std::move(transaction));
+  return LocalTime::never();
+}
+
+void Term::on_committed(LocalTime now) {
+  const Commit done = *std::exchange(commit_, std::nullopt);
+  commit_took_ = std::min<Duration>(std::max(now - done.began, commit_took_ * 3 / 4), 200ms);
+  history_.end_save();
+  for (const std::size_t device : done.devices) {
+    Ledger& ledger = stations_[device].ledger;
+    const TableId before = ledger.saved_id();
+    ledger.end_save();
+    if (ledger.saved_id() != before) events_.push_back(TableChanged{ledger.device().node, ledger.saved_id().version});
+    stirred_.insert(device);
+  }
+  failure_.clear();
+  if (std::exchange(leader_.epoch, done.epoch) == done.epoch) return;
+  for (std::size_t device = 0; device < stations_.size(); ++device) stirred_.insert(device);
+}
+
+void Term::on_failed(std::string why, LocalTime now) {
+  if (commit_) unsaved_.merge(commit_->devices);
+  commit_.reset();
+  failure_ = std::move(why);
+  save_at_ = retry_at_ = now + kSaveRetry;
+}
+
+LocalTime Term::send(LocalTime now) {
+  line_free_ = std::max(line_free_, now);
+  for (; !outbox_.empty() && line_free_ < now + kLongestBurst; outbox_.pop_front()) {
+    const std::size_t device = outbox_.front();
+    Station& station = stations_[device];
+    const Session::Wish wish = station.wish(leader_);
+    Directive directive = station.session.direct(wish, now);
+    if (wish.offered) directive.table = station.ledger.saved_table();
+    line_free_ +=
+        kByteTime * static_cast<std::int64_t>(courier_.send(plant_.devices[device].node, std::move(directive)));
+    in_outbox_[device] = false;
+    schedule(device, std::min(scheduled_[device], station.session.due(wish, now)));
+  }
+  return outbox_.empty() ? LocalTime::never() : line_free_;
+}
+
+}  // namespace corvane::routing

@@ -1,0 +1,82 @@
+// One spell of a controller's leadership, from opening the store to losing it: who is attended to, and when.
+#pragma once
+
+#include <deque>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "routing/courier.hpp"
+#include "routing/history.hpp"
+#include "routing/intake.hpp"
+#include "routing/station.hpp"
+
+namespace corvane::routing {
+
+/// Devices are positions in Plant::devices. Nothing reaches one before the store has it.
+class Term {
+ public:
+  Term(const Plant& plant, Life life, const Contents& store, Courier& courier, Outlet& outlet,
+       std::vector<Event>& events, LocalTime now);
+
+  void hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived);
+  void hear(std::size_t device, Handover&& handover);
+  void on_committed(LocalTime now);
+  void on_failed(std::string why, LocalTime now);
+  LocalTime run(LocalTime now);
+
+  Reply submit(const Request& request, LocalTime now);
+  std::optional<Reply> reply(RequestKey request, LocalTime now) const;
+
+  const std::vector<Station>& stations() const { return stations_; }
+  const History& history() const { return history_; }
+  Leadership leadership() const { return {true, leader_.epoch, failure_.empty() ? damage_ : failure_}; }
+  std::optional<ShowTime> show_time(LocalTime now) const;
+
+ private:
+  void load(const Contents& store);
+  void abandon_orphans();
+  void learn_time(const Status& status, LocalTime arrived);
+  void attend(std::size_t device, LocalTime now);
+  void schedule(std::size_t device, LocalTime when);
+  void issue(std::size_t device, LocalTime now);
+  LocalTime save(LocalTime now);
+  LocalTime send(LocalTime now);
+
+  const Plant& plant_;
+  Courier& courier_;
+  Outlet& outlet_;
+  std::vector<Event>& events_;
+  std::vector<Station> stations_;
+  Admission admission_;
+  Intake intake_;
+  History history_;
+
+  Leader leader_;
+  std::uint64_t epoch_wanted_ = 0;  ///< above any other leader's that a device obeys. A commit makes it this one's
+  std::optional<std::pair<LocalTime, ShowTime>> time_heard_;
+
+  std::set<std::size_t> stirred_;
+  std::set<std::pair<LocalTime, std::size_t>> agenda_;
+  std::vector<LocalTime> scheduled_;
+  std::deque<std::size_t> outbox_;
+  std::vector<bool> in_outbox_;
+  LocalTime line_free_;
+
+  struct Commit {
+    std::set<std::size_t> devices;
+    std::uint64_t epoch = 0;
+    LocalTime began;
+  };
+  std::set<std::size_t> issuable_;
+  std::set<std::size_t> unsaved_;
+  LocalTime save_at_;
+  LocalTime retry_at_;
+  std::optional<Commit> commit_;
+  Duration commit_took_{};  ///< the slowest of late
+  std::string failure_;
+  std::string damage_;
+};
+
+}  // namespace corvane::routing

@@ -1,0 +1,145 @@
+#include "worlds/rig/file_disk.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "physics/modelled_disk.hpp"
+#include "platform/disk_log.hpp"
+
+namespace corvane::rig {
+namespace {
+
+Result<Blob> read_all(const Descriptor& file) {
+  struct stat facts {};
+  if (fstat(file.number(), &facts) != 0) return refused("read it");
+  Blob bytes(static_cast<std::size_t>(facts.st_size));
+  if (pread(file.number(), bytes.data(), bytes.size(), 0) != facts.st_size) return refused("read it");
+  return bytes;
+}
+
+Result<> write_synced(const Descriptor& file, Bytes bytes, std::size_t offset) {
+  while (!bytes.empty()) {
+    const ssize_t written = pwrite(file.number(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (written < 0 && errno == EINTR) continue;
+    if (written < 0) return refused("write it");
+    bytes = bytes.subspan(static_cast<std::size_t>(written));
+    offset += static_cast<std::size_t>(written);
+  }
+  if (fdatasync(file.number()) != 0) return refused("sync it");
+  return {};
+}
+
+/// A new name is not safe until its folder is synced.
+Result<> sync_folder_of(const std::filesystem::path& path) {
+  const Descriptor folder(::open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder || fsync(folder.number()) != 0) return refused("sync its folder");
+  return {};
+}
+
+}  // namespace
+
+FileDisk::FileDisk(std::filesystem::path path, show::DiskState state, Random random)
+    : path_(std::filesystem::absolute(path)) {
+  Result<Contents> contents = open(state, random);
+  const Result<> started = contents.and_then([this](const Contents&) { return start_thread(); });
+  if (started) {
+    answer_ = platform::DiskOpened{std::move(*contents)};
+  } else {
+    answer_ = platform::DiskFailed{path_.filename().string() + ": " + started.error().message};
+  }
+}
+
+/// Not a std::thread, whose stack is 8 MiB: a node touches all its memory before it starts, and a rig has hundreds.
+Result<> FileDisk::start_thread() {
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, 128 * 1024);
+  const auto body = [](void* disk) -> void* {
+    static_cast<FileDisk*>(disk)->serve();
+    return nullptr;
+  };
+  errno = pthread_create(&thread_.emplace(), &attributes, body, this);
+  pthread_attr_destroy(&attributes);
+  if (errno == 0) return {};
+  thread_.reset();
+  return refused("start its thread");
+}
+
+FileDisk::~FileDisk() {
+  turn_.wait(Turn::writing);
+  turn_ = Turn::closing;
+  turn_.notify_all();
+  if (thread_) pthread_join(*thread_, nullptr);
+}
+
+Result<Contents> FileDisk::open(show::DiskState state, Random random) {
+  std::error_code shown_by_open;
+  std::filesystem::create_directories(path_.parent_path(), shown_by_open);
+  file_ = Descriptor(::open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
+  if (!file_) return refused("open it");
+  const Result<Blob> log = read_all(file_);
+  if (!log) return tl::unexpected(log.error());
+
+  size_ = physics::surviving_bytes(state, platform::replay_log(*log).ends, random);
+  if (size_ < log->size() && ftruncate(file_.number(), static_cast<off_t>(size_)) != 0) return refused("cut it short");
+  // What a killed process wrote may be only in the kernel's cache, and is about to be reported as synced.
+  if (!log->empty() && fdatasync(file_.number()) != 0) return refused("sync it");
+  return platform::replay_log(Bytes(*log).first(size_)).contents;
+}
+
+void FileDisk::commit(Transaction transaction, LocalTime) {
+  transaction_ = std::move(transaction);
+  turn_ = Turn::writing;
+  turn_.notify_all();
+}
+
+std::optional<platform::DiskEvent> FileDisk::poll(LocalTime) {
+  if (turn_ != Turn::answered) return std::nullopt;
+  turn_ = Turn::idle;
+  return std::move(answer_);
+}
+
+LocalTime FileDisk::next_poll(LocalTime now) const { return turn_ == Turn::idle ? LocalTime::never() : now + 500us; }
+
+void FileDisk::serve() {
+  for (Turn seen; (seen = turn_) != Turn::closing;) {
+    if (seen != Turn::writing) {
+      turn_.wait(seen);
+      continue;
+    }
+    const Result<> done = transaction_.empty() ? Result<>() : append(platform::log_record(transaction_));
+    answer_ = platform::DiskCommitted{};
+    if (!done) answer_ = platform::DiskFailed{path_.filename().string() + ": " + done.error().message};
+    turn_ = Turn::answered;
+    turn_.notify_all();
+  }
+}
+
+Result<> FileDisk::append(const Blob& record) {
+  // Failing to compact costs only room.
+  if (platform::wants_compacting(size_, compacted_size_) && !compact()) compacted_size_ = size_;
+  Result<> done = write_synced(file_, record, size_);
+  if (done && name_is_new_) done = sync_folder_of(path_);
+  // After a failure, the next record overwrites this one.
+  if (!done) return done;
+  size_ += record.size();
+  name_is_new_ = false;
+  return {};
+}
+
+Result<> FileDisk::compact() {
+  const Result<Blob> log = read_all(file_);
+  if (!log) return tl::unexpected(log.error());
+  const Blob record = platform::compacted(Bytes(*log).first(std::min(size_, log->size())));
+  const std::string draft = path_.string() + ".new";
+  Descriptor file(::open(draft.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
+  if (!file) return refused("open its successor");
+  if (const Result<> written = write_synced(file, record, 0); !written) return written;
+  if (rename(draft.c_str(), path_.c_str()) != 0) return refused("replace it");
+  file_ = std::move(file);
+  size_ = compacted_size_ = record.size();
+  name_is_new_ = true;
+  return {};
+}
+
+}  // namespace corvane::rig

@@ -1,0 +1,50 @@
+// A device's real disk: one file, written and synced on a thread of its own so that the media never waits.
+#pragma once
+
+#include <pthread.h>
+
+#include <atomic>
+#include <filesystem>
+#include <optional>
+
+#include "base/random.hpp"
+#include "platform/disk.hpp"
+#include "show/fault.hpp"
+#include "worlds/rig/descriptor.hpp"
+
+namespace corvane::rig {
+
+class FileDisk final : public platform::Disk {
+ public:
+  /// Reads the file, so make it before the media starts. It makes the file, and its folder, if need be.
+  /// Unless `state` is kept, it first throws away all of it or its later part.
+  explicit FileDisk(std::filesystem::path path, show::DiskState state = show::DiskState::kept,
+                    Random random = Random(0));
+  ~FileDisk() override;
+
+  void commit(Transaction transaction, LocalTime now) override;
+  std::optional<platform::DiskEvent> poll(LocalTime now) override;
+  LocalTime next_poll(LocalTime now) const override;
+
+ private:
+  /// Says which thread may touch the other members.
+  enum class Turn : std::uint32_t { idle, writing, answered, closing };
+
+  Result<Contents> open(show::DiskState state, Random random);
+  Result<> start_thread();
+  void serve();
+  Result<> append(const Blob& record);
+  Result<> compact();
+
+  std::filesystem::path path_;
+  Descriptor file_;
+  std::size_t size_ = 0;  ///< of the sound records
+  std::size_t compacted_size_ = 0;
+  bool name_is_new_ = true;  ///< its folder has not been synced since
+  Transaction transaction_;
+  platform::DiskEvent answer_;
+  std::atomic<Turn> turn_ = Turn::answered;
+  std::optional<pthread_t> thread_;
+};
+
+}  // namespace corvane::rig
