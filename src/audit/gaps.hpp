@@ -27,6 +27,7 @@ class GapAccount {
     return reported - gaps;
   }
 
+  std::uint64_t reports_ahead() const { return count(reported_); }
   bool awaits_reports() const { return !unreported_.empty(); }
 
   /// Returns the gaps before `until` that were never reported, and gives up waiting for them.

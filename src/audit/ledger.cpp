@@ -178,9 +178,20 @@ void Ledger::await_reports(TrueTime heard) {
            "missed, and never reported as a gap");
 }
 
+void Ledger::close() {
+  // The life's last moments are left out on both sides: its receiver had no time to report them.
+  MediaFigures& figures = books_.hearing.report.media;
+  figures.gaps_true -= count(gaps_.give_up(kForever));
+  figures.gaps_reported -= gaps_.reports_ahead();
+  for (const auto& [kind, complaint] : complaints_) {
+    complain(kind.first, complaint.from, fmt::format("{} {}", counted(complaint.packets, "packet"), kind.second));
+  }
+}
+
 void Ledger::complain(Promise promise, TrueTime near, const Spans& packets, std::string_view what) {
   if (packets.empty()) return;
-  complain(promise, time_of(first(packets), near), fmt::format("{} {}", counted(count(packets), "packet"), what));
+  const Complaint fresh{time_of(first(packets), near)};
+  complaints_.try_emplace({promise, std::string(what)}, fresh).first->second.packets += count(packets);
 }
 
 void Ledger::complain(Promise promise, TrueTime at, std::string what) {

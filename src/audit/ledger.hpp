@@ -2,7 +2,9 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "audit/excuses.hpp"
@@ -39,8 +41,11 @@ class Ledger {
   /// Judges the packets stamped up to `until`. The evidence must have been heard up to `heard`.
   void judge(TrueTime until, TrueTime heard);
 
+  /// Hands in its complaints, one of each kind.
+  void close();
+
   bool is_wanted() const { return wanted_.has_value(); }
-  bool is_closed() const { return judged_until_ >= last_stamp_ && (!gaps_.awaits_reports() || life_heard_); }
+  bool is_done() const { return judged_until_ >= last_stamp_ && life_heard_; }
   std::optional<TrueTime> first_played() const { return first_played_; }
 
  private:
@@ -52,6 +57,10 @@ class Ledger {
   struct SingledOut {
     Span packets;
     Duration ready{};
+  };
+  struct Complaint {
+    TrueTime from;
+    std::uint64_t packets = 0;
   };
 
   std::optional<std::int64_t> enter(TrueTime at, Span units, evidence::Outcome outcome, std::int64_t offset);
@@ -87,6 +96,7 @@ class Ledger {
   Spans muted_;
   std::deque<SingledOut> singled_out_;
   GapAccount gaps_;
+  std::map<std::pair<Promise, std::string>, Complaint> complaints_;
   TrueTime judged_until_;
   std::optional<media::PacketNumber> next_;  ///< to be judged, once the receiver has a clock
   bool life_heard_ = false;

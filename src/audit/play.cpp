@@ -60,14 +60,15 @@ void PlayJudge::judge(TrueTime until, TrueTime heard) {
   for (auto entry = ledgers_.begin(); entry != ledgers_.end();) {
     auto& [key, ledger] = *entry;
     ledger.judge(until, heard);
-    const bool closed = ledger.is_closed();
-    if (closed) note_start(key, ledger);
-    entry = closed ? ledgers_.erase(entry) : std::next(entry);
+    const bool done = ledger.is_done();
+    if (done) close(key, ledger);
+    entry = done ? ledgers_.erase(entry) : std::next(entry);
   }
   books_.excuses.forget_before(until - 1s);
 }
 
-void PlayJudge::note_start(const Key& key, const Ledger& ledger) {
+void PlayJudge::close(const Key& key, Ledger& ledger) {
+  ledger.close();
   if (!ledger.is_wanted() || !ledger.first_played()) return;
   const auto [node, life, output, stream] = key;
   first_played_.try_emplace({node, output}, *ledger.first_played());
@@ -76,7 +77,7 @@ void PlayJudge::note_start(const Key& key, const Ledger& ledger) {
 }
 
 void PlayJudge::finish() {
-  for (const auto& [key, ledger] : ledgers_) note_start(key, ledger);
+  for (auto& [key, ledger] : ledgers_) close(key, ledger);
   const evidence::Histogram& ready = books_.ready;
   if (ready.total() == 0) return;
   hearing_.report.media.latency_needed = {ready.at(0.5), ready.at(0.99), ready.at(0.9999), ready.at(1)};

@@ -28,7 +28,7 @@ class PlayJudge {
 
   Ledger* ledger_of(const Testimony& testimony, media::OutputId output, StreamId stream);
   void stop(const Testimony& testimony, media::OutputId output, media::SampleTime from);
-  void note_start(const Key& key, const Ledger& ledger);
+  void close(const Key& key, Ledger& ledger);
 
   Hearing& hearing_;
   AlignJudge& align_;

@@ -1,0 +1,339 @@
+"""The checker can fail: each test plants one violation in a real run's evidence, and `check` must name it."""
+
+import re
+import shutil
+import subprocess
+import sys
+
+import pytest
+from forgery import SECOND, Forgery, stamp_at
+from product import CLUB, PLANT_PROMISES, REPOSITORY, corvane, rehearse
+
+SCENARIO = """
+duration = "45s"
+event = [
+  { at = "6s", for = "30ms", do = "cut", node = "bar-amp", traffic = "media" },
+  { at = "8s", for = "3s", do = "cut", link = "field-array.red", traffic = "media" },
+  { at = "8s", for = "3s", do = "delay", link = "field-array.blue", traffic = "media", by = "2ms" },
+  { at = "10s", for = "1s", do = "delay", link = "field-blue.up", traffic = "media", by = "300us" },
+  { at = "12s", for = "500ms", do = "power-off", node = "wedge-2" },
+  { at = "12s", for = "1s", do = "freeze", node = "wedge-3" },
+  { at = "15s", do = "power-off", node = "gm-main" },
+  { at = "19s", for = "4s", do = "cut", node = "wedge-1" },
+  { at = "27s", do = "cut", link = "field-*.up" },
+]
+"""
+
+
+@pytest.fixture(scope="module")
+def honest(tmp_path_factory):
+    return rehearse(tmp_path_factory.mktemp("honest"), CLUB, SCENARIO, "--sim", "--latency-ms", 3.5)
+
+
+@pytest.fixture
+def forged(honest, tmp_path):
+    return Forgery(honest, tmp_path)
+
+
+def assert_names(forged, **complaints):
+    """Exactly these promises are found broken, and the table says each in these words."""
+    run = forged.check()
+    assert run.code == 1, run.stdout + run.stderr
+    assert set(run.report["violations"]) == set(complaints), run.stdout
+    for promise, words in complaints.items():
+        assert run.report["promises"].get(promise, "broken") == "broken"
+        assert re.search(words, run.stdout), run.stdout
+    return run
+
+
+def test_the_honest_run_holds_and_is_judged_the_same_again(honest, forged):
+    honest.assert_holds(*PLANT_PROMISES)
+    assert honest.report["promises"]["ack"] == honest.report["promises"]["keep"] == "untested"
+    assert honest.report["gaps_true"] == honest.report["gaps_reported"] > 0
+    forged.single_out("bar-amp", 5)  # a run in three pieces is the same run
+    assert forged.check().report == honest.report
+
+
+def test_the_latency_needed_counts_a_packet_2_ms_late_and_none_later(honest):
+    assert 3.0 < honest.report["latency_needed_ms"]["max"] < 3.1
+
+
+def test_a_promise_that_was_never_exercised_is_untested(tmp_path):
+    promises = rehearse(tmp_path, CLUB, 'duration = "5s"', "--sim").report["promises"]
+    assert {name for name in promises if promises[name] == "untested"} == {"election", "rejoin", "ack", "keep"}
+
+
+# ---- play
+
+
+def test_a_repeated_block(forged):
+    forged.add("bar-amp", *forged.single_out("bar-amp", 5))
+    assert_names(forged, play=r"at [45]\.\d+ s, bar-amp output 1 \(bar\): 1 packet played twice")
+
+
+def test_wrong_content(forged):
+    forged.single_out("bar-amp", 5)[6] = "wrong"
+    assert_names(forged, play="wrong content")
+
+
+def test_a_one_sample_shift(forged):
+    for run in forged.find("bar-amp", "played", 8):
+        run[10] += 1
+    assert_names(forged, play="played 1 sample late", align=r"fired 20\.\d+ µs before bar-amp")
+
+
+def test_a_gap_that_no_fault_explains_is_avoidable_although_reported(forged):
+    forged.lose("bar-amp", 5)
+    assert assert_names(forged, play="1 packet owed, but not played").report["avoidable_gaps"] == 1
+
+
+def test_a_packet_exactly_2_ms_late_on_its_only_leg_is_owed(forged):
+    forged.lose("field-array", 9)
+    assert_names(forged, play="field-array output 1 .*: 1 packet owed")
+
+
+def test_delays_that_add_up_to_more_take_it(forged):
+    forged.lose("field-array", 10.5)
+    forged.check().assert_holds("play", "gaps")
+
+
+def test_our_own_overflow_excuses_nothing(forged):
+    for switch in "foh-red", "foh-blue":
+        for harm in forged.find(switch, "harmed", 6, 9):
+            harm[3] = "overflowed"
+    assert_names(forged, play="bar-amp output 1 .*: 30 packets owed")
+
+
+@pytest.mark.parametrize("node, seconds", [("wedge-2", 13.6), ("wedge-3", 13.1), ("bar-amp", 44.98)])
+def test_the_allowances_after_a_reboot_after_a_thaw_and_at_the_end_are_short(forged, node, seconds):
+    forged.lose(node, seconds)
+    assert_names(forged, play=f"{node} output 1 .*: 1 packet owed")
+
+
+def test_a_route_that_never_starts(forged):
+    forged.remove("stage-array", forged.find("stage-array", "started") + forged.find("stage-array", "played"))
+    assert_names(forged, play="owed, but the route was not running", rejoin="stage-array: lost")
+
+
+def test_a_route_with_the_wrong_delay(forged):
+    forged.find("field-delay", "started")[0][6] -= 1
+    assert "nobody asked for" in forged.check().stdout
+
+
+# ---- gaps
+
+
+def test_an_unreported_gap(forged):
+    forged.remove("bar-amp", forged.find("bar-amp", "gap"))
+    assert_names(forged, gaps="30 packets missed, and never reported")
+
+
+def test_a_gap_that_did_not_happen(forged):
+    played = forged.find("bar-amp", "played", 7)[0]
+    forged.add("bar-amp", 9 * SECOND, "gap", 0, played[4], stamp_at(forged.manifest, 9) // 48, 2, "lost")
+    assert_names(forged, gaps="2 packets reported as a gap that did not happen")
+
+
+def test_a_gap_reported_twice(forged):
+    forged.add("bar-amp", *forged.find("bar-amp", "gap")[0])
+    assert_names(forged, gaps="once too often")
+
+
+def test_the_right_number_of_gaps_in_the_wrong_place(forged):
+    forged.find("bar-amp", "gap")[0][4] -= 1
+    run = assert_names(forged, gaps="did not happen")
+    assert run.report["gaps_true"] == run.report["gaps_reported"]
+
+
+# ---- time, align and slew
+
+
+def test_a_false_locked(forged):
+    forged.bend_clock("camera", 8, by_ns=1200, over_s=1)
+    assert_names(forged, time=r"camera: was 1\.\d+ µs ahead of")
+
+
+def test_an_error_that_lasts_for_one_reading(forged):
+    forged.find("camera", "clock", 9)[0][2] += 1100
+    assert "time" in forged.check().report["violations"]
+
+
+def test_the_same_error_is_no_violation_while_owned_up_to(forged):
+    forged.bend_clock("field-screen", 35, by_ns=30_000, over_s=1)
+    forged.check().assert_holds("time", "align")
+
+
+def test_an_unmarked_output_a_sample_out(forged):
+    forged.bend_clock("bar-amp", 8, by_ns=22_000, over_s=1)
+    assert_names(forged, time="bar-amp: was", align="bar-amp: fired 2.* neither was marked unlocked")
+
+
+def test_a_settled_island_must_be_in_step_whatever_it_says(forged):
+    run = forged.find("field-array", "played", 20)[-1]
+    for node in "field-array", "field-sub-1":  # as if each had gone on playing something from within the island
+        last = forged.find(node, "played")[-1]
+        forged.remove(node, forged.find(node, "gap", 40))
+        stamp = stamp_at(forged.manifest, 41)
+        forged.add(node, 43 * SECOND, *last[1:7], 1, 48_000, stamp, stamp + last[10] - last[9], *run[11:])
+    assert "align" not in forged.check().report["violations"]
+    forged.bend_clock("field-array", 35, by_ns=30_000, over_s=1)
+    assert "in a settled island" in forged.check().stdout
+
+
+def test_a_2_microsecond_step(forged):
+    step = forged.find("core-red", "clock", 9)[0]
+    before = list(step)
+    forged.bend_clock("core-red", 9, by_ns=2000, over_s=1e-9)
+    forged.records("core-red").insert(forged.records("core-red").index(step), before)
+    run = assert_names(forged, slew=r"core-red: its clock moved 2\.0\d µs")
+    assert run.report["largest_step_ns"] >= 2000
+
+
+def test_a_step_made_of_small_ones(forged):
+    at, _, reading = forged.find("core-red", "clock", 9)[0]
+    forged.bend_clock("core-red", (at + 1) / SECOND, by_ns=1600, over_s=1e-9)
+    for part in range(1, 5):
+        forged.add("core-red", at + part * 200_000, "clock", reading + part * 200_400)
+    assert_names(forged, slew="core-red: its clock moved 1")
+
+
+# ---- election
+
+
+def test_two_grandmasters(forged):
+    forged.say("gm-backup", 11, 15, "locked", forged.identity("gm-backup"))
+    forged.remove("conductor", [r for r in forged.records("conductor") if 11.5 * SECOND < r[0] < 15 * SECOND])
+    assert re.search(r"election +BROKEN(?s:.*)led as well as", forged.check().stdout)
+
+
+def test_a_slow_election(forged):
+    forged.say("gm-backup", 15, 17.1, "holdover", forged.identity("gm-main"))
+    run = assert_names(forged, election="gm-backup: had not taken over, 2.00 s after the grandmaster failed")
+    assert run.report["election_s"] > 2
+
+
+def test_a_device_that_follows_the_dead_grandmaster(forged):
+    forged.say("camera", 15, 18, "holdover", forged.identity("gm-main"))
+    assert_names(forged, election="camera: did not follow gm-backup")
+
+
+# ---- status and rejoin
+
+
+def test_never_locking_is_no_way_to_pass(forged):
+    forged.say("camera", 0, 45, "unlocked")
+    run = assert_names(forged, status="camera: was not locked, after 10 s")
+    assert run.report["unexcused_unlocked_s"] > 10
+    assert run.report["cold_start_s"] is None
+
+
+def test_a_lock_dropped_in_calm(forged):
+    forged.say("camera", 39, 41, "holdover")
+    assert_names(forged, status="camera: was not locked")
+
+
+def test_locked_without_a_source(forged):
+    forged.say("field-screen", 27, 30, "locked")
+    assert re.search(r"status +BROKEN.*\n.*field-screen: said locked 2.00 s after losing", forged.check().stdout)
+
+
+def test_a_cut_off_device_that_is_not_marked(forged):
+    forged.say("wedge-1", 19, 23, "holdover")
+    assert_names(forged, rejoin="wedge-1: had not marked its output unlocked 2.00 s after")
+
+
+def test_a_return_that_costs_another_its_lock(forged):
+    forged.say("camera", 23.2, 25.2, "holdover")
+    assert_names(forged, rejoin="camera: lost its lock .* after wedge-1 came back")
+
+
+def test_a_return_that_costs_another_a_gap(forged):
+    forged.lose("bar-amp", 23.1)
+    assert_names(forged, play="bar-amp", rejoin="bar-amp: lost 1 packet .* after wedge-1 came back")
+
+
+# ---- The evidence itself
+
+
+def assert_incomplete(forged, words):
+    run = forged.check()
+    assert run.code == 1 and not run.report["evidence_complete"]
+    assert "held" not in run.report["promises"].values()
+    assert re.search(words, run.stdout), run.stdout
+
+
+@pytest.mark.parametrize("witness", ["camera", "core-red", "conductor"])
+def test_a_missing_file(forged, witness):
+    forged.file(witness).unlink()
+    assert_incomplete(forged, f"{witness}'s file: it is missing")
+
+
+def test_a_file_cut_short(forged):
+    text = forged.file("camera").read_text()
+    forged.file("camera").write_text(text[: len(text) // 2])
+    assert_incomplete(forged, "camera's file: it is cut short")
+
+
+def test_one_lost_line(forged):
+    lines = forged.file("camera").read_text().splitlines(keepends=True)
+    forged.file("camera").write_text("".join(lines[:50] + lines[51:]))
+    assert_incomplete(forged, r"camera's file: it had \d+ lines")
+
+
+def test_a_silent_stretch_in_a_sealed_file(forged):
+    forged.remove("core-red", [r for r in forged.records("core-red") if 5 * SECOND < r[0] < 9 * SECOND])
+    assert_incomplete(forged, "core-red: has no evidence for 4")
+
+
+def test_a_clock_that_is_never_read(forged):
+    forged.remove("camera", forged.find("camera", "clock"))
+    assert_incomplete(forged, "camera: has no readings of its clock")
+
+
+def test_an_end_anywhere_but_at_a_recorded_kill(forged):
+    forged.remove("conductor", forged.find("conductor", "node-fault", 15, 16))
+    assert_incomplete(forged, "gm-main: its evidence stops here, and it was not killed")
+
+
+def test_faults_made_from_outside_count_once_they_are_declared(honest, forged, tmp_path):
+    forged.remove("conductor", forged.find("conductor", "node-fault", 15, 16))
+    forged.lose("bar-amp", 5)
+    (tmp_path / "faults.toml").write_text("""event = [
+      { at = "4.99s", for = "20ms", do = "cut", node = "bar-amp", traffic = "media" },
+      { at = "15s", do = "power-off", node = "gm-main" },
+    ]""")
+    forged.check("--faults", tmp_path / "faults.toml").assert_holds(*PLANT_PROMISES)
+
+
+def test_evidence_from_two_machines_is_judged_together(honest, forged, tmp_path):
+    second = tmp_path / "second" / "evidence"
+    (second / "nodes").mkdir(parents=True)
+    shutil.copy(forged.out / "evidence" / "manifest.json", second)
+    for file in (forged.out / "evidence" / "nodes").glob("field-*"):
+        shutil.move(file, second / "nodes")
+    assert forged.check().code == 1
+    assert forged.check(second.parent).report == honest.report
+
+
+def test_a_folder_that_holds_no_run_is_bad_input(tmp_path):
+    done = corvane("check", tmp_path)
+    assert done.returncode == 2
+    assert "manifest.json" in done.stderr
+
+
+def test_the_page_of_python_in_the_documentation_agrees(honest, forged):
+    page = re.search(r"```python\n(.*?)```", (REPOSITORY / "docs" / "evidence.md").read_text(), re.S)[1]
+
+    def figures(run):
+        printed = subprocess.run([sys.executable, "-c", page, run], capture_output=True, text=True, check=True).stdout
+        return {name: float(value) for name, value in map(str.split, printed.splitlines())}
+
+    theirs = figures(honest.out)
+    assert theirs["packets_played"] == honest.report["packets_played"]
+    assert theirs["misplayed"] == theirs["misreported"] == 0
+    assert 0.8 < theirs["clock_spread_ns"] / honest.report["clock_spread_ns"] < 1.05
+
+    forged.add("bar-amp", *forged.single_out("bar-amp", 5))
+    forged.remove("bar-amp", forged.find("bar-amp", "gap"))
+    theirs = figures(forged.check().out)
+    assert (theirs["misplayed"], theirs["misreported"]) == (1, 30)
