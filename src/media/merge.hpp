@@ -81,6 +81,7 @@ void Merge::offer(PacketNumber packet, Leg leg, Duration margin, Play&& hand_ove
   if (slot.packet > packet) return stray(leg);
   if (slot.packet < packet) {
     slot = {packet};
+    __builtin_prefetch(&slot_of(packet + 4), 1);  // the ring is far longer than the cache remembers
     newest_ = std::max(newest_, packet);
   }
   if (slot.seen & bit(leg)) {

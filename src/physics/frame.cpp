@@ -25,6 +25,8 @@ Frame FramePool::copy(Bytes bytes) {
 // Frames are mostly let go in the order in which they were made, so the next buffer round the ring is nearly always
 // free. A lap that found under a quarter free would make every search long, so it grows the ring.
 FrameBuffer& FramePool::take() {
+  // Starting again whenever that is possible keeps to the few buffers that are in the cache.
+  if (ring_[0]->holders.load(std::memory_order_relaxed) == 0) next_ = found_held_ = 0;
   for (;;) {
     if (next_ == ring_.size()) {
       if (std::exchange(found_held_, 0) * 4 > ring_.size() * 3) {

@@ -39,7 +39,14 @@ class Frame {
   wire::Traffic traffic() const { return buffer_->traffic; }
   bool is_media() const { return traffic() == wire::Traffic::audio || traffic() == wire::Traffic::video; }
 
+  /// For a frame that is about to be read, and may have been written on another core.
+  void prefetch() const {
+    for (std::size_t at = 0; at < kPrefetchBytes; at += 64) __builtin_prefetch(reinterpret_cast<char*>(buffer_) + at);
+  }
+
  private:
+  static constexpr std::size_t kPrefetchBytes = 768;
+
   friend class FramePool;
   explicit Frame(FrameBuffer* counted) : buffer_(counted) {}
 

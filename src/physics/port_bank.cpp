@@ -79,6 +79,7 @@ void PortBank::deliver_frame(platform::Node& node, PortId port) {
   Input& input = inputs_[port];
   const Arrival arrival = input.inbox.pop();
   next_in_[port] = input.inbox.next();
+  if (const Arrival* next = input.inbox.peek()) next->frame.prefetch();
   ++input.counters.frames_in;
   receiving_ = &arrival;
   // Nanoseconds mean nothing to media, so its stamps are spared the noise.

@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include "worlds/sim/huge_pages.hpp"
 #include "worlds/sim/virtual_plant.hpp"
 
 namespace corvane::worlds {
@@ -10,6 +11,7 @@ namespace {
 using WallClock = std::chrono::steady_clock;
 
 constexpr Duration kProgressInterval = 200ms;
+constexpr std::size_t kLargePlant = 200;  // nodes
 
 struct Usage {
   WallClock::time_point at = WallClock::now();
@@ -56,6 +58,7 @@ Result<RunOutcome> simulate(const show::Show& show, const show::Scenario& scenar
   if (options.stamps != physics::Stamps::phy) {
     return fail("the simulator has no kernel to take timestamps from; leave out --sim, or use --timestamps phy");
   }
+  if (show.nodes.size() >= kLargePlant) sim::prefer_huge_pages(256 << 20);
   const Usage before = usage_now();
   const Result<physics::Sources> sources = physics::Sources::load(show);
   if (!sources) return tl::unexpected(sources.error());

@@ -6,6 +6,7 @@
 #include "show/budget.hpp"
 #include "show/tree.hpp"
 #include "worlds/assemble.hpp"
+#include "worlds/sim/homes.hpp"
 
 namespace corvane::worlds::sim {
 namespace {
@@ -28,11 +29,6 @@ unsigned threads_for(const show::Show& show, const RunOptions& options) {
   return std::max(1u, std::min({useful, kMostThreads, usable_cores()}));
 }
 
-std::size_t depth_of(const show::Show& show, NodeId node) {
-  const std::optional<LinkId> uplink = show::uplink_of(show, node, show.nodes[node].network);
-  return uplink ? 1 + depth_of(show, show.links[*uplink].upper.node) : 0;
-}
-
 }  // namespace
 
 VirtualPlant::VirtualPlant(const show::Show& show, const physics::Sources& sources, const RunOptions& options,
@@ -42,20 +38,15 @@ VirtualPlant::VirtualPlant(const show::Show& show, const physics::Sources& sourc
       options_(options),
       recorder_(recorder),
       on_status_(std::move(on_status)),
-      workers_(threads_for(show, options)),
+      workers_(threads_for(show, options), homes_of(show, threads_for(show, options))),
       packet_time_(show::packet_time(show)),
-      needs_(show.nodes.size()) {
+      needs_(show.nodes.size()),
+      tiers_(tiers_of(show)) {
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     berths_.push_back(std::make_unique<Berth>(*this, node));
     if (show.nodes[node].role == show::Role::controller) controllers_.push_back(node);
-    if (show.nodes[node].role != show::Role::network_switch) {
-      hosts_.push_back(node);
-      continue;
-    }
-    const std::size_t depth = depth_of(show, node);
-    tiers_.resize(std::max(tiers_.size(), depth + 1));
-    tiers_[depth].push_back(node);
-    berths_[node]->uplinks = depth > 0;
+    if (show.nodes[node].role != show::Role::network_switch) hosts_.push_back(node);
+    berths_[node]->uplinks = show::uplink_of(show, node, show.nodes[node].network).has_value();
   }
   for (const show::Stream& stream : show.streams) {
     berths_[stream.sender]->sends_audio |= std::holds_alternative<media::AudioFormat>(stream.media.format);
@@ -79,12 +70,12 @@ void VirtualPlant::step(TrueTime limit) {
   const auto has_work = [this](const Needs& needs) {
     return needs.mail.load(std::memory_order_relaxed) || std::min(needs.turn, needs.transmission) <= until_;
   };
-  for_busy(hosts_, 32, sends, [this](NodeId host) { send_from_host(host); });
+  for_busy(hosts_, 2, sends, [this](NodeId host) { send_from_host(host); });
   for (std::size_t depth = tiers_.size(); depth-- > 1;) {
     for_busy(tiers_[depth], 2, has_work, [this](NodeId node) { forward_up(node); });
   }
   for (const auto& tier : tiers_) for_busy(tier, 2, has_work, [this](NodeId node) { forward_down(node); });
-  for_busy(hosts_, 8, has_work, [this](NodeId host) { catch_up(host); });
+  for_busy(hosts_, 2, has_work, [this](NodeId host) { catch_up(host); });
   now_ = until_;
 }
 

@@ -69,7 +69,7 @@ class VirtualPlant final : public Plant {
   };
 
   /// When a node next needs the sweep. Apart from the berths, so that finding the busy ones is quick.
-  struct Needs {
+  struct alignas(64) Needs {
     TrueTime turn = TrueTime::never();
     TrueTime transmission = TrueTime::never();
     TrueTime capture = TrueTime::never();  ///< the next turn of a sender of media, which must not be kept waiting

@@ -2,8 +2,14 @@
 
 #include <sched.h>
 
+#include <chrono>
+#include <utility>
+
 namespace corvane::worlds::sim {
 namespace {
+
+/// A thread that has not begun its share by now has lost its processor.
+constexpr std::chrono::microseconds kPatience{50};
 
 /// Spins, but lets go of the processor now and then, in case the thread that it waits for needs it.
 template <class Done>
@@ -18,7 +24,7 @@ void spin_until(Done done) {
 
 }  // namespace
 
-Workers::Workers(unsigned threads) : shares_(threads) {
+Workers::Workers(unsigned threads, std::vector<unsigned> homes) : homes_(std::move(homes)), shares_(threads) {
   for (unsigned thread = 1; thread < threads; ++thread) {
     helpers_.emplace_back([this, thread](const std::stop_token& stop) { serve(thread, stop); });
   }
@@ -30,34 +36,34 @@ void Workers::share_out(std::span<const NodeId> nodes, const Job& job) {
   job_ = &job;
   undone_.store(nodes.size(), std::memory_order_relaxed);
   for (Share& share : shares_) share.nodes.clear();
-  for (const NodeId node : nodes) shares_[node % shares_.size()].nodes.push_back(node);
+  for (const NodeId node : nodes) shares_[homes_[node]].nodes.push_back(node);
   for (Share& share : shares_) {
     if (!share.nodes.empty())
       share.left.store(static_cast<std::int32_t>(share.nodes.size()), std::memory_order_release);
   }
-  work(0);
-  spin_until([this] { return undone_.load(std::memory_order_acquire) == 0; });
+  const auto overdue = std::chrono::steady_clock::now() + kPatience;
+  work(shares_[0]);
+  const auto done = [this] { return undone_.load(std::memory_order_acquire) == 0; };
+  spin_until([&] { return done() || std::chrono::steady_clock::now() > overdue; });
+  for (Share& share : shares_) {
+    if (!done() && std::cmp_equal(share.left.load(std::memory_order_relaxed), share.nodes.size())) work(share);
+  }
+  spin_until(done);
 }
 
 void Workers::serve(unsigned thread, const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     spin_until([&] { return shares_[thread].left.load(std::memory_order_relaxed) > 0 || stop.stop_requested(); });
-    work(thread);
+    work(shares_[thread]);
   }
 }
 
-void Workers::work(unsigned thread) {
-  for (unsigned offset = 0; offset < shares_.size(); ++offset) {
-    Share& share = shares_[(thread + offset) % shares_.size()];
-    std::size_t done = 0;
-    while (share.left.load(std::memory_order_relaxed) > 0) {
-      const std::int32_t left = share.left.fetch_sub(1, std::memory_order_acquire);
-      if (left <= 0) break;
-      (*job_)(share.nodes[left - 1]);
-      ++done;
-    }
-    if (done > 0) undone_.fetch_sub(done, std::memory_order_release);
+void Workers::work(Share& share) {
+  std::size_t done = 0;
+  for (std::int32_t left; (left = share.left.fetch_sub(1, std::memory_order_acquire)) > 0; ++done) {
+    (*job_)(share.nodes[left - 1]);
   }
+  if (done > 0) undone_.fetch_sub(done, std::memory_order_release);
 }
 
 unsigned usable_cores() {

@@ -17,8 +17,8 @@ class Workers {
  public:
   using Job = std::function<void(NodeId)>;
 
-  /// The caller is one of the `threads`.
-  explicit Workers(unsigned threads);
+  /// The caller is one of the `threads`. `homes` names one of them for each node.
+  Workers(unsigned threads, std::vector<unsigned> homes);
   ~Workers();
 
   unsigned threads() const { return static_cast<unsigned>(shares_.size()); }
@@ -34,8 +34,9 @@ class Workers {
   };
 
   void serve(unsigned thread, const std::stop_token& stop);
-  void work(unsigned thread);
+  void work(Share& share);
 
+  std::vector<unsigned> homes_;
   std::vector<Share> shares_;
   const Job* job_ = nullptr;
   alignas(64) std::atomic<std::size_t> undone_ = 0;

@@ -1,0 +1,91 @@
+#include "worlds/sim/homes.hpp"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+
+#include "show/traffic.hpp"
+#include "show/tree.hpp"
+
+namespace corvane::worlds::sim {
+namespace {
+
+/// A host with more packets than this each second is worth a place of its own.
+constexpr double kBusyHost = 30'000;
+
+/// Nodes that go to one thread together.
+struct Party {
+  std::vector<NodeId> nodes;
+  double packets = 0;
+};
+
+std::size_t depth_of(const show::Show& show, NodeId node) {
+  const std::optional<LinkId> uplink = show::uplink_of(show, node, show.nodes[node].network);
+  return uplink ? 1 + depth_of(show, show.links[*uplink].upper.node) : 0;
+}
+
+std::vector<double> packets_of(const show::Show& show) {
+  std::vector<double> packets(show.nodes.size(), 1000);
+  const std::vector<show::LinkLoad> loads = show::link_loads(show, show.routes);
+  for (LinkId link = 0; link < loads.size(); ++link) {
+    const double both_ways = loads[link].down.packets_per_second + loads[link].up.packets_per_second;
+    packets[show.links[link].upper.node] += both_ways;
+    packets[show.links[link].lower.node] += both_ways;
+  }
+  return packets;
+}
+
+/// The heaviest first, each to the thread that has least so far.
+void deal(std::vector<Party> parties, unsigned threads, std::vector<unsigned>& homes) {
+  std::ranges::stable_sort(parties, std::greater{}, &Party::packets);
+  std::vector<double> shares(threads);
+  for (const Party& party : parties) {
+    const auto lightest = std::ranges::min_element(shares);
+    *lightest += party.packets;
+    for (const NodeId node : party.nodes) homes[node] = static_cast<unsigned>(lightest - shares.begin());
+  }
+}
+
+}  // namespace
+
+std::vector<std::vector<NodeId>> tiers_of(const show::Show& show) {
+  std::vector<std::vector<NodeId>> tiers;
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (show.nodes[node].role != show::Role::network_switch) continue;
+    const std::size_t depth = depth_of(show, node);
+    tiers.resize(std::max(tiers.size(), depth + 1));
+    tiers[depth].push_back(node);
+  }
+  return tiers;
+}
+
+std::vector<unsigned> homes_of(const show::Show& show, unsigned threads) {
+  std::vector<unsigned> homes(show.nodes.size());
+  const std::vector<double> packets = packets_of(show);
+  for (const std::vector<NodeId>& tier : tiers_of(show)) {
+    std::vector<Party> switches;
+    for (const NodeId node : tier) switches.push_back({{node}, packets[node]});
+    deal(switches, threads, homes);
+  }
+
+  std::vector<Party> hosts;
+  std::map<NodeId, Party> quiet;  // by their red switch
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (show.nodes[node].role == show::Role::network_switch) continue;
+    const NodeId red_switch = show.links[show.nodes[node].ports[port_of(Leg::red)]].upper.node;
+    Party& party = packets[node] > kBusyHost ? hosts.emplace_back() : quiet[red_switch];
+    party.nodes.push_back(node);
+    party.packets += packets[node];
+  }
+  for (auto& [red_switch, party] : quiet) {
+    for (const LinkId link : show.nodes[party.nodes[0]].ports) {
+      const NodeId above = show.links[link].upper.node;
+      if (packets[above] < 2 * party.packets) party.nodes.push_back(above);
+    }
+    hosts.push_back(party);
+  }
+  deal(hosts, threads, homes);
+  return homes;
+}
+
+}  // namespace corvane::worlds::sim

@@ -1,0 +1,25 @@
+// Asks for huge pages under the heap. A large plant touches thousands of small ones in every millisecond.
+#pragma once
+
+#include <malloc.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <cstdint>
+#include <cstdlib>
+
+namespace corvane::worlds::sim {
+
+/// Only a hint, for the next `bytes` that this thread allocates. Pages that are never used cost nothing.
+inline void prefer_huge_pages(std::size_t bytes) {
+  constexpr std::uintptr_t kHugePage = 2 << 20;
+  mallopt(M_TOP_PAD, static_cast<int>(bytes));
+  mallopt(M_MMAP_THRESHOLD, 16 * kHugePage);
+  const auto from = (reinterpret_cast<std::uintptr_t>(sbrk(0)) + kHugePage - 1) / kHugePage * kHugePage;
+  void* volatile growth = std::malloc(8 * kHugePage);
+  const auto to = reinterpret_cast<std::uintptr_t>(sbrk(0)) / kHugePage * kHugePage;
+  if (to > from) madvise(reinterpret_cast<void*>(from), to - from, MADV_HUGEPAGE);
+  std::free(growth);
+}
+
+}  // namespace corvane::worlds::sim
