@@ -15,7 +15,7 @@ namespace corvane::physics {
 
 struct alignas(64) FrameBuffer {
   std::atomic<std::uint32_t> holders = 0;
-  std::uint16_t size = 0;
+  alignas(64) std::uint16_t size = 0;  ///< on a line apart from the count, which other cores keep writing
   wire::Traffic traffic = wire::Traffic::other;
   bool crosses_threads = false;
   wire::FrameBuffer bytes{};
@@ -41,7 +41,7 @@ class Frame {
 
   /// For a frame that is about to be read, and may have been written on another core.
   void prefetch() const {
-    for (std::size_t at = 0; at < kPrefetchBytes; at += 64) __builtin_prefetch(reinterpret_cast<char*>(buffer_) + at);
+    for (std::size_t at = 0; at < kPrefetchBytes; at += 64) __builtin_prefetch(&buffer_->bytes[at]);
   }
 
  private:

@@ -85,6 +85,11 @@ std::vector<unsigned> homes_of(const show::Show& show, unsigned threads) {
     hosts.push_back(party);
   }
   deal(hosts, threads, homes);
+
+  // Controllers may share a store, and which of them reaches it first must not be left to a race.
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (show.nodes[node].role == show::Role::controller) homes[node] = 0;
+  }
   return homes;
 }
 

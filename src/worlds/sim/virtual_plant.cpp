@@ -70,12 +70,12 @@ void VirtualPlant::step(TrueTime limit) {
   const auto has_work = [this](const Needs& needs) {
     return needs.mail.load(std::memory_order_relaxed) || std::min(needs.turn, needs.transmission) <= until_;
   };
-  for_busy(hosts_, 2, sends, [this](NodeId host) { send_from_host(host); });
+  for_busy(hosts_, sends, [this](NodeId host) { send_from_host(host); });
   for (std::size_t depth = tiers_.size(); depth-- > 1;) {
-    for_busy(tiers_[depth], 2, has_work, [this](NodeId node) { forward_up(node); });
+    for_busy(tiers_[depth], has_work, [this](NodeId node) { forward_up(node); });
   }
-  for (const auto& tier : tiers_) for_busy(tier, 2, has_work, [this](NodeId node) { forward_down(node); });
-  for_busy(hosts_, 2, has_work, [this](NodeId host) { catch_up(host); });
+  for (const auto& tier : tiers_) for_busy(tier, has_work, [this](NodeId node) { forward_down(node); });
+  for_busy(hosts_, has_work, [this](NodeId host) { catch_up(host); });
   now_ = until_;
 }
 
@@ -90,12 +90,12 @@ TrueTime VirtualPlant::window_end() const {
 }
 
 template <class Busy, class Job>
-void VirtualPlant::for_busy(const std::vector<NodeId>& nodes, std::size_t worth_sharing, Busy busy, Job job) {
+void VirtualPlant::for_busy(const std::vector<NodeId>& nodes, Busy busy, Job job) {
   busy_.clear();
   for (const NodeId node : nodes) {
     if (busy(needs_[node])) busy_.push_back(node);
   }
-  if (workers_.threads() > 1 && busy_.size() >= worth_sharing) return workers_.share_out(busy_, job);
+  if (workers_.threads() > 1 && busy_.size() > 1) return workers_.share_out(busy_, job);
   for (const NodeId node : busy_) job(node);
 }
 

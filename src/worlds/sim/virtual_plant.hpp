@@ -78,7 +78,7 @@ class VirtualPlant final : public Plant {
 
   TrueTime window_end() const;
   template <class Busy, class Job>
-  void for_busy(const std::vector<NodeId>& nodes, std::size_t worth_sharing, Busy busy, Job job);
+  void for_busy(const std::vector<NodeId>& nodes, Busy busy, Job job);
   void send_from_host(NodeId host);
   void forward_up(NodeId node);
   void forward_down(NodeId node);

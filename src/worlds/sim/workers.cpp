@@ -3,19 +3,18 @@
 #include <sched.h>
 
 #include <chrono>
-#include <utility>
 
 namespace corvane::worlds::sim {
 namespace {
 
-/// A thread that has not begun its share by now has lost its processor.
+/// A thread that has not begun its share by now has lost its processor, and the caller does that share itself.
 constexpr std::chrono::microseconds kPatience{50};
 
 /// Spins, but lets go of the processor now and then, in case the thread that it waits for needs it.
 template <class Done>
 void spin_until(Done done) {
   for (unsigned spins = 1; !done(); ++spins) {
-    if (spins % 2048 == 0) std::this_thread::yield();
+    if (spins % 8192 == 0) std::this_thread::yield();
 #if defined(__x86_64__)
     __builtin_ia32_pause();
 #endif
@@ -25,12 +24,10 @@ void spin_until(Done done) {
 }  // namespace
 
 Workers::Workers(unsigned threads, std::vector<unsigned> homes) : homes_(std::move(homes)), shares_(threads) {
-  for (unsigned thread = 1; thread < threads; ++thread) {
-    helpers_.emplace_back([this, thread](const std::stop_token& stop) { serve(thread, stop); });
+  for (Share& share : std::span(shares_).subspan(1)) {
+    helpers_.emplace_back([this, &share](const std::stop_token& stop) { serve(share, stop); });
   }
 }
-
-Workers::~Workers() = default;
 
 void Workers::share_out(std::span<const NodeId> nodes, const Job& job) {
   job_ = &job;
@@ -38,32 +35,30 @@ void Workers::share_out(std::span<const NodeId> nodes, const Job& job) {
   for (Share& share : shares_) share.nodes.clear();
   for (const NodeId node : nodes) shares_[homes_[node]].nodes.push_back(node);
   for (Share& share : shares_) {
-    if (!share.nodes.empty())
-      share.left.store(static_cast<std::int32_t>(share.nodes.size()), std::memory_order_release);
+    if (!share.nodes.empty()) share.unclaimed.store(true, std::memory_order_release);
   }
+
   const auto overdue = std::chrono::steady_clock::now() + kPatience;
-  work(shares_[0]);
   const auto done = [this] { return undone_.load(std::memory_order_acquire) == 0; };
+  work(shares_[0]);
   spin_until([&] { return done() || std::chrono::steady_clock::now() > overdue; });
   for (Share& share : shares_) {
-    if (!done() && std::cmp_equal(share.left.load(std::memory_order_relaxed), share.nodes.size())) work(share);
+    if (!done()) work(share);
   }
   spin_until(done);
 }
 
-void Workers::serve(unsigned thread, const std::stop_token& stop) {
+void Workers::serve(Share& share, const std::stop_token& stop) {
   while (!stop.stop_requested()) {
-    spin_until([&] { return shares_[thread].left.load(std::memory_order_relaxed) > 0 || stop.stop_requested(); });
-    work(shares_[thread]);
+    spin_until([&] { return share.unclaimed.load(std::memory_order_relaxed) || stop.stop_requested(); });
+    work(share);
   }
 }
 
 void Workers::work(Share& share) {
-  std::size_t done = 0;
-  for (std::int32_t left; (left = share.left.fetch_sub(1, std::memory_order_acquire)) > 0; ++done) {
-    (*job_)(share.nodes[left - 1]);
-  }
-  if (done > 0) undone_.fetch_sub(done, std::memory_order_release);
+  if (!share.unclaimed.exchange(false, std::memory_order_acquire)) return;
+  for (const NodeId node : share.nodes) (*job_)(node);
+  undone_.fetch_sub(share.nodes.size(), std::memory_order_release);
 }
 
 unsigned usable_cores() {

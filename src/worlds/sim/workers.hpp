@@ -1,8 +1,7 @@
-// A few threads that share out a list of jobs, thousands of times a second.
+// A few threads that share out a list of nodes, thousands of times a second.
 #pragma once
 
 #include <atomic>
-#include <cstdint>
 #include <functional>
 #include <span>
 #include <thread>
@@ -19,28 +18,26 @@ class Workers {
 
   /// The caller is one of the `threads`. `homes` names one of them for each node.
   Workers(unsigned threads, std::vector<unsigned> homes);
-  ~Workers();
 
   unsigned threads() const { return static_cast<unsigned>(shares_.size()); }
 
-  /// Returns when `job` has been done once for each of `nodes`. A node goes to the same thread each time, which has its
-  /// state in its cache, unless that thread is behind: so one that the host has put aside holds nobody up.
+  /// Returns when `job` has been done for each of `nodes`. Those with one home are done by one thread, in order.
   void share_out(std::span<const NodeId> nodes, const Job& job);
 
  private:
   struct alignas(64) Share {
-    std::atomic<std::int32_t> left = 0;  ///< counts down through `nodes`, and may go below zero
-    std::vector<NodeId> nodes;
+    std::atomic<bool> unclaimed = false;
+    alignas(64) std::vector<NodeId> nodes;
   };
 
-  void serve(unsigned thread, const std::stop_token& stop);
+  void serve(Share& share, const std::stop_token& stop);
   void work(Share& share);
 
   std::vector<unsigned> homes_;
   std::vector<Share> shares_;
   const Job* job_ = nullptr;
   alignas(64) std::atomic<std::size_t> undone_ = 0;
-  std::vector<std::jthread> helpers_;
+  alignas(64) std::vector<std::jthread> helpers_;
 };
 
 /// How many processors this process may run on.
