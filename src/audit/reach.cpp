@@ -27,7 +27,7 @@ bool is_light_loss(const LinkEpisode& episode) {
 Reach::Reach(const show::Show& show, const History& history)
     : show_(show), nodes_(show.nodes.size()), ways_(show.links.size()) {
   for (NodeId node = 0; node < nodes_.size(); ++node) {
-    if (show.nodes[node].role == show::Role::controller) continue;
+    if (!show::keeps_time(show.nodes[node].role)) continue;
     for (const Span life : history.node(node).lives) plan(nodes_[node].power, life, node);
     for (const Span freeze : history.node(node).frozen) plan(nodes_[node].frozen, freeze, node);
   }

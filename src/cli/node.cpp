@@ -12,8 +12,9 @@ Action declare_node(CLI::App& options) {
   auto umbilical = std::make_shared<int>(-1);
   options.add_option("NAME", *name, "The node's name in its show")->required();
   options.add_option("--umbilical", *umbilical, "The descriptor that joins it to the rig's launcher");
-  // On real interfaces the switches are real ones.
-  const NativeAction native = options.get_name() == "switch" ? nullptr : declare_native(options);
+  // On real interfaces the switches and the wall sockets are real ones.
+  const bool stand_in = options.get_name() == "switch" || options.get_name() == "wall";
+  const NativeAction native = stand_in ? nullptr : declare_native(options);
   return [name, umbilical, native]() -> Result<Exit> {
     if (*umbilical < 0 && native) return native(*name);
     if (*umbilical < 0) {

@@ -27,6 +27,7 @@ const std::vector<Command> kCommands = {
     {"switch", "Run one switch", declare_node},
     {"grandmaster", "Run one grandmaster", declare_node},
     {"controller", "Run one controller", declare_node},
+    {"wall", "Run one wall socket of a rig", declare_node},
 };
 
 int finish(const Result<Exit>& result) {

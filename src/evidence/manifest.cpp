@@ -46,7 +46,8 @@ namespace corvane::show {
 NLOHMANN_JSON_SERIALIZE_ENUM(Role, {{Role::device, "device"},
                                     {Role::network_switch, "switch"},
                                     {Role::grandmaster, "grandmaster"},
-                                    {Role::controller, "controller"}})
+                                    {Role::controller, "controller"},
+                                    {Role::wall_socket, "wall"}})
 NLOHMANN_JSON_SERIALIZE_ENUM(DeviceKind, {{DeviceKind::stage_box, "stage-box"},
                                           {DeviceKind::console, "console"},
                                           {DeviceKind::camera, "camera"},

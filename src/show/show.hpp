@@ -14,7 +14,10 @@
 
 namespace corvane::show {
 
-enum class Role : std::uint8_t { device, network_switch, grandmaster, controller };
+enum class Role : std::uint8_t { device, network_switch, grandmaster, controller, wall_socket };
+
+constexpr bool keeps_time(Role role) { return role != Role::controller && role != Role::wall_socket; }
+
 enum class DeviceKind : std::uint8_t { stage_box, console, camera, amplifier, led_processor };
 
 struct Oscillator {

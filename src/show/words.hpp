@@ -28,7 +28,8 @@ inline constexpr Word<Direction> kDirectionWords[] = {{"down", Direction::down},
 inline constexpr Word<Role> kRoleWords[] = {{"switch", Role::network_switch},
                                             {"grandmaster", Role::grandmaster},
                                             {"controller", Role::controller},
-                                            {"device", Role::device}};
+                                            {"device", Role::device},
+                                            {"wall", Role::wall_socket}};
 
 inline constexpr Word<DeviceKind> kKindWords[] = {{"stage-box", DeviceKind::stage_box},
                                                   {"console", DeviceKind::console},

@@ -26,11 +26,23 @@ nodes::DeviceConfig device_config(const show::Show& show, NodeId node) {
   return config;
 }
 
+fabric::PortKind kind_of_port_to(show::Role neighbour) {
+  if (neighbour == show::Role::network_switch) return fabric::PortKind::trunk;
+  return neighbour == show::Role::wall_socket ? fabric::PortKind::guest : fabric::PortKind::host;
+}
+
+/// A wall socket in a world that has no real interfaces.
+class EmptySocket final : public platform::Node {
+  void on_frame(PortId, Bytes, LocalTime) override {}
+  void on_departure(PortId, platform::StampTag, LocalTime) override {}
+  void on_carrier(PortId, bool) override {}
+  LocalTime run() override { return LocalTime::never(); }
+};
+
 nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
   std::vector<fabric::PortKind> kinds;
   for (const LinkId link : show.nodes[node].ports) {
-    const bool trunk = show.nodes[show.links[link].lower.node].role == show::Role::network_switch;
-    kinds.push_back(trunk ? fabric::PortKind::trunk : fabric::PortKind::host);
+    kinds.push_back(kind_of_port_to(show.nodes[show.links[link].lower.node].role));
   }
   return {show::address_of(node, show.nodes[node].network), kinds, timing_settings(show, node)};
 }
@@ -55,6 +67,7 @@ std::unique_ptr<platform::Node> assemble_node(const show::Show& show, NodeId nod
   if (show.nodes[node].role == show::Role::network_switch) {
     return std::make_unique<nodes::Switch>(switch_config(show, node), platform, ports);
   }
+  if (show.nodes[node].role == show::Role::wall_socket) return std::make_unique<EmptySocket>();
   const PerLeg<wire::Ipv4> addresses{show::address_of(node, Leg::red), show::address_of(node, Leg::blue)};
   auto stack = std::make_unique<nodes::HostStack>(addresses, platform, ports);
   stack->attach(assemble_host(show, node, platform, *stack, desk));

@@ -110,6 +110,10 @@ class PlantReader {
 
   void add_host(const Defaults& settings, std::vector<Uncabled>& groups, const Place& place) {
     const NodeId id = add_node(settings.node, place);
+    if (settings.node.role == Role::wall_socket && settings.node.name.size() > 10) {
+      place.reject("\"{}-blue\" is too long for an interface; give the socket a name of 10 letters at most",
+                   settings.node.name);
+    }
     if (settings.node.role == Role::device) draft_.devices.add(settings.node.name, id, place);
     for (Uncabled& group : groups) group.links.emplace_back(settings.link).lower.node = id;
   }

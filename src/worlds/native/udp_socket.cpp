@@ -8,9 +8,6 @@
 namespace corvane::native {
 namespace {
 
-/// A tenth of a second of a few hundred streams. The kernel may allow less.
-constexpr int kBufferBytes = 32 << 20;
-
 template <class T>
 T content_of(const cmsghdr* message) {
   T value;
@@ -33,12 +30,6 @@ void read_control(msghdr& header, Stamped& into) {
 void write_control(cmsghdr* message, int level, int type, int value) {
   *message = {.cmsg_len = CMSG_LEN(sizeof value), .cmsg_level = level, .cmsg_type = type};
   std::memcpy(CMSG_DATA(message), &value, sizeof value);
-}
-
-void enlarge(const Descriptor& socket, int forced_option, int ordinary_option) {
-  if (!set_option(socket, SOL_SOCKET, forced_option, kBufferBytes)) {
-    set_option(socket, SOL_SOCKET, ordinary_option, kBufferBytes);
-  }
 }
 
 }  // namespace
@@ -75,8 +66,7 @@ Result<UdpSocket> UdpSocket::open(int interface_index, wire::Endpoint local, Sta
                       set_option(it, SOL_SOCKET, SO_TIMESTAMPING, stamping) &&
                       set_option(it, IPPROTO_IP, IP_PKTINFO, 1) && set_option(it, IPPROTO_IP, IP_MULTICAST_TTL, 32);
   if (!set_up) return refused("set up a UDP socket");
-  enlarge(it, SO_RCVBUFFORCE, SO_RCVBUF);
-  enlarge(it, SO_SNDBUFFORCE, SO_SNDBUF);
+  enlarge_buffers(it);
 
   const sockaddr_in address = socket_address(local);
   if (bind(it.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0) return opened;

@@ -9,6 +9,7 @@
 #include "physics/draws.hpp"
 #include "platform/absent_disk.hpp"
 #include "worlds/assemble.hpp"
+#include "worlds/native/wall_socket.hpp"
 #include "worlds/rig/file_disk.hpp"
 #include "worlds/rig/record_ring.hpp"
 #include "worlds/rig/snapshot.hpp"
@@ -46,7 +47,10 @@ class Life final : physics::Surroundings, FrameSink {
         chassis_(show, sources, worlds::chassis_spec(show, briefing.options, briefing.node, start.power_up), *this,
                  evidence_, frames_) {
     chassis_.ports().reserve(briefing.frames / chassis_.ports().count());
-    chassis_.seat(worlds::assemble_node(show, briefing.node, chassis_.platform(), chassis_.ports()));
+    const show::Node& node = show.nodes[briefing.node];
+    chassis_.seat(node.role == show::Role::wall_socket
+                      ? std::make_unique<native::WallSocket>(node.name, chassis_.platform(), chassis_.ports())
+                      : worlds::assemble_node(show, briefing.node, chassis_.platform(), chassis_.ports()));
   }
 
   void live() {

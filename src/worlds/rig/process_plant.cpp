@@ -29,7 +29,7 @@ Result<Umbilical> umbilical_for(const show::Show& show, const Briefing& briefing
 }  // namespace
 
 const char* command_of(show::Role role) {
-  constexpr const char* kCommands[] = {"device", "switch", "grandmaster", "controller"};
+  constexpr const char* kCommands[] = {"device", "switch", "grandmaster", "controller", "wall"};
   return kCommands[static_cast<int>(role)];
 }
 
