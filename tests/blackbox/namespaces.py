@@ -1,0 +1,105 @@
+"""Machines made of network namespaces, which need no root, reach nothing outside, and end with the test."""
+
+import contextlib
+import signal
+import subprocess
+import time
+
+import pytest
+from product import CORVANE
+
+LEGS = ("red", "blue")
+UNSHARE = ("unshare", "--user", "--map-root-user", "--net")
+
+# Whatever becomes of the test, nothing that it started outlives it.
+TETHER = ("setpriv", "--pdeathsig", "KILL")
+
+
+class Program:
+    """Runs in the background, with all that it prints kept in a file."""
+
+    def __init__(self, command, log):
+        self.log = log
+        with log.open("w") as output:
+            self.process = subprocess.Popen(command, stdout=output, stderr=subprocess.STDOUT)
+
+    def await_line(self, text, times=1, seconds=30):
+        deadline = time.monotonic() + seconds
+        while self.log.read_text().count(text) < times:
+            assert self.process.poll() is None and time.monotonic() < deadline, f"no {text!r}:\n{self.log.read_text()}"
+            time.sleep(0.05)
+
+    def interrupt(self):
+        self.process.send_signal(signal.SIGINT)
+        assert self.process.wait(timeout=30) == 0, self.log.read_text()
+
+
+class Machine:
+    def __init__(self, hall, name, unshare):
+        self.hall, self.name = hall, name
+        # `cat` holds the namespace for as long as its pipe is open.
+        holder = subprocess.Popen([*unshare, "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        hall.cleanup.enter_context(holder)
+        assert holder.stdout.readline(), "the namespace was not made"
+        self.id = holder.pid
+        self.enter = ("nsenter", "--target", str(self.id), "--user", "--net", "--preserve-credentials", *TETHER)
+        self.ip("link set lo up")
+
+    def run(self, *command, **options):
+        return subprocess.run([*self.enter, *map(str, command)], capture_output=True, text=True, timeout=60, **options)
+
+    def ip(self, *lines):
+        done = self.run("ip", "-batch", "-", input="\n".join(lines))
+        assert done.returncode == 0, done.stderr
+
+    def start(self, *command):
+        self.hall.programs += 1
+        log = self.hall.folder / f"{self.name}-{self.hall.programs}.log"
+        program = Program([*self.enter, *map(str, command)], log)
+        self.hall.cleanup.callback(lambda: (program.process.kill(), program.process.wait()))
+        return program
+
+    def start_node(self, role, show, *options):
+        """The show's node of this machine's name, on its interfaces "red" and "blue"."""
+        return self.start(CORVANE, role, self.name, "--show", show, "--red", "red", "--blue", "blue", *options)
+
+
+class Hall(Machine):
+    """The namespace that holds the near end of every machine's cables, each named MACHINE-LEG."""
+
+    def __init__(self, folder, cleanup):
+        self.folder, self.cleanup, self.programs = folder, cleanup, 0
+        self.bridged = False
+        super().__init__(self, "hall", UNSHARE)
+
+    def add_bridges(self):
+        """They snoop and query, so a stream reaches only the machines whose joins have really worked."""
+        self.bridged = True
+        snooping = "mcast_igmp_version 3 mcast_query_response_interval 10 mcast_querier 1"
+        for leg in LEGS:
+            self.ip(f"link add name {leg} type bridge {snooping}", f"link set dev {leg} up")
+
+    def add_machine(self, name, host_number):
+        """`host_number` is the last byte of its two addresses."""
+        machine = Machine(self, name, (*self.enter, "unshare", "--net"))
+        machine.addresses = {leg: f"10.{index + 1}.0.{host_number}" for index, leg in enumerate(LEGS)}
+        for leg in LEGS:
+            self.plug_in(machine, leg)
+        return machine
+
+    def plug_in(self, machine, leg):
+        cable = f"{machine.name}-{leg}"
+        self.ip(f"link add name {cable} type veth peer name far netns {machine.id}")
+        machine.ip(
+            f"link set dev far name {leg}", f"address add {machine.addresses[leg]}/16 dev {leg}", f"link set dev {leg} up"
+        )
+        self.ip(f"link set dev {cable} {f'master {leg}' if self.bridged else ''} up")
+
+
+@contextlib.contextmanager
+def open_hall(folder):
+    probe = subprocess.run([*UNSHARE, "ip", "link", "add", "type", "veth"], capture_output=True, text=True)
+    if probe.returncode != 0:
+        pytest.skip(f"this machine gives no network namespaces: {probe.stderr.strip()}")
+    with contextlib.ExitStack() as cleanup:
+        yield Hall(folder, cleanup)

@@ -1,0 +1,113 @@
+"""The same nodes on the kernel's own network: two Linux bridges, and no stand-in switch."""
+
+import time
+import wave
+
+import numpy as np
+import pytest
+from namespaces import open_hall
+from product import CORVANE, as_file
+
+# Addresses follow the order of the nodes: two switches, which here are the bridges, and then these.
+HOSTS = {"gm": 3, "control": 4, "box": 5, "amp": 6}
+
+SHOW = """
+name = "Real gear"
+latency = "100ms"
+switch = [{ name = "core" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+controller = [{ name = "control", switch = "core" }]
+device = [
+  { name = "box", kind = "stage-box", switch = "core" },
+  { name = "amp", kind = "amplifier", switch = "core", outputs = 2 },
+]
+stream = [{ name = "music", from = "box", wav = "music.wav" }]
+route = [{ stream = "music", to = "amp" }]
+"""
+
+
+@pytest.fixture
+def hall(tmp_path):
+    with open_hall(tmp_path) as opened:
+        opened.add_bridges()
+        yield opened
+
+
+def write_noise(file, frames=48_013):
+    """Stereo, 24 bits, and never silent. Returns its bytes, a row for each frame."""
+    noise = np.random.default_rng().integers(1, 256, (frames, 6), dtype=np.uint8)
+    with wave.open(str(file), "wb") as out:
+        out.setparams((2, 3, 48_000, 0, "NONE", ""))
+        out.writeframes(noise.tobytes())
+    return noise
+
+
+def assert_plays_on_unbroken(file, noise, seconds):
+    """From its first sound to its very end, the file is `noise` on a loop."""
+    with wave.open(str(file)) as played:
+        heard = np.frombuffer(played.readframes(played.getnframes()), np.uint8).reshape(-1, 6)
+    heard = heard[heard.any(axis=1).argmax() :]
+    assert len(heard) >= seconds * 48_000
+    start = (noise == heard[0]).all(axis=1).argmax()
+    wrong = (heard != noise[(start + np.arange(len(heard))) % len(noise)]).any(axis=1)
+    assert not wrong.any(), f"{wrong.sum()} samples differ, from {wrong.argmax() / 48_000:.3f} s on"
+
+
+def start_plant(hall, show):
+    machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
+    machines["gm"].start_node("grandmaster", show)
+    machines["control"].start_node("controller", show)
+    box = machines["box"].start_node("device", show, "--error-ppm", "20", "--verbose")
+    amp = machines["amp"].start_node("device", show, "--error-ppm", "-20", "--verbose", "--listen", hall.folder)
+    return machines, box, amp
+
+
+@pytest.mark.realtime
+def test_a_route_plays_bit_exact_while_red_and_then_blue_is_pulled(hall):
+    noise = write_noise(hall.folder / "music.wav")
+    machines, box, amp = start_plant(hall, as_file(SHOW, hall.folder / "show.toml"))
+    amp.await_line("plays music")
+    time.sleep(2)
+
+    for leg in ("red", "blue"):
+        hall.ip(*(f"link set dev {name}-{leg} down" for name in HOSTS))
+        amp.await_line(f"{leg} is down")
+        time.sleep(3)
+        hall.ip(*(f"link set dev {name}-{leg} up" for name in HOSTS))
+        amp.await_line(f"{leg} is up", times=2)
+        time.sleep(2)
+
+    amp.interrupt()
+    assert_plays_on_unbroken(hall.folder / "amp.wav", noise, seconds=10)
+
+
+@pytest.mark.realtime
+def test_an_interface_that_is_removed_and_plugged_in_again_carries_the_show_alone(hall):
+    noise = write_noise(hall.folder / "music.wav")
+    machines, box, amp = start_plant(hall, as_file(SHOW, hall.folder / "show.toml"))
+    amp.await_line("plays music")
+    time.sleep(2)
+
+    hall.ip("link delete amp-red", "link delete box-red")
+    time.sleep(1)
+    for name in ("amp", "box"):
+        hall.plug_in(machines[name], "red")
+    time.sleep(2)
+    hall.ip("link delete blue")
+    time.sleep(2)
+
+    amp.interrupt()
+    assert_plays_on_unbroken(hall.folder / "amp.wav", noise, seconds=5)
+
+
+def test_a_wrong_interface_or_role_is_refused_with_its_fix(hall):
+    write_noise(hall.folder / "music.wav")
+    show = as_file(SHOW, hall.folder / "show.toml")
+    machine = hall.add_machine("amp", HOSTS["box"])
+    for role, red, fix in [
+        ("device", "eth7", 'there is no interface "eth7"'),
+        ("device", "red", "ip address add 10.1.0.6/16 dev red"),
+        ("grandmaster", "red", "corvane device amp"),
+    ]:
+        done = machine.run(CORVANE, role, "amp", "--show", show, "--red", red, "--blue", "blue")
+        assert done.returncode == 2 and fix in done.stderr, done.stderr

@@ -1,0 +1,59 @@
+"""Wireshark's dissectors, which share no code with us, read what crosses a cable."""
+
+import subprocess
+
+import pytest
+from product import CLUB, rehearse
+
+# A sender that also receives, and a trunk, on each network.
+LINKS = ("foh-desk.red", "foh-desk.blue", "field-red.up", "field-blue.up")
+
+# The restart makes the switches ask afresh, and withdraw the questions that went the wrong way.
+SCENARIO = """
+duration = "10s"
+event = [{ at = "1s", for = "200ms", do = "power-off", node = "core-*" }]
+"""
+
+READ_AS = ["-d", "udp.port==5004,rtp", "-o", "ip.check_checksum:TRUE", "-o", "udp.check_checksum:TRUE"]
+
+
+def tshark(capture, where, *fields):
+    """The named fields of each frame that passes the filter."""
+    columns = [word for field in fields for word in ("-e", field)]
+    command = ["tshark", "-n", "-r", capture, *READ_AS, "-Y", where, "-T", "fields", *columns]
+    text = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+    return [tuple(line.split("\t")) for line in text.splitlines()]
+
+
+@pytest.fixture(scope="module", params=["sim", pytest.param("rig", marks=pytest.mark.realtime)])
+def captures(request, tmp_path_factory):
+    options = ["--sim"] if request.param == "sim" else ["--latency-ms", "100"]
+    options += [word for link in LINKS for word in ("--pcap", link)]
+    run = rehearse(tmp_path_factory.mktemp("pcap"), CLUB, SCENARIO, *options)
+    run.assert_holds("play")
+    return {link: run.out / "pcap" / f"{link}.pcap" for link in LINKS}
+
+
+@pytest.mark.parametrize("link", ["foh-desk.red", "field-blue.up"])
+def test_a_cable_carries_sound_ptp_igmp_and_rtp(captures, link):
+    fields = ("ptp.v2.versionptp", "ptp.v2.messagetype", "igmp.version", "igmp.type", "ip.opt.ra", "rtp.version")
+    soundness = ("ip.checksum.status", "udp.checksum.status", "igmp.checksum.status", "_ws.malformed", "_ws.expert")
+    frames = tshark(captures[link], "frame", *fields, *soundness)
+
+    assert {frame[:2] for frame in frames if frame[0]} >= {("2", kind) for kind in ("0x00", "0x01", "0x08", "0x09", "0x0b")}
+    assert {frame[2:5] for frame in frames if frame[3]} == {("3", "0x11", "0"), ("3", "0x22", "0")}
+    assert {frame[5] for frame in frames} == {"2", ""}
+    good = "1"
+    assert {frame[len(fields) :] for frame in frames} == {(good, good, "", "", ""), (good, "", good, "", "")}
+
+
+@pytest.mark.parametrize("red, blue", [LINKS[:2], LINKS[2:]])
+def test_red_and_blue_carry_the_same_rtp_bytes(captures, red, blue):
+    legs = [tshark(captures[link], "rtp", "frame.time_epoch", "udp.payload") for link in (red, blue)]
+    on_red, on_blue = ({payload for _, payload in leg} for leg in legs)
+
+    # The run ends with copies still in flight, on one leg or the other.
+    ending = min(float(leg[-1][0]) for leg in legs) - 0.2
+    before_the_end = {payload for leg in legs for time, payload in leg if float(time) < ending}
+    assert len(before_the_end) > 5_000
+    assert before_the_end <= on_red & on_blue
