@@ -1,5 +1,6 @@
 """The same nodes on the kernel's own network: two Linux bridges, and no stand-in switch."""
 
+import re
 import time
 import wave
 
@@ -18,11 +19,11 @@ switch = [{ name = "core" }]
 grandmaster = [{ name = "gm", switch = "core" }]
 controller = [{ name = "control", switch = "core" }]
 device = [
-  { name = "box", kind = "stage-box", switch = "core" },
+  { name = "box", kind = "stage-box", switch = "core", outputs = 2 },
   { name = "amp", kind = "amplifier", switch = "core", outputs = 2 },
 ]
 stream = [{ name = "music", from = "box", wav = "music.wav" }]
-route = [{ stream = "music", to = "amp" }]
+route = [{ stream = "music", to = ["amp", "box"] }]
 """
 
 
@@ -57,7 +58,7 @@ def start_plant(hall, show):
     machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
     machines["gm"].start_node("grandmaster", show)
     machines["control"].start_node("controller", show)
-    box = machines["box"].start_node("device", show, "--error-ppm", "20", "--verbose")
+    box = machines["box"].start_node("device", show, "--error-ppm", "20", "--verbose", "--listen", hall.folder)
     amp = machines["amp"].start_node("device", show, "--error-ppm", "-20", "--verbose", "--listen", hall.folder)
     return machines, box, amp
 
@@ -77,8 +78,9 @@ def test_a_route_plays_bit_exact_while_red_and_then_blue_is_pulled(hall):
         amp.await_line(f"{leg} is up", times=2)
         time.sleep(2)
 
-    amp.interrupt()
-    assert_plays_on_unbroken(hall.folder / "amp.wav", noise, seconds=10)
+    for name, device in (("amp", amp), ("box", box)):
+        device.interrupt()
+        assert_plays_on_unbroken(hall.folder / f"{name}.wav", noise, seconds=10)
 
 
 @pytest.mark.realtime
@@ -98,6 +100,27 @@ def test_an_interface_that_is_removed_and_plugged_in_again_carries_the_show_alon
 
     amp.interrupt()
     assert_plays_on_unbroken(hall.folder / "amp.wav", noise, seconds=5)
+
+
+@pytest.mark.realtime
+def test_a_device_holds_hundreds_of_source_specific_joins(hall):
+    write_noise(hall.folder / "music.wav")
+    # Their sender is never started: what is tested is the joins. The one that is heard comes last.
+    crowded = (
+        SHOW.replace("outputs = 2 },\n]", 'outputs = 402 },\n  { name = "ghost", kind = "console", switch = "core" },\n]')
+        .replace("stream = [", 'stream = [{ name = "mic-{1..400}", from = "ghost", channels = 1 }, ')
+        .replace("route = [", 'route = [{ stream = "mic-*", to = "amp" }, ')
+    )
+    machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
+    show = as_file(crowded, hall.folder / "show.toml")
+    machines["gm"].start_node("grandmaster", show)
+    machines["box"].start_node("device", show)
+    amp = machines["amp"].start_node("device", show, "--verbose")
+
+    amp.await_line("output 401: played", times=3)
+    assert re.search(r"output 401: played [1-9]\d{2,}", amp.log.read_text())
+    joined = [line for line in hall.run("bridge", "mdb").stdout.splitlines() if "port amp-" in line and " src " in line]
+    assert len(joined) == 2 * 401
 
 
 def test_a_wrong_interface_or_role_is_refused_with_its_fix(hall):

@@ -8,12 +8,6 @@ from product import CLUB, rehearse
 # A sender that also receives, and a trunk, on each network.
 LINKS = ("foh-desk.red", "foh-desk.blue", "field-red.up", "field-blue.up")
 
-# The restart makes the switches ask afresh, and withdraw the questions that went the wrong way.
-SCENARIO = """
-duration = "10s"
-event = [{ at = "1s", for = "200ms", do = "power-off", node = "core-*" }]
-"""
-
 READ_AS = ["-d", "udp.port==5004,rtp", "-o", "ip.check_checksum:TRUE", "-o", "udp.check_checksum:TRUE"]
 
 
@@ -29,7 +23,7 @@ def tshark(capture, where, *fields):
 def captures(request, tmp_path_factory):
     options = ["--sim"] if request.param == "sim" else ["--latency-ms", "100"]
     options += [word for link in LINKS for word in ("--pcap", link)]
-    run = rehearse(tmp_path_factory.mktemp("pcap"), CLUB, SCENARIO, *options)
+    run = rehearse(tmp_path_factory.mktemp("pcap"), CLUB, 'duration = "8s"', *options)
     run.assert_holds("play")
     return {link: run.out / "pcap" / f"{link}.pcap" for link in LINKS}
 
@@ -52,8 +46,8 @@ def test_red_and_blue_carry_the_same_rtp_bytes(captures, red, blue):
     legs = [tshark(captures[link], "rtp", "frame.time_epoch", "udp.payload") for link in (red, blue)]
     on_red, on_blue = ({payload for _, payload in leg} for leg in legs)
 
-    # The run ends with copies still in flight, on one leg or the other.
-    ending = min(float(leg[-1][0]) for leg in legs) - 0.2
-    before_the_end = {payload for leg in legs for time, payload in leg if float(time) < ending}
-    assert len(before_the_end) > 5_000
-    assert before_the_end <= on_red & on_blue
+    # Each leg is joined by itself, and the run ends with copies in flight, so the two ends are left out.
+    first, last = max(float(leg[0][0]) for leg in legs) + 2, min(float(leg[-1][0]) for leg in legs) - 0.2
+    on_either = {payload for leg in legs for time, payload in leg if first < float(time) < last}
+    assert len(on_either) > 5_000
+    assert len(on_either - (on_red & on_blue)) == 0

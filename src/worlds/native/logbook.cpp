@@ -20,6 +20,11 @@ const char* word(Choice choice) {
   return evidence::words(choice).at(static_cast<std::size_t>(choice));
 }
 
+/// With noisy stamps a clock passes between these two reasons all the time, which is no news.
+bool is_converging(timing::Reason reason) {
+  return reason == timing::Reason::slewing || reason == timing::Reason::bound_too_wide;
+}
+
 std::string grandmaster_name(const show::Show& show, timing::ClockIdentity identity) {
   const timing::ClockIdentity node = identity - show::identity_of(0);
   if (node < show.nodes.size()) return show.nodes[node].name;
@@ -75,8 +80,8 @@ void Logbook::tell(const evidence::Fact& fact) {
 }
 
 void Logbook::tell_clock(const timing::ClockStatus& status) {
-  const bool changed = !clock_ || clock_->state != status.state || clock_->reason != status.reason ||
-                       clock_->grandmaster != status.grandmaster;
+  const bool changed = !clock_ || clock_->state != status.state || clock_->grandmaster != status.grandmaster ||
+                       is_converging(clock_->reason) != is_converging(status.reason);
   clock_ = status;
   const std::string bound =
       status.bound < 1s ? fmt::format(", within {:.1f} µs", seconds(status.bound) * 1e6) : std::string();
