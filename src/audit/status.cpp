@@ -48,9 +48,9 @@ std::vector<bool> StatusJudge::parts_that_must_lock(const Moment& moment, const 
   std::vector<NodeId> grandmasters;
   std::size_t all_voters = 0;
   for (NodeId node = 0; node < parts.size(); ++node) {
-    all_voters += hearing_.is_device(node);
+    all_voters += hearing_.show.nodes[node].votes();
     if (!moment.reach.is_awake(node)) continue;
-    voters[parts[node]] += hearing_.is_device(node);
+    voters[parts[node]] += hearing_.show.nodes[node].votes();
     if (!hearing_.is_grandmaster(node)) continue;
     grandmasters.push_back(node);
     if (moment.leads(node)) led[parts[node]] = possibly_led[possible[node]] = true;

@@ -63,13 +63,16 @@ inline auto form(show::PowerOff&)        { return Form("power-off"); }
 inline auto form(show::PowerOn& r)       { return Form("power-on", r.disk, r.clock_error); }
 inline auto form(show::Freeze&)          { return Form("freeze"); }
 inline auto form(show::Heat& r)          { return Form("heat", r.ppm, r.ramp); }
+inline auto form(show::Press& r)         { return Form("press", r.button); }
 
 // The words of each enumeration, in its order. A value beyond them is written as its number.
 constexpr auto words(Outcome)            { return std::array{"intact", "wrong", "late"}; }
 constexpr auto words(Harm)               { return std::array{"dropped", "corrupted", "delayed", "flooded-out", "overflowed"}; }
 constexpr auto words(timing::LockState)  { return std::array{"unlocked", "holdover", "locked"}; }
 constexpr auto words(timing::Reason)     { return std::array{"in-step", "no-show-time", "no-source", "no-majority",
-                                                             "bound-too-wide", "slewing", "no-grandmaster", "legs-disagree"}; }
+                                                             "bound-too-wide", "slewing", "no-grandmaster",
+                                                             "legs-disagree"}; }
+constexpr auto words(platform::Button)   { return std::array{"take-over", "found"}; }
 constexpr auto words(media::GapCause)    { return std::array{"lost", "late", "overrun", "muted"}; }
 constexpr auto words(show::Direction)    { return std::array{"down", "up"}; }
 constexpr auto words(show::DiskState)    { return std::array{"kept", "empty", "older"}; }

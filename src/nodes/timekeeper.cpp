@@ -23,7 +23,7 @@ Duration with_headroom(const timing::ClockStatus& status) {
 Timekeeper::Timekeeper(const timing::Settings& settings, const platform::Platform& platform, TimingPorts& ports)
     : clock_(platform.clock),
       reporter_(platform.reporter),
-      ports_(ports),
+      panel_(platform.panel), ports_(ports),
       protocol_(settings, clock_.now(), clock_.calendar(), platform.entropy, *this) {}
 
 void Timekeeper::on_datagram(PortId port, const wire::Datagram& datagram, LocalTime arrived) {
@@ -38,6 +38,9 @@ void Timekeeper::on_carrier(PortId port, bool up) { protocol_.on_carrier(port, u
 
 LocalTime Timekeeper::run() {
   const LocalTime now = clock_.now();
+  const std::optional<platform::Button> pressed = panel_ ? panel_->take() : std::nullopt;
+  if (pressed == platform::Button::take_over) protocol_.order_takeover(now);
+  if (pressed == platform::Button::found) protocol_.order_founding(now);
   const timing::PtpClock::Turn turn = protocol_.run(now);
   if (turn.steered) clock_.steer(*protocol_.timeline());
   if (turn.judged) report(now);

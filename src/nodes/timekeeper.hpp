@@ -32,10 +32,6 @@ class Timekeeper : private timing::Transmitter {
   void on_carrier(PortId port, bool up);
   LocalTime run();
 
-  /// An operator's orders to a grandmaster: to take the lead, and to found show time without waiting for the voters.
-  void order_takeover() { protocol_.order_takeover(clock_.now()); }
-  void order_founding() { protocol_.order_founding(clock_.now()); }
-
   /// What the clock runs along, as of the last run(). Empty until the node has show time: it may not send or play.
   const std::optional<Timeline>& timeline() const { return protocol_.timeline(); }
 
@@ -48,6 +44,7 @@ class Timekeeper : private timing::Transmitter {
 
   platform::Clock& clock_;
   platform::Reporter& reporter_;
+  platform::Panel* panel_;
   TimingPorts& ports_;
   timing::PtpClock protocol_;
   timing::ClockStatus reported_;

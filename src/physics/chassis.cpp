@@ -29,6 +29,7 @@ Chassis::Chassis(const show::Show& show, const Sources& sources, const ChassisSp
       platform_{clock_, converters_, testimony_, world.disk(), draws_for(spec, Draw::entropy).next()},
       wake_(spec.power_up.at),
       counters_due_(spec.power_up.at + 1s) {
+  platform_.panel = &panel_;
   witness_.write(evidence::Boot{});
 }
 
@@ -39,7 +40,9 @@ void Chassis::obey(const Order& order, TrueTime now) {
                  [&](const BeginLinkFault& fault) {
                    ports_.begin_fault(fault, draws_for(spec_, Draw::link_fault).fork(fault.id));
                  },
-                 [&](const BeginHeat& heat) { oscillator_.begin_heat(heat); },
+                 [&](const show::Press& press) {
+ panel_.press(press.button); wake_ = std::min(wake_, now); },
+[&](const BeginHeat& heat) { oscillator_.begin_heat(heat); },
                  [&](const EndFault& fault) {
                    ports_.end_fault(fault.id);
                    oscillator_.end_heat(fault.id, now);

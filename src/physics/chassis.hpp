@@ -82,6 +82,7 @@ class Chassis final : private WordClock {
   PortBank ports_;
   Converters converters_;
   Testimony testimony_;
+  platform::Panel panel_;
   platform::Platform platform_;
   LocalTime wanted_;  ///< by the node
   TrueTime wake_;     ///< the same instant

@@ -42,7 +42,7 @@ struct EndFault {
   evidence::FaultId id = 0;
 };
 
-using Order = std::variant<SetCarrier, BeginLinkFault, BeginHeat, EndFault>;
+using Order = std::variant<SetCarrier, BeginLinkFault, BeginHeat, EndFault, show::Press>;
 
 static_assert(std::is_trivially_copyable_v<Order> && std::is_trivially_copyable_v<PowerUp>,
               "these cross between processes as bytes");

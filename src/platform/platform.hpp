@@ -6,6 +6,7 @@
 #include "platform/clock.hpp"
 #include "platform/converters.hpp"
 #include "platform/disk.hpp"
+#include "platform/panel.hpp"
 #include "platform/reporter.hpp"
 
 namespace corvane::platform {
@@ -16,6 +17,7 @@ struct Platform {
   Reporter& reporter;
   Disk& disk;
   std::uint64_t entropy;  ///< different at each power-up
+  Panel* panel = nullptr;
 };
 
 }  // namespace corvane::platform

@@ -66,6 +66,7 @@ void list_node(Listing& out, const Show& show, NodeId id) {
     out.put("outputs", node.outputs);
     out.put("delay_samples", node.delay_samples);
     out.put("mute_when_unlocked", node.mute_when_unlocked);
+out.put("voter", node.voter);
   }
 }
 
@@ -115,6 +116,11 @@ std::string to_toml(const Show& show) {
   out.put("latency", show.latency);
   out.put("skew_window", show.skew_window);
   out.put("stamp_noise", show.stamp_noise);
+  out.put("election", word_for(show.timing.election, kElectionWords));
+  out.put("servo", word_for(show.timing.servo, kServoWords));
+  out.put("ptp_domain", show.timing.domain);
+  out.put("uncalibrated", show.timing.uncalibrated);
+  out.put("drift_ppb", show.timing.drift_ppb);
   for (NodeId node = 0; node < show.nodes.size(); ++node) list_node(out, show, node);
   for (const Link& link : show.links) list_link(out, link);
   for (const Stream& stream : show.streams) list_stream(out, show, stream);

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "base/time.hpp"
+#include "platform/panel.hpp"
 #include "show/show.hpp"
 #include "wire/datagram.hpp"
 
@@ -103,6 +104,11 @@ struct Heat {
   Duration ramp{};
 };
 
-using NodeFault = std::variant<PowerOff, PowerOn, Freeze, Heat>;
+/// No fault, but done to a node like one: an operator presses a button on its front panel.
+struct Press {
+  platform::Button button{};
+};
+
+using NodeFault = std::variant<PowerOff, PowerOn, Freeze, Heat, Press>;
 
 }  // namespace corvane::show

@@ -11,6 +11,7 @@
 #include "base/time.hpp"
 #include "media/route.hpp"
 #include "media/stream.hpp"
+#include "timing/settings.hpp"
 
 namespace corvane::show {
 
@@ -38,6 +39,9 @@ struct Node {
   std::uint16_t outputs = 0;
   std::int32_t delay_samples = 0;  ///< for routes that name no delay of their own
   bool mute_when_unlocked = false;
+  bool voter = true;  ///< of a device
+
+  bool votes() const { return role == Role::device && voter; }
 };
 
 /// Along a link: away from the root of its network's tree, or towards it.
@@ -82,6 +86,7 @@ struct Show {
   Duration latency = 4ms;       ///< from capture to playout, on every output
   Duration skew_window = 2ms;   ///< between the legs, that the latency must hold
   Duration stamp_noise = 20ns;  ///< a phy stamp is wrong by up to this much, either way
+  timing::Profile timing;
   std::vector<Node> nodes;
   std::vector<Link> links;
   std::vector<Stream> streams;

@@ -78,7 +78,10 @@ LocalTime Election::next_decision() const {
 
 void Election::follow(const Source& source, LocalTime now) {
   const Claim& upstream = source.neighbour->claim();
-  if (upstream.reign.id != claim_.reign.id || upstream.reign.office != claim_.reign.office) since_ = now;
+  const bool same_reign = upstream.reign.id == claim_.reign.id && upstream.reign.office == claim_.reign.office;
+  if (!same_reign) since_ = now;
+  // As a leader's death spreads, its last pulse comes round again by ever longer paths. The first was the best.
+  const bool echo = same_reign && estimate_ && upstream.pulse <= claim_.pulse && source.estimate.uncertainty.as_of < estimate_->uncertainty.as_of - kInterval / 2;
   leading_ = false;
   mandate_.reset();
   source_ = source;
@@ -86,13 +89,14 @@ void Election::follow(const Source& source, LocalTime now) {
 
   claim_ = upstream;
   claim_.estimate = source.estimate;
+  if (echo) claim_.estimate = *estimate_;
   claim_.steps_removed += 1;
   claim_.cost = static_cast<std::uint16_t>(std::min(upstream.cost + 1 + relay_cost(), 0xffff));
   path_ = source.neighbour->path();
   path_.append(settings_.identity);
   if (!upstream.reign.has_time()) return;
 
-  estimate_ = source.estimate;
+  estimate_ = claim_.estimate;
   had_grandmaster_ = upstream.reign.office == Office::grandmaster;
   // A clock behind a bad path must not pass its poor copy off as the plant's time.
   seniority_ = upstream.reign.seniority - (has_adopted(*estimate_) ? Duration{} : 2 * kSenioritySlack);

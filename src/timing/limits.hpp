@@ -13,7 +13,7 @@ inline constexpr int kLogInterval = -3;
 inline constexpr Duration kLeaderTimeout = 440ms;
 
 /// A link is gone when nothing has made the round trip for this long.
-inline constexpr Duration kLinkTimeout = 750ms;
+inline constexpr Duration kLinkTimeout = 690ms;
 
 /// A vote binds its voter for this long after the pulse that it answers.
 inline constexpr Duration kLease = 500ms;

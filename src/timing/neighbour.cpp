@@ -85,7 +85,9 @@ std::optional<Estimate> Neighbour::offer(LocalTime now) const {
     estimate.heard_at = estimate.confirmed_at = now;
     return estimate;
   }
-  const Estimate estimate = link_.translate(claim_.estimate);
+  Estimate estimate = link_.translate(claim_.estimate);
+  // A leader that is heard but hears nothing dies with the link, and not a further timeout later.
+  estimate.heard_at = std::min(estimate.heard_at, *link_.last_exchange() + kLinkTimeout - kLeaderTimeout);
   if (now - estimate.heard_at >= kLeaderTimeout) return std::nullopt;
   return estimate;
 }

@@ -112,6 +112,12 @@ Action read_heat(Table& table, const Show&) {
   return NodeEvent{.fault = heat};
 }
 
+template <platform::Button kButton>
+Action read_press(Table& table, const Show&) {
+  if (const auto length = table.find("for")) length->reject("an order is not undone; remove `for`");
+  return NodeEvent{.fault = Press{kButton}};
+}
+
 // ---- Every verb, with the reader of its own keys
 
 using Verb = Action (*)(Table&, const Show&);
@@ -130,6 +136,8 @@ constexpr Word<Verb> kVerbs[] = {
     {"power-on", read_power_on},
     {"freeze", read_freeze},
     {"heat", read_heat},
+{"take-over", read_press<platform::Button::take_over>},
+{"found", read_press<platform::Button::found>},
 };
 
 /// A role that nobody plays is no mistake, because the standard scenarios must run on any show. Names are.

@@ -20,6 +20,11 @@ void read_settings(Table& top, Show& show) {
   top.read("latency", show.latency, 0s, kLongestLatency);
   top.read("skew_window", show.skew_window, 0s, 500ms);
   top.read("stamp_noise", show.stamp_noise, 0s, 100us);
+  top.read("election", show.timing.election, kElectionWords);
+  top.read("servo", show.timing.servo, kServoWords);
+  top.read("ptp_domain", show.timing.domain, 0, 127);
+  top.read("uncalibrated", show.timing.uncalibrated, 0s, 1ms);
+  top.read("drift_ppb", show.timing.drift_ppb, 0, 100'000);
 }
 
 void check_latency(Table& top, const Show& show, bool from_option) {
@@ -38,6 +43,12 @@ void check_latency(Table& top, const Show& show, bool from_option) {
       "a latency of {} cannot hold a {} packet and the {} skew window; raise {} above {}, or narrow `skew_window`",
       format_duration(show.latency), format_duration(packet_time(show)), format_duration(show.skew_window),
       from_option ? "--latency-ms" : "`latency`", format_duration(least));
+}
+
+void check_voters(Table& top, const Show& show) {
+  const auto voters = std::ranges::count_if(show.nodes, &Node::votes);
+  if (voters <= timing::kMostVoters) return;
+  top.reject("{} devices vote, and a ballot holds {}; set `voter = false` on the rest", voters, timing::kMostVoters);
 }
 
 void check_loads(const Draft& draft) {
@@ -74,6 +85,7 @@ Show read_show(Table& top, const LoadOptions& options) {
   if (std::ranges::count(draft.show.nodes, Role::grandmaster, &Node::role) == 0) {
     top.reject("the show has no clock; add a [[grandmaster]]");
   }
+  check_voters(top, draft.show);
   check_latency(top, draft.show, options.latency.has_value());
   check_loads(draft);
   return std::move(draft.show);

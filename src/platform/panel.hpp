@@ -1,0 +1,26 @@
+// A node's front panel, where an operator gives the orders that must work when the network does not.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <utility>
+
+namespace corvane::platform {
+
+enum class Button : std::uint8_t {
+  take_over,  ///< a grandmaster that follows is to lead
+  found,      ///< a grandmaster is to found show time without waiting for most of the voters
+};
+
+class Panel {
+ public:
+  void press(Button button) { pressed_ = button; }
+
+  /// The node gets a turn after each press.
+  std::optional<Button> take() { return std::exchange(pressed_, std::nullopt); }
+
+ private:
+  std::optional<Button> pressed_;
+};
+
+}  // namespace corvane::platform
