@@ -20,3 +20,10 @@ endforeach()
 
 # Whole plants in the simulator, judged by the checker.
 add_suite(plant corvane_audit)
+
+# Random plants under random faults. blackbox/test_swarm.py runs it.
+file(GLOB swarm_sources CONFIGURE_DEPENDS swarm/*.cpp)
+add_executable(swarm ${swarm_sources})
+target_include_directories(swarm PRIVATE .)
+target_link_libraries(swarm PRIVATE corvane_audit CLI11::CLI11)
+set_target_properties(swarm PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -23,7 +23,8 @@ Duration with_headroom(const timing::ClockStatus& status) {
 Timekeeper::Timekeeper(const timing::Settings& settings, const platform::Platform& platform, TimingPorts& ports)
     : clock_(platform.clock),
       reporter_(platform.reporter),
-      panel_(platform.panel), ports_(ports),
+      panel_(platform.panel),
+      ports_(ports),
       protocol_(settings, clock_.now(), clock_.calendar(), platform.entropy, *this) {}
 
 void Timekeeper::on_datagram(PortId port, const wire::Datagram& datagram, LocalTime arrived) {

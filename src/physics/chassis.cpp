@@ -41,8 +41,10 @@ void Chassis::obey(const Order& order, TrueTime now) {
                    ports_.begin_fault(fault, draws_for(spec_, Draw::link_fault).fork(fault.id));
                  },
                  [&](const show::Press& press) {
- panel_.press(press.button); wake_ = std::min(wake_, now); },
-[&](const BeginHeat& heat) { oscillator_.begin_heat(heat); },
+                   panel_.press(press.button);
+                   wake_ = std::min(wake_, now);
+                 },
+                 [&](const BeginHeat& heat) { oscillator_.begin_heat(heat); },
                  [&](const EndFault& fault) {
                    ports_.end_fault(fault.id);
                    oscillator_.end_heat(fault.id, now);

@@ -66,7 +66,7 @@ void list_node(Listing& out, const Show& show, NodeId id) {
     out.put("outputs", node.outputs);
     out.put("delay_samples", node.delay_samples);
     out.put("mute_when_unlocked", node.mute_when_unlocked);
-out.put("voter", node.voter);
+    out.put("voter", node.voter);
   }
 }
 

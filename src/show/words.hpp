@@ -22,9 +22,11 @@ constexpr std::string_view word_for(T meaning, const Word<T> (&words)[N]) {
 
 inline constexpr Word<Leg> kLegWords[] = {{"red", Leg::red}, {"blue", Leg::blue}};
 
-inline constexpr Word<timing::ElectionKind> kElectionWords[] = {{"show", timing::ElectionKind::show}, {"stock", timing::ElectionKind::stock}};
+inline constexpr Word<timing::ElectionKind> kElectionWords[] = {{"show", timing::ElectionKind::show},
+                                                                {"stock", timing::ElectionKind::stock}};
 
-inline constexpr Word<timing::ServoKind> kServoWords[] = {{"kalman", timing::ServoKind::kalman}, {"pi", timing::ServoKind::pi}};
+inline constexpr Word<timing::ServoKind> kServoWords[] = {{"kalman", timing::ServoKind::kalman},
+                                                          {"pi", timing::ServoKind::pi}};
 
 inline constexpr Word<Direction> kDirectionWords[] = {{"down", Direction::down}, {"up", Direction::up}};
 

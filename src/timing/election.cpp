@@ -81,7 +81,8 @@ void Election::follow(const Source& source, LocalTime now) {
   const bool same_reign = upstream.reign.id == claim_.reign.id && upstream.reign.office == claim_.reign.office;
   if (!same_reign) since_ = now;
   // As a leader's death spreads, its last pulse comes round again by ever longer paths. The first was the best.
-  const bool echo = same_reign && estimate_ && upstream.pulse <= claim_.pulse && source.estimate.uncertainty.as_of < estimate_->uncertainty.as_of - kInterval / 2;
+  const bool echo = same_reign && estimate_ && upstream.pulse <= claim_.pulse &&
+                    source.estimate.uncertainty.as_of < estimate_->uncertainty.as_of - kInterval / 2;
   leading_ = false;
   mandate_.reset();
   source_ = source;

@@ -164,10 +164,11 @@ void Conductor::begin(NodeId node, const show::NodeEvent& event, std::optional<D
                  },
                  [&](const show::Freeze&) { freeze(node, length); },
                  [&](const show::Press& press) {
- if (!has_power(node)) return;
- record(node, press);
- plant_.order(node, press); },
-[&](const show::Heat& heat) {
+                   if (!has_power(node)) return;
+                   record(node, press);
+                   plant_.order(node, press);
+                 },
+                 [&](const show::Heat& heat) {
                    const evidence::FaultId id = record(node, heat);
                    impose(node, id, physics::BeginHeat{id, now_, heat});
                    schedule(end_of(length), [this, node, id] {

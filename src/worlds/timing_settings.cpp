@@ -19,7 +19,8 @@ timing::Settings timing_settings(const show::Show& show, NodeId node) {
                             .role = clock_role(self.role),
                             .priority1 = self.priority1,
                             .priority2 = self.priority2,
-                            .stamp_noise = show.stamp_noise, .profile = show.timing};
+                            .stamp_noise = show.stamp_noise,
+                            .profile = show.timing};
   for (const LinkId id : self.ports) {
     const show::Link& link = show.links[id];
     settings.ports.push_back({.calibration = link.lower.node == node ? link.calibration : -link.calibration});

@@ -136,8 +136,8 @@ constexpr Word<Verb> kVerbs[] = {
     {"power-on", read_power_on},
     {"freeze", read_freeze},
     {"heat", read_heat},
-{"take-over", read_press<platform::Button::take_over>},
-{"found", read_press<platform::Button::found>},
+    {"take-over", read_press<platform::Button::take_over>},
+    {"found", read_press<platform::Button::found>},
 };
 
 /// A role that nobody plays is no mistake, because the standard scenarios must run on any show. Names are.

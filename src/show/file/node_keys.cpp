@@ -14,7 +14,7 @@ void read_node_keys(Table& table, Node& node) {
   if (node.role == Role::device) {
     table.read("outputs", node.outputs, 0, kMostOutputs);
     table.read("mute_when_unlocked", node.mute_when_unlocked);
-table.read("voter", node.voter);
+    table.read("voter", node.voter);
     read_delay_keys(table, node.delay_samples);
   }
 }

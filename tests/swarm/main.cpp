@@ -1,0 +1,111 @@
+// Runs many seeds of the swarm and sums them up, or replays one and keeps its files.
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+#include "audit/publish.hpp"
+#include "evidence/scratch.hpp"
+#include "swarm/trial.hpp"
+
+namespace corvane::swarm {
+namespace {
+
+std::string complaint(const Result<audit::Report>& report) {
+  if (!report) return report.error().message;
+  for (const audit::Promise promise : audit::kPromises) {
+    if ((*report)[promise].first.empty()) continue;
+    const audit::Violation& first = (*report)[promise].first.front();
+    return fmt::format("{}: at {:.3f} s {} {}", name(promise), seconds(first.at - TrueTime{}), first.who, first.what);
+  }
+  return report->any_broken() ? "evidence is missing" : "after healing, not all were locked to one grandmaster";
+}
+
+class Tally {
+ public:
+  explicit Tally(std::string program) : program_(std::move(program)) {}
+
+  void add(std::uint64_t seed, const Result<audit::Report>& report) {
+    const std::lock_guard lock(mutex_);
+    ++trials_;
+    if (!report || !passed(*report)) {
+      ++failures_;
+      fmt::print("{} --replay {}    # {}\n", program_, seed, complaint(report));
+      std::fflush(stdout);
+    }
+    if (!report) return;
+    const audit::ClockFigures& clocks = report->clocks;
+    sum_.spread = std::max(sum_.spread, clocks.spread);
+    sum_.election = std::max(sum_.election, clocks.election);
+    sum_.locked += clocks.locked;
+    sum_.awake += clocks.awake;
+    sum_.bounds_claimed += clocks.bounds_claimed;
+    sum_.bounds_exceeded += clocks.bounds_exceeded;
+    for (const audit::Promise promise : audit::kPromises)
+      held_[promise] += report->verdict(promise) == audit::Verdict::held;
+  }
+
+  int finish() const {
+    fmt::print("{} seeds, {} failed\nexercised and held in:", trials_, failures_);
+    for (const auto& [promise, trials] : held_) fmt::print(" {} {}", name(promise), trials);
+    fmt::print("\nworst spread among the locked {} ns, slowest election {:.2f} s\n", sum_.spread.value_or(0s).count(),
+               seconds(sum_.election.value_or(0s)));
+    fmt::print("the true error exceeded {} of {} bounds; devices were locked for {:.1f}% of their waking time\n",
+               sum_.bounds_exceeded, sum_.bounds_claimed, 100 * seconds(sum_.locked) / seconds(sum_.awake));
+    return failures_ == 0 ? 0 : 1;
+  }
+
+ private:
+  std::string program_;
+  std::mutex mutex_;
+  std::uint64_t trials_ = 0;
+  std::uint64_t failures_ = 0;
+  audit::ClockFigures sum_;
+  std::map<audit::Promise, std::uint64_t> held_;
+};
+
+int sweep(const std::string& program, std::uint64_t first, std::uint64_t count, unsigned jobs) {
+  Tally tally(program);
+  std::atomic<std::uint64_t> next = first;
+  std::vector<std::jthread> workers;
+  while (workers.size() < jobs) {
+    workers.emplace_back([&] {
+      for (std::uint64_t seed = next++; seed < first + count; seed = next++) {
+        tally.add(seed, run_trial(seed, evidence::Scratch().path()));
+      }
+    });
+  }
+  workers.clear();
+  return tally.finish();
+}
+
+int replay(std::uint64_t seed, const std::filesystem::path& parent) {
+  const std::filesystem::path folder = parent / fmt::format("swarm-{}", seed);
+  std::filesystem::remove_all(folder);
+  std::filesystem::create_directories(folder);
+  const Result<audit::Report> report = run_trial(seed, folder);
+  if (report) fmt::print("{}", audit::as_table(*report));
+  const bool good = report && passed(*report);
+  fmt::print("{}\nThe show, the scenario and the evidence are in {}\n", good ? "Passed." : complaint(report),
+             folder.string());
+  return good ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace corvane::swarm
+
+int main(int count, char** arguments) {
+  std::uint64_t first = 1;
+  std::uint64_t seeds = 200;
+  unsigned jobs = std::thread::hardware_concurrency();
+  std::optional<std::uint64_t> replay;
+  std::filesystem::path out = "out";
+  CLI::App options("Random plants under random faults, judged by the checker");
+  options.add_option("--first", first, "The first seed");
+  options.add_option("--seeds", seeds, "How many");
+  options.add_option("--jobs", jobs, "How many at once");
+  options.add_option("--replay", replay, "Run this seed alone, and keep its files");
+  options.add_option("--out", out, "Where to keep them");
+  CLI11_PARSE(options, count, arguments);
+  return replay ? corvane::swarm::replay(*replay, out) : corvane::swarm::sweep(arguments[0], first, seeds, jobs);
+}

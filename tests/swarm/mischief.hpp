@@ -1,0 +1,36 @@
+// Every kind of trouble that the swarm can make. A new kind is one function and one line in all_mischief().
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "show/show.hpp"
+#include "swarm/dice.hpp"
+
+namespace corvane::swarm {
+
+struct Event {
+  Duration at{};
+  std::optional<Duration> length;
+  std::string keys;  ///< the rest of its block
+
+  std::vector<NodeId> rebooted;  ///< what it does that bears on what can be measured: see schedule.cpp
+  std::vector<LinkId> delayed;
+};
+
+/// What a maker of trouble works with. Its event comes with a time and a length, which it may change.
+struct Occasion {
+  const show::Show& show;
+  Dice& dice;
+  Event& event;
+};
+
+struct Mischief {
+  void (*make)(Occasion);
+  int weight;
+};
+
+std::span<const Mischief> all_mischief();
+
+}  // namespace corvane::swarm

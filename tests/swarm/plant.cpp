@@ -1,0 +1,76 @@
+#include "swarm/plant.hpp"
+
+#include "base/ids.hpp"
+
+namespace corvane::swarm {
+namespace {
+
+class Draft {
+ public:
+  explicit Draft(Dice dice) : dice_(dice), switches_{dice_.between(1, 7), dice_.between(1, 7)} {}
+
+  std::string write() {
+    text_ = "name = \"swarm\"\nlatency = \"4ms\"\n";
+    for (const Leg leg : kLegs) tree(leg);
+    for (int n = dice_.one_of<int>({1, 2, 2, 2, 3, 3}); n > 0; --n) {
+      host("grandmaster", fmt::format("gm-{}", n));
+      text_ += fmt::format("priority1 = {}\n", dice_.one_of<int>({1, 100, 128}));
+    }
+    host("controller", "controller");
+    const int devices = dice_.between(2, 12);
+    for (int n = 1; n <= devices; ++n) {
+      host("device", fmt::format("amp-{}", n));
+      text_ += "kind = \"amplifier\"\noutputs = 4\n";
+    }
+    media(devices);
+    return text_;
+  }
+
+ private:
+  void tree(Leg leg) {
+    const double chain = dice_.uniform();
+    for (int n = 1; n <= switches_[leg]; ++n) {
+      node("switch", fmt::format("{}-{}", name(leg), n));
+      text_ += fmt::format("network = \"{}\"\n", name(leg));
+      if (n == 1) continue;
+      text_ += fmt::format("uplink = \"{}-{}\"\n", name(leg), dice_.chance(chain) ? n - 1 : dice_.between(1, n - 1));
+      cable(2500);
+    }
+  }
+
+  void host(std::string_view role, const std::string& host_name) {
+    node(role, host_name);
+    for (const Leg leg : kLegs)
+      text_ += fmt::format("{0} = \"{0}-{1}\"\n", name(leg), dice_.between(1, switches_[leg]));
+    cable(100);
+  }
+
+  void node(std::string_view role, const std::string& node_name) {
+    text_ += fmt::format("\n[[{}]]\nname = \"{}\"\n", role, node_name);
+    if (dice_.chance(0.3)) text_ += fmt::format("error_ppm = {}\n", dice_.one_of<int>({-20, 20}));
+  }
+
+  /// Some have a fixed asymmetry, calibrated to within what a show allows by default.
+  void cable(double longest_m) {
+    const int length_m = static_cast<int>(dice_.scale(2, longest_m));
+    const int known = dice_.chance(0.2) ? dice_.between(-4 * length_m, 4 * length_m) : 0;
+    text_ += fmt::format("link = {{ length_m = {}, asymmetry = \"{}ns\", calibration = \"{}ns\" }}\n", length_m,
+                         known + dice_.between(-8, 8), known);
+  }
+
+  /// Enough sound to judge alignment by, and no more, as media is what a simulation spends its time on.
+  void media(int devices) {
+    text_ += "\n[[stream]]\nname = \"main\"\nfrom = \"amp-1\"\nchannels = 1\n";
+    text_ += fmt::format("\n[[route]]\nstream = \"main\"\nto = \"amp-{{2..{}}}\"\n", std::min(devices, 5));
+  }
+
+  Dice dice_;
+  PerLeg<int> switches_;
+  std::string text_;
+};
+
+}  // namespace
+
+std::string random_plant(Dice dice) { return Draft(dice).write(); }
+
+}  // namespace corvane::swarm

@@ -1,0 +1,76 @@
+#include "swarm/schedule.hpp"
+
+#include <algorithm>
+
+#include "swarm/mischief.hpp"
+
+namespace corvane::swarm {
+namespace {
+
+/// By when every link has been measured, if nothing has hindered that.
+constexpr Duration kMeasured = 2s;
+
+/// The 10 s that a plant has to lock in, and a little to see that it stays so.
+constexpr Duration kCalm = 12s;
+
+/// Each trial leaves out some kinds of trouble altogether, which lets the others go further.
+std::vector<Mischief> draw_repertoire(Dice& dice) {
+  const double share = dice.uniform(0.2, 1);
+  std::vector<Mischief> repertoire;
+  while (repertoire.empty()) {
+    for (const Mischief& mischief : all_mischief()) {
+      if (dice.chance(share)) repertoire.insert(repertoire.end(), mischief.weight, mischief);
+    }
+  }
+  return repertoire;
+}
+
+/// Faults that begin close together, so that each falls in the middle of the recovery from the one before. Now and
+/// then they outlast the 10 s after which a wounded plant is held to its promises too.
+Duration add_storm(const show::Show& show, const std::vector<Mischief>& repertoire, Dice& dice, Duration start,
+                   std::vector<Event>& events) {
+  const bool siege = dice.chance(0.25);
+  const Duration width = dice.span(100ms, 4s);
+  Duration end = start;
+  for (int n = dice.between(1, 6); n > 0; --n) {
+    Event& event = events.emplace_back(Event{.at = start + from_seconds(dice.uniform() * seconds(width))});
+    event.length = siege ? start + width + dice.span(11s, 13s) - event.at : dice.span(50ms, 6s);
+    dice.one_of(repertoire).make({show, dice, event});
+    end = std::max(end, event.at + event.length.value_or(0s));
+  }
+  return end;
+}
+
+/// An asymmetry shows only as a change of round trip. Where neither end of the link can remember the round trip from
+/// before, no measurement can see it (docs/timing.md, "Limits").
+bool is_unseeable(const show::Show& show, const Event& delay, const std::vector<Event>& events) {
+  return std::ranges::any_of(delay.delayed, [&](LinkId link) {
+    return std::ranges::any_of(events, [&](const Event& other) {
+      const bool forgets = std::ranges::count(other.rebooted, show.links[link].upper.node) > 0;
+      return other.at < kMeasured || (forgets && other.at < delay.at + *delay.length);
+    });
+  });
+}
+
+}  // namespace
+
+std::string random_schedule(const show::Show& show, Dice dice) {
+  const std::vector<Mischief> repertoire = draw_repertoire(dice);
+  std::vector<Event> events;
+  Duration healed = dice.chance(0.15) ? 0s : kMeasured + dice.span(100ms, 4s);
+  for (int storms = dice.between(1, 3); storms > 0; --storms) {
+    healed = add_storm(show, repertoire, dice, healed, events) + dice.span(10ms, 3s);
+  }
+
+  std::ranges::stable_sort(events, {}, &Event::at);
+  std::string text = fmt::format("duration = {}\n", quoted(healed + kCalm));
+  for (const Event& event : events) {
+    if (is_unseeable(show, event, events)) continue;
+    text += fmt::format("\n[[event]]\nat = {}\n", quoted(event.at));
+    if (event.length) text += fmt::format("for = {}\n", quoted(*event.length));
+    text += event.keys;
+  }
+  return text;
+}
+
+}  // namespace corvane::swarm

@@ -1,0 +1,13 @@
+// A random night for a plant, as the text of a scenario file: storms of overlapping faults, and then calm.
+#pragma once
+
+#include <string>
+
+#include "show/show.hpp"
+#include "swarm/dice.hpp"
+
+namespace corvane::swarm {
+
+std::string random_schedule(const show::Show& show, Dice dice);
+
+}  // namespace corvane::swarm
