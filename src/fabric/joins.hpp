@@ -36,7 +36,12 @@ class Joins {
     return {wire::Membership{group.address, source}.key(), group.port};
   }
 
-  boost::unordered_flat_map<Key, std::uint32_t> counts_;
+  /// The table mixes the bits itself.
+  struct Hash {
+    std::size_t operator()(const Key& key) const { return key.first + key.second; }
+  };
+
+  boost::unordered_flat_map<Key, std::uint32_t, Hash> counts_;
 };
 
 }  // namespace corvane::fabric

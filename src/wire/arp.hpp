@@ -16,8 +16,12 @@ struct ArpRequest {
 inline constexpr std::size_t kArpSize = 28;
 inline constexpr std::uint64_t kArpForIpv4OverEthernet = 0x0001'0800'0604'0000;  ///< the operation goes in the low bits
 
+constexpr bool is_arp(Bytes payload) {
+  return payload.size() >= kArpSize && load_be<std::uint64_t>(&payload[0]) >> 2 == kArpForIpv4OverEthernet >> 2;
+}
+
 constexpr std::optional<ArpRequest> parse_arp_request(Bytes payload) {
-  if (payload.size() < kArpSize || load_be<std::uint64_t>(&payload[0]) != (kArpForIpv4OverEthernet | 1)) return {};
+  if (!is_arp(payload) || payload[7] != 1) return {};
   return ArpRequest{{load_be<std::uint64_t, 6>(&payload[8])},
                     {load_be<std::uint32_t>(&payload[14])},
                     {load_be<std::uint32_t>(&payload[24])}};

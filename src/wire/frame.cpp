@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/assert.hpp"
+#include "wire/arp.hpp"
 #include "wire/checksum.hpp"
 
 namespace corvane::wire {
@@ -104,8 +105,9 @@ bool open_ethernet(Bytes bytes, Frame& frame) {
 
   const auto ether_type = load_be<std::uint16_t>(&bytes[12]);
   if (ether_type == kEtherTypeIpv4) return open_ip(frame);
-  frame.content = ether_type == kEtherTypeArp ? Content::arp : Content::foreign;
-  return !one_bit_apart(ether_type, kEtherTypeIpv4);
+  if (ether_type != kEtherTypeArp) return !one_bit_apart(ether_type, kEtherTypeIpv4);
+  frame.content = Content::arp;
+  return is_arp(frame.datagram.payload);
 }
 
 }  // namespace
