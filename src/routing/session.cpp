@@ -9,8 +9,6 @@ constexpr Duration kFirstRepeat = 20ms;
 constexpr Duration kSlowestRepeat = 400ms;
 /// Three reports missed.
 constexpr Duration kSilence = 3500ms;
-/// Statuses this close show that both legs reached the device at once.
-constexpr Duration kAtOnce = 20ms;
 
 }  // namespace
 
@@ -26,15 +24,15 @@ Session::News Session::hear(Leg leg, Status&& status, LocalTime arrived) {
     count_at_binding_ = count_ = count;
   }
 
-  if (status.sequence <= sequence_[leg]) return News::old;
-  sequence_[leg] = status.sequence;
+  if (status.sequence <= sequences_[leg].back()) return News::old;
+  std::shift_left(sequences_[leg].begin(), sequences_[leg].end(), 1);
+  sequences_[leg].back() = status.sequence;
   heard_[leg] = arrived;
-  if (status.sequence <= sequence_[other(leg)]) {
-    if (!status.switches.empty() && arrived - *heard_[other(leg)] <= kAtOnce) {
-      heard_on_both_ = std::max(heard_on_both_, status.switches.back().serial);
-    }
-    return News::old;
+  if (std::ranges::count(sequences_[other(leg)], status.sequence) > 0 && !status.switches.empty()) {
+    heard_on_both_ = std::max(heard_on_both_, status.switches.back().serial);
   }
+  if (status.sequence <= sequences_[other(leg)].back()) return News::old;
+
   prompted_ |= !status.incidents.empty();
   status_ = std::move(status);
   status_at_ = arrived;

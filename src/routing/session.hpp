@@ -1,6 +1,7 @@
 // The controller's conversation with one device: which statuses to believe, and when to repeat a directive.
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "routing/messages.hpp"
@@ -29,7 +30,7 @@ class Session {
 
   Leg last_leg() const { return heard_.blue > heard_.red ? Leg::blue : Leg::red; }
 
-  /// The last switch that the device has reported over both legs at once.
+  /// The last switch that the device has told of in a status that came over both legs.
   Serial heard_on_both() const { return heard_on_both_; }
 
   /// What the device's clock reads, or a little less.
@@ -59,7 +60,7 @@ class Session {
   Life controller_;
   std::optional<Status> status_;
   LocalTime status_at_;
-  PerLeg<std::uint64_t> sequence_;
+  PerLeg<std::array<std::uint64_t, 16>> sequences_;  ///< of the last statuses to come that way
   PerLeg<std::optional<LocalTime>> heard_;
   Serial heard_on_both_ = 0;
   std::uint64_t incidents_taken_ = 0;

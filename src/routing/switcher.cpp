@@ -20,10 +20,6 @@ constexpr Duration kFirstLegWait = 100ms;
 
 /// Longer than the pause between two frames of video.
 constexpr Duration kLately = 150ms;
-/// Arrivals this close show that both legs carried the stream at once.
-constexpr Duration kAtOnce = 3ms;
-
-bool has_stream(const Feeds& feeds, StreamId stream) { return std::ranges::count(feeds, stream, &Feed::stream) > 0; }
 
 }  // namespace
 
@@ -90,7 +86,8 @@ void Switcher::prepare(Feeds target) {
 bool Switcher::new_streams_arrive(const Feeds& target, LocalTime now) {
   int fewest_legs = 2;
   for (const Feed& feed : target) {
-    if (has_stream(patched_, feed.stream)) continue;
+    if (std::ranges::count(patched_, feed.stream, [](const media::Route& route) { return route.stream.id; }) > 0)
+      continue;
     const int legs = arriving(feed.stream, Leg::red, now) + arriving(feed.stream, Leg::blue, now);
     fewest_legs = std::min(fewest_legs, legs);
   }
@@ -100,28 +97,29 @@ bool Switcher::new_streams_arrive(const Feeds& target, LocalTime now) {
 }
 
 void Switcher::patch(media::SampleTime from, LocalTime now) {
-  patched_ = table_->feeds_at(from);
+  Feeds come = table_->feeds_at(from);
+  patched_ = routes_of(come);
   last_ = {last_.serial + 1, table_->version, from, from};
 
   // A route whose stream has not come begins with its first packet, rather than with a gap, if it is not prepared.
-  Feeds come = patched_;
   std::erase_if(come, [&](const Feed& feed) {
     return !arriving(feed.stream, Leg::red, now) && !arriving(feed.stream, Leg::blue, now);
   });
   prepare(come);
-  last_.from = playout_.patch(routes_of(patched_), from);
+  last_.from = playout_.patch(patched_, from);
   prepare({});
   table_is_new_ = false;
   joining_since_.reset();
 }
 
 void Switcher::take_hold(LocalTime now) {
-  std::vector<Playing> playing;
-  for (const Feed& feed : patched_) {
-    const auto before = std::ranges::find(playing_, feed, &Playing::feed);
-    playing.push_back(before == playing_.end() ? Playing{feed} : *before);
+  std::vector<Watched> watched;
+  for (const media::Route& route : patched_) {
+    const auto before = std::ranges::find(watched_, feed_of(route), [](const Watched& it) { return it.playing.feed; });
+    watched.push_back(before == watched_.end() ? Watched{{feed_of(route)}, Overlap(route.stream), last_.serial}
+                                               : *before);
   }
-  playing_ = std::move(playing);
+  watched_ = std::move(watched);
   if (held_.size() == kSwitchesKept) held_.erase(held_.begin());
   held_.push_back({last_, now + kPoll});
   news_ = true;
@@ -129,24 +127,26 @@ void Switcher::take_hold(LocalTime now) {
 
 LocalTime Switcher::prove(LocalTime now) {
   if (held_.empty()) return LocalTime::never();
-  const auto raise = [this](Serial& proved, LocalTime arrival) {
+  const auto raise = [this](Serial& proved, Serial born, LocalTime arrival) {
     for (const Held& held : held_) {
-      if (held.made.serial <= proved || arrival < held.proof_from) continue;
+      if (held.made.serial <= proved || held.made.serial < born || arrival < held.proof_from) continue;
       proved = held.made.serial;
       news_ = true;
     }
   };
-  bool unproved = false;
-  for (Playing& each : playing_) {
-    if (each.proved_on_both == held_.back().made.serial) continue;
-    const auto red = playout_.last_arrival(each.feed.stream, Leg::red);
-    const auto blue = playout_.last_arrival(each.feed.stream, Leg::blue);
-    if (red || blue) raise(each.proved_on_one, *std::max(red, blue));
-    if (red && blue && std::chrono::abs(*red - *blue) <= kAtOnce) raise(each.proved_on_both, std::min(*red, *blue));
-    unproved |= each.proved_on_both != held_.back().made.serial;
+  const auto& [latest, since] = held_.back();
+  LocalTime next = LocalTime::never();
+  for (auto& [playing, overlap, born] : watched_) {
+    if (playing.proved_on_both == latest.serial) continue;
+    const StreamId stream = playing.feed.stream;
+    const PerLeg last{playout_.last_arrival(stream, Leg::red), playout_.last_arrival(stream, Leg::blue)};
+    if (const auto either = std::max(last.red, last.blue)) raise(playing.proved_on_one, born, *either);
+    if (const auto both = overlap.see(last)) raise(playing.proved_on_both, born, *both);
+    if (playing.proved_on_both == latest.serial) continue;
+    const bool hopeful = now - since < kLately || (arriving(stream, Leg::red, now) && arriving(stream, Leg::blue, now));
+    next = std::min(next, now + (hopeful ? kPoll : kSlowPoll));
   }
-  if (!unproved) return LocalTime::never();
-  return now + (now - held_.back().proof_from < kLately ? kPoll : kSlowPoll);
+  return next;
 }
 
 bool Switcher::arriving(StreamId stream, Leg leg, LocalTime now) const {
@@ -163,9 +163,10 @@ std::vector<media::Route> Switcher::routes_of(const Feeds& feeds) const {
 void Switcher::describe(Status& status, LocalTime now) const {
   status.switches.clear();
   for (const Held& held : held_) status.switches.push_back(held.made);
-  status.playing = playing_;
-  for (Playing& each : status.playing) {
-    for (const Leg leg : kLegs) each.arriving[leg] = arriving(each.feed.stream, leg, now);
+  status.playing.clear();
+  for (const Watched& each : watched_) {
+    Playing& playing = status.playing.emplace_back(each.playing);
+    for (const Leg leg : kLegs) playing.arriving[leg] = arriving(playing.feed.stream, leg, now);
   }
 }
 

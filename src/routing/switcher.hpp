@@ -8,6 +8,7 @@
 
 #include "base/timeline.hpp"
 #include "routing/messages.hpp"
+#include "routing/overlap.hpp"
 
 namespace corvane::routing {
 
@@ -45,6 +46,12 @@ class Switcher {
     LocalTime proof_from;  ///< what arrives earlier may have been sent before the switch
   };
 
+  struct Watched {
+    Playing playing;
+    Overlap overlap;
+    Serial born = 0;  ///< its stream may have arrived before, but it was not playing
+  };
+
   LocalTime advance(LocalTime now, const Timeline& clock, bool taking_hold);
   void join(const Feeds& target, LocalTime now);
   bool new_streams_arrive(const Feeds& target, LocalTime now);
@@ -63,9 +70,9 @@ class Switcher {
   std::optional<LocalTime> one_leg_since_;
 
   Switch last_;  ///< the last patch, which may not have taken hold
-  Feeds patched_;
+  std::vector<media::Route> patched_;
   std::vector<Held> held_;
-  std::vector<Playing> playing_;
+  std::vector<Watched> watched_;
   bool news_ = false;
 };
 

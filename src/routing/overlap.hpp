@@ -1,0 +1,46 @@
+// Judges from a stream's arrivals whether both legs were carrying it at one and the same time.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "base/ids.hpp"
+#include "base/time.hpp"
+#include "media/stream.hpp"
+
+namespace corvane::routing {
+
+/// That each leg has delivered lately is not enough: red may have died just as blue came back.
+class Overlap {
+ public:
+  explicit Overlap(const media::Stream& stream) {
+    if (const auto* video = std::get_if<media::VideoFormat>(&stream.format)) {
+      longest_pause_ += Duration{1s} * video->rate_denominator / video->rate_numerator;
+    }
+  }
+
+  /// Give it the last arrivals, about once a millisecond. Returns a time after which both legs carried the stream.
+  std::optional<LocalTime> see(PerLeg<std::optional<LocalTime>> last) {
+    for (const Leg leg : kLegs) {
+      if (last[leg] != last_[leg]) before_[leg] = last_[leg];
+    }
+    last_ = last;
+    if (!last.red || !last.blue) return std::nullopt;
+    if (std::chrono::abs(*last.red - *last.blue) <= kSamePacket) return std::min(last.red, last.blue);
+
+    // Skewed legs: one must have delivered between two deliveries of the other.
+    const Leg later = last.red > last.blue ? Leg::red : Leg::blue;
+    const std::optional<LocalTime> before = before_[later];
+    if (before && before <= last[other(later)] && *last[later] - *before <= longest_pause_) return before;
+    return std::nullopt;
+  }
+
+ private:
+  static constexpr Duration kSamePacket = 100us;
+
+  Duration longest_pause_ = 4ms;
+  PerLeg<std::optional<LocalTime>> last_;
+  PerLeg<std::optional<LocalTime>> before_;
+};
+
+}  // namespace corvane::routing
