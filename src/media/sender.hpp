@@ -17,24 +17,32 @@ class Sender {
   const Packetiser& packetiser() const { return packetiser_; }
 
   /// The packet to send at `now`, if one is due. It begins with what is captured after the first call. After a pause it
-  /// catches up only on packets that can still meet their deadline, so that the burst is never longer than the latency.
+  /// catches up only on packets that can still meet their deadline, and a burst at a time.
   std::optional<PacketNumber> due(ShowTime now) {
-    if (now < next_time_) return std::nullopt;
+    if (now < next_time()) return std::nullopt;
     const Cadence& cadence = packetiser_.cadence();
     if (!next_) {
       move_to(cadence.first_from(sample_at(now) + 1));
     } else if (cadence.deadline(*next_, latency_) <= now) {
       move_to(cadence.first_from(sample_at(now) - cadence.playout_offset(latency_) + 1));
     }
-    return now < next_time_ ? std::nullopt : next_;
+    if (now >= next_burst_) {
+      burst_ends_ = next_time_ + kLongestBurst;
+      next_burst_ = now + kBetweenBursts;
+    }
+    return now < next_time() ? std::nullopt : next_;
   }
 
   /// The packet that due() named has gone.
   void sent() { move_to(*next_ + 1); }
 
-  ShowTime next_time() const { return next_time_; }
+  ShowTime next_time() const { return next_time_ < burst_ends_ ? next_time_ : std::max(next_time_, next_burst_); }
 
  private:
+  // Senders that share a host stall together, and their whole backlogs at once would overflow a console's port.
+  static constexpr Duration kLongestBurst = 4ms;
+  static constexpr Duration kBetweenBursts = 750us;
+
   void move_to(PacketNumber packet) {
     next_ = packet;
     next_time_ = packetiser_.cadence().send_time(packet);
@@ -45,6 +53,8 @@ class Sender {
   Duration latency_;
   std::optional<PacketNumber> next_;
   ShowTime next_time_;
+  ShowTime burst_ends_;  ///< what is due from here on waits for the next burst
+  ShowTime next_burst_;
 };
 
 }  // namespace corvane::media
