@@ -92,6 +92,12 @@ class EgressQueue {
     for (; !empty(); ++counters_.flushed) dropped(take_newest(lowest()));
   }
 
+  /// For a frame that left by another way than this queue.
+  void count_sent(std::size_t size) {
+    ++counters_.frames;
+    counters_.bytes += size;
+  }
+
   const EgressCounters& counters() const { return counters_; }
 
  private:
@@ -106,8 +112,7 @@ class EgressQueue {
 
   void occupy_line(std::size_t size, Time start) {
     free_at_ = start + Duration{(wire::line_size(size) * picoseconds_per_byte_ + 999) / 1000};
-    ++counters_.frames;
-    counters_.bytes += size;
+    count_sent(size);
   }
 
   void release(std::size_t rank, std::size_t size) {

@@ -6,9 +6,6 @@
 namespace corvane::physics {
 namespace {
 
-/// A switch that wakes later than this has been frozen or stalled, and what waited meanwhile hits its queues at once.
-constexpr Duration kLongestTick = 2ms;
-
 Random draws_for(const ChassisSpec& spec, Draw purpose) {
   return draws(spec.seed, purpose, spec.node, spec.power_up.life);
 }
@@ -54,7 +51,7 @@ void Chassis::obey(const Order& order, TrueTime now) {
 }
 
 TrueTime Chassis::turn(TrueTime now, TrueTime horizon) {
-  ports_.offer_from(now - kLongestTick, now);
+  ports_.offer_from(spec_.power_up.at, now);
   do {
     deliver(ports_.all(), now);
     run();

@@ -8,13 +8,14 @@
 
 namespace corvane::physics {
 
-FramePool::FramePool(std::size_t reserve, bool crosses_threads) : crosses_threads_(crosses_threads) {
+FramePool::FramePool(std::size_t reserve, bool crosses_threads)
+    : free_list_(crosses_threads ? nullptr : std::make_unique<FrameBuffer*>()) {
   grow(std::max<std::size_t>(reserve, 4));
 }
 
 Frame FramePool::copy(Bytes bytes) {
   CORVANE_ASSERT(bytes.size() <= wire::kMaxFrameSize);
-  FrameBuffer& buffer = take();
+  FrameBuffer& buffer = free_list_ ? take_latest() : search();
   buffer.holders.store(1, std::memory_order_relaxed);
   buffer.size = static_cast<std::uint16_t>(bytes.size());
   buffer.traffic = wire::classify(bytes);
@@ -22,9 +23,14 @@ Frame FramePool::copy(Bytes bytes) {
   return Frame(&buffer);
 }
 
+FrameBuffer& FramePool::take_latest() {
+  if (*free_list_ == nullptr) grow(ring_.size());
+  return *std::exchange(*free_list_, (*free_list_)->next_free);
+}
+
 // Frames are mostly let go in the order in which they were made, so the next buffer round the ring is nearly always
 // free. A lap that found under a quarter free would make every search long, so it grows the ring.
-FrameBuffer& FramePool::take() {
+FrameBuffer& FramePool::search() {
   // Starting again whenever that is possible keeps to the few buffers that are in the cache.
   if (ring_[0]->holders.load(std::memory_order_relaxed) == 0) next_ = found_held_ = 0;
   for (;;) {
@@ -44,7 +50,8 @@ FrameBuffer& FramePool::take() {
 void FramePool::grow(std::size_t buffers) {
   FrameBuffer* block = blocks_.emplace_back(std::make_unique<FrameBuffer[]>(buffers)).get();
   for (FrameBuffer& buffer : std::span(block, buffers)) {
-    buffer.crosses_threads = crosses_threads_;
+    buffer.free_list = free_list_.get();
+    if (free_list_) buffer.next_free = std::exchange(*free_list_, &buffer);
     ring_.push_back(&buffer);
   }
 }

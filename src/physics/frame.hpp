@@ -17,7 +17,8 @@ struct alignas(64) FrameBuffer {
   std::atomic<std::uint32_t> holders = 0;
   alignas(64) std::uint16_t size = 0;  ///< on a line apart from the count, which other cores keep writing
   wire::Traffic traffic = wire::Traffic::other;
-  bool crosses_threads = false;
+  FrameBuffer** free_list = nullptr;  ///< its pool's; none if it crosses threads
+  FrameBuffer* next_free = nullptr;
   wire::FrameBuffer bytes{};
 };
 
@@ -53,17 +54,20 @@ class Frame {
   void count(std::uint32_t change) {
     if (buffer_ == nullptr) return;
     std::atomic<std::uint32_t>& holders = buffer_->holders;
-    if (buffer_->crosses_threads) {
+    if (buffer_->free_list == nullptr) {
       holders.fetch_add(change, std::memory_order_acq_rel);
-    } else {
-      holders.store(holders.load(std::memory_order_relaxed) + change, std::memory_order_relaxed);
+      return;
     }
+    const std::uint32_t left = holders.load(std::memory_order_relaxed) + change;
+    holders.store(left, std::memory_order_relaxed);
+    if (left == 0) buffer_->next_free = std::exchange(*buffer_->free_list, buffer_);
   }
 
   FrameBuffer* buffer_ = nullptr;
 };
 
-/// The buffers of one node. There is no free list to lock: a buffer is free when nobody holds it.
+/// The buffers of one node. On one thread, the last to be let go is the next to be used, since it is still in the
+/// cache. Across threads there is no free list to lock: a buffer is free when nobody holds it.
 class FramePool {
  public:
   /// `reserve` buffers are allocated and touched now. The pool grows only when most of them are held at once.
@@ -75,14 +79,15 @@ class FramePool {
   std::size_t capacity() const { return ring_.size(); }
 
  private:
-  FrameBuffer& take();
+  FrameBuffer& take_latest();
+  FrameBuffer& search();
   void grow(std::size_t buffers);
 
   std::vector<std::unique_ptr<FrameBuffer[]>> blocks_;
   std::vector<FrameBuffer*> ring_;
   std::size_t next_ = 0;
-  std::size_t found_held_ = 0;  ///< in this lap of the ring
-  bool crosses_threads_;
+  std::size_t found_held_ = 0;               ///< in this lap of the ring
+  std::unique_ptr<FrameBuffer*> free_list_;  ///< on the heap, so that the pool may move
 };
 
 }  // namespace corvane::physics

@@ -9,6 +9,11 @@ namespace {
 
 constexpr std::size_t kJunkSize = wire::kMaxFrameSize;
 
+/// A frame that is offered this far behind the queue's own time was held up by a real-time world's host. Its moment in
+/// the queue has been played without it, and a stall's whole backlog would overflow a buffer that the modelled switch
+/// never filled. So it goes round the queue, and is only late (journal/rig-stalls.md).
+constexpr Duration kMissedItsMoment = 2ms;
+
 std::size_t rank_of(wire::Traffic traffic) { return static_cast<std::size_t>(traffic); }
 
 wire::Traffic least_urgent(show::TrafficSet set) {
@@ -38,6 +43,7 @@ TrueTime Transmitter::transmit(TrueTime horizon) {
     const TrueTime starts = queue_.next_start();
     const TrueTime next = std::min({offered, starts, next_flood_});
     if (next > horizon) {
+      played_to_ = horizon;
       if (cable_.next_release() <= horizon) cable_.release(horizon);
       return std::min(next, cable_.next_release());
     }
@@ -56,6 +62,9 @@ void Transmitter::admit(Offer&& offer) {
   if (!carrier_) {
     ++no_carrier_;
     lose(std::move(offer), evidence::Harm::dropped);
+  } else if (offer.at < played_to_ - kMissedItsMoment) {
+    queue_.count_sent(size);
+    leave(std::move(offer), offer.at);
   } else if (queue_.send_if_idle(size, offer.at)) {
     leave(std::move(offer), offer.at);
   } else {

@@ -65,6 +65,7 @@ class Transmitter {
 
   TimedQueue<Offer> offers_;
   TrueTime next_flood_ = TrueTime::never();
+  TrueTime played_to_;
   bool carrier_ = false;
   bool kernel_stamps_;
   PortId port_;
