@@ -31,8 +31,9 @@ class Cables {
   virtual void send(PortId port, Bytes frame, TrueTime arrival) = 0;
   virtual void flush() = 0;
 
-  /// Hands over what has come, in the order in which each cable was given it.
-  virtual void receive(FrameSink& sink) = 0;
+  /// Hands over what has come, in the order in which each cable was given it. True when it stopped short of all, as it
+  /// does after a stall: a backlog that is taken a little at a time needs no more memory, and stays in the cache.
+  virtual bool receive(FrameSink& sink) = 0;
 
   /// Since the last call.
   virtual CableTotals take_totals() = 0;

@@ -10,7 +10,10 @@ namespace {
 constexpr Duration kNodeStall = 300ms;
 constexpr Duration kScribeStall = 4s;
 
-constexpr Duration kFramesHeld = 20ms;
+/// A switch holds what comes up to 10 ms early. A sender holds its own while a fault delays them, or while it is
+/// stalled.
+constexpr Duration kSwitchHolds = 20ms;
+constexpr Duration kSenderHolds = 150ms;
 constexpr std::size_t kSpareFrames = 128;
 
 constexpr double kRecordBytes = 64;
@@ -45,9 +48,11 @@ Demand demand_of(show::Role role, const Traffic& traffic) {
   const bool is_switch = role == show::Role::network_switch;
   // At worst every packet that leaves is harmed, and each harm is a record.
   const double records = traffic.packets_played + traffic.out.packets_per_second / (is_switch ? 4 : 1);
+  const double frames = traffic.in.packets_per_second * seconds(kSwitchHolds) +
+                        (is_switch ? 0 : traffic.out.packets_per_second * seconds(kSenderHolds));
   return {
       .cores = show::busy_cores(role, packets),
-      .frames = kSpareFrames + static_cast<std::size_t>(packets * seconds(kFramesHeld)),
+      .frames = kSpareFrames + static_cast<std::size_t>(frames),
       .backlog_bytes =
           kSpareBacklogBytes + static_cast<std::size_t>(traffic.in.bits_per_second / 8 * seconds(kNodeStall)),
       .evidence_bytes = kSpareEvidenceBytes + static_cast<std::size_t>(records * kRecordBytes * seconds(kScribeStall)),

@@ -20,7 +20,7 @@ constexpr double kOverloadedShare = 0.05;
 std::vector<std::string> overload_warnings(const show::Show& show, const ProcessPlant& plant) {
   const auto late_share = [&](NodeId node) {
     const Vitals& vitals = plant.umbilical(node).vitals();
-    return static_cast<double>(vitals.overruns) / static_cast<double>(vitals.turns + 1);
+    return static_cast<double>(vitals.late_turns) / static_cast<double>(vitals.turns + 1);
   };
   NodeId worst = 0;
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
@@ -28,7 +28,7 @@ std::vector<std::string> overload_warnings(const show::Show& show, const Process
   }
   std::vector<std::string> warnings;
   if (late_share(worst) > kOverloadedShare) {
-    warnings.push_back(fmt::format("overloaded: {} missed its next turn {:.0f}% of the time", show.nodes[worst].name,
+    warnings.push_back(fmt::format("overloaded: {} was over 2 ms late for {:.0f}% of its turns", show.nodes[worst].name,
                                    100 * late_share(worst)));
   }
   if (plant.datagrams_lost() > 0) {

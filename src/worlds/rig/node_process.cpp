@@ -19,6 +19,10 @@ namespace corvane::rig {
 namespace {
 
 constexpr Duration kStandbyPoll = 10ms;
+constexpr Duration kLateTurn = 2ms;
+
+/// A real port keeps only a few frames for a frozen node, and a socket keeps thousands. Media this old is of no use.
+constexpr Duration kStaleMedia = 500ms;
 
 std::unique_ptr<platform::Disk> mount_disk(const show::Show& show, const Briefing& briefing,
                                            const physics::PowerUp& power_up) {
@@ -37,6 +41,8 @@ class Life final : physics::Surroundings, FrameSink {
       : briefing_(briefing),
         clock_(start.epoch),
         born_(start.power_up.at),
+        due_(born_),
+        stale_(show.latency + kStaleMedia),
         vitals_(umbilical.vitals()),
         cues_(umbilical.cues()),
         taps_(umbilical.taps()),
@@ -55,7 +61,7 @@ class Life final : physics::Surroundings, FrameSink {
 
   void live() {
     take_seat();
-    while (obey_cues()) clock_.sleep_until(take_turn());
+    while (obey_cues()) take_turn();
     chassis_.finish(clock_.now());
   }
 
@@ -79,28 +85,31 @@ class Life final : physics::Surroundings, FrameSink {
     return !over;
   }
 
-  /// Returns when the next is due.
-  TrueTime take_turn() {
-    cables_->receive(*this);
-    const TrueTime now = clock_.now();
-    const TrueTime next = next_tick(now, briefing_.tick);
-    chassis_.turn(now, next);
+  void take_turn() {
+    now_ = clock_.now();
+    const bool more = cables_->receive(*this);
+    now_ = clock_.now();
+    const TrueTime next = next_tick(now_, briefing_.tick);
+    chassis_.turn(now_, next);
     cables_->flush();
-    note_vitals(clock_.now() > next);
-    return next;
+    if (more) return;
+    note_vitals();
+    due_ = next;
+    clock_.sleep_until(next);
   }
 
-  void note_vitals(bool overran) {
+  void note_vitals() {
     const CableTotals totals = cables_->take_totals();
     vitals_.turns += 1;
-    if (overran) vitals_.overruns += 1;
+    if (now_ - due_ > kLateTurn) vitals_.late_turns += 1;
     if (totals.junk != 0) vitals_.junk += totals.junk;
     if (totals.unsent != 0) vitals_.unsent += totals.unsent;
   }
 
-  /// The socket outlives the node, so it may hold frames that came while there was no power.
-  void arrive(PortId port, Bytes frame, TrueTime arrival) override {
-    if (arrival >= born_) chassis_.receive(port, frames_.copy(frame), arrival);
+  void arrive(PortId port, Bytes bytes, TrueTime arrival) override {
+    if (arrival < born_) return;  // The socket outlives the node, so it may hold what came while there was no power.
+    physics::Frame frame = frames_.copy(bytes);
+    if (!frame.is_media() || now_ - arrival < stale_) chassis_.receive(port, std::move(frame), arrival);
   }
 
   platform::Disk& disk() override { return *disk_; }
@@ -117,6 +126,9 @@ class Life final : physics::Surroundings, FrameSink {
   const Briefing& briefing_;
   RigClock clock_;
   TrueTime born_;
+  TrueTime due_;
+  TrueTime now_;
+  Duration stale_;
   Vitals& vitals_;
   Ring cues_;
   Ring taps_;

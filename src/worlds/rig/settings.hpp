@@ -10,7 +10,7 @@ namespace corvane::rig {
 struct Settings {
   Duration switch_tick = 250us;
   Duration host_tick = 1ms;
-  std::size_t bundle_bytes = 32'000;  ///< the longest datagram on a cable
+  std::size_t bundle_bytes = 16'000;  ///< the longest datagram on a cable
   bool rehearsal = true;              ///< `status` and `fault` prefer a plant that is not one
 };
 

@@ -8,12 +8,9 @@
 namespace corvane::rig {
 namespace {
 
-/// A flood of junk must not keep a node from its turn.
-constexpr std::size_t kMostDatagramsInATurn = 2048;
-
 sockaddr_in on_loopback(std::uint16_t udp_port) { return {AF_INET, htons(udp_port), {htonl(INADDR_LOOPBACK)}}; }
 
-std::size_t batch_size(const Wiring& wiring) { return std::clamp<std::size_t>(2 * wiring.far_ends.size(), 8, 32); }
+std::size_t batch_size(const Wiring& wiring) { return std::clamp<std::size_t>(4 * wiring.far_ends.size(), 16, 64); }
 
 }  // namespace
 
@@ -103,13 +100,10 @@ void SocketCables::ship(std::size_t staged) {
   }
 }
 
-void SocketCables::receive(FrameSink& sink) {
-  const std::size_t batch = incoming_.messages.size();
-  for (const int socket : wiring_.sockets) {
-    for (std::size_t taken = 0; taken < kMostDatagramsInATurn; taken += batch) {
-      if (receive_batch(socket, sink) < batch) break;
-    }
-  }
+bool SocketCables::receive(FrameSink& sink) {
+  bool more = false;
+  for (const int socket : wiring_.sockets) more |= receive_batch(socket, sink) == incoming_.messages.size();
+  return more;
 }
 
 std::size_t SocketCables::receive_batch(int socket, FrameSink& sink) {

@@ -49,7 +49,7 @@ class SocketCables final : public Cables {
 
   void send(PortId port, Bytes frame, TrueTime arrival) override;
   void flush() override;
-  void receive(FrameSink& sink) override;
+  bool receive(FrameSink& sink) override;
   CableTotals take_totals() override { return std::exchange(totals_, {}); }
 
  private:

@@ -26,7 +26,8 @@ struct SocketCablesTest : testing::Test {
 TEST_F(SocketCablesTest, FramesReachTheFarPortInOrder) {
   const std::vector<Arrival> frames = random_frames(1, 100, 1);
   send(frames);
-  far.receive(arrivals);
+  while (far.receive(arrivals)) {
+  }
   EXPECT_EQ(arrivals.all, frames);
 }
 
