@@ -10,6 +10,10 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 set(CMAKE_CXX_FLAGS_RELWITHDEBINFO "-O2 -g1")
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64 AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  # GCC copies a frame with `rep movsq` when it can bound the length, which is far slower than the C library's way.
+  add_compile_options(-mstringop-strategy=libcall -march=x86-64-v2)
+endif()
 
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)

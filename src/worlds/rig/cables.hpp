@@ -27,9 +27,10 @@ class Cables {
  public:
   virtual ~Cables() = default;
 
-  /// The frame may stay here until flush().
   virtual void send(PortId port, Bytes frame, TrueTime arrival) = 0;
-  virtual void flush() = 0;
+
+  /// Sends off what the far ends would otherwise miss if it waited here until this node's `next_turn`.
+  virtual void flush(TrueTime next_turn) = 0;
 
   /// Hands over what has come, in the order in which each cable was given it. True when it stopped short of all, as it
   /// does after a stall: a backlog that is taken a little at a time needs no more memory, and stays in the cache.

@@ -91,7 +91,7 @@ class Life final : physics::Surroundings, FrameSink {
     now_ = clock_.now();
     const TrueTime next = next_tick(now_, briefing_.tick);
     chassis_.turn(now_, next);
-    cables_->flush();
+    cables_->flush(next);
     if (more) return;
     note_vitals();
     due_ = next;

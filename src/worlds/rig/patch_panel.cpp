@@ -4,11 +4,11 @@
 
 namespace corvane::rig {
 
-Result<PatchPanel> PatchPanel::open(const show::Show& show, std::span<const Demand> demands, std::size_t bundle_bytes) {
+Result<PatchPanel> PatchPanel::open(const show::Show& show, std::span<const Demand> demands, const Settings& settings) {
   PatchPanel panel;
   std::random_device entropy;
   panel.run_ = RunToken{entropy()} << 32 | entropy();
-  panel.bundle_bytes_ = bundle_bytes;
+  panel.settings_ = settings;
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     std::vector<CableSocket>& sockets = panel.sockets_.emplace_back();
     std::size_t room = 0;
@@ -23,13 +23,14 @@ Result<PatchPanel> PatchPanel::open(const show::Show& show, std::span<const Dema
 }
 
 Wiring PatchPanel::wiring_of(const show::Show& show, NodeId node) const {
-  Wiring wiring{run_, bundle_bytes_};
+  Wiring wiring{run_, settings_.bundle_bytes};
   for (const CableSocket& socket : sockets_[node]) wiring.sockets.push_back(socket.descriptor());
   for (const LinkId id : show.nodes[node].ports) {
     const show::Link& link = show.links[id];
     const show::LinkEnd& far = link.upper.node == node ? link.lower : link.upper;
     const std::vector<CableSocket>& sockets = sockets_[far.node];
-    wiring.far_ends.push_back({sockets[far.port % sockets.size()].udp_port(), far.port});
+    wiring.far_ends.push_back(
+        {sockets[far.port % sockets.size()].udp_port(), far.port, settings_.tick_of(show.nodes[far.node])});
   }
   return wiring;
 }

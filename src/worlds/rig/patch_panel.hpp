@@ -6,6 +6,7 @@
 
 #include "show/show.hpp"
 #include "worlds/rig/demand.hpp"
+#include "worlds/rig/settings.hpp"
 #include "worlds/rig/socket_cables.hpp"
 
 namespace corvane::rig {
@@ -13,7 +14,7 @@ namespace corvane::rig {
 class PatchPanel {
  public:
   /// A node gets one socket, which costs least to poll, unless the host caps a socket below the node's backlog.
-  static Result<PatchPanel> open(const show::Show& show, std::span<const Demand> demands, std::size_t bundle_bytes);
+  static Result<PatchPanel> open(const show::Show& show, std::span<const Demand> demands, const Settings& settings);
 
   Wiring wiring_of(const show::Show& show, NodeId node) const;
   std::vector<std::uint16_t> udp_ports_of(NodeId node) const;
@@ -23,7 +24,7 @@ class PatchPanel {
 
  private:
   RunToken run_ = 0;
-  std::size_t bundle_bytes_ = 0;
+  Settings settings_;
   std::vector<std::vector<CableSocket>> sockets_;  ///< by NodeId. A node's ports take its sockets in turn
 };
 

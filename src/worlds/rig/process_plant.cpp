@@ -38,18 +38,17 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
   const std::vector<Demand> demands = demands_of(show);
   Result<SharedMemory> snapshot = SharedMemory::holding(snapshot_of(show));
   if (!snapshot) return tl::unexpected(snapshot.error());
-  Result<PatchPanel> panel = PatchPanel::open(show, demands, settings.bundle_bytes);
+  Result<PatchPanel> panel = PatchPanel::open(show, demands, settings);
   if (!panel) return tl::unexpected(panel.error());
 
   std::unique_ptr<ProcessPlant> plant(new ProcessPlant(show, std::move(*snapshot), std::move(*panel)));
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
-    const bool is_switch = show.nodes[id].role == show::Role::network_switch;
     const Briefing briefing{.node = id,
                             .show = plant->snapshot_.descriptor(),
                             .options = options,
                             .wiring = plant->panel_.wiring_of(show, id),
                             .seat = seating.seats[id],
-                            .tick = is_switch ? settings.switch_tick : settings.host_tick,
+                            .tick = settings.tick_of(show.nodes[id]),
                             .frames = demands[id].frames};
     Result<Umbilical> umbilical = umbilical_for(show, briefing, demands[id]);
     if (!umbilical) return tl::unexpected(umbilical.error());

@@ -3,7 +3,7 @@
 
 #include <cstddef>
 
-#include "base/time.hpp"
+#include "show/show.hpp"
 
 namespace corvane::rig {
 
@@ -12,6 +12,10 @@ struct Settings {
   Duration host_tick = 1ms;
   std::size_t bundle_bytes = 16'000;  ///< the longest datagram on a cable
   bool rehearsal = true;              ///< `status` and `fault` prefer a plant that is not one
+
+  Duration tick_of(const show::Node& node) const {
+    return node.role == show::Role::network_switch ? switch_tick : host_tick;
+  }
 };
 
 }  // namespace corvane::rig

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <climits>
 
+#include "worlds/rig/rig_clock.hpp"
+
 namespace corvane::rig {
 namespace {
 
@@ -78,10 +80,14 @@ void SocketCables::send(PortId port, Bytes frame, TrueTime arrival) {
   });
 }
 
-void SocketCables::flush() {
+// A datagram costs as much as twenty frames, so a host gets one for each of its own turns, not for each of the
+// switch's.
+void SocketCables::flush(TrueTime next_turn) {
+  const TrueTime since = std::min(std::exchange(this_turn_, next_turn), next_turn - 1ns);
   std::size_t staged = 0;
   for (PortId port = 0; port < writers_.size(); ++port) {
-    if (!writers_[port].empty()) stage(staged++, port, writers_[port].take());
+    if (writers_[port].empty() || next_tick(since, wiring_.far_ends[port].tick) > next_turn) continue;
+    stage(staged++, port, writers_[port].take());
   }
   ship(staged);
 }

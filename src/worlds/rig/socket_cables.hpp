@@ -34,6 +34,7 @@ class CableSocket {
 struct FarEnd {
   std::uint16_t udp_port = 0;
   PortId port = 0;
+  Duration tick = 1ns;  ///< it looks at its socket only this often
 };
 
 struct Wiring {
@@ -48,7 +49,7 @@ class SocketCables final : public Cables {
   explicit SocketCables(Wiring wiring);
 
   void send(PortId port, Bytes frame, TrueTime arrival) override;
-  void flush() override;
+  void flush(TrueTime next_turn) override;
   bool receive(FrameSink& sink) override;
   CableTotals take_totals() override { return std::exchange(totals_, {}); }
 
@@ -72,6 +73,7 @@ class SocketCables final : public Cables {
   Batch outgoing_;
   Batch incoming_;
   std::vector<std::uint8_t> inbox_;
+  TrueTime this_turn_;  ///< as the last flush() foresaw it
   CableTotals totals_;
 };
 

@@ -19,7 +19,7 @@ struct SocketCablesTest : testing::Test {
   void send(const std::vector<Arrival>& frames, RunToken run = kRun) {
     SocketCables near({run, 9000, {near_socket.descriptor()}, {{far_socket.udp_port(), 1}}});
     for (const Arrival& frame : frames) near.send(0, frame.frame, frame.at);
-    near.flush();
+    near.flush(TrueTime{} + 1ms);
   }
 };
 
@@ -29,6 +29,21 @@ TEST_F(SocketCablesTest, FramesReachTheFarPortInOrder) {
   while (far.receive(arrivals)) {
   }
   EXPECT_EQ(arrivals.all, frames);
+}
+
+TEST_F(SocketCablesTest, FramesWaitForTheLastTurnBeforeTheFarEndWakesButNeverPastAMissedOne) {
+  SocketCables near({kRun, 9000, {near_socket.descriptor()}, {{far_socket.udp_port(), 1, 1ms}}});
+  const auto arrived_after_turn = [&](Duration next_turn) {
+    near.send(0, Buffer(100), {});
+    near.flush(TrueTime{} + next_turn);
+    far.receive(arrivals);
+    return arrivals.all.size();
+  };
+  EXPECT_EQ(arrived_after_turn(500us), 0u);
+  EXPECT_EQ(arrived_after_turn(1000us), 2u);
+  EXPECT_EQ(arrived_after_turn(1000us), 3u);
+  EXPECT_EQ(arrived_after_turn(1500us), 3u);
+  EXPECT_EQ(arrived_after_turn(2500us), 5u);
 }
 
 TEST_F(SocketCablesTest, AStrangersDatagramsAreCountedAndDropped) {
