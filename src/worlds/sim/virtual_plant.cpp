@@ -17,10 +17,6 @@ constexpr Duration kLongestWindow = 1ms;
 /// The same for media. Locked senders wake within a microsecond of each other, so they share a window.
 constexpr Duration kCaptureSlack = 2us;
 
-/// A host that sends no audio lets media pile up for this long, and then takes each frame's turn at its own instant.
-/// That changes nothing that it plays, but its state comes into the cache once instead of in every window.
-constexpr Duration kLongestBacklog = 8ms;
-
 /// What a frozen node's port holds, like a network card's ring, before it drops.
 constexpr std::size_t kFrozenRingFrames = 1024;
 
@@ -55,7 +51,6 @@ VirtualPlant::VirtualPlant(const show::Show& show, const physics::Sources& sourc
   for (const show::Stream& stream : show.streams) {
     berths_[stream.sender]->sends_audio |= std::holds_alternative<media::AudioFormat>(stream.media.format);
   }
-  for (const show::Route& route : show.routes) berths_[route.receiver]->may_lag = !berths_[route.receiver]->sends_audio;
   if (controllers_.size() > 1) medium(controllers_.front()).shared = true;
 }
 
@@ -132,7 +127,7 @@ void VirtualPlant::catch_up(NodeId host) {
   physics::Chassis& chassis = *berth.chassis;
   chassis.ports().offer_from(until_, until_);
   for (TrueTime turn; (turn = chassis.next_turn()) <= until_;) {
-    chassis.deliver(chassis.ports().all(), std::max(turn, berth.awake_since));
+    chassis.deliver(chassis.ports().all(), std::max(turn, now_));
     chassis.run();
   }
   note_needs(berth);
@@ -143,18 +138,11 @@ void VirtualPlant::note_needs(const Berth& berth) {
   needs.mail.store(false, std::memory_order_relaxed);
   const bool awake = berth.chassis && !berth.frozen;
   needs.turn = awake ? berth.chassis->next_turn() : TrueTime::never();
-  if (awake && berth.may_lag) needs.turn = std::min(needs.turn, until_ + kLongestBacklog);
   needs.transmission = awake ? berth.chassis->next_transmission() : TrueTime::never();
   needs.capture = awake && berth.sends_audio ? berth.chassis->next_capture(packet_time_) : TrueTime::never();
 }
 
 // ---- The conductor's orders, which come between windows
-
-VirtualPlant::Berth& VirtualPlant::up_to_date(NodeId node) {
-  Berth& berth = *berths_[node];
-  if (berth.may_lag && berth.chassis && !berth.frozen) catch_up(node);
-  return berth;
-}
 
 void VirtualPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
   Berth& berth = *berths_[node];
@@ -169,7 +157,7 @@ void VirtualPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
 }
 
 void VirtualPlant::power_off(NodeId node) {
-  Berth& berth = up_to_date(node);
+  Berth& berth = *berths_[node];
   berth.chassis->settle(now_);
   berth.chassis.reset();
   berth.mounted.reset();
@@ -177,14 +165,12 @@ void VirtualPlant::power_off(NodeId node) {
 }
 
 void VirtualPlant::set_frozen(NodeId node, bool frozen) {
-  Berth& berth = up_to_date(node);
-  berth.frozen = frozen;
-  berth.awake_since = now_;
-  note_needs(berth);
+  berths_[node]->frozen = frozen;
+  note_needs(*berths_[node]);
 }
 
 void VirtualPlant::order(NodeId node, const physics::Order& order) {
-  up_to_date(node).chassis->obey(order, now_);
+  berths_[node]->chassis->obey(order, now_);
   note_needs(*berths_[node]);
 }
 
@@ -206,7 +192,7 @@ physics::Medium& VirtualPlant::medium(NodeId node) {
 
 void VirtualPlant::finish() {
   for (const auto& berth : berths_) {
-    if (berth->chassis) up_to_date(berth->node).chassis->finish(now_);
+    if (berth->chassis) berth->chassis->finish(now_);
   }
 }
 
@@ -224,10 +210,9 @@ void VirtualPlant::Berth::carry(PortId port, physics::Departure&& departure) {
   const show::LinkEnd end = far_ends[port];
   Berth& far = *plant.berths_[end.node];
   if (!far.chassis || (far.frozen && far.chassis->ports().waiting(end.port) >= kFrozenRingFrames)) return;
-  const bool can_wait = far.frozen || (far.may_lag && departure.frame.is_media());
   far.chassis->ports().receive(end.port, std::move(departure.frame), departure.arrives);
   std::atomic<bool>& mail = plant.needs_[end.node].mail;
-  if (!can_wait && !mail.load(std::memory_order_relaxed)) mail.store(true, std::memory_order_relaxed);
+  if (!far.frozen && !mail.load(std::memory_order_relaxed)) mail.store(true, std::memory_order_relaxed);
 }
 
 void VirtualPlant::Berth::write(const evidence::Record& record) {

@@ -60,9 +60,7 @@ class VirtualPlant final : public Plant {
     std::vector<show::LinkEnd> far_ends;
     PortId uplinks = 0;  ///< of a switch: one, or none at the root
     bool sends_audio = false;
-    bool may_lag = false;
     bool frozen = false;
-    TrueTime awake_since;
     physics::FramePool frames;
     physics::Medium medium;
     std::optional<physics::ModelledDisk> mounted;
@@ -85,7 +83,6 @@ class VirtualPlant final : public Plant {
   void forward_up(NodeId node);
   void forward_down(NodeId node);
   void catch_up(NodeId host);
-  Berth& up_to_date(NodeId node);
   void note_needs(const Berth& berth);
 
   const show::Show& show_;
