@@ -14,6 +14,7 @@ bool is_snooped(wire::Ipv4 destination) { return destination.is_multicast() && d
 
 Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, platform::Ports& ports)
     : address_(config.address),
+      audio_lifetime_(config.audio_lifetime),
       clock_(platform.clock),
       reporter_(platform.reporter),
       ports_(ports),
@@ -29,6 +30,10 @@ void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
   if (frame->content == wire::Content::foreign) return reporter_.discarded(port, Discard::unwanted);
   if (frame->content == wire::Content::igmp) return on_igmp(port, *frame);
   if (Timekeeper::wants(frame->datagram)) return on_timing(port, *frame, arrived);
+  // After a stall, a backlog of dead audio would hold up the live streams on every port that it crossed.
+  if (frame->datagram.dscp == wire::dscp_of(wire::Traffic::audio) && clock_.now() - arrived > audio_lifetime_) {
+    return reporter_.discarded(port, Discard::unwanted);
+  }
   if (is_snooped(frame->datagram.destination.address)) return forward_multicast(port, *frame, bytes);
   forward_by_station(port, *frame, bytes);
 }

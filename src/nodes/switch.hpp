@@ -16,6 +16,7 @@ struct SwitchConfig {
   wire::Ipv4 address;  ///< the source of its own PTP and IGMP
   std::vector<fabric::PortKind> ports;
   timing::Settings timing;
+  Duration audio_lifetime = 1s;  ///< audio that has waited longer than this in the switch is of no use to anyone
 };
 
 class Switch final : public platform::Node, private TimingPorts, private fabric::IgmpPorts {
@@ -37,6 +38,7 @@ class Switch final : public platform::Node, private TimingPorts, private fabric:
   void send_igmp(PortId port, wire::Ipv4 destination, Bytes message) override;
 
   wire::Ipv4 address_;
+  Duration audio_lifetime_;
   platform::Clock& clock_;
   platform::Reporter& reporter_;
   platform::Ports& ports_;
