@@ -2,6 +2,7 @@
 
 #include "audit/limits.hpp"
 #include "audit/words.hpp"
+#include "evidence/condenser.hpp"
 
 namespace corvane::audit {
 namespace {
@@ -88,6 +89,7 @@ void Ledger::report(TrueTime at, const media::Gap& gap) {
   const Span packets{gap.first, gap.first + gap.packets};
   books_.hearing.report.media.gaps_reported += gap.packets;
   complain(Promise::gaps, at, gaps_.report(packets), "reported as a gap once too often");
+  if (time_of(packets.upper(), at) > at + 1s) complain(Promise::gaps, at, "reported a gap that was still to come");
 
   // Whether it had any right to be unlocked is for `status` to say.
   if (gap.cause == media::GapCause::muted && books_.hearing.show.nodes[receiver_].mute_when_unlocked) muted_ += packets;
@@ -137,7 +139,8 @@ void Ledger::judge(const Delivery& delivery) {
 
 void Ledger::judge_missing(const Delivery& delivery, const Spans& gaps, const Spans& unstarted) {
   const Spans excused = books_.excuses.excused(delivery) + muted_;
-  const Spans never_routed = unstarted - excused - delivery.stamped_in(books_.hearing.without_time[receiver_]);
+  const Spans starting = prolonged(books_.hearing.without_time[receiver_], kTableWait);
+  const Spans never_routed = unstarted - excused - delivery.stamped_in(starting);
   const Spans lost = gaps - excused;
   const Spans avoidable = lost + never_routed;
   MediaFigures& figures = books_.hearing.report.media;
@@ -168,11 +171,12 @@ void Ledger::tally_latency(const Delivery& delivery, const Spans& excused, Spans
 }
 
 void Ledger::await_reports(TrueTime heard) {
-  life_heard_ = heard - 1s >= life_ends_;
+  const TrueTime complete = heard - evidence::kLongestRun - 1s;
+  life_heard_ = complete >= life_ends_ || heard - 1s >= books_.hearing.history.end();
   if (!gaps_.awaits_reports()) return;
   const Duration notice = kGapReport + order_lag(books_.hearing.report.manifest);
   const Spans& frozen = books_.hearing.history.node(receiver_).frozen;
-  const TrueTime stamped = last_clear(frozen, std::min(heard - 1s, life_ends_), notice) - playout_;
+  const TrueTime stamped = last_clear(frozen, life_heard_ ? life_ends_ : complete, notice) - playout_;
   const ShowTime reading = ShowTime{stamped.ns} + clock_offset(stamped).value_or(0ns);
   complain(Promise::gaps, judged_until_, gaps_.give_up(cadence_.first_from(media::sample_at(reading))),
            "missed, and never reported as a gap");

@@ -26,6 +26,9 @@ inline constexpr double kSlewRate = 460e-6;
 /// From first having show time to sending and playing.
 inline constexpr Duration kStartUp = 500ms;
 
+/// And then, for a receiver to find that no controller can be reached: until it has, `keep` forbids it to play.
+inline constexpr Duration kTableWait = 1s;
+
 /// For a path to learn its streams again, once the joins can get through; and when they must get through losses.
 inline constexpr Duration kRelearning = 500ms;
 inline constexpr Duration kLossyRelearning = 3s;

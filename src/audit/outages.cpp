@@ -8,10 +8,6 @@
 namespace corvane::audit {
 namespace {
 
-Spans prolonged(const Spans& spans, Duration by) {
-  return mapped(spans, [&](Span span) { return between(start_of(span), end_of(span) + by); });
-}
-
 bool is_flood(const LinkEpisode& episode) { return std::holds_alternative<show::Flood>(episode.fault.impairment); }
 
 /// Whether it can take packets without a record of which. A flood does so by delaying them.

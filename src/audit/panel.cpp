@@ -29,7 +29,7 @@ void Panel::judge(TrueTime until) {
   }
   play_.judge(until, until + lead());
   for (ClockTrack& clock : hearing_.clocks) clock.forget_before(until - 2s);
-  for (Spans& times : hearing_.without_time) forget_before(times, (until - 2s).ns);
+  for (Spans& times : hearing_.without_time) forget_before(times, (until - 3s).ns);
 }
 
 void Panel::finish() {

@@ -28,6 +28,10 @@ Spans mapped(const Spans& spans, auto change) {
   return result;
 }
 
+inline Spans prolonged(const Spans& times, Duration by) {
+  return mapped(times, [&](Span span) { return between(start_of(span), end_of(span) + by); });
+}
+
 /// The end of the first stretch of `length`, from `from` on, that is free of `obstacles`.
 inline TrueTime first_clear(const Spans& obstacles, TrueTime from, Duration length) {
   for (auto next = obstacles.lower_bound({from.ns, from.ns + 1}); next != obstacles.end(); ++next) {

@@ -44,6 +44,12 @@ bool extend(Shown& run, const Shown& next) {
   return true;
 }
 
+bool extend(media::Gap& run, const media::Gap& next) {
+  if (next.stream != run.stream || next.cause != run.cause || next.first != run.first + run.packets) return false;
+  run.packets += next.packets;
+  return true;
+}
+
 template <class T>
 T& grown_to(std::vector<T>& list, std::size_t index) {
   if (index >= list.size()) list.resize(index + 1);
@@ -100,6 +106,8 @@ void Condenser::take(const Played& played) {
 }
 
 void Condenser::take(const Shown& shown) { add(grown_to(shown_, shown.output), shown); }
+
+void Condenser::take(const media::Gap& gap) { add(grown_to(gaps_, gap.output), gap); }
 
 // A packet in doubt may still be tallied when one beyond doubt was as slow: it cannot then be the maximum.
 bool Condenser::tally(const Played& played) {
@@ -170,6 +178,7 @@ void Condenser::flush_runs() {
   for (auto& [stream, run] : captured_) close(run);
   for (auto& run : played_) close(run);
   for (auto& run : shown_) close(run);
+  for (auto& run : gaps_) close(run);
   for (const auto& [key, run] : std::map(harmed_.begin(), harmed_.end())) pass(run);
   harmed_.clear();
 }

@@ -37,6 +37,7 @@ class Condenser final : public Sink {
   void take(const Captured& captured);
   void take(const Played& played);
   void take(const Shown& shown);
+  void take(const media::Gap& gap);
   void take(const Tapped&) {}
   void take(const Harmed& harmed);
   void take(const timing::ClockStatus& status);
@@ -69,6 +70,7 @@ class Condenser final : public Sink {
   std::map<StreamId, Run<Captured>> captured_;
   std::vector<Run<Played>> played_;                   ///< by output
   std::vector<Run<Shown>> shown_;                     ///< by output
+  std::vector<Run<media::Gap>> gaps_;                 ///< by output
   std::unordered_map<std::uint64_t, Harmed> harmed_;  ///< by port, harm and stream
   std::map<PortId, PortCounters> counters_;
   std::map<media::OutputId, media::RouteStats> stats_;
