@@ -1,6 +1,7 @@
 """The same nodes on the kernel's own network: two Linux bridges, and no stand-in switch."""
 
 import re
+import sys
 import time
 import wave
 
@@ -24,6 +25,15 @@ device = [
 ]
 stream = [{ name = "music", from = "box", wav = "music.wav" }]
 route = [{ stream = "music", to = ["amp", "box"] }]
+"""
+
+JUNK = """
+import os, random, socket, sys
+mouth = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+mouth.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF, socket.inet_aton(sys.argv[1]))
+while True:
+    for target in ((sys.argv[2], 5004), ("224.0.1.129", 319), ("224.0.1.129", 320)):
+        mouth.sendto(os.urandom(random.randrange(200)), target)
 """
 
 
@@ -100,6 +110,20 @@ def test_an_interface_that_is_removed_and_plugged_in_again_carries_the_show_alon
 
     amp.interrupt()
     assert_plays_on_unbroken(hall.folder / "amp.wav", noise, seconds=5)
+
+
+@pytest.mark.realtime
+def test_a_flood_of_junk_on_red_costs_no_sample(hall):
+    noise = write_noise(hall.folder / "music.wav")
+    machines, box, amp = start_plant(hall, as_file(SHOW, hall.folder / "show.toml"))
+    amp.await_line("plays music")
+    vandal = hall.add_machine("vandal", 99)
+    vandal.start(sys.executable, "-c", JUNK, vandal.addresses["red"], machines["amp"].addresses["red"])
+    time.sleep(4)
+
+    amp.interrupt()
+    assert_plays_on_unbroken(hall.folder / "amp.wav", noise, seconds=3)
+    assert int(re.findall(r"red: in .* malformed (\d+)", amp.log.read_text())[-1]) > 1_000
 
 
 @pytest.mark.realtime
