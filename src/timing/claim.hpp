@@ -30,11 +30,16 @@ class PathTrace {
 /// Names a pulse by the leader's oscillator at the moment of sending. Only the leader reads it as a time.
 using Pulse = Instant<struct PulseBase>;
 
+/// A step costs 1. One through a host costs more, and one over a failing link more than any way round it.
+inline constexpr int kHostCost = 32;
+inline constexpr int kTroubleCost = 256;
+inline constexpr int kHighestCost = 0x7fff;
+
 struct Claim {
   Reign reign;
   Pulse pulse;
   std::uint16_t steps_removed = 0;
-  std::uint16_t cost = 0;  ///< of following this clock: the steps, and more for each that is not a switch
+  std::uint16_t cost = 0;  ///< of its path
   Estimate estimate;       ///< in terms of the claimant's oscillator
 };
 

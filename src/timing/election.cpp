@@ -1,6 +1,7 @@
 #include "timing/election.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace corvane::timing {
 namespace {
@@ -11,9 +12,11 @@ constexpr Duration kSenioritySlack = 4 * kInterval;
 /// A proposal stands for this long before it can succeed: enough to hear of a running show, or of a better proposal.
 constexpr Duration kListening = 5 * kInterval;
 
-/// A grandmaster follows an acting leader for this long before it succeeds it: once it has adopted the time, or anyway.
+/// A grandmaster follows an acting leader for this long before it succeeds it; longer over a poor or failing path.
 constexpr Duration kApprenticeship = 2 * kInterval;
-constexpr Duration kLongestApprenticeship = 6 * kInterval;
+constexpr Duration kLongestApprenticeship = 8 * kInterval;
+
+constexpr double kWorthKeepingNs = 50;
 
 bool has_adopted(const Estimate& estimate) { return estimate.uncertainty.distance(1s) <= kAdoptedNs; }
 
@@ -23,16 +26,17 @@ Election::Election(const Settings& settings, LocalTime boot, ShowTime calendar, 
     : settings_(settings),
       calendar_{boot, calendar},
       random_(random),
-      since_(boot),
+      since_(boot), had_grandmaster_at_(boot),
       leader_heard_at_(boot),
       takeover_until_(boot),
       founding_until_(boot) {
   claim_.estimate.timeline = calendar_;
-  stand_by(boot);
+  stand_by();
 }
 
 void Election::decide(const std::optional<Source>& best, LocalTime now) {
   if (leading_ && estimate_ && !is_stock()) claim_.reign.backed = now - estimate_->confirmed_at <= kLockWarrant;
+  if (!estimate_ || claim_.reign.office == Office::grandmaster) had_grandmaster_at_ = now;
   if (best && accepts(best->neighbour->claim().reign)) {
     follow(*best, now);
     if (!should_succeed(now)) return;
@@ -40,7 +44,7 @@ void Election::decide(const std::optional<Source>& best, LocalTime now) {
     seniority_ = claim_.reign.seniority + (claim_.reign.backed ? kSenioritySlack : 1ns);
     lead(now);
   } else if (!leading_) {
-    stand_by(now);
+    stand_by();
     if (now >= next_decision()) lead(now);
   }
   if (leading_ && !estimate_ && grandmaster(now) != 0 && (now < founding_until_ || is_stock())) found(now);
@@ -52,7 +56,7 @@ bool Election::accepts(const Reign& offered) const {
   if (is_stock()) return true;
   if (!offered.has_time()) return settings_.role != ClockRole::candidate || offered.leader < own_dataset();
   // A stale leader is refused. If no better one comes, this clock will lead, and the stale one will learn from it.
-  return !estimate_ || offered.backed || offered.id == claim_.reign.id || !patience() ||
+  return !estimate_ || offered.backed || offered.id == last_reign_.id || !patience() ||
          offered.seniority + kSenioritySlack >= seniority_;
 }
 
@@ -60,8 +64,9 @@ bool Election::should_succeed(LocalTime now) const {
   if (settings_.role != ClockRole::candidate || !estimate_) return false;
   const bool adopted = has_adopted(*estimate_);
   if (adopted && now < takeover_until_) return true;
-  const bool deserved = is_stock() ? own_dataset() < claim_.reign.leader : claim_.reign.office == Office::acting;
-  return deserved && tenure(now) >= (adopted ? kApprenticeship : kLongestApprenticeship);
+  if (is_stock()) return own_dataset() < claim_.reign.leader && tenure(now) >= kApprenticeship;
+  const bool steady = adopted && claim_.cost < kTroubleCost;
+  return claim_.reign.office == Office::acting && now - had_grandmaster_at_ >= (steady ? kApprenticeship : kLongestApprenticeship);
 }
 
 /// How long after the last pulse this clock takes the lead, if it ever does. Grandmasters get the first chance.
@@ -78,33 +83,49 @@ LocalTime Election::next_decision() const {
 
 void Election::follow(const Source& source, LocalTime now) {
   const Claim& upstream = source.neighbour->claim();
-  const bool same_reign = upstream.reign.id == claim_.reign.id && upstream.reign.office == claim_.reign.office;
-  if (!same_reign) since_ = now;
-  // As a leader's death spreads, its last pulse comes round again by ever longer paths. The first was the best.
-  const bool echo = same_reign && estimate_ && upstream.pulse <= claim_.pulse &&
-                    source.estimate.uncertainty.as_of < estimate_->uncertainty.as_of - kInterval / 2;
+  const bool same_time = estimate_ && upstream.reign.id == last_reign_.id;
+  enter(upstream.reign, now);
   leading_ = false;
   mandate_.reset();
   source_ = source;
   leader_heard_at_ = std::max(leader_heard_at_, source.estimate.heard_at);
 
   claim_ = upstream;
-  claim_.estimate = source.estimate;
-  if (echo) claim_.estimate = *estimate_;
+  claim_.estimate = same_time ? better_of(*estimate_, source.estimate, now) : source.estimate;
   claim_.steps_removed += 1;
-  claim_.cost = static_cast<std::uint16_t>(std::min(upstream.cost + 1 + relay_cost(), 0xffff));
+  claim_.cost = source.cost + relay_cost();
   path_ = source.neighbour->path();
   path_.append(settings_.identity);
   if (!upstream.reign.has_time()) return;
 
   estimate_ = claim_.estimate;
-  had_grandmaster_ = upstream.reign.office == Office::grandmaster;
   // A clock behind a bad path must not pass its poor copy off as the plant's time.
   seniority_ = upstream.reign.seniority - (has_adopted(*estimate_) ? Duration{} : 2 * kSenioritySlack);
 }
 
-void Election::stand_by(LocalTime now) {
-  if (claim_.reign.office != Office::vacant) since_ = now;
+/// As a failure spreads, old pulses come round again by ever worse paths. What a clock had before may still be better.
+Estimate Election::better_of(const Estimate& kept, const Estimate& offered, LocalTime now) const {
+  const double ours = kept.uncertainty.distance_at(now, settings_.profile.drift_ppb);
+  const double theirs = offered.uncertainty.distance_at(now, settings_.profile.drift_ppb);
+  const bool agree = std::abs(apart(kept, offered, now)) <= ours + theirs;
+  Estimate better = offered;
+  if (ours > kLockedNs || ours + kWorthKeepingNs > theirs || !agree) return better;
+  better.timeline = kept.timeline;
+  better.uncertainty = kept.uncertainty;
+  better.uncertainty.inherited = offered.uncertainty.inherited;
+  better.uncertainty.dispute = offered.uncertainty.dispute;
+  return better;
+}
+
+void Election::enter(const Reign& reign, LocalTime now) {
+  if (reign.id != last_reign_.id && estimate_ && now - leader_heard_at_ >= kLeaderTimeout) {
+    deposed_ = {last_reign_.id, estimate_->timeline.show_time(now), now + 2 * kLease};
+  }
+  if (reign.id != last_reign_.id || reign.office != last_reign_.office) since_ = now;
+  last_reign_ = reign;
+}
+
+void Election::stand_by() {
   leading_ = false;
   mandate_.reset();
   source_.reset();
@@ -116,9 +137,9 @@ void Election::stand_by(LocalTime now) {
 }
 
 void Election::lead(LocalTime now) {
-  stand_by(now);
+  stand_by();
   leading_ = true;
-  since_ = takeover_until_ = now;
+  takeover_until_ = now;
   claim_.cost = 0;
   claim_.reign = {.id = random_.next() | 1, .office = Office::proposed, .leader = own_dataset()};
   if (estimate_) {
@@ -126,6 +147,7 @@ void Election::lead(LocalTime now) {
     claim_.reign.seniority = seniority_;
     mandate_.emplace(*estimate_, settings_.profile.drift_ppb);
   }
+  enter(claim_.reign, now);
   pulse(now);
 }
 
@@ -135,7 +157,7 @@ void Election::found(LocalTime now) {
                .confirmed_at = now - kLongAgo};
   claim_.reign.office = Office::grandmaster;
   mandate_.emplace(*estimate_, settings_.profile.drift_ppb);
-  since_ = now;
+  enter(claim_.reign, now);
   pulse(now);
 }
 
@@ -146,7 +168,7 @@ void Election::pulse(LocalTime now) {
   estimate_ = mandate_->pulse(now);
   if (is_stock()) estimate_ = Estimate{estimate_->timeline, {.as_of = now}, now, now};
   claim_.estimate = *estimate_;
-  had_grandmaster_ = claim_.reign.office == Office::grandmaster;
+  
   claim_.reign.held = mandate_->held(now);
   claim_.reign.backed = now - estimate_->confirmed_at <= kLockWarrant;
 }
@@ -162,14 +184,17 @@ void Election::confirm(LocalTime sent, LocalTime now) {
 }
 
 void Election::wake(LocalTime now) {
-  stand_by(now);
-  leader_heard_at_ = now;
+  stand_by();
+  last_reign_.leader = {};
+  leader_heard_at_ = had_grandmaster_at_ = now;
 }
 
 ClockIdentity Election::grandmaster(LocalTime now) const {
-  const Office office = claim_.reign.office;
+  // While one path gives way to another, the leader is still the leader.
+  if (claim_.reign.office == Office::vacant && now - leader_heard_at_ >= kLeaderTimeout) return 0;
+  const Office office = last_reign_.office;
   const bool elected = office == Office::grandmaster || (office == Office::proposed && tenure(now) >= kListening);
-  return elected ? claim_.reign.leader.identity : 0;
+  return elected ? last_reign_.leader.identity : 0;
 }
 
 Dataset Election::own_dataset() const {
@@ -179,8 +204,8 @@ Dataset Election::own_dataset() const {
 
 /// Time goes through a host only when switches alone cannot bring it.
 std::uint16_t Election::relay_cost() const {
-  constexpr std::uint16_t kByRole[] = {0x8000, 32, 0, 24};
-  return kByRole[static_cast<int>(settings_.role)];
+  if (settings_.role == ClockRole::listener) return kHighestCost;
+  return settings_.role == ClockRole::boundary ? 0 : kHostCost;
 }
 
 }  // namespace corvane::timing

@@ -31,6 +31,7 @@ class Election {
 
   const Claim& claim() const { return claim_; }
   const PathTrace& path() const { return path_; }
+  const Deposed& deposed() const { return deposed_; }
   bool leading() const { return leading_; }
   const std::optional<Source>& source() const { return source_; }
 
@@ -41,7 +42,7 @@ class Election {
   const std::optional<Estimate>& estimate() const { return estimate_; }
 
   /// Whether that came from a grandmaster, and not from an acting leader.
-  bool had_grandmaster() const { return had_grandmaster_; }
+  bool had_grandmaster() const { return last_reign_.office == Office::grandmaster; }
 
   /// For how long it has followed or led the present reign.
   Duration tenure(LocalTime now) const { return now - since_; }
@@ -55,7 +56,9 @@ class Election {
   bool should_succeed(LocalTime now) const;
   std::optional<Duration> patience() const;
   void follow(const Source& source, LocalTime now);
-  void stand_by(LocalTime now);
+  Estimate better_of(const Estimate& kept, const Estimate& offered, LocalTime now) const;
+ void enter(const Reign& reign, LocalTime now);
+  void stand_by();
   void lead(LocalTime now);
   void found(LocalTime now);
   Dataset own_dataset() const;
@@ -70,11 +73,14 @@ class Election {
   PathTrace path_;
   std::optional<Source> source_;
   std::optional<Estimate> estimate_;
-  bool had_grandmaster_ = false;
+  
   bool leading_ = false;
   std::optional<Mandate> mandate_;  ///< while it leads with show time
   ShowTime seniority_;              ///< of the time that this clock holds
+  Reign last_reign_;  ///< that this clock followed or led
+  Deposed deposed_;
   LocalTime since_;
+  LocalTime had_grandmaster_at_;
   LocalTime leader_heard_at_;
   LocalTime takeover_until_;
   LocalTime founding_until_;

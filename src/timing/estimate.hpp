@@ -39,6 +39,11 @@ struct Estimate {
   double bound(LocalTime time, double drift_ppb) const;
 };
 
+/// How far `other` is ahead of `one`, in nanoseconds.
+inline double apart(const Estimate& one, const Estimate& other, LocalTime time) {
+  return nanoseconds(other.timeline.show_time(time) - one.timeline.show_time(time));
+}
+
 /// A bound that says nothing.
 inline constexpr double kUnknownNs = 1e12;
 

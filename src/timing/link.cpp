@@ -23,6 +23,7 @@ Link::Link(const Settings& settings, const PortSettings& port)
 void Link::forget_everything() {
   forget_oscillator();
   delay_ = DelayFilter(stamp_error_);
+  reputation_ = {};
 }
 
 void Link::add(const Exchange& exchange) {
@@ -34,6 +35,7 @@ void Link::add(const Exchange& exchange) {
   if (started_ && sample.at <= last_.at) return;
 
   const DelayFilter::Verdict verdict = delay_.add(sample.round_trip, sample.slack);
+  reputation_.note_exchange(sample.at, verdict == DelayFilter::Verdict::stray);
   if (!started_ || verdict == DelayFilter::Verdict::shorter) {
     start(sample);
   } else if (verdict == DelayFilter::Verdict::stray) {

@@ -10,6 +10,7 @@
 #include "timing/delay_filter.hpp"
 #include "timing/estimate.hpp"
 #include "timing/estimator.hpp"
+#include "timing/reputation.hpp"
 
 namespace corvane::timing {
 
@@ -37,7 +38,8 @@ class Link {
   void forget_everything();
 
   DelayFilter& delay() { return delay_; }
-  const DelayFilter& delay() const { return delay_; }
+  Reputation& reputation() { return reputation_; }
+  const Reputation& reputation() const { return reputation_; }
 
   /// When something last made the round trip. Empty when nothing has, and then there is no model.
   std::optional<LocalTime> last_exchange() const { return started_ ? std::optional(last_.at) : std::nullopt; }
@@ -69,6 +71,7 @@ class Link {
   double drift_ppb_;
   std::unique_ptr<Estimator> estimator_;
   DelayFilter delay_;
+  Reputation reputation_;
 
   bool started_ = false;
   std::int64_t origin_ = 0;  ///< the first offset, so that the rest fit a double

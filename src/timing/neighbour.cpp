@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace corvane::timing {
 
@@ -70,6 +71,15 @@ void Neighbour::take_path(Bytes path_trace) {
   }
   looped_ = path_.contains(own_identity_) || path_.full() || claim_.steps_removed >= 255 ||
             claim_.reign.leader.identity == own_identity_;
+}
+
+void Neighbour::lose_carrier() {
+  if (std::exchange(spoke_at_, std::nullopt)) link_.reputation().note_carrier_loss();
+}
+
+std::uint16_t Neighbour::cost(LocalTime now) const {
+  const int step = link_.reputation().troubled(now) ? kTroubleCost : 1;
+  return static_cast<std::uint16_t>(std::min(claim_.cost + step, kHighestCost));
 }
 
 bool Neighbour::answers(LocalTime now) const {

@@ -26,7 +26,7 @@ class Neighbour {
   /// Takes a stock clock's Announce as a claim that the time which it serves is show time.
   void hear_stock(const wire::ptp::Message& announce, Bytes path_trace, LocalTime arrived);
 
-  void lose_carrier() { spoke_at_.reset(); }
+  void lose_carrier();
 
   /// Whether it is heard at all, which a one-way link allows.
   bool speaks(LocalTime now) const { return spoke_at_ && now - *spoke_at_ < kLeaderTimeout + patience_; }
@@ -36,6 +36,9 @@ class Neighbour {
 
   /// Its estimate in terms of our oscillator, if it answers, its leader is alive and its time did not come through us.
   std::optional<Estimate> offer(LocalTime now) const;
+
+  /// Of following it: its own cost, the step, and more than any way round if the link has been failing.
+  std::uint16_t cost(LocalTime now) const;
 
   PortId port() const { return port_; }
   PortIdentity identity() const { return identity_; }

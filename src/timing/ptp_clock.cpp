@@ -102,7 +102,7 @@ PtpClock::Turn PtpClock::run(LocalTime now) {
 }
 
 void PtpClock::decide(LocalTime now) {
-  election_.decide(selection_.choose(ports_, now), now);
+  election_.decide(selection_.choose(ports_, election_.deposed(), now), now);
   for (Port& port : ports_) {
     if (port.decide_state(now) && gist() == told_) port.speak(now);
   }

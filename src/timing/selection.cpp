@@ -13,16 +13,12 @@ constexpr Duration kFresh = 2 * kInterval + 30ms;
 constexpr double kStepCost = 10;
 constexpr double kLoyalty = 60;
 
-double apart(const Estimate& one, const Estimate& other, LocalTime now) {
-  return nanoseconds(other.timeline.show_time(now) - one.timeline.show_time(now));
-}
-
 }  // namespace
 
 Selection::Selection(const Settings& settings) : settings_(settings) { offers_.reserve(settings.ports.size()); }
 
-std::optional<Source> Selection::choose(std::span<const Port> ports, LocalTime now) {
-  gather(ports, now);
+std::optional<Source> Selection::choose(std::span<const Port> ports, const Deposed& deposed, LocalTime now) {
+  gather(ports, deposed, now);
   if (offers_.empty()) return std::nullopt;
   convict(now);
   const Offer& chosen = best();
@@ -30,16 +26,16 @@ std::optional<Source> Selection::choose(std::span<const Port> ports, LocalTime n
   return cross_check(chosen, now);
 }
 
-void Selection::gather(std::span<const Port> ports, LocalTime now) {
+void Selection::gather(std::span<const Port> ports, const Deposed& deposed, LocalTime now) {
   offers_.clear();
   const Reign* leading = nullptr;
   for (const Port& port : ports) {
     for (const auto& neighbour : port.neighbours()) {
       const std::optional<Estimate> estimate = neighbour->offer(now);
-      if (!estimate) continue;
-      const double distance = estimate->uncertainty.distance_at(now, settings_.profile.drift_ppb);
-      offers_.push_back({neighbour.get(), *estimate, distance, now - estimate->heard_at < kFresh});
       const Reign& reign = neighbour->claim().reign;
+ if (!estimate || deposed.bars(reign, now)) continue;
+      const double distance = estimate->uncertainty.distance_at(now, settings_.profile.drift_ppb);
+      offers_.push_back({neighbour.get(), *estimate, distance, neighbour->cost(now), now - estimate->heard_at < kFresh});
       if (!leading || outranks(reign, *leading, settings_.profile.election)) leading = &reign;
     }
   }
@@ -51,7 +47,7 @@ void Selection::gather(std::span<const Port> ports, LocalTime now) {
 
 const Selection::Offer& Selection::best() const {
   return *std::ranges::min_element(offers_, {}, [this](const Offer& offer) {
-    const double cost = kStepCost * offer.neighbour->claim().cost - (offer.neighbour == last_choice_ ? kLoyalty : 0);
+    const double cost = kStepCost * offer.cost - (offer.neighbour == last_choice_ ? kLoyalty : 0);
     const double width = offer.distance + offer.estimate.uncertainty.dispute;
     return std::tuple(offer.convicted, !offer.fresh, width > kLockedNs, width + cost);
   });
@@ -67,7 +63,7 @@ void Selection::convict(LocalTime now) {
 }
 
 Source Selection::cross_check(const Offer& chosen, LocalTime now) const {
-  Source source{chosen.neighbour, chosen.estimate};
+  Source source{chosen.neighbour, chosen.estimate, chosen.cost};
   double& dispute = source.estimate.uncertainty.dispute;
   const Uncertainty& own = chosen.estimate.uncertainty;
   for (const Offer& other : offers_) {

@@ -12,9 +12,20 @@ namespace corvane::timing {
 struct Source {
   const Neighbour* neighbour = nullptr;
   Estimate estimate;
+  std::uint16_t cost = 0;
 
   /// What to add to the estimate to get the mean of it and an equally good second path, which has less noise.
   Duration second_opinion{};
+};
+
+/// A reign that this clock has given up for dead and replaced. If it comes back it is ignored for a moment, unless most
+/// voters have answered it since. So a leader whose cable flaps is replaced once, and not at every flap.
+struct Deposed {
+  ReignId reign = 0;
+  ShowTime at;
+  LocalTime until;
+
+  bool bars(const Reign& other, LocalTime now) const { return other.id == reign && now < until && other.seniority < at; }
 };
 
 class Selection {
@@ -22,18 +33,19 @@ class Selection {
   explicit Selection(const Settings& settings);
 
   /// The best path to the best leader that any neighbour offers.
-  std::optional<Source> choose(std::span<const Port> ports, LocalTime now);
+  std::optional<Source> choose(std::span<const Port> ports, const Deposed& deposed, LocalTime now);
 
  private:
   struct Offer {
     const Neighbour* neighbour;
     Estimate estimate;
     double distance;  ///< from the leader's time, now
-    bool fresh;
+    std::uint16_t cost;
+ bool fresh;
     bool convicted = false;
   };
 
-  void gather(std::span<const Port> ports, LocalTime now);
+  void gather(std::span<const Port> ports, const Deposed& deposed, LocalTime now);
   const Offer& best() const;
   void convict(LocalTime now);
   Source cross_check(const Offer& chosen, LocalTime now) const;
