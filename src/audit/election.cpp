@@ -13,6 +13,9 @@ void ElectionJudge::judge(const Moment& moment) {
     after_failure_ = dispute && ((dispute->leaderless && was_led_) || (after_failure_ && disputed_));
     since_ = moment.from;
   }
+  // So does a handover. And each burst of a half-failing link is a fault of its own, at a time that no record gives.
+  since_ = std::max(since_, hearing_.history.last_order(moment.from));
+  if (dispute && !disputed_) began_ = moment.from;
   was_led_ = false;
   for (NodeId node = 0; node < hearing_.node_count(); ++node) {
     const bool candidate = is_candidate(moment, node);
@@ -24,11 +27,13 @@ void ElectionJudge::judge(const Moment& moment) {
 
   Finding& finding = hearing_.report[Promise::election];
   if (after_failure_ && !dispute) finding.exercised = true;
+  if (!dispute && moment.reach.is_fitful()) after_failure_ = false;
   if (after_failure_ && dispute) note_worst(hearing_.report.clocks.election, moment.until - since_);
 
-  const TrueTime due = !dispute         ? TrueTime::never()
-                       : after_failure_ ? since_ + kElectionLimit
-                                        : std::max(since_ + kSettling, moment.settled_at(dispute->node));
+  TrueTime due = !dispute         ? TrueTime::never()
+                 : after_failure_ ? since_ + kElectionLimit
+                                  : std::max(since_ + kSettling, moment.settled_at(dispute->node));
+  if (moment.reach.is_fitful()) due = std::max(due, began_ + kElectionLimit);
   if (overdue_(moment.until > due)) {
     const TrueTime at = std::max(due, moment.from);
     finding.add({at, hearing_.name(dispute->node),

@@ -27,6 +27,7 @@ class ElectionJudge {
   Hearing& hearing_;
   std::vector<bool> was_candidate_;
   TrueTime since_;  ///< the last fault, or the last arrival of a candidate
+  TrueTime began_;  ///< the present dispute
   bool after_failure_ = false;
   bool was_led_ = false;
   bool disputed_ = false;

@@ -56,6 +56,9 @@ class History {
   /// When anything began or ended, power-ups included.
   const std::set<TrueTime>& events() const { return events_; }
 
+  /// The latest time, up to `at`, that an operator ordered a handover or a founding.
+  TrueTime last_order(TrueTime at) const;
+
  private:
   bool begin(TrueTime at, const evidence::NodeFaultBegan& began);
   void finish(const evidence::Record& began, TrueTime at);
@@ -65,6 +68,7 @@ class History {
   std::vector<std::vector<LinkEpisode>> links_;
   std::map<evidence::FaultId, evidence::Record> open_;
   std::set<TrueTime> events_;
+  std::set<TrueTime> orders_;
   TrueTime end_;
 };
 

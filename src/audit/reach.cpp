@@ -48,6 +48,7 @@ void Reach::plan(LinkId link, Direction direction, const LinkEpisode& episode) {
   const auto* flap = std::get_if<show::Flap>(&episode.fault.impairment);
   if (episode.loss() < 1 || (flap != nullptr && flap->up < kShortestUptime)) {
     plan(is_light_loss(episode) ? way.lossy : way.unsound, episode.span, node);
+    plan(fitful_, episode.span, node);
     return;
   }
   for (const Span cut : episode.bites()) {

@@ -41,6 +41,9 @@ class Reach {
   /// Whether neither timing nor audio can come to `node` on either network.
   bool is_cut_off(NodeId node) const;
 
+  /// Whether some link is half failing: losing, delaying or flapping faster than is followed here.
+  bool is_fitful() const { return fitful_ > 0; }
+
   /// Whether the last change fell only on devices and their own links.
   bool only_devices_changed() const { return only_devices_; }
 
@@ -77,6 +80,7 @@ class Reach {
   Parts usable_;
   Parts sound_;
   std::vector<bool> hears_;
+  int fitful_ = 0;
   bool only_devices_ = false;
 };
 

@@ -26,7 +26,8 @@ Election::Election(const Settings& settings, LocalTime boot, ShowTime calendar, 
     : settings_(settings),
       calendar_{boot, calendar},
       random_(random),
-      since_(boot), had_grandmaster_at_(boot),
+      since_(boot),
+      had_grandmaster_at_(boot),
       leader_heard_at_(boot),
       takeover_until_(boot),
       founding_until_(boot) {
@@ -66,7 +67,8 @@ bool Election::should_succeed(LocalTime now) const {
   if (adopted && now < takeover_until_) return true;
   if (is_stock()) return own_dataset() < claim_.reign.leader && tenure(now) >= kApprenticeship;
   const bool steady = adopted && claim_.cost < kTroubleCost;
-  return claim_.reign.office == Office::acting && now - had_grandmaster_at_ >= (steady ? kApprenticeship : kLongestApprenticeship);
+  return claim_.reign.office == Office::acting &&
+         now - had_grandmaster_at_ >= (steady ? kApprenticeship : kLongestApprenticeship);
 }
 
 /// How long after the last pulse this clock takes the lead, if it ever does. Grandmasters get the first chance.
@@ -168,7 +170,7 @@ void Election::pulse(LocalTime now) {
   estimate_ = mandate_->pulse(now);
   if (is_stock()) estimate_ = Estimate{estimate_->timeline, {.as_of = now}, now, now};
   claim_.estimate = *estimate_;
-  
+
   claim_.reign.held = mandate_->held(now);
   claim_.reign.backed = now - estimate_->confirmed_at <= kLockWarrant;
 }

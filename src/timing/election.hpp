@@ -57,7 +57,7 @@ class Election {
   std::optional<Duration> patience() const;
   void follow(const Source& source, LocalTime now);
   Estimate better_of(const Estimate& kept, const Estimate& offered, LocalTime now) const;
- void enter(const Reign& reign, LocalTime now);
+  void enter(const Reign& reign, LocalTime now);
   void stand_by();
   void lead(LocalTime now);
   void found(LocalTime now);
@@ -73,11 +73,11 @@ class Election {
   PathTrace path_;
   std::optional<Source> source_;
   std::optional<Estimate> estimate_;
-  
+
   bool leading_ = false;
   std::optional<Mandate> mandate_;  ///< while it leads with show time
   ShowTime seniority_;              ///< of the time that this clock holds
-  Reign last_reign_;  ///< that this clock followed or led
+  Reign last_reign_;                ///< that this clock followed or led
   Deposed deposed_;
   LocalTime since_;
   LocalTime had_grandmaster_at_;

@@ -33,9 +33,10 @@ void Selection::gather(std::span<const Port> ports, const Deposed& deposed, Loca
     for (const auto& neighbour : port.neighbours()) {
       const std::optional<Estimate> estimate = neighbour->offer(now);
       const Reign& reign = neighbour->claim().reign;
- if (!estimate || deposed.bars(reign, now)) continue;
+      if (!estimate || deposed.bars(reign, now)) continue;
       const double distance = estimate->uncertainty.distance_at(now, settings_.profile.drift_ppb);
-      offers_.push_back({neighbour.get(), *estimate, distance, neighbour->cost(now), now - estimate->heard_at < kFresh});
+      offers_.push_back(
+          {neighbour.get(), *estimate, distance, neighbour->cost(now), now - estimate->heard_at < kFresh});
       if (!leading || outranks(reign, *leading, settings_.profile.election)) leading = &reign;
     }
   }

@@ -25,7 +25,9 @@ struct Deposed {
   ShowTime at;
   LocalTime until;
 
-  bool bars(const Reign& other, LocalTime now) const { return other.id == reign && now < until && other.seniority < at; }
+  bool bars(const Reign& other, LocalTime now) const {
+    return other.id == reign && now < until && other.seniority < at;
+  }
 };
 
 class Selection {
@@ -41,7 +43,7 @@ class Selection {
     Estimate estimate;
     double distance;  ///< from the leader's time, now
     std::uint16_t cost;
- bool fresh;
+    bool fresh;
     bool convicted = false;
   };
 
