@@ -51,6 +51,7 @@ Json figures(const Report& report, const evidence::Measurements& measured) {
           {"avoidable_gaps", media.avoidable_gaps},
           {"gaps_true", media.gaps_true},
           {"gaps_reported", media.gaps_reported},
+          {"damaged_frames", media.damaged_frames},
           {"clock_spread_ns", in_ns(clocks.spread)},
           {"clock_spread_settled_ns", in_ns(clocks.spread_settled)},
           {"alignment_ns", in_ns(clocks.alignment)},

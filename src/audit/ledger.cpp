@@ -146,7 +146,11 @@ void Ledger::judge_missing(const Delivery& delivery, const Spans& gaps, const Sp
   MediaFigures& figures = books_.hearing.report.media;
   figures.gaps_true += count(gaps) + count(never_routed);
   figures.avoidable_gaps += count(avoidable);
-  if (!cadence_.is_video()) tally_latency(delivery, excused, avoidable);
+  if (cadence_.is_video()) {
+    count_damaged_frames(gaps);
+  } else {
+    tally_latency(delivery, excused, avoidable);
+  }
   if (avoidable.empty()) return;
 
   const Spans captured = books_.excuses.captured(stream_);
@@ -155,6 +159,13 @@ void Ledger::judge_missing(const Delivery& delivery, const Spans& gaps, const Sp
   complain(Promise::play, judged_until_, lost - late_ - captured, "owed, but never captured by the sender");
   complain(Promise::play, judged_until_, (lost - late_) & captured, "owed, but not played");
   books_.rejoin.hear_gap(receiver_, time_of(first(avoidable), judged_until_), count(avoidable));
+}
+
+// Packets are judged a whole number of frames at a time, so none is counted twice.
+void Ledger::count_damaged_frames(const Spans& gaps) {
+  const std::int64_t packets = cadence_.packets_per_frame();
+  const auto frames_of = [&](Span gap) { return Span{gap.lower() / packets, (gap.upper() + packets - 1) / packets}; };
+  books_.hearing.report.media.damaged_frames += count(mapped(gaps, frames_of));
 }
 
 void Ledger::tally_latency(const Delivery& delivery, const Spans& excused, Spans avoidable) {

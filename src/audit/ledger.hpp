@@ -67,6 +67,7 @@ class Ledger {
   const Spell* spell_of(Span units) const;
   void judge(const Delivery& delivery);
   void judge_missing(const Delivery& delivery, const Spans& gaps, const Spans& unstarted);
+  void count_damaged_frames(const Spans& gaps);
   void tally_latency(const Delivery& delivery, const Spans& excused, Spans avoidable);
   void await_reports(TrueTime heard);
   void complain(Promise promise, TrueTime near, const Spans& packets, std::string_view what);

@@ -49,7 +49,8 @@ struct MediaFigures {
   std::uint64_t avoidable_gaps = 0;
   std::uint64_t gaps_true = 0;
   std::uint64_t gaps_reported = 0;
-  std::uint64_t deliveries = 0;  ///< copies that reached a route, over both networks
+  std::uint64_t damaged_frames = 0;  ///< pictures with a true gap in them
+  std::uint64_t deliveries = 0;      ///< copies that reached a route, over both networks
   std::optional<Percentiles> latency_needed;
 };
 

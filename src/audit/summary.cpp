@@ -61,7 +61,8 @@ std::string measure(const Report& report, Promise promise) {
                          counted(media.avoidable_gaps, "avoidable gap"));
     case Promise::gaps:
       return fmt::format("{} missed, {} reported", counted(media.gaps_true, "packet"),
-                         counted(media.gaps_reported, "packet"));
+                         counted(media.gaps_reported, "packet")) +
+             (media.damaged_frames > 0 ? "; " + counted(media.damaged_frames, "damaged picture") : "");
     case Promise::time:
       return worst("at worst", clocks.spread) + worst(", and when settled", clocks.spread_settled);
     case Promise::align:

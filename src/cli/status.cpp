@@ -80,14 +80,15 @@ Row route_row(const Json& route) {
   const auto ms = [&](const char* name) { return fmt::format("{:.2f} ms", route[name].get<double>()); };
   const int first = route["output"];
   const int last = first + route["channels"].get<int>() - 1;
-  Row row{text(route["receiver"]),
-          first == last ? text(first) : fmt::format("{}-{}", first, last),
-          text(route["stream"]),
-          leg("red"),
-          leg("blue"),
-          ms("skew_ms"),
-          ms("margin_ms"),
-          text(route["gaps"])};
+  Row row{
+      text(route["receiver"]),
+      first == last ? text(first) : fmt::format("{}-{}", first, last),
+      text(route["stream"]),
+      leg("red"),
+      leg("blue"),
+      ms("skew_ms"),
+      ms("margin_ms"),
+      text(route["gaps"]) + (route["damaged_frames"] == 0 ? "" : " in " + text(route["damaged_frames"]) + " pictures")};
   if (const Json& gap = route["last_gap"]; !gap.is_null()) {
     row.push_back(
         fmt::format("{} {} at {:.1f} s", text(gap["packets"]), text(gap["cause"]), gap["at_s"].get<double>()));

@@ -1,5 +1,6 @@
 """Judges what the speakers really fired, from the --listen files alone: no evidence, no checker, no product code."""
 
+import struct
 import wave
 
 import numpy as np
@@ -9,6 +10,10 @@ from product import BAD_NIGHT, CLUB, REPOSITORY, rehearse
 RATE = 48_000
 SAMPLE_NS = 1e9 / RATE
 RIFF = REPOSITORY / "shows" / "audio" / "riff.wav"
+WORLDS = [
+    pytest.param(["--sim", "--latency-ms", 3.5], id="sim"),
+    pytest.param([], id="rig", marks=pytest.mark.realtime),
+]
 
 # The arrays hear the show over different networks, one of them 2 ms late, and then lose their grandmaster.
 ROUGH = """
@@ -23,11 +28,11 @@ event = [
 
 
 def read_wav(path):
-    """The first two channels of a 24-bit file, as integers."""
+    """A 24-bit file as integers, with a column for each channel."""
     with wave.open(str(path)) as file:
         assert (file.getframerate(), file.getsampwidth()) == (RATE, 3)
-        raw = np.frombuffer(file.readframes(file.getnframes()), np.uint8).reshape(-1, file.getnchannels(), 3)[:, :2]
-    return raw[..., 2].astype(np.int8).astype(np.int64) << 16 | raw[..., 1].astype(np.int64) << 8 | raw[..., 0]
+        raw = np.frombuffer(file.readframes(file.getnframes()), np.uint8).reshape(-1, file.getnchannels(), 3)
+    return raw[..., 2].astype(np.int8).astype(np.int32) << 16 | raw[..., 1].astype(np.int32) << 8 | raw[..., 0]
 
 
 class Speaker:
@@ -63,12 +68,12 @@ def lag_ns(first, second, at):
     return np.interp(start + shift, second.marks, second.true_ns) - piece_ns
 
 
-def wrong_samples(speaker):
+def wrong_samples(speaker, file=RIFF):
     """Compares all that was fired, from the first sound on, with the looped file. Returns the samples that differ."""
-    riff = read_wav(RIFF)
-    fired = speaker.samples[np.argmax(speaker.samples.any(axis=1)) :]
-    assert len(fired) > 10 * RATE
-    expected = riff[(best_shift(fired[: len(riff)], riff) + np.arange(len(fired))) % len(riff)]
+    loop = read_wav(file)
+    fired = speaker.samples[np.argmax(speaker.samples.any(axis=1)) :, : loop.shape[1]]
+    assert len(fired) > 5 * RATE
+    expected = loop[(best_shift(fired[: len(loop)], loop) + np.arange(len(fired))) % len(loop)]
     return fired[(fired != expected).any(axis=1)]
 
 
@@ -79,10 +84,7 @@ def listen(folder, scenario, *options):
     return [Speaker(run, name) for name in names]
 
 
-@pytest.mark.parametrize(
-    "world",
-    [pytest.param(["--sim", "--latency-ms", 3.5], id="sim"), pytest.param([], id="rig", marks=pytest.mark.realtime)],
-)
+@pytest.mark.parametrize("world", WORLDS)
 def test_arrays_two_kilometres_apart_fire_the_file_bit_exact_and_within_one_sample(tmp_path, world):
     stage, field, tower = listen(tmp_path, ROUGH, *world)
 
@@ -102,3 +104,37 @@ def test_a_bad_night_is_heard_as_nothing_but_the_silence_that_both_networks_caus
         assert not wrong.any()
         assert 0.036 * RATE < len(wrong) < 0.05 * RATE
     assert all(abs(lag_ns(stage, field, at)) < SAMPLE_NS for at in range(26, 104, 3))
+
+
+FEED = """
+latency = "100ms"
+grandmaster = [{ name = "gm", switch = "core" }]
+switch = [{ name = "core" }]
+device = [{ name = ["box", "desk", "screen"], kind = ["stage-box", "console", "led-processor"], switch = "core" }]
+stream = [{ name = "feed", from = "box", wav = "feed.wav" }, { name = "view", from = "box", picture = "256x144" }]
+route = [{ stream = "feed", to = "desk" }, { stream = "view", to = "screen" }]
+"""
+
+EACH_LEG_LOSES_HALF = """
+duration = "8s"
+event = [
+  { at = "4s", do = "loss", link = "box.red", traffic = "media", pattern = "x." },
+  { at = "4s", do = "loss", link = "box.blue", traffic = "media", pattern = ".x" },
+  { at = "4s", do = "delay", link = "box.blue", traffic = "media", by = "2ms" },
+]
+"""
+
+
+@pytest.mark.parametrize("world", WORLDS)
+def test_a_64_channel_feed_stays_sample_aligned_and_a_screen_saves_a_new_picture_each_second(tmp_path, world):
+    with wave.open(str(tmp_path / "feed.wav"), "wb") as file:
+        file.setparams((64, 3, RATE, 0, "NONE", ""))
+        file.writeframes(np.random.default_rng(1).bytes(10_007 * 64 * 3))
+
+    run = rehearse(tmp_path, FEED, EACH_LEG_LOSES_HALF, *world, "--listen", "desk", "--listen", "screen")
+    run.assert_holds("play")
+
+    assert len(wrong_samples(Speaker(run, "desk"), tmp_path / "feed.wav")) == 0
+    pictures = [path.read_bytes() for path in (run.out / "listen" / "screen").glob("*.png")]
+    assert len(set(pictures)) >= 5
+    assert all(picture[1:4] == b"PNG" and struct.unpack(">II", picture[16:24]) == (256, 144) for picture in pictures)

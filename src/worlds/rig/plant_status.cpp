@@ -62,6 +62,7 @@ Json route_of(const show::Show& show, NodeId receiver, const Latest::Route& rout
           {"margin_ms", milliseconds(stats.margin)},
           {"played", stats.played},
           {"gaps", stats.gaps},
+          {"damaged_frames", stats.damaged_frames},
           {"last_gap", last_gap_of(route)}};
 }
 
