@@ -41,6 +41,11 @@ The ring needs no such guess, because both ends share a clock. That is also its 
 A removed route stayed until its last deadline. At a latency of 100 ms that alone would have put every removal beyond
 the 50 ms allowed for an acknowledgement. It now retires once all its packets are in, and the last of them on both legs.
 
+A route began with the first packet to arrive, and video with the next whole picture. A swarm of random faults
+(`tests/plant/media_swarm_test.cpp`) failed on one seed in 100: a display that rebooted inside an outage threw away four
+packets that had come in time. Audio had the same hole, whenever one leg overtook the other at the start. A route now
+begins with the picture that its first packet belongs to, and moves its start back if an older packet comes in time.
+
 ## Cost
 
 Making a packet, receiving both copies, settling it and checking its content, with everything in cache

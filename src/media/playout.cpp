@@ -19,7 +19,7 @@ std::size_t ring_packets(const Cadence& cadence, Duration latency) {
 }  // namespace
 
 Playout::Playout(const Route& route, Duration latency, SampleTime not_before, ReceiverActions& actions)
-    : from_(not_before),
+    : earliest_(not_before),
       route_(route),
       cadence_(route.stream.format),
       latency_(latency),
@@ -28,7 +28,7 @@ Playout::Playout(const Route& route, Duration latency, SampleTime not_before, Re
 
 void Playout::begin(SampleTime from) {
   begun_ = true;
-  hold_until(from);
+  from_ = std::max(earliest_, from);
   first_ = cadence_.first_heard(from_);
   merge_.start(first_);
   actions_->route_started(route_, from_);
@@ -51,16 +51,17 @@ ShowTime Playout::try_to_retire(ShowTime now) {
 }
 
 void Playout::offer(const Copy& copy) {
-  if (!begun_) [[unlikely]] {
-    if (copy.margin <= 0ns) return;
-    // Joining in the middle of a picture would damage it, so wait for the next.
-    begin(copy.packet == cadence_.first_from(copy.stamp) ? copy.stamp : copy.stamp + 1);
-  }
+  if (copy.packet < first_ && copy.margin > 0ns && may_begin_sooner()) begin(copy.stamp);
   if (copy.packet < first_ || copy.packet >= end_) return;
   if (merge_.room_for(copy.packet) > merge_.unsettled()) [[unlikely]] {
     settle_before(merge_.room_for(copy.packet));
   }
   merge_.offer(copy.packet, copy.leg, copy.margin, [&] { return hand_over(copy); });
+}
+
+// The first packet to arrive need not be the first that was sent: the other leg may be bringing older ones.
+bool Playout::may_begin_sooner() const {
+  return !begun_ || (from_ > earliest_ && !stopped() && merge_.unsettled() == first_);
 }
 
 HandOver Playout::hand_over(const Copy& copy) {

@@ -27,7 +27,7 @@ struct Copy {
 
 class Playout {
  public:
-  /// It waits, silent and without counting, until begin().
+  /// It waits, silent and without counting, until begin() or until a copy comes in time.
   Playout(const Route& route, Duration latency, SampleTime not_before, ReceiverActions& actions);
 
   const Route& route() const { return route_; }
@@ -37,9 +37,9 @@ class Playout {
   /// Samples from a stamp until it fires on this route's outputs.
   std::int64_t fire_offset() const { return cadence_.playout_offset(latency_) + route_.delay_samples; }
 
-  /// Its first stamp; until it has begun, the earliest that may be.
-  SampleTime from() const { return from_; }
-  void hold_until(SampleTime not_before) { from_ = std::max(from_, not_before); }
+  /// The earliest stamp that it may play.
+  SampleTime earliest() const { return earliest_; }
+  void hold_until(SampleTime not_before) { earliest_ = std::max(earliest_, not_before); }
 
   /// Plays from `from`, or from its earliest stamp if that is later.
   void begin(SampleTime from);
@@ -59,11 +59,13 @@ class Playout {
   void report_stats();
 
  private:
+  bool may_begin_sooner() const;
   HandOver hand_over(const Copy& copy);
   void settle_before(PacketNumber end);
 
   PacketNumber first_ = std::numeric_limits<PacketNumber>::max();
   PacketNumber end_ = std::numeric_limits<PacketNumber>::max();
+  SampleTime earliest_;
   SampleTime from_;
   std::optional<SampleTime> until_;
   bool begun_ = false;

@@ -115,7 +115,7 @@ void Receiver::sweep() {
   const bool stats_due = now_ >= next_stats_;
   for (const auto& subscription : subscriptions_) {
     for (Playout& playout : subscription->playouts) {
-      if (!playout.begun() && now_ >= time_of(playout.from()) + kRoutePatience) {
+      if (!playout.begun() && now_ >= time_of(playout.earliest()) + kRoutePatience) {
         playout.begin(whole_millisecond(sample_at(now_) + 1));
       }
       playout.settle(now_ - kSettleAfter);

@@ -22,7 +22,7 @@ class Reporter {
   /// On every change but a small one of the bound, at least once a second, and first thing after a pause.
   virtual void clock_status(const timing::ClockStatus& status) = 0;
 
-  /// `route` plays the samples stamped `from` and later.
+  /// `route` plays the samples stamped `from` and later. Said again, with an earlier stamp, if older ones come in time.
   virtual void route_started(const media::Route& route, media::SampleTime from) = 0;
 
   /// The route on `output` plays nothing stamped `from` or later.

@@ -133,6 +133,28 @@ TEST_F(Patch, AnUnpreparedRouteBeginsWithItsFirstPacket) {
   EXPECT_THAT(bench.gaps, IsEmpty());
 }
 
+TEST_F(Patch, ARouteThatBeganWithAnOvertakingPacketStillPlaysTheOlderOne) {
+  send(spare.stream, 300);
+  bench.deliver(bench.sent(301), Leg::red, spare.stream, ReceiverBench::bytes_of(spare.stream, bench.origin + 301));
+  bench.receiver.patch({&spare, 1}, at(0));
+  bench.run_until(bench.sent(350));
+  bench.finish(400);
+  EXPECT_THAT(takes(0), ElementsAre(Take{1, 14'400, 14'400, 4800}));
+  EXPECT_EQ(bench.started[0], at(14'400));
+}
+
+TEST_F(Patch, ARouteWhoseFirstPacketIsInMidPictureShowsTheRestAndReportsTheTop) {
+  ReceiverBench screen(VideoFormat{});
+  screen.receiver.patch({}, screen.cadence.stamp(screen.origin));
+  screen.run_until(screen.sent(48));
+  screen.receiver.patch({&screen.route, 1});
+  screen.arrive_on_both(250, 288);
+  screen.run_until(screen.sent(260));
+  screen.finish(288);
+  EXPECT_EQ(screen.played(), range(250, 288));
+  EXPECT_THAT(screen.missed(), ElementsAre(Missed{240, 10}));
+}
+
 TEST_F(Patch, AStreamThatNeverComesBecomesAGap) {
   bench.receiver.patch({&spare, 1}, at(0));
   bench.run_until(bench.sent(0) + kRoutePatience + 1s);

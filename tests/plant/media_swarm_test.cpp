@@ -44,7 +44,7 @@ std::string random_event(Random& random) {
 
 TEST(MediaSwarm, EveryOwedPacketPlaysOnceAndEveryGapIsReported) {
   const char* asked = std::getenv("CORVANE_MEDIA_SEEDS");
-  const std::uint64_t seeds = asked ? std::stoull(asked) : 30;
+  const std::uint64_t seeds = asked ? std::stoull(asked) : 100;
   for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
     Random random(seed);
     std::string scenario = "duration = '18s'\nevent = [\n";
