@@ -1,7 +1,6 @@
-// Random, overlapping faults on the way of every kind of stream. CORVANE_MEDIA_SEEDS sets how many nights are played.
-#include <cstdlib>
-
+// Random, overlapping faults on the way of every kind of stream.
 #include "base/random.hpp"
+#include "base/seeds.hpp"
 #include "plant/rehearsal.hpp"
 
 namespace corvane::test {
@@ -43,9 +42,7 @@ std::string random_event(Random& random) {
 }
 
 TEST(MediaSwarm, EveryOwedPacketPlaysOnceAndEveryGapIsReported) {
-  const char* asked = std::getenv("CORVANE_MEDIA_SEEDS");
-  const std::uint64_t seeds = asked ? std::stoull(asked) : 100;
-  for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
+  for (const int seed : seeds(100)) {
     Random random(seed);
     std::string scenario = "duration = '18s'\nevent = [\n";
     for (int event = 0; event < 12; ++event) scenario += random_event(random) + ",\n";
