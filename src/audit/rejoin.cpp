@@ -49,6 +49,7 @@ void RejoinJudge::note_return(NodeId node, TrueTime at) {
     returns_.push_back({between(at, std::min(at + kSettling, next == events.end() ? TrueTime::never() : *next))});
   }
   returns_.back().devices.insert(node);
+  ++hearing_.report.clocks.returns;
   hearing_.report[Promise::rejoin].exercised = true;
 }
 

@@ -66,6 +66,7 @@ struct ClockFigures {
   Duration awake{};
   std::uint64_t bounds_claimed = 0;   ///< statuses whose bound could be compared with the true error
   std::uint64_t bounds_exceeded = 0;  ///< those that the true error exceeded
+  std::uint64_t returns = 0;          ///< of devices that had been cut from both networks
   bool all_locked_at_end = false;     ///< every device that is awake, and to one grandmaster
 
   double locked_share() const { return awake > 0ns ? seconds(locked) / seconds(awake) : 0; }

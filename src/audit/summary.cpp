@@ -74,6 +74,8 @@ std::string measure(const Report& report, Promise promise) {
     case Promise::status:
       return fmt::format("locked {:.1f}% of the time, {:.1f} device-seconds unexcused", 100 * clocks.locked_share(),
                          seconds(clocks.unexcused_unlocked));
+    case Promise::rejoin:
+      return counted(clocks.returns, "return");
     default:
       return "";
   }

@@ -53,7 +53,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(DeviceKind, {{DeviceKind::stage_box, "stage-box"},
                                           {DeviceKind::camera, "camera"},
                                           {DeviceKind::amplifier, "amplifier"},
                                           {DeviceKind::led_processor, "led-processor"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Node, name, role, kind, network, zone, ports, mute_when_unlocked)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Node, name, role, kind, network, zone, ports, voter, mute_when_unlocked)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkEnd, node, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Link, name, network, upper, lower, asymmetry, calibration)
 

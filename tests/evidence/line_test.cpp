@@ -3,6 +3,9 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
+#include <sstream>
+
 namespace corvane::evidence {
 namespace {
 
@@ -25,6 +28,18 @@ TEST(Line, EveryKindOfRecordComesBackAsItself) {
     ASSERT_TRUE(back) << text;
     EXPECT_EQ(back->fact.index(), fact.index()) << text;
     EXPECT_EQ(text_of(*back), text);
+  }
+}
+
+TEST(Line, EveryKindOfRecordIsDocumented) {
+  std::stringstream page;
+  page << std::ifstream(CORVANE_SOURCE_DIR "/docs/evidence.md").rdbuf();
+  for (const Fact& fact : one_of_each(std::make_index_sequence<std::variant_size_v<Fact>>())) {
+    if (std::holds_alternative<Tapped>(fact)) continue;
+    std::string time;
+    std::string word;
+    std::istringstream(text_of({{}, fact})) >> time >> word;
+    EXPECT_NE(page.str().find('`' + word + '`'), std::string::npos) << "add `" << word << "` to docs/evidence.md";
   }
 }
 
