@@ -244,7 +244,7 @@ class Swarm {
       kept_[rack].clear();
       floor_[rack] = {};
     }
-    if (ruthless) forgive_retries();
+    forgive_retries();
   }
 
   /// With both copies gone, so is the memory of what a retry repeats.

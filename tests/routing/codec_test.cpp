@@ -1,0 +1,39 @@
+#include "routing/codec.hpp"
+
+#include <gtest/gtest.h>
+
+#include "base/random.hpp"
+#include "routing/messages.hpp"
+#include "routing/stored.hpp"
+
+namespace corvane::routing {
+namespace {
+
+Table a_table() {
+  const media::Stream stream{3, media::VideoFormat{}, {{{1}, {{2}, 5004}}, {{3}, {{4}, 5004}}}};
+  const Feed feed{{1, 2}, 3, 4, -5};
+  return {"rack", 6, {5, 77}, {feed}, {{{8}, true, 9, {{{1, 2}}, {feed}}}}, {{"encore", {feed}}}, {{"mix", stream}},
+          {9}};
+}
+
+TEST(Codec, AMessageSurvivesTheTripAndNoShorterOneParses) {
+  const Blob bytes = encode(Message{Directive{{1, ~0ull}, 2, 3, a_table()}});
+  EXPECT_EQ(encode(decode<Message>(bytes).value()), bytes);
+  for (std::size_t size = 0; size < bytes.size(); ++size) EXPECT_FALSE(decode<Message>(Bytes(bytes).first(size)));
+}
+
+TEST(Codec, MangledBytesDoNoHarm) {
+  Random random(1);
+  for (int i = 0; i < 20'000; ++i) {
+    Blob bytes = encode(Message{Handover{1, 2, a_table()}});
+    for (int flips = 0; flips < 3; ++flips)
+      bytes[random.below(bytes.size())] = static_cast<std::uint8_t>(random.next());
+    decode<Message>(bytes);
+  }
+}
+
+// If this fails, disks in the field can no longer be read: raise kStoredFormat, and read the old form too.
+TEST(Codec, AStoredTableKeepsItsForm) { EXPECT_EQ(digest_of(to_stored(a_table())), 7234310161128842005u); }
+
+}  // namespace
+}  // namespace corvane::routing

@@ -1,0 +1,177 @@
+// What each edit does, when it is acknowledged, and what is refused.
+#include "routing/desk_fixture.hpp"
+
+namespace corvane::routing::test {
+namespace {
+
+using Editing = AtTheDesk;
+
+TEST_F(Editing, AddsSwapsDelaysAndRemoves) {
+  EXPECT_EQ(ask(add(0, 4, 1), 40ms).outcome, Outcome::acknowledged);
+  EXPECT_EQ(ask(Edit{.verb = Verb::delay, .receiver = rack(0), .output = 5, .delay_samples = 96}, 40ms).outcome,
+            Outcome::acknowledged);
+  EXPECT_EQ(ask(swap(0, 4, 2), 40ms).outcome, Outcome::acknowledged);
+  EXPECT_EQ(ask(remove(0, 1), 40ms).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{{{4, 2}, 2, 0, 96}}));
+  EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
+}
+
+TEST_F(Editing, OneChannelOverHalfARouteLeavesTheOtherHalf) {
+  ask(Edit{Verb::add, rack(0), 0, "mix-3", 1, 1});
+  EXPECT_EQ(playing(0), (Feeds{{{0, 1}, 3, 1}, {{1, 1}, 0, 1}}));
+}
+
+TEST_F(Editing, WithANetworkDownItPlaysButIsPendingUntilThatReturns) {
+  model.node(0).cut.blue = true;
+  const Reply addition = ask(add(0, 4, 1));
+  const Reply removal = ask(remove(0, 0));
+  EXPECT_EQ(addition.reason, "rack-0: waiting for mix-1 to arrive on blue");
+  EXPECT_EQ(removal.reason, "rack-0: waiting to hear from it on blue");
+  EXPECT_EQ(playing(0), Feeds{stereo(4, 1)});
+  EXPECT_EQ(standing(0, 0), Standing::pending);
+
+  model.node(0).cut.blue = false;
+  EXPECT_EQ(outcome_after(500ms, addition), Outcome::acknowledged);
+  EXPECT_EQ(outcome_after(0s, removal), Outcome::acknowledged);
+}
+
+TEST_F(Editing, RedAndThenBlueIsNotBothAtOnce) {
+  model.node(0).cut = {false, true};
+  const Reply addition = ask(add(0, 4, 1));
+  const Reply removal = ask(remove(0, 0), 30ms);
+  model.node(0).cut = {true, false};
+  EXPECT_EQ(outcome_after(2s, addition), Outcome::pending);
+  EXPECT_EQ(outcome_after(0s, removal), Outcome::pending);
+}
+
+TEST_F(Editing, AnEmergencyPatchIsUnprotectedAndNeverAcknowledged) {
+  model.node(0).cut.red = true;
+  Request emergency = request(add(0, 0, 1));
+  emergency.emergency = true;
+  EXPECT_EQ(ask(emergency, 60ms).outcome, Outcome::unprotected);
+  EXPECT_EQ(standing(0, 0), Standing::unprotected);
+
+  model.node(0).cut.red = false;
+  model.run_for(2s);
+  EXPECT_EQ(ask(emergency).outcome, Outcome::unprotected);
+}
+
+TEST_F(Editing, AnUnreachableRackHoldsUpNoOther) {
+  model.node(0).cut = {true, true};
+  model.run_for(4s);
+  const Reply stuck = ask(add(0, 4, 1), 1ms);
+  EXPECT_EQ(ask(add(1, 4, 1), 40ms).outcome, Outcome::acknowledged);
+  EXPECT_EQ(desk().reply(stuck.id)->reason, "rack-0: it cannot be reached on either network");
+  EXPECT_EQ(standing(0, 0), Standing::unconfirmed);
+
+  model.node(0).cut = {};
+  EXPECT_EQ(outcome_after(500ms, stuck), Outcome::acknowledged);
+}
+
+TEST_F(Editing, ABurstOnOneOutputIsAcknowledgedInOrder) {
+  std::vector<Reply> replies;
+  for (int i = 1; i <= 20; ++i) replies.push_back(ask(swap(0, 0, i % 8), 0s));
+  model.run_for(1s);
+  media::SampleTime last;
+  for (const Reply& each : replies) {
+    const Reply& reply = model.outcome_of(each.id);
+    ASSERT_EQ(reply.outcome, Outcome::acknowledged);
+    EXPECT_LT(std::exchange(last, *reply.receivers[0].from), *reply.receivers[0].from);
+  }
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 4)});
+}
+
+TEST_F(Editing, WhatIsOverwrittenBeforeItIsProvedIsSuperseded) {
+  model.node(0).cut.blue = true;
+  const Reply first = ask(add(0, 0, 1));
+  const Reply second = ask(add(0, 0, 2));
+  model.node(0).cut.blue = false;
+  EXPECT_EQ(outcome_after(500ms, first), Outcome::superseded);
+  EXPECT_EQ(outcome_after(0s, second), Outcome::acknowledged);
+}
+
+TEST_F(Editing, ARetryTakesEffectOnceAndAReusedIdIsRefused) {
+  Request first = request(add(0, 0, 1));
+  ask(first);
+  ask(add(0, 0, 2));
+  EXPECT_EQ(ask(first).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 2)});
+
+  first.action = Patch{{remove(0, 0)}};
+  EXPECT_EQ(ask(first).refusal, Refusal::id_reused);
+}
+
+TEST_F(Editing, BadRequestsSayWhatIsWrongAndChangeNothing) {
+  const auto reason = [&](Edit bad) {
+    const Reply reply = ask(Patch{{add(1, 4, 1), std::move(bad)}});
+    EXPECT_EQ(reply.outcome, Outcome::refused);
+    return reply.reason;
+  };
+  EXPECT_EQ(reason(add(7, 0, 1)), "the show has no device named \"rack-7\"");
+  EXPECT_EQ(reason(add(0, 0, 9)), "the show has no stream named \"mix-9\"");
+  EXPECT_EQ(reason(add(0, 7, 1)), "rack-0 has no output 9: it has 8");
+  EXPECT_EQ(reason(add(0, 0xffff, 1)), "rack-0 has no output 65536: it has 8");
+  EXPECT_EQ(reason({Verb::add, rack(0), 0, "mix-1", 2}), "mix-1 has no channel 3: it has 2");
+  EXPECT_EQ(reason({Verb::add, "desk", 0, "mix-1"}), "desk has no outputs");
+  EXPECT_EQ(reason(swap(0, 4, 1)), "nothing feeds output 5 of rack-0: add a route");
+  EXPECT_THAT(reason({.verb = Verb::delay, .receiver = rack(0), .delay_samples = -1}), HasSubstr("out of range"));
+  EXPECT_EQ(ask(Patch{}).outcome, Outcome::refused);
+  EXPECT_EQ(ask(Request{"two\nlines", "crew", Patch{{add(0, 4, 1)}}}).outcome, Outcome::refused);
+  EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
+  EXPECT_TRUE(desk().log(0, 10).empty());
+}
+
+TEST_F(Editing, TheLogSaysWhoChangedWhatAndOutlivesTheController) {
+  ask(Request{"a", "alice", Patch{{add(0, 4, 1), remove(1, 0)}}});
+  ask(Request{"b", "bob", SaveScene{"encore"}});
+  model.controller().reboot();
+  model.run_for(20ms);
+  const std::vector<LogEntry> log = desk().log(0, 10);
+  ASSERT_EQ(log.size(), 2);
+  EXPECT_EQ(log[0].who + ": " + log[0].what,
+            "alice: add mix-1 channel 1 to rack-0 output 5; remove the route on rack-1 output 1");
+  EXPECT_EQ(log[1].who + ": " + log[1].what, "bob: save scene encore");
+  EXPECT_EQ(log[1].outcome, Outcome::acknowledged);
+  EXPECT_EQ(desk().log(1, 10).size(), 1);
+}
+
+/// Rack 0's blue link has room for two streams.
+class Admitting : public AtTheDesk {
+ protected:
+  Admitting() : AtTheDesk(narrow_plant()) {}
+
+  static Plant narrow_plant() {
+    Plant plant = small_plant(3);
+    plant.links[1].bits_per_second = 25e6;
+    return plant;
+  }
+};
+
+TEST_F(Admitting, ARouteThatWouldOverloadALinkIsRefusedByItsName) {
+  ask(add(0, 2, 1), 0s);
+  const Reply third = ask(add(0, 4, 2));
+  EXPECT_EQ(third.refusal, Refusal::overload);
+  EXPECT_THAT(third.reason, HasSubstr("link rack-0.blue would carry 30.0 Mb/s down, and has room for 25.0"));
+  EXPECT_EQ(ask(add(0, 4, 1)).outcome, Outcome::acknowledged) << "a stream crosses a link once";
+}
+
+TEST_F(Admitting, ASwapCountsTheOldStreamAndTheNew) {
+  ask(add(0, 2, 1));
+  EXPECT_EQ(ask(swap(0, 2, 2)).refusal, Refusal::overload);
+  ask(remove(0, 0));
+  EXPECT_EQ(ask(swap(0, 2, 2)).outcome, Outcome::acknowledged);
+}
+
+TEST_F(Admitting, WhatWasAcceptedBeforeReconcilingIsVettedAfterwards) {
+  ask(add(0, 2, 1));
+  model.node(0).cut = {true, true};
+  reboot_with(model.controller(), {});
+  model.run_for(100ms);
+  const Reply third = ask(add(0, 4, 2));
+  model.node(0).cut = {};
+  EXPECT_EQ(outcome_after(1s, third), Outcome::refused);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(2, 1)}));
+}
+
+}  // namespace
+}  // namespace corvane::routing::test

@@ -1,0 +1,125 @@
+// Scenes: saved in two places, and switched on one sample.
+#include "routing/desk_fixture.hpp"
+
+namespace corvane::routing::test {
+namespace {
+
+class Scenes : public AtTheDesk {
+ protected:
+  Scenes() {
+    const std::vector routes{add(0, 2, 1), add(1, 2, 2), add(2, 2, 3)};
+    EXPECT_EQ(ask(SaveScene{"encore", {}, routes}).outcome, Outcome::acknowledged);
+  }
+};
+
+TEST_F(Scenes, ARecallSwitchesEveryRackOnOneSampleDespiteLoss) {
+  model.loss = 0.3;
+  const Reply reply = ask(RecallScene{"encore"}, 1s);
+  EXPECT_EQ(reply.outcome, Outcome::acknowledged);
+  EXPECT_EQ(reply.reason, "");
+  for (NodeId node = 0; node < 3; ++node) {
+    EXPECT_EQ(model.node(node).last_switch, reply.at);
+    EXPECT_EQ(playing(node), Feeds{stereo(2, node + 1)});
+  }
+}
+
+TEST_F(Scenes, AStragglerIsNamedAndAppliesLate) {
+  model.node(1).cut = {true, true};
+  const Reply reply = ask(RecallScene{"encore"});
+  EXPECT_EQ(reply.reason, "rack-1: it has not received the change yet");
+  EXPECT_EQ(model.node(2).last_switch, reply.at);
+
+  model.node(1).cut = {};
+  EXPECT_EQ(outcome_after(500ms, reply), Outcome::acknowledged);
+  EXPECT_EQ(model.outcome_of(reply.id).reason, "switched late: rack-1");
+}
+
+TEST_F(Scenes, AScheduledRecallFiresWithoutTheControllerAndThroughAReboot) {
+  Request recall = request(RecallScene{"encore"});
+  recall.at = model.show_time() + 5s + 123us;
+  EXPECT_THAT(ask(recall).reason, HasSubstr("it is armed"));
+  EXPECT_EQ(ask(add(0, 0, 7), 40ms).outcome, Outcome::acknowledged) << "edits go on meanwhile";
+
+  model.controller().power_off();
+  model.node(1).reboot();
+  model.run_for(4s);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 7)});
+  model.run_for(1s);
+  for (NodeId node = 0; node < 3; ++node) EXPECT_EQ(model.node(node).last_switch, media::sample_at(*recall.at));
+
+  model.controller().power_on();
+  model.run_for(500ms);
+  EXPECT_EQ(model.outcome_of(recall.id).outcome, Outcome::acknowledged);
+  EXPECT_EQ(model.outcome_of(recall.id).reason, "");
+}
+
+TEST_F(Scenes, AnEditThatFollowsARecallComesAfterIt) {
+  const Reply recall = ask(RecallScene{"encore"}, 0s);
+  EXPECT_EQ(ask(swap(0, 2, 7)).outcome, Outcome::acknowledged);
+  EXPECT_EQ(outcome_after(0s, recall), Outcome::acknowledged);
+  EXPECT_EQ(playing(0), Feeds{stereo(2, 7)});
+}
+
+TEST_F(Scenes, TheLivePatchCanBeSavedAndReturnedTo) {
+  ask(add(0, 4, 5), 0s);
+  ask(SaveScene{"soundcheck"}, 0s);
+  ask(RecallScene{"encore"}, 0s);
+  EXPECT_EQ(ask(RecallScene{"soundcheck"}, 1s).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 5)}));
+}
+
+TEST_F(Scenes, SavingAgainWithFewerRacksLeavesTheOthersOut) {
+  ask(SaveScene{"encore", {rack(1)}, std::vector{add(0, 6, 6)}});
+  ask(RecallScene{"encore"});
+  EXPECT_EQ(playing(0), Feeds{stereo(6, 6)});
+  EXPECT_EQ(playing(1), Feeds{});
+  EXPECT_EQ(playing(2), Feeds{stereo(0, 0)});
+}
+
+TEST_F(Scenes, TheyOutliveTheStoreAndSoDoesADeletion) {
+  ask(SaveScene{"scrapped"});
+  const Contents older = model.store().contents;
+  ask(DeleteScene{"scrapped"});
+  for (const Contents& store : {Contents{}, older}) {
+    reboot_with(model.controller(), store);
+    model.run_for(100ms);
+    ASSERT_EQ(desk().scenes().size(), 1);
+    EXPECT_EQ(desk().scenes()[0].routes.size(), 3);
+    EXPECT_EQ(ask(RecallScene{"scrapped"}).refusal, Refusal::unknown_name);
+  }
+}
+
+TEST_F(Scenes, ARecallWaitsForARackWhoseShareTheStoreHasLost) {
+  model.node(2).cut = {true, true};
+  reboot_with(model.controller(), {});
+  model.run_for(100ms);
+  const Reply reply = ask(RecallScene{"encore"});
+  EXPECT_EQ(reply.outcome, Outcome::pending);
+  model.node(2).cut = {};
+  EXPECT_EQ(outcome_after(1s, reply), Outcome::acknowledged);
+  EXPECT_EQ(playing(2), Feeds{stereo(2, 3)});
+}
+
+TEST_F(Scenes, ATimeThatHasPassedIsRefused) {
+  Request recall = request(RecallScene{"encore"});
+  recall.at = model.show_time() - 1s;
+  EXPECT_EQ(ask(recall).reason, "that time has passed");
+}
+
+class BigTables : public AtTheDesk {
+ protected:
+  BigTables() : AtTheDesk(small_plant(1, 4096)) {}
+};
+
+TEST_F(BigTables, CrossBothWaysWhileHalfTheDatagramsAreLost) {
+  model.loss = 0.5;
+  Patch patch;
+  for (media::OutputId output = 0; output < 4096; output += 2) patch.edits.push_back(add(0, output, output / 2 % 8));
+  EXPECT_EQ(ask(patch, 3s).outcome, Outcome::acknowledged);
+  reboot_with(model.controller(), {});
+  model.run_for(5s);
+  EXPECT_EQ(desk().devices().at(0).routes.size(), 2048);
+}
+
+}  // namespace
+}  // namespace corvane::routing::test

@@ -1,0 +1,60 @@
+// What devices tell the controller of their health, and what that costs.
+#include "routing/desk_fixture.hpp"
+
+namespace corvane::routing::test {
+namespace {
+
+class Telemetry : public AtTheDesk {
+ protected:
+  Telemetry() {
+    model.on_event = [this](const Event& event) {
+      const auto* told = std::get_if<DeviceIncident>(&event);
+      if (!told) return;
+      if (const auto* gap = std::get_if<media::Gap>(&told->incident.what)) gaps.push_back(*gap);
+      if (const auto* more = std::get_if<IncidentsLost>(&told->incident.what)) lost += more->count;
+    };
+  }
+
+  Logbook& logbook() { return model.node(0).agent->logbook(); }
+
+  std::vector<media::Gap> gaps;
+  std::uint64_t lost = 0;
+};
+
+TEST_F(Telemetry, HealthReachesTheListWithinASecond) {
+  logbook().note_clock({.state = timing::LockState::holdover});
+  logbook().note_stats({.played = 1000, .skew = 2ms});
+  model.run_for(1010ms);
+  const Health health = desk().devices()[0].health.value();
+  EXPECT_EQ(health.clock.state, timing::LockState::holdover);
+  EXPECT_EQ(health.routes.at(0).skew, 2ms);
+}
+
+TEST_F(Telemetry, GapsWaitForAControllerAndArriveOnceAndInOrder) {
+  model.controller().power_off();
+  for (media::PacketNumber i = 0; i < 300; ++i) logbook().note_gap({.first = 10 * i, .packets = 1});
+  model.run_for(3s);
+  model.loss = model.duplication = 0.3;
+  model.controller().power_on();
+  model.run_for(3s);
+  ASSERT_EQ(gaps.size(), 300);
+  for (std::size_t i = 0; i < gaps.size(); ++i) EXPECT_EQ(gaps[i].first, 10 * i);
+}
+
+TEST_F(Telemetry, ALongOutageIsOneIncidentAndAnOverflowIsCounted) {
+  for (media::PacketNumber i = 0; i < 5000; ++i) logbook().note_gap({.first = 40 * i, .packets = 40});
+  for (media::PacketNumber i = 0; i < 1000; ++i) logbook().note_gap({.output = 1, .first = 10 * i, .packets = 1});
+  model.run_for(2s);
+  EXPECT_EQ(gaps.at(0).packets, 200'000);
+  EXPECT_EQ(gaps.size() + lost, 1001);
+}
+
+TEST_F(Telemetry, AQuietDeviceSendsOneSmallDatagramASecondOnEachLegAndGetsNone) {
+  model.wiretap.clear();
+  model.run_for(10s);
+  EXPECT_EQ(model.wiretap.size(), 4 * 2 * 10);
+  for (const Model::Datagram& datagram : model.wiretap) EXPECT_LT(datagram.bytes.size(), 200);
+}
+
+}  // namespace
+}  // namespace corvane::routing::test

@@ -1,0 +1,79 @@
+#include "worlds/rig/file_disk.hpp"
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <thread>
+
+#include "evidence/scratch.hpp"
+
+namespace corvane::rig {
+namespace {
+
+using namespace platform;
+
+class RealDisk : public testing::Test {
+ protected:
+  static DiskEvent await(Disk& disk) {
+    for (;; std::this_thread::sleep_for(100us)) {
+      if (auto event = disk.poll({})) return *event;
+    }
+  }
+
+  /// Opens it, writes each value in turn, and returns the one that it held at first.
+  int session(std::vector<std::uint8_t> values, show::DiskState state = show::DiskState::kept, std::size_t size = 40) {
+    FileDisk disk(path, state);
+    const Contents contents = std::get<DiskOpened>(await(disk)).contents;
+    for (const std::uint8_t value : values) {
+      disk.commit({{"value", Blob(size, value)}}, {});
+      last = await(disk);
+    }
+    return contents.empty() ? 0 : contents.at("value").at(0);
+  }
+
+  evidence::Scratch folder;
+  std::filesystem::path path = folder.path() / "disks" / "rack.disk";
+  DiskEvent last;
+};
+
+TEST_F(RealDisk, ComesBackKeptOlderOrEmpty) {
+  session({1, 2});
+  EXPECT_EQ(session({}), 2);
+  EXPECT_EQ(session({}, show::DiskState::older), 1);
+  EXPECT_EQ(session({}, show::DiskState::empty), 0);
+}
+
+TEST_F(RealDisk, AWriteTornAtAnyByteLosesOnlyItself) {
+  session({1});
+  const std::uintmax_t sound = file_size(path);
+  session({2});
+  for (std::uintmax_t size = file_size(path) - 1; size >= sound; --size) {
+    resize_file(path, size);
+    ASSERT_EQ(session({2}), 1);
+  }
+  EXPECT_EQ(session({}), 2);
+}
+
+TEST_F(RealDisk, StaysSmallHoweverOftenItIsWritten) {
+  session(std::vector<std::uint8_t>(60, 7), show::DiskState::kept, 100'000);
+  EXPECT_LT(file_size(path), 1'500'000);
+  EXPECT_EQ(session({}), 7);
+}
+
+TEST_F(RealDisk, WithNoRoomACommitFailsAndWhatWasSavedStays) {
+  session({1});
+  rlimit usual{};
+  getrlimit(RLIMIT_FSIZE, &usual);
+  const rlimit tight{file_size(path) + 10, usual.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &tight);
+  session({2});
+  setrlimit(RLIMIT_FSIZE, &usual);
+  EXPECT_THAT(std::get<DiskFailed>(last).why, testing::StartsWith("rack.disk: cannot write it"));
+  EXPECT_EQ(session({3}), 1);
+  EXPECT_EQ(session({}), 3);
+}
+
+}  // namespace
+}  // namespace corvane::rig
