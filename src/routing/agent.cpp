@@ -45,13 +45,13 @@ void Agent::on_opened(const Contents& contents) {
   }
   disk_ = Disk::open;
   status().disk_trouble.clear();
-  stirred_ = owes_status_ = true;
+  stirred_ = changed_ = true;
 }
 
 void Agent::on_committed() {
   status().synced = *std::exchange(saving_, std::nullopt);
   status().disk_trouble.clear();
-  stirred_ = owes_status_ = true;
+  stirred_ = changed_ = true;
 }
 
 void Agent::on_failed(std::string why) {
@@ -59,7 +59,7 @@ void Agent::on_failed(std::string why) {
   save_failed_ = saving_.has_value();
   saving_.reset();
   status().disk_trouble = std::move(why);
-  stirred_ = owes_status_ = true;
+  stirred_ = changed_ = true;
 }
 
 bool Agent::on_datagram(Bytes datagram) {
@@ -75,7 +75,9 @@ bool Agent::on_datagram(Bytes datagram) {
   if (directive->device == status().device && (directive->leader == leader || directive->leader.epoch > leader.epoch)) {
     obey(delivery.from, std::move(*directive));
   } else {
-    strangers_[delivery.from] = {directive->leader.life, directive->count};
+    const Challenge challenge{directive->leader.life, directive->count};
+    strangers_[delivery.from] = challenge;
+    changed_ |= std::exchange(last_challenge_, challenge) != challenge;
   }
   return true;
 }
@@ -84,7 +86,7 @@ void Agent::obey(NodeId controller, Directive&& directive) {
   if (directive.leader != status().leader) last_count_ = 0;
   if (directive.count < last_count_) return;
   // The same directive again means that the answer was lost. Obeying it twice changes nothing.
-  last_count_ = directive.count;
+  changed_ |= std::exchange(last_count_, directive.count) != directive.count;
   status().leader = directive.leader;
   leader_node_ = controller;
   owes_status_ = true;
@@ -105,7 +107,7 @@ LocalTime Agent::run(LocalTime now, const std::optional<Timeline>& clock) {
 
   next_run_ = std::min(release(now, had_time_), save(now));
   next_run_ = std::min(next_run_, switcher_.run(now, clock));
-  owes_status_ |= switcher_.take_news();
+  changed_ |= switcher_.take_news();
   if (disk_ != Disk::opening) next_run_ = std::min(next_run_, report(now, clock));
   return next_run_;
 }
@@ -138,27 +140,34 @@ LocalTime Agent::report(LocalTime now, const std::optional<Timeline>& clock) {
     const bool reminds = !status().confirmed || logbook_.has_incidents();
     return reminds ? std::min(*next_health_, last_report_ + kReminderInterval) : *next_health_;
   };
-  owes_status_ |= now >= next_report();
-  if (now >= *next_health_) next_health_ = now + kHealthInterval;
+  owes_status_ |= changed_ || now >= next_report();
   if (!owes_status_ && strangers_.empty()) return next_report();
 
-  status().time = clock ? std::optional(clock->show_time(now)) : std::nullopt;
-  ++status().sequence;
-  switcher_.describe(status(), now);
-  logbook_.describe(status());
+  if (std::exchange(changed_, false) || now >= *next_health_ || !status().is_large()) {
+    status().time = clock ? std::optional(clock->show_time(now)) : std::nullopt;
+    ++status().sequence;
+    switcher_.describe(status(), now);
+    logbook_.describe(status());
+  }
+  if (now >= *next_health_) next_health_ = now + kHealthInterval;
   for (const auto& [controller, challenge] : std::exchange(strangers_, {})) send_status(controller, challenge);
   if (std::exchange(owes_status_, false)) {
     last_report_ = now;
-    for (const NodeId controller : controllers_) {
-      const bool leads = status().leader.life != 0 && controller == leader_node_;
-      if (leads) send_status(controller, {status().leader.life, last_count_});
-      if (!leads && !status().confirmed) send_status(controller, {});
-    }
+    tell_controllers();
+  }
+  return next_report();
+}
+
+/// Its leader, and until it is confirmed any other that may lead by now.
+void Agent::tell_controllers() {
+  for (const NodeId controller : controllers_) {
+    const bool leads = status().leader.life != 0 && controller == leader_node_;
+    if (leads) send_status(controller, {status().leader.life, last_count_});
+    if (!leads && !status().confirmed) send_status(controller, {});
   }
   if (std::exchange(owes_table_, false)) {
     courier_.send(leader_node_, Handover{status().leader.life, status().device, table_});
   }
-  return next_report();
 }
 
 void Agent::send_status(NodeId controller, Challenge echo) {

@@ -52,6 +52,7 @@ class Agent {
   LocalTime release(LocalTime now, bool has_time);
   LocalTime save(LocalTime now);
   LocalTime report(LocalTime now, const std::optional<Timeline>& clock);
+  void tell_controllers();
   void send_status(NodeId controller, Challenge echo);
   Status& status() { return std::get<Status>(status_); }
 
@@ -76,7 +77,9 @@ class Agent {
   NodeId leader_node_ = 0;
   std::uint64_t last_count_ = 0;
   std::map<NodeId, Challenge> strangers_;  ///< who asked in this turn, without being obeyed
-  bool owes_status_ = true;
+  Challenge last_challenge_;
+  bool changed_ = true;  ///< since the last status
+  bool owes_status_ = false;
   bool owes_table_ = false;
   std::optional<LocalTime> next_health_;
   LocalTime last_report_;

@@ -28,6 +28,8 @@ struct Leader {
 struct Challenge {
   Life life = 0;
   std::uint64_t count = 0;
+
+  bool operator==(const Challenge&) const = default;
 };
 
 /// From a controller. A device answers any, but obeys only one that names its life and is newer than the last.
@@ -78,6 +80,9 @@ struct Status {
   Health health;
   std::uint64_t first_incident = 0;  ///< how many came before these, in this life
   std::vector<Incident> incidents;
+
+  /// It may need several datagrams. If nothing has changed it is sent again as it was, so that its pieces add up.
+  bool is_large() const { return playing.size() > 16; }
 };
 
 /// From a device whose table the controller wants.

@@ -24,19 +24,29 @@ Session::News Session::hear(Leg leg, Status&& status, LocalTime arrived) {
     count_at_binding_ = count_ = count;
   }
 
-  if (status.sequence <= sequences_[leg].back()) return News::old;
-  std::shift_left(sequences_[leg].begin(), sequences_[leg].end(), 1);
-  sequences_[leg].back() = status.sequence;
-  heard_[leg] = arrived;
-  if (std::ranges::count(sequences_[other(leg)], status.sequence) > 0 && !status.switches.empty()) {
-    heard_on_both_ = std::max(heard_on_both_, status.switches.back().serial);
-  }
-  if (status.sequence <= sequences_[other(leg)].back()) return News::old;
+  if (status.sequence < copies_[leg].back().sequence) return News::old;
+  note_copy(leg, status, arrived);
+  if (status_ && status.sequence <= status_->sequence) return News::old;
 
   prompted_ |= !status.incidents.empty();
   status_ = std::move(status);
   status_at_ = arrived;
   return new_life ? News::new_life : News::fresh;
+}
+
+void Session::note_copy(Leg leg, const Status& status, LocalTime arrived) {
+  auto& copies = copies_[leg];
+  if (status.sequence > copies.back().sequence) {
+    std::shift_left(copies.begin(), copies.end(), 1);
+    heard_[leg] = arrived;
+  }
+  copies.back() = {status.sequence, arrived};
+
+  const auto twin = std::ranges::find(copies_[other(leg)], status.sequence, &Copy::sequence);
+  if (twin == copies_[other(leg)].end() || status.switches.empty()) return;
+  // The twin of a large one may be from an earlier sending.
+  if (status.is_large() && arrived - twin->arrived > kFirstRepeat / 2) return;
+  heard_on_both_ = std::max(heard_on_both_, status.switches.back().serial);
 }
 
 bool Session::reachable(Leg leg, LocalTime now) const { return heard_[leg] && now - *heard_[leg] < kSilence; }

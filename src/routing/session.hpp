@@ -57,10 +57,17 @@ class Session {
   Directive direct(const Wish& wish, LocalTime now);
 
  private:
+  struct Copy {
+    std::uint64_t sequence = 0;
+    LocalTime arrived;
+  };
+
+  void note_copy(Leg leg, const Status& status, LocalTime arrived);
+
   Life controller_;
   std::optional<Status> status_;
   LocalTime status_at_;
-  PerLeg<std::array<std::uint64_t, 16>> sequences_;  ///< of the last statuses to come that way
+  PerLeg<std::array<Copy, 16>> copies_;  ///< of the last statuses to come that way
   PerLeg<std::optional<LocalTime>> heard_;
   Serial heard_on_both_ = 0;
   std::uint64_t incidents_taken_ = 0;

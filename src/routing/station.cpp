@@ -177,7 +177,10 @@ ListedRoute Station::list(const Feed& feed, LocalTime now) const {
     return listed(Standing::pending,
                   status.disk_trouble.empty() ? "it has not saved its table yet" : status.disk_trouble);
   }
-  if (playing->arriving.red && playing->arriving.blue) return listed(Standing::acknowledged, {});
+  if (playing->arriving.red && playing->arriving.blue) {
+    if (playing->proved_on_both > 0) return listed(Standing::acknowledged, {});
+    return listed(Standing::unprotected, source.name + " has not been seen on both networks at once");
+  }
   return listed(playing->arriving.red || playing->arriving.blue ? Standing::unprotected : Standing::silent,
                 fmt::format("{} is not arriving on {}", source.name, missing_legs(playing->arriving)));
 }

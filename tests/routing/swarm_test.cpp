@@ -4,9 +4,9 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <set>
 
+#include "base/seeds.hpp"
 #include "routing/codec.hpp"
 #include "routing/model.hpp"
 
@@ -288,20 +288,14 @@ class Swarm {
   std::string complaint_;
 };
 
-/// CORVANE_FIRST_SEED and CORVANE_SEEDS choose other and more of them.
 TEST(RouteSwarm, NothingIsAcknowledgedFalselyOrUndoneAndEverythingSettles) {
-  const auto setting = [](const char* name, int usual) {
-    return std::getenv(name) ? std::atoi(std::getenv(name)) : usual;
-  };
-  const int first = setting("CORVANE_FIRST_SEED", 1);
-  const int seeds = setting("CORVANE_SEEDS", 60);
   std::size_t acknowledged = 0;
-  for (int seed = first; seed < first + seeds; ++seed) {
+  for (const std::uint64_t seed : corvane::test::seeds(60)) {
     Swarm swarm(seed);
     EXPECT_EQ(swarm.run(), "") << "seed " << seed;
     acknowledged += swarm.acknowledged();
   }
-  EXPECT_GT(acknowledged, 10 * seeds);
+  EXPECT_GT(acknowledged, 10 * corvane::test::seeds(60).size());
   fmt::print("{} acknowledged\n", acknowledged);
 }
 
