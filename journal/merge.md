@@ -50,3 +50,17 @@ begins with the picture that its first packet belongs to, and moves its start ba
 
 Making a packet, receiving both copies, settling it and checking its content, with everything in cache
 (`--benchmark_filter=send_and_receive`): 132 ns for stereo, 207 ns for eight channels, 174 ns for 64, 525 ns for video.
+
+At full size it is cache misses that count. In a profile of Stenholt in the sim, on one shared core, media and its stand-ins
+took 24% of the time, and the largest single item was the first touch of a route's slot. Prefetching the next slot and
+moving the source address into the look-up list left that at 24%: the miss only moved to the packet's first byte. Neither was kept.
+
+## How it is shown
+
+- `tests/media/`: the edges to the nanosecond, and a property test against a model with no ring (20,000 cases each for
+  stereo, 64 channels and 59.94 Hz video passed; `make test` runs 100).
+- `tests/plant/merge_test.cpp`: the same edges in a whole plant, for four kinds of stream.
+- The swarm, after the fix above: 2,400 fresh seeds without a violation.
+- `tests/blackbox/test_listen.py`, which shares no code with the product: the club's arrays fire its WAV bit-exact, at
+  most 5 ns apart in the sim and 7 ns in the rig, with modelled clocks and `phy` stamps. One of its first two rig runs failed:
+  every process stopped for about 95 ms on a machine with a load of 59, and the gaps that followed were all reported.
