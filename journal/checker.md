@@ -53,3 +53,9 @@ node faults on the club then gave eight failures, of two kinds.
 
 The forged evidence found two more faults in the checker: a gap that crossed a second was told as two, and gaps too near
 the end to have been reported were excused and yet counted, so that `gaps` held beside unequal totals.
+Reading the code again found a third: a receiver set to mute could excuse any gap by calling it `muted`. It must now
+have said unlocked at the time.
+
+After those fixes, 500 fresh schedules on the club and 35 on the towers gave one failure, and the checker was right
+about it: a device with 9 ms of one-way delay on both legs forgot its old round trip when its switches restarted, and
+slewed out of the merge window.

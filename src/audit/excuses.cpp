@@ -52,7 +52,8 @@ Spans Excuses::excused(const Delivery& delivery) {
   }
   const NodeId sender = hearing_.show.streams[delivery.stream].sender;
   const Spans unsendable = delivery.stamped_in(hearing_.without_time[sender]) - captured(delivery.stream);
-  return (taken.red & taken.blue) + delivery.stamped_in(paths.end_outages, in_flight) + unsendable;
+  const Spans muted = delivery.stamped_in(hearing_.may_mute[delivery.receiver], in_flight);
+  return (taken.red & taken.blue) + delivery.stamped_in(paths.end_outages, in_flight) + unsendable + muted;
 }
 
 Spans Excuses::captured(StreamId stream) const {

@@ -33,7 +33,8 @@ class Excuses {
   void hear(const Testimony& testimony);
   void forget_before(TrueTime limit);
 
-  /// The packets of `delivery` that faults took, or that its sender had no show time to send.
+  /// The packets of `delivery` that faults took, that its sender had no show time to send, or that its receiver was
+  /// right to mute.
   Spans excused(const Delivery& delivery);
 
   Spans captured(StreamId stream) const;

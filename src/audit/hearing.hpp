@@ -31,7 +31,8 @@ struct Hearing {
         show(its_report.manifest.show),
         history(std::move(its_history)),
         clocks(show.nodes.size()),
-        without_time(show.nodes.size()) {}
+        without_time(show.nodes.size()),
+        may_mute(show.nodes.size()) {}
 
   const std::string& name(NodeId node) const { return show.nodes[node].name; }
   bool is_device(NodeId node) const { return show.nodes[node].role == show::Role::device; }
@@ -43,6 +44,7 @@ struct Hearing {
   History history;
   std::vector<ClockTrack> clocks;
   std::vector<Spans> without_time;  ///< when each device had good reason neither to send nor to play
+  std::vector<Spans> may_mute;      ///< when one that is set to mute said unlocked
 };
 
 /// Raises `worst` to `value`.

@@ -90,9 +90,6 @@ void Ledger::report(TrueTime at, const media::Gap& gap) {
   books_.hearing.report.media.gaps_reported += gap.packets;
   complain(Promise::gaps, at, gaps_.report(packets), "reported as a gap once too often");
   if (time_of(packets.upper(), at) > at + 1s) complain(Promise::gaps, at, "reported a gap that was still to come");
-
-  // Whether it had any right to be unlocked is for `status` to say.
-  if (gap.cause == media::GapCause::muted && books_.hearing.show.nodes[receiver_].mute_when_unlocked) muted_ += packets;
 }
 
 void Ledger::count_deliveries(const media::RouteStats& stats) {
@@ -134,11 +131,10 @@ void Ledger::judge(const Delivery& delivery) {
            "reported as a gap that did not happen");
   forget_before(played_, units.upper());
   forget_before(late_, delivery.packets.upper());
-  forget_before(muted_, delivery.packets.upper());
 }
 
 void Ledger::judge_missing(const Delivery& delivery, const Spans& gaps, const Spans& unstarted) {
-  const Spans excused = books_.excuses.excused(delivery) + muted_;
+  const Spans excused = books_.excuses.excused(delivery);
   const Spans starting = prolonged(books_.hearing.without_time[receiver_], kTableWait);
   const Spans never_routed = unstarted - excused - delivery.stamped_in(starting);
   const Spans lost = gaps - excused;

@@ -93,8 +93,7 @@ class Ledger {
   std::optional<media::Route> wanted_;
   std::vector<Spell> spells_;
   Spans played_;  ///< in units, and not judged yet
-  Spans late_;    ///< in packets, as is the next
-  Spans muted_;
+  Spans late_;    ///< in packets
   std::deque<SingledOut> singled_out_;
   GapAccount gaps_;
   std::map<std::pair<Promise, std::string>, Complaint> complaints_;

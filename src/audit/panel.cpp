@@ -3,6 +3,11 @@
 #include "evidence/condenser.hpp"
 
 namespace corvane::audit {
+namespace {
+
+constexpr Duration kLongestFrame = 100ms;
+
+}  // namespace
 
 // A packet is handed over within the latency, and its run is written within kLongestRun of that.
 Duration Panel::lead() const { return hearing_.show.latency + evidence::kLongestRun + 2s; }
@@ -27,9 +32,13 @@ void Panel::judge(TrueTime until) {
     status_.judge(*moment);
     rejoin_.judge(*moment);
   }
-  play_.judge(until, until + lead());
-  for (ClockTrack& clock : hearing_.clocks) clock.forget_before(until - 2s);
-  for (Spans& times : hearing_.without_time) forget_before(times, (until - 3s).ns);
+  // A packet's fate turns on what its receiver said up to its deadline, which must therefore have been judged.
+  const bool last = until >= hearing_.history.end();
+  play_.judge(last ? until : until - hearing_.show.latency - kLongestFrame, until + lead());
+  const TrueTime stale = until - hearing_.show.latency - 3s;
+  for (ClockTrack& clock : hearing_.clocks) clock.forget_before(stale);
+  for (Spans& times : hearing_.without_time) forget_before(times, stale.ns);
+  for (Spans& times : hearing_.may_mute) forget_before(times, stale.ns);
 }
 
 void Panel::finish() {

@@ -33,6 +33,9 @@ void StatusJudge::judge(const Moment& moment) {
     judge_admission(moment, node);
     judge_lock(moment, node, due);
     excuse_start(moment, node, due);
+    if (hearing_.show.nodes[node].mute_when_unlocked && claim.state == timing::LockState::unlocked) {
+      hearing_.may_mute[node] += between(moment.from, moment.until);
+    }
     if (claim.locked()) followed.insert(claim.grandmaster);
     all_locked &= claim.locked() || !moment.reach.is_awake(node);
   }

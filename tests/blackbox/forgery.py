@@ -68,11 +68,11 @@ class Forgery:
                 self.add(node, *run[:8], samples, run[9] + offset, run[10] + offset, *run[11:])
         return self.records(node)[-1]
 
-    def lose(self, node, seconds):
+    def lose(self, node, seconds, cause="lost"):
         """The packet of that time is not played, and its gap is duly reported."""
         packet = self.single_out(node, seconds)
         self.records(node).pop()
-        self.add(node, packet[0], "gap", packet[2], packet[4], packet[9] // 48, 1, "lost")
+        self.add(node, packet[0], "gap", packet[2], packet[4], packet[9] // 48, 1, cause)
         return packet
 
     def check(self, *options):

@@ -1,5 +1,6 @@
 """The checker can fail: each test plants one violation in a real run's evidence, and `check` must name it."""
 
+import json
 import re
 import shutil
 import subprocess
@@ -108,6 +109,15 @@ def test_our_own_overflow_excuses_nothing(forged):
 def test_the_allowances_after_a_reboot_after_a_thaw_and_at_the_end_are_short(forged, node, seconds):
     forged.lose(node, seconds)
     assert_names(forged, play=f"{node} output 1 .*: 1 packet owed")
+
+
+def test_muting_is_an_excuse_only_while_unlocked(forged):
+    next(node for node in forged.manifest["show"]["nodes"] if node["name"] == "bar-amp")["mute_when_unlocked"] = True
+    (forged.out / "evidence" / "manifest.json").write_text(json.dumps(forged.manifest))
+    forged.lose("bar-amp", 5, cause="muted")
+    assert_names(forged, play="1 packet owed")
+    forged.say("bar-amp", 3, 6, "unlocked")
+    forged.check().assert_holds("play")
 
 
 def test_a_route_that_never_starts(forged):
