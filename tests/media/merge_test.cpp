@@ -74,6 +74,15 @@ TEST(Merge, AStaleCopyNeverFillsTheSlotOrSequenceNumberOfANewerPacket) {
   }
 }
 
+TEST(Merge, ACopyTooOldForTheRingIsAStrayAndLeavesTheNewerPacketsCountsAlone) {
+  ReceiverBench bench;
+  bench.arrive(5 + 4096, Leg::blue, bench.sent(5 + 4096));
+  bench.arrive(5, Leg::red, bench.sent(5 + 4096) + 1ms);
+  bench.finish(4200);
+  EXPECT_EQ(bench.stats.back().legs.red.strays, 1);
+  EXPECT_EQ(bench.stats.back().legs.red.lost, 4200);
+}
+
 TEST(Merge, ACopyFromTheFarFutureDisturbsNothing) {
   ReceiverBench bench;
   bench.arrive_on_both(0, 100);
