@@ -73,7 +73,7 @@ bool LinkFaults::Fault::loses(const show::RandomLoss& loss) {
 // them, as they never would in a CRC that each hop checks. So a bit is only ever set.
 Frame corrupted(const Frame& frame, std::uint64_t where, FramePool& pool) {
   wire::FrameBuffer buffer;
-  std::ranges::copy(frame.bytes(), buffer.begin());
+  copy_bytes(frame.bytes(), buffer.data());
   const std::size_t bits = frame.size() * 8;
   for (std::size_t tried = 0; tried < bits; ++tried) {
     const std::size_t bit = (where % bits + tried) % bits;

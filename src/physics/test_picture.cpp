@@ -93,7 +93,7 @@ void TestPicture::draw_caption(std::int64_t frame, int row, int first_group, Mut
   const int end = std::min(left + kCaptionWidth * dot_groups_, static_cast<int>(groups.size()) / kGroupBytes);
   for (int group = std::max(left, 0); group < end; ++group) {
     const bool lit = dots >> (group - left) / dot_groups_ & 1;
-    std::ranges::copy(lit ? kWhite : kBlack, groups.begin() + group * kGroupBytes);
+    copy_bytes(lit ? kWhite : kBlack, &groups[group * kGroupBytes]);
   }
 }
 

@@ -41,7 +41,7 @@ TrueTime Transmitter::transmit(TrueTime horizon) {
   for (;;) {
     const TrueTime offered = offers_.next();
     const TrueTime starts = queue_.next_start();
-    const TrueTime next = std::min({offered, starts, next_flood_});
+    const TrueTime next = {std::min(std::min(offered.ns, starts.ns), next_flood_.ns)};
     if (next > horizon) {
       played_to_ = horizon;
       if (cable_.next_release() <= horizon) cable_.release(horizon);

@@ -43,7 +43,7 @@ MutableBytes begin_ip_frame(MutableBytes buffer, const IpHeader& header, std::si
   store_be<std::uint16_t>(ip + 10, 0);
   store_be(ip + 12, header.source.bits);
   store_be(ip + 16, header.destination.bits);
-  std::ranges::copy(header.options, ip + kIpHeaderSize);
+  copy_bytes(header.options, ip + kIpHeaderSize);
   store_be(ip + 10, internet_checksum({ip, header_size}));
   return {ip + header_size, payload_size};
 }
@@ -125,7 +125,7 @@ Bytes build_udp_frame(MutableBytes buffer, const Datagram& datagram) {
   store_be(&segment[2], datagram.destination.port);
   store_be<std::uint16_t>(&segment[4], segment.size());
   store_be<std::uint16_t>(&segment[6], 0);
-  std::ranges::copy(datagram.payload, segment.data() + kUdpHeaderSize);
+  copy_bytes(datagram.payload, segment.data() + kUdpHeaderSize);
   const std::uint16_t checksum = udp_checksum(datagram, segment);
   store_be<std::uint16_t>(&segment[6], checksum == 0 ? 0xffff : checksum);  // zero would mean "none" (RFC 768)
   return {buffer.data(), segment.data() + segment.size()};
@@ -134,7 +134,7 @@ Bytes build_udp_frame(MutableBytes buffer, const Datagram& datagram) {
 Bytes build_igmp_frame(MutableBytes buffer, Ipv4 source, Ipv4 destination, Bytes message) {
   const IpHeader header{source, destination, dscp_of(Traffic::control), kProtocolIgmp, 1, kRouterAlert};
   const MutableBytes space = begin_ip_frame(buffer, header, message.size());
-  std::ranges::copy(message, space.data());
+  copy_bytes(message, space.data());
   return {buffer.data(), space.data() + space.size()};
 }
 

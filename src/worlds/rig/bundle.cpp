@@ -57,7 +57,7 @@ bool BundleReader::SplitFrame::join(const Piece& piece, std::uint32_t sequence) 
     length = 0;
     return false;
   }
-  std::ranges::copy(piece.bytes, &bytes[piece.offset]);
+  copy_bytes(piece.bytes, &bytes[piece.offset]);
   next_sequence = sequence + 1;
   length = piece.length;
   filled = piece.offset + piece.bytes.size();

@@ -26,7 +26,7 @@ bool Ring::write(Bytes head, Bytes body) {
     offset = 0;
   }
   std::memcpy(&space_[offset], &length, sizeof length);
-  std::ranges::copy(body, std::ranges::copy(head, space_.data() + offset + sizeof length).out);
+  copy_bytes(body, copy_bytes(head, space_.data() + offset + sizeof length));
   shared_->written.store(end, std::memory_order_release);
   return true;
 }
