@@ -14,7 +14,10 @@ void RejoinJudge::judge(const Moment& moment) {
   }
   for (NodeId node = 0; node < devices_.size(); ++node) {
     const bool locked = moment.claims[node].locked();
-    const bool was_secure = std::exchange(devices_[node].secure, locked && status_.could_lock(node));
+    // A lock that ran out because the device had taken the majority with it is no fault of its return.
+    if (!status_.could_lock(node)) devices_[node].was_unable = moment.until;
+    const bool able = moment.from >= devices_[node].was_unable + kAdmissionLimit;
+    const bool was_secure = std::exchange(devices_[node].secure, locked && able);
     if (was_secure && !locked && status_.could_lock(node) && moment.from >= upheaval_ + kAdmissionLimit) {
       blame(node, moment.from, "its lock");
     }

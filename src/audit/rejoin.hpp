@@ -23,6 +23,7 @@ class RejoinJudge {
 
  private:
   struct Device {
+    TrueTime was_unable;  ///< to lock
     TrueTime was_joined;
     bool cut_off = false;
     bool secure = false;  ///< locked, over a sound path

@@ -84,10 +84,9 @@ PtpClock::Turn PtpClock::run(LocalTime now) {
   if (now - std::exchange(ran_at_, now) > kLeaderTimeout) election_.wake(now);
   if (now < std::min(due_, count_at_) && !undecided_ && synced_.empty()) return {std::min(due_, count_at_)};
 
-  const bool wave = std::exchange(wave_arrived_, false) && now - pulsed_at_ > kInterval / 2;
-  const bool pulse = wave || now >= pulse_at_;
   const bool judged = std::exchange(undecided_, false) || now >= due_;
   if (judged) decide(now);
+  const bool pulse = take_pulse(now);
   if (election_.leading() && (pulse || now >= election_.extra_pulse())) election_.pulse(now);
   if (judged || now >= count_at_) count_votes(now);
   const bool changed = gist() != told_;
@@ -108,6 +107,17 @@ void PtpClock::decide(LocalTime now) {
   }
 }
 
+bool PtpClock::take_pulse(LocalTime now) {
+  // A pulse of our own does not excuse us from passing on the leader's, or it would age by an interval at each step.
+  const Pulse latest = election_.claim().pulse;
+  const bool wave = std::exchange(wave_arrived_, false) && (latest != passed_on_ || now - pulsed_at_ > kInterval / 2);
+  if (!wave && now < pulse_at_) return false;
+  passed_on_ = latest;
+  pulsed_at_ = now;
+  pulse_at_ = now + kInterval + (election_.source() ? kLatePulse : Duration{});
+  return true;
+}
+
 void PtpClock::count_votes(LocalTime now) {
   const bool counting = now >= count_at_ || now >= poll_.next_vote();
   if (counting) count_at_ = LocalTime::never();
@@ -124,10 +134,7 @@ void PtpClock::talk(bool pulse, LocalTime now) {
   const bool changed = gist() != told_;
   told_ = gist();
   const bool upward = std::exchange(ballot_grew_, false) || changed;
-  if (pulse) {
-    pulsed_at_ = now;
-    pulse_at_ = now + kInterval + (election_.source() ? kLatePulse : Duration{});
-  }
+
   if (pulse || upward) {
     for (Port& port : ports_) {
       if (port.serving() ? changed && !pulse : upward) port.speak(now);

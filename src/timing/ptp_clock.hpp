@@ -52,6 +52,7 @@ class PtpClock {
 
   void take(const News& news, LocalTime at);
   void decide(LocalTime now);
+  bool take_pulse(LocalTime now);
   void count_votes(LocalTime now);
   void talk(bool pulse, LocalTime now);
   bool steer(LocalTime now);
@@ -77,6 +78,7 @@ class PtpClock {
   LocalTime due_;
 
   LocalTime pulsed_at_;
+  Pulse passed_on_;
   LocalTime ran_at_;
   Gist told_;
 };

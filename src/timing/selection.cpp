@@ -9,6 +9,9 @@ namespace {
 /// A path that has missed two pulses gives way, well before its leader would be taken for dead.
 constexpr Duration kFresh = 2 * kInterval + 30ms;
 
+/// A path that is any worse would not stay locked from one pulse to the next.
+constexpr double kComfortableNs = 350;
+
 // In nanoseconds of bound: what a step costs, and by how much another path must be better to be worth a change.
 constexpr double kStepCost = 10;
 constexpr double kLoyalty = 60;
@@ -50,7 +53,7 @@ const Selection::Offer& Selection::best() const {
   return *std::ranges::min_element(offers_, {}, [this](const Offer& offer) {
     const double cost = kStepCost * offer.cost - (offer.neighbour == last_choice_ ? kLoyalty : 0);
     const double width = offer.distance + offer.estimate.uncertainty.dispute;
-    return std::tuple(offer.convicted, !offer.fresh, width > kLockedNs, width + cost);
+    return std::tuple(offer.convicted, !offer.fresh, width > kLockedNs, width > kComfortableNs, width + cost);
   });
 }
 
