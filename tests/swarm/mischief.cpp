@@ -1,6 +1,7 @@
 #include "swarm/mischief.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 namespace corvane::swarm {
 namespace {
@@ -158,6 +159,16 @@ void reboot(Occasion on) {
   say(on, "disk = \"{}\"", on.dice.one_of<std::string>({"kept", "kept", "empty", "older"}));
 }
 
+/// A power cut to much of the site, after which show time may be founded anew and the rest must slew to it.
+void black_out(Occasion on) {
+  std::vector<NodeId> all(on.show.nodes.size());
+  std::iota(all.begin(), all.end(), 0);
+  on.event.rebooted = some(on, all, on.dice.uniform(0.5, 1));
+  on.event.aftermath = 25s;  // two calendars may be 10 ms apart
+  say(on, "do = \"power-off\"");
+  list(on, "node", on.show.nodes, on.event.rebooted);
+}
+
 void freeze(Occasion on) { on_nodes(on, "freeze"); }
 
 /// At up to half of the drift that a show declares by default, which is for the two ends of a link together.
@@ -176,7 +187,7 @@ void hand_over(Occasion on) {
 
 constexpr Mischief kMischief[] = {{cut, 6},    {unplug, 3}, {flap, 3},      {loss, 3},     {corrupt, 1},
                                   {delay, 5},  {jitter, 2}, {duplicate, 1}, {replay, 2},   {flood, 1},
-                                  {reboot, 7}, {freeze, 4}, {heat, 2},      {hand_over, 1}};
+                                  {reboot, 7}, {freeze, 4}, {heat, 2},      {hand_over, 1}, {black_out, 1}};
 
 }  // namespace
 
