@@ -13,8 +13,7 @@ void ElectionJudge::judge(const Moment& moment) {
     after_failure_ = dispute && ((dispute->leaderless && was_led_) || (after_failure_ && disputed_));
     since_ = moment.from;
   }
-  // So does a handover. And each burst of a half-failing link is a fault of its own, at a time that no record gives.
-  since_ = std::max(since_, hearing_.history.last_order(moment.from));
+  // Each burst of a half-failing link is a fault of its own, at a time that no record gives.
   if (dispute && !disputed_) began_ = moment.from;
   was_led_ = false;
   for (NodeId node = 0; node < hearing_.node_count(); ++node) {

@@ -85,13 +85,8 @@ bool History::begin(TrueTime at, const evidence::NodeFaultBegan& began) {
     if (has_power) lives.back() = {lives.back().lower(), at.ns};
     return has_power;
   }
-  if (std::holds_alternative<show::Press>(began.fault)) orders_.insert(at);
+  if (std::holds_alternative<show::Press>(began.fault)) orders_.emplace(at, began.node);
   return open_.emplace(began.id, evidence::Record{at, began}).second;
-}
-
-TrueTime History::last_order(TrueTime at) const {
-  const auto later = orders_.upper_bound(at);
-  return later == orders_.begin() ? TrueTime{} : *std::prev(later);
 }
 
 void History::finish(const evidence::Record& began, TrueTime at) {

@@ -56,8 +56,8 @@ class History {
   /// When anything began or ended, power-ups included.
   const std::set<TrueTime>& events() const { return events_; }
 
-  /// The latest time, up to `at`, that an operator ordered a handover or a founding.
-  TrueTime last_order(TrueTime at) const;
+  /// When an operator ordered a handover or a founding, and of which node.
+  const std::multimap<TrueTime, NodeId>& orders() const { return orders_; }
 
  private:
   bool begin(TrueTime at, const evidence::NodeFaultBegan& began);
@@ -68,7 +68,7 @@ class History {
   std::vector<std::vector<LinkEpisode>> links_;
   std::map<evidence::FaultId, evidence::Record> open_;
   std::set<TrueTime> events_;
-  std::set<TrueTime> orders_;
+  std::multimap<TrueTime, NodeId> orders_;
   TrueTime end_;
 };
 

@@ -37,6 +37,8 @@ Reach::Reach(const show::Show& show, const History& history)
       for (const Direction direction : {Direction::down, Direction::up}) plan(link, direction, episode);
     }
   }
+  // A handover joins and parts nothing, but the plant must settle after it as after a fault.
+  for (const auto& [at, node] : history.orders()) changes_.push_back({at, &fitful_, 0, node});
   changes_.push_back({{}, nullptr, 0, 0});
   std::ranges::stable_sort(changes_, {}, &Change::at);
 }

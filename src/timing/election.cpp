@@ -38,6 +38,7 @@ Election::Election(const Settings& settings, LocalTime boot, ShowTime calendar, 
 void Election::decide(const std::optional<Source>& best, LocalTime now) {
   if (leading_ && estimate_ && !is_stock()) claim_.reign.backed = now - estimate_->confirmed_at <= kLockWarrant;
   if (!estimate_ || claim_.reign.office == Office::grandmaster) had_grandmaster_at_ = now;
+  proposal_heard_ = best && !best->neighbour->claim().reign.has_time();
   if (best && accepts(best->neighbour->claim().reign)) {
     follow(*best, now);
     if (!should_succeed(now)) return;
@@ -75,6 +76,7 @@ bool Election::should_succeed(LocalTime now) const {
 std::optional<Duration> Election::patience() const {
   if (settings_.role == ClockRole::candidate) return estimate_ ? kLeaderTimeout : Duration{};
   if (!estimate_ || settings_.role == ClockRole::listener) return std::nullopt;
+  if (proposal_heard_) return kLease;  // sooner than kListening, or a second show time would be founded
   return settings_.role == ClockRole::boundary ? 6 * kInterval : 8 * kInterval;
 }
 

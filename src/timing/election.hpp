@@ -75,6 +75,7 @@ class Election {
   std::optional<Estimate> estimate_;
 
   bool leading_ = false;
+  bool proposal_heard_ = false;
   std::optional<Mandate> mandate_;  ///< while it leads with show time
   ShowTime seniority_;              ///< of the time that this clock holds
   Reign last_reign_;                ///< that this clock followed or led

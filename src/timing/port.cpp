@@ -77,10 +77,10 @@ News Port::measure(const ptp::Message& message, const Extensions& said, LocalTim
   switch (message.type) {
     case ptp::Type::sync:
       synced = requester_.sync_arrived(message.sequence, arrived, message.corrected_by());
-      if ((message.flags & ptp::kTwoStep) == 0) synced = requester_.sync_left(message.sequence, stamp, arrived);
+      if ((message.flags & ptp::kTwoStep) == 0) synced = requester_.sync_left(message.sequence, stamp);
       break;
     case ptp::Type::follow_up:
-      synced = requester_.sync_left(message.sequence, stamp + message.corrected_by(), arrived);
+      synced = requester_.sync_left(message.sequence, stamp + message.corrected_by());
       break;
     case ptp::Type::delay_resp:
       if (message.target != PortIdentity{settings_.identity, static_cast<std::uint16_t>(id_ + 1)}) break;

@@ -13,8 +13,8 @@ constexpr Duration kLatePulse = 20ms;
 /// Ballots that come this close together go up as one.
 constexpr Duration kCounting = 2ms;
 
-/// The clock is set only once, so it waits up to this long for a leader that is backed and a path that is measured.
-constexpr Duration kLongestFirstWait = 6 * kInterval;
+/// Enough to hear of a leader that is backed, if there is one.
+constexpr Duration kFirstWait = 6 * kInterval;
 
 }  // namespace
 
@@ -25,6 +25,7 @@ PtpClock::PtpClock(Settings settings, LocalTime boot, ShowTime calendar, std::ui
       poll_(settings_, boot),
       voice_(settings_, Random(entropy).next() | 1, {election_.claim(), election_.path(), poll_.ballot()}, transmitter),
       selection_(settings_),
+      holdover_(settings_.profile.drift_ppb),
       pulse_at_(boot),
       due_(boot),
       pulsed_at_(boot),
@@ -150,11 +151,17 @@ bool PtpClock::steer(LocalTime now) {
   const std::optional<Estimate>& estimate = election_.estimate();
   if (!estimate) return false;
   const std::optional<Source>& source = election_.source();
-  const bool sure = election_.claim().reign.backed && estimate->uncertainty.distance(kInterval) <= kAdoptedNs;
-  if (!timeline() && source && !sure && election_.tenure(now) < kLongestFirstWait) return false;
-  Timeline target = estimate->timeline;
-  if (source) target.reading += source->second_opinion;
-  return steering_.steer(target, now);
+  if (!timeline() && !election_.leading() && !time_to_set(*estimate, now)) return false;
+  Estimate target = *estimate;
+  if (source) target.timeline.reading += source->second_opinion;
+  return steering_.steer(holdover_.course(target, now), now);
+}
+
+/// The clock is set only once. So it waits for a better estimate for as long as it could take to slew this one's error.
+bool PtpClock::time_to_set(const Estimate& estimate, LocalTime now) const {
+  const double error = estimate.uncertainty.distance(kInterval);
+  if (error <= kAdoptedNs && election_.claim().reign.backed) return true;
+  return election_.tenure(now) >= std::max(kFirstWait, from_nanoseconds(std::min(error, kUnknownNs) / kFastestSlew));
 }
 
 bool PtpClock::cut_off(LocalTime now) const {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "timing/election.hpp"
+#include "timing/holdover.hpp"
 #include "timing/lock.hpp"
 #include "timing/poll.hpp"
 #include "timing/steering.hpp"
@@ -56,6 +57,7 @@ class PtpClock {
   void count_votes(LocalTime now);
   void talk(bool pulse, LocalTime now);
   bool steer(LocalTime now);
+  bool time_to_set(const Estimate& estimate, LocalTime now) const;
   bool cut_off(LocalTime now) const;
   Gist gist() const;
 
@@ -65,6 +67,7 @@ class PtpClock {
   Voice voice_;
   std::vector<Port> ports_;
   Selection selection_;
+  Holdover holdover_;
   Steering steering_;
   Lock lock_;
 

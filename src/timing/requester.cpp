@@ -1,32 +1,29 @@
 #include "timing/requester.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace corvane::timing {
 
 bool Requester::sync_arrived(std::uint16_t sequence, LocalTime arrived, Duration correction) {
-  Sync* sync = sync_slot(sequence, arrived);
-  if (!sync || sync->arrived) return false;
-  sync->arrived = arrived;
-  sync->correction = correction;
-  return complete(*sync);
+  Sync& sync = sync_slot(sequence);
+  if (sync.arrived) return false;
+  sync.arrived = arrived;
+  sync.correction = correction;
+  return complete(sync);
 }
 
-bool Requester::sync_left(std::uint16_t sequence, PeerTime left, LocalTime heard) {
-  Sync* sync = sync_slot(sequence, heard);
-  if (!sync || sync->left) return false;
-  sync->left = left;
-  return complete(*sync);
+bool Requester::sync_left(std::uint16_t sequence, PeerTime left) {
+  Sync& sync = sync_slot(sequence);
+  if (sync.left) return false;
+  sync.left = left;
+  return complete(sync);
 }
 
-Requester::Sync* Requester::sync_slot(std::uint16_t sequence, LocalTime heard) {
-  Sync& slot = syncs_[sequence % kInFlight];
-  if (slot.first_heard && slot.sequence == sequence) return &slot;
-  // A replayed Sync must not push out one that is still waiting for its Follow_Up.
-  const bool waiting = slot.first_heard && !(slot.arrived && slot.left) && heard - *slot.first_heard < kInterval / 2;
-  if (waiting) return nullptr;
-  slot = {.sequence = sequence, .first_heard = heard};
-  return &slot;
+/// In order of arrival and not by sequence, or a replayed Sync could keep taking the place of a live one.
+Requester::Sync& Requester::sync_slot(std::uint16_t sequence) {
+  const auto found = std::ranges::find(syncs_, sequence, &Sync::sequence);
+  return found != syncs_.end() ? *found : syncs_[next_slot_++ % kInFlight] = {.sequence = sequence};
 }
 
 bool Requester::complete(const Sync& sync) {

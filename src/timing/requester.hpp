@@ -14,7 +14,7 @@ class Requester {
  public:
   /// Each is true when it completes a Sync, so that a Delay_Req should follow.
   bool sync_arrived(std::uint16_t sequence, LocalTime arrived, Duration correction);
-  bool sync_left(std::uint16_t sequence, PeerTime left, LocalTime heard);
+  bool sync_left(std::uint16_t sequence, PeerTime left);
 
   /// Starts an exchange with the latest Sync, and gives the Delay_Req's sequence. Empty when that Sync is too old.
   std::optional<std::uint16_t> request(LocalTime now);
@@ -28,8 +28,7 @@ class Requester {
 
  private:
   struct Sync {
-    std::uint16_t sequence = 0;
-    std::optional<LocalTime> first_heard;
+    std::optional<std::uint16_t> sequence;
     std::optional<LocalTime> arrived;
     std::optional<PeerTime> left;
     Duration correction{};
@@ -41,7 +40,7 @@ class Requester {
     std::optional<PeerTime> arrived;
   };
 
-  Sync* sync_slot(std::uint16_t sequence, LocalTime heard);
+  Sync& sync_slot(std::uint16_t sequence);
   bool complete(const Sync& sync);
   static std::optional<Exchange> complete(Request& request);
 
@@ -49,6 +48,7 @@ class Requester {
   std::array<Sync, kInFlight> syncs_{};
   std::array<Request, kInFlight> requests_{};
   std::optional<Sync> latest_;
+  std::size_t next_slot_ = 0;
   std::uint16_t next_sequence_ = 0;
 };
 

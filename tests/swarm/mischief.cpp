@@ -185,8 +185,8 @@ void hand_over(Occasion on) {
   on.event.length.reset();
 }
 
-constexpr Mischief kMischief[] = {{cut, 6},    {unplug, 3}, {flap, 3},      {loss, 3},     {corrupt, 1},
-                                  {delay, 5},  {jitter, 2}, {duplicate, 1}, {replay, 2},   {flood, 1},
+constexpr Mischief kMischief[] = {{cut, 6},    {unplug, 3}, {flap, 3},      {loss, 3},      {corrupt, 1},
+                                  {delay, 5},  {jitter, 2}, {duplicate, 1}, {replay, 2},    {flood, 1},
                                   {reboot, 7}, {freeze, 4}, {heat, 2},      {hand_over, 1}, {black_out, 1}};
 
 }  // namespace

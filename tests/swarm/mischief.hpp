@@ -15,7 +15,7 @@ struct Event {
   std::optional<Duration> length;
   std::string keys;  ///< the rest of its block
 
-  Duration aftermath{};  ///< how much longer than usual the plant may need to recover
+  Duration aftermath{};          ///< how much longer than usual the plant may need to recover
   std::vector<NodeId> rebooted;  ///< what it does that bears on what can be measured: see schedule.cpp
   std::vector<LinkId> delayed;
 };

@@ -63,7 +63,8 @@ std::string random_schedule(const show::Show& show, Dice dice) {
   }
 
   std::ranges::stable_sort(events, {}, &Event::at);
-  std::string text = fmt::format("duration = {}\n", quoted(healed + kCalm + std::ranges::max(events, {}, &Event::aftermath).aftermath));
+  std::string text = fmt::format("duration = {}\n",
+                                 quoted(healed + kCalm + std::ranges::max(events, {}, &Event::aftermath).aftermath));
   for (const Event& event : events) {
     if (is_unseeable(show, event, events)) continue;
     text += fmt::format("\n[[event]]\nat = {}\n", quoted(event.at));
