@@ -128,6 +128,28 @@ TEST_F(Recovery, ARacksFullDiskAcknowledgesNothingAndSaysSo) {
   EXPECT_EQ(outcome_after(1s, edit), Outcome::acknowledged);
 }
 
+TEST_F(Recovery, ADiskFromAnAbandonedHistoryDoesNotCountAsHavingSavedThisOne) {
+  const Contents store_before = model.store().contents;
+  const Contents disk_before = model.node(0).disk.contents;
+  model.node(0).power_off();
+  const Reply edit = ask(add(0, 6, 3));
+  const Contents store_with_edit = model.store().contents;
+
+  reboot_with(model.controller(), store_before);
+  reboot_with(model.node(0), disk_before);
+  model.run_for(200ms);
+  ask(add(0, 0, 5));
+  const Contents later_disk_without_edit = model.node(0).disk.contents;
+
+  model.node(0).disk.full = true;
+  reboot_with(model.controller(), store_with_edit);
+  reboot_with(model.node(0), disk_before);
+  model.run_for(200ms);
+  ask(add(0, 2, 5));
+  reboot_with(model.node(0), later_disk_without_edit);
+  EXPECT_EQ(outcome_after(1s, edit), Outcome::pending);
+}
+
 TEST_F(Recovery, StoredRoutesFollowTheirStreamsIntoAnEditedShowFile) {
   std::swap(model.plant().streams[2].source.name, model.plant().streams[5].source.name);
   model.controller().reboot();
@@ -174,7 +196,7 @@ TEST_F(Recovery, AReplayNeitherPatchesARackNorSpeaksForIt) {
   reboot_with(model.controller(), older_store);
   model.run_for(10ms);
   replay();
-  EXPECT_FALSE(desk().devices()[0].reconciled);
+  EXPECT_FALSE(desk().devices()[0].health);
 }
 
 /// The first controller pauses with an edit in hand, and the second takes over and makes another.
