@@ -17,6 +17,7 @@ struct Arguments : PlantArguments {
   std::string scenario;
   bool sim = false;
   unsigned threads = 0;
+  int window_us = 1000;
 };
 
 Result<worlds::RunOutcome> play(const Arguments& arguments, const show::Show& show, const show::Scenario& scenario,
@@ -24,6 +25,7 @@ Result<worlds::RunOutcome> play(const Arguments& arguments, const show::Show& sh
   ProgressLine line(show, scenario.duration);
   options.on_progress = [&line](const worlds::Progress& progress) { return line.update(progress); };
   options.threads = arguments.threads;
+  options.window = arguments.window_us * 1us;
   if (!arguments.sim) return worlds::run_rig(show, scenario, options, arguments.rig);
   return worlds::simulate(show, scenario, options);
 }
@@ -57,6 +59,10 @@ Action declare_rehearse(CLI::App& options) {
   CLI::Option* sim = options.add_flag("--sim", arguments->sim, "In virtual time and one process, instead of the rig");
   options.add_option("--threads", arguments->threads, "For the sim, which otherwise chooses; no result depends on it")
       ->check(CLI::Range(1, 64))
+      ->needs(sim);
+  options.add_option("--window-us", arguments->window_us, "For the sim: shorter is slower, and nearer to exact")
+      ->check(CLI::Range(1, 1000))
+      ->capture_default_str()
       ->needs(sim);
   return [arguments] { return rehearse(*arguments); };
 }

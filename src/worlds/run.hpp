@@ -29,7 +29,8 @@ struct RunOptions {
   physics::Stamps stamps = physics::Stamps::phy;
   std::vector<NodeId> listen;
   std::vector<LinkId> pcap;
-  unsigned threads = 0;  ///< of the sim; zero lets it choose. The evidence does not depend on it
+  unsigned threads = 0;   ///< of the sim; zero lets it choose. The evidence does not depend on it
+  Duration window = 1ms;  ///< of the sim: the longest that a frame waits to leave the node that made it
 
   /// Called a few times in each second of wall time. Returning false ends the run early, and in good order.
   std::function<bool(const Progress&)> on_progress;

@@ -59,7 +59,8 @@ def broken_nights(folder, seeds):
 
 
 def test_no_promise_breaks_on_a_rough_night(tmp_path):
-    assert not (broken := broken_nights(tmp_path, range(16))), "\n".join(broken)
+    stale_audio_from_a_thawed_switch = [91, 122, 175]
+    assert not (broken := broken_nights(tmp_path, [*range(13), *stale_audio_from_a_thawed_switch])), "\n".join(broken)
 
 
 @pytest.mark.soak

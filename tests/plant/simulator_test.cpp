@@ -59,6 +59,18 @@ TEST(Simulator, GivesTheSameBytesOfEvidenceOnAnyNumberOfThreads) {
   EXPECT_TRUE(testimony_of({.seed = 5, .threads = 3}) == testimony_of({.seed = 5, .threads = 1}));
 }
 
+TEST(Simulator, DoesNotFlatterThePlantByItsLongWindows) {
+  const auto needed = [](Duration window) {
+    const Rehearsal run(load_show("shows/club.toml"), R"(duration = "8s")", {.window = window});
+    EXPECT_TRUE(run.holds());
+    return run.report().media.latency_needed.value();
+  };
+  const audit::Percentiles nearly_exact = needed(1us);
+  const audit::Percentiles usual = needed(worlds::RunOptions{}.window);
+  EXPECT_GE(usual.p50, nearly_exact.p50);
+  EXPECT_LE(abs(usual.max - nearly_exact.max), 15us) << "one frame of video is all that may come between them";
+}
+
 TEST(Simulator, TakesAsLongToDeliverAsTheCablesAndTheSwitchDo) {
   const Rehearsal run(kOneRoute, R"(duration = "8s")");
   constexpr Duration kOnTheLine = (8 * 48 * 3 + 12 + 42 + 4) * 8ns;

@@ -11,10 +11,8 @@
 namespace corvane::worlds::sim {
 namespace {
 
-/// The longest that a frame of PTP, IGMP or control waits to leave the node that made it.
-constexpr Duration kLongestWindow = 1ms;
-
-/// The same for media. Locked senders wake within a microsecond of each other, so they share a window.
+/// The longest that audio waits to leave its sender. Locked senders wake within a microsecond of each other, so they
+/// share a window.
 constexpr Duration kCaptureSlack = 2us;
 
 /// What a frozen node's port holds, like a network card's ring, before it drops.
@@ -86,7 +84,7 @@ TrueTime VirtualPlant::window_end() const {
     work = std::min(work, std::min(needs.turn.ns, needs.transmission.ns));
     capture = std::min(capture, needs.capture.ns);
   }
-  return std::min(std::max(now_, TrueTime{work}) + kLongestWindow, std::max(now_, TrueTime{capture}) + kCaptureSlack);
+  return std::min(std::max(now_, TrueTime{work}) + options_.window, std::max(now_, TrueTime{capture}) + kCaptureSlack);
 }
 
 template <class Busy, class Job>

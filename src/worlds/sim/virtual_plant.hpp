@@ -16,7 +16,7 @@ namespace corvane::worlds::sim {
 
 /// There is no queue of events. Each network is a tree, so all the frames of a window can be taken up it tier by tier
 /// and then down again, each with its exact times. The one thing given up is that a frame which a node *makes* leaves
-/// at the window's end; so windows are short, and end when a sender of media wakes. docs/worlds.md has the rest.
+/// at the window's end; so windows are short, and end when the senders have audio. docs/worlds.md has the rest.
 class VirtualPlant final : public Plant {
  public:
   using StatusListener = std::function<void(NodeId, const timing::ClockStatus&)>;
@@ -72,7 +72,7 @@ class VirtualPlant final : public Plant {
   struct alignas(64) Needs {
     TrueTime turn = TrueTime::never();
     TrueTime transmission = TrueTime::never();
-    TrueTime capture = TrueTime::never();  ///< the next turn of a sender of media, which must not be kept waiting
+    TrueTime capture = TrueTime::never();  ///< when a sender will have audio, which must not be kept waiting
     std::atomic<bool> mail = false;
   };
 
