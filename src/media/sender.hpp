@@ -40,7 +40,7 @@ class Sender {
 
  private:
   // Senders that share a host stall together, and their whole backlogs at once would overflow a console's port.
-  static constexpr Duration kLongestBurst = 4ms;
+  static constexpr Duration kLongestBurst = 8ms;
   static constexpr Duration kBetweenBursts = 750us;
 
   void move_to(PacketNumber packet) {

@@ -6,6 +6,9 @@
 namespace corvane::physics {
 namespace {
 
+/// A frame's modelled time falls behind by up to a tick at each switch. This keeps that from adding up.
+constexpr Duration kLongestLag = 2ms;
+
 Random draws_for(const ChassisSpec& spec, Draw purpose) {
   return draws(spec.seed, purpose, spec.node, spec.power_up.life);
 }
@@ -51,7 +54,7 @@ void Chassis::obey(const Order& order, TrueTime now) {
 }
 
 TrueTime Chassis::turn(TrueTime now, TrueTime horizon) {
-  ports_.offer_from(spec_.power_up.at, now);
+  ports_.offer_from(now - kLongestLag, now, now - kMissedItsMoment);
   do {
     deliver(ports_.all(), now);
     run();

@@ -40,7 +40,8 @@ void PortBank::reserve(std::size_t frames) {
 void PortBank::send(PortId port, Bytes frame, platform::StampTag tag) {
   const bool passed_on = receiving_ != nullptr && frame.data() == receiving_->frame.bytes().data() &&
                          frame.size() == receiving_->frame.size();
-  const TrueTime ready = passed_on ? std::max(receiving_->at + kForwardingTime, passed_on_from_) : own_at_;
+  TrueTime ready = passed_on ? receiving_->at + kForwardingTime : own_at_;
+  if (passed_on && ready >= missed_) ready = std::max(ready, passed_on_from_);
   outputs_[port].offer(passed_on ? Frame(receiving_->frame) : backplane_.frames.copy(frame), ready, tag);
   next_out_[port] = std::min(next_out_[port], ready);
 }

@@ -40,7 +40,12 @@ class PortBank final : public platform::Ports, public DiscardCounter {
   void stamp_departure(const DepartureStamp& stamp) { stamps_.push(DepartureStamp(stamp)); }
 
   /// From here on, a frame that the node passes on is offered no earlier than `passed_on`, and one of its own at `own`.
-  void offer_from(TrueTime passed_on, TrueTime own) { passed_on_from_ = passed_on, own_at_ = own; }
+  /// But one that arrived before `missed` keeps its own time: see kMissedItsMoment.
+  void offer_from(TrueTime passed_on, TrueTime own, TrueTime missed = {}) {
+    passed_on_from_ = passed_on;
+    own_at_ = own;
+    missed_ = missed;
+  }
 
   /// Tells `node` of carrier changes, of departures, and of the frames that are in on `ports`, in order of time.
   void deliver(platform::Node& node, PortRange ports, TrueTime now);
@@ -91,6 +96,7 @@ class PortBank final : public platform::Ports, public DiscardCounter {
   const Arrival* receiving_ = nullptr;
   TrueTime passed_on_from_;
   TrueTime own_at_;
+  TrueTime missed_;
 };
 
 }  // namespace corvane::physics

@@ -9,11 +9,6 @@ namespace {
 
 constexpr std::size_t kJunkSize = wire::kMaxFrameSize;
 
-/// A frame that is offered this far behind the queue's own time was held up by a real-time world's host. Its moment in
-/// the queue has been played without it, and a stall's whole backlog would overflow a buffer that the modelled switch
-/// never filled. So it goes round the queue, and is only late (journal/rig-stalls.md).
-constexpr Duration kMissedItsMoment = 2ms;
-
 std::size_t rank_of(wire::Traffic traffic) { return static_cast<std::size_t>(traffic); }
 
 wire::Traffic least_urgent(show::TrafficSet set) {

@@ -10,6 +10,11 @@
 
 namespace corvane::physics {
 
+/// A frame that is offered this far behind the queue's own time was held up by a real-time world's host. Its moment in
+/// the queue has been played without it, and a stall's whole backlog would overflow a buffer that the modelled switch
+/// never filled. So it goes round the queue, and is only late (journal/rig-stalls.md).
+inline constexpr Duration kMissedItsMoment = 5ms;
+
 /// When a tagged frame left its port.
 struct DepartureStamp {
   TrueTime at;
