@@ -9,16 +9,16 @@ namespace {
 
 void declare_rig(CLI::App& options, rig::Settings& settings) {
   constexpr const char* kGroup = "The rig's own";
-  const auto declare_tick = [&](const char* name, Duration& tick, const char* help) {
+  const auto declare_tick = [&](const char* name, std::optional<Duration>& tick, const char* help) {
     options
         .add_option_function<int>(
             name, [&tick](int us) { tick = us * 1us; }, help)
-        ->check(CLI::Range(50, 10'000))
-        ->default_str(std::to_string(tick / 1us))
+        ->check(CLI::Range(50, 2000))
         ->group(kGroup);
   };
-  declare_tick("--switch-tick-us", settings.switch_tick, "Between a switch's turns");
-  declare_tick("--host-tick-us", settings.host_tick, "Between any other node's turns");
+  declare_tick("--switch-tick-us", settings.switch_tick,
+               "Between a switch's turns: 250, or 1000 from 50 ms of latency");
+  declare_tick("--host-tick-us", settings.host_tick, "Between any other node's: 1000, or 2000 from 50 ms");
   options.add_option("--bundle-bytes", settings.bundle_bytes, "The longest datagram on a cable")
       ->check(CLI::Range(512, 65'507))
       ->capture_default_str()

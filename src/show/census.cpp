@@ -8,10 +8,10 @@
 namespace corvane::show {
 namespace {
 
-// Most of the rig's time goes on waking processes, and little on each frame.
-constexpr double kCoresForEachHost = 0.018;
-constexpr double kCoresForEachSwitch = 0.05;
-constexpr double kSecondsForEachCrossing = 0.6e-6;
+// Fitted to the rig's processes in journal/rig-full-size.md.
+constexpr double kCoresForEachHost = 0.009;
+constexpr double kCoresForEachSwitch = 0.025;
+constexpr double kSecondsForEachCrossing = 1.4e-6;
 constexpr double kHeadroom = 1.25;
 
 std::size_t switches_above(const Show& show, NodeId node, Leg network) {

@@ -1,6 +1,7 @@
 #include "worlds/rig/child.hpp"
 
 #include <fcntl.h>
+#include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -14,10 +15,11 @@ namespace corvane::rig {
 namespace {
 
 /// Runs between vfork() and exec, on the parent's memory: it may make system calls and nothing else.
-[[noreturn]] void become(char* const* arguments, std::span<const int> inherited, pid_t parent) {
+[[noreturn]] void become(char* const* arguments, std::span<const int> inherited, Child::Layout layout, pid_t parent) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(1);
   for (const int descriptor : inherited) fcntl(descriptor, F_SETFD, 0);
+  if (layout == Child::Layout::same) personality(ADDR_NO_RANDOMIZE);
 
   // A terminal sends Ctrl-C to every process of the plant, and the launcher must end them in good order.
   sigset_t blocked;
@@ -31,9 +33,10 @@ namespace {
 }
 
 // fork() would make every other thread of the launcher fault on its own pages.
-[[gnu::noinline]] pid_t spawn(char* const* arguments, std::span<const int> inherited, pid_t parent) {
+[[gnu::noinline]] pid_t spawn(char* const* arguments, std::span<const int> inherited, Child::Layout layout,
+                              pid_t parent) {
   const pid_t id = vfork();
-  if (id == 0) become(arguments, inherited, parent);
+  if (id == 0) become(arguments, inherited, layout, parent);
   return id;
 }
 
@@ -43,11 +46,11 @@ void signal_if_alive(pid_t id, int signal) {
 
 }  // namespace
 
-Result<Child> Child::start(const std::vector<std::string>& arguments, std::span<const int> inherited) {
+Result<Child> Child::start(const std::vector<std::string>& arguments, std::span<const int> inherited, Layout layout) {
   std::vector<char*> pointers{program_invocation_name};
   for (const std::string& argument : arguments) pointers.push_back(const_cast<char*>(argument.c_str()));
   pointers.push_back(nullptr);
-  const pid_t id = spawn(pointers.data(), inherited, getpid());
+  const pid_t id = spawn(pointers.data(), inherited, layout, getpid());
   if (id < 0) return refused("start a process");
   return Child(id);
 }

@@ -14,8 +14,11 @@ namespace corvane::rig {
 
 class Child {
  public:
+  /// With the same addresses, processes that share a core also share its branch predictions: a fifth of their time.
+  enum class Layout { random, same };
+
   /// The descriptors in `inherited` keep their numbers.
-  static Result<Child> start(const std::vector<std::string>& arguments, std::span<const int> inherited);
+  static Result<Child> start(const std::vector<std::string>& arguments, std::span<const int> inherited, Layout layout);
 
   Child(Child&& other) noexcept : id_(std::exchange(other.id_, 0)) {}
   Child& operator=(Child&&) = delete;

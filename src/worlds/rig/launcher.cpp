@@ -28,7 +28,7 @@ std::vector<std::string> overload_warnings(const show::Show& show, const Process
   }
   std::vector<std::string> warnings;
   if (late_share(worst) > kOverloadedShare) {
-    warnings.push_back(fmt::format("overloaded: {} was over 2 ms late for {:.0f}% of its turns", show.nodes[worst].name,
+    warnings.push_back(fmt::format("overloaded: {} was over 5 ms late for {:.0f}% of its turns", show.nodes[worst].name,
                                    100 * late_share(worst)));
   }
   if (plant.datagrams_lost() > 0) {

@@ -3,6 +3,7 @@
 #include <sys/prctl.h>
 
 #include <optional>
+#include <thread>
 
 #include "base/overloaded.hpp"
 #include "physics/chassis.hpp"
@@ -19,7 +20,7 @@ namespace corvane::rig {
 namespace {
 
 constexpr Duration kStandbyPoll = 10ms;
-constexpr Duration kLateTurn = 2ms;
+constexpr Duration kLateTurn = 5ms;
 
 /// A real port keeps only a few frames for a frozen node, and a socket keeps thousands. Media this old is of no use.
 constexpr Duration kStaleMedia = 500ms;
@@ -92,7 +93,7 @@ class Life final : physics::Surroundings, FrameSink {
     const TrueTime next = next_tick(now_, briefing_.tick);
     chassis_.turn(now_, next);
     cables_->flush(next);
-    if (more) return;
+    if (more) return std::this_thread::yield();  // At real-time priority, nothing else would let its neighbours run.
     note_vitals();
     due_ = next;
     clock_.sleep_until(next);

@@ -30,7 +30,7 @@ Wiring PatchPanel::wiring_of(const show::Show& show, NodeId node) const {
     const show::LinkEnd& far = link.upper.node == node ? link.lower : link.upper;
     const std::vector<CableSocket>& sockets = sockets_[far.node];
     wiring.far_ends.push_back(
-        {sockets[far.port % sockets.size()].udp_port(), far.port, settings_.tick_of(show.nodes[far.node])});
+        {sockets[far.port % sockets.size()].udp_port(), far.port, settings_.tick_of(show, far.node)});
   }
   return wiring;
 }

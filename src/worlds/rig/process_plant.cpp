@@ -26,6 +26,12 @@ Result<Umbilical> umbilical_for(const show::Show& show, const Briefing& briefing
                            spec.pcap_ports.empty() ? 0 : kRecordingBytes);
 }
 
+/// Those that can be reached from beyond this machine keep their random addresses.
+Child::Layout layout_of(show::Role role) {
+  return role == show::Role::controller || role == show::Role::wall_socket ? Child::Layout::random
+                                                                           : Child::Layout::same;
+}
+
 }  // namespace
 
 const char* command_of(show::Role role) {
@@ -48,7 +54,7 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
                             .options = options,
                             .wiring = plant->panel_.wiring_of(show, id),
                             .seat = seating.seats[id],
-                            .tick = settings.tick_of(show.nodes[id]),
+                            .tick = settings.tick_of(show, id),
                             .frames = demands[id].frames};
     Result<Umbilical> umbilical = umbilical_for(show, briefing, demands[id]);
     if (!umbilical) return tl::unexpected(umbilical.error());
@@ -68,7 +74,9 @@ Result<> ProcessPlant::start(NodeId id) {
   node.umbilical.cues().read([](Bytes /*for the last life*/) {});
   const std::vector<std::string> arguments{command_of(show_.nodes[id].role), show_.nodes[id].name, "--umbilical",
                                            std::to_string(node.umbilical.descriptor())};
-  return Child::start(arguments, node.inherited).map([&](Child&& child) { node.child.emplace(std::move(child)); });
+  return Child::start(arguments, node.inherited, layout_of(show_.nodes[id].role)).map([&](Child&& child) {
+    node.child.emplace(std::move(child));
+  });
 }
 
 Result<> ProcessPlant::await_standby() {

@@ -2,19 +2,23 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 
 #include "show/show.hpp"
 
 namespace corvane::rig {
 
 struct Settings {
-  Duration switch_tick = 250us;
-  Duration host_tick = 1ms;
+  std::optional<Duration> switch_tick;
+  std::optional<Duration> host_tick;
   std::size_t bundle_bytes = 16'000;  ///< the longest datagram on a cable
   bool rehearsal = true;              ///< `status` and `fault` prefer a plant that is not one
 
-  Duration tick_of(const show::Node& node) const {
-    return node.role == show::Role::network_switch ? switch_tick : host_tick;
+  /// Between a node's turns. Waking is most of what a node costs, so a show with latency to spare wakes less often.
+  Duration tick_of(const show::Show& show, NodeId node) const {
+    const bool relaxed = show.latency >= 50ms;
+    if (show.nodes[node].role == show::Role::network_switch) return switch_tick.value_or(relaxed ? 1000us : 250us);
+    return host_tick.value_or(relaxed ? 2ms : 1ms);
   }
 };
 
