@@ -1,0 +1,64 @@
+# The simulator
+
+## The problem
+
+The festival delivers 3.6 million packets a second, each after two to five switches, and the simulator should keep up
+with real time. The club has to last 72 hours in under 30 minutes, which leaves 6 ms for each second. And none of that
+speed may flatter the plant: a copy 1 µs past its deadline must be a gap.
+
+All figures are from a shared virtual machine with 32 processors and 2 MiB of L2 each. It was busy with other work
+throughout, and one binary's time moved between 5.2 and 9.3 s within minutes. So small differences were measured by
+running both versions on the same processor at once, and comparing processor time. `bench/simulator` repeats the main runs.
+
+## No queue of events
+
+The textbook design has an event for each arrival and each departure: over 15 million a second here, in one heap, on one
+thread. **It was not built**, so that is arithmetic and not a measurement. Each network is a tree, so a window's frames
+can go up it and then down it, tier by tier, with each egress queue played through afterwards. Transit stays exact, and
+the switches of a tier and all the hosts can run side by side. The price is that a frame which a node *makes* leaves at
+the end of the window. With a window of 1 µs that is as good as the textbook design, so it can be checked against itself:
+
+| Window | Club, bad-night: latency needed, worst | Clock spread | Election | Club at night, 600 s | Festival, 2 s, one thread | Festival, 5 s, four threads |
+|---|---|---|---|---|---|---|
+| 1 µs | 3.045 ms | 70 ns | 397.7 ms | 5.45 s | 18.1 s | |
+| 50 µs | | | | 4.22 s | 15.2 s | 9.4 s |
+| 250 µs | 3.046 ms | 93 ns | 398.6 ms | 4.20 s | 15.2 s | 9.5 s |
+| **1 ms** | 3.049 ms | 77 ns | 401.1 ms | 4.05 s | 15.8 s | 7.9 s |
+
+**Wrong guess:** that long windows were where the speed would come from. They give a quarter at most, because the audio
+comes in one burst each millisecond whatever the window. 1 ms stays because it suits threads, errs on the slow side, and is
+what a host's tick does in the rig. For questions about control latency, use `--window-us 10`.
+
+## The festival waits for memory
+
+On one thread a delivery took 1.4 µs, against about 0.5 µs in the club. The profile's top lines were all first
+touches: a merge slot, a hash table's bucket, a frame's bytes. The plant's state is several times one L2, and all of it is
+touched in every millisecond. For 5 s of the festival, of which 4.4 s have media:
+
+| Tried | Result | Kept |
+|---|---|---|
+| one thread, to begin with | 25.7 s | |
+| huge pages, queues and pools that restart when empty, prefetching the next frame and the next merge slot | 23.5 s; huge pages alone gave 11.5 to 8.7 s on a shorter run | yes |
+| four threads, each stealing from the others as soon as it is idle | 1.4 times one thread, and 1.1 with huge pages | no |
+| **four threads, each node always on the same one**, quiet hosts with their switches | **5.2 to 8.1 s: three to five times one thread** | yes |
+| quiet receivers visited every 8 ms, each frame still at its own instant | 7.9, 8.0, 8.6 s against 7.9, 8.1, 8.0 s | no; it is in the history as "try letting quiet receivers lag" |
+
+**Wrong guess:** that balance mattered more than place. Stealing moved each node's state to another core's cache in
+every window, and cost all that the threads gained. With fixed homes four caches hold what one could not.
+
+So the festival runs at **0.6 to 0.95 times real time on four processors**. Eight processors that nobody else was using
+were not to be had, so real time has not been shown. Eight threads on a machine with twice as much work as processors
+took 12 to 18 s: a thread that loses its processor in mid-share holds up all the others. One that has not begun its
+share within 50 µs loses it to the main thread, which is what keeps such runs moving at all.
+
+What is left, at four threads: waiting at the end of a tier 21%, handing frames between cores and counting their
+holders 19%, checksums 6%, and a long tail of cache misses. Five times real time would need the frames' counts gone
+(most frames die in the window of their birth) and the two roots split. Neither was tried.
+
+## The club waits for nothing in particular
+
+A night with one audio and one video stream costs 5 to 5.5 ms a second, and checking it 0.15 ms.
+
+- Link-time optimisation gave nothing: 3.01 against 2.96 s.
+- GCC 12 compiled `std::ranges::copy` from constant bytes into a loop of single bytes, and vectorised neighbouring
+  big-endian loads through the stack. Both were on the media path of every world. Mending them gave 3.60 to 3.26 s.
