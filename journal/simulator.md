@@ -33,7 +33,7 @@ what a host's tick does in the rig. For questions about control latency, use `--
 
 On one thread a delivery took 1.4 µs, against about 0.5 µs in the club. The profile's top lines were all first
 touches: a merge slot, a hash table's bucket, a frame's bytes. The plant's state is several times one L2, and all of it is
-touched in every millisecond. For 5 s of the festival, of which 4.4 s have media:
+touched in every millisecond. For 5 s of the festival, of which 4.2 s have media:
 
 | Tried | Result | Kept |
 |---|---|---|
@@ -46,7 +46,7 @@ touched in every millisecond. For 5 s of the festival, of which 4.4 s have media
 **Wrong guess:** that balance mattered more than place. Stealing moved each node's state to another core's cache in
 every window, and cost all that the threads gained. With fixed homes four caches hold what one could not.
 
-So the festival runs at **0.6 to 0.95 times real time on four processors**. Eight processors that nobody else was using
+So the festival runs at **0.45 to 0.8 times real time on four processors**. Eight processors that nobody else was using
 were not to be had, so real time has not been shown. Eight threads on a machine with twice as much work as processors
 took 12 to 18 s: a thread that loses its processor in mid-share holds up all the others. One that has not begun its
 share within 50 µs loses it to the main thread, which is what keeps such runs moving at all.

@@ -31,8 +31,9 @@ FrameBuffer& FramePool::take_latest() {
 // Frames are mostly let go in the order in which they were made, so the next buffer round the ring is nearly always
 // free. A lap that found under a quarter free would make every search long, so it grows the ring.
 FrameBuffer& FramePool::search() {
-  // Starting again whenever that is possible keeps to the few buffers that are in the cache.
-  if (ring_[0]->holders.load(std::memory_order_relaxed) == 0) next_ = found_held_ = 0;
+  // Starting again keeps to the few buffers that are in the cache, but not if it means passing a long delay's again.
+  constexpr std::size_t kFewHeld = 8;
+  if (found_held_ <= kFewHeld && ring_[0]->holders.load(std::memory_order_relaxed) == 0) next_ = found_held_ = 0;
   for (;;) {
     if (next_ == ring_.size()) {
       if (std::exchange(found_held_, 0) * 4 > ring_.size() * 3) {
