@@ -1,6 +1,7 @@
 #include "routing/agent.hpp"
 
 #include <algorithm>
+#include <limits>
 
 #include "routing/stored.hpp"
 
@@ -108,6 +109,7 @@ LocalTime Agent::run(LocalTime now, const std::optional<Timeline>& clock) {
   next_run_ = std::min(release(now, had_time_), save(now));
   next_run_ = std::min(next_run_, switcher_.run(now, clock));
   changed_ |= switcher_.take_news();
+  mark_table();
   if (disk_ != Disk::opening) next_run_ = std::min(next_run_, report(now, clock));
   return next_run_;
 }
@@ -120,8 +122,19 @@ LocalTime Agent::release(LocalTime now, bool has_time) {
   }
   if (disk_ == Disk::opening) return LocalTime::never();
   if (!std::exchange(table_followed_, true)) switcher_.follow(table_);
-  table_status_ = {table_.version, status().confirmed};
   return LocalTime::never();
+}
+
+/// Routes that were played unconfirmed keep that mark until the outputs have left them.
+void Agent::mark_table() {
+  if (!table_followed_) return;
+  if (!status().confirmed) {
+    stale_until_ = std::numeric_limits<Version>::max();
+  } else if (stale_until_) {
+    stale_until_ = std::min(*stale_until_, table_.version);
+    if (switcher_.has_reached(*stale_until_)) stale_until_.reset();
+  }
+  table_status_ = {table_.version, !stale_until_};
 }
 
 LocalTime Agent::save(LocalTime now) {

@@ -50,6 +50,7 @@ class Agent {
   void obey(NodeId controller, Directive&& directive);
   void hold(Table table);
   LocalTime release(LocalTime now, bool has_time);
+  void mark_table();
   LocalTime save(LocalTime now);
   LocalTime report(LocalTime now, const std::optional<Timeline>& clock);
   void tell_controllers();
@@ -66,6 +67,7 @@ class Agent {
   Table table_;
   bool table_followed_ = false;
   std::optional<TableStatus> table_status_;
+  std::optional<Version> stale_until_;  ///< it has played unconfirmed, and this is the first version that was not
   std::optional<LocalTime> patience_ends_;
 
   Disk disk_ = Disk::opening;

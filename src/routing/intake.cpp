@@ -183,7 +183,10 @@ Intake::Checked<std::optional<media::SampleTime>> Intake::sample_for(const Reque
   }
   // After the scene before it, so that each is heard and proved.
   ShowTime start = *time;
-  for (const auto& each : operations) start = std::max(start, media::time_of(stations_[each.first].ledger.last_cue()));
+  for (const auto& each : operations) {
+    const ShowTime last = media::time_of(stations_[each.first].ledger.last_cue());
+    if (last < *time + kLongestLead) start = std::max(start, std::min(last, *time + kLongestLead / 2));
+  }
   return whole_millisecond_after(start + lead + kLeadForEachReceiver * std::ssize(operations));
 }
 

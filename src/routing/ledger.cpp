@@ -76,8 +76,8 @@ void Ledger::turn_away(const Ticket& ticket, Outcome verdict, std::string reason
 }
 
 /// A retry of something that the table has taken in, though the store has forgotten it: prove it, but do not redo it.
-void Ledger::await_again(const Operation& operation, const Table& table, ShowTime device_time) {
-  Awaited awaited{.ticket = operation.ticket, .version = id_.version, .held_until = device_time + kHold};
+void Ledger::await_again(const Operation& operation, const Table& table, Version version, ShowTime device_time) {
+  Awaited awaited{.ticket = operation.ticket, .version = version, .held_until = device_time + kHold};
   awaited.ticket.at.reset();
   awaited.ticket.scheduled = false;
   if (const auto cue = std::ranges::find(table.cues, operation.ticket.request, &Cue::request);
@@ -97,23 +97,30 @@ void Ledger::await_again(const Operation& operation, const Table& table, ShowTim
 bool Ledger::would_overtake(const Change& change, const Table& table, ShowTime device_time, bool patient) const {
   const auto imminent = [&](const Cue& cue) { return !cue.scheduled && cue.change.touches(change); };
   const auto unproved = [&](const Awaited& awaited) {
-    return device_time < awaited.held_until && !awaited.ticket.scheduled && awaited.change.touches(change);
+    return device_time < awaited.held_until && awaited.held_until < device_time + kLongestLead &&
+           !awaited.ticket.scheduled && awaited.change.touches(change);
   };
   return std::ranges::any_of(table.cues, imminent) || (patient && std::ranges::any_of(record_.awaited, unproved));
+}
+
+bool Ledger::has_work(std::optional<ShowTime> device_time) const {
+  const auto is_due = [&](const Cue& cue) { return device_time && cue.is_due(media::sample_at(*device_time)); };
+  return !record_.queued.empty() || std::ranges::any_of(record_.table.cues, is_due);
 }
 
 bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Result<>(const Change&)>& admit) {
   Table next = record_.table;
   next.parent = id_;
   next.version = std::max(id_.version + 1, static_cast<Version>(std::max<std::int64_t>(device_time.ns, 0) / 1000));
-  bool enacted = false;
+  next.fold_cues(media::sample_at(device_time));
+  bool enacted = next.cues.size() < record_.table.cues.size();
+  if (enacted) touch();
 
   auto operation = record_.queued.begin();
   for (; operation != record_.queued.end(); ++operation) {
     const Ticket& ticket = operation->ticket;
-    next.fold_cues(media::sample_at(device_time));
     if (next.took(ticket.request)) {
-      await_again(*operation, next, device_time);
+      await_again(*operation, next, enacted ? next.version : id_.version, device_time);
       continue;
     }
     const Result<Change> change = resolve(*operation, next, device_, plant_);
@@ -125,6 +132,7 @@ bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Resul
     }
     if (!ticket.at && would_overtake(*change, next, device_time, patient)) break;
     enact(*operation, *change, next);
+    next.fold_cues(media::sample_at(device_time));
     enacted = true;
     const ShowTime due = std::max(device_time, media::time_of(ticket.at.value_or(media::SampleTime{})));
     record_.awaited.push_back(
@@ -135,7 +143,9 @@ bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Resul
   if (!enacted) return moved;
 
   for (Awaited& awaited : record_.awaited) {
-    if (awaited.folded == 0 && !is_cued(next, awaited.ticket.request)) awaited.folded = next.version;
+    if (!awaited.ticket.at || awaited.folded > 0 || is_cued(next, awaited.ticket.request)) continue;
+    awaited.folded = next.version;
+    awaited.revision = revision_;
   }
   next.describe_sources(plant_.source_of());
   hold(std::move(next));

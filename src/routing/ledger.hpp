@@ -40,8 +40,12 @@ class Ledger {
 
   void enqueue(Operation operation);
 
-  /// Issues one version for all the operations that can go now. Only when reconciled. `admit` vets those that
-  /// were accepted before that. With `patient`, an edit waits a little for the proof of one that it would overtake.
+  /// Whether issue() may have anything to do, now or soon.
+  bool has_work(std::optional<ShowTime> device_time) const;
+
+  /// Issues one version for the cues that are due and all the operations that can go now. Only when reconciled. `admit`
+  /// vets those that were accepted before that. With `patient`, an edit waits a little for the proof of one that it
+  /// would overtake.
   bool issue(ShowTime device_time, bool patient, const std::function<Result<>(const Change&)>& admit);
 
   /// Drops those for which `done` is true.
@@ -86,7 +90,7 @@ class Ledger {
 
   void hold(Table table);
   void turn_away(const Ticket& ticket, Outcome verdict, std::string reason);
-  void await_again(const Operation& operation, const Table& table, ShowTime device_time);
+  void await_again(const Operation& operation, const Table& table, Version version, ShowTime device_time);
   bool would_overtake(const Change& change, const Table& table, ShowTime device_time, bool patient) const;
 
   const Plant& plant_;

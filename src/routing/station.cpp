@@ -105,9 +105,8 @@ Progress Station::judge(const Awaited& awaited, LocalTime now) const {
   }
   if (!session.reachable(now)) progress.reason = kUnreachable;
 
-  const media::SampleTime stamp = std::max(media::sample_at(session.device_time(now).value_or(ShowTime{})),
-                                           awaited.ticket.at.value_or(media::SampleTime{}));
-  const bool waits_for_cue = awaited.ticket.at == stamp && awaited.folded == 0;
+  const media::SampleTime stamp = media::sample_at(session.device_time(now).value_or(ShowTime{}));
+  const bool waits_for_cue = awaited.ticket.at && awaited.folded == 0;
   if (reconciled() && !waits_for_cue && !holds(awaited.change, ledger.saved_table().feeds_at(stamp))) {
     progress.outcome = Outcome::superseded;
     progress.reason = "a later change overtook it";
@@ -131,14 +130,16 @@ std::string Station::lacks(const Awaited& awaited, Progress& progress) const {
     progress.late = awaited.ticket.at && made->from != *awaited.ticket.at;
   }
 
-  if (status.synced < needed) {
+  // A cue is not safe until it is among the feeds: after a power cut, show time may be earlier than its sample.
+  const bool cued = switches && awaited.ticket.at;
+  if (status.synced < (cued ? std::max(needed, awaited.folded) : needed)) {
     return status.disk_trouble.empty() ? "it has not saved the change yet" : "it cannot save: " + status.disk_trouble;
   }
   if (!status.confirmed) return "its table has not been confirmed since it powered up";
   if (!switches) return {};
   if (!status.time) return kNoShowTime;
   if (made == status.switches.end()) return awaited.ticket.at ? "it is armed, and waits for its sample" : kSwitching;
-  return lacks_proof(awaited, *made);
+  return cued && awaited.folded == 0 ? kUnsaved : lacks_proof(awaited, *made);
 }
 
 std::string Station::lacks_proof(const Awaited& awaited, const Switch& made) const {

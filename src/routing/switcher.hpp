@@ -37,6 +37,9 @@ class Switcher {
   /// Whether a switch has taken hold or a proof has come since the last call.
   bool take_news() { return std::exchange(news_, false); }
 
+  /// Whether the outputs play this version or a later one.
+  bool has_reached(Version version) const { return !held_.empty() && held_.back().made.version >= version; }
+
   /// Fills in `switches` and `playing`.
   void describe(Status& status, LocalTime now) const;
 

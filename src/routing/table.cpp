@@ -33,8 +33,10 @@ Feeds Table::feeds_soon() const {
 }
 
 void Table::fold_cues(media::SampleTime stamp) {
-  feeds = feeds_at(stamp);
-  std::erase_if(cues, [&](const Cue& cue) { return cue.at <= stamp; });
+  for (const Cue& cue : cues) {
+    if (cue.is_due(stamp)) apply(cue.change, feeds);
+  }
+  std::erase_if(cues, [&](const Cue& cue) { return cue.is_due(stamp); });
 }
 
 const Share* Table::share(std::string_view scene) const {

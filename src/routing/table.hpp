@@ -22,12 +22,19 @@ constexpr media::SampleTime whole_millisecond_after(ShowTime time) {
   return {(media::sample_at(time).n / kSamples + 1) * kSamples};
 }
 
+/// The earliest safe sample is never this far ahead, unless show time has since been founded afresh, and earlier.
+inline constexpr Duration kLongestLead = 10s;
+
 /// A change that waits for its sample.
 struct Cue {
   media::SampleTime at;
   bool scheduled = false;  ///< for a time that the crew gave, rather than for the earliest safe one
   RequestKey request = 0;
   Change change;
+
+  bool is_due(media::SampleTime now) const {
+    return at <= now || (!scheduled && at > now + media::samples_in(kLongestLead));
+  }
 };
 
 /// This receiver's part of a saved scene. Keeping it here gives scenes their second copy.
@@ -76,7 +83,7 @@ struct Table {
   /// What plays once the cues for the earliest safe sample have passed.
   Feeds feeds_soon() const;
 
-  /// Moves the cues up to `stamp` into `feeds`.
+  /// Moves the cues that are due at `stamp` into `feeds`.
   void fold_cues(media::SampleTime stamp);
 
   const Share* share(std::string_view scene) const;

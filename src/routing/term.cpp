@@ -201,7 +201,7 @@ void Term::attend(std::size_t device, LocalTime now) {
     next = LocalTime::never();
   }
   schedule(device, next);
-  if (!station.ledger.queued().empty()) issuable_.insert(device);
+  if (station.ledger.has_work(station.session.device_time(now))) issuable_.insert(device);
 }
 
 void Term::issue(std::size_t device, LocalTime now) {

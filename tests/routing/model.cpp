@@ -81,7 +81,7 @@ void Model::Node::power_off() {
   if (model_.holder_ == this) model_.holder_ = nullptr;
   agent.reset();
   desk.reset();
-  opened_ = frozen = false;
+  opened_ = frozen = has_played = false;
   writing_.reset();
   inbox_.clear();
   playing_.clear();
@@ -164,6 +164,7 @@ media::SampleTime Model::Node::patch(std::span<const media::Route> routes, media
 const Feeds& Model::Node::playing() {
   for (; !patches_.empty() && patches_.front().first <= model_.stamp(); patches_.pop_front()) {
     playing_ = patches_.front().second;
+    has_played = true;
   }
   return playing_;
 }

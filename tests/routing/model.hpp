@@ -31,7 +31,7 @@ class Model {
   ~Model();
 
   void run_for(Duration span);
-  ShowTime show_time() const { return kStart + elapsed_; }
+  ShowTime show_time() const { return kStart + elapsed_ + refounded_by; }
   media::SampleTime stamp() const { return media::sample_at(show_time()); }
 
   struct Node;
@@ -51,6 +51,7 @@ class Model {
   };
   void inject(const Datagram& datagram) { in_flight_.emplace(elapsed_, datagram); }
 
+  Duration refounded_by{};  ///< change it only while no node has power
   double loss = 0;
   double duplication = 0;
   Duration jitter{};
@@ -100,6 +101,7 @@ struct Model::Node final : private Outlet, private Playout {
   std::string show_key = "secret";
   std::size_t rejected = 0;
   media::SampleTime last_switch;
+  bool has_played = false;  ///< in this life, if only silence
   std::optional<Agent> agent;
   std::optional<Controller> desk;
 

@@ -100,6 +100,24 @@ TEST_F(Scenes, ARecallWaitsForARackWhoseShareTheStoreHasLost) {
   EXPECT_EQ(playing(2), Feeds{stereo(2, 3)});
 }
 
+TEST_F(Scenes, ARecallOutlivesAPowerCutAfterWhichShowTimeIsEarlier) {
+  const auto power_cut = [&] {
+    for (NodeId node = 0; node <= 4; ++node) model.node(node).power_off();
+    model.refounded_by -= 1h;
+    for (NodeId node = 0; node <= 4; ++node) model.node(node).power_on();
+    model.run_for(500ms);
+  };
+  ask(SaveScene{"soundcheck"});
+  ASSERT_EQ(ask(RecallScene{"encore"}).outcome, Outcome::acknowledged);
+  power_cut();
+  EXPECT_EQ(playing(0), Feeds{stereo(2, 1)});
+
+  const Reply armed = ask(RecallScene{"soundcheck"}, 50ms);
+  power_cut();
+  EXPECT_EQ(outcome_after(0s, armed), Outcome::acknowledged) << "it does not wait an hour for its sample";
+  EXPECT_EQ(ask(RecallScene{"encore"}).outcome, Outcome::acknowledged);
+}
+
 TEST_F(Scenes, ATimeThatHasPassedIsRefused) {
   Request recall = request(RecallScene{"encore"});
   recall.at = model.show_time() - 1s;

@@ -31,6 +31,11 @@ int value_on(const Feeds& feeds, media::OutputId output) {
   return kSilence;
 }
 
+bool plays_confirmed(Model::Node& node) {
+  node.playing();
+  return node.has_played && node.agent->table_status()->confirmed;
+}
+
 class Swarm {
  public:
   explicit Swarm(std::uint64_t seed)
@@ -150,10 +155,7 @@ class Swarm {
   void watch() {
     for (NodeId rack = 0; rack < kRacks; ++rack) {
       Model::Node& node = model_.node(rack);
-      const bool confirmed = node.agent && node.agent->table_status() && node.agent->table_status()->confirmed;
-      // It says so as it takes the table, and needs a moment to switch to it.
-      confirmed_for_[rack] = !confirmed ? 0 : confirmed_for_[rack] + !node.frozen;
-      for (media::OutputId output = 0; output < kOutputs && confirmed_for_[rack] > 250; ++output) {
+      for (media::OutputId output = 0; output < kOutputs && plays_confirmed(node); ++output) {
         const int value = value_on(node.playing(), output);
         if (!may_play(rack, output, value))
           complain(fmt::format("rack {} output {} went back to {}", rack, output, value));
@@ -183,7 +185,7 @@ class Swarm {
         feeds.push_back(feed_of(each.route));
         if (each.standing != Standing::acknowledged) complain("a route stays unsettled: " + each.reason);
       }
-      if (feeds != model_.node(rack).playing() || confirmed_for_[rack] == 0) complain("the two ends differ");
+      if (feeds != model_.node(rack).playing() || !plays_confirmed(model_.node(rack))) complain("the two ends differ");
       if (listed.version > 0 && disk_of(rack).id() != store_of(rack).id()) complain("the two disks differ");
     }
   }
@@ -284,7 +286,6 @@ class Swarm {
   int sendings_ = 0;
   std::array<std::vector<RequestKey>, kRacks> kept_;
   std::array<std::array<int, kOutputs>, kRacks> floor_{};  ///< nothing that was last sent before this may play
-  std::array<int, kRacks> confirmed_for_{};
   std::string complaint_;
 };
 
