@@ -70,6 +70,7 @@ class Swarm {
     Request request;
     int first_sent = 0;  ///< these count all sendings
     int last_sent = 0;   ///< before it was acknowledged: after that a retry must do nothing
+    int last_retried = 0;
     bool acknowledged = false;
     std::set<NodeId> played_on_both, on_disk, in_store;
 
@@ -107,7 +108,7 @@ class Swarm {
   void send(Call& call) {
     Model::Node& controller = model_.controller(random_.below(controllers_));
     if (!controller.desk || controller.frozen) return;
-    ++sendings_;
+    call.last_retried = ++sendings_;
     if (!call.acknowledged) call.last_sent = sendings_;
     hear(controller.desk->submit(call.request));
   }
@@ -254,7 +255,9 @@ class Swarm {
     for (Call& call : calls_) {
       for (const Edit& edit : call.edits()) {
         const RequestKey key = key_of(call.request.id);
-        if (!disk_of(rack_of(edit)).took(key) && !store_of(rack_of(edit)).took(key)) call.acknowledged = false;
+        if (disk_of(rack_of(edit)).took(key) || store_of(rack_of(edit)).took(key)) continue;
+        call.acknowledged = false;
+        call.last_sent = call.last_retried;
       }
     }
   }
