@@ -104,6 +104,8 @@ std::string Launcher::answer(const std::string& request) {
   Json reply{{"error", "the plant did not understand the request"}};
   if (words == Json::array({"status"})) {
     reply = plant_status(show_, conductor_, plant_, board_, measure(clock_.now()));
+  } else if (words == Json::array({"controllers"})) {
+    reply = {{"controllers", controllers_json(show_, plant_.controllers())}};
   } else if (words.is_array() && words.size() > 1 && words[0] == "fault" &&
              std::ranges::all_of(words, &Json::is_string)) {
     const Result<show::Event> event =

@@ -1,46 +1,12 @@
 #include "worlds/rig/plant_status.hpp"
 
-#include "evidence/forms.hpp"
-#include "show/addresses.hpp"
+#include "worlds/status_json.hpp"
 
 namespace corvane::rig {
 namespace {
 
-double milliseconds(Duration span) { return static_cast<double>(span.count()) / 1e6; }
-
-template <class Enum>
-const char* word(Enum value) {
-  return evidence::words(value).at(static_cast<std::size_t>(value));
-}
-
-Json grandmaster_named(const show::Show& show, timing::ClockIdentity identity) {
-  if (identity == 0) return nullptr;
-  const timing::ClockIdentity node = identity - show::identity_of(0);
-  return node < show.nodes.size() ? show.nodes[node].name : fmt::format("{:016x}", identity);
-}
-
-Json neighbour_on(const show::Show& show, NodeId node, std::optional<PortId> port) {
-  if (!port) return nullptr;
-  const show::Link& link = show.links[show.nodes[node].ports.at(*port)];
-  return show.nodes[link.upper.node == node ? link.lower.node : link.upper.node].name;
-}
-
-Json clock_of(const show::Show& show, NodeId node, const timing::ClockStatus& clock) {
-  return {{"state", word(clock.state)},
-          {"reason", word(clock.reason)},
-          {"bound_ns", clock.bound == Duration::max() ? Json() : Json(clock.bound.count())},
-          {"grandmaster", grandmaster_named(show, clock.grandmaster)},
-          {"source", neighbour_on(show, node, clock.source)},
-          {"steps_removed", clock.steps_removed}};
-}
-
-Json leg_of(const media::LegStats& leg) {
-  return {{"received", leg.received},
-          {"lost", leg.lost},
-          {"late", leg.late},
-          {"duplicates", leg.duplicates},
-          {"strays", leg.strays}};
-}
+using worlds::milliseconds;
+using worlds::word;
 
 Json last_gap_of(const Latest::Route& route) {
   if (!route.last_gap) return nullptr;
@@ -51,19 +17,13 @@ Json last_gap_of(const Latest::Route& route) {
 }
 
 Json route_of(const show::Show& show, NodeId receiver, const Latest::Route& route) {
-  const media::RouteStats& stats = route.stats;
-  return {{"receiver", show.nodes[receiver].name},
-          {"output", route.started.output + 1},
-          {"channels", route.started.channels},
-          {"stream", show.streams.at(route.started.stream).name},
-          {"red", leg_of(stats.legs.red)},
-          {"blue", leg_of(stats.legs.blue)},
-          {"skew_ms", milliseconds(stats.skew)},
-          {"margin_ms", milliseconds(stats.margin)},
-          {"played", stats.played},
-          {"gaps", stats.gaps},
-          {"damaged_frames", stats.damaged_frames},
-          {"last_gap", last_gap_of(route)}};
+  Json json{{"receiver", show.nodes[receiver].name},
+            {"output", route.started.output + 1},
+            {"channels", route.started.channels},
+            {"stream", show.streams.at(route.started.stream).name}};
+  json.update(worlds::counters_json(route.stats));
+  json["last_gap"] = last_gap_of(route);
+  return json;
 }
 
 std::string_view power_of(NodeId node, const worlds::Conductor& conductor, const ProcessPlant& plant) {
@@ -73,6 +33,14 @@ std::string_view power_of(NodeId node, const worlds::Conductor& conductor, const
 }
 
 }  // namespace
+
+Json controllers_json(const show::Show& show, const std::map<NodeId, ControllerPost>& controllers) {
+  Json list = Json::array();
+  for (const auto& [node, post] : controllers) {
+    list.push_back({{"name", show.nodes[node].name}, {"api", post.api}, {"store", post.store}});
+  }
+  return list;
+}
 
 Json plant_status(const show::Show& show, const worlds::Conductor& conductor, const ProcessPlant& plant,
                   const Board& board, const evidence::Measurements& so_far) {
@@ -86,7 +54,7 @@ Json plant_status(const show::Show& show, const worlds::Conductor& conductor, co
     nodes.push_back({{"name", show.nodes[node].name},
                      {"role", command_of(show.nodes[node].role)},
                      {"power", power},
-                     {"clock", power == "on" ? clock_of(show, node, latest.clock) : Json()},
+                     {"clock", power == "on" ? worlds::clock_json(show, node, latest.clock) : Json()},
                      {"process", alive ? Json(plant.process_of(node)) : Json()},
                      {"real_time", alive && vitals.real_time},
                      {"udp_ports", plant.udp_ports_of(node)},
@@ -102,6 +70,7 @@ Json plant_status(const show::Show& show, const worlds::Conductor& conductor, co
           {"host_stall_ms", milliseconds(so_far.host_stall.value_or(0ns))},
           {"failures", so_far.failures},
           {"warnings", so_far.warnings},
+          {"controllers", controllers_json(show, plant.controllers())},
           {"nodes", std::move(nodes)},
           {"routes", std::move(routes)}};
 }

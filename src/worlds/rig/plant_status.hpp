@@ -12,6 +12,8 @@ namespace corvane::rig {
 
 using Json = nlohmann::ordered_json;
 
+Json controllers_json(const show::Show& show, const std::map<NodeId, ControllerPost>& controllers);
+
 Json plant_status(const show::Show& show, const worlds::Conductor& conductor, const ProcessPlant& plant,
                   const Board& board, const evidence::Measurements& so_far);
 

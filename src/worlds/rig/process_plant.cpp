@@ -48,6 +48,7 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
   if (!panel) return tl::unexpected(panel.error());
 
   std::unique_ptr<ProcessPlant> plant(new ProcessPlant(show, std::move(*snapshot), std::move(*panel)));
+  plant->controllers_ = settings.controllers;
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
     const Briefing briefing{.node = id,
                             .show = plant->snapshot_.descriptor(),
@@ -72,8 +73,9 @@ Result<> ProcessPlant::start(NodeId id) {
   node.dismissed = false;
   node.waiting.clear();
   node.umbilical.cues().read([](Bytes /*for the last life*/) {});
-  const std::vector<std::string> arguments{command_of(show_.nodes[id].role), show_.nodes[id].name, "--umbilical",
-                                           std::to_string(node.umbilical.descriptor())};
+  std::vector<std::string> arguments{command_of(show_.nodes[id].role), show_.nodes[id].name, "--umbilical",
+                                     std::to_string(node.umbilical.descriptor())};
+  if (controllers_.contains(id)) std::ranges::copy(controllers_[id].arguments, std::back_inserter(arguments));
   return Child::start(arguments, node.inherited, layout_of(show_.nodes[id].role)).map([&](Child&& child) {
     node.child.emplace(std::move(child));
   });

@@ -38,6 +38,8 @@ class ProcessPlant final : public worlds::Plant {
   RigClock clock() const { return RigClock(epoch_); }
   const Umbilical& umbilical(NodeId node) const { return nodes_[node].umbilical; }
 
+  const std::map<NodeId, ControllerPost>& controllers() const { return controllers_; }
+
   /// Zero when it has none.
   pid_t process_of(NodeId node) const { return nodes_[node].child ? nodes_[node].child->id() : 0; }
 
@@ -75,6 +77,7 @@ class ProcessPlant final : public worlds::Plant {
   const show::Show& show_;
   SharedMemory snapshot_;
   PatchPanel panel_;
+  std::map<NodeId, ControllerPost> controllers_;
   std::deque<Node> nodes_;
   HostTime epoch_;
   NodeId tended_ = 0;

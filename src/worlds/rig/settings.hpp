@@ -2,17 +2,26 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <optional>
 
 #include "show/show.hpp"
 
 namespace corvane::rig {
 
+/// Where one controller is found, the same in each of its lives.
+struct ControllerPost {
+  std::string api;
+  std::string store;
+  std::vector<std::string> arguments;  ///< that tell its process so
+};
+
 struct Settings {
   std::optional<Duration> switch_tick;
   std::optional<Duration> host_tick;
   std::size_t bundle_bytes = 16'000;  ///< the longest datagram on a cable
   bool rehearsal = true;              ///< `status` and `fault` prefer a plant that is not one
+  std::map<NodeId, ControllerPost> controllers;
 
   /// Between a node's turns. Waking is most of what a node costs, so a show with latency to spare wakes less often.
   Duration tick_of(const show::Show& show, NodeId node) const {

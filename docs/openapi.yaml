@@ -1,0 +1,374 @@
+openapi: 3.1.0
+info:
+  title: Corvane controller
+  version: "1"
+  description: >
+    Live patching of a show. api.md explains it. Outputs and channels count from 1. Version 1 will only gain paths
+    and fields. Any request may be answered with an Error: 307 from a standby, with the leader in Location;
+    400 malformed; 401 no token or a wrong one; 403 not allowed; 404 no such name; 413 a body over 4 MiB;
+    503 no leader just now.
+servers: [{ url: "http://127.0.0.1:8480" }]
+security: [{}, { token: [] }]
+
+paths:
+  /api/v1:
+    get:
+      summary: Who you are, and every endpoint
+      x-needs: stranger
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Index" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/openapi.yaml:
+    get:
+      summary: This file
+      x-needs: stranger
+      responses:
+        "200": { description: OK, content: { application/yaml: {} } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/controller:
+    get:
+      summary: This controller, whether or not it leads
+      x-needs: viewer
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Controller" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/show:
+    get:
+      summary: The devices and streams that there are to patch
+      x-needs: viewer
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Show" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/status:
+    get:
+      summary: What each device last said of its clock, links and routes
+      x-needs: viewer
+      parameters: [{ name: device, in: query, description: A name or a pattern, schema: { type: string } }]
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Status" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/routes:
+    get:
+      summary: The live patch, and how each route stands
+      x-needs: viewer
+      parameters:
+        - { name: receiver, in: query, description: A name or a pattern, schema: { type: string } }
+        - { name: stream, in: query, description: A name or a pattern, schema: { type: string } }
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Routes" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      summary: Edit routes
+      x-needs: operator
+      parameters: &wait
+        - name: wait_ms
+          in: query
+          description: How long to hold the answer while it is pending. 2000 for a change, 0 for a look-up
+          schema: { type: integer, minimum: 0, maximum: 60000 }
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Patch" } } } }
+      responses: &outcomes
+        "200": { description: Acknowledged, content: &reply { application/json: { schema: { $ref: "#/components/schemas/Reply" } } } }
+        "202": { description: Pending. It completes by itself, content: *reply }
+        "207": { description: Unprotected. An emergency patch is in force on one network, content: *reply }
+        "409": { description: Superseded; or refused for an overloaded link or a reused id, content: *reply }
+        "422": { description: Refused as impossible, content: *reply }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/scenes:
+    get:
+      summary: The saved scenes
+      x-needs: viewer
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Scenes" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/scenes/{name}:
+    parameters: &scene [{ name: name, in: path, required: true, schema: { type: string, maxLength: 64 } }]
+    get:
+      summary: One scene's routes
+      x-needs: viewer
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Scene" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      summary: Save the live patch, or the routes given, in place of any scene of that name
+      x-needs: operator
+      parameters: *wait
+      requestBody: { content: { application/json: { schema: { $ref: "#/components/schemas/Save" } } } }
+      responses: *outcomes
+    delete:
+      summary: Forget a scene
+      x-needs: operator
+      parameters: *wait
+      requestBody: { content: { application/json: { schema: { $ref: "#/components/schemas/Deletion" } } } }
+      responses: *outcomes
+  /api/v1/scenes/{name}/recall:
+    parameters: *scene
+    post:
+      summary: Give each of the scene's receivers exactly its saved patch, all on one sample
+      x-needs: operator
+      parameters: *wait
+      requestBody: { content: { application/json: { schema: { $ref: "#/components/schemas/Recall" } } } }
+      responses: *outcomes
+  /api/v1/requests/{id}:
+    parameters: [{ name: id, in: path, required: true, schema: { type: string } }]
+    get:
+      summary: How a request stands
+      x-needs: viewer
+      parameters: *wait
+      responses: *outcomes
+  /api/v1/log:
+    get:
+      summary: Who changed what, oldest first
+      x-needs: viewer
+      parameters:
+        - { name: after, in: query, description: The last order that you have, schema: { type: integer, default: 0 } }
+        - { name: limit, in: query, schema: { type: integer, default: 1000, maximum: 10000 } }
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Log" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/export:
+    get:
+      summary: The show with its live patch, as a show file. Only an operator's has the show's key
+      x-needs: viewer
+      parameters:
+        - name: unconfirmed
+          in: query
+          description: Take the stored routes of devices that have not confirmed them, instead of answering 409
+          schema: { type: boolean, default: false }
+      responses:
+        "200": { description: OK, content: { application/toml: {} } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/events:
+    get:
+      summary: Server-sent events, from now on. `x-events` gives the data of each kind
+      x-needs: viewer
+      x-events:
+        controller: { $ref: "#/components/schemas/Controller" }
+        request: { $ref: "#/components/schemas/Reply" }
+        table: { $ref: "#/components/schemas/Table" }
+        incident: { $ref: "#/components/schemas/Incident" }
+        heartbeat: { $ref: "#/components/schemas/Heartbeat" }
+      responses:
+        "200": { description: OK, content: { text/event-stream: {} } }
+        default: { $ref: "#/components/responses/Error" }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer }
+
+  responses:
+    Error:
+      description: It says what is wrong. A change that the controller turned away has a Reply's fields too
+      content:
+        application/json:
+          schema:
+            anyOf:
+              - { $ref: "#/components/schemas/Error" }
+              - { $ref: "#/components/schemas/Reply", required: [error] }
+
+  schemas:
+    Error:
+      type: object
+      required: [error]
+      properties: { error: &text { type: string }, leader: *text }
+    Time: &time
+      type: [string, "null"]
+      description: Show time, on the calendar of the show file's `start`
+      pattern: '^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d{1,9})?Z$'
+
+    # ---- What is asked
+    Patch:
+      type: object
+      required: [edits]
+      properties:
+        id: &id { type: string, maxLength: 64, description: A retry with the same id takes effect once }
+        who: &who { type: string, maxLength: 64, description: For the log. A token's name overrides it }
+        emergency: &emergency { type: boolean, description: One network is enough; it is never acknowledged }
+        edits: { type: array, maxItems: 20000, items: { $ref: "#/components/schemas/Edit" } }
+        together: { type: boolean, description: All receivers switch on one sample }
+        at: *time
+    Edit:
+      type: object
+      required: [action, receiver, output]
+      properties:
+        action: { enum: [add, remove, swap, delay] }
+        receiver: *text
+        output: &ordinal { type: integer, minimum: 1 }
+        stream: { type: string, description: For add and swap }
+        first_channel: { type: integer, minimum: 1, default: 1, description: For add and swap }
+        channels: { type: integer, minimum: 1, description: For add and remove; else the whole stream or route }
+        delay_samples: { type: integer, minimum: 0, description: For delay; and for add instead of the receiver's own }
+    Save:
+      type: object
+      properties:
+        id: *id
+        who: *who
+        emergency: *emergency
+        receivers: { type: array, items: *text, description: Else those that `routes` names or else all }
+        routes: { type: array, items: { $ref: "#/components/schemas/SceneRoute" }, description: Else the live patch }
+    Recall:
+      type: object
+      properties: { id: *id, who: *who, emergency: *emergency, at: *time }
+    Deletion:
+      type: object
+      properties: { id: *id, who: *who, emergency: *emergency }
+
+    # ---- What is answered
+    Outcome: &outcome { enum: [pending, acknowledged, unprotected, superseded, refused, unavailable] }
+    Reply:
+      type: object
+      required: [id, outcome, reason, order, at, at_sample, receivers]
+      properties:
+        id: *text
+        outcome: *outcome
+        reason: { type: string, description: What it waits for or why it was not acknowledged }
+        order: &count { type: integer, minimum: 0 }
+        at: *time
+        at_sample: &sample { type: [integer, "null"], description: Counted at 48 kHz from 1970 }
+        refusal: { enum: [invalid, unknown-name, overload, id-reused] }
+        error: *text
+        receivers:
+          type: array
+          items:
+            type: object
+            required: [receiver, outcome, reason, version, from_sample, late]
+            properties: { receiver: *text, outcome: *outcome, reason: *text, version: *count, from_sample: *sample, late: &flag { type: boolean } }
+    SceneRoute:
+      type: object
+      required: [receiver, output, stream]
+      properties: { receiver: *text, output: *ordinal, channels: *ordinal, stream: *text, first_channel: *ordinal, delay_samples: *count }
+    Route:
+      type: object
+      required: [receiver, output, channels, stream, first_channel, delay_samples, standing, reason]
+      properties:
+        receiver: *text
+        output: *ordinal
+        channels: *ordinal
+        stream: *text
+        first_channel: *ordinal
+        delay_samples: *count
+        standing: { enum: [unconfirmed, pending, unprotected, silent, acknowledged] }
+        reason: *text
+        counters: { $ref: "#/components/schemas/Counters" }
+    Routes:
+      type: object
+      required: [routes]
+      properties: { routes: &routes { type: array, items: { $ref: "#/components/schemas/Route" } } }
+    Counters:
+      type: [object, "null"]
+      description: Only in the status. Packets, since the route began
+      properties:
+        red: &leg
+          type: object
+          properties: { received: *count, lost: *count, late: *count, duplicates: *count, strays: *count }
+        blue: *leg
+        skew_ms: &number { type: number }
+        margin_ms: *number
+        played: *count
+        gaps: *count
+        damaged_frames: *count
+    Scene:
+      type: object
+      required: [name, receivers, routes]
+      properties:
+        name: *text
+        receivers: { type: array, items: *text }
+        routes: { type: array, items: { $ref: "#/components/schemas/SceneRoute" } }
+    Scenes:
+      type: object
+      required: [scenes]
+      properties:
+        scenes: { type: array, items: { type: object, properties: { name: *text, receivers: *count, routes: *count } } }
+    Log:
+      type: object
+      required: [entries]
+      properties:
+        entries:
+          type: array
+          items:
+            type: object
+            required: [order, time, id, who, what, outcome, reason]
+            properties: { order: *count, time: *time, id: *text, who: *text, what: *text, outcome: *outcome, reason: *text }
+    Controller:
+      type: object
+      required: [name, leading, epoch, leader, trouble, warning]
+      properties:
+        name: *text
+        leading: *flag
+        epoch: *count
+        leader: { type: [string, "null"], description: The API of another controller that leads }
+        trouble: { type: [string, "null"], description: With the store }
+        warning: &maybe { type: [string, "null"] }
+    Clock:
+      type: [object, "null"]
+      properties:
+        state: { enum: [unlocked, holdover, locked] }
+        reason: *text
+        bound_ns: { type: [integer, "null"] }
+        grandmaster: *maybe
+        source: *maybe
+        steps_removed: *count
+    Status:
+      type: object
+      required: [show, time, controller, devices]
+      properties:
+        show: *text
+        time: *time
+        controller: { $ref: "#/components/schemas/Controller" }
+        devices:
+          type: array
+          items:
+            type: object
+            required: [name, reconciled, version, reachable, heard_ms_ago, carrier, clock, routes]
+            properties:
+              name: *text
+              reconciled: *flag
+              version: *count
+              reachable: &legs { type: [object, "null"], properties: { red: *flag, blue: *flag } }
+              heard_ms_ago: { type: [integer, "null"], description: The age of all that the device says here }
+              carrier: *legs
+              clock: { $ref: "#/components/schemas/Clock" }
+              routes: *routes
+    Show:
+      type: object
+      required: [name, latency_ms, devices, streams]
+      properties:
+        name: *text
+        latency_ms: *number
+        devices:
+          type: array
+          items: { type: object, properties: { name: *text, kind: *text, zone: *text, outputs: *count, delay_samples: *count } }
+        streams:
+          type: array
+          items: { type: object, properties: { name: *text, sender: *text, kind: { enum: [audio, video] }, channels: *ordinal } }
+    Index:
+      type: object
+      required: [you, endpoints]
+      properties:
+        you: { type: object, properties: { role: &role { enum: [stranger, viewer, operator] }, name: *maybe } }
+        endpoints: { type: array, items: { type: object, properties: { method: *text, path: *text, needs: *role } } }
+
+    # ---- Events
+    Table:
+      type: object
+      required: [receiver, version]
+      properties: { receiver: *text, version: *count }
+    Heartbeat:
+      type: object
+      required: [time]
+      properties: { time: *time }
+    Incident:
+      type: object
+      required: [device, time, kind]
+      properties:
+        device: *text
+        time: *time
+        kind: { enum: [powered-up, clock, carrier, gap, incidents-lost] }
+        clock: { $ref: "#/components/schemas/Clock" }
+        network: { enum: [red, blue] }
+        up: *flag
+        output: *ordinal
+        stream: *maybe
+        first_packet: { type: integer }
+        packets: *count
+        cause: { enum: [lost, late, overrun, muted] }
+        count: *count

@@ -1,0 +1,72 @@
+#include "api/access.hpp"
+
+#include <sodium.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "routing/request.hpp"
+
+namespace corvane::api {
+namespace {
+
+constexpr std::size_t kShortestToken = 16;
+constexpr std::string_view kScheme = "Bearer ";
+
+}  // namespace
+
+Access::Digest Access::digest_of(std::string_view token) {
+  Digest digest;
+  crypto_hash_sha256(digest.data(), reinterpret_cast<const unsigned char*>(token.data()), token.size());
+  return digest;
+}
+
+Result<Access> Access::load(const std::filesystem::path& file) {
+  std::ifstream lines(file);
+  if (!lines) return fail("{}: cannot read it", file.string());
+  Access access;
+  int number = 0;
+  for (std::string line; ++number, std::getline(lines, line);) {
+    std::string role, holder, token, more;
+    std::istringstream(line) >> role >> holder >> token >> more;
+    if (role.empty() || role.starts_with('#')) continue;
+    const bool operates = role == name(Role::operator_);
+    if ((!operates && role != name(Role::viewer)) || token.empty() || !more.empty() ||
+        holder.size() > routing::kLongestName) {
+      return fail("{}:{}: write `operator NAME TOKEN` or `viewer NAME TOKEN`", file.string(), number);
+    }
+    if (token.size() < kShortestToken) {
+      return fail("{}:{}: that token could be guessed; make one with `openssl rand -hex 16`", file.string(), number);
+    }
+    access.holders_.push_back({digest_of(token), {operates ? Role::operator_ : Role::viewer, holder}});
+  }
+  if (!access.has_tokens()) return fail("{}: it has no tokens; add a line `operator NAME TOKEN`", file.string());
+  return access;
+}
+
+Caller Access::identify(const http::Fields& headers) const {
+  if (!has_tokens()) return {Role::operator_};
+  const std::string_view credentials = http::field(headers, "authorization");
+  if (!credentials.starts_with(kScheme)) return {};
+  // Comparing digests takes a time that says nothing about the token.
+  const Digest digest = digest_of(credentials.substr(kScheme.size()));
+  for (const auto& [known, caller] : holders_) {
+    if (known == digest) return caller;
+  }
+  return {};
+}
+
+Result<> Access::check_origin(const http::Fields& headers) const {
+  if (has_tokens()) return {};
+  const std::string host(http::field(headers, "host"));
+  const auto address = http::Address::parse(host.ends_with(']') || host.find(':') == host.npos ? host + ":0" : host);
+  if (!host.empty() && !(address && address->is_loopback())) {
+    return fail("without tokens the controller answers only to localhost; start it with --tokens");
+  }
+  const std::string_view origin = http::field(headers, "origin");
+  if (!origin.empty() && !origin.ends_with("://" + host))
+    return fail("another site's page may not use this controller");
+  return {};
+}
+
+}  // namespace corvane::api

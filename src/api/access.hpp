@@ -1,0 +1,46 @@
+// Who may look and who may patch: anyone on this machine, or else the holders of tokens.
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <vector>
+
+#include "api/http/message.hpp"
+
+namespace corvane::api {
+
+/// Each may do all that those before it may.
+enum class Role : std::uint8_t { stranger, viewer, operator_ };
+
+constexpr std::string_view name(Role role) {
+  constexpr std::string_view kNames[] = {"stranger", "viewer", "operator"};
+  return kNames[static_cast<int>(role)];
+}
+
+struct Caller {
+  Role role = Role::stranger;
+  std::string name;  ///< the token's. Empty without tokens
+};
+
+class Access {
+ public:
+  /// Without tokens, every caller is an operator.
+  Access() = default;
+
+  /// A line for each token: ROLE NAME TOKEN.
+  static Result<Access> load(const std::filesystem::path& file);
+
+  bool has_tokens() const { return !holders_.empty(); }
+  Caller identify(const http::Fields& headers) const;
+
+  /// Fails for a request that a browser makes for another site's page: being on this machine is no licence for that.
+  Result<> check_origin(const http::Fields& headers) const;
+
+ private:
+  using Digest = std::array<unsigned char, 32>;
+  static Digest digest_of(std::string_view token);
+
+  std::vector<std::pair<Digest, Caller>> holders_;
+};
+
+}  // namespace corvane::api

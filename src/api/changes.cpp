@@ -1,0 +1,120 @@
+// The endpoints that change something: each submits a request, and holds its answer a while for the outcome.
+#include <map>
+
+#include "api/request_reader.hpp"
+#include "api/service.hpp"
+#include "api/views.hpp"
+#include "show/names.hpp"
+
+namespace corvane::api {
+namespace {
+
+using routing::Outcome;
+using routing::Reply;
+
+constexpr std::uint64_t kUsualWaitMs = 2'000;
+constexpr std::uint64_t kLongestWaitMs = 60'000;
+
+/// A client that looks only at the status cannot take anything else for an acknowledgement.
+int status_of(const Reply& reply) {
+  constexpr int kByOutcome[] = {202, 200, 207, 409, 409, 503};
+  if (reply.refusal == routing::Refusal::unknown_name) return 404;
+  return reply.refusal == routing::Refusal::invalid ? 422 : kByOutcome[static_cast<int>(reply.outcome)];
+}
+
+void answer(const Call& call, const Reply& reply) {
+  Json view = view_of(reply);
+  const int status = status_of(reply);
+  if (status >= 400) view["error"] = reply.reason;
+  call.answer(view, status);
+}
+
+/// The controller knows only that a name is not its own.
+std::string with_suggestion(const show::Show& show, const std::string& reason) {
+  const std::size_t open = reason.find(" named \"");
+  if (open == reason.npos || !reason.ends_with('"')) return reason;
+  const std::string_view kind = std::string_view(reason).substr(0, open);
+  const std::string unknown = reason.substr(open + 8, reason.size() - open - 9);
+  if (kind.ends_with("stream")) return reason + "; " + show::suggestion(unknown, show::names_of(show.streams));
+  std::vector<std::string_view> receivers;
+  for (const show::Node& node : show.nodes) {
+    if (node.outputs > 0) receivers.push_back(node.name);
+  }
+  return kind.ends_with("device") ? reason + "; " + show::suggestion(unknown, receivers) : reason;
+}
+
+Duration wait_of(const Call& call, std::uint64_t usual_ms) {
+  return static_cast<std::int64_t>(call.number("wait_ms", usual_ms, kLongestWaitMs)) * 1ms;
+}
+
+class Changes {
+ public:
+  explicit Changes(Service& service) : service_(service) {}
+
+  void submit(const Call& call, routing::Request request) {
+    service_.ask_leader(
+        call, [request = std::move(request)](routing::Desk& desk) { return desk.submit(request); },
+        [this, call, wait = wait_of(call, kUsualWaitMs)](Reply reply) {
+          if (reply.refusal == routing::Refusal::unknown_name)
+            reply.reason = with_suggestion(service_.show, reply.reason);
+          answer_or_hold(call, reply, wait);
+        });
+  }
+
+  /// `unknown` is the status for a request that the leader does not have.
+  void look_up(const Call& call, const std::string& id, Duration wait, int unknown) {
+    service_.ask_leader(
+        call, [id](routing::Desk& desk) { return desk.reply(id); },
+        [=, this](const std::optional<Reply>& reply) {
+          if (reply) return answer_or_hold(call, *reply, wait);
+          call.refuse(unknown, fmt::format("the log has no request \"{:.64}\"; it is safe to send it again", id));
+        });
+  }
+
+  void hear(const routing::Event& event) {
+    if (const auto* reply = std::get_if<Reply>(&event); reply && reply->outcome != Outcome::pending) {
+      for (auto each = held_.lower_bound({reply->id, 0}); each != held_.end() && each->first.first == reply->id;) {
+        answer(each->second, *reply);
+        each = held_.erase(each);
+      }
+    } else if (const auto* leadership = std::get_if<routing::Leadership>(&event); leadership && !leadership->leading) {
+      for (const auto& [key, call] : std::exchange(held_, {})) service_.send_to_leader(call, *leadership);
+    }
+  }
+
+ private:
+  using Key = std::pair<std::string, std::uint64_t>;
+
+  void answer_or_hold(const Call& call, const Reply& reply, Duration wait) {
+    if (reply.outcome != Outcome::pending || wait == 0s) return answer(call, reply);
+    const Key key{reply.id, ++calls_};
+    held_.emplace(key, call);
+    service_.server->after(wait, [this, key] {
+      if (const auto held = held_.extract(key)) look_up(held.mapped(), key.first, 0s, 503);
+    });
+  }
+
+  Service& service_;
+  std::map<Key, Call> held_;
+  std::uint64_t calls_ = 0;
+};
+
+}  // namespace
+
+void serve_changes(Service& service) {
+  const auto changes = std::make_shared<Changes>(service);
+  const auto add = [&](const char* method, const char* path, auto* read) {
+    service.router.add({method, path, Role::operator_,
+                        [=](const Call& call, std::string_view body) { changes->submit(call, read(call, body)); }});
+  };
+  add("POST", "/api/v1/routes", read_patch);
+  add("PUT", "/api/v1/scenes/{name}", read_save);
+  add("DELETE", "/api/v1/scenes/{name}", read_deletion);
+  add("POST", "/api/v1/scenes/{name}/recall", read_recall);
+  service.router.add({"GET", "/api/v1/requests/{id}", Role::viewer, [changes](const Call& call, std::string_view) {
+                        changes->look_up(call, call.text("id"), wait_of(call, 0), 404);
+                      }});
+  service.hatch.subscribe([changes](const routing::Event& event) { changes->hear(event); });
+}
+
+}  // namespace corvane::api

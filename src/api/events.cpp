@@ -1,0 +1,75 @@
+// The live event stream, as server-sent events.
+#include "api/service.hpp"
+#include "api/views.hpp"
+#include "base/overloaded.hpp"
+
+namespace corvane::api {
+namespace {
+
+/// So that a client can tell a quiet show from a frozen controller.
+constexpr Duration kHeartbeat = 1s;
+
+std::string event(std::string_view kind, const Json& data) {
+  return fmt::format("event: {}\ndata: {}\n\n", kind, text_of(data));
+}
+
+class Audience {
+ public:
+  explicit Audience(Service& service) : service_(service) {}
+
+  void admit(const Call& call) {
+    service_.ask_leader(
+        call, [](routing::Desk& desk) { return desk.leadership(); },
+        [this, call](const routing::Leadership& leadership) {
+          call.responder->begin_stream({200,
+                                        {{"content-type", "text/event-stream"}, {"cache-control", "no-store"}},
+                                        "retry: 500\n" + words_for(leadership)});
+          listeners_.push_back(call.responder);
+        });
+  }
+
+  void hear(const routing::Event& news) {
+    if (!listeners_.empty()) tell(words_for(news));
+  }
+
+  /// It goes by way of the controller's thread, to vouch for that too.
+  void beat() {
+    service_.hatch.ask([](routing::Desk& desk) { return desk.show_time(); },
+                       [this](std::optional<ShowTime> time) {
+                         tell(event("heartbeat", {{"time", json_of(time)}}));
+                         service_.server->after(kHeartbeat, [this] { beat(); });
+                       });
+  }
+
+ private:
+  std::string words_for(const routing::Event& news) const {
+    const show::Show& show = service_.show;
+    return std::visit(
+        Overloaded{[](const routing::Reply& reply) { return event("request", view_of(reply)); },
+                   [&](const routing::TableChanged& table) {
+                     return event("table", {{"receiver", show.nodes[table.node].name}, {"version", table.version}});
+                   },
+                   [&](const routing::DeviceIncident& incident) { return event("incident", view_of(show, incident)); },
+                   [&](const routing::Leadership& now) { return event("controller", service_.describe(now)); }},
+        news);
+  }
+
+  void tell(const std::string& text) {
+    std::erase_if(listeners_, [&](const auto& listener) { return !listener->append(text); });
+  }
+
+  Service& service_;
+  std::vector<std::shared_ptr<http::Responder>> listeners_;
+};
+
+}  // namespace
+
+void serve_events(Service& service) {
+  const auto audience = std::make_shared<Audience>(service);
+  service.router.add({"GET", "/api/v1/events", Role::viewer,
+                      [audience](const Call& call, std::string_view) { audience->admit(call); }});
+  service.hatch.subscribe([audience](const routing::Event& news) { audience->hear(news); });
+  audience->beat();
+}
+
+}  // namespace corvane::api

@@ -1,0 +1,44 @@
+// The only way between the server's thread and the controller's. Neither ever waits for the other's work.
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "api/http/server.hpp"
+#include "routing/desk.hpp"
+
+namespace corvane::api {
+
+class Hatch {
+ public:
+  explicit Hatch(http::Server& server) : server_(server) {}
+
+  /// Has `question` put to the desk on the controller's thread, and then `use` given the result on the server's.
+  /// A question should only copy. Results and events arrive in the order in which they happened.
+  template <class Question, class Use>
+  void ask(Question question, Use use) {
+    const std::scoped_lock lock(mutex_);
+    waiting_.push_back([this, question = std::move(question), use = std::move(use)](routing::Desk& desk) mutable {
+      server_.post([result = question(desk), use = std::move(use)]() mutable { use(std::move(result)); });
+    });
+  }
+
+  /// Before the server starts. `listener` is called on the server's thread.
+  void subscribe(std::function<void(const routing::Event&)> listener) { listeners_.push_back(std::move(listener)); }
+
+  /// On the controller's thread, before each turn.
+  void attend(routing::Desk& desk);
+
+ private:
+  using Errand = std::function<void(routing::Desk&)>;
+
+  Errand take();
+
+  http::Server& server_;
+  std::mutex mutex_;
+  std::deque<Errand> waiting_;
+  std::vector<std::function<void(const routing::Event&)>> listeners_;
+  bool subscribed_ = false;
+};
+
+}  // namespace corvane::api

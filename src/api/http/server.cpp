@@ -1,0 +1,252 @@
+#include "api/http/server.hpp"
+
+#include <thread>
+
+#include "api/http/beast.hpp"
+
+namespace corvane::http {
+namespace {
+
+constexpr std::uint32_t kLongestHead = 16 << 10;
+constexpr std::size_t kMostUnsent = 4 << 20;
+constexpr std::size_t kMostConnections = 512;
+constexpr Duration kPatience = 30s;
+constexpr Duration kLongestAnswer = 120s;
+constexpr Duration kLinger = 2s;
+
+/// What the site has said to one request, for its connection to send.
+class Answer final : public Responder {
+ public:
+  explicit Answer(const asio::any_io_executor& executor) : bell_(executor) {}
+
+  void respond(Response given) override {
+    if (!response) response = std::move(given);
+    bell_.cancel();
+  }
+
+  void begin_stream(Response given) override {
+    streaming = streaming || !response;
+    respond(std::move(given));
+  }
+
+  bool append(std::string_view more) override {
+    over = over || unsent.size() > kMostUnsent;
+    if (!over) unsent += more;
+    bell_.cancel();
+    return !over;
+  }
+
+  awaitable<void> news() {
+    error_code rung;
+    bell_.expires_after(kLongestAnswer);
+    co_await bell_.async_wait(asio::redirect_error(use_awaitable, rung));
+  }
+
+  std::optional<Response> response;
+  bool streaming = false;
+  bool over = false;
+  std::string unsent;
+
+ private:
+  asio::steady_timer bell_;
+};
+
+class Connection {
+ public:
+  Connection(tcp::socket socket, asio::ssl::context* tls, Site& site) : wire_(std::move(socket), tls), site_(site) {}
+
+  /// Throws when the client goes away.
+  awaitable<void> serve() {
+    wire_.plain.socket().set_option(tcp::no_delay(true));
+    wire_.plain.expires_after(kPatience);
+    if (wire_.secure) co_await wire_.secure->async_handshake(asio::ssl::stream_base::server, use_awaitable);
+    for (bool more = true; more;) more = co_await exchange();
+    co_await linger();
+  }
+
+ private:
+  using Parser = beast::http::request_parser<beast::http::string_body>;
+
+  awaitable<bool> exchange() {
+    Request request;
+    const std::optional<Response> refusal = co_await read(request);
+    headless_ = request.method == "HEAD";
+    if (refusal) {
+      keep_alive_ = false;
+      co_await send(*refusal);
+      co_return false;
+    }
+    const auto answer = std::make_shared<Answer>(wire_.get_executor());
+    site_.handle(std::move(request), answer);
+    if (!answer->response) co_await answer->news();
+    answer->respond(site_.error(503, "the controller did not answer"));
+    if (answer->streaming) {
+      co_await stream(*answer);
+      co_return false;
+    }
+    co_await send(*answer->response);
+    co_return keep_alive_;
+  }
+
+  /// Returns the answer to a request that must go no further.
+  awaitable<std::optional<Response>> read(Request& request) {
+    Parser parser;
+    parser.header_limit(kLongestHead);
+    parser.body_limit(kLongestBody);
+    error_code error;
+    wire_.plain.expires_after(kPatience);
+    co_await beast::http::async_read_header(wire_, buffer_, parser, asio::redirect_error(use_awaitable, error));
+    if (error) co_return answer_to(error);
+
+    request = {parser.get().method_string(), parser.get().target(), fields_of(parser.get())};
+    keep_alive_ = parser.keep_alive();
+    if (std::optional<Response> refusal = site_.screen(request)) co_return refusal;
+    if (field(request.headers, "expect") == "100-continue") co_await write("HTTP/1.1 100 Continue\r\n\r\n");
+    co_await beast::http::async_read(wire_, buffer_, parser, asio::redirect_error(use_awaitable, error));
+    if (error) co_return answer_to(error);
+    request.body = std::move(parser.get().body());
+    co_return std::nullopt;
+  }
+
+  Response answer_to(const error_code& error) {
+    using enum beast::http::error;
+    if (error == body_limit) return site_.error(413, fmt::format("a body holds at most {} MiB", kLongestBody >> 20));
+    if (error == header_limit) return site_.error(431, fmt::format("headers hold at most {} KiB", kLongestHead >> 10));
+    if (error == end_of_stream || error.category() != make_error_code(end_of_stream).category()) {
+      throw system_error(error);
+    }
+    return site_.error(400, "that is not an HTTP request: " + error.message());
+  }
+
+  static std::string head_of(const Response& response) {
+    const std::string reason = beast::http::obsolete_reason(beast::http::int_to_status(response.status));
+    return fmt::format("HTTP/1.1 {} {}\r\n{}", response.status, reason, lines_of(response.headers));
+  }
+
+  awaitable<void> send(const Response& response) {
+    return write(fmt::format("{}content-length: {}\r\nconnection: {}\r\n\r\n{}", head_of(response),
+                             response.body.size(), keep_alive_ ? "keep-alive" : "close",
+                             headless_ ? std::string_view() : response.body));
+  }
+
+  awaitable<void> stream(Answer& answer) {
+    answer.unsent.insert(0, head_of(*answer.response) + "connection: close\r\n\r\n" + answer.response->body);
+    try {
+      while (!answer.over && !headless_) {
+        if (answer.unsent.empty()) co_await answer.news();
+        co_await write(std::exchange(answer.unsent, {}));
+      }
+    } catch (const system_error& /*the client has gone*/) {
+    }
+    answer.over = true;
+  }
+
+  awaitable<void> write(std::string text) {
+    wire_.plain.expires_after(kPatience);
+    co_await asio::async_write(wire_, asio::buffer(text), use_awaitable);
+  }
+
+  /// Closing with a body unread would reset the connection, and the client would never see why it was refused.
+  awaitable<void> linger() {
+    wire_.plain.expires_after(kLinger);
+    wire_.plain.socket().shutdown(tcp::socket::shutdown_send);
+    for (buffer_.clear();;) co_await wire_.plain.async_read_some(buffer_.prepare(64 << 10), use_awaitable);
+  }
+
+  Wire wire_;
+  Site& site_;
+  beast::flat_buffer buffer_;
+  bool keep_alive_ = false;
+  bool headless_ = false;
+};
+
+Result<asio::ssl::context> tls_with(const Certificate& certificate) {
+  asio::ssl::context context(asio::ssl::context::tls_server);
+  SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
+  error_code error;
+  context.use_certificate_chain_file(certificate.chain, error);
+  if (error) return fail("{} is not a PEM certificate that can be read", certificate.chain.string());
+  context.use_private_key_file(certificate.key, asio::ssl::context::pem, error);
+  if (error) return fail("{} is not the PEM key of that certificate", certificate.key.string());
+  return context;
+}
+
+class AsioServer final : public Server {
+ public:
+  AsioServer(const Address& address, std::optional<asio::ssl::context> tls)
+      : tls_(std::move(tls)),
+        acceptor_(context_, *tcp::resolver(context_).resolve(address.host, std::to_string(address.port)).begin()),
+        address_{address.host, acceptor_.local_endpoint().port(), tls_.has_value()} {}
+
+  ~AsioServer() override { stop(); }
+
+  Address address() const override { return address_; }
+
+  void start(Site& site) override {
+    asio::co_spawn(context_, accept(site), asio::detached);
+    thread_ = std::thread([this] { context_.run(); });
+  }
+
+  void stop() override {
+    context_.stop();
+    if (thread_.joinable()) thread_.join();
+  }
+
+  void post(std::function<void()> work) override { asio::post(context_, std::move(work)); }
+
+  void after(Duration delay, std::function<void()> work) override {
+    const auto timer = std::make_shared<asio::steady_timer>(context_, delay);
+    timer->async_wait([timer, work = std::move(work)](const error_code&) { work(); });
+  }
+
+ private:
+  awaitable<void> accept(Site& site) {
+    for (asio::steady_timer pause(context_);;) {
+      error_code error;
+      if (connections_ < kMostConnections) {
+        tcp::socket socket = co_await acceptor_.async_accept(asio::redirect_error(use_awaitable, error));
+        if (!error) {
+          ++connections_;
+          asio::co_spawn(context_, serve(std::move(socket), site), [this](std::exception_ptr) { --connections_; });
+          continue;
+        }
+      }
+      pause.expires_after(10ms);
+      co_await pause.async_wait(use_awaitable);
+    }
+  }
+
+  awaitable<void> serve(tcp::socket socket, Site& site) {
+    Connection connection(std::move(socket), tls_ ? &*tls_ : nullptr, site);
+    co_await connection.serve();
+  }
+
+  std::optional<asio::ssl::context> tls_;
+  std::size_t connections_ = 0;
+  asio::io_context context_;
+  tcp::acceptor acceptor_;
+  Address address_;
+  std::thread thread_;
+};
+
+}  // namespace
+
+Result<> Server::check(const Certificate& certificate) {
+  return tls_with(certificate).map([](const asio::ssl::context&) {});
+}
+
+Result<std::unique_ptr<Server>> Server::open(const Address& address, const std::optional<Certificate>& certificate) {
+  std::optional<asio::ssl::context> tls;
+  if (certificate) {
+    Result<asio::ssl::context> context = tls_with(*certificate);
+    if (!context) return tl::unexpected(context.error());
+    tls = std::move(*context);
+  }
+  try {
+    return std::make_unique<AsioServer>(address, std::move(tls));
+  } catch (const system_error& error) {
+    return fail("cannot listen on {}: {}", address.authority(), error.code().message());
+  }
+}
+
+}  // namespace corvane::http

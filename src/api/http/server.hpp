@@ -1,0 +1,72 @@
+// An HTTP/1.1 server on a thread of its own, with bounds on all that a client can make it hold.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "api/http/message.hpp"
+#include "base/time.hpp"
+
+namespace corvane::http {
+
+inline constexpr std::size_t kLongestBody = 4 << 20;
+
+/// The way back to one client. Keep it to answer later, but use it only on the server's thread.
+class Responder {
+ public:
+  virtual ~Responder() = default;
+
+  /// Only the first answer counts.
+  virtual void respond(Response response) = 0;
+
+  /// Instead: answers with a body that never ends, and that append() continues.
+  virtual void begin_stream(Response response) = 0;
+
+  /// False once the client has gone, or has been dropped for reading too slowly.
+  virtual bool append(std::string_view more) = 0;
+};
+
+/// Called on the server's thread, and never to block.
+class Site {
+ public:
+  virtual ~Site() = default;
+
+  /// Sees a request before its body is read, and may turn it away.
+  virtual std::optional<Response> screen(const Request& head) = 0;
+
+  virtual void handle(Request request, std::shared_ptr<Responder> responder) = 0;
+
+  /// Words for an error that the server finds by itself.
+  virtual Response error(int status, std::string_view why) = 0;
+};
+
+struct Certificate {
+  std::filesystem::path chain;
+  std::filesystem::path key;
+};
+
+class Server {
+ public:
+  /// Listens at once, but answers nobody before start().
+  static Result<std::unique_ptr<Server>> open(const Address& address, const std::optional<Certificate>& certificate);
+
+  /// Whether open() could use it.
+  static Result<> check(const Certificate& certificate);
+
+  virtual ~Server() = default;
+
+  /// With the port that the kernel chose.
+  virtual Address address() const = 0;
+
+  /// `site` lives until stop() has returned.
+  virtual void start(Site& site) = 0;
+  virtual void stop() = 0;
+
+  /// From any thread: has `work` done on the server's.
+  virtual void post(std::function<void()> work) = 0;
+  virtual void after(Duration delay, std::function<void()> work) = 0;
+};
+
+}  // namespace corvane::http

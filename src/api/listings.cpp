@@ -1,0 +1,139 @@
+// The endpoints that only look: the plant, its routes and scenes, the log, and the live patch as a show file.
+#include "api/service.hpp"
+#include "api/views.hpp"
+#include "show/export.hpp"
+#include "show/names.hpp"
+
+namespace corvane::api {
+namespace {
+
+using routing::Desk;
+using Devices = std::vector<routing::ListedDevice>;
+
+constexpr std::uint64_t kLongestLogPage = 10'000;
+
+Devices devices_of(Desk& desk) { return desk.devices(); }
+
+/// An empty pattern matches all.
+bool fits(const std::string& pattern, const std::string& name) {
+  return pattern.empty() || show::matches(pattern, name);
+}
+
+void get_controller(Service& service, const Call& call) {
+  service.hatch.ask([](Desk& desk) { return desk.leadership(); },
+                    [&service, call](const routing::Leadership& now) { call.answer(service.describe(now)); });
+}
+
+void get_show(Service& service, const Call& call) { call.answer(view_of(service.show)); }
+
+void get_status(Service& service, const Call& call) {
+  service.ask_leader(
+      call, [](Desk& desk) { return std::tuple(desk.leadership(), desk.show_time(), desk.devices()); },
+      [&service, call](const auto& snapshot) {
+        const auto& [leadership, time, devices] = snapshot;
+        Json views = Json::array();
+        for (const routing::ListedDevice& device : devices) {
+          if (fits(call.text("device"), device.name)) views.push_back(view_of(service.show, device));
+        }
+        call.answer({{"show", service.show.name},
+                     {"time", json_of(time)},
+                     {"controller", service.describe(leadership)},
+                     {"devices", std::move(views)}});
+      });
+}
+
+void get_routes(Service& service, const Call& call) {
+  const auto unknown = [&](const char* parameter, const std::vector<std::string_view>& names) {
+    const std::string name = call.text(parameter).substr(0, routing::kLongestName);
+    if (name.empty() || show::is_pattern(name) || std::ranges::count(names, call.text(parameter)) > 0) return false;
+    call.refuse(404,
+                fmt::format("the show has no {} named \"{}\"; {}", parameter, name, show::suggestion(name, names)));
+    return true;
+  };
+  if (unknown("receiver", show::names_of(service.show.nodes)) ||
+      unknown("stream", show::names_of(service.show.streams))) {
+    return;
+  }
+  service.ask_leader(call, devices_of, [call](const Devices& devices) {
+    Json routes = Json::array();
+    for (const routing::ListedDevice& device : devices) {
+      if (!fits(call.text("receiver"), device.name)) continue;
+      for (const routing::ListedRoute& route : device.routes) {
+        if (fits(call.text("stream"), route.stream)) routes.push_back(view_of(device, route));
+      }
+    }
+    call.answer({{"routes", std::move(routes)}});
+  });
+}
+
+void get_scenes(Service& service, const Call& call) {
+  service.ask_leader(
+      call, [](Desk& desk) { return desk.scenes(); },
+      [call](const std::vector<routing::ListedScene>& scenes) {
+        Json views = Json::array();
+        for (const routing::ListedScene& scene : scenes) {
+          views.push_back(
+              {{"name", scene.name}, {"receivers", scene.receivers.size()}, {"routes", scene.routes.size()}});
+        }
+        call.answer({{"scenes", std::move(views)}});
+      });
+}
+
+void get_scene(Service& service, const Call& call) {
+  service.ask_leader(
+      call, [](Desk& desk) { return desk.scenes(); },
+      [call](const std::vector<routing::ListedScene>& scenes) {
+        const auto found = std::ranges::find(scenes, call.text("name"), &routing::ListedScene::name);
+        if (found != scenes.end()) return call.answer(view_of(*found));
+        call.refuse(404, fmt::format("there is no scene named \"{:.64}\"", call.text("name")));
+      });
+}
+
+void get_log(Service& service, const Call& call) {
+  const std::uint64_t after = call.number("after", 0, std::numeric_limits<std::int64_t>::max());
+  const std::uint64_t limit = call.number("limit", 1000, kLongestLogPage);
+  service.ask_leader(
+      call, [=](Desk& desk) { return desk.log(after, limit); },
+      [call](const std::vector<routing::LogEntry>& entries) {
+        Json views = Json::array();
+        for (const routing::LogEntry& entry : entries) views.push_back(view_of(entry));
+        call.answer({{"entries", std::move(views)}});
+      });
+}
+
+void get_export(Service& service, const Call& call) {
+  service.ask_leader(call, devices_of, [&service, call](const Devices& devices) {
+    show::Show live = service.show;
+    live.routes.clear();
+    if (call.caller.role != Role::operator_) live.key.clear();
+    std::string doubts;
+    for (const routing::ListedDevice& device : devices) {
+      for (const routing::ListedRoute& route : device.routes) live.routes.push_back({device.node, route.route});
+      if (device.reconciled || live.nodes[device.node].outputs == 0) continue;
+      doubts += fmt::format("# {} had not confirmed its routes, so they may be stale.\n", device.name);
+      if (call.text("unconfirmed") == "true") continue;
+      return call.refuse(409, device.name +
+                                  " has not confirmed its routes, so the stored ones may be stale; "
+                                  "wait for it, or ask for an unconfirmed export");
+    }
+    call.responder->respond({200, {{"content-type", "application/toml"}}, doubts + show::to_toml(live)});
+  });
+}
+
+}  // namespace
+
+void serve_listings(Service& service) {
+  const auto add = [&](const char* path, void (*get)(Service&, const Call&)) {
+    service.router.add({"GET", path, Role::viewer, [&service, get](const Call& call, auto) { get(service, call); }});
+  };
+  add("/api/v1/controller", get_controller);
+  add("/api/v1/show", get_show);
+  add("/api/v1/status", get_status);
+  add("/api/v1/routes", get_routes);
+  add("/api/v1/scenes", get_scenes);
+  add("/api/v1/scenes/{name}", get_scene);
+  add("/api/v1/log", get_log);
+  add("/api/v1/export", get_export);
+}
+
+}  // namespace corvane::api

@@ -1,0 +1,180 @@
+#include "api/request_reader.hpp"
+
+#include <random>
+
+#include "show/names.hpp"
+
+namespace corvane::api {
+namespace {
+
+/// Not the ordered kind, which takes quadratic time over an object with very many keys.
+using Value = nlohmann::json;
+
+constexpr int kMostChannels = 65'535;
+
+/// One JSON object, which knows where it is and which of its keys have been asked for.
+class Object {
+ public:
+  Object(const Value& value, std::string place) : value_(value), place_(std::move(place)) {
+    if (!value.is_object()) throw BadRequest{place_ + " must be a JSON object"};
+  }
+
+  [[noreturn]] void reject(std::string_view key, std::string_view what) const {
+    throw BadRequest{fmt::format("`{:.64}` in {} {}", key, place_, what)};
+  }
+
+  template <class T>
+  T need(const char* key, std::optional<T> value) const {
+    if (!value) reject(key, "is missing");
+    return *value;
+  }
+
+  std::optional<std::string> text(const char* key) {
+    const Value* value = find(key, &Value::is_string, "must be a string");
+    return value ? std::optional(value->get<std::string>()) : std::nullopt;
+  }
+
+  bool flag(const char* key) {
+    const Value* value = find(key, &Value::is_boolean, "must be true or false");
+    return value && value->get<bool>();
+  }
+
+  std::optional<int> number(const char* key, int least, int most) {
+    const Value* value = find(key, &Value::is_number_integer, "must be a whole number");
+    if (!value) return std::nullopt;
+    if (value->get<double>() < least || value->get<double>() > most) {
+      reject(key, fmt::format("must be from {} to {}", least, most));
+    }
+    return value->get<int>();
+  }
+
+  const Value* list(const char* key) { return find(key, &Value::is_array, "must be a list"); }
+
+  void finish() const {
+    for (const auto& each : value_.items()) {
+      if (std::ranges::count(asked_, each.key()) > 0) continue;
+      const std::string key = each.key().substr(0, routing::kLongestName);
+      reject(key, "means nothing there; " + show::suggestion(key, asked_));
+    }
+  }
+
+ private:
+  const Value* find(const char* key, bool (Value::*is_right)() const noexcept, const char* otherwise) {
+    asked_.push_back(key);
+    const auto found = value_.find(key);
+    if (found == value_.end() || found->is_null()) return nullptr;
+    if (!((*found).*is_right)()) reject(key, otherwise);
+    return &*found;
+  }
+
+  const Value& value_;
+  std::string place_;
+  std::vector<std::string_view> asked_;
+};
+
+routing::Verb read_verb(Object& object) {
+  const std::string word = object.need("action", object.text("action"));
+  const auto* found = std::ranges::find(kVerbWords, word);
+  if (found == std::end(kVerbWords)) object.reject("action", "must be add, remove, swap or delay");
+  return static_cast<routing::Verb>(found - kVerbWords);
+}
+
+routing::Edit read_edit(Object object, bool has_verb) {
+  using enum routing::Verb;
+  routing::Edit edit{has_verb ? read_verb(object) : add, object.need("receiver", object.text("receiver"))};
+  edit.output = static_cast<media::OutputId>(object.need("output", object.number("output", 1, kMostChannels)) - 1);
+  if (edit.verb == add || edit.verb == swap) {
+    edit.stream = object.need("stream", object.text("stream"));
+    edit.first_channel = static_cast<std::uint16_t>(object.number("first_channel", 1, kMostChannels).value_or(1) - 1);
+  }
+  if (edit.verb == add || edit.verb == remove) edit.channels = object.number("channels", 1, kMostChannels);
+  if (edit.verb == add || edit.verb == delay) {
+    edit.delay_samples = object.number("delay_samples", 0, media::kMaxDelaySamples);
+  }
+  object.finish();
+  if (edit.verb == delay) object.need("delay_samples", edit.delay_samples);
+  return edit;
+}
+
+std::optional<std::vector<routing::Edit>> read_edits(Object& object, const char* key, bool have_verbs) {
+  const Value* list = object.list(key);
+  if (!list) return std::nullopt;
+  if (list->size() > routing::kMostEdits) object.reject(key, fmt::format("holds at most {}", routing::kMostEdits));
+  std::vector<routing::Edit> edits;
+  for (const Value& each : *list)
+    edits.push_back(read_edit({each, fmt::format("{}[{}]", key, edits.size())}, have_verbs));
+  return edits;
+}
+
+std::optional<ShowTime> read_time(Object& object) {
+  const std::optional<std::string> text = object.text("at");
+  const std::optional<ShowTime> time = text ? parse_time(*text) : std::nullopt;
+  if (text && !time) object.reject("at", "must be a show time such as 2027-07-11T21:30:00.5Z");
+  return time;
+}
+
+Value parse(std::string_view body) {
+  // A megabyte of brackets would otherwise become hundreds.
+  const auto shallow = [](int depth, Value::parse_event_t, Value&) {
+    if (depth > 8) throw BadRequest{"the body is nested too deeply"};
+    return true;
+  };
+  try {
+    return body.empty() ? Value::object() : Value::parse(body, shallow);
+  } catch (const Value::exception& error) {
+    const std::string_view what = error.what();
+    throw BadRequest{fmt::format("the body is not JSON: {:.200}", what.substr(what.find("] ") + 2))};
+  }
+}
+
+template <class ReadRest>
+routing::Request read_request(const Call& call, std::string_view body, ReadRest read_rest) {
+  const Value value = parse(body);
+  Object object(value, "the body");
+  routing::Request request{object.text("id").value_or(fresh_request_id()), object.text("who").value_or("")};
+  if (!call.caller.name.empty()) request.who = call.caller.name;
+  request.emergency = object.flag("emergency");
+  read_rest(object, request);
+  object.finish();
+  return request;
+}
+
+}  // namespace
+
+routing::Request read_patch(const Call& call, std::string_view body) {
+  return read_request(call, body, [](Object& object, routing::Request& request) {
+    request.action = routing::Patch{object.need("edits", read_edits(object, "edits", true)), object.flag("together")};
+    request.at = read_time(object);
+  });
+}
+
+routing::Request read_save(const Call& call, std::string_view body) {
+  return read_request(call, body, [&](Object& object, routing::Request& request) {
+    routing::SaveScene save{.name = call.text("name"), .routes = read_edits(object, "routes", false)};
+    if (const Value* receivers = object.list("receivers")) {
+      if (!std::ranges::all_of(*receivers, &Value::is_string)) object.reject("receivers", "must be a list of names");
+      receivers->get_to(save.receivers);
+    }
+    request.action = std::move(save);
+  });
+}
+
+routing::Request read_recall(const Call& call, std::string_view body) {
+  return read_request(call, body, [&](Object& object, routing::Request& request) {
+    request.action = routing::RecallScene{call.text("name")};
+    request.at = read_time(object);
+  });
+}
+
+routing::Request read_deletion(const Call& call, std::string_view body) {
+  return read_request(call, body, [&](Object&, routing::Request& request) {
+    request.action = routing::DeleteScene{call.text("name")};
+  });
+}
+
+std::string fresh_request_id() {
+  std::random_device entropy;
+  return fmt::format("{:08x}{:08x}", entropy(), entropy());
+}
+
+}  // namespace corvane::api

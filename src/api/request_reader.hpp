@@ -1,0 +1,20 @@
+// Reads the bodies of changes. An unknown key is an error, since a misspelt one would patch something else.
+#pragma once
+
+#include "api/router.hpp"
+#include "routing/request.hpp"
+
+namespace corvane::api {
+
+/// By routing::Verb.
+inline constexpr std::string_view kVerbWords[] = {"add", "remove", "swap", "delay"};
+
+// Each throws BadRequest. A request without an id is given one. A token's name overrides `who`.
+routing::Request read_patch(const Call& call, std::string_view body);
+routing::Request read_save(const Call& call, std::string_view body);
+routing::Request read_recall(const Call& call, std::string_view body);
+routing::Request read_deletion(const Call& call, std::string_view body);
+
+std::string fresh_request_id();
+
+}  // namespace corvane::api

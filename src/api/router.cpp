@@ -1,0 +1,99 @@
+#include "api/router.hpp"
+
+#include "base/text.hpp"
+
+namespace corvane::api {
+namespace {
+
+std::optional<http::Fields> match(std::string_view pattern, const std::vector<std::string_view>& parts) {
+  const std::vector<std::string_view> wanted = split(pattern, '/');
+  if (wanted.size() != parts.size()) return std::nullopt;
+  http::Fields parameters;
+  for (std::size_t i = 0; i < parts.size(); ++i) {
+    if (wanted[i].starts_with('{')) {
+      parameters.emplace(wanted[i].substr(1, wanted[i].size() - 2), http::percent_decoded(parts[i]));
+    } else if (wanted[i] != parts[i]) {
+      return std::nullopt;
+    }
+  }
+  return parameters;
+}
+
+const char* type_of(std::string_view name) {
+  constexpr std::pair<const char*, const char*> kTypes[] = {{".html", "text/html; charset=utf-8"},
+                                                            {".js", "text/javascript"},
+                                                            {".css", "text/css"},
+                                                            {".svg", "image/svg+xml"},
+                                                            {".png", "image/png"},
+                                                            {".json", "application/json"},
+                                                            {".yaml", "application/yaml"}};
+  for (const auto& [ending, type] : kTypes) {
+    if (name.ends_with(ending)) return type;
+  }
+  return "application/octet-stream";
+}
+
+http::Response with_header(http::Response response, const char* name, std::string value) {
+  response.headers[name] = std::move(value);
+  return response;
+}
+
+}  // namespace
+
+std::uint64_t Call::number(std::string_view parameter, std::uint64_t otherwise, std::uint64_t most) const {
+  if (!parameters.contains(parameter)) return otherwise;
+  const auto value = whole_number<std::uint64_t>(text(parameter));
+  if (!value || *value > most) throw BadRequest{fmt::format("`{}` is a whole number from 0 to {}", parameter, most)};
+  return *value;
+}
+
+void Router::add_file(std::string path, std::string_view name, std::string_view content) {
+  add({"GET", std::move(path), Role::stranger, [type = type_of(name), content](const Call& call, std::string_view) {
+         call.responder->respond({200, {{"content-type", type}, {"cache-control", "no-cache"}}, std::string(content)});
+       }});
+}
+
+tl::expected<const Endpoint*, http::Response> Router::find(const http::Request& request,
+                                                           http::Fields& parameters) const {
+  const std::string_view path = http::path_of(request.target);
+  const std::vector<std::string_view> parts = split(path, '/');
+  std::string allowed;
+  for (const Endpoint& endpoint : endpoints_) {
+    std::optional<http::Fields> matched = match(endpoint.path, parts);
+    if (!matched) continue;
+    parameters = std::move(*matched);
+    if (endpoint.method == (request.method == "HEAD" ? "GET" : request.method)) return &endpoint;
+    allowed += (allowed.empty() ? "" : ", ") + endpoint.method;
+  }
+  if (allowed.empty()) {
+    return tl::unexpected(error_response(404, fmt::format("there is nothing at {:.200}; /api/v1 lists what is", path)));
+  }
+  return tl::unexpected(with_header(error_response(405, "that path takes " + allowed), "allow", allowed));
+}
+
+std::optional<http::Response> Router::screen(const http::Request& head) {
+  if (const Result<> own = access_.check_origin(head.headers); !own) return error(403, own.error().message);
+  http::Fields unused;
+  const auto endpoint = find(head, unused);
+  if (!endpoint) return endpoint.error();
+  const Caller caller = access_.identify(head.headers);
+  if (caller.role >= (*endpoint)->needs) return std::nullopt;
+  if (caller.role == Role::viewer)
+    return error(403, caller.name + " has a viewer's token, and this needs an operator's");
+  const char* why = head.headers.contains("authorization") ? "this controller does not know that token"
+                                                           : "this needs a token: Authorization: Bearer TOKEN";
+  return with_header(error(401, why), "www-authenticate", "Bearer");
+}
+
+void Router::handle(http::Request request, std::shared_ptr<http::Responder> responder) {
+  Call call{request.target, {}, access_.identify(request.headers), std::move(responder)};
+  const Endpoint& endpoint = **find(request, call.parameters);
+  call.parameters.merge(http::query_of(request.target));
+  try {
+    endpoint.handler(call, request.body);
+  } catch (const BadRequest& bad) {
+    call.refuse(400, bad.why);
+  }
+}
+
+}  // namespace corvane::api

@@ -1,0 +1,63 @@
+// The table of endpoints: finds a request's handler, and lets it through only with the role that it needs.
+#pragma once
+
+#include <vector>
+
+#include "api/access.hpp"
+#include "api/http/server.hpp"
+#include "api/json.hpp"
+
+namespace corvane::api {
+
+/// A handler may throw this while it reads its request.
+struct BadRequest {
+  std::string why;
+};
+
+/// One request on its way through a handler. Copy it to answer later, always on the server's thread.
+struct Call {
+  std::string target;
+  http::Fields parameters;  ///< of the path and of the query, decoded
+  Caller caller;
+  std::shared_ptr<http::Responder> responder;
+
+  std::string text(std::string_view parameter) const { return std::string(http::field(parameters, parameter)); }
+  std::uint64_t number(std::string_view parameter, std::uint64_t otherwise, std::uint64_t most) const;
+
+  void answer(const Json& body, int status = 200) const { responder->respond(json_response(status, body)); }
+  void refuse(int status, std::string_view why) const { responder->respond(error_response(status, why)); }
+};
+
+using Handler = std::function<void(const Call& call, std::string_view body)>;
+
+struct Endpoint {
+  std::string method;  ///< GET serves HEAD too
+  std::string path;    ///< a part in braces matches any one part: /api/v1/scenes/{name}
+  Role needs = Role::operator_;
+  Handler handler;
+};
+
+class Router final : public http::Site {
+ public:
+  explicit Router(Access access) : access_(std::move(access)) {}
+
+  /// Before the server starts. Of two that match, the first is taken.
+  void add(Endpoint endpoint) { endpoints_.push_back(std::move(endpoint)); }
+
+  /// For anyone to GET. Its type comes from the ending of `name`. `content` outlives the router.
+  void add_file(std::string path, std::string_view name, std::string_view content);
+
+  const std::vector<Endpoint>& endpoints() const { return endpoints_; }
+
+  std::optional<http::Response> screen(const http::Request& head) override;
+  void handle(http::Request request, std::shared_ptr<http::Responder> responder) override;
+  http::Response error(int status, std::string_view why) override { return error_response(status, why); }
+
+ private:
+  tl::expected<const Endpoint*, http::Response> find(const http::Request& request, http::Fields& parameters) const;
+
+  Access access_;
+  std::vector<Endpoint> endpoints_;
+};
+
+}  // namespace corvane::api

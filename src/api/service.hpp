@@ -1,0 +1,55 @@
+// One controller's web service, and what each group of endpoints is given to work with.
+#pragma once
+
+#include "api/hatch.hpp"
+#include "api/router.hpp"
+#include "worlds/office.hpp"
+
+namespace corvane::api {
+
+class Service {
+ public:
+  /// `plant` outlives it. `notice` is called on the server's thread.
+  Service(const show::Show& plant, NodeId node, std::unique_ptr<http::Server> listener, Access access,
+          std::function<worlds::StoreNotice()> notice);
+  ~Service() { server->stop(); }
+
+  /// Once every endpoint has been added.
+  void start() { server->start(router); }
+
+  /// As Hatch::ask(), but a controller that does not lead sends the caller to the one that does.
+  template <class Question, class Use>
+  void ask_leader(const Call& call, Question question, Use use) {
+    using Answer = tl::expected<std::invoke_result_t<Question, routing::Desk&>, routing::Leadership>;
+    hatch.ask(
+        [question = std::move(question)](routing::Desk& desk) {
+          const routing::Leadership leadership = desk.leadership();
+          return leadership.leading ? Answer(question(desk)) : Answer(tl::unexpect, leadership);
+        },
+        [this, call, use = std::move(use)](Answer answer) {
+          answer ? use(std::move(*answer)) : send_to_leader(call, answer.error());
+        });
+  }
+
+  /// A redirection, or if no leader is known an error that says why.
+  void send_to_leader(const Call& call, const routing::Leadership& leadership) const;
+
+  /// This controller, as it describes itself.
+  Json describe(const routing::Leadership& leadership) const;
+
+  const show::Show& show;
+  const std::unique_ptr<http::Server> server;
+  Hatch hatch;
+  Router router;
+
+ private:
+  std::string name_;
+  std::function<worlds::StoreNotice()> notice_;
+};
+
+// The groups of endpoints. To add one, write such a function and call it in the service's constructor.
+void serve_changes(Service& service);
+void serve_listings(Service& service);
+void serve_events(Service& service);
+
+}  // namespace corvane::api

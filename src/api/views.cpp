@@ -1,0 +1,141 @@
+#include "api/views.hpp"
+
+#include "base/overloaded.hpp"
+#include "show/words.hpp"
+#include "worlds/status_json.hpp"
+
+namespace corvane::api {
+namespace {
+
+Json sample_of(std::optional<media::SampleTime> sample) { return sample ? Json(sample->n) : Json(); }
+
+Json view_of(PerLeg<bool> legs) { return {{"red", legs.red}, {"blue", legs.blue}}; }
+
+Json view_of(const routing::Progress& progress) {
+  return {{"receiver", progress.receiver}, {"outcome", name(progress.outcome)},       {"reason", progress.reason},
+          {"version", progress.version},   {"from_sample", sample_of(progress.from)}, {"late", progress.late}};
+}
+
+Json counters_of(const routing::ListedDevice& device, const media::Route& route) {
+  if (!device.health) return nullptr;
+  for (const media::RouteStats& stats : device.health->routes) {
+    if (stats.output == route.output && stats.stream == route.stream.id) return worlds::counters_json(stats);
+  }
+  return nullptr;
+}
+
+Json view_of(const show::Show& show, const media::Gap& gap) {
+  return {{"kind", "gap"},
+          {"output", gap.output + 1},
+          {"stream", gap.stream < show.streams.size() ? Json(show.streams[gap.stream].name) : Json()},
+          {"first_packet", gap.first},
+          {"packets", gap.packets},
+          {"cause", worlds::word(gap.cause)}};
+}
+
+}  // namespace
+
+Json view_of(const routing::Reply& reply) {
+  constexpr const char* kRefusals[] = {"", "invalid", "unknown-name", "overload", "id-reused"};
+  Json view{{"id", reply.id},
+            {"outcome", name(reply.outcome)},
+            {"reason", reply.reason},
+            {"order", reply.order},
+            {"at", reply.at ? json_of(media::time_of(*reply.at)) : Json()},
+            {"at_sample", sample_of(reply.at)},
+            {"receivers", Json::array()}};
+  for (const routing::Progress& progress : reply.receivers) view["receivers"].push_back(view_of(progress));
+  if (reply.refusal != routing::Refusal::none) view["refusal"] = kRefusals[static_cast<int>(reply.refusal)];
+  return view;
+}
+
+Json view_of(const routing::LogEntry& entry) {
+  return {{"order", entry.order}, {"time", json_of(entry.time)},    {"id", entry.id},        {"who", entry.who},
+          {"what", entry.what},   {"outcome", name(entry.outcome)}, {"reason", entry.reason}};
+}
+
+Json view_of(const routing::ListedScene& scene) {
+  Json routes = Json::array();
+  for (const routing::Edit& route : scene.routes) {
+    routes.push_back({{"receiver", route.receiver},
+                      {"output", route.output + 1},
+                      {"channels", route.channels.value_or(1)},
+                      {"stream", route.stream},
+                      {"first_channel", route.first_channel + 1},
+                      {"delay_samples", route.delay_samples.value_or(0)}});
+  }
+  return {{"name", scene.name}, {"receivers", scene.receivers}, {"routes", std::move(routes)}};
+}
+
+Json view_of(const routing::ListedDevice& device, const routing::ListedRoute& route) {
+  return {{"receiver", device.name},
+          {"output", route.route.output + 1},
+          {"channels", route.route.channels},
+          {"stream", route.stream},
+          {"first_channel", route.route.first_channel + 1},
+          {"delay_samples", route.route.delay_samples},
+          {"standing", name(route.standing)},
+          {"reason", route.reason}};
+}
+
+Json view_of(const show::Show& show, const routing::DeviceIncident& incident) {
+  const auto detail =
+      Overloaded{[](routing::PoweredUp) {
+                   return Json{{"kind", "powered-up"}};
+                 },
+                 [&](const timing::ClockStatus& clock) {
+                   return Json{{"kind", "clock"}, {"clock", worlds::clock_json(show, incident.node, clock)}};
+                 },
+                 [](routing::CarrierChanged link) {
+                   return Json{{"kind", "carrier"}, {"network", name(link.leg)}, {"up", link.up}};
+                 },
+                 [&](const media::Gap& gap) { return view_of(show, gap); },
+                 [](routing::IncidentsLost lost) {
+                   return Json{{"kind", "incidents-lost"}, {"count", lost.count}};
+                 }};
+  Json view{{"device", show.nodes[incident.node].name}, {"time", json_of(incident.incident.at)}};
+  view.update(std::visit(detail, incident.incident.what));
+  return view;
+}
+
+Json view_of(const show::Show& show, const routing::ListedDevice& device) {
+  Json routes = Json::array();
+  for (const routing::ListedRoute& route : device.routes) {
+    routes.emplace_back(view_of(device, route))["counters"] = counters_of(device, route.route);
+  }
+  const std::optional<routing::Health>& health = device.health;
+  return {{"name", device.name},
+          {"reconciled", device.reconciled},
+          {"version", device.version},
+          {"reachable", view_of(device.reachable)},
+          {"heard_ms_ago", health ? Json(device.health_age / 1ms) : Json()},
+          {"carrier", health ? view_of(health->carrier) : Json()},
+          {"clock", health ? worlds::clock_json(show, device.node, health->clock) : Json()},
+          {"routes", std::move(routes)}};
+}
+
+Json view_of(const show::Show& show) {
+  Json devices = Json::array();
+  for (const show::Node& node : show.nodes) {
+    if (node.role != show::Role::device) continue;
+    devices.push_back({{"name", node.name},
+                       {"kind", show::word_for(node.kind, show::kKindWords)},
+                       {"zone", node.zone},
+                       {"outputs", node.outputs},
+                       {"delay_samples", node.delay_samples}});
+  }
+  Json streams = Json::array();
+  for (const show::Stream& stream : show.streams) {
+    const auto* audio = std::get_if<media::AudioFormat>(&stream.media.format);
+    streams.push_back({{"name", stream.name},
+                       {"sender", show.nodes[stream.sender].name},
+                       {"kind", audio ? "audio" : "video"},
+                       {"channels", audio ? audio->channels : 1}});
+  }
+  return {{"name", show.name},
+          {"latency_ms", worlds::milliseconds(show.latency)},
+          {"devices", std::move(devices)},
+          {"streams", std::move(streams)}};
+}
+
+}  // namespace corvane::api

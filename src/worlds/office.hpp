@@ -1,0 +1,42 @@
+// What a controller has besides its cables in the real-time worlds: a store, and a front door for the crew.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "base/random.hpp"
+#include "base/result.hpp"
+#include "platform/disk.hpp"
+#include "routing/desk.hpp"
+#include "show/fault.hpp"
+#include "show/show.hpp"
+
+namespace corvane::worlds {
+
+/// Both are built in later layers, so the command line hands a world the means to open one. It outlives the desk.
+class Office {
+ public:
+  virtual ~Office() = default;
+
+  virtual platform::Disk& store() = 0;
+
+  /// On the controller's thread, between two turns, about once a millisecond. It never waits.
+  virtual void attend(routing::Desk& desk) = 0;
+};
+
+/// What the store knows that the controller does not.
+struct StoreNotice {
+  std::string leader;   ///< the address of another controller, while that one leads
+  std::string warning;  ///< for people
+};
+
+/// What a power cut has done to a controller's own disk.
+struct DiskFate {
+  show::DiskState state = show::DiskState::kept;
+  Random random{0};
+};
+
+using OpenOffice = std::function<Result<std::unique_ptr<Office>>(const show::Show&, NodeId, DiskFate)>;
+
+}  // namespace corvane::worlds

@@ -1,0 +1,51 @@
+#include "worlds/status_json.hpp"
+
+#include <fmt/core.h>
+
+#include "show/addresses.hpp"
+
+namespace corvane::worlds {
+namespace {
+
+Json grandmaster_named(const show::Show& show, timing::ClockIdentity identity) {
+  if (identity == 0) return nullptr;
+  const timing::ClockIdentity node = identity - show::identity_of(0);
+  return node < show.nodes.size() ? show.nodes[node].name : fmt::format("{:016x}", identity);
+}
+
+Json neighbour_on(const show::Show& show, NodeId node, std::optional<PortId> port) {
+  if (!port || *port >= show.nodes[node].ports.size()) return nullptr;
+  const show::Link& link = show.links[show.nodes[node].ports.at(*port)];
+  return show.nodes[link.upper.node == node ? link.lower.node : link.upper.node].name;
+}
+
+Json leg_of(const media::LegStats& leg) {
+  return {{"received", leg.received},
+          {"lost", leg.lost},
+          {"late", leg.late},
+          {"duplicates", leg.duplicates},
+          {"strays", leg.strays}};
+}
+
+}  // namespace
+
+Json clock_json(const show::Show& show, NodeId node, const timing::ClockStatus& clock) {
+  return {{"state", word(clock.state)},
+          {"reason", word(clock.reason)},
+          {"bound_ns", clock.bound == Duration::max() ? Json() : Json(clock.bound.count())},
+          {"grandmaster", grandmaster_named(show, clock.grandmaster)},
+          {"source", neighbour_on(show, node, clock.source)},
+          {"steps_removed", clock.steps_removed}};
+}
+
+Json counters_json(const media::RouteStats& stats) {
+  return {{"red", leg_of(stats.legs.red)},
+          {"blue", leg_of(stats.legs.blue)},
+          {"skew_ms", milliseconds(stats.skew)},
+          {"margin_ms", milliseconds(stats.margin)},
+          {"played", stats.played},
+          {"gaps", stats.gaps},
+          {"damaged_frames", stats.damaged_frames}};
+}
+
+}  // namespace corvane::worlds
