@@ -23,6 +23,7 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived) {
   Courier::Delivery delivery = courier_.receive(datagram);
   const auto device = positions_.find(delivery.from);
   if (!delivery.authentic || device == positions_.end()) return false;
+  heard_ = arrived;
   if (!delivery.message) return true;
 
   if (auto* status = std::get_if<Status>(&*delivery.message)) {
@@ -35,6 +36,7 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived) {
 
 void Controller::on_opened(const Contents& contents) {
   trouble_.clear();
+  heard_ = now_();
   term_ = std::make_unique<Term>(plant_, random_.next() | 1, contents, courier_, outlet_, events_, now_());
 }
 
@@ -45,7 +47,10 @@ void Controller::on_failed(std::string why) {
   trouble_ = std::move(why);
 }
 
-void Controller::on_fenced() { term_.reset(); }
+void Controller::on_fenced() {
+  term_.reset();
+  trouble_.clear();
+}
 
 LocalTime Controller::run() {
   const LocalTime next = term_ ? term_->run(now_()) : LocalTime::never();

@@ -45,6 +45,7 @@ class Controller final : public Desk {
   std::vector<ListedScene> scenes() const override;
   std::vector<LogEntry> log(std::uint64_t after, std::size_t most) const override;
   Leadership leadership() const override;
+  Duration silence() const override { return term_ ? now_() - heard_ : 0s; }
   std::optional<ShowTime> show_time() const override;
   void subscribe(std::function<void(const Event&)> listener) override;
 
@@ -58,6 +59,7 @@ class Controller final : public Desk {
 
   std::unique_ptr<Term> term_;
   std::string trouble_;  ///< why the store does not open
+  LocalTime heard_;
   Leadership announced_;
   std::vector<Event> events_;
   std::vector<std::function<void(const Event&)>> listeners_;

@@ -15,7 +15,8 @@ namespace corvane::rig {
 namespace {
 
 /// Runs between vfork() and exec, on the parent's memory: it may make system calls and nothing else.
-[[noreturn]] void become(char* const* arguments, std::span<const int> inherited, Child::Layout layout, pid_t parent) {
+[[noreturn]] void become(const char* program, char* const* arguments, std::span<const int> inherited,
+                         Child::Layout layout, pid_t parent) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(1);
   for (const int descriptor : inherited) fcntl(descriptor, F_SETFD, 0);
@@ -27,16 +28,15 @@ namespace {
   sigaddset(&blocked, SIGINT);
   sigprocmask(SIG_SETMASK, &blocked, nullptr);
 
-  // The running program, even if a build has since replaced its file.
-  execv("/proc/self/exe", arguments);
+  execv(program, arguments);
   _exit(127);
 }
 
 // fork() would make every other thread of the launcher fault on its own pages.
-[[gnu::noinline]] pid_t spawn(char* const* arguments, std::span<const int> inherited, Child::Layout layout,
-                              pid_t parent) {
+[[gnu::noinline]] pid_t spawn(const char* program, char* const* arguments, std::span<const int> inherited,
+                              Child::Layout layout, pid_t parent) {
   const pid_t id = vfork();
-  if (id == 0) become(arguments, inherited, layout, parent);
+  if (id == 0) become(program, arguments, inherited, layout, parent);
   return id;
 }
 
@@ -46,11 +46,13 @@ void signal_if_alive(pid_t id, int signal) {
 
 }  // namespace
 
-Result<Child> Child::start(const std::vector<std::string>& arguments, std::span<const int> inherited, Layout layout) {
-  std::vector<char*> pointers{program_invocation_name};
+Result<Child> Child::start(const std::vector<std::string>& arguments, std::span<const int> inherited, Layout layout,
+                           const char* program) {
+  std::vector<char*> pointers{program ? const_cast<char*>(program) : program_invocation_name};
   for (const std::string& argument : arguments) pointers.push_back(const_cast<char*>(argument.c_str()));
   pointers.push_back(nullptr);
-  const pid_t id = spawn(pointers.data(), inherited, layout, getpid());
+  // The running program, even if a build has since replaced its file.
+  const pid_t id = spawn(program ? program : "/proc/self/exe", pointers.data(), inherited, layout, getpid());
   if (id < 0) return refused("start a process");
   return Child(id);
 }

@@ -1,4 +1,4 @@
-// A process started from this same program, which cannot outlive the thread that started it.
+// A process, by default of this same program, which cannot outlive the thread that started it.
 #pragma once
 
 #include <sys/types.h>
@@ -17,8 +17,9 @@ class Child {
   /// With the same addresses, processes that share a core also share its branch predictions: a fifth of their time.
   enum class Layout { random, same };
 
-  /// The descriptors in `inherited` keep their numbers.
-  static Result<Child> start(const std::vector<std::string>& arguments, std::span<const int> inherited, Layout layout);
+  /// The descriptors in `inherited` keep their numbers. No `program` means this one.
+  static Result<Child> start(const std::vector<std::string>& arguments, std::span<const int> inherited, Layout layout,
+                             const char* program = nullptr);
 
   Child(Child&& other) noexcept : id_(std::exchange(other.id_, 0)) {}
   Child& operator=(Child&&) = delete;

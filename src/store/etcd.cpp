@@ -1,0 +1,133 @@
+#include "store/etcd.hpp"
+
+#include <random>
+
+#include "base/text.hpp"
+#include "store/etcd_log.hpp"
+
+namespace corvane::store {
+namespace {
+
+constexpr Duration kPoll = 100ms;
+
+/// After making way, long enough for a standby to notice.
+constexpr Duration kCourtesy = 1s;
+
+/// Under the show's folder:
+///   leader           the leader's API, for as long as its lease lasts
+///   standby/NAME     the same for each controller that would like to lead
+///   fence            changed by each new leader, and by every write, which first compares it
+///   log/NUMBER       the contents
+class EtcdKeeper final : public Store::Keeper {
+ public:
+  explicit EtcdKeeper(EtcdSettings settings)
+      : settings_(std::move(settings)),
+        folder_(fmt::format("corvane/{}/", settings_.folder)),
+        etcd_(settings_.members, settings_.controller),
+        lease_(etcd_) {}
+
+  void keep(Store& store, const std::stop_token& stop) override {
+    while (!stop.stop_requested()) {
+      const Result<> tried = lease_.maintain().and_then([&] { return campaign(store, stop); });
+      if (!tried && !lease_.holds()) {
+        store.publish({});
+        store.tell(platform::DiskFailed{tried.error().message});
+        complained_ = true;
+      } else if (tried && std::exchange(complained_, false)) {
+        store.tell(platform::DiskFenced{});
+      }
+      store.await_commit(tried ? kPoll : kPoll / 4, stop);
+    }
+    lease_.give_up();
+  }
+
+ private:
+  std::string leader_key() const { return folder_ + "leader"; }
+  std::string standby_key(std::string_view name) const { return fmt::format("{}standby/{}", folder_, name); }
+
+  Result<Json> transact(const Json& request) {
+    return etcd_.call("kv/txn", request).map_error([](const auto& failure) { return Error{failure.why}; });
+  }
+
+  /// Leads if nobody else does, and returns when that is over.
+  Result<> campaign(Store& store, const std::stop_token& stop) {
+    if (!lease_.holds()) return {};
+    Json look = Json::array({get(leader_key())});
+    if (enrolled_ != lease_.id())
+      look.push_back(put(standby_key(settings_.controller), settings_.address, lease_.id()));
+    const Result<Json> seen = transact({{"success", look}});
+    if (!seen) return tl::unexpected(seen.error());
+    enrolled_ = lease_.id();
+
+    const Json& leaders = found_by(*seen, 0);
+    const std::int64_t holder = leaders.empty() ? 0 : number_in(leaders[0], "lease");
+    const std::string leader = leaders.empty() ? "" : bytes_in(leaders[0], "value");
+    store.publish({.leader = leader == settings_.address ? "" : leader});
+    if (holder != 0 && holder != lease_.id()) return {};
+
+    std::random_device entropy;
+    const std::string term = fmt::format("{}/{:08x}{:08x}/", settings_.controller, entropy(), entropy());
+    const Result<Json> claim = transact({{"compare", Json::array({lease_is(leader_key(), holder)})},
+                                         {"success", Json::array({put(leader_key(), settings_.address, lease_.id()),
+                                                                  put(EtcdLog::fence_key(folder_), term)})}});
+    return claim.and_then([&](const Json& reply) { return succeeded(reply) ? lead(term, store, stop) : Result<>(); });
+  }
+
+  Result<> lead(const std::string& term, Store& store, const std::stop_token& stop) {
+    EtcdLog log(etcd_, lease_, folder_, term);
+    Result<Contents> contents = log.read();
+    if (!contents) return tl::unexpected(contents.error());
+    store.set_deaf(false);
+    store.tell(platform::DiskOpened{std::move(*contents)});
+
+    bool making_way = false;
+    for (lease_.maintain(); lease_.holds() && !stop.stop_requested(); lease_.maintain()) {
+      if (const std::optional<Transaction> transaction = store.await_commit(kPoll / 2, stop)) {
+        platform::DiskEvent outcome = log.commit(*transaction);
+        if (std::holds_alternative<platform::DiskFenced>(outcome)) break;
+        store.tell(std::move(outcome));
+        if (!log.tidy()) break;
+      }
+      if ((making_way = store.is_deaf() && has_standby())) break;
+    }
+    store.tell(platform::DiskFenced{});
+    if (making_way) {
+      lease_.give_up();
+      store.await_commit(kCourtesy, stop);
+    }
+    return {};
+  }
+
+  bool has_standby() {
+    const Result<Json> seen = transact({{"success", Json::array({get(standby_key(""), standby_key("\x7f"))})}});
+    return seen && found_by(*seen, 0).size() > 1;
+  }
+
+  EtcdSettings settings_;
+  std::string folder_;
+  EtcdGateway etcd_;
+  EtcdLease lease_;
+  std::int64_t enrolled_ = 0;  ///< the lease under which it is listed as a standby
+  bool complained_ = false;
+};
+
+}  // namespace
+
+Result<EtcdSettings> EtcdSettings::parse(std::string_view url) {
+  url.remove_prefix(kScheme.size());
+  const std::size_t slash = std::min(url.find('/'), url.size());
+  EtcdSettings settings{.folder = std::string(url.substr(std::min(slash + 1, url.size())))};
+  for (const std::string_view member : split(url.substr(0, slash), ',')) {
+    const Result<http::Address> address = http::Address::parse(member);
+    if (!address) return tl::unexpected(address.error());
+    settings.members.push_back(*address);
+  }
+  if (settings.members.empty()) return fail("name etcd's members, as in etcd://10.0.0.1:2379,10.0.0.2:2379");
+  return settings;
+}
+
+std::unique_ptr<Store> open_etcd(EtcdSettings settings) {
+  return std::make_unique<Store>(std::make_unique<EtcdKeeper>(std::move(settings)));
+}
+
+}  // namespace corvane::store

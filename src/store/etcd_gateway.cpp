@@ -1,0 +1,100 @@
+#include "store/etcd_gateway.hpp"
+
+#include <sodium.h>
+
+#include "base/text.hpp"
+
+namespace corvane::store {
+namespace {
+
+/// A paused member must not use up the lease, but a slow cluster must get through in the end.
+constexpr Duration kFirstPatience = 400ms;
+constexpr Duration kLongestPatience = 800ms;
+
+constexpr int kBase64 = sodium_base64_VARIANT_ORIGINAL;
+
+/// gRPC's codes for an invalid argument, a denied permission, an exhausted resource and a missing log-in.
+bool is_refusal(std::int64_t code) { return code == 3 || code == 7 || code == 8 || code == 16; }
+
+std::string text_in(const Json& object, const char* name) {
+  const auto found = object.find(name);
+  return found == object.end() ? "" : found->is_string() ? found->get<std::string>() : found->dump();
+}
+
+}  // namespace
+
+EtcdGateway::EtcdGateway(const std::vector<http::Address>& members, std::string caller) : caller_(std::move(caller)) {
+  for (const http::Address& member : members) members_.emplace_back(member);
+}
+
+tl::expected<Json, EtcdGateway::Failure> EtcdGateway::call(std::string_view method, const Json& request,
+                                                           Duration extra_patience) {
+  const auto rounds = static_cast<std::int64_t>(failures_ / std::max<std::size_t>(members_.size(), 3));
+  const Duration patience = std::min(kFirstPatience + rounds * 200ms, kLongestPatience) + extra_patience;
+  // A member that is cut off from its leader then says so at once.
+  const http::Fields headers{{"grpc-metadata-hasleader", "true"}, {"user-agent", "corvane/" + caller_}};
+  http::Client& member = members_[present_];
+  const auto response = member.send({"POST", fmt::format("/v3/{}", method), headers, request.dump()}, patience);
+
+  Json reply = response ? Json::parse(response->body, nullptr, false) : Json();
+  if (response && response->status == 200 && reply.is_object() && !reply.contains("error")) {
+    failures_ = 0;
+    return reply;
+  }
+  ++failures_;
+  present_ = (present_ + 1) % members_.size();
+  if (!response) return tl::unexpected(Failure{"etcd at " + response.error().message});
+  const std::string why = reply.contains("error") ? text_in(reply, "error") : "that is not etcd's JSON gateway";
+  return tl::unexpected(
+      Failure{fmt::format("etcd at {}: {}", member.address().authority(), why), is_refusal(number_in(reply, "code"))});
+}
+
+std::string base64(std::string_view bytes) {
+  std::string text(sodium_base64_encoded_len(bytes.size(), kBase64), '\0');
+  sodium_bin2base64(text.data(), text.size(), reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
+                    kBase64);
+  text.pop_back();
+  return text;
+}
+
+std::string bytes_in(const Json& object, const char* name) {
+  const std::string text = text_in(object, name);
+  std::string bytes(text.size(), '\0');
+  std::size_t size = 0;
+  const int failed = sodium_base642bin(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size(), text.data(),
+                                       text.size(), nullptr, &size, nullptr, kBase64);
+  bytes.resize(failed ? 0 : size);
+  return bytes;
+}
+
+std::int64_t number_in(const Json& object, const char* name) {
+  return whole_number<std::int64_t>(text_in(object, name)).value_or(0);
+}
+
+Json value_is(std::string_view key, std::string_view value) {
+  return {{"key", base64(key)}, {"target", "VALUE"}, {"value", base64(value)}};
+}
+
+Json lease_is(std::string_view key, std::int64_t lease) {
+  return {{"key", base64(key)}, {"target", "LEASE"}, {"lease", std::to_string(lease)}};
+}
+
+Json put(std::string_view key, std::string_view value, std::int64_t lease) {
+  return {{"request_put", {{"key", base64(key)}, {"value", base64(value)}, {"lease", std::to_string(lease)}}}};
+}
+
+Json get(std::string_view key, std::string_view end) {
+  return {{"request_range", {{"key", base64(key)}, {"range_end", base64(end)}}}};
+}
+
+Json drop(std::string_view key, std::string_view end) {
+  return {{"request_delete_range", {{"key", base64(key)}, {"range_end", base64(end)}}}};
+}
+
+const Json& found_by(const Json& reply, std::size_t position) {
+  static const Json kNothing = Json::array();
+  const Json::json_pointer place(fmt::format("/responses/{}/response_range/kvs", position));
+  return reply.contains(place) ? reply[place] : kNothing;
+}
+
+}  // namespace corvane::store

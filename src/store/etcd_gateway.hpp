@@ -1,0 +1,51 @@
+// Calls to an etcd cluster through its JSON gateway, turning to the next member when one does not answer.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <vector>
+
+#include "api/http/client.hpp"
+#include "base/key_value.hpp"
+
+namespace corvane::store {
+
+using Json = nlohmann::json;
+
+class EtcdGateway {
+ public:
+  struct Failure {
+    std::string why;
+    bool refused = false;  ///< the cluster said no, so another try would fare no better
+  };
+
+  /// `caller` names this controller in etcd's logs.
+  EtcdGateway(const std::vector<http::Address>& members, std::string caller);
+
+  /// One try. After a failure that is no refusal the call may have taken effect, or may yet.
+  tl::expected<Json, Failure> call(std::string_view method, const Json& request, Duration extra_patience = {});
+
+ private:
+  std::vector<http::Client> members_;
+  std::string caller_;
+  std::size_t present_ = 0;
+  std::size_t failures_ = 0;  ///< in a row
+};
+
+// The gateway writes bytes in base 64, and 64-bit numbers as strings, and leaves out whatever is empty or zero.
+std::string base64(std::string_view bytes);
+std::string bytes_in(const Json& object, const char* name);
+std::int64_t number_in(const Json& object, const char* name);
+
+// The parts of a transaction. A range ends before `end`.
+Json value_is(std::string_view key, std::string_view value);
+Json lease_is(std::string_view key, std::int64_t lease);
+Json put(std::string_view key, std::string_view value, std::int64_t lease = 0);
+Json get(std::string_view key, std::string_view end = {});
+Json drop(std::string_view key, std::string_view end);
+
+inline bool succeeded(const Json& reply) { return reply.value("succeeded", Json()) == true; }
+
+/// What the transaction's `position`th operation, a get(), found.
+const Json& found_by(const Json& reply, std::size_t position);
+
+}  // namespace corvane::store

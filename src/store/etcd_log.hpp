@@ -1,0 +1,45 @@
+// One leader's writes to etcd: the same log as on a device's disk, in pieces, each written only if the fence is its
+// own.
+#pragma once
+
+#include "platform/disk.hpp"
+#include "store/etcd_lease.hpp"
+
+namespace corvane::store {
+
+class EtcdLog {
+ public:
+  /// `term` is what this leader put in the fence, and nobody has ever put there before.
+  EtcdLog(EtcdGateway& etcd, EtcdLease& lease, const std::string& folder, std::string term);
+
+  static std::string fence_key(const std::string& folder) { return folder + "fence"; }
+
+  /// Call it first.
+  Result<Contents> read();
+
+  /// Committed, failed or fenced.
+  platform::DiskEvent commit(const Transaction& transaction);
+
+  /// Now and then it writes the contents as one record, and drops all before it. False if it is fenced.
+  bool tidy();
+
+ private:
+  platform::DiskEvent append(const Blob& record);
+  platform::DiskEvent write(Json operations);
+  std::string key_of(std::uint64_t piece) const { return fmt::format("{}{:020}", prefix_, piece); }
+  std::string end_key() const { return prefix_ + '~'; }
+
+  EtcdGateway& etcd_;
+  EtcdLease& lease_;
+  std::string fence_key_;
+  std::string prefix_;
+  std::string term_;
+  std::string fence_;  ///< as last seen
+  std::uint64_t writes_ = 0;
+  Contents contents_;
+  std::uint64_t next_piece_ = 0;
+  std::size_t size_ = 0;
+  std::size_t compacted_size_ = 0;
+};
+
+}  // namespace corvane::store

@@ -1,0 +1,16 @@
+// The default store: one SQLite file, for one controller, synced at every commit.
+#pragma once
+
+#include <filesystem>
+
+#include "store/store.hpp"
+
+namespace corvane::store {
+
+/// It makes the file, and its folder, if need be. A corrupt one is set aside, and what can be read of it is kept.
+std::unique_ptr<Store> open_sqlite(const std::filesystem::path& file);
+
+/// For the rig, before it is opened: loses all of the store, or its latest commits.
+void suffer(const std::filesystem::path& file, worlds::DiskFate fate);
+
+}  // namespace corvane::store
