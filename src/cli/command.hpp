@@ -11,7 +11,7 @@
 namespace corvane::cli {
 
 /// Outside scripts depend on these numbers.
-enum class Exit { ok = 0, failed = 1, bad_input = 2, interrupted = 130 };
+enum class Exit { ok = 0, failed = 1, bad_input = 2, unprotected = 3, interrupted = 130 };
 
 /// Runs after parsing. An error is printed, and ends the process with Exit::bad_input.
 using Action = std::function<Result<Exit>()>;
@@ -21,5 +21,16 @@ struct Command {
   const char* summary;
   Action (*declare)(CLI::App& options);
 };
+
+/// Returns the action of whichever is chosen.
+inline Action declare_commands(CLI::App& parent, const std::vector<Command>& commands) {
+  parent.require_subcommand(1);
+  const auto chosen = std::make_shared<Action>();
+  for (const Command& command : commands) {
+    CLI::App* options = parent.add_subcommand(command.name, command.summary);
+    options->final_callback([chosen, action = command.declare(*options)] { *chosen = action; });
+  }
+  return [chosen] { return (*chosen)(); };
+}
 
 }  // namespace corvane::cli

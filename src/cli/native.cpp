@@ -54,17 +54,16 @@ Result<Exit> run_native(const std::string& name, const Arguments& arguments) {
 
 }  // namespace
 
-NativeAction declare_native(CLI::App& options) {
+NativeAction declare_native(CLI::App& options, worlds::OpenOffice open_office) {
   auto arguments = std::make_shared<Arguments>();
   arguments->command = options.get_name();
   native::Options& world = arguments->options;
+  world.open_office = std::move(open_office);
   auto* red = options.add_option("--red", world.interfaces.red, "The interface on the red network");
   auto* blue = options.add_option("--blue", world.interfaces.blue, "The interface on the blue network");
   options.add_option("--show", arguments->show, "The show that it belongs to")->needs(red, blue);
   if (arguments->command == "device") {
     options.add_option("--listen", world.listen, "A folder for NAME.wav, with all that its outputs play");
-  }
-  if (arguments->command != "grandmaster") {
     options.add_option("--disk", world.disk, "A file for its routes. Without one, no change is acknowledged");
   }
   options.add_option("--error-ppm", world.error_ppm, "Detune its oscillator, when nodes share a machine's crystal")

@@ -46,6 +46,9 @@ CLI::Option* PlantArguments::declare(CLI::App& options) {
       ->type_name("LINK")
       ->allow_extra_args(false)
       ->needs(folder);
+  options.add_option("--disks", disks, "Keep the nodes' disks there, so that routes and scenes outlive the run")
+      ->type_name("DIR");
+  office.declare(options, false);
   declare_rig(options, rig);
   return folder;
 }

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cli/command.hpp"
+#include "cli/office.hpp"
 #include "worlds/rig/settings.hpp"
 #include "worlds/run.hpp"
 
@@ -19,6 +19,8 @@ struct PlantArguments {
   std::string timestamps = "phy";
   std::vector<std::string> listen;
   std::vector<std::string> pcap;
+  std::string disks;
+  OfficeArguments office;
   rig::Settings rig;
 
   /// Returns the option --out.

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "cli/check.hpp"
-#include "cli/plant_arguments.hpp"
+#include "cli/control_room.hpp"
 #include "cli/progress_line.hpp"
 #include "cli/run_folder.hpp"
 #include "show/load.hpp"
@@ -26,8 +26,11 @@ Result<worlds::RunOutcome> play(const Arguments& arguments, const show::Show& sh
   options.on_progress = [&line](const worlds::Progress& progress) { return line.update(progress); };
   options.threads = arguments.threads;
   options.window = arguments.window_us * 1us;
-  if (!arguments.sim) return worlds::run_rig(show, scenario, options, arguments.rig);
-  return worlds::simulate(show, scenario, options);
+  if (arguments.sim) return worlds::simulate(show, scenario, options);
+  rig::Settings settings = arguments.rig;
+  const auto room = ControlRoom::open(arguments, show, options, settings);
+  if (!room) return tl::unexpected(room.error());
+  return worlds::run_rig(show, scenario, options, settings);
 }
 
 Result<Exit> rehearse(const Arguments& arguments) {

@@ -7,9 +7,12 @@
 #include "cli/check.hpp"
 #include "cli/command.hpp"
 #include "cli/fault.hpp"
+#include "cli/log.hpp"
 #include "cli/node.hpp"
 #include "cli/plan.hpp"
 #include "cli/rehearse.hpp"
+#include "cli/route.hpp"
+#include "cli/scene.hpp"
 #include "cli/status.hpp"
 #include "cli/up.hpp"
 
@@ -22,6 +25,9 @@ const std::vector<Command> kCommands = {
     {"plan", "Validate a show; print link loads, the latency budget and the machine needed", declare_plan},
     {"up", "Run a plant until Ctrl-C", declare_up},
     {"status", "Show the clocks and the routes of a running plant", declare_status},
+    {"route", "Add, remove, swap, delay, list and export routes", declare_route},
+    {"scene", "Save, recall, list and delete scenes", declare_scene},
+    {"log", "Show who changed what", declare_log},
     {"fault", "Break something in a running plant", declare_fault},
     {"device", "Run one device", declare_node},
     {"switch", "Run one switch", declare_node},
@@ -39,13 +45,7 @@ int finish(const Result<Exit>& result) {
 
 int run(int argc, char** argv) {
   CLI::App app{"Live audio and video over two networks, in step to the sample.", "corvane"};
-  app.require_subcommand(1);
-
-  Action chosen;
-  for (const Command& command : kCommands) {
-    CLI::App* options = app.add_subcommand(command.name, command.summary);
-    options->final_callback([&chosen, action = command.declare(*options)] { chosen = action; });
-  }
+  const Action chosen = declare_commands(app, kCommands);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

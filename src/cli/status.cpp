@@ -4,12 +4,11 @@
 #include <memory>
 
 #include "cli/remote.hpp"
+#include "cli/table.hpp"
 #include "show/names.hpp"
 
 namespace corvane::cli {
 namespace {
-
-using Row = std::vector<std::string>;
 
 /// Beyond this many rows, a table lists only what needs a look, unless nodes are named.
 constexpr std::size_t kScreenful = 100;
@@ -18,31 +17,6 @@ struct Arguments {
   Remote remote;
   std::vector<std::string> nodes;
 };
-
-/// `alignments` has a '<' or a '>' for each column.
-void print_table(const Row& headings, std::string_view alignments, std::vector<Row> rows) {
-  if (rows.empty()) return;
-  rows.insert(rows.begin(), headings);
-  std::vector<std::size_t> widths(headings.size());
-  for (const Row& row : rows) {
-    for (std::size_t column = 0; column < row.size(); ++column) {
-      widths[column] = std::max(widths[column], row[column].size());
-    }
-  }
-  fmt::print("\n");
-  for (const Row& row : rows) {
-    std::string line;
-    for (std::size_t column = 0; column < row.size(); ++column) {
-      const std::string padding(widths[column] - row[column].size(), ' ');
-      line += (alignments[column] == '<' ? row[column] + padding : padding + row[column]) + "  ";
-    }
-    fmt::print("{}\n", line.erase(line.find_last_not_of(' ') + 1));
-  }
-}
-
-std::string text(const Json& value) {
-  return value.is_null() ? "-" : value.is_string() ? value.get<std::string>() : value.dump();
-}
 
 std::string bound_text(const Json& bound_ns) {
   if (bound_ns.is_null()) return "-";
@@ -78,11 +52,9 @@ Row route_row(const Json& route) {
     return fmt::format("{} / {} / {}", text(counts["received"]), text(counts["lost"]), text(counts["late"]));
   };
   const auto ms = [&](const char* name) { return fmt::format("{:.2f} ms", route[name].get<double>()); };
-  const int first = route["output"];
-  const int last = first + route["channels"].get<int>() - 1;
   Row row{
       text(route["receiver"]),
-      first == last ? text(first) : fmt::format("{}-{}", first, last),
+      span_text(route["output"], route["channels"]),
       text(route["stream"]),
       leg("red"),
       leg("blue"),

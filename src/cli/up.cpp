@@ -5,10 +5,11 @@
 #include <memory>
 
 #include "cli/check.hpp"
-#include "cli/plant_arguments.hpp"
+#include "cli/control_room.hpp"
 #include "cli/progress_line.hpp"
 #include "cli/remote.hpp"
 #include "cli/run_folder.hpp"
+#include "worlds/rig/plant_status.hpp"
 #include "worlds/rig/run_rig.hpp"
 
 namespace corvane::cli {
@@ -20,24 +21,36 @@ struct Arguments : PlantArguments {
   bool json = false;
 };
 
-void announce(const show::Show& show, bool json) {
-  if (json) {
-    fmt::print("{}\n", Json{{"show", show.name}, {"plant", getpid()}, {"processes", show.nodes.size()}}.dump());
+void announce(const Arguments& arguments, const show::Show& show, const rig::Settings& settings) {
+  if (arguments.json) {
+    const Json line{{"show", show.name},
+                    {"plant", getpid()},
+                    {"processes", show.nodes.size()},
+                    {"controllers", rig::controllers_json(show, settings.controllers)}};
+    fmt::print("{}\n", line.dump());
   } else {
-    fmt::print("{} is up, as {} processes. Try `corvane status` and `corvane fault --help`. Ctrl-C ends it.\n",
-               show.name, show.nodes.size());
+    fmt::print(
+        "{} is up, as {} processes. Try `corvane status`, `corvane route list` and `corvane fault --help`. "
+        "Ctrl-C ends it.\n",
+        show.name, show.nodes.size());
+    for (const auto& [node, post] : settings.controllers) fmt::print("{} is at {}\n", show.nodes[node].name, post.api);
+    if (!settings.controllers.empty() && arguments.disks.empty() && arguments.office.store.empty()) {
+      fmt::print("Changes last as long as this plant. To keep them for the next, start it with --disks DIR.\n");
+    }
   }
   std::fflush(stdout);
 }
 
 Result<worlds::RunOutcome> run(const Arguments& arguments, const show::Show& show, worlds::RunOptions options) {
-  ProgressLine line(show, std::nullopt);
-  options.on_progress = [&, announced = false](const worlds::Progress& progress) mutable {
-    if (!std::exchange(announced, true)) announce(show, arguments.json);
-    return line.update(progress);
-  };
   rig::Settings settings = arguments.rig;
   settings.rehearsal = false;
+  const auto room = ControlRoom::open(arguments, show, options, settings);
+  if (!room) return tl::unexpected(room.error());
+  ProgressLine line(show, std::nullopt);
+  options.on_progress = [&, announced = false](const worlds::Progress& progress) mutable {
+    if (!std::exchange(announced, true)) announce(arguments, show, settings);
+    return line.update(progress);
+  };
   return worlds::run_rig(show, {.name = "live", .duration = kForever}, options, settings);
 }
 

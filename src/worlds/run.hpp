@@ -24,7 +24,7 @@ struct Progress {
 
 struct RunOptions {
   std::filesystem::path out;    ///< exists, and holds no older run
-  std::filesystem::path disks;  ///< of the rig's nodes, if they are to outlive `out`
+  std::filesystem::path disks;  ///< the folder for those of the rig's nodes
   std::uint64_t seed = 1;
   physics::Stamps stamps = physics::Stamps::phy;
   std::vector<NodeId> listen;

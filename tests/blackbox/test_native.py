@@ -67,7 +67,7 @@ def assert_plays_on_unbroken(file, noise, seconds):
 def start_plant(hall, show):
     machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
     machines["gm"].start_node("grandmaster", show)
-    machines["control"].start_node("controller", show)
+    machines["control"].start_node("controller", show, "--store", hall.folder / "control.db")
     box = machines["box"].start_node("device", show, "--error-ppm", "20", "--verbose", "--listen", hall.folder)
     amp = machines["amp"].start_node("device", show, "--error-ppm", "-20", "--verbose", "--listen", hall.folder)
     return machines, box, amp

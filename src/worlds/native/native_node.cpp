@@ -37,15 +37,16 @@ std::unique_ptr<platform::Disk> mount_disk(const Options& options) {
 class Life final : platform::Network, physics::DiscardCounter, Turn {
  public:
   Life(const show::Show& show, NodeId node, const physics::Sources& sources, PerLeg<KernelLeg>& legs,
-       const Options& options, Logbook& logbook)
+       const Options& options, Logbook& logbook, worlds::Office* office)
       : legs_(legs),
+        office_(office),
         witness_(logbook, machine_now()),
         clock_(Crystal(options.error_ppm), witness_),
         converters_(sources, clock_, witness_, options.listen.has_value()),
         testimony_(witness_, *this),
         disk_(mount_disk(options)),
-        platform_{clock_, converters_, testimony_, *disk_, entropy()},
-        host_(worlds::assemble_host(show, node, platform_, *this)) {}
+        platform_{clock_, converters_, testimony_, office ? office->store() : *disk_, entropy()},
+        host_(worlds::assemble_host(show, node, platform_, *this, &desk_)) {}
 
   /// What the kernel refuses in the first turn is an error. Later, the show goes on without it.
   Result<> live(const std::function<bool()>& stop) {
@@ -80,6 +81,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
     end_turn();
     clock_.begin_turn();
     if (clock_.now() >= links_due_) check_links();
+    if (office_) office_->attend(*desk_);
     wake_ = host_->run();
   }
 
@@ -129,6 +131,8 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
   }
 
   PerLeg<KernelLeg>& legs_;
+  worlds::Office* office_;  ///< a controller's
+  routing::Desk* desk_ = nullptr;
   physics::Witness witness_;
   SoftwareClock clock_;
   physics::Converters converters_;
@@ -169,8 +173,11 @@ Result<> run_node(show::Show show, NodeId node, const Options& options, const st
     spdlog::info("{} is {} on {}, stamped by the {}", name(leg), dotted(each.interface().address()),
                  each.interface().name(), each.stamper() == Stamper::card ? "card" : "kernel");
   }
+  Result<std::unique_ptr<worlds::Office>> office = nullptr;
+  if (show.nodes[node].role == show::Role::controller) office = options.open_office(show, node, {});
+  if (!office) return tl::unexpected(office.error());
   Logbook logbook(show, node, std::move(*listener));
-  return Life(show, node, *sources, *legs, options, logbook).live(stop);
+  return Life(show, node, *sources, *legs, options, logbook, office->get()).live(stop);
 }
 
 }  // namespace corvane::native

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "base/result.hpp"
-#include "show/show.hpp"
+#include "worlds/office.hpp"
 
 namespace corvane::native {
 
@@ -16,6 +16,7 @@ struct Options {
   std::optional<std::filesystem::path> listen;  ///< the folder for what the outputs play
   std::optional<std::filesystem::path> disk;    ///< the file for its routes
   double error_ppm = 0;                         ///< added to the crystal's own
+  worlds::OpenOffice open_office;               ///< for a controller
 };
 
 /// Runs until `stop` says so, which it is asked at least ten times a second.

@@ -25,21 +25,24 @@ constexpr Duration kLateTurn = 5ms;
 /// A real port keeps only a few frames for a frozen node, and a socket keeps thousands. Media this old is of no use.
 constexpr Duration kStaleMedia = 500ms;
 
+worlds::DiskFate fate_of_disk(const Briefing& briefing, const physics::PowerUp& power_up) {
+  return {power_up.disk, physics::draws(briefing.options.seed, physics::Draw::disk, briefing.node, power_up.life)};
+}
+
 std::unique_ptr<platform::Disk> mount_disk(const show::Show& show, const Briefing& briefing,
                                            const physics::PowerUp& power_up) {
   const show::Node& node = show.nodes[briefing.node];
-  if (node.outputs == 0 && node.role != show::Role::controller) return std::make_unique<platform::AbsentDisk>();
-  const worlds::RunOptions& options = briefing.options;
-  return std::make_unique<FileDisk>(
-      (options.disks.empty() ? options.out / "disks" : options.disks) / (node.name + ".disk"), power_up.disk,
-      physics::draws(options.seed, physics::Draw::disk, briefing.node, power_up.life));
+  if (node.outputs == 0) return std::make_unique<platform::AbsentDisk>();
+  const worlds::DiskFate fate = fate_of_disk(briefing, power_up);
+  return std::make_unique<FileDisk>(briefing.options.disks / (node.name + ".disk"), fate.state, fate.random);
 }
 
 class Life final : physics::Surroundings, FrameSink {
  public:
   Life(const show::Show& show, const physics::Sources& sources, const Briefing& briefing, const Umbilical& umbilical,
-       const Start& start)
+       const Start& start, worlds::Office* office)
       : briefing_(briefing),
+        office_(office),
         clock_(start.epoch),
         born_(start.power_up.at),
         due_(born_),
@@ -57,7 +60,7 @@ class Life final : physics::Surroundings, FrameSink {
     const show::Node& node = show.nodes[briefing.node];
     chassis_.seat(node.role == show::Role::wall_socket
                       ? std::make_unique<native::WallSocket>(node.name, chassis_.platform(), chassis_.ports())
-                      : worlds::assemble_node(show, briefing.node, chassis_.platform(), chassis_.ports()));
+                      : worlds::assemble_node(show, briefing.node, chassis_.platform(), chassis_.ports(), &desk_));
   }
 
   void live() {
@@ -69,7 +72,7 @@ class Life final : physics::Surroundings, FrameSink {
  private:
   /// Until now the process has had ordinary priority, so that a node which boots in mid-show holds nobody up.
   void take_seat() {
-    touch_all_memory();
+    if (!office_) touch_all_memory();
     wake_promptly();
     const Seat& seat = briefing_.seat;
     vitals_.real_time = keep_to(seat.cores) && seat.priority != Priority::ordinary && set_priority(seat.priority);
@@ -92,6 +95,10 @@ class Life final : physics::Surroundings, FrameSink {
     now_ = clock_.now();
     const TrueTime next = next_tick(now_, briefing_.tick);
     chassis_.turn(now_, next);
+    if (office_) {
+      office_->attend(*desk_);
+      chassis_.turn(now_, next);
+    }
     cables_->flush(next);
     if (more) return std::this_thread::yield();  // At real-time priority, nothing else would let its neighbours run.
     note_vitals();
@@ -113,7 +120,7 @@ class Life final : physics::Surroundings, FrameSink {
     if (!frame.is_media() || now_ - arrival < stale_) chassis_.receive(port, std::move(frame), arrival);
   }
 
-  platform::Disk& disk() override { return *disk_; }
+  platform::Disk& disk() override { return office_ ? office_->store() : *disk_; }
 
   void carry(PortId port, physics::Departure&& departure) override {
     cables_->send(port, departure.frame.bytes(), departure.arrives);
@@ -125,6 +132,8 @@ class Life final : physics::Surroundings, FrameSink {
   }
 
   const Briefing& briefing_;
+  worlds::Office* office_;  ///< a controller's
+  routing::Desk* desk_ = nullptr;
   RigClock clock_;
   TrueTime born_;
   TrueTime due_;
@@ -153,7 +162,7 @@ std::optional<Start> stand_by(const Umbilical& umbilical) {
 
 }  // namespace
 
-Result<> run_node(Descriptor inherited) {
+Result<> run_node(Descriptor inherited, const worlds::OpenOffice& open_office) {
   prctl(PR_SET_NAME, "corvane");
   const Result<Umbilical> umbilical = Umbilical::attach(std::move(inherited));
   if (!umbilical) return tl::unexpected(umbilical.error());
@@ -166,8 +175,14 @@ Result<> run_node(Descriptor inherited) {
   if (!sources) return tl::unexpected(sources.error());
 
   umbilical->touch();
-  if (const std::optional<Start> start = stand_by(*umbilical))
-    Life(*show, *sources, briefing, *umbilical, *start).live();
+  const std::optional<Start> start = stand_by(*umbilical);
+  if (!start) return {};
+  Result<std::unique_ptr<worlds::Office>> office = nullptr;
+  if (show->nodes[briefing.node].role == show::Role::controller) {
+    office = open_office(*show, briefing.node, fate_of_disk(briefing, start->power_up));
+  }
+  if (!office) return tl::unexpected(office.error());
+  Life(*show, *sources, briefing, *umbilical, *start, office->get()).live();
   return {};
 }
 

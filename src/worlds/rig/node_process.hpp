@@ -2,11 +2,12 @@
 #pragma once
 
 #include "base/result.hpp"
+#include "worlds/office.hpp"
 #include "worlds/rig/descriptor.hpp"
 
 namespace corvane::rig {
 
 /// Lives one life, and returns when the launcher says that the run is over.
-Result<> run_node(Descriptor umbilical);
+Result<> run_node(Descriptor umbilical, const worlds::OpenOffice& open_office);
 
 }  // namespace corvane::rig

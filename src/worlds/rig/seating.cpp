@@ -65,6 +65,8 @@ Seating seat_nodes(const show::Show& show, std::span<const Core> cores) {
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     const bool is_switch = show.nodes[node].role == show::Role::network_switch;
     seating.seats[node].priority = is_switch ? Priority::network_switch : Priority::host;
+    // It has no deadline, and a big scene keeps it busy for longer than a device beside it could wait.
+    if (show.nodes[node].role == show::Role::controller) seating.seats[node] = {anywhere};
   }
   return seating;
 }

@@ -1,0 +1,69 @@
+#include "cli/control_room.hpp"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+namespace corvane::cli {
+
+Result<std::unique_ptr<ControlRoom>> ControlRoom::open(const PlantArguments& arguments, const show::Show& show,
+                                                       worlds::RunOptions& options, rig::Settings& settings) {
+  auto room = std::make_unique<ControlRoom>();
+  return room->claim_disks(arguments, options)
+      .and_then([&] { return room->seat_controllers(arguments.office, show, options.disks, settings); })
+      .map([&] { return std::move(room); });
+}
+
+ControlRoom::~ControlRoom() {
+  etcd_.reset();
+  std::error_code ignored;
+  if (!scratch_.empty()) std::filesystem::remove_all(scratch_, ignored);
+}
+
+Result<> ControlRoom::claim_disks(const PlantArguments& arguments, worlds::RunOptions& options) {
+  std::error_code shown_below;
+  if (!arguments.disks.empty()) {
+    options.disks = arguments.disks;
+  } else if (!options.out.empty()) {
+    options.disks = options.out / "disks";
+  } else {
+    std::string name = std::filesystem::temp_directory_path(shown_below) / "corvane-disks-XXXXXX";
+    if (!mkdtemp(name.data())) return rig::refused("make a temporary folder for the disks");
+    options.disks = scratch_ = name;
+  }
+  if (arguments.disks.empty()) return {};
+  std::filesystem::create_directories(options.disks, shown_below);
+  claim_ = rig::Descriptor(::open(options.disks.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!claim_) return rig::refused("keep the disks in " + arguments.disks);
+  if (flock(claim_.number(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    return fail("--disks {}: another plant is using them; end it, or name another folder", arguments.disks);
+  }
+  return {};
+}
+
+Result<> ControlRoom::seat_controllers(OfficeArguments office, const show::Show& show,
+                                       const std::filesystem::path& disks, rig::Settings& settings) {
+  const std::vector<NodeId> controllers = controllers_of(show);
+  if (controllers.empty()) return {};
+  if (office.store == "etcd" || (office.store.empty() && controllers.size() > 1)) {
+    Result<store::LocalEtcd> etcd = store::LocalEtcd::start(disks / "etcd");
+    if (!etcd) return tl::unexpected(etcd.error());
+    office.store = etcd_.emplace(std::move(*etcd)).url();
+  } else if (office.store.empty() || office.store == "sqlite") {
+    office.store = disks / (show.nodes[controllers.front()].name + ".db");
+  }
+  if (office.api.empty()) office.api = "127.0.0.1:0";
+  Result<http::Address> wanted = office.check(show);
+  if (!wanted) return tl::unexpected(wanted.error());
+
+  for (const NodeId node : controllers) {
+    Result<rig::HeldPort> port = rig::HeldPort::hold(wanted->host, wanted->port);
+    if (!port) return fail("--api: {}", port.error().message);
+    office.api = http::Address{wanted->host, port->number, wanted->tls}.url();
+    settings.controllers[node] = {office.api, office.store, office.words()};
+    ports_.push_back(std::move(*port));
+    if (wanted->port != 0) ++wanted->port;
+  }
+  return {};
+}
+
+}  // namespace corvane::cli

@@ -1,0 +1,29 @@
+// What a rig's controllers and disks need for as long as it runs: a folder, an address each, and perhaps an etcd.
+#pragma once
+
+#include <optional>
+
+#include "cli/plant_arguments.hpp"
+#include "store/local_etcd.hpp"
+
+namespace corvane::cli {
+
+class ControlRoom {
+ public:
+  /// Fills in the disks' folder in `options`, and the controllers in `settings`.
+  static Result<std::unique_ptr<ControlRoom>> open(const PlantArguments& arguments, const show::Show& show,
+                                                   worlds::RunOptions& options, rig::Settings& settings);
+  ~ControlRoom();
+
+ private:
+  Result<> claim_disks(const PlantArguments& arguments, worlds::RunOptions& options);
+  Result<> seat_controllers(OfficeArguments office, const show::Show& show, const std::filesystem::path& disks,
+                            rig::Settings& settings);
+
+  std::filesystem::path scratch_;  ///< goes when the run ends
+  rig::Descriptor claim_;
+  std::vector<rig::HeldPort> ports_;
+  std::optional<store::LocalEtcd> etcd_;
+};
+
+}  // namespace corvane::cli

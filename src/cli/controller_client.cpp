@@ -1,0 +1,195 @@
+#include "cli/controller_client.hpp"
+
+#include <pwd.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "api/request_reader.hpp"
+#include "cli/office.hpp"
+#include "show/units.hpp"
+#include "worlds/rig/control_socket.hpp"
+
+namespace corvane::cli {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+/// Short, so that a frozen leader is soon given up for its successor.
+constexpr char kHold[] = "?wait_ms=300";
+constexpr Duration kFirstPatience = 800ms;
+constexpr Duration kBetweenTries = 50ms;
+
+std::string error_in(const http::Response& response) {
+  const Json body = Json::parse(response.body, nullptr, false);
+  if (body.contains("error") && body["error"].is_string()) return body["error"];
+  return fmt::format("that is not a controller: it answered with status {}", response.status);
+}
+
+void print_reply(const Json& reply, Duration took) {
+  const std::string outcome = reply["outcome"];
+  const std::string reason = reply["reason"];
+  std::string line = outcome == "acknowledged" ? fmt::format("acknowledged in {} ms", took / 1ms) : outcome;
+  if (const std::size_t count = reply["receivers"].size(); count > 1) line += fmt::format(" at {} receivers", count);
+  if (reply["at"].is_string()) line += ", switching at " + reply["at"].get<std::string>().substr(11, 12);
+  fmt::print("{}{}{}\n", line, reason.empty() ? "" : ": ", reason);
+  if (outcome == "pending") {
+    fmt::print("It completes by itself. `corvane log` shows how it stands; --id {} waits for it again.\n",
+               reply["id"].get<std::string>());
+  }
+}
+
+}  // namespace
+
+void ControllerClient::declare(CLI::App& options) {
+  remote_.declare(options);
+  options
+      .add_option("--controller", addresses_, "The controllers' APIs, with commas between; else the running plant's")
+      ->type_name("URL")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->envname("CORVANE_CONTROLLER");
+  options.add_option("--token", token_, "For a controller that has --tokens")->envname("CORVANE_TOKEN");
+  options.add_option("--ca", authority_, "Trust this certificate, for HTTPS")
+      ->check(CLI::ExistingFile)
+      ->envname("CORVANE_CA");
+  options.add_option("--wait", wait_s_, "Seconds to keep trying")->check(CLI::Range(0.0, 1e6))->capture_default_str();
+}
+
+void ControllerClient::declare_change(CLI::App& options) {
+  declare(options);
+  options.add_option("--id", id_, "Names the request. Sent again under the same id, it takes effect only once");
+  options.add_option("--who", who_, "For the log, unless a token says; else your user name");
+  options.add_flag("--emergency", emergency_, "Make do with one network: it ends as unprotected, with exit code 3");
+}
+
+Result<> ControllerClient::find_controllers() {
+  if (!controllers_.empty()) return {};
+  if (addresses_.empty() && remote_.plant.empty() && rig::running_plants().empty()) addresses_ = {kUsualApi};
+  if (addresses_.empty()) {
+    const Result<Json> plant = Remote{remote_.plant}.ask({"controllers"});
+    if (!plant) return tl::unexpected(plant.error());
+    for (const Json& controller : (*plant)["controllers"]) addresses_.push_back(controller["api"]);
+    if (addresses_.empty())
+      return fail("this show has no controller, so its routes cannot change; add a [[controller]]");
+  }
+  for (const std::string& text : addresses_) {
+    const Result<http::Address> address = http::Address::parse(text);
+    if (!address) return fail("--controller: {}", address.error().message);
+    position_of(*address);
+  }
+  return {};
+}
+
+std::size_t ControllerClient::position_of(const http::Address& address) {
+  const auto known = std::ranges::find(controllers_, address, &http::Client::address);
+  const auto position = static_cast<std::size_t>(known - controllers_.begin());
+  if (known == controllers_.end()) controllers_.emplace_back(address, authority_);
+  return position;
+}
+
+/// The first answer that is final; or when the time is up, the one that says most.
+Result<http::Response> ControllerClient::persist(http::Request request) {
+  if (const Result<> found = find_controllers(); !found) return tl::unexpected(found.error());
+  if (!token_.empty()) request.headers["authorization"] = "Bearer " + token_;
+  const Clock::time_point deadline = Clock::now() + from_seconds(wait_s_);
+  Result<http::Response> best = fail("no controller leads");
+  Duration patience = kFirstPatience;
+  for (std::size_t tries = 0, next = 0; tries <= controllers_.size() || Clock::now() < deadline; ++tries) {
+    const Clock::time_point sent = Clock::now();
+    Result<http::Response> response = controllers_[next].send(request, patience);
+    const int status = response ? response->status : 0;
+    if (response && status != 202 && status != 307 && status != 503) return response;
+    if (!response && Clock::now() - sent >= patience) patience += 200ms;
+
+    if (status == 202 && Clock::now() >= deadline) return response;
+    if (status == 202 || (status == 503 && !(best && best->status == 202))) best = response;
+    if (!response && !best) best = fail("no controller answers ({})", response.error().message);
+    const auto leader = http::Address::parse(status == 307 ? http::field(response->headers, "location") : "");
+    // A token that was sent over TLS must not follow a redirection out of it.
+    if (leader && leader->tls >= controllers_[next].address().tls) {
+      next = position_of(*leader);
+    } else if (status != 202) {
+      next = (next + 1) % controllers_.size();
+    }
+    if (status != 202 && tries > 0) std::this_thread::sleep_for(kBetweenTries);
+  }
+  return best;
+}
+
+tl::unexpected<Error> ControllerClient::report(Error error) const {
+  if (remote_.json) fmt::print("{}\n", api::text_of({{"error", error.message}}));
+  return tl::unexpected(std::move(error));
+}
+
+Result<std::string> ControllerClient::fetch(const std::string& target) {
+  Result<http::Response> response = persist({"GET", target});
+  if (!response) return report(response.error());
+  if (response->status != 200) return report({error_in(*response)});
+  return std::move(response->body);
+}
+
+Result<Json> ControllerClient::get(const std::string& target) {
+  return fetch(target).and_then([&](const std::string& body) -> Result<Json> {
+    Json answer = Json::parse(body, nullptr, false);
+    if (!answer.is_object()) return report({"that is not a controller: it does not answer in JSON"});
+    return answer;
+  });
+}
+
+Result<Exit> ControllerClient::list(const std::string& target, void (*print)(const Json&)) {
+  return get(target).map([&](const Json& answer) {
+    remote_.json ? fmt::print("{}\n", answer.dump(2)) : print(answer);
+    return Exit::ok;
+  });
+}
+
+Result<Exit> ControllerClient::change(const std::string& method, const std::string& path, Json body) {
+  const std::string id = id_.empty() ? api::fresh_request_id() : id_;
+  if (const passwd* user = who_.empty() ? getpwuid(getuid()) : nullptr) who_ = user->pw_name;
+  body.update({{"id", id}, {"who", who_}, {"emergency", emergency_}});
+  if (const Result<> found = find_controllers(); !found) return report(found.error());
+  const Clock::time_point began = Clock::now();
+  const Result<http::Response> response =
+      persist({method, path + kHold, {{"content-type", "application/json"}}, api::text_of(body)});
+  if (!response || response->status == 503) {
+    const std::string why = fmt::format("{}. It may yet take effect: to be sure, send it again with --id {}",
+                                        response ? error_in(*response) : response.error().message, id);
+    if (remote_.json) fmt::print("{}\n", api::text_of({{"id", id}, {"outcome", "unavailable"}, {"error", why}}));
+    fmt::print(stderr, "corvane: {}\n", why);
+    return Exit::failed;
+  }
+  const Json reply = Json::parse(response->body, nullptr, false);
+  if (!reply.contains("outcome")) return report({error_in(*response)});
+  if (remote_.json) fmt::print("{}\n", reply.dump(2));
+  if (reply["outcome"] == "refused") return fail("refused: {}", error_in(*response));
+  if (!remote_.json) print_reply(reply, Clock::now() - began);
+  if (reply["outcome"] == "unprotected") return Exit::unprotected;
+  return reply["outcome"] == "acknowledged" ? Exit::ok : Exit::failed;
+}
+
+Result<Exit> ControllerClient::change_at(const std::string& at, const std::string& path, Json body) {
+  if (at.empty()) return change("POST", path, std::move(body));
+  return resolve_time(at).and_then([&](const std::string& time) {
+    body["at"] = time;
+    return change("POST", path, std::move(body));
+  });
+}
+
+Result<std::string> ControllerClient::resolve_time(const std::string& text) {
+  if (api::parse_time(text)) return text;
+  const std::optional<Duration> ahead = text.starts_with('+') ? show::parse_duration(text.substr(1)) : std::nullopt;
+  const std::optional<ShowTime> of_day = api::parse_time("1970-01-01T" + text + "Z");
+  if (!ahead && !of_day) return fail("--at {}: write +10s, 21:30:00, or 2027-07-11T21:30:00Z", text);
+  const Result<Json> status = get("/api/v1/status");
+  if (!status) return tl::unexpected(status.error());
+  const Json& time = (*status)["time"];
+  const std::optional<ShowTime> now = time.is_string() ? api::parse_time(time.get<std::string>()) : std::nullopt;
+  if (!now) return fail("--at {}: no device has told the controller the show time yet", text);
+  if (ahead) return api::format_time(*now + *ahead);
+  // The nearest such time, so that one just missed is refused rather than put off until tomorrow.
+  const Duration day = 24h;
+  return api::format_time(*now + (*of_day - ShowTime{now->ns % day.count()} + day + day / 2) % day - day / 2);
+}
+
+}  // namespace corvane::cli

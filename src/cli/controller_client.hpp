@@ -1,0 +1,53 @@
+// How the crew's commands reach whichever controller leads, and see a change through when that changes.
+#pragma once
+
+#include <vector>
+
+#include "api/http/client.hpp"
+#include "cli/remote.hpp"
+
+namespace corvane::cli {
+
+inline constexpr char kTimeHelp[] = "Switch at this show time: +10s, 21:30:00.5, or 2027-07-11T21:30:00Z";
+
+class ControllerClient {
+ public:
+  void declare(CLI::App& options);
+
+  /// Adds those of a command that changes something.
+  void declare_change(CLI::App& options);
+
+  bool wants_json() const { return remote_.json; }
+
+  /// The body of a successful answer. With --json, an error is printed as {"error": …} too.
+  Result<std::string> fetch(const std::string& target);
+  Result<Json> get(const std::string& target);
+
+  /// Prints the answer: as it is with --json, or else with `print`.
+  Result<Exit> list(const std::string& target, void (*print)(const Json&));
+
+  /// Sends the same request, under one id, until its outcome is final or the time is up; and prints how it stands.
+  Result<Exit> change(const std::string& method, const std::string& path, Json body);
+
+  /// A POST that is to take effect `at` a time as kTimeHelp describes it, unless that is empty.
+  Result<Exit> change_at(const std::string& at, const std::string& path, Json body);
+
+ private:
+  Result<std::string> resolve_time(const std::string& text);
+  Result<> find_controllers();
+  std::size_t position_of(const http::Address& address);
+  Result<http::Response> persist(http::Request request);
+  tl::unexpected<Error> report(Error error) const;
+
+  Remote remote_;
+  std::vector<std::string> addresses_;
+  std::string token_;
+  std::string authority_;
+  double wait_s_ = 10;
+  std::string id_;
+  std::string who_;
+  bool emergency_ = false;
+  std::vector<http::Client> controllers_;
+};
+
+}  // namespace corvane::cli

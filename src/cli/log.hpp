@@ -1,0 +1,10 @@
+// `corvane log`: who changed what.
+#pragma once
+
+#include "cli/command.hpp"
+
+namespace corvane::cli {
+
+Action declare_log(CLI::App& options);
+
+}  // namespace corvane::cli

@@ -1,0 +1,141 @@
+#include "cli/office.hpp"
+
+#include "api/service.hpp"
+#include "store/etcd.hpp"
+#include "store/sqlite.hpp"
+
+namespace corvane::cli {
+namespace {
+
+/// Each device reports once a second, on both networks.
+constexpr Duration kDeafAfter = 2s;
+
+class Office final : public worlds::Office {
+ public:
+  Office(const show::Show& show, NodeId node, std::unique_ptr<store::Store> store, std::unique_ptr<http::Server> server,
+         api::Access access)
+      : name_(show.nodes[node].name),
+        store_(std::move(store)),
+        service_(show, node, std::move(server), std::move(access), [this] { return store_->notice(); }) {
+    service_.hatch.subscribe([this](const routing::Event& event) {
+      if (const auto* leadership = std::get_if<routing::Leadership>(&event)) complain(*leadership);
+    });
+    service_.start();
+  }
+
+  platform::Disk& store() override { return *store_; }
+
+  void attend(routing::Desk& desk) override {
+    service_.hatch.attend(desk);
+    store_->set_deaf(desk.silence() > kDeafAfter);
+  }
+
+ private:
+  void complain(const routing::Leadership& leadership) {
+    const std::string trouble = leadership.trouble.empty() ? store_->notice().warning : leadership.trouble;
+    if (!trouble.empty() && !troubled_) fmt::print(stderr, "\ncorvane: {}: {}\n", name_, trouble);
+    troubled_ = !trouble.empty();
+  }
+
+  std::string name_;
+  bool troubled_ = false;
+  std::unique_ptr<store::Store> store_;
+  api::Service service_;
+};
+
+bool is_etcd(std::string_view store) { return store.starts_with(store::EtcdSettings::kScheme); }
+
+Result<api::Access> access_of(const OfficeArguments& arguments) {
+  return arguments.tokens.empty() ? api::Access() : api::Access::load(arguments.tokens);
+}
+
+std::optional<http::Certificate> certificate_of(const OfficeArguments& arguments) {
+  if (arguments.tls_certificate.empty()) return std::nullopt;
+  return http::Certificate{arguments.tls_certificate, arguments.tls_key};
+}
+
+Result<> check_store(const std::string& store, const show::Show& show) {
+  if (is_etcd(store)) return store::EtcdSettings::parse(store).map([](const auto&) {});
+  if (store.empty()) return fail("say where the routes are to be kept: a SQLite file, or etcd://HOST:PORT,...");
+  if (store.find("://") != store.npos) return fail("it is neither a file nor etcd://HOST:PORT,...");
+  if (controllers_of(show).size() > 1) return fail("{} has several controllers, which must share an etcd", show.name);
+  return {};
+}
+
+}  // namespace
+
+std::vector<NodeId> controllers_of(const show::Show& show) {
+  std::vector<NodeId> controllers;
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (show.nodes[node].role == show::Role::controller) controllers.push_back(node);
+  }
+  return controllers;
+}
+
+void OfficeArguments::declare(CLI::App& options, bool one_controller) {
+  const auto add = [&](const char* name, std::string& value, const char* type, const std::string& help) {
+    return options.add_option(name, value, help)->type_name(type)->group("The controller's");
+  };
+  if (one_controller) {
+    add("--store", store, "FILE|URL", "A SQLite file, or etcd://HOST:PORT,...[/FOLDER] to share the show");
+    add("--api", api, "HOST:PORT", fmt::format("Where its API listens; else {}", kUsualApi));
+    add("--advertise", advertise, "URL", "Where a standby sends clients while this one leads; else --api");
+  } else {
+    add("--store", store, "FILE|URL",
+        "A SQLite file; etcd://HOST:PORT,...[/FOLDER]; or etcd, to start three members here. "
+        "Else SQLite for one controller, and etcd for several");
+    add("--api", api, "HOST:PORT", "Where the API listens, with the next ports for further controllers; else loopback");
+  }
+  add("--tokens", tokens, "FILE", "Lines of `viewer|operator NAME TOKEN`. Needed to listen beyond loopback");
+  CLI::Option* certificate = add("--tls-cert", tls_certificate, "FILE", "Serve HTTPS with this PEM certificate");
+  certificate->needs(add("--tls-key", tls_key, "FILE", "Its private key")->needs(certificate));
+}
+
+Result<http::Address> OfficeArguments::check(const show::Show& show) const {
+  if (const Result<> sound = check_store(store, show); !sound) return fail("--store: {}", sound.error().message);
+  Result<http::Address> address = http::Address::parse(api.empty() ? kUsualApi : api);
+  if (!address) return fail("--api: {}", address.error().message);
+  if (!address->is_loopback() && tokens.empty()) {
+    return fail("--api {}: anyone on that network could patch the show; add --tokens FILE", api);
+  }
+  if (const auto access = access_of(*this); !access) return tl::unexpected(access.error());
+  const std::optional<http::Certificate> certificate = certificate_of(*this);
+  if (address->tls && !certificate) return fail("--api {}: add --tls-cert and --tls-key", api);
+  address->tls = certificate.has_value();
+  return (certificate ? http::Server::check(*certificate) : Result<>()).map([&] { return *address; });
+}
+
+std::vector<std::string> OfficeArguments::words() const {
+  std::vector<std::string> words;
+  for (const auto& [name, value] : {std::pair{"--store", store},
+                                    {"--api", api},
+                                    {"--tokens", tokens},
+                                    {"--tls-cert", tls_certificate},
+                                    {"--tls-key", tls_key}}) {
+    if (!value.empty()) words.insert(words.end(), {name, value});
+  }
+  return words;
+}
+
+Result<std::unique_ptr<worlds::Office>> OfficeArguments::open(const show::Show& show, NodeId node,
+                                                              worlds::DiskFate fate) const {
+  auto server = check(show).and_then([&](const auto& at) { return http::Server::open(at, certificate_of(*this)); });
+  if (!server) return tl::unexpected(server.error());
+  const Result<api::Access> access = access_of(*this);
+  if (!access) return tl::unexpected(access.error());
+
+  std::unique_ptr<store::Store> kept;
+  if (is_etcd(store)) {
+    store::EtcdSettings settings = *store::EtcdSettings::parse(store);
+    if (settings.folder.empty()) settings.folder = show.name;
+    settings.controller = show.nodes[node].name;
+    settings.address = advertise.empty() ? (*server)->address().url() : advertise;
+    kept = store::open_etcd(std::move(settings));
+  } else {
+    store::suffer(store, fate);
+    kept = store::open_sqlite(store);
+  }
+  return std::make_unique<Office>(show, node, std::move(kept), std::move(*server), *access);
+}
+
+}  // namespace corvane::cli

@@ -1,0 +1,37 @@
+// A controller's store and API as the command line describes them, and the office that is opened from that.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "api/http/message.hpp"
+#include "cli/command.hpp"
+#include "worlds/office.hpp"
+
+namespace corvane::cli {
+
+inline constexpr char kUsualApi[] = "127.0.0.1:8480";
+
+struct OfficeArguments {
+  std::string store;
+  std::string api;
+  std::string advertise;
+  std::string tokens;
+  std::string tls_certificate;
+  std::string tls_key;
+
+  /// For `corvane controller`, or else for a command that starts a show's controllers.
+  void declare(CLI::App& options, bool one_controller);
+
+  /// Finds what would stop a controller of `show` from starting, or make it unsafe. Returns where it would listen.
+  Result<http::Address> check(const show::Show& show) const;
+
+  /// The options that give `corvane controller` the same.
+  std::vector<std::string> words() const;
+
+  Result<std::unique_ptr<worlds::Office>> open(const show::Show& show, NodeId node, worlds::DiskFate fate) const;
+};
+
+std::vector<NodeId> controllers_of(const show::Show& show);
+
+}  // namespace corvane::cli

@@ -1,0 +1,183 @@
+#include "cli/route.hpp"
+
+#include <fstream>
+#include <memory>
+
+#include "base/text.hpp"
+#include "cli/controller_client.hpp"
+#include "cli/table.hpp"
+#include "media/route.hpp"
+#include "show/units.hpp"
+
+namespace corvane::cli {
+namespace {
+
+constexpr char kExamples[] = R"(Outputs and channels count from 1. Examples:
+  corvane route add talkback wedge-1:2       a whole stream, from output 2 on
+  corvane route add drums:3-4 bar-amp:3      two of its channels
+  corvane route swap crowd bar-amp:1         another source, with no gap and no overlap
+  corvane route delay field-delay:1 262ms    or in samples, or as 90m of air
+  corvane route remove wedge-1:2
+Exit codes: 0 acknowledged, 1 pending or unreachable, 2 refused, 3 unprotected.)";
+
+constexpr double kMetresOfAirEachSecond = 343;
+
+/// NAME, NAME:3 or NAME:3-4.
+struct Place {
+  std::string name;
+  int first = 1;
+  Json count;
+
+  static Result<Place> parse(const std::string& text) {
+    const std::size_t colon = text.rfind(':');
+    if (colon == text.npos) return Place{text};
+    const std::string_view span = std::string_view(text).substr(colon + 1);
+    const std::size_t dash = span.find('-');
+    const auto first = whole_number<std::uint16_t>(span.substr(0, dash));
+    const auto last = dash == span.npos ? first : whole_number<std::uint16_t>(span.substr(dash + 1));
+    if (!first || !last || *first == 0 || *last < *first) {
+      return fail("{}: write NAME, NAME:3 or NAME:3-4, counting from 1", text);
+    }
+    return Place{text.substr(0, colon), *first, *last - *first + 1};
+  }
+};
+
+Result<std::int64_t> parse_delay(const std::string& text) {
+  if (const auto samples = whole_number<std::int64_t>(text)) return *samples;
+  char* unit = nullptr;
+  const double metres = std::strtod(text.c_str(), &unit);
+  const std::optional<Duration> span = std::string_view(unit) == "m" && metres >= 0 && metres < 1e6
+                                           ? from_seconds(metres / kMetresOfAirEachSecond)
+                                           : show::parse_duration(text);
+  if (!span) return fail("{} is not a delay: write 480 for samples, 10ms, or 3.4m for metres of air", text);
+  return std::llround(seconds(*span) * media::kSampleRate);
+}
+
+struct EditArguments {
+  ControllerClient client;
+  std::string action;
+  std::string source;
+  std::string output;
+  std::string delay;
+  std::string at;
+};
+
+Result<Json> edit_of(const EditArguments& arguments) {
+  const Result<Place> output = Place::parse(arguments.output);
+  if (!output) return tl::unexpected(output.error());
+  Json edit{{"action", arguments.action}, {"receiver", output->name}, {"output", output->first}};
+  // One number names where a route is. Only a range says how wide.
+  Json width =
+      output->count == 1 && !arguments.output.ends_with(fmt::format("-{}", output->first)) ? Json() : output->count;
+  if (!arguments.source.empty()) {
+    const Result<Place> source = Place::parse(arguments.source);
+    if (!source) return tl::unexpected(source.error());
+    edit.update({{"stream", source->name}, {"first_channel", source->first}});
+    if (!width.is_null() && !source->count.is_null() && width != source->count) {
+      return fail("{} and {} are not equally wide", arguments.source, arguments.output);
+    }
+    if (width.is_null()) width = source->count;
+  }
+  if (arguments.action == "add" || arguments.action == "remove") edit["channels"] = width;
+  if (arguments.delay.empty()) return edit;
+  return parse_delay(arguments.delay).map([&](std::int64_t samples) {
+    edit["delay_samples"] = samples;
+    return edit;
+  });
+}
+
+Result<Exit> send_edit(EditArguments& arguments) {
+  const Result<Json> edit = edit_of(arguments);
+  if (!edit) return tl::unexpected(edit.error());
+  return arguments.client.change_at(arguments.at, "/api/v1/routes", {{"edits", Json::array({*edit})}});
+}
+
+Action declare_edit(CLI::App& options) {
+  auto arguments = std::make_shared<EditArguments>();
+  const std::string& action = arguments->action = options.get_name();
+  if (action == "add" || action == "swap") {
+    options.add_option("STREAM", arguments->source, "STREAM, STREAM:CHANNEL or STREAM:FIRST-LAST")->required();
+  }
+  options.add_option("OUTPUT", arguments->output, "RECEIVER:OUTPUT or RECEIVER:FIRST-LAST; RECEIVER is its output 1")
+      ->required();
+  constexpr char kDelayHelp[] = "480 for samples, 10ms, or 3.4m for metres of air";
+  if (action == "add") options.add_option("--delay", arguments->delay, kDelayHelp);
+  if (action == "delay") options.add_option("DELAY", arguments->delay, kDelayHelp)->required();
+  options.add_option("--at", arguments->at, kTimeHelp);
+  arguments->client.declare_change(options);
+  options.footer(kExamples);
+  return [arguments] { return send_edit(*arguments); };
+}
+
+Action declare_list(CLI::App& options) {
+  struct Arguments {
+    ControllerClient client;
+    std::string receiver;
+    std::string stream;
+  };
+  auto arguments = std::make_shared<Arguments>();
+  options.add_option("RECEIVER", arguments->receiver, "Only this one's: a name or a pattern");
+  options.add_option("--stream", arguments->stream, "Only of this stream: a name or a pattern");
+  arguments->client.declare(options);
+  return [arguments] {
+    const std::string target =
+        fmt::format("/api/v1/routes?receiver={}&stream={}", http::percent_encoded(arguments->receiver),
+                    http::percent_encoded(arguments->stream));
+    return arguments->client.list(target, [](const Json& answer) { print_routes(answer["routes"]); });
+  };
+}
+
+Action declare_export(CLI::App& options) {
+  struct Arguments {
+    ControllerClient client;
+    std::string file;
+    bool unconfirmed = false;
+  };
+  auto arguments = std::make_shared<Arguments>();
+  options.add_option("FILE", arguments->file, "The show file to write; else it is printed");
+  options.add_flag("--unconfirmed", arguments->unconfirmed, "Even with the stored routes of devices that are away");
+  arguments->client.declare(options);
+  return [arguments]() -> Result<Exit> {
+    const auto show = arguments->client.fetch(fmt::format("/api/v1/export?unconfirmed={}", arguments->unconfirmed));
+    if (!show) return tl::unexpected(show.error());
+    const std::string& file = arguments->file;
+    if (!file.empty() && !(std::ofstream(file) << *show << std::flush)) return fail("cannot write {}", file);
+    if (arguments->client.wants_json()) {
+      fmt::print("{}\n", (file.empty() ? Json{{"show", *show}} : Json{{"file", file}}).dump(2));
+    } else {
+      fmt::print("{}", file.empty() ? *show : fmt::format("The live patch is in {}.\n", file));
+    }
+    return Exit::ok;
+  };
+}
+
+}  // namespace
+
+void print_routes(const Json& routes) {
+  std::vector<Row> rows;
+  std::map<std::string, int> standings;
+  for (const Json& route : routes) {
+    const double delay_ms = route["delay_samples"].get<double>() * 1000 / media::kSampleRate;
+    rows.push_back({text(route["receiver"]), span_text(route["output"], route["channels"]), text(route["stream"]),
+                    span_text(route["first_channel"], route["channels"]),
+                    delay_ms == 0 ? "" : fmt::format("{:.2f} ms", delay_ms), route.value("standing", ""),
+                    route.value("reason", "")});
+    if (route.contains("standing")) ++standings[route["standing"]];
+  }
+  std::string summary = fmt::format("{} route{}", rows.size(), rows.size() == 1 ? "" : "s");
+  for (const auto& [standing, count] : standings) summary += fmt::format(", {} {}", count, standing);
+  fmt::print("{}\n", summary);
+  print_table({"RECEIVER", "OUT", "STREAM", "CH", "DELAY", standings.empty() ? "" : "STANDING", ""}, "<<<<><<", rows);
+}
+
+Action declare_route(CLI::App& options) {
+  options.footer(kExamples);
+  return declare_commands(options, {{"add", "Put a stream, or some of its channels, on outputs", declare_edit},
+                                    {"remove", "Silence the route on an output, or a range of outputs", declare_edit},
+                                    {"swap", "Give the route on an output another source", declare_edit},
+                                    {"delay", "Give the route on an output another delay", declare_edit},
+                                    {"list", "Show the live patch, and how each route stands", declare_list},
+                                    {"export", "Write the show with its live patch as a show file", declare_export}});
+}
+
+}  // namespace corvane::cli

@@ -1,0 +1,10 @@
+// `corvane scene`: whole patches, saved and recalled through the controller.
+#pragma once
+
+#include "cli/command.hpp"
+
+namespace corvane::cli {
+
+Action declare_scene(CLI::App& options);
+
+}  // namespace corvane::cli

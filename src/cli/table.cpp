@@ -1,0 +1,35 @@
+#include "cli/table.hpp"
+
+#include <algorithm>
+
+namespace corvane::cli {
+
+void print_table(const Row& headings, std::string_view alignments, std::vector<Row> rows) {
+  if (rows.empty()) return;
+  rows.insert(rows.begin(), headings);
+  std::vector<std::size_t> widths(headings.size());
+  for (const Row& row : rows) {
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  fmt::print("\n");
+  for (const Row& row : rows) {
+    std::string line;
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      const std::string padding(widths[column] - row[column].size(), ' ');
+      line += (alignments[column] == '<' ? row[column] + padding : padding + row[column]) + "  ";
+    }
+    fmt::print("{}\n", line.erase(line.find_last_not_of(' ') + 1));
+  }
+}
+
+std::string text(const Json& value) {
+  return value.is_null() ? "-" : value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+std::string span_text(int first, int count) {
+  return count == 1 ? std::to_string(first) : fmt::format("{}-{}", first, first + count - 1);
+}
+
+}  // namespace corvane::cli
