@@ -14,6 +14,10 @@ bool is_cued(const Table& table, RequestKey request) {
   return std::ranges::count(table.cues, request, &Cue::request) > 0;
 }
 
+bool can_settle(const Awaited& awaited, const Table& table) {
+  return awaited.verdict == Outcome::pending && awaited.settled == 0 && !is_cued(table, awaited.ticket.request);
+}
+
 }  // namespace
 
 Ledger::Ledger(const Plant& plant, const Plant::Device& device, std::uint64_t fingerprint)
@@ -40,7 +44,7 @@ bool Ledger::load(Bytes stored) {
   record_.queued = std::move(found->queued);
   record_.awaited = std::move(found->awaited);
   for (Operation& operation : record_.queued) operation.inherited = true;
-  for (Awaited& awaited : record_.awaited) awaited.revision = 0;
+  for (Awaited& awaited : record_.awaited) awaited.settled = awaited.revision = 0;
   return true;
 }
 
@@ -52,7 +56,7 @@ void Ledger::adopt(Table table) {
     awaited.revision = revision_;
     if (table.took(awaited.ticket.request)) {
       awaited.version = id_.version;
-      awaited.folded = is_cued(table, awaited.ticket.request) ? 0 : id_.version;
+      awaited.settled = 0;
     } else if (awaited.verdict == Outcome::pending) {
       awaited.verdict = Outcome::superseded;
       awaited.reason = kOutOfDate;
@@ -76,8 +80,8 @@ void Ledger::turn_away(const Ticket& ticket, Outcome verdict, std::string reason
 }
 
 /// A retry of something that the table has taken in, though the store has forgotten it: prove it, but do not redo it.
-void Ledger::await_again(const Operation& operation, const Table& table, Version version, ShowTime device_time) {
-  Awaited awaited{.ticket = operation.ticket, .version = version, .held_until = device_time + kHold};
+void Ledger::await_again(const Operation& operation, const Table& table, ShowTime device_time) {
+  Awaited awaited{.ticket = operation.ticket, .version = table.version, .held_until = device_time + kHold};
   awaited.ticket.at.reset();
   awaited.ticket.scheduled = false;
   if (const auto cue = std::ranges::find(table.cues, operation.ticket.request, &Cue::request);
@@ -105,7 +109,9 @@ bool Ledger::would_overtake(const Change& change, const Table& table, ShowTime d
 
 bool Ledger::has_work(std::optional<ShowTime> device_time) const {
   const auto is_due = [&](const Cue& cue) { return device_time && cue.is_due(media::sample_at(*device_time)); };
-  return !record_.queued.empty() || std::ranges::any_of(record_.table.cues, is_due);
+  return !record_.queued.empty() || std::ranges::any_of(record_.table.cues, is_due) ||
+         std::ranges::any_of(record_.awaited,
+                             [&](const Awaited& awaited) { return can_settle(awaited, record_.table); });
 }
 
 bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Result<>(const Change&)>& admit) {
@@ -113,14 +119,12 @@ bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Resul
   next.parent = id_;
   next.version = std::max(id_.version + 1, static_cast<Version>(std::max<std::int64_t>(device_time.ns, 0) / 1000));
   next.fold_cues(media::sample_at(device_time));
-  bool enacted = next.cues.size() < record_.table.cues.size();
-  if (enacted) touch();
 
   auto operation = record_.queued.begin();
   for (; operation != record_.queued.end(); ++operation) {
     const Ticket& ticket = operation->ticket;
     if (next.took(ticket.request)) {
-      await_again(*operation, next, enacted ? next.version : id_.version, device_time);
+      await_again(*operation, next, device_time);
       continue;
     }
     const Result<Change> change = resolve(*operation, next, device_, plant_);
@@ -133,18 +137,20 @@ bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Resul
     if (!ticket.at && would_overtake(*change, next, device_time, patient)) break;
     enact(*operation, *change, next);
     next.fold_cues(media::sample_at(device_time));
-    enacted = true;
     const ShowTime due = std::max(device_time, media::time_of(ticket.at.value_or(media::SampleTime{})));
     record_.awaited.push_back(
         {.ticket = ticket, .change = *change, .version = next.version, .held_until = due + kHold, .revision = touch()});
   }
   const bool moved = operation != record_.queued.begin();
   record_.queued.erase(record_.queued.begin(), operation);
-  if (!enacted) return moved;
+  const auto settles = [&](const Awaited& awaited) { return can_settle(awaited, next); };
+  if (!moved && next.cues.size() == record_.table.cues.size() && std::ranges::none_of(record_.awaited, settles))
+    return false;
 
+  touch();
   for (Awaited& awaited : record_.awaited) {
-    if (!awaited.ticket.at || awaited.folded > 0 || is_cued(next, awaited.ticket.request)) continue;
-    awaited.folded = next.version;
+    if (!settles(awaited)) continue;
+    awaited.settled = next.version;
     awaited.revision = revision_;
   }
   next.describe_sources(plant_.source_of());

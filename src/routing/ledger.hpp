@@ -20,7 +20,9 @@ struct Awaited {
   Ticket ticket;
   Change change;
   Version version = 0;
-  Version folded = 0;                  ///< the first version that has its cue among the feeds
+  /// The first version that this leader issued with the change among its feeds: the one to be synced. A cue would be
+  /// undone if show time were founded earlier, and an older leader's version could be outranked by a disk's return.
+  Version settled = 0;
   ShowTime held_until;                 ///< a later edit of the same outputs gives it this long to be proved
   Outcome verdict = Outcome::pending;  ///< unless it was turned away without being enacted
   std::string reason;
@@ -90,7 +92,7 @@ class Ledger {
 
   void hold(Table table);
   void turn_away(const Ticket& ticket, Outcome verdict, std::string reason);
-  void await_again(const Operation& operation, const Table& table, Version version, ShowTime device_time);
+  void await_again(const Operation& operation, const Table& table, ShowTime device_time);
   bool would_overtake(const Change& change, const Table& table, ShowTime device_time, bool patient) const;
 
   const Plant& plant_;

@@ -106,8 +106,7 @@ Progress Station::judge(const Awaited& awaited, LocalTime now) const {
   if (!session.reachable(now)) progress.reason = kUnreachable;
 
   const media::SampleTime stamp = media::sample_at(session.device_time(now).value_or(ShowTime{}));
-  const bool waits_for_cue = awaited.ticket.at && awaited.folded == 0;
-  if (reconciled() && !waits_for_cue && !holds(awaited.change, ledger.saved_table().feeds_at(stamp))) {
+  if (reconciled() && awaited.settled > 0 && !holds(awaited.change, ledger.saved_table().feeds_at(stamp))) {
     progress.outcome = Outcome::superseded;
     progress.reason = "a later change overtook it";
   }
@@ -121,8 +120,8 @@ std::string Station::lacks(const Awaited& awaited, Progress& progress) const {
   if (status.table.version < needed) return "it has not received the change yet";
 
   const auto made = std::ranges::find_if(status.switches, [&](const Switch& each) {
-    const bool folded = awaited.folded > 0 && each.version >= awaited.folded;
-    return each.version >= needed && (!awaited.ticket.at || each.cues_until >= *awaited.ticket.at || folded);
+    const bool settled = awaited.settled > 0 && each.version >= awaited.settled;
+    return each.version >= needed && (!awaited.ticket.at || each.cues_until >= *awaited.ticket.at || settled);
   });
   const bool switches = !awaited.change.cleared.empty();
   if (switches && made != status.switches.end()) {
@@ -130,16 +129,14 @@ std::string Station::lacks(const Awaited& awaited, Progress& progress) const {
     progress.late = awaited.ticket.at && made->from != *awaited.ticket.at;
   }
 
-  // A cue is not safe until it is among the feeds: after a power cut, show time may be earlier than its sample.
-  const bool cued = switches && awaited.ticket.at;
-  if (status.synced < (cued ? std::max(needed, awaited.folded) : needed)) {
+  if (status.synced < std::max(needed, awaited.settled)) {
     return status.disk_trouble.empty() ? "it has not saved the change yet" : "it cannot save: " + status.disk_trouble;
   }
   if (!status.confirmed) return "its table has not been confirmed since it powered up";
-  if (!switches) return {};
+  if (!switches) return awaited.settled > 0 ? "" : kUnsaved;
   if (!status.time) return kNoShowTime;
   if (made == status.switches.end()) return awaited.ticket.at ? "it is armed, and waits for its sample" : kSwitching;
-  return cued && awaited.folded == 0 ? kUnsaved : lacks_proof(awaited, *made);
+  return awaited.settled > 0 ? lacks_proof(awaited, *made) : kUnsaved;
 }
 
 std::string Station::lacks_proof(const Awaited& awaited, const Switch& made) const {
