@@ -35,7 +35,8 @@ void Link::add(const Exchange& exchange) {
   if (started_ && sample.at <= last_.at) return;
 
   const DelayFilter::Verdict verdict = delay_.add(sample.round_trip, sample.slack);
-  reputation_.note_exchange(sample.at, verdict == DelayFilter::Verdict::stray);
+  const bool delayed = delay_.shortest() && delay_.excess(delay_.recent()) > 4 * stamp_error_;
+  reputation_.note_exchange(sample.at, delayed || verdict == DelayFilter::Verdict::stray);
   if (!started_ || verdict == DelayFilter::Verdict::shorter) {
     start(sample);
   } else if (verdict == DelayFilter::Verdict::stray) {

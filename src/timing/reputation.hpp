@@ -10,10 +10,10 @@ namespace corvane::timing {
 
 class Reputation {
  public:
-  /// An exchange was completed. It is `stray` when its round trip was unlike the others.
-  void note_exchange(LocalTime at, bool stray) {
+  /// An exchange was completed. It is `delayed` when its round trip was longer than the link's own.
+  void note_exchange(LocalTime at, bool delayed) {
     const double missed = last_ ? std::max(seconds(at - *last_) / seconds(kInterval) - 1.3, 0.0) : 0;
-    faults_ = faults_ * kMemory + std::min(missed, kTooMany) + (stray ? 1 : 0);
+    faults_ = faults_ * kMemory + std::min(missed, kTooMany) + (delayed ? 1 : 0);
     if (faults_ >= kTooMany) troubled_until_ = at + kProbation;
     last_ = at;
   }

@@ -39,3 +39,11 @@ def test_the_whole_festival_plays_through_failures(tmp_path):
     run.assert_holds(*PLANT_PROMISES)
     assert_only_faults_made_gaps(run.report)
     assert run.report["devices"] == 600 and run.report["processes"] > 660
+
+
+@pytest.mark.soak
+def test_the_club_survives_clock_wars(tmp_path):
+    run = rehearse(tmp_path, CLUB, REPOSITORY / "scenarios" / "clock-wars.toml", *LATENCY)
+    run.assert_holds(*PLANT_PROMISES)
+    assert run.report["avoidable_gaps"] == 0
+    assert run.report["election_s"] < 0.75

@@ -1,0 +1,80 @@
+// Each bug that a swarm has found in the clocks, cut down to the faults that it needs.
+#include <gmock/gmock.h>
+
+#include "plant/timing/witness.hpp"
+
+namespace corvane::test {
+namespace {
+
+using enum audit::Promise;
+using testing::ElementsAre;
+
+// A switch that had just sent a pulse of its own held the leader's back. Down a chain that added up to a timeout.
+TEST(TheSwarmFound, APulseIsPassedOnEvenJustAfterASwitchsOwn) {
+  for (const char* length : {"0.30s", "0.34s", "0.38s"}) {
+    const Rehearsal run(silenced(load_show("shows/towers.toml")), fmt::format(R"(
+      duration = "9s"
+      event = [{{ at = "6s", for = "{}", do = "cut", link = "tower-02-*.up" }}])", length));
+    for (const ClockStatus& said : statuses(run, "amp-10-01", 8s, 9s)) EXPECT_LT(said.bound, 400ns) << length;
+  }
+}
+
+TEST(TheSwarmFound, ALeaderHeardOnlyInSnatchesIsReplacedOnce) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "25s"
+    event = [{ at = "6s", do = "flap", node = "gm-main", direction = "up", down = "352ms", up = "152ms" }])");
+  EXPECT_TRUE(run.holds());
+  EXPECT_THAT(leaders(run, "far-1", 5s, 25s), ElementsAre(identity(run, "gm-main"), identity(run, "gm-backup")));
+}
+
+TEST(TheSwarmFound, ALongSoundPathIsPreferredToAShortOneThatKeepsFailing) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "40s"
+    event = [
+      { at = "5s", do = "cut", link = ["far-1.blue", "gm-backup.*"], traffic = "timing" },
+      { at = "6s", do = "jitter", link = "far-red.up", direction = "down", traffic = "timing", by = "500ns" },
+    ])");
+  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 8s, 40s));
+  for (const ClockStatus& said : statuses(run, "far-red", 8s, 40s)) EXPECT_NE(said.source, 0);
+}
+
+TEST(TheSwarmFound, OneSurvivorOfAPowerCutStopsASecondFounding) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "12s"
+    event = [{ at = "6s", for = "50ms", do = "power-off", node = "*", except = "far-2", clock_error = "1h" }])");
+  EXPECT_TRUE(run.holds());
+  EXPECT_LT(bump(run, "far-2", 6s, 11s), 1us);
+  EXPECT_TRUE(run.report().clocks.all_locked_at_end);
+}
+
+TEST(TheSwarmFound, ReplayedSyncsDoNotCrowdOutLiveOnes) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "25s"
+    event = [{ at = "5s", do = "replay", node = "far-1", traffic = "timing", after = "3498.5ms", share = 0.7 }])");
+  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 5s, 25s));
+}
+
+TEST(TheSwarmFound, AClockIsNotSetOverAPathThatWouldTakeMinutesToSlewAway) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "14s"
+    event = [
+      { at = "5s", for = "5s", do = "delay", node = "far-1", direction = "up", traffic = "timing", by = "220ms" },
+      { at = "5s", for = "200ms", do = "power-off", node = "far-1" },
+    ])");
+  EXPECT_EQ(status_at(run, "far-1", 9s).reason, Reason::no_show_time);
+  EXPECT_TRUE(run.report().clocks.all_locked_at_end);
+}
+
+TEST(TheSwarmFound, AGoodClockIsNotSteeredByAPathThatMayHideMilliseconds) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "25s"
+    event = [
+      { at = "6s", do = "delay", node = "far-1", direction = "up", traffic = "timing", by = "9ms" },
+      { at = "8s", for = "500ms", do = "power-off", node = ["far-red", "far-blue"] },
+    ])");
+  EXPECT_TRUE(run.holds({play}));
+  EXPECT_LT(spread(run, kAmplifiers, 24s), 1us);
+}
+
+}  // namespace
+}  // namespace corvane::test

@@ -1,0 +1,124 @@
+// One show time outlives every grandmaster: founding, takeover, return and handover.
+#include <gmock/gmock.h>
+
+#include "plant/timing/witness.hpp"
+
+namespace corvane::test {
+namespace {
+
+using enum audit::Promise;
+using testing::ElementsAre;
+
+TEST(Founding, FallsToThePreferredGrandmasterWhicheverBootsFirst) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    const Rehearsal run(kTwoRooms, R"(duration = "4s")", seed);
+    EXPECT_THAT(leaders(run, "far-1", 1s, 4s), ElementsAre(identity(run, "gm-main"))) << seed;
+  }
+}
+
+TEST(Founding, WaitsForMostVotersUnlessTheOperatorOrdersIt) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "16s"
+    event = [
+      { at = "0s", for = "11s", do = "power-off", node = ["near-3", "far-{1..2}"] },
+      { at = "6s", do = "found", node = "gm-main" },
+    ])");
+  EXPECT_TRUE(run.holds());
+  EXPECT_EQ(status_at(run, "near-2", 5900ms).reason, Reason::no_show_time);
+  EXPECT_EQ(status_at(run, "near-2", 8s).reason, Reason::no_majority);
+  EXPECT_LT(spread(run, {"near-1", "near-2"}, 9s), 100ns);
+  EXPECT_TRUE(run.report().clocks.all_locked_at_end);
+}
+
+TEST(Founding, NeedsOnlyTheVotersThatTheShowNames) {
+  show::Show show = load_show(kTwoRooms);
+  for (show::Node& node : show.nodes) node.voter = node.name == "near-1";
+  const Rehearsal run(show, R"(
+    duration = "5s"
+    event = [{ at = "0s", do = "power-off", node = ["near-3", "far-{1..2}"] }])");
+  EXPECT_EQ(status_at(run, "near-2", 4s).state, LockState::locked);
+}
+
+TEST(Takeover, ContinuesShowTimeInPhaseAndRateWithoutCostingALock) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "16s"
+    event = [{ at = "12s", do = "power-off", node = "gm-main" }])");
+  EXPECT_TRUE(run.holds({election, play}));
+  EXPECT_LT(run.report().clocks.election, 750ms);
+  EXPECT_LT(bump(run, "far-1", 12s, 15s), 100ns);
+  for (const std::string& node : kAmplifiers) EXPECT_TRUE(stayed(run, node, LockState::locked, 5s, 16s)) << node;
+}
+
+TEST(Takeover, IsNotUndoneByABetterGrandmasterThatReturnsWithTheWrongTime) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "20s"
+    event = [{ at = "8s", for = "3s", do = "power-off", node = "gm-main", clock_error = "-3h" }])");
+  EXPECT_TRUE(run.holds({election}));
+  EXPECT_THAT(leaders(run, "near-1", 9s, 20s), ElementsAre(identity(run, "gm-backup")));
+  EXPECT_LT(spread(run, {"gm-main", "near-1"}, 15s), 100ns);
+}
+
+TEST(Takeover, HappensOnceUnderAGrandmasterWhoseCablesFlap) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "25s"
+    event = [{ at = "8s", do = "flap", node = "gm-main", down = "600ms", up = "900ms", carrier_down = true }])");
+  EXPECT_TRUE(run.holds());
+  EXPECT_THAT(leaders(run, "near-1", 7s, 25s), ElementsAre(identity(run, "gm-main"), identity(run, "gm-backup")));
+}
+
+TEST(Takeover, NeverFallsToABackupWhoseCablesFlap) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "25s"
+    event = [{ at = "8s", do = "flap", node = "gm-backup", down = "800ms", up = "700ms" }])");
+  EXPECT_TRUE(run.holds());
+  EXPECT_THAT(leaders(run, "far-1", 7s, 25s), ElementsAre(identity(run, "gm-main")));
+  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 7s, 25s));
+}
+
+TEST(Takeover, ReplacesAGrandmasterThatIsHeardButHearsNothing) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "12s"
+    event = [{ at = "8s", do = "cut", node = "gm-main", direction = "down" }])");
+  EXPECT_TRUE(run.holds());
+  EXPECT_EQ(status_at(run, "near-1", 8750ms).grandmaster, identity(run, "gm-backup"));
+}
+
+TEST(Takeover, CanBeOrderedByTheOperator) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "20s"
+    event = [{ at = "15s", do = "take-over", node = "gm-backup" }])");
+  EXPECT_TRUE(run.holds({play}));
+  EXPECT_EQ(status_at(run, "gm-main", 15100ms).grandmaster, identity(run, "gm-backup"));
+  EXPECT_LT(bump(run, "near-2", 15s, 18s), 100ns);
+  EXPECT_TRUE(stayed(run, "near-2", LockState::locked, 5s, 20s));
+}
+
+TEST(WithoutAnyGrandmaster, ThePlantStaysInStepSaysHowAndTeachesTheOneThatReturns) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "75s"
+    event = [
+      { at = "8s", for = "60s", do = "power-off", role = "candidate", clock_error = "9h" },
+      { at = "15s", do = "heat", node = "far-1", ppm = 4, ramp = "20s" },
+    ])");
+  EXPECT_TRUE(run.holds({align, play}));
+  EXPECT_TRUE(stayed(run, "far-1", LockState::holdover, 10s, 68s));
+  EXPECT_EQ(status_at(run, "far-1", 60s).reason, Reason::no_grandmaster);
+  EXPECT_LT(spread(run, kAmplifiers, 67s), 100ns);
+  EXPECT_LT(bump(run, "near-2", 68s, 72s), 1us);
+  EXPECT_TRUE(run.report().clocks.all_locked_at_end);
+}
+
+TEST(StockElection, GivesTheLeadBackToTheBestDatasetAndNeedsNoVotes) {
+  const Rehearsal run("election = \"stock\"\n" + kTwoRooms, R"(
+    duration = "16s"
+    event = [
+      { at = "0s", do = "power-off", node = ["near-3", "far-{1..2}"] },
+      { at = "6s", for = "3s", do = "power-off", node = "gm-main" },
+    ])");
+  const timing::ClockIdentity main = identity(run, "gm-main");
+  EXPECT_THAT(leaders(run, "near-2", 2s, 16s), ElementsAre(main, identity(run, "gm-backup"), main));
+  EXPECT_EQ(status_at(run, "near-2", 15s).state, LockState::locked);
+}
+
+}  // namespace
+}  // namespace corvane::test

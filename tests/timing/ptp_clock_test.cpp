@@ -1,0 +1,126 @@
+// One of our clocks facing a clock that is not ours: a stock master, a stock follower, and junk.
+#include "timing/ptp_clock.hpp"
+
+#include <gtest/gtest.h>
+
+namespace corvane::timing {
+namespace {
+
+namespace ptp = wire::ptp;
+using Payload = std::vector<std::uint8_t>;
+
+constexpr ptp::PortIdentity kStranger{0xaabbcc'fffe'000001, 1};
+constexpr Duration kCable = 5us;
+
+class Bench : private Transmitter {
+ public:
+  Bench(ClockRole role, ElectionKind election)
+      : clock({.identity = 42, .role = role, .ports = {{}}, .profile = {.election = election}}, now, kCalendar, 1, *this) {
+    clock.on_carrier(0, true);
+  }
+
+  /// The stranger's time: a second ahead of our calendar, and 20 ppm fast.
+  ShowTime their_time(LocalTime time) const { return kCalendar + 1s + Duration{time.ns + time.ns / 50'000}; }
+
+  void hear(ptp::Message message) {
+    std::array<std::uint8_t, 128> room{};
+    ByteWriter out(room);
+    message.source = kStranger;
+    ptp::begin(out, message);
+    EXPECT_TRUE(clock.on_message(0, {.payload = ptp::finish(out)}, now));
+  }
+
+  /// Gives a turn, stamps what leaves, and returns it.
+  std::vector<Payload> turn() {
+    clock.run(now);
+    for (const Ticket ticket : std::exchange(tickets_, {})) clock.on_departure(0, ticket, now);
+    return std::exchange(sent_, {});
+  }
+
+  /// One interval of a stock master whose Sync spends 30 µs in a transparent clock.
+  void serve(std::uint16_t sequence, bool two_step) {
+    now += kInterval;
+    const ShowTime left = their_time(now - kCable - 30us);
+    const std::int64_t residence = std::int64_t{30'000} << 16;
+    if (sequence % 8 == 0) hear({.type = ptp::Type::announce, .log_interval = 0, .grandmaster = {.priority1 = 1, .identity = kStranger.clock}});
+    if (two_step) hear({.type = ptp::Type::follow_up, .correction = residence, .sequence = sequence, .timestamp = left});
+    if (two_step) hear({.type = ptp::Type::sync, .flags = ptp::kTwoStep, .sequence = sequence});
+    if (!two_step) hear({.type = ptp::Type::sync, .correction = residence, .sequence = sequence, .timestamp = left});
+    for (const Payload& payload : turn()) {
+      const ptp::Message request = ptp::parse(payload).value();
+      if (request.type != ptp::Type::delay_req) continue;
+      hear({.type = ptp::Type::delay_resp, .sequence = request.sequence, .timestamp = their_time(now + kCable), .target = request.source});
+    }
+    turn();
+  }
+
+  static constexpr ShowTime kCalendar{1'800'000'000'000'000'000};
+  LocalTime now;
+  PtpClock clock;
+
+ private:
+  void transmit(PortId, const wire::Datagram& datagram, Ticket ticket) override {
+    sent_.emplace_back(datagram.payload.begin(), datagram.payload.end());
+    if (ticket != 0) tickets_.push_back(ticket);
+  }
+
+  std::vector<Payload> sent_;
+  std::vector<Ticket> tickets_;
+};
+
+TEST(AStockMaster, IsFollowedInAStockElectionWhetherItIsOneStepOrTwoStep) {
+  for (const bool two_step : {false, true}) {
+    Bench bench(ClockRole::device, ElectionKind::stock);
+    for (std::uint16_t sequence = 0; sequence < 40; ++sequence) bench.serve(sequence, two_step);
+    EXPECT_EQ(bench.clock.status().state, LockState::locked);
+    EXPECT_EQ(bench.clock.status().grandmaster, kStranger.clock);
+    EXPECT_LT(abs(bench.clock.timeline()->show_time(bench.now) - bench.their_time(bench.now)), 20ns);
+  }
+}
+
+TEST(AStockMaster, IsAGuestThatCannotTakeOverAShow) {
+  Bench bench(ClockRole::device, ElectionKind::show);
+  for (std::uint16_t sequence = 0; sequence < 40; ++sequence) bench.serve(sequence, true);
+  EXPECT_FALSE(bench.clock.timeline());
+}
+
+TEST(AStockFollower, IsAnsweredInShowTimeWithItsCorrectionReturned) {
+  Bench bench(ClockRole::candidate, ElectionKind::show);
+  for (; bench.now < LocalTime{} + 1s; bench.now += kInterval) bench.turn();
+  bench.hear({.type = ptp::Type::delay_req, .correction = 77, .sequence = 9});
+  const Payload payload = bench.turn().at(0);
+  const ptp::Message response = ptp::parse(payload).value();
+  EXPECT_EQ(response.type, ptp::Type::delay_resp);
+  EXPECT_EQ(response.target, kStranger);
+  EXPECT_EQ(response.sequence, 9);
+  EXPECT_EQ(response.correction, 77);
+  EXPECT_EQ(response.timestamp, bench.clock.timeline()->show_time(bench.now));
+}
+
+TEST(AMessage, CutShortAnywhereIsMalformed) {
+  const Payload announce = Bench(ClockRole::candidate, ElectionKind::show).turn().at(0);
+  Bench bench(ClockRole::device, ElectionKind::show);
+  EXPECT_TRUE(bench.clock.on_message(0, {.payload = announce}, bench.now));
+  for (std::size_t size = 0; size < announce.size(); ++size) {
+    EXPECT_FALSE(bench.clock.on_message(0, {.payload = Bytes(announce).first(size)}, bench.now)) << size;
+  }
+}
+
+TEST(AMessage, HoldsEveryVoterBesideTheLongestPath) {
+  struct Wire : Transmitter {
+    void transmit(PortId, const wire::Datagram& datagram, Ticket) override { size = datagram.payload.size(); }
+    std::size_t size = 0;
+  } wire;
+  const Settings settings;
+  const Claim claim;
+  PathTrace path;
+  while (!path.full()) path.append(1);
+  Ballot ballot{.voters = VoterSet(kMostVoters)};
+  ballot.voters.insert(0);
+  ballot.voters.insert(kMostVoters - 1);
+  Voice(settings, 1, {claim, path, ballot}, wire).delay_req(0, 0, {}, Echo{}, 1);
+  EXPECT_LE(wire.size, wire::kMaxDatagramPayload);
+}
+
+}  // namespace
+}  // namespace corvane::timing

@@ -1,0 +1,28 @@
+// The clock is set once, and after that it only slews.
+#include "timing/steering.hpp"
+
+#include <gtest/gtest.h>
+
+#include "timing/limits.hpp"
+
+namespace corvane::timing {
+namespace {
+
+TEST(Steering, SlewsALargeErrorAwayAt500PpmWithoutAStepOrAnOvershoot) {
+  Steering steering;
+  LocalTime now;
+  steering.steer({.rate = 20e-6}, now);
+  const Timeline target{.reading = ShowTime{} + 3ms, .rate = 20e-6};
+  for (; now < LocalTime{} + 6100ms; now = std::min(now + kInterval, steering.arrives_at())) {
+    const ShowTime before = steering.timeline()->show_time(now);
+    steering.steer(target, now);
+    ASSERT_EQ(steering.timeline()->show_time(now), before);
+    ASSERT_LE(std::abs(steering.timeline()->rate - target.rate), kFastestSlew * 1.000001);
+    ASSERT_LE(before, target.show_time(now) + 5ns);
+  }
+  EXPECT_LT(abs(steering.timeline()->show_time(now) - target.show_time(now)), 5ns);
+  EXPECT_NEAR(steering.timeline()->rate, target.rate, 10e-9);
+}
+
+}  // namespace
+}  // namespace corvane::timing

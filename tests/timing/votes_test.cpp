@@ -1,0 +1,70 @@
+// Leases, ballots and the mandate that they give a leader.
+#include "timing/votes.hpp"
+
+#include <gtest/gtest.h>
+
+#include "timing/mandate.hpp"
+
+namespace corvane::timing {
+namespace {
+
+constexpr LocalTime at(Duration time) { return LocalTime{} + time; }
+constexpr Pulse pulse(Duration time) { return Pulse{} + time; }
+
+Ballot ballot(ReignId reign, Duration sent, std::initializer_list<std::uint16_t> voters) {
+  Ballot made{reign, pulse(sent), VoterSet(kMostVoters)};
+  for (const std::uint16_t voter : voters) made.voters.insert(voter);
+  return made;
+}
+
+TEST(Lease, IsWithheldAfterABootInCaseItWasGivenJustBefore) {
+  Lease lease(at(0s));
+  EXPECT_FALSE(lease.vote(1, pulse(0s), at(kLease)));
+  EXPECT_TRUE(lease.vote(1, pulse(0s), at(kLease + 2ms)));
+}
+
+TEST(Lease, GoesToNobodyElseUntilItHasRunOut) {
+  Lease lease(at(0s));
+  ASSERT_TRUE(lease.vote(1, pulse(0s), at(1s)));
+  ASSERT_TRUE(lease.vote(1, pulse(1s), at(2s)));
+  EXPECT_FALSE(lease.vote(2, pulse(0s), at(2s + kLease)));
+  EXPECT_TRUE(lease.vote(2, pulse(0s), at(2s + kLease + 2ms)));
+}
+
+TEST(Ballot, CountsAVoterOnceThoughItComesOverBothNetworks) {
+  Ballot sum = ballot(1, 1s, {});
+  sum.count(ballot(1, 1s, {3, 5999}), pulse(0s));
+  sum.count(ballot(1, 1s, {5999, 700}), pulse(0s));
+  EXPECT_EQ(sum.voters.size(), 3);
+}
+
+TEST(Ballot, IsAsOldAsItsOldestVoteAndLeavesOutStaleOnesAndOtherReigns) {
+  Ballot sum = ballot(1, 3s, {0});
+  sum.count(ballot(1, 2s, {1}), pulse(2s));
+  sum.count(ballot(1, 1s, {2}), pulse(2s));
+  sum.count(ballot(2, 3s, {3}), pulse(2s));
+  EXPECT_EQ(sum.voters.size(), 2);
+  EXPECT_EQ(sum.pulse, pulse(2s));
+}
+
+/// Holds the votes from `from`, and returns when it first carries nothing of what it inherited.
+Duration clears(double inherited_ns, Duration from) {
+  Mandate mandate({.uncertainty = {.doubt = inherited_ns, .as_of = at(0s)}, .confirmed_at = at(0s)}, 500);
+  for (Duration now = from;; now += 1ms) {
+    mandate.confirm(at(now), at(now));
+    if (mandate.pulse(at(now)).uncertainty.inherited == 0) return now;
+  }
+}
+
+TEST(Mandate, CarriesASmallInheritedErrorUntilOldLocksHaveRunOut) { EXPECT_EQ(clears(100, kLease), kLockWarrant); }
+
+TEST(Mandate, CarriesALargeOneUntilOldHoldoversHaveToo) { EXPECT_EQ(clears(5000, kLease), kHoldoverWarrant); }
+
+TEST(Mandate, IsNotGivenByVotesWhoseLeaseHasRunOut) {
+  Mandate mandate({}, 500);
+  mandate.confirm(at(1s), at(1s + kLease));
+  EXPECT_FALSE(mandate.held(at(1s + kLease)));
+}
+
+}  // namespace
+}  // namespace corvane::timing
