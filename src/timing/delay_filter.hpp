@@ -1,4 +1,4 @@
-// Watches a link's round trip, the only witness that one direction has been delayed more than the other.
+// Learns a link's shortest round trip. Anything longer may have been delayed in one direction more than in the other.
 #pragma once
 
 #include <optional>
@@ -8,18 +8,12 @@ namespace corvane::timing {
 /// All in nanoseconds. A round trip that is `excess` over the shortest can put an offset out by half of that.
 class DelayFilter {
  public:
-  enum class Verdict {
-    steady,   ///< as the ones before
-    stray,    ///< unlike the ones before, and not yet repeated
-    moved,    ///< repeats the stray just before it: the path has changed
-    shorter,  ///< shorter than any before, so those were all delayed
-  };
-
   /// A stamp is wrong by up to `stamp_error`, either way.
   explicit DelayFilter(double stamp_error) : tolerance_(4 * stamp_error) {}
 
   /// `slack` is how wrong the round trip may be for want of knowing the neighbour's rate.
-  Verdict add(double round_trip, double slack);
+  /// True when it is far shorter than any before, so that those were all delayed.
+  bool add(double round_trip, double slack);
 
   /// The far end remembers the shortest round trip while this end is without power, and the reverse.
   void recall(double shortest);
@@ -30,21 +24,15 @@ class DelayFilter {
   /// Over the least that has been seen.
   double excess(double round_trip) const;
 
-  /// The average of the last few steady round trips, and how far noise alone can move it.
-  double recent() const { return recent_; }
-  double recent_noise() const { return tolerance_ / 4; }
+  /// The most that the noise of four stamps can move a round trip.
+  double tolerance() const { return tolerance_; }
 
  private:
-  void start_level(double round_trip, int count);
-  void extend_level(double round_trip, double slack);
-
   double tolerance_;
   std::optional<double> least_;  ///< the true shortest is no more than this
   bool proven_ = false;
-  double level_ = 0;
-  int count_ = 0;  ///< of the round trips that the level averages
-  double recent_ = 0;
-  std::optional<double> stray_;
+  double level_ = 0;  ///< the average of the latest round trips that agree
+  int count_ = 0;
 };
 
 }  // namespace corvane::timing

@@ -11,6 +11,7 @@ constexpr Duration kSenioritySlack = 4 * kInterval;
 
 /// A proposal stands for this long before it can succeed: enough to hear of a running show, or of a better proposal.
 constexpr Duration kListening = 5 * kInterval;
+constexpr Duration kStockListening = 2500ms;  // AES67 announces every two seconds
 
 /// A grandmaster follows an acting leader for this long before it succeeds it; longer over a poor or failing path.
 constexpr Duration kApprenticeship = 2 * kInterval;
@@ -149,6 +150,8 @@ void Election::lead(LocalTime now) {
   if (estimate_) {
     claim_.reign.office = settings_.role == ClockRole::candidate ? Office::grandmaster : Office::acting;
     claim_.reign.seniority = seniority_;
+    // After an acting leader nobody is locked, and a lock taken before the votes are in might not last until then.
+    if (!had_grandmaster()) estimate_->uncertainty.inherited = std::max(estimate_->uncertainty.inherited, kLockedNs);
     mandate_.emplace(*estimate_, settings_.profile.drift_ppb);
   }
   enter(claim_.reign, now);
@@ -197,7 +200,8 @@ ClockIdentity Election::grandmaster(LocalTime now) const {
   // While one path gives way to another, the leader is still the leader.
   if (claim_.reign.office == Office::vacant && now - leader_heard_at_ >= kLeaderTimeout) return 0;
   const Office office = last_reign_.office;
-  const bool elected = office == Office::grandmaster || (office == Office::proposed && tenure(now) >= kListening);
+  const bool elected = office == Office::grandmaster ||
+                       (office == Office::proposed && tenure(now) >= (is_stock() ? kStockListening : kListening));
   return elected ? last_reign_.leader.identity : 0;
 }
 

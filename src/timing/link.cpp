@@ -9,6 +9,8 @@ namespace {
 /// Stamps come in ticks of 8 ns.
 constexpr double kTickError = 4;
 
+constexpr int kDetourProof = 3;
+
 }  // namespace
 
 Link::Link(const Settings& settings, const PortSettings& port)
@@ -34,16 +36,15 @@ void Link::add(const Exchange& exchange) {
   const Sample sample = sample_of(exchange);
   if (started_ && sample.at <= last_.at) return;
 
-  const DelayFilter::Verdict verdict = delay_.add(sample.round_trip, sample.slack);
-  const bool delayed = delay_.shortest() && delay_.excess(delay_.recent()) > 4 * stamp_error_;
-  reputation_.note_exchange(sample.at, delayed || verdict == DelayFilter::Verdict::stray);
-  if (!started_ || verdict == DelayFilter::Verdict::shorter) {
-    start(sample);
-  } else if (verdict == DelayFilter::Verdict::stray) {
-    take_stray(sample);
+  const bool shorter = delay_.add(sample.round_trip, sample.slack);
+  const double excess = std::max(delay_.excess(sample.round_trip) - sample.slack, 0.0);
+  reputation_.note_exchange(sample.at, delay_.shortest() && excess > delay_.tolerance());
+  if (!started_ || shorter) {
+    start(sample, excess);
+  } else if (excess <= 2 * delay_.tolerance()) {
+    take_direct(sample, excess);
   } else {
-    if (verdict == DelayFilter::Verdict::moved) follow_move(last_);
-    take_steady(sample);
+    take_delayed(sample, excess);
   }
   last_ = sample;
 }
@@ -59,71 +60,70 @@ Link::Sample Link::sample_of(const Exchange& exchange) const {
           .slack = 4 * std::sqrt(fit.rate_variance) * std::abs(seconds(between))};
 }
 
-void Link::start(const Sample& sample) {
-  const double hidden = std::max(delay_.excess(sample.round_trip) - sample.slack - 4 * stamp_error_, 0.0) / 2;
-  estimator_->restart({sample.at, sample.offset, variance_ + square(hidden)});
+void Link::start(const Sample& sample, double excess) {
+  estimator_->restart({sample.at, sample.offset, variance_ + square(excess / 2)});
   started_ = true;
   measured_at_ = sample.at;
-  passing_doubt_ = hidden;
+  doubt_ = excess / 2;
+  lately_ = 0;
   detour_.reset();
 }
 
-void Link::take_steady(const Sample& sample) {
-  const Fit& fit = estimator_->fit();
-  const auto surprise = [&] {
-    const double innovation = sample.offset - (detour_ ? detour_->skew : 0) - fit.offset_at(sample.at);
-    const double expected = fit.offset_variance + fit.rate_variance * square(seconds(sample.at - fit.at)) + variance_;
-    return std::max(std::abs(innovation) - 5 * std::sqrt(expected), 0.0);
-  };
-  // A detour can move from one direction to the other and leave the round trip as it was.
-  if (detour_ && surprise() > drift(sample.at - measured_at_, drift_ppb_)) follow_move(sample);
-
-  passing_doubt_ = surprise();
-  estimator_->add({sample.at, sample.offset - (detour_ ? detour_->skew : 0), variance_});
-  measured_at_ = sample.at;
+void Link::take_direct(const Sample& sample, double excess) {
+  if (doubt_ > delay_.tolerance()) estimator_->expect_shift(doubt_);
+  detour_.reset();
+  lately_ += (excess - lately_) / 4;
+  const double beyond_noise = std::max(excess - delay_.tolerance() / 2, 0.0);
+  measure(sample, 0, variance_ + square(beyond_noise / 2), std::max(lately_ - delay_.tolerance() / 4, 0.0) / 2);
 }
 
-/// A delayed sample says only that the truth lies within half its excess, which helps after a long time without better.
-void Link::take_stray(const Sample& sample) {
-  const double hidden = (delay_.excess(sample.round_trip) + sample.slack) / 2 + 2 * stamp_error_;
-  if (hidden < error_at(sample.at) / 2) estimator_->add({sample.at, sample.offset, variance_ + square(2 * hidden)});
-  const double furthest = std::abs(sample.offset - estimator_->fit().offset_at(sample.at)) + hidden;
-  if (furthest + drift({}, drift_ppb_) >= error_at(sample.at)) return;
-  passing_doubt_ = furthest;
-  measured_at_ = sample.at;
-}
-
-/// The oscillators cannot jump, so whatever the offset did as the round trip moved is the path's doing.
-void Link::follow_move(const Sample& first) {
-  const Fit& fit = estimator_->fit();
-  const double most_skew = delay_.excess(delay_.recent()) / 2;
-  const double old_doubt = error_at(first.at) - drift({}, drift_ppb_);
-  const double jump = first.offset - fit.offset_at(first.at);
-  const double skew = std::clamp(jump, -most_skew, most_skew);
-  const double new_doubt = old_doubt + 2 * stamp_error_;
-  if (new_doubt < most_skew || most_skew > kLockedNs) {
-    detour_ = Detour{delay_.recent(), skew, new_doubt};
-    estimator_->expect_shift(jump - skew);
+/// Oscillators cannot jump. So when the round trip does, and holds still, what the offset did is the path's doing.
+void Link::take_delayed(const Sample& sample, double excess) {
+  const bool trusted = detour_ && detour_->samples >= kDetourProof;
+  const double leeway = trusted ? delay_.tolerance() + drift({}, drift_ppb_) : delay_.tolerance() * 3 / 4;
+  const bool agrees = detour_ && std::abs(sample.round_trip - detour_->round_trip) <= delay_.tolerance() * 3 / 2 &&
+                      std::abs(residual(sample) - detour_->skew) <= leeway;
+  if (agrees) {
+    detour_->samples = std::min(detour_->samples + 1, kDetourProof);
   } else {
-    detour_.reset();
-    estimator_->expect_shift(std::max(std::abs(jump), most_skew));
+    const double doubt = error_at(sample.at) - drift({}, drift_ppb_) + delay_.tolerance();
+    detour_ = Detour{sample.round_trip, residual(sample), doubt};
   }
+  if (detour_->samples < kDetourProof) return take_stray(sample, excess);
+
+  // No skew can be more than half the excess. If the model says otherwise, it is the model that is wrong.
+  const double skew = std::clamp(detour_->skew, -excess / 2 - stamp_error_, excess / 2 + stamp_error_);
+  estimator_->expect_shift(detour_->skew - skew);
+  detour_->skew = skew;
+  measure(sample, skew, variance_, std::min(detour_->doubt, excess / 2 + std::abs(skew) + stamp_error_));
 }
 
-double Link::doubt() const {
-  const double recent = delay_.recent();
-  const double unproven = delay_.shortest() ? 0 : std::max(recent, 0.0) / 2;
-  double hidden = std::max(delay_.excess(recent) - delay_.recent_noise(), 0.0) / 2;
-  if (detour_) {
-    const double creep = std::max(std::abs(recent - detour_->round_trip) - delay_.recent_noise(), 0.0) / 2;
-    hidden = std::min(detour_->doubt + creep, hidden + std::abs(detour_->skew));
+/// On its own, a delayed sample says only that the truth lies within half its excess. That helps when nothing else has.
+void Link::take_stray(const Sample& sample, double excess) {
+  const double hidden = excess / 2 + sample.slack + delay_.tolerance();
+  if (hidden < error_at(sample.at) / 2) {
+    estimator_->add({sample.at, sample.offset, variance_ + square(2 * hidden)});
+    detour_->skew = residual(sample);
+    detour_->doubt = kUnknownNs;
   }
-  return std::max({hidden, unproven, passing_doubt_});
+  const double furthest = std::abs(residual(sample)) + hidden;
+  if (furthest + drift({}, drift_ppb_) >= error_at(sample.at)) return;
+  doubt_ = furthest;
+  measured_at_ = sample.at;
+}
+
+void Link::measure(const Sample& sample, double skew, double variance, double doubt) {
+  const Fit& fit = estimator_->fit();
+  const double expected = fit.offset_variance + fit.rate_variance * square(seconds(sample.at - fit.at)) + variance;
+  // Heat beyond what the show declares is still seen, one sample late.
+  doubt_ = doubt + std::max(std::abs(residual(sample) - skew) - 5 * std::sqrt(expected), 0.0);
+  estimator_->add({sample.at, sample.offset - skew, variance});
+  measured_at_ = sample.at;
 }
 
 double Link::error_at(LocalTime time) const {
   const Fit& fit = estimator_->fit();
-  const Uncertainty own{.doubt = doubt(),
+  const Uncertainty own{.doubt = doubt_,
                         .offset_variance = fit.offset_variance,
                         .rate_variance = fit.rate_variance,
                         .as_of = measured_at_};
@@ -146,10 +146,11 @@ Estimate Link::translate(const Estimate& theirs) const {
                    theirs.timeline.rate + fit.rate * 1e-9 * (1 + theirs.timeline.rate)};
   ours.heard_at = local(theirs.heard_at);
   ours.confirmed_at = local(theirs.confirmed_at);
-  ours.uncertainty.doubt += doubt() + uncalibrated_ / 2;
+  const double one_way = std::max(last_.round_trip, 0.0) / 2;
+  ours.uncertainty.doubt += doubt_ + (delay_.shortest() ? 0 : one_way) + uncalibrated_ / 2;
   ours.uncertainty.offset_variance += fit.offset_variance;
   ours.uncertainty.rate_variance += fit.rate_variance;
-  ours.uncertainty.reach += std::max(delay_.recent(), 0.0) / 2 + (detour_ ? std::abs(detour_->skew) : 0);
+  ours.uncertainty.reach += one_way + std::abs(residual(last_));
   ours.uncertainty.as_of = std::min(local(theirs.uncertainty.as_of), measured_at_);
   return ours;
 }

@@ -56,11 +56,12 @@ class Link {
   };
 
   Sample sample_of(const Exchange& exchange) const;
-  void start(const Sample& sample);
-  void take_steady(const Sample& sample);
-  void take_stray(const Sample& sample);
-  void follow_move(const Sample& first);
-  double doubt() const;
+  void start(const Sample& sample, double excess);
+  void take_direct(const Sample& sample, double excess);
+  void take_delayed(const Sample& sample, double excess);
+  void take_stray(const Sample& sample, double excess);
+  void measure(const Sample& sample, double skew, double variance, double doubt);
+  double residual(const Sample& sample) const { return sample.offset - estimator_->fit().offset_at(sample.at); }
   double error_at(LocalTime time) const;
   LocalTime to_local(PeerTime theirs) const;
 
@@ -78,14 +79,17 @@ class Link {
   Sample last_;
   LocalTime measured_at_;
 
-  /// While the round trip is longer than it used to be: what that does to the offset, and how well we know.
+  double doubt_ = 0;   ///< the asymmetry that may have got into the model, as of then
+  double lately_ = 0;  ///< a short average of the small excesses, which no single sample shows
+
+  /// A longer round trip that holds still: what it does to the offset, and how well that is known.
   struct Detour {
     double round_trip = 0;
     double skew = 0;
     double doubt = 0;
+    int samples = 1;  ///< that have agreed with it, one after the other
   };
   std::optional<Detour> detour_;
-  double passing_doubt_ = 0;  ///< until the next steady sample
 };
 
 }  // namespace corvane::timing

@@ -6,6 +6,9 @@ namespace {
 /// A ballot is as old as its oldest vote, so a neighbour that has missed more than two pulses is left out.
 constexpr Duration kStraggler = 2 * kInterval + 30ms;
 
+/// As a plant is joined up again, a proposal may come a moment before news of the show time that is running.
+constexpr Duration kSecondThoughts = 3 * kInterval;
+
 }  // namespace
 
 Poll::Poll(const Settings& settings, LocalTime boot)
@@ -15,7 +18,7 @@ void Poll::collect(const Claim& claim, std::span<const Port> ports, Pulse since,
   ballot_.open(claim.reign.id);
   waiting_ = false;
   if (claim.reign.office == Office::vacant || settings_.profile.election == ElectionKind::stock) return;
-  if (settings_.voter) {
+  if (settings_.voter && !abstaining_) {
     waiting_ = !lease_.vote(claim.reign.id, claim.pulse, now);
     if (!waiting_) {
       ballot_.voters.insert(*settings_.voter);
@@ -28,7 +31,8 @@ void Poll::collect(const Claim& claim, std::span<const Port> ports, Pulse since,
   }
 }
 
-bool Poll::gather(const Claim& claim, std::span<const Port> ports, LocalTime now) {
+bool Poll::gather(const Claim& claim, Duration tenure, std::span<const Port> ports, LocalTime now) {
+  abstaining_ = !claim.reign.has_time() && tenure < kSecondThoughts;
   collect(claim, ports, claim.pulse - kStraggler, now);
   const std::uint16_t voters = ballot_.voters.size();
   return voters > 0 && (ballot_.reign != sent_.reign || ballot_.pulse > sent_.pulse || voters > sent_.voters);
@@ -37,6 +41,7 @@ bool Poll::gather(const Claim& claim, std::span<const Port> ports, LocalTime now
 void Poll::note_sent() { sent_ = {ballot_.reign, ballot_.pulse, ballot_.voters.size()}; }
 
 Poll::Result Poll::count(const Claim& claim, std::span<const Port> ports, LocalTime now) {
+  abstaining_ = false;
   if (settings_.voters == 0) return {.confirmed = now};
   Result result;
   for (Duration age = kLease - 1ms; age > Duration{}; age -= kInterval) {

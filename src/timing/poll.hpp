@@ -12,8 +12,9 @@ class Poll {
  public:
   Poll(const Settings& settings, LocalTime boot);
 
-  /// A follower's ballot for the reign in `claim`. True when it says more than the last one that was sent.
-  bool gather(const Claim& claim, std::span<const Port> ports, LocalTime now);
+  /// A follower's ballot for the reign in `claim`, which it has followed for `tenure`.
+  /// True when it says more than the last one that was sent.
+  bool gather(const Claim& claim, Duration tenure, std::span<const Port> ports, LocalTime now);
   const Ballot& ballot() const { return ballot_; }
   void note_sent();
 
@@ -33,6 +34,7 @@ class Poll {
 
   const Settings& settings_;
   Lease lease_;
+  bool abstaining_ = false;
   bool waiting_ = false;
   Ballot ballot_;
 

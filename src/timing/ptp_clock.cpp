@@ -123,7 +123,7 @@ void PtpClock::count_votes(LocalTime now) {
   const bool counting = now >= count_at_ || now >= poll_.next_vote();
   if (counting) count_at_ = LocalTime::never();
   if (!election_.leading()) {
-    ballot_grew_ = poll_.gather(election_.claim(), ports_, now) && counting;
+    ballot_grew_ = poll_.gather(election_.claim(), election_.tenure(now), ports_, now) && counting;
     return;
   }
   const Poll::Result result = poll_.count(election_.claim(), ports_, now);

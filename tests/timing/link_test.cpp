@@ -17,7 +17,8 @@ class Cable {
   void exchange(int times) {
     for (; times > 0; --times) {
       now += kInterval;
-      link.add({theirs(now - inward) + noise(), now + noise(), now + 1ms + noise(), theirs(now + 1ms + outward) + noise()});
+      link.add(
+          {theirs(now - inward) + noise(), now + noise(), now + 1ms + noise(), theirs(now + 1ms + outward) + noise()});
     }
   }
 

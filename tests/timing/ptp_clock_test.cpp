@@ -15,7 +15,8 @@ constexpr Duration kCable = 5us;
 class Bench : private Transmitter {
  public:
   Bench(ClockRole role, ElectionKind election)
-      : clock({.identity = 42, .role = role, .ports = {{}}, .profile = {.election = election}}, now, kCalendar, 1, *this) {
+      : clock({.identity = 42, .role = role, .ports = {{}}, .profile = {.election = election}}, now, kCalendar, 1,
+              *this) {
     clock.on_carrier(0, true);
   }
 
@@ -42,14 +43,21 @@ class Bench : private Transmitter {
     now += kInterval;
     const ShowTime left = their_time(now - kCable - 30us);
     const std::int64_t residence = std::int64_t{30'000} << 16;
-    if (sequence % 8 == 0) hear({.type = ptp::Type::announce, .log_interval = 0, .grandmaster = {.priority1 = 1, .identity = kStranger.clock}});
-    if (two_step) hear({.type = ptp::Type::follow_up, .correction = residence, .sequence = sequence, .timestamp = left});
+    if (sequence % 8 == 0)
+      hear({.type = ptp::Type::announce,
+            .log_interval = 0,
+            .grandmaster = {.priority1 = 1, .identity = kStranger.clock}});
+    if (two_step)
+      hear({.type = ptp::Type::follow_up, .correction = residence, .sequence = sequence, .timestamp = left});
     if (two_step) hear({.type = ptp::Type::sync, .flags = ptp::kTwoStep, .sequence = sequence});
     if (!two_step) hear({.type = ptp::Type::sync, .correction = residence, .sequence = sequence, .timestamp = left});
     for (const Payload& payload : turn()) {
       const ptp::Message request = ptp::parse(payload).value();
       if (request.type != ptp::Type::delay_req) continue;
-      hear({.type = ptp::Type::delay_resp, .sequence = request.sequence, .timestamp = their_time(now + kCable), .target = request.source});
+      hear({.type = ptp::Type::delay_resp,
+            .sequence = request.sequence,
+            .timestamp = their_time(now + kCable),
+            .target = request.source});
     }
     turn();
   }

@@ -10,6 +10,8 @@ struct Venue {
   const char* name;
   Duration settled_spread;
   Duration cold_start;
+
+  friend std::ostream& operator<<(std::ostream& out, const Venue& venue) { return out << venue.name; }
 };
 
 class Clocks : public testing::TestWithParam<Venue> {
@@ -56,7 +58,7 @@ TEST_P(Clocks, SettleAsCloseWithEveryUplinkFloodedOneWay) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Of, Clocks, testing::Values(Venue{"club", 50ns, 5s}, Venue{"towers", 150ns, 10s}),
-                         [](const auto& venue) { return venue.param.name; });
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace corvane::test

@@ -52,7 +52,8 @@ TEST(Holdover, KeepsOscillators40PpmApartWithinAMicrosecondThroughTwoSecondsWith
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     const Rehearsal run(kTwoRooms, R"(
       duration = "9s"
-      event = [{ at = "5s", for = "2s", do = "cut", link = "*", traffic = "timing" }])", seed);
+      event = [{ at = "5s", for = "2s", do = "cut", link = "*", traffic = "timing" }])",
+                        seed);
     EXPECT_TRUE(run.holds());
     EXPECT_EQ(status_at(run, "far-1", 6s).reason, Reason::no_source);
     EXPECT_LT(spread(run, kAmplifiers, 7s), 1us);
@@ -76,7 +77,8 @@ class ANewAsymmetry : public testing::TestWithParam<const char*> {};
 TEST_P(ANewAsymmetry, OnOneLegCostsNoLock) {
   const Rehearsal run(kTwoRooms, fmt::format(R"(
     duration = "22s"
-    event = [{{ at = "6s", for = "12s", link = "far-red.up", direction = "down", traffic = "timing", {} }}])", GetParam()));
+    event = [{{ at = "6s", for = "12s", link = "far-red.up", direction = "down", traffic = "timing", {} }}])",
+                                             GetParam()));
   EXPECT_TRUE(run.holds({time}));
   EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 5s, 22s));
   EXPECT_LT(run.report().clocks.spread, 200ns);
@@ -85,7 +87,8 @@ TEST_P(ANewAsymmetry, OnOneLegCostsNoLock) {
 TEST_P(ANewAsymmetry, OnBothLegsAlikeDeceivesNobody) {
   const Rehearsal run(kTwoRooms, fmt::format(R"(
     duration = "22s"
-    event = [{{ at = "6s", for = "12s", link = "far-*.up", direction = "down", traffic = "timing", {} }}])", GetParam()));
+    event = [{{ at = "6s", for = "12s", link = "far-*.up", direction = "down", traffic = "timing", {} }}])",
+                                             GetParam()));
   EXPECT_TRUE(run.holds({time, play}));
   EXPECT_EQ(run.report().clocks.bounds_exceeded, 0);
   EXPECT_TRUE(run.report().clocks.all_locked_at_end);
@@ -124,7 +127,8 @@ TEST(AFixedAsymmetry, IsTakenOutByCalibration) {
 }
 
 TEST(AFixedAsymmetry, ThatIsDeclaredButNotCalibratedWidensTheBound) {
-  const Rehearsal run("uncalibrated = \"3us\"\n" + with_link(R"(name = "far-*.up", asymmetry = "3us")"), R"(duration = "6s")");
+  const Rehearsal run("uncalibrated = \"3us\"\n" + with_link(R"(name = "far-*.up", asymmetry = "3us")"),
+                      R"(duration = "6s")");
   EXPECT_EQ(status_at(run, "far-1", 5s).state, LockState::holdover);
   EXPECT_GT(status_at(run, "far-1", 5s).bound, spread(run, {"far-1", "gm-main"}, 5s));
 }

@@ -14,7 +14,8 @@ TEST(TheSwarmFound, APulseIsPassedOnEvenJustAfterASwitchsOwn) {
   for (const char* length : {"0.30s", "0.34s", "0.38s"}) {
     const Rehearsal run(silenced(load_show("shows/towers.toml")), fmt::format(R"(
       duration = "9s"
-      event = [{{ at = "6s", for = "{}", do = "cut", link = "tower-02-*.up" }}])", length));
+      event = [{{ at = "6s", for = "{}", do = "cut", link = "tower-02-*.up" }}])",
+                                                                              length));
     for (const ClockStatus& said : statuses(run, "amp-10-01", 8s, 9s)) EXPECT_LT(said.bound, 400ns) << length;
   }
 }
@@ -45,6 +46,35 @@ TEST(TheSwarmFound, OneSurvivorOfAPowerCutStopsASecondFounding) {
   EXPECT_TRUE(run.holds());
   EXPECT_LT(bump(run, "far-2", 6s, 11s), 1us);
   EXPECT_TRUE(run.report().clocks.all_locked_at_end);
+}
+
+TEST(TheSwarmFound, AProposalDoesNotOutrunTheNewsOfARunningShowAsSwitchesComeBack) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "16s"
+    event = [
+      { at = "6s", for = "100ms", do = "power-off", node = ["gm-main", "near-{1..3}"], clock_error = "1h" },
+      { at = "6s", for = "4s", do = "power-off", node = ["near-red", "near-blue"] },
+      { at = "6s", for = "4200ms", do = "cut", link = "far-*.up" },
+    ])");
+  EXPECT_LT(bump(run, "far-2", 6s, 15s), 1us);
+  EXPECT_TRUE(run.report().clocks.all_locked_at_end);
+}
+
+TEST(TheSwarmFound, AGrandmasterThatSucceedsAnActingLeaderGivesALockThatLasts) {
+  const Rehearsal run(silenced(load_show("shows/towers.toml")), R"(
+    duration = "14s"
+    event = [{ at = "5s", for = "4s", do = "power-off", role = "candidate" }])");
+  const auto said = statuses(run, "amp-10-01", 8s, 14s);
+  const auto lock = std::ranges::find(said, LockState::locked, &ClockStatus::state);
+  ASSERT_NE(lock, said.end());
+  EXPECT_TRUE(std::all_of(lock, said.end(), [](const auto& later) { return later.state == LockState::locked; }));
+}
+
+TEST(TheSwarmFound, JitterOnOneLegCastsNoDoubtOnTheOther) {
+  const Rehearsal run(silenced(load_show(kTwoRooms)), R"(
+    duration = "20m"
+    event = [{ at = "5s", do = "jitter", link = ["far-blue.up", "far-1.blue"], by = "800ns" }])");
+  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 5s, 20min));
 }
 
 TEST(TheSwarmFound, ReplayedSyncsDoNotCrowdOutLiveOnes) {

@@ -116,7 +116,7 @@ TEST(StockElection, GivesTheLeadBackToTheBestDatasetAndNeedsNoVotes) {
       { at = "6s", for = "3s", do = "power-off", node = "gm-main" },
     ])");
   const timing::ClockIdentity main = identity(run, "gm-main");
-  EXPECT_THAT(leaders(run, "near-2", 2s, 16s), ElementsAre(main, identity(run, "gm-backup"), main));
+  EXPECT_THAT(leaders(run, "near-2", 4s, 16s), ElementsAre(main, identity(run, "gm-backup"), main));
   EXPECT_EQ(status_at(run, "near-2", 15s).state, LockState::locked);
 }
 

@@ -64,7 +64,8 @@ inline std::vector<timing::ClockIdentity> leaders(const Rehearsal& run, const st
                                                   Duration until) {
   std::vector<timing::ClockIdentity> found;
   for (const ClockStatus& status : statuses(run, node, from, until)) {
-    if (status.grandmaster != 0 && (found.empty() || found.back() != status.grandmaster)) found.push_back(status.grandmaster);
+    if (status.grandmaster != 0 && (found.empty() || found.back() != status.grandmaster))
+      found.push_back(status.grandmaster);
   }
   return found;
 }
@@ -72,8 +73,10 @@ inline std::vector<timing::ClockIdentity> leaders(const Rehearsal& run, const st
 /// What a node's clock read, less true time.
 inline Duration offset(const Rehearsal& run, const std::string& node, Duration at) {
   const auto readings = run.facts<evidence::ClockReading>(node);
-  const auto after = std::ranges::upper_bound(readings, TrueTime{} + at, {}, [](const auto& read) { return read.when; });
-  const auto& [one, other] = std::pair(readings.at(after - readings.begin() - 1), readings.at(after - readings.begin()));
+  const auto after =
+      std::ranges::upper_bound(readings, TrueTime{} + at, {}, [](const auto& read) { return read.when; });
+  const auto& [one, other] =
+      std::pair(readings.at(after - readings.begin() - 1), readings.at(after - readings.begin()));
   const double share = seconds(TrueTime{} + at - one.when) / seconds(other.when - one.when);
   return one.reading + from_seconds(share * seconds(other.reading - one.reading)) - run.show().start - at;
 }
