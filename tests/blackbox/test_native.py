@@ -13,6 +13,9 @@ from product import CORVANE, as_file
 # Addresses follow the order of the nodes: two switches, which here are the bridges, and then these.
 HOSTS = {"gm": 3, "control": 4, "box": 5, "amp": 6}
 
+# Inside the controller's own namespace.
+API = "127.0.0.1:8000"
+
 SHOW = """
 name = "Real gear"
 latency = "100ms"
@@ -24,7 +27,7 @@ device = [
   { name = "amp", kind = "amplifier", switch = "core", outputs = 2 },
 ]
 stream = [{ name = "music", from = "box", wav = "music.wav" }]
-route = [{ stream = "music", to = ["amp", "box"] }]
+route = [{ stream = "music", to = "box" }]
 """
 
 JUNK = """
@@ -65,16 +68,21 @@ def assert_plays_on_unbroken(file, noise, seconds):
 
 
 def start_plant(hall, show):
+    """The box plays its own stream from the start, and the amplifier is patched to it live."""
     machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
     machines["gm"].start_node("grandmaster", show)
-    machines["control"].start_node("controller", show, "--store", hall.folder / "control.db")
+    machines["control"].start_node("controller", show, "--store", hall.folder / "control.db", "--api", API)
     box = machines["box"].start_node("device", show, "--error-ppm", "20", "--verbose", "--listen", hall.folder)
-    amp = machines["amp"].start_node("device", show, "--error-ppm", "-20", "--verbose", "--listen", hall.folder)
+    keeping = ("--listen", hall.folder, "--disk", hall.folder / "amp.disk")
+    amp = machines["amp"].start_node("device", show, "--error-ppm", "-20", "--verbose", *keeping)
+
+    patched = machines["control"].run(CORVANE, "route", "add", "music", "amp", "--controller", API, "--wait", "30")
+    assert patched.returncode == 0 and "acknowledged" in patched.stdout, patched.stdout + patched.stderr
     return machines, box, amp
 
 
 @pytest.mark.realtime
-def test_a_route_plays_bit_exact_while_red_and_then_blue_is_pulled(hall):
+def test_a_route_patched_live_plays_bit_exact_while_red_and_then_blue_is_pulled(hall):
     noise = write_noise(hall.folder / "music.wav")
     machines, box, amp = start_plant(hall, as_file(SHOW, hall.folder / "show.toml"))
     amp.await_line("plays music")
@@ -133,7 +141,7 @@ def test_a_device_holds_hundreds_of_source_specific_joins(hall):
     crowded = (
         SHOW.replace("outputs = 2 },\n]", 'outputs = 402 },\n  { name = "ghost", kind = "console", switch = "core" },\n]')
         .replace("stream = [", 'stream = [{ name = "mic-{1..400}", from = "ghost", channels = 1 }, ')
-        .replace("route = [", 'route = [{ stream = "mic-*", to = "amp" }, ')
+        .replace("route = [", 'route = [{ stream = ["mic-*", "music"], to = "amp" }, ')
     )
     machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
     show = as_file(crowded, hall.folder / "show.toml")
