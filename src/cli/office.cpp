@@ -7,9 +7,6 @@
 namespace corvane::cli {
 namespace {
 
-/// Each device reports once a second, on both networks.
-constexpr Duration kDeafAfter = 2s;
-
 class Office final : public worlds::Office {
  public:
   Office(const show::Show& show, NodeId node, std::unique_ptr<store::Store> store, std::unique_ptr<http::Server> server,
@@ -25,10 +22,7 @@ class Office final : public worlds::Office {
 
   platform::Disk& store() override { return *store_; }
 
-  void attend(routing::Desk& desk) override {
-    service_.hatch.attend(desk);
-    store_->set_deaf(desk.silence() > kDeafAfter);
-  }
+  void attend(routing::Desk& desk) override { service_.hatch.attend(desk); }
 
  private:
   void complain(const routing::Leadership& leadership) {

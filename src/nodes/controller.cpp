@@ -6,6 +6,7 @@ namespace corvane::nodes {
 
 Controller::Controller(ControllerConfig config, const platform::Platform& platform, platform::Network& network)
     : reporter_(platform.reporter),
+      store_(platform.disk),
       outlet_(std::move(config.devices), platform, network),
       controller_(std::move(config.routing), platform.entropy, outlet_,
                   [&clock = platform.clock] { return clock.now(); }) {}
@@ -19,6 +20,7 @@ void Controller::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime 
 LocalTime Controller::run() {
   outlet_.poll_disk(controller_);
   const LocalTime due = controller_.run();
+  store_.set_deaf(controller_.is_deaf());
   return std::min(due, outlet_.poll_due());
 }
 

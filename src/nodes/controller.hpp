@@ -24,6 +24,7 @@ class Controller final : public platform::Host {
 
  private:
   platform::Reporter& reporter_;
+  platform::Disk& store_;
   RouteOutlet outlet_;
   routing::Controller controller_;
 };

@@ -55,7 +55,10 @@ std::optional<platform::DiskEvent> ModelledDisk::poll(LocalTime now) {
 }
 
 std::optional<platform::DiskEvent> ModelledDisk::open() {
-  if (medium_.shared && true_now_() < medium_.lease_ends) return std::nullopt;
+  if (medium_.shared && true_now_() < std::max(medium_.lease_ends, abstains_until_)) {
+    medium_.standby_asked = true_now_();
+    return std::nullopt;
+  }
   term_ = ++medium_.term;
   medium_.lease_ends = true_now_() + kLease;
   return platform::DiskOpened{platform::replay_log(medium_.log).contents};
@@ -63,7 +66,13 @@ std::optional<platform::DiskEvent> ModelledDisk::open() {
 
 std::optional<platform::DiskEvent> ModelledDisk::serve() {
   const std::optional<Blob> record = std::exchange(writing_, std::nullopt);
-  if (term_ != medium_.term) {
+  const bool makes_way =
+      deaf_ && medium_.shared && term_ == medium_.term && true_now_() < medium_.standby_asked + 2 * kLeasePoll;
+  if (makes_way) {
+    medium_.lease_ends = true_now_();
+    abstains_until_ = true_now_() + kLease;
+  }
+  if (makes_way || term_ != medium_.term) {
     term_.reset();
     return platform::DiskFenced{};
   }

@@ -27,6 +27,7 @@ struct Medium {
   std::mutex mutex;
   std::uint64_t term = 0;
   TrueTime lease_ends;
+  TrueTime standby_asked;
 };
 
 /// One life's use of a medium. To cut the power, destroy it.
@@ -40,6 +41,7 @@ class ModelledDisk final : public platform::Disk {
 
   void commit(Transaction transaction, LocalTime now) override;
   std::optional<platform::DiskEvent> poll(LocalTime now) override;
+  void set_deaf(bool deaf) override { deaf_ = deaf; }
   LocalTime next_poll(LocalTime now) const override { return due_.value_or(now); }
 
  private:
@@ -53,6 +55,8 @@ class ModelledDisk final : public platform::Disk {
   std::optional<LocalTime> due_;
   std::optional<std::uint64_t> term_;  ///< while it is open
   std::optional<Blob> writing_;
+  bool deaf_ = false;
+  TrueTime abstains_until_;
 };
 
 }  // namespace corvane::physics

@@ -40,6 +40,9 @@ class Disk {
   /// key for each receiver of the show. An empty one writes nothing, but still proves that this node leads.
   virtual void commit(Transaction transaction, LocalTime now) = 0;
 
+  /// A leader that hears no device should make way for a controller that may. Only a shared store can.
+  virtual void set_deaf(bool /*deaf*/) {}
+
   /// Cheap when there is nothing to tell.
   virtual std::optional<DiskEvent> poll(LocalTime now) = 0;
 

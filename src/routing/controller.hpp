@@ -39,13 +39,15 @@ class Controller final : public Desk {
 
   LocalTime run();
 
+  /// It leads, but has missed two reports from every device on both networks.
+  bool is_deaf() const { return term_ && now_() - heard_ > 2s; }
+
   Reply submit(const Request& request) override;
   std::optional<Reply> reply(std::string_view id) const override;
   std::vector<ListedDevice> devices() const override;
   std::vector<ListedScene> scenes() const override;
   std::vector<LogEntry> log(std::uint64_t after, std::size_t most) const override;
   Leadership leadership() const override;
-  Duration silence() const override { return term_ ? now_() - heard_ : 0s; }
   std::optional<ShowTime> show_time() const override;
   void subscribe(std::function<void(const Event&)> listener) override;
 

@@ -106,9 +106,6 @@ class Desk {
 
   virtual Leadership leadership() const = 0;
 
-  /// For how long this leader has heard no device at all. Zero on a standby.
-  virtual Duration silence() const = 0;
-
   /// As the devices tell it, so a little behind. Empty until one has.
   virtual std::optional<ShowTime> show_time() const = 0;
 

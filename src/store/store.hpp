@@ -26,15 +26,13 @@ class Store final : public platform::Disk {
 
   void commit(Transaction transaction, LocalTime now) override;
   std::optional<platform::DiskEvent> poll(LocalTime now) override;
+  void set_deaf(bool deaf) override { deaf_ = deaf; }
 
   /// Soon and always, which also gives the office its turns.
   LocalTime next_poll(LocalTime now) const override { return now + 1ms; }
 
   // From any thread.
   Notice notice() const;
-
-  /// A leader that hears no device should make way for a controller that may.
-  void set_deaf(bool deaf) { deaf_ = deaf; }
 
   // The keeper's own.
   std::optional<Transaction> await_commit(Duration longest, const std::stop_token& stop);

@@ -84,5 +84,22 @@ TEST_F(Disks, ASharedStorePassesToTheStandbyAndFencesThePausedLeader) {
   EXPECT_EQ(replay_log(medium.log).contents.at("value").at(0), 1);
 }
 
+TEST_F(Disks, ADeafLeaderMakesWayOnlyForAStandby) {
+  medium.shared = true;
+  ModelledDisk first = mount();
+  open(first);
+  await(first);
+  first.set_deaf(true);
+  EXPECT_FALSE(await(first));
+
+  ModelledDisk second = mount();
+  second.poll(now);
+  EXPECT_FALSE(second.poll(now += 30ms));
+  EXPECT_TRUE(std::holds_alternative<DiskFenced>(await(first).value()));
+  const LocalTime released = now;
+  open(second);
+  EXPECT_LT(now - released, 300ms);
+}
+
 }  // namespace
 }  // namespace corvane::physics
