@@ -16,6 +16,15 @@ void declare_rig(CLI::App& options, rig::Settings& settings) {
         ->check(CLI::Range(50, 2000))
         ->group(kGroup);
   };
+  options
+      .add_option_function<std::string>(
+          "--cables",
+          [&](const std::string& kind) {
+            settings.cables = kind == "memory" ? rig::CableKind::memory : rig::CableKind::sockets;
+          },
+          "UDP sockets, or rings in shared memory")
+      ->check(CLI::IsMember({"sockets", "memory"}))
+      ->group(kGroup);
   declare_tick("--switch-tick-us", settings.switch_tick,
                "Between a switch's turns: 250, or 1000 from 50 ms of latency");
   declare_tick("--host-tick-us", settings.host_tick, "Between any other node's: 1000, or 2000 from 50 ms");

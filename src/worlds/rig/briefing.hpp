@@ -1,6 +1,7 @@
 // What the launcher tells a node's process before it starts, the same in each of its lives.
 #pragma once
 
+#include "worlds/rig/memory_cables.hpp"
 #include "worlds/rig/seating.hpp"
 #include "worlds/rig/socket_cables.hpp"
 #include "worlds/run.hpp"
@@ -12,6 +13,7 @@ struct Briefing {
   int show = -1;  ///< the descriptor of shared memory with a snapshot of the show
   worlds::RunOptions options;
   Wiring wiring;
+  std::vector<RingPair> rings;  ///< used instead, if there are any
   Seat seat;
   Duration tick{};         ///< between its turns
   std::size_t frames = 0;  ///< to make room for

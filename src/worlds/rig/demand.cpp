@@ -1,7 +1,6 @@
 #include "worlds/rig/demand.hpp"
 
 #include "show/census.hpp"
-#include "show/traffic.hpp"
 
 namespace corvane::rig {
 namespace {
@@ -20,7 +19,10 @@ constexpr double kRecordBytes = 64;
 
 /// Routes that the crew add later, faults and control traffic are not in the show's loads.
 constexpr std::size_t kSpareBacklogBytes = 2 << 20;
-constexpr std::size_t kSpareEvidenceBytes = 1 << 20;
+constexpr std::size_t kSpareEvidenceBytes = 512 << 10;
+constexpr std::size_t kSpareRingBytes = 128 << 10;
+constexpr std::size_t kSpareRingBytesForAnOutput = 16 << 10;
+constexpr std::size_t kSpareRingBytesForATrunk = 4 << 20;
 
 struct Traffic {
   show::Load in;
@@ -68,6 +70,15 @@ std::vector<Demand> demands_of(const show::Show& show) {
     demands.push_back(demand_of(show.nodes[node].role, traffic[node]));
   }
   return demands;
+}
+
+std::size_t ring_bytes(const show::Show& show, show::Hop hop, const show::Load& load) {
+  const show::Link& link = show.links[hop.link];
+  const bool trunk = show.nodes[link.lower.node].role == show::Role::network_switch;
+  const std::size_t outputs = show.nodes[link.to(hop.direction).node].outputs;
+  const std::size_t spare = trunk ? kSpareRingBytesForATrunk : kSpareRingBytes + outputs * kSpareRingBytesForAnOutput;
+  return spare +
+         static_cast<std::size_t>(load.bits_per_second / 8 * seconds(std::min(show.latency + 20ms, kNodeStall)));
 }
 
 }  // namespace corvane::rig

@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <vector>
 
-#include "show/show.hpp"
+#include "show/traffic.hpp"
 
 namespace corvane::rig {
 
@@ -17,5 +17,8 @@ struct Demand {
 
 /// By NodeId.
 std::vector<Demand> demands_of(const show::Show& show);
+
+/// For a cable in shared memory, which has to be as big as its worst backlog all the time.
+std::size_t ring_bytes(const show::Show& show, show::Hop hop, const show::Load& load);
 
 }  // namespace corvane::rig

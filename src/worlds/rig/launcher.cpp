@@ -75,6 +75,7 @@ Result<evidence::Measurements> Launcher::run(bool rehearsal) {
 }
 
 void Launcher::conduct() {
+  conductor_.advance(clock_.now());
   const TrueTime end = TrueTime{} + scenario_.duration;
   for (TrueTime now = clock_.now(); now < end && show_progress(now); now = clock_.now()) {
     for (const auto& [node, status] : board_.take_clock_news()) conductor_.observe(node, status);

@@ -37,6 +37,11 @@ std::unique_ptr<platform::Disk> mount_disk(const show::Show& show, const Briefin
   return std::make_unique<FileDisk>(briefing.options.disks / (node.name + ".disk"), fate.state, fate.random);
 }
 
+std::unique_ptr<Cables> plug_in(const Briefing& briefing) {
+  if (!briefing.rings.empty()) return std::make_unique<MemoryCables>(briefing.rings);
+  return std::make_unique<SocketCables>(briefing.wiring);
+}
+
 class Life final : physics::Surroundings, FrameSink {
  public:
   Life(const show::Show& show, const physics::Sources& sources, const Briefing& briefing, const Umbilical& umbilical,
@@ -51,7 +56,7 @@ class Life final : physics::Surroundings, FrameSink {
         cues_(umbilical.cues()),
         taps_(umbilical.taps()),
         evidence_(umbilical.evidence()),
-        cables_(std::make_unique<SocketCables>(briefing.wiring)),
+        cables_(plug_in(briefing)),
         frames_(briefing.frames),
         disk_(mount_disk(show, briefing, start.power_up)),
         chassis_(show, sources, worlds::chassis_spec(show, briefing.options, briefing.node, start.power_up), *this,
@@ -153,7 +158,7 @@ class Life final : physics::Surroundings, FrameSink {
 std::optional<Start> stand_by(const Umbilical& umbilical) {
   umbilical.vitals().standing_by = true;
   std::optional<Cue> cue;
-  while (!umbilical.cues().read_one([&](Bytes message) { cue = take_value<Cue>(message); })) {
+  for (; !cue; umbilical.cues().read([&](Bytes message) { cue = take_value<Cue>(message); }, 1)) {
     sleep_until(next_tick(host_now(), kStandbyPoll));
   }
   if (const Start* start = std::get_if<Start>(&*cue)) return *start;

@@ -19,7 +19,28 @@ Result<PatchPanel> PatchPanel::open(const show::Show& show, std::span<const Dema
       sockets.push_back(std::move(*socket));
     } while (room < demands[node].backlog_bytes && sockets.size() < show.nodes[node].ports.size());
   }
-  return panel;
+  panel.rings_in_.resize(show.nodes.size());
+  panel.ring_pairs_.resize(show.nodes.size());
+  const Result<> laid = settings.cables == CableKind::memory ? panel.lay_rings(show) : Result<>{};
+  return laid.map([&] { return std::move(panel); });
+}
+
+Result<> PatchPanel::lay_rings(const show::Show& show) {
+  const std::vector<show::LinkLoad> loads = show::link_loads(show, show.routes);
+  for (NodeId node = 0; node < show.nodes.size(); ++node) ring_pairs_[node].resize(show.nodes[node].ports.size());
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    for (const LinkId id : show.nodes[node].ports) {
+      const show::Link& link = show.links[id];
+      const auto inwards = link.lower.node == node ? show::Direction::down : show::Direction::up;
+      Result<SharedMemory> ring =
+          SharedMemory::create(Ring::footprint(ring_bytes(show, {id, inwards}, loads[id][inwards])));
+      if (!ring) return tl::unexpected(ring.error());
+      ring_pairs_[node][link.to(inwards).port].in = ring->descriptor();
+      ring_pairs_[link.from(inwards).node][link.from(inwards).port].out = ring->descriptor();
+      rings_in_[node].push_back(std::move(*ring));
+    }
+  }
+  return {};
 }
 
 Wiring PatchPanel::wiring_of(const show::Show& show, NodeId node) const {
@@ -44,6 +65,7 @@ std::vector<std::uint16_t> PatchPanel::udp_ports_of(NodeId node) const {
 std::uint64_t PatchPanel::overflowed(NodeId node) const {
   std::uint64_t datagrams = 0;
   for (const CableSocket& socket : sockets_[node]) datagrams += socket.overflowed();
+  for (const SharedMemory& ring : rings_in_[node]) datagrams += Ring(ring.bytes()).lost();
   return datagrams;
 }
 

@@ -1,4 +1,4 @@
-// Every cable socket of a plant, and which one each port of each node ends at.
+// Every socket and ring of a plant's cables, and which one each port of each node ends at.
 #pragma once
 
 #include <span>
@@ -6,6 +6,7 @@
 
 #include "show/show.hpp"
 #include "worlds/rig/demand.hpp"
+#include "worlds/rig/memory_cables.hpp"
 #include "worlds/rig/settings.hpp"
 #include "worlds/rig/socket_cables.hpp"
 
@@ -17,15 +18,20 @@ class PatchPanel {
   static Result<PatchPanel> open(const show::Show& show, std::span<const Demand> demands, const Settings& settings);
 
   Wiring wiring_of(const show::Show& show, NodeId node) const;
+  std::vector<RingPair> rings_of(NodeId node) const { return ring_pairs_[node]; }
   std::vector<std::uint16_t> udp_ports_of(NodeId node) const;
 
-  /// Datagrams that have found one of the node's sockets full.
+  /// Datagrams that have found one of the node's sockets full, and frames one of its rings.
   std::uint64_t overflowed(NodeId node) const;
 
  private:
+  Result<> lay_rings(const show::Show& show);
+
   RunToken run_ = 0;
   Settings settings_;
-  std::vector<std::vector<CableSocket>> sockets_;  ///< by NodeId. A node's ports take its sockets in turn
+  std::vector<std::vector<CableSocket>> sockets_;    ///< by NodeId. A node's ports take its sockets in turn
+  std::vector<std::vector<SharedMemory>> rings_in_;  ///< by NodeId and PortId
+  std::vector<std::vector<RingPair>> ring_pairs_;
 };
 
 }  // namespace corvane::rig

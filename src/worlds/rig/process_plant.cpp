@@ -54,12 +54,14 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
                             .show = plant->snapshot_.descriptor(),
                             .options = options,
                             .wiring = plant->panel_.wiring_of(show, id),
+                            .rings = plant->panel_.rings_of(id),
                             .seat = seating.seats[id],
                             .tick = settings.tick_of(show, id),
                             .frames = demands[id].frames};
     Result<Umbilical> umbilical = umbilical_for(show, briefing, demands[id]);
     if (!umbilical) return tl::unexpected(umbilical.error());
     std::vector<int> inherited = briefing.wiring.sockets;
+    for (const RingPair& port : briefing.rings) inherited.insert(inherited.end(), {port.out, port.in});
     inherited.insert(inherited.end(), {briefing.show, umbilical->descriptor()});
     plant->nodes_.push_back({std::move(*umbilical), std::move(inherited)});
     if (const Result<> started = plant->start(id); !started) return tl::unexpected(started.error());

@@ -1,6 +1,7 @@
 // A queue of messages from one process to another through shared memory. Neither side ever waits for the other.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <cstring>
@@ -21,24 +22,15 @@ class Ring {
   /// Writes `head` and then `body` as one message. When there is no room it is counted as lost.
   bool write(Bytes head, Bytes body = {});
 
-  /// Calls `each(Bytes)` for the messages written so far, oldest first.
+  /// Calls `each(Bytes)` for the messages written so far, oldest first. True if it left some, having read `most_bytes`.
   template <class Each>
-  void read(Each&& each) {
+  bool read(Each&& each, std::size_t most_bytes = ~0u) {
     const std::uint64_t written = shared_->written.load(std::memory_order_acquire);
     std::uint64_t position = shared_->read.load(std::memory_order_relaxed);
-    if (position == written) return;
-    while (position != written) each(take(position));
+    if (position == written) return false;
+    for (const std::uint64_t end = std::min(written, position + most_bytes); position < end;) each(take(position));
     shared_->read.store(position, std::memory_order_release);
-  }
-
-  /// The same for the oldest alone. False when there is none.
-  template <class Each>
-  bool read_one(Each&& each) {
-    std::uint64_t position = shared_->read.load(std::memory_order_relaxed);
-    if (position == shared_->written.load(std::memory_order_acquire)) return false;
-    each(take(position));
-    shared_->read.store(position, std::memory_order_release);
-    return true;
+    return position != written;
   }
 
   /// Messages that found no room, ever.

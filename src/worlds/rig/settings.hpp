@@ -16,7 +16,10 @@ struct ControllerPost {
   std::vector<std::string> arguments;  ///< that tell its process so
 };
 
+enum class CableKind { sockets, memory };
+
 struct Settings {
+  CableKind cables = CableKind::sockets;
   std::optional<Duration> switch_tick;
   std::optional<Duration> host_tick;
   std::size_t bundle_bytes = 16'000;  ///< the longest datagram on a cable

@@ -1,0 +1,38 @@
+// Cables made of rings in shared memory, which cost no system call. They reach no further than this machine.
+#pragma once
+
+#include <vector>
+
+#include "worlds/rig/cables.hpp"
+#include "worlds/rig/ring.hpp"
+#include "worlds/rig/shared_memory.hpp"
+
+namespace corvane::rig {
+
+/// Where one port's two rings are. The launcher keeps them, so they outlive the node as a socket would.
+struct RingPair {
+  int out = -1;
+  int in = -1;
+};
+
+class MemoryCables final : public Cables {
+ public:
+  /// `ports` is by PortId.
+  explicit MemoryCables(const std::vector<RingPair>& ports);
+
+  void send(PortId port, Bytes frame, TrueTime arrival) override { out_[port].write(bytes_of(arrival), frame); }
+  void flush(TrueTime /*next_turn*/) override {}
+  bool receive(FrameSink& sink) override;
+
+  /// No stranger can reach a ring, and it counts its own losses.
+  CableTotals take_totals() override { return {}; }
+
+ private:
+  Ring attach(int descriptor);
+
+  std::vector<SharedMemory> memories_;
+  std::vector<Ring> out_;
+  std::vector<Ring> in_;
+};
+
+}  // namespace corvane::rig
