@@ -27,8 +27,9 @@ def test_the_club_survives_a_bad_night(tmp_path):
     assert run.report["processes"] > run.report["devices"] + run.report["switches"]
 
 
-def test_every_link_and_node_event_is_done_and_survived(tmp_path):
-    run = rehearse(tmp_path, CLUB, EVERY_EVENT, *LATENCY)
+@pytest.mark.parametrize("cables", ["sockets", "memory"])
+def test_every_link_and_node_event_is_done_and_survived(tmp_path, cables):
+    run = rehearse(tmp_path, CLUB, EVERY_EVENT, *LATENCY, "--cables", cables)
     run.assert_holds("play", "gaps", "time", "align", "slew", "status")
     assert_only_faults_made_gaps(run.report)
 

@@ -102,5 +102,19 @@ TEST(Sender, AfterAPauseSendsOnlyWhatCanStillBePlayed) {
   EXPECT_EQ(drain(kNoon + 1000ms), range(997, 1000));
 }
 
+TEST(Sender, CatchesUpOnALongStallABurstAtATime) {
+  Sender sender(stream_of(0), 100ms);
+  const auto burst = [&](ShowTime now) {
+    int packets = 0;
+    for (; sender.due(now); sender.sent()) ++packets;
+    return packets;
+  };
+  burst(kNoon);
+  EXPECT_EQ(burst(kNoon + 21ms), 8);
+  EXPECT_GT(sender.next_time(), kNoon + 21ms);
+  EXPECT_EQ(burst(kNoon + 22ms), 8);
+  EXPECT_EQ(burst(kNoon + 23ms), 6);
+}
+
 }  // namespace
 }  // namespace corvane::media

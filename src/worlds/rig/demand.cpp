@@ -7,7 +7,7 @@ namespace {
 
 /// The longest stalls that lose nothing. Frames that have waited longer are too late to play, but files can be slow.
 constexpr Duration kNodeStall = 300ms;
-constexpr Duration kScribeStall = 4s;
+constexpr Duration kScribeStall = 3s;
 
 /// A switch holds what comes up to 10 ms early. A sender holds its own while a fault delays them, or while it is
 /// stalled.
@@ -74,7 +74,8 @@ std::vector<Demand> demands_of(const show::Show& show) {
 
 std::size_t ring_bytes(const show::Show& show, show::Hop hop, const show::Load& load) {
   const show::Link& link = show.links[hop.link];
-  const bool trunk = show.nodes[link.lower.node].role == show::Role::network_switch;
+  const show::Role below = show.nodes[link.lower.node].role;
+  const bool trunk = below != show::Role::device && below != show::Role::grandmaster;  // or talks to everyone at once
   const std::size_t outputs = show.nodes[link.to(hop.direction).node].outputs;
   const std::size_t spare = trunk ? kSpareRingBytesForATrunk : kSpareRingBytes + outputs * kSpareRingBytesForAnOutput;
   return spare +

@@ -32,7 +32,8 @@ std::vector<std::string> overload_warnings(const show::Show& show, const Process
                                    100 * late_share(worst)));
   }
   if (plant.datagrams_lost() > 0) {
-    warnings.push_back(fmt::format("overloaded: the host lost {} of the cables' datagrams", plant.datagrams_lost()));
+    warnings.push_back(
+        fmt::format("overloaded: {} datagrams or frames found their cable full", plant.datagrams_lost()));
   }
   return warnings;
 }

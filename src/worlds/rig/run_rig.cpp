@@ -1,12 +1,31 @@
 #include "worlds/rig/run_rig.hpp"
 
+#include "show/census.hpp"
 #include "worlds/rig/launcher.hpp"
 #include "worlds/rig/machine.hpp"
 
 namespace corvane::worlds {
+namespace {
+
+/// Sockets are the more lifelike, but cost twice the cores, which a big plant cannot spare (journal/rig-full-size.md).
+constexpr double kMostCoresOverSockets = 8;
+
+Result<rig::Settings> with_cables_chosen(rig::Settings settings, const show::Show& show, physics::Stamps stamps) {
+  const bool kernel = stamps == physics::Stamps::kernel;
+  if (kernel && settings.cables == rig::CableKind::memory) {
+    return fail("the kernel stamps only datagrams; use --cables sockets, or --timestamps phy");
+  }
+  const bool big = show::census_of(show).busy_cores() > kMostCoresOverSockets;
+  if (!settings.cables) settings.cables = big && !kernel ? rig::CableKind::memory : rig::CableKind::sockets;
+  return settings;
+}
+
+}  // namespace
 
 Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenario, const RunOptions& options,
                            const rig::Settings& settings) {
+  const Result<rig::Settings> chosen = with_cables_chosen(settings, show, options.stamps);
+  if (!chosen) return tl::unexpected(chosen.error());
   const rig::HostTime began = rig::host_now();
   const std::vector<rig::Core> cores = rig::allowed_cores();
   const std::optional<std::string> warning = rig::too_small(show);
@@ -18,7 +37,7 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenari
   const auto recorder = options.out.empty() ? nullptr : Recorder::open("rig", show, scenario, options);
   if (!recorder) return tl::unexpected(recorder.error());
   const rig::Seating seating = rig::seat_nodes(show, cores);
-  const Result<std::unique_ptr<rig::ProcessPlant>> plant = rig::ProcessPlant::launch(show, options, settings, seating);
+  const Result<std::unique_ptr<rig::ProcessPlant>> plant = rig::ProcessPlant::launch(show, options, *chosen, seating);
   if (!plant) return tl::unexpected(plant.error());
 
   rig::keep_to(seating.backstage);

@@ -19,16 +19,16 @@ struct ControllerPost {
 enum class CableKind { sockets, memory };
 
 struct Settings {
-  CableKind cables = CableKind::sockets;
+  std::optional<CableKind> cables;  ///< else run_rig() chooses
   std::optional<Duration> switch_tick;
   std::optional<Duration> host_tick;
   std::size_t bundle_bytes = 16'000;  ///< the longest datagram on a cable
   bool rehearsal = true;              ///< `status` and `fault` prefer a plant that is not one
   std::map<NodeId, ControllerPost> controllers;
 
-  /// Between a node's turns. Waking is most of what a node costs, so a show with latency to spare wakes less often.
+  /// Between a node's turns. Over sockets a turn is costly, so a show with latency to spare takes fewer.
   Duration tick_of(const show::Show& show, NodeId node) const {
-    const bool relaxed = show.latency >= 50ms;
+    const bool relaxed = cables != CableKind::memory && show.latency >= 50ms;
     if (show.nodes[node].role == show::Role::network_switch) return switch_tick.value_or(relaxed ? 1000us : 250us);
     return host_tick.value_or(relaxed ? 2ms : 1ms);
   }
