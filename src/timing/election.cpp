@@ -40,7 +40,7 @@ void Election::decide(const std::optional<Source>& best, LocalTime now) {
   if (leading_ && estimate_ && !is_stock()) claim_.reign.backed = now - estimate_->confirmed_at <= kLockWarrant;
   if (!estimate_ || claim_.reign.office == Office::grandmaster) had_grandmaster_at_ = now;
   proposal_heard_ = best && !best->neighbour->claim().reign.has_time();
-  if (best && accepts(best->neighbour->claim().reign)) {
+  if (best && accepts(*best)) {
     follow(*best, now);
     if (!should_succeed(now)) return;
     // Just senior enough that the present leader gives way.
@@ -53,11 +53,14 @@ void Election::decide(const std::optional<Source>& best, LocalTime now) {
   if (leading_ && !estimate_ && grandmaster(now) != 0 && (now < founding_until_ || is_stock())) found(now);
 }
 
-bool Election::accepts(const Reign& offered) const {
-  if (estimate_ && !offered.has_time()) return false;
+bool Election::accepts(const Source& source) const {
+  const Reign& offered = source.neighbour->claim().reign;
+  if (!offered.has_time()) {
+    const bool better_than_ours = offered.leader < own_dataset() && source.cost < kTroubleCost;
+    return !estimate_ && (settings_.role != ClockRole::candidate || better_than_ours);
+  }
   if (leading_) return outranks(offered, claim_.reign, settings_.profile.election);
   if (is_stock()) return true;
-  if (!offered.has_time()) return settings_.role != ClockRole::candidate || offered.leader < own_dataset();
   // A stale leader is refused. If no better one comes, this clock will lead, and the stale one will learn from it.
   return !estimate_ || offered.backed || offered.id == last_reign_.id || !patience() ||
          offered.seniority + kSenioritySlack >= seniority_;

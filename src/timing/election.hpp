@@ -52,7 +52,7 @@ class Election {
   LocalTime extra_pulse() const { return mandate_ ? mandate_->clears_at() : LocalTime::never(); }
 
  private:
-  bool accepts(const Reign& offered) const;
+  bool accepts(const Source& source) const;
   bool should_succeed(LocalTime now) const;
   std::optional<Duration> patience() const;
   void follow(const Source& source, LocalTime now);

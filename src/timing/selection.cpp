@@ -23,6 +23,7 @@ Selection::Selection(const Settings& settings) : settings_(settings) { offers_.r
 std::optional<Source> Selection::choose(std::span<const Port> ports, const Deposed& deposed, LocalTime now) {
   gather(ports, deposed, now);
   if (offers_.empty()) return std::nullopt;
+  keep_best_reign();
   convict(now);
   const Offer& chosen = best();
   last_choice_ = chosen.neighbour;
@@ -31,7 +32,7 @@ std::optional<Source> Selection::choose(std::span<const Port> ports, const Depos
 
 void Selection::gather(std::span<const Port> ports, const Deposed& deposed, LocalTime now) {
   offers_.clear();
-  const Reign* leading = nullptr;
+  
   for (const Port& port : ports) {
     for (const auto& neighbour : port.neighbours()) {
       const std::optional<Estimate> estimate = neighbour->offer(now);
@@ -40,13 +41,18 @@ void Selection::gather(std::span<const Port> ports, const Deposed& deposed, Loca
       const double distance = estimate->uncertainty.distance_at(now, settings_.profile.drift_ppb);
       offers_.push_back(
           {neighbour.get(), *estimate, distance, neighbour->cost(now), now - estimate->heard_at < kFresh});
-      if (!leading || outranks(reign, *leading, settings_.profile.election)) leading = &reign;
     }
   }
-  std::erase_if(offers_, [&](const Offer& offer) {
-    const Reign& reign = offer.neighbour->claim().reign;
-    return reign.id != leading->id || reign.office != leading->office;
-  });
+}
+
+void Selection::keep_best_reign() {
+  const Reign leading = std::ranges::min_element(offers_, [this](const Offer& one, const Offer& other) {
+    // Any grandmaster will do to found a show, and one behind a failing link might never gather the votes.
+    const bool proposals = !one.reign().has_time() && !other.reign().has_time();
+    if (proposals && (one.cost < kTroubleCost) != (other.cost < kTroubleCost)) return one.cost < kTroubleCost;
+    return outranks(one.reign(), other.reign(), settings_.profile.election);
+  })->reign();
+  std::erase_if(offers_, [&](const Offer& offer) { return offer.reign().id != leading.id || offer.reign().office != leading.office; });
 }
 
 const Selection::Offer& Selection::best() const {

@@ -45,10 +45,13 @@ class Selection {
     std::uint16_t cost;
     bool fresh;
     bool convicted = false;
+
+ const Reign& reign() const { return neighbour->claim().reign; }
   };
 
   void gather(std::span<const Port> ports, const Deposed& deposed, LocalTime now);
-  const Offer& best() const;
+  void keep_best_reign();
+ const Offer& best() const;
   void convict(LocalTime now);
   Source cross_check(const Offer& chosen, LocalTime now) const;
 

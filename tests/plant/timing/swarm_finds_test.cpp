@@ -77,6 +77,15 @@ TEST(TheSwarmFound, JitterOnOneLegCastsNoDoubtOnTheOther) {
   EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 5s, 20min));
 }
 
+TEST(TheSwarmFound, APreferredGrandmasterThatFlapsDoesNotHoldUpTheFounding) {
+  for (const char* down : {"49ms", "430ms"}) {
+    const Rehearsal run(kTwoRooms, fmt::format(R"(
+      duration = "8s"
+      event = [{{ at = "0s", do = "flap", node = "gm-main", down = "{}", up = "100ms", carrier_down = true }}])", down));
+    EXPECT_EQ(status_at(run, "near-2", 7s).state, LockState::locked) << down;
+  }
+}
+
 TEST(TheSwarmFound, ReplayedSyncsDoNotCrowdOutLiveOnes) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "25s"
