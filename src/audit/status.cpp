@@ -28,7 +28,8 @@ void StatusJudge::judge(const Moment& moment) {
 
     // Once the plant is calm it must stay locked. Amid faults elsewhere, or light loss, it must lock now and then.
     TrueTime due = std::max({device.locked_or_unable, leaders_since_, moment.slewed_by[node]}) + kLockLimit;
-    if (device.could_lock) due = std::min(due, moment.settled_at(node));
+    if (!device.could_lock) device.unsound = moment.until;
+    if (device.could_lock) due = std::min(due, std::max(moment.settled_at(node), device.unsound + kLockLimit));
 
     judge_admission(moment, node);
     judge_lock(moment, node, due);

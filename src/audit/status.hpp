@@ -23,6 +23,7 @@ class StatusJudge {
  private:
   /// Each time is the end of the last moment in which that was so.
   struct Device {
+    TrueTime unsound;  ///< when it last had no sound path, which a leader beyond a faulty link can make so
     TrueTime had_source;
     TrueTime locked_or_unable;
     TrueTime had_no_time;

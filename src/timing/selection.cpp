@@ -32,7 +32,7 @@ std::optional<Source> Selection::choose(std::span<const Port> ports, const Depos
 
 void Selection::gather(std::span<const Port> ports, const Deposed& deposed, LocalTime now) {
   offers_.clear();
-  
+
   for (const Port& port : ports) {
     for (const auto& neighbour : port.neighbours()) {
       const std::optional<Estimate> estimate = neighbour->offer(now);
@@ -47,12 +47,16 @@ void Selection::gather(std::span<const Port> ports, const Deposed& deposed, Loca
 
 void Selection::keep_best_reign() {
   const Reign leading = std::ranges::min_element(offers_, [this](const Offer& one, const Offer& other) {
-    // Any grandmaster will do to found a show, and one behind a failing link might never gather the votes.
-    const bool proposals = !one.reign().has_time() && !other.reign().has_time();
-    if (proposals && (one.cost < kTroubleCost) != (other.cost < kTroubleCost)) return one.cost < kTroubleCost;
-    return outranks(one.reign(), other.reign(), settings_.profile.election);
-  })->reign();
-  std::erase_if(offers_, [&](const Offer& offer) { return offer.reign().id != leading.id || offer.reign().office != leading.office; });
+                          // Any grandmaster will do to found a show, and one behind a failing link might never gather
+                          // the votes.
+                          const bool proposals = !one.reign().has_time() && !other.reign().has_time();
+                          if (proposals && (one.cost < kTroubleCost) != (other.cost < kTroubleCost))
+                            return one.cost < kTroubleCost;
+                          return outranks(one.reign(), other.reign(), settings_.profile.election);
+                        })->reign();
+  std::erase_if(offers_, [&](const Offer& offer) {
+    return offer.reign().id != leading.id || offer.reign().office != leading.office;
+  });
 }
 
 const Selection::Offer& Selection::best() const {

@@ -46,12 +46,12 @@ class Selection {
     bool fresh;
     bool convicted = false;
 
- const Reign& reign() const { return neighbour->claim().reign; }
+    const Reign& reign() const { return neighbour->claim().reign; }
   };
 
   void gather(std::span<const Port> ports, const Deposed& deposed, LocalTime now);
   void keep_best_reign();
- const Offer& best() const;
+  const Offer& best() const;
   void convict(LocalTime now);
   Source cross_check(const Offer& chosen, LocalTime now) const;
 

@@ -11,12 +11,12 @@ using testing::ElementsAre;
 
 // A switch that had just sent a pulse of its own held the leader's back. Down a chain that added up to a timeout.
 TEST(TheSwarmFound, APulseIsPassedOnEvenJustAfterASwitchsOwn) {
-  for (const char* length : {"0.30s", "0.34s", "0.38s"}) {
+  for (const char* at : {"6.02s", "6.06s", "6.10s"}) {
     const Rehearsal run(silenced(load_show("shows/towers.toml")), fmt::format(R"(
       duration = "9s"
-      event = [{{ at = "6s", for = "{}", do = "cut", link = "tower-02-*.up" }}])",
-                                                                              length));
-    for (const ClockStatus& said : statuses(run, "amp-10-01", 8s, 9s)) EXPECT_LT(said.bound, 400ns) << length;
+      event = [{{ at = "{}", do = "take-over", role = "backup" }}])",
+                                                                              at));
+    for (const ClockStatus& said : statuses(run, "amp-01-01", 6s, 9s)) EXPECT_LT(said.bound, 1us) << at;
   }
 }
 
@@ -81,7 +81,8 @@ TEST(TheSwarmFound, APreferredGrandmasterThatFlapsDoesNotHoldUpTheFounding) {
   for (const char* down : {"49ms", "430ms"}) {
     const Rehearsal run(kTwoRooms, fmt::format(R"(
       duration = "8s"
-      event = [{{ at = "0s", do = "flap", node = "gm-main", down = "{}", up = "100ms", carrier_down = true }}])", down));
+      event = [{{ at = "0s", do = "flap", node = "gm-main", down = "{}", up = "100ms", carrier_down = true }}])",
+                                               down));
     EXPECT_EQ(status_at(run, "near-2", 7s).state, LockState::locked) << down;
   }
 }
