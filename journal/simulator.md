@@ -51,6 +51,9 @@ were not to be had, so real time has not been shown. Eight threads on a machine 
 took 12 to 18 s: a thread that loses its processor in mid-share holds up all the others. One that has not begun its
 share within 50 µs loses it to the main thread, which is what keeps such runs moving at all.
 
+On that machine, 20 s of the festival on eight threads ran at 0.44 and 0.59 times real time. The whole of bad-night
+held at 3.5 ms on both seeds tried, needing 3.11 ms, and took 257 and 182 s on six threads.
+
 What is left, at four threads: waiting at the end of a tier 21%, handing frames between cores and counting their
 holders 19%, checksums 6%, and a long tail of cache misses. Five times real time would need the frames' counts gone
 (most frames die in the window of their birth) and the two roots split. Neither was tried.
@@ -62,3 +65,6 @@ A night with one audio and one video stream costs 5 to 5.5 ms a second, and chec
 - Link-time optimisation gave nothing: 3.01 against 2.96 s.
 - GCC 12 compiled `std::ranges::copy` from constant bytes into a loop of single bytes, and vectorised neighbouring
   big-endian loads through the stack. Both were on the media path of every world. Mending them gave 3.60 to 3.26 s.
+
+All of three-nights, run once and before that mending, held in 29 min 21 s with its check. It had 82% of a processor,
+so its own share was 24 min 17 s. It used 21 MiB, and left 3.1 GiB of evidence. That is inside 30 minutes, but not by much.

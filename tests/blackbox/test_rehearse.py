@@ -92,3 +92,10 @@ def test_stenholt_holds_a_bad_night_at_three_and_a_half_milliseconds(tmp_path):
     seed = random.randrange(2**32)
     assert_held_a_bad_night(
         rehearse(tmp_path, CLUB.with_name("stenholt.toml"), BAD_NIGHT, "--sim", "--seed", seed, "--latency-ms", 3.5))
+
+
+@pytest.mark.soak
+def test_the_club_holds_through_three_nights_and_every_wrap(tmp_path):
+    options = "--sim", "--seed", random.randrange(2**32), "--latency-ms", 3.5
+    run = rehearse(tmp_path, CLUB, BAD_NIGHT.with_name("three-nights.toml"), *options, timeout=3 * 3600)
+    run.assert_holds(*PLANT_PROMISES)
