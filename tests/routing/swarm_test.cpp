@@ -72,7 +72,7 @@ class Swarm {
     int last_sent = 0;   ///< before it was acknowledged: after that a retry must do nothing
     int last_retried = 0;
     bool acknowledged = false;
-    std::set<NodeId> played_on_both, on_disk, in_store;
+    std::set<NodeId> played_on_both, on_disk, in_store, lost;
 
     const std::vector<Edit>& edits() const { return std::get<Patch>(request.action).edits; }
   };
@@ -126,9 +126,11 @@ class Swarm {
       if (!call.on_disk.contains(rack) || !call.in_store.contains(rack))
         complain(reply.id + " was acknowledged unsaved");
       // One rack's part may have been saved long before the last rack's, and both its copies lost since.
-      const auto keeps = [&](const Table& table) { return table.took(key_of(reply.id)) && is_current(table, rack); };
-      if (!keeps(disk_of(rack)) && !keeps(store_of(rack))) continue;
+      if (call.lost.contains(rack)) continue;
       kept_[rack].push_back(key_of(reply.id));
+      for (const Progress& part : reply.receivers) {
+        if (part.receiver == edit.receiver) kept_version_[rack] = std::max(kept_version_[rack], part.version);
+      }
       floor_[rack][edit.output] = std::max(floor_[rack][edit.output], call.first_sent);
     }
   }
@@ -138,7 +140,9 @@ class Swarm {
       if (node != rack && node <= kRacks) continue;
       const Table table = node == rack ? disk_of(rack) : store_of(rack);
       for (Call& call : calls_) {
-        if (table.took(key_of(call.request.id))) (node == rack ? call.on_disk : call.in_store).insert(rack);
+        if (!table.took(key_of(call.request.id))) continue;
+        (node == rack ? call.on_disk : call.in_store).insert(rack);
+        if (node == rack) call.lost.erase(rack);
       }
     }
   }
@@ -245,6 +249,7 @@ class Swarm {
         return;
       }
       kept_[rack].clear();
+      kept_version_[rack] = 0;
       floor_[rack] = {};
     }
     forgive_retries();
@@ -256,6 +261,7 @@ class Swarm {
       for (const Edit& edit : call.edits()) {
         const RequestKey key = key_of(call.request.id);
         if (disk_of(rack_of(edit)).took(key) || store_of(rack_of(edit)).took(key)) continue;
+        call.lost.insert(rack_of(edit));
         call.acknowledged = false;
         call.last_sent = call.last_retried;
       }
@@ -263,7 +269,8 @@ class Swarm {
   }
 
   bool is_current(const Table& table, NodeId rack) const {
-    return std::ranges::all_of(kept_[rack], [&](RequestKey key) { return table.took(key); });
+    return table.version >= kept_version_[rack] &&
+           std::ranges::all_of(kept_[rack], [&](RequestKey key) { return table.took(key); });
   }
 
   void mend() {
@@ -288,6 +295,7 @@ class Swarm {
   std::deque<Call> calls_{Call{{"0", {}, Patch{}}}};  ///< the first stands for the show file
   int sendings_ = 0;
   std::array<std::vector<RequestKey>, kRacks> kept_;
+  std::array<Version, kRacks> kept_version_{};
   std::array<std::array<int, kOutputs>, kRacks> floor_{};  ///< nothing that was last sent before this may play
   std::string complaint_;
 };
