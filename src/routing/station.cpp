@@ -31,12 +31,6 @@ Session::News Station::hear(Leg leg, Status&& status, LocalTime arrived) {
   const Status& latest = *session.status();
   const Serial last_switch = latest.switches.empty() ? 0 : latest.switches.back().serial;
   news_ |= std::exchange(last_switch_, last_switch) != last_switch || news == Session::News::new_life;
-
-  // Once a device obeys this leader, it takes tables from nobody else.
-  if (news == Session::News::new_life || latest.leader.life != controller_) {
-    const bool ours = latest.table == ledger.id() || latest.table == ledger.saved_id();
-    ours_from_ = !ours ? latest.table.version + 1 : latest.synced == latest.table.version ? 0 : latest.synced + 1;
-  }
   return news;
 }
 
@@ -47,7 +41,6 @@ bool Station::hear(Handover&& handover) {
   ledger.adopt(std::move(handover.table));
   news_ = true;
   confirming_ = ledger.touch();
-  ours_from_ = std::min(ledger.id().version, status->synced == status->table.version ? 0 : status->synced + 1);
   return true;
 }
 
@@ -116,12 +109,11 @@ Progress Station::judge(const Awaited& awaited, LocalTime now) const {
 /// What stands between it and its acknowledgement. Empty if nothing does.
 std::string Station::lacks(const Awaited& awaited, Progress& progress) const {
   const Status& status = *session.status();
-  const Version needed = std::max(awaited.version, ours_from_);
-  if (status.table.version < needed) return "it has not received the change yet";
+  if (status.table.version < awaited.version) return "it has not received the change yet";
 
   const auto made = std::ranges::find_if(status.switches, [&](const Switch& each) {
     const bool settled = awaited.settled > 0 && each.version >= awaited.settled;
-    return each.version >= needed && (!awaited.ticket.at || each.cues_until >= *awaited.ticket.at || settled);
+    return each.version >= awaited.version && (!awaited.ticket.at || each.cues_until >= *awaited.ticket.at || settled);
   });
   const bool switches = !awaited.change.cleared.empty();
   if (switches && made != status.switches.end()) {
@@ -129,7 +121,7 @@ std::string Station::lacks(const Awaited& awaited, Progress& progress) const {
     progress.late = awaited.ticket.at && made->from != *awaited.ticket.at;
   }
 
-  if (status.synced < std::max(needed, awaited.settled)) {
+  if (status.synced < std::max(awaited.version, awaited.settled)) {
     return status.disk_trouble.empty() ? "it has not saved the change yet" : "it cannot save: " + status.disk_trouble;
   }
   if (!status.confirmed) return "its table has not been confirmed since it powered up";

@@ -54,7 +54,6 @@ class Station {
   bool news_ = true;
   Serial last_switch_ = 0;
   Revision confirming_ = 0;  ///< its commit shows that this controller still led after the device powered up
-  Version ours_from_ = 0;    ///< the device's versions below this may be of another history
 };
 
 }  // namespace corvane::routing
