@@ -10,7 +10,10 @@ Result<std::unique_ptr<ControlRoom>> ControlRoom::open(const PlantArguments& arg
   auto room = std::make_unique<ControlRoom>();
   return room->claim_disks(arguments, options)
       .and_then([&] { return room->seat_controllers(arguments.office, show, options.disks, settings); })
-      .map([&] { return std::move(room); });
+      .map([&] {
+        settings.intercom = &room->intercom_.emplace(settings, arguments.office);
+        return std::move(room);
+      });
 }
 
 ControlRoom::~ControlRoom() {

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "cli/api_intercom.hpp"
 #include "cli/plant_arguments.hpp"
 #include "store/local_etcd.hpp"
 
@@ -24,6 +25,7 @@ class ControlRoom {
   rig::Descriptor claim_;
   std::vector<rig::HeldPort> ports_;
   std::optional<store::LocalEtcd> etcd_;
+  std::optional<ApiIntercom> intercom_;
 };
 
 }  // namespace corvane::cli

@@ -11,6 +11,7 @@ constexpr const char* kExamples = R"(Examples:
   corvane fault cut link=amp-1.red for=5s
   corvane fault loss role=uplink network=blue share=0.01
   corvane fault power-off role=grandmaster for=20s
+  corvane fault edit-routes edits=20
 docs/scenarios.md lists every event and every way to choose its targets.)";
 
 struct Arguments {

@@ -42,6 +42,13 @@ inline auto form(RouteStarted& r)        { return Form("started", r.output, r.ch
                                                        r.delay_samples, r.from.n); }
 inline auto form(RouteStopped& r)        { return Form("stopped", r.output, r.from.n); }
 inline auto form(routing::TableStatus& r){ return Form("table", r.version, r.confirmed); }
+inline auto form(Requested& r)           { return Form("request", r.request, r.deed, r.scene, r.emergency, r.ahead); }
+inline auto form(Edited& r)              { return Form("edit", r.verb, r.receiver, r.output, r.channels, r.stream,
+                                                       r.first_channel, r.delay_samples); }
+inline auto form(Included& r)            { return Form("include", r.receiver); }
+inline auto form(Replied& r)             { return Form("reply", r.request, r.order, r.outcome, r.refusal, r.stamp); }
+inline auto form(Settled& r)             { return Form("settled", r.receiver, r.outcome, r.late); }
+inline auto form(Told& r)                { return Form("told", r.request, r.outcome, r.took); }
 inline auto form(LinkFaultBegan& r)      { return Form("link-fault", r.id, r.link, r.fault.direction, r.fault.traffic.bits,
                                                        r.fault.impairment); }
 inline auto form(NodeFaultBegan& r)      { return Form("node-fault", r.id, r.node, r.fault); }
@@ -74,6 +81,11 @@ constexpr auto words(timing::Reason)     { return std::array{"in-step", "no-show
                                                              "legs-disagree"}; }
 constexpr auto words(platform::Button)   { return std::array{"take-over", "found"}; }
 constexpr auto words(media::GapCause)    { return std::array{"lost", "late", "overrun", "muted"}; }
+constexpr auto words(Deed)               { return std::array{"patch", "save-live", "save-routes", "recall", "delete"}; }
+constexpr auto words(routing::Verb)      { return std::array{"add", "remove", "swap", "delay"}; }
+constexpr auto words(routing::Outcome)   { return std::array{"pending", "acknowledged", "unprotected", "superseded",
+                                                             "refused", "unavailable"}; }
+constexpr auto words(routing::Refusal)   { return std::array{"-", "invalid", "unknown-name", "overload", "id-reused"}; }
 constexpr auto words(show::Direction)    { return std::array{"down", "up"}; }
 constexpr auto words(show::DiskState)    { return std::array{"kept", "empty", "older"}; }
 // clang-format on

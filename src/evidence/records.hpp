@@ -8,6 +8,7 @@
 
 #include "evidence/true_time.hpp"
 #include "media/route.hpp"
+#include "routing/request.hpp"
 #include "routing/telemetry.hpp"
 #include "show/fault.hpp"
 #include "timing/status.hpp"
@@ -122,7 +123,60 @@ struct RouteStopped {
   media::SampleTime from;
 };
 
+// ---- Seen at a controller's door
+
+/// The XXH64 of a request's id, or of a scene's name.
+using NameKey = std::uint64_t;
+
+enum class Deed : std::uint8_t { patch, save_live, save_routes, recall, forget };
+
+/// Its Edited and Included records follow it, and then its first Replied.
+struct Requested {
+  NameKey request = 0;
+  Deed deed = Deed::patch;
+  NameKey scene = 0;
+  bool emergency = false;
+  std::optional<Duration> ahead;  ///< of the show time that it asks for, if it does
+};
+
+struct Edited {
+  routing::Verb verb = routing::Verb::add;
+  NodeId receiver = 0;
+  media::OutputId output = 0;
+  std::uint16_t channels = 0;  ///< zero for the whole of the route that feeds `output`
+  StreamId stream = 0;
+  std::uint16_t first_channel = 0;
+  std::int32_t delay_samples = 0;
+};
+
+/// A receiver that a scene is saved for by name.
+struct Included {
+  NodeId receiver = 0;
+};
+
+/// A Settled follows it for each receiver at which the request is no longer pending.
+struct Replied {
+  NameKey request = 0;
+  std::uint64_t order = 0;  ///< zero if it was turned away
+  routing::Outcome outcome{};
+  routing::Refusal refusal{};
+  std::optional<std::int64_t> stamp;  ///< at which its receivers switch together
+};
+
+struct Settled {
+  NodeId receiver = 0;
+  routing::Outcome outcome{};
+  bool late = false;
+};
+
 // ---- Done by the conductor
+
+/// The last word that the scenario's crew had on a request.
+struct Told {
+  NameKey request = 0;
+  routing::Outcome outcome{};
+  Duration took{};  ///< since it was first sent
+};
 
 /// Pairs a fault's beginning with its end.
 using FaultId = std::uint32_t;
@@ -157,9 +211,10 @@ struct Sealed {
   std::uint64_t lines = 0;
 };
 
-using Fact = std::variant<Boot, End, ClockReading, Captured, Played, Shown, Tapped, Harmed, PortCounters,
-                          timing::ClockStatus, media::Gap, media::RouteStats, RouteStarted, RouteStopped,
-                          routing::TableStatus, LinkFaultBegan, NodeFaultBegan, FaultEnded, ReadyTally, Sealed>;
+using Fact =
+    std::variant<Boot, End, ClockReading, Captured, Played, Shown, Tapped, Harmed, PortCounters, timing::ClockStatus,
+                 media::Gap, media::RouteStats, RouteStarted, RouteStopped, routing::TableStatus, LinkFaultBegan,
+                 NodeFaultBegan, FaultEnded, Requested, Edited, Included, Replied, Settled, Told, ReadyTally, Sealed>;
 
 struct Record {
   TrueTime at;

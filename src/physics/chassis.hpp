@@ -53,6 +53,9 @@ class Chassis final : private WordClock {
   /// Returns when the next turn is wanted if nothing more comes. `now` never goes back, nor is `horizon` before it.
   TrueTime turn(TrueTime now, TrueTime horizon);
 
+  /// Of its latest turn.
+  TrueTime now() const { return witness_.now(); }
+
   /// The run is over, or the power is about to go in a world that knows it beforehand: the last reading and counters.
   void settle(TrueTime now);
 

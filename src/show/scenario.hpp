@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "show/crew_event.hpp"
 #include "show/fault.hpp"
 #include "show/target.hpp"
 
@@ -24,7 +25,7 @@ struct NodeEvent {
 };
 
 /// A new kind of event needs an alternative here, a verb in event_reader.cpp and a case in the conductor.
-using Action = std::variant<LinkEvent, NodeEvent>;
+using Action = std::variant<LinkEvent, NodeEvent, CrewEvent>;
 
 struct Event {
   Duration at{};                   ///< from the start of the run

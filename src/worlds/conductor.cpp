@@ -6,6 +6,7 @@
 #include "base/overloaded.hpp"
 #include "physics/draws.hpp"
 #include "show/addresses.hpp"
+#include "worlds/door.hpp"
 
 namespace corvane::worlds {
 namespace {
@@ -23,11 +24,13 @@ Duration own_calendar_error(const show::Node& node, Random random) {
 }  // namespace
 
 Conductor::Conductor(const show::Show& show, const show::Scenario& scenario, std::uint64_t seed, Plant& plant,
-                     evidence::Sink& evidence)
+                     evidence::Sink& evidence, Intercom* intercom)
     : show_(show),
       seed_(seed),
       plant_(plant),
       evidence_(evidence),
+      intercom_(intercom),
+      crew_(show, physics::draws(seed, Draw::crew, 0), intercom ? intercom->call_sign() : ""),
       nodes_(show.nodes.size()),
       links_(show.links.size()) {
   for (const show::Event& event : scenario.events) schedule(TrueTime{} + event.at, [this, &event] { perform(event); });
@@ -42,7 +45,8 @@ Conductor::Conductor(const show::Show& show, const show::Scenario& scenario, std
 TrueTime Conductor::advance(TrueTime now) {
   now_ = now;
   while (!agenda_.empty() && agenda_.begin()->first <= now) agenda_.extract(agenda_.begin()).mapped()();
-  return agenda_.empty() ? TrueTime::never() : agenda_.begin()->first;
+  if (answers_due_ <= now) hear_answers();
+  return std::min(answers_due_, agenda_.empty() ? TrueTime::never() : agenda_.begin()->first);
 }
 
 std::size_t Conductor::inject(const show::Event& event, TrueTime now) {
@@ -97,8 +101,27 @@ std::size_t Conductor::perform(const show::Event& event) {
                           for (const NodeId node : nodes) begin(node, action, event.length);
                           return nodes.size();
                         },
+                        [&](const show::CrewEvent& action) { return call_crew(action, situation); },
                     },
                     event.action);
+}
+
+// ---- The crew
+
+std::size_t Conductor::call_crew(const show::CrewEvent& event, const show::Situation& situation) {
+  if (!intercom_ || std::ranges::count(show_.nodes, show::Role::controller, &show::Node::role) == 0) return 0;
+  std::vector<routing::Request> requests = crew_.requests_for(event, resolve_nodes(show_, event.target, situation));
+  for (routing::Request& request : requests) intercom_->send(std::move(request), now_);
+  answers_due_ = now_;
+  return requests.size();
+}
+
+void Conductor::hear_answers() {
+  std::vector<Answer> answers;
+  answers_due_ = intercom_->collect(now_, answers);
+  for (const Answer& answer : answers) {
+    evidence_.write({now_, evidence::Told{key_of(answer.id), answer.outcome, answer.took}});
+  }
 }
 
 // ---- Links

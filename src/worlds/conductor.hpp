@@ -10,6 +10,8 @@
 
 #include "physics/orders.hpp"
 #include "show/scenario.hpp"
+#include "worlds/crew.hpp"
+#include "worlds/intercom.hpp"
 #include "worlds/run.hpp"
 
 namespace corvane::worlds {
@@ -30,14 +32,15 @@ class Plant {
 
 class Conductor {
  public:
-  /// The references outlive it. `evidence` is the conductor's own witness.
+  /// The references outlive it. `evidence` is the conductor's own witness. Without an intercom, the crew is idle.
   Conductor(const show::Show& show, const show::Scenario& scenario, std::uint64_t seed, Plant& plant,
-            evidence::Sink& evidence);
+            evidence::Sink& evidence, Intercom* intercom = nullptr);
 
   /// Does everything that is due by `now`, dating it `now`. Returns when the next thing is.
   TrueTime advance(TrueTime now);
 
-  /// Does `event` now, whatever its own time. Returns how many links or nodes it fell on. Call advance() afterwards.
+  /// Does `event` now, whatever its own time. Returns how many links or nodes it fell on, or requests it made.
+  /// Call advance() afterwards.
   std::size_t inject(const show::Event& event, TrueTime now);
 
   /// To be told every ClockStatus record, since "the grandmaster" is whoever says that it leads.
@@ -68,6 +71,8 @@ class Conductor {
   std::size_t perform(const show::Event& event);
   void begin(LinkId link, const show::LinkFault& fault, std::optional<Duration> length);
   void begin(NodeId node, const show::NodeEvent& event, std::optional<Duration> length);
+  std::size_t call_crew(const show::CrewEvent& event, const show::Situation& situation);
+  void hear_answers();
   void power_on(NodeId node, const show::PowerOn& how);
   void power_off(NodeId node);
   void freeze(NodeId node, std::optional<Duration> length);
@@ -85,6 +90,9 @@ class Conductor {
   std::uint64_t seed_;
   Plant& plant_;
   evidence::Sink& evidence_;
+  Intercom* intercom_;
+  Crew crew_;
+  TrueTime answers_due_ = TrueTime::never();
   std::multimap<TrueTime, Job> agenda_;
   std::vector<NodeState> nodes_;
   std::vector<LinkState> links_;

@@ -1,5 +1,7 @@
 #include "show/file/event_reader.hpp"
 
+#include "show/file/crew_reader.hpp"
+
 namespace corvane::show::file {
 namespace {
 
@@ -118,6 +120,15 @@ Action read_press(Table& table, const Show&) {
   return NodeEvent{.fault = Press{kButton}};
 }
 
+// ---- By the crew
+
+template <routing::Verb kVerb>
+Action read_one_verb(Table& table, const Show& show) {
+  return read_edits(table, show, kVerb);
+}
+
+Action read_any_verb(Table& table, const Show& show) { return read_edits(table, show, std::nullopt); }
+
 // ---- Every verb, with the reader of its own keys
 
 using Verb = Action (*)(Table&, const Show&);
@@ -138,6 +149,13 @@ constexpr Word<Verb> kVerbs[] = {
     {"heat", read_heat},
     {"take-over", read_press<platform::Button::take_over>},
     {"found", read_press<platform::Button::found>},
+    {"add-route", read_one_verb<routing::Verb::add>},
+    {"remove-route", read_one_verb<routing::Verb::remove>},
+    {"swap-route", read_one_verb<routing::Verb::swap>},
+    {"delay-route", read_one_verb<routing::Verb::delay>},
+    {"edit-routes", read_any_verb},
+    {"save-scene", read_save_scene},
+    {"recall-scene", read_recall_scene},
 };
 
 /// A role that nobody plays is no mistake, because the standard scenarios must run on any show. Names are.
@@ -172,7 +190,9 @@ Event read_event(Table& table, const Show& show, std::uint64_t draw) {
   table.read("for", event.length, 1ns, kLongestRun);
   table.read("note", event.note);
   if (Target* target = target_of(event.action)) {
-    *target = read_target(table, show, draw);
+    const auto* crew = std::get_if<CrewEvent>(&event.action);
+    if (!crew || !std::holds_alternative<RecallScene>(crew->job)) *target = read_target(table, show, draw);
+    if (crew && target->part == Part::any && target->nodes.empty()) target->part = Part::receiver;
     check_target(table, show, *target, std::holds_alternative<LinkEvent>(event.action));
   }
   if (event.note.empty()) event.note = table.as_typed("do", {"at", "every", "until", "times"});

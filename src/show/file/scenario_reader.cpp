@@ -70,7 +70,9 @@ std::vector<Event> read_outside_faults(Table& top, const Show& show,
     Event event = read_event(block, show, 0);
     event.at = at;
     const Target* target = target_of(event.action);
-    if (!target) block.reject("only faults on links and nodes can come from outside; remove this event");
+    if (std::holds_alternative<CrewEvent>(event.action)) {
+      block.reject("only faults on links and nodes can come from outside; remove this event");
+    }
     if (target->part == Part::grandmaster || target->part == Part::backup || (target->pick && !target->pick->first)) {
       block.reject("a record must say what was really hit; name it with `node` or `link`");
     }

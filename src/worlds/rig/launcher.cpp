@@ -41,7 +41,8 @@ std::vector<std::string> overload_warnings(const show::Show& show, const Process
 }  // namespace
 
 Launcher::Launcher(const show::Show& show, const show::Scenario& scenario, const worlds::RunOptions& options,
-                   ProcessPlant& plant, worlds::Recorder* recorder, std::span<const Core> cores)
+                   ProcessPlant& plant, worlds::Recorder* recorder, worlds::Intercom* intercom,
+                   std::span<const Core> cores)
     : show_(show),
       scenario_(scenario),
       options_(options),
@@ -51,7 +52,8 @@ Launcher::Launcher(const show::Show& show, const show::Scenario& scenario, const
       scribes_(show, options, plant, recorder, board_),
       stalls_(cores, clock_),
       memory_(show.nodes.size() + 1),
-      conductor_(show, scenario, options.seed, plant, recorder != nullptr ? recorder->conductor() : unrecorded_) {}
+      conductor_(show, scenario, options.seed, plant, recorder != nullptr ? recorder->conductor() : unrecorded_,
+                 intercom) {}
 
 Result<evidence::Measurements> Launcher::run(bool rehearsal) {
   const auto control = ControlSocket::open({getpid(), rehearsal, show_.name}, [this](const std::string& request) {

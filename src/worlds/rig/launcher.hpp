@@ -18,7 +18,7 @@ class Launcher {
  public:
   /// Everything passed outlives it. Without a `recorder` no evidence is kept.
   Launcher(const show::Show& show, const show::Scenario& scenario, const worlds::RunOptions& options,
-           ProcessPlant& plant, worlds::Recorder* recorder, std::span<const Core> cores);
+           ProcessPlant& plant, worlds::Recorder* recorder, worlds::Intercom* intercom, std::span<const Core> cores);
 
   /// Until the scenario ends or on_progress says so. No node's process is left afterwards.
   Result<evidence::Measurements> run(bool rehearsal);

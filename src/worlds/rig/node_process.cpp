@@ -10,6 +10,7 @@
 #include "physics/draws.hpp"
 #include "platform/absent_disk.hpp"
 #include "worlds/assemble.hpp"
+#include "worlds/door.hpp"
 #include "worlds/native/wall_socket.hpp"
 #include "worlds/rig/file_disk.hpp"
 #include "worlds/rig/record_ring.hpp"
@@ -63,9 +64,11 @@ class Life final : physics::Surroundings, FrameSink {
                  evidence_, frames_) {
     chassis_.ports().reserve(briefing.frames / chassis_.ports().count());
     const show::Node& node = show.nodes[briefing.node];
+    routing::Desk* desk = nullptr;
     chassis_.seat(node.role == show::Role::wall_socket
                       ? std::make_unique<native::WallSocket>(node.name, chassis_.platform(), chassis_.ports())
-                      : worlds::assemble_node(show, briefing.node, chassis_.platform(), chassis_.ports(), &desk_));
+                      : worlds::assemble_node(show, briefing.node, chassis_.platform(), chassis_.ports(), &desk));
+    if (desk) door_.emplace(show, *desk, evidence_, [this] { return clock_.now(); });
   }
 
   void live() {
@@ -101,7 +104,7 @@ class Life final : physics::Surroundings, FrameSink {
     const TrueTime next = next_tick(now_, briefing_.tick);
     chassis_.turn(now_, next);
     if (office_) {
-      office_->attend(*desk_);
+      office_->attend(*door_);
       chassis_.turn(now_, next);
     }
     cables_->flush(next);
@@ -138,7 +141,7 @@ class Life final : physics::Surroundings, FrameSink {
 
   const Briefing& briefing_;
   worlds::Office* office_;  ///< a controller's
-  routing::Desk* desk_ = nullptr;
+  std::optional<worlds::Door> door_;
   RigClock clock_;
   TrueTime born_;
   TrueTime due_;

@@ -41,7 +41,7 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenari
   if (!plant) return tl::unexpected(plant.error());
 
   rig::keep_to(seating.backstage);
-  rig::Launcher launcher(show, scenario, options, **plant, recorder->get(), cores);
+  rig::Launcher launcher(show, scenario, options, **plant, recorder->get(), settings.intercom, cores);
   Result<evidence::Measurements> measured = launcher.run(settings.rehearsal);
   rig::keep_to(cores);
   if (!measured) return tl::unexpected(measured.error());

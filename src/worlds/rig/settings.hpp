@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "show/show.hpp"
+#include "worlds/intercom.hpp"
 
 namespace corvane::rig {
 
@@ -25,6 +26,7 @@ struct Settings {
   std::size_t bundle_bytes = 16'000;  ///< the longest datagram on a cable
   bool rehearsal = true;              ///< `status` and `fault` prefer a plant that is not one
   std::map<NodeId, ControllerPost> controllers;
+  worlds::Intercom* intercom = nullptr;  ///< to them, for the crew's events
 
   /// Between a node's turns. Over sockets a turn is costly, so a show with latency to spare takes fewer.
   Duration tick_of(const show::Show& show, NodeId node) const {

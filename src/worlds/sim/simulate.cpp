@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include "worlds/sim/desk_intercom.hpp"
 #include "worlds/sim/huge_pages.hpp"
 #include "worlds/sim/virtual_plant.hpp"
 
@@ -35,7 +36,8 @@ TrueTime play(const show::Show& show, const physics::Sources& sources, const sho
   std::optional<Conductor> conductor;
   sim::VirtualPlant plant(show, sources, options, recorder,
                           [&](NodeId node, const timing::ClockStatus& status) { conductor->observe(node, status); });
-  conductor.emplace(show, scenario, options.seed, plant, recorder.conductor());
+  sim::DeskIntercom intercom(plant);
+  conductor.emplace(show, scenario, options.seed, plant, recorder.conductor(), &intercom);
 
   const TrueTime end = TrueTime{} + scenario.duration;
   WallClock::time_point progress_due = WallClock::now() + kProgressInterval;

@@ -150,7 +150,9 @@ void VirtualPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
   physics::Chassis& chassis =
       berth.chassis.emplace(show_, sources_, chassis_spec(show_, options_, node, power_up), berth, berth, berth.frames);
   chassis.ports().offer_from(now_, now_);
-  chassis.seat(options_.assemble(show_, node, chassis.platform(), chassis.ports(), &berth.desk));
+  routing::Desk* desk = nullptr;
+  chassis.seat(options_.assemble(show_, node, chassis.platform(), chassis.ports(), &desk));
+  if (desk) berth.door.emplace(show_, *desk, berth, [&chassis] { return chassis.now(); });
   note_needs(berth);
 }
 
@@ -178,7 +180,7 @@ bool VirtualPlant::at_desk(NodeId controller, const std::function<void(routing::
   physics::Chassis& chassis = *berth.chassis;
   chassis.ports().offer_from(now_, now_);
   chassis.deliver(chassis.ports().all(), now_);
-  visit(*berth.desk);
+  visit(*berth.door);
   chassis.run();
   note_needs(berth);
   return true;

@@ -9,6 +9,7 @@
 #include "physics/modelled_disk.hpp"
 #include "routing/desk.hpp"
 #include "worlds/conductor.hpp"
+#include "worlds/door.hpp"
 #include "worlds/recorder.hpp"
 #include "worlds/sim/workers.hpp"
 
@@ -27,6 +28,7 @@ class VirtualPlant final : public Plant {
   ~VirtualPlant() override;
 
   TrueTime now() const { return now_; }
+  const std::vector<NodeId>& controllers() const { return controllers_; }
 
   /// Sweeps one window, which ends at `limit` or before.
   void step(TrueTime limit);
@@ -65,7 +67,7 @@ class VirtualPlant final : public Plant {
     physics::Medium medium;
     std::optional<physics::ModelledDisk> mounted;
     std::optional<physics::Chassis> chassis;
-    routing::Desk* desk = nullptr;
+    std::optional<Door> door;
   };
 
   /// When a node next needs the sweep. Apart from the berths, so that finding the busy ones is quick.

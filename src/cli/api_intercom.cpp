@@ -1,0 +1,140 @@
+#include "cli/api_intercom.hpp"
+
+#include <fstream>
+#include <sstream>
+
+#include "api/request_reader.hpp"
+#include "base/overloaded.hpp"
+
+namespace corvane::cli {
+namespace {
+
+using api::Json;
+using routing::Outcome;
+using routing::Verb;
+
+/// So many requests can be on their way at once.
+constexpr std::size_t kWorkers = 24;
+
+/// A first try waits for its outcome. Later ones only ask, so that what is pending cannot hold up what is new.
+constexpr char kFirstWait[] = "?wait_ms=500";
+constexpr char kNoWait[] = "?wait_ms=0";
+constexpr Duration kPatience = 1500ms;
+constexpr Duration kCollecting = 10ms;
+
+Json json_of(const std::vector<routing::Edit>& edits, bool with_verbs) {
+  Json list = Json::array();
+  for (const routing::Edit& edit : edits) {
+    Json& each = list.emplace_back(Json{{"receiver", edit.receiver}, {"output", edit.output + 1}});
+    if (with_verbs) each["action"] = api::kVerbWords[static_cast<int>(edit.verb)];
+    if (edit.verb == Verb::add || edit.verb == Verb::swap) {
+      each.update({{"stream", edit.stream}, {"first_channel", edit.first_channel + 1}});
+    }
+    if (edit.channels) each["channels"] = *edit.channels;
+    if (edit.delay_samples) each["delay_samples"] = *edit.delay_samples;
+  }
+  return list;
+}
+
+http::Request http_of(const routing::Request& request, const char* query) {
+  Json body{{"id", request.id}, {"who", request.who}, {"emergency", request.emergency}};
+  const auto to = [&](const char* method, const std::string& path) {
+    return http::Request{method, "/api/v1/" + path + query, {{"content-type", "application/json"}}, api::text_of(body)};
+  };
+  const auto scene = [](const auto& action) { return "scenes/" + http::percent_encoded(action.name); };
+  return std::visit(
+      Overloaded{[&](const routing::Patch& patch) {
+                   body.update({{"edits", json_of(patch.edits, true)}, {"together", patch.together}});
+                   return to("POST", "routes");
+                 },
+                 [&](const routing::SaveScene& save) {
+                   body["receivers"] = save.receivers;
+                   if (save.routes) body["routes"] = json_of(*save.routes, false);
+                   return to("PUT", scene(save));
+                 },
+                 [&](const routing::RecallScene& recall) { return to("POST", scene(recall) + "/recall"); },
+                 [&](const routing::DeleteScene& deletion) { return to("DELETE", scene(deletion)); }},
+      request.action);
+}
+
+Outcome outcome_of(const Result<http::Response>& response) {
+  if (!response || response->status == 307 || response->status == 503) return Outcome::unavailable;
+  const Json reply = Json::parse(response->body, nullptr, false);
+  for (const Outcome outcome : {Outcome::pending, Outcome::acknowledged, Outcome::unprotected, Outcome::superseded}) {
+    if (reply.contains("outcome") && reply["outcome"] == name(outcome)) return outcome;
+  }
+  return Outcome::refused;
+}
+
+std::string operator_token(const std::filesystem::path& tokens) {
+  std::ifstream file(tokens);
+  for (std::string line; std::getline(file, line);) {
+    std::string role, holder, token;
+    if (std::istringstream(line) >> role >> holder >> token && role == "operator") return token;
+  }
+  return {};
+}
+
+}  // namespace
+
+ApiIntercom::ApiIntercom(const rig::Settings& settings, const OfficeArguments& office)
+    : call_sign_("crew-" + api::fresh_request_id().substr(0, 6)),
+      token_(operator_token(office.tokens)),
+      certificate_(office.tls_certificate) {
+  for (const auto& [node, post] : settings.controllers) {
+    if (const auto address = http::Address::parse(post.api)) controllers_.push_back(*address);
+  }
+  // Now, while this thread still has ordinary priority for them to inherit.
+  while (workers_.size() < kWorkers) workers_.emplace_back([this](const std::stop_token& stop) { work(stop); });
+}
+
+void ApiIntercom::send(routing::Request request, TrueTime) {
+  ++unanswered_;
+  const std::scoped_lock lock(mutex_);
+  calls_.emplace(Clock::time_point{}, Call{std::move(request), Clock::now()});
+  stirred_.notify_one();
+}
+
+TrueTime ApiIntercom::collect(TrueTime now, std::vector<worlds::Answer>& answers) {
+  if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
+    unanswered_ -= answers_.size();
+    std::ranges::move(std::exchange(answers_, {}), std::back_inserter(answers));
+  }
+  return unanswered_ > 0 ? now + kCollecting : TrueTime::never();
+}
+
+void ApiIntercom::work(const std::stop_token& stop) {
+  Lines lines;
+  for (const http::Address& address : controllers_) lines.emplace_back(address, certificate_);
+  std::unique_lock lock(mutex_);
+  while (stirred_.wait(lock, stop, [this] { return !calls_.empty(); }) && !stop.stop_requested()) {
+    if (const Clock::time_point due = calls_.begin()->first; due > Clock::now()) {
+      stirred_.wait_until(lock, stop, due, [&] { return calls_.empty() || calls_.begin()->first < due; });
+      continue;
+    }
+    Call call = std::move(calls_.extract(calls_.begin()).mapped());
+    lock.unlock();
+    const Outcome outcome = try_each_controller(call, lines);
+    const Clock::time_point now = Clock::now();
+    lock.lock();
+    call.tried = true;
+    if (worlds::is_last_word(outcome)) {
+      answers_.push_back({call.request.id, outcome, now - call.sent});
+    } else {
+      const Duration pause = std::clamp<Duration>((now - call.sent) / 20, 10ms, 500ms);
+      calls_.emplace(now + pause, std::move(call));
+    }
+  }
+}
+
+Outcome ApiIntercom::try_each_controller(const Call& call, Lines& lines) const {
+  http::Request request = http_of(call.request, call.tried ? kNoWait : kFirstWait);
+  if (!token_.empty()) request.headers["authorization"] = "Bearer " + token_;
+  for (http::Client& line : lines) {
+    if (const Outcome outcome = outcome_of(line.send(request, kPatience)); outcome != Outcome::unavailable)
+      return outcome;
+  }
+  return Outcome::unavailable;
+}
+
+}  // namespace corvane::cli

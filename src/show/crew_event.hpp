@@ -1,0 +1,40 @@
+// What the crew can be told to do. Whatever an event leaves unsaid is drawn from the run's seed, to fit the show.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "routing/request.hpp"
+#include "show/target.hpp"
+
+namespace corvane::show {
+
+struct EditRoutes {
+  std::optional<routing::Verb> verb;
+  std::optional<std::uint32_t> edits;  ///< so many, on receivers drawn from the target; else one on each
+  bool together = false;               ///< all in one request and on one sample; else a request for each
+  std::optional<media::OutputId> output;
+  std::optional<StreamId> stream;
+  std::optional<std::uint16_t> first_channel;
+  std::optional<std::uint16_t> channels;
+  std::optional<std::int32_t> delay_samples;
+};
+
+struct SaveScene {
+  std::string name;
+  std::optional<double> changes;  ///< the show file's patch with this share of its sources swapped; else the live one
+};
+
+struct RecallScene {
+  std::string name;
+};
+
+struct CrewEvent {
+  Target target;  ///< receivers
+  std::variant<EditRoutes, SaveScene, RecallScene> job;
+  bool emergency = false;
+};
+
+}  // namespace corvane::show

@@ -1,0 +1,16 @@
+// Reads the keys of the crew's events.
+#pragma once
+
+#include <optional>
+
+#include "show/file/table.hpp"
+#include "show/scenario.hpp"
+
+namespace corvane::show::file {
+
+/// Without a verb, each edit draws its own.
+Action read_edits(Table& table, const Show& show, std::optional<routing::Verb> verb);
+Action read_save_scene(Table& table, const Show& show);
+Action read_recall_scene(Table& table, const Show& show);
+
+}  // namespace corvane::show::file

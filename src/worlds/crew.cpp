@@ -1,0 +1,144 @@
+#include "worlds/crew.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace corvane::worlds {
+namespace {
+
+using routing::Feed;
+using routing::Verb;
+
+constexpr std::int32_t kLongestDrawnDelay = media::samples_in(50ms);
+
+}  // namespace
+
+Crew::Crew(const show::Show& show, Random random, std::string call_sign)
+    : show_(show), random_(random), call_sign_(std::move(call_sign)) {
+  for (const show::Route& route : show.routes) apply({{}, {routing::feed_of(route.media)}}, written_[route.receiver]);
+  live_ = written_;
+}
+
+std::vector<routing::Request> Crew::requests_for(const show::CrewEvent& event, std::vector<NodeId> receivers) {
+  std::erase_if(receivers, [&](NodeId node) { return show_.nodes[node].outputs == 0; });
+  std::vector<routing::Request> requests;
+  if (receivers.empty()) return requests;
+  for (routing::Action& action : std::visit([&](const auto& job) { return act(job, receivers); }, event.job)) {
+    requests.push_back({fmt::format("{}-{}", call_sign_, ++requests_), "crew", std::move(action), {}, event.emergency});
+  }
+  return requests;
+}
+
+Crew::Actions Crew::act(const show::EditRoutes& job, const std::vector<NodeId>& receivers) {
+  Actions actions;
+  for (std::size_t n = 0; n < job.edits.value_or(receivers.size()); ++n) {
+    const std::optional<routing::Edit> made = edit(job, job.edits ? draw(receivers) : receivers[n]);
+    if (!made) continue;
+    if (actions.empty() || !job.together) actions.push_back(routing::Patch{{}, job.together});
+    std::get<routing::Patch>(actions.back()).edits.push_back(*made);
+  }
+  return actions;
+}
+
+Crew::Actions Crew::act(const show::SaveScene& job, const std::vector<NodeId>& receivers) {
+  routing::SaveScene save{job.name};
+  if (job.changes) save.routes.emplace();
+  Patches& scene = scenes_[job.name] = {};
+  for (const NodeId receiver : receivers) {
+    save.receivers.push_back(show_.nodes[receiver].name);
+    scene[receiver] = job.changes ? written_[receiver] : live_[receiver];
+    if (!job.changes) continue;
+    for (Feed& feed : scene[receiver]) {
+      if (random_.chance(*job.changes)) feed = with_source(feed, receiver).value_or(feed);
+      save.routes->push_back(edit_of(Verb::add, receiver, feed));
+    }
+  }
+  return {save};
+}
+
+Crew::Actions Crew::act(const show::RecallScene& job, const std::vector<NodeId>&) {
+  for (const auto& [receiver, feeds] : scenes_[job.name]) live_[receiver] = feeds;
+  return {routing::RecallScene{job.name}};
+}
+
+std::optional<routing::Edit> Crew::edit(const show::EditRoutes& job, NodeId receiver) {
+  routing::Feeds& feeds = live_[receiver];
+  const Verb verb = job.verb ? *job.verb : draw_verb(receiver);
+  std::optional<Feed> feed;
+  if (verb == Verb::add) {
+    feed = new_feed(job, receiver);
+  } else if (job.output) {
+    const auto there = std::ranges::find_if(feeds, [&](const Feed& it) {
+      return it.outputs.overlaps({*job.output, 1});
+    });
+    feed = there == feeds.end() ? Feed{{*job.output, 1}} : *there;
+  } else if (!feeds.empty()) {
+    feed = draw(feeds);
+  }
+  if (feed && verb == Verb::swap) feed = with_source(*feed, receiver, job);
+  if (!feed) return std::nullopt;
+
+  if (verb == Verb::delay) feed->delay_samples = job.delay_samples.value_or(random_.below(kLongestDrawnDelay));
+  if (verb == Verb::remove && job.channels) feed->outputs = {job.output.value_or(feed->outputs.first), *job.channels};
+  apply({{feed->outputs}, verb == Verb::remove ? routing::Feeds{} : routing::Feeds{*feed}}, feeds);
+  routing::Edit made = edit_of(verb, receiver, *feed);
+  if (verb == Verb::remove) made.channels = job.channels;
+  return made;
+}
+
+// A receiver keeps about as many routes as the show gave it, so that a long night ends with the load that it began
+// with.
+Verb Crew::draw_verb(NodeId receiver) {
+  const std::size_t routes = live_[receiver].size();
+  if (routes == 0) return Verb::add;
+  const Verb resize = routes > written_[receiver].size() ? Verb::remove : Verb::add;
+  return draw<Verb>({Verb::swap, Verb::swap, Verb::delay, Verb::add, Verb::remove, resize});
+}
+
+std::optional<Feed> Crew::new_feed(const show::EditRoutes& job, NodeId receiver) {
+  const show::Node& node = show_.nodes[receiver];
+  Feed feed{{job.output.value_or(random_.below(node.outputs)), job.channels.value_or(1)}};
+  feed.delay_samples = job.delay_samples.value_or(node.delay_samples);
+  if (!job.channels && job.stream) {
+    feed.outputs.count = static_cast<std::uint16_t>(std::max(1, width_of(*job.stream) - job.first_channel.value_or(0)));
+    if (!job.output) feed.outputs.first = random_.below(std::max(1, node.outputs - feed.outputs.count + 1));
+  } else if (!job.channels && feed.outputs.end() < node.outputs && random_.chance(0.5)) {
+    if (const auto pair = with_source({{feed.outputs.first, 2}, 0, 0, feed.delay_samples}, receiver)) return pair;
+  }
+  return with_source(feed, receiver, job);
+}
+
+/// Pictures for a screen and sound for the rest, from a stream that is wide enough and is not the receiver's own.
+std::optional<Feed> Crew::with_source(Feed feed, NodeId receiver, const show::EditRoutes& job) {
+  if (job.stream) return Feed{feed.outputs, *job.stream, job.first_channel.value_or(0), feed.delay_samples};
+  const bool screen = show_.nodes[receiver].kind == show::DeviceKind::led_processor;
+  std::vector<StreamId> fit;
+  for (const show::Stream& stream : show_.streams) {
+    const bool pictures = std::holds_alternative<media::VideoFormat>(stream.media.format);
+    if (pictures != screen || stream.sender == receiver || width_of(stream.media.id) < feed.outputs.count) continue;
+    fit.push_back(stream.media.id);
+  }
+  if (fit.empty()) return std::nullopt;
+  feed.stream = draw(fit);
+  feed.first_channel = static_cast<std::uint16_t>(random_.below(width_of(feed.stream) - feed.outputs.count + 1));
+  return feed;
+}
+
+routing::Edit Crew::edit_of(Verb verb, NodeId receiver, const Feed& feed) const {
+  routing::Edit made{verb, show_.nodes[receiver].name, feed.outputs.first};
+  if (verb == Verb::add || verb == Verb::swap) {
+    made.stream = show_.streams[feed.stream].name;
+    made.first_channel = feed.first_channel;
+  }
+  if (verb == Verb::add) made.channels = feed.outputs.count;
+  if (verb == Verb::add || verb == Verb::delay) made.delay_samples = feed.delay_samples;
+  return made;
+}
+
+int Crew::width_of(StreamId stream) const {
+  const auto* audio = std::get_if<media::AudioFormat>(&show_.streams[stream].media.format);
+  return audio ? audio->channels : 1;
+}
+
+}  // namespace corvane::worlds

@@ -1,0 +1,96 @@
+#include "worlds/door.hpp"
+
+#include <xxhash.h>
+
+#include "base/overloaded.hpp"
+
+namespace corvane::worlds {
+
+using evidence::Deed;
+
+evidence::NameKey key_of(std::string_view name) { return XXH64(name.data(), name.size(), 0); }
+
+Door::Door(const show::Show& show, routing::Desk& desk, evidence::Sink& evidence, std::function<TrueTime()> now)
+    : show_(show), desk_(desk), evidence_(evidence), now_(std::move(now)) {
+  for (NodeId node = 0; node < show.nodes.size(); ++node) nodes_[show.nodes[node].name] = node;
+  for (const show::Stream& stream : show.streams) streams_[stream.name] = stream.media.id;
+  desk.subscribe([this](const routing::Event& event) {
+    if (const auto* reply = std::get_if<routing::Reply>(&event)) record(*reply);
+  });
+}
+
+routing::Reply Door::submit(const routing::Request& request) {
+  routing::Reply reply = desk_.submit(request);
+  if (reply.outcome == routing::Outcome::unavailable) return reply;
+  if (!said_.contains({key_of(request.id), reply.order})) record(request, reply.order > 0);
+  record(reply);
+  return reply;
+}
+
+std::optional<routing::Reply> Door::reply(std::string_view id) const {
+  std::optional<routing::Reply> reply = desk_.reply(id);
+  if (reply) record(*reply);
+  return reply;
+}
+
+void Door::record(const routing::Request& request, bool accepted) const {
+  evidence::Requested head{.request = key_of(request.id), .emergency = request.emergency};
+  if (request.at) head.ahead = *request.at - desk_.show_time().value_or(*request.at);
+  const auto write_head = [&](Deed deed, std::string_view scene) {
+    head.deed = deed;
+    head.scene = scene.empty() ? 0 : key_of(scene);
+    write(head);
+  };
+  const auto write_edits = [&](const std::vector<routing::Edit>& edits) {
+    for (const routing::Edit& edit : edits) {
+      if (accepted) record(edit);
+    }
+  };
+  std::visit(Overloaded{[&](const routing::Patch& patch) {
+                          write_head(Deed::patch, {});
+                          write_edits(patch.edits);
+                        },
+                        [&](const routing::SaveScene& save) {
+                          write_head(save.routes ? Deed::save_routes : Deed::save_live, save.name);
+                          if (save.routes) write_edits(*save.routes);
+                          for (const std::string& name : save.receivers) {
+                            if (nodes_.contains(name)) write(evidence::Included{nodes_.at(name)});
+                          }
+                        },
+                        [&](const routing::RecallScene& recall) { write_head(Deed::recall, recall.name); },
+                        [&](const routing::DeleteScene& deletion) { write_head(Deed::forget, deletion.name); }},
+             request.action);
+}
+
+void Door::record(const routing::Edit& edit) const {
+  const auto receiver = nodes_.find(edit.receiver);
+  if (receiver == nodes_.end()) return;
+  evidence::Edited edited{edit.verb,
+                          receiver->second,
+                          edit.output,
+                          edit.channels.value_or(0),
+                          streams_.contains(edit.stream) ? streams_.at(edit.stream) : 0,
+                          edit.first_channel,
+                          edit.delay_samples.value_or(show_.nodes[receiver->second].delay_samples)};
+  if (edit.verb == routing::Verb::add && !edit.channels) {
+    const auto* audio = std::get_if<media::AudioFormat>(&show_.streams[edited.stream].media.format);
+    edited.channels = static_cast<std::uint16_t>(audio ? audio->channels - edit.first_channel : 1);
+  }
+  write(edited);
+}
+
+void Door::record(const routing::Reply& reply) const {
+  const evidence::NameKey request = key_of(reply.id);
+  const auto [said, first] = said_.try_emplace({request, reply.order}, reply.outcome);
+  if (!first && std::exchange(said->second, reply.outcome) == reply.outcome) return;
+  if (reply.order == 0) said_.erase(said);  // it was turned away, and may come again with other contents
+
+  write(evidence::Replied{request, reply.order, reply.outcome, reply.refusal,
+                          reply.at ? std::optional(reply.at->n) : std::nullopt});
+  for (const routing::Progress& progress : reply.receivers) {
+    if (progress.outcome == routing::Outcome::pending || !nodes_.contains(progress.receiver)) continue;
+    write(evidence::Settled{nodes_.at(progress.receiver), progress.outcome, progress.late});
+  }
+}
+
+}  // namespace corvane::worlds

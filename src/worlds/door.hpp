@@ -1,0 +1,50 @@
+// Stands before a controller's desk, and writes down every request that goes in and every reply that comes out.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string_view>
+
+#include "evidence/records.hpp"
+#include "routing/desk.hpp"
+
+namespace corvane::worlds {
+
+/// It lasts as long as the desk. Clients of every kind pass through it, so their edits can all be judged.
+class Door final : public routing::Desk {
+ public:
+  Door(const show::Show& show, routing::Desk& desk, evidence::Sink& evidence, std::function<TrueTime()> now);
+
+  routing::Reply submit(const routing::Request& request) override;
+  std::optional<routing::Reply> reply(std::string_view id) const override;
+
+  std::vector<routing::ListedDevice> devices() const override { return desk_.devices(); }
+  std::vector<routing::ListedScene> scenes() const override { return desk_.scenes(); }
+  std::vector<routing::LogEntry> log(std::uint64_t after, std::size_t most) const override {
+    return desk_.log(after, most);
+  }
+  routing::Leadership leadership() const override { return desk_.leadership(); }
+  std::optional<ShowTime> show_time() const override { return desk_.show_time(); }
+  void subscribe(std::function<void(const routing::Event&)> listener) override { desk_.subscribe(std::move(listener)); }
+
+ private:
+  void record(const routing::Request& request, bool accepted) const;
+  void record(const routing::Edit& edit) const;
+  void record(const routing::Reply& reply) const;
+  void write(const evidence::Fact& fact) const { evidence_.write({now_(), fact}); }
+
+  const show::Show& show_;
+  routing::Desk& desk_;
+  evidence::Sink& evidence_;
+  std::function<TrueTime()> now_;
+  std::map<std::string_view, NodeId> nodes_;
+  std::map<std::string_view, StreamId> streams_;
+
+  /// What has been written already, by request and order, so that a retry adds nothing.
+  mutable std::map<std::pair<evidence::NameKey, std::uint64_t>, routing::Outcome> said_;
+};
+
+/// How the evidence names a request or a scene.
+evidence::NameKey key_of(std::string_view name);
+
+}  // namespace corvane::worlds

@@ -1,0 +1,37 @@
+// How a scenario's crew reaches the controller: as any client would, sending again under the same id until it is told.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "evidence/true_time.hpp"
+#include "routing/request.hpp"
+
+namespace corvane::worlds {
+
+/// The last word on a request.
+struct Answer {
+  std::string id;
+  routing::Outcome outcome{};
+  Duration took{};  ///< since it was first sent
+};
+
+/// For the conductor's thread. Nothing here waits.
+class Intercom {
+ public:
+  virtual ~Intercom() = default;
+
+  /// Begins each request's id. A store may outlive a run, and must not take the next run's requests for retries.
+  virtual std::string call_sign() const { return "crew"; }
+
+  virtual void send(routing::Request request, TrueTime now) = 0;
+
+  /// Appends the answers that have come. Returns when to call again.
+  virtual TrueTime collect(TrueTime now, std::vector<Answer>& answers) = 0;
+};
+
+constexpr bool is_last_word(routing::Outcome outcome) {
+  return outcome != routing::Outcome::pending && outcome != routing::Outcome::unavailable;
+}
+
+}  // namespace corvane::worlds

@@ -1,0 +1,54 @@
+// The crew's way to the controllers in the sim: straight to each one's desk, whenever it has power.
+#pragma once
+
+#include <list>
+
+#include "worlds/intercom.hpp"
+#include "worlds/sim/virtual_plant.hpp"
+
+namespace corvane::worlds::sim {
+
+class DeskIntercom final : public Intercom {
+ public:
+  explicit DeskIntercom(VirtualPlant& plant) : plant_(plant) {}
+
+  void send(routing::Request request, TrueTime now) override { calls_.push_back({std::move(request), now, now}); }
+
+  TrueTime collect(TrueTime now, std::vector<Answer>& answers) override {
+    TrueTime next = TrueTime::never();
+    std::erase_if(calls_, [&](Call& call) {
+      if (call.due <= now) {
+        const routing::Outcome outcome = try_each_controller(call.request);
+        if (is_last_word(outcome)) {
+          answers.push_back({call.request.id, outcome, now - call.sent});
+          return true;
+        }
+        call.due = now + std::clamp<Duration>((now - call.sent) / 50, 1ms, 1s);
+      }
+      next = std::min(next, call.due);
+      return false;
+    });
+    return next;
+  }
+
+ private:
+  struct Call {
+    routing::Request request;
+    TrueTime sent;
+    TrueTime due;
+  };
+
+  routing::Outcome try_each_controller(const routing::Request& request) {
+    auto outcome = routing::Outcome::unavailable;
+    for (const NodeId controller : plant_.controllers()) {
+      plant_.at_desk(controller, [&](routing::Desk& desk) { outcome = desk.submit(request).outcome; });
+      if (outcome != routing::Outcome::unavailable) break;
+    }
+    return outcome;
+  }
+
+  VirtualPlant& plant_;
+  std::list<Call> calls_;
+};
+
+}  // namespace corvane::worlds::sim
