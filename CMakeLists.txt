@@ -45,6 +45,8 @@ add_layer(evidence)
 add_layer(physics PNG::PNG)
 add_layer(worlds Threads::Threads spdlog::spdlog)
 add_layer(audit)
+# GCC 12 sees a dangling pointer in its own std::set::swap, wherever an intersection of two Spans is inlined.
+target_compile_options(corvane_audit PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-dangling-pointer>)
 add_layer(api OpenSSL::SSL)
 add_layer(store SQLite::SQLite3)
 add_layer(cli CLI11::CLI11)

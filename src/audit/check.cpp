@@ -58,6 +58,19 @@ History read_history(const Folders& runs, Report& report) {
   return history;
 }
 
+/// Damage to these files is reported when they are read for their other records.
+void read_requests(const Folders& runs, Hearing& hearing) {
+  const auto read = [&](evidence::FileReader reader) {
+    while (const auto record = reader.next_before(TrueTime::never())) hearing.requests.hear(*record);
+  };
+  read(open_in(runs, evidence::conductor_file));
+  for (const show::Node& node : hearing.show.nodes) {
+    if (node.role != show::Role::controller) continue;
+    read(open_in(runs, [&](const auto& run) { return evidence::node_file(run, node); }));
+  }
+  hearing.requests.close();
+}
+
 void hear_nodes(const Folders& runs, Hearing& hearing) {
   std::vector<evidence::FileReader> readers;
   for (const show::Node& node : hearing.show.nodes) {
@@ -93,6 +106,7 @@ Result<Report> check(const Folders& runs, const std::filesystem::path& outside_f
     const Result<> added = add_outside_faults(outside_faults, report.manifest, hearing.history);
     if (!added) return tl::unexpected(added.error());
   }
+  read_requests(runs, hearing);
   hear_nodes(runs, hearing);
   return report;
 }

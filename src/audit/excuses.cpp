@@ -70,9 +70,11 @@ const Excuses::Paths& Excuses::paths_of(const Delivery& delivery) {
   if (!fresh) return paths;
   const NodeId sender = hearing_.show.streams[delivery.stream].sender;
   const wire::Traffic traffic = delivery.cadence.is_video() ? wire::Traffic::video : wire::Traffic::audio;
+  const auto joining = hearing_.joining.find(entry->first);
   for (const Leg leg : kLegs) {
     paths.legs[leg].hops = show::path_between(hearing_.show, sender, delivery.receiver, leg);
-    paths.legs[leg].outages = outages_of(hearing_, paths.legs[leg].hops, traffic);
+    paths.legs[leg].outages = outages_of(hearing_, paths.legs[leg].hops, traffic,
+                                         joining == hearing_.joining.end() ? Spans{} : joining->second);
   }
   paths.end_outages = outages_of(hearing_, sender) + outages_of(hearing_, delivery.receiver);
   return paths;

@@ -1,6 +1,7 @@
 // What all the judges share while a run is being checked.
 #pragma once
 
+#include <map>
 #include <string>
 #include <utility>
 #include <vector>
@@ -8,6 +9,7 @@
 #include "audit/clock_track.hpp"
 #include "audit/history.hpp"
 #include "audit/report.hpp"
+#include "audit/requests.hpp"
 
 namespace corvane::audit {
 
@@ -42,9 +44,11 @@ struct Hearing {
   Report& report;
   const show::Show& show;
   History history;
+  Requests requests{report};
   std::vector<ClockTrack> clocks;
   std::vector<Spans> without_time;  ///< when each device had good reason neither to send nor to play
   std::vector<Spans> may_mute;      ///< when one that is set to mute said unlocked
+  std::map<std::pair<StreamId, NodeId>, Spans> joining;  ///< when a receiver may have had a new stream to join
 };
 
 /// Raises `worst` to `value`.

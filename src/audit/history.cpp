@@ -77,7 +77,8 @@ bool History::begin(TrueTime at, const evidence::NodeFaultBegan& began) {
   if (began.node >= nodes_.size()) return false;
   std::vector<Span>& lives = nodes_[began.node].lives;
   const bool has_power = !lives.empty() && lives.back().upper() == kForever;
-  if (std::holds_alternative<show::PowerOn>(began.fault)) {
+  if (const auto* how = std::get_if<show::PowerOn>(&began.fault)) {
+    note_disk(began.node, *how, at);
     if (!has_power) lives.emplace_back(at.ns, kForever);
     return !has_power;
   }

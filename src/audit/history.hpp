@@ -31,6 +31,7 @@ struct LinkEpisode {
 struct NodeHistory {
   std::vector<Span> lives;  ///< with power, in order. One that was never killed lasts for ever
   Spans frozen;
+  std::vector<TrueTime> lost_disks;  ///< when it came back with an old or an empty one
 
   std::optional<std::size_t> life_at(TrueTime at) const;
   Spans off() const;
@@ -45,6 +46,10 @@ class History {
 
   void add_outside(LinkId link, const show::LinkFault& fault, Span span);
   void add_outside(NodeId node, const show::NodeFault& fault, Span span);
+
+  void note_disk(NodeId node, const show::PowerOn& how, TrueTime at) {
+    if (how.disk != show::DiskState::kept) nodes_[node].lost_disks.push_back(at);
+  }
 
   /// Ends the faults that outlast the run.
   void close();

@@ -9,11 +9,6 @@ namespace {
 
 using evidence::Outcome;
 
-bool is_route(const evidence::RouteStarted& started, const media::Route& route) {
-  return started.channels == route.channels && started.first_channel == route.first_channel &&
-         started.delay_samples == route.delay_samples;
-}
-
 }  // namespace
 
 Ledger::Ledger(Books& books, NodeId receiver, std::size_t life, media::OutputId output, StreamId stream)
@@ -33,9 +28,8 @@ Ledger::Ledger(Books& books, NodeId receiver, std::size_t life, media::OutputId 
 
 // ---- Hearing
 
-void Ledger::start(TrueTime at, const evidence::RouteStarted& started) {
+void Ledger::start(const evidence::RouteStarted& started) {
   spells_.push_back({started, {unit_from(started.from), kForever}});
-  if (!wanted_ || !is_route(started, *wanted_)) complain(Promise::play, at, "began a route that nobody asked for");
 }
 
 void Ledger::stop(media::SampleTime from) {
@@ -123,8 +117,7 @@ void Ledger::judge(const Delivery& delivery) {
   Spans routed;
   for (const Spell& spell : spells_) routed += spell.units & units;
   const Spans gaps = packets_of(routed - played_);
-  const Spans unstarted = wanted_ ? Spans(delivery.packets) - packets_of(routed) : Spans{};
-  if (!gaps.empty() || !unstarted.empty() || !singled_out_.empty()) judge_missing(delivery, gaps, unstarted);
+  if (!gaps.empty() || !singled_out_.empty()) judge_missing(delivery, gaps);
   if (!clock_offset(judged_until_)) return;
 
   complain(Promise::gaps, judged_until_, gaps_.settle(gaps, delivery.packets.upper()),
@@ -133,14 +126,11 @@ void Ledger::judge(const Delivery& delivery) {
   forget_before(late_, delivery.packets.upper());
 }
 
-void Ledger::judge_missing(const Delivery& delivery, const Spans& gaps, const Spans& unstarted) {
+void Ledger::judge_missing(const Delivery& delivery, const Spans& gaps) {
   const Spans excused = books_.excuses.excused(delivery);
-  const Spans starting = prolonged(books_.hearing.without_time[receiver_], kTableWait);
-  const Spans never_routed = unstarted - excused - delivery.stamped_in(starting);
-  const Spans lost = gaps - excused;
-  const Spans avoidable = lost + never_routed;
+  const Spans avoidable = gaps - excused;
   MediaFigures& figures = books_.hearing.report.media;
-  figures.gaps_true += count(gaps) + count(never_routed);
+  figures.gaps_true += count(gaps);
   figures.avoidable_gaps += count(avoidable);
   if (cadence_.is_video()) {
     count_damaged_frames(gaps);
@@ -150,10 +140,9 @@ void Ledger::judge_missing(const Delivery& delivery, const Spans& gaps, const Sp
   if (avoidable.empty()) return;
 
   const Spans captured = books_.excuses.captured(stream_);
-  complain(Promise::play, judged_until_, never_routed, "owed, but the route was not running");
-  complain(Promise::play, judged_until_, lost & late_, "owed, but handed to the converter too late");
-  complain(Promise::play, judged_until_, lost - late_ - captured, "owed, but never captured by the sender");
-  complain(Promise::play, judged_until_, (lost - late_) & captured, "owed, but not played");
+  complain(Promise::play, judged_until_, avoidable & late_, "owed, but handed to the converter too late");
+  complain(Promise::play, judged_until_, avoidable - late_ - captured, "owed, but never captured by the sender");
+  complain(Promise::play, judged_until_, (avoidable - late_) & captured, "owed, but not played");
   books_.rejoin.hear_gap(receiver_, time_of(first(avoidable), judged_until_), count(avoidable));
 }
 

@@ -26,10 +26,7 @@ class Ledger {
 
   Ledger(Books& books, NodeId receiver, std::size_t life, media::OutputId output, StreamId stream);
 
-  /// The route is owed for the whole life, whether or not the receiver starts it.
-  void expect(const media::Route& route) { wanted_ = route; }
-
-  void start(TrueTime at, const evidence::RouteStarted& started);
+  void start(const evidence::RouteStarted& started);
   void stop(media::SampleTime from);
 
   /// Returns by how many samples the block was misplaced, unless it never fired.
@@ -44,7 +41,6 @@ class Ledger {
   /// Hands in its complaints, one of each kind.
   void close();
 
-  bool is_wanted() const { return wanted_.has_value(); }
   bool is_done() const { return judged_until_ >= last_stamp_ && life_heard_; }
   std::optional<TrueTime> first_played() const { return first_played_; }
 
@@ -66,7 +62,7 @@ class Ledger {
   std::optional<std::int64_t> enter(TrueTime at, Span units, evidence::Outcome outcome, std::int64_t offset);
   const Spell* spell_of(Span units) const;
   void judge(const Delivery& delivery);
-  void judge_missing(const Delivery& delivery, const Spans& gaps, const Spans& unstarted);
+  void judge_missing(const Delivery& delivery, const Spans& gaps);
   void count_damaged_frames(const Spans& gaps);
   void tally_latency(const Delivery& delivery, const Spans& excused, Spans avoidable);
   void await_reports(TrueTime heard);
@@ -90,7 +86,6 @@ class Ledger {
   TrueTime life_ends_;   ///< at the kill, or with the run
   TrueTime last_stamp_;  ///< whose deadline falls within the life
 
-  std::optional<media::Route> wanted_;
   std::vector<Spell> spells_;
   Spans played_;  ///< in units, and not judged yet
   Spans late_;    ///< in packets

@@ -29,6 +29,23 @@ inline constexpr Duration kStartUp = 500ms;
 /// And then, for a receiver to find that no controller can be reached: until it has, `keep` forbids it to play.
 inline constexpr Duration kTableWait = 1s;
 
+/// For a controller and a device that can talk to bring an old or empty disk up to date, whichever of them has it.
+inline constexpr Duration kCatchingUp = 1s;
+
+/// And then, with twice the latency, for the device to join the right streams and switch to them.
+inline constexpr Duration kSwitchOver = 250ms;
+
+/// For one of several controllers to take over from another.
+inline constexpr Duration kTakeOver = 5s;
+
+/// How far a controller's idea of show time, by which a request for a given time is placed, may be from a receiver's.
+inline constexpr Duration kCueDoubt = 500ms;
+
+/// A receiver that has been up for this long, with no other request, has no reason to switch but the one being judged.
+inline constexpr Duration kSettled = 500ms;
+
+inline constexpr Duration kLongestFrame = 100ms;
+
 /// For a path to learn its streams again, once the joins can get through; and when they must get through losses.
 inline constexpr Duration kRelearning = 500ms;
 inline constexpr Duration kLossyRelearning = 3s;

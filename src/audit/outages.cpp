@@ -41,10 +41,12 @@ class Ordeal {
     }
   }
 
-  Spans outages() const {
+  Spans outages(const Spans& joining) const {
     const Spans hindered = joins_blocked_ + joins_hindered_;
     Spans out = out_;
-    for (const TrueTime at : forgot_) {
+    std::set<TrueTime> learning = forgot_;
+    for (const Span hindrance : hindered& joining) learning.insert(start_of(hindrance));
+    for (const TrueTime at : learning) {
       out += between(
           at, std::min(first_clear(hindered, at, kRelearning), first_clear(joins_blocked_, at, kLossyRelearning)));
     }
@@ -77,14 +79,15 @@ Spans outages_of(const Hearing& hearing, NodeId node) {
   return prolonged(history.off(), lag) + prolonged(history.frozen, lag + kBacklog);
 }
 
-Spans outages_of(const Hearing& hearing, const std::vector<show::Hop>& path, wire::Traffic traffic) {
+Spans outages_of(const Hearing& hearing, const std::vector<show::Hop>& path, wire::Traffic traffic,
+                 const Spans& joining) {
   Ordeal ordeal(hearing);
   for (const show::Hop& hop : path) {
     if (hop == path.front()) ordeal.add(hearing.show.links[hop.link].from(hop.direction).node);
     ordeal.add(hop, traffic);
     ordeal.add(hearing.show.links[hop.link].to(hop.direction).node);
   }
-  return ordeal.outages();
+  return ordeal.outages(joining);
 }
 
 }  // namespace corvane::audit

@@ -12,8 +12,11 @@ void add(const show::Event& event, const show::Show& show, History& history) {
     for (const LinkId link : resolve_links(show, on_links->target, {}))
       history.add_outside(link, on_links->fault, span);
   } else if (const auto* on_nodes = std::get_if<show::NodeEvent>(&event.action)) {
-    for (const NodeId node : resolve_nodes(show, on_nodes->target, {}))
+    const auto* power_on = std::get_if<show::PowerOn>(&on_nodes->fault);
+    for (const NodeId node : resolve_nodes(show, on_nodes->target, {})) {
       history.add_outside(node, on_nodes->fault, span);
+      history.note_disk(node, power_on ? *power_on : on_nodes->power_back, power_on ? from : end_of(span));
+    }
   }
 }
 

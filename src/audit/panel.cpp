@@ -1,13 +1,9 @@
 #include "audit/panel.hpp"
 
+#include "audit/limits.hpp"
 #include "evidence/condenser.hpp"
 
 namespace corvane::audit {
-namespace {
-
-constexpr Duration kLongestFrame = 100ms;
-
-}  // namespace
 
 // A packet is handed over within the latency, and its run is written within kLongestRun of that.
 Duration Panel::lead() const { return hearing_.show.latency + evidence::kLongestRun + 2s; }

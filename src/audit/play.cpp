@@ -1,12 +1,33 @@
 #include "audit/play.hpp"
 
+#include "audit/ack.hpp"
 #include "base/overloaded.hpp"
 
 namespace corvane::audit {
 
 PlayJudge::PlayJudge(Hearing& hearing, AlignJudge& align, RejoinJudge& rejoin)
     : hearing_(hearing), align_(align), books_{hearing, rejoin, Excuses(hearing)} {
-  for (const show::Route& route : hearing.show.routes) routes_.emplace(route.receiver, &route.media);
+  for (NodeId node = 0; node < hearing.node_count(); ++node) {
+    if (hearing.is_device(node)) racks_.emplace(node, Rack{node, Intent(hearing, node)});
+  }
+}
+
+void PlayJudge::hear_patch(const Testimony& testimony) {
+  if (!hearing_.is_device(testimony.node)) return;
+  const auto with_patch = [&](auto act) {
+    const auto patch = patches_.find({testimony.node, testimony.life});
+    if (patch != patches_.end()) act(patch->second);
+  };
+  if (testimony.as<evidence::Boot>()) {
+    patches_.try_emplace({testimony.node, testimony.life}, books_, racks_.at(testimony.node), testimony.life);
+  } else if (const auto* started = testimony.as<evidence::RouteStarted>()) {
+    if (started->stream < hearing_.show.streams.size())
+      with_patch([&](PatchJudge& it) { it.start(testimony.at, *started); });
+  } else if (const auto* stopped = testimony.as<evidence::RouteStopped>()) {
+    with_patch([&](PatchJudge& it) { it.stop(testimony.at, stopped->output, stopped->from); });
+  } else if (const auto* table = testimony.as<routing::TableStatus>()) {
+    with_patch([&](PatchJudge& it) { it.hear(testimony.at, *table); });
+  }
 }
 
 void PlayJudge::hear(const Testimony& testimony) {
@@ -14,16 +35,12 @@ void PlayJudge::hear(const Testimony& testimony) {
     if (Ledger* ledger = ledger_of(testimony, fact.output, fact.stream)) act(*ledger);
   };
   const TrueTime at = testimony.at;
+  hear_patch(testimony);
   std::visit(
       Overloaded{
-          [&](const evidence::Boot&) {
-            for (auto [route, last] = routes_.equal_range(testimony.node); route != last; ++route) {
-              ledger_of(testimony, route->second->output, route->second->stream.id)->expect(*route->second);
-            }
-          },
           [&](const evidence::RouteStarted& started) {
             stop(testimony, started.output, started.from);
-            with_ledger(started, [&](Ledger& ledger) { ledger.start(at, started); });
+            with_ledger(started, [&](Ledger& ledger) { ledger.start(started); });
           },
           [&](const evidence::RouteStopped& stopped) { stop(testimony, stopped.output, stopped.from); },
           [&](const evidence::Played& played) {
@@ -64,29 +81,45 @@ void PlayJudge::judge(TrueTime until, TrueTime heard) {
     if (done) close(key, ledger);
     entry = done ? ledgers_.erase(entry) : std::next(entry);
   }
+  for (auto entry = patches_.begin(); entry != patches_.end();) {
+    PatchJudge& patch = entry->second;
+    patch.judge(until);
+    if (patch.is_done()) patch.close();
+    entry = patch.is_done() ? patches_.erase(entry) : std::next(entry);
+  }
   books_.excuses.forget_before(until - 1s);
 }
 
 void PlayJudge::close(const Key& key, Ledger& ledger) {
   ledger.close();
-  if (!ledger.is_wanted() || !ledger.first_played()) return;
+  if (!ledger.first_played()) return;
   const auto [node, life, output, stream] = key;
-  first_played_.try_emplace({node, output}, *ledger.first_played());
+  TrueTime& first = first_played_.try_emplace({node, output}, TrueTime::never()).first->second;
+  first = std::min(first, *ledger.first_played());
   const TrueTime powered = start_of(hearing_.history.node(node).lives[life]);
-  if (life > 0) note_worst(hearing_.report.power_on_to_playing, *ledger.first_played() - powered);
+  // A route that is added later says nothing of how soon a receiver plays.
+  const Intent::Stages& stages = racks_.at(node).intent.stages();
+  if (life > 0 && stages.upper_bound(powered) == stages.upper_bound(*ledger.first_played()))
+    note_worst(hearing_.report.power_on_to_playing, *ledger.first_played() - powered);
 }
 
 void PlayJudge::finish() {
   for (auto& [key, ledger] : ledgers_) close(key, ledger);
+  for (auto& [key, patch] : patches_) patch.close();
+  for (const auto& [node, rack] : racks_) judge_acknowledgements(hearing_, rack);
+  judge_answers(hearing_);
   const evidence::Histogram& ready = books_.ready;
   if (ready.total() == 0) return;
   hearing_.report.media.latency_needed = {ready.at(0.5), ready.at(0.99), ready.at(0.9999), ready.at(1)};
 }
 
 std::optional<TrueTime> PlayJudge::all_playing() const {
-  if (first_played_.size() < routes_.size()) return std::nullopt;
   TrueTime last;
-  for (const auto& [route, at] : first_played_) last = std::max(last, at);
+  for (const show::Route& route : hearing_.show.routes) {
+    const auto first = first_played_.find({route.receiver, route.media.output});
+    if (first == first_played_.end()) return std::nullopt;
+    last = std::max(last, first->second);
+  }
   return last;
 }
 

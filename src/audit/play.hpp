@@ -1,4 +1,4 @@
-// Judges `play` and `gaps`, by keeping a ledger for each route of each life of each receiver.
+// Judges `play`, `gaps`, `ack` and `keep`: each life of each receiver for its patch, with a ledger for each route.
 #pragma once
 
 #include <map>
@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "audit/align.hpp"
-#include "audit/ledger.hpp"
+#include "audit/patch.hpp"
 
 namespace corvane::audit {
 
@@ -27,13 +27,15 @@ class PlayJudge {
   using Key = std::tuple<NodeId, std::size_t, media::OutputId, StreamId>;  ///< the second is the life
 
   Ledger* ledger_of(const Testimony& testimony, media::OutputId output, StreamId stream);
+  void hear_patch(const Testimony& testimony);
   void stop(const Testimony& testimony, media::OutputId output, media::SampleTime from);
   void close(const Key& key, Ledger& ledger);
 
   Hearing& hearing_;
   AlignJudge& align_;
   Ledger::Books books_;
-  std::multimap<NodeId, const media::Route*> routes_;  ///< the show's, by receiver
+  std::map<NodeId, Rack> racks_;
+  std::map<std::pair<NodeId, std::size_t>, PatchJudge> patches_;  ///< by life
   std::map<Key, Ledger> ledgers_;
   std::map<std::pair<NodeId, media::OutputId>, TrueTime> first_played_;
 };

@@ -72,12 +72,19 @@ struct ClockFigures {
   double locked_share() const { return awake > 0ns ? seconds(locked) / seconds(awake) : 0; }
 };
 
+struct RouteFigures {
+  std::uint64_t requests = 0;
+  std::uint64_t acknowledged = 0;
+  std::uint64_t outlived = 0;  ///< acknowledged changes, at each receiver, that it or a controller restarted after
+};
+
 struct Report {
   evidence::Manifest manifest;
   Finding evidence;  ///< what is missing from it. Anything missing breaks every promise, as none can then be shown
   std::array<Finding, kPromises.size()> findings;
   MediaFigures media;
   ClockFigures clocks;
+  RouteFigures routes;
   std::optional<Duration> cold_start;           ///< until every device has locked and every route has played
   std::optional<Duration> power_on_to_playing;  ///< the slowest, of devices powered on in mid-show
   std::optional<Percentiles> route_ack;

@@ -24,8 +24,9 @@ std::string_view why_untested(Promise promise) {
     case Promise::rejoin:
       return "no device was cut off";
     case Promise::ack:
+      return "no change was acknowledged";
     case Promise::keep:
-      return "no route was changed";
+      return "no restart followed a change";
     default:
       return "too few clocks locked";
   }
@@ -76,9 +77,13 @@ std::string measure(const Report& report, Promise promise) {
                          seconds(clocks.unexcused_unlocked));
     case Promise::rejoin:
       return counted(clocks.returns, "return");
-    default:
-      return "";
+    case Promise::ack:
+      return fmt::format("{} of {}", report.routes.acknowledged, counted(report.routes.requests, "request")) +
+             (report.route_ack ? worst(", typically in", report.route_ack->p50) : "");
+    case Promise::keep:
+      return counted(report.routes.outlived, "change") + " met a restart";
   }
+  return "";
 }
 
 std::vector<std::string> details(const Finding& finding) {

@@ -1,0 +1,157 @@
+#include "audit/ack.hpp"
+
+#include <algorithm>
+
+#include "audit/limits.hpp"
+#include "audit/outages.hpp"
+#include "audit/passage.hpp"
+#include "audit/words.hpp"
+
+namespace corvane::audit {
+namespace {
+
+using Spell = Rack::Spell;
+using Step = Intent::Step;
+
+/// One acknowledged request, at one of its receivers.
+class Claim {
+ public:
+  Claim(Hearing& hearing, const Rack& rack, const Step& step)
+      : hearing_(hearing), rack_(rack), step_(step), request_(*step.request) {}
+
+  void judge() const {
+    bool adds = false;
+    for (const Feed& feed : step_.after.feeds) {
+      if (!intersects(step_.touched, feed.outputs())) continue;
+      adds = true;
+      if (!step_.after.is_certain(feed)) continue;
+      const std::string& stream = hearing_.show.streams[feed.stream].name;
+      if (!ran(feed)) complain(fmt::format("{} had not begun on output {}", stream, feed.first + 1));
+      if (!could_carry(feed.stream)) complain(stream + " could not reach it on both networks at once");
+    }
+    if (!adds && !could_leave()) complain("its removal could not reach both networks at once");
+    if (request_.reply.stamp && request_.settled.contains(rack_.node) && is_alone())
+      judge_switch(*request_.reply.stamp);
+  }
+
+ private:
+  Span wait() const { return between(request_.first_asked, request_.closed + 1ns); }
+
+  bool ran(const Feed& feed) const {
+    Spans outputs;
+    for (const Spell& spell : rack_.spells) {
+      const TrueTime ended = std::min(spell.stopped, end_of(hearing_.history.node(rack_.node).lives[spell.life]));
+      if (spell.feed.sounds_like(feed) && intersects(between(spell.started, ended + kLongestFrame), wait())) {
+        outputs += spell.feed.outputs();
+      }
+    }
+    return contains(outputs, feed.outputs());
+  }
+
+  bool could_carry(StreamId id) const {
+    const show::Stream& stream = hearing_.show.streams[id];
+    const bool video = std::holds_alternative<media::VideoFormat>(stream.media.format);
+    Spans whole(wait());
+    for (const Leg leg : kLegs) {
+      whole -= blocked(hearing_, show::path_between(hearing_.show, stream.sender, rack_.node, leg),
+                       video ? wire::Traffic::video : wire::Traffic::audio);
+    }
+    return !whole.empty();
+  }
+
+  bool could_leave() const {
+    Spans whole(wait());
+    for (const LinkId cable : hearing_.show.nodes[rack_.node].ports) {
+      whole -= blocked(hearing_, {{cable, show::Direction::up}}, wire::Traffic::control);
+    }
+    return !whole.empty();
+  }
+
+  /// Whether whatever the receiver did during the wait must be this request's doing.
+  bool is_alone() const {
+    const Span around = between(step_.may - kSettled, request_.closed);
+    const auto meddles = [&](const Step& other) {
+      return &other != &step_ && other.request &&
+             intersects(between(other.may, std::min(other.request->closed, other.may + 1h) + 1ns), around);
+    };
+    return request_.first_asked == request_.accepted && !intersects(outages_of(hearing_, rack_.node), around) &&
+           !intersects(rack_.intent.behind(), around) && std::ranges::none_of(rack_.intent.steps(), meddles);
+  }
+
+  void judge_switch(std::int64_t stamp) const {
+    if (request_.settled.at(rack_.node).late) {
+      if (!intersects(rack_.intent.out_of_touch(), between(request_.accepted - kSettled, request_.closed))) {
+        complain("it missed the scene's sample, though nothing kept the controller from it");
+      }
+      return;
+    }
+    const Span waiting = between(step_.may, request_.closed);
+    for (const Spell& spell : rack_.spells) {
+      const bool is_new = !contains(step_.before.allowing(spell.feed), spell.feed.outputs());
+      const bool stops_off = contains(waiting, spell.stopped.ns) && spell.until > spell.from && spell.until != stamp;
+      const bool starts_early = contains(waiting, spell.started.ns) && is_new && spell.from < stamp;
+      if (!stops_off && !starts_early) continue;
+      const std::int64_t off = (stops_off ? spell.until : spell.from) - stamp;
+      complain(fmt::format("output {} switched {} {} the rest of its scene", spell.feed.first + 1,
+                           counted(static_cast<std::uint64_t>(std::abs(off)), "sample"), off < 0 ? "before" : "after"));
+    }
+  }
+
+  void complain(const std::string& what) const {
+    hearing_.report[Promise::ack].add({request_.closed, hearing_.name(rack_.node),
+                                       fmt::format("request {} was acknowledged, but {}", request_.reply.order, what)});
+  }
+
+  Hearing& hearing_;
+  const Rack& rack_;
+  const Step& step_;
+  const Request& request_;
+};
+
+}  // namespace
+
+void judge_acknowledgements(Hearing& hearing, const Rack& rack) {
+  std::vector<NodeId> holders = controllers_of(hearing.show);
+  holders.push_back(rack.node);
+  for (const Step& step : rack.intent.steps()) {
+    if (step.touched.empty() || !step.request->is_acknowledged()) continue;
+    hearing.report[Promise::ack].exercised = true;
+    Claim(hearing, rack, step).judge();
+    const bool outlives = std::ranges::any_of(holders, [&](NodeId node) {
+      return hearing.history.node(node).life_at(step.must) != hearing.history.node(node).life_at(hearing.history.end());
+    });
+    hearing.report[Promise::keep].exercised |= outlives;
+    hearing.report.routes.outlived += outlives;
+  }
+}
+
+void judge_answers(Hearing& hearing) {
+  RouteFigures& figures = hearing.report.routes;
+  std::set<evidence::NameKey> asked;
+  std::map<evidence::NameKey, Duration> waits;
+  for (const Request& request : hearing.requests.all()) {
+    asked.insert(request.head.request);
+    if (!request.is_acknowledged()) continue;
+    const Duration held = std::max(request.head.ahead.value_or(0ns), 0ns);
+    waits.try_emplace(request.head.request, std::max(request.closed - request.first_asked - held, 0ns));
+  }
+  for (const auto& [at, told] : hearing.requests.told()) {
+    if (told.outcome != routing::Outcome::acknowledged) continue;
+    if (const auto wait = waits.find(told.request); wait != waits.end()) {
+      wait->second = told.took;
+    } else {
+      hearing.report[Promise::ack].add({at, "the crew", "was told of an acknowledgement that no controller gave"});
+    }
+  }
+  figures.requests = asked.size();
+  figures.acknowledged = waits.size();
+  if (waits.empty()) return;
+
+  std::vector<Duration> sorted;
+  for (const auto& [request, wait] : waits) sorted.push_back(wait);
+  std::ranges::sort(sorted);
+  const auto at = [&](std::size_t in_10000) { return sorted[(sorted.size() * in_10000 - 1) / 10'000]; };
+  hearing.report.route_ack = {at(5'000), at(9'900), at(9'999), sorted.back()};
+}
+
+}  // namespace corvane::audit

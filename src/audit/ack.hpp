@@ -1,0 +1,14 @@
+// Judges what `ack` says of the time before an acknowledgement: the change was in force, on both networks at once.
+#pragma once
+
+#include "audit/rack.hpp"
+
+namespace corvane::audit {
+
+/// Once all has been heard. It also notes whether `ack` and `keep` were exercised. PatchJudge sees to the time after.
+void judge_acknowledgements(Hearing& hearing, const Rack& rack);
+
+/// That the crew was told what the controller said, and how long that took.
+void judge_answers(Hearing& hearing);
+
+}  // namespace corvane::audit

@@ -1,0 +1,194 @@
+#include "audit/intent.hpp"
+
+#include <algorithm>
+
+#include "audit/limits.hpp"
+#include "audit/passage.hpp"
+
+namespace corvane::audit {
+namespace {
+
+using evidence::Deed;
+using routing::Outcome;
+
+bool is_scheduled(const Intent::Step& step) { return step.request && step.request->head.ahead; }
+
+}  // namespace
+
+Intent::Intent(Hearing& hearing, NodeId receiver) : hearing_(hearing), receiver_(receiver) {
+  Table table;
+  for (const show::Route& route : hearing.show.routes) {
+    if (route.receiver == receiver) table.patch.put(Feed::of(route.media, route.media.stream.id));
+  }
+  stages_[TrueTime{-kForever}] = table.patch;
+  list_requests();
+  if (steps_.empty()) return;
+  out_of_touch_ = audit::out_of_touch(hearing, receiver);
+  list_losses();
+  std::ranges::stable_sort(steps_, {}, &Step::may);
+  allow_either_order();
+  work_out_stages(std::move(table));
+}
+
+void Intent::list_requests() {
+  std::set<evidence::NameKey> scenes;  // that it has ever been in
+  for (const Request& request : hearing_.requests.all()) {
+    const evidence::Requested& head = request.head;
+    const bool saves = head.deed == Deed::save_live || head.deed == Deed::save_routes;
+    const bool named = request.edits.contains(receiver_) || request.included.contains(receiver_) ||
+                       (head.deed == Deed::save_live && request.included.empty());
+    if (!named && !scenes.contains(head.scene)) continue;
+    if (saves) scenes.insert(head.scene);
+
+    const auto settled = request.settled.find(receiver_);
+    const Outcome outcome = settled == request.settled.end() ? request.reply.outcome : settled->second.outcome;
+    const bool elsewhere = settled == request.settled.end() && request.reply.order > 0;
+    const bool denied = request.reply.refusal == routing::Refusal::unknown_name && head.deed == Deed::recall;
+    if (outcome == Outcome::refused && !elsewhere && !denied) continue;
+
+    Step& step = steps_.emplace_back(Step{&request, request.accepted});
+    if (head.ahead) step.may += std::max(*head.ahead - kCueDoubt, 0ns);
+    if (outcome == Outcome::acknowledged || outcome == Outcome::unprotected)
+      step.must = std::max(request.closed, step.may) + 1ms;
+  }
+}
+
+Spans Intent::catching_up(const std::vector<TrueTime>& losses) const {
+  Spans times;
+  for (const TrueTime at : losses) times += between(at, first_clear(out_of_touch_, at, kCatchingUp));
+  return times;
+}
+
+void Intent::list_losses() {
+  std::vector<TrueTime> losses = hearing_.history.node(receiver_).lost_disks;
+  behind_ = catching_up(losses);
+  for (const show::Stream& stream : hearing_.show.streams) {
+    if (!behind_.empty()) hearing_.joining[{stream.media.id, receiver_}] += behind_;
+  }
+
+  // Several controllers share a store that is on none of their disks.
+  const std::vector<NodeId> controllers = controllers_of(hearing_.show);
+  if (controllers.size() != 1) return;
+  const std::vector<TrueTime>& of_store = hearing_.history.node(controllers.front()).lost_disks;
+  const Spans no_copy = behind_ & catching_up(of_store);
+  losses.insert(losses.end(), of_store.begin(), of_store.end());
+  for (const TrueTime at : losses) {
+    if (contains(no_copy, at.ns)) steps_.push_back({.may = at});
+  }
+}
+
+/// A request for a given time keeps no order with those that are under way then, so the earlier may also come last.
+void Intent::allow_either_order() {
+  if (std::ranges::none_of(steps_, is_scheduled)) return;
+  std::vector<Step> steps;
+  for (auto step = steps_.begin(); step != steps_.end(); ++step) {
+    steps.push_back(*step);
+    for (auto earlier = steps_.begin(); earlier != step && step->request; ++earlier) {
+      if (!is_scheduled(*step) && !is_scheduled(*earlier)) continue;
+      if (earlier->request && earlier->request->closed > step->may) steps.push_back({earlier->request, step->may});
+    }
+  }
+  steps_ = std::move(steps);
+}
+
+void Intent::work_out_stages(Table table) {
+  ever_ = table;
+  std::set<TrueTime> turns;
+  for (const Step& step : steps_) turns.insert({step.may, step.must});
+  turns.erase(TrueTime::never());
+
+  auto open = steps_.begin();  // the first whose part may yet change
+  for (const TrueTime now : turns) {
+    while (open != steps_.end() && (open->must == TrueTime::never() ? open->may : open->must) <= now) {
+      take(*open++, table, now);
+    }
+    Table present = table;
+    for (auto step = open; step != steps_.end() && step->may <= now; ++step) take(*step, present, now);
+    ever_ += present;
+    stages_[now] = std::move(present.patch);
+  }
+}
+
+void Intent::take(Step& step, Table& table, TrueTime now) {
+  if (!step.request) {
+    table += ever_;
+    return;
+  }
+  if (step.request->reply.order == 0) {
+    const auto share = table.scenes.find(step.request->head.scene);
+    if (std::exchange(step.judged, true) || share == table.scenes.end() || !share->second.certain) return;
+    hearing_.report[Promise::keep].add({now, hearing_.name(receiver_), "is in a saved scene, whose recall found none"});
+    return;
+  }
+  Table changed = table;
+  const Spans touched = enact(*step.request, changed, now);
+  if (now == step.may) note_joins(step, table.patch, changed.patch);
+  if (now < step.must) {
+    table += changed;
+    return;
+  }
+  if (!std::exchange(step.judged, true))
+    std::tie(step.touched, step.before, step.after) = std::tie(touched, table.patch, changed.patch);
+  table = std::move(changed);
+}
+
+Spans Intent::enact(const Request& request, Table& table, TrueTime now) const {
+  const auto edited = [&](Patchwork& patch) {
+    Spans touched;
+    if (!request.edits.contains(receiver_)) return touched;
+    for (const evidence::Edited& edit : request.edits.at(receiver_)) {
+      // What "the route on this output" means was settled at some time while the request waited for its own.
+      touched += patch.edit(edit, request.head.ahead ? during(request.accepted, now) += patch : Patchwork(patch));
+    }
+    return touched;
+  };
+  const evidence::Requested& head = request.head;
+  if (head.deed == Deed::patch) return edited(table.patch);
+
+  const auto share = table.scenes.find(head.scene);
+  if (head.deed == Deed::recall) {
+    if (share == table.scenes.end()) return {};
+    share->second.certain ? table.patch = share->second.patch : table.patch += share->second.patch;
+    return share->second.certain ? Spans(kEveryOutput) : Spans{};
+  }
+  // A retry of a save that this receiver has already taken in leaves the first one's patch standing.
+  const bool retry = request.first_asked < request.accepted;
+  const bool included = request.included.contains(receiver_);
+  if (head.deed == Deed::save_live && (included || request.included.empty())) {
+    table.scenes[head.scene] = {retry ? during(request.first_asked, now) += table.patch : table.patch};
+  } else if (head.deed == Deed::save_routes && (included || request.edits.contains(receiver_))) {
+    edited((table.scenes[head.scene] = {}).patch);
+  } else {
+    table.scenes.erase(head.scene);
+  }
+  return {};
+}
+
+void Intent::note_joins(const Step& step, const Patchwork& before, const Patchwork& after) {
+  const TrueTime until = std::min(step.request->closed, first_clear(out_of_touch_, step.may, kCatchingUp));
+  for (const Feed& feed : after.feeds) {
+    const auto is_joined = [&](const Feed& old) { return old.stream == feed.stream && before.is_certain(old); };
+    if (std::ranges::any_of(before.feeds, is_joined)) continue;
+    hearing_.joining[{feed.stream, receiver_}] += between(step.request->accepted, until);
+  }
+}
+
+Patchwork Intent::during(TrueTime from, TrueTime until) const {
+  auto stage = std::prev(stages_.upper_bound(from));
+  Patchwork all = stage->second;
+  while (++stage != stages_.end() && stage->first <= until) all += stage->second;
+  return all;
+}
+
+Intent::Table& Intent::Table::operator+=(const Table& other) {
+  patch += other.patch;
+  for (auto& [scene, share] : scenes) share.certain &= other.scenes.contains(scene);
+  for (const auto& [scene, theirs] : other.scenes) {
+    Share& share = scenes.try_emplace(scene, Share{theirs.patch, false}).first->second;
+    share.patch += theirs.patch;
+    share.certain &= theirs.certain;
+  }
+  return *this;
+}
+
+}  // namespace corvane::audit

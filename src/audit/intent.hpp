@@ -1,0 +1,74 @@
+// What one receiver was asked to play at each moment, worked out from the show file, the requests and the lost disks.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "audit/hearing.hpp"
+#include "audit/patchwork.hpp"
+
+namespace corvane::audit {
+
+/// A request may take effect once it is accepted, and must have once it is acknowledged. One that ends in any other
+/// way but a refusal stays in doubt until its outputs are patched again.
+class Intent {
+ public:
+  struct Step {
+    const Request* request = nullptr;  ///< else both copies of the table were lost, and any earlier one may return
+    TrueTime may;
+    TrueTime must = TrueTime::never();
+
+    // As they were when it had to be in force.
+    Spans touched;
+    Patchwork before;
+    Patchwork after;
+    bool judged = false;
+  };
+  using Stages = std::map<TrueTime, Patchwork>;
+
+  Intent(Hearing& hearing, NodeId receiver);
+
+  /// In the order in which they take effect.
+  const std::vector<Step>& steps() const { return steps_; }
+
+  /// Each lasts until the next. The first begins before the run.
+  const Stages& stages() const { return stages_; }
+
+  /// Whatever was allowed at any time from `from` up to the latest stage that begins by `until`.
+  Patchwork during(TrueTime from, TrueTime until) const;
+
+  /// When it had a disk that was old or empty, and may not have caught up yet.
+  const Spans& behind() const { return behind_; }
+  const Spans& out_of_touch() const { return out_of_touch_; }
+
+ private:
+  struct Share {
+    Patchwork patch;
+    bool certain = true;  ///< that the scene has this receiver in it
+  };
+  struct Table {
+    Patchwork patch;
+    std::map<evidence::NameKey, Share> scenes;
+
+    Table& operator+=(const Table& other);
+  };
+
+  void list_requests();
+  void list_losses();
+  void allow_either_order();
+  void work_out_stages(Table table);
+  void take(Step& step, Table& table, TrueTime now);
+  Spans enact(const Request& request, Table& table, TrueTime now) const;
+  void note_joins(const Step& step, const Patchwork& before, const Patchwork& after);
+  Spans catching_up(const std::vector<TrueTime>& losses) const;
+
+  Hearing& hearing_;
+  NodeId receiver_;
+  Spans out_of_touch_;
+  Spans behind_;
+  std::vector<Step> steps_;
+  Stages stages_;
+  Table ever_;  ///< all that it has been up to now
+};
+
+}  // namespace corvane::audit

@@ -1,0 +1,17 @@
+// What the cables could carry: when a path certainly could not, and when a device could certainly reach a controller.
+#pragma once
+
+#include "audit/hearing.hpp"
+#include "show/tree.hpp"
+
+namespace corvane::audit {
+
+/// When nothing of `traffic` can have come out of the far end of `path`.
+Spans blocked(const Hearing& hearing, const std::vector<show::Hop>& path, wire::Traffic traffic);
+
+/// When any fault might have kept a controller and `device` from talking, on both networks.
+Spans out_of_touch(const Hearing& hearing, NodeId device);
+
+std::vector<NodeId> controllers_of(const show::Show& show);
+
+}  // namespace corvane::audit

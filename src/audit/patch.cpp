@@ -1,0 +1,224 @@
+#include "audit/patch.hpp"
+
+#include <algorithm>
+
+#include "audit/limits.hpp"
+#include "audit/passage.hpp"
+#include "audit/words.hpp"
+
+namespace corvane::audit {
+namespace {
+
+/// Every audio stream begins a packet on a whole millisecond, so no packet lies in two pieces.
+constexpr std::int64_t kGrid = media::samples_in(1ms);
+
+/// Whether a promise made at `since` has had to outlive a restart by `at`.
+bool restarted(const Hearing& hearing, NodeId receiver, TrueTime since, TrueTime at) {
+  std::vector<NodeId> holders = controllers_of(hearing.show);
+  holders.push_back(receiver);
+  return std::ranges::any_of(holders, [&](NodeId node) {
+    return hearing.history.node(node).life_at(since) != hearing.history.node(node).life_at(at);
+  });
+}
+
+}  // namespace
+
+PatchJudge::PatchJudge(Ledger::Books& books, Rack& rack, std::size_t life)
+    : books_(books), hearing_(books.hearing), rack_(rack), life_(life) {
+  const Span span = hearing_.history.node(rack.node).lives[life];
+  judged_until_ = start_of(span);
+  last_stamp_ =
+      std::min(end_of(span), hearing_.history.end()) - hearing_.show.latency - order_lag(hearing_.report.manifest);
+}
+
+// ---- Hearing
+
+void PatchJudge::start(TrueTime at, const evidence::RouteStarted& started) {
+  const Feed feed = Feed::of(started, started.stream);
+  for (const Spell* other : spells_) {
+    if (other->feed == feed && other->until == kForever) continue;  // it has found an earlier first packet
+    const bool overlaps = other->until - other->from > 0 && intersects(other->feed.outputs(), feed.outputs()) &&
+                          other->until + fire_offset(other->feed) > started.from.n + fire_offset(feed);
+    if (overlaps) complain(feed, at, "began before the route that it replaced had ended");
+  }
+  stop(at, started.output, started.from);
+  spells_.push_back(&rack_.spells.emplace_back(Spell{feed, life_, started.from.n, kForever, at}));
+}
+
+void PatchJudge::stop(TrueTime at, media::OutputId output, media::SampleTime from) {
+  calm_ = nullptr;
+  for (Spell* spell : spells_) {
+    if (spell->feed.first == output && spell->until == kForever)
+      std::tie(spell->until, spell->stopped) = std::pair(from.n, at);
+  }
+}
+
+void PatchJudge::hear(TrueTime at, const routing::TableStatus& table) {
+  table.confirmed ? unconfirmed_ -= between(at, TrueTime::never()) : unconfirmed_ += between(at, TrueTime::never());
+}
+
+// ---- Judging
+
+/// When it may play any table that it has ever had.
+Spans PatchJudge::stale() const {
+  const Spans& frozen = hearing_.history.node(rack_.node).frozen;
+  return mapped(unconfirmed_ & rack_.intent.behind(), [&](Span span) {
+    return between(start_of(span), first_clear(frozen, end_of(span), kSwitchOver + 2 * hearing_.show.latency));
+  });
+}
+
+void PatchJudge::judge(TrueTime until) {
+  until = std::min(until, last_stamp_);
+  const Intent::Stages& stages = rack_.intent.stages();
+  const Spans excused = stale();
+  while (judged_until_ < until) {
+    const auto next = stages.upper_bound(judged_until_);
+    TrueTime end = next == stages.end() ? until : std::min(until, next->first);
+    for (const Span span : excused) {
+      for (const TrueTime edge : {start_of(span), end_of(span)}) {
+        if (edge > judged_until_) end = std::min(end, edge);
+      }
+    }
+    const Span time = between(judged_until_, end);
+    const Span stamps{next_.value_or(stamp_at(judged_until_)), stamp_at(end)};
+    if (const Patchwork& stage = std::prev(next)->second; contains(excused, time)) {
+      judge({time, stamps, rack_.intent.during({}, judged_until_)});
+    } else if (&stage != calm_) {
+      calm_ = judge({time, stamps, stage}) ? &stage : nullptr;
+    }
+    if (hearing_.clocks[rack_.node].offset_near(end, life_)) next_ = stamps.upper();
+    judged_until_ = end;
+  }
+  std::erase_if(spells_, [&](const Spell* spell) { return next_ && spell->until + fire_offset(spell->feed) < *next_; });
+}
+
+/// True if all is well, and will stay so until a route or the stage changes.
+bool PatchJudge::judge(const Piece& piece) {
+  if (is_empty(piece.stamps)) return false;
+  const bool right = judge_running(piece);
+  return judge_missing(piece) && right && std::ranges::all_of(spells_, [&](const Spell* spell) {
+           return spell->until == kForever && spell->from <= piece.stamps.lower();
+         });
+}
+
+bool PatchJudge::judge_running(const Piece& piece) {
+  bool right = true;
+  for (const Spell* spell : spells_) {
+    if (!intersects(Span{spell->from, spell->until}, piece.stamps)) continue;
+    if (contains(piece.allowed.allowing(spell->feed), spell->feed.outputs())) continue;
+    complain(spell->feed, std::max(start_of(piece.time), std::min(spell->started, end_of(piece.time))),
+             "ran a route that nobody asked for, or that had been taken away");
+    right = false;
+  }
+  return right;
+}
+
+bool PatchJudge::judge_missing(const Piece& piece) {
+  // Where any of several routes would do, an output answers for the one that it has the best excuse for.
+  std::map<std::int64_t, Missing> by_output;
+  bool covered = true;
+  for (const Feed& feed : piece.allowed.feeds) {
+    Missing missing{feed};
+    Spans last_holes;
+    for (std::int64_t output = feed.first; output < feed.end; ++output) {
+      if (contains(piece.allowed.silent, output)) continue;
+      const Spans holes = uncovered(feed, output, piece.stamps);
+      covered &= holes.empty();
+      if (std::exchange(last_holes, holes) != holes) missing.packets = unexcused(feed, holes, piece);
+      Missing& best = by_output.try_emplace(output, missing).first->second;
+      if (count(missing.packets) < count(best.packets)) best = missing;
+    }
+  }
+  std::map<Feed, Spans> by_route;
+  for (const auto& [output, missing] : by_output) {
+    if (!missing.packets.empty()) by_route[missing.feed] += missing.packets;
+  }
+  for (const auto& [feed, packets] : by_route) {
+    const media::Cadence cadence = cadence_of(feed);
+    const TrueTime at =
+        start_of(piece.time) + (media::time_of(cadence.stamp(first(packets))) - clock(start_of(piece.time)));
+    hearing_.report.media.gaps_true += count(packets);
+    hearing_.report.media.avoidable_gaps += count(packets);
+    if (!cadence.is_video()) books_.ready.add(hearing_.show.latency + 1us, count(packets));
+    books_.rejoin.hear_gap(rack_.node, at, count(packets));
+    complain(feed, at, "owed, but the route was not running", count(packets));
+  }
+  return covered;
+}
+
+/// The stamps for which `output` had no route, though `feed` could have been playing.
+Spans PatchJudge::uncovered(const Feed& feed, std::int64_t output, Span stamps) const {
+  Spans holes(stamps);
+  for (const Spell* spell : spells_) {
+    if (spell->feed.feeds(output)) holes -= Span{spell->from, spell->until};
+    if (spell->until == kForever || !intersects(spell->feed.outputs(), feed.outputs())) continue;
+    // Under a shorter delay, these stamps would have fired while the old route was still sounding.
+    const std::int64_t from = spell->until > spell->from ? spell->until : stamp_at(spell->started);
+    holes -= Span{from, spell->until + fire_offset(spell->feed) - fire_offset(feed)};
+  }
+  return holes;
+}
+
+Spans PatchJudge::unexcused(const Feed& feed, const Spans& stamps, const Piece& piece) {
+  const media::Cadence cadence = cadence_of(feed);
+  const auto packets_of = [&](Span span) {
+    return Span{cadence.first_heard({span.lower()}), cadence.first_from({span.upper()})};
+  };
+  const Spans packets = mapped(stamps, packets_of);
+  if (packets.empty()) return {};
+  const Span time = between(start_of(piece.time) - 1s, end_of(piece.time) + hearing_.show.latency + 2s);
+  const Delivery delivery{rack_.node,    feed.stream, cadence,
+                          hull(packets), time,        [&](TrueTime at) { return clock(at); }};
+  return packets - books_.excuses.excused(delivery) -
+         delivery.stamped_in(prolonged(hearing_.without_time[rack_.node], kTableWait));
+}
+
+// ---- Complaints
+
+void PatchJudge::complain(const Feed& feed, TrueTime at, std::string_view what, std::uint64_t packets) {
+  complaints_.try_emplace({feed, what}, Complaint{at}).first->second.packets += packets;
+}
+
+void PatchJudge::close() {
+  for (const auto& [kind, complaint] : complaints_) {
+    const auto& [feed, what] = kind;
+    const std::string text =
+        complaint.packets > 0 ? fmt::format("{} {}", counted(complaint.packets, "packet"), what) : std::string(what);
+    blame(Promise::play, feed, complaint.from, text);
+
+    std::optional<TrueTime> promised;
+    for (const Intent::Step& step : rack_.intent.steps()) {
+      if (step.must <= complaint.from + 1ms && intersects(step.touched, feed.outputs())) promised = step.must;
+    }
+    if (!promised) continue;
+    blame(restarted(hearing_, rack_.node, *promised, complaint.from) ? Promise::keep : Promise::ack, feed,
+          complaint.from,
+          fmt::format("{}, after the acknowledgement at {:.3f} s", text, seconds(*promised - TrueTime{})));
+  }
+}
+
+void PatchJudge::blame(Promise promise, const Feed& feed, TrueTime at, std::string what) {
+  const std::string& stream = hearing_.show.streams[feed.stream].name;
+  hearing_.report[promise].add(
+      {at, fmt::format("{} output {} ({})", hearing_.name(rack_.node), feed.first + 1, stream), std::move(what)});
+}
+
+// ---- Time
+
+/// Without a clock it can have played nothing, and any packets of the right number will do for those that it missed.
+ShowTime PatchJudge::clock(TrueTime at) const {
+  return ShowTime{at.ns} +
+         hearing_.clocks[rack_.node].offset_near(at, life_).value_or(hearing_.show.start - ShowTime{});
+}
+
+std::int64_t PatchJudge::stamp_at(TrueTime at) const { return media::sample_at(clock(at)).n / kGrid * kGrid; }
+
+media::Cadence PatchJudge::cadence_of(const Feed& feed) const {
+  return media::Cadence(hearing_.show.streams[feed.stream].media.format);
+}
+
+std::int64_t PatchJudge::fire_offset(const Feed& feed) const {
+  return cadence_of(feed).playout_offset(hearing_.show.latency) + feed.delay_samples;
+}
+
+}  // namespace corvane::audit

@@ -1,0 +1,74 @@
+// Judges one life of a receiver for running the routes that it was asked to, and no others.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "audit/ledger.hpp"
+#include "audit/rack.hpp"
+
+namespace corvane::audit {
+
+/// Every fault breaks `play`. If an acknowledged change is at stake it breaks `ack` too, or after a restart `keep`.
+class PatchJudge {
+ public:
+  PatchJudge(Ledger::Books& books, Rack& rack, std::size_t life);
+
+  void start(TrueTime at, const evidence::RouteStarted& started);
+  void stop(TrueTime at, media::OutputId output, media::SampleTime from);
+  void hear(TrueTime at, const routing::TableStatus& table);
+
+  /// Judges the stamps up to `until`.
+  void judge(TrueTime until);
+
+  /// Hands in its complaints, one of each kind for each route.
+  void close();
+
+  bool is_done() const { return judged_until_ >= last_stamp_; }
+
+ private:
+  using Spell = Rack::Spell;
+
+  /// A stretch in which what is allowed stays the same.
+  struct Piece {
+    Span time;
+    Span stamps;
+    const Patchwork& allowed;
+  };
+  struct Missing {
+    Feed feed;
+    Spans packets;
+  };
+  struct Complaint {
+    TrueTime from;
+    std::uint64_t packets = 0;
+  };
+
+  bool judge(const Piece& piece);
+  bool judge_running(const Piece& piece);
+  bool judge_missing(const Piece& piece);
+  Spans uncovered(const Feed& feed, std::int64_t output, Span stamps) const;
+  Spans unexcused(const Feed& feed, const Spans& stamps, const Piece& piece);
+  void complain(const Feed& feed, TrueTime at, std::string_view what, std::uint64_t packets = 0);
+  void blame(Promise promise, const Feed& feed, TrueTime at, std::string what);
+
+  Spans stale() const;
+  ShowTime clock(TrueTime at) const;
+  std::int64_t stamp_at(TrueTime at) const;
+  media::Cadence cadence_of(const Feed& feed) const;
+  std::int64_t fire_offset(const Feed& feed) const;
+
+  Ledger::Books& books_;
+  Hearing& hearing_;
+  Rack& rack_;
+  std::size_t life_;
+  TrueTime judged_until_;
+  TrueTime last_stamp_;
+  std::optional<std::int64_t> next_;  ///< the stamp to be judged, once the receiver has a clock
+  std::vector<Spell*> spells_;        ///< those that may still matter
+  Spans unconfirmed_;
+  const Patchwork* calm_ = nullptr;  ///< the stage that the spells are known to satisfy for good
+  std::map<std::pair<Feed, std::string_view>, Complaint> complaints_;
+};
+
+}  // namespace corvane::audit

@@ -1,0 +1,76 @@
+#include "audit/patchwork.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace corvane::audit {
+
+using routing::Verb;
+
+void Patchwork::put(const Feed& feed) {
+  clear(feed.outputs());
+  feeds.insert(feed);
+  silent -= feed.outputs();
+}
+
+void Patchwork::clear(Span outputs) {
+  for (const Feed& feed : std::exchange(feeds, {})) {
+    Feed below = feed;
+    Feed above = feed;
+    below.end = std::min(feed.end, outputs.lower());
+    above.first = std::max(feed.first, outputs.upper());
+    for (const Feed& part : {below, above}) {
+      if (part.first < part.end) feeds.insert(part);
+    }
+  }
+  silent += outputs;
+}
+
+Spans Patchwork::edit(const evidence::Edited& edit, const Patchwork& basis) {
+  if (edit.verb == Verb::add || (edit.verb == Verb::remove && edit.channels > 0)) {
+    const Feed asked = Feed::of(edit, edit.stream);
+    edit.verb == Verb::add ? put(asked) : clear(asked.outputs());
+    return Spans(asked.outputs());
+  }
+  Patchwork result{.silent = {}};
+  Spans touched;
+  for (Feed feed : basis.feeds) {
+    if (!feed.feeds(edit.output)) continue;
+    if (edit.verb == Verb::swap)
+      std::tie(feed.stream, feed.shift) = std::pair(edit.stream, edit.first_channel - feed.first);
+    if (edit.verb == Verb::delay) feed.delay_samples = edit.delay_samples;
+    Patchwork outcome = *this;
+    edit.verb == Verb::remove ? outcome.clear(feed.outputs()) : outcome.put(feed);
+    result += outcome;
+    touched += feed.outputs();
+  }
+  // To remove nothing is no error, and leaves the other outputs as they are.
+  if (touched.empty() || (edit.verb == Verb::remove && contains(basis.silent, std::int64_t{edit.output}))) {
+    if (edit.verb == Verb::remove) clear({edit.output, edit.output + 1});
+    result += *this;
+  }
+  *this = std::move(result);
+  return touched;
+}
+
+Patchwork& Patchwork::operator+=(const Patchwork& other) {
+  feeds.insert(other.feeds.begin(), other.feeds.end());
+  silent += other.silent;
+  return *this;
+}
+
+Spans Patchwork::allowing(const Feed& feed) const {
+  Spans outputs;
+  for (const Feed& each : feeds) {
+    if (each.sounds_like(feed)) outputs += each.outputs();
+  }
+  return outputs;
+}
+
+bool Patchwork::is_certain(const Feed& feed) const {
+  return !intersects(silent, feed.outputs()) && std::ranges::all_of(feeds, [&](const Feed& other) {
+    return other.sounds_like(feed) || !intersects(other.outputs(), feed.outputs());
+  });
+}
+
+}  // namespace corvane::audit

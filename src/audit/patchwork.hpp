@@ -1,0 +1,55 @@
+// All that a receiver's outputs may rightly be playing. It is one plain patch unless some request is in doubt.
+#pragma once
+
+#include <set>
+
+#include "audit/spans.hpp"
+#include "evidence/records.hpp"
+
+namespace corvane::audit {
+
+inline const Span kEveryOutput{0, 1 << 17};
+
+/// A route. The checker has its own account of what edits do, so that it cannot share a mistake with the controller.
+struct Feed {
+  std::int64_t first = 0;  ///< output
+  std::int64_t end = 0;
+  StreamId stream = 0;
+  std::int64_t shift = 0;  ///< from an output to the channel on it
+  std::int32_t delay_samples = 0;
+
+  /// Of anything with a route's other fields.
+  static Feed of(const auto& route, StreamId stream) {
+    return {route.output, route.output + route.channels, stream, route.first_channel - route.output,
+            route.delay_samples};
+  }
+
+  Span outputs() const { return {first, end}; }
+  bool feeds(std::int64_t output) const { return first <= output && output < end; }
+  bool sounds_like(const Feed& other) const {
+    return stream == other.stream && shift == other.shift && delay_samples == other.delay_samples;
+  }
+  auto operator<=>(const Feed&) const = default;
+};
+
+struct Patchwork {
+  std::set<Feed> feeds;        ///< where they overlap, any one will do
+  Spans silent{kEveryOutput};  ///< the outputs that need play nothing
+
+  void put(const Feed& feed);
+  void clear(Span outputs);
+
+  /// Returns the outputs that it touches. An edit of "the route on this output" may mean any that `basis` has there.
+  Spans edit(const evidence::Edited& edit, const Patchwork& basis);
+
+  /// Allows whatever `other` allows, too.
+  Patchwork& operator+=(const Patchwork& other);
+
+  /// The outputs that may play what `feed` puts on them.
+  Spans allowing(const Feed& feed) const;
+
+  /// Whether its outputs must play `feed`, one of these, and nothing else.
+  bool is_certain(const Feed& feed) const;
+};
+
+}  // namespace corvane::audit

@@ -1,0 +1,26 @@
+// One receiver: what it was asked to play, and the routes that it says it ran. The ledgers hold it to its word.
+#pragma once
+
+#include <deque>
+
+#include "audit/intent.hpp"
+
+namespace corvane::audit {
+
+struct Rack {
+  /// A route, from its start to its stop.
+  struct Spell {
+    Feed feed;
+    std::size_t life = 0;
+    std::int64_t from = 0;  ///< stamps
+    std::int64_t until = kForever;
+    TrueTime started;  ///< when it said so
+    TrueTime stopped = TrueTime::never();
+  };
+
+  NodeId node = 0;
+  Intent intent;
+  std::deque<Spell> spells;  ///< in the order started
+};
+
+}  // namespace corvane::audit

@@ -1,0 +1,56 @@
+#include "audit/requests.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/overloaded.hpp"
+
+namespace corvane::audit {
+
+void Requests::hear(const evidence::Record& record) {
+  std::visit(Overloaded{[&](const evidence::Requested& head) { asked_ = {.head = head, .accepted = record.at}; },
+                        [&](const evidence::Edited& edit) {
+                          if (is_sound(edit)) return asked_.edits[edit.receiver].push_back(edit);
+                          report_.evidence.add({record.at, "a controller", "took an edit that there cannot be"});
+                        },
+                        [&](const evidence::Included& included) { asked_.included.insert(included.receiver); },
+                        [&](const evidence::Replied& reply) { hear(record.at, reply); },
+                        [&](const evidence::Settled& settled) {
+                          if (settling_) settling_->settled[settled.receiver] = settled;
+                        },
+                        [&](const evidence::Told& told) { told_.emplace_back(record.at, told); }, [](const auto&) {}},
+             record.fact);
+}
+
+bool Requests::is_sound(const evidence::Edited& edit) const {
+  const show::Show& show = report_.manifest.show;
+  return edit.receiver < show.nodes.size() && edit.stream < show.streams.size();
+}
+
+void Requests::hear(TrueTime at, const evidence::Replied& reply) {
+  settling_ = nullptr;
+  Request*& request = by_order_[{reply.request, reply.order}];
+  if (asked_.head.request == reply.request) {
+    Request asked = std::exchange(asked_, {});
+    asked.reply = reply;
+    if (!request || reply.order == 0) request = &all_.emplace_back(std::move(asked));
+    request->accepted = std::min(request->accepted, asked.accepted);
+  }
+  if (!request || reply.outcome == routing::Outcome::pending || at >= request->closed) return;
+  request->closed = at;
+  request->reply = reply;
+  request->settled.clear();
+  settling_ = request;
+}
+
+void Requests::close() {
+  by_order_.clear();
+  settling_ = nullptr;
+  std::ranges::stable_sort(all_, {}, &Request::accepted);
+  std::map<evidence::NameKey, TrueTime> first;
+  for (Request& request : all_) {
+    request.first_asked = first.try_emplace(request.head.request, request.accepted).first->second;
+  }
+}
+
+}  // namespace corvane::audit

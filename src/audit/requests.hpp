@@ -1,0 +1,54 @@
+// Every request that a controller took and what it replied, gathered from the records made at its door.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "audit/report.hpp"
+#include "evidence/records.hpp"
+
+namespace corvane::audit {
+
+/// One acceptance. A controller whose store has lost a request accepts its retry as another.
+struct Request {
+  evidence::Requested head;
+  std::map<NodeId, std::vector<evidence::Edited>> edits;
+  std::set<NodeId> included;
+  TrueTime first_asked;  ///< under this id
+  TrueTime accepted;
+  TrueTime closed = TrueTime::never();  ///< by its first reply that is not `pending`
+  evidence::Replied reply;              ///< that one, or else its first
+  std::map<NodeId, evidence::Settled> settled;
+
+  bool is_acknowledged() const { return reply.outcome == routing::Outcome::acknowledged; }
+};
+
+/// They are few, so they are read whole before any node is heard.
+class Requests {
+ public:
+  explicit Requests(Report& report) : report_(report) {}
+
+  /// One controller's records in order, and then the next one's; and the conductor's.
+  void hear(const evidence::Record& record);
+  void close();
+
+  /// In the order accepted, with those that were turned away.
+  const std::deque<Request>& all() const { return all_; }
+  const std::vector<std::pair<TrueTime, evidence::Told>>& told() const { return told_; }
+
+ private:
+  void hear(TrueTime at, const evidence::Replied& reply);
+  bool is_sound(const evidence::Edited& edit) const;
+
+  Report& report_;
+  std::deque<Request> all_;
+  std::vector<std::pair<TrueTime, evidence::Told>> told_;
+  std::map<std::pair<evidence::NameKey, std::uint64_t>, Request*> by_order_;
+  Request asked_;                ///< at the door, and not answered yet
+  Request* settling_ = nullptr;  ///< whose last word has just been heard
+};
+
+}  // namespace corvane::audit
