@@ -72,8 +72,11 @@ The reports cost 5 to 12% of the sim's time on a nearly idle club (20 minutes: 6
    nothing in any test, and it was removed.
 6. **Large statuses never got through.** Tables were repeated byte for byte, so that their pieces add up, but every
    status was new. With 2,048 routes and half the datagrams lost, all 20 pieces of one hardly ever came.
+7. **An overwritten removal borrowed a later one's silence.** An old store still awaited it, and by the time that the
+   controller looked, another request had cleared the same output, with blue down. One seed in 40,000.
 
 The swarm was wrong too, in 11 seeds, each time by demanding that a request be remembered after *both* its copies had
 been lost: a rack's part that was lost before the last rack answered, a loss that destroyed nothing acknowledged, a
 retry that was queued at the moment of the loss, and a copy from an earlier history that happened to hold the same
-requests. To see that correcting it had not blunted it, the table above was made before and after; no count fell.
+requests. To see that correcting it had not blunted it, the table above was made before and after; no count fell. Once it
+also left a cable cut while it waited for the plant to settle.

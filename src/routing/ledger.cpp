@@ -114,11 +114,25 @@ bool Ledger::has_work(std::optional<ShowTime> device_time) const {
                              [&](const Awaited& awaited) { return can_settle(awaited, record_.table); });
 }
 
+/// Before the queue can happen to restore one, and so lend it a proof from when it was not in force.
+bool Ledger::dismiss_overtaken(const Table& table) {
+  bool any = false;
+  for (Awaited& awaited : record_.awaited) {
+    if (!can_settle(awaited, table) || holds(awaited.change, table.feeds)) continue;
+    awaited.verdict = Outcome::superseded;
+    awaited.reason = kOvertaken;
+    awaited.revision = touch();
+    any = true;
+  }
+  return any;
+}
+
 bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Result<>(const Change&)>& admit) {
   Table next = record_.table;
   next.parent = id_;
   next.version = std::max(id_.version + 1, static_cast<Version>(std::max<std::int64_t>(device_time.ns, 0) / 1000));
   next.fold_cues(media::sample_at(device_time));
+  const bool dismissed = dismiss_overtaken(next);
 
   auto operation = record_.queued.begin();
   for (; operation != record_.queued.end(); ++operation) {
@@ -144,7 +158,8 @@ bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Resul
   const bool moved = operation != record_.queued.begin();
   record_.queued.erase(record_.queued.begin(), operation);
   const auto settles = [&](const Awaited& awaited) { return can_settle(awaited, next); };
-  if (!moved && next.cues.size() == record_.table.cues.size() && std::ranges::none_of(record_.awaited, settles))
+  if (!moved && !dismissed && next.cues.size() == record_.table.cues.size() &&
+      std::ranges::none_of(record_.awaited, settles))
     return false;
 
   touch();

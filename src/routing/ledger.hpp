@@ -15,6 +15,8 @@ namespace corvane::routing {
 /// Counts a ledger's changes, within one spell of leadership.
 using Revision = std::uint64_t;
 
+inline constexpr char kOvertaken[] = "a later change overtook it";
+
 /// An operation that has left the queue, until its outcome is known.
 struct Awaited {
   Ticket ticket;
@@ -93,6 +95,7 @@ class Ledger {
   void hold(Table table);
   void turn_away(const Ticket& ticket, Outcome verdict, std::string reason);
   void await_again(const Operation& operation, const Table& table, ShowTime device_time);
+  bool dismiss_overtaken(const Table& table);
   bool would_overtake(const Change& change, const Table& table, ShowTime device_time, bool patient) const;
 
   const Plant& plant_;

@@ -101,7 +101,7 @@ Progress Station::judge(const Awaited& awaited, LocalTime now) const {
   const media::SampleTime stamp = media::sample_at(session.device_time(now).value_or(ShowTime{}));
   if (reconciled() && awaited.settled > 0 && !holds(awaited.change, ledger.saved_table().feeds_at(stamp))) {
     progress.outcome = Outcome::superseded;
-    progress.reason = "a later change overtook it";
+    progress.reason = kOvertaken;
   }
   return progress;
 }

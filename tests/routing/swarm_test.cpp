@@ -176,7 +176,14 @@ class Swarm {
   }
 
   void converge() {
-    for (int i = 0; i < 200; ++i) mend();
+    model_.loss = 0;
+    model_.jitter = {};
+    for (NodeId id = 0; id <= kRacks + controllers_; ++id) {
+      Model::Node& node = model_.node(id);
+      if (!node.has_power()) node.power_on();
+      node.frozen = node.disk.full = false;
+      node.cut = {};
+    }
     for (std::size_t i = 0; i < controllers_; ++i) model_.controller(i).reboot();
     model_.run_for(5s);
     Controller& leader = *model_.controller().desk;
