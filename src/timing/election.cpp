@@ -69,7 +69,8 @@ bool Election::accepts(const Source& source) const {
 bool Election::should_succeed(LocalTime now) const {
   if (settings_.role != ClockRole::candidate || !estimate_) return false;
   const bool adopted = has_adopted(*estimate_);
-  if (adopted && now < takeover_until_) return true;
+  // Just after a pulse, when the warrant that it inherits has longest to run.
+  if (adopted && now < takeover_until_ && leader_heard_at_ > takeover_until_ - kHoldoverWarrant) return true;
   if (is_stock()) return own_dataset() < claim_.reign.leader && tenure(now) >= kApprenticeship;
   const bool steady = adopted && claim_.cost < kTroubleCost;
   return claim_.reign.office == Office::acting &&

@@ -88,7 +88,7 @@ TEST(Takeover, CanBeOrderedByTheOperator) {
     duration = "20s"
     event = [{ at = "15s", do = "take-over", node = "gm-backup" }])");
   EXPECT_TRUE(run.holds({play}));
-  EXPECT_EQ(status_at(run, "gm-main", 15100ms).grandmaster, identity(run, "gm-backup"));
+  EXPECT_EQ(status_at(run, "gm-main", 15200ms).grandmaster, identity(run, "gm-backup"));
   EXPECT_LT(bump(run, "near-2", 15s, 18s), 100ns);
   EXPECT_TRUE(stayed(run, "near-2", LockState::locked, 5s, 20s));
 }
