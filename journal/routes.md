@@ -41,13 +41,13 @@ a restarted controller must ask every receiver before it can be sure who is in a
 
 A sample goes into the converter's ring when it arrives, a whole latency before it is heard, and nothing can take it
 back. So the proof is taken at arrival, and the latency drops out. In the sim, with modelled disks, club, 400 edits a
-run (`build/tests/plant_test --gtest_filter='*Patching*'`, seeds 201 to 210 at 100 ms; seed 1 gives the same at both latencies):
+run (`build/tests/plant_test --gtest_filter='*Patching*'`, seeds 301 to 310 at 100 ms; seed 1 gives the same at both latencies):
 
 | | p50 | p99 | Worst |
 |---|---|---|---|
-| one edit | 8.2 to 8.6 ms | 13 to 25 ms | 29 ms |
+| one edit | 8 to 9 ms | 12 to 22 ms | 31 ms |
 
-The tail is the modelled disk's slow sync. A scene of 400 edits on 100 racks took 243 ms, of which about 230 are the lead that
+The tail is the modelled disk's slow sync. A scene of 400 edits on 100 racks took 241 ms, nearly all of it the lead that
 lets every rack be armed despite loss. On Stenholt (one run, before fix 3 below added about 10 ms), 403 swaps on 403 receivers took 292 ms, saving a scene on
 560 receivers 26 ms, and recalling it 321 ms. Two rounds (arm, then fire) would make the lead follow the slowest rack,
 but a controller that died between them would leave a scene half armed. We did not build that.
