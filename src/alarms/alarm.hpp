@@ -1,0 +1,89 @@
+// What is wrong with a show, by cause, and the one word that says whether it is safe.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/time.hpp"
+
+namespace corvane::alarms {
+
+enum class Severity : std::uint8_t {
+  warning,      ///< every route still has both networks, but something in reserve is going or gone
+  unprotected,  ///< it sounds perfect, and one more fault would be heard
+  failing,      ///< it can be heard, or nobody can say that it cannot
+};
+
+enum class Cause : std::uint8_t {
+  cable_cut,
+  switch_down,
+  node_lost,  ///< a device or a grandmaster, on both networks
+  loss,       ///< packets lost or late on one network
+  skew,
+  margin,
+  gaps,  ///< that no other alarm explains
+  no_grandmaster,
+  no_backup,
+  clock_adrift,  ///< in holdover, or unlocked
+  wrong_time,
+  store,
+};
+
+struct Alarm {
+  std::string key;  ///< the same for as long as the cause is: "cable-cut field-blue.up"
+  Cause cause = Cause::cable_cut;
+  Severity severity = Severity::warning;
+  std::string title;   ///< names the cause
+  std::string effect;  ///< what it does to the show
+  std::string advice;  ///< how that is known, and where to look
+  std::optional<Leg> network;
+  std::vector<LinkId> links;      ///< where it is. Several if the evidence cannot tell them apart
+  std::vector<NodeId> nodes;      ///< likewise
+  std::vector<NodeId> receivers;  ///< whose routes suffer
+  std::uint32_t routes = 0;
+
+  Duration raised{};             ///< on the clock that the monitor is given
+  std::optional<Duration> gone;  ///< since when the cause has not been seen. The alarm stands until that has lasted
+};
+
+/// Protected is `protected_`. Until a controller has listened for long enough, and in a standby, it is unknown.
+enum class Verdict : std::uint8_t { unknown, protected_, unprotected, failing };
+
+/// Each route is in exactly one.
+struct RouteCensus {
+  std::uint32_t protected_ = 0;
+  std::uint32_t unprotected = 0;
+  std::uint32_t failing = 0;
+  std::uint32_t pending = 0;
+};
+
+struct Assessment {
+  Duration at{};
+  Verdict verdict = Verdict::unknown;
+  RouteCensus routes;
+  std::optional<NodeId> grandmaster;
+  std::vector<Alarm> alarms;  ///< the worst first
+};
+
+constexpr std::string_view name(Severity severity) {
+  constexpr std::string_view kNames[] = {"warning", "unprotected", "failing"};
+  return kNames[static_cast<int>(severity)];
+}
+
+constexpr std::string_view name(Cause cause) {
+  constexpr std::string_view kNames[] = {"cable-cut", "switch-down",  "node-lost",  "loss",
+                                         "skew",      "margin",       "gaps",       "no-grandmaster",
+                                         "no-backup", "clock-adrift", "wrong-time", "store"};
+  return kNames[static_cast<int>(cause)];
+}
+
+constexpr std::string_view name(Verdict verdict) {
+  constexpr std::string_view kNames[] = {"unknown", "protected", "unprotected", "failing"};
+  return kNames[static_cast<int>(verdict)];
+}
+
+}  // namespace corvane::alarms
