@@ -80,3 +80,5 @@ been lost: a rack's part that was lost before the last rack answered, a loss tha
 retry that was queued at the moment of the loss, and a copy from an earlier history that happened to hold the same
 requests. To see that correcting it had not blunted it, the table above was made before and after; no count fell. Once it
 also left a cable cut while it waited for the plant to settle.
+
+On the code as it stands, seeds 300,001 to 332,000 are clean, with 1,039,612 acknowledged requests.
