@@ -1,9 +1,11 @@
 #include "cli/plan.hpp"
 
 #include <memory>
+#include <nlohmann/json.hpp>
 
 #include "show/export.hpp"
 #include "show/load.hpp"
+#include "show/placement.hpp"
 #include "show/plan.hpp"
 #include "worlds/rig/machine.hpp"
 
@@ -13,11 +15,27 @@ namespace {
 struct PlanOptions {
   std::string show;
   std::vector<std::string> scenarios;
+  std::string machines;
   std::optional<double> latency_ms;
   bool every_link = false;
   bool json = false;
   bool listed = false;
 };
+
+Result<Exit> plan_on_machines(const PlanOptions& options, const show::Show& show) {
+  const Result<show::Machines> machines = show::load_machines(options.machines);
+  if (!machines) return tl::unexpected(machines.error());
+  const Result<show::Placement> placement = place(show, *machines);
+  if (!placement) return fail("{}: {}", options.machines, placement.error().message);
+  if (options.json) {
+    auto all = nlohmann::ordered_json::parse(to_json(show::Plan(show)));
+    all["machines"] = nlohmann::ordered_json::parse(to_json(show, *machines, *placement));
+    fmt::print("{}\n", all.dump(2));
+  } else {
+    fmt::print("{}{}", to_text(show::Plan(show), options.every_link), to_text(show, *machines, *placement));
+  }
+  return Exit::ok;
+}
 
 Result<Exit> plan(const PlanOptions& options) {
   show::LoadOptions how;
@@ -30,6 +48,8 @@ Result<Exit> plan(const PlanOptions& options) {
 
   if (options.listed) {
     fmt::print("{}", show::to_toml(*show));
+  } else if (!options.machines.empty()) {
+    return plan_on_machines(options, *show);
   } else if (options.json) {
     fmt::print("{}", to_json(show::Plan(*show)));
   } else {
@@ -48,6 +68,8 @@ Action declare_plan(CLI::App& options) {
   options.add_option("scenarios", given->scenarios, "Scenario files to validate against it");
   options.add_option("--latency-ms", given->latency_ms, "Plan for this latency, not the show's")
       ->check(CLI::Range(0.0, 1e6));
+  options.add_option("--machines", given->machines, "Place its nodes on these machines, and print their loads")
+      ->type_name("FILE");
   options.add_flag("--links", given->every_link, "List every link, not the busiest of each group");
   auto* json = options.add_flag("--json", given->json, "Print the plan as JSON");
   options.add_flag("--listed", given->listed, "Print the show with every node, link, stream and route written out")

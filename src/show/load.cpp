@@ -6,6 +6,7 @@
 
 #include "show/file/draft.hpp"
 #include "show/file/event_reader.hpp"
+#include "show/file/machines_reader.hpp"
 #include "show/file/scenario_reader.hpp"
 
 namespace corvane::show {
@@ -94,6 +95,23 @@ Result<std::vector<Event>> load_faults(const std::filesystem::path& file, const 
   return read_text(file).and_then([&](const std::string& text) {
     return parse_with(text, file, [&](file::Table& top) { return file::read_outside_faults(top, show, run_began); });
   });
+}
+
+Result<std::vector<MachineFault>> load_machine_faults(const std::filesystem::path& file,
+                                                      std::span<const std::string> machines,
+                                                      std::optional<std::chrono::system_clock::time_point> run_began) {
+  return read_text(file).and_then([&](const std::string& text) {
+    return parse_with(text, file,
+                      [&](file::Table& top) { return file::read_machine_faults(top, machines, run_began); });
+  });
+}
+
+Result<Machines> parse_machines(std::string_view text, const std::filesystem::path& file) {
+  return parse_with(text, file, file::read_machines);
+}
+
+Result<Machines> load_machines(const std::filesystem::path& file) {
+  return read_text(file).and_then([&](const std::string& text) { return parse_machines(text, file); });
 }
 
 }  // namespace corvane::show

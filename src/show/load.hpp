@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/result.hpp"
+#include "show/machines.hpp"
 #include "show/scenario.hpp"
 #include "show/show.hpp"
 
@@ -38,5 +39,13 @@ Result<Event> parse_event(std::span<const std::string> words, const Show& show);
 /// on the Situation. One that is dated by the wall clock needs `run_began`.
 Result<std::vector<Event>> load_faults(const std::filesystem::path& file, const Show& show,
                                        std::optional<std::chrono::system_clock::time_point> run_began = {});
+
+/// The events of that same record which name machines, and which load_faults() passes over.
+Result<std::vector<MachineFault>> load_machine_faults(const std::filesystem::path& file,
+                                                      std::span<const std::string> machines,
+                                                      std::optional<std::chrono::system_clock::time_point> run_began);
+
+Result<Machines> load_machines(const std::filesystem::path& file);
+Result<Machines> parse_machines(std::string_view text, const std::filesystem::path& file = "machines.toml");
 
 }  // namespace corvane::show

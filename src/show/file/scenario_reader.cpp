@@ -1,6 +1,7 @@
 #include "show/file/scenario_reader.hpp"
 
 #include "show/file/event_reader.hpp"
+#include "show/file/machines_reader.hpp"
 #include "show/units.hpp"
 
 namespace corvane::show::file {
@@ -66,6 +67,7 @@ std::vector<Event> read_outside_faults(Table& top, const Show& show,
                                        std::optional<std::chrono::system_clock::time_point> run_began) {
   std::vector<Event> events;
   for (Table& block : top.blocks("event")) {
+    if (block.find("machine")) continue;
     const Duration at = read_outside_time(block.need("at"), run_began);
     Event event = read_event(block, show, 0);
     event.at = at;
@@ -82,6 +84,18 @@ std::vector<Event> read_outside_faults(Table& top, const Show& show,
   top.finish();
   sort_by_time(events);
   return events;
+}
+
+std::vector<MachineFault> read_machine_faults(Table& top, std::span<const std::string> machines,
+                                              std::optional<std::chrono::system_clock::time_point> run_began) {
+  std::vector<MachineFault> faults;
+  for (Table& block : top.blocks("event")) {
+    if (!block.find("machine")) continue;
+    faults.push_back(read_machine_fault(block, machines));
+    faults.back().at = read_outside_time(block.need("at"), run_began);
+    block.finish();
+  }
+  return faults;
 }
 
 }  // namespace corvane::show::file

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "show/file/table.hpp"
+#include "show/machines.hpp"
 #include "show/scenario.hpp"
 
 namespace corvane::show::file {
@@ -14,5 +15,8 @@ Scenario read_scenario(Table& top, const Show& show);
 
 std::vector<Event> read_outside_faults(Table& top, const Show& show,
                                        std::optional<std::chrono::system_clock::time_point> run_began);
+
+std::vector<MachineFault> read_machine_faults(Table& top, std::span<const std::string> machines,
+                                              std::optional<std::chrono::system_clock::time_point> run_began);
 
 }  // namespace corvane::show::file
