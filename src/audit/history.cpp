@@ -97,6 +97,8 @@ void History::finish(const evidence::Record& began, TrueTime at) {
   }
   const auto& on_node = std::get<evidence::NodeFaultBegan>(began.fact);
   if (std::holds_alternative<show::Freeze>(on_node.fault)) nodes_[on_node.node].frozen += between(began.at, at);
+  if (const auto* heat = std::get_if<show::Heat>(&on_node.fault))
+    heats_.push_back({on_node.node, *heat, between(began.at, at)});
 }
 
 void History::close() {

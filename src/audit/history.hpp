@@ -28,6 +28,12 @@ struct LinkEpisode {
   Spans bites() const;
 };
 
+struct HeatEpisode {
+  NodeId node = 0;
+  show::Heat heat;
+  Span span;
+};
+
 struct NodeHistory {
   std::vector<Span> lives;  ///< with power, in order. One that was never killed lasts for ever
   Spans frozen;
@@ -63,6 +69,7 @@ class History {
 
   /// When an operator ordered a handover or a founding, and of which node.
   const std::multimap<TrueTime, NodeId>& orders() const { return orders_; }
+  const std::vector<HeatEpisode>& heats() const { return heats_; }
 
  private:
   bool begin(TrueTime at, const evidence::NodeFaultBegan& began);
@@ -74,6 +81,7 @@ class History {
   std::map<evidence::FaultId, evidence::Record> open_;
   std::set<TrueTime> events_;
   std::multimap<TrueTime, NodeId> orders_;
+  std::vector<HeatEpisode> heats_;
   TrueTime end_;
 };
 

@@ -39,6 +39,13 @@ Reach::Reach(const show::Show& show, const History& history)
   }
   // A handover joins and parts nothing, but the plant must settle after it as after a fault.
   for (const auto& [at, node] : history.orders()) changes_.push_back({at, &fitful_, 0, node});
+  // So does each bend of a heat that is faster than the show declares.
+  for (const auto& [node, heat, span] : history.heats()) {
+    if (std::abs(heat.ppm) * 1000 <= show.timing.drift_ppb * seconds(heat.ramp)) continue;
+    for (const TrueTime at : {start_of(span), start_of(span) + heat.ramp, end_of(span), end_of(span) + heat.ramp}) {
+      changes_.push_back({at, &fitful_, 0, node});
+    }
+  }
   changes_.push_back({{}, nullptr, 0, 0});
   std::ranges::stable_sort(changes_, {}, &Change::at);
 }

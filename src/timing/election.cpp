@@ -17,6 +17,9 @@ constexpr Duration kStockListening = 2500ms;  // AES67 announces every two secon
 constexpr Duration kApprenticeship = 2 * kInterval;
 constexpr Duration kLongestApprenticeship = 8 * kInterval;
 
+/// An operator's order waits this long for its moment, and then lapses.
+constexpr Duration kPatientOrder = 3s;
+
 constexpr double kWorthKeepingNs = 50;
 
 bool has_adopted(const Estimate& estimate) { return estimate.uncertainty.distance(1s) <= kAdoptedNs; }
@@ -30,8 +33,8 @@ Election::Election(const Settings& settings, LocalTime boot, ShowTime calendar, 
       since_(boot),
       had_grandmaster_at_(boot),
       leader_heard_at_(boot),
-      takeover_until_(boot),
-      founding_until_(boot) {
+      takeover_ordered_at_(boot - kLongAgo),
+      founding_ordered_at_(boot - kLongAgo) {
   claim_.estimate.timeline = calendar_;
   stand_by();
 }
@@ -50,7 +53,8 @@ void Election::decide(const std::optional<Source>& best, LocalTime now) {
     stand_by();
     if (now >= next_decision()) lead(now);
   }
-  if (leading_ && !estimate_ && grandmaster(now) != 0 && (now < founding_until_ || is_stock())) found(now);
+  if (leading_ && !estimate_ && grandmaster(now) != 0 && (now - founding_ordered_at_ < kPatientOrder || is_stock()))
+    found(now);
 }
 
 bool Election::accepts(const Source& source) const {
@@ -69,8 +73,11 @@ bool Election::accepts(const Source& source) const {
 bool Election::should_succeed(LocalTime now) const {
   if (settings_.role != ClockRole::candidate || !estimate_) return false;
   const bool adopted = has_adopted(*estimate_);
-  // Just after a pulse, when the warrant that it inherits has longest to run.
-  if (adopted && now < takeover_until_ && leader_heard_at_ > takeover_until_ - kHoldoverWarrant) return true;
+  if (adopted && now - takeover_ordered_at_ < kPatientOrder) {
+    // Just after a measurement, when what it inherits is at its best.
+    if (estimate_->uncertainty.as_of > takeover_ordered_at_ || now - takeover_ordered_at_ > kApprenticeship)
+      return true;
+  }
   if (is_stock()) return own_dataset() < claim_.reign.leader && tenure(now) >= kApprenticeship;
   const bool steady = adopted && claim_.cost < kTroubleCost;
   return claim_.reign.office == Office::acting &&
@@ -118,7 +125,7 @@ Estimate Election::better_of(const Estimate& kept, const Estimate& offered, Loca
   const double theirs = offered.uncertainty.distance_at(now, settings_.profile.drift_ppb);
   const bool agree = std::abs(apart(kept, offered, now)) <= ours + theirs;
   Estimate better = offered;
-  if (ours > kLockedNs || ours + kWorthKeepingNs > theirs || !agree) return better;
+  if (ours > kLockedNs || ours + kWorthKeepingNs > theirs || !agree || offered.uncertainty.surprise > 0) return better;
   better.timeline = kept.timeline;
   better.uncertainty = kept.uncertainty;
   better.uncertainty.inherited = offered.uncertainty.inherited;
@@ -148,7 +155,7 @@ void Election::stand_by() {
 void Election::lead(LocalTime now) {
   stand_by();
   leading_ = true;
-  takeover_until_ = now;
+  takeover_ordered_at_ = now - kLongAgo;
   claim_.cost = 0;
   claim_.reign = {.id = random_.next() | 1, .office = Office::proposed, .leader = own_dataset()};
   if (estimate_) {

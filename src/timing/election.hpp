@@ -25,9 +25,9 @@ class Election {
   /// This clock did not run for a while, so whatever it led has been given up for dead.
   void wake(LocalTime now);
 
-  /// An operator's orders. Each waits a little for its moment, and then lapses.
-  void order_takeover(LocalTime now) { takeover_until_ = now + kHoldoverWarrant; }
-  void order_founding(LocalTime now) { founding_until_ = now + kHoldoverWarrant; }
+  /// An operator's orders.
+  void order_takeover(LocalTime now) { takeover_ordered_at_ = now; }
+  void order_founding(LocalTime now) { founding_ordered_at_ = now; }
 
   const Claim& claim() const { return claim_; }
   const PathTrace& path() const { return path_; }
@@ -83,8 +83,8 @@ class Election {
   LocalTime since_;
   LocalTime had_grandmaster_at_;
   LocalTime leader_heard_at_;
-  LocalTime takeover_until_;
-  LocalTime founding_until_;
+  LocalTime takeover_ordered_at_;
+  LocalTime founding_ordered_at_;
 };
 
 }  // namespace corvane::timing

@@ -32,7 +32,8 @@ double Estimate::rival_margin(LocalTime time) const {
 }
 
 double Estimate::bound(LocalTime time, double drift_ppb) const {
-  return uncertainty.distance_at(time, drift_ppb) + uncertainty.inherited + uncertainty.dispute + rival_margin(time);
+  return uncertainty.distance_at(time, drift_ppb) + uncertainty.inherited + uncertainty.dispute + uncertainty.surprise +
+         rival_margin(time);
 }
 
 }  // namespace corvane::timing

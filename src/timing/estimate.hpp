@@ -11,6 +11,7 @@ struct Uncertainty {
   double inherited = 0;        ///< how far the leader itself may be from show time
   double doubt = 0;            ///< the asymmetry that the links may hide
   double dispute = 0;          ///< how far another path disagrees, here or upstream
+  double surprise = 0;         ///< how far an oscillator has just outrun the drift that the show declares
   double offset_variance = 0;  ///< ns²
   double rate_variance = 0;    ///< ppb²
   double reach = 0;            ///< the path's whole delay: no asymmetry could cause an error beyond this

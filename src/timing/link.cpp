@@ -65,7 +65,7 @@ void Link::start(const Sample& sample, double excess) {
   started_ = true;
   measured_at_ = sample.at;
   doubt_ = excess / 2;
-  lately_ = 0;
+  lately_ = surprise_ = 0;
   detour_.reset();
 }
 
@@ -116,7 +116,8 @@ void Link::measure(const Sample& sample, double skew, double variance, double do
   const Fit& fit = estimator_->fit();
   const double expected = fit.offset_variance + fit.rate_variance * square(seconds(sample.at - fit.at)) + variance;
   // Heat beyond what the show declares is still seen, one sample late.
-  doubt_ = doubt + std::max(std::abs(residual(sample) - skew) - 5 * std::sqrt(expected), 0.0);
+  doubt_ = doubt;
+  surprise_ = std::max(std::abs(residual(sample) - skew) - 5 * std::sqrt(expected), 0.0);
   estimator_->add({sample.at, sample.offset - skew, variance});
   measured_at_ = sample.at;
 }
@@ -148,6 +149,7 @@ Estimate Link::translate(const Estimate& theirs) const {
   ours.confirmed_at = local(theirs.confirmed_at);
   const double one_way = std::max(last_.round_trip, 0.0) / 2;
   ours.uncertainty.doubt += doubt_ + (delay_.shortest() ? 0 : one_way) + uncalibrated_ / 2;
+  ours.uncertainty.surprise += surprise_;
   ours.uncertainty.offset_variance += fit.offset_variance;
   ours.uncertainty.rate_variance += fit.rate_variance;
   ours.uncertainty.reach += one_way + std::abs(residual(last_));

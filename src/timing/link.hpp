@@ -79,8 +79,9 @@ class Link {
   Sample last_;
   LocalTime measured_at_;
 
-  double doubt_ = 0;   ///< the asymmetry that may have got into the model, as of then
-  double lately_ = 0;  ///< a short average of the small excesses, which no single sample shows
+  double doubt_ = 0;     ///< the asymmetry that may have got into the model, as of then
+  double surprise_ = 0;  ///< of the latest measurement
+  double lately_ = 0;    ///< a short average of the small excesses, which no single sample shows
 
   /// A longer round trip that holds still: what it does to the offset, and how well that is known.
   struct Detour {

@@ -6,8 +6,8 @@ namespace corvane::timing {
 
 Mandate::Mandate(const Estimate& inherited, double drift_ppb) : estimate_(inherited), drift_ppb_(drift_ppb) {
   Uncertainty& error = estimate_.uncertainty;
-  error.inherited = std::min(error.inherited + error.doubt + error.dispute, kUnknownNs);
-  error.doubt = error.dispute = error.reach = 0;
+  error.inherited = std::min(error.inherited + error.doubt + error.dispute + error.surprise, kUnknownNs);
+  error.doubt = error.dispute = error.surprise = error.reach = 0;
 }
 
 void Mandate::confirm(LocalTime sent, LocalTime now) {

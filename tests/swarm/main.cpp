@@ -41,6 +41,7 @@ class Tally {
     sum_.awake += clocks.awake;
     sum_.bounds_claimed += clocks.bounds_claimed;
     sum_.bounds_exceeded += clocks.bounds_exceeded;
+    if (clocks.bounds_exceeded > 0) exceeded_in_ += fmt::format(" {}", seed);
     for (const audit::Promise promise : audit::kPromises)
       held_[promise] += report->verdict(promise) == audit::Verdict::held;
   }
@@ -52,6 +53,7 @@ class Tally {
                seconds(sum_.election.value_or(0s)));
     fmt::print("the true error exceeded {} of {} bounds; devices were locked for {:.1f}% of their waking time\n",
                sum_.bounds_exceeded, sum_.bounds_claimed, 100 * seconds(sum_.locked) / seconds(sum_.awake));
+    if (!exceeded_in_.empty()) fmt::print("a bound was exceeded in seeds{}\n", exceeded_in_);
     return failures_ == 0 ? 0 : 1;
   }
 
@@ -61,6 +63,7 @@ class Tally {
   std::uint64_t trials_ = 0;
   std::uint64_t failures_ = 0;
   audit::ClockFigures sum_;
+  std::string exceeded_in_;
   std::map<audit::Promise, std::uint64_t> held_;
 };
 

@@ -159,5 +159,15 @@ TEST(Heat, AtTheDeclaredRateNeverTakesAClockBeyondItsBound) {
   EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 5s, 60s));
 }
 
+TEST(Heat, FarBeyondTheDeclaredRateIsAdmittedAtTheNextMeasurement) {
+  for (const char* heat : {R"(ppm = 10, ramp = "1s")", "ppm = 4"}) {
+    const Rehearsal run(kTwoRooms, fmt::format(R"(
+      duration = "30s"
+      event = [{{ at = "12s", for = "12s", do = "heat", node = "far-1", {} }}])",
+                                               heat));
+    EXPECT_TRUE(run.holds({time, status})) << heat;
+  }
+}
+
 }  // namespace
 }  // namespace corvane::test
