@@ -2,4 +2,4 @@
 
 import pytest
 
-pytest.register_assert_rewrite("product")
+pytest.register_assert_rewrite("product", "patching", "contract")

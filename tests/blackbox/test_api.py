@@ -1,0 +1,198 @@
+"""The controller's API and the crew's commands, on one plant that stays up."""
+
+import concurrent.futures
+import json
+import socket
+
+import contract
+import pytest
+from live import eventually
+from patching import add, patchable, playing, remove
+from product import corvane
+
+pytestmark = pytest.mark.realtime
+
+MAIN = {("array", 1, "main")}
+WEDGES = ["wedge-1", "wedge-2", "wedge-3"]
+
+
+@pytest.fixture(scope="module")
+def room(tmp_path_factory):
+    with patchable(tmp_path_factory.mktemp("room")) as both:
+        yield both
+
+
+@pytest.fixture
+def plant(room):
+    return room[0]
+
+
+@pytest.fixture
+def api(room):
+    """Each test finds the wedges blank."""
+    yield room[1]
+    for receiver, output, _ in room[1].routes() - MAIN:
+        room[1].acknowledged(remove(receiver, output))
+
+
+def test_the_openapi_file_describes_every_endpoint_and_each_answers_as_it_says(api):
+    served = {(each["method"], each["path"]): each["needs"] for each in api.get("")["endpoints"]}
+    assert served == {key: operation["x-needs"] for key, operation in contract.OPERATIONS.items()}
+    assert api.send("GET", "/openapi.yaml").body == contract.FILE.read_bytes()
+
+    api.acknowledged(add("keys", "wedge-1"), id="toured")
+    for method, path in [("PUT", "/scenes/a"), ("POST", "/scenes/a/recall"), ("GET", "/scenes/a"), ("GET", "/scenes")]:
+        assert api.send(method, path).status == 200
+    assert api.send("DELETE", "/scenes/a", {"id": "forget-a"}).status == 200
+    for path in ("/controller", "/show", "/status", "/routes", "/log", "/export", "/requests/toured"):
+        assert api.send("GET", path).status == 200
+    next(api.events())
+    assert api.exercised >= set(contract.OPERATIONS)
+
+
+def test_the_commands_add_swap_delay_and_remove_what_really_plays(plant, api):
+    def route(*words):
+        done = plant.ask("route", *words, "--who", "anna")
+        assert done.returncode == 0 and done.stdout.startswith("acknowledged"), done.stdout + done.stderr
+
+    route("add", "drums:3-4", "wedge-1:5")
+    eventually(lambda: playing(plant, "wedge-1") == {("wedge-1", 5, "drums")})
+    route("swap", "keys", "wedge-1:5")
+    eventually(lambda: playing(plant, "wedge-1") == {("wedge-1", 5, "keys")})
+    route("delay", "wedge-1:5", "3.43m")
+    assert "wedge-1   5-6  keys    1-2  10.00 ms  acknowledged" in plant.ask("route", "list", "wedge-*").stdout
+    route("remove", "wedge-1:5")
+    eventually(lambda: playing(plant) == MAIN)
+    entries = json.loads(plant.ask("log", "--json", "--last", "4").stdout)["entries"]
+    assert [(each["who"], each["what"].split()[0]) for each in entries] == [
+        ("anna", verb) for verb in ("add", "swap", "delay", "remove")
+    ]
+
+
+def test_a_recalled_scene_switches_every_receiver_on_the_sample_that_was_asked_for(plant, api):
+    api.acknowledged(*(add("vocal", wedge) for wedge in WEDGES))
+    assert plant.ask("scene", "save", "act 1/2", *WEDGES).returncode == 0
+    api.acknowledged(*(add("keys", wedge) for wedge in WEDGES))
+
+    reply = json.loads(plant.ask("scene", "recall", "act 1/2", "--at", "+700ms", "--json").stdout)
+    assert reply["outcome"] == "acknowledged"
+    assert [each["from_sample"] for each in reply["receivers"]] == [reply["at_sample"]] * 3
+    eventually(lambda: playing(plant) == MAIN | {(wedge, 1, "vocal") for wedge in WEDGES})
+    assert "act 1/2" in plant.ask("scene", "list").stdout
+    assert plant.ask("scene", "delete", "act 1/2").returncode == 0
+    assert plant.ask("scene", "recall", "act 1/2").returncode == 2
+
+
+def test_a_retry_takes_effect_once_and_its_id_cannot_be_used_for_another(api):
+    first = api.acknowledged(add("vocal", "wedge-1"), id="once")
+    api.acknowledged(add("keys", "wedge-1"))
+    assert api.acknowledged(add("vocal", "wedge-1"), id="once") == first
+    assert api.routes("wedge-1") == {("wedge-1", 1, "keys")}
+    assert api.patch(add("main", "wedge-1"), id="once").json["refusal"] == "id-reused"
+
+
+def test_concurrent_edits_of_one_output_end_as_the_last_in_the_log_says(plant, api):
+    edits = [add("drums", "wedge-1", first_channel=1 + n % 8, channels=1, delay_samples=n) for n in range(24)]
+    with concurrent.futures.ThreadPoolExecutor(12) as pool:
+        replies = [answer.json for answer in pool.map(api.patch, edits)]
+    last = max(range(24), key=lambda n: replies[n]["order"])
+    assert replies[last]["outcome"] == "acknowledged"
+    assert [route["delay_samples"] for route in api.get("/routes?receiver=wedge-1")["routes"]] == [last]
+
+
+def test_an_edit_is_pending_while_blue_is_cut_and_the_event_stream_tells_when_it_completes(plant, api):
+    events = api.events()
+    assert next(events)[1]["leading"]
+    plant.fault("cut", "link=wedge-2.blue", "carrier_down=true", "for=2500ms")
+    done = plant.ask("route", "add", "vocal", "wedge-2", "--id", "waits", "--wait", "0.3")
+    assert done.returncode == 1 and done.stdout.startswith("pending") and "blue" in done.stdout, done.stdout
+    done = plant.ask("route", "add", "keys", "wedge-2:3", "--emergency")
+    assert done.returncode == 3 and done.stdout.startswith("unprotected"), done.stdout
+    api.acknowledged(add("vocal", "wedge-3"))
+
+    seen = set()
+    for kind, data in events:
+        seen.add((kind, data.get("kind") or data.get("outcome")))
+        if data.get("id") == "waits" and data["outcome"] != "pending":
+            break
+    assert data["outcome"] == "acknowledged"
+    assert seen >= {("request", "pending"), ("request", "unprotected"), ("table", None), ("incident", "carrier")}
+
+
+def test_the_export_is_a_show_file_with_the_live_patch(plant, api, tmp_path):
+    api.acknowledged(add("drums", "wedge-3", 2, first_channel=4, channels=3, delay_samples=77))
+    assert plant.ask("route", "export", tmp_path / "live.toml").returncode == 0
+    assert corvane("plan", tmp_path / "live.toml").returncode == 0
+    route = 'stream = "drums"\nto = "wedge-3"\nfirst_channel = 4\nchannels = 3\noutput = 2\ndelay_samples = 77'
+    assert route in (tmp_path / "live.toml").read_text()
+
+
+def patch_of(*edits, **more):
+    return json.dumps({"edits": edits, **more})
+
+
+BAD_BODIES = {
+    "unknown stream": (patch_of(add("drumz", "wedge-1")), 404, 'did you mean "drums"'),
+    "unknown receiver": (patch_of(add("vocal", "wedge-1"), add("drums", "aray")), 404, 'did you mean "array"'),
+    "no such output": (patch_of(add("drums", "wedge-1", 2)), 422, "no output 9"),
+    "no such channel": (patch_of(add("keys", "wedge-1", first_channel=3)), 422, "channel 3"),
+    "overload": (patch_of(add("drums", "thin")), 409, "thin.red"),
+    "misspelt key": (patch_of(add("drums", "wedge-1", chanels=1)), 400, 'did you mean "channels"'),
+    "output zero": (patch_of(add("vocal", "wedge-1", 0)), 400, "`output` in edits[0] must be from 1"),
+    "output that wraps": (patch_of(add("vocal", "wedge-1", 2**32 + 1)), 400, "`output` in edits[0] must be from 1"),
+    "wrong type": (patch_of(add("vocal", ["wedge-1"])), 400, "must be a string"),
+    "time gone by": (patch_of(add("vocal", "wedge-1"), at="2001-01-01T00:00:00Z"), 422, "has passed"),
+    "no time at all": (patch_of(add("vocal", "wedge-1"), at="soon"), 400, "such as"),
+    "long id": (patch_of(add("vocal", "wedge-1"), id="x" * 65), 422, "1 to 64"),
+    "long name": (patch_of(add("v" * 1_000_000, "wedge-1")), 404, "no stream"),
+    "no edits": (patch_of(), 422, "no receiver"),
+    "nothing": ("", 400, "`edits` in the body is missing"),
+    "cut short": (patch_of(add("vocal", "wedge-1"))[:-9], 400, "not JSON"),
+    "not text": (b'{"id": "\xff\xfe', 400, "not JSON"),
+    "a number too big": ('{"edits": 1e999}', 400, "not JSON"),
+    "deep": ("[" * 1_000_000, 400, "nested"),
+    "too many edits": (patch_of(*[remove("wedge-1")] * 20_001), 400, "at most 20000"),
+    "huge": (" " * 50_000_000, 413, "at most 4 MiB"),
+    "huge in chunks": ([b" " * 1_000_000] * 20, 413, "at most 4 MiB"),
+}
+
+
+@pytest.mark.parametrize("case", BAD_BODIES)
+def test_a_bad_body_gets_a_clear_error_and_changes_nothing(api, case):
+    body, status, words = BAD_BODIES[case]
+    log = api.get("/log")
+    answer = api.send("POST", "/routes", body)
+    assert answer.status == status and words in answer.json["error"], answer.body[:500]
+    assert api.routes() == MAIN and api.get("/log") == log
+
+
+def test_a_bad_path_method_or_parameter_gets_a_clear_error(api):
+    assert "/api/v1 lists" in api.send("GET", "/rooutes").json["error"]
+    assert api.send("DELETE", "/routes").headers["allow"] == "POST, GET"
+    assert "`limit`" in api.send("GET", "/log?limit=-1").json["error"]
+    assert 'did you mean "array"' in api.send("GET", "/routes?receiver=aray").json["error"]
+    assert api.send("GET", "/scenes/%ff%00%").status == 404
+    assert api.send("GET", "/requests/never-sent").status == 404
+    assert api.send("GET", "/routes", Cookie="x" * 20_000).status == 431
+
+
+def test_another_sites_page_cannot_patch_through_a_browser_on_this_machine(api):
+    body = patch_of(add("vocal", "wedge-1"))
+    assert api.send("POST", "/routes", body, Origin="http://elsewhere.example").status == 403
+    assert api.send("POST", "/routes", body, Host="rebound.example", Origin="http://rebound.example").status == 403
+    assert api.send("POST", "/routes", body, Origin=f"http://{api.address.netloc}").status == 200
+
+
+def test_clients_that_stall_or_talk_nonsense_hold_up_nobody(api):
+    starts = [b"", b"POST /api/v1/routes HTTP/1.1\r\nContent-Length: 99\r\n\r\n{", b"GET /api/v1/events HTTP/1.1\r\n\r\n"]
+    clients = [socket.create_connection((api.address.hostname, api.address.port)) for _ in range(151)]
+    for client, start in zip(clients, [b"\x16\x03\x01 nonsense\r\n\r\n"] + starts * 50):
+        client.sendall(start)
+    assert clients[0].recv(100).startswith(b"HTTP/1.1 400")
+    api.acknowledged(add("vocal", "wedge-1"))
+    for client in clients:
+        client.close()
+
+
+def test_the_route_that_nobody_touched_lost_nothing(plant):
+    assert plant.route_to("array")["played"] > 0 and plant.route_to("array")["gaps"] == 0

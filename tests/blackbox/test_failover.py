@@ -1,0 +1,186 @@
+"""Two controllers share a show through three etcd members, and each in turn fails under a stream of edits."""
+
+import base64
+import contextlib
+import itertools
+import json
+import threading
+import time
+
+import pytest
+from etcd_cluster import NAMES, Cluster
+from live import eventually, running
+from patching import add, apis_of, playing, show_file
+from product import corvane
+
+pytestmark = pytest.mark.realtime
+
+CONTROLLERS = ("control-a", "control-b")
+PROMISED_S = 5
+# Longer than the promise, so that it cannot be kept by waiting for the fault to end.
+FAULT_S = 6
+WEDGES = ("wedge-1", "wedge-2", "wedge-3")
+STREAMS = ("vocal", "keys", "drums")
+
+
+class Editor(threading.Thread):
+    """Patches one wedge without pause, with the crew's command. Each edit can be told from the others by its delay."""
+
+    def __init__(self, plant, wedge, numbers):
+        super().__init__()
+        self.plant, self.wedge, self.numbers = plant, wedge, numbers
+        self.stopping = False
+        self.edits = []
+        self.start()
+
+    def run(self):
+        while not self.stopping:
+            number = next(self.numbers)
+            edit = {"id": f"edit-{number}", "output": 1 + number % 8, "stream": STREAMS[number % 3], "delay": number}
+            where = f"{edit['stream']}:1", f"{self.wedge}:{edit['output']}"
+            edit["sent"] = time.monotonic()
+            done = self.plant.ask("route", "add", *where, "--delay", number, "--id", edit["id"], "--json", "--wait", 20)
+            self.edits.append(edit | {"answered": time.monotonic(), "reply": json.loads(done.stdout)})
+            time.sleep(0.03)
+
+
+class Venue:
+    def __init__(self, plant, etcd):
+        self.plant, self.etcd, self.apis = plant, etcd, apis_of(plant)
+        self.numbers = itertools.count(1)
+
+    def leader(self):
+        """Waits until one leads a settled plant, and the other knows it."""
+
+        def agreed():
+            with contextlib.suppress(ConnectionError):
+                for name, other in itertools.permutations(CONTROLLERS):
+                    follows = self.apis[other].get("/controller")["leader"] == self.apis[name].address.geturl()
+                    if follows and self.apis[name].is_settled():
+                        return name
+
+        return eventually(agreed)
+
+    def victim(self, role):
+        controller, member = self.leader(), self.etcd.leader()
+        standby = next(name for name in CONTROLLERS if name != controller)
+        followers = [name for name in NAMES if name != member]
+        return {"leader": controller, "standby": standby, "etcd-leader": member}.get(role) or followers[int(role[-1]) - 1]
+
+    def inflict(self, fault, name):
+        """Returns what mends it."""
+        if name in NAMES and fault == "kill":
+            self.etcd.kill(name)
+            return lambda: self.etcd.start(name)
+        if name in NAMES and fault == "pause":
+            self.etcd.pause(name)
+            return lambda: self.etcd.resume(name)
+        if fault in ("cut", "cut-from-etcd"):
+            self.etcd.cut.add(name)
+        if name in CONTROLLERS and fault != "cut-from-etcd":
+            event = {"kill": "power-off", "pause": "freeze"}.get(fault, "cut")
+            self.plant.fault(event, f"node={name}", f"for={FAULT_S}s")
+        return self.etcd.cut.clear
+
+
+@pytest.fixture(scope="module")
+def venue(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("venue")
+    with Cluster(folder) as etcd:
+        etcd.leader()
+        with running("up", show_file(folder, CONTROLLERS), "--store", etcd.url, "--disks", folder / "disks") as plant:
+            yield Venue(plant, etcd)
+
+
+def assert_kept(venue, editor):
+    """Each edit is in the log once and in order, and the last of each output is what is listed and what plays."""
+    api = venue.apis[venue.leader()]
+    ids = [edit["id"] for edit in editor.edits]
+    log = api.get(f"/log?after={editor.edits[0]['reply']['order'] - 1}&limit=10000")["entries"]
+    assert [entry["id"] for entry in log if entry["id"] in ids] == ids
+    latest = {edit["output"]: (edit["stream"], edit["delay"]) for edit in editor.edits}
+    listed = api.get(f"/routes?receiver={editor.wedge}")["routes"]
+    assert latest.items() <= {route["output"]: (route["stream"], route["delay_samples"]) for route in listed}.items()
+    eventually(lambda: playing(venue.plant, editor.wedge) == api.routes(editor.wedge))
+
+
+EVERY_DAY = [("leader", "kill"), ("leader", "pause"), ("leader", "cut-from-etcd"), ("leader", "cut-from-plant")]
+EVERY_DAY += [("etcd-leader", fault) for fault in ("kill", "pause", "cut")]
+THE_REST = [("leader", "cut")]
+THE_REST += itertools.product(("standby", "etcd-follower-1", "etcd-follower-2"), ("kill", "pause", "cut"))
+
+
+@pytest.mark.parametrize(
+    "role, fault", EVERY_DAY + [pytest.param(*case, marks=pytest.mark.soak) for case in THE_REST + EVERY_DAY * 3]
+)
+def test_edits_resume_within_5_s_none_is_lost_and_the_audio_never_notices(venue, role, fault):
+    victim = venue.victim(role)
+    editors = [Editor(venue.plant, wedge, venue.numbers) for wedge in WEDGES]
+    try:
+        time.sleep(0.5)
+        mend = venue.inflict(fault, victim)
+        time.sleep(FAULT_S)
+        mend()
+        time.sleep(1.5)
+    finally:
+        for editor in editors:
+            editor.stopping = True
+            editor.join()
+
+    edits = [edit for editor in editors for edit in editor.edits]
+    longest = max(edit["answered"] - edit["sent"] for edit in edits)
+    print(f"\n{fault} {role}: {len(edits)} edits, the longest took {longest:.2f} s")
+    assert [edit for edit in edits if edit["reply"].get("outcome") != "acknowledged"] == []
+    assert longest < PROMISED_S
+    for editor in editors:
+        assert_kept(venue, editor)
+    assert [route for route in venue.plant.status()["routes"] if route["gaps"]] == []
+
+
+def test_a_standby_sends_clients_to_the_leader(venue):
+    leader, standby = venue.apis[venue.victim("leader")], venue.apis[venue.victim("standby")]
+    answer = standby.patch(add("vocal", "array", 8))
+    assert answer.status == 307 and answer.headers["location"].startswith(leader.address.geturl() + "/api/v1/routes")
+    assert corvane("route", "list", "--controller", standby.address.geturl()).returncode == 0
+
+
+def test_a_paused_old_leader_cannot_overwrite_a_newer_change_even_with_a_write_on_its_way(venue):
+    old, new = venue.victim("leader"), venue.victim("standby")
+    caught = []
+
+    def is_a_write_of_the_old(parties, data):
+        if old in parties and b"request_delete_range" in data:
+            caught.append(data)
+            return True
+
+    def stored():
+        span = {"key": base64.b64encode(b"corvane/").decode(), "range_end": base64.b64encode(b"corvane0").decode()}
+        keys = venue.etcd.call(NAMES[0], "kv/range", span)["kvs"]
+        return [each for each in keys if b"/standby/" not in base64.b64decode(each["key"])]
+
+    def proposals():
+        return int(venue.etcd.call(NAMES[0], "maintenance/status", {})["raftIndex"])
+
+    time.sleep(0.5)  # The last outcomes are saved a little late.
+    venue.etcd.delays = is_a_write_of_the_old
+    assert venue.apis[old].patch(add("keys", "array", 5), id="stale", wait_ms=0).status == 202
+    eventually(lambda: caught)
+    venue.plant.fault("freeze", f"node={old}", "for=6s")
+    eventually(venue.apis[new].is_settled)
+    venue.apis[new].acknowledged(add("vocal", "array", 5))
+    time.sleep(0.5)
+
+    before, proposed = stored(), proposals()
+    venue.etcd.delays = lambda parties, data: False
+    eventually(lambda: proposals() > proposed)
+    assert venue.leader() == new
+    assert stored() == before
+    assert venue.apis[new].routes("array") == playing(venue.plant, "array") == {("array", 1, "main"), ("array", 5, "vocal")}
+
+
+def test_up_starts_its_own_etcd_for_two_controllers_and_again_on_the_same_disks(tmp_path):
+    for words in (["add", "keys", "wedge-1"], ["swap", "main", "wedge-1"]):
+        with running("up", show_file(tmp_path, CONTROLLERS), "--disks", tmp_path / "disks") as plant:
+            assert plant.ask("route", *words, "--wait", 30).returncode == 0
+            log = json.loads(plant.ask("log", "--json").stdout)["entries"]
+    assert [entry["what"].split()[0] for entry in log] == ["add", "swap"]

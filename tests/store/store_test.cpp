@@ -1,0 +1,120 @@
+#include <gmock/gmock.h>
+
+#include "base/random.hpp"
+#include "store/etcd.hpp"
+#include "store/local_etcd.hpp"
+#include "store/sqlite.hpp"
+
+namespace corvane::store {
+namespace {
+
+namespace fs = std::filesystem;
+using platform::DiskCommitted;
+using platform::DiskFailed;
+using platform::DiskOpened;
+using testing::HasSubstr;
+
+/// Skips events of other kinds.
+template <class Event>
+Event await(Store& store) {
+  for (int waited = 0; waited < 60'000; ++waited) {
+    while (std::optional<platform::DiskEvent> event = store.poll({})) {
+      if (auto* wanted = std::get_if<Event>(&*event)) return std::move(*wanted);
+    }
+    std::this_thread::sleep_for(1ms);
+  }
+  throw std::runtime_error("the store never said so");
+}
+
+void commit(Store& store, const Transaction& transaction, Contents& expected) {
+  store.commit(transaction, {});
+  await<DiskCommitted>(store);
+  corvane::apply(transaction, expected);
+}
+
+/// A tenth of its keys are erased.
+Transaction scene(Random& random, int receivers, std::size_t bytes) {
+  Transaction transaction;
+  for (int n = 0; n < receivers; ++n) {
+    std::optional<Blob>& value = transaction[fmt::format("table/{}", n)];
+    if (random.below(10) > 0) value = Blob(random.below(bytes), static_cast<std::uint8_t>(random.next()));
+  }
+  return transaction;
+}
+
+class Stores : public testing::Test {
+ protected:
+  Stores() { fs::create_directories(folder); }
+  ~Stores() override { fs::remove_all(folder); }
+
+  const fs::path folder = fs::temp_directory_path() / fmt::format("corvane-store-{}", getpid());
+  const fs::path file = folder / "routes.db";
+  Random random{1};
+  Contents expected;
+};
+
+TEST_F(Stores, SqliteKeepsEveryCommitAcrossCheckpointsAndRestarts) {
+  for (int life = 0; life < 4; ++life) {
+    const auto store = open_sqlite(file);
+    ASSERT_TRUE(await<DiskOpened>(*store).contents == expected);
+    for (int n = 0; n < 3; ++n) commit(*store, scene(random, 600, 4000), expected);
+  }
+}
+
+TEST_F(Stores, SqliteKeepsASecondControllerOutUntilTheFirstHasGone) {
+  auto first = open_sqlite(file);
+  await<DiskOpened>(*first);
+  const auto second = open_sqlite(file);
+  EXPECT_THAT(await<DiskFailed>(*second).why, HasSubstr("another controller has it open"));
+  commit(*first, {{"key", Blob{1}}}, expected);
+  first.reset();
+  EXPECT_EQ(await<DiskOpened>(*second).contents, expected);
+}
+
+TEST_F(Stores, AnOlderSqliteStoreIsAsItWasAfterSomeEarlierCommit) {
+  std::vector<Contents> states;
+  auto store = open_sqlite(file);
+  await<DiskOpened>(*store);
+  for (int n = 0; n < 30; ++n) {
+    states.push_back(expected);
+    commit(*store, scene(random, 5, 100), expected);
+  }
+  store.reset();
+  suffer(file, {show::DiskState::older, Random(7)});
+  EXPECT_THAT(states, testing::Contains(await<DiskOpened>(*open_sqlite(file)).contents));
+}
+
+TEST_F(Stores, EtcdHandsCommitsBeyondItsOwnLimitsFromEachLeaderToTheNext) {
+  const Result<LocalEtcd> etcd = LocalEtcd::start(folder);
+  ASSERT_TRUE(etcd) << etcd.error().message;
+  const auto open = [&](int life) {
+    EtcdSettings settings = *EtcdSettings::parse(etcd->url() + "/show");
+    settings.controller = settings.address = fmt::format("controller-{}", life);
+    return open_etcd(settings);
+  };
+  auto leader = open(0);
+  await<DiskOpened>(*leader);
+  for (int life = 1; life < 4; ++life) {
+    auto standby = open(life);
+    for (int n = 0; n < 3; ++n) commit(*leader, scene(random, 600, n == 1 ? 100 : 8000), expected);
+    leader = std::move(standby);
+    ASSERT_TRUE(await<DiskOpened>(*leader).contents == expected);
+  }
+}
+
+TEST(Store, DropsACommitWhoseAuthorHasNotYetHeardThatItWasFenced) {
+  struct Idle final : Store::Keeper {
+    void keep(Store&, const std::stop_token&) override {}
+  };
+  Store store(std::make_unique<Idle>());
+  store.tell(platform::DiskFenced{});
+  store.tell(DiskOpened{});
+  store.commit({{"stale", Blob{}}}, {});
+  EXPECT_FALSE(store.await_commit(0s, {}));
+  await<DiskOpened>(store);
+  store.commit({{"fresh", Blob{}}}, {});
+  EXPECT_TRUE(store.await_commit(0s, {}));
+}
+
+}  // namespace
+}  // namespace corvane::store
