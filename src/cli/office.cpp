@@ -1,5 +1,9 @@
 #include "cli/office.hpp"
 
+#include <unistd.h>
+
+#include <climits>
+
 #include "api/service.hpp"
 #include "store/etcd.hpp"
 #include "store/sqlite.hpp"
@@ -46,6 +50,12 @@ Result<api::Access> access_of(const OfficeArguments& arguments) {
 std::optional<http::Certificate> certificate_of(const OfficeArguments& arguments) {
   if (arguments.tls_certificate.empty()) return std::nullopt;
   return http::Certificate{arguments.tls_certificate, arguments.tls_key};
+}
+
+std::string address_for_others(http::Address address) {
+  char name[HOST_NAME_MAX + 1] = {};
+  if ((address.host == "0.0.0.0" || address.host == "::") && gethostname(name, HOST_NAME_MAX) == 0) address.host = name;
+  return address.url();
 }
 
 Result<> check_store(const std::string& store, const show::Show& show) {
@@ -123,7 +133,7 @@ Result<std::unique_ptr<worlds::Office>> OfficeArguments::open(const show::Show& 
     store::EtcdSettings settings = *store::EtcdSettings::parse(store);
     if (settings.folder.empty()) settings.folder = show.name;
     settings.controller = show.nodes[node].name;
-    settings.address = advertise.empty() ? (*server)->address().url() : advertise;
+    settings.address = advertise.empty() ? address_for_others((*server)->address()) : advertise;
     kept = store::open_etcd(std::move(settings));
   } else {
     store::suffer(store, fate);

@@ -34,6 +34,9 @@ Result<worlds::RunOutcome> play(const Arguments& arguments, const show::Show& sh
 }
 
 Result<Exit> rehearse(const Arguments& arguments) {
+  if (arguments.sim && !(arguments.office.words().empty() && arguments.disks.empty())) {
+    return fail("the sim models the disks and has no API: leave out --disks and the controller's options");
+  }
   const Result<show::Show> show = arguments.load_show();
   if (!show) return tl::unexpected(show.error());
   const Result<show::Scenario> scenario = show::load_scenario(arguments.scenario, *show);

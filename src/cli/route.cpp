@@ -78,7 +78,11 @@ Result<Json> edit_of(const EditArguments& arguments) {
     }
     if (width.is_null()) width = source->count;
   }
-  if (arguments.action == "add" || arguments.action == "remove") edit["channels"] = width;
+  if (arguments.action == "add" || arguments.action == "remove") {
+    edit["channels"] = width;
+  } else if (width > 1) {
+    return fail("a {} keeps the route's width: name only the first output and channel, or use `add`", arguments.action);
+  }
   if (arguments.delay.empty()) return edit;
   return parse_delay(arguments.delay).map([&](std::int64_t samples) {
     edit["delay_samples"] = samples;
@@ -96,7 +100,8 @@ Action declare_edit(CLI::App& options) {
   auto arguments = std::make_shared<EditArguments>();
   const std::string& action = arguments->action = options.get_name();
   if (action == "add" || action == "swap") {
-    options.add_option("STREAM", arguments->source, "STREAM, STREAM:CHANNEL or STREAM:FIRST-LAST")->required();
+    const char* help = action == "add" ? "STREAM, STREAM:CHANNEL or STREAM:FIRST-LAST" : "STREAM or STREAM:FIRST";
+    options.add_option("STREAM", arguments->source, help)->required();
   }
   options.add_option("OUTPUT", arguments->output, "RECEIVER:OUTPUT or RECEIVER:FIRST-LAST; RECEIVER is its output 1")
       ->required();

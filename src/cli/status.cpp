@@ -88,6 +88,7 @@ void print_status(const Json& status, const Arguments& arguments) {
   fmt::print("{} of {} clocks locked; {} of {} routes have lost nothing on either leg\n",
              std::ranges::count_if(nodes, is_locked), nodes.size(), std::ranges::count_if(routes, is_clean),
              routes.size());
+  for (const Json& each : status["controllers"]) fmt::print("{} is at {}\n", text(each["name"]), text(each["api"]));
   for (const Json& failure : status["failures"]) fmt::print("FAILED: {}\n", text(failure));
   for (const Json& warning : status["warnings"]) fmt::print("warning: {}\n", text(warning));
 

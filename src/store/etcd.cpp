@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kPoll = 100ms;
 
+/// In a row. Fewer only mean that one member is away.
+constexpr int kFailuresWorthTelling = 3;
+
 /// After making way, long enough for a standby to notice.
 constexpr Duration kCourtesy = 1s;
 
@@ -27,15 +30,11 @@ class EtcdKeeper final : public Store::Keeper {
         lease_(etcd_) {}
 
   void keep(Store& store, const std::stop_token& stop) override {
-    while (!stop.stop_requested()) {
+    for (int failures = 0; !stop.stop_requested();) {
       const Result<> tried = lease_.maintain().and_then([&] { return campaign(store, stop); });
-      if (!tried && !lease_.holds()) {
-        store.publish({});
-        store.tell(platform::DiskFailed{tried.error().message});
-        complained_ = true;
-      } else if (tried && std::exchange(complained_, false)) {
-        store.tell(platform::DiskFenced{});
-      }
+      if (!tried && !lease_.holds()) store.publish({});
+      if (!tried && ++failures >= kFailuresWorthTelling) store.tell(platform::DiskFailed{tried.error().message});
+      if (tried && std::exchange(failures, 0) >= kFailuresWorthTelling) store.tell(platform::DiskFenced{});
       store.await_commit(tried ? kPoll : kPoll / 4, stop);
     }
     lease_.give_up();
@@ -108,7 +107,6 @@ class EtcdKeeper final : public Store::Keeper {
   EtcdGateway etcd_;
   EtcdLease lease_;
   std::int64_t enrolled_ = 0;  ///< the lease under which it is listed as a standby
-  bool complained_ = false;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 """The controller's API and the crew's commands, on one plant that stays up."""
 
 import concurrent.futures
+import contextlib
 import json
 import socket
 
@@ -184,14 +185,14 @@ def test_another_sites_page_cannot_patch_through_a_browser_on_this_machine(api):
 
 
 def test_clients_that_stall_or_talk_nonsense_hold_up_nobody(api):
-    starts = [b"", b"POST /api/v1/routes HTTP/1.1\r\nContent-Length: 99\r\n\r\n{", b"GET /api/v1/events HTTP/1.1\r\n\r\n"]
-    clients = [socket.create_connection((api.address.hostname, api.address.port)) for _ in range(151)]
-    for client, start in zip(clients, [b"\x16\x03\x01 nonsense\r\n\r\n"] + starts * 50):
-        client.sendall(start)
-    assert clients[0].recv(100).startswith(b"HTTP/1.1 400")
-    api.acknowledged(add("vocal", "wedge-1"))
-    for client in clients:
-        client.close()
+    half_a_body, unread = b"POST /api/v1/routes HTTP/1.1\r\nContent-Length: 9\r\n\r\n{", b"GET /api/v1/events HTTP/1.1\r\n\r\n"
+    with contextlib.ExitStack() as clients:
+        # More than the server holds at once.
+        for start in [half_a_body, unread] * 50 + [b"", b"GET /"] * 300 + [b"\x16\x03\x01 nonsense\r\n\r\n"]:
+            client = clients.enter_context(socket.create_connection((api.address.hostname, api.address.port), 10))
+            client.sendall(start)
+        assert client.recv(100).startswith(b"HTTP/1.1 400")
+        api.acknowledged(add("vocal", "wedge-1"))
 
 
 def test_the_route_that_nobody_touched_lost_nothing(plant):

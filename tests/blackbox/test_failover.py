@@ -178,6 +178,32 @@ def test_a_paused_old_leader_cannot_overwrite_a_newer_change_even_with_a_write_o
     assert venue.apis[new].routes("array") == playing(venue.plant, "array") == {("array", 1, "main"), ("array", 5, "vocal")}
 
 
+def test_without_a_quorum_nothing_is_acknowledged_and_the_show_plays_on(venue):
+    api = venue.apis[venue.leader()]
+    venue.etcd.cut.update(NAMES[:2])
+    try:
+        done = venue.plant.ask("route", "add", "keys", "array:7", "--id", "no-quorum", "--wait", 4)
+        assert done.returncode == 1 and "acknowledged" not in done.stdout
+        eventually(lambda: "etcd at" in api.send("GET", "/routes").json.get("error", ""))
+        assert ("array", 7, "keys") not in playing(venue.plant)
+    finally:
+        venue.etcd.cut.clear()
+    assert venue.plant.ask("route", "add", "keys", "array:7", "--id", "no-quorum", "--wait", 20).returncode == 0
+    assert venue.plant.route_to("array")["gaps"] == 0
+
+
+def test_a_full_etcd_acknowledges_nothing_says_so_and_recovers_when_it_has_room(venue):
+    api = venue.apis[venue.leader()]
+    alarm = {"alarm": "NOSPACE", "memberID": "1"}
+    assert venue.etcd.call(NAMES[0], "maintenance/alarm", alarm | {"action": "ACTIVATE"})
+    try:
+        answer = api.patch(add("vocal", "array", 3), id="no-room", wait_ms=1000)
+        assert answer.status == 202 and "space exceeded" in answer.json["reason"]
+    finally:
+        venue.etcd.call(NAMES[0], "maintenance/alarm", alarm | {"action": "DEACTIVATE"})
+    assert api.get("/requests/no-room?wait_ms=10000")["outcome"] == "acknowledged"
+
+
 def test_up_starts_its_own_etcd_for_two_controllers_and_again_on_the_same_disks(tmp_path):
     for words in (["add", "keys", "wedge-1"], ["swap", "main", "wedge-1"]):
         with running("up", show_file(tmp_path, CONTROLLERS), "--disks", tmp_path / "disks") as plant:

@@ -1,11 +1,14 @@
 #include "api/http/server.hpp"
 
+#include <set>
 #include <thread>
 
 #include "api/http/beast.hpp"
 
 namespace corvane::http {
 namespace {
+
+using Clock = std::chrono::steady_clock;
 
 constexpr std::uint32_t kLongestHead = 16 << 10;
 constexpr std::size_t kMostUnsent = 4 << 20;
@@ -55,12 +58,16 @@ class Connection {
  public:
   Connection(tcp::socket socket, asio::ssl::context* tls, Site& site) : wire_(std::move(socket), tls), site_(site) {}
 
+  /// Since when it has had no request that the site let in. The end of time while it has one.
+  Clock::time_point idle_since() const { return idle_since_; }
+  void drop() { wire_.plain.close(); }
+
   /// Throws when the client goes away.
   awaitable<void> serve() {
     wire_.plain.socket().set_option(tcp::no_delay(true));
     wire_.plain.expires_after(kPatience);
     if (wire_.secure) co_await wire_.secure->async_handshake(asio::ssl::stream_base::server, use_awaitable);
-    for (bool more = true; more;) more = co_await exchange();
+    for (bool more = true; more; idle_since_ = Clock::now()) more = co_await exchange();
     co_await linger();
   }
 
@@ -101,6 +108,7 @@ class Connection {
     request = {parser.get().method_string(), parser.get().target(), fields_of(parser.get())};
     keep_alive_ = parser.keep_alive();
     if (std::optional<Response> refusal = site_.screen(request)) co_return refusal;
+    idle_since_ = Clock::time_point::max();
     if (field(request.headers, "expect") == "100-continue") co_await write("HTTP/1.1 100 Continue\r\n\r\n");
     co_await beast::http::async_read(wire_, buffer_, parser, asio::redirect_error(use_awaitable, error));
     if (error) co_return answer_to(error);
@@ -156,6 +164,7 @@ class Connection {
   Wire wire_;
   Site& site_;
   beast::flat_buffer buffer_;
+  Clock::time_point idle_since_ = Clock::now();
   bool keep_alive_ = false;
   bool headless_ = false;
 };
@@ -203,26 +212,37 @@ class AsioServer final : public Server {
   awaitable<void> accept(Site& site) {
     for (asio::steady_timer pause(context_);;) {
       error_code error;
-      if (connections_ < kMostConnections) {
-        tcp::socket socket = co_await acceptor_.async_accept(asio::redirect_error(use_awaitable, error));
-        if (!error) {
-          ++connections_;
-          asio::co_spawn(context_, serve(std::move(socket), site), [this](std::exception_ptr) { --connections_; });
-          continue;
-        }
+      tcp::socket socket = co_await acceptor_.async_accept(asio::redirect_error(use_awaitable, error));
+      if (error) {
+        pause.expires_after(10ms);
+        co_await pause.async_wait(use_awaitable);
+      } else if (make_room()) {
+        asio::co_spawn(context_, serve(std::move(socket), site), asio::detached);
       }
-      pause.expires_after(10ms);
-      co_await pause.async_wait(use_awaitable);
     }
+  }
+
+  /// So that strangers who connect and say nothing cannot keep an operator out.
+  bool make_room() {
+    if (connections_.size() < kMostConnections) return true;
+    const auto idlest = std::ranges::min_element(connections_, {}, &Connection::idle_since);
+    if ((*idlest)->idle_since() == Clock::time_point::max()) return false;
+    connections_.extract(idlest).value()->drop();
+    return true;
   }
 
   awaitable<void> serve(tcp::socket socket, Site& site) {
     Connection connection(std::move(socket), tls_ ? &*tls_ : nullptr, site);
-    co_await connection.serve();
+    connections_.insert(&connection);
+    try {
+      co_await connection.serve();
+    } catch (const std::exception& /*it ends this connection, and no other*/) {
+    }
+    connections_.erase(&connection);
   }
 
   std::optional<asio::ssl::context> tls_;
-  std::size_t connections_ = 0;
+  std::set<Connection*> connections_;
   asio::io_context context_;
   tcp::acceptor acceptor_;
   Address address_;
