@@ -22,6 +22,12 @@ bool is_light_loss(const LinkEpisode& episode) {
   return episode.loss() > 0 && episode.loss() * (random != nullptr ? random->burst : 1) <= kLightLoss;
 }
 
+/// A switch that is unaware of PTP delays it by an amount that nobody can measure, as a delay fault does.
+bool is_built_unsound(const show::Show& show, const show::Link& link) {
+  const auto unaware = [&](show::LinkEnd end) { return show.nodes[end.node].ptp == timing::SwitchKind::unaware; };
+  return abs(link.asymmetry - link.calibration) > kSoundAsymmetry || unaware(link.upper) || unaware(link.lower);
+}
+
 }  // namespace
 
 Reach::Reach(const show::Show& show, const History& history)
@@ -32,7 +38,7 @@ Reach::Reach(const show::Show& show, const History& history)
     for (const Span freeze : history.node(node).frozen) plan(nodes_[node].frozen, freeze, node);
   }
   for (LinkId link = 0; link < ways_.size(); ++link) {
-    ways_[link][0].unsound = abs(show.links[link].asymmetry - show.links[link].calibration) > kSoundAsymmetry;
+    ways_[link][0].unsound = is_built_unsound(show, show.links[link]);
     for (const LinkEpisode& episode : history.link(link)) {
       for (const Direction direction : {Direction::down, Direction::up}) plan(link, direction, episode);
     }

@@ -41,6 +41,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VideoFormat, width, height, rate_numerator, r
 
 }  // namespace corvane::media
 
+namespace corvane::timing {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(SwitchKind, {{SwitchKind::boundary, "boundary"},
+                                          {SwitchKind::transparent, "transparent"},
+                                          {SwitchKind::unaware, "unaware"}})
+
+}  // namespace corvane::timing
+
 namespace corvane::show {
 
 NLOHMANN_JSON_SERIALIZE_ENUM(Role, {{Role::device, "device"},
@@ -53,7 +61,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(DeviceKind, {{DeviceKind::stage_box, "stage-box"},
                                           {DeviceKind::camera, "camera"},
                                           {DeviceKind::amplifier, "amplifier"},
                                           {DeviceKind::led_processor, "led-processor"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Node, name, role, kind, network, zone, ports, voter, mute_when_unlocked)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Node, name, role, kind, network, zone, ports, voter, mute_when_unlocked, ptp)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkEnd, node, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Link, name, network, upper, lower, asymmetry, calibration)
 

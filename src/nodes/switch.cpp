@@ -19,9 +19,12 @@ Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, p
       reporter_(platform.reporter),
       ports_(ports),
       carrier_(config.ports.size()),
-      multicast_(config.ports, platform.entropy, *this),
-      timekeeper_(config.timing, platform, *this) {
+      multicast_(config.ports, platform.entropy, *this) {
   CORVANE_ASSERT(config.ports.size() == ports.count());
+  TimingPorts& own = *this;
+  timing::Transmitter& passed_on = *this;
+  if (config.ptp == timing::SwitchKind::boundary) boundary_.emplace(config.timing, platform, own);
+  if (config.ptp == timing::SwitchKind::transparent) transparent_.emplace(config.skews, passed_on);
 }
 
 void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
@@ -29,7 +32,7 @@ void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
   if (!frame) return reporter_.discarded(port, Discard::malformed);
   if (frame->content == wire::Content::foreign) return reporter_.discarded(port, Discard::unwanted);
   if (frame->content == wire::Content::igmp) return on_igmp(port, *frame);
-  if (Timekeeper::wants(frame->datagram)) return on_timing(port, *frame, arrived);
+  if (Timekeeper::wants(frame->datagram)) return on_timing(port, *frame, bytes, arrived);
   // After a stall, a backlog of dead audio would hold up the live streams on every port that it crossed.
   if (frame->datagram.dscp == wire::dscp_of(wire::Traffic::audio) && clock_.now() - arrived > audio_lifetime_) {
     return reporter_.discarded(port, Discard::unwanted);
@@ -38,10 +41,12 @@ void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
   forward_by_station(port, *frame, bytes);
 }
 
-// A boundary clock ends PTP at each port. This is the only place where the switch treats PTP unlike other traffic.
-void Switch::on_timing(PortId port, const wire::Frame& frame, LocalTime arrived) {
+// This is the only place where the switch treats PTP unlike other traffic.
+void Switch::on_timing(PortId port, const wire::Frame& frame, Bytes bytes, LocalTime arrived) {
+  if (!boundary_ && !transparent_) return forward_by_station(port, frame, bytes);
   stations_.learn(frame.source, port);
-  timekeeper_.on_datagram(port, frame.datagram, arrived);
+  if (boundary_) return boundary_->on_datagram(port, frame.datagram, arrived);
+  if (!transparent_->on_message(port, frame.datagram, arrived)) reporter_.discarded(port, Discard::malformed);
 }
 
 void Switch::on_igmp(PortId port, const wire::Frame& frame) {
@@ -70,25 +75,31 @@ void Switch::forward_by_station(PortId ingress, const wire::Frame& frame, Bytes 
 }
 
 void Switch::on_departure(PortId port, platform::StampTag tag, LocalTime departed) {
-  timekeeper_.on_departure(port, tag, departed);
+  if (boundary_) boundary_->on_departure(port, tag, departed);
+  if (transparent_) transparent_->on_departure(port, tag, departed);
 }
 
 void Switch::on_carrier(PortId port, bool up) {
   carrier_[port] = up;
   multicast_.on_carrier(port, up, clock_.now());
-  timekeeper_.on_carrier(port, up);
+  if (boundary_) boundary_->on_carrier(port, up);
+  if (transparent_) transparent_->on_carrier(port, up);
 }
 
 LocalTime Switch::run() {
-  const LocalTime timing_due = timekeeper_.run();
+  const LocalTime timing_due = boundary_ ? boundary_->run() : LocalTime::never();
   return std::min(timing_due, multicast_.run(clock_.now()));
 }
 
 void Switch::send_timing(PortId port, const wire::Datagram& datagram, platform::StampTag tag) {
   wire::Datagram addressed = datagram;
   addressed.source.address = address_;
+  transmit(port, addressed, tag);
+}
+
+void Switch::transmit(PortId port, const wire::Datagram& datagram, timing::Ticket ticket) {
   wire::FrameBuffer buffer;
-  ports_.send(port, wire::build_udp_frame(buffer, addressed), tag);
+  ports_.send(port, wire::build_udp_frame(buffer, datagram), ticket);
 }
 
 void Switch::send_igmp(PortId port, wire::Ipv4 destination, Bytes message) {

@@ -1,6 +1,7 @@
-// A switch: forwards frames to the ports that want them, and is a boundary clock. Its ports do the queueing.
+// A switch: forwards frames to the ports that want them, and plays its part in PTP. Its ports do the queueing.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "fabric/multicast.hpp"
@@ -8,6 +9,7 @@
 #include "nodes/timekeeper.hpp"
 #include "platform/platform.hpp"
 #include "platform/ports.hpp"
+#include "timing/transparent_clock.hpp"
 #include "wire/frame.hpp"
 
 namespace corvane::nodes {
@@ -17,9 +19,14 @@ struct SwitchConfig {
   std::vector<fabric::PortKind> ports;
   timing::Settings timing;
   Duration audio_lifetime = 1s;  ///< audio that has waited longer than this in the switch is of no use to anyone
+  timing::SwitchKind ptp = timing::SwitchKind::boundary;
+  std::vector<timing::Skew> skews;  ///< of a transparent clock's ports
 };
 
-class Switch final : public platform::Node, private TimingPorts, private fabric::IgmpPorts {
+class Switch final : public platform::Node,
+                     private TimingPorts,
+                     private timing::Transmitter,
+                     private fabric::IgmpPorts {
  public:
   Switch(const SwitchConfig& config, const platform::Platform& platform, platform::Ports& ports);
 
@@ -29,12 +36,13 @@ class Switch final : public platform::Node, private TimingPorts, private fabric:
   LocalTime run() override;
 
  private:
-  void on_timing(PortId port, const wire::Frame& frame, LocalTime arrived);
+  void on_timing(PortId port, const wire::Frame& frame, Bytes bytes, LocalTime arrived);
   void on_igmp(PortId port, const wire::Frame& frame);
   void forward_multicast(PortId ingress, const wire::Frame& frame, Bytes bytes);
   void forward_by_station(PortId ingress, const wire::Frame& frame, Bytes bytes);
 
   void send_timing(PortId port, const wire::Datagram& datagram, platform::StampTag tag) override;
+  void transmit(PortId port, const wire::Datagram& datagram, timing::Ticket ticket) override;
   void send_igmp(PortId port, wire::Ipv4 destination, Bytes message) override;
 
   wire::Ipv4 address_;
@@ -45,7 +53,10 @@ class Switch final : public platform::Node, private TimingPorts, private fabric:
   std::vector<bool> carrier_;
   fabric::Stations stations_;
   fabric::Multicast multicast_;
-  Timekeeper timekeeper_;
+
+  // A switch that is unaware of PTP has neither.
+  std::optional<Timekeeper> boundary_;
+  std::optional<timing::TransparentClock> transparent_;
 };
 
 }  // namespace corvane::nodes

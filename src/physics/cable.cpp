@@ -33,15 +33,15 @@ void Cable::send_through_faults(Frame frame, TrueTime leaves, std::uint32_t tag)
     record(frame, evidence::Harm::delayed, fate.delay);
   }
   const TrueTime arrives = leaves + propagation_ + fate.delay;
-  carry_later({frame, arrives, tag, fate.delay});
+  carry_later({frame, arrives, tag, propagation_ + fate.delay});
   for (const Duration after : fate.echoes) {
-    if (held_.size() < kMostHeld) carry_later({frame, arrives + after, 0, fate.delay + after});
+    if (held_.size() < kMostHeld) carry_later({frame, arrives + after, 0, propagation_ + fate.delay + after});
   }
 }
 
 void Cable::carry_later(Departure departure) {
-  const Duration head_start = backplane_.stamps == Stamps::phy ? kHeadStart : 0ns;
-  if (departure.held <= head_start) return carry(std::move(departure));
+  const Duration head_start = backplane_.stamps == Stamps::kernel ? 0ns : kHeadStart;
+  if (departure.on_cable - propagation_ <= head_start) return carry(std::move(departure));
   const TrueTime sets_off = departure.arrives - propagation_ - head_start;
   held_.emplace(sets_off, std::move(departure));
 }

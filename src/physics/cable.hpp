@@ -32,7 +32,7 @@ class Cable {
   /// `leaves` is when the frame's first bit enters the cable.
   void send(Frame&& frame, TrueTime leaves, std::uint32_t tag) {
     if (!faults_.empty()) return send_through_faults(std::move(frame), leaves, tag);
-    carry({std::move(frame), leaves + propagation_, tag});
+    carry({std::move(frame), leaves + propagation_, tag, propagation_});
   }
 
   /// Frames that a fault delays for long wait here, so that the far end's inbox stays short.

@@ -14,7 +14,7 @@ constexpr std::int64_t kStampTickNs = 8;
 
 PortBank::PortBank(const Backplane& backplane, NodeId node, std::span<const PortId> tapped, Oscillator& oscillator,
                    Random stamp_noise)
-    : backplane_(backplane), oscillator_(oscillator), stamp_noise_(stamp_noise) {
+    : backplane_(backplane), oscillator_(oscillator), stamp_noise_(stamp_noise), kernel_noise_(stamp_noise) {
   const std::vector<LinkId>& links = backplane.show.nodes[node].ports;
   outputs_.reserve(links.size());
   for (PortId port = 0; port < links.size(); ++port) {
@@ -63,7 +63,8 @@ void PortBank::deliver(platform::Node& node, PortRange ports, TrueTime now) {
   carrier_news_.clear();
   while (stamps_.next() <= now) {
     const DepartureStamp left = stamps_.pop();
-    node.on_departure(left.port, left.tag, stamp(left.at));
+    const Duration early = backplane_.stamps == Stamps::modelled_kernel ? kernel_noise_.draw(left.at) : 0ns;
+    node.on_departure(left.port, left.tag, stamp(left.at - early));
   }
 
   for (PortId port = ports.first; port < ports.end; ++port) {
@@ -91,7 +92,7 @@ void PortBank::deliver_frame(platform::Node& node, PortId port) {
 
 LocalTime PortBank::stamp(TrueTime at) {
   const LocalTime exact = oscillator_.read(at);
-  if (backplane_.stamps == Stamps::kernel) return exact;
+  if (backplane_.stamps != Stamps::phy) return exact;
   const std::int64_t most = backplane_.show.stamp_noise.count();
   const std::int64_t noisy = exact.ns - most + static_cast<std::int64_t>(stamp_noise_.below(2 * most + 1));
   return {noisy - noisy % kStampTickNs};

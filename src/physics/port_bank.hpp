@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "physics/discard_counter.hpp"
+#include "physics/kernel_noise.hpp"
 #include "physics/oscillator.hpp"
 #include "physics/transmitter.hpp"
 #include "platform/ports.hpp"
@@ -86,6 +87,7 @@ class PortBank final : public platform::Ports, public DiscardCounter {
   const Backplane& backplane_;
   Oscillator& oscillator_;
   Random stamp_noise_;
+  KernelNoise kernel_noise_;
   std::vector<Input> inputs_;
   std::vector<Transmitter> outputs_;
   std::vector<TrueTime> next_in_;  ///< apart from the ports themselves, so that finding the busy ones is quick

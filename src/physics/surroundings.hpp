@@ -10,8 +10,9 @@
 namespace corvane::physics {
 
 enum class Stamps : std::uint8_t {
-  phy,     ///< frames leave at once, labelled with the true time at which they will arrive
-  kernel,  ///< the sender holds each frame until it is due, and the world stamps the real datagrams
+  phy,              ///< frames leave at once, labelled with the true time at which they will arrive
+  kernel,           ///< the sender holds each frame until it is due, and the world stamps the real datagrams
+  modelled_kernel,  ///< as phy, with the noise that was measured in kernel stamps
 };
 
 /// A frame for the far end of a cable.
@@ -19,7 +20,7 @@ struct Departure {
   Frame frame;
   TrueTime arrives;       ///< of its first bit. Faults can put this far ahead, and out of order
   std::uint32_t tag = 0;  ///< only with kernel stamps: if not zero, the world owes the chassis a stamp_departure()
-  Duration held{};        ///< by a fault. That is time on the cable, so it comes off a kernel's departure stamp
+  Duration on_cable{};    ///< by its length and by faults. It comes off a kernel's departure stamp
 };
 
 /// Every call must be safe in real time.

@@ -21,6 +21,7 @@ wire::Traffic least_urgent(show::TrafficSet set) {
 Transmitter::Transmitter(const Backplane& backplane, const show::Link& link, show::Direction direction, bool tapped,
                          TimedQueue<DepartureStamp>& stamps)
     : kernel_stamps_(backplane.stamps == Stamps::kernel),
+      timing_priority_(backplane.show.nodes[link.from(direction).node].timing_priority),
       port_(link.from(direction).port),
       cable_(backplane, port_, propagation(link, direction), tapped),
       queue_(link.bits_per_second, link.buffer_bytes),
@@ -69,6 +70,7 @@ void Transmitter::admit(Offer&& offer) {
 
 void Transmitter::enqueue(Offer&& offer, std::size_t size, wire::Traffic traffic) {
   const TrueTime now = offer.at;
+  if (traffic == wire::Traffic::timing && !timing_priority_) traffic = wire::Traffic::other;
   queue_.push(std::move(offer), size, traffic, now, [this](Offer&& lost) {
     const bool flooded = lost.frame && junk_waiting_[rank_of(lost.frame.traffic())] > 0;
     lose(std::move(lost), flooded ? evidence::Harm::flooded_out : evidence::Harm::overflowed);

@@ -73,6 +73,7 @@ class Transmitter {
   TrueTime played_to_;
   bool carrier_ = false;
   bool kernel_stamps_;
+  bool timing_priority_;
   PortId port_;
   Cable cable_;
   fabric::EgressQueue<Offer, TrueTime> queue_;

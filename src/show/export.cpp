@@ -58,6 +58,10 @@ void list_node(Listing& out, const Show& show, NodeId id) {
   list_cabling(out, show, id);
   if (node.oscillator.error_ppm) out.put("error_ppm", *node.oscillator.error_ppm);
   out.put("wander_ppb", node.oscillator.wander_ppb);
+  if (node.role == Role::network_switch) {
+    out.put("ptp", word_for(node.ptp, kPtpWords));
+    out.put("timing_priority", node.timing_priority);
+  }
   if (node.role == Role::grandmaster) {
     out.put("priority1", node.priority1);
     out.put("priority2", node.priority2);
@@ -118,6 +122,7 @@ std::string to_toml(const Show& show) {
   out.put("stamp_noise", show.stamp_noise);
   out.put("election", word_for(show.timing.election, kElectionWords));
   out.put("servo", word_for(show.timing.servo, kServoWords));
+  out.put("delay_filter", word_for(show.timing.filter, kFilterWords));
   out.put("ptp_domain", show.timing.domain);
   out.put("uncalibrated", show.timing.uncalibrated);
   out.put("drift_ppb", show.timing.drift_ppb);

@@ -40,7 +40,10 @@ struct Node {
   std::int32_t delay_samples = 0;  ///< for routes that name no delay of their own
   bool mute_when_unlocked = false;
   bool voter = true;  ///< of a device
+  timing::SwitchKind ptp = timing::SwitchKind::boundary;
+  bool timing_priority = true;  ///< of a switch. Without it, PTP waits in the lowest class
 
+  bool forwards_ptp() const { return ptp != timing::SwitchKind::boundary; }
   bool votes() const { return role == Role::device && voter; }
 };
 

@@ -28,6 +28,15 @@ inline constexpr Word<timing::ElectionKind> kElectionWords[] = {{"show", timing:
 inline constexpr Word<timing::ServoKind> kServoWords[] = {{"kalman", timing::ServoKind::kalman},
                                                           {"pi", timing::ServoKind::pi}};
 
+inline constexpr Word<timing::FilterKind> kFilterWords[] = {
+                                                            {"levels", timing::FilterKind::levels},
+                                                            {"lucky", timing::FilterKind::lucky},
+                                                            {"none", timing::FilterKind::none}};
+
+inline constexpr Word<timing::SwitchKind> kPtpWords[] = {{"boundary", timing::SwitchKind::boundary},
+                                                         {"transparent", timing::SwitchKind::transparent},
+                                                         {"unaware", timing::SwitchKind::unaware}};
+
 inline constexpr Word<Direction> kDirectionWords[] = {{"down", Direction::down}, {"up", Direction::up}};
 
 /// In the order in which a loaded show lists its nodes.

@@ -11,20 +11,30 @@ constexpr double kTickError = 4;
 
 constexpr int kDetourProof = 3;
 
+/// Where most exchanges are late, only one that is this late says that something is wrong with the link.
+constexpr double kAlarmingNs = 5'000;
+
+/// Each switch between stamps a message twice more. Their errors are independent, but no longer stop at a limit.
+double stamp_error(const Settings& settings, const PortSettings& port) {
+  const double each = nanoseconds(settings.stamp_noise) + kTickError;
+  return port.switches_between == 0 ? each : 1.2 * std::sqrt(port.switches_between + 1) * each;
+}
+
 }  // namespace
 
 Link::Link(const Settings& settings, const PortSettings& port)
-    : stamp_error_(nanoseconds(settings.stamp_noise) + kTickError),
-      variance_((square(nanoseconds(settings.stamp_noise)) + square(kTickError)) / 3),
+    : stamp_error_(stamp_error(settings, port)),
+      variance_((port.switches_between + 1) * (square(nanoseconds(settings.stamp_noise)) + square(kTickError)) / 3),
       calibration_(nanoseconds(port.calibration)),
-      uncalibrated_(nanoseconds(settings.profile.uncalibrated)),
+      uncalibrated_((port.switches_between + 1) * nanoseconds(settings.profile.uncalibrated)),
+      blind_(port.unaware_between),
       drift_ppb_(settings.profile.drift_ppb),
       estimator_(make_estimator(settings.profile)),
-      delay_(stamp_error_) {}
+      delay_(stamp_error_, settings.profile.filter) {}
 
 void Link::forget_everything() {
   forget_oscillator();
-  delay_ = DelayFilter(stamp_error_);
+  delay_ = DelayFilter(stamp_error_, delay_.kind());
   reputation_ = {};
 }
 
@@ -38,9 +48,14 @@ void Link::add(const Exchange& exchange) {
 
   const bool shorter = delay_.add(sample.round_trip, sample.slack);
   const double excess = std::max(delay_.excess(sample.round_trip) - sample.slack, 0.0);
-  reputation_.note_exchange(sample.at, delay_.shortest() && excess > delay_.tolerance());
+  const double alarming = delay_.tolerance() + (delay_.kind() == FilterKind::levels ? 0 : kAlarmingNs);
+  reputation_.note_exchange(sample.at, delay_.shortest() && excess > alarming);
   if (!started_ || shorter) {
     start(sample, excess);
+  } else if (delay_.kind() == FilterKind::lucky) {
+    take_by_luck(sample, excess);
+  } else if (delay_.kind() == FilterKind::none) {
+    take_on_trust(sample, excess);
   } else if (excess <= 2 * delay_.tolerance()) {
     take_direct(sample, excess);
   } else {
@@ -98,13 +113,26 @@ void Link::take_delayed(const Sample& sample, double excess) {
   measure(sample, skew, variance_, std::min(detour_->doubt, excess / 2 + std::abs(skew) + stamp_error_));
 }
 
+/// The lucky samples outweigh the rest. If there are none for long, the model may have drifted towards the unlucky.
+void Link::take_by_luck(const Sample& sample, double excess) {
+  if (excess > kLuckyNs) return take_stray(sample, excess);
+  if (doubt_ > kLuckyNs / 2) estimator_->expect_shift(doubt_);
+  const double over_the_luckiest = delay_.excess(sample.round_trip + delay_.tolerance());
+  measure(sample, 0, variance_ + square(over_the_luckiest / 2), delay_.lasting_excess() / 2);
+}
+
+/// Wherever this leaves the model, the truth is within half the excess of the sample.
+void Link::take_on_trust(const Sample& sample, double excess) {
+  measure(sample, 0, variance_, 0);
+  doubt_ = std::abs(residual(sample)) + excess / 2;
+}
+
 /// On its own, a delayed sample says only that the truth lies within half its excess. That helps when nothing else has.
 void Link::take_stray(const Sample& sample, double excess) {
   const double hidden = excess / 2 + sample.slack + delay_.tolerance();
   if (hidden < error_at(sample.at) / 2) {
     estimator_->add({sample.at, sample.offset, variance_ + square(2 * hidden)});
-    detour_->skew = residual(sample);
-    detour_->doubt = kUnknownNs;
+    if (detour_) *detour_ = {detour_->round_trip, residual(sample), kUnknownNs, detour_->samples};
   }
   const double furthest = std::abs(residual(sample)) + hidden;
   if (furthest + drift({}, drift_ppb_) >= error_at(sample.at)) return;
@@ -148,7 +176,8 @@ Estimate Link::translate(const Estimate& theirs) const {
   ours.heard_at = local(theirs.heard_at);
   ours.confirmed_at = local(theirs.confirmed_at);
   const double one_way = std::max(last_.round_trip, 0.0) / 2;
-  ours.uncertainty.doubt += doubt_ + (delay_.shortest() ? 0 : one_way) + uncalibrated_ / 2;
+  const double in_the_shortest = !delay_.shortest() ? one_way : blind_ ? *delay_.shortest() / 2 : 0;
+  ours.uncertainty.doubt += doubt_ + in_the_shortest + uncalibrated_ / 2;
   ours.uncertainty.surprise += surprise_;
   ours.uncertainty.offset_variance += fit.offset_variance;
   ours.uncertainty.rate_variance += fit.rate_variance;

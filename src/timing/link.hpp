@@ -59,6 +59,8 @@ class Link {
   void start(const Sample& sample, double excess);
   void take_direct(const Sample& sample, double excess);
   void take_delayed(const Sample& sample, double excess);
+  void take_by_luck(const Sample& sample, double excess);
+  void take_on_trust(const Sample& sample, double excess);
   void take_stray(const Sample& sample, double excess);
   void measure(const Sample& sample, double skew, double variance, double doubt);
   double residual(const Sample& sample) const { return sample.offset - estimator_->fit().offset_at(sample.at); }
@@ -69,6 +71,7 @@ class Link {
   double variance_;  ///< of an offset, from the stamps alone
   double calibration_;
   double uncalibrated_;
+  bool blind_;  ///< a switch that is unaware of PTP lies between, so even the shortest round trip may be all one way
   double drift_ppb_;
   std::unique_ptr<Estimator> estimator_;
   DelayFilter delay_;

@@ -24,10 +24,21 @@ enum class ElectionKind : std::uint8_t {
 
 enum class ServoKind : std::uint8_t { kalman, pi };
 
+/// How a link tells a delayed exchange from a good one.
+enum class FilterKind : std::uint8_t {
+  levels,     ///< a round trip repeats, as it does between hardware stamps, and a move to another level is followed
+  lucky,      ///< most are late, by a little or a lot, so each is weighed by how near it comes to the shortest
+  none,       ///< all are believed. It is kept for comparison
+};
+
+/// What a switch does with PTP.
+enum class SwitchKind : std::uint8_t { boundary, transparent, unaware };
+
 /// What is the same for every clock of a show.
 struct Profile {
   ElectionKind election = ElectionKind::show;
   ServoKind servo = ServoKind::kalman;
+  FilterKind filter = FilterKind::levels;
   std::uint8_t domain = 0;
   Duration uncalibrated = 10ns;  ///< the most fixed asymmetry that is left on any one link
   double wander_ppb = 1;         ///< the random walk of an oscillator's rate that the servo expects, for each √s
@@ -37,6 +48,10 @@ struct Profile {
 struct PortSettings {
   /// How much longer a frame is known to take on its way in than on its way out.
   Duration calibration{};
+
+  // Where the port leads to switches that forward PTP: the worst of the paths through them to another clock.
+  int switches_between = 0;
+  bool unaware_between = false;  ///< so that nothing is known of a round trip but its length
 };
 
 /// As many as one datagram can name, beside the longest path trace.

@@ -44,7 +44,12 @@ nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
   for (const LinkId link : show.nodes[node].ports) {
     kinds.push_back(kind_of_port_to(show.nodes[show.links[link].lower.node].role));
   }
-  return {show::address_of(node, show.nodes[node].network), kinds, timing_settings(show, node), show.latency};
+  return {show::address_of(node, show.nodes[node].network),
+          kinds,
+          timing_settings(show, node),
+          show.latency,
+          show.nodes[node].ptp,
+          transparent_skews(show, node)};
 }
 
 }  // namespace

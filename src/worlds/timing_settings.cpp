@@ -5,10 +5,40 @@
 namespace corvane::worlds {
 namespace {
 
+// Of the luckiest kernel stamps: their spread, and how much slower one end's core can stay than the other's.
+constexpr Duration kKernelNoise = 30ns;
+constexpr Duration kKernelAsymmetry = 30ns;
+
 timing::ClockRole clock_role(show::Role role) {
   if (role == show::Role::grandmaster) return timing::ClockRole::candidate;
   if (role == show::Role::network_switch) return timing::ClockRole::boundary;
   return role == show::Role::device ? timing::ClockRole::device : timing::ClockRole::listener;
+}
+
+NodeId far_end(const show::Link& link, NodeId node) {
+  return link.upper.node == node ? link.lower.node : link.upper.node;
+}
+
+Duration inward_calibration(const show::Link& link, NodeId node) {
+  return link.lower.node == node ? link.calibration : -link.calibration;
+}
+
+/// Follows every path from `node`, which was reached by `came_by`, for as long as the switches forward PTP.
+void explore(const show::Show& show, NodeId node, LinkId came_by, int depth, timing::PortSettings& port) {
+  if (!show.nodes[node].forwards_ptp()) return;
+  port.switches_between = std::max(port.switches_between, depth);
+  port.unaware_between |= show.nodes[node].ptp == timing::SwitchKind::unaware;
+  for (const LinkId link : show.nodes[node].ports) {
+    if (link != came_by) explore(show, far_end(show.links[link], node), link, depth + 1, port);
+  }
+}
+
+timing::PortSettings port_settings(const show::Show& show, NodeId node, LinkId link) {
+  timing::PortSettings port;
+  explore(show, far_end(show.links[link], node), link, 1, port);
+  // Through a switch, the two ends have different cables. A transparent one corrects for both itself.
+  if (port.switches_between == 0) port.calibration = inward_calibration(show.links[link], node);
+  return port;
 }
 
 }  // namespace
@@ -21,16 +51,32 @@ timing::Settings timing_settings(const show::Show& show, NodeId node) {
                             .priority2 = self.priority2,
                             .stamp_noise = show.stamp_noise,
                             .profile = show.timing};
-  for (const LinkId id : self.ports) {
-    const show::Link& link = show.links[id];
-    settings.ports.push_back({.calibration = link.lower.node == node ? link.calibration : -link.calibration});
-  }
+  for (const LinkId link : self.ports) settings.ports.push_back(port_settings(show, node, link));
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
     if (!show.nodes[id].votes()) continue;
     if (id == node) settings.voter = settings.voters;
     ++settings.voters;
   }
   return settings;
+}
+
+// Between two transparent clocks, each corrects only what comes in.
+std::vector<timing::Skew> transparent_skews(const show::Show& show, NodeId node) {
+  std::vector<timing::Skew> skews;
+  for (const LinkId id : show.nodes[node].ports) {
+    const Duration half = inward_calibration(show.links[id], node) / 2;
+    const bool shared = show.nodes[far_end(show.links[id], node)].ptp == timing::SwitchKind::transparent;
+    skews.push_back({half, shared ? 0ns : -half});
+  }
+  return skews;
+}
+
+show::Show allowing_for(physics::Stamps stamps, show::Show show) {
+  if (stamps == physics::Stamps::phy) return show;
+  show.stamp_noise = std::max(show.stamp_noise, kKernelNoise);
+  show.timing.uncalibrated += kKernelAsymmetry;
+  if (show.timing.filter == timing::FilterKind::levels) show.timing.filter = timing::FilterKind::lucky;
+  return show;
 }
 
 }  // namespace corvane::worlds

@@ -70,7 +70,6 @@ def test_ctrl_c_judges_what_ran_but_does_not_pass(tmp_path, running):
     (["--listen", "core-red"], "no outputs"),
     (["--pcap", "stage-red.upp"], 'did you mean "stage-red.up"?'),
     (["--latency-ms", 2.5], "skew"),
-    (["--timestamps", "kernel"], "--timestamps phy"),
 ])
 def test_a_wrong_option_exits_2_with_the_fix(tmp_path, options, fix):
     run = rehearse(tmp_path, CLUB, SHORT, "--sim", *options)

@@ -2,11 +2,16 @@
 #include "show/file/node_keys.hpp"
 
 #include "media/sample_time.hpp"
+#include "show/words.hpp"
 
 namespace corvane::show::file {
 
 void read_node_keys(Table& table, Node& node) {
   read_oscillator_keys(table, node.oscillator);
+  if (node.role == Role::network_switch) {
+    table.read("ptp", node.ptp, kPtpWords);
+    table.read("timing_priority", node.timing_priority);
+  }
   if (node.role == Role::grandmaster) {
     table.read("priority1", node.priority1, 0, 255);
     table.read("priority2", node.priority2, 0, 255);

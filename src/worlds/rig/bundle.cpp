@@ -27,7 +27,11 @@ std::size_t BundleWriter::add_piece(Bytes frame, std::size_t offset, TrueTime ar
   return size;
 }
 
-Bytes BundleWriter::take() {
+Bytes BundleWriter::take(TrueTime origin) {
+  for (std::size_t at = kBundleHeaderBytes; origin != TrueTime{} && at < used_;) {
+    store_be(&buffer_[at], load_be<std::int64_t>(&buffer_[at]) - origin.ns);
+    at += kPieceHeaderBytes + load_be<std::uint16_t>(&buffer_[at + 8]) - load_be<std::uint16_t>(&buffer_[at + 10]);
+  }
   store_be(&buffer_[8], sequence_++);
   return {buffer_.data(), std::exchange(used_, kBundleHeaderBytes)};
 }
@@ -39,11 +43,12 @@ struct BundleReader::Piece {
   Bytes bytes;
 
   /// Takes one off the front of `rest`.
-  static std::optional<Piece> take(Bytes& rest) {
+  static std::optional<Piece> take(Bytes& rest, TrueTime origin) {
     if (rest.size() <= kPieceHeaderBytes) return std::nullopt;
     Piece piece{{load_be<std::int64_t>(&rest[0])}, load_be<std::uint16_t>(&rest[8]), load_be<std::uint16_t>(&rest[10])};
     if (piece.length > wire::kMaxFrameSize || piece.offset >= piece.length) return std::nullopt;
-    if (piece.arrival < TrueTime{} || piece.arrival >= TrueTime::never()) return std::nullopt;
+    if (piece.arrival.ns < -origin.ns || piece.arrival.ns >= TrueTime::never().ns - origin.ns) return std::nullopt;
+    piece.arrival.ns += origin.ns;
     rest = rest.subspan(kPieceHeaderBytes);
     piece.bytes = rest.first(std::min(rest.size(), piece.length - piece.offset));
     rest = rest.subspan(piece.bytes.size());
@@ -64,17 +69,17 @@ bool BundleReader::SplitFrame::join(const Piece& piece, std::uint32_t sequence) 
   return filled == length;
 }
 
-bool BundleReader::read(Bytes datagram, FrameSink& sink) {
+bool BundleReader::read(Bytes datagram, FrameSink& sink, TrueTime origin) {
   if (datagram.size() <= kBundleHeaderBytes || load_be<RunToken>(&datagram[0]) != run_) return false;
   const auto sequence = load_be<std::uint32_t>(&datagram[8]);
   const auto port = load_be<PortId>(&datagram[12]);
   if (port >= split_.size()) return false;
 
   for (Bytes rest = datagram.subspan(kBundleHeaderBytes); !rest.empty();) {
-    if (!Piece::take(rest)) return false;
+    if (!Piece::take(rest, origin)) return false;
   }
   for (Bytes rest = datagram.subspan(kBundleHeaderBytes); !rest.empty();) {
-    const Piece piece = *Piece::take(rest);
+    const Piece piece = *Piece::take(rest, origin);
     if (piece.bytes.size() == piece.length) {
       sink.arrive(port, piece.bytes, piece.arrival);
     } else if (split_[port].join(piece, sequence)) {

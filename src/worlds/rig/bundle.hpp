@@ -4,6 +4,7 @@
 //   piece:   arrival (8)  length of the frame (2)  offset in the frame (2)  bytes
 //
 // A piece runs to the end of its frame or of the bundle. Only a frame too long for any bundle is split.
+// With kernel stamps no true time crosses: an arrival is counted from the moment at which the datagram was sent.
 #pragma once
 
 #include <array>
@@ -28,19 +29,19 @@ class BundleWriter {
   /// `port` is the one at the far end. No bundle is longer than `most_bytes`.
   BundleWriter(RunToken run, PortId port, std::size_t most_bytes);
 
-  /// Adds a frame, and calls `ship(Bytes)` with each bundle that fills meanwhile.
+  /// Adds a frame, and calls `ship()` to take() each bundle that fills meanwhile.
   template <class Ship>
   void add(Bytes frame, TrueTime arrival, Ship&& ship) {
     for (std::size_t offset = 0; offset < frame.size();) {
-      if (!empty() && used_ + kPieceHeaderBytes + frame.size() - offset > buffer_.size()) ship(take());
+      if (!empty() && used_ + kPieceHeaderBytes + frame.size() - offset > buffer_.size()) ship();
       offset += add_piece(frame, offset, arrival);
     }
   }
 
   bool empty() const { return used_ == kBundleHeaderBytes; }
 
-  /// Closes the bundle. Its bytes last until the next add().
-  Bytes take();
+  /// Closes the bundle. Its bytes last until the next add(). Its arrivals are counted from `origin`.
+  Bytes take(TrueTime origin = {});
 
  private:
   std::size_t add_piece(Bytes frame, std::size_t offset, TrueTime arrival);
@@ -56,7 +57,7 @@ class BundleReader {
   BundleReader(RunToken run, PortId ports) : run_(run), split_(ports) {}
 
   /// Hands over the frames of `datagram`. False, with nothing handed over, when it is not a bundle of this run.
-  bool read(Bytes datagram, FrameSink& sink);
+  bool read(Bytes datagram, FrameSink& sink, TrueTime origin = {});
 
  private:
   struct Piece;

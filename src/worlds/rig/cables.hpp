@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/bytes.hpp"
 #include "base/ids.hpp"
@@ -28,6 +29,9 @@ class Cables {
   virtual ~Cables() = default;
 
   virtual void send(PortId port, Bytes frame, TrueTime arrival) = 0;
+
+  /// With kernel stamps, for a frame that is being timed: sends it at once, and returns when it left, if it did.
+  virtual std::optional<TrueTime> send_stamped(PortId port, Bytes frame) = 0;
 
   /// Sends off what the far ends would otherwise miss if it waited here until this node's `next_turn`.
   virtual void flush(TrueTime next_turn) = 0;

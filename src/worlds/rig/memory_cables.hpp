@@ -21,6 +21,7 @@ class MemoryCables final : public Cables {
   explicit MemoryCables(const std::vector<RingPair>& ports);
 
   void send(PortId port, Bytes frame, TrueTime arrival) override { out_[port].write(bytes_of(arrival), frame); }
+  std::optional<TrueTime> send_stamped(PortId, Bytes) override { return std::nullopt; }  // no kernel sees a ring
   void flush(TrueTime /*next_turn*/) override {}
   bool receive(FrameSink& sink) override;
 

@@ -9,6 +9,8 @@
 #include "physics/chassis.hpp"
 #include "physics/draws.hpp"
 #include "platform/absent_disk.hpp"
+#include "wire/classify.hpp"
+#include "wire/ptp.hpp"
 #include "worlds/assemble.hpp"
 #include "worlds/door.hpp"
 #include "worlds/native/wall_socket.hpp"
@@ -16,6 +18,7 @@
 #include "worlds/rig/record_ring.hpp"
 #include "worlds/rig/snapshot.hpp"
 #include "worlds/rig/umbilical.hpp"
+#include "worlds/timing_settings.hpp"
 
 namespace corvane::rig {
 namespace {
@@ -38,9 +41,16 @@ std::unique_ptr<platform::Disk> mount_disk(const show::Show& show, const Briefin
   return std::make_unique<FileDisk>(briefing.options.disks / (node.name + ".disk"), fate.state, fate.random);
 }
 
-std::unique_ptr<Cables> plug_in(const Briefing& briefing) {
+std::unique_ptr<Cables> plug_in(const Briefing& briefing, HostTime epoch) {
   if (!briefing.rings.empty()) return std::make_unique<MemoryCables>(briefing.rings);
-  return std::make_unique<SocketCables>(briefing.wiring);
+  if (briefing.options.stamps != physics::Stamps::kernel) return std::make_unique<SocketCables>(briefing.wiring);
+  const HostClocks clocks{RigClock(epoch), [epoch] { return wall_time_at(epoch); }};
+  return std::make_unique<SocketCables>(briefing.wiring, clocks);
+}
+
+bool is_timed(const physics::Frame& frame) {
+  const auto datagram = frame.is_media() ? std::nullopt : wire::peek_udp(frame.bytes());
+  return datagram && datagram->destination.port == wire::ptp::kEventPort;
 }
 
 class Life final : physics::Surroundings, FrameSink {
@@ -57,7 +67,7 @@ class Life final : physics::Surroundings, FrameSink {
         cues_(umbilical.cues()),
         taps_(umbilical.taps()),
         evidence_(umbilical.evidence()),
-        cables_(plug_in(briefing)),
+        cables_(plug_in(briefing, start.epoch)),
         frames_(briefing.frames),
         disk_(mount_disk(show, briefing, start.power_up)),
         chassis_(show, sources, worlds::chassis_spec(show, briefing.options, briefing.node, start.power_up), *this,
@@ -131,7 +141,12 @@ class Life final : physics::Surroundings, FrameSink {
   platform::Disk& disk() override { return office_ ? office_->store() : *disk_; }
 
   void carry(PortId port, physics::Departure&& departure) override {
-    cables_->send(port, departure.frame.bytes(), departure.arrives);
+    if (briefing_.options.stamps == physics::Stamps::phy || !is_timed(departure.frame)) {
+      return cables_->send(port, departure.frame.bytes(), departure.arrives);
+    }
+    // The real datagram is the last of the frame's journey, and the modelled cable came before it.
+    const std::optional<TrueTime> left = cables_->send_stamped(port, departure.frame.bytes());
+    if (left && departure.tag != 0) chassis_.stamp_departure(port, departure.tag, *left - departure.on_cable);
   }
 
   TrueTime fresh_time(TrueTime /*turn_began*/) override { return clock_.now(); }
@@ -190,7 +205,8 @@ Result<> run_node(Descriptor inherited, const worlds::OpenOffice& open_office) {
     office = open_office(*show, briefing.node, fate_of_disk(briefing, start->power_up));
   }
   if (!office) return tl::unexpected(office.error());
-  Life(*show, *sources, briefing, *umbilical, *start, office->get()).live();
+  const show::Show as_run = worlds::allowing_for(briefing.options.stamps, *show);
+  Life(as_run, *sources, briefing, *umbilical, *start, office->get()).live();
   return {};
 }
 

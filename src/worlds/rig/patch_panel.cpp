@@ -43,6 +43,15 @@ Result<> PatchPanel::lay_rings(const show::Show& show) {
   return {};
 }
 
+Result<> PatchPanel::stamp_arrivals() const {
+  for (const std::vector<CableSocket>& sockets : sockets_) {
+    for (const CableSocket& socket : sockets) {
+      if (const Result<> stamping = socket.stamp_arrivals(); !stamping) return stamping;
+    }
+  }
+  return {};
+}
+
 Wiring PatchPanel::wiring_of(const show::Show& show, NodeId node) const {
   Wiring wiring{run_, settings_.bundle_bytes};
   for (const CableSocket& socket : sockets_[node]) wiring.sockets.push_back(socket.descriptor());

@@ -17,6 +17,8 @@ class PatchPanel {
   /// A node gets one socket, which costs least to poll, unless the host caps a socket below the node's backlog.
   static Result<PatchPanel> open(const show::Show& show, std::span<const Demand> demands, const Settings& settings);
 
+  Result<> stamp_arrivals() const;
+
   Wiring wiring_of(const show::Show& show, NodeId node) const;
   std::vector<RingPair> rings_of(NodeId node) const { return ring_pairs_[node]; }
   std::vector<std::uint16_t> udp_ports_of(NodeId node) const;

@@ -46,6 +46,8 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
   if (!snapshot) return tl::unexpected(snapshot.error());
   Result<PatchPanel> panel = PatchPanel::open(show, demands, settings);
   if (!panel) return tl::unexpected(panel.error());
+  const Result<> stamping = options.stamps == physics::Stamps::kernel ? panel->stamp_arrivals() : Result<>{};
+  if (!stamping) return tl::unexpected(stamping.error());
 
   std::unique_ptr<ProcessPlant> plant(new ProcessPlant(show, std::move(*snapshot), std::move(*panel)));
   plant->controllers_ = settings.controllers;

@@ -1,5 +1,6 @@
 #include "worlds/rig/socket_cables.hpp"
 
+#include <linux/net_tstamp.h>
 #include <linux/sock_diag.h>
 
 #include <algorithm>
@@ -13,6 +14,8 @@ namespace {
 sockaddr_in on_loopback(std::uint16_t udp_port) { return {AF_INET, htons(udp_port), {htonl(INADDR_LOOPBACK)}}; }
 
 std::size_t batch_size(const Wiring& wiring) { return std::clamp<std::size_t>(4 * wiring.far_ends.size(), 16, 64); }
+
+std::size_t longest_datagram(const Wiring& wiring) { return std::max(wiring.bundle_bytes, kLongestClosing); }
 
 }  // namespace
 
@@ -28,6 +31,12 @@ Result<CableSocket> CableSocket::open(std::size_t backlog_bytes) {
     setsockopt(made.number(), SOL_SOCKET, SO_RCVBUF, &bytes, sizeof bytes);
   }
   return CableSocket(std::move(made));
+}
+
+Result<> CableSocket::stamp_arrivals() const {
+  const int stamps = SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_RX_SOFTWARE;
+  if (setsockopt(descriptor(), SOL_SOCKET, SO_TIMESTAMPING, &stamps, sizeof stamps) == 0) return {};
+  return refused("have the kernel stamp datagrams (leave out --timestamps kernel)");
 }
 
 std::uint16_t CableSocket::udp_port() const {
@@ -58,26 +67,43 @@ SocketCables::Batch::Batch(std::size_t size) : buffers(size), messages(size) {
   }
 }
 
-SocketCables::SocketCables(Wiring wiring)
+SocketCables::Stamping::Stamping(const Wiring& wiring, const HostClocks& clocks)
+    : clock(clocks.monotonic),
+      wall(clocks.wall),
+      sender(wiring.run, wall),
+      reader(wiring.run, static_cast<PortId>(wiring.far_ends.size())),
+      spaces(batch_size(wiring)) {}
+
+SocketCables::SocketCables(Wiring wiring, const std::optional<HostClocks>& kernel_stamps)
     : wiring_(std::move(wiring)),
       reader_(wiring_.run, static_cast<PortId>(wiring_.far_ends.size())),
       outgoing_(wiring_.far_ends.size()),
       incoming_(batch_size(wiring_)),
-      inbox_(batch_size(wiring_) * wiring_.bundle_bytes) {
+      inbox_(batch_size(wiring_) * longest_datagram(wiring_)) {
+  if (kernel_stamps) stamping_.emplace(wiring_, *kernel_stamps);
   for (const FarEnd& end : wiring_.far_ends) {
     addresses_.push_back(on_loopback(end.udp_port));
     writers_.emplace_back(wiring_.run, end.port, wiring_.bundle_bytes);
   }
   for (std::size_t i = 0; i < incoming_.buffers.size(); ++i) {
-    incoming_.buffers[i] = {&inbox_[i * wiring_.bundle_bytes], wiring_.bundle_bytes};
+    incoming_.buffers[i] = {&inbox_[i * longest_datagram(wiring_)], longest_datagram(wiring_)};
+    if (!stamping_) continue;
+    incoming_.messages[i].msg_hdr.msg_control = &stamping_->spaces[i];
+    incoming_.messages[i].msg_hdr.msg_controllen = sizeof(StampSpace);
   }
 }
 
 void SocketCables::send(PortId port, Bytes frame, TrueTime arrival) {
-  writers_[port].add(frame, arrival, [&](Bytes full) {
-    stage(0, port, full);
+  writers_[port].add(frame, arrival, [&] {
+    stage(0, port);
     ship(1);
   });
+}
+
+std::optional<TrueTime> SocketCables::send_stamped(PortId port, Bytes frame) {
+  const std::optional<TrueTime> left = stamping_->sender.send(addresses_[port], wiring_.far_ends[port].port, frame);
+  if (!left) ++totals_.unsent;
+  return left;
 }
 
 // A datagram costs as much as twenty frames, so a host gets one for each of its own turns, not for each of the
@@ -87,12 +113,13 @@ void SocketCables::flush(TrueTime next_turn) {
   std::size_t staged = 0;
   for (PortId port = 0; port < writers_.size(); ++port) {
     if (writers_[port].empty() || next_tick(since, wiring_.far_ends[port].tick) > next_turn) continue;
-    stage(staged++, port, writers_[port].take());
+    stage(staged++, port);
   }
   ship(staged);
 }
 
-void SocketCables::stage(std::size_t slot, PortId port, Bytes bundle) {
+void SocketCables::stage(std::size_t slot, PortId port) {
+  const Bytes bundle = writers_[port].take(stamping_ ? stamping_->clock.now() : TrueTime{});
   outgoing_.buffers[slot] = {const_cast<std::uint8_t*>(bundle.data()), bundle.size()};
   outgoing_.messages[slot].msg_hdr.msg_name = &addresses_[port];
   outgoing_.messages[slot].msg_hdr.msg_namelen = sizeof(sockaddr_in);
@@ -108,19 +135,30 @@ void SocketCables::ship(std::size_t staged) {
 
 bool SocketCables::receive(FrameSink& sink) {
   bool more = false;
+  if (stamping_) stamping_->wall.begin_pass();
   for (const int socket : wiring_.sockets) more |= receive_batch(socket, sink) == incoming_.messages.size();
+  if (stamping_) stamping_->wall.end_pass(!more);
   return more;
 }
 
 std::size_t SocketCables::receive_batch(int socket, FrameSink& sink) {
   const auto room = static_cast<unsigned>(incoming_.messages.size());
   const auto count = static_cast<std::size_t>(std::max(0, recvmmsg(socket, incoming_.messages.data(), room, 0, {})));
+  if (stamping_) stamping_->wall.check();
   for (std::size_t i = 0; i < count; ++i) {
-    const mmsghdr& message = incoming_.messages[i];
-    const Bytes datagram(&inbox_[i * wiring_.bundle_bytes], message.msg_len);
-    if ((message.msg_hdr.msg_flags & MSG_TRUNC) != 0 || !reader_.read(datagram, sink)) ++totals_.junk;
+    mmsghdr& message = incoming_.messages[i];
+    const Bytes datagram(&inbox_[i * longest_datagram(wiring_)], message.msg_len);
+    if ((message.msg_hdr.msg_flags & MSG_TRUNC) != 0 || !read(datagram, message.msg_hdr, sink)) ++totals_.junk;
+    if (stamping_) message.msg_hdr.msg_controllen = sizeof(StampSpace);
   }
   return count;
+}
+
+bool SocketCables::read(Bytes datagram, const msghdr& message, FrameSink& sink) {
+  if (!stamping_) return reader_.read(datagram, sink);
+  const std::optional<WallTime> stamp = stamp_of(message);
+  return stamping_->reader.read(datagram, stamping_->wall.exactly(stamp), sink) ||
+         reader_.read(datagram, sink, std::max(stamping_->wall.roughly(stamp, stamping_->clock.now()), TrueTime{}));
 }
 
 }  // namespace corvane::rig

@@ -9,6 +9,7 @@
 #include "worlds/rig/bundle.hpp"
 #include "worlds/rig/cables.hpp"
 #include "worlds/rig/descriptor.hpp"
+#include "worlds/rig/train.hpp"
 
 namespace corvane::rig {
 
@@ -17,6 +18,9 @@ class CableSocket {
  public:
   /// On a port that the kernel chooses. It may hold less than `backlog_bytes`, if the host allows no more.
   static Result<CableSocket> open(std::size_t backlog_bytes);
+
+  /// From now on the kernel stamps each datagram as it arrives.
+  Result<> stamp_arrivals() const;
 
   int descriptor() const { return socket_.number(); }
   std::uint16_t udp_port() const;
@@ -44,11 +48,18 @@ struct Wiring {
   std::vector<FarEnd> far_ends;  ///< by this node's PortId
 };
 
+/// What kernel stamps need. The sockets must stamp their arrivals.
+struct HostClocks {
+  RigClock monotonic;
+  WallClock::Origin wall;
+};
+
 class SocketCables final : public Cables {
  public:
-  explicit SocketCables(Wiring wiring);
+  explicit SocketCables(Wiring wiring, const std::optional<HostClocks>& kernel_stamps = {});
 
   void send(PortId port, Bytes frame, TrueTime arrival) override;
+  std::optional<TrueTime> send_stamped(PortId port, Bytes frame) override;
   void flush(TrueTime next_turn) override;
   bool receive(FrameSink& sink) override;
   CableTotals take_totals() override { return std::exchange(totals_, {}); }
@@ -62,9 +73,20 @@ class SocketCables final : public Cables {
     std::vector<mmsghdr> messages;
   };
 
-  void stage(std::size_t slot, PortId port, Bytes bundle);
+  struct Stamping {
+    Stamping(const Wiring& wiring, const HostClocks& clocks);
+
+    RigClock clock;
+    WallClock wall;
+    TrainSender sender;
+    TrainReader reader;
+    std::vector<StampSpace> spaces;
+  };
+
+  void stage(std::size_t slot, PortId port);
   void ship(std::size_t staged);
   std::size_t receive_batch(int socket, FrameSink& sink);
+  bool read(Bytes datagram, const msghdr& message, FrameSink& sink);
 
   Wiring wiring_;
   std::vector<sockaddr_in> addresses_;
@@ -73,6 +95,7 @@ class SocketCables final : public Cables {
   Batch outgoing_;
   Batch incoming_;
   std::vector<std::uint8_t> inbox_;
+  std::optional<Stamping> stamping_;
   TrueTime this_turn_;  ///< as the last flush() foresaw it
   CableTotals totals_;
 };

@@ -5,6 +5,7 @@
 #include "worlds/sim/desk_intercom.hpp"
 #include "worlds/sim/huge_pages.hpp"
 #include "worlds/sim/virtual_plant.hpp"
+#include "worlds/timing_settings.hpp"
 
 namespace corvane::worlds {
 namespace {
@@ -57,8 +58,10 @@ TrueTime play(const show::Show& show, const physics::Sources& sources, const sho
 }  // namespace
 
 Result<RunOutcome> simulate(const show::Show& show, const show::Scenario& scenario, const RunOptions& options) {
-  if (options.stamps != physics::Stamps::phy) {
-    return fail("the simulator has no kernel to take timestamps from; leave out --sim, or use --timestamps phy");
+  if (options.stamps == physics::Stamps::kernel) {
+    RunOptions modelled = options;
+    modelled.stamps = physics::Stamps::modelled_kernel;
+    return simulate(allowing_for(modelled.stamps, show), scenario, modelled);
   }
   if (show.nodes.size() >= kLargePlant) sim::prefer_huge_pages(256 << 20);
   const Usage before = usage_now();
@@ -70,10 +73,13 @@ Result<RunOutcome> simulate(const show::Show& show, const show::Scenario& scenar
   const TrueTime ended = play(show, *sources, scenario, options, **recorder);
 
   const Usage after = usage_now();
-  const RunOutcome outcome{.duration = ended - TrueTime{},
-                           .wall = after.at - before.at,
-                           .cores = (after.processor_s - before.processor_s) / seconds(after.at - before.at),
-                           .memory_mib = after.peak_mib};
+  RunOutcome outcome{.duration = ended - TrueTime{},
+                     .wall = after.at - before.at,
+                     .cores = (after.processor_s - before.processor_s) / seconds(after.at - before.at),
+                     .memory_mib = after.peak_mib};
+  if (options.stamps != physics::Stamps::phy) {
+    outcome.warnings.emplace_back("the kernel stamps are a model of measured noise; leave out --sim for real ones");
+  }
   return (*recorder)->finish(outcome).map([&] { return outcome; });
 }
 

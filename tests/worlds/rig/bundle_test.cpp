@@ -15,10 +15,13 @@ constexpr PortId kPorts = 3;
 
 std::vector<Buffer> bundled(const std::vector<Arrival>& frames, std::size_t most_bytes, RunToken run = kRun) {
   std::vector<Buffer> bundles;
-  const auto ship = [&](Bytes bundle) { bundles.emplace_back(bundle.begin(), bundle.end()); };
   BundleWriter writer(run, kPort, most_bytes);
+  const auto ship = [&] {
+    const Bytes bundle = writer.take();
+    bundles.emplace_back(bundle.begin(), bundle.end());
+  };
   for (const Arrival& frame : frames) writer.add(frame.frame, frame.at, ship);
-  if (!writer.empty()) ship(writer.take());
+  if (!writer.empty()) ship();
   return bundles;
 }
 
