@@ -28,8 +28,8 @@ class KernelNoise {
   static constexpr double kSlowestSpellNs = 50;
   static constexpr double kSpellSeconds = 2;
   static constexpr double kSpreadNs = 30;
-  static constexpr double kLateShare = 0.03;
-  static constexpr double kLateNs = 150;
+  static constexpr double kLateShare = 0.04;
+  static constexpr double kLateNs = 180;
 
   double exponential(double mean) { return -mean * std::log(1 - random_.uniform()); }
 

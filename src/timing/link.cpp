@@ -118,7 +118,8 @@ void Link::take_by_luck(const Sample& sample, double excess) {
   if (excess > kLuckyNs) return take_stray(sample, excess);
   if (doubt_ > kLuckyNs / 2) estimator_->expect_shift(doubt_);
   const double over_the_luckiest = delay_.excess(sample.round_trip + delay_.tolerance());
-  measure(sample, 0, variance_ + square(over_the_luckiest / 2), delay_.lasting_excess() / 2);
+  // Twice its worst error, or a spell of samples that are all late one way would pass for heat.
+  measure(sample, 0, variance_ + square(over_the_luckiest), delay_.lasting_excess() / 2);
 }
 
 /// Wherever this leaves the model, the truth is within half the excess of the sample.

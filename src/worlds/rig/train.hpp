@@ -19,7 +19,7 @@
 
 namespace corvane::rig {
 
-inline constexpr std::size_t kProbes = 8;
+inline constexpr std::size_t kProbes = 16;
 inline constexpr std::size_t kProbeBytes = 15;
 inline constexpr std::size_t kLongestClosing = kProbeBytes + 4 * kProbes + wire::kMaxFrameSize;
 
