@@ -29,9 +29,7 @@ inline constexpr Word<timing::ServoKind> kServoWords[] = {{"kalman", timing::Ser
                                                           {"pi", timing::ServoKind::pi}};
 
 inline constexpr Word<timing::FilterKind> kFilterWords[] = {
-                                                            {"levels", timing::FilterKind::levels},
-                                                            {"lucky", timing::FilterKind::lucky},
-                                                            {"none", timing::FilterKind::none}};
+    {"levels", timing::FilterKind::levels}, {"lucky", timing::FilterKind::lucky}, {"none", timing::FilterKind::none}};
 
 inline constexpr Word<timing::SwitchKind> kPtpWords[] = {{"boundary", timing::SwitchKind::boundary},
                                                          {"transparent", timing::SwitchKind::transparent},

@@ -26,9 +26,9 @@ enum class ServoKind : std::uint8_t { kalman, pi };
 
 /// How a link tells a delayed exchange from a good one.
 enum class FilterKind : std::uint8_t {
-  levels,     ///< a round trip repeats, as it does between hardware stamps, and a move to another level is followed
-  lucky,      ///< most are late, by a little or a lot, so each is weighed by how near it comes to the shortest
-  none,       ///< all are believed. It is kept for comparison
+  levels,  ///< a round trip repeats, as it does between hardware stamps, and a move to another level is followed
+  lucky,   ///< most are late, by a little or a lot, so each is weighed by how near it comes to the shortest
+  none,    ///< all are believed. It is kept for comparison
 };
 
 /// What a switch does with PTP.

@@ -30,9 +30,9 @@ UNAWARE = {"ptp": "unaware", "timing_priority": False}
 REMEDIES = {
     "unaware, naive servo": (NAIVE, UNAWARE),
     "unaware, priority": (NAIVE, {"ptp": "unaware"}),
-    "unaware, levels filter": ({"delay_filter": "levels"}, UNAWARE),
-    "unaware, lucky filter": ({}, UNAWARE),
-    "unaware, priority and lucky filter": ({}, {"ptp": "unaware"}),
+    "unaware, levels filter": ({}, UNAWARE),
+    "unaware, lucky filter": ({"delay_filter": "lucky"}, UNAWARE),
+    "unaware, priority and levels filter": ({}, {"ptp": "unaware"}),
     "transparent": ({}, {"ptp": "transparent", "timing_priority": False}),
     "boundary": ({}, {"timing_priority": False}),
 }
