@@ -8,34 +8,31 @@
 
 namespace corvane::physics {
 
-/// Fitted to the quickest of a train's probes on a busy virtual machine (journal/kernel-stamps.md). The delay is all
-/// the sender's: a floor, a spell in which its core is slow, a spread, and now and then a whole train that is late.
+/// Fitted to the rig's round trips on a busy virtual machine (journal/kernel-stamps.md). The delay is all the sender's:
+/// a floor, and spells of a second or so in which its core is slow, or in which whole trains are often late.
 class KernelNoise {
  public:
   explicit KernelNoise(Random random) : random_(random) {}
 
   Duration draw(TrueTime at) {
     if (at >= spell_ends_) {
-      spell_ends_ = at + from_seconds(exponential(kSpellSeconds));
-      spell_ns_ = random_.uniform(0, kSlowestSpellNs);
+      spell_ends_ = at + from_seconds(exponential(1));
+      slow_ns_ = random_.chance(0.35) ? random_.uniform(0, 100) : 0;
+      late_share_ = random_.chance(0.08) ? 0.6 : 0.025;
     }
-    const double late = random_.chance(kLateShare) ? exponential(kLateNs) : 0;
-    return Duration{std::llround(kFloorNs + spell_ns_ + exponential(kSpreadNs) + late)};
+    const double late_ns = random_.chance(late_share_) ? random_.uniform(50, 550) : 0;
+    return Duration{std::llround(kFloorNs + slow_ns_ + late_ns + exponential(6))};
   }
 
  private:
   static constexpr double kFloorNs = 85;
-  static constexpr double kSlowestSpellNs = 50;
-  static constexpr double kSpellSeconds = 2;
-  static constexpr double kSpreadNs = 30;
-  static constexpr double kLateShare = 0.04;
-  static constexpr double kLateNs = 180;
 
   double exponential(double mean) { return -mean * std::log(1 - random_.uniform()); }
 
   Random random_;
   TrueTime spell_ends_;
-  double spell_ns_ = 0;
+  double slow_ns_ = 0;
+  double late_share_ = 0;
 };
 
 }  // namespace corvane::physics
