@@ -20,7 +20,7 @@ the time in nights that are mostly faults.
 | carrying the inherited error | 0 | 392 ns | locked for 89% of the time |
 | shunning failing links; ignoring a deposed leader; recalling round trips | 0 each | up to 413 ns | each has a named test that fails without it |
 
-Carrying the inherited error is the dear one. It costs 2 s of every cold start (sound starts at 0.7 s, lock at 2.8 s), and
+Carrying the inherited error is the dear one. It costs 2 s of every cold start (sound starts within a second, lock at 2.8 s), and
 the swarm never saw it matter, since modelled oscillators are far calmer than the bound assumes. We kept it: without it,
 an island in holdover and a newly founded show could both play unmarked, hours apart, and "locked" would rest on luck.
 
