@@ -3,6 +3,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "cli/show_options.hpp"
 #include "show/export.hpp"
 #include "show/load.hpp"
 #include "show/placement.hpp"
@@ -16,7 +17,7 @@ struct PlanOptions {
   std::string show;
   std::vector<std::string> scenarios;
   std::string machines;
-  std::optional<double> latency_ms;
+  show::LoadOptions reading;
   bool every_link = false;
   bool json = false;
   bool listed = false;
@@ -38,9 +39,7 @@ Result<Exit> plan_on_machines(const PlanOptions& options, const show::Show& show
 }
 
 Result<Exit> plan(const PlanOptions& options) {
-  show::LoadOptions how;
-  if (options.latency_ms) how.latency = from_seconds(*options.latency_ms / 1e3);
-  const auto show = show::load_show(options.show, how);
+  const auto show = show::load_show(options.show, options.reading);
   if (!show) return tl::unexpected(show.error());
   for (const std::string& file : options.scenarios) {
     if (const auto scenario = show::load_scenario(file, *show); !scenario) return tl::unexpected(scenario.error());
@@ -66,8 +65,7 @@ Action declare_plan(CLI::App& options) {
   const auto given = std::make_shared<PlanOptions>();
   options.add_option("show", given->show, "The show file")->required();
   options.add_option("scenarios", given->scenarios, "Scenario files to validate against it");
-  options.add_option("--latency-ms", given->latency_ms, "Plan for this latency, not the show's")
-      ->check(CLI::Range(0.0, 1e6));
+  declare_show_options(options, given->reading);
   options.add_option("--machines", given->machines, "Place its nodes on these machines, and print their loads")
       ->type_name("FILE");
   options.add_flag("--links", given->every_link, "List every link, not the busiest of each group");

@@ -1,6 +1,6 @@
 #include "cli/plant_arguments.hpp"
 
-#include "show/load.hpp"
+#include "cli/show_options.hpp"
 #include "show/names.hpp"
 #include "show/tree.hpp"
 
@@ -42,8 +42,7 @@ CLI::Option* PlantArguments::declare(CLI::App& options) {
       options.add_option("--out", out, "Where the evidence and the reports go; replaces an older run there")
           ->type_name("DIR");
   options.add_option("--seed", seed, "Decides every crystal's error and every random fault")->capture_default_str();
-  options.add_option("--latency-ms", latency_ms, "From capture to playout, instead of the show's")
-      ->check(CLI::Range(0.0, 60'000.0));
+  declare_show_options(options, reading);
   options.add_option("--timestamps", timestamps, "Modelled PTP hardware, or the kernel's stamps of datagrams")
       ->check(CLI::IsMember({"phy", "kernel"}))
       ->capture_default_str();
@@ -62,11 +61,7 @@ CLI::Option* PlantArguments::declare(CLI::App& options) {
   return folder;
 }
 
-Result<show::Show> PlantArguments::load_show() const {
-  show::LoadOptions overrides;
-  if (latency_ms) overrides.latency = from_seconds(*latency_ms / 1000);
-  return show::load_show(show, overrides);
-}
+Result<show::Show> PlantArguments::load_show() const { return show::load_show(show, reading); }
 
 Result<worlds::RunOptions> PlantArguments::run_options(const show::Show& loaded) const {
   worlds::RunOptions options{.out = out, .seed = seed};

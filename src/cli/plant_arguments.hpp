@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cli/office.hpp"
+#include "show/load.hpp"
 #include "worlds/rig/settings.hpp"
 #include "worlds/run.hpp"
 
@@ -15,7 +16,7 @@ struct PlantArguments {
   std::string show;
   std::string out;
   std::uint64_t seed = 1;
-  std::optional<double> latency_ms;
+  show::LoadOptions reading;
   std::string timestamps = "phy";
   std::vector<std::string> listen;
   std::vector<std::string> pcap;

@@ -1,9 +1,6 @@
 #include "show/load.hpp"
 
-#include <cstring>
-#include <fstream>
-#include <sstream>
-
+#include "show/file/document.hpp"
 #include "show/file/draft.hpp"
 #include "show/file/event_reader.hpp"
 #include "show/file/machines_reader.hpp"
@@ -12,15 +9,8 @@
 namespace corvane::show {
 namespace {
 
-Result<std::string> read_text(const std::filesystem::path& path) {
-  std::error_code unreadable;
-  if (std::filesystem::is_directory(path, unreadable)) return fail("{}: this is a folder; name a file", path.string());
-  const std::ifstream stream(path);
-  if (!stream) return fail("{}: {}; check the path", path.string(), std::strerror(errno));
-  std::ostringstream text;
-  text << stream.rdbuf();
-  return text.str();
-}
+using file::parse_toml;
+using file::read_text;
 
 /// The readers throw at the first mistake, which keeps them to a line for each key. Here that becomes a Result.
 template <class Reader>
@@ -31,15 +21,6 @@ auto catching(const toml::table& document, const std::string& origin, Reader rea
     return reader(top);
   } catch (const file::Mistake& mistake) {
     return tl::unexpected(mistake.error);
-  }
-}
-
-Result<toml::table> parse_toml(std::string_view text, const std::string& origin) {
-  try {
-    return toml::parse(text);
-  } catch (const toml::parse_error& error) {
-    return fail("{}:{}: this is not TOML ({}); correct it near column {}, and mind that names and times need quotes",
-                origin, error.source().begin.line, error.description(), error.source().begin.column);
   }
 }
 

@@ -18,9 +18,9 @@ struct Draft {
   std::vector<Place> link_places;  ///< by LinkId: where its settings were last touched
 };
 
-/// The parts of a file that make up the plant.
-struct PlantBlocks {
-  explicit PlantBlocks(Table& top);
+/// The blocks of one file: the show's own, or those of one of its sites.
+struct Part {
+  explicit Part(Table& top);
 
   /// What a node starts from, and its links.
   struct Defaults {
@@ -28,13 +28,27 @@ struct PlantBlocks {
     Link link;
   };
 
+  /// How a site's two root switches hang from the rest of the show.
+  struct Uplink {
+    Value above;  ///< the switches that the sites of its block are dealt over
+    std::size_t member = 0;
+    std::size_t members = 1;
+    Link cable;
+  };
+
   Place place;
+  std::optional<Uplink> uplink;
   std::unordered_map<std::string_view, Defaults> defaults;  ///< by a device's kind, or another node's role
   std::vector<std::pair<Role, Table>> nodes;
   std::vector<Table> links;
+  std::vector<Table> streams;
+  std::vector<Table> routes;
 };
 
-void read_plant(PlantBlocks& blocks, Draft& draft);
+void read_settings(Table& top, Show& show);
+
+/// The show's own part comes last, so that it can build on what its sites define.
+void read_plant(std::span<Part> parts, Draft& draft);
 void read_streams(std::span<Table> blocks, Draft& draft);
 void read_routes(std::span<Table> blocks, Draft& draft);
 

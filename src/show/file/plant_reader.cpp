@@ -6,7 +6,7 @@
 namespace corvane::show::file {
 namespace {
 
-using Defaults = PlantBlocks::Defaults;
+using Defaults = Part::Defaults;
 
 void read_node_and_link(Table& table, Defaults& settings) {
   read_node_keys(table, settings.node);
@@ -37,16 +37,19 @@ void read_defaults(Table& table, std::unordered_map<std::string_view, Defaults>&
 struct Uncabled {
   Leg network = Leg::red;
   Place place;
-  std::optional<Value> above;  ///< the switches that they are dealt over; none for a root
-  std::vector<Link> links;     ///< one for each, with only its lower node filled in
+  std::optional<Value> above;          ///< the switches that they are dealt over; none for a root
+  std::vector<Link> links;             ///< one for each, with only its lower node filled in
+  const Part::Uplink* site = nullptr;  ///< what a root hangs from, if it is a site's
 };
 
 class PlantReader {
  public:
-  PlantReader(PlantBlocks& blocks, Draft& draft) : blocks_(blocks), draft_(draft), show_(draft.show) {}
+  PlantReader(std::span<Part> parts, Draft& draft) : parts_(parts), draft_(draft), show_(draft.show) {}
 
   void read() {
-    for (auto& [role, block] : blocks_.nodes) read_block(role, block);
+    for (Part& part : parts_) {
+      for (auto& [role, block] : part.nodes) read_block(part, role, block);
+    }
     for (const Uncabled& group : uncabled_) cable(group);
     number_links();
     for (Link& link : show_.links) plug(link.lower, link);  // first, because a switch's uplink is its port 0
@@ -57,7 +60,7 @@ class PlantReader {
   }
 
  private:
-  void read_block(Role role, Table& block) {
+  void read_block(const Part& part, Role role, Table& block) {
     const bool is_switch = role == Role::network_switch;
     const std::vector<std::string> names = names_defined(block);
     std::optional<Leg> only;
@@ -70,14 +73,14 @@ class PlantReader {
     for (const Leg leg : kLegs) {
       const auto own = block.find(name(leg));
       if (only.value_or(leg) == leg) {
-        groups.push_back({leg, block, own ? own : both});
+        groups.push_back({leg, block, own ? own : both, {}, part.uplink ? &*part.uplink : nullptr});
         if (!is_switch && !groups.back().above) block.need(block.find(name(other(leg))) ? name(leg) : "switch");
       } else if (own) {
         own->reject("this cable would join red to blue; name a switch of its own network with `uplink`");
       }
     }
     for (std::size_t member = 0; member < names.size(); ++member) {
-      Defaults settings = read_member(role, block, member);
+      Defaults settings = read_member(part, role, block, member);
       settings.node.name = names[member];
       settings.node.zone = dealt(zones, member, names.size());
       is_switch ? add_switches(settings, groups, block) : add_host(settings, groups, block);
@@ -86,11 +89,11 @@ class PlantReader {
     std::ranges::move(groups, std::back_inserter(uncabled_));
   }
 
-  Defaults read_member(Role role, Table& block, std::size_t member) const {
+  static Defaults read_member(const Part& part, Role role, Table& block, std::size_t member) {
     block.speak_for(member);
     Defaults settings =
-        blocks_.defaults.at(role == Role::device ? word_for(block.need("kind").choice(kKindWords), kKindWords)
-                                                 : word_for(role, kRoleWords));
+        part.defaults.at(role == Role::device ? word_for(block.need("kind").choice(kKindWords), kKindWords)
+                                              : word_for(role, kRoleWords));
     read_node_and_link(block, settings);
     return settings;
   }
@@ -128,18 +131,32 @@ class PlantReader {
 
   void cable(const Uncabled& group) {
     if (!group.above) {
-      for (const Link& link : group.links) roots_[group.network].emplace_back(link.lower.node, group.place);
+      for (const Link& link : group.links) cable_root(group, link.lower.node);
       return;
     }
     const std::vector<NodeId> above = switches_named(*group.above, group.network);
     for (std::size_t member = 0; member < group.links.size(); ++member) {
-      Link link = group.links[member];
-      const Node& lower = show_.nodes[link.lower.node];
-      link.name = fmt::format("{}.{}", lower.name, lower.role == Role::network_switch ? "up" : name(group.network));
-      link.network = group.network;
-      link.upper.node = dealt(above, member, group.links.size());
-      cabled_.emplace_back(std::move(link), *group.above);
+      lay(group.links[member], group.network, dealt(above, member, group.links.size()), *group.above);
     }
+  }
+
+  void cable_root(const Uncabled& group, NodeId root) {
+    if (!group.site) {
+      roots_[group.network].emplace_back(root, group.place);
+      return;
+    }
+    const auto& [above, member, members, cable] = *group.site;
+    Link link = cable;
+    link.lower.node = root;
+    lay(link, group.network, dealt(switches_named(above, group.network), member, members), above);
+  }
+
+  void lay(Link link, Leg network, NodeId upper, const Place& place) {
+    const Node& lower = show_.nodes[link.lower.node];
+    link.name = fmt::format("{}.{}", lower.name, lower.role == Role::network_switch ? "up" : name(network));
+    link.network = network;
+    link.upper.node = upper;
+    cabled_.emplace_back(std::move(link), place);
   }
 
   /// By their lower nodes, red before blue, so that ids do not depend on how the file groups its nodes into blocks.
@@ -171,7 +188,7 @@ class PlantReader {
       if (show_.nodes[node].role == Role::network_switch) check_reaches_root(node, network);
     }
     const auto& roots = roots_[network];
-    if (roots.empty()) blocks_.place.reject("the {} network has no switch; add a [[switch]]", name(network));
+    if (roots.empty()) parts_.back().place.reject("the {} network has no switch; add a [[switch]]", name(network));
     if (roots.size() > 1) {
       roots[1].second.reject("the {} network has two roots, \"{}\" and \"{}\"; give one an `uplink`", name(network),
                              show_.nodes[roots[0].first].name, show_.nodes[roots[1].first].name);
@@ -199,20 +216,23 @@ class PlantReader {
   }
 
   void adjust_links() {
-    if (blocks_.links.empty()) return;
     const Directory links("link", show_.links);
-    for (Table& block : blocks_.links) {
-      std::size_t member = 0;
-      for (const LinkId id : links.select(block.need("name"))) {
-        block.speak_for(member++);
-        read_link_keys(block, show_.links[id]);
-        draft_.link_places[id] = block;
-      }
-      block.finish();
+    for (Part& part : parts_) {
+      for (Table& block : part.links) adjust(links.select(block.need("name")), block);
     }
   }
 
-  PlantBlocks& blocks_;
+  void adjust(const std::vector<LinkId>& links, Table& block) {
+    std::size_t member = 0;
+    for (const LinkId id : links) {
+      block.speak_for(member++);
+      read_link_keys(block, show_.links[id]);
+      draft_.link_places[id] = block;
+    }
+    block.finish();
+  }
+
+  std::span<Part> parts_;
   Draft& draft_;
   Show& show_;
   Directory nodes_{"node"};
@@ -224,7 +244,8 @@ class PlantReader {
 
 }  // namespace
 
-PlantBlocks::PlantBlocks(Table& top) : place(top), links(top.blocks("link")) {
+Part::Part(Table& top)
+    : place(top), links(top.blocks("link")), streams(top.blocks("stream")), routes(top.blocks("route")) {
   for (const auto& kind : kKindWords) defaults[kind.name].node.kind = kind.meaning;
   for (const auto& role : kRoleWords) {
     if (role.meaning != Role::device) defaults[role.name].node.role = role.meaning;
@@ -234,6 +255,6 @@ PlantBlocks::PlantBlocks(Table& top) : place(top), links(top.blocks("link")) {
   top.within("defaults", [&](Table& table) { read_defaults(table, defaults); });
 }
 
-void read_plant(PlantBlocks& blocks, Draft& draft) { PlantReader(blocks, draft).read(); }
+void read_plant(std::span<Part> parts, Draft& draft) { PlantReader(parts, draft).read(); }
 
 }  // namespace corvane::show::file

@@ -1,6 +1,8 @@
 // Reads a show's own settings, has its parts read, and checks what only the whole can tell.
 #include "show/budget.hpp"
 #include "show/file/draft.hpp"
+#include "show/file/sites.hpp"
+#include "show/narrow.hpp"
 #include "show/traffic.hpp"
 #include "show/units.hpp"
 
@@ -9,24 +11,6 @@ namespace {
 
 constexpr Duration kLongestLatency = 2s;
 constexpr ShowTime kDefaultStart{1'800'000'000'000'000'000};
-
-/// A key added here also needs a line in export.cpp and in docs/shows.md.
-void read_settings(Table& top, Show& show) {
-  show.name = std::filesystem::path(top.file).stem();
-  top.read("name", show.name);
-  top.read("key", show.key);
-  const auto start = top.find("start");
-  show.start = start ? ShowTime{start->date().count()} : kDefaultStart;
-  top.read("latency", show.latency, 0s, kLongestLatency);
-  top.read("skew_window", show.skew_window, 0s, 500ms);
-  top.read("stamp_noise", show.stamp_noise, 0s, 100us);
-  top.read("election", show.timing.election, kElectionWords);
-  top.read("servo", show.timing.servo, kServoWords);
-  top.read("delay_filter", show.timing.filter, kFilterWords);
-  top.read("ptp_domain", show.timing.domain, 0, 127);
-  top.read("uncalibrated", show.timing.uncalibrated, 0s, 1ms);
-  top.read("drift_ppb", show.timing.drift_ppb, 0, 100'000);
-}
 
 void check_latency(Table& top, const Show& show, bool from_option) {
   const Duration least = packet_time(show) + show.skew_window;
@@ -70,18 +54,43 @@ void check_loads(const Draft& draft) {
 
 }  // namespace
 
+/// A key added here also needs a line in export.cpp and in docs/shows.md.
+void read_settings(Table& top, Show& show) {
+  show.name = std::filesystem::path(top.file).stem();
+  top.read("name", show.name);
+  top.read("key", show.key);
+  const auto start = top.find("start");
+  show.start = start ? ShowTime{start->date().count()} : kDefaultStart;
+  top.read("latency", show.latency, 0s, kLongestLatency);
+  top.read("skew_window", show.skew_window, 0s, 500ms);
+  top.read("stamp_noise", show.stamp_noise, 0s, 100us);
+  top.read("election", show.timing.election, kElectionWords);
+  top.read("servo", show.timing.servo, kServoWords);
+  top.read("delay_filter", show.timing.filter, kFilterWords);
+  top.read("ptp_domain", show.timing.domain, 0, 127);
+  top.read("uncalibrated", show.timing.uncalibrated, 0s, 1ms);
+  top.read("drift_ppb", show.timing.drift_ppb, 0, 100'000);
+}
+
 Show read_show(Table& top, const LoadOptions& options) {
   Draft draft;
   read_settings(top, draft.show);
   draft.show.latency = options.latency.value_or(draft.show.latency);
-  PlantBlocks plant(top);
-  std::vector<Table> streams = top.blocks("stream");
-  std::vector<Table> routes = top.blocks("route");
+  Part own(top);
+  std::vector<Table> site_blocks = top.blocks("site");
   top.finish();  // before the parts, so that a mistyped heading is not reported as the names that it left undefined
 
-  read_plant(plant, draft);
-  read_streams(streams, draft);
+  Sites sites;
+  std::vector<Part> parts = sites.read(site_blocks, own, options.sites);
+  parts.push_back(std::move(own));
+  read_plant(parts, draft);
+  std::vector<Table> routes;
+  for (Part& part : parts) {
+    read_streams(part.streams, draft);
+    std::ranges::move(part.routes, std::back_inserter(routes));
+  }
   read_routes(routes, draft);
+  if (options.narrow) narrow(draft.show);
 
   if (std::ranges::count(draft.show.nodes, Role::grandmaster, &Node::role) == 0) {
     top.reject("the show has no clock; add a [[grandmaster]]");

@@ -2,8 +2,8 @@
 
 namespace corvane::show::file {
 
-Table::Table(const toml::table& table, std::string_view path)
-    : Place{path, table.source().begin.line}, table_(&table) {}
+Table::Table(const toml::table& table, std::string_view path, std::string_view prefix)
+    : Place{path, table.source().begin.line}, table_(&table), prefix_(prefix) {}
 
 const toml::node* Table::ask(std::string_view key) {
   if (!was_asked(key)) asked_.push_back(key);
@@ -14,7 +14,7 @@ bool Table::was_asked(std::string_view key) const { return std::ranges::find(ask
 
 std::optional<Value> Table::find(std::string_view key) {
   const toml::node* node = ask(key);
-  return node ? std::optional(Value(*node, key, file, member_)) : std::nullopt;
+  return node ? std::optional(Value(*node, key, file, member_, prefix_)) : std::nullopt;
 }
 
 Value Table::need(std::string_view key) {
@@ -29,7 +29,7 @@ void Table::within(std::string_view key, const std::function<void(Table&)>& read
   const toml::node* node = ask(key);
   if (!node) return;
   if (!node->is_table()) Value(*node, key, file).expected("a table, written { key = value, ... }");
-  Table inner(*node->as_table(), file);
+  Table inner(*node->as_table(), file, prefix_);
   inner.member_ = member_;
   reader(inner);
   inner.finish();
@@ -43,7 +43,7 @@ std::vector<Table> Table::blocks(std::string_view key) {
     Value(*node, key, file).expected(fmt::format("blocks, each headed [[{}]]", key));
   }
   std::vector<Table> tables;
-  for (const toml::node& each : *list) tables.emplace_back(*each.as_table(), file);
+  for (const toml::node& each : *list) tables.emplace_back(*each.as_table(), file, prefix_);
   return tables;
 }
 

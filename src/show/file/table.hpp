@@ -13,7 +13,7 @@ namespace corvane::show::file {
 /// Keys are kept as views, so pass literals.
 class Table : public Place {
  public:
-  Table(const toml::table& table, std::string_view path);
+  Table(const toml::table& table, std::string_view path, std::string_view prefix = {});
 
   std::optional<Value> find(std::string_view key);
   Value need(std::string_view key);
@@ -48,6 +48,7 @@ class Table : public Place {
   const toml::table* table_;
   std::vector<std::string_view> asked_;
   std::optional<std::size_t> member_;
+  std::string_view prefix_;  ///< of a site
 };
 
 }  // namespace corvane::show::file

@@ -6,8 +6,9 @@
 
 namespace corvane::show::file {
 
-Value::Value(const toml::node& node, std::string_view key, std::string_view path, std::optional<std::size_t> member)
-    : Place{path, node.source().begin.line}, node_(&node), key_(key), member_(member) {}
+Value::Value(const toml::node& node, std::string_view key, std::string_view path, std::optional<std::size_t> member,
+             std::string_view prefix)
+    : Place{path, node.source().begin.line}, node_(&node), key_(key), member_(member), prefix_(prefix) {}
 
 const toml::node& Value::single() const {
   const toml::array* list = node_->as_array();
@@ -101,7 +102,7 @@ std::vector<std::string> Value::names() const {
     if (!more || all.size() == kMostNames) {
       each.expected(fmt::format("at most {} names, with braces like {{1..12}} or {{left,right}}", kMostNames));
     }
-    all.insert(all.end(), more->begin(), more->end());
+    for (const std::string& name : *more) all.push_back(std::string(prefix_) + name);
   };
   if (const toml::array* list = node_->as_array()) {
     for (const toml::node& each : *list) add(Value(each, key_, file));

@@ -21,7 +21,9 @@ inline constexpr std::size_t kMostNames = 65'000;
 class Value : public Place {
  public:
   /// `member` says which of a block's nodes or streams is asking. Members take the values of a list in turn.
-  Value(const toml::node& node, std::string_view key, std::string_view path, std::optional<std::size_t> member = {});
+  /// Every name in a site's file has the site's `prefix`.
+  Value(const toml::node& node, std::string_view key, std::string_view path, std::optional<std::size_t> member = {},
+        std::string_view prefix = {});
 
   bool is_text() const { return single().is_string(); }
   bool is_date() const { return single().is_date_time(); }
@@ -79,6 +81,7 @@ class Value : public Place {
   const toml::node* node_;
   std::string_view key_;
   std::optional<std::size_t> member_;
+  std::string_view prefix_;
 };
 
 }  // namespace corvane::show::file

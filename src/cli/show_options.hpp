@@ -1,0 +1,19 @@
+// The options that change a show as it is read, for every command that reads one.
+#pragma once
+
+#include "cli/command.hpp"
+#include "show/load.hpp"
+
+namespace corvane::cli {
+
+inline void declare_show_options(CLI::App& options, show::LoadOptions& how) {
+  options
+      .add_option_function<double>(
+          "--latency-ms", [&how](double ms) { how.latency = from_seconds(ms / 1000); },
+          "From capture to playout, instead of the show's")
+      ->check(CLI::Range(0.0, 60'000.0));
+  options.add_option("--sites", how.sites, "Only the show's first so many sites")->check(CLI::Range(1, 1000));
+  options.add_flag("--narrow", how.narrow, "The same packets a second, with one channel or a strip of picture in each");
+}
+
+}  // namespace corvane::cli

@@ -1,0 +1,41 @@
+#include "show/narrow.hpp"
+
+#include <fmt/format.h>
+
+#include "media/raster.hpp"
+
+namespace corvane::show {
+namespace {
+
+constexpr std::uint16_t kStripWidth = 16;
+constexpr int kTallestPicture = 4320;
+
+/// A picture with more packets than the tallest strip has stays as it is.
+void narrow(media::VideoFormat& picture) {
+  const int height = media::Raster(picture).packets() * static_cast<int>(wire::RowSegments::kMost);
+  if (picture.width <= kStripWidth || height > kTallestPicture) return;
+  picture.width = kStripWidth;
+  picture.height = static_cast<std::uint16_t>(height);
+}
+
+}  // namespace
+
+void narrow(Show& show) {
+  show.name += fmt::format(" (narrow: 1 channel, pictures {} wide)", kStripWidth);
+  for (Stream& stream : show.streams) {
+    if (auto* picture = std::get_if<media::VideoFormat>(&stream.media.format)) {
+      narrow(*picture);
+    } else if (stream.wav.empty()) {
+      std::get<media::AudioFormat>(stream.media.format).channels = 1;
+    }
+  }
+  for (Route& route : show.routes) {
+    const Stream& stream = show.streams[route.media.stream.id];
+    route.media.stream = stream.media;
+    if (!stream.wav.empty()) continue;
+    route.media.first_channel = 0;
+    route.media.channels = 1;
+  }
+}
+
+}  // namespace corvane::show
