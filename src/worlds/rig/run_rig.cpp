@@ -36,7 +36,7 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenari
   if (const auto sources = physics::Sources::load(show); !sources) return tl::unexpected(sources.error());
   const auto recorder = options.out.empty() ? nullptr : Recorder::open("rig", show, scenario, options);
   if (!recorder) return tl::unexpected(recorder.error());
-  const rig::Seating seating = rig::seat_nodes(show, cores);
+  const rig::Seating seating = rig::seat_nodes(show, cores, *chosen->cables);
   const Result<std::unique_ptr<rig::ProcessPlant>> plant = rig::ProcessPlant::launch(show, options, *chosen, seating);
   if (!plant) return tl::unexpected(plant.error());
 

@@ -11,6 +11,9 @@ namespace {
 constexpr std::size_t kCoresForEachBackstageCore = 16;
 constexpr std::size_t kFewestCoresToDivide = 4;
 
+/// Demands are for sockets. Rings save a switch more than they save a host.
+constexpr double kSwitchWeightOverMemory = 0.55;
+
 /// Nodes that share a set of cores.
 struct Section {
   std::vector<NodeId> nodes;
@@ -48,7 +51,7 @@ void seat_section(Section section, std::span<const Core> cores, std::span<const 
 
 }  // namespace
 
-Seating seat_nodes(const show::Show& show, std::span<const Core> cores) {
+Seating seat_nodes(const show::Show& show, std::span<const Core> cores, CableKind cables) {
   const std::vector<Core> anywhere(cores.begin(), cores.end());
   Seating seating{std::vector(show.nodes.size(), Seat{anywhere}), anywhere};
   if (show::census_of(show).busy_cores() > static_cast<double>(cores.size())) return seating;
@@ -57,7 +60,10 @@ Seating seat_nodes(const show::Show& show, std::span<const Core> cores) {
     seating.backstage.resize(kept);
     cores = cores.subspan(kept);
   }
-  const std::vector<Demand> demands = demands_of(show);
+  std::vector<Demand> demands = demands_of(show);
+  for (NodeId node = 0; node < show.nodes.size() && cables == CableKind::memory; ++node) {
+    if (show.nodes[node].role == show::Role::network_switch) demands[node].cores *= kSwitchWeightOverMemory;
+  }
   for (const Section& section : sections_of(show, demands, cores.size())) {
     seat_section(section, cores.first(section.cores), demands, seating);
     cores = cores.subspan(section.cores);

@@ -6,6 +6,7 @@
 
 #include "show/show.hpp"
 #include "worlds/rig/scheduling.hpp"
+#include "worlds/rig/settings.hpp"
 
 namespace corvane::rig {
 
@@ -22,6 +23,6 @@ struct Seating {
 /// Red switches, blue switches and hosts get cores of their own where there are enough, so that a core which the
 /// host takes away stalls only one leg. A plant too big for `cores` is left to the ordinary scheduler, because at
 /// real-time priority it would lock the machine up.
-Seating seat_nodes(const show::Show& show, std::span<const Core> cores);
+Seating seat_nodes(const show::Show& show, std::span<const Core> cores, CableKind cables = CableKind::sockets);
 
 }  // namespace corvane::rig

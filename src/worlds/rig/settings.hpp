@@ -28,9 +28,9 @@ struct Settings {
   std::map<NodeId, ControllerPost> controllers;
   worlds::Intercom* intercom = nullptr;  ///< to them, for the crew's events
 
-  /// Between a node's turns. Over sockets a turn is costly, so a show with latency to spare takes fewer.
+  /// Between a node's turns. Turns are costly, so a show with latency to spare takes fewer.
   Duration tick_of(const show::Show& show, NodeId node) const {
-    const bool relaxed = cables != CableKind::memory && show.latency >= 50ms;
+    const bool relaxed = show.latency >= 50ms;
     if (show.nodes[node].role == show::Role::network_switch) return switch_tick.value_or(relaxed ? 1000us : 250us);
     return host_tick.value_or(relaxed ? 2ms : 1ms);
   }
