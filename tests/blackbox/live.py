@@ -76,7 +76,7 @@ class Plant:
 
 @contextlib.contextmanager
 def running(*arguments, under=()):
-    """Starts `corvane up` or `corvane rehearse`, and yields it once it answers. `under` is a command to wrap it in."""
+    """Starts `corvane up` or `corvane rehearse`, and yields it once every node has power. `under` is a command to wrap it in."""
     command = [*under, CORVANE, *map(str, arguments), *LATENCY]
     launcher = subprocess.Popen(
         command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, start_new_session=True
@@ -85,6 +85,7 @@ def running(*arguments, under=()):
     try:
         eventually(lambda: launcher.poll() is not None or plant.ask("status").returncode == 0)
         assert launcher.poll() is None, plant.wait()
+        eventually(lambda: all(node["power"] == "on" for node in plant.status()["nodes"]))
         yield plant
     finally:
         launcher.kill()
