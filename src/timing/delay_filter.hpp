@@ -32,7 +32,7 @@ class DelayFilter {
   /// Over the least that has been seen.
   double excess(double round_trip) const;
 
-  /// The same for the shortest of the last two seconds. Only `lucky` keeps it.
+  /// The same for the shortest of the last four seconds. Only `lucky` keeps it.
   double lasting_excess() const;
 
   /// The most that the noise of four stamps can move a round trip.
@@ -47,7 +47,7 @@ class DelayFilter {
   bool proven_ = false;
   double level_ = 0;  ///< the average of the latest round trips that agree
   int count_ = 0;
-  std::array<double, 16> latest_{};
+  std::array<double, 32> latest_{};
   std::size_t added_ = 0;
 };
 

@@ -117,9 +117,11 @@ void Link::take_delayed(const Sample& sample, double excess) {
 void Link::take_by_luck(const Sample& sample, double excess) {
   if (excess > kLuckyNs) return take_stray(sample, excess);
   if (doubt_ > kLuckyNs / 2) estimator_->expect_shift(doubt_);
-  const double over_the_luckiest = delay_.excess(sample.round_trip + delay_.tolerance());
-  // Twice its worst error, or a spell of samples that are all late one way would pass for heat.
-  measure(sample, 0, variance_ + square(over_the_luckiest), delay_.lasting_excess() / 2);
+  const double most_skew = delay_.excess(sample.round_trip + delay_.tolerance()) / 2;
+  const double doubt = delay_.lasting_excess() / 2;
+  if (std::abs(residual(sample)) <= most_skew) return measure(sample, 0, variance_ + square(0.7 * most_skew), doubt);
+  // No delay explains so much, so an oscillator has moved at least as far as the rest.
+  measure(sample, std::copysign(most_skew, residual(sample)), variance_ + square(most_skew / 4), doubt);
 }
 
 /// Wherever this leaves the model, the truth is within half the excess of the sample.

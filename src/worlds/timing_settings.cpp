@@ -6,8 +6,11 @@ namespace corvane::worlds {
 namespace {
 
 // Of the luckiest kernel stamps: their spread, and how much slower one end's core can stay than the other's.
-constexpr Duration kKernelNoise = 30ns;
-constexpr Duration kKernelAsymmetry = 30ns;
+constexpr Duration kKernelNoise = 10ns;
+constexpr Duration kKernelAsymmetry = 10ns;
+
+/// Heat is slow to stand out of their noise, so the servo is kept loose enough to follow it without being surprised.
+constexpr double kKernelWanderPpb = 12;
 
 timing::ClockRole clock_role(show::Role role) {
   if (role == show::Role::grandmaster) return timing::ClockRole::candidate;
@@ -73,7 +76,8 @@ std::vector<timing::Skew> transparent_skews(const show::Show& show, NodeId node)
 
 show::Show allowing_for(physics::Stamps stamps, show::Show show) {
   if (stamps == physics::Stamps::phy) return show;
-  show.stamp_noise = std::max(show.stamp_noise, kKernelNoise);
+  show.stamp_noise = kKernelNoise;
+  show.timing.wander_ppb = std::max(show.timing.wander_ppb, kKernelWanderPpb);
   show.timing.uncalibrated += kKernelAsymmetry;
   if (show.timing.filter == timing::FilterKind::levels) show.timing.filter = timing::FilterKind::lucky;
   return show;

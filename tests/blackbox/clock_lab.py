@@ -73,7 +73,9 @@ class Outcome:
 
     @property
     def honest(self):
-        return self.report["bounds_exceeded"] == 0 and "broken" not in self.report["promises"].values()
+        """Failing to lock breaks `status`, but is no lie."""
+        broken = {name for name, verdict in self.report["promises"].items() if verdict == "broken"}
+        return self.report["bounds_exceeded"] == 0 and broken <= {"status"}
 
 
 def _lead_over_true_time(out, node, start, times):

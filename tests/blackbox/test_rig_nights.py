@@ -28,6 +28,13 @@ def test_the_club_survives_a_bad_night(tmp_path):
 
 
 @pytest.mark.parametrize("cables", ["sockets", "memory"])
+def test_the_club_stays_locked_through_a_bad_night_on_the_kernels_own_stamps(tmp_path):
+    run = rehearse(tmp_path, CLUB, BAD_NIGHT, *LATENCY, "--timestamps", "kernel")
+    run.assert_holds(*PLANT_PROMISES)
+    assert_only_faults_made_gaps(run.report)
+    assert run.report["timestamps"] == "kernel" and run.report["bounds_exceeded"] == 0
+
+
 def test_every_link_and_node_event_is_done_and_survived(tmp_path, cables):
     run = rehearse(tmp_path, CLUB, EVERY_EVENT, *LATENCY, "--cables", cables)
     run.assert_holds("play", "gaps", "time", "align", "slew", "status")
