@@ -127,10 +127,10 @@ void judge_acknowledgements(Hearing& hearing, const Rack& rack) {
 
 void judge_answers(Hearing& hearing) {
   RouteFigures& figures = hearing.report.routes;
-  std::set<evidence::NameKey> asked;
+  std::map<evidence::NameKey, bool> pending;
   std::map<evidence::NameKey, Duration> waits;
   for (const Request& request : hearing.requests.all()) {
-    asked.insert(request.head.request);
+    pending[request.head.request] = request.closed == TrueTime::never();
     if (!request.is_acknowledged()) continue;
     const Duration held = std::max(request.head.ahead.value_or(0ns), 0ns);
     waits.try_emplace(request.head.request, std::max(request.closed - request.first_asked - held, 0ns));
@@ -143,7 +143,8 @@ void judge_answers(Hearing& hearing) {
       hearing.report[Promise::ack].add({at, "the crew", "was told of an acknowledgement that no controller gave"});
     }
   }
-  figures.requests = asked.size();
+  figures.requests = pending.size();
+  for (const auto& [request, is_pending] : pending) figures.pending += is_pending;
   figures.acknowledged = waits.size();
   if (waits.empty()) return;
 

@@ -4,6 +4,7 @@
 
 #include "audit/outside_faults.hpp"
 #include "audit/panel.hpp"
+#include "audit/passage.hpp"
 #include "evidence/layout.hpp"
 #include "evidence/text_file.hpp"
 
@@ -60,15 +61,17 @@ History read_history(const Folders& runs, Report& report) {
 
 /// Damage to these files is reported when they are read for their other records.
 void read_requests(const Folders& runs, Hearing& hearing) {
+  std::vector<evidence::Record> records;
   const auto read = [&](evidence::FileReader reader) {
-    while (const auto record = reader.next_before(TrueTime::never())) hearing.requests.hear(*record);
+    while (const auto record = reader.next_before(TrueTime::never())) {
+      if (Requests::concerns(*record)) records.push_back(*record);
+    }
   };
   read(open_in(runs, evidence::conductor_file));
-  for (const show::Node& node : hearing.show.nodes) {
-    if (node.role != show::Role::controller) continue;
-    read(open_in(runs, [&](const auto& run) { return evidence::node_file(run, node); }));
+  for (const NodeId node : controllers_of(hearing.show)) {
+    read(open_in(runs, [&](const auto& run) { return evidence::node_file(run, hearing.show.nodes[node]); }));
   }
-  hearing.requests.close();
+  hearing.requests.hear_all(std::move(records));
 }
 
 void hear_nodes(const Folders& runs, Hearing& hearing) {

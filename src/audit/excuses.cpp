@@ -70,11 +70,11 @@ const Excuses::Paths& Excuses::paths_of(const Delivery& delivery) {
   if (!fresh) return paths;
   const NodeId sender = hearing_.show.streams[delivery.stream].sender;
   const wire::Traffic traffic = delivery.cadence.is_video() ? wire::Traffic::video : wire::Traffic::audio;
-  const auto joining = hearing_.joining.find(entry->first);
+  Spans joining = hearing_.joining_any[delivery.receiver];
+  if (hearing_.joining.contains(entry->first)) joining += hearing_.joining.at(entry->first);
   for (const Leg leg : kLegs) {
     paths.legs[leg].hops = show::path_between(hearing_.show, sender, delivery.receiver, leg);
-    paths.legs[leg].outages = outages_of(hearing_, paths.legs[leg].hops, traffic,
-                                         joining == hearing_.joining.end() ? Spans{} : joining->second);
+    paths.legs[leg].outages = outages_of(hearing_, paths.legs[leg].hops, traffic, joining);
   }
   paths.end_outages = outages_of(hearing_, sender) + outages_of(hearing_, delivery.receiver);
   return paths;

@@ -34,7 +34,8 @@ struct Hearing {
         history(std::move(its_history)),
         clocks(show.nodes.size()),
         without_time(show.nodes.size()),
-        may_mute(show.nodes.size()) {}
+        may_mute(show.nodes.size()),
+        joining_any(show.nodes.size()) {}
 
   const std::string& name(NodeId node) const { return show.nodes[node].name; }
   bool is_device(NodeId node) const { return show.nodes[node].role == show::Role::device; }
@@ -48,6 +49,7 @@ struct Hearing {
   std::vector<ClockTrack> clocks;
   std::vector<Spans> without_time;  ///< when each device had good reason neither to send nor to play
   std::vector<Spans> may_mute;      ///< when one that is set to mute said unlocked
+  std::vector<Spans> joining_any;   ///< when a receiver may have had all its streams to join
   std::map<std::pair<StreamId, NodeId>, Spans> joining;  ///< when a receiver may have had a new stream to join
 };
 

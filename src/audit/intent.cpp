@@ -21,9 +21,14 @@ Intent::Intent(Hearing& hearing, NodeId receiver) : hearing_(hearing), receiver_
     if (route.receiver == receiver) table.patch.put(Feed::of(route.media, route.media.stream.id));
   }
   stages_[TrueTime{-kForever}] = table.patch;
+  out_of_touch_ = audit::out_of_touch(hearing, receiver);
+  for (const Span life : hearing.history.node(receiver).lives) {
+    // Without a controller it joins its streams only when it has show time, and has waited for one in vain.
+    const TrueTime met = first_clear(out_of_touch_, start_of(life), 1ns);
+    hearing.joining_any[receiver] += between(start_of(life), std::min(met, start_of(life) + kLockLimit) + kTableWait);
+  }
   list_requests();
   if (steps_.empty()) return;
-  out_of_touch_ = audit::out_of_touch(hearing, receiver);
   list_losses();
   std::ranges::stable_sort(steps_, {}, &Step::may);
   allow_either_order();
@@ -46,9 +51,14 @@ void Intent::list_requests() {
     const bool denied = request.reply.refusal == routing::Refusal::unknown_name && head.deed == Deed::recall;
     if (outcome == Outcome::refused && !elsewhere && !denied) continue;
 
+    // The receiver may have taken it in at its first try, and so before whatever has been accepted since.
+    const bool unordered = std::ranges::any_of(steps_, [&](const Step& other) {
+      return request.first_asked < request.accepted && other.request->accepted >= request.first_asked &&
+             other.request->head.request != head.request;
+    });
     Step& step = steps_.emplace_back(Step{&request, request.accepted});
     if (head.ahead) step.may += std::max(*head.ahead - kCueDoubt, 0ns);
-    if (outcome == Outcome::acknowledged || outcome == Outcome::unprotected)
+    if (!unordered && (outcome == Outcome::acknowledged || outcome == Outcome::unprotected))
       step.must = std::max(request.closed, step.may) + 1ms;
   }
 }
@@ -62,14 +72,9 @@ Spans Intent::catching_up(const std::vector<TrueTime>& losses) const {
 void Intent::list_losses() {
   std::vector<TrueTime> losses = hearing_.history.node(receiver_).lost_disks;
   behind_ = catching_up(losses);
-  for (const show::Stream& stream : hearing_.show.streams) {
-    if (!behind_.empty()) hearing_.joining[{stream.media.id, receiver_}] += behind_;
-  }
+  hearing_.joining_any[receiver_] += behind_;
 
-  // Several controllers share a store that is on none of their disks.
-  const std::vector<NodeId> controllers = controllers_of(hearing_.show);
-  if (controllers.size() != 1) return;
-  const std::vector<TrueTime>& of_store = hearing_.history.node(controllers.front()).lost_disks;
+  const std::vector<TrueTime> of_store = store_losses(hearing_);
   const Spans no_copy = behind_ & catching_up(of_store);
   losses.insert(losses.end(), of_store.begin(), of_store.end());
   for (const TrueTime at : losses) {
@@ -77,14 +82,14 @@ void Intent::list_losses() {
   }
 }
 
-/// A request for a given time keeps no order with those that are under way then, so the earlier may also come last.
+/// Neither a request for a given time nor a lost table keeps any order with the requests that are under way then, so
+/// the earlier may also come last.
 void Intent::allow_either_order() {
-  if (std::ranges::none_of(steps_, is_scheduled)) return;
   std::vector<Step> steps;
   for (auto step = steps_.begin(); step != steps_.end(); ++step) {
     steps.push_back(*step);
-    for (auto earlier = steps_.begin(); earlier != step && step->request; ++earlier) {
-      if (!is_scheduled(*step) && !is_scheduled(*earlier)) continue;
+    for (auto earlier = steps_.begin(); earlier != step; ++earlier) {
+      if (step->request && !is_scheduled(*step) && !is_scheduled(*earlier)) continue;
       if (earlier->request && earlier->request->closed > step->may) steps.push_back({earlier->request, step->may});
     }
   }

@@ -59,6 +59,10 @@ std::optional<std::int64_t> Ledger::enter(TrueTime at, Span units, Outcome outco
     return std::nullopt;
   }
   const Spell* spell = spell_of(units);
+  if (const auto split = spell ? std::nullopt : seam_in(units)) {
+    enter(at, {units.lower(), *split}, outcome, offset);
+    return enter(at, {*split, units.upper()}, outcome, offset);
+  }
   if (spell == nullptr) {
     complain(Promise::play, at, packets, "played outside any route");
     return std::nullopt;
@@ -206,6 +210,14 @@ void Ledger::complain(Promise promise, TrueTime at, std::string what) {
 const Ledger::Spell* Ledger::spell_of(Span units) const {
   const auto spell = std::ranges::find_if(spells_, [&](const Spell& each) { return contains(each.units, units); });
   return spell == spells_.end() ? nullptr : &*spell;
+}
+
+// A route that stops and starts again between two of its packets leaves them in one run.
+std::optional<std::int64_t> Ledger::seam_in(Span units) const {
+  for (const Spell& spell : spells_) {
+    if (contains(spell.units, units.lower()) && spell.units.upper() < units.upper()) return spell.units.upper();
+  }
+  return std::nullopt;
 }
 
 std::int64_t Ledger::unit_from(media::SampleTime stamp) const {

@@ -61,6 +61,7 @@ class Ledger {
 
   std::optional<std::int64_t> enter(TrueTime at, Span units, evidence::Outcome outcome, std::int64_t offset);
   const Spell* spell_of(Span units) const;
+  std::optional<std::int64_t> seam_in(Span units) const;
   void judge(const Delivery& delivery);
   void judge_missing(const Delivery& delivery, const Spans& gaps);
   void count_damaged_frames(const Spans& gaps);

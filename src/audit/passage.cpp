@@ -71,4 +71,9 @@ std::vector<NodeId> controllers_of(const show::Show& show) {
   return controllers;
 }
 
+std::vector<TrueTime> store_losses(const Hearing& hearing) {
+  const std::vector<NodeId> controllers = controllers_of(hearing.show);
+  return controllers.size() == 1 ? hearing.history.node(controllers.front()).lost_disks : std::vector<TrueTime>{};
+}
+
 }  // namespace corvane::audit

@@ -14,4 +14,7 @@ Spans out_of_touch(const Hearing& hearing, NodeId device);
 
 std::vector<NodeId> controllers_of(const show::Show& show);
 
+/// When the store came back old or empty. Several controllers share one that is on none of their disks.
+std::vector<TrueTime> store_losses(const Hearing& hearing);
+
 }  // namespace corvane::audit

@@ -75,6 +75,7 @@ struct ClockFigures {
 struct RouteFigures {
   std::uint64_t requests = 0;
   std::uint64_t acknowledged = 0;
+  std::uint64_t pending = 0;   ///< at the end
   std::uint64_t outlived = 0;  ///< acknowledged changes, at each receiver, that it or a controller restarted after
 };
 

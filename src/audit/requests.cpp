@@ -6,6 +6,14 @@
 #include "base/overloaded.hpp"
 
 namespace corvane::audit {
+namespace {
+
+template <class... Kinds>
+bool is_one_of(const evidence::Fact& fact) {
+  return (std::holds_alternative<Kinds>(fact) || ...);
+}
+
+}  // namespace
 
 void Requests::hear(const evidence::Record& record) {
   std::visit(Overloaded{[&](const evidence::Requested& head) { asked_ = {.head = head, .accepted = record.at}; },
@@ -31,10 +39,8 @@ void Requests::hear(TrueTime at, const evidence::Replied& reply) {
   settling_ = nullptr;
   Request*& request = by_order_[{reply.request, reply.order}];
   if (asked_.head.request == reply.request) {
-    Request asked = std::exchange(asked_, {});
-    asked.reply = reply;
-    if (!request || reply.order == 0) request = &all_.emplace_back(std::move(asked));
-    request->accepted = std::min(request->accepted, asked.accepted);
+    request = &all_.emplace_back(std::exchange(asked_, {}));
+    request->reply = reply;
   }
   if (!request || reply.outcome == routing::Outcome::pending || at >= request->closed) return;
   request->closed = at;
@@ -43,10 +49,14 @@ void Requests::hear(TrueTime at, const evidence::Replied& reply) {
   settling_ = request;
 }
 
-void Requests::close() {
-  by_order_.clear();
-  settling_ = nullptr;
-  std::ranges::stable_sort(all_, {}, &Request::accepted);
+bool Requests::concerns(const evidence::Record& record) {
+  using namespace evidence;
+  return is_one_of<Requested, Edited, Included, Replied, Settled, Told>(record.fact);
+}
+
+void Requests::hear_all(std::vector<evidence::Record> records) {
+  std::ranges::stable_sort(records, {}, &evidence::Record::at);
+  for (const evidence::Record& record : records) hear(record);
   std::map<evidence::NameKey, TrueTime> first;
   for (Request& request : all_) {
     request.first_asked = first.try_emplace(request.head.request, request.accepted).first->second;

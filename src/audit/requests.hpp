@@ -31,15 +31,17 @@ class Requests {
  public:
   explicit Requests(Report& report) : report_(report) {}
 
-  /// One controller's records in order, and then the next one's; and the conductor's.
-  void hear(const evidence::Record& record);
-  void close();
+  static bool concerns(const evidence::Record& record);
+
+  /// Each witness's in its own order.
+  void hear_all(std::vector<evidence::Record> records);
 
   /// In the order accepted, with those that were turned away.
   const std::deque<Request>& all() const { return all_; }
   const std::vector<std::pair<TrueTime, evidence::Told>>& told() const { return told_; }
 
  private:
+  void hear(const evidence::Record& record);
   void hear(TrueTime at, const evidence::Replied& reply);
   bool is_sound(const evidence::Edited& edit) const;
 

@@ -20,9 +20,13 @@ Door::Door(const show::Show& show, routing::Desk& desk, evidence::Sink& evidence
 }
 
 routing::Reply Door::submit(const routing::Request& request) {
+  const bool known = desk_.reply(request.id).has_value();
   routing::Reply reply = desk_.submit(request);
   if (reply.outcome == routing::Outcome::unavailable) return reply;
-  if (!said_.contains({key_of(request.id), reply.order})) record(request, reply.order > 0);
+  if (!known) {
+    said_.erase({key_of(request.id), reply.order});
+    record(request, reply.order > 0);
+  }
   record(reply);
   return reply;
 }
