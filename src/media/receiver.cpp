@@ -171,7 +171,12 @@ SampleTime Receiver::earliest_patch(std::span<const Route> routes, SampleTime fr
 }
 
 void Receiver::remove_all_but(std::span<const Route> routes, SampleTime from) {
+  const SampleTime soon = whole_millisecond(sample_at(now_) + 1);
   for (const auto& subscription : subscriptions_) {
+    // A route that still waits for its stream is owed until `from`, and the stream may come before then.
+    for (Playout& playout : subscription->playouts) {
+      if (clock_ && soon < from && !playout.begun() && !among(routes, playout.route())) playout.begin(soon);
+    }
     std::erase_if(subscription->playouts,
                   [&](const Playout& playout) { return !playout.begun() && !among(routes, playout.route()); });
     for (Playout& playout : subscription->playouts) {

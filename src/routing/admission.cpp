@@ -19,6 +19,8 @@ std::vector<Admission::Lane> Admission::path(StreamId stream, std::size_t receiv
     const auto& up = plant_.devices[plant_.streams[stream].sender].to_root[leg];
     const auto& down = plant_.devices[receiver].to_root[leg];
     auto [rising, falling] = std::mismatch(up.rbegin(), up.rend(), down.rbegin(), down.rend());
+    // A device hears its own streams through its switch.
+    if (rising == up.rend() && falling == down.rend()) --falling;
     for (; rising != up.rend(); ++rising) lanes.push_back(2 * *rising + 1);
     for (; falling != down.rend(); ++falling) lanes.push_back(2 * *falling);
   }

@@ -24,6 +24,14 @@ std::string some_of(const std::vector<Progress>& receivers, std::string_view sep
   return count > kMostNamed ? fmt::format("{}{}and {} more", text, separator, count - kMostNamed) : text;
 }
 
+/// A store that has lost a request gives its retry a new sample, but receivers that were armed keep to the first.
+void correct_sample(Reply& reply) {
+  for (const Progress& each : reply.receivers) {
+    if (!each.late && each.from > media::SampleTime{}) reply.at = std::min(reply.at, each.from);
+  }
+  for (Progress& each : reply.receivers) each.late |= each.from && each.from != reply.at;
+}
+
 }  // namespace
 
 void sum_up(Reply& reply) {
@@ -31,6 +39,7 @@ void sum_up(Reply& reply) {
   for (const Outcome worse : {Outcome::unprotected, Outcome::superseded, Outcome::refused, Outcome::pending}) {
     if (std::ranges::count(reply.receivers, worse, &Progress::outcome) > 0) reply.outcome = worse;
   }
+  if (reply.at && reply.outcome != Outcome::pending) correct_sample(reply);
   if (reply.outcome == Outcome::refused) reply.refusal = Refusal::invalid;
   reply.reason = some_of(
       reply.receivers, "; ",

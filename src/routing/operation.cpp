@@ -55,7 +55,6 @@ Result<> check_fit(const Feed& feed, const Plant::Device& device, const Plant& p
   const auto* audio = std::get_if<media::AudioFormat>(&stream.source.stream.format);
   const int channels = audio ? audio->channels : 1;
 
-  if (plant.devices[stream.sender].node == device.node) return fail("{} sends {} itself", device.name, name);
   if (const int last = feed.first_channel + std::max<int>(feed.outputs.count, 1); last > channels) {
     return fail("{} has no channel {}: it has {}", name, last, channels);
   }

@@ -108,13 +108,17 @@ void Term::hear(std::size_t device, Handover&& handover) {
   save_at_ = retry_at_;
 }
 
-/// A status is late by its journey, so the one that is furthest ahead is the best.
+/// A status is late by its journey, which a stalled switch can make seconds long, so the one that is furthest ahead is
+/// the best.
 void Term::learn_time(const Status& status, LocalTime arrived) {
   if (!status.time) return;
   const bool locked = status.health.clock.state == timing::LockState::locked;
-  if (!time_heard_ || (locked && *status.time > *show_time(arrived)) ||
+  const bool trusted = locked || !time_is_locked_ || status.device == time_teller_;
+  if (!time_heard_ || (trusted && *status.time > *show_time(arrived)) ||
       arrived - time_heard_->first > (locked ? 1500ms : 3000ms)) {
     time_heard_ = {arrived, *status.time};
+    time_is_locked_ = locked;
+    time_teller_ = status.device;
   }
 }
 

@@ -56,6 +56,8 @@ class Term {
   Leader leader_;
   std::uint64_t epoch_wanted_ = 0;  ///< above any other leader's that a device obeys. A commit makes it this one's
   std::optional<std::pair<LocalTime, ShowTime>> time_heard_;
+  Life time_teller_ = 0;
+  bool time_is_locked_ = false;  ///< whether that device was
 
   std::set<std::size_t> stirred_;
   std::set<std::pair<LocalTime, std::size_t>> agenda_;

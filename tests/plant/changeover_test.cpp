@@ -1,0 +1,64 @@
+// Edits that meet restarts. Each of these once went wrong, and was found by a changeover or by the swarm.
+#include <fmt/core.h>
+
+#include "plant/rehearsal.hpp"
+
+namespace corvane::test {
+namespace {
+
+using audit::Promise;
+
+constexpr auto kShow = R"(
+  grandmaster = [{ name = "gm", switch = "core" }]
+  controller = [{ name = "controller", switch = "core" }]
+  switch = [{ name = "core" }]
+  device = [{ name = "box", kind = "stage-box", switch = "core" },
+            { name = "desk", kind = "console", switch = "core", outputs = 4 },
+            { name = "amp-{1..3}", kind = "amplifier", switch = "core", outputs = 4 }]
+  stream = [{ name = "mix", from = "desk" }, { name = "mics", from = "box" }]
+  route = [{ stream = "mix", to = ["desk", "amp-*"] }])";
+
+TEST(Changeover, ADeskThatHearsItsOwnMixKeepsItThroughAControllerRestartAndAScene) {
+  const Rehearsal run(kShow, R"(
+    duration = "10s"
+    event = [{ at = "4s", do = "add-route", node = "desk", output = 3, stream = "mics" },
+             { at = "5s", for = "100ms", do = "power-off", role = "controller" },
+             { at = "7s", do = "save-scene", scene = "house", changes = 0 },
+             { at = "8s", do = "recall-scene", scene = "house" }])");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack, Promise::keep}));
+  EXPECT_EQ(run.report().routes.acknowledged, 3);
+}
+
+TEST(Changeover, ARouteWhoseStreamComesJustBeforeASceneReplacesItIsPlayedUntilThen) {
+  const Rehearsal run(kShow, R"(
+    duration = "8s"
+    event = [{ at = "4s", for = "1175ms", do = "cut", node = "box", traffic = "media" },
+             { at = "4.5s", do = "add-route", node = "amp-1", output = 3, stream = "mics" },
+             { at = "5s", do = "add-route", node = "amp-1", output = 2, stream = "mics", together = true }])");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::ack}));
+}
+
+TEST(Changeover, ARetryThatTheStoreHadLostIsToldTheSampleOnWhichItTrulySwitched) {
+  const Rehearsal run(kShow, R"(
+    duration = "8s"
+    event = [{ at = "5s", do = "swap-route", role = "amplifier", stream = "mics", together = true },
+             { at = "5.04s", for = "20ms", do = "power-off", role = "controller", disk = "empty" }])");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(run.facts<evidence::Replied>("controller").back().stamp,
+            run.facts<evidence::RouteStarted>("amp-1").back().from.n);
+}
+
+TEST(Changeover, ReportsThatAStalledSwitchHasHeldDoNotPutASceneInThePast) {
+  for (const auto* stall : {"2.2s", "2.7s", "3.2s", "3.7s"}) {
+    const Rehearsal run(kShow, fmt::format(R"(
+      duration = "14s"
+      event = [{{ at = "4s", do = "power-off", role = "grandmaster" }},
+               {{ at = "7s", for = "{}", do = "freeze", role = "switch" }},
+               {{ at = "11.5s", do = "swap-route", role = "amplifier", stream = "mics", together = true }}])",
+                                           stall));
+    EXPECT_TRUE(run.holds({Promise::ack})) << stall;
+  }
+}
+
+}  // namespace
+}  // namespace corvane::test
