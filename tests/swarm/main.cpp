@@ -18,6 +18,7 @@ std::string complaint(const Result<audit::Report>& report) {
     const audit::Violation& first = (*report)[promise].first.front();
     return fmt::format("{}: at {:.3f} s {} {}", name(promise), seconds(first.at - TrueTime{}), first.who, first.what);
   }
+  if (report->routes.pending > 0) return "after healing, a request was still pending";
   return report->any_broken() ? "evidence is missing" : "after healing, not all were locked to one grandmaster";
 }
 
@@ -37,6 +38,8 @@ class Tally {
     const audit::ClockFigures& clocks = report->clocks;
     sum_.spread = std::max(sum_.spread, clocks.spread);
     sum_.election = std::max(sum_.election, clocks.election);
+    requests_ += report->routes.requests;
+    acknowledged_ += report->routes.acknowledged;
     sum_.locked += clocks.locked;
     sum_.awake += clocks.awake;
     sum_.bounds_claimed += clocks.bounds_claimed;
@@ -54,6 +57,7 @@ class Tally {
     fmt::print("the true error exceeded {} of {} bounds; devices were locked for {:.1f}% of their waking time\n",
                sum_.bounds_exceeded, sum_.bounds_claimed, 100 * seconds(sum_.locked) / seconds(sum_.awake));
     if (!exceeded_in_.empty()) fmt::print("a bound was exceeded in seeds{}\n", exceeded_in_);
+    fmt::print("{} of {} requests were acknowledged\n", acknowledged_, requests_);
     return failures_ == 0 ? 0 : 1;
   }
 
@@ -62,6 +66,8 @@ class Tally {
   std::mutex mutex_;
   std::uint64_t trials_ = 0;
   std::uint64_t failures_ = 0;
+  std::uint64_t requests_ = 0;
+  std::uint64_t acknowledged_ = 0;
   audit::ClockFigures sum_;
   std::string exceeded_in_;
   std::map<audit::Promise, std::uint64_t> held_;

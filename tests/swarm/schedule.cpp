@@ -54,7 +54,7 @@ bool is_unseeable(const show::Show& show, const Event& delay, const std::vector<
 
 }  // namespace
 
-std::string random_schedule(const show::Show& show, Dice dice) {
+Schedule random_schedule(const show::Show& show, Dice dice) {
   const std::vector<Mischief> repertoire = draw_repertoire(dice);
   std::vector<Event> events;
   Duration healed = dice.chance(0.15) ? 0s : kMeasured + dice.span(100ms, 4s);
@@ -71,7 +71,7 @@ std::string random_schedule(const show::Show& show, Dice dice) {
     if (event.length) text += fmt::format("for = {}\n", quoted(*event.length));
     text += event.keys;
   }
-  return text;
+  return {text, healed};
 }
 
 }  // namespace corvane::swarm

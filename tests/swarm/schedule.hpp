@@ -8,6 +8,11 @@
 
 namespace corvane::swarm {
 
-std::string random_schedule(const show::Show& show, Dice dice);
+struct Schedule {
+  std::string text;
+  Duration healed{};  ///< when the calm begins
+};
+
+Schedule random_schedule(const show::Show& show, Dice dice);
 
 }  // namespace corvane::swarm

@@ -4,6 +4,7 @@
 
 #include "audit/check.hpp"
 #include "show/load.hpp"
+#include "swarm/crew.hpp"
 #include "swarm/plant.hpp"
 #include "swarm/schedule.hpp"
 #include "worlds/sim/simulate.hpp"
@@ -20,16 +21,21 @@ std::filesystem::path saved(const std::filesystem::path& file, const std::string
 
 Result<audit::Report> run_trial(std::uint64_t seed, const std::filesystem::path& folder) {
   const Random random(seed);
-  const auto show = show::load_show(saved(folder / "show.toml", random_plant(Dice(random.fork(1)))));
+  const bool has_crew = random.fork(3).chance(0.5);
+  const std::string plant = random_plant(Dice(random.fork(1))) + (has_crew ? more_to_patch(Dice(random.fork(4))) : "");
+  const auto show = show::load_show(saved(folder / "show.toml", plant));
   if (!show) return tl::unexpected(show.error());
-  const std::string schedule = random_schedule(*show, Dice(random.fork(2)));
-  return show::load_scenario(saved(folder / "scenario.toml", schedule), *show)
+  Schedule schedule = random_schedule(*show, Dice(random.fork(2)));
+  if (has_crew) schedule.text += random_crew(schedule.healed, Dice(random.fork(5)));
+  return show::load_scenario(saved(folder / "scenario.toml", schedule.text), *show)
       .and_then([&](const show::Scenario& scenario) {
         return worlds::simulate(*show, scenario, {.out = folder, .seed = seed, .threads = 1});
       })
       .and_then([&](const worlds::RunOutcome&) { return audit::check({folder}); });
 }
 
-bool passed(const audit::Report& report) { return !report.any_broken() && report.clocks.all_locked_at_end; }
+bool passed(const audit::Report& report) {
+  return !report.any_broken() && report.clocks.all_locked_at_end && report.routes.pending == 0;
+}
 
 }  // namespace corvane::swarm

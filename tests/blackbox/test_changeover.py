@@ -1,0 +1,182 @@
+"""Live patching keeps its promises through a changeover, and the checker names each violation that is planted."""
+
+import pytest
+from forgery import SECOND, Forgery
+from live import LATENCY, eventually, running
+from product import CLUB, REPOSITORY, rehearse
+from test_check import assert_names
+
+CHANGEOVER = REPOSITORY / "scenarios" / "changeover.toml"
+ROUTE_PROMISES = ("ack", "keep", "play", "gaps")
+
+
+def assert_nothing_was_lost(run):
+    run.assert_holds(*ROUTE_PROMISES)
+    assert run.report["avoidable_gaps"] == 0
+    assert run.report["requests"] > 600 and run.report["requests_pending"] == 0
+    assert run.report["requests_acknowledged"] > 0.8 * run.report["requests"]
+
+
+@pytest.mark.parametrize("seed, latency_ms", [(1, 100), (2, 3.5), (10, 4)])
+def test_the_club_changes_over_in_the_sim(tmp_path, seed, latency_ms):
+    run = rehearse(tmp_path, CLUB, CHANGEOVER, "--sim", "--seed", seed, "--latency-ms", latency_ms)
+    assert_nothing_was_lost(run)
+    assert run.report["route_ack_ms"]["p50"] < 50
+
+
+@pytest.mark.realtime
+def test_the_club_changes_over_in_the_rig(tmp_path):
+    assert_nothing_was_lost(rehearse(tmp_path, CLUB, CHANGEOVER, *LATENCY))
+
+
+@pytest.mark.soak
+def test_the_festival_changes_over_in_the_sim(tmp_path):
+    assert_nothing_was_lost(rehearse(tmp_path, CLUB.with_name("stenholt.toml"), CHANGEOVER, "--sim", timeout=3600))
+
+
+@pytest.mark.realtime
+def test_edits_made_by_hand_during_a_rehearsal_are_judged(tmp_path):
+    scenario = tmp_path / "idle.toml"
+    scenario.write_text('duration = "15s"')
+    with running("rehearse", CLUB, scenario, "--out", tmp_path / "out") as plant:
+        eventually(plant.is_playing)
+        for words in ("route", "add", "keys:1-2", "bar-amp:3"), ("route", "remove", "wedge-1:1"):
+            done = plant.ask(*words)
+            assert done.returncode == 0, done.stdout + done.stderr
+        plant.fault("swap-route", "node=field-array", "stream=crowd")
+        code, output = plant.wait()
+    assert code == 0 and "3 of 3 requests" in output, output
+
+
+# ---- Planted violations
+
+SCENARIO = """
+duration = "24s"
+event = [
+  { at = "5s", do = "swap-route", node = "bar-amp", stream = "fills" },
+  { at = "6s", do = "remove-route", node = "wedge-1" },
+  { at = "7s", do = "add-route", node = "wedge-2", output = 2, stream = "bass" },
+  { at = "8s", do = "save-scene", node = "*-array", scene = "b", changes = 1 },
+  { at = "9s", do = "recall-scene", scene = "b" },
+  { at = "11s", for = "200ms", do = "power-off", node = "wedge-1" },
+  { at = "11s", for = "200ms", do = "power-off", node = "bar-amp", disk = "empty" },
+  { at = "15s", for = "6s", do = "power-off", node = "controller" },
+  { at = "16s", for = "200ms", do = "power-off", node = "wedge-2", disk = "empty" },
+]
+"""
+
+
+@pytest.fixture(scope="module")
+def honest(tmp_path_factory):
+    return rehearse(tmp_path_factory.mktemp("honest"), CLUB, SCENARIO, "--sim", "--latency-ms", 3.5)
+
+
+@pytest.fixture
+def forged(honest, tmp_path):
+    return Forgery(honest, tmp_path)
+
+
+def place(forged, kind, name):
+    return [each["name"] for each in forged.manifest["show"][kind]].index(name)
+
+
+def cut_unseen(forged, link, start, end):
+    """The record says that a link was cut, though nothing behaved as if it were."""
+    forged.add("conductor", round(start * SECOND), "link-fault", 9999, place(forged, "links", link), "-", 255, "cut", 0)
+    forged.add("conductor", round(end * SECOND), "fault-ended", 9999)
+
+
+def test_the_honest_run_holds(honest):
+    honest.assert_holds(*ROUTE_PROMISES)
+    assert honest.report["requests_acknowledged"] == 5
+
+
+def test_a_swap_acknowledged_while_one_network_was_cut(forged):
+    cut_unseen(forged, "bar-amp.blue", 4.9, 5.5)
+    assert_names(forged, ack="fills could not reach it on both networks at once")
+
+
+def test_a_removal_acknowledged_while_one_network_was_cut(forged):
+    cut_unseen(forged, "wedge-1.red", 5.9, 6.5)
+    assert_names(forged, ack="removal could not reach both networks")
+
+
+def test_an_acknowledgement_that_comes_before_the_change(forged):
+    asked = forged.find("controller", "request", 7, 8)[0][0]
+    for record in forged.find("controller", "reply", 7, 8) + forged.find("controller", "settled", 7, 8):
+        record[0] = asked
+    assert_names(forged, ack="bass had not begun on output 2", play="route was not running")
+
+
+def test_an_acknowledged_route_that_plays_something_else(forged):
+    forged.find("controller", "edit", 5, 6)[0][6] = place(forged, "streams", "crowd")
+    assert_names(forged, ack="crowd had not begun", keep="nobody asked for", play="nobody asked for")
+
+
+def test_an_acknowledgement_that_no_controller_gave(forged):
+    forged.add("conductor", 20 * SECOND, "told", 1234, "acknowledged", 10**6)
+    assert_names(forged, ack="no controller gave")
+
+
+def test_a_route_that_stops_though_nobody_asked(forged):
+    forged.remove("controller", [r for r in forged.records("controller") if 6 * SECOND <= r[0] < 7 * SECOND])
+    forged.remove("conductor", forged.find("conductor", "told", 6, 7))
+    assert_names(forged, play="wedge-1 output 1 .* route was not running")
+
+
+def move_start(forged, node, seconds, samples):
+    """The route that began then begins so much later, and so does what it played."""
+    started = forged.find(node, "started", seconds, seconds + 1)[0]
+    first = next(r for r in forged.find(node, "played", seconds) if r[9] == started[7])
+    started[7] += samples
+    first[8:11] = first[8] - samples, first[9] + samples, first[10] + samples
+
+
+def test_a_swap_with_a_gap_of_one_sample(forged):
+    move_start(forged, "bar-amp", 5, 1)
+    assert "1 packet owed, but the route was not running" in forged.check().stdout
+
+
+def test_a_swap_with_an_overlap_of_one_sample(forged):
+    move_start(forged, "bar-amp", 5, -1)
+    assert "before the route that it replaced had ended" in forged.check().stdout
+
+
+def test_a_scene_that_switches_one_sample_out(forged):
+    forged.find("controller", "reply", 9, 10)[-1][6] += 1
+    assert_names(forged, ack="switched 1 sample before the rest of its scene")
+
+
+def test_a_straggler_with_no_excuse(forged):
+    forged.find("controller", "settled", 9, 10)[0][4] = 1
+    assert_names(forged, ack="missed the scene's sample")
+
+
+def test_a_removed_route_that_returns_after_a_restart(forged):
+    started = forged.find("wedge-1", "started")[0]
+    forged.add("wedge-1", 14 * SECOND, *started[1:7], started[7] + 12 * 48_000)
+    assert_names(forged, keep="had been taken away, after the acknowledgement at 6", play="taken away", gaps="missed")
+
+
+def test_an_added_route_that_a_kept_disk_has_lost(forged):
+    next(r for r in forged.find("conductor", "node-fault", 16.1, 17) if r[4] == "power-on")[5] = "kept"
+    assert_names(forged, keep=r"wedge-2 output 2 \(bass\).* not running", play="not running")
+
+
+def test_stale_routes_that_are_not_marked_unconfirmed(forged):
+    forged.find("wedge-2", "table", 16)[0][3] = 1
+    assert_names(forged, keep=r"wedge-2 output 2 \(bass\).* not running", play="not running")
+
+
+def test_stale_routes_while_a_controller_can_be_reached(forged):
+    controller = place(forged, "nodes", "controller")
+    forged.remove("conductor", [r for r in forged.find("conductor", "node-fault", 15) if r[3] == controller])
+    forged.remove("controller", forged.find("controller", "boot", 15))
+    assert_names(forged, keep=r"wedge-2 output 2 \(bass\).* not running", play="not running")
+
+
+def test_a_saved_scene_that_is_forgotten(forged):
+    scene = forged.find("controller", "request", 8, 9)[0][4]
+    forged.add("controller", 23 * SECOND, "request", 1234, "recall", scene, 0, "-")
+    forged.add("controller", 23 * SECOND, "reply", 1234, 0, "refused", "unknown-name", "-")
+    assert_names(forged, keep="whose recall found none")

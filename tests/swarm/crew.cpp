@@ -1,0 +1,55 @@
+#include "swarm/crew.hpp"
+
+namespace corvane::swarm {
+namespace {
+
+std::string event(Duration at, const std::string& keys) {
+  return fmt::format("\n[[event]]\nat = {}\n{}\n", quoted(at), keys);
+}
+
+std::string job(Dice& dice) {
+  const std::string scene = fmt::format("scene = \"{}\"", dice.between(1, 2));
+  const std::string edits = fmt::format("do = \"edit-routes\"\nedits = {}", static_cast<int>(dice.scale(1, 12)));
+  return dice.one_of<std::string>({
+      edits,
+      edits,
+      edits + "\npick = \"busy\"\nrole = \"receiver\"",
+      edits + "\ntogether = true",
+      edits + "\nemergency = true",
+      "do = \"save-scene\"\n" + scene,
+      "do = \"save-scene\"\nchanges = 0.5\ncount = 3\n" + scene,
+      "do = \"recall-scene\"\n" + scene,
+      "do = \"recall-scene\"\n" + scene,
+  });
+}
+
+/// A modelled disk takes 1 to 5 ms to sync, and a write that the power interrupts is lost, torn or whole.
+std::string power_cut(Duration length, Dice& dice) {
+  return fmt::format(
+      "do = \"power-off\"\nfor = {}\ndisk = \"{}\"\n{}", quoted(length),
+      dice.one_of<std::string>({"kept", "kept", "older", "empty"}),
+      dice.one_of<std::string>({"role = \"controller\"\npick = \"any\"", "role = \"receiver\"\npick = \"busy\"",
+                                "role = \"receiver\"\npick = \"any\""}));
+}
+
+}  // namespace
+
+std::string more_to_patch(Dice dice) {
+  std::string text = "\n[[stream]]\nname = \"spare\"\nfrom = \"amp-2\"\nchannels = 4\n";
+  if (dice.chance(0.2)) text += "\n[[controller]]\nname = \"standby\"\nred = \"red-1\"\nblue = \"blue-1\"\n";
+  return text;
+}
+
+std::string random_crew(Duration until, Dice dice) {
+  const double share_cut = dice.uniform(0, 0.4);
+  std::string text;
+  for (Duration at = 1s + dice.span(1ms, 3s); at < until; at += dice.span(5ms, 3s)) {
+    text += event(at, job(dice));
+    const Duration cut = at + dice.span(500us, 300ms);
+    const Duration length = dice.span(10ms, 4s);
+    if (dice.chance(share_cut) && cut + length < until) text += event(cut, power_cut(length, dice));
+  }
+  return text;
+}
+
+}  // namespace corvane::swarm

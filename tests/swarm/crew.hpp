@@ -1,0 +1,16 @@
+// The crew's part in a trial: more to patch, edits and scenes all through the storms, and power cuts aimed at them.
+#pragma once
+
+#include <string>
+
+#include "swarm/dice.hpp"
+
+namespace corvane::swarm {
+
+/// To follow random_plant()'s text.
+std::string more_to_patch(Dice dice);
+
+/// To follow random_schedule()'s text. All of it is over by `until`.
+std::string random_crew(Duration until, Dice dice);
+
+}  // namespace corvane::swarm
