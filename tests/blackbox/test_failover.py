@@ -11,7 +11,7 @@ import pytest
 from etcd_cluster import NAMES, Cluster
 from live import eventually, running
 from patching import add, apis_of, playing, show_file
-from product import corvane
+from product import Run, corvane
 
 pytestmark = pytest.mark.realtime
 
@@ -88,8 +88,12 @@ def venue(tmp_path_factory):
     folder = tmp_path_factory.mktemp("venue")
     with Cluster(folder) as etcd:
         etcd.leader()
-        with running("up", show_file(folder, CONTROLLERS), "--store", etcd.url, "--disks", folder / "disks") as plant:
+        with running("up", show_file(folder, CONTROLLERS), "--store", etcd.url, "--out", folder / "out") as plant:
             yield Venue(plant, etcd)
+            # The counters say nothing of the routes that were replaced. The evidence has every packet and every reply.
+            code, verdict = plant.interrupt()
+            print(verdict)
+            Run(folder / "out", code, verdict, "").assert_holds("play", "gaps")
 
 
 def assert_kept(venue, editor):
@@ -134,7 +138,9 @@ def test_edits_resume_within_5_s_none_is_lost_and_the_audio_never_notices(venue,
     assert longest < PROMISED_S
     for editor in editors:
         assert_kept(venue, editor)
-    assert [route for route in venue.plant.status()["routes"] if route["gaps"]] == []
+    status = venue.plant.status()
+    harmed = [(route["receiver"], route["last_gap"]) for route in status["routes"] if route["gaps"]]
+    assert not harmed, f"{harmed}; the host has stalled for up to {status['host_stall_ms']:.0f} ms"
 
 
 def test_a_standby_sends_clients_to_the_leader(venue):
