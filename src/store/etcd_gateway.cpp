@@ -44,7 +44,10 @@ tl::expected<Json, EtcdGateway::Failure> EtcdGateway::call(std::string_view meth
   ++failures_;
   present_ = (present_ + 1) % members_.size();
   if (!response) return tl::unexpected(Failure{"etcd at " + response.error().message});
-  const std::string why = reply.contains("error") ? text_in(reply, "error") : "that is not etcd's JSON gateway";
+  // A streaming method, such as a lease's renewal, nests its error.
+  const bool nested = reply.contains("error") && reply["error"].is_object();
+  std::string why = nested ? text_in(reply["error"], "message") : text_in(reply, "error");
+  if (why.empty()) why = "that is not etcd's JSON gateway";
   return tl::unexpected(
       Failure{fmt::format("etcd at {}: {}", member.address().authority(), why), is_refusal(number_in(reply, "code"))});
 }

@@ -89,6 +89,7 @@ class Cluster:
     def start(self, name):
         options = {
             "name": name,
+            "pre-vote": "true",  # As docs/api.md requires.
             "data-dir": self.folder / name,
             "listen-client-urls": url_of(self.clients[name].back),
             "advertise-client-urls": url_of(self.clients[name].front),
