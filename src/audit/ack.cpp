@@ -20,6 +20,10 @@ class Claim {
       : hearing_(hearing), rack_(rack), step_(step), request_(*step.request) {}
 
   void judge() const {
+    // What a swap or a recall means turns on the table that it meets, and after such a loss that may be any.
+    const auto loses_table = [&](const Step& other) { return !other.request && contains(wait(), other.may.ns); };
+    if (std::ranges::any_of(rack_.intent.steps(), loses_table)) return;
+
     bool adds = false;
     for (const Feed& feed : step_.after.feeds) {
       if (!intersects(step_.touched, feed.outputs())) continue;

@@ -40,7 +40,7 @@ def test_edits_made_by_hand_during_a_rehearsal_are_judged(tmp_path):
     scenario.write_text('duration = "15s"')
     with running("rehearse", CLUB, scenario, "--out", tmp_path / "out") as plant:
         eventually(plant.is_playing)
-        for words in ("route", "add", "keys:1-2", "bar-amp:3"), ("route", "remove", "wedge-1:1"):
+        for words in ("route", "add", "keys:1-2", "bar-amp:3"), ("route", "remove", "wedge-1:1", "--at", "+2s"):
             done = plant.ask(*words)
             assert done.returncode == 0, done.stdout + done.stderr
         plant.fault("swap-route", "node=field-array", "stream=crowd")

@@ -99,6 +99,16 @@ TEST(Event, APowerOffSaysHowItsNodesReturn) {
   EXPECT_EQ(std::tie(event.power_back.disk, event.power_back.clock_error), std::tuple(DiskState::older, -3ms));
 }
 
+TEST(Event, TheCrewCountsFromOneAndWorksOnEveryReceiverUnlessTold) {
+  const auto event =
+      std::get<CrewEvent>(sound(typed("add-route stream=mix first_channel=2 output=3 delay=1ms")).action);
+  const auto& job = std::get<EditRoutes>(event.job);
+  EXPECT_EQ(std::tie(job.first_channel, job.output, job.delay_samples), std::tuple(1, 2, 48));
+  EXPECT_EQ(event.target.part, Part::receiver);
+  EXPECT_THAT(typed("swap-route stream=mux").error().message, HasSubstr("mix"));
+  EXPECT_THAT(typed("recall-scene scene=house for=1s").error().message, HasSubstr("not undone"));
+}
+
 TEST(Event, ATypedMistakeNamesNoLine) {
   EXPECT_EQ(typed("loss node=desk share=2").error().message, "loss: `share` must be a number from 0 to 1, not 2");
   EXPECT_THAT(typed("cut desk").error().message, HasSubstr("node=desk"));

@@ -25,7 +25,7 @@ TEST_P(EveryShow, FitsALatencyOfThreeAndAHalfMilliseconds) {
 TEST_P(EveryShow, GivesEveryEventOfTheStandardScenariosSomethingToFallOn) {
   const Show show = standard(GetParam());
   const Situation now{.grandmaster = find_node(show, "gm-main")};
-  for (const char* name : {"quiet.toml", "bad-night.toml", "clock-wars.toml"}) {
+  for (const char* name : {"quiet.toml", "bad-night.toml", "clock-wars.toml", "changeover.toml"}) {
     for (const Event& event : sound(load_scenario(kRoot / "scenarios" / name, show)).events) {
       if (const auto* on_links = std::get_if<LinkEvent>(&event.action)) {
         EXPECT_FALSE(resolve_links(show, on_links->target, now).empty()) << event.note;
