@@ -20,6 +20,11 @@ double stamp_error(const Settings& settings, const PortSettings& port) {
   return port.switches_between == 0 ? each : 1.2 * std::sqrt(port.switches_between + 1) * each;
 }
 
+/// Through a transparent clock, late stamps are so seldom lucky on every link at once that the shortest proves little.
+bool is_blind(const Profile& profile, const PortSettings& port) {
+  return port.unaware_between || (port.switches_between > 0 && profile.filter == FilterKind::lucky);
+}
+
 }  // namespace
 
 Link::Link(const Settings& settings, const PortSettings& port)
@@ -27,7 +32,7 @@ Link::Link(const Settings& settings, const PortSettings& port)
       variance_((port.switches_between + 1) * (square(nanoseconds(settings.stamp_noise)) + square(kTickError)) / 3),
       calibration_(nanoseconds(port.calibration)),
       uncalibrated_((port.switches_between + 1) * nanoseconds(settings.profile.uncalibrated)),
-      blind_(port.unaware_between),
+      blind_(is_blind(settings.profile, port)),
       drift_ppb_(settings.profile.drift_ppb),
       estimator_(make_estimator(settings.profile)),
       delay_(stamp_error_, settings.profile.filter) {}

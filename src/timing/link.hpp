@@ -71,7 +71,7 @@ class Link {
   double variance_;  ///< of an offset, from the stamps alone
   double calibration_;
   double uncalibrated_;
-  bool blind_;  ///< a switch that is unaware of PTP lies between, so even the shortest round trip may be all one way
+  bool blind_;  ///< even the shortest round trip may be all one way
   double drift_ppb_;
   std::unique_ptr<Estimator> estimator_;
   DelayFilter delay_;

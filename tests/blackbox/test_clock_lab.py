@@ -2,7 +2,7 @@
 
 import pytest
 from clock_lab import CALM, LOADS, REMEDIES, TWO_SWITCHES, heat, measure, varied
-from product import BAD_NIGHT, CLUB, PLANT_PROMISES, rehearse
+from product import BAD_NIGHT, CLUB, PLANT_PROMISES, REPOSITORY, rehearse
 
 FLOODS = pytest.mark.parametrize("load", ["bursts", "standing queue"])
 SILENT_CLUB = CLUB.read_text().split("[[stream]]")[0]
@@ -48,6 +48,13 @@ def test_the_club_survives_a_bad_night_with_some_or_all_of_its_switches_transpar
     for line in blocks:
         show = show.replace(line, line + '\nptp = "transparent"')
     rehearse(tmp_path, show, BAD_NIGHT, "--sim", "--latency-ms", 3.5).assert_holds(*PLANT_PROMISES)
+
+
+@pytest.mark.parametrize("switches, stamps", [("transparent", "phy"), ("transparent", "kernel"), ("unaware", "phy"),
+                                              ("boundary", "kernel")])
+def test_the_bound_stays_true_through_the_clock_wars(switches, stamps):
+    wars = REPOSITORY / "scenarios" / "clock-wars.toml"
+    assert measure(varied(SILENT_CLUB, {}, {"ptp": switches}), wars, 2, "--timestamps", stamps).honest
 
 
 def test_the_kalman_servo_is_quieter_than_pi_and_keeps_its_lock_in_heat():

@@ -1,0 +1,61 @@
+# A microsecond from the kernel's stamps
+
+## The problem
+
+`phy` stamps are a stand-in: we compute them from true time. To show that lock does not depend on that, the rig must
+hold 1 µs on stamps that nobody modelled. A clock may say locked only with a bound of 500 ns, of which heat takes about
+100. Stenholt has five links from end to end, so each may use 80 ns. A cold kernel stamp is 500 ns late, and often 1,500.
+
+## Making the stamps better
+
+On loopback both stamps are taken in the sender's one system call, so the delay between them is only how fast its core
+runs that code. Delay in ns, median / 90% / 99%, of 2,000 tries on the worst of four busy cores:
+
+| | |
+|---|---|
+| one datagram | 640 / 1,025 / 1,493 |
+| the third of three | 230 / 450 / 830 |
+| the quickest of 4 | 172 / 255 / 517 |
+| the quickest of 8 | 144 / 215 / 320 |
+| **the quickest of 16** | **132 / 190 / 269** |
+
+The floor was 84 to 87 ns on every core. We had planned two throw-away datagrams before each message. It is better not to
+throw them away: each is stamped at both ends, the message carries the intervals between their departures, and the far end
+takes the quickest. We guessed that eight would do. In the club, run side by side for 40 s with the same filter, eight left
+devices locked for 73% of the time and sixteen for 91%, which was all but the cold start.
+
+Whole trains are still late, in spells of a second or more. Over a bad night the round trip exceeded its shortest by 29 ns
+at the median, 220 at 90%, 555 at 99% and 769 at 99.9%. The sim's model gives 46, 240, 581 and 842.
+
+## Filtering them
+
+| Filter | Result |
+|---|---|
+| `levels`, as for hardware, told to expect 70 ns (8 probes) | Rig: locked 44% of a bad night, 309 ns settled. It took each slow spell for a longer path, and the lucky samples for strays. |
+| Weigh each sample by its excess | Rig: 30 ns settled while calm, but locks dropped when racks warmed. Model: 342 ns apart at 30 ppb/s; at 250 ppb/s 698 ns, and **the bound fell short**. |
+| The same, with a looser servo | Model: 149 ns at 30 ppb/s and no lock lost, but 422 ns at 250. |
+| **And a sample that no delay can explain counts in full** | Model: about 160 and 280 ns, and the bound held. |
+
+The error of a sample is at most half its excess. Weighing it lightly throws that away, so heat went unseen for as long as
+the luck was bad. The last row keeps it: the model is pulled to the nearest edge of what the sample allows.
+
+We first charged 30 ns a link for unlike cores, and any excess that lasted 2 s. Along towers' eleven links that cost 57 to
+447 device-seconds of lock in two minutes, while the true spread was 140 ns. A switch's slowness delays what it sends up and
+down alike, so it cancels along a chain. With 10 ns and 4 s, towers lost 0 to 35 over the same range of settings.
+
+Behind transparent clocks a sample must be lucky on every link at once. There the bound fell short twice in 24,000 claims,
+by up to 103 ns, under 375 ppb/s of heat. Adding 50 ns for each switch did not cure that. So there the bound takes
+half the whole round trip, as behind an unaware switch, and the pair seldom locks.
+
+## The wall clock
+
+The kernel stamps by the wall clock. Reading it between two readings of the monotonic one leaves tens of nanoseconds of
+error, different in each process. The two *coarse* clocks differ by the same amount exactly, so we read those. Any change
+is then a step, however small. A stamp does not say on which side of a step it fell, so timed messages are dropped until
+the sockets have been emptied once. That costs one exchange.
+
+## Media
+
+Dating every frame by its bundle's stamp would land a stalled sender's whole backlog on a switch at one instant, in a
+buffer that the modelled plant never filled. So each frame carries how long before the sending it was due. That is an
+interval, and needs no shared clock.
