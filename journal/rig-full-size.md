@@ -58,3 +58,12 @@ So a big plant gets rings, which cost 2.5 GiB, and a small one keeps sockets, wh
 
 The hosts' cores were half full and the switches' a third, and a core that fills is taken away for 50 ms
 (rig-stalls.md). So the hosts were given more of the cores, and rings the slow ticks too when there is latency to spare.
+
+| Scenario | Seed | Verdict | Latency needed: p50 / p99.99 / max | Host stall | Cores | MiB |
+|---|---|---|---|---|---|---|
+| bad-night | 242082803 | held | 5.8 / 11.3 / 12.8 ms | 2.7 ms | 9.6 | 6,919 |
+| changeover | 4273971136 | **`play` and `ack` broken** | 5.6 / 100.0 / 100.0 ms | 5.7 ms | 10.3 | 8,244 |
+
+That is one run of each, and the host was quieter than before, so it does not yet prove the cure. The changeover's failure
+was not lateness: five acknowledged routes never ran, the first at broadcast-radio. It also passed 8 GiB, and its
+slowest reboot took 6.6 s to play.
