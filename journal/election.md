@@ -46,6 +46,7 @@ The first 200 seeds passed, and we thought that we were done. The next 3,000 had
 | Devices kept going back to a short path between its failures, and lost lock with a sound one at hand. | A failing link costs more than any way round. |
 | After a short power cut, a grandmaster founded a new time while a survivor was still waiting its turn to lead. | A survivor that hears a proposal leads at once. |
 | On reconnection, a proposal arrived 100 ms before news of the running show. | Voters wait 375 ms before voting to found. |
+| A grandmaster founded on votes from just before a partition. A few devices took its time, and the rest founded another, 9 h away. | No clock is set until most voters hold the new time. |
 | A preferred grandmaster that flapped held up the founding for 12 s. | Any steady one goes first. |
 | Syncs replayed 28 pulses late took the live ones' places. | Keep them in order of arrival. |
 | A device booted under 220 ms of one-way delay, set its clock, and had minutes of slewing ahead. | Wait as long as the slew would take. |

@@ -55,6 +55,8 @@ void Election::decide(const std::optional<Source>& best, LocalTime now) {
   }
   if (leading_ && !estimate_ && grandmaster(now) != 0 && (now - founding_ordered_at_ < kPatientOrder || is_stock()))
     found(now);
+  if (leading_ && now - founding_ordered_at_ < kPatientOrder)
+    last_reign_.provisional = claim_.reign.provisional = false;
 }
 
 bool Election::accepts(const Source& source) const {
@@ -134,10 +136,11 @@ Estimate Election::better_of(const Estimate& kept, const Estimate& offered, Loca
 }
 
 void Election::enter(const Reign& reign, LocalTime now) {
-  if (reign.id != last_reign_.id && estimate_ && now - leader_heard_at_ >= kLeaderTimeout) {
+  const bool lapsed = now - leader_heard_at_ >= kLeaderTimeout;
+  if (reign.id != last_reign_.id && estimate_ && lapsed) {
     deposed_ = {last_reign_.id, estimate_->timeline.show_time(now), now + 2 * kLease};
   }
-  if (reign.id != last_reign_.id || reign.office != last_reign_.office) since_ = now;
+  if (reign.id != last_reign_.id || reign.office != last_reign_.office || (lapsed && !reign.has_time())) since_ = now;
   last_reign_ = reign;
 }
 
@@ -161,6 +164,7 @@ void Election::lead(LocalTime now) {
   if (estimate_) {
     claim_.reign.office = settings_.role == ClockRole::candidate ? Office::grandmaster : Office::acting;
     claim_.reign.seniority = seniority_;
+    claim_.reign.provisional = last_reign_.provisional;
     // After an acting leader nobody is locked, and a lock taken before the votes are in might not last until then.
     if (!had_grandmaster()) estimate_->uncertainty.inherited = std::max(estimate_->uncertainty.inherited, kLockedNs);
     mandate_.emplace(*estimate_, settings_.profile.drift_ppb);
@@ -174,6 +178,7 @@ void Election::found(LocalTime now) {
                .uncertainty = {.inherited = kUnknownNs, .as_of = now},
                .confirmed_at = now - kLongAgo};
   claim_.reign.office = Office::grandmaster;
+  claim_.reign.provisional = !is_stock();
   mandate_.emplace(*estimate_, settings_.profile.drift_ppb);
   enter(claim_.reign, now);
   pulse(now);
@@ -194,6 +199,8 @@ void Election::pulse(LocalTime now) {
 void Election::confirm(LocalTime sent, LocalTime now) {
   if (grandmaster(now) == 0 && !estimate_) return;
   if (!estimate_) found(now);
+  if (claim_.reign.provisional && sent < since_) return;  // those votes were for the proposal
+  last_reign_.provisional = claim_.reign.provisional = false;
   const bool held = mandate_->held(now);
   mandate_->confirm(sent, now);
   if (!mandate_->held(now)) return;

@@ -44,6 +44,9 @@ class Election {
   /// Whether that came from a grandmaster, and not from an acting leader.
   bool had_grandmaster() const { return last_reign_.office == Office::grandmaster; }
 
+  /// A founding that most voters never hear of may be followed by another, so no clock is set by it yet.
+  bool provisional() const { return last_reign_.provisional; }
+
   /// For how long it has followed or led the present reign.
   Duration tenure(LocalTime now) const { return now - since_; }
 

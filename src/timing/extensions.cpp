@@ -16,8 +16,8 @@ void reading_fields(auto& field, auto& reading) {
 }
 
 void claim_fields(auto& field, auto& claim) {
-  auto& [id, office, backed, held, seniority, support, leader] = claim.reign;
-  field(id, office, backed, held, seniority, support);
+  auto& [id, office, backed, held, provisional, seniority, support, leader] = claim.reign;
+  field(id, office, backed, held, provisional, seniority, support);
   field(leader.priority1, leader.clock_class, leader.accuracy, leader.variance, leader.priority2, leader.identity);
   field(claim.pulse, claim.steps_removed, claim.cost);
   auto& [timeline, error, heard_at, confirmed_at] = claim.estimate;

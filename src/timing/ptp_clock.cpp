@@ -149,7 +149,7 @@ void PtpClock::talk(bool pulse, LocalTime now) {
 
 bool PtpClock::steer(LocalTime now) {
   const std::optional<Estimate>& estimate = election_.estimate();
-  if (!estimate) return false;
+  if (!estimate || (!timeline() && election_.provisional())) return false;
   const std::optional<Source>& source = election_.source();
   if (!timeline() && !election_.leading() && !time_to_set(*estimate, now)) return false;
   Estimate target = *estimate;

@@ -26,6 +26,7 @@ struct Reign {
   Office office = Office::vacant;
   bool backed = false;        ///< most voters answered it, or the reign that it continues, within kLockWarrant
   bool held = false;          ///< their leases are its own, and have not run out
+  bool provisional = false;   ///< its time is newly founded, and most voters have yet to show that they hold it
   ShowTime seniority;         ///< when they last answered
   std::uint16_t support = 0;  ///< how many answer it now
   Dataset leader;

@@ -87,6 +87,19 @@ TEST(TheSwarmFound, APreferredGrandmasterThatFlapsDoesNotHoldUpTheFounding) {
   }
 }
 
+TEST(TheSwarmFound, AFoundingThatMostVotersNeverHearOfSetsNoClock) {
+  for (int cut_ms = 640; cut_ms <= 1100; cut_ms += 40) {
+    const Rehearsal run(kTwoRooms, fmt::format(R"(
+      duration = "10s"
+      event = [
+        {{ at = "0s", for = "300ms", do = "power-off", node = "gm-main", clock_error = "9h" }},
+        {{ at = "{}ms", for = "3s", do = "cut", link = ["near-{{2..3}}.*", "far-*.up"] }},
+      ])",
+                                               cut_ms));
+    EXPECT_TRUE(run.report().clocks.all_locked_at_end) << cut_ms;
+  }
+}
+
 TEST(TheSwarmFound, ReplayedSyncsDoNotCrowdOutLiveOnes) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "25s"
