@@ -81,7 +81,8 @@ bool Election::should_succeed(LocalTime now) const {
       return true;
   }
   if (is_stock()) return own_dataset() < claim_.reign.leader && tenure(now) >= kApprenticeship;
-  const bool steady = adopted && claim_.cost < kTroubleCost;
+  // Its rate too must be good, as the whole plant will take that on.
+  const bool steady = estimate_->uncertainty.distance(1s) <= kLockedNs / 2 && claim_.cost < kTroubleCost;
   return claim_.reign.office == Office::acting &&
          now - had_grandmaster_at_ >= (steady ? kApprenticeship : kLongestApprenticeship);
 }
