@@ -6,7 +6,8 @@
 namespace corvane::timing {
 namespace {
 
-/// How far ahead a status is vouched for: past the next pulse, or only briefly when that would cost the state.
+/// How far ahead a status is vouched for: past the next pulse, or only briefly when that would cost the state or the
+/// warrant.
 constexpr Duration kFarSight = kInterval + 25ms;
 constexpr Duration kNearSight = 10ms;
 
@@ -42,7 +43,8 @@ Lock judge_lock(const Election& election, const std::optional<Timeline>& clock, 
   };
   const double near = bound_until(now + kNearSight);
   const double far = bound_until(now + kFarSight);
-  const bool at_risk = state_of(near) != state_of(far);
+  const bool at_risk = state_of(near) != state_of(far) ||
+                       estimate.rival_margin(now + kNearSight) != estimate.rival_margin(now + kFarSight);
   const LocalTime until = now + (at_risk ? kNearSight : kFarSight);
   const double bound = at_risk ? near : far;
 

@@ -12,11 +12,10 @@ using testing::ElementsAre;
 // A switch that had just sent a pulse of its own held the leader's back. Down a chain that added up to a timeout.
 TEST(TheSwarmFound, APulseIsPassedOnEvenJustAfterASwitchsOwn) {
   for (const char* at : {"6.02s", "6.06s", "6.10s"}) {
-    // With its sound, as the simulator gives a silent plant its turns so seldom that a pulse takes 120 ms to cross it.
-    const Rehearsal run(load_show("shows/towers.toml"), fmt::format(R"(
+    const Rehearsal run(silenced(load_show("shows/towers.toml")), fmt::format(R"(
       duration = "9s"
       event = [{{ at = "{}", do = "take-over", role = "backup" }}])",
-                                                                    at));
+                                                                              at));
     for (const ClockStatus& said : statuses(run, "amp-01-01", 6s, 9s)) EXPECT_LT(said.bound, 1us) << at;
   }
 }
