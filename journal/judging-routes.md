@@ -50,3 +50,10 @@ The checker was wrong more often than the product. These were our wrong guesses:
 - *A run of played packets lies within one route.* A screen whose route is removed and added again between two frames
   shows an unbroken run.
 - *Controllers' files can be read one after another.* One may finish what the other accepted.
+- *A request ends once.* A controller that restarts may acknowledge what it had called superseded.
+
+## Where it stands
+
+In the sim, changeover held on the club for 60 seeds in 60, and on Stenholt (143 million packets, no avoidable gap, 566
+of 606 requests acknowledged, typically in 11 ms). Of 5,000 fresh swarm seeds with 170,000 requests, six failed, each
+through a fault in the checker that has since been mended.

@@ -127,6 +127,12 @@ void Intent::take(Step& step, Table& table, TrueTime now) {
   }
   Table changed = table;
   const Spans touched = enact(*step.request, changed, now);
+  if (const Request& request = *step.request;
+      request.head.deed == Deed::recall && step.must == TrueTime::never() && request.first_asked < request.accepted) {
+    // Its first try may be armed still, with the scene as it was then, for a sample after those accepted since.
+    const auto share = ever_.scenes.find(request.head.scene);
+    if (share != ever_.scenes.end()) changed.patch += share->second.patch;
+  }
   if (now == step.may) note_joins(step, table.patch, changed.patch);
   if (now < step.must) {
     table += changed;

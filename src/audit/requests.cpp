@@ -42,7 +42,9 @@ void Requests::hear(TrueTime at, const evidence::Replied& reply) {
     request = &all_.emplace_back(std::exchange(asked_, {}));
     request->reply = reply;
   }
-  if (!request || reply.outcome == routing::Outcome::pending || at >= request->closed) return;
+  if (!request || reply.outcome == routing::Outcome::pending) return;
+  // A controller with an older store may end a request a second time. Any acknowledgement that it gives is judged.
+  if (at >= request->closed && (request->is_acknowledged() || reply.outcome != routing::Outcome::acknowledged)) return;
   request->closed = at;
   request->reply = reply;
   request->settled.clear();

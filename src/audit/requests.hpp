@@ -19,7 +19,7 @@ struct Request {
   std::set<NodeId> included;
   TrueTime first_asked;  ///< under this id
   TrueTime accepted;
-  TrueTime closed = TrueTime::never();  ///< by its first reply that is not `pending`
+  TrueTime closed = TrueTime::never();  ///< by its first acknowledgement, or else its first last word
   evidence::Replied reply;              ///< that one, or else its first
   std::map<NodeId, evidence::Settled> settled;
 
