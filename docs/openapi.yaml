@@ -5,7 +5,7 @@ info:
   description: >
     Live patching of a show. api.md explains it. Outputs and channels count from 1. Version 1 will only gain paths
     and fields. Any request may be answered with an Error: 307 from a standby, with the leader in Location;
-    400 malformed; 401 no token or a wrong one; 403 not allowed; 404 no such name; 413 a body over 4 MiB;
+    400 malformed; 401 no token or a wrong one; 403 not allowed; 404 no such name; 413 a body over 8 MiB;
     503 no leader just now.
 servers: [{ url: "http://127.0.0.1:8480" }]
 security: [{}, { token: [] }]
@@ -183,7 +183,7 @@ components:
         id: &id { type: string, maxLength: 64, description: A retry with the same id takes effect once }
         who: &who { type: string, maxLength: 64, description: For the log. A token's name overrides it }
         emergency: &emergency { type: boolean, description: One network is enough; it is never acknowledged }
-        edits: { type: array, maxItems: 20000, items: { $ref: "#/components/schemas/Edit" } }
+        edits: { type: array, maxItems: 50000, items: { $ref: "#/components/schemas/Edit" } }
         together: { type: boolean, description: All receivers switch on one sample }
         at: *time
     Edit:

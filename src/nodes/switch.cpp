@@ -18,7 +18,9 @@ Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, p
       clock_(platform.clock),
       reporter_(platform.reporter),
       ports_(ports),
+      kinds_(config.ports),
       carrier_(config.ports.size()),
+      stations_(config.ports.size()),
       multicast_(config.ports, platform.entropy, *this) {
   CORVANE_ASSERT(config.ports.size() == ports.count());
   TimingPorts& own = *this;
@@ -69,8 +71,12 @@ void Switch::forward_by_station(PortId ingress, const wire::Frame& frame, Bytes 
     if (*known == ingress) return reporter_.discarded(ingress, Discard::unwanted);
     return ports_.send(*known, bytes, platform::kNoStamp);
   }
+  // One of our own hosts has one address, so once that is learned, its port has nothing more to find. Otherwise every
+  // device's reports to a controller that has not spoken yet would reach every other device.
+  const bool to_one = !frame.destination.is_group();
   for (PortId port = 0; port < carrier_.size(); ++port) {
-    if (port != ingress && carrier_[port]) ports_.send(port, bytes, platform::kNoStamp);
+    const bool taken = to_one && kinds_[port] == fabric::PortKind::host && stations_.any_on(port);
+    if (port != ingress && carrier_[port] && !taken) ports_.send(port, bytes, platform::kNoStamp);
   }
 }
 

@@ -50,6 +50,7 @@ class Switch final : public platform::Node,
   platform::Clock& clock_;
   platform::Reporter& reporter_;
   platform::Ports& ports_;
+  std::vector<fabric::PortKind> kinds_;
   std::vector<bool> carrier_;
   fabric::Stations stations_;
   fabric::Multicast multicast_;

@@ -59,7 +59,7 @@ struct DeleteScene {
 using Action = std::variant<Patch, SaveScene, RecallScene, DeleteScene>;
 
 inline constexpr std::size_t kLongestName = 64;  ///< of a request's id, of `who` and of a scene
-inline constexpr std::size_t kMostEdits = 20'000;
+inline constexpr std::size_t kMostEdits = 50'000;
 
 struct Request {
   std::string id;   ///< chosen by the client, and the same in a retry, which then takes effect only once

@@ -152,9 +152,9 @@ BAD_BODIES = {
     "not text": (b'{"id": "\xff\xfe', 400, "not JSON"),
     "a number too big": ('{"edits": 1e999}', 400, "not JSON"),
     "deep": ("[" * 1_000_000, 400, "nested"),
-    "too many edits": (patch_of(*[remove("wedge-1")] * 20_001), 400, "at most 20000"),
-    "huge": (" " * 50_000_000, 413, "at most 4 MiB"),
-    "huge in chunks": ([b" " * 1_000_000] * 20, 413, "at most 4 MiB"),
+    "too many edits": (patch_of(*[remove("wedge-1")] * 50_001), 400, "at most 50000"),
+    "huge": (" " * 50_000_000, 413, "at most 8 MiB"),
+    "huge in chunks": ([b" " * 1_000_000] * 20, 413, "at most 8 MiB"),
 }
 
 

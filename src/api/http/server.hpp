@@ -11,7 +11,7 @@
 
 namespace corvane::http {
 
-inline constexpr std::size_t kLongestBody = 4 << 20;
+inline constexpr std::size_t kLongestBody = 8 << 20;
 
 /// The way back to one client. Keep it to answer later, but use it only on the server's thread.
 class Responder {
