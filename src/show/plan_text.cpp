@@ -58,11 +58,23 @@ std::vector<Row> rows_of(const Plan& plan, bool every_link) {
   return rows;
 }
 
+/// A plant of many sites has hundreds of groups. This keeps the fullest, in the show's order.
+std::vector<Row> a_page_of(std::vector<Row> rows, const Plan& plan) {
+  constexpr std::size_t kMostRows = 64;
+  if (rows.size() <= kMostRows) return rows;
+  std::ranges::stable_sort(rows, std::greater{}, [&](const Row& row) { return plan.share_of(row.busiest); });
+  rows.resize(kMostRows);
+  std::ranges::sort(rows, {}, &Row::busiest);
+  return rows;
+}
+
 std::string link_table(const Plan& plan, bool every_link) {
   constexpr auto kRow = "  {:<28} {:>5} {:>10} {:>10} {:>6}  {}\n";
   std::string text = every_link ? "Links\n" : "Links: the busiest of each group (--links lists every one)\n";
   text += fmt::format(kRow, "link", "rate", "Mb/s down", "Mb/s up", "load", every_link ? "switch" : "group");
-  for (const Row& row : rows_of(plan, every_link)) {
+  const std::vector<Row> all = rows_of(plan, every_link);
+  const std::vector<Row> rows = every_link ? all : a_page_of(all, plan);
+  for (const Row& row : rows) {
     const Link& link = plan.show.links[row.busiest];
     const LinkLoad& load = plan.loads[row.busiest];
     const bool is_uplink = plan.show.nodes[link.lower.node].role == Role::network_switch;
@@ -73,6 +85,7 @@ std::string link_table(const Plan& plan, bool every_link) {
         every_link ? plan.show.nodes[link.upper.node].name
                    : fmt::format("{:>3} {} {}", row.links, row.family, is_uplink ? "uplinks" : "links"));
   }
+  if (rows.size() < all.size()) text += fmt::format("  and {} groups that are no fuller\n", all.size() - rows.size());
   return text;
 }
 

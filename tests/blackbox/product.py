@@ -10,6 +10,8 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 CORVANE = os.environ.get("CORVANE", str(REPOSITORY / "build" / "corvane"))
 
 CLUB = REPOSITORY / "shows" / "club.toml"
+TEN_SITES = REPOSITORY / "shows" / "ten-sites.toml"
+HEADLINER = REPOSITORY / "scenarios" / "headliner.toml"
 QUIET = REPOSITORY / "scenarios" / "quiet.toml"
 BAD_NIGHT = REPOSITORY / "scenarios" / "bad-night.toml"
 

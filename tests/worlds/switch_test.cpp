@@ -94,6 +94,12 @@ TEST_F(OneSwitch, UnicastCrossesFromTheFirstFrameAndIsFloodedOnlyUntilItsStation
   EXPECT_THAT(offer(0, udp(0, host(2))), ElementsAre(2));
 }
 
+TEST_F(OneSwitch, AHostWhoseAddressIsKnownIsSparedTheSearchForAnother) {
+  offer(1, udp(1, host(0)));
+  EXPECT_THAT(offer(0, udp(0, host(2))), ElementsAre(2, 3));
+  EXPECT_THAT(offer(0, udp(0, wire::Ipv4::of(224, 0, 0, 251))), ElementsAre(1, 2, 3)) << "but not what is for all";
+}
+
 TEST_F(OneSwitch, MulticastThatNobodyJoinedIsCountedAndNotFlooded) {
   EXPECT_THAT(offer(1, udp(1, kGroup)), IsEmpty());
   EXPECT_EQ(counters(1).unwanted, 1);

@@ -47,9 +47,7 @@ class PlantReader {
   PlantReader(std::span<Part> parts, Draft& draft) : parts_(parts), draft_(draft), show_(draft.show) {}
 
   void read() {
-    for (Part& part : parts_) {
-      for (auto& [role, block] : part.nodes) read_block(part, role, block);
-    }
+    for (const auto& role : kRoleWords) read_blocks(role.meaning);
     for (const Uncabled& group : uncabled_) cable(group);
     number_links();
     for (Link& link : show_.links) plug(link.lower, link);  // first, because a switch's uplink is its port 0
@@ -60,6 +58,15 @@ class PlantReader {
   }
 
  private:
+  /// Nodes are numbered role by role, whichever site they are in.
+  void read_blocks(Role wanted) {
+    for (Part& part : parts_) {
+      for (auto& [role, block] : part.nodes) {
+        if (role == wanted) read_block(part, role, block);
+      }
+    }
+  }
+
   void read_block(const Part& part, Role role, Table& block) {
     const bool is_switch = role == Role::network_switch;
     const std::vector<std::string> names = names_defined(block);

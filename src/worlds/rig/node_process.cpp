@@ -15,6 +15,7 @@
 #include "worlds/door.hpp"
 #include "worlds/native/wall_socket.hpp"
 #include "worlds/rig/file_disk.hpp"
+#include "worlds/rig/forget.hpp"
 #include "worlds/rig/record_ring.hpp"
 #include "worlds/rig/snapshot.hpp"
 #include "worlds/rig/umbilical.hpp"
@@ -190,7 +191,7 @@ Result<> run_node(Descriptor inherited, const worlds::OpenOffice& open_office) {
   const Result<Umbilical> umbilical = Umbilical::attach(std::move(inherited));
   if (!umbilical) return tl::unexpected(umbilical.error());
   const Briefing briefing = umbilical->briefing();
-  const Result<show::Show> show = SharedMemory::map(Descriptor(briefing.show)).map([](const SharedMemory& memory) {
+  Result<show::Show> show = SharedMemory::map(Descriptor(briefing.show)).map([](const SharedMemory& memory) {
     return restore<show::Show>(memory.bytes());
   });
   if (!show) return tl::unexpected(show.error());
@@ -205,8 +206,10 @@ Result<> run_node(Descriptor inherited, const worlds::OpenOffice& open_office) {
     office = open_office(*show, briefing.node, fate_of_disk(briefing, start->power_up));
   }
   if (!office) return tl::unexpected(office.error());
-  const show::Show as_run = worlds::allowing_for(briefing.options.stamps, *show);
-  Life(as_run, *sources, briefing, *umbilical, *start, office->get()).live();
+  *show = worlds::allowing_for(briefing.options.stamps, std::move(*show));
+  Life life(*show, *sources, briefing, *umbilical, *start, office->get());
+  if (!*office) forget_plant(*show);
+  life.live();
   return {};
 }
 
