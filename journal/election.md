@@ -53,7 +53,7 @@ The first 200 seeds passed, and we thought that we were done. The next 3,000 had
 | A good clock was steered 4.5 ms away by a path that admitted to that much doubt. | Hold course until our own bound is the wider. |
 | Devices locked, lost it and locked again as a grandmaster succeeded a switch. | No lock until the votes are in. |
 
-Not cured: in 1 seed of 10,000 (34584 when found), nearly the whole plant lost power while one device was cut off. It came
+Not cured: about once in 30,000 seeds, nearly the whole plant lost power while one device was cut off. It came
 back milliseconds from the new time, and lost sound until it had slewed. It cannot both slew and play.
 
 Some failures were the checker's, where it asked for more than the promise does. It took no notice of a handover; it held a

@@ -15,7 +15,7 @@ constexpr Duration kCable = 5us;
 class Bench : private Transmitter {
  public:
   Bench(ClockRole role, ElectionKind election)
-      : clock({.identity = 42, .role = role, .ports = {{}}, .profile = {.election = election}}, now, kCalendar, 1,
+      : clock({.identity = 42, .role = role, .ports = {{}, {}}, .profile = {.election = election}}, now, kCalendar, 1,
               *this) {
     clock.on_carrier(0, true);
   }
@@ -39,7 +39,7 @@ class Bench : private Transmitter {
   }
 
   /// One interval of a stock master whose Sync spends 30 µs in a transparent clock.
-  void serve(std::uint16_t sequence, bool two_step) {
+  std::vector<Payload> serve(std::uint16_t sequence, bool two_step) {
     now += kInterval;
     const ShowTime left = their_time(now - kCable - 30us);
     const std::int64_t residence = std::int64_t{30'000} << 16;
@@ -59,7 +59,7 @@ class Bench : private Transmitter {
             .timestamp = their_time(now + kCable),
             .target = request.source});
     }
-    turn();
+    return turn();
   }
 
   static constexpr ShowTime kCalendar{1'800'000'000'000'000'000};
@@ -67,9 +67,9 @@ class Bench : private Transmitter {
   PtpClock clock;
 
  private:
-  void transmit(PortId, const wire::Datagram& datagram, Ticket ticket) override {
+  void transmit(PortId port, const wire::Datagram& datagram, Ticket ticket) override {
     sent_.emplace_back(datagram.payload.begin(), datagram.payload.end());
-    if (ticket != 0) tickets_.push_back(ticket);
+    if (ticket != 0 && port == 0) tickets_.push_back(ticket);
   }
 
   std::vector<Payload> sent_;
@@ -90,6 +90,18 @@ TEST(AStockMaster, IsAGuestThatCannotTakeOverAShow) {
   Bench bench(ClockRole::device, ElectionKind::show);
   for (std::uint16_t sequence = 0; sequence < 40; ++sequence) bench.serve(sequence, true);
   EXPECT_FALSE(bench.clock.timeline());
+}
+
+// Found by the swarm. A switch held such a pulse back, and down a chain that added up to the leader's timeout.
+TEST(APulse, IsPassedOnEvenJustAfterASwitchsOwn) {
+  Bench bench(ClockRole::boundary, ElectionKind::stock);
+  bench.clock.on_carrier(1, true);
+  for (std::uint16_t sequence = 0; sequence < 16; ++sequence) bench.serve(sequence, true);
+  const auto is_sync = [](const Payload& payload) { return ptp::parse(payload)->type == ptp::Type::sync; };
+  bench.now += 150ms;
+  ASSERT_TRUE(std::ranges::any_of(bench.turn(), is_sync));
+  bench.now += 30ms - kInterval;
+  EXPECT_TRUE(std::ranges::any_of(bench.serve(16, true), is_sync));
 }
 
 TEST(AStockFollower, IsAnsweredInShowTimeWithItsCorrectionReturned) {

@@ -9,8 +9,7 @@ namespace {
 using enum audit::Promise;
 using testing::ElementsAre;
 
-// A switch that had just sent a pulse of its own held the leader's back. Down a chain that added up to a timeout.
-TEST(TheSwarmFound, APulseIsPassedOnEvenJustAfterASwitchsOwn) {
+TEST(TheSwarmFound, AHandoverDownALongChainNeverLosesItsWarrant) {
   for (const char* at : {"6.02s", "6.06s", "6.10s"}) {
     const Rehearsal run(silenced(load_show("shows/towers.toml")), fmt::format(R"(
       duration = "9s"
