@@ -10,3 +10,6 @@ target_link_libraries(switch_rate PRIVATE corvane_worlds)
 
 add_executable(node_memory node_memory.cpp)
 target_link_libraries(node_memory PRIVATE corvane_worlds)
+
+add_executable(node_cost node_cost.cpp)
+target_link_libraries(node_cost PRIVATE corvane_worlds)

@@ -100,12 +100,11 @@ std::optional<Message> Courier::assemble(const Header& header, Bytes piece) {
     open.push_back({header.digest});
   }
   auto& pieces = open.back().pieces;
-  pieces.try_emplace(header.index, piece.begin(), piece.end());
-  if (pieces.size() < header.count) return std::nullopt;
+  const bool is_new = pieces.try_emplace(header.index, piece.begin(), piece.end()).second;
+  if (pieces.size() < header.count || (!is_new && header.index + 1 < header.count)) return std::nullopt;
 
   Blob whole;
   for (const auto& [index, each] : pieces) whole.insert(whole.end(), each.begin(), each.end());
-  open.pop_back();
   return decode<Message>(whole);
 }
 

@@ -31,7 +31,8 @@ class Courier {
     std::optional<Message> message;  ///< if this datagram completed one
   };
 
-  /// The pieces of a message add up over both legs, and over repeats of it.
+  /// The pieces of a message add up over both legs, and over repeats of it. Once whole, it is delivered again
+  /// with each copy of its last piece, so that it arrives by each leg as a short one does.
   Delivery receive(Bytes datagram);
 
  private:
