@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <variant>
 
 #include "base/ids.hpp"
@@ -37,14 +38,31 @@ struct Flow {
   wire::Ipv4 source;
   wire::Endpoint group;
 
+  /// A foreign stream may have no flow on one leg.
+  bool exists() const { return group.port != 0; }
   bool operator==(const Flow&) const = default;
 };
+
+/// How a stream that somebody else sends differs from ours. A receiver recuts it into packets of its Format.
+struct Dialect {
+  std::uint8_t payload_type = 96;
+  std::uint8_t bits = 24;                     ///< 16 or 24 in a sample; 8 or 10 in a pixel's component
+  std::optional<std::uint32_t> clock_offset;  ///< its timestamp at show time's epoch. None if it has its own clock
+
+  bool operator==(const Dialect&) const = default;
+};
+
+/// A foreign stream's id has this bit, and the rest is a digest. It is not a position in the show's list.
+inline constexpr StreamId kForeignBit = 0x8000'0000;
+constexpr bool is_foreign(StreamId stream) { return stream >= kForeignBit; }
 
 struct Stream {
   StreamId id = 0;
   Format format;
   PerLeg<Flow> flows;
+  std::optional<Dialect> dialect{};  ///< of a foreign stream
 
+  bool has_two_legs() const { return flows.red.exists() && flows.blue.exists() && flows.red != flows.blue; }
   bool operator==(const Stream&) const = default;
 };
 

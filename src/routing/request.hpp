@@ -30,6 +30,7 @@ struct Edit {
   std::uint16_t first_channel = 0;            ///< add, swap
   std::optional<std::uint16_t> channels;      ///< add (else the rest of the stream), remove
   std::optional<std::int32_t> delay_samples;  ///< add (else the receiver's own), delay
+  std::optional<media::Stream> foreign{};     ///< add, swap: somebody else's stream, which `stream` then only labels
 
   bool operator==(const Edit&) const = default;
 };
@@ -73,7 +74,7 @@ struct Request {
 enum class Outcome : std::uint8_t {
   pending,       ///< accepted, and may be playing already. It completes by itself
   acknowledged,  ///< synced at the controller and at every receiver, and in force on red and on blue
-  unprotected,   ///< an emergency patch: synced in both places, and in force on at least one network
+  unprotected,   ///< an emergency or one-legged patch: synced in both places, and in force on a network
   superseded,    ///< a later change overtook some of it before that was proved. The rest stands
   refused,       ///< it changed nothing, except at any receivers that are listed with a version
   unavailable,   ///< this controller does not lead, has not caught up, or cannot save. It did not take the request

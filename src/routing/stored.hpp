@@ -11,7 +11,7 @@
 namespace corvane::routing {
 
 /// Raise it when a stored struct changes.
-inline constexpr std::uint8_t kStoredFormat = 1;
+inline constexpr std::uint8_t kStoredFormat = 2;
 
 inline std::uint64_t digest_of(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 

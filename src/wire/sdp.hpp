@@ -1,0 +1,81 @@
+// The session description of one multicast RTP stream (RFC 8866), as AES67 and ST 2110 use it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "base/result.hpp"
+#include "wire/datagram.hpp"
+
+namespace corvane::wire {
+
+inline constexpr std::size_t kLongestSdp = 16 * 1024;
+
+/// L16 or L24, at 48 kHz.
+struct SdpAudio {
+  std::uint8_t bits = 24;
+  std::uint16_t channels = 1;
+  std::optional<std::uint16_t> samples_per_packet;  ///< from a=ptime
+
+  bool operator==(const SdpAudio&) const = default;
+};
+
+/// Progressive YCbCr 4:2:2 (RFC 4175).
+struct SdpVideo {
+  std::uint8_t bits = 10;
+  std::uint16_t width = 0;
+  std::uint16_t height = 0;
+  std::uint32_t rate_numerator = 0;
+  std::uint32_t rate_denominator = 1;
+
+  bool operator==(const SdpVideo&) const = default;
+};
+
+/// a=ts-refclk:ptp (RFC 7273, 4.8).
+struct SdpPtpClock {
+  std::optional<std::uint64_t> grandmaster;  ///< else "traceable"
+  std::uint8_t domain = 0;
+
+  bool operator==(const SdpPtpClock&) const = default;
+};
+
+/// What the copies of a stream have in common.
+struct SdpMedia {
+  std::variant<SdpAudio, SdpVideo> format;
+  std::uint8_t payload_type = 96;
+  std::optional<SdpPtpClock> ptp;
+  std::optional<std::uint32_t> clock_offset;  ///< a=mediaclk:direct: the timestamp at the clock's epoch
+
+  bool operator==(const SdpMedia&) const = default;
+};
+
+/// One m= section.
+struct SdpPath {
+  Endpoint group;
+  Ipv4 source;      ///< from a=source-filter. Zero for any
+  std::string mid;  ///< may be empty
+
+  bool operator==(const SdpPath&) const = default;
+};
+
+struct Sdp {
+  std::string name;
+  Ipv4 origin;
+  std::uint64_t session = 0;
+  std::uint64_t version = 0;
+  SdpMedia media;
+  std::vector<SdpPath> paths;  ///< one, or the two of an a=group:DUP in its order (RFC 7104)
+
+  bool operator==(const Sdp&) const = default;
+};
+
+/// Safe on any text. The error names the line, and quotes nothing but plain characters.
+Result<Sdp> parse_sdp(std::string_view text);
+
+std::string write_sdp(const Sdp& sdp);
+
+}  // namespace corvane::wire
