@@ -9,6 +9,11 @@ namespace {
 /// The soonest that a device asks for its next turn, should its converter's clock be a rounding behind its own.
 constexpr Duration kShortestSleep = 100ns;
 
+/// Metering reads every sample, so a device does it only while somebody looks.
+constexpr Duration kGlanceLasts = 3s;
+constexpr Duration kMeterInterval = 100ms;
+constexpr std::uint64_t kReadingsToAPicture = 4;
+
 }  // namespace
 
 Device::Device(const DeviceConfig& config, const platform::Platform& platform, platform::Network& network)
@@ -20,6 +25,8 @@ Device::Device(const DeviceConfig& config, const platform::Platform& platform, p
   for (const media::Stream& stream : config.streams) senders_.emplace_back(stream, config.latency);
   if (config.keeper) {
     keeper_.emplace(*config.keeper, platform, network, receiver_);
+    const routing::AgentSettings& agent = config.keeper->routing;
+    herald_.emplace(HeraldConfig{agent.node, agent.key, config.keeper->controllers}, 2, platform, keeper_->outlet());
   } else {
     receiver_.patch(config.routes);
   }
@@ -44,12 +51,24 @@ void Device::on_departure(Leg leg, platform::StampTag tag, LocalTime departed) {
 void Device::on_carrier(Leg leg, bool up) {
   timekeeper_.on_carrier(port_of(leg), up);
   if (keeper_) keeper_->logbook().note_carrier(leg, up);
+  if (herald_) herald_->on_carrier(port_of(leg), up);
 }
 
 LocalTime Device::run() {
   LocalTime due = keep_time();
   due = std::min(due, run_media());
-  return keeper_ ? std::min(due, keeper_->run(timekeeper_.timeline(), timekeeper_.status())) : due;
+  if (!keeper_) return due;
+  return std::min({due, keeper_->run(timekeeper_.timeline(), timekeeper_.status()), run_herald()});
+}
+
+LocalTime Device::run_herald() {
+  if (keeper_->take_glance()) metered_until_ = platform_.clock.now() + kGlanceLasts;
+  if (!herald_->has_news(timekeeper_)) return herald_->due();
+  if (metered_until_ < platform_.clock.now()) metered_until_.reset();
+  routing::Bulletin& bulletin = herald_->bulletin();
+  meter_.take(bulletin.readings, bulletin.sequence % kReadingsToAPicture == 0);
+  herald_->send(metered_until_ ? kMeterInterval : routing::kBulletinInterval);
+  return herald_->due();
 }
 
 LocalTime Device::run_media() {
@@ -107,7 +126,9 @@ void Device::leave(const media::Stream& stream) {
 media::HandOver Device::play(media::Block block) {
   block.unlocked = timekeeper_.status().state == timing::LockState::unlocked;
   if (block.unlocked && mute_when_unlocked_) return media::HandOver::muted;
-  return platform_.converters.play(block) ? media::HandOver::played : media::HandOver::too_late;
+  if (!platform_.converters.play(block)) return media::HandOver::too_late;
+  if (metered_until_) meter_.measure(block);
+  return media::HandOver::played;
 }
 
 void Device::route_started(const media::Route& route, media::SampleTime from) {

@@ -4,8 +4,10 @@
 #include <optional>
 #include <vector>
 
+#include "media/meter.hpp"
 #include "media/receiver.hpp"
 #include "media/sender.hpp"
+#include "nodes/herald.hpp"
 #include "nodes/route_keeper.hpp"
 #include "nodes/timekeeper.hpp"
 #include "platform/network.hpp"
@@ -36,6 +38,7 @@ class Device final : public platform::Host, private media::ReceiverActions {
   void begin_turn();
   LocalTime keep_time();
   LocalTime run_media();
+  LocalTime run_herald();
   ShowTime send_due(media::Sender& sender, ShowTime now);
 
   void join(const media::Stream& stream) override;
@@ -53,6 +56,9 @@ class Device final : public platform::Host, private media::ReceiverActions {
   std::vector<media::Sender> senders_;
   media::Receiver receiver_;
   std::optional<RouteKeeper> keeper_;
+  std::optional<Herald> herald_;  ///< if it has a keeper
+  media::Meter meter_;
+  std::optional<LocalTime> metered_until_;
   std::optional<LocalTime> time_kept_;  ///< the turn in which the timekeeper last ran
 };
 

@@ -1,14 +1,19 @@
 // A grandmaster: a host that does nothing but keep show time, and lead it when elected.
 #pragma once
 
+#include "nodes/herald.hpp"
 #include "nodes/timekeeper.hpp"
 
 namespace corvane::nodes {
 
 class Grandmaster : public platform::Host {
  public:
-  Grandmaster(const timing::Settings& settings, const platform::Platform& platform, platform::Network& network)
-      : timekeeper_(settings, platform, network) {}
+  Grandmaster(const timing::Settings& settings, const HeraldConfig& herald, const platform::Platform& platform,
+              platform::Network& network)
+      : clock_(platform.clock),
+        timekeeper_(settings, platform, network),
+        outlet_(herald.controllers, platform, network),
+        herald_(herald, 2, platform, outlet_) {}
 
   void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override {
     if (Timekeeper::wants(datagram)) timekeeper_.on_datagram(port_of(leg), datagram, arrived);
@@ -16,11 +21,25 @@ class Grandmaster : public platform::Host {
   void on_departure(Leg leg, platform::StampTag tag, LocalTime departed) override {
     timekeeper_.on_departure(port_of(leg), tag, departed);
   }
-  void on_carrier(Leg leg, bool up) override { timekeeper_.on_carrier(port_of(leg), up); }
-  LocalTime run() override { return timekeeper_.run(); }
+  void on_carrier(Leg leg, bool up) override {
+    timekeeper_.on_carrier(port_of(leg), up);
+    herald_.on_carrier(port_of(leg), up);
+  }
+  LocalTime run() override {
+    const LocalTime due = timekeeper_.run();
+    if (herald_.has_news(timekeeper_)) {
+      if (const auto& show = timekeeper_.timeline())
+        herald_.bulletin().calendar_error = clock_.calendar() - show->show_time(clock_.now());
+      herald_.send();
+    }
+    return std::min(due, herald_.due());
+  }
 
  private:
+  platform::Clock& clock_;
   HostTimekeeper timekeeper_;
+  RouteOutlet outlet_;
+  Herald herald_;
 };
 
 }  // namespace corvane::nodes

@@ -24,6 +24,8 @@ class RouteKeeper final : private routing::Playout {
   /// After the receiver has been told the time of this turn.
   LocalTime run(const std::optional<Timeline>& clock, const timing::ClockStatus& status);
 
+  bool take_glance() { return agent_.take_glance(); }
+  routing::Outlet& outlet() { return outlet_; }
   routing::Logbook& logbook() { return agent_.logbook(); }
 
  private:

@@ -7,6 +7,9 @@ namespace {
 
 using platform::Discard;
 
+/// The preamble, the check sequence and the gap.
+constexpr std::size_t kWireOverhead = 24;
+
 /// 224.0.0.x is never joined by IGMP, so a snooping switch floods it (RFC 4541 §2.1.2).
 bool is_snooped(wire::Ipv4 destination) { return destination.is_multicast() && destination.bits >> 8 != 0xe0'0000; }
 
@@ -21,7 +24,12 @@ Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, p
       kinds_(config.ports),
       carrier_(config.ports.size()),
       stations_(config.ports.size()),
-      multicast_(config.ports, platform.entropy, *this) {
+      multicast_(config.ports, platform.entropy, *this),
+      gauges_(config.ports.size()),
+      gauged_at_(clock_.now()),
+      network_(config.network),
+      controllers_(config.herald.controllers),
+      herald_(config.herald, ports.count(), platform, *this) {
   CORVANE_ASSERT(config.ports.size() == ports.count());
   TimingPorts& own = *this;
   timing::Transmitter& passed_on = *this;
@@ -30,6 +38,7 @@ Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, p
 }
 
 void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
+  gauges_[port].bytes_in += bytes.size() + kWireOverhead;
   const auto frame = wire::parse_frame(bytes);
   if (!frame) return reporter_.discarded(port, Discard::malformed);
   if (frame->content == wire::Content::foreign) return reporter_.discarded(port, Discard::unwanted);
@@ -60,8 +69,8 @@ void Switch::on_igmp(PortId port, const wire::Frame& frame) {
 
 void Switch::forward_multicast(PortId ingress, const wire::Frame& frame, Bytes bytes) {
   const wire::Membership packet{frame.datagram.destination.address, frame.datagram.source.address};
-  const auto send = [&](PortId port) { ports_.send(port, bytes, platform::kNoStamp); };
-  if (!multicast_.forward(ingress, packet, send)) reporter_.discarded(ingress, Discard::unwanted);
+  const auto copy_to = [&](PortId port) { pass_on(port, bytes); };
+  if (!multicast_.forward(ingress, packet, copy_to)) reporter_.discarded(ingress, Discard::unwanted);
 }
 
 // Flooding what it has not learned is what lets unicast cross a switch from the moment that it restarts.
@@ -69,15 +78,19 @@ void Switch::forward_by_station(PortId ingress, const wire::Frame& frame, Bytes 
   stations_.learn(frame.source, ingress);
   if (const auto known = stations_.port_of(frame.destination)) {
     if (*known == ingress) return reporter_.discarded(ingress, Discard::unwanted);
-    return ports_.send(*known, bytes, platform::kNoStamp);
+    return pass_on(*known, bytes);
   }
   // One of our own hosts has one address, so once that is learned, its port has nothing more to find. Otherwise every
   // device's reports to a controller that has not spoken yet would reach every other device.
   const bool to_one = !frame.destination.is_group();
   for (PortId port = 0; port < carrier_.size(); ++port) {
-    const bool taken = to_one && kinds_[port] == fabric::PortKind::host && stations_.any_on(port);
-    if (port != ingress && carrier_[port] && !taken) ports_.send(port, bytes, platform::kNoStamp);
+    if (port != ingress && carrier_[port] && !(to_one && is_taken(port))) pass_on(port, bytes);
   }
+}
+
+void Switch::pass_on(PortId port, Bytes frame) {
+  gauges_[port].bytes_out += frame.size() + kWireOverhead;
+  ports_.send(port, frame, platform::kNoStamp);
 }
 
 void Switch::on_departure(PortId port, platform::StampTag tag, LocalTime departed) {
@@ -90,11 +103,42 @@ void Switch::on_carrier(PortId port, bool up) {
   multicast_.on_carrier(port, up, clock_.now());
   if (boundary_) boundary_->on_carrier(port, up);
   if (transparent_) transparent_->on_carrier(port, up);
+  herald_.on_carrier(port, up);
 }
 
 LocalTime Switch::run() {
   const LocalTime timing_due = boundary_ ? boundary_->run() : LocalTime::never();
-  return std::min(timing_due, multicast_.run(clock_.now()));
+  if (boundary_ && herald_.has_news(*boundary_)) {
+    gauge_ports();
+    herald_.send();
+  }
+  return std::min({timing_due, multicast_.run(clock_.now()), boundary_ ? herald_.due() : LocalTime::never()});
+}
+
+void Switch::gauge_ports() {
+  if (clock_.now() - gauged_at_ < routing::kBulletinInterval) return;
+  const double elapsed = seconds(clock_.now() - std::exchange(gauged_at_, clock_.now()));
+  const auto rate = [&](std::uint64_t bytes) {
+    return static_cast<std::uint64_t>(8 * static_cast<double>(bytes) / elapsed);
+  };
+  for (PortId port = 0; port < gauges_.size(); ++port) {
+    const Gauge gauge = std::exchange(gauges_[port], {});
+    herald_.bulletin().ports[port].bits_in = rate(gauge.bytes_in);
+    herald_.bulletin().ports[port].bits_out = rate(gauge.bytes_out);
+  }
+}
+
+void Switch::send(Leg leg, NodeId to, Bytes datagram) {
+  if (leg != network_) return;
+  const wire::Endpoint controller{controllers_.at(to)[leg], routing::kUdpPort};
+  wire::FrameBuffer buffer;
+  const Bytes frame = wire::build_udp_frame(
+      buffer, {{address_, routing::kUdpPort}, controller, wire::dscp_of(wire::Traffic::control), datagram});
+  const std::optional<PortId> known = stations_.port_of(wire::mac_of(controller.address));
+  if (known) return pass_on(*known, frame);
+  for (PortId port = 0; port < carrier_.size(); ++port) {
+    if (carrier_[port] && !is_taken(port)) pass_on(port, frame);
+  }
 }
 
 void Switch::send_timing(PortId port, const wire::Datagram& datagram, platform::StampTag tag) {

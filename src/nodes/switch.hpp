@@ -6,6 +6,7 @@
 
 #include "fabric/multicast.hpp"
 #include "fabric/stations.hpp"
+#include "nodes/herald.hpp"
 #include "nodes/timekeeper.hpp"
 #include "platform/platform.hpp"
 #include "platform/ports.hpp"
@@ -21,12 +22,15 @@ struct SwitchConfig {
   Duration audio_lifetime = 1s;  ///< audio that has waited longer than this in the switch is of no use to anyone
   timing::SwitchKind ptp = timing::SwitchKind::boundary;
   std::vector<timing::Skew> skews;  ///< of a transparent clock's ports
+  Leg network = Leg::red;
+  HeraldConfig herald;  ///< only a boundary clock knows who answers on its ports, so only that sends bulletins
 };
 
 class Switch final : public platform::Node,
                      private TimingPorts,
                      private timing::Transmitter,
-                     private fabric::IgmpPorts {
+                     private fabric::IgmpPorts,
+                     private routing::Outlet {
  public:
   Switch(const SwitchConfig& config, const platform::Platform& platform, platform::Ports& ports);
 
@@ -44,6 +48,11 @@ class Switch final : public platform::Node,
   void send_timing(PortId port, const wire::Datagram& datagram, platform::StampTag tag) override;
   void transmit(PortId port, const wire::Datagram& datagram, timing::Ticket ticket) override;
   void send_igmp(PortId port, wire::Ipv4 destination, Bytes message) override;
+  void send(Leg leg, NodeId to, Bytes datagram) override;
+  void commit(Transaction) override {}
+  void pass_on(PortId port, Bytes frame);
+  bool is_taken(PortId port) const { return kinds_[port] == fabric::PortKind::host && stations_.any_on(port); }
+  void gauge_ports();
 
   wire::Ipv4 address_;
   Duration audio_lifetime_;
@@ -58,6 +67,16 @@ class Switch final : public platform::Node,
   // A switch that is unaware of PTP has neither.
   std::optional<Timekeeper> boundary_;
   std::optional<timing::TransparentClock> transparent_;
+
+  struct Gauge {
+    std::uint64_t bytes_in = 0;
+    std::uint64_t bytes_out = 0;
+  };
+  std::vector<Gauge> gauges_;
+  LocalTime gauged_at_;
+  Leg network_;
+  Peers controllers_;
+  Herald herald_;
 };
 
 }  // namespace corvane::nodes

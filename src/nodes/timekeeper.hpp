@@ -38,6 +38,8 @@ class Timekeeper : private timing::Transmitter {
   /// As of the last run(), so call that before marking any output in the same turn.
   const timing::ClockStatus& status() const { return protocol_.status(); }
 
+  bool is_answered(PortId port) const { return protocol_.is_answered(port, clock_.now()); }
+
  private:
   void transmit(PortId port, const wire::Datagram& datagram, timing::Ticket ticket) override;
   void report(LocalTime now);

@@ -68,6 +68,7 @@ bool Agent::on_datagram(Bytes datagram) {
   if (!delivery.authentic || std::ranges::count(controllers_, delivery.from) == 0) return false;
   // To answer before it has read its disk would be to deny holding what may be the only current copy.
   if (!delivery.message || disk_ == Disk::opening) return true;
+  if (std::holds_alternative<Glance>(*delivery.message)) return glanced_ = true;
   auto* directive = std::get_if<Directive>(&*delivery.message);
   if (!directive) return false;
 

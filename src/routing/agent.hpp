@@ -39,6 +39,9 @@ class Agent {
 
   LocalTime run(LocalTime now, const std::optional<Timeline>& clock);
 
+  /// Whether a controller has asked for the meters since the last call.
+  bool take_glance() { return std::exchange(glanced_, false); }
+
   Logbook& logbook() { return logbook_; }
 
   /// Empty while it plays nothing, because it waits for its disk or for a controller.
@@ -63,6 +66,7 @@ class Agent {
   Courier courier_;
   Switcher switcher_;
   Logbook logbook_;
+  bool glanced_ = false;
 
   Table table_;
   bool table_followed_ = false;

@@ -19,8 +19,12 @@ Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outle
 Controller::~Controller() = default;
 
 bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived) {
-  if (!term_) return true;
   Courier::Delivery delivery = courier_.receive(datagram);
+  if (auto* bulletin = delivery.message ? std::get_if<Bulletin>(&*delivery.message) : nullptr) {
+    noticeboard_.pin(delivery.from, leg, std::move(*bulletin), arrived);
+    return true;
+  }
+  if (!term_) return true;
   const auto device = positions_.find(delivery.from);
   if (!delivery.authentic || device == positions_.end()) return false;
   heard_ = arrived;
@@ -101,6 +105,10 @@ std::vector<ListedScene> Controller::scenes() const {
 
 std::vector<LogEntry> Controller::log(std::uint64_t after, std::size_t most) const {
   return term_ ? term_->history().log(after, most) : std::vector<LogEntry>{};
+}
+
+void Controller::glance(NodeId device) {
+  if (positions_.contains(device)) courier_.send(device, Glance{});
 }
 
 Leadership Controller::leadership() const { return term_ ? term_->leadership() : Leadership{.trouble = trouble_}; }

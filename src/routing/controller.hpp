@@ -10,6 +10,7 @@
 #include "base/random.hpp"
 #include "routing/courier.hpp"
 #include "routing/desk.hpp"
+#include "routing/noticeboard.hpp"
 #include "routing/plant.hpp"
 
 namespace corvane::routing {
@@ -29,7 +30,7 @@ class Controller final : public Desk {
   Controller(ControllerSettings settings, std::uint64_t entropy, Outlet& outlet, std::function<LocalTime()> now);
   ~Controller() override;
 
-  /// False if it is not from the show's devices.
+  /// False if it is not from the show's nodes.
   bool on_datagram(Leg leg, Bytes datagram, LocalTime arrived);
 
   void on_opened(const Contents& contents);
@@ -47,6 +48,8 @@ class Controller final : public Desk {
   std::vector<ListedDevice> devices() const override;
   std::vector<ListedScene> scenes() const override;
   std::vector<LogEntry> log(std::uint64_t after, std::size_t most) const override;
+  std::vector<Notice> notices(std::optional<NodeId> only) const override { return noticeboard_.list(only, now_()); }
+  void glance(NodeId device) override;
   Leadership leadership() const override;
   std::optional<ShowTime> show_time() const override;
   void subscribe(std::function<void(const Event&)> listener) override;
@@ -58,6 +61,7 @@ class Controller final : public Desk {
   Outlet& outlet_;
   std::function<LocalTime()> now_;
   Courier courier_;
+  Noticeboard noticeboard_;
 
   std::unique_ptr<Term> term_;
   std::string trouble_;  ///< why the store does not open

@@ -9,6 +9,7 @@
 #include <variant>
 #include <vector>
 
+#include "routing/bulletin.hpp"
 #include "routing/request.hpp"
 #include "routing/telemetry.hpp"
 
@@ -103,6 +104,12 @@ class Desk {
 
   /// Up to `most` of the entries whose order is above `after`, oldest first.
   virtual std::vector<LogEntry> log(std::uint64_t after, std::size_t most) const = 0;
+
+  /// The latest bulletin of every node that has sent one, or of only one.
+  virtual std::vector<Notice> notices(std::optional<NodeId> only) const = 0;
+
+  /// Has a device put its meters' readings in its bulletins for the next few seconds.
+  virtual void glance(NodeId device) = 0;
 
   virtual Leadership leadership() const = 0;
 

@@ -1,4 +1,4 @@
-// The three messages that controllers and devices exchange. Each states how things stand, so none is harmed by
+// The messages that controllers and devices exchange. Each states how things stand, so none is harmed by
 // repeating.
 #pragma once
 
@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "routing/bulletin.hpp"
 #include "routing/table.hpp"
 #include "routing/telemetry.hpp"
 
@@ -92,6 +93,6 @@ struct Handover {
   Table table;
 };
 
-using Message = std::variant<Directive, Status, Handover>;
+using Message = std::variant<Directive, Status, Handover, Bulletin, Glance>;
 
 }  // namespace corvane::routing

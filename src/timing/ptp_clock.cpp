@@ -164,6 +164,10 @@ bool PtpClock::time_to_set(const Estimate& estimate, LocalTime now) const {
   return election_.tenure(now) >= std::max(kFirstWait, from_nanoseconds(std::min(error, kUnknownNs) / kFastestSlew));
 }
 
+bool PtpClock::is_answered(PortId port, LocalTime now) const {
+  return std::ranges::any_of(ports_[port].neighbours(), [&](const auto& neighbour) { return neighbour->answers(now); });
+}
+
 bool PtpClock::cut_off(LocalTime now) const {
   const auto answers = [now](const auto& neighbour) { return neighbour->answers(now); };
   return std::ranges::none_of(ports_,

@@ -36,6 +36,9 @@ class PtpClock {
   const std::optional<Timeline>& timeline() const { return steering_.timeline(); }
   const ClockStatus& status() const { return lock_.status; }
 
+  /// Whether a clock beyond `port` hears this one, and is heard.
+  bool is_answered(PortId port, LocalTime now) const;
+
  private:
   /// The parts of a claim that neighbours must hear of at once.
   struct Gist {

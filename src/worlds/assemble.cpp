@@ -49,7 +49,9 @@ nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
           timing_settings(show, node),
           show.latency,
           show.nodes[node].ptp,
-          transparent_skews(show, node)};
+          transparent_skews(show, node),
+          show.nodes[node].network,
+          herald_config(show, node)};
 }
 
 }  // namespace
@@ -64,7 +66,8 @@ std::unique_ptr<platform::Host> assemble_host(const show::Show& show, NodeId nod
     if (desk) *desk = &controller->desk();
     return controller;
   }
-  return std::make_unique<nodes::Grandmaster>(timing_settings(show, node), platform, network);
+  return std::make_unique<nodes::Grandmaster>(timing_settings(show, node), herald_config(show, node), platform,
+                                              network);
 }
 
 std::unique_ptr<platform::Node> assemble_node(const show::Show& show, NodeId node, const platform::Platform& platform,

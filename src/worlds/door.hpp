@@ -23,6 +23,8 @@ class Door final : public routing::Desk {
   std::vector<routing::LogEntry> log(std::uint64_t after, std::size_t most) const override {
     return desk_.log(after, most);
   }
+  std::vector<routing::Notice> notices(std::optional<NodeId> only) const override { return desk_.notices(only); }
+  void glance(NodeId device) override { desk_.glance(device); }
   routing::Leadership leadership() const override { return desk_.leadership(); }
   std::optional<ShowTime> show_time() const override { return desk_.show_time(); }
   void subscribe(std::function<void(const routing::Event&)> listener) override { desk_.subscribe(std::move(listener)); }

@@ -56,6 +56,10 @@ nodes::ControllerConfig controller_config(const show::Show& show, NodeId node) {
   return {{node, key_of(show), routing_plant(show)}, peers_in(show, show::Role::device)};
 }
 
+nodes::HeraldConfig herald_config(const show::Show& show, NodeId node) {
+  return {node, key_of(show), peers_in(show, show::Role::controller)};
+}
+
 std::optional<nodes::RouteKeeperConfig> route_keeper_config(const show::Show& show, NodeId node) {
   nodes::RouteKeeperConfig config{{.node = node, .key = key_of(show), .outputs = show.nodes[node].outputs},
                                   peers_in(show, show::Role::controller)};

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "nodes/controller.hpp"
+#include "nodes/herald.hpp"
 #include "nodes/route_keeper.hpp"
 #include "show/show.hpp"
 
@@ -11,6 +12,7 @@ namespace corvane::worlds {
 
 routing::Plant routing_plant(const show::Show& show);
 
+nodes::HeraldConfig herald_config(const show::Show& show, NodeId node);
 nodes::ControllerConfig controller_config(const show::Show& show, NodeId node);
 
 /// Empty in a show without a controller, whose routes never change.

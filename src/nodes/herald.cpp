@@ -1,0 +1,54 @@
+#include "nodes/herald.hpp"
+
+#include "base/random.hpp"
+#include "timing/limits.hpp"
+
+namespace corvane::nodes {
+namespace {
+
+constexpr Duration kLookInterval = 100ms;
+
+/// Long enough for its links to have made a round trip, so that its first bulletin blames none of them.
+constexpr Duration kWarmUp = 400ms;
+
+}  // namespace
+
+Herald::Herald(const HeraldConfig& config, PortId ports, const platform::Platform& platform, routing::Outlet& outlet)
+    : clock_(platform.clock), courier_(config.node, config.key, outlet), dark_since_(ports, clock_.now()) {
+  for (const auto& [controller, addresses] : config.controllers) controllers_.push_back(controller);
+  Random random(~platform.entropy);
+  bulletin().life = random.next() | 1;
+  bulletin().ports.resize(ports);
+  if (controllers_.empty()) return;
+  // A plant powers up all at once, and must not report all at once.
+  look_at_ = send_at_ = clock_.now() + kWarmUp + from_seconds(random.uniform() * seconds(routing::kBulletinInterval));
+}
+
+void Herald::on_carrier(PortId port, bool up) {
+  bulletin().ports[port].carrier = up;
+  if (!up) dark_since_[port] = clock_.now();
+}
+
+bool Herald::look(const Timekeeper& timekeeper) {
+  const LocalTime now = clock_.now();
+  look_at_ = std::min(now + kLookInterval, send_at_);
+  const timing::ClockStatus before = std::exchange(bulletin().clock, timekeeper.status());
+  bool changed = before.state != bulletin().clock.state || before.grandmaster != bulletin().clock.grandmaster;
+  for (PortId port = 0; port < dark_since_.size(); ++port) {
+    routing::PortReport& report = bulletin().ports[port];
+    // A lost carrier is told no sooner than a silent cut, so that all the witnesses of one fault speak together.
+    if (!report.carrier && now - dark_since_[port] < timing::kLinkTimeout) continue;
+    const bool answered = timekeeper.is_answered(port);
+    changed |= std::exchange(report.answered, answered) != answered;
+  }
+  return changed || now >= send_at_;
+}
+
+void Herald::send(Duration interval) {
+  ++bulletin().sequence;
+  for (const NodeId controller : controllers_) courier_.send(controller, message_);
+  send_at_ = clock_.now() + interval;
+  look_at_ = clock_.now() + std::min(interval, kLookInterval);
+}
+
+}  // namespace corvane::nodes

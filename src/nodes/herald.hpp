@@ -1,0 +1,48 @@
+// The part of a switch, a grandmaster or a device that sends the controllers its bulletins.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "nodes/route_outlet.hpp"
+#include "nodes/timekeeper.hpp"
+#include "routing/courier.hpp"
+
+namespace corvane::nodes {
+
+struct HeraldConfig {
+  NodeId node = 0;
+  routing::Key key{};
+  Peers controllers;
+};
+
+class Herald {
+ public:
+  Herald(const HeraldConfig& config, PortId ports, const platform::Platform& platform, routing::Outlet& outlet);
+
+  void on_carrier(PortId port, bool up);
+
+  /// Whether a bulletin should go now. It looks at the ports in the turns that PTP takes anyway, so it needs few more.
+  bool has_news(const Timekeeper& timekeeper) { return clock_.now() >= look_at_ && look(timekeeper); }
+
+  /// What the next will say. The node fills in what only it knows.
+  routing::Bulletin& bulletin() { return std::get<routing::Bulletin>(message_); }
+
+  /// Sends it, and another within `interval`.
+  void send(Duration interval = routing::kBulletinInterval);
+
+  LocalTime due() const { return send_at_; }
+
+ private:
+  bool look(const Timekeeper& timekeeper);
+
+  platform::Clock& clock_;
+  std::vector<NodeId> controllers_;
+  routing::Courier courier_;
+  routing::Message message_ = routing::Bulletin{};
+  std::vector<LocalTime> dark_since_;
+  LocalTime send_at_ = LocalTime::never();
+  LocalTime look_at_ = LocalTime::never();
+};
+
+}  // namespace corvane::nodes

@@ -1,0 +1,44 @@
+// What every switch, grandmaster and device tells the controllers about its cables and its clock, unasked.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/time.hpp"
+#include "media/meter.hpp"
+#include "timing/status.hpp"
+
+namespace corvane::routing {
+
+inline constexpr Duration kBulletinInterval = 500ms;
+
+struct PortReport {
+  bool carrier = false;
+  bool answered = false;      ///< a clock at the far end hears this one and is heard, which a silent cut ends too
+  std::uint64_t bits_in = 0;  ///< each second, on the wire. Only switches measure these
+  std::uint64_t bits_out = 0;
+};
+
+/// Sent on both legs, twice a second and on a change. Nothing acknowledges it, and no route depends on it.
+struct Bulletin {
+  std::uint64_t life = 0;
+  std::uint64_t sequence = 0;
+  timing::ClockStatus clock;
+  std::optional<Duration> calendar_error;  ///< of a grandmaster: its time of day, less show time
+  std::vector<PortReport> ports;
+  std::vector<media::Reading> readings;  ///< only for a while after a Glance
+};
+
+/// From a controller to a device: somebody is looking at its meters.
+struct Glance {};
+
+/// A node's latest bulletin, as a controller has it.
+struct Notice {
+  NodeId node = 0;
+  PerLeg<Duration> age{Duration::max(), Duration::max()};  ///< since one last came on each leg
+  Bulletin bulletin;
+};
+
+}  // namespace corvane::routing

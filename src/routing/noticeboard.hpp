@@ -1,0 +1,46 @@
+// The latest bulletin from each node, and when each leg last brought one.
+#pragma once
+
+#include <map>
+
+#include "routing/bulletin.hpp"
+
+namespace corvane::routing {
+
+class Noticeboard {
+ public:
+  /// A replay is no sign of life, so it changes nothing.
+  void pin(NodeId node, Leg leg, Bulletin&& bulletin, LocalTime arrived) {
+    Pinned& pinned = pinned_[node];
+    if (bulletin.life == pinned.former_life) return;
+    if (bulletin.life != pinned.bulletin.life) pinned = {.former_life = pinned.bulletin.life};
+    if (bulletin.sequence <= pinned.sequence[leg]) return;
+    pinned.sequence[leg] = bulletin.sequence;
+    pinned.heard[leg] = arrived;
+    if (bulletin.sequence > pinned.bulletin.sequence) pinned.bulletin = std::move(bulletin);
+  }
+
+  std::vector<Notice> list(std::optional<NodeId> only, LocalTime now) const {
+    std::vector<Notice> notices;
+    for (const auto& [node, pinned] : pinned_) {
+      if (only && node != only) continue;
+      Notice& notice = notices.emplace_back(Notice{.node = node, .bulletin = pinned.bulletin});
+      for (const Leg leg : kLegs) {
+        if (pinned.heard[leg]) notice.age[leg] = now - *pinned.heard[leg];
+      }
+    }
+    return notices;
+  }
+
+ private:
+  struct Pinned {
+    std::uint64_t former_life = 0;
+    Bulletin bulletin;
+    PerLeg<std::uint64_t> sequence;
+    PerLeg<std::optional<LocalTime>> heard;
+  };
+
+  std::map<NodeId, Pinned> pinned_;
+};
+
+}  // namespace corvane::routing
