@@ -1,0 +1,49 @@
+#include "alarms/blame.hpp"
+
+#include <algorithm>
+
+namespace corvane::alarms {
+namespace {
+
+constexpr std::size_t kMostPlaces = 3;
+
+/// A light loss can spare a route for a while, so a healthy one clears a cable less than a sick one accuses it.
+constexpr int kAccuses = 2;
+constexpr int kClears = 1;
+
+std::size_t index_of(const show::Hop& hop) { return 2 * hop.link + (hop.direction == show::Direction::up); }
+
+}  // namespace
+
+std::vector<Suspects> blame(const show::Show& show, std::span<const Trace> traces, Leg leg,
+                            const std::function<bool(const Trace&)>& is_sick) {
+  std::vector<int> scores(2 * show.links.size());
+  std::vector<std::span<const show::Hop>> sick;
+  for (const Trace& trace : traces) {
+    if (trace.unseen || trace.excused[leg]) continue;
+    const bool accuses = is_sick(trace);
+    if (accuses) sick.emplace_back(trace.path[leg]);
+    for (const show::Hop& hop : trace.path[leg]) scores[index_of(hop)] += accuses ? kAccuses : -kClears;
+  }
+
+  std::vector<Suspects> places;
+  while (!sick.empty()) {
+    const auto best = std::ranges::max_element(scores);
+    if (*best <= 0) break;
+    if (places.size() == kMostPlaces) return {};
+    const auto explained = std::ranges::partition(sick, [&](std::span<const show::Hop> path) {
+      return std::ranges::count(path, static_cast<std::size_t>(best - scores.begin()), index_of) == 0;
+    });
+    Suspects& suspects = places.emplace_back();
+    for (const show::Hop& hop : explained.front()) {
+      if (scores[index_of(hop)] == *best && std::ranges::count(suspects, hop.link) == 0) suspects.push_back(hop.link);
+    }
+    for (const std::span<const show::Hop> path : explained) {
+      for (const show::Hop& hop : path) scores[index_of(hop)] -= kAccuses;
+    }
+    sick.erase(explained.begin(), explained.end());
+  }
+  return places;
+}
+
+}  // namespace corvane::alarms

@@ -1,0 +1,48 @@
+// Turns each survey's findings into alarms that hold still: worse shows at once, better only when it has lasted.
+#pragma once
+
+#include <map>
+#include <variant>
+
+#include "alarms/alarm.hpp"
+
+namespace corvane::alarms {
+
+inline constexpr Duration kBetterMustLast = 5s;
+
+struct Raised {
+  Alarm alarm;  ///< new, or worse than it was
+};
+
+struct Cleared {
+  Alarm alarm;
+};
+
+/// Most clocks have come to follow another grandmaster.
+struct Succession {
+  std::optional<NodeId> from;
+  NodeId to = 0;
+};
+
+using Change = std::variant<Raised, Cleared, Verdict, Succession>;
+
+class Board {
+ public:
+  /// Returns the alarms that stand, the worst first, and adds to `changes`.
+  std::vector<Alarm> post(std::vector<Alarm> findings, Duration now, std::vector<Change>& changes);
+
+ private:
+  struct Entry {
+    Alarm alarm;
+    bool shown = false;
+    Duration found{};     ///< when it was last among the findings
+    Duration this_bad{};  ///< and as severe as it is shown
+  };
+
+  Duration patience_for(const Alarm& finding) const;
+  bool is_overtaken(const Entry& entry, Duration now) const;
+
+  std::map<std::string, Entry> entries_;
+};
+
+}  // namespace corvane::alarms

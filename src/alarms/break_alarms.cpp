@@ -1,0 +1,85 @@
+// Puts a break into words, with the routes that it touches.
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "alarms/findings.hpp"
+
+namespace corvane::alarms {
+namespace {
+
+bool crosses(std::span<const show::Hop> path, const Break& found) {
+  return std::ranges::any_of(path, [&](const show::Hop& hop) { return std::ranges::count(found.links, hop.link) > 0; });
+}
+
+bool touches(const Scene& scene, const Break& found, const Trace& trace) {
+  return std::ranges::any_of(kLegs, [&](Leg leg) {
+    return crosses(trace.path[leg], found) ||
+           (trace.unseen && crosses(show::path_between(scene.show, scene.home, trace.receiver, leg), found));
+  });
+}
+
+const char* state_of_carrier(const Scene& scene, const show::Link& link) {
+  for (const show::LinkEnd& end : {link.upper, link.lower}) {
+    const routing::PortReport* port = scene.hearsay.on(end.node, end.port);
+    if (!port || scene.hearsay.is_quiet(end.node)) continue;
+    return port->carrier ? "The link light is on, but nothing gets through" : "The link light is off";
+  }
+  return "Nothing beyond it is heard";
+}
+
+Alarm name_cable(const Scene& scene, const Break& found) {
+  const show::Link& link = scene.show.links[found.links.front()];
+  Alarm alarm{.key = link.name, .title = fmt::format("Cable {} is cut", link.name), .network = link.network};
+  alarm.advice =
+      fmt::format("{}. It runs {:.0f} m from {} port {} to {}.", state_of_carrier(scene, link), link.length_m,
+                  scene.show.nodes[link.upper.node].name, link.upper.port + 1, scene.show.nodes[link.lower.node].name);
+  if (found.node) alarm.title += fmt::format(", or switch {} is down", scene.show.nodes[*found.node].name);
+  return alarm;
+}
+
+Alarm name_node(const Scene& scene, const Break& found) {
+  const show::Node& node = scene.show.nodes[*found.node];
+  const std::string where = node.zone.empty() ? "" : fmt::format(" It is in {}.", node.zone);
+  if (found.cause == Cause::switch_down) {
+    return {.key = node.name,
+            .title = fmt::format("Switch {} is down", node.name),
+            .advice = "It answers none of its neighbours. Check its power." + where,
+            .network = node.network};
+  }
+  return {.key = node.name,
+          .title = fmt::format("{}{} is lost", node.role == show::Role::grandmaster ? "Grandmaster " : "", node.name),
+          .advice = "It is heard on neither network. Check its power, then both cables." + where};
+}
+
+std::string effect_of(const Scene& scene, const Alarm& alarm, const Alarm& failing) {
+  if (alarm.routes == 0) return "No route depends on it.";
+  if (failing.routes == 0) {
+    return fmt::format("Only {} now carries {}.", alarm.network ? name(other(*alarm.network)) : "one network",
+                       victims_in_words(scene.show, alarm));
+  }
+  const std::uint32_t rest = alarm.routes - failing.routes;
+  return fmt::format("Failing: {}.{}", victims_in_words(scene.show, failing),
+                     rest == 0 ? "" : fmt::format(" Unprotected: {} more.", rest));
+}
+
+}  // namespace
+
+Alarm alarm_for(const Scene& scene, const Break& found) {
+  Alarm alarm = found.cause == Cause::cable_cut ? name_cable(scene, found) : name_node(scene, found);
+  alarm.cause = found.cause;
+  alarm.links = found.links;
+  if (found.node) alarm.nodes = {*found.node};
+
+  Alarm failing;
+  for (const Trace& trace : scene.traces) {
+    if (!touches(scene, found, trace)) continue;
+    add_victim(alarm, trace);
+    if (trace.is_failing() || found.cause == Cause::node_lost) add_victim(failing, trace);
+  }
+  if (alarm.routes > 0) alarm.severity = failing.routes > 0 ? Severity::failing : Severity::unprotected;
+  alarm.effect = effect_of(scene, alarm, failing);
+  return alarm;
+}
+
+}  // namespace corvane::alarms

@@ -1,0 +1,160 @@
+// Alarms about time: who leads, who could take over, and which clocks cannot say locked.
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+
+#include "alarms/findings.hpp"
+#include "show/addresses.hpp"
+
+namespace corvane::alarms {
+namespace {
+
+using timing::LockState;
+using timing::Reason;
+
+/// More than show time can drift from a true calendar in a festival.
+constexpr Duration kWrongCalendar = 10s;
+
+struct Phrases {
+  const char* title;
+  const char* advice;
+};
+
+Phrases phrases_for(Reason reason) {
+  switch (reason) {
+    case Reason::no_show_time:
+      return {"No show time yet",
+              "They send and play nothing until a grandmaster that most voters reach gives them time."};
+    case Reason::no_majority:
+      return {"Clocks on an island", "Their leader does not reach most of the voters."};
+    case Reason::slewing:
+      return {"Wrong time", "They know show time, and are slewing towards it at 0.5 ms a second."};
+    case Reason::legs_disagree:
+      return {"Red and blue disagree on the time",
+              "One path has become asymmetric. Look for a changed or delayed link."};
+    case Reason::bound_too_wide:
+      return {"Uncertain time", "The path to the grandmaster is too noisy, or a new one has only just taken over."};
+    default:
+      return {"No source of time", "They hear no grandmaster."};
+  }
+}
+
+std::vector<NodeId> grandmasters_of(const show::Show& show) {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (show.nodes[node].role == show::Role::grandmaster) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+/// Fills in what the clocks of `alarm.nodes` do to the show.
+void assess(const Scene& scene, Alarm& alarm) {
+  std::vector<bool> unlocked(scene.show.nodes.size());
+  for (const NodeId node : alarm.nodes) unlocked[node] = scene.hearsay.from(node)->clock.state == LockState::unlocked;
+  for (const Trace& trace : scene.traces) {
+    if (unlocked[trace.receiver] || unlocked[trace.sender]) add_victim(alarm, trace);
+  }
+  const auto count = static_cast<std::size_t>(std::ranges::count(unlocked, true));
+  if (alarm.routes > 0) alarm.severity = Severity::failing;
+  alarm.effect = count == 0
+                     ? fmt::format("{} in holdover: still within half a sample.", counted(alarm.nodes.size(), "clock"))
+                     : fmt::format("{} unlocked.", counted(count, "clock"));
+  if (alarm.routes > 0)
+    alarm.effect += fmt::format(" Alignment is not assured for {}.", victims_in_words(scene.show, alarm));
+}
+
+void find_adrift(const Scene& scene, std::vector<Alarm>& alarms) {
+  const bool leaderless = !scene.grandmaster && !grandmasters_of(scene.show).empty();
+  std::map<Reason, std::vector<NodeId>> adrift;
+  if (leaderless) adrift[Reason::no_grandmaster];
+  for (NodeId node = 0; node < scene.show.nodes.size(); ++node) {
+    const routing::Bulletin* bulletin = scene.hearsay.from(node);
+    if (!bulletin || scene.show.nodes[node].role == show::Role::network_switch) continue;
+    if (bulletin->clock.state == LockState::locked) continue;
+    adrift[leaderless ? Reason::no_grandmaster : bulletin->clock.reason].push_back(node);
+  }
+  for (auto& [reason, nodes] : adrift) {
+    const bool wrong = reason == Reason::slewing || reason == Reason::legs_disagree;
+    Alarm alarm{.key = std::to_string(static_cast<int>(reason)),
+                .cause = wrong ? Cause::wrong_time : Cause::clock_adrift,
+                .title = fmt::format("{} at {}", phrases_for(reason).title, some_names(scene.show, nodes)),
+                .advice = phrases_for(reason).advice,
+                .nodes = std::move(nodes)};
+    if (leaderless) {
+      alarm = {"",
+               Cause::no_grandmaster,
+               Severity::unprotected,
+               "No grandmaster leads",
+               "",
+               "Bring one back. At load-in, one founds show time once most of the voters are up.",
+               {},
+               {},
+               alarm.nodes};
+    }
+    assess(scene, alarm);
+    alarms.push_back(std::move(alarm));
+  }
+}
+
+void find_reserve(const Scene& scene, std::vector<Alarm>& alarms) {
+  if (!scene.grandmaster) return;
+  const std::vector<NodeId> grandmasters = grandmasters_of(scene.show);
+  std::vector<NodeId> ready;
+  std::ranges::copy_if(grandmasters, std::back_inserter(ready), [&](NodeId node) {
+    return node != scene.grandmaster && !scene.hearsay.is_silent(node) &&
+           scene.hearsay.from(node)->clock.state != LockState::unlocked;
+  });
+  const std::string state =
+      fmt::format("{} leads, with {}.", scene.show.nodes[*scene.grandmaster].name,
+                  ready.empty() ? "no backup grandmaster" : some_names(scene.show, ready) + " in reserve");
+  bool told = false;
+  for (Alarm& alarm : alarms) {
+    if (alarm.cause != Cause::node_lost || std::ranges::count(grandmasters, alarm.nodes.front()) == 0) continue;
+    alarm.effect = alarm.nodes.front() == scene.grandmaster ? "A successor is being elected." : state;
+    told = true;
+  }
+  if (told || !ready.empty()) return;
+  alarms.push_back({"", Cause::no_backup, Severity::warning, "No backup grandmaster", state,
+                    "If it fails, the plant keeps in step with itself but cannot say locked."});
+}
+
+void find_wrong_calendars(const Scene& scene, std::vector<Alarm>& alarms) {
+  for (const NodeId node : grandmasters_of(scene.show)) {
+    const routing::Bulletin* bulletin = scene.hearsay.from(node);
+    const Duration error = bulletin ? bulletin->calendar_error.value_or(0ns) : 0ns;
+    if (abs(error) < kWrongCalendar) continue;
+    const std::string& name = scene.show.nodes[node].name;
+    alarms.push_back({name,
+                      Cause::wrong_time,
+                      Severity::warning,
+                      name + " has the wrong time of day",
+                      fmt::format("It is {} {} show time.", span_in_words(error), error > 0ns ? "ahead of" : "behind"),
+                      "It keeps show time all the same, but would found the wrong one after a power cut.",
+                      {},
+                      {},
+                      {node}});
+  }
+}
+
+}  // namespace
+
+std::optional<NodeId> find_grandmaster(const show::Show& show, const Hearsay& hearsay) {
+  std::map<timing::ClockIdentity, int> followers;
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (!hearsay.is_quiet(node)) ++followers[hearsay.from(node)->clock.grandmaster];
+  }
+  const auto most = std::ranges::max_element(followers, {}, [](const auto& each) { return each.second; });
+  for (const NodeId node : grandmasters_of(show)) {
+    if (most != followers.end() && most->first == show::identity_of(node)) return node;
+  }
+  return std::nullopt;
+}
+
+void find_clock_trouble(const Scene& scene, std::vector<Alarm>& alarms) {
+  find_reserve(scene, alarms);
+  find_adrift(scene, alarms);
+  find_wrong_calendars(scene, alarms);
+}
+
+}  // namespace corvane::alarms

@@ -1,0 +1,118 @@
+#include "alarms/monitor.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace corvane::alarms {
+namespace {
+
+/// A mended cable's routes are joined again, report, and their symptoms run out.
+constexpr Duration kAftermath = 2s + kSymptomLasts;
+
+RouteCensus census_of(std::span<const Trace> traces) {
+  RouteCensus census;
+  for (const Trace& trace : traces) {
+    if (trace.is_failing()) {
+      ++census.failing;
+    } else if (trace.is_unprotected()) {
+      ++census.unprotected;
+    } else {
+      ++(trace.standing == routing::Standing::acknowledged ? census.protected_ : census.pending);
+    }
+  }
+  return census;
+}
+
+Alarm deafness(const show::Show& show, NodeId home) {
+  const show::Node& node = show.nodes[home];
+  return {node.name,
+          Cause::node_lost,
+          Severity::failing,
+          node.name + " hears nothing on either network",
+          "The show may be playing, but it can be neither seen nor patched.",
+          "Check its two cables and their switches.",
+          {},
+          node.ports,
+          {home}};
+}
+
+}  // namespace
+
+Monitor::Monitor(const show::Show& show, NodeId home)
+    : show_(show), home_(home), tracer_(show), broken_at_(show.links.size(), -1h) {}
+
+std::vector<Change> Monitor::observe(const Survey& survey, Duration now) {
+  // Silence means nothing until every node has had its chance to speak, also after this controller was itself held up.
+  if (!survey.leadership.leading || now - assessment_.at > Hearsay::kSilent) listening_since_.reset();
+  if (!listening_since_ && survey.leadership.leading) listening_since_ = now;
+  assessment_.at = now;
+
+  std::vector<Change> changes;
+  const bool ready = listening_since_ && now - *listening_since_ >= Hearsay::kSilent;
+  const Verdict verdict = ready ? assess(survey, Hearsay(survey, show_.nodes.size()), now, changes) : Verdict::unknown;
+  if (!survey.leadership.leading)
+    assessment_ = {.at = now, .verdict = assessment_.verdict, .alarms = board_.post({}, now, changes)};
+  if (std::exchange(assessment_.verdict, verdict) != verdict) changes.emplace_back(verdict);
+  return changes;
+}
+
+Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration now, std::vector<Change>& changes) {
+  if (std::ranges::all_of(survey.notices, [&](const routing::Notice& it) {
+        return it.node >= show_.nodes.size() || hearsay.is_quiet(it.node);
+      })) {
+    assessment_ = {
+        .at = now, .verdict = assessment_.verdict, .alarms = board_.post({deafness(show_, home_)}, now, changes)};
+    return Verdict::unknown;
+  }
+  std::vector<Trace> traces = tracer_.trace(survey, hearsay, now);
+  const std::vector<Break> breaks = find_breaks(show_, home_, hearsay, traces);
+  mark_breaks(breaks, now, traces);
+  const Scene scene{show_, home_, hearsay, traces, find_grandmaster(show_, hearsay)};
+
+  std::vector<Alarm> findings;
+  for (const Break& found : breaks) findings.push_back(alarm_for(scene, found));
+  find_symptoms(scene, findings);
+  find_clock_trouble(scene, findings);
+  if (const std::string& trouble = survey.leadership.trouble; !trouble.empty()) {
+    findings.push_back({"", Cause::store, Severity::warning, "The controller's store is in trouble",
+                        "The show plays on, but changes may not be acknowledged.", trouble});
+  }
+
+  assessment_.alarms = board_.post(std::move(findings), now, changes);
+  assessment_.routes = census_of(traces);
+  assessment_.grandmaster = scene.grandmaster;
+  if (scene.grandmaster && scene.grandmaster != last_grandmaster_) {
+    changes.emplace_back(Succession{std::exchange(last_grandmaster_, scene.grandmaster), *scene.grandmaster});
+  }
+  const RouteCensus& routes = assessment_.routes;
+  return steadied(routes.failing > 0       ? Verdict::failing
+                  : routes.unprotected > 0 ? Verdict::unprotected
+                                           : Verdict::protected_,
+                  now);
+}
+
+void Monitor::mark_breaks(std::span<const Break> breaks, Duration now, std::vector<Trace>& traces) {
+  for (const Break& found : breaks) {
+    for (const LinkId link : found.links) broken_at_[link] = now;
+  }
+  for (Trace& trace : traces) {
+    for (const Leg leg : kLegs) {
+      for (const show::Hop& hop : trace.path[leg]) {
+        trace.blocked[leg] |= broken_at_[hop.link] == now;
+        trace.excused[leg] |= now - broken_at_[hop.link] < kAftermath;
+      }
+    }
+  }
+}
+
+/// The routes can make the verdict worse before any alarm has a cause to name.
+Verdict Monitor::steadied(Verdict present, Duration now) {
+  if (present == Verdict::failing) failing_at_ = now;
+  if (present == Verdict::unprotected) unprotected_at_ = now;
+  const Severity worst = assessment_.alarms.empty() ? Severity::warning : assessment_.alarms.front().severity;
+  if (worst == Severity::failing || now - failing_at_ < kBetterMustLast) return Verdict::failing;
+  if (worst == Severity::unprotected || now - unprotected_at_ < kBetterMustLast) return Verdict::unprotected;
+  return Verdict::protected_;
+}
+
+}  // namespace corvane::alarms

@@ -1,0 +1,41 @@
+// Watches a show through one controller's surveys, and says what is wrong and whether the show is safe.
+#pragma once
+
+#include "alarms/board.hpp"
+#include "alarms/findings.hpp"
+
+namespace corvane::alarms {
+
+inline constexpr Duration kSurveyInterval = 200ms;
+
+class Monitor {
+ public:
+  /// `home` is the controller. `show` outlives this.
+  Monitor(const show::Show& show, NodeId home);
+
+  /// Every kSurveyInterval. `now` is on any steady clock.
+  std::vector<Change> observe(const Survey& survey, Duration now);
+
+  const Assessment& assessment() const { return assessment_; }
+
+  /// By node: how its routes fared in the last second.
+  const std::vector<Beat>& beats() const { return tracer_.beats(); }
+
+ private:
+  Verdict assess(const Survey& survey, const Hearsay& hearsay, Duration now, std::vector<Change>& changes);
+  void mark_breaks(std::span<const Break> breaks, Duration now, std::vector<Trace>& traces);
+  Verdict steadied(Verdict present, Duration now);
+
+  const show::Show& show_;
+  NodeId home_;
+  Tracer tracer_;
+  Board board_;
+  Assessment assessment_;
+  std::vector<Duration> broken_at_;  ///< by link: when it last was
+  std::optional<Duration> listening_since_;
+  std::optional<NodeId> last_grandmaster_;
+  Duration unprotected_at_ = -1h;
+  Duration failing_at_ = -1h;
+};
+
+}  // namespace corvane::alarms

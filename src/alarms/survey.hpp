@@ -1,0 +1,50 @@
+// All that a controller knows of the plant at one moment. Alarms come from this and the show file, and nothing else.
+#pragma once
+
+#include "routing/desk.hpp"
+
+namespace corvane::alarms {
+
+struct Survey {
+  routing::Leadership leadership;
+  std::optional<ShowTime> time;
+  std::vector<routing::ListedDevice> devices;
+  std::vector<routing::Notice> notices;
+
+  static Survey of(const routing::Desk& desk) {
+    return {desk.leadership(), desk.show_time(), desk.devices(), desk.notices(std::nullopt)};
+  }
+};
+
+/// A survey's bulletins by node, and how far each can still be believed.
+class Hearsay {
+ public:
+  /// It has missed a bulletin. That proves nothing, but what it last said may be out of date.
+  static constexpr Duration kQuiet = routing::kBulletinInterval + 150ms;
+  /// It has missed three.
+  static constexpr Duration kSilent = 3 * routing::kBulletinInterval + 100ms;
+
+  Hearsay(const Survey& survey, std::size_t nodes) : notices_(nodes) {
+    for (const routing::Notice& notice : survey.notices) {
+      if (notice.node < nodes) notices_[notice.node] = &notice;
+    }
+  }
+
+  Duration age(NodeId node, Leg leg) const { return notices_[node] ? notices_[node]->age[leg] : Duration::max(); }
+  Duration age(NodeId node) const { return std::min(age(node, Leg::red), age(node, Leg::blue)); }
+  bool is_quiet(NodeId node) const { return age(node) > kQuiet; }
+  bool is_silent(NodeId node) const { return age(node) > kSilent; }
+
+  /// Null once the node is silent.
+  const routing::Bulletin* from(NodeId node) const { return is_silent(node) ? nullptr : &notices_[node]->bulletin; }
+
+  const routing::PortReport* on(NodeId node, PortId port) const {
+    const routing::Bulletin* bulletin = from(node);
+    return bulletin && port < bulletin->ports.size() ? &bulletin->ports[port] : nullptr;
+  }
+
+ private:
+  std::vector<const routing::Notice*> notices_;
+};
+
+}  // namespace corvane::alarms

@@ -1,0 +1,122 @@
+// Alarms from the routes' own counters: one for each symptom on each network, however many routes show it.
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "alarms/blame.hpp"
+#include "alarms/findings.hpp"
+
+namespace corvane::alarms {
+namespace {
+
+using Test = std::function<bool(const Trace&)>;
+
+bool is_excused(const Trace& trace) { return trace.excused.red || trace.excused.blue; }
+
+/// Calls `note` for each route that fails the test.
+Alarm gather(const Scene& scene, Cause cause, const Test& is_sick, const std::function<void(const Trace&)>& note) {
+  Alarm alarm{.cause = cause};
+  for (const Trace& trace : scene.traces) {
+    if (trace.unseen || !is_sick(trace)) continue;
+    add_victim(alarm, trace);
+    note(trace);
+  }
+  return alarm;
+}
+
+/// Marks the cables in `alarm`, and returns "on a.red or b.red, and on c.red".
+std::string place(const Scene& scene, Leg leg, const Test& is_sick, Alarm& alarm) {
+  alarm.key = name(leg);
+  alarm.network = leg;
+  std::string text;
+  for (const Suspects& suspects : blame(scene.show, scene.traces, leg, is_sick)) {
+    for (const LinkId link : suspects) {
+      text += (link != suspects.front() ? " or " : text.empty() ? "on " : ", and on ") + scene.show.links[link].name;
+      alarm.links.push_back(link);
+    }
+  }
+  return text.empty() ? "in several places" : text;
+}
+
+const char* title_of(Leg leg) { return leg == Leg::red ? "Red" : "Blue"; }
+
+Alarm loss_on(const Scene& scene, Leg leg) {
+  const Test is_sick = [&](const Trace& trace) { return trace.loss[leg] > 0 && !trace.excused[leg]; };
+  double worst = 0;
+  Severity severity = Severity::warning;
+  Alarm alarm = gather(scene, Cause::loss, is_sick, [&](const Trace& trace) {
+    worst = std::max(worst, trace.loss[leg]);
+    if (trace.is_unprotected()) severity = Severity::unprotected;
+  });
+  if (alarm.routes == 0) return alarm;
+  alarm.severity = severity;
+  alarm.title = fmt::format("{} is losing packets {}", title_of(leg), place(scene, leg, is_sick, alarm));
+  alarm.effect = fmt::format("Up to {:.1f}% lost or late for {}.", 100 * worst, victims_in_words(scene.show, alarm));
+  alarm.advice = "Look for a damaged cable, a dirty connector or an overloaded link.";
+  return alarm;
+}
+
+Alarm skew_on(const Scene& scene, Leg leg) {
+  const Duration window = scene.show.skew_window;
+  const auto lag = [&](const Trace& trace) { return trace.skew.value_or(0ns) * (leg == Leg::blue ? 1 : -1); };
+  const Test is_sick = [&](const Trace& trace) {
+    return lag(trace) > window * 3 / 4 && trace.loss[leg] == 0 && !is_excused(trace);
+  };
+  Duration worst{};
+  Alarm alarm = gather(scene, Cause::skew, is_sick, [&](const Trace& trace) { worst = std::max(worst, lag(trace)); });
+  if (alarm.routes == 0) return alarm;
+  alarm.title = fmt::format("{} is running late {}", title_of(leg), place(scene, leg, is_sick, alarm));
+  alarm.effect =
+      fmt::format("Skew is {}, {} the {} window, for {}.", span_in_words(worst), worst > window ? "beyond" : "near",
+                  span_in_words(window), victims_in_words(scene.show, alarm));
+  alarm.advice = "Its copies still come in time. Once they do not, they protect nothing.";
+  return alarm;
+}
+
+/// If the routes that fail the test all have one sender, or else one receiver.
+std::string common_end(const Scene& scene, const Test& is_sick, Alarm& alarm) {
+  std::vector<NodeId> senders;
+  for (const Trace& trace : scene.traces) {
+    if (!trace.unseen && is_sick(trace) && std::ranges::count(senders, trace.sender) == 0)
+      senders.push_back(trace.sender);
+  }
+  const bool from = senders.size() < alarm.receivers.size();
+  alarm.nodes = from ? senders : alarm.receivers;
+  return (from ? "from " : "at ") + some_names(scene.show, alarm.nodes);
+}
+
+Alarm thin_margin(const Scene& scene) {
+  const Duration least = std::max(scene.show.skew_window * 3 / 4, scene.show.latency / 4);
+  const Test is_sick = [&](const Trace& trace) { return trace.margin && *trace.margin < least && trace.gaps == 0; };
+  Duration worst = least;
+  Alarm alarm = gather(scene, Cause::margin, is_sick, [&](const Trace& it) { worst = std::min(worst, *it.margin); });
+  if (alarm.routes == 0) return alarm;
+  alarm.title = "The margin is shrinking " + common_end(scene, is_sick, alarm);
+  alarm.effect = fmt::format("Only {} to spare for {}.", span_in_words(worst), victims_in_words(scene.show, alarm));
+  alarm.advice = fmt::format("Even the first copies come late in the {} of latency. Look for queues on both networks.",
+                             span_in_words(scene.show.latency));
+  return alarm;
+}
+
+Alarm gaps(const Scene& scene) {
+  const Test is_sick = [](const Trace& trace) { return trace.is_failing() && !is_excused(trace); };
+  Alarm alarm = gather(scene, Cause::gaps, is_sick, [](const Trace&) {});
+  if (alarm.routes == 0) return alarm;
+  alarm.severity = Severity::failing;
+  alarm.title = "Gaps " + common_end(scene, is_sick, alarm);
+  alarm.effect = fmt::format("Packets went unplayed on {}.", victims_in_words(scene.show, alarm));
+  alarm.advice =
+      "No cable or switch is down on their way. Each device's list of gaps says whether they were lost or late.";
+  return alarm;
+}
+
+}  // namespace
+
+void find_symptoms(const Scene& scene, std::vector<Alarm>& alarms) {
+  for (const Alarm& alarm : {gaps(scene), loss_on(scene, Leg::red), loss_on(scene, Leg::blue), skew_on(scene, Leg::red),
+                             skew_on(scene, Leg::blue), thin_margin(scene)}) {
+    if (alarm.routes > 0) alarms.push_back(alarm);
+  }
+}
+
+}  // namespace corvane::alarms

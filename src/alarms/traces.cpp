@@ -1,0 +1,97 @@
+#include "alarms/traces.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace corvane::alarms {
+namespace {
+
+/// A leg that misses more than this is not counted as protection.
+constexpr double kMostLoss = 0.01;
+
+std::uint64_t due(const media::RouteStats& stats) { return stats.played + stats.gaps; }
+std::uint64_t missed(const media::RouteStats& stats, Leg leg) { return stats.legs[leg].lost + stats.legs[leg].late; }
+
+const media::RouteStats* stats_of(const routing::ListedDevice& device, const media::Route& route) {
+  if (!device.health) return nullptr;
+  for (const media::RouteStats& stats : device.health->routes) {
+    if (stats.output == route.output && stats.stream == route.stream.id) return &stats;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+bool Trace::is_failing() const {
+  return unseen || (blocked.red && blocked.blue) || gaps > 0 || standing == routing::Standing::silent;
+}
+
+bool Trace::is_unprotected() const {
+  return blocked.red || blocked.blue || std::max(loss.red, loss.blue) > kMostLoss ||
+         standing == routing::Standing::unprotected;
+}
+
+void fold(const Beat& beat, Beat& worst) {
+  for (const Leg leg : kLegs) worst.loss[leg] = std::max(worst.loss[leg], beat.loss[leg]);
+  worst.gaps += beat.gaps;
+  if (beat.skew && (!worst.skew || abs(*beat.skew) > abs(*worst.skew))) worst.skew = beat.skew;
+  if (beat.margin && (!worst.margin || beat.margin < worst.margin)) worst.margin = beat.margin;
+}
+
+std::vector<Trace> Tracer::trace(const Survey& survey, const Hearsay& hearsay, Duration now) {
+  auto earlier = std::exchange(memories_, {});
+  std::vector<Trace> traces;
+  for (const routing::ListedDevice& device : survey.devices) {
+    beats_[device.node] = {};
+    for (const routing::ListedRoute& listed : device.routes) {
+      const NodeId sender = show_.streams[listed.route.stream.id].sender;
+      const std::tuple key{device.node, listed.route.output, listed.route.stream.id};
+      if (auto known = earlier.extract(key)) memories_.insert(std::move(known));
+      Memory& memory = memories_[key];
+      for (const Leg leg : kLegs) {
+        if (memory.path[leg].empty()) memory.path[leg] = show::path_between(show_, sender, device.node, leg);
+      }
+      if (const media::RouteStats* stats = stats_of(device, listed.route)) remember(memory, *stats, now);
+      if (now - memory.seconds[0].reported < kSymptomLasts) fold(memory.seconds[0].beat, beats_[device.node]);
+
+      Trace& trace = traces.emplace_back(Trace{device.node, sender, memory.path, listed.standing});
+      trace.unseen = hearsay.is_silent(device.node);
+      summarise(memory, now, trace);
+    }
+  }
+  return traces;
+}
+
+void Tracer::remember(Memory& memory, const media::RouteStats& stats, Duration now) {
+  const std::optional<media::RouteStats> before = std::exchange(memory.stats, stats);
+  // Counters that went backwards belong to a new life of the route.
+  if (!before || due(stats) <= due(*before) || stats.gaps < before->gaps) return;
+
+  Beat beat{.gaps = stats.gaps - before->gaps};
+  const auto packets = static_cast<double>(due(stats) - due(*before));
+  for (const Leg leg : kLegs) {
+    const double more = static_cast<double>(missed(stats, leg)) - static_cast<double>(missed(*before, leg));
+    beat.loss[leg] = std::clamp(more / packets, 0.0, 1.0);
+  }
+  if (beat.loss.red < 1 && beat.loss.blue < 1) beat.skew = stats.skew;
+  if (stats.played > before->played) beat.margin = stats.margin;
+  std::shift_right(memory.seconds.begin(), memory.seconds.end(), 1);
+  memory.seconds[0] = {now, beat};
+}
+
+void Tracer::summarise(const Memory& memory, Duration now, Trace& trace) {
+  if (now - memory.seconds[0].reported >= kSymptomLasts) return;
+  trace.skew = memory.seconds[0].beat.skew;
+  trace.margin = memory.seconds[0].beat.margin;
+  for (const auto& [reported, beat] : memory.seconds) {
+    trace.skew = trace.skew && beat.skew ? abs(*beat.skew) < abs(*trace.skew) ? beat.skew : trace.skew : std::nullopt;
+    trace.margin = trace.margin && beat.margin ? std::max(trace.margin, beat.margin) : std::nullopt;
+    if (now - reported >= kSymptomLasts) continue;
+    trace.gaps += beat.gaps;
+    // What both legs missed is a gap, and has its own alarm.
+    const double both = beat.gaps > 0 ? std::min(beat.loss.red, beat.loss.blue) : 0;
+    for (const Leg leg : kLegs) trace.loss[leg] = std::max(trace.loss[leg], beat.loss[leg] - both);
+  }
+}
+
+}  // namespace corvane::alarms

@@ -1,0 +1,74 @@
+// Each live route, with the cables that it crosses and what its counters have done lately.
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "alarms/survey.hpp"
+#include "show/tree.hpp"
+
+namespace corvane::alarms {
+
+/// A symptom counts for this long after the report that showed it.
+inline constexpr Duration kSymptomLasts = 2500ms;
+
+struct Trace {
+  NodeId receiver = 0;
+  NodeId sender = 0;
+  PerLeg<std::vector<show::Hop>> path;
+  routing::Standing standing = routing::Standing::unconfirmed;
+
+  PerLeg<double> loss;  ///< the share of packets that this leg missed and the other made good
+  std::uint64_t gaps = 0;
+  std::optional<Duration> skew;    ///< the least of the last three seconds' worst, so that one hiccup is no trend
+  std::optional<Duration> margin;  ///< likewise the most
+
+  bool unseen = false;   ///< its receiver is silent
+  PerLeg<bool> blocked;  ///< it crosses a break
+  PerLeg<bool> excused;  ///< or did so lately, which explains whatever its counters say
+
+  bool is_failing() const;
+  bool is_unprotected() const;
+};
+
+/// What one device's routes did in the second before a report: the worst of each.
+struct Beat {
+  PerLeg<double> loss;
+  std::uint64_t gaps = 0;
+  std::optional<Duration> skew;
+  std::optional<Duration> margin;
+};
+
+class Tracer {
+ public:
+  explicit Tracer(const show::Show& show) : show_(show), beats_(show.nodes.size()) {}
+
+  std::vector<Trace> trace(const Survey& survey, const Hearsay& hearsay, Duration now);
+
+  /// By node, as of the last trace().
+  const std::vector<Beat>& beats() const { return beats_; }
+
+ private:
+  struct Second {
+    Duration reported = -1h;
+    Beat beat;
+  };
+
+  struct Memory {
+    PerLeg<std::vector<show::Hop>> path;
+    std::optional<media::RouteStats> stats;
+    std::array<Second, 3> seconds;  ///< the newest first
+  };
+
+  static void remember(Memory& memory, const media::RouteStats& stats, Duration now);
+  static void summarise(const Memory& memory, Duration now, Trace& trace);
+
+  const show::Show& show_;
+  std::map<std::tuple<NodeId, media::OutputId, StreamId>, Memory> memories_;
+  std::vector<Beat> beats_;
+};
+
+/// Takes the worse of each figure.
+void fold(const Beat& beat, Beat& worst);
+
+}  // namespace corvane::alarms

@@ -1,0 +1,234 @@
+// Alarms by cause, from whole plants in the simulator. The monitor sees only what reaches the controller.
+#include <gmock/gmock.h>
+
+#include "alarms/monitor.hpp"
+#include "plant/rehearsal.hpp"
+#include "show/tree.hpp"
+
+namespace corvane::test {
+namespace {
+
+using alarms::Verdict;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+constexpr Duration kFault = 12s;  ///< long after the start's own alarms have cleared
+
+struct Night {
+  std::vector<alarms::Assessment> surveys;
+  std::vector<alarms::Alarm> raised;  ///< from a little before the fault on
+
+  const alarms::Assessment& after(Duration span) const {
+    return *std::ranges::lower_bound(surveys, kFault + span, {}, &alarms::Assessment::at);
+  }
+  const alarms::Alarm& alarm(Duration span = 4s) const { return after(span).alarms.at(0); }
+
+  std::vector<std::string> keys() const {
+    std::vector<std::string> all;
+    for (const alarms::Alarm& each : raised) {
+      if (std::ranges::count(all, each.key) == 0) all.push_back(each.key);
+    }
+    return all;
+  }
+};
+
+/// A controller with a monitor beside it, as the web service has one.
+class Watched final : public platform::Node {
+ public:
+  Watched(const show::Show& show, NodeId node, const platform::Platform& platform, platform::Ports& ports,
+          routing::Desk** desk, Night& night)
+      : inner_(worlds::assemble_node(show, node, platform, ports, desk)),
+        desk_(**desk),
+        clock_(platform.clock),
+        born_(clock_.now()),
+        due_(born_),
+        monitor_(show, node),
+        night_(night) {}
+
+  void on_frame(PortId port, Bytes frame, LocalTime arrived) override { inner_->on_frame(port, frame, arrived); }
+  void on_departure(PortId port, platform::StampTag tag, LocalTime at) override { inner_->on_departure(port, tag, at); }
+  void on_carrier(PortId port, bool up) override { inner_->on_carrier(port, up); }
+
+  LocalTime run() override {
+    const LocalTime next = inner_->run();
+    if (clock_.now() >= due_) {
+      due_ += alarms::kSurveyInterval;
+      const Duration now = clock_.now() - born_;
+      for (const alarms::Change& change : monitor_.observe(alarms::Survey::of(desk_), now)) {
+        const auto* news = std::get_if<alarms::Raised>(&change);
+        if (news && now > kFault - 2s) night_.raised.push_back(news->alarm);
+      }
+      night_.surveys.push_back(monitor_.assessment());
+    }
+    return std::min(next, due_);
+  }
+
+ private:
+  std::unique_ptr<platform::Node> inner_;
+  routing::Desk& desk_;
+  platform::Clock& clock_;
+  LocalTime born_;
+  LocalTime due_;
+  alarms::Monitor monitor_;
+  Night& night_;
+};
+
+/// Each of `events` is the inside of a TOML table, and happens at kFault.
+Night watch(const std::vector<std::string>& events, Duration lasting = 5s,
+            show::Show show = load_show("shows/club.toml")) {
+  std::string scenario = fmt::format("duration = '{}s'\nevent = [", (kFault + lasting) / 1s);
+  for (const std::string& event : events) scenario += fmt::format("{{ at = '{}s', {} }},", kFault / 1s, event);
+  Night night;
+  worlds::RunOptions options;
+  options.assemble = [&](const show::Show& plant, NodeId node, const platform::Platform& platform,
+                         platform::Ports& ports, routing::Desk** desk) -> std::unique_ptr<platform::Node> {
+    if (plant.nodes[node].role != show::Role::controller)
+      return worlds::assemble_node(plant, node, platform, ports, desk);
+    return std::make_unique<Watched>(plant, node, platform, ports, desk, night);
+  };
+  Rehearsal(std::move(show), scenario + "]", options);
+  return night;
+}
+
+TEST(Alarms, AHealthyShowIsProtectedAndRaisesNone) {
+  const Night night = watch({}, 10s);
+  EXPECT_EQ(night.surveys.front().verdict, Verdict::unknown);
+  EXPECT_THAT(night.keys(), IsEmpty());
+  EXPECT_EQ(night.after(0s).verdict, Verdict::protected_);
+  EXPECT_EQ(night.after(9s).routes.protected_, load_show("shows/club.toml").routes.size());
+}
+
+TEST(Alarms, ACutUplinkIsOneAlarmAtOnceAndClearsOnlyWhenItHasStayedMended) {
+  const Night night = watch({"do = 'cut', link = 'field-blue.up', for = '4s'"}, 15s);
+  EXPECT_THAT(night.keys(), ElementsAre("cable-cut field-blue.up"));
+  EXPECT_EQ(night.alarm(1300ms).title, "Cable field-blue.up is cut");
+  EXPECT_THAT(night.alarm().effect, HasSubstr("Only red now carries 6 routes"));
+  EXPECT_EQ(night.after(1300ms).verdict, Verdict::unprotected);
+  EXPECT_TRUE(night.alarm(8s).gone);
+  EXPECT_EQ(night.after(8s).verdict, Verdict::unprotected);
+  EXPECT_THAT(night.after(11s).alarms, IsEmpty());
+  EXPECT_EQ(night.after(14s).verdict, Verdict::protected_);
+}
+
+struct Case {
+  const char* name;
+  std::vector<std::string> events;
+  std::vector<std::string> keys;
+  Verdict verdict;
+  const char* title;
+};
+
+class Causes : public testing::TestWithParam<Case> {};
+
+TEST_P(Causes, AreNamedAndNothingElseIs) {
+  const Night night = watch(GetParam().events, 9s);
+  EXPECT_THAT(night.keys(), testing::UnorderedElementsAreArray(GetParam().keys));
+  EXPECT_EQ(name(night.after(8s).verdict), name(GetParam().verdict));
+  EXPECT_THAT(night.alarm(8s).title, HasSubstr(GetParam().title));
+}
+
+const Case kCases[] = {
+    {"PulledCable",
+     {"do = 'cut', link = 'wedge-1.red', carrier_down = true"},
+     {"cable-cut wedge-1.red"},
+     Verdict::unprotected,
+     "wedge-1.red"},
+    {"OneWayCut",
+     {"do = 'cut', link = 'stage-red.up', direction = 'down'"},
+     {"cable-cut stage-red.up"},
+     Verdict::unprotected,
+     "stage-red.up"},
+    {"DeadSwitchAndItsReturn",
+     {"do = 'power-off', node = 'stage-blue', for = '5s'"},
+     {"switch-down stage-blue"},
+     Verdict::unprotected,
+     "stage-blue"},
+    {"FrozenCoreSwitch",
+     {"do = 'freeze', node = 'core-red'"},
+     {"switch-down core-red"},
+     Verdict::unprotected,
+     "core-red"},
+    {"ControllersOwnCable",
+     {"do = 'cut', link = 'controller.blue'"},
+     {"cable-cut controller.blue"},
+     Verdict::protected_,
+     "controller.blue"},
+    {"CutBeyondACut",
+     {"do = 'cut', link = ['field-blue.up', 'field-array.blue']"},
+     {"cable-cut field-blue.up", "cable-cut field-array.blue"},
+     Verdict::unprotected,
+     "is cut"},
+    {"Island",
+     {"do = 'cut', link = 'field-*.up'"},
+     {"cable-cut field-blue.up", "cable-cut field-red.up"},
+     Verdict::failing,
+     "or switch field-"},
+    {"DeadSender",
+     {"do = 'power-off', node = 'box-drums'"},
+     {"node-lost box-drums"},
+     Verdict::failing,
+     "box-drums is lost"},
+    {"DeadGrandmaster",
+     {"do = 'power-off', role = 'grandmaster'"},
+     {"node-lost gm-main"},
+     Verdict::protected_,
+     "gm-main is lost"},
+    {"LossyUplink",
+     {"do = 'loss', link = 'field-red.up', share = 0.05"},
+     {"loss red"},
+     Verdict::unprotected,
+     "on field-red.up"},
+    {"SkewNearTheWindow",
+     {"do = 'delay', link = 'field-blue.up', traffic = 'media', by = '1.7ms'"},
+     {"skew blue"},
+     Verdict::protected_,
+     "on field-blue.up"},
+    {"BothLegsSlow",
+     {"do = 'delay', node = 'bar-amp', traffic = 'media', by = '1.5ms'"},
+     {"margin"},
+     Verdict::protected_,
+     "at bar-amp"},
+    {"MediaLostOnBothLegs",
+     {"do = 'cut', node = 'bar-amp', traffic = 'media'"},
+     {"gaps"},
+     Verdict::failing,
+     "Gaps at bar-amp"},
+};
+
+INSTANTIATE_TEST_SUITE_P(Alarms, Causes, testing::ValuesIn(kCases), [](const auto& each) { return each.param.name; });
+
+TEST(Alarms, ALostGrandmastersAlarmNamesItsSuccessorAndSaysThatThereIsNoBackup) {
+  const Night night = watch({"do = 'power-off', role = 'grandmaster'"});
+  EXPECT_EQ(night.alarm().effect, "gm-backup leads, with no backup grandmaster.");
+}
+
+TEST(Alarms, WithEveryGrandmasterGoneThatIsOneAlarmAndNotOneForEachClock) {
+  EXPECT_THAT(watch({"do = 'power-off', role = 'candidate'"}, 9s).keys(),
+              UnorderedElementsAre("node-lost gm-main", "node-lost gm-backup", "no-grandmaster"));
+}
+
+TEST(Alarms, AGrandmasterThatReturnsWithTheWrongTimeIsPointedOut) {
+  const Night night = watch({"do = 'power-off', node = 'gm-backup', for = '1s', clock_error = '90s'"}, 12s);
+  EXPECT_EQ(night.alarm(11s).title, "gm-backup has the wrong time of day");
+  EXPECT_EQ(night.alarm(11s).effect, "It is 90 s ahead of show time.");
+}
+
+TEST(Alarms, AControllerThatHearsNothingDoesNotCallTheShowSafeOrBlameItsDevices) {
+  const Night night = watch({"do = 'cut', node = 'controller'"});
+  EXPECT_THAT(night.keys(), ElementsAre("node-lost controller"));
+  EXPECT_EQ(night.after(2s).verdict, Verdict::unknown);
+}
+
+TEST(Alarms, AmongSwitchesThatSendNoBulletinsACutIsStillPlacedByWhoFallsSilent) {
+  show::Show show = load_show("shows/club.toml");
+  for (show::Node& node : show.nodes) {
+    if (node.role == show::Role::network_switch) node.ptp = timing::SwitchKind::transparent;
+  }
+  EXPECT_THAT(watch({"do = 'cut', link = 'field-blue.up'"}, 5s, show).after(4s).alarms,
+              testing::Contains(testing::Field(&alarms::Alarm::key, "cable-cut field-blue.up")));
+}
+
+}  // namespace
+}  // namespace corvane::test
