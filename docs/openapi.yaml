@@ -137,6 +137,62 @@ paths:
       responses:
         "200": { description: OK, content: { application/toml: {} } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/health:
+    get:
+      summary: Whether the show is safe, and the alarms by cause. A standby answers too, with `unknown`
+      x-needs: viewer
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Health" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/topology:
+    get:
+      summary: Every node and cable
+      x-needs: viewer
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Topology" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/telemetry:
+    get:
+      summary: Each clock, each cable's load, and the latest elections and cleared alarms
+      x-needs: viewer
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Telemetry" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/history:
+    get:
+      summary: The last ten minutes of one node, or else of the worst device at each moment
+      x-needs: viewer
+      parameters: [{ name: node, in: query, schema: { type: string } }]
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/History" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/devices/{name}:
+    get:
+      summary: One device's status, and its latest gaps
+      x-needs: viewer
+      parameters: [{ name: name, in: path, required: true, schema: { type: string } }]
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/DeviceDetail" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/devices/{name}/meters:
+    get:
+      summary: Peak levels and pictures. A device meters only for 3 s after this is asked, so the first answer is empty
+      x-needs: viewer
+      parameters: [{ name: name, in: path, required: true, schema: { type: string } }]
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Meters" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/faults:
+    post:
+      summary: Injects a fault, as `corvane fault` does. Outside the rig it answers 404
+      x-needs: operator
+      requestBody:
+        content:
+          application/json:
+            schema: { type: object, required: [event], properties: { event: { type: array, items: { type: string } } } }
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Fault" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/events:
     get:
       summary: Server-sent events, from now on. `x-events` gives the data of each kind
@@ -352,6 +408,82 @@ components:
       type: object
       required: [receiver, version]
       properties: { receiver: *text, version: *count }
+    Alarm:
+      type: object
+      properties:
+        key: { type: string, description: The same for as long as the cause is }
+        cause: { enum: [cable-cut, switch-down, node-lost, loss, skew, margin, gaps, no-grandmaster, no-backup, clock-adrift, wrong-time, store] }
+        severity: { enum: [warning, unprotected, failing] }
+        title: *text
+        effect: *text
+        advice: *text
+        network: { enum: [red, blue, null] }
+        links: &names { type: array, items: *text }
+        nodes: *names
+        receivers: *names
+        routes: *count
+        raised: *time
+        lasted_s: *count
+        clearing: { type: boolean, description: The cause has gone but not yet for 5 s }
+    Health:
+      type: object
+      required: [time, age_ms, verdict, routes, grandmaster, alarms, controller]
+      properties:
+        time: *time
+        age_ms: { type: integer, description: Of the survey that this comes from }
+        verdict: { enum: [unknown, protected, unprotected, failing] }
+        routes: { type: object, properties: { protected: *count, unprotected: *count, failing: *count, pending: *count } }
+        grandmaster: *maybe
+        alarms: &alarms { type: array, items: { $ref: "#/components/schemas/Alarm" } }
+        patch_digest: { type: string, description: Changes when the answer of /routes does }
+        controller: { $ref: "#/components/schemas/Controller" }
+        rehearsal: { type: boolean, description: Faults can be injected }
+    Topology:
+      type: object
+      properties:
+        skew_window_ms: *number
+        nodes: { type: array, items: { type: object, properties: { name: *text, role: *text, zone: *text } } }
+        links:
+          type: array
+          items:
+            type: object
+            properties: { name: *text, network: { enum: [red, blue] }, upper: *text, lower: *text, length_m: *number, bits_per_second: *count }
+    Telemetry:
+      type: object
+      properties:
+        clocks: { type: object, description: By name. Silent nodes are left out, additionalProperties: { $ref: "#/components/schemas/Clock" } }
+        loads:
+          type: array
+          description: In the order of the topology's links; bits a second down, then up
+          items: &figures { type: array, items: { type: [number, "null"] } }
+        cleared: *alarms
+        elections: { type: array, items: { type: object, properties: { time: *time, from: *maybe, to: *text } } }
+    History:
+      type: object
+      properties: { columns: *names, points: { type: array, items: *figures } }
+    DeviceDetail:
+      type: object
+      properties:
+        device: { $ref: "#/components/schemas/Status/properties/devices/items" }
+        gaps:
+          type: array
+          items: { type: object, properties: { incident: { $ref: "#/components/schemas/Incident" }, length_ms: *number } }
+    Meters:
+      type: object
+      properties:
+        readings:
+          type: array
+          items:
+            type: object
+            properties:
+              output: *ordinal
+              peaks_dbfs: *figures
+              picture:
+                type: [object, "null"]
+                properties: { width: *count, height: *count, ycbcr: { type: string, description: "Base64; three bytes a pixel" } }
+    Fault:
+      type: object
+      properties: { event: *text, at_s: *number, targets: *count }
     Heartbeat:
       type: object
       required: [time]

@@ -5,6 +5,9 @@
 namespace corvane::api {
 namespace {
 
+/// Even a name that slipped into a page as markup could run nothing, and no other site can frame the console.
+constexpr char kOwnContentOnly[] = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
 std::optional<http::Fields> match(std::string_view pattern, const std::vector<std::string_view>& parts) {
   const std::vector<std::string_view> wanted = split(pattern, '/');
   if (wanted.size() != parts.size()) return std::nullopt;
@@ -49,7 +52,10 @@ std::uint64_t Call::number(std::string_view parameter, std::uint64_t otherwise, 
 
 void Router::add_file(std::string path, std::string_view name, std::string_view content) {
   add({"GET", std::move(path), Role::stranger, [type = type_of(name), content](const Call& call, std::string_view) {
-         call.responder->respond({200, {{"content-type", type}, {"cache-control", "no-cache"}}, std::string(content)});
+         call.responder->respond(
+             {200,
+              {{"content-type", type}, {"cache-control", "no-cache"}, {"content-security-policy", kOwnContentOnly}},
+              std::string(content)});
        }});
 }
 

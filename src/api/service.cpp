@@ -28,12 +28,15 @@ Service::Service(const show::Show& plant, NodeId node, std::unique_ptr<http::Ser
       server(std::move(listener)),
       hatch(*server),
       router(std::move(access)),
+      lookout(plant, node, *server, hatch),
       name_(plant.nodes[node].name),
       notice_(std::move(notice)) {
   serve_index(*this);
   serve_changes(*this);
   serve_listings(*this);
   serve_events(*this);
+  serve_health(*this);
+  serve_rehearsal(*this);
   for (const EmbeddedFile& file : embedded_files()) router.add_file(file.path, file.name, file.content);
 }
 

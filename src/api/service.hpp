@@ -1,7 +1,10 @@
 // One controller's web service, and what each group of endpoints is given to work with.
 #pragma once
 
+#include <sys/types.h>
+
 #include "api/hatch.hpp"
+#include "api/lookout.hpp"
 #include "api/router.hpp"
 #include "worlds/office.hpp"
 
@@ -41,6 +44,8 @@ class Service {
   const std::unique_ptr<http::Server> server;
   Hatch hatch;
   Router router;
+  Lookout lookout;
+  std::optional<pid_t> launcher;  ///< the rig's, which can inject faults. Set it before start()
 
  private:
   std::string name_;
@@ -51,5 +56,7 @@ class Service {
 void serve_changes(Service& service);
 void serve_listings(Service& service);
 void serve_events(Service& service);
+void serve_health(Service& service);
+void serve_rehearsal(Service& service);
 
 }  // namespace corvane::api

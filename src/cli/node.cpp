@@ -1,5 +1,7 @@
 #include "cli/node.hpp"
 
+#include <unistd.h>
+
 #include <memory>
 
 #include "cli/native.hpp"
@@ -19,11 +21,12 @@ Action declare_node(CLI::App& options) {
   // On real interfaces the switches and the wall sockets are real ones.
   const bool stand_in = options.get_name() == "switch" || options.get_name() == "wall";
   const NativeAction native = stand_in ? nullptr : declare_native(options, open_office);
-  return [name, umbilical, native, open_office]() -> Result<Exit> {
+  return [name, umbilical, native, office, open_office]() -> Result<Exit> {
     if (*umbilical < 0 && native) return native(*name);
     if (*umbilical < 0) {
       return fail("{} has no plant to join: `corvane up SHOW` and `corvane rehearse` start each node's process", *name);
     }
+    office->launcher = getppid();
     const Result<> lived = rig::run_node(rig::Descriptor(*umbilical), open_office);
     if (!lived) return fail("{}: {}", *name, lived.error().message);
     return Exit::ok;

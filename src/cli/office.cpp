@@ -14,13 +14,14 @@ namespace {
 class Office final : public worlds::Office {
  public:
   Office(const show::Show& show, NodeId node, std::unique_ptr<store::Store> store, std::unique_ptr<http::Server> server,
-         api::Access access)
+         api::Access access, std::optional<pid_t> launcher)
       : name_(show.nodes[node].name),
         store_(std::move(store)),
         service_(show, node, std::move(server), std::move(access), [this] { return store_->notice(); }) {
     service_.hatch.subscribe([this](const routing::Event& event) {
       if (const auto* leadership = std::get_if<routing::Leadership>(&event)) complain(*leadership);
     });
+    service_.launcher = launcher;
     service_.start();
   }
 
@@ -139,7 +140,7 @@ Result<std::unique_ptr<worlds::Office>> OfficeArguments::open(const show::Show& 
     store::suffer(store, fate);
     kept = store::open_sqlite(store);
   }
-  return std::make_unique<Office>(show, node, std::move(kept), std::move(*server), *access);
+  return std::make_unique<Office>(show, node, std::move(kept), std::move(*server), *access, launcher);
 }
 
 }  // namespace corvane::cli

@@ -19,6 +19,7 @@ struct OfficeArguments {
   std::string tokens;
   std::string tls_certificate;
   std::string tls_key;
+  std::optional<pid_t> launcher;  ///< of the rig, if this controller is part of one
 
   /// For `corvane controller`, or else for a command that starts a show's controllers.
   void declare(CLI::App& options, bool one_controller);

@@ -30,6 +30,7 @@ Result<worlds::RunOutcome> play(const Arguments& arguments, const show::Show& sh
   rig::Settings settings = arguments.rig;
   const auto room = ControlRoom::open(arguments, show, options, settings);
   if (!room) return tl::unexpected(room.error());
+  for (const auto& [node, post] : settings.controllers) fmt::print(stderr, "Watch it at {}\n", post.api);
   return worlds::run_rig(show, scenario, options, settings);
 }
 

@@ -33,7 +33,8 @@ void announce(const Arguments& arguments, const show::Show& show, const rig::Set
         "{} is up, as {} processes. Try `corvane status`, `corvane route list` and `corvane fault --help`. "
         "Ctrl-C ends it.\n",
         show.name, show.nodes.size());
-    for (const auto& [node, post] : settings.controllers) fmt::print("{} is at {}\n", show.nodes[node].name, post.api);
+    for (const auto& [node, post] : settings.controllers)
+      fmt::print("{} serves the console and the API at {}\n", show.nodes[node].name, post.api);
     if (!settings.controllers.empty() && arguments.disks.empty() && arguments.office.store.empty()) {
       fmt::print("Changes last as long as this plant. To keep them for the next, start it with --disks DIR.\n");
     }

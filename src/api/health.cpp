@@ -1,0 +1,93 @@
+// The endpoints that say how the plant is faring: verdict, alarms, clocks, loads, history and meters.
+#include "api/plant_views.hpp"
+#include "api/service.hpp"
+#include "api/views.hpp"
+#include "media/cadence.hpp"
+#include "show/names.hpp"
+
+namespace corvane::api {
+namespace {
+
+/// Refuses the call if the show has no such node.
+std::optional<NodeId> node_named(const Service& service, const Call& call, const std::string& name) {
+  const std::optional<NodeId> node = show::find_node(service.show, name);
+  if (node) return node;
+  const std::string shortened = name.substr(0, routing::kLongestName);
+  call.refuse(404, fmt::format("the show has no node named \"{}\"; {}", shortened,
+                               show::suggestion(shortened, show::names_of(service.show.nodes))));
+  return std::nullopt;
+}
+
+/// A standby answers too, so that a console which is pointed at one can say where the leader is.
+void get_health(Service& service, const Call& call) {
+  Json view = view_of_health(service.show, service.lookout);
+  view["controller"] = service.describe(service.lookout.survey().leadership);
+  view["rehearsal"] = service.launcher.has_value();
+  call.answer(view);
+}
+
+void get_topology(Service& service, const Call& call) { call.answer(view_of_topology(service.show)); }
+
+void get_telemetry(Service& service, const Call& call) {
+  call.answer(view_of_telemetry(service.show, service.lookout));
+}
+
+void get_history(Service& service, const Call& call) {
+  if (call.text("node").empty()) return call.answer(view_of_history(service.lookout, std::nullopt));
+  if (const auto node = node_named(service, call, call.text("node")))
+    call.answer(view_of_history(service.lookout, node));
+}
+
+void get_device(Service& service, const Call& call) {
+  const std::optional<NodeId> node = node_named(service, call, call.text("name"));
+  if (!node) return;
+  const alarms::Survey& survey = service.lookout.survey();
+  if (!survey.leadership.leading) return service.send_to_leader(call, survey.leadership);
+  const auto device = std::ranges::find(survey.devices, *node, &routing::ListedDevice::node);
+  if (device == survey.devices.end()) return call.refuse(404, call.text("name") + " is not a device");
+
+  Json gaps = Json::array();
+  for (const routing::Incident& incident : service.lookout.gaps_at(*node)) {
+    const media::Gap& gap = std::get<media::Gap>(incident.what);
+    if (gap.stream >= service.show.streams.size()) continue;
+    const media::Cadence cadence(service.show.streams[gap.stream].media.format);
+    gaps.push_back({{"incident", view_of(service.show, routing::DeviceIncident{*node, incident})},
+                    {"length_ms", 1000.0 * gap.packets / cadence.packets_per_second()}});
+  }
+  call.answer({{"device", view_of(service.show, *device)}, {"gaps", std::move(gaps)}});
+}
+
+void get_meters(Service& service, const Call& call) {
+  const std::optional<NodeId> node = node_named(service, call, call.text("name"));
+  if (!node) return;
+  service.ask_leader(
+      call,
+      [node](routing::Desk& desk) {
+        desk.glance(*node);
+        return desk.notices(node);
+      },
+      [call](const std::vector<routing::Notice>& notices) {
+        Json readings = Json::array();
+        for (const routing::Notice& notice : notices) {
+          if (std::min(notice.age.red, notice.age.blue) > alarms::Hearsay::kQuiet) continue;
+          for (const media::Reading& reading : notice.bulletin.readings) readings.push_back(view_of(reading));
+        }
+        call.answer({{"readings", std::move(readings)}});
+      });
+}
+
+}  // namespace
+
+void serve_health(Service& service) {
+  const auto add = [&](const char* path, void (*get)(Service&, const Call&)) {
+    service.router.add({"GET", path, Role::viewer, [&service, get](const Call& call, auto) { get(service, call); }});
+  };
+  add("/api/v1/health", get_health);
+  add("/api/v1/topology", get_topology);
+  add("/api/v1/telemetry", get_telemetry);
+  add("/api/v1/history", get_history);
+  add("/api/v1/devices/{name}", get_device);
+  add("/api/v1/devices/{name}/meters", get_meters);
+}
+
+}  // namespace corvane::api

@@ -1,0 +1,78 @@
+#include "api/lookout.hpp"
+
+#include <boost/container_hash/hash.hpp>
+
+namespace corvane::api {
+namespace {
+
+constexpr std::size_t kMostRemembered = 50;
+
+template <class T>
+void remember(std::deque<T>& list, T latest) {
+  list.push_front(std::move(latest));
+  if (list.size() > kMostRemembered) list.pop_back();
+}
+
+/// A long outage is reported piece by piece, and is shown as one gap.
+void remember_gap(std::deque<routing::Incident>& list, const routing::Incident& incident) {
+  const media::Gap& gap = std::get<media::Gap>(incident.what);
+  for (routing::Incident& each : list) {
+    media::Gap& earlier = std::get<media::Gap>(each.what);
+    if (earlier.output != gap.output || earlier.stream != gap.stream || earlier.cause != gap.cause) continue;
+    if (earlier.first + earlier.packets != gap.first) break;
+    earlier.packets += gap.packets;
+    return;
+  }
+  remember(list, incident);
+}
+
+std::uint64_t digest_of(const std::vector<routing::ListedDevice>& devices) {
+  std::size_t digest = 0;
+  for (const routing::ListedDevice& device : devices) {
+    for (const auto& [route, stream, standing, reason] : device.routes) {
+      boost::hash_combine(digest, std::tie(device.node, route.output, route.stream.id, route.first_channel,
+                                           route.channels, route.delay_samples, standing, reason));
+    }
+  }
+  return digest;
+}
+
+}  // namespace
+
+Lookout::Lookout(const show::Show& show, NodeId home, http::Server& server, Hatch& hatch)
+    : show_(show), server_(server), hatch_(hatch), monitor_(show, home), history_(show), gaps_(show.nodes.size()) {
+  hatch.subscribe([this](const routing::Event& event) {
+    const auto* news = std::get_if<routing::DeviceIncident>(&event);
+    if (news && std::holds_alternative<media::Gap>(news->incident.what))
+      remember_gap(gaps_[news->node], news->incident);
+  });
+  look();
+}
+
+Duration Lookout::now() { return std::chrono::steady_clock::now().time_since_epoch(); }
+
+std::optional<ShowTime> Lookout::show_time_at(Duration when) const {
+  return survey_.time ? std::optional(*survey_.time + (when - monitor_.assessment().at)) : std::nullopt;
+}
+
+void Lookout::look() {
+  hatch_.ask(alarms::Survey::of, [this](alarms::Survey survey) {
+    server_.after(alarms::kSurveyInterval, [this] { look(); });
+    take(std::move(survey));
+  });
+}
+
+void Lookout::take(alarms::Survey survey) {
+  const Duration at = now();
+  survey_ = std::move(survey);
+  patch_digest_ = digest_of(survey_.devices);
+  const std::vector<alarms::Change> changes = monitor_.observe(survey_, at);
+  history_.add(alarms::Hearsay(survey_, show_.nodes.size()), monitor_.beats(), at);
+  for (const alarms::Change& change : changes) {
+    if (const auto* over = std::get_if<alarms::Cleared>(&change)) remember(cleared_, {at, over->alarm});
+    if (const auto* succession = std::get_if<alarms::Succession>(&change)) remember(successions_, {at, *succession});
+    for (const auto& listener : listeners_) listener(change);
+  }
+}
+
+}  // namespace corvane::api

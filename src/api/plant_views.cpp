@@ -1,0 +1,151 @@
+#include "api/plant_views.hpp"
+
+#include <sodium.h>
+
+#include "show/words.hpp"
+#include "worlds/status_json.hpp"
+
+namespace corvane::api {
+namespace {
+
+template <class Named, class Id>
+Json names_of(const std::vector<Named>& all, const std::vector<Id>& chosen) {
+  Json names = Json::array();
+  for (const Id id : chosen) names.push_back(all[id].name);
+  return names;
+}
+
+Json name_of(const show::Show& show, std::optional<NodeId> node) {
+  return node ? Json(show.nodes[*node].name) : Json();
+}
+
+Json rounded(double value, double steps) {
+  return std::isnan(value) ? Json() : Json(std::round(value * steps) / steps);
+}
+
+/// In bits a second, by whichever switch is heard: the one that sends, or the one that receives.
+Json load_on(const alarms::Hearsay& hearsay, const show::Show& show, const show::Link& link,
+             show::Direction direction) {
+  const auto report = [&](const show::LinkEnd& end) {
+    return show.nodes[end.node].role == show::Role::network_switch ? hearsay.on(end.node, end.port) : nullptr;
+  };
+  if (const routing::PortReport* port = report(link.to(direction))) return port->bits_in;
+  const routing::PortReport* port = report(link.from(direction));
+  return port ? Json(port->bits_out) : Json();
+}
+
+std::string base64_of(Bytes bytes) {
+  std::string text(sodium_base64_encoded_len(bytes.size(), sodium_base64_VARIANT_ORIGINAL), '\0');
+  sodium_bin2base64(text.data(), text.size(), bytes.data(), bytes.size(), sodium_base64_VARIANT_ORIGINAL);
+  text.pop_back();
+  return text;
+}
+
+}  // namespace
+
+Json view_of_topology(const show::Show& show) {
+  constexpr const char* kRoles[] = {"device", "switch", "grandmaster", "controller", "wall-socket"};
+  Json nodes = Json::array();
+  for (const show::Node& node : show.nodes) {
+    nodes.push_back({{"name", node.name}, {"role", kRoles[static_cast<int>(node.role)]}, {"zone", node.zone}});
+  }
+  Json links = Json::array();
+  for (const show::Link& link : show.links) {
+    links.push_back({{"name", link.name},
+                     {"network", name(link.network)},
+                     {"upper", show.nodes[link.upper.node].name},
+                     {"lower", show.nodes[link.lower.node].name},
+                     {"length_m", link.length_m},
+                     {"bits_per_second", link.bits_per_second}});
+  }
+  return {{"skew_window_ms", worlds::milliseconds(show.skew_window)},
+          {"nodes", std::move(nodes)},
+          {"links", std::move(links)}};
+}
+
+Json view_of(const show::Show& show, const Lookout& lookout, const alarms::Alarm& alarm) {
+  return {{"key", alarm.key},
+          {"cause", name(alarm.cause)},
+          {"severity", name(alarm.severity)},
+          {"title", alarm.title},
+          {"effect", alarm.effect},
+          {"advice", alarm.advice},
+          {"network", alarm.network ? Json(name(*alarm.network)) : Json()},
+          {"links", names_of(show.links, alarm.links)},
+          {"nodes", names_of(show.nodes, alarm.nodes)},
+          {"receivers", names_of(show.nodes, alarm.receivers)},
+          {"routes", alarm.routes},
+          {"raised", json_of(lookout.show_time_at(alarm.raised))},
+          {"lasted_s", (alarm.gone.value_or(lookout.monitor().assessment().at) - alarm.raised) / 1s},
+          {"clearing", alarm.gone.has_value()}};
+}
+
+Json view_of_health(const show::Show& show, const Lookout& lookout) {
+  const alarms::Assessment& now = lookout.monitor().assessment();
+  Json standing = Json::array();
+  for (const alarms::Alarm& alarm : now.alarms) standing.push_back(view_of(show, lookout, alarm));
+  return {{"time", json_of(lookout.survey().time)},
+          {"age_ms", (Lookout::now() - now.at) / 1ms},
+          {"verdict", name(now.verdict)},
+          {"routes",
+           {{"protected", now.routes.protected_},
+            {"unprotected", now.routes.unprotected},
+            {"failing", now.routes.failing},
+            {"pending", now.routes.pending}}},
+          {"grandmaster", name_of(show, now.grandmaster)},
+          {"alarms", std::move(standing)},
+          {"patch_digest", fmt::format("{:016x}", lookout.patch_digest())}};
+}
+
+Json view_of_telemetry(const show::Show& show, const Lookout& lookout) {
+  const alarms::Hearsay hearsay(lookout.survey(), show.nodes.size());
+  Json clocks = Json::object();
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (const auto* said = hearsay.from(node))
+      clocks[show.nodes[node].name] = worlds::clock_json(show, node, said->clock);
+  }
+  Json loads = Json::array();
+  for (const show::Link& link : show.links) {
+    loads.push_back(Json::array(
+        {load_on(hearsay, show, link, show::Direction::down), load_on(hearsay, show, link, show::Direction::up)}));
+  }
+  Json cleared = Json::array();
+  for (const auto& [when, alarm] : lookout.cleared()) cleared.push_back(view_of(show, lookout, alarm));
+  Json elections = Json::array();
+  for (const auto& [when, succession] : lookout.successions()) {
+    elections.push_back({{"time", json_of(lookout.show_time_at(when))},
+                         {"from", name_of(show, succession.from)},
+                         {"to", name_of(show, succession.to)}});
+  }
+  return {{"clocks", std::move(clocks)},
+          {"loads", std::move(loads)},
+          {"cleared", std::move(cleared)},
+          {"elections", std::move(elections)}};
+}
+
+Json view_of_history(const Lookout& lookout, std::optional<NodeId> node) {
+  const Duration now = Lookout::now();
+  Json points = Json::array();
+  for (const auto& [when, point] : lookout.history().of(node)) {
+    points.push_back(Json::array({rounded(seconds(when - now), 10), rounded(point.bound_ns, 1),
+                                  rounded(point.skew_ms, 1000), rounded(point.margin_ms, 1000),
+                                  rounded(point.loss_percent.red, 100), rounded(point.loss_percent.blue, 100)}));
+  }
+  return {{"columns", {"seconds", "bound_ns", "skew_ms", "margin_ms", "red_loss_percent", "blue_loss_percent"}},
+          {"points", std::move(points)}};
+}
+
+Json view_of(const media::Reading& reading) {
+  Json peaks = Json::array();
+  for (const std::uint16_t peak : reading.peaks)
+    peaks.push_back(peak == 0 ? Json() : rounded(20 * std::log10(peak / 32768.0), 10));
+  const media::Thumbnail& picture = reading.picture;
+  return {{"output", reading.output + 1},
+          {"peaks_dbfs", std::move(peaks)},
+          {"picture",
+           picture.pixels.empty()
+               ? Json()
+               : Json{{"width", picture.width}, {"height", picture.height}, {"ycbcr", base64_of(picture.pixels)}}}};
+}
+
+}  // namespace corvane::api
