@@ -55,6 +55,7 @@ enforce_layers()
 
 include(cmake/embed.cmake)
 embed_file(/api/v1/openapi.yaml docs/openapi.yaml)
+include(cmake/console.cmake)
 link_embedded_files(corvane_api)
 
 add_executable(corvane src/main.cpp)

@@ -27,8 +27,9 @@ demo: corvane
 
 test: lint unit blackbox realtime
 
-lint: packages
+lint: $(BUILD)/build.ninja
 	clang-format --dry-run --Werror $(SOURCES)
+	cmake --build $(BUILD) --target console_types
 
 unit: everything
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error

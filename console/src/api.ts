@@ -1,0 +1,72 @@
+// Talks to the controller that served this page, with the token that this tab was given.
+import { useEffect, useState } from "preact/hooks";
+
+export class Refusal extends Error {
+  constructor(readonly status: number, why: string) {
+    super(why);
+  }
+}
+
+export const token = {
+  get: () => sessionStorage.getItem("token"),
+  set: (text: string) => sessionStorage.setItem("token", text),
+  forget: () => sessionStorage.removeItem("token"),
+};
+
+/** Throws a Refusal if the controller says no, and something else if it says nothing. */
+export async function ask<T>(path: string, method = "GET", body?: object, patienceMs = 4000): Promise<T> {
+  const abort = new AbortController();
+  const timer = setTimeout(() => abort.abort(), patienceMs);
+  try {
+    const response = await fetch("/api/v1" + path, {
+      method,
+      body: body && JSON.stringify(body),
+      headers: token.get() ? { authorization: `Bearer ${token.get()}` } : {},
+      signal: abort.signal,
+      cache: "no-store",
+      redirect: "manual",
+    });
+    if (response.type === "opaqueredirect") throw new Refusal(307, "this controller does not lead");
+    const answer = await response.json();
+    if (!response.ok) throw new Refusal(response.status, answer.error);
+    return answer;
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
+export const pause = (ms: number) => new Promise((resume) => setTimeout(resume, ms));
+
+export interface Polled<T> {
+  value?: T;
+  heardAt?: number;
+  error?: unknown;
+}
+
+const retryMs = 500;
+
+/**
+ * Asks for `path` every `everyMs`, or if that is null once for each `version`. It keeps the last answer through a
+ * failure and tries again, which is all the reconnection that there is. Only one request is ever under way.
+ */
+export function usePoll<T>(path: string, everyMs: number | null, version?: unknown): Polled<T> {
+  const [state, setState] = useState<Polled<T> & { path?: string }>({});
+  useEffect(() => {
+    let wanted = true;
+    (async () => {
+      while (wanted) {
+        try {
+          const value = await ask<T>(path);
+          if (wanted) setState({ path, value, heardAt: performance.now() });
+          if (everyMs === null) return;
+          await pause(everyMs);
+        } catch (error) {
+          if (wanted) setState((before) => ({ ...(before.path === path && before), path, error }));
+          await pause(retryMs);
+        }
+      }
+    })();
+    return () => (wanted = false);
+  }, [path, everyMs, version]);
+  return state.path === path ? state : {};
+}

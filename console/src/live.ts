@@ -1,0 +1,53 @@
+// All that the views show, kept up to date, and whether it can still be believed.
+import { useEffect, useMemo, useState } from "preact/hooks";
+import { usePoll } from "./api";
+import { Plant } from "./plant";
+import { Alarm, Health, Route, Show, Telemetry, Topology } from "./types";
+
+export interface Live {
+  plant: Plant;
+  alarms: Alarm[];
+  grandmaster: string | null;
+  telemetry: Telemetry;
+  routes: Route[];
+  /** Why nothing may be changed just now. */
+  forbidden: string | null;
+}
+
+const staleAfterMs = 2000;
+
+/** It must tick by itself: stale data is exactly the case in which nothing else does. */
+function useNow() {
+  const [, setTick] = useState(0);
+  useEffect(() => {
+    const timer = setInterval(() => setTick((tick) => tick + 1), 500);
+    return () => clearInterval(timer);
+  }, []);
+  return performance.now();
+}
+
+export function useLive(isOperator: boolean) {
+  const { value: health, heardAt, error } = usePoll<Health>("/health", 150);
+  const ageMs = useNow() - (heardAt ?? 0) + (health?.age_ms ?? 0);
+  const staleMs = ageMs > staleAfterMs && (health || error) ? ageMs : null;
+
+  // A controller that comes back may have been given another show file.
+  const connection = error === undefined;
+  const show = usePoll<Show>("/show", null, connection).value;
+  const topology = usePoll<Topology>("/topology", null, connection).value;
+  const plant = useMemo(() => show && topology && new Plant(show, topology), [show, topology]);
+  const telemetry = usePoll<Telemetry>("/telemetry", 1000).value;
+  const routes = usePoll<{ routes: Route[] }>("/routes", null, health?.patch_digest).value?.routes;
+
+  const forbidden = !isOperator
+    ? "You are a viewer, and cannot change anything."
+    : staleMs !== null || !health?.controller.leading
+    ? "Nothing can be changed without a leading controller."
+    : null;
+  const live = useMemo<Live | undefined>(
+    () => plant && health && telemetry &&
+      { plant, alarms: health.alarms, grandmaster: health.grandmaster, telemetry, routes: routes ?? [], forbidden },
+    [plant, telemetry, routes, forbidden, health?.grandmaster, JSON.stringify(health?.alarms)],
+  );
+  return { live, health, staleMs, error };
+}

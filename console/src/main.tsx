@@ -1,0 +1,82 @@
+// The console: log-in, the verdict, and the choice of view.
+import "uplot/dist/uPlot.min.css";
+import "./style/base.css";
+import "./style/views.css";
+import "./style/patch.css";
+
+import { JSX, render } from "preact";
+import { useEffect, useMemo, useState } from "preact/hooks";
+import { Refusal, token, usePoll } from "./api";
+import { Live, useLive } from "./live";
+import { Banner } from "./parts/banner";
+import { Login } from "./parts/login";
+import { Caller } from "./types";
+import { Alarms } from "./views/alarms";
+import { Clocks } from "./views/clocks";
+import { Devices } from "./views/devices";
+import { Overview } from "./views/overview";
+import { Patch } from "./views/patch/patch";
+import { Rehearsal } from "./views/rehearsal";
+import { timeOfDay } from "./words";
+
+type View = (props: { live: Live; subject?: string }) => JSX.Element;
+const views = new Map<string, View>(Object.entries({
+  overview: Overview, alarms: Alarms, patch: Patch, clocks: Clocks, devices: Devices, rehearsal: Rehearsal,
+}));
+
+/** The address is #view or #view/device. The keys 1 to 6 change view, and / goes to its search. */
+function usePlace(names: string[]): [view: string, subject?: string] {
+  const [hash, setHash] = useState(location.hash);
+  useEffect(() => {
+    onhashchange = () => setHash(location.hash);
+    onkeydown = (event) => {
+      if ((event.target as Element).matches("input, select") || event.ctrlKey || event.metaKey || event.altKey) return;
+      if (names[+event.key - 1]) location.hash = names[+event.key - 1];
+      if (event.key !== "/") return;
+      event.preventDefault();
+      document.querySelector<HTMLElement>("[type=search]")?.focus();
+    };
+  }, [names.length]);
+  const [view, subject] = hash.slice(1).split("/");
+  return [names.includes(view) ? view : "overview", subject && new URLSearchParams(`s=${subject}`).get("s")!];
+}
+
+function Console({ caller, onLeave }: { caller: Caller; onLeave: () => void }) {
+  const { live, health, staleMs, error } = useLive(caller.role === "operator");
+  const names = [...views.keys()].filter((name) => name !== "rehearsal" || health?.rehearsal);
+  const [view, subject] = usePlace(names);
+  const Shown = views.get(view)!;
+  const content = useMemo(() => live && <Shown live={live} subject={subject} />, [live, view, subject]);
+  useEffect(() => void (error instanceof Refusal && error.status === 401 && onLeave()), [error]);
+  const alarms = health?.alarms.length ?? 0;
+  const stale = staleMs !== null || health?.verdict === "unknown";
+  return (
+    <>
+      <header>
+        <h1><img src="/icon.svg" alt="Corvane" />{live?.plant.show.name}</h1>
+        <nav>
+          {names.map((name) => (
+            <a href={`#${name}`} aria-current={name === view ? "page" : undefined}>
+              {name}{name === "alarms" && alarms > 0 && <span class="count">{alarms}</span>}
+            </a>
+          ))}
+        </nav>
+        <time title="Show time">{staleMs === null && health ? timeOfDay(health.time) : "--:--:--"}</time>
+        {caller.name && <button id="caller" onClick={onLeave} title="Log out">{caller.name}, {caller.role} · log out</button>}
+      </header>
+      <Banner health={health} staleMs={staleMs} />
+      <main class={`${view} ${stale ? "stale" : ""}`}>{content}</main>
+    </>
+  );
+}
+
+function Door() {
+  const [visit, setVisit] = useState(0);
+  const { value, error } = usePoll<{ you: Caller }>(`?visit=${visit}`, null);
+  const again = () => setVisit(visit + 1);
+  if (!value) return <Banner staleMs={error ? 0 : null} />;
+  if (value.you.role === "stranger") return <Login onEnter={again} />;
+  return <Console caller={value.you} onLeave={() => (token.forget(), again())} />;
+}
+
+render(<Door />, document.body);

@@ -1,0 +1,27 @@
+// One alarm: the cause, what it does to the show, and where to look.
+import { Alarm } from "../types";
+import { counted, lasted, pageOf, timeOfDay } from "../words";
+import { Net, State } from "./marks";
+
+export function AlarmCard({ alarm, brief }: { alarm: Alarm; brief?: boolean }) {
+  return (
+    <article class={`alarm card ${alarm.severity} ${alarm.clearing ? "clearing" : ""}`}>
+      <State tone={alarm.severity}>{alarm.severity}</State>
+      <div>
+        <h3>{alarm.network && <Net network={alarm.network} />}{alarm.title}</h3>
+        <p>{alarm.effect}</p>
+        {!brief && <p class="dim">{alarm.advice}</p>}
+        {!brief && alarm.receivers.length > 0 && (
+          <details>
+            <summary>{counted(alarm.receivers.length, "receiver")}</summary>
+            <div class="chips">{alarm.receivers.map((name) => <a class="chip" href={pageOf(name)}>{name}</a>)}</div>
+          </details>
+        )}
+      </div>
+      <div class="when">
+        <b>{alarm.clearing ? "clearing" : `for ${lasted(alarm.lasted_s)}`}</b>
+        <span class="dim">since {timeOfDay(alarm.raised)}</span>
+      </div>
+    </article>
+  );
+}

@@ -1,0 +1,45 @@
+// The one line that answers "is the show safe?". It is above every view.
+import { useEffect } from "preact/hooks";
+import { Tone } from "../tones";
+import { Health } from "../types";
+import { counted, lasted, number } from "../words";
+import { Icon } from "./marks";
+
+type Line = [tone: Tone, word: string, why: string];
+
+function lineFor(health: Health | undefined, staleMs: number | null): Line {
+  if (staleMs !== null) {
+    const age = health ? `Everything below is ${lasted(staleMs / 1000)} old. ` : "";
+    return ["unknown", "No contact", `${age}The show plays on without its controller. Reconnecting…`];
+  }
+  if (!health) return ["unknown", "Connecting", ""];
+  const { verdict, routes, alarms, controller } = health;
+  if (!controller.leading) return ["unknown", "Standby", controller.trouble ?? `${controller.name} does not lead.`];
+  if (verdict === "unknown") return ["unknown", "Unknown", alarms[0]?.title ?? "The controller is listening for the plant."];
+  if (verdict === "protected") {
+    const pending = routes.pending > 0 ? `, and ${number(routes.pending)} pending` : "";
+    return ["good", "Protected", `${counted(routes.protected, "route")} on both networks${pending}.`];
+  }
+  const grave = alarms.filter((alarm) => alarm.severity !== "warning");
+  const cause = grave.length === 0 ? "" : `${grave[0].title}${grave.length > 1 ? `, and ${grave.length - 1} more` : ""}. `;
+  const word = verdict === "failing" ? "Failing" : "Unprotected";
+  if (routes.failing > 0) return [verdict, word, `${cause}${counted(routes.failing, "route")} failing.`];
+  if (routes.unprotected > 0) return [verdict, word, `${cause}${counted(routes.unprotected, "route")} on one network.`];
+  return [verdict, word, grave.some((alarm) => !alarm.clearing) ? cause : "Better now. Waiting to see that it lasts."];
+}
+
+export function Banner({ health, staleMs }: { health?: Health; staleMs: number | null }) {
+  const [tone, word, why] = lineFor(health, staleMs);
+  const fresh = staleMs === null ? health : undefined;
+  const warnings = fresh?.alarms.filter((alarm) => alarm.severity === "warning") ?? [];
+  const leader = fresh?.controller.leader;
+  useEffect(() => void (document.title = `${word} · Corvane`), [word]);
+  return (
+    <div class={`banner ${tone}`}>
+      <Icon tone={tone} />
+      <strong id="verdict" role="status">{word}</strong>
+      <p>{why} {leader && /^https?:/.test(leader) && <a href={leader}>Go to the leader</a>}</p>
+      {warnings.length > 0 && <a class="warnings" href="#alarms"><Icon tone="warning" />{counted(warnings.length, "warning")}</a>}
+    </div>
+  );
+}

@@ -1,0 +1,25 @@
+// Asks for a token, and keeps it only if the controller knows it.
+import { useState } from "preact/hooks";
+import { ask, token } from "../api";
+import { Caller } from "../types";
+import { State } from "./marks";
+
+export function Login({ onEnter }: { onEnter: () => void }) {
+  const [trouble, setTrouble] = useState("");
+  const enter = async (event: Event) => {
+    event.preventDefault();
+    token.set(String(new FormData(event.target as HTMLFormElement).get("token")).trim());
+    const answer = await ask<{ you: Caller }>("").catch(() => null);
+    if (answer && answer.you.role !== "stranger") return onEnter();
+    token.forget();
+    setTrouble(answer ? "This controller does not know that token." : "The controller did not answer.");
+  };
+  return (
+    <form class="login card" onSubmit={enter}>
+      <h1><img src="/icon.svg" alt="" />Corvane</h1>
+      <label>Token<input name="token" type="password" autoComplete="current-password" autofocus required /></label>
+      <button class="primary">Log in</button>
+      <p role="alert">{trouble && <State tone="failing">{trouble}</State>}</p>
+    </form>
+  );
+}

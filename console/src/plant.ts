@@ -1,0 +1,63 @@
+// The show's fixed shape, indexed for the views.
+import { Device, Link, Network, Node, Show, Stream, Topology } from "./types";
+
+/** The red and the blue switch that stand side by side. The two trees may differ, so either can be missing. */
+export interface Rack {
+  name: string;
+  red?: string;
+  blue?: string;
+}
+
+export interface Zone {
+  name: string;
+  racks: Rack[];
+  hosts: Node[];
+}
+
+export function groupBy<T, Key>(items: Iterable<T>, keyOf: (item: T) => Key): Map<Key, T[]> {
+  const groups = new Map<Key, T[]>();
+  for (const item of items) {
+    const key = keyOf(item);
+    groups.get(key)?.push(item) ?? groups.set(key, [item]);
+  }
+  return groups;
+}
+
+const byName = <T extends { name: string }>(items: T[]) => new Map(items.map((item) => [item.name, item]));
+
+export class Plant {
+  readonly nodes: Map<string, Node>;
+  readonly devices: Map<string, Device>;
+  readonly streams: Map<string, Stream>;
+  readonly zones: Zone[];
+  private readonly above: Map<string, (Link & { index: number })[]>;
+  private readonly networks = new Map<string, Network>();
+
+  constructor(readonly show: Show, readonly topology: Topology) {
+    this.nodes = byName(topology.nodes);
+    this.devices = byName(show.devices);
+    this.streams = byName(show.streams);
+    this.above = groupBy(topology.links.map((link, index) => ({ ...link, index })), (link) => link.lower);
+    for (const link of topology.links) this.networks.set(link.upper, link.network).set(link.lower, link.network);
+    this.zones = [...groupBy(topology.nodes, (node) => this.zoneOf(node.name))].map(([name, nodes]) => ({
+      name,
+      racks: this.racksOf(nodes.filter((node) => node.role === "switch")),
+      hosts: nodes.filter((node) => node.role !== "switch"),
+    }));
+  }
+
+  zoneOf = (node: string) => this.nodes.get(node)?.zone || "site";
+
+  /** The cable from a node towards the root of a network. */
+  uplink = (node: string, network: Network) => this.above.get(node)?.find((link) => link.network === network);
+
+  /** Of a switch. */
+  networkOf = (node: string) => this.networks.get(node) ?? "red";
+
+  private racksOf(switches: Node[]): Rack[] {
+    return [...groupBy(switches, (node) => node.name.replace(/-(red|blue)$/, ""))].map(([name, pair]) => ({
+      name,
+      ...Object.fromEntries(pair.map((node) => [this.networkOf(node.name), node.name])),
+    }));
+  }
+}

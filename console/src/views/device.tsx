@@ -1,0 +1,122 @@
+// One device: its cables and clock, each route leg by leg, its history and its gaps.
+import { usePoll } from "../api";
+import { Live } from "../live";
+import { AlarmCard } from "../parts/alarm_card";
+import { Net, State } from "../parts/marks";
+import { Plot } from "../parts/plot";
+import { RoutePlots } from "../parts/route_plots";
+import { toneOfStanding } from "../tones";
+import { Device, DeviceDetail, History, Network, networks, Reading, Route } from "../types";
+import { bitRate, number, pageOf, range, samplesIn, spaced, timeOfDay } from "../words";
+import { ClockState } from "./clocks";
+import { Levels, Thumbnail } from "./meters";
+
+const causes: Record<string, string> = {
+  lost: "lost on both networks", late: "came too late", overrun: "the device was late", muted: "muted while unlocked",
+};
+
+function Cable({ live, device, network }: { live: Live; device: string; network: Network }) {
+  const link = live.plant.uplink(device, network);
+  if (!link) return null;
+  const [down, up] = live.telemetry.loads[link.index] ?? [];
+  const alarm = live.alarms.find((each) => each.links.includes(link.name));
+  return (
+    <div>
+      <dt><Net network={network} />{network}, to {link.upper}</dt>
+      <dd>
+        {alarm ? <State tone={alarm.severity}>{spaced(alarm.cause)}</State>
+          : down == null || up == null ? <State tone="unknown">switch not heard</State>
+          : `${bitRate(down)} in, ${bitRate(up)} out`}
+      </dd>
+    </div>
+  );
+}
+
+const Count = ({ of }: { of?: number }) => <td class={`figure ${of ? "strong" : "dim"}`}>{of === undefined ? "–" : number(of)}</td>;
+
+function RouteRow({ live, route, reading }: { live: Live; route: Route; reading?: Reading }) {
+  const stream = live.plant.streams.get(route.stream);
+  const counters = route.standing === "unconfirmed" ? undefined : route.counters ?? undefined;
+  const arrives = counters && route.standing !== "silent";
+  return (
+    <tr>
+      <td>{range(route.output, route.channels)}</td>
+      <td>
+        <b>{route.stream}</b> <span class="dim">{range(route.first_channel, route.channels)}</span>
+        <small>
+          from <a href={pageOf(stream?.sender ?? "")}>{stream?.sender}</a>
+          {route.delay_samples > 0 && `, delayed ${(route.delay_samples / samplesIn.ms).toFixed(2)} ms`}
+        </small>
+      </td>
+      <td class="wraps"><State tone={toneOfStanding[route.standing]}>{route.standing}</State><small>{route.reason}</small></td>
+      <td>{stream?.kind === "video" ? <Thumbnail reading={reading} /> : <Levels channels={route.channels} reading={reading} />}</td>
+      {networks.map((network) => <><Count of={counters?.[network].lost} /><Count of={counters?.[network].late} /></>)}
+      <td class="figure">{arrives && route.standing !== "unprotected" ? counters.skew_ms.toFixed(2) : "–"}</td>
+      <td class="figure">{arrives ? counters.margin_ms.toFixed(1) : "–"}</td>
+      <Count of={counters?.gaps} />
+    </tr>
+  );
+}
+
+function Routes({ live, path, routes }: { live: Live; path: string; routes: Route[] }) {
+  const { value, error } = usePoll<{ readings: Reading[] }>(`${path}/meters`, 80);
+  const readings = new Map((error ? [] : value?.readings ?? []).map((reading) => [reading.output, reading]));
+  return (
+    <table class="list">
+      <tr>
+        <th>Output</th><th>Stream</th><th>Standing</th><th>Signal</th>
+        {networks.map((network) => ["lost", "late"].map((what) => <th class="figure"><Net network={network} />{what}</th>))}
+        <th class="figure">Skew, ms</th><th class="figure">Margin, ms</th><th class="figure">Gaps</th>
+      </tr>
+      {routes.map((route) => <RouteRow key={route.output} live={live} route={route} reading={readings.get(route.output)} />)}
+    </table>
+  );
+}
+
+function Gaps({ gaps }: { gaps: DeviceDetail["gaps"] }) {
+  if (gaps.length === 0) return <p class="dim">None reported since this controller started.</p>;
+  return (
+    <table class="list" id="gaps">
+      <tr><th>Reported</th><th>Output</th><th>Stream</th><th class="figure">Length, ms</th><th>Why</th></tr>
+      {gaps.map(({ incident, length_ms }) => (
+        <tr>
+          <td>{timeOfDay(incident.time)}</td><td>{incident.output}</td><td>{incident.stream}</td>
+          <td class="figure">{number(+length_ms.toFixed(1))}</td><td>{causes[incident.cause]}</td>
+        </tr>
+      ))}
+    </table>
+  );
+}
+
+export function DevicePage({ live, device: { name, kind, zone, outputs } }: { live: Live; device: Device }) {
+  const path = `/devices/${encodeURIComponent(name)}`;
+  const detail = usePoll<DeviceDetail>(path, 500).value;
+  const history = usePoll<History>(`/history?node=${encodeURIComponent(name)}`, 2000).value;
+  const clock = live.telemetry.clocks[name];
+  const sends = live.plant.show.streams.filter((stream) => stream.sender === name).map((stream) => stream.name);
+  const alarms = live.alarms.filter((alarm) => alarm.receivers.includes(name) || alarm.nodes.includes(name));
+  return (
+    <div class="stack">
+      <section class="card">
+        <h2 class="title">{name}<span class="dim">{spaced(kind)} in {zone}</span>{outputs > 0 && <a class="button" href={`#patch/${encodeURIComponent(name)}`}>Patch</a>}</h2>
+        <dl class="facts">
+          {networks.map((network) => <Cable live={live} device={name} network={network} />)}
+          <div><dt>Clock{clock?.source && `, from ${clock.source}`}</dt><dd><ClockState clock={clock} /></dd></div>
+          {sends.length > 0 && <div><dt>Sends</dt><dd>{sends.join(", ")}</dd></div>}
+        </dl>
+      </section>
+      {alarms.map((alarm) => <AlarmCard key={alarm.key} alarm={alarm} brief />)}
+      {detail && detail.device.routes.length > 0 && (
+        <section class="card scrolls">
+          <h2>Routes<span class="dim">packets, since each route began</span></h2>
+          <Routes live={live} path={path} routes={detail.device.routes} />
+        </section>
+      )}
+      <section class="card">
+        {outputs > 0 && <RoutePlots plant={live.plant} history={history} />}
+        <Plot title="Clock error bound, ns (locked within 500)" history={history} lines={[{ column: "bound_ns" }]} least={[0, 500]} />
+      </section>
+      {detail && outputs > 0 && <section class="card"><h2>Gaps</h2><Gaps gaps={detail.gaps} /></section>}
+    </div>
+  );
+}

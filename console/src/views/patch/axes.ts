@@ -1,0 +1,71 @@
+// The matrix's rows and columns, each an outline of zone, device or stream, and channel; and the routes in each cell.
+import { groupBy } from "../../plant";
+import { Route } from "../../types";
+
+export interface Member {
+  name: string;
+  group: string;
+  channels: number;
+}
+
+export interface Line {
+  key: string;
+  label: string;
+  depth: 0 | 1 | 2;
+  /** Undefined if there is nothing inside. */
+  open?: boolean;
+  name?: string;
+  channel?: number;
+}
+
+export class Axis {
+  readonly lines: Line[] = [];
+  /** For each member, its own line, or else that of the closed group which hides it. */
+  private readonly homes = new Map<string, number>();
+
+  constructor(members: Member[], isOpen: (key: string, depth: number) => boolean, noun: string) {
+    for (const [group, inside] of groupBy(members, (member) => member.group)) {
+      const open = isOpen(`zone ${group}`, 0);
+      this.lines.push({ key: `zone ${group}`, label: `${group} (${inside.length})`, depth: 0, open });
+      for (const member of inside) {
+        this.homes.set(member.name, this.lines.length - (open ? 0 : 1));
+        if (open) this.add(member, isOpen(member.name, 1), noun);
+      }
+    }
+  }
+
+  private add({ name, channels }: Member, open: boolean, noun: string) {
+    this.lines.push({ key: name, label: name, depth: 1, name, open: channels > 1 ? open : undefined });
+    for (let channel = 1; open && channels > 1 && channel <= channels; ++channel) {
+      this.lines.push({ key: `${name} ${channel}`, label: `${noun} ${channel}`, depth: 2, name, channel });
+    }
+  }
+
+  /** The lines on which a member's channel shows. */
+  linesOf(name: string, channel: number): number[] {
+    const home = this.homes.get(name);
+    if (home === undefined) return [];
+    return this.lines[home].depth === 1 && this.lines[home].open ? [home, home + channel] : [home];
+  }
+
+  indexOf = (key?: string) => this.lines.findIndex((line) => line.key === key);
+}
+
+export class Grid {
+  private readonly cells = new Map<number, Set<Route>>();
+
+  constructor(readonly rows: Axis, readonly columns: Axis, routes: Route[]) {
+    for (const route of routes) {
+      for (let i = 0; i < route.channels; ++i) {
+        for (const row of rows.linesOf(route.receiver, route.output + i)) {
+          for (const column of columns.linesOf(route.stream, route.first_channel + i)) {
+            const key = row * columns.lines.length + column;
+            this.cells.set(key, (this.cells.get(key) ?? new Set<Route>()).add(route));
+          }
+        }
+      }
+    }
+  }
+
+  routesAt = (row: number, column: number) => this.cells.get(row * this.columns.lines.length + column);
+}

@@ -1,0 +1,48 @@
+// Saves the live patch under a name, and recalls it. What cannot be taken back unheard asks twice.
+import { useState } from "preact/hooks";
+import { ask, usePoll } from "../../api";
+import { Live } from "../../live";
+import { counted } from "../../words";
+import { Changes } from "./changes";
+
+interface Scene { name: string; receivers: number; routes: number }
+type Verb = "Recall" | "Delete" | "Replace" | "Save";
+
+export function Scenes({ live, changes }: { live: Live; changes: Changes }) {
+  const scenes = usePoll<{ scenes: Scene[] }>("/scenes", 5000, changes.news).value?.scenes ?? [];
+  const [name, setName] = useState("");
+  const [armed, setArmed] = useState<[Verb, string] | null>(null);
+
+  const act = async (verb: Verb, scene: string) => {
+    setArmed(null);
+    const path = `/scenes/${encodeURIComponent(scene)}`;
+    const label = `${verb} ${scene}`;
+    if (verb !== "Recall") return changes.send({ label, path, method: verb === "Delete" ? "DELETE" : "PUT" });
+    const saved = await ask<{ receivers: string[] }>(path).catch(() => undefined);
+    const touches = saved?.receivers.map((receiver) => ({ receiver, output: 1, channels: Infinity }));
+    changes.send({ label, path: `${path}/recall`, touches });
+  };
+  const save = (event: Event) => {
+    event.preventDefault();
+    scenes.some((scene) => scene.name === name) ? setArmed(["Replace", name]) : act("Save", name);
+    setName("");
+  };
+  const buttons = (scene: string) => armed?.[1] === scene
+    ? <><button onClick={() => setArmed(null)}>Cancel</button><button class="primary" onClick={() => act(...armed)}>{armed[0]} now</button></>
+    : <><button onClick={() => setArmed(["Recall", scene])}>Recall</button><button onClick={() => setArmed(["Delete", scene])}>Delete</button></>;
+
+  return (
+    <fieldset disabled={!!live.forbidden}>
+      {scenes.map((scene) => (
+        <div class="scene" key={scene.name}>
+          <div><b>{scene.name}</b><small>{counted(scene.routes, "route")}</small></div>{buttons(scene.name)}
+        </div>
+      ))}
+      <form class="scene" onSubmit={save}>
+        <input placeholder="Name the live patch" aria-label="Scene name" required maxLength={64} value={name}
+          onInput={(event) => setName(event.currentTarget.value)} />
+        <button>Save</button>
+      </form>
+    </fieldset>
+  );
+}

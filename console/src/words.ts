@@ -1,0 +1,36 @@
+// Numbers as the crew would say them.
+export const number = (value: number) => value.toLocaleString("en-GB");
+
+export const counted = (count: number, noun: string) => `${number(count)} ${noun}${count === 1 ? "" : "s"}`;
+
+/** Show time has no zone, so it is shown as it is written. */
+export const timeOfDay = (time: string | null) => time?.slice(11, 19) ?? "–";
+
+export const range = (first: number, count: number) => (count > 1 ? `${first}–${first + count - 1}` : `${first}`);
+
+export function lasted(seconds: number) {
+  if (seconds < 90) return `${Math.floor(seconds)} s`;
+  const minutes = Math.floor(seconds / 60);
+  return minutes < 90 ? `${minutes} min` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+}
+
+export function bitRate(bits: number) {
+  return bits >= 1e9 ? `${(bits / 1e9).toFixed(1)} Gb/s` : `${(bits / 1e6).toFixed(bits < 1e7 ? 1 : 0)} Mb/s`;
+}
+
+export function bound(ns: number | null) {
+  if (ns === null) return "no bound";
+  return ns < 1e3 ? `±${ns} ns` : ns < 1e6 ? `±${(ns / 1e3).toFixed(1)} µs` : `±${(ns / 1e6).toFixed(1)} ms`;
+}
+
+export const spaced = (word: string) => word.replace(/[-_]/g, " ");
+
+export const samplesIn = { ms: 48, samples: 1, metres: 48000 / 343 };
+
+/** Every word of the search must be somewhere in the texts. */
+export function matches(search: string, ...texts: string[]) {
+  const all = texts.join(" ").toLowerCase();
+  return search.toLowerCase().split(/\s+/).every((word) => all.includes(word));
+}
+
+export const pageOf = (device: string) => `#devices/${encodeURIComponent(device)}`;

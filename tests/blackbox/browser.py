@@ -1,0 +1,79 @@
+"""The console in real Chromium, worked as a person would work it."""
+
+import contextlib
+import time
+
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+from selenium.webdriver.common.keys import Keys
+
+
+class Page:
+    def __init__(self, driver):
+        self.driver = driver
+
+    def run(self, script, *arguments):
+        return self.driver.execute_script(script, *arguments)
+
+    def texts(self, selector):
+        """Read in one go, because the page changes several times a second."""
+        return self.run("return [...document.querySelectorAll(arguments[0])].map((e) => e.textContent)", selector)
+
+    def until(self, probe, seconds=20):
+        deadline = time.monotonic() + seconds
+        while not (answer := probe()):
+            assert time.monotonic() < deadline, f"after {seconds} s:\n" + self.run("return document.body.innerText")
+            time.sleep(0.02)
+        return answer
+
+    def shows(self, selector, text="", seconds=20):
+        self.until(lambda: any(text in each for each in self.texts(selector)), seconds)
+
+    def find(self, selector):
+        return self.until(lambda: self.driver.find_elements(By.CSS_SELECTOR, selector))[0]
+
+    def press(self, label):
+        """The button with that text or label, once it can be pressed."""
+        path = f"//button[not(@disabled) and (normalize-space()='{label}' or @aria-label='{label}')]"
+        self.until(lambda: self.driver.find_elements(By.XPATH, path))[0].click()
+
+    def type(self, selector, *keys):
+        self.find(selector).send_keys(Keys.CONTROL, "a", Keys.NULL, Keys.DELETE, *keys)
+
+    def open(self, url, token=None):
+        self.driver.get("about:blank")
+        self.driver.get(url)
+        if token:
+            self.run("sessionStorage.clear()")
+            self.driver.refresh()
+            self.type("[name=token]", token, Keys.ENTER)
+
+    def go(self, place):
+        self.run("location.hash = arguments[0]", place)
+        self.find("main." + place.partition("/")[0] + " > *")
+
+    def choose_crosspoint(self, stream, receiver):
+        """By keyboard alone. Each search leaves a zone and then its one match."""
+        self.go("patch")
+        self.type("[aria-label='Find receivers']", receiver)
+        self.type("[aria-label='Find streams']", stream)
+        self.find(".matrix").send_keys(Keys.DOWN, Keys.DOWN, Keys.RIGHT)
+        self.shows("#crosspoint h3", f"{stream} → {receiver}")
+
+
+@contextlib.contextmanager
+def chromium(width=1440, height=900):
+    options = webdriver.ChromeOptions()
+    # Its sandbox needs privileges that a container lacks, and it loads only our own page, from this machine.
+    for flag in ("--headless=new", "--no-sandbox", "--disable-gpu", "--disable-dev-shm-usage", "--no-proxy-server"):
+        options.add_argument(flag)
+    options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
+    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
+    driver = webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options)
+    try:
+        size = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": False}
+        driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", size)
+        yield Page(driver)
+    finally:
+        driver.quit()

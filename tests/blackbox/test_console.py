@@ -1,0 +1,193 @@
+"""The console in real Chromium, against one rig that stays up. What it says is checked against the rig's own truth."""
+
+import time
+
+import pytest
+from browser import Keys, chromium
+from live import eventually, running
+from patching import Api, add, playing
+from product import as_file, corvane
+
+pytestmark = pytest.mark.realtime
+
+SHOW = """
+name = "Front of house"
+switch = [{ name = "core", zone = "foh" }, { name = "field", zone = "field", uplink = "core" }]
+grandmaster = [{ name = ["gm-main", "gm-backup"], switch = "core", priority1 = [100, 110] }]
+controller = [{ name = "control", switch = "core" }]
+device = [
+  { name = "box", kind = "stage-box", switch = "core" },
+  { name = "camera", kind = "camera", switch = "core" },
+  { name = "wedge", kind = "amplifier", switch = "core", outputs = 8 },
+  { name = "array-{1..3}", kind = "amplifier", switch = "field" },
+  { name = "screen", kind = "led-processor", switch = "field" },
+]
+stream = [
+  { name = ["main", "vocal", "keys"], from = "box", channels = [2, 1, 2] },
+  { name = "view", from = "camera", picture = "64x36", rate = 25 },
+]
+route = [{ stream = "main", to = "array-*" }, { stream = "view", to = "screen" }]
+"""
+OPERATOR, VIEWER = "anna-0123456789abcdef", "ben-0123456789abcdef"
+MARKUP = "<img src=x onerror=window.harmed=1>"
+
+
+@pytest.fixture(scope="module")
+def house(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("house")
+    tokens = folder / "tokens"
+    tokens.write_text(f"operator anna {OPERATOR}\nviewer ben {VIEWER}\n")
+    tokens.chmod(0o600)
+    show = as_file(SHOW, folder / "show.toml")
+    with running("up", show, "--disks", folder / "disks", "--tokens", tokens) as plant, chromium() as page:
+        url = plant.status()["controllers"][0]["api"]
+        eventually(Api(url, VIEWER).is_settled)
+        yield plant, page, url
+
+
+@pytest.fixture
+def plant(house):
+    return house[0]
+
+
+@pytest.fixture
+def url(house):
+    return house[2]
+
+
+@pytest.fixture
+def page(house, url):
+    page = house[1]
+    page.open(url, OPERATOR)
+    page.find("main > *")
+    yield page
+    complaints = [each["message"] for each in page.driver.get_log("browser") if each["source"] != "network"]
+    assert not complaints
+
+
+def wedge(plant):
+    return {(output, stream) for _, output, stream in playing(plant, "wedge")}
+
+
+def test_a_route_is_patched_by_keyboard_acknowledged_delayed_and_undone(plant, page, url):
+    page.choose_crosspoint("keys", "wedge")
+    page.find(".matrix").send_keys(Keys.ENTER)
+    page.driver.switch_to.active_element.send_keys(Keys.ENTER)
+    page.shows("#news", "Patch keys to wedge 1–2: acknowledged")
+    page.shows(".patched .state", "acknowledged")
+    assert wedge(plant) == {(1, "keys")}
+
+    page.find("[aria-label=Unit]").send_keys("metres")
+    page.type("[aria-label=Delay]", "34.3", Keys.ENTER)
+    page.shows("#news", "by 34.3 metres: acknowledged")
+    delays = lambda: [route["delay_samples"] for route in Api(url, VIEWER).get("/routes?receiver=wedge")["routes"]]
+    assert delays() == [4800]
+
+    page.press("Undo")
+    page.shows("#news", "metres”: acknowledged")
+    assert delays() == [0]
+    page.press("Undo")
+    page.shows("#news", "1–2”: acknowledged")
+    eventually(lambda: wedge(plant) == set())
+
+
+def test_a_scene_is_recalled_and_undo_spares_what_somebody_else_has_changed_since(plant, page, url):
+    page.go("patch")
+    page.type("[aria-label='Scene name']", "support act", Keys.ENTER)
+    page.shows("#news", "Save support act: acknowledged")
+    page.choose_crosspoint("vocal", "wedge")
+    page.press("Patch to output 1")
+    page.shows("#news", "wedge 1: acknowledged")
+    Api(url, OPERATOR).acknowledged(add("keys", "wedge"))
+    page.press("Undo")
+    page.shows("#news", "those outputs have been changed since")
+    assert wedge(plant) == {(1, "keys")}
+
+    page.press("Recall")
+    page.press("Recall now")
+    page.shows("#news", "Recall support act: acknowledged")
+    eventually(lambda: wedge(plant) == set())
+
+
+def test_a_devices_page_shows_its_levels_and_its_picture(page):
+    page.go("devices/array-1")
+    page.shows(".levels", "-18 dB")  # the test signal fills 21 bits of the 24
+    page.go("devices/screen")
+    shades = "const c = document.querySelector('.thumbnail'); return c?.width == 64 && "
+    page.until(lambda: page.run(shades + "new Set(c.getContext('2d').getImageData(0, 0, 64, 36).data).size > 4"))
+
+
+def test_a_viewer_can_look_and_is_refused_every_change(plant, page, url):
+    page.open(url, "not-a-token")
+    page.shows("[role=alert]", "does not know that token")
+    page.open(url, VIEWER)
+    page.shows("#caller", "ben, viewer")
+    page.choose_crosspoint("vocal", "wedge")
+    assert not page.find("button.act").is_enabled()
+
+    page.run("document.querySelector('#crosspoint fieldset').disabled = false")
+    page.press("Patch to output 1")
+    page.shows("#news", "ben has a viewer's token")
+    assert wedge(plant) == set()
+    assert Api(url, VIEWER).send("POST", "/faults", {"event": ["power-off", "node=box"]}).status == 403
+
+
+def test_a_device_named_with_html_does_no_harm(page, url, tmp_path):
+    """A show file may not name one so. The page must not rely on that, so here its controller's answers do."""
+    assert corvane("plan", as_file(SHOW.replace("wedge", MARKUP), tmp_path / "show.toml")).returncode == 2
+    assert Api(url, OPERATOR).send("PUT", "/scenes/" + MARKUP.replace(" ", "%20")).status == 200
+    rename = f"""
+      const real = fetch;
+      window.fetch = async (path, options) => {{
+        const answer = await real(path.replace(encodeURIComponent("{MARKUP}"), "array-1"), options);
+        return new Response((await answer.text()).replaceAll(/array-1|gm-main|field/g, (name) =>
+          name == "array-1" ? "{MARKUP}" : name + "{MARKUP}"), answer);
+      }};"""
+    added = page.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": rename})
+    page.open(url)
+    page.driver.execute_cdp_cmd("Page.removeScriptToEvaluateOnNewDocument", added)
+    for place in ("overview", "patch", "clocks", "rehearsal", "devices/" + MARKUP):
+        page.go(place)
+        page.shows("main", MARKUP)
+        assert page.run("return !window.harmed && !document.querySelector('main img')")
+    page.shows(".title", MARKUP)
+
+
+def test_a_cut_blue_uplink_is_one_alarm_that_names_it_within_two_seconds(plant, page):
+    page.go("alarms")
+    page.shows("#verdict", "Protected")
+    began = time.monotonic()
+    plant.fault("cut", "link=field-blue.up", "for=5s")
+    page.shows(".alarm h3", "Cable field-blue.up is cut")
+    took = time.monotonic() - began
+    print(f"named after {took:.2f} s")
+    assert took < 2
+    while time.monotonic() < began + 5:
+        assert len(page.texts(".alarm:not(.warning)")) == 1 and page.texts("#verdict") == ["Unprotected"]
+    page.shows(".alarm", "Only red now carries 4 routes")
+    page.shows("#verdict", "Protected")
+
+
+def test_killing_the_grandmaster_with_a_click_shows_its_successor(plant, page):
+    assert plant.status()["grandmaster"] == "gm-main"
+    page.go("rehearsal")
+    page.press("Kill the grandmaster")
+    page.shows(".alarm", "gm-backup leads, with no backup grandmaster")
+    page.go("clocks")
+    page.shows(".leads", "gm-backup")
+    page.shows("#elections", "gm-backup took over from gm-main")
+    assert plant.status()["grandmaster"] == "gm-backup"
+
+
+def test_without_its_controller_the_page_looks_stale_and_it_recovers_by_itself(plant, page):
+    page.choose_crosspoint("vocal", "wedge")
+    page.run("window.neverReloaded = true")
+    plant.fault("power-off", "node=control", "for=4s")
+    page.shows("#verdict", "No contact", seconds=3.5)
+    assert page.texts("main.stale") and not page.find("button.act").is_enabled()
+
+    page.shows("#verdict", "Protected")
+    assert not page.texts("main.stale") and page.run("return window.neverReloaded")
+    page.press("Patch to output 1")
+    page.shows("#news", "acknowledged")
+    assert wedge(plant) == {(1, "vocal")}
