@@ -1,0 +1,83 @@
+# Ten times the festival
+
+The question was what caps the size. The suspects were the core switch and the controller's telemetry, and the remedies
+in mind were several spines, and status summed up the tree. We built the plant first and measured. Neither suspect was
+guilty at 6,000 devices, so neither remedy was built. Four other things were wrong.
+
+All of this was measured in the sim, on a machine with twice as many busy threads as cores. Counts and virtual times
+are exact. Processor times are of one run, and are high.
+
+## Writing it down
+
+| Option | For | Against |
+|---|---|---|
+| Braces: `site-{01..10}-amp-{01..40}` | needs nothing new | Stenholt's 500 lines again, and a route cannot say "in the same site" |
+| A generator | needs nothing new | what people read is a program |
+| **`[[site]]`: another file, with a prefix on every name** | under 50 lines, and a change to Stenholt reaches all ten | one more idea in the file |
+
+The prefix goes on where names are read, so a site's `*-amp-*` becomes `site-03-*-amp-*`, and mistakes still name the
+site's own file and line. It loads in 0.16 s. The first version numbered nodes site by site, and `--listed`, which writes
+them role by role, gave them other addresses. A round-trip test caught that.
+
+`--narrow` is an option and not a second file, because Stenholt needs it too, and a copy would drift.
+
+## What was wrong
+
+**A flood that grew as the square.** 6,000 devices with almost no media took a minute to get through their first 0.6 s.
+We guessed at assembly, which scans the show for each node. The profile showed frames being delivered instead. Devices
+report to the controller from the moment that they boot, and until it has spoken no switch knows its port, so every
+report went to every device. It would never have ended with a controller that stayed off. One of our own hosts has one
+address, so a switch now spares a host's port once it has learned that address.
+
+| The first 0.6 s of `thin-sites.toml` | Unwanted frames at the screens | Processor time, with the check |
+|---|---|---|
+| flood every port | 62,074,065 | 60 s |
+| spare known hosts | 19,989 | 22 s |
+
+Trunks are still flooded, which keeps unicast crossing a switch that has just restarted.
+
+**Every process kept the whole show, twice.** `bench/node_memory` gives the heap in use:
+
+| Devices | The show | Kept before (two copies, and the sources) | Kept now | Time to read it |
+|---|---|---|---|---|
+| 600 | 0.53 MiB | 1.15 MiB | 0.17 MiB | 0.6 ms |
+| 1,800 | 1.59 | 3.48 | 0.54 | 1.7 |
+| 6,000 | 5.31 | 11.71 | 1.88 | 5.3 |
+
+That was 76 GiB over the plant, and is now 12. It still grows, because any stream may be routed to any node, so each
+keeps them all. A table in shared memory would end that.
+
+**A scene could not hold the plant.** A request held 20,000 edits, and ten sites have 20,830 routes. It now holds 50,000.
+
+**A removal at a big console was never acknowledged.** One edit of 80 stayed pending until a scene overwrote it. A removal
+needs one report by each network. A console's report is two datagrams, and they arrive red, blue, red, blue: the third
+made the message whole, for red, and the fourth began another that never ended. A whole message is now delivered again
+with each copy of its last piece. This had nothing to do with size, but only a test that wanted *every* request
+acknowledged could see it.
+
+## What was not
+
+`bench/node_cost` times chosen nodes' own code. This is `thin-sites.toml` with `headliner`, so the mean over a cold start,
+a failover, 80 edits and two requests that touch every receiver:
+
+| Node | Frames a second in | Share of a core | Longest call |
+|---|---|---|---|
+| controller | 46,488 | 35% | 103 ms |
+| hub | 36,994 | 3.3% | 1.8 ms |
+| a site's core | 5,624 | 0.8% | 0.2 ms |
+| grandmaster | 29 | 0.1% | 0.2 ms |
+
+- **The controller** hears 12,000 reports a second when all is calm, so three quarters of that load is the cold start and
+  the changes. Summing up the tree would put the show's key into the switches, and save little of that. The figure
+  leaves out taking requests in, the API and a real store.
+- **The hub** carries the announcement, ten radio feeds and what the crew patches across. A site's own core is the busy
+  switch, and its load does not depend on the number of sites. Several spines would have nothing to spread.
+- **Votes** are merged at each switch, so the grandmaster hears two neighbours at any size.
+
+## Left as it is
+
+- `check` judges the whole plant again at each node's power-up. A 10 s run takes it 0.3 s at 600 devices, 2.3 s at 1,800
+  and 15 s at 6,000 (with little media), in 33, 79 and 192 MiB.
+- A scene's lead is 0.2 ms for each receiver, so a scene for all ten sites is heard after 1.4 s. One site's takes 0.3 s.
+- At a cold start, every switch is asked for every stream until it flows. We suspect this, with the queues that it
+  fills, of the sim's memory for each device growing with the plant, but have not shown it.
