@@ -64,9 +64,11 @@ Child::~Child() {
 }
 
 void Child::kill() const {
-  signal_if_alive(id_, SIGKILL);
-  // Giving its memory back takes milliseconds, which at real-time priority its neighbours would spend waiting.
-  if (id_ != 0) set_priority(Priority::ordinary, id_);
+  if (id_ == 0) return;
+  ::kill(id_, SIGKILL);
+  // Giving its memory back takes milliseconds, which its neighbours would spend waiting. So it does that on our cores.
+  set_priority(Priority::ordinary, id_);
+  keep_to(allowed_cores(), id_);
 }
 
 void Child::freeze() const { signal_if_alive(id_, SIGSTOP); }

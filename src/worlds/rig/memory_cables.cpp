@@ -3,7 +3,8 @@
 namespace corvane::rig {
 namespace {
 
-constexpr std::size_t kMostBytesFromAPort = 256 * 1024;
+/// A backlog is taken a little at a time, or the node would grow its pool of frames, on fresh pages, to hold it all.
+std::size_t batch_bytes(const Ring& ring) { return std::min<std::size_t>(ring.capacity() / 16, 256 * 1024); }
 
 }  // namespace
 
@@ -27,7 +28,7 @@ bool MemoryCables::receive(FrameSink& sink) {
       const auto arrival = take_value<TrueTime>(message);
       sink.arrive(port, message, arrival);
     };
-    more |= in_[port].read(hand_over, kMostBytesFromAPort);
+    more |= in_[port].read(hand_over, batch_bytes(in_[port]));
   }
   return more;
 }

@@ -33,6 +33,8 @@ class Ring {
     return position != written;
   }
 
+  std::size_t capacity() const { return space_.size(); }
+
   /// Messages that found no room, ever.
   std::uint64_t lost() const { return shared_->lost.load(std::memory_order_acquire); }
 

@@ -8,7 +8,7 @@
 namespace corvane::rig {
 namespace {
 
-constexpr std::size_t kCoresForEachBackstageCore = 16;
+constexpr std::size_t kCoresForEachBackstageCore = 10;
 constexpr std::size_t kFewestCoresToDivide = 4;
 
 /// Demands are for sockets. Rings save a switch more than they save a host.
@@ -72,7 +72,7 @@ Seating seat_nodes(const show::Show& show, std::span<const Core> cores, CableKin
     const bool is_switch = show.nodes[node].role == show::Role::network_switch;
     seating.seats[node].priority = is_switch ? Priority::network_switch : Priority::host;
     // It has no deadline, and a big scene keeps it busy for longer than a device beside it could wait.
-    if (show.nodes[node].role == show::Role::controller) seating.seats[node] = {anywhere};
+    if (show.nodes[node].role == show::Role::controller) seating.seats[node] = {seating.backstage};
   }
   return seating;
 }

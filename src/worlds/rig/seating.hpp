@@ -17,7 +17,7 @@ struct Seat {
 
 struct Seating {
   std::vector<Seat> seats;      ///< by NodeId
-  std::vector<Core> backstage;  ///< for the launcher's threads, and for nodes while they boot
+  std::vector<Core> backstage;  ///< for all that has no deadline: launcher, controllers, and nodes that boot or die
 };
 
 /// Red switches, blue switches and hosts get cores of their own where there are enough, so that a core which the
