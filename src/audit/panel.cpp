@@ -18,6 +18,7 @@ void Panel::hear(NodeId node, const evidence::Record& record) {
   moments_.hear(testimony);
   slew_.hear(testimony);
   play_.hear(testimony);
+  chronicler_.hear(testimony);
 }
 
 void Panel::judge(TrueTime until) {
@@ -27,6 +28,7 @@ void Panel::judge(TrueTime until) {
     election_.judge(*moment);
     status_.judge(*moment);
     rejoin_.judge(*moment);
+    chronicler_.watch(*moment);
   }
   // A packet's fate turns on what its receiver said up to its deadline, which must therefore have been judged.
   const bool last = until >= hearing_.history.end();

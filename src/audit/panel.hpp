@@ -2,6 +2,7 @@
 #pragma once
 
 #include "audit/align.hpp"
+#include "audit/chronicler.hpp"
 #include "audit/continuity.hpp"
 #include "audit/election.hpp"
 #include "audit/play.hpp"
@@ -37,6 +38,7 @@ class Panel {
   StatusJudge status_{hearing_};
   RejoinJudge rejoin_{hearing_, status_};
   PlayJudge play_{hearing_, align_, rejoin_};
+  Chronicler chronicler_{hearing_};
 };
 
 }  // namespace corvane::audit

@@ -99,8 +99,12 @@ void PlayJudge::close(const Key& key, Ledger& ledger) {
   const TrueTime powered = start_of(hearing_.history.node(node).lives[life]);
   // A route that is added later says nothing of how soon a receiver plays.
   const Intent::Stages& stages = racks_.at(node).intent.stages();
-  if (life > 0 && stages.upper_bound(powered) == stages.upper_bound(*ledger.first_played()))
-    note_worst(hearing_.report.power_on_to_playing, *ledger.first_played() - powered);
+  if (life == 0 || stages.upper_bound(powered) != stages.upper_bound(*ledger.first_played())) return;
+  // Nor does the time for which its sender had no power.
+  const NodeHistory& sender = hearing_.history.node(hearing_.show.streams[stream].sender);
+  const std::optional<std::size_t> sending = sender.life_at(*ledger.first_played());
+  const TrueTime both_powered = sending ? std::max(powered, start_of(sender.lives[*sending])) : powered;
+  note_worst(hearing_.report.power_on_to_playing, *ledger.first_played() - both_powered);
 }
 
 void PlayJudge::finish() {

@@ -14,7 +14,7 @@ Result<> write_file(const std::filesystem::path& file, const std::string& text) 
 
 Result<> publish(const Report& report, const std::filesystem::path& run) {
   return write_file(run / "report.json", as_json(report)).and_then([&] {
-    return write_file(run / "report.html", as_html(report));
+    return write_file(run / "report.html", as_html(report, run));
   });
 }
 

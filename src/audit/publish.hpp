@@ -12,7 +12,7 @@ namespace corvane::audit {
 /// The verdict table, for a terminal.
 std::string as_table(const Report& report);
 std::string as_json(const Report& report);
-std::string as_html(const Report& report);
+std::string as_html(const Report& report, const std::filesystem::path& run);
 
 /// Writes report.json and report.html into `run`.
 Result<> publish(const Report& report, const std::filesystem::path& run);

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "audit/chronicle.hpp"
 #include "evidence/manifest.hpp"
 #include "evidence/true_time.hpp"
 
@@ -89,6 +90,7 @@ struct Report {
   std::optional<Duration> cold_start;           ///< until every device has locked and every route has played
   std::optional<Duration> power_on_to_playing;  ///< the slowest, of devices powered on in mid-show
   std::optional<Percentiles> route_ack;
+  Chronicle chronicle;
 
   Finding& operator[](Promise promise) { return findings[static_cast<std::size_t>(promise)]; }
   const Finding& operator[](Promise promise) const { return findings[static_cast<std::size_t>(promise)]; }

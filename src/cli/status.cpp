@@ -1,8 +1,12 @@
 #include "cli/status.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <memory>
+#include <thread>
 
+#include "base/time.hpp"
 #include "cli/remote.hpp"
 #include "cli/table.hpp"
 #include "show/names.hpp"
@@ -16,6 +20,7 @@ constexpr std::size_t kScreenful = 100;
 struct Arguments {
   Remote remote;
   std::vector<std::string> nodes;
+  bool watch = false;
 };
 
 std::string bound_text(const Json& bound_ns) {
@@ -102,17 +107,34 @@ void print_status(const Json& status, const Arguments& arguments) {
   }
 }
 
+Result<Exit> look(const Arguments& arguments) {
+  return arguments.remote.ask({"status"}).map([&](const Json& status) {
+    if (!arguments.remote.json) print_status(status, arguments);
+    return Exit::ok;
+  });
+}
+
+/// Until Ctrl-C. A plant that has gone leaves only the reason on the screen, never its last figures.
+[[noreturn]] void watch(const Arguments& arguments) {
+  const bool redraw = isatty(STDOUT_FILENO) != 0 && !arguments.remote.json;
+  for (;; std::this_thread::sleep_for(1s)) {
+    if (redraw) fmt::print("\033[H\033[2J");
+    const Result<Exit> seen = look(arguments);
+    if (!seen && !arguments.remote.json) fmt::print("NO STATUS: {}\n", seen.error().message);
+    std::fflush(stdout);
+  }
+}
+
 }  // namespace
 
 Action declare_status(CLI::App& options) {
   auto arguments = std::make_shared<Arguments>();
   options.add_option("NODE", arguments->nodes, "List only these nodes: names or patterns. JSON always has them all");
+  options.add_flag("--watch", arguments->watch, "Look again each second, until Ctrl-C");
   arguments->remote.declare(options);
   return [arguments] {
-    return arguments->remote.ask({"status"}).map([&](const Json& status) {
-      if (!arguments->remote.json) print_status(status, *arguments);
-      return Exit::ok;
-    });
+    if (arguments->watch) watch(*arguments);
+    return look(*arguments);
   };
 }
 

@@ -6,7 +6,6 @@
 namespace corvane::evidence {
 namespace {
 
-constexpr Duration kReportInterval = 16s;
 constexpr Duration kTallyInterval = 64s;
 
 /// Well under the second within which nodes repeat themselves, so that none of those is skipped.
@@ -170,7 +169,7 @@ void Condenser::flush_what_is_due(TrueTime now) {
   if (now >= reports_due_) flush_reports();
   if (now >= tallies_due_) flush_tallies();
   runs_due_ = next_multiple(now, kLongestRun);
-  reports_due_ = next_multiple(now, kReportInterval);
+  reports_due_ = next_multiple(now, report_interval(now));
   tallies_due_ = next_multiple(now, kTallyInterval);
 }
 

@@ -16,6 +16,9 @@ namespace corvane::evidence {
 /// A run is dated when it is closed, which is no later than this after its first packet.
 inline constexpr Duration kLongestRun = 4s;
 
+/// Counters are written this often: finely enough to draw a short run, and seldom enough to keep a long one small.
+constexpr Duration report_interval(TrueTime now) { return now - TrueTime{} < 400s ? kLongestRun : 4 * kLongestRun; }
+
 class Condenser final : public Sink {
  public:
   Condenser(const show::Show& show, const Doubt& doubt, Sink& next) : show_(show), doubt_(doubt), next_(next) {}

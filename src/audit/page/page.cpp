@@ -1,4 +1,5 @@
 // report.html: one file that needs nothing else.
+#include "audit/page/parts.hpp"
 #include "audit/publish.hpp"
 #include "audit/summary.hpp"
 
@@ -12,13 +13,14 @@ table { border-collapse: collapse; width: 100%; }
 th, td { text-align: left; vertical-align: top; padding: .45rem .9rem .45rem 0; border-top: 1px solid #d8dee4; }
 ul { margin: .3rem 0 0; padding-left: 1.1rem; color: #b3261e; }
 .held { color: #1a7f37; } .broken { color: #b3261e; font-weight: bold; } .untested { color: #6e7781; }
+svg { width: 100%; font-size: 12px; fill: #424a53; } svg text { pointer-events: none; } audio { width: 100%; }
+.title { font-size: 13px; font-weight: 600; fill: #1c2128; } .plot { fill: #f6f8fa; } .grid { stroke: #1c212818; }
+.fault { fill: #f5d78e; } .gap { fill: #b3261e; } text.limit { fill: #8a4600; }
+path.limit { stroke: #8a4600; stroke-dasharray: 7 4; }
+.trace, .minor { fill: none; stroke: #1c2128; stroke-width: 1.4; } .minor { stroke: #6e7781; stroke-dasharray: 1.5 2; }
 )";
 
-std::string escaped(std::string_view text) {
-  std::string safe;
-  for (const char each : text) safe += each == '<' ? "&lt;" : each == '&' ? "&amp;" : std::string(1, each);
-  return safe;
-}
+using page::escaped;
 
 std::string row(std::string_view promise, Verdict verdict, std::string_view says, std::string_view figure,
                 const Finding& finding) {
@@ -30,21 +32,27 @@ std::string row(std::string_view promise, Verdict verdict, std::string_view says
 
 }  // namespace
 
-std::string as_html(const Report& report) {
-  std::string page = fmt::format(
+std::string page::escaped(std::string_view text) {
+  std::string safe;
+  for (const char each : text) safe += each == '<' ? "&lt;" : each == '&' ? "&amp;" : std::string(1, each);
+  return safe;
+}
+
+std::string as_html(const Report& report, const std::filesystem::path& run) {
+  std::string html = fmt::format(
       "<!doctype html>\n<html lang=en>\n<meta charset=utf-8>\n<title>{}</title>\n<style>{}</style>\n"
       "<h1 class={}>{}</h1>\n<p>{}</p>\n<h2>Promises</h2>\n<table>\n",
       escaped(report.manifest.show.name), kStyle, report.any_broken() ? "broken" : "held", conclusion(report),
       escaped(headline(report)));
   if (report.evidence.violations > 0)
-    page += row("evidence", Verdict::broken, "the record is complete", "", report.evidence);
+    html += row("evidence", Verdict::broken, "the record is complete", "", report.evidence);
   for (const Promise promise : kPromises) {
-    page += row(name(promise), report.verdict(promise), meaning(promise), measure(report, promise), report[promise]);
+    html += row(name(promise), report.verdict(promise), meaning(promise), measure(report, promise), report[promise]);
   }
-  page += "</table>\n<h2>Figures</h2>\n<table>\n";
+  html += "</table>\n" + page::timeline(report) + page::player(report, run / "listen") + "<h2>Figures</h2>\n<table>\n";
   for (const auto& [what, figure] : other_figures(report))
-    page += fmt::format("<tr><th>{}<td>{}\n", what, escaped(figure));
-  return page + "</table>\n";
+    html += fmt::format("<tr><th>{}<td>{}\n", what, escaped(figure));
+  return html + "</table>\n";
 }
 
 }  // namespace corvane::audit

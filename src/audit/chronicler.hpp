@@ -1,0 +1,26 @@
+// Sits beside the judges and keeps the chronicle. It judges nothing.
+#pragma once
+
+#include "audit/hearing.hpp"
+#include "audit/moments.hpp"
+
+namespace corvane::audit {
+
+class Chronicler {
+ public:
+  explicit Chronicler(Hearing& hearing);
+
+  void hear(const Testimony& testimony);
+  void watch(const Moment& moment);
+
+ private:
+  /// Calls `mark` with each slice from `from` to `until`, and the share of that stretch that lies in it.
+  void for_each_slice(TrueTime from, TrueTime until, auto mark);
+  void compare_clocks(const Moment& moment, TrueTime at);
+
+  Hearing& hearing_;
+  Chronicle& chronicle_;
+  TrueTime next_look_;
+};
+
+}  // namespace corvane::audit

@@ -1,0 +1,21 @@
+// The parts of report.html, each as markup that needs no other file.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "audit/report.hpp"
+
+namespace corvane::audit::page {
+
+/// Safe between tags, though not within one.
+std::string escaped(std::string_view text);
+
+/// The faults, then clock error, skew, margin and gaps, on one axis of time.
+std::string timeline(const Report& report);
+
+/// The first two devices in `listen` summed, as the crowd would hear them. Empty when there are not two.
+std::string player(const Report& report, const std::filesystem::path& listen);
+
+}  // namespace corvane::audit::page
