@@ -18,6 +18,7 @@
 #include "worlds/rig/forget.hpp"
 #include "worlds/rig/record_ring.hpp"
 #include "worlds/rig/snapshot.hpp"
+#include "worlds/rig/split_cables.hpp"
 #include "worlds/rig/umbilical.hpp"
 #include "worlds/timing_settings.hpp"
 
@@ -43,10 +44,14 @@ std::unique_ptr<platform::Disk> mount_disk(const show::Show& show, const Briefin
 }
 
 std::unique_ptr<Cables> plug_in(const Briefing& briefing, HostTime epoch) {
-  if (!briefing.rings.empty()) return std::make_unique<MemoryCables>(briefing.rings);
-  if (briefing.options.stamps != physics::Stamps::kernel) return std::make_unique<SocketCables>(briefing.wiring);
-  const HostClocks clocks{RigClock(epoch), [epoch] { return wall_time_at(epoch); }};
-  return std::make_unique<SocketCables>(briefing.wiring, clocks);
+  const bool rings = !briefing.rings.empty();
+  if (briefing.options.stamps == physics::Stamps::kernel) {
+    const HostClocks clocks{RigClock(epoch), [epoch] { return wall_time_at(epoch); }};
+    if (rings) return std::make_unique<SplitCables>(briefing.rings, briefing.wiring, clocks);
+    return std::make_unique<SocketCables>(briefing.wiring, clocks);
+  }
+  if (rings) return std::make_unique<MemoryCables>(briefing.rings);
+  return std::make_unique<SocketCables>(briefing.wiring);
 }
 
 bool is_timed(const physics::Frame& frame) {

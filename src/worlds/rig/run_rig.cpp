@@ -10,13 +10,9 @@ namespace {
 /// Sockets are the more lifelike, but cost twice the cores, which a big plant cannot spare (journal/rig-full-size.md).
 constexpr double kMostCoresOverSockets = 8;
 
-Result<rig::Settings> with_cables_chosen(rig::Settings settings, const show::Show& show, physics::Stamps stamps) {
-  const bool kernel = stamps == physics::Stamps::kernel;
-  if (kernel && settings.cables == rig::CableKind::memory) {
-    return fail("the kernel stamps only datagrams; use --cables sockets, or --timestamps phy");
-  }
+rig::Settings with_cables_chosen(rig::Settings settings, const show::Show& show) {
   const bool big = show::census_of(show).busy_cores() > kMostCoresOverSockets;
-  if (!settings.cables) settings.cables = big && !kernel ? rig::CableKind::memory : rig::CableKind::sockets;
+  if (!settings.cables) settings.cables = big ? rig::CableKind::memory : rig::CableKind::sockets;
   return settings;
 }
 
@@ -24,8 +20,7 @@ Result<rig::Settings> with_cables_chosen(rig::Settings settings, const show::Sho
 
 Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenario, const RunOptions& options,
                            const rig::Settings& settings) {
-  const Result<rig::Settings> chosen = with_cables_chosen(settings, show, options.stamps);
-  if (!chosen) return tl::unexpected(chosen.error());
+  const rig::Settings chosen = with_cables_chosen(settings, show);
   const rig::HostTime began = rig::host_now();
   const std::vector<rig::Core> cores = rig::allowed_cores();
   const std::optional<std::string> warning = rig::too_small(show);
@@ -36,8 +31,8 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenari
   if (const auto sources = physics::Sources::load(show); !sources) return tl::unexpected(sources.error());
   const auto recorder = options.out.empty() ? nullptr : Recorder::open("rig", show, scenario, options);
   if (!recorder) return tl::unexpected(recorder.error());
-  const rig::Seating seating = rig::seat_nodes(show, cores, *chosen->cables);
-  const Result<std::unique_ptr<rig::ProcessPlant>> plant = rig::ProcessPlant::launch(show, options, *chosen, seating);
+  const rig::Seating seating = rig::seat_nodes(show, cores, *chosen.cables);
+  const Result<std::unique_ptr<rig::ProcessPlant>> plant = rig::ProcessPlant::launch(show, options, chosen, seating);
   if (!plant) return tl::unexpected(plant.error());
 
   rig::keep_to(seating.backstage);
@@ -47,6 +42,9 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenari
   if (!measured) return tl::unexpected(measured.error());
 
   if (warning) measured->warnings.push_back(*warning);
+  if (options.stamps == physics::Stamps::kernel && chosen.cables == rig::CableKind::memory) {
+    measured->warnings.emplace_back("only PTP's timed messages crossed as datagrams; --cables sockets sends all so");
+  }
   measured->wall = rig::host_now() - began;
   const Duration true_now = (*plant)->clock().now() - TrueTime{};
   measured->began_unix = std::chrono::system_clock::now().time_since_epoch() - true_now;
