@@ -59,3 +59,14 @@ the sockets have been emptied once. That costs one exchange.
 Dating every frame by its bundle's stamp would land a stalled sender's whole backlog on a switch at one instant, in a
 buffer that the modelled plant never filled. So each frame carries how long before the sending it was due. That is an
 interval, and needs no shared clock.
+
+## In the rig
+
+Club with bad-night, three seeds, on four cores of a busy machine: 92 to 126 ns settled and 173 ns at worst, no lock lost
+without cause, and none of 9,807 bounds short. One of the three broke `play`: it needed 104 ms of its 100, and the host
+stalled for 45.
+
+Stenholt with bad-night **failed over sockets**, in three runs of three on 32 cores. The clocks kept within 139 to 284 ns,
+but the plant took 22.6 to 24.8 cores, its busiest consoles fell 230 ms behind, and they lost sound and lock. Sockets
+break `play` there with `phy` stamps too ([rig-full-size.md](rig-full-size.md)). So a big plant keeps its rings, and only the
+timed messages go as datagrams. True time then crosses with the media, but reaches no clock.
