@@ -70,8 +70,10 @@ a failover, 80 edits and two requests that touch every receiver:
 - **The controller** hears 12,000 reports a second when all is calm, so three quarters of that load is the cold start and
   the changes. Summing up the tree would put the show's key into the switches, and save little of that. The figure
   leaves out taking requests in, the API and a real store.
-- **The hub** carries the announcement, ten radio feeds and what the crew patches across. A site's own core is the busy
-  switch, and its load does not depend on the number of sites. Several spines would have nothing to spread.
+- **The hub** carries the announcement, ten radio feeds and what the crew patches across. As the show is written a site's
+  own core is the busy switch, at any number of sites. But headliner's scene takes 5% of its routes from anywhere, and
+  the hub then sends about a million frames a second, twice a site's core. A show like that is where spines would begin
+  to pay.
 - **Votes** are merged at each switch, so the grandmaster hears two neighbours at any size.
 
 ## Left as it is
