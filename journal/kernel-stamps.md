@@ -71,3 +71,7 @@ but the plant took 22.6 to 24.8 cores, its busiest consoles fell 230 ms behind, 
 break `play` there with `phy` stamps too ([rig-full-size.md](rig-full-size.md)). So a big plant keeps its rings, and only the
 timed messages go as datagrams. True time then crosses with the media, but reaches no clock.
 In its one run so far, that held every promise: 15.1 cores, 69 ms needed, 97 ns settled, and none of 78,937 bounds short.
+
+The margin is not wide. One quiet run of the club, with rings, on cores that it shared with compilers and simulations, broke
+`status`: 4.8 device-seconds out of lock in 25 s. It was 348 ns apart and its bounds were true. We suspect slower stamps
+on contended cores, but have not shown it.
