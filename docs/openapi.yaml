@@ -125,6 +125,19 @@ paths:
       responses:
         "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Log" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/show-log:
+    get:
+      summary: The latest of this controller's log of gaps, state changes, alarms and requests, oldest first
+      x-needs: viewer
+      parameters:
+        - { name: last, in: query, schema: { type: integer, default: 200, maximum: 5000 } }
+      responses:
+        "200":
+          description: Each entry has a `time` and a `kind`. docs/monitoring.md gives the rest
+          content:
+            application/json:
+              schema: { type: object, required: [entries], properties: { entries: { type: array } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/export:
     get:
       summary: The show with its live patch, as a show file. Only an operator's has the show's key

@@ -23,7 +23,7 @@ void serve_index(Service& service) {
 }  // namespace
 
 Service::Service(const show::Show& plant, NodeId node, std::unique_ptr<http::Server> listener, Access access,
-                 std::function<worlds::StoreNotice()> notice)
+                 ShowLog log, std::function<worlds::StoreNotice()> notice)
     : show(plant),
       server(std::move(listener)),
       hatch(*server),
@@ -36,6 +36,8 @@ Service::Service(const show::Show& plant, NodeId node, std::unique_ptr<http::Ser
   serve_listings(*this);
   serve_events(*this);
   serve_health(*this);
+  serve_metrics(*this);
+  serve_show_log(*this, std::move(log));
   serve_rehearsal(*this);
   for (const EmbeddedFile& file : embedded_files()) router.add_file(file.path, file.name, file.content);
 }

@@ -6,6 +6,7 @@
 #include "api/hatch.hpp"
 #include "api/lookout.hpp"
 #include "api/router.hpp"
+#include "api/show_log.hpp"
 #include "worlds/office.hpp"
 
 namespace corvane::api {
@@ -13,7 +14,7 @@ namespace corvane::api {
 class Service {
  public:
   /// `plant` outlives it. `notice` is called on the server's thread.
-  Service(const show::Show& plant, NodeId node, std::unique_ptr<http::Server> listener, Access access,
+  Service(const show::Show& plant, NodeId node, std::unique_ptr<http::Server> listener, Access access, ShowLog log,
           std::function<worlds::StoreNotice()> notice);
   ~Service() { server->stop(); }
 
@@ -57,6 +58,8 @@ void serve_changes(Service& service);
 void serve_listings(Service& service);
 void serve_events(Service& service);
 void serve_health(Service& service);
+void serve_metrics(Service& service);
+void serve_show_log(Service& service, ShowLog log);
 void serve_rehearsal(Service& service);
 
 }  // namespace corvane::api

@@ -62,6 +62,7 @@ Result<> ControlRoom::seat_controllers(OfficeArguments office, const show::Show&
     Result<rig::HeldPort> port = rig::HeldPort::hold(wanted->host, wanted->port);
     if (!port) return fail("--api: {}", port.error().message);
     office.api = http::Address{wanted->host, port->number, wanted->tls}.url();
+    office.show_log = disks / (show.nodes[node].name + ".jsonl");
     settings.controllers[node] = {office.api, office.store, office.words()};
     ports_.push_back(std::move(*port));
     if (wanted->port != 0) ++wanted->port;

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <memory>
 
+#include "cli/json_lines.hpp"
 #include "show/load.hpp"
 #include "show/names.hpp"
 #include "show/tree.hpp"
@@ -19,6 +20,7 @@ struct Arguments {
   std::filesystem::path show;
   native::Options options;
   bool verbose = false;
+  bool log_json = false;
 };
 
 volatile std::sig_atomic_t interrupted = 0;
@@ -45,6 +47,7 @@ Result<Exit> run_native(const std::string& name, const Arguments& arguments) {
   if (!node) return tl::unexpected(node.error());
 
   spdlog::set_pattern("%T.%e %^%l%$ " + name + ": %v");
+  if (arguments.log_json) spdlog::set_formatter(std::make_unique<JsonLines>(name));
   spdlog::set_level(arguments.verbose ? spdlog::level::debug : spdlog::level::info);
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = 1; });
   return native::run_node(*show, *node, arguments.options, [] { return interrupted != 0; }).map([] {
@@ -68,6 +71,7 @@ NativeAction declare_native(CLI::App& options, worlds::OpenOffice open_office) {
   }
   options.add_option("--error-ppm", world.error_ppm, "Detune its oscillator, when nodes share a machine's crystal")
       ->check(CLI::Range(-100.0, 100.0));
+  options.add_flag("--log-json", arguments->log_json, "Log a JSON object on each line");
   options.add_flag("--verbose", arguments->verbose, "Log the clock's bound and all counters each second");
   options.footer(
       fmt::format("Example:\n  corvane {} NAME --show shows/club.toml --red eth0 --blue eth1", options.get_name()));

@@ -14,10 +14,11 @@ namespace {
 class Office final : public worlds::Office {
  public:
   Office(const show::Show& show, NodeId node, std::unique_ptr<store::Store> store, std::unique_ptr<http::Server> server,
-         api::Access access, std::optional<pid_t> launcher)
+         api::Access access, api::ShowLog log, std::optional<pid_t> launcher)
       : name_(show.nodes[node].name),
         store_(std::move(store)),
-        service_(show, node, std::move(server), std::move(access), [this] { return store_->notice(); }) {
+        service_(show, node, std::move(server), std::move(access), std::move(log),
+                 [this] { return store_->notice(); }) {
     service_.hatch.subscribe([this](const routing::Event& event) {
       if (const auto* leadership = std::get_if<routing::Leadership>(&event)) complain(*leadership);
     });
@@ -53,6 +54,12 @@ std::optional<http::Certificate> certificate_of(const OfficeArguments& arguments
   return http::Certificate{arguments.tls_certificate, arguments.tls_key};
 }
 
+std::filesystem::path show_log_of(const OfficeArguments& arguments, const std::string& controller) {
+  if (!arguments.show_log.empty()) return arguments.show_log;
+  const std::filesystem::path beside = is_etcd(arguments.store) ? "" : arguments.store;
+  return beside.parent_path() / (controller + ".jsonl");
+}
+
 std::string address_for_others(http::Address address) {
   char name[HOST_NAME_MAX + 1] = {};
   if ((address.host == "0.0.0.0" || address.host == "::") && gethostname(name, HOST_NAME_MAX) == 0) address.host = name;
@@ -84,6 +91,7 @@ void OfficeArguments::declare(CLI::App& options, bool one_controller) {
   if (one_controller) {
     add("--store", store, "FILE|URL", "A SQLite file, or etcd://HOST:PORT,...[/FOLDER] to share the show");
     add("--api", api, "HOST:PORT", fmt::format("Where its API listens; else {}", kUsualApi));
+    add("--show-log", show_log, "FILE", "Its log of gaps, alarms and changes; else NAME.jsonl beside the store");
     add("--advertise", advertise, "URL", "Where a standby sends clients while this one leads; else --api");
   } else {
     add("--store", store, "FILE|URL",
@@ -114,6 +122,7 @@ std::vector<std::string> OfficeArguments::words() const {
   std::vector<std::string> words;
   for (const auto& [name, value] : {std::pair{"--store", store},
                                     {"--api", api},
+                                    {"--show-log", show_log},
                                     {"--tokens", tokens},
                                     {"--tls-cert", tls_certificate},
                                     {"--tls-key", tls_key}}) {
@@ -128,6 +137,8 @@ Result<std::unique_ptr<worlds::Office>> OfficeArguments::open(const show::Show& 
   if (!server) return tl::unexpected(server.error());
   const Result<api::Access> access = access_of(*this);
   if (!access) return tl::unexpected(access.error());
+  Result<api::ShowLog> log = api::ShowLog::open(show_log_of(*this, show.nodes[node].name));
+  if (!log) return fail("--show-log: {}", log.error().message);
 
   std::unique_ptr<store::Store> kept;
   if (is_etcd(store)) {
@@ -140,7 +151,7 @@ Result<std::unique_ptr<worlds::Office>> OfficeArguments::open(const show::Show& 
     store::suffer(store, fate);
     kept = store::open_sqlite(store);
   }
-  return std::make_unique<Office>(show, node, std::move(kept), std::move(*server), *access, launcher);
+  return std::make_unique<Office>(show, node, std::move(kept), std::move(*server), *access, std::move(*log), launcher);
 }
 
 }  // namespace corvane::cli

@@ -16,6 +16,7 @@ struct OfficeArguments {
   std::string store;
   std::string api;
   std::string advertise;
+  std::string show_log;
   std::string tokens;
   std::string tls_certificate;
   std::string tls_key;

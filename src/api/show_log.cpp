@@ -1,0 +1,116 @@
+#include "api/show_log.hpp"
+
+#include <spdlog/async.h>
+#include <spdlog/sinks/rotating_file_sink.h>
+
+#include <fstream>
+
+#include "api/service.hpp"
+#include "api/views.hpp"
+#include "base/overloaded.hpp"
+
+namespace corvane::api {
+namespace {
+
+constexpr std::size_t kFileBytes = 8 << 20;
+constexpr std::size_t kOlderFiles = 7;
+constexpr std::size_t kWaitingLines = 8192;
+
+Json entry_of(std::string_view kind, const Json& details) {
+  Json entry{{"kind", kind}};
+  entry.update(details);
+  return entry;
+}
+
+Json entry_of(std::string_view kind, const alarms::Alarm& alarm) {
+  return {{"kind", kind},
+          {"key", alarm.key},
+          {"severity", name(alarm.severity)},
+          {"title", alarm.title},
+          {"effect", alarm.effect}};
+}
+
+/// Null for what is not worth a line.
+Json entry_of(const Service& service, const routing::Event& event) {
+  return std::visit(
+      Overloaded{[](const routing::Reply& reply) {
+                   return entry_of("request",
+                                   Json{{"id", reply.id}, {"outcome", name(reply.outcome)}, {"reason", reply.reason}});
+                 },
+                 [](const routing::TableChanged&) { return Json(); },
+                 [&](const routing::DeviceIncident& incident) { return view_of(service.show, incident); },
+                 [&](const routing::Leadership& now) { return entry_of("controller", service.describe(now)); }},
+      event);
+}
+
+Json entry_of(const Service& service, const alarms::Change& change) {
+  return std::visit(Overloaded{[](const alarms::Raised& raised) { return entry_of("alarm", raised.alarm); },
+                               [](const alarms::Cleared& cleared) { return entry_of("cleared", cleared.alarm); },
+                               [](alarms::Verdict verdict) {
+                                 return entry_of("verdict", Json{{"verdict", name(verdict)}});
+                               },
+                               [&](const alarms::Succession& succession) {
+                                 return entry_of("grandmaster", Json{{"name", service.show.nodes[succession.to].name}});
+                               }},
+                    change);
+}
+
+}  // namespace
+
+Result<ShowLog> ShowLog::open(const std::filesystem::path& file) {
+  ShowLog log;
+  bool torn = false;
+  std::ifstream earlier(file);
+  for (std::string line; std::getline(earlier, line);) {
+    torn = earlier.eof();
+    log.remember(std::move(line));
+  }
+  std::erase_if(log.recent_, [](const std::string& line) { return !Json::accept(line); });
+  try {
+    log.writer_ = std::make_shared<spdlog::details::thread_pool>(kWaitingLines, 1);
+    log.file_ = std::make_shared<spdlog::async_logger>(
+        "show log", std::make_shared<spdlog::sinks::rotating_file_sink_st>(file, kFileBytes, kOlderFiles), log.writer_);
+  } catch (const spdlog::spdlog_ex& error) {
+    return fail("cannot keep the show log: {}", error.what());
+  }
+  log.file_->set_pattern("%v");
+  log.file_->flush_on(spdlog::level::info);
+  if (torn) log.file_->info("");  // A power cut left half a line, which must not spoil the next.
+  return log;
+}
+
+void ShowLog::add(const Json& entry) {
+  std::string line = text_of(entry);
+  file_->info("{}", line);
+  remember(std::move(line));
+}
+
+void ShowLog::remember(std::string line) {
+  recent_.push_back(std::move(line));
+  if (recent_.size() > kMostRecent) recent_.pop_front();
+}
+
+void serve_show_log(Service& service, ShowLog opened) {
+  const auto log = std::make_shared<ShowLog>(std::move(opened));
+  // A device's incident brings its own time, which is earlier if it had to wait for a controller.
+  const auto write = [&service, log](const auto& news) {
+    const Json details = entry_of(service, news);
+    if (details.is_null()) return;
+    Json entry{{"time", json_of(service.lookout.show_time_at(Lookout::now()))}};
+    entry.update(details);
+    log->add(entry);
+  };
+  service.hatch.subscribe(write);
+  service.lookout.subscribe(write);
+  service.router.add({"GET", "/api/v1/show-log", Role::viewer, [log](const Call& call, std::string_view) {
+                        const std::size_t count =
+                            std::min(call.number("last", 200, ShowLog::kMostRecent), log->recent().size());
+                        Json entries = Json::array();
+                        for (auto line = log->recent().end() - count; line != log->recent().end(); ++line) {
+                          entries.push_back(Json::parse(*line));
+                        }
+                        call.answer({{"entries", std::move(entries)}});
+                      }});
+}
+
+}  // namespace corvane::api

@@ -1,0 +1,40 @@
+// All that happened to a show, as lines of JSON in a file that outlives the controller. A thread of its own writes it.
+#pragma once
+
+#include <deque>
+#include <filesystem>
+#include <memory>
+
+#include "api/json.hpp"
+#include "base/result.hpp"
+
+namespace spdlog {
+class logger;
+namespace details {
+class thread_pool;
+}
+}  // namespace spdlog
+
+namespace corvane::api {
+
+class ShowLog {
+ public:
+  static constexpr std::size_t kMostRecent = 5000;
+
+  /// Carries on from what `file` holds.
+  static Result<ShowLog> open(const std::filesystem::path& file);
+
+  void add(const Json& entry);
+
+  /// Oldest first.
+  const std::deque<std::string>& recent() const { return recent_; }
+
+ private:
+  void remember(std::string line);
+
+  std::shared_ptr<spdlog::details::thread_pool> writer_;
+  std::shared_ptr<spdlog::logger> file_;
+  std::deque<std::string> recent_;
+};
+
+}  // namespace corvane::api
