@@ -8,7 +8,7 @@ namespace corvane::cli {
 namespace {
 
 constexpr const char* kExamples = R"(Examples:
-  corvane fault cut link=amp-1.red for=5s
+  corvane fault cut link=field-red.up for=5s
   corvane fault loss role=uplink network=blue share=0.01
   corvane fault power-off role=grandmaster for=20s
   corvane fault edit-routes edits=20

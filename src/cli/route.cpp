@@ -84,7 +84,9 @@ Result<Json> edit_of(const EditArguments& arguments) {
     return fail("a {} keeps the route's width: name only the first output and channel, or use `add`", arguments.action);
   }
   if (arguments.delay.empty()) return edit;
-  return parse_delay(arguments.delay).map([&](std::int64_t samples) {
+  return parse_delay(arguments.delay).and_then([&](std::int64_t samples) -> Result<Json> {
+    if (samples < 0 || samples > media::kMaxDelaySamples)
+      return fail("a delay is from 0 to 6 s, not {}", arguments.delay);
     edit["delay_samples"] = samples;
     return edit;
   });

@@ -30,6 +30,8 @@ std::string bound_text(const Json& bound_ns) {
   return ns < 1e6 ? fmt::format("{:.1f} us", ns / 1e3) : fmt::format("{:.1f} ms", ns / 1e6);
 }
 
+bool keeps_time(const Json& node) { return node["role"] != "controller" && node["role"] != "wall"; }
+
 bool is_locked(const Json& node) { return node["power"] == "on" && node["clock"]["state"] == "locked"; }
 
 bool is_clean(const Json& route) {
@@ -91,8 +93,8 @@ void print_status(const Json& status, const Arguments& arguments) {
              status["running_s"].get<double>(), status["latency_ms"].get<double>(),
              status["grandmaster"].is_null() ? "with no grandmaster" : "led by " + text(status["grandmaster"]));
   fmt::print("{} of {} clocks locked; {} of {} routes have lost nothing on either leg\n",
-             std::ranges::count_if(nodes, is_locked), nodes.size(), std::ranges::count_if(routes, is_clean),
-             routes.size());
+             std::ranges::count_if(nodes, is_locked), std::ranges::count_if(nodes, keeps_time),
+             std::ranges::count_if(routes, is_clean), routes.size());
   for (const Json& each : status["controllers"]) fmt::print("{} is at {}\n", text(each["name"]), text(each["api"]));
   for (const Json& failure : status["failures"]) fmt::print("FAILED: {}\n", text(failure));
   for (const Json& warning : status["warnings"]) fmt::print("warning: {}\n", text(warning));

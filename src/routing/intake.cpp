@@ -22,9 +22,16 @@ bool is_name(std::string_view text) {
          std::ranges::none_of(text, [](unsigned char letter) { return letter < ' ' || letter == 0x7f; });
 }
 
+std::string describe_source(const Edit& edit) {
+  const int first = edit.first_channel + 1;
+  if (!edit.channels) return first == 1 ? edit.stream : fmt::format("{} from channel {}", edit.stream, first);
+  if (*edit.channels == 1) return fmt::format("{} channel {}", edit.stream, first);
+  return fmt::format("{} channels {}-{}", edit.stream, first, first + *edit.channels - 1);
+}
+
 std::string describe(const Edit& edit) {
   const std::string output = fmt::format("{} output {}", edit.receiver, edit.output + 1);
-  const std::string source = fmt::format("{} channel {}", edit.stream, edit.first_channel + 1);
+  const std::string source = describe_source(edit);
   switch (edit.verb) {
     case Verb::add:
       return fmt::format("add {} to {}", source, output);
@@ -35,7 +42,7 @@ std::string describe(const Edit& edit) {
     case Verb::delay:
       break;
   }
-  return fmt::format("delay {} by {} samples", output, edit.delay_samples.value_or(0));
+  return fmt::format("set the delay of {} to {} samples", output, edit.delay_samples.value_or(0));
 }
 
 std::string describe(const std::vector<Edit>& edits) {

@@ -129,7 +129,7 @@ TEST_F(Editing, TheLogSaysWhoChangedWhatAndOutlivesTheController) {
   const std::vector<LogEntry> log = desk().log(0, 10);
   ASSERT_EQ(log.size(), 2);
   EXPECT_EQ(log[0].who + ": " + log[0].what,
-            "alice: add mix-1 channel 1 to rack-0 output 5; remove the route on rack-1 output 1");
+            "alice: add mix-1 to rack-0 output 5; remove the route on rack-1 output 1");
   EXPECT_EQ(log[1].who + ": " + log[1].what, "bob: save scene encore");
   EXPECT_EQ(log[1].outcome, Outcome::acknowledged);
   EXPECT_EQ(desk().log(1, 10).size(), 1);
