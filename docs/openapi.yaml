@@ -469,6 +469,10 @@ components:
           type: array
           description: In the order of the topology's links; bits a second down, then up
           items: &figures { type: array, items: { type: [number, "null"] } }
+        ailing:
+          type: array
+          description: The routes that are not protected just now
+          items: { type: object, properties: { receiver: *text, output: *ordinal, severity: { enum: [unprotected, failing] } } }
         cleared: *alarms
         elections: { type: array, items: { type: object, properties: { time: *time, from: *maybe, to: *text } } }
     History:

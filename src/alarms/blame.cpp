@@ -13,6 +13,17 @@ constexpr int kClears = 1;
 
 std::size_t index_of(const show::Hop& hop) { return 2 * hop.link + (hop.direction == show::Direction::up); }
 
+/// One bad cable spoils routes in both directions, and the two groups have just that cable in common.
+void add_place(std::vector<Suspects>& places, Suspects suspects) {
+  const auto is_new = [&](LinkId link) { return std::ranges::count(suspects, link) == 0; };
+  for (Suspects& earlier : places) {
+    if (std::ranges::all_of(earlier, is_new)) continue;
+    std::erase_if(earlier, is_new);
+    return;
+  }
+  places.push_back(std::move(suspects));
+}
+
 }  // namespace
 
 std::vector<Suspects> blame(const show::Show& show, std::span<const Trace> traces, Leg leg,
@@ -34,7 +45,7 @@ std::vector<Suspects> blame(const show::Show& show, std::span<const Trace> trace
     const auto explained = std::ranges::partition(sick, [&](std::span<const show::Hop> path) {
       return std::ranges::count(path, static_cast<std::size_t>(best - scores.begin()), index_of) == 0;
     });
-    Suspects& suspects = places.emplace_back();
+    Suspects suspects;
     for (const show::Hop& hop : explained.front()) {
       if (scores[index_of(hop)] == *best && std::ranges::count(suspects, hop.link) == 0) suspects.push_back(hop.link);
     }
@@ -42,6 +53,7 @@ std::vector<Suspects> blame(const show::Show& show, std::span<const Trace> trace
       for (const show::Hop& hop : path) scores[index_of(hop)] -= kAccuses;
     }
     sick.erase(explained.begin(), explained.end());
+    add_place(places, std::move(suspects));
   }
   return places;
 }

@@ -59,8 +59,10 @@ std::string effect_of(const Scene& scene, const Alarm& alarm, const Alarm& faili
                        victims_in_words(scene.show, alarm));
   }
   const std::uint32_t rest = alarm.routes - failing.routes;
-  return fmt::format("Failing: {}.{}", victims_in_words(scene.show, failing),
-                     rest == 0 ? "" : fmt::format(" Unprotected: {} more.", rest));
+  const std::string why = alarm.network ? fmt::format("With {} at fault too, ", name(other(*alarm.network))) : "";
+  return fmt::format("{}{} {} failing.{}", why, victims_in_words(scene.show, failing),
+                     failing.routes == 1 ? "is" : "are",
+                     rest == 0 ? "" : fmt::format(" Another {} unprotected.", rest));
 }
 
 }  // namespace

@@ -64,10 +64,10 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
         .at = now, .verdict = assessment_.verdict, .alarms = board_.post({deafness(show_, home_)}, now, changes)};
     return Verdict::unknown;
   }
-  std::vector<Trace> traces = tracer_.trace(survey, hearsay, now);
-  const std::vector<Break> breaks = find_breaks(show_, home_, hearsay, traces);
-  mark_breaks(breaks, now, traces);
-  const Scene scene{show_, home_, hearsay, traces, find_grandmaster(show_, hearsay)};
+  traces_ = tracer_.trace(survey, hearsay, now);
+  const std::vector<Break> breaks = find_breaks(show_, home_, hearsay, traces_);
+  mark_breaks(breaks, now);
+  const Scene scene{show_, home_, hearsay, traces_, find_grandmaster(show_, hearsay)};
 
   std::vector<Alarm> findings;
   for (const Break& found : breaks) findings.push_back(alarm_for(scene, found));
@@ -79,7 +79,7 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
   }
 
   assessment_.alarms = board_.post(std::move(findings), now, changes);
-  assessment_.routes = census_of(traces);
+  assessment_.routes = census_of(traces_);
   assessment_.grandmaster = scene.grandmaster;
   if (scene.grandmaster && scene.grandmaster != last_grandmaster_) {
     changes.emplace_back(Succession{std::exchange(last_grandmaster_, scene.grandmaster), *scene.grandmaster});
@@ -91,11 +91,11 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
                   now);
 }
 
-void Monitor::mark_breaks(std::span<const Break> breaks, Duration now, std::vector<Trace>& traces) {
+void Monitor::mark_breaks(std::span<const Break> breaks, Duration now) {
   for (const Break& found : breaks) {
     for (const LinkId link : found.links) broken_at_[link] = now;
   }
-  for (Trace& trace : traces) {
+  for (Trace& trace : traces_) {
     for (const Leg leg : kLegs) {
       for (const show::Hop& hop : trace.path[leg]) {
         trace.blocked[leg] |= broken_at_[hop.link] == now;

@@ -18,17 +18,21 @@ class Monitor {
 
   const Assessment& assessment() const { return assessment_; }
 
+  /// Every route, as of the last assessment.
+  const std::vector<Trace>& traces() const { return traces_; }
+
   /// By node: how its routes fared in the last second.
   const std::vector<Beat>& beats() const { return tracer_.beats(); }
 
  private:
   Verdict assess(const Survey& survey, const Hearsay& hearsay, Duration now, std::vector<Change>& changes);
-  void mark_breaks(std::span<const Break> breaks, Duration now, std::vector<Trace>& traces);
+  void mark_breaks(std::span<const Break> breaks, Duration now);
   Verdict steadied(Verdict present, Duration now);
 
   const show::Show& show_;
   NodeId home_;
   Tracer tracer_;
+  std::vector<Trace> traces_;
   Board board_;
   Assessment assessment_;
   std::vector<Duration> broken_at_;  ///< by link: when it last was

@@ -41,7 +41,7 @@ std::string place(const Scene& scene, Leg leg, const Test& is_sick, Alarm& alarm
 const char* title_of(Leg leg) { return leg == Leg::red ? "Red" : "Blue"; }
 
 Alarm loss_on(const Scene& scene, Leg leg) {
-  const Test is_sick = [&](const Trace& trace) { return trace.loss[leg] > 0 && !trace.excused[leg]; };
+  const Test is_sick = [&](const Trace& trace) { return trace.own_loss(leg) > 0 && !trace.excused[leg]; };
   double worst = 0;
   Severity severity = Severity::warning;
   Alarm alarm = gather(scene, Cause::loss, is_sick, [&](const Trace& trace) {
@@ -59,9 +59,7 @@ Alarm loss_on(const Scene& scene, Leg leg) {
 Alarm skew_on(const Scene& scene, Leg leg) {
   const Duration window = scene.show.skew_window;
   const auto lag = [&](const Trace& trace) { return trace.skew.value_or(0ns) * (leg == Leg::blue ? 1 : -1); };
-  const Test is_sick = [&](const Trace& trace) {
-    return lag(trace) > window * 3 / 4 && trace.loss[leg] == 0 && !is_excused(trace);
-  };
+  const Test is_sick = [&](const Trace& trace) { return lag(trace) > window * 3 / 4 && !is_excused(trace); };
   Duration worst{};
   Alarm alarm = gather(scene, Cause::skew, is_sick, [&](const Trace& trace) { worst = std::max(worst, lag(trace)); });
   if (alarm.routes == 0) return alarm;

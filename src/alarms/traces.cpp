@@ -54,7 +54,7 @@ std::vector<Trace> Tracer::trace(const Survey& survey, const Hearsay& hearsay, D
       if (const media::RouteStats* stats = stats_of(device, listed.route)) remember(memory, *stats, now);
       if (now - memory.seconds[0].reported < kSymptomLasts) fold(memory.seconds[0].beat, beats_[device.node]);
 
-      Trace& trace = traces.emplace_back(Trace{device.node, sender, memory.path, listed.standing});
+      Trace& trace = traces.emplace_back(Trace{device.node, listed.route.output, sender, memory.path, listed.standing});
       trace.unseen = hearsay.is_silent(device.node);
       summarise(memory, now, trace);
     }
@@ -73,7 +73,7 @@ void Tracer::remember(Memory& memory, const media::RouteStats& stats, Duration n
     const double more = static_cast<double>(missed(stats, leg)) - static_cast<double>(missed(*before, leg));
     beat.loss[leg] = std::clamp(more / packets, 0.0, 1.0);
   }
-  if (beat.loss.red < 1 && beat.loss.blue < 1) beat.skew = stats.skew;
+  if (beat.loss.red < 1 && beat.loss.blue < 1) beat.skew = stats.mean_skew;
   if (stats.played > before->played) beat.margin = stats.margin;
   std::shift_right(memory.seconds.begin(), memory.seconds.end(), 1);
   memory.seconds[0] = {now, beat};
@@ -88,9 +88,7 @@ void Tracer::summarise(const Memory& memory, Duration now, Trace& trace) {
     trace.margin = trace.margin && beat.margin ? std::max(trace.margin, beat.margin) : std::nullopt;
     if (now - reported >= kSymptomLasts) continue;
     trace.gaps += beat.gaps;
-    // What both legs missed is a gap, and has its own alarm.
-    const double both = beat.gaps > 0 ? std::min(beat.loss.red, beat.loss.blue) : 0;
-    for (const Leg leg : kLegs) trace.loss[leg] = std::max(trace.loss[leg], beat.loss[leg] - both);
+    for (const Leg leg : kLegs) trace.loss[leg] = std::max(trace.loss[leg], beat.loss[leg]);
   }
 }
 

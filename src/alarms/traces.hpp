@@ -14,18 +14,24 @@ inline constexpr Duration kSymptomLasts = 2500ms;
 
 struct Trace {
   NodeId receiver = 0;
+  media::OutputId output = 0;
   NodeId sender = 0;
   PerLeg<std::vector<show::Hop>> path;
   routing::Standing standing = routing::Standing::unconfirmed;
 
-  PerLeg<double> loss;  ///< the share of packets that this leg missed and the other made good
+  PerLeg<double> loss;  ///< the share of packets that this leg missed, at the worst
   std::uint64_t gaps = 0;
-  std::optional<Duration> skew;    ///< the least of the last three seconds' worst, so that one hiccup is no trend
+  std::optional<Duration> skew;    ///< the least of the last three seconds' means, so that one hiccup is no trend
   std::optional<Duration> margin;  ///< likewise the most
 
   bool unseen = false;   ///< its receiver is silent
   PerLeg<bool> blocked;  ///< it crosses a break
   PerLeg<bool> excused;  ///< or did so lately, which explains whatever its counters say
+
+  /// What both legs missed is a gap, and has its own alarm. But a leg that is broken anyway is no company.
+  double own_loss(Leg leg) const {
+    return loss[leg] - (gaps > 0 && !excused[other(leg)] ? std::min(loss.red, loss.blue) : 0);
+  }
 
   bool is_failing() const;
   bool is_unprotected() const;

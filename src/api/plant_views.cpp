@@ -34,6 +34,18 @@ Json load_on(const alarms::Hearsay& hearsay, const show::Show& show, const show:
   return port ? Json(port->bits_out) : Json();
 }
 
+/// A route can be acknowledged, and arriving on both networks, and still lose packets.
+Json ailing_routes(const show::Show& show, const alarms::Monitor& monitor) {
+  Json routes = Json::array();
+  for (const alarms::Trace& trace : monitor.traces()) {
+    if (!trace.is_failing() && !trace.is_unprotected()) continue;
+    const alarms::Severity severity = trace.is_failing() ? alarms::Severity::failing : alarms::Severity::unprotected;
+    routes.push_back(
+        {{"receiver", show.nodes[trace.receiver].name}, {"output", trace.output + 1}, {"severity", name(severity)}});
+  }
+  return routes;
+}
+
 std::string base64_of(Bytes bytes) {
   std::string text(sodium_base64_encoded_len(bytes.size(), sodium_base64_VARIANT_ORIGINAL), '\0');
   sodium_bin2base64(text.data(), text.size(), bytes.data(), bytes.size(), sodium_base64_VARIANT_ORIGINAL);
@@ -119,6 +131,7 @@ Json view_of_telemetry(const show::Show& show, const Lookout& lookout) {
   }
   return {{"clocks", std::move(clocks)},
           {"loads", std::move(loads)},
+          {"ailing", ailing_routes(show, lookout.monitor())},
           {"cleared", std::move(cleared)},
           {"elections", std::move(elections)}};
 }

@@ -40,6 +40,7 @@ std::optional<Gap> Merge::settle(PacketNumber end) {
 RouteStats Merge::take_stats() {
   RouteStats stats = stats_;
   if (least_margin_ != Duration::max()) stats.margin = std::exchange(least_margin_, Duration::max());
+  if (pairs_ > 0) stats.mean_skew = std::exchange(total_skew_, {}) / std::exchange(pairs_, 0);
   stats_.skew = {};
   return stats;
 }

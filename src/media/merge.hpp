@@ -70,6 +70,8 @@ class Merge {
   PacketNumber unsettled_ = 0;
   PacketNumber newest_ = -1;
   Duration least_margin_ = Duration::max();
+  Duration total_skew_{};
+  std::int64_t pairs_ = 0;
   RouteStats stats_;
 };
 
@@ -103,7 +105,10 @@ inline void Merge::measure(Slot& slot, Leg leg, Duration margin) {
   margin = std::clamp(margin, -kMost, kMost);
   if (slot.seen) {
     const Duration after_first = Duration{slot.first_margin_ns} - margin;
-    if (abs(after_first) > abs(stats_.skew)) stats_.skew = leg == Leg::blue ? after_first : -after_first;
+    const Duration skew = leg == Leg::blue ? after_first : -after_first;
+    if (abs(skew) > abs(stats_.skew)) stats_.skew = skew;
+    total_skew_ += skew;
+    ++pairs_;
     // A turn may deliver the later copy first.
     margin = std::max(margin, Duration{slot.first_margin_ns});
   }

@@ -70,6 +70,7 @@ struct RouteStats {
   std::uint64_t damaged_frames = 0;  ///< pictures with a gap in them
   Duration skew{};                   ///< positive when blue comes later than red
   Duration margin{};                 ///< from the first copy's arrival to its deadline
+  Duration mean_skew{};              ///< since the last report
 };
 
 }  // namespace corvane::media

@@ -163,7 +163,7 @@ def test_a_cut_blue_uplink_is_one_alarm_that_names_it_within_two_seconds(plant, 
     print(f"named after {took:.2f} s")
     assert took < 2
     while time.monotonic() < began + 5:
-        assert len(page.texts(".alarm:not(.warning)")) == 1 and page.texts("#verdict") == ["Unprotected"]
+        assert len(page.texts(".alarm")) == 1 and page.texts("#verdict") == ["Unprotected"]
     page.shows(".alarm", "Only red now carries 4 routes")
     page.shows("#verdict", "Protected")
 

@@ -180,6 +180,11 @@ const Case kCases[] = {
      {"loss red"},
      Verdict::unprotected,
      "on field-red.up"},
+    {"LossOnRedWhileBlueIsCut",
+     {"do = 'cut', link = 'field-blue.up'", "do = 'loss', link = 'foh-red.up', share = 0.03"},
+     {"cable-cut field-blue.up", "loss red"},
+     Verdict::failing,
+     "field-blue.up"},
     {"SkewNearTheWindow",
      {"do = 'delay', link = 'field-blue.up', traffic = 'media', by = '1.7ms'"},
      {"skew blue"},
@@ -198,6 +203,16 @@ const Case kCases[] = {
 };
 
 INSTANTIATE_TEST_SUITE_P(Alarms, Causes, testing::ValuesIn(kCases), [](const auto& each) { return each.param.name; });
+
+TEST(Alarms, LossIsPlacedOnItsOwnCableEvenWhileTheOtherNetworkIsCutAndASenderIsDead) {
+  const Night night = watch({"do = 'cut', link = 'field-blue.up'", "do = 'power-off', node = 'box-keys'",
+                             "do = 'loss', link = 'foh-red.up', share = 0.03"});
+  EXPECT_EQ(night.after(4s).alarms.at(2).title, "Red is losing packets on foh-red.up");
+}
+
+TEST(Alarms, JitterWhosePeaksNearTheWindowIsNoSkew) {
+  EXPECT_THAT(watch({"do = 'jitter', link = 'field-blue.up', traffic = 'media', by = '1.9ms'"}, 9s).keys(), IsEmpty());
+}
 
 TEST(Alarms, ALostGrandmastersAlarmNamesItsSuccessorAndSaysThatThereIsNoBackup) {
   const Night night = watch({"do = 'power-off', role = 'grandmaster'"});
