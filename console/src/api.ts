@@ -1,5 +1,5 @@
 // Talks to the controller that served this page, with the token that this tab was given.
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 
 export class Refusal extends Error {
   constructor(readonly status: number, why: string) {
@@ -46,20 +46,22 @@ export interface Polled<T> {
 const retryMs = 500;
 
 /**
- * Asks for `path` every `everyMs`, or if that is null once for each `version`. It keeps the last answer through a
- * failure and tries again, which is all the reconnection that there is. Only one request is ever under way.
+ * Asks for `path` whenever `version` changes, and every `everyMs` unless that is null. It keeps the last answer
+ * through a failure and tries again, which is all the reconnection that there is.
  */
 export function usePoll<T>(path: string, everyMs: number | null, version?: unknown): Polled<T> {
   const [state, setState] = useState<Polled<T> & { path?: string }>({});
+  const nudge = useRef(() => {});
+  useEffect(() => nudge.current(), [version]);
   useEffect(() => {
     let wanted = true;
     (async () => {
       while (wanted) {
+        const nudged = new Promise<void>((resume) => (nudge.current = resume));
         try {
           const value = await ask<T>(path);
           if (wanted) setState({ path, value, heardAt: performance.now() });
-          if (everyMs === null) return;
-          await pause(everyMs);
+          await (everyMs === null ? nudged : Promise.race([nudged, pause(everyMs)]));
         } catch (error) {
           if (wanted) setState((before) => ({ ...(before.path === path && before), path, error }));
           await pause(retryMs);
@@ -67,6 +69,6 @@ export function usePoll<T>(path: string, everyMs: number | null, version?: unkno
       }
     })();
     return () => (wanted = false);
-  }, [path, everyMs, version]);
+  }, [path, everyMs]);
   return state.path === path ? state : {};
 }

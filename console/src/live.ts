@@ -2,6 +2,7 @@
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { usePoll } from "./api";
 import { Plant } from "./plant";
+import { withAilments } from "./tones";
 import { Alarm, Health, Route, Show, Telemetry, Topology } from "./types";
 
 export interface Live {
@@ -36,8 +37,11 @@ export function useLive(isOperator: boolean) {
   const show = usePoll<Show>("/show", null, connection).value;
   const topology = usePoll<Topology>("/topology", null, connection).value;
   const plant = useMemo(() => show && topology && new Plant(show, topology), [show, topology]);
-  const telemetry = usePoll<Telemetry>("/telemetry", 1000).value;
-  const routes = usePoll<{ routes: Route[] }>("/routes", null, health?.patch_digest).value?.routes;
+  // A second's lag would let the views contradict the verdict, so news of it brings the rest at once.
+  const news = JSON.stringify([health?.verdict, health?.routes, health?.grandmaster]);
+  const telemetry = usePoll<Telemetry>("/telemetry", 1000, news).value;
+  const listed = usePoll<{ routes: Route[] }>("/routes", null, health?.patch_digest).value?.routes;
+  const routes = useMemo(() => listed && telemetry && withAilments(listed, telemetry), [listed, JSON.stringify(telemetry?.ailing)]);
 
   const forbidden = !isOperator
     ? "You are a viewer, and cannot change anything."

@@ -4,7 +4,8 @@ export const networks: Network[] = ["red", "blue"];
 
 export type Severity = "warning" | "unprotected" | "failing";
 export type Verdict = "unknown" | "protected" | "unprotected" | "failing";
-export type Standing = "unconfirmed" | "pending" | "unprotected" | "silent" | "acknowledged";
+/** All but "failing" are the controller's own words for a route. See withAilments. */
+export type Standing = "failing" | "unconfirmed" | "pending" | "unprotected" | "silent" | "acknowledged";
 
 export interface Caller { role: "stranger" | "viewer" | "operator"; name: string | null }
 
@@ -39,6 +40,7 @@ export interface Clock {
 export interface Telemetry {
   clocks: Record<string, Clock | undefined>;
   loads: [down: number | null, up: number | null][];
+  ailing: { receiver: string; output: number; severity: "unprotected" | "failing" }[];
   cleared: Alarm[];
   elections: { time: string | null; from: string | null; to: string }[];
 }

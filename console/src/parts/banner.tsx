@@ -10,7 +10,7 @@ type Line = [tone: Tone, word: string, why: string];
 function lineFor(health: Health | undefined, staleMs: number | null): Line {
   if (staleMs !== null) {
     const age = health ? `Everything below is ${lasted(staleMs / 1000)} old. ` : "";
-    return ["unknown", "No contact", `${age}The show plays on without its controller. Reconnecting…`];
+    return ["unknown", "No contact", `${age}Devices do not need the controller to play. Reconnecting…`];
   }
   if (!health) return ["unknown", "Connecting", ""];
   const { verdict, routes, alarms, controller } = health;
@@ -21,7 +21,8 @@ function lineFor(health: Health | undefined, staleMs: number | null): Line {
     return ["good", "Protected", `${counted(routes.protected, "route")} on both networks${pending}.`];
   }
   const grave = alarms.filter((alarm) => alarm.severity !== "warning");
-  const cause = grave.length === 0 ? "" : `${grave[0].title}${grave.length > 1 ? `, and ${grave.length - 1} more` : ""}. `;
+  const others = grave.length > 1 ? ` (and ${counted(grave.length - 1, "other fault")})` : "";
+  const cause = grave.length === 0 ? "" : `${grave[0].title}${others}. `;
   const word = verdict === "failing" ? "Failing" : "Unprotected";
   if (routes.failing > 0) return [verdict, word, `${cause}${counted(routes.failing, "route")} failing.`];
   if (routes.unprotected > 0) return [verdict, word, `${cause}${counted(routes.unprotected, "route")} on one network.`];

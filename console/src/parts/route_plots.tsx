@@ -9,7 +9,7 @@ export function RoutePlots({ plant, history }: { plant: Plant; history?: History
   return (
     <div class="plots">
       <Plot title="Lost or late, % (red solid, blue dashed)" history={history} lines={losses} least={[0, 1]} />
-      <Plot title={`Skew, ms that blue is behind (window ±${window})`} history={history} lines={[{ column: "skew_ms" }]} least={[-window, window]} />
+      <Plot title={`Mean skew, ms that blue is behind (window ±${window})`} history={history} lines={[{ column: "skew_ms" }]} least={[-window, window]} />
       <Plot title="Margin, ms (a gap at 0)" history={history} lines={[{ column: "margin_ms" }]} least={[0, plant.show.latency_ms]} />
     </div>
   );

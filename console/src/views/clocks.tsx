@@ -35,7 +35,7 @@ function Leaves({ live, names }: { live: Live; names: string[] }) {
       <summary>
         <span>{counted(names.length, "device")}</span>
         <State tone={worst(names.map((name) => toneOfClock(clocks[name])))}>
-          {ailing.length > 0 ? `${ailing.length} not locked` : `locked ${bound(widest)}`}
+          {ailing.length > 0 ? `${ailing.length} ${ailing.some((name) => clocks[name]) ? "not locked" : "not heard"}` : `locked ${bound(widest)}`}
         </State>
       </summary>
       <div class="chips">

@@ -1,11 +1,10 @@
 // One device: its cables and clock, each route leg by leg, its history and its gaps.
 import { usePoll } from "../api";
 import { Live } from "../live";
-import { AlarmCard } from "../parts/alarm_card";
 import { Net, State } from "../parts/marks";
 import { Plot } from "../parts/plot";
 import { RoutePlots } from "../parts/route_plots";
-import { toneOfStanding } from "../tones";
+import { toneOfStanding, withAilments } from "../tones";
 import { Device, DeviceDetail, History, Network, networks, Reading, Route } from "../types";
 import { bitRate, number, pageOf, range, samplesIn, spaced, timeOfDay } from "../words";
 import { ClockState } from "./clocks";
@@ -36,7 +35,7 @@ const Count = ({ of }: { of?: number }) => <td class={`figure ${of ? "strong" : 
 
 function RouteRow({ live, route, reading }: { live: Live; route: Route; reading?: Reading }) {
   const stream = live.plant.streams.get(route.stream);
-  const counters = route.standing === "unconfirmed" ? undefined : route.counters ?? undefined;
+  const counters = live.telemetry.clocks[route.receiver] ? route.counters ?? undefined : undefined;
   const arrives = counters && route.standing !== "silent";
   return (
     <tr>
@@ -51,7 +50,7 @@ function RouteRow({ live, route, reading }: { live: Live; route: Route; reading?
       <td class="wraps"><State tone={toneOfStanding[route.standing]}>{route.standing}</State><small>{route.reason}</small></td>
       <td>{stream?.kind === "video" ? <Thumbnail reading={reading} /> : <Levels channels={route.channels} reading={reading} />}</td>
       {networks.map((network) => <><Count of={counters?.[network].lost} /><Count of={counters?.[network].late} /></>)}
-      <td class="figure">{arrives && route.standing !== "unprotected" ? counters.skew_ms.toFixed(2) : "–"}</td>
+      <td class="figure">{arrives && counters.skew_ms !== 0 ? counters.skew_ms.toFixed(2) : "–"}</td>
       <td class="figure">{arrives ? counters.margin_ms.toFixed(1) : "–"}</td>
       <Count of={counters?.gaps} />
     </tr>
@@ -66,7 +65,7 @@ function Routes({ live, path, routes }: { live: Live; path: string; routes: Rout
       <tr>
         <th>Output</th><th>Stream</th><th>Standing</th><th>Signal</th>
         {networks.map((network) => ["lost", "late"].map((what) => <th class="figure"><Net network={network} />{what}</th>))}
-        <th class="figure">Skew, ms</th><th class="figure">Margin, ms</th><th class="figure">Gaps</th>
+        <th class="figure">Peak skew, ms</th><th class="figure">Margin, ms</th><th class="figure">Gaps</th>
       </tr>
       {routes.map((route) => <RouteRow key={route.output} live={live} route={route} reading={readings.get(route.output)} />)}
     </table>
@@ -104,12 +103,12 @@ export function DevicePage({ live, device: { name, kind, zone, outputs } }: { li
           <div><dt>Clock{clock?.source && `, from ${clock.source}`}</dt><dd><ClockState clock={clock} /></dd></div>
           {sends.length > 0 && <div><dt>Sends</dt><dd>{sends.join(", ")}</dd></div>}
         </dl>
+        {alarms.map((alarm) => <a class="concern" href="#alarms"><State tone={alarm.severity}>{alarm.title}</State></a>)}
       </section>
-      {alarms.map((alarm) => <AlarmCard key={alarm.key} alarm={alarm} brief />)}
       {detail && detail.device.routes.length > 0 && (
         <section class="card scrolls">
           <h2>Routes<span class="dim">packets, since each route began</span></h2>
-          <Routes live={live} path={path} routes={detail.device.routes} />
+          <Routes live={live} path={path} routes={withAilments(detail.device.routes, live.telemetry)} />
         </section>
       )}
       <section class="card">

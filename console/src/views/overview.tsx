@@ -13,7 +13,7 @@ const mostAlarms = 3;
 /** A larger zone's hosts are tiles, too small for names. */
 const mostNamed = 18;
 
-const faultWords: Record<string, string> = { "cable-cut": "uplink cut", loss: "losing packets", skew: "running late" };
+const faultWords: Record<string, string> = { "cable-cut": "uplink cut", loss: "lossy", skew: "running late" };
 
 function faultAt({ plant, alarms }: Live, name: string, network: Network): [Tone, string] | undefined {
   const down = alarms.find((alarm) => alarm.cause === "switch-down" && alarm.nodes.includes(name));
@@ -74,7 +74,7 @@ function ZoneCard({ live, zone, toneOf }: { live: Live; zone: Zone; toneOf: (hos
         <State tone={tone}>{tone === "good" ? `all ${zone.hosts.length} well` : count + (tone === "warning" && count ? "with a warning" : tone)}</State>
       </h2>
       <table>
-        <tr><th>Uplink of</th>{networks.map((network) => <th><Net network={network} />{network}</th>)}</tr>
+        <tr><th>Uplinks</th>{networks.map((network) => <th><Net network={network} />{network}</th>)}</tr>
         {zone.racks.map((rack) => (
           <tr><th scope="row">{rack.name}</th>{networks.map((network) => <Uplink live={live} name={rack[network]} network={network} />)}</tr>
         ))}

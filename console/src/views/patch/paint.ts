@@ -47,8 +47,9 @@ function mark(pen: Pen, routes: Set<Route>, x: number, y: number, isSummary: boo
   pen.restore();
 }
 
-/** Along the x axis, from the origin. The caller turns the pen for a column. */
-function label(pen: Pen, line: Line, length: number, chosen: boolean) {
+/** Along the x axis from the origin, once that is turned by `turn`. The arrow stays upright. */
+function label(pen: Pen, line: Line, length: number, chosen: boolean, turn = 0) {
+  pen.rotate(turn);
   fill(pen, chosen ? "chosen" : line.depth === 0 ? "raised" : "card", 0, 1, length, cell - 1);
   const indent = 14 + 12 * line.depth;
   pen.fillStyle = ink(line.depth === 2 && !chosen ? "dim" : "text");
@@ -56,6 +57,7 @@ function label(pen: Pen, line: Line, length: number, chosen: boolean) {
   pen.fillText(line.label, indent + 12, cell / 2 + 1, length - indent - 16);
   if (line.open === undefined) return;
   pen.translate(indent, cell / 2);
+  pen.rotate(-turn);
   pen.fillStyle = ink("dim");
   pen.fill(line.open ? arrows.open : arrows.closed);
 }
@@ -93,8 +95,7 @@ export function paint(pen: Pen, grid: Grid, sight: Sight) {
   for (const { line, index, at } of columns) {
     pen.save();
     pen.translate(at, labelHeight);
-    pen.rotate(-Math.PI / 2);
-    label(pen, line, labelHeight, index === sight.column);
+    label(pen, line, labelHeight, index === sight.column, -Math.PI / 2);
     pen.restore();
   }
   fill(pen, "page", 0, 0, labelWidth, labelHeight);

@@ -73,7 +73,7 @@ export function Patch({ live, subject }: { live: Live; subject?: string }) {
         <section class="card"><h2>Scenes</h2><Scenes live={live} changes={changes} /></section>
       </aside>
       <footer>
-        {(["acknowledged", "pending", "unprotected", "silent", "unconfirmed"] as Standing[]).map((each) => <State tone={toneOfStanding[each]}>{each}</State>)}
+        {(["acknowledged", "pending", "unprotected", "failing", "unconfirmed"] as Standing[]).map((each) => <State tone={toneOfStanding[each]}>{each}</State>)}
         <span class="dim">Arrows move · R opens the receiver, S the stream · Enter goes to the button</span>
       </footer>
     </>
