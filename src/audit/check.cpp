@@ -5,6 +5,7 @@
 #include "audit/outside_faults.hpp"
 #include "audit/panel.hpp"
 #include "audit/passage.hpp"
+#include "audit/roll_call.hpp"
 #include "evidence/layout.hpp"
 #include "evidence/text_file.hpp"
 
@@ -20,6 +21,20 @@ evidence::FileReader open_in(const Folders& runs, auto file_in) {
   const auto holder = std::ranges::find_if(runs, [&](const auto& run) { return exists(file_in(run)); });
   return evidence::FileReader(file_in(holder == runs.end() ? runs.front() : *holder));
 }
+
+/// The folders of a run, on one machine or several.
+struct Dossier {
+  const Folders& runs;
+  std::optional<RollCall> roll;
+
+  std::vector<evidence::FileReader> conductors_files() const {
+    return roll ? roll->conductors_files() : std::vector{open_in(runs, evidence::conductor_file)};
+  }
+  std::vector<evidence::FileReader> files_of(const show::Node& node, NodeId id) const {
+    if (roll) return roll->files_of(node, id);
+    return {open_in(runs, [&](const auto& run) { return evidence::node_file(run, node); })};
+  }
+};
 
 Result<evidence::Manifest> joint_manifest(const Folders& runs) {
   if (runs.empty()) return fail("name the folder of a run");
@@ -55,34 +70,36 @@ History read_history(const Folders& runs, Report& report) {
   for (const evidence::Record& record : records) {
     if (!history.add(record)) report.evidence.add({record.at, "the conductor's file", "a record makes no sense"});
   }
-  history.close();
+  history.close(history.end());
   return history;
 }
 
 /// Damage to these files is reported when they are read for their other records.
-void read_requests(const Folders& runs, Hearing& hearing) {
+void read_requests(const Dossier& dossier, Hearing& hearing) {
   std::vector<evidence::Record> records;
-  const auto read = [&](evidence::FileReader reader) {
-    while (const auto record = reader.next_before(TrueTime::never())) {
-      if (Requests::concerns(*record)) records.push_back(*record);
+  const auto read = [&](std::vector<evidence::FileReader> files) {
+    for (evidence::FileReader& file : files) {
+      while (const auto record = file.next_before(TrueTime::never())) {
+        if (Requests::concerns(*record)) records.push_back(*record);
+      }
     }
   };
-  read(open_in(runs, evidence::conductor_file));
+  read(dossier.conductors_files());
   for (const NodeId node : controllers_of(hearing.show)) {
-    read(open_in(runs, [&](const auto& run) { return evidence::node_file(run, hearing.show.nodes[node]); }));
+    read(dossier.files_of(hearing.show.nodes[node], node));
   }
   hearing.requests.hear_all(std::move(records));
 }
 
-void hear_nodes(const Folders& runs, Hearing& hearing) {
-  std::vector<evidence::FileReader> readers;
-  for (const show::Node& node : hearing.show.nodes) {
-    readers.push_back(open_in(runs, [&](const auto& run) { return evidence::node_file(run, node); }));
-  }
+void hear_nodes(const Dossier& dossier, Hearing& hearing) {
+  std::vector<std::vector<evidence::FileReader>> readers;
+  for (NodeId id = 0; id < hearing.node_count(); ++id) readers.push_back(dossier.files_of(hearing.show.nodes[id], id));
   Panel panel(hearing);
   const auto hear_until = [&](TrueTime limit) {
     for (NodeId node = 0; node < readers.size(); ++node) {
-      while (const auto record = readers[node].next_before(limit)) panel.hear(node, *record);
+      for (evidence::FileReader& file : readers[node]) {
+        while (const auto record = file.next_before(limit)) panel.hear(node, *record);
+      }
     }
   };
   for (TrueTime until; until < hearing.history.end();) {
@@ -93,8 +110,10 @@ void hear_nodes(const Folders& runs, Hearing& hearing) {
   panel.finish();
 
   for (NodeId node = 0; node < readers.size(); ++node) {
-    if (!readers[node].damage() || hearing.history.node(node).lives.empty()) continue;
-    hearing.report.evidence.add({readers[node].sound_until(), hearing.name(node) + "'s file", *readers[node].damage()});
+    for (const evidence::FileReader& file : readers[node]) {
+      if (!file.damage() || hearing.history.node(node).lives.empty()) continue;
+      hearing.report.evidence.add({file.sound_until(), hearing.name(node) + "'s file", *file.damage()});
+    }
   }
 }
 
@@ -103,14 +122,18 @@ void hear_nodes(const Folders& runs, Hearing& hearing) {
 Result<Report> check(const Folders& runs, const std::filesystem::path& outside_faults) {
   Result<evidence::Manifest> manifest = joint_manifest(runs);
   if (!manifest) return tl::unexpected(manifest.error());
+  Result<std::optional<RollCall>> roll = RollCall::take(runs, outside_faults);
+  if (!roll) return tl::unexpected(roll.error());
+  const Dossier dossier{runs, std::move(*roll)};
   Report report{.manifest = std::move(*manifest)};
-  Hearing hearing(report, read_history(runs, report));
+  if (dossier.roll) dossier.roll->sum_up(report);
+  Hearing hearing(report, dossier.roll ? dossier.roll->history(report) : read_history(runs, report));
   if (!outside_faults.empty()) {
     const Result<> added = add_outside_faults(outside_faults, report.manifest, hearing.history);
     if (!added) return tl::unexpected(added.error());
   }
-  read_requests(runs, hearing);
-  hear_nodes(runs, hearing);
+  read_requests(dossier, hearing);
+  hear_nodes(dossier, hearing);
   return report;
 }
 

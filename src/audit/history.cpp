@@ -51,6 +51,11 @@ std::optional<std::size_t> NodeHistory::life_at(TrueTime at) const {
   return later - lives.begin() - 1;
 }
 
+TrueTime NodeHistory::witnessed_until(std::size_t life) const {
+  const Spans lost = unwitnessed & lives[life];
+  return lost.empty() ? end_of(lives[life]) : start_of(*lost.begin());
+}
+
 Spans NodeHistory::off() const {
   Spans off(Span{-kForever, kForever});
   for (const Span life : lives) off -= life;
@@ -101,8 +106,8 @@ void History::finish(const evidence::Record& began, TrueTime at) {
     heats_.push_back({on_node.node, *heat, between(began.at, at)});
 }
 
-void History::close() {
-  for (const auto& [id, began] : open_) finish(began, end_);
+void History::close(TrueTime at) {
+  for (const auto& [id, began] : open_) finish(began, at);
   open_.clear();
 }
 
@@ -123,6 +128,19 @@ void History::add_outside(NodeId node, const show::NodeFault& fault, Span span) 
     }
   }
   note(span);
+}
+
+// The records of which packets its faults harmed are gone too.
+void History::note_unwitnessed(NodeId node, Span span, const show::Show& show) {
+  nodes_[node].unwitnessed += span;
+  for (const LinkId link : show.nodes[node].ports) {
+    for (const LinkEpisode& episode : std::vector(links_[link])) {
+      if (!intersects(episode.span, span)) continue;
+      show::LinkFault on_media = episode.fault;
+      on_media.traffic.bits &= static_cast<std::uint8_t>(~show::TrafficSet::only(wire::Traffic::timing).bits);
+      links_[link].push_back({on_media, episode.span & span, true});
+    }
+  }
 }
 
 void History::note(Span span) { events_.insert({start_of(span), end_of(span)}); }

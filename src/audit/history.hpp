@@ -38,7 +38,10 @@ struct NodeHistory {
   std::vector<Span> lives;  ///< with power, in order. One that was never killed lasts for ever
   Spans frozen;
   std::vector<TrueTime> lost_disks;  ///< when it came back with an old or an empty one
+  Spans unwitnessed;                 ///< the last moments of a life, whose records died with its machine
 
+  /// Until when a life's records go.
+  TrueTime witnessed_until(std::size_t life) const;
   std::optional<std::size_t> life_at(TrueTime at) const;
   Spans off() const;
 };
@@ -57,8 +60,10 @@ class History {
     if (how.disk != show::DiskState::kept) nodes_[node].lost_disks.push_back(at);
   }
 
-  /// Ends the faults that outlast the run.
-  void close();
+  void note_unwitnessed(NodeId node, Span span, const show::Show& show);
+
+  /// Ends the faults that outlast the run, or their machine.
+  void close(TrueTime at);
 
   const NodeHistory& node(NodeId node) const { return nodes_[node]; }
   const std::vector<LinkEpisode>& link(LinkId link) const { return links_[link]; }

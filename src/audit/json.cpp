@@ -77,6 +77,38 @@ Json figures(const Report& report, const evidence::Measurements& measured) {
           {"memory_mib", or_null(measured.memory_mib)}};
 }
 
+Json path_figures(const evidence::PathLog& path) {
+  return {
+      {"datagrams", path.datagrams},
+      {"bytes", path.bytes},
+      {"lost", path.lost},
+      {"unrepaired", path.unrepaired},
+      {"unheard", path.unheard},
+      {"delay_ms", {{"p50", in_ms(path.delay_p50)}, {"p99", in_ms(path.delay_p99)}, {"max", in_ms(path.delay_max)}}},
+      {"disagreement_ns", in_ns(path.disagreement)},
+      {"disagreement_doubt_ns", in_ns(path.doubt)}};
+}
+
+Json between_machines(const FleetFigures& fleet, const show::Show& show) {
+  if (fleet.paths.empty()) return {};
+  Json out{{"judged_in", "rig time"}, {"junk_datagrams", fleet.junk}, {"machines_lost", Json::array()}};
+  out.update(path_figures(fleet.over_all_paths()));
+  for (const LostMachine& lost : fleet.lost) {
+    Json entry{{"machine", lost.name},
+               {"at_s", in_s(lost.at - TrueTime{})},
+               {"died", lost.died},
+               {"evidence_lost_s", in_s(lost.evidence)}};
+    for (const NodeId node : lost.nodes) entry["nodes"].push_back(show.nodes[node].name);
+    out["machines_lost"].push_back(entry);
+  }
+  for (const RealPath& path : fleet.paths) {
+    Json entry{{"from", path.from}, {"to", path.to}};
+    entry.update(path_figures(path.log));
+    out["paths"].push_back(entry);
+  }
+  return out;
+}
+
 void add_violations(Json& all, std::string_view name, const Finding& finding) {
   if (finding.violations == 0) return;
   Json& entry = all[std::string(name)] = {{"count", finding.violations}};
@@ -98,6 +130,7 @@ std::string as_json(const Report& report) {
   }
   out["evidence_complete"] = report.evidence.violations == 0;
   out.update(figures(report, measured));
+  out["between_machines"] = between_machines(report.fleet, report.manifest.show);
   out["violations"] = violations;
   return out.dump(2) + '\n';
 }

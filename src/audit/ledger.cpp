@@ -22,7 +22,7 @@ Ledger::Ledger(Books& books, NodeId receiver, std::size_t life, media::OutputId 
       playout_(media::time_of({cadence_.playout_offset(books.hearing.show.latency)}) - ShowTime{}) {
   const Span span = books.hearing.history.node(receiver).lives[life];
   judged_until_ = start_of(span);
-  life_ends_ = std::min(end_of(span), books.hearing.history.end());
+  life_ends_ = std::min(books.hearing.history.node(receiver).witnessed_until(life), books.hearing.history.end());
   last_stamp_ = life_ends_ - playout_ - order_lag(books.hearing.report.manifest);
 }
 

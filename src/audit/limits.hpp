@@ -72,6 +72,12 @@ inline constexpr Duration kShortestUptime = 1s;
 /// A running clock writes at least once a second. This much silence is missing evidence.
 inline constexpr Duration kLongestSilence = 3s;
 
+/// A fault on a machine is dated by the silence that the others heard, if one began this near to its recorded time.
+inline constexpr Duration kOutsideDating = 2s;
+
+/// Machines that end within this of each other have all seen the run out.
+inline constexpr Duration kRaggedEnd = 100ms;
+
 /// From the conductor's record of an order to its effect. Real processes take a moment; simulated ones take none.
 inline Duration order_lag(const evidence::Manifest& manifest) { return manifest.world == "sim" ? 0ms : 50ms; }
 

@@ -25,6 +25,9 @@ void add(const show::Event& event, const show::Show& show, History& history) {
 Result<> add_outside_faults(const std::filesystem::path& file, const evidence::Manifest& manifest, History& history) {
   std::optional<std::chrono::system_clock::time_point> began;
   if (manifest.measured && manifest.measured->began_unix) began.emplace(*manifest.measured->began_unix);
+  if (manifest.machines == 1) {
+    if (const auto none = show::load_machine_faults(file, {}, began); !none) return tl::unexpected(none.error());
+  }
   return show::load_faults(file, manifest.show, began).map([&](const std::vector<show::Event>& events) {
     for (const show::Event& event : events) add(event, manifest.show, history);
   });

@@ -27,8 +27,8 @@ PatchJudge::PatchJudge(Ledger::Books& books, Rack& rack, std::size_t life)
     : books_(books), hearing_(books.hearing), rack_(rack), life_(life) {
   const Span span = hearing_.history.node(rack.node).lives[life];
   judged_until_ = start_of(span);
-  last_stamp_ =
-      std::min(end_of(span), hearing_.history.end()) - hearing_.show.latency - order_lag(hearing_.report.manifest);
+  last_stamp_ = std::min(hearing_.history.node(rack.node).witnessed_until(life), hearing_.history.end()) -
+                hearing_.show.latency - order_lag(hearing_.report.manifest);
 }
 
 // ---- Hearing

@@ -25,7 +25,8 @@ bool is_light_loss(const LinkEpisode& episode) {
 /// A switch that is unaware of PTP delays it by an amount that nobody can measure, as a delay fault does.
 bool is_built_unsound(const show::Show& show, const show::Link& link) {
   const auto unaware = [&](show::LinkEnd end) { return show.nodes[end.node].ptp == timing::SwitchKind::unaware; };
-  return abs(link.asymmetry - link.calibration) > kSoundAsymmetry || unaware(link.upper) || unaware(link.lower);
+  return link.tunnelled || abs(link.asymmetry - link.calibration) > kSoundAsymmetry || unaware(link.upper) ||
+         unaware(link.lower);
 }
 
 }  // namespace

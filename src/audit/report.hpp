@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "audit/chronicle.hpp"
+#include "audit/fleet_figures.hpp"
 #include "evidence/manifest.hpp"
 #include "evidence/true_time.hpp"
 
@@ -86,6 +87,7 @@ struct Report {
   std::array<Finding, kPromises.size()> findings;
   MediaFigures media;
   ClockFigures clocks;
+  FleetFigures fleet;
   RouteFigures routes;
   std::optional<Duration> cold_start;           ///< until every device has locked and every route has played
   std::optional<Duration> power_on_to_playing;  ///< the slowest, of devices powered on in mid-show

@@ -115,10 +115,11 @@ std::vector<std::pair<std::string, std::string>> other_figures(const Report& rep
                                      counted(report.clocks.bounds_claimed, "claim")));
   }
   if (const auto& measured = report.manifest.measured; measured && measured->cores && measured->memory_mib) {
-    figures.emplace_back("Machine",
+    figures.emplace_back(report.manifest.machines > 1 ? counted(report.manifest.machines, "machine") : "Machine",
                          fmt::format("{:.1f} cores and {:.0f} MiB for {}{}", *measured->cores, *measured->memory_mib,
                                      in_words(measured->wall), worst("; it stalled for up to", measured->host_stall)));
   }
+  std::ranges::copy(in_words(report.fleet, report.manifest.show), std::back_inserter(figures));
   if (const auto& measured = report.manifest.measured) {
     for (const std::string& warning : measured->warnings) figures.emplace_back("Warning", warning);
   }

@@ -46,7 +46,11 @@ Result<> ControlRoom::claim_disks(const PlantArguments& arguments, worlds::RunOp
 Result<> ControlRoom::seat_controllers(OfficeArguments office, const show::Show& show,
                                        const std::filesystem::path& disks, rig::Settings& settings) {
   const std::vector<NodeId> controllers = controllers_of(show);
-  if (controllers.empty()) return {};
+  if (std::ranges::none_of(controllers, [&](NodeId node) { return settings.runs_here(node); })) return {};
+  if (settings.berth && controllers.size() > 1 && office.store.find("://") == std::string::npos) {
+    return fail(
+        "controllers on several machines need a store that outlives any one; give an etcd cluster with --store");
+  }
   if (office.store == "etcd" || (office.store.empty() && controllers.size() > 1)) {
     Result<store::LocalEtcd> etcd = store::LocalEtcd::start(disks / "etcd");
     if (!etcd) return tl::unexpected(etcd.error());
@@ -59,6 +63,7 @@ Result<> ControlRoom::seat_controllers(OfficeArguments office, const show::Show&
   if (!wanted) return tl::unexpected(wanted.error());
 
   for (const NodeId node : controllers) {
+    if (!settings.runs_here(node)) continue;
     Result<rig::HeldPort> port = rig::HeldPort::hold(wanted->host, wanted->port);
     if (!port) return fail("--api: {}", port.error().message);
     office.api = http::Address{wanted->host, port->number, wanted->tls}.url();

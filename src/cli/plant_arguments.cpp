@@ -57,11 +57,25 @@ CLI::Option* PlantArguments::declare(CLI::App& options) {
   options.add_option("--disks", disks, "Keep the nodes' disks there, so that routes and scenes outlive the run")
       ->type_name("DIR");
   office.declare(options, false);
+  berth.declare(options);
   declare_rig(options, rig);
   return folder;
 }
 
 Result<show::Show> PlantArguments::load_show() const { return show::load_show(show, reading); }
+
+Result<rig::Settings> PlantArguments::rig_settings(show::Show& loaded, const std::string& scenario) const {
+  const std::string alike = fmt::format("{} {}", seed, timestamps);
+  return berth.find(loaded, scenario, alike).map([&](std::optional<fleet::Berth> found) {
+    for (show::Link& link : loaded.links) {
+      link.tunnelled =
+          found && timestamps == "kernel" && found->placement[link.upper.node] != found->placement[link.lower.node];
+    }
+    rig::Settings settings = rig;
+    settings.berth = std::move(found);
+    return settings;
+  });
+}
 
 Result<worlds::RunOptions> PlantArguments::run_options(const show::Show& loaded) const {
   worlds::RunOptions options{.out = out, .seed = seed};

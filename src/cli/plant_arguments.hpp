@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/berth_arguments.hpp"
 #include "cli/office.hpp"
 #include "show/load.hpp"
 #include "worlds/rig/settings.hpp"
@@ -22,10 +23,15 @@ struct PlantArguments {
   std::vector<std::string> pcap;
   std::string disks;
   OfficeArguments office;
+  BerthArguments berth;
   rig::Settings rig;
 
   /// Returns the option --out.
   CLI::Option* declare(CLI::App& options);
+
+  /// With this machine's berth, if it has one, which it marks in the show's links. `scenario` is a file's name, or
+  /// empty.
+  Result<rig::Settings> rig_settings(show::Show& loaded, const std::string& scenario = "") const;
 
   Result<show::Show> load_show() const;
   Result<worlds::RunOptions> run_options(const show::Show& loaded) const;

@@ -42,6 +42,7 @@ ProgressLine::~ProgressLine() {
 }
 
 bool ProgressLine::update(const worlds::Progress& progress) {
+  if (progress.waiting) return stop_asked == 0;
   const auto now = std::chrono::steady_clock::now();
   if (terminal_) {
     fmt::print(stderr, "\r{:.{}}\033[K", describe(progress), terminal_width() - 1);

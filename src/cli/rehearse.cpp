@@ -21,13 +21,12 @@ struct Arguments : PlantArguments {
 };
 
 Result<worlds::RunOutcome> play(const Arguments& arguments, const show::Show& show, const show::Scenario& scenario,
-                                worlds::RunOptions options) {
+                                worlds::RunOptions options, rig::Settings settings) {
   ProgressLine line(show, scenario.duration);
   options.on_progress = [&line](const worlds::Progress& progress) { return line.update(progress); };
   options.threads = arguments.threads;
   options.window = arguments.window_us * 1us;
   if (arguments.sim) return worlds::simulate(show, scenario, options);
-  rig::Settings settings = arguments.rig;
   const auto room = ControlRoom::open(arguments, show, options, settings);
   if (!room) return tl::unexpected(room.error());
   for (const auto& [node, post] : settings.controllers) fmt::print(stderr, "Watch it at {}\n", post.api);
@@ -38,18 +37,21 @@ Result<Exit> rehearse(const Arguments& arguments) {
   if (arguments.sim && !(arguments.office.words().empty() && arguments.disks.empty())) {
     return fail("the sim models the disks and has no API: leave out --disks and the controller's options");
   }
-  const Result<show::Show> show = arguments.load_show();
+  Result<show::Show> show = arguments.load_show();
   if (!show) return tl::unexpected(show.error());
   const Result<show::Scenario> scenario = show::load_scenario(arguments.scenario, *show);
   if (!scenario) return tl::unexpected(scenario.error());
   const Result<worlds::RunOptions> options = arguments.run_options(*show);
   if (!options) return tl::unexpected(options.error());
+  const Result<rig::Settings> settings = arguments.rig_settings(*show, arguments.scenario);
+  if (!settings) return tl::unexpected(settings.error());
   const Result<FolderClaim> claim = claim_run_folder(options->out);
   if (!claim) return tl::unexpected(claim.error());
 
-  const Result<worlds::RunOutcome> outcome = play(arguments, *show, *scenario, *options);
+  const Result<worlds::RunOutcome> outcome = play(arguments, *show, *scenario, *options, *settings);
   if (!outcome) return tl::unexpected(outcome.error());
-  const Result<Exit> verdict = judge({options->out});
+  const Result<Exit> verdict =
+      settings->berth ? hand_over(*settings->berth, options->out, outcome->failures) : judge({options->out});
   if (!verdict || outcome->duration >= scenario->duration) return verdict;
 
   fmt::print(stderr, "corvane: stopped after {:.1f} s of {:.1f} s, so the rest of the scenario is not shown\n",
@@ -64,6 +66,7 @@ Action declare_rehearse(CLI::App& options) {
   arguments->declare(options)->required();
   options.add_option("SCENARIO", arguments->scenario, "The scenario's file")->required();
   CLI::Option* sim = options.add_flag("--sim", arguments->sim, "In virtual time and one process, instead of the rig");
+  sim->excludes("--machines");
   options.add_option("--threads", arguments->threads, "For the sim, which otherwise chooses; no result depends on it")
       ->check(CLI::Range(1, 64))
       ->needs(sim);

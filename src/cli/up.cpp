@@ -22,17 +22,19 @@ struct Arguments : PlantArguments {
 };
 
 void announce(const Arguments& arguments, const show::Show& show, const rig::Settings& settings) {
+  const auto processes =
+      settings.berth ? std::ranges::count(settings.berth->placement, settings.berth->here) : std::ssize(show.nodes);
   if (arguments.json) {
     const Json line{{"show", show.name},
                     {"plant", getpid()},
-                    {"processes", show.nodes.size()},
+                    {"processes", processes},
                     {"controllers", rig::controllers_json(show, settings.controllers)}};
     fmt::print("{}\n", line.dump());
   } else {
     fmt::print(
         "{} is up, as {} processes. Try `corvane status`, `corvane route list` and `corvane fault --help`. "
         "Ctrl-C ends it.\n",
-        show.name, show.nodes.size());
+        show.name, processes);
     for (const auto& [node, post] : settings.controllers)
       fmt::print("{} serves the console and the API at {}\n", show.nodes[node].name, post.api);
     if (!settings.controllers.empty() && arguments.disks.empty() && arguments.office.store.empty()) {
@@ -42,32 +44,36 @@ void announce(const Arguments& arguments, const show::Show& show, const rig::Set
   std::fflush(stdout);
 }
 
-Result<worlds::RunOutcome> run(const Arguments& arguments, const show::Show& show, worlds::RunOptions options) {
-  rig::Settings settings = arguments.rig;
+Result<worlds::RunOutcome> run(const Arguments& arguments, const show::Show& show, worlds::RunOptions options,
+                               rig::Settings settings) {
   settings.rehearsal = false;
   const auto room = ControlRoom::open(arguments, show, options, settings);
   if (!room) return tl::unexpected(room.error());
   ProgressLine line(show, std::nullopt);
   options.on_progress = [&, announced = false](const worlds::Progress& progress) mutable {
-    if (!std::exchange(announced, true)) announce(arguments, show, settings);
+    if (!progress.waiting && !std::exchange(announced, true)) announce(arguments, show, settings);
     return line.update(progress);
   };
   return worlds::run_rig(show, {.name = "live", .duration = kForever}, options, settings);
 }
 
 Result<Exit> up(const Arguments& arguments) {
-  const Result<show::Show> show = arguments.load_show();
+  Result<show::Show> show = arguments.load_show();
   if (!show) return tl::unexpected(show.error());
   const Result<worlds::RunOptions> options = arguments.run_options(*show);
   if (!options) return tl::unexpected(options.error());
+  const Result<rig::Settings> settings = arguments.rig_settings(*show);
+  if (!settings) return tl::unexpected(settings.error());
   if (options->out.empty()) {
-    return run(arguments, *show, *options).map([](const worlds::RunOutcome& outcome) {
+    return run(arguments, *show, *options, *settings).map([](const worlds::RunOutcome& outcome) {
       return outcome.failures.empty() ? Exit::ok : Exit::failed;
     });
   }
   const Result<FolderClaim> claim = claim_run_folder(options->out);
   if (!claim) return tl::unexpected(claim.error());
-  return run(arguments, *show, *options).and_then([&](const worlds::RunOutcome&) { return judge({options->out}); });
+  return run(arguments, *show, *options, *settings).and_then([&](const worlds::RunOutcome& outcome) {
+    return settings->berth ? hand_over(*settings->berth, options->out, outcome.failures) : judge({options->out});
+  });
 }
 
 }  // namespace

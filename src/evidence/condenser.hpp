@@ -28,6 +28,9 @@ class Condenser final : public Sink {
   /// Passes on everything that is held back.
   void flush();
 
+  /// Only the packets, which are all that a promise turns on.
+  void flush_runs();
+
  private:
   /// The first packet of all is passed on alone, so that its line dates the start.
   template <class Kind>
@@ -56,7 +59,6 @@ class Condenser final : public Sink {
   bool tally(const Played& played);
   bool continues(const Harmed& run, const Harmed& next) const;
   void flush_what_is_due(TrueTime now);
-  void flush_runs();
   void flush_reports();
   void flush_tallies();
   void pass(const Fact& fact);

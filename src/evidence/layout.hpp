@@ -14,6 +14,7 @@ inline std::filesystem::path manifest_file(const std::filesystem::path& run) {
 inline std::filesystem::path conductor_file(const std::filesystem::path& run) {
   return folder_of(run) / "conductor.txt";
 }
+inline std::filesystem::path machine_file(const std::filesystem::path& run) { return folder_of(run) / "machine.json"; }
 inline std::filesystem::path nodes_folder(const std::filesystem::path& run) { return folder_of(run) / "nodes"; }
 
 inline std::filesystem::path node_file(const std::filesystem::path& run, const show::Node& node) {

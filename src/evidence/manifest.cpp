@@ -2,33 +2,10 @@
 
 #include <algorithm>
 #include <fstream>
-#include <nlohmann/json.hpp>
+
+#include "evidence/json_forms.hpp"
 
 // Each part lists the members that are stored, once for both directions.
-namespace nlohmann {
-
-template <>
-struct adl_serializer<corvane::Duration> {
-  static void to_json(json& out, corvane::Duration span) { out = span.count(); }
-  static void from_json(const json& in, corvane::Duration& span) { span = corvane::Duration{in.get<std::int64_t>()}; }
-};
-
-template <>
-struct adl_serializer<corvane::ShowTime> {
-  static void to_json(json& out, corvane::ShowTime time) { out = time.ns; }
-  static void from_json(const json& in, corvane::ShowTime& time) { in.get_to(time.ns); }
-};
-
-template <class T>
-struct adl_serializer<std::optional<T>> {
-  static void to_json(json& out, const std::optional<T>& value) { out = value ? json(*value) : json(); }
-  static void from_json(const json& in, std::optional<T>& value) {
-    if (!in.is_null()) value = in.get<T>();
-  }
-};
-
-}  // namespace nlohmann
-
 namespace corvane {
 NLOHMANN_JSON_SERIALIZE_ENUM(Leg, {{Leg::red, "red"}, {Leg::blue, "blue"}})
 }
@@ -63,7 +40,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(DeviceKind, {{DeviceKind::stage_box, "stage-box"},
                                           {DeviceKind::led_processor, "led-processor"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Node, name, role, kind, network, zone, ports, voter, mute_when_unlocked, ptp)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkEnd, node, port)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Link, name, network, upper, lower, asymmetry, calibration)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Link, name, network, upper, lower, asymmetry, calibration, tunnelled)
 
 static void to_json(nlohmann::json& out, const Stream& stream) {
   out = {{"name", stream.name}, {"sender", stream.sender}};

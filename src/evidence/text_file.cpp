@@ -22,10 +22,15 @@ void FileSink::write(const Record& record) {
   if (buffer_.size() >= kBufferBytes - 256) flush();
 }
 
-Result<> FileSink::close() {
-  if (lines_ == 0) return {};
+void FileSink::seal() {
+  if (lines_ == sealed_lines_) return;
   append_line(buffer_, {last_, Sealed{lines_}});
+  sealed_lines_ = ++lines_;
   flush();
+}
+
+Result<> FileSink::close() {
+  seal();
   return outcome_;
 }
 
@@ -34,6 +39,15 @@ void FileSink::flush() {
   file << buffer_ << std::flush;
   if (!file && outcome_) outcome_ = fail("cannot write {}: {}", path_.string(), std::strerror(errno));
   buffer_.clear();
+}
+
+std::optional<TrueTime> FileReader::stop_at_last_seal() {
+  FileReader scout(path_);
+  while (scout.next()) {
+  }
+  most_lines_ = scout.sealed_lines_;
+  sealed_ = true;
+  return most_lines_ > 0 ? std::optional(scout.sealed_at_) : std::nullopt;
 }
 
 std::optional<Record> FileReader::next_before(TrueTime limit) {
@@ -52,6 +66,7 @@ std::optional<Record> FileReader::next() {
     } else if (const auto* seal = std::get_if<Sealed>(&record->fact)) {
       sealed_ = true;
       if (seal->lines != lines_ - 1) complain(fmt::format("it had {} lines, and now has {}", seal->lines, lines_ - 1));
+      if (!damage_) sealed_lines_ = lines_, sealed_at_ = record->at;
     } else if (record->at < last_) {
       complain(fmt::format("time runs backwards at line {}", lines_));
     } else {
@@ -65,6 +80,7 @@ std::optional<Record> FileReader::next() {
 }
 
 std::optional<std::string_view> FileReader::next_line() {
+  if (lines_ == most_lines_) return std::nullopt;
   std::size_t end = 0;
   while ((end = buffer_.find('\n', consumed_)) == std::string::npos) {
     if (!refill()) return std::nullopt;

@@ -18,6 +18,9 @@ class FileSink final : public Sink {
 
   void write(const Record& record) override;
 
+  /// Ends what has been written with a count of its lines, unless that is so already. More may follow.
+  void seal();
+
   /// Seals the file, and reports the first error of any write.
   Result<> close();
 
@@ -27,6 +30,7 @@ class FileSink final : public Sink {
   std::filesystem::path path_;
   std::string buffer_;
   std::uint64_t lines_ = 0;
+  std::uint64_t sealed_lines_ = 0;
   TrueTime last_;
   Result<> outcome_;
 };
@@ -34,6 +38,10 @@ class FileSink final : public Sink {
 class FileReader {
  public:
   explicit FileReader(std::filesystem::path path) : path_(std::move(path)) {}
+
+  /// For a file that a dead machine left: whatever follows its last good seal is passed over, and is no damage.
+  /// Returns the time of that seal, if it has one. To be called before any reading.
+  std::optional<TrueTime> stop_at_last_seal();
 
   /// The next record if it is from before `limit`. Lines that make no sense are passed over, and count as damage.
   std::optional<Record> next_before(TrueTime limit);
@@ -55,6 +63,9 @@ class FileReader {
   std::size_t consumed_ = 0;  ///< of the buffer
   std::int64_t offset_ = 0;   ///< in the file, of the buffer's end
   std::uint64_t lines_ = 0;
+  std::uint64_t most_lines_ = ~0ULL;
+  std::uint64_t sealed_lines_ = 0;  ///< up to the last seal before any damage
+  TrueTime sealed_at_;
   bool ended_ = false;
   bool sealed_ = false;
   TrueTime last_;

@@ -21,6 +21,12 @@ class FolderWriter final : public Writer {
   Sink& node(NodeId node) override { return condensers_.at(node); }
   Sink& conductor() override { return doubt_; }
 
+  void seal(NodeId node) override {
+    condensers_.at(node).flush_runs();
+    files_.at(node).seal();
+  }
+  void seal_conductor() override { conductor_.seal(); }
+
   Result<> finish(const Measurements& measured) override {
     for (Condenser& condenser : condensers_) condenser.flush();
     Result<> outcome = conductor_.close();

@@ -26,6 +26,10 @@ class Writer {
   /// deed.
   virtual Sink& conductor() = 0;
 
+  /// Writes out all that one witness has said so far, so that its file is good up to here even if it gets no more.
+  virtual void seal(NodeId node) = 0;
+  virtual void seal_conductor() = 0;
+
   /// After the last record. Reports the first error of any write.
   virtual Result<> finish(const Measurements& measured) = 0;
 };

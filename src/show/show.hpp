@@ -65,6 +65,7 @@ struct Link {
   std::uint32_t buffer_bytes = 512 * 1024;  ///< of the egress port at each end
   Duration asymmetry{};                     ///< how much longer down takes than up
   Duration calibration{};                   ///< how much of that the clocks have been told
+  bool tunnelled = false;  ///< its stamps are taken either side of a real path between machines, of unknown asymmetry
 
   const LinkEnd& from(Direction direction) const { return direction == Direction::down ? upper : lower; }
   const LinkEnd& to(Direction direction) const { return direction == Direction::down ? lower : upper; }

@@ -65,31 +65,37 @@ Progress Conductor::progress(TrueTime now) const {
   Progress progress{.now = now, .grandmaster = grandmaster(), .event = last_note_};
   for (NodeId node = 0; node < nodes_.size(); ++node) {
     if (show_.nodes[node].role != show::Role::device || !nodes_[node].power) continue;
+    if (company_ && !company_->runs_here(node)) continue;
     ++progress.clocks;
     progress.locked += nodes_[node].status.state == timing::LockState::locked;
   }
   return progress;
 }
 
-// In a partition several may lead. The present one is then the one that the most nodes follow.
-std::optional<NodeId> Conductor::grandmaster() const {
-  std::optional<NodeId> best;
-  std::ptrdiff_t most = 0;
+std::vector<Following> Conductor::followings() const {
+  std::vector<Following> all;
   for (NodeId node = 0; node < nodes_.size(); ++node) {
+    if (show_.nodes[node].role != show::Role::grandmaster) continue;
     const auto follows = [&](const NodeState& state) {
       return state.power && state.freezes.empty() && state.status.grandmaster == show::identity_of(node);
     };
-    if (show_.nodes[node].role != show::Role::grandmaster || !follows(nodes_[node])) continue;
-    if (const auto followers = std::ranges::count_if(nodes_, follows); followers > most) {
-      std::tie(best, most) = std::pair(node, followers);
-    }
+    all.push_back({node, static_cast<std::uint32_t>(std::ranges::count_if(nodes_, follows)), follows(nodes_[node])});
   }
-  return best;
+  return all;
+}
+
+std::optional<NodeId> most_followed(const std::vector<Following>& followings) {
+  const auto best = std::ranges::max_element(followings, {}, [](const Following& it) { return it.leads * it.nodes; });
+  return best != followings.end() && best->leads ? std::optional(best->grandmaster) : std::nullopt;
+}
+
+std::optional<NodeId> Conductor::grandmaster() const {
+  return company_ ? company_->grandmaster() : most_followed(followings());
 }
 
 std::size_t Conductor::perform(const show::Event& event) {
   last_note_ = event.note;
-  const show::Situation situation{seed_, grandmaster()};
+  const show::Situation situation{seed_, company_ ? company_->grandmaster_for(event) : grandmaster()};
   return std::visit(Overloaded{
                         [&](const show::LinkEvent& action) {
                           const std::vector<LinkId> links = resolve_links(show_, action.target, situation);

@@ -30,6 +30,28 @@ class Plant {
   virtual void order(NodeId node, const physics::Order& order) = 0;
 };
 
+/// The other machines of a run, where each has a conductor that walks the same scenario.
+class Company {
+ public:
+  virtual ~Company() = default;
+
+  virtual bool runs_here(NodeId node) const = 0;
+
+  /// As far as this machine knows just now, and as all have agreed for one event.
+  virtual std::optional<NodeId> grandmaster() const = 0;
+  virtual std::optional<NodeId> grandmaster_for(const show::Event& event) const = 0;
+};
+
+/// The running nodes that name one grandmaster.
+struct Following {
+  NodeId grandmaster = 0;
+  std::uint32_t nodes = 0;
+  bool leads = false;  ///< it is one of them
+};
+
+/// In a partition several may lead. The present one is then the one that the most nodes follow.
+std::optional<NodeId> most_followed(const std::vector<Following>& followings);
+
 class Conductor {
  public:
   /// The references outlive it. `evidence` is the conductor's own witness. Without an intercom, the crew is idle.
@@ -45,6 +67,11 @@ class Conductor {
 
   /// To be told every ClockStatus record, since "the grandmaster" is whoever says that it leads.
   void observe(NodeId node, const timing::ClockStatus& status) { nodes_[node].status = status; }
+
+  void keep_company(const Company& company) { company_ = &company; }
+
+  /// One for each grandmaster, of the nodes that have been observed.
+  std::vector<Following> followings() const;
 
   /// Thaws whoever is frozen, so that they can finish, and writes the End record.
   void finish(TrueTime now);
@@ -91,6 +118,7 @@ class Conductor {
   Plant& plant_;
   evidence::Sink& evidence_;
   Intercom* intercom_;
+  const Company* company_ = nullptr;
   Crew crew_;
   TrueTime answers_due_ = TrueTime::never();
   std::multimap<TrueTime, Job> agenda_;

@@ -22,6 +22,10 @@ class Recorder {
   evidence::Sink& node(NodeId node) { return listened_.contains(node) ? listened_.at(node) : writer_->node(node); }
   evidence::Sink& conductor() { return writer_->conductor(); }
 
+  /// Writes out all that one witness has said so far. For the thread of its sink.
+  void seal(NodeId node) { writer_->seal(node); }
+  void seal_conductor() { writer_->seal_conductor(); }
+
   /// What Surroundings::tap() was given. The two ends of one link may not call this at the same time.
   void tap(NodeId node, PortId port, TrueTime arrives, Bytes frame);
 

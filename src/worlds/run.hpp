@@ -19,7 +19,8 @@ struct Progress {
   std::uint32_t clocks = 0;  ///< devices with power
   std::uint32_t locked = 0;
   std::optional<NodeId> grandmaster;
-  std::string event;  ///< the note of the latest
+  std::string event;     ///< the note of the latest
+  bool waiting = false;  ///< for other machines, so the run has not begun
 };
 
 struct RunOptions {

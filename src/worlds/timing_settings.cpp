@@ -28,6 +28,7 @@ Duration inward_calibration(const show::Link& link, NodeId node) {
 
 /// Follows every path from `node`, which was reached by `came_by`, for as long as the switches forward PTP.
 void explore(const show::Show& show, NodeId node, LinkId came_by, int depth, timing::PortSettings& port) {
+  port.unaware_between |= show.links[came_by].tunnelled;
   if (!show.nodes[node].forwards_ptp()) return;
   port.switches_between = std::max(port.switches_between, depth);
   port.unaware_between |= show.nodes[node].ptp == timing::SwitchKind::unaware;

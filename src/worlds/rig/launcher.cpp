@@ -22,14 +22,11 @@ std::vector<std::string> overload_warnings(const show::Show& show, const Process
     const Vitals& vitals = plant.umbilical(node).vitals();
     return static_cast<double>(vitals.late_turns) / static_cast<double>(vitals.turns + 1);
   };
-  NodeId worst = 0;
-  for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    if (late_share(node) > late_share(worst)) worst = node;
-  }
+  const auto worst = std::ranges::max_element(plant.nodes(), {}, late_share);
   std::vector<std::string> warnings;
-  if (late_share(worst) > kOverloadedShare) {
-    warnings.push_back(fmt::format("overloaded: {} was over 5 ms late for {:.0f}% of its turns", show.nodes[worst].name,
-                                   100 * late_share(worst)));
+  if (worst != plant.nodes().end() && late_share(*worst) > kOverloadedShare) {
+    warnings.push_back(fmt::format("overloaded: {} was over 5 ms late for {:.0f}% of its turns",
+                                   show.nodes[*worst].name, 100 * late_share(*worst)));
   }
   if (plant.datagrams_lost() > 0) {
     warnings.push_back(
@@ -41,19 +38,25 @@ std::vector<std::string> overload_warnings(const show::Show& show, const Process
 }  // namespace
 
 Launcher::Launcher(const show::Show& show, const show::Scenario& scenario, const worlds::RunOptions& options,
-                   ProcessPlant& plant, worlds::Recorder* recorder, worlds::Intercom* intercom,
+                   ProcessPlant& plant, worlds::Recorder* recorder, worlds::Intercom* intercom, fleet::Fleet* fleet,
                    std::span<const Core> cores)
     : show_(show),
       scenario_(scenario),
       options_(options),
       plant_(plant),
+      recorder_(recorder),
+      fleet_(fleet),
       clock_(plant.clock()),
       board_(show.nodes.size()),
-      scribes_(show, options, plant, recorder, board_),
+      scribes_(show, options, plant, recorder, board_, fleet != nullptr),
       stalls_(cores, clock_),
       memory_(show.nodes.size() + 1),
-      conductor_(show, scenario, options.seed, plant, recorder != nullptr ? recorder->conductor() : unrecorded_,
-                 intercom) {}
+      evidence_(recorder != nullptr ? recorder->conductor() : unrecorded_),
+      share_(fleet ? std::make_unique<fleet::Share>(show, fleet->berth(), plant, evidence_, intercom) : nullptr),
+      conductor_(share_ ? worlds::Conductor(show, scenario, options.seed, *share_, *share_, share_.get())
+                        : worlds::Conductor(show, scenario, options.seed, plant, evidence_, intercom)) {
+  if (fleet) deputy_.emplace(show, scenario, fleet->berth(), fleet->gateway(), *share_, conductor_);
+}
 
 Result<evidence::Measurements> Launcher::run(bool rehearsal) {
   const auto control = ControlSocket::open({getpid(), rehearsal, show_.name}, [this](const std::string& request) {
@@ -78,16 +81,24 @@ Result<evidence::Measurements> Launcher::run(bool rehearsal) {
 }
 
 void Launcher::conduct() {
-  conductor_.advance(clock_.now());
+  if (deputy_) deputy_->join(clock_, fleet_->joined());
+  advance();
   const TrueTime end = TrueTime{} + scenario_.duration;
   for (TrueTime now = clock_.now(); now < end && show_progress(now); now = clock_.now()) {
     for (const auto& [node, status] : board_.take_clock_news()) conductor_.observe(node, status);
     errands_.run_waiting();
-    const TrueTime due = conductor_.advance(clock_.now());
+    const TrueTime due = advance();
     plant_.tend();
     if (due - now > kTimeToWeigh) weigh_next_process();
     clock_.sleep_until(std::min({due, end, next_tick(now, kRound)}));
   }
+}
+
+TrueTime Launcher::advance() {
+  if (!deputy_) return conductor_.advance(clock_.now());
+  const TrueTime due = deputy_->advance(clock_.now());
+  if (recorder_) recorder_->seal_conductor();
+  return due;
 }
 
 bool Launcher::show_progress(TrueTime now) {
@@ -97,10 +108,10 @@ bool Launcher::show_progress(TrueTime now) {
 }
 
 void Launcher::weigh_next_process() {
-  const std::size_t processes = show_.nodes.size() + 1;
+  const std::size_t processes = plant_.nodes().size() + 1;
   if (clock_.now() < TrueTime{} + kBetweenWeighings * (weighed_ / processes)) return;
   const auto slot = static_cast<NodeId>(weighed_++ % processes);
-  memory_.read(slot, slot < show_.nodes.size() ? plant_.process_of(slot) : getpid());
+  memory_.read(slot, slot < plant_.nodes().size() ? plant_.process_of(plant_.nodes()[slot]) : getpid());
 }
 
 std::string Launcher::answer(const std::string& request) {
@@ -112,20 +123,23 @@ std::string Launcher::answer(const std::string& request) {
     reply = {{"controllers", controllers_json(show_, plant_.controllers())}};
   } else if (words.is_array() && words.size() > 1 && words[0] == "fault" &&
              std::ranges::all_of(words, &Json::is_string)) {
-    const Result<show::Event> event =
-        show::parse_event(std::vector<std::string>(words.begin() + 1, words.end()), show_);
-    const TrueTime now = clock_.now();
-    reply = event ? Json{{"event", event->note},
-                         {"at_s", seconds(now - TrueTime{})},
-                         {"targets", conductor_.inject(*event, now)}}
-                  : Json{{"error", event.error().message}};
+    reply = inject({words.begin() + 1, words.end()});
   }
   return reply.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
+Json Launcher::inject(const std::vector<std::string>& words) {
+  const Result<show::Event> event = show::parse_event(words, show_);
+  if (!event) return {{"error", event.error().message}};
+  const TrueTime now = clock_.now();
+  const auto [at, targets] =
+      deputy_ ? deputy_->call(words, *event, now, options_.seed) : std::pair(now, conductor_.inject(*event, now));
+  return {{"event", event->note}, {"at_s", seconds(at - TrueTime{})}, {"targets", targets}};
+}
+
 evidence::Measurements Launcher::measure(TrueTime ended) const {
   evidence::Measurements measured{.duration = ended - TrueTime{},
-                                  .processes = static_cast<std::uint32_t>(show_.nodes.size()),
+                                  .processes = static_cast<std::uint32_t>(plant_.nodes().size()),
                                   .memory_mib = memory_.peak_mib(),
                                   .host_stall = stalls_.worst()};
   measured.datagrams_lost = plant_.datagrams_lost();

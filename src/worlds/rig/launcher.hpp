@@ -4,9 +4,12 @@
 #include <string>
 
 #include "worlds/conductor.hpp"
+#include "worlds/fleet/deputy.hpp"
+#include "worlds/fleet/fleet.hpp"
 #include "worlds/recorder.hpp"
 #include "worlds/rig/board.hpp"
 #include "worlds/rig/errands.hpp"
+#include "worlds/rig/plant_status.hpp"
 #include "worlds/rig/process_plant.hpp"
 #include "worlds/rig/scribes.hpp"
 #include "worlds/rig/stall_watch.hpp"
@@ -16,9 +19,10 @@ namespace corvane::rig {
 
 class Launcher {
  public:
-  /// Everything passed outlives it. Without a `recorder` no evidence is kept.
+  /// Everything passed outlives it. Without a `recorder` no evidence is kept. Without a `fleet` it runs the whole show.
   Launcher(const show::Show& show, const show::Scenario& scenario, const worlds::RunOptions& options,
-           ProcessPlant& plant, worlds::Recorder* recorder, worlds::Intercom* intercom, std::span<const Core> cores);
+           ProcessPlant& plant, worlds::Recorder* recorder, worlds::Intercom* intercom, fleet::Fleet* fleet,
+           std::span<const Core> cores);
 
   /// Until the scenario ends or on_progress says so. No node's process is left afterwards.
   Result<evidence::Measurements> run(bool rehearsal);
@@ -29,22 +33,29 @@ class Launcher {
   };
 
   void conduct();
+  TrueTime advance();
   bool show_progress(TrueTime now);
   void weigh_next_process();
   std::string answer(const std::string& request);
+  Json inject(const std::vector<std::string>& words);
   evidence::Measurements measure(TrueTime ended) const;
 
   const show::Show& show_;
   const show::Scenario& scenario_;
   const worlds::RunOptions& options_;
   ProcessPlant& plant_;
+  worlds::Recorder* recorder_;
+  fleet::Fleet* fleet_;
   RigClock clock_;
   Board board_;
   Scribes scribes_;
   StallWatch stalls_;
   MemoryGauge memory_;
   Unrecorded unrecorded_;
+  evidence::Sink& evidence_;
+  std::unique_ptr<fleet::Share> share_;
   worlds::Conductor conductor_;
+  std::optional<fleet::Deputy> deputy_;
   Errands errands_;
   TrueTime next_progress_;
   std::size_t weighed_ = 0;

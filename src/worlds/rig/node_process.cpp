@@ -9,8 +9,6 @@
 #include "physics/chassis.hpp"
 #include "physics/draws.hpp"
 #include "platform/absent_disk.hpp"
-#include "wire/classify.hpp"
-#include "wire/ptp.hpp"
 #include "worlds/assemble.hpp"
 #include "worlds/door.hpp"
 #include "worlds/native/wall_socket.hpp"
@@ -43,10 +41,10 @@ std::unique_ptr<platform::Disk> mount_disk(const show::Show& show, const Briefin
   return std::make_unique<FileDisk>(briefing.options.disks / (node.name + ".disk"), fate.state, fate.random);
 }
 
-std::unique_ptr<Cables> plug_in(const Briefing& briefing, HostTime epoch) {
+std::unique_ptr<Cables> plug_in(const Briefing& briefing, const RigClock& clock) {
   const bool rings = !briefing.rings.empty();
   if (briefing.options.stamps == physics::Stamps::kernel) {
-    const HostClocks clocks{RigClock(epoch), [epoch] { return wall_time_at(epoch); }};
+    const HostClocks clocks = HostClocks::of(clock);
     if (rings) return std::make_unique<SplitCables>(briefing.rings, briefing.wiring, clocks);
     return std::make_unique<SocketCables>(briefing.wiring, clocks);
   }
@@ -54,18 +52,13 @@ std::unique_ptr<Cables> plug_in(const Briefing& briefing, HostTime epoch) {
   return std::make_unique<SocketCables>(briefing.wiring);
 }
 
-bool is_timed(const physics::Frame& frame) {
-  const auto datagram = frame.is_media() ? std::nullopt : wire::peek_udp(frame.bytes());
-  return datagram && datagram->destination.port == wire::ptp::kEventPort;
-}
-
 class Life final : physics::Surroundings, FrameSink {
  public:
   Life(const show::Show& show, const physics::Sources& sources, const Briefing& briefing, const Umbilical& umbilical,
-       const Start& start, worlds::Office* office)
+       const Start& start, const Correction& correction, worlds::Office* office)
       : briefing_(briefing),
         office_(office),
-        clock_(start.epoch),
+        clock_(start.epoch, &correction),
         born_(start.power_up.at),
         due_(born_),
         stale_(show.latency + kStaleMedia),
@@ -73,7 +66,7 @@ class Life final : physics::Surroundings, FrameSink {
         cues_(umbilical.cues()),
         taps_(umbilical.taps()),
         evidence_(umbilical.evidence()),
-        cables_(plug_in(briefing, start.epoch)),
+        cables_(plug_in(briefing, clock_)),
         frames_(briefing.frames),
         disk_(mount_disk(show, briefing, start.power_up)),
         chassis_(show, sources, worlds::chassis_spec(show, briefing.options, briefing.node, start.power_up), *this,
@@ -147,7 +140,8 @@ class Life final : physics::Surroundings, FrameSink {
   platform::Disk& disk() override { return office_ ? office_->store() : *disk_; }
 
   void carry(PortId port, physics::Departure&& departure) override {
-    if (briefing_.options.stamps == physics::Stamps::phy || !is_timed(departure.frame)) {
+    if (briefing_.options.stamps == physics::Stamps::phy || departure.frame.is_media() ||
+        !is_timed(departure.frame.bytes())) {
       return cables_->send(port, departure.frame.bytes(), departure.arrives);
     }
     // The real datagram is the last of the frame's journey, and the modelled cable came before it.
@@ -202,6 +196,8 @@ Result<> run_node(Descriptor inherited, const worlds::OpenOffice& open_office) {
   if (!show) return tl::unexpected(show.error());
   const Result<physics::Sources> sources = physics::Sources::load(*show);
   if (!sources) return tl::unexpected(sources.error());
+  const Result<SharedMemory> correction = SharedMemory::map(Descriptor(briefing.correction));
+  if (!correction) return tl::unexpected(correction.error());
 
   umbilical->touch();
   const std::optional<Start> start = stand_by(*umbilical);
@@ -212,7 +208,8 @@ Result<> run_node(Descriptor inherited, const worlds::OpenOffice& open_office) {
   }
   if (!office) return tl::unexpected(office.error());
   *show = worlds::allowing_for(briefing.options.stamps, std::move(*show));
-  Life life(*show, *sources, briefing, *umbilical, *start, office->get());
+  const auto& corrected = *reinterpret_cast<const Correction*>(correction->bytes().data());
+  Life life(*show, *sources, briefing, *umbilical, *start, corrected, office->get());
   if (!*office) forget_plant(*show);
   life.live();
   return {};

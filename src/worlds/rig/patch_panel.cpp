@@ -3,40 +3,68 @@
 #include <random>
 
 namespace corvane::rig {
+namespace {
+
+constexpr std::size_t kGatewayBacklogBytes = 16 << 20;
+
+}  // namespace
 
 Result<PatchPanel> PatchPanel::open(const show::Show& show, std::span<const Demand> demands, const Settings& settings) {
   PatchPanel panel;
   std::random_device entropy;
   panel.run_ = RunToken{entropy()} << 32 | entropy();
   panel.settings_ = settings;
-  for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    std::vector<CableSocket>& sockets = panel.sockets_.emplace_back();
-    std::size_t room = 0;
-    do {
-      Result<CableSocket> socket = CableSocket::open(demands[node].backlog_bytes);
-      if (!socket) return tl::unexpected(socket.error());
-      room += socket->backlog_bytes();
-      sockets.push_back(std::move(*socket));
-    } while (room < demands[node].backlog_bytes && sockets.size() < show.nodes[node].ports.size());
+  panel.trace_cables(show);
+  panel.sockets_.resize(panel.leads_.size());
+  panel.rings_in_.resize(panel.leads_.size());
+  panel.ring_pairs_.resize(panel.leads_.size());
+  for (NodeId node = 0; node < panel.leads_.size(); ++node) {
+    const Result<> opened =
+        panel.open_sockets(node, node == panel.gateway() ? kGatewayBacklogBytes : demands[node].backlog_bytes);
+    if (!opened) return tl::unexpected(opened.error());
   }
-  panel.rings_in_.resize(show.nodes.size());
-  panel.ring_pairs_.resize(show.nodes.size());
   const Result<> laid = settings.cables == CableKind::memory ? panel.lay_rings(show) : Result<>{};
   return laid.map([&] { return std::move(panel); });
 }
 
+void PatchPanel::trace_cables(const show::Show& show) {
+  leads_.resize(show.nodes.size() + 1);
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (!settings_.runs_here(node)) continue;
+    for (const LinkId id : show.nodes[node].ports) {
+      const auto inwards = show.links[id].lower.node == node ? show::Direction::down : show::Direction::up;
+      leads_[node].push_back({show.links[id].from(inwards), {id, inwards}});
+    }
+  }
+  if (!settings_.berth) return;
+  for (const fleet::Crossing& crossing : crossings_of(show, *settings_.berth)) {
+    const auto outwards =
+        show.links[crossing.link].upper.node == crossing.near.node ? show::Direction::down : show::Direction::up;
+    leads_[crossing.near.node][crossing.near.port].far = {gateway(), static_cast<PortId>(leads_.back().size())};
+    leads_.back().push_back({crossing.near, {crossing.link, outwards}});
+  }
+}
+
+Result<> PatchPanel::open_sockets(NodeId node, std::size_t backlog_bytes) {
+  for (std::size_t room = 0; room < backlog_bytes && sockets_[node].size() < leads_[node].size();) {
+    Result<CableSocket> socket = CableSocket::open(backlog_bytes);
+    if (!socket) return tl::unexpected(socket.error());
+    room += socket->backlog_bytes();
+    sockets_[node].push_back(std::move(*socket));
+  }
+  return {};
+}
+
 Result<> PatchPanel::lay_rings(const show::Show& show) {
   const std::vector<show::LinkLoad> loads = show::link_loads(show, show.routes);
-  for (NodeId node = 0; node < show.nodes.size(); ++node) ring_pairs_[node].resize(show.nodes[node].ports.size());
-  for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    for (const LinkId id : show.nodes[node].ports) {
-      const show::Link& link = show.links[id];
-      const auto inwards = link.lower.node == node ? show::Direction::down : show::Direction::up;
+  for (NodeId node = 0; node < leads_.size(); ++node) ring_pairs_[node].resize(leads_[node].size());
+  for (NodeId node = 0; node < leads_.size(); ++node) {
+    for (PortId port = 0; const auto& [far, inwards] : leads_[node]) {
       Result<SharedMemory> ring =
-          SharedMemory::create(Ring::footprint(ring_bytes(show, {id, inwards}, loads[id][inwards])));
+          SharedMemory::create(Ring::footprint(ring_bytes(show, inwards, loads[inwards.link][inwards.direction])));
       if (!ring) return tl::unexpected(ring.error());
-      ring_pairs_[node][link.to(inwards).port].in = ring->descriptor();
-      ring_pairs_[link.from(inwards).node][link.from(inwards).port].out = ring->descriptor();
+      ring_pairs_[node][port++].in = ring->descriptor();
+      ring_pairs_[far.node][far.port].out = ring->descriptor();
       rings_in_[node].push_back(std::move(*ring));
     }
   }
@@ -55,12 +83,10 @@ Result<> PatchPanel::stamp_arrivals() const {
 Wiring PatchPanel::wiring_of(const show::Show& show, NodeId node) const {
   Wiring wiring{run_, settings_.bundle_bytes};
   for (const CableSocket& socket : sockets_[node]) wiring.sockets.push_back(socket.descriptor());
-  for (const LinkId id : show.nodes[node].ports) {
-    const show::Link& link = show.links[id];
-    const show::LinkEnd& far = link.upper.node == node ? link.lower : link.upper;
+  for (const auto& [far, inwards] : leads_[node]) {
     const std::vector<CableSocket>& sockets = sockets_[far.node];
-    wiring.far_ends.push_back(
-        {sockets[far.port % sockets.size()].udp_port(), far.port, settings_.tick_of(show, far.node)});
+    const Duration tick = far.node == gateway() ? settings_.switch_tick_of(show) : settings_.tick_of(show, far.node);
+    wiring.far_ends.push_back({sockets[far.port % sockets.size()].udp_port(), far.port, tick});
   }
   return wiring;
 }

@@ -12,6 +12,7 @@
 
 namespace corvane::rig {
 
+/// A cable to another machine ends at the gateway, which is wired like one more node.
 class PatchPanel {
  public:
   /// A node gets one socket, which costs least to poll, unless the host caps a socket below the node's backlog.
@@ -19,6 +20,7 @@ class PatchPanel {
 
   Result<> stamp_arrivals() const;
 
+  NodeId gateway() const { return static_cast<NodeId>(leads_.size() - 1); }
   Wiring wiring_of(const show::Show& show, NodeId node) const;
   std::vector<RingPair> rings_of(NodeId node) const { return ring_pairs_[node]; }
   std::vector<std::uint16_t> udp_ports_of(NodeId node) const;
@@ -27,10 +29,19 @@ class PatchPanel {
   std::uint64_t overflowed(NodeId node) const;
 
  private:
+  /// Where one port's cable leads on this machine.
+  struct Lead {
+    show::LinkEnd far;
+    show::Hop inwards;
+  };
+
+  void trace_cables(const show::Show& show);
+  Result<> open_sockets(NodeId node, std::size_t backlog_bytes);
   Result<> lay_rings(const show::Show& show);
 
   RunToken run_ = 0;
   Settings settings_;
+  std::vector<std::vector<Lead>> leads_;             ///< by NodeId and PortId. Empty for a node on another machine
   std::vector<std::vector<CableSocket>> sockets_;    ///< by NodeId. A node's ports take its sockets in turn
   std::vector<std::vector<SharedMemory>> rings_in_;  ///< by NodeId and PortId
   std::vector<std::vector<RingPair>> ring_pairs_;

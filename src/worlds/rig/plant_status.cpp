@@ -46,7 +46,7 @@ Json plant_status(const show::Show& show, const worlds::Conductor& conductor, co
                   const Board& board, const evidence::Measurements& so_far) {
   Json nodes = Json::array();
   Json routes = Json::array();
-  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+  for (const NodeId node : plant.nodes()) {
     const std::string_view power = power_of(node, conductor, plant);
     const bool alive = power == "on" || power == "frozen";
     const Latest latest = power == "on" ? board.latest(node) : Latest{};

@@ -1,8 +1,11 @@
 #include "worlds/rig/process_plant.hpp"
 
+#include <fcntl.h>
+
 #include <algorithm>
 
 #include "worlds/rig/snapshot.hpp"
+#include "worlds/rig/split_cables.hpp"
 
 namespace corvane::rig {
 namespace {
@@ -44,16 +47,21 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
   const std::vector<Demand> demands = demands_of(show);
   Result<SharedMemory> snapshot = SharedMemory::holding(snapshot_of(show));
   if (!snapshot) return tl::unexpected(snapshot.error());
+  Result<SharedMemory> correction = SharedMemory::create(sizeof(Correction));
+  if (!correction) return tl::unexpected(correction.error());
   Result<PatchPanel> panel = PatchPanel::open(show, demands, settings);
   if (!panel) return tl::unexpected(panel.error());
   const Result<> stamping = options.stamps == physics::Stamps::kernel ? panel->stamp_arrivals() : Result<>{};
   if (!stamping) return tl::unexpected(stamping.error());
 
-  std::unique_ptr<ProcessPlant> plant(new ProcessPlant(show, std::move(*snapshot), std::move(*panel)));
+  std::unique_ptr<ProcessPlant> plant(
+      new ProcessPlant(show, std::move(*snapshot), std::move(*correction), std::move(*panel)));
   plant->controllers_ = settings.controllers;
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
+    if (!settings.runs_here(id)) continue;
     const Briefing briefing{.node = id,
                             .show = plant->snapshot_.descriptor(),
+                            .correction = plant->correction_.descriptor(),
                             .options = options,
                             .wiring = plant->panel_.wiring_of(show, id),
                             .rings = plant->panel_.rings_of(id),
@@ -64,15 +72,27 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
     if (!umbilical) return tl::unexpected(umbilical.error());
     std::vector<int> inherited = briefing.wiring.sockets;
     for (const RingPair& port : briefing.rings) inherited.insert(inherited.end(), {port.out, port.in});
-    inherited.insert(inherited.end(), {briefing.show, umbilical->descriptor()});
-    plant->nodes_.push_back({std::move(*umbilical), std::move(inherited)});
+    inherited.insert(inherited.end(), {briefing.show, briefing.correction, umbilical->descriptor()});
+    plant->here_.push_back(id);
+    plant->nodes_.emplace(id, Node{std::move(*umbilical), std::move(inherited)});
     if (const Result<> started = plant->start(id); !started) return tl::unexpected(started.error());
   }
   return plant->await_standby().map([&] { return std::move(plant); });
 }
 
+// Cables in memory close the descriptors that they are given.
+std::unique_ptr<Cables> ProcessPlant::plug_in_gateway(const std::optional<HostClocks>& kernel_stamps) const {
+  std::vector<RingPair> rings = panel_.rings_of(panel_.gateway());
+  const Wiring wiring = panel_.wiring_of(show_, panel_.gateway());
+  if (wiring.far_ends.empty()) return std::make_unique<MemoryCables>(rings);
+  if (rings.empty()) return std::make_unique<SocketCables>(wiring, kernel_stamps);
+  for (RingPair& port : rings) port = {fcntl(port.out, F_DUPFD_CLOEXEC, 0), fcntl(port.in, F_DUPFD_CLOEXEC, 0)};
+  if (kernel_stamps) return std::make_unique<SplitCables>(rings, wiring, *kernel_stamps);
+  return std::make_unique<MemoryCables>(rings);
+}
+
 Result<> ProcessPlant::start(NodeId id) {
-  Node& node = nodes_[id];
+  Node& node = nodes_.at(id);
   node.child.reset();
   node.dismissed = false;
   node.waiting.clear();
@@ -87,28 +107,28 @@ Result<> ProcessPlant::start(NodeId id) {
 
 Result<> ProcessPlant::await_standby() {
   const HostTime deadline = host_now() + kLongestStart;
-  for (NodeId id = 0; id < nodes_.size(); ++id) {
-    while (!nodes_[id].umbilical.vitals().standing_by) {
-      if (const auto how = nodes_[id].child->reap()) return fail("{} did not start: {}", show_.nodes[id].name, *how);
+  for (const NodeId id : here_) {
+    while (!nodes_.at(id).umbilical.vitals().standing_by) {
+      if (const auto how = nodes_.at(id).child->reap()) return fail("{} did not start: {}", show_.nodes[id].name, *how);
       if (host_now() > deadline) return fail("{} did not start in {} s", show_.nodes[id].name, seconds(kLongestStart));
       sleep_until(host_now() + kPoll);
     }
-    nodes_[id].umbilical.touch();
+    nodes_.at(id).umbilical.touch();
   }
   epoch_ = host_now();
   return {};
 }
 
 void ProcessPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
-  if (power_up.life > 0) {
+  if (std::exchange(nodes_.at(node).has_lived, true)) {
     if (const Result<> started = start(node); !started) return report(node, started.error().message);
   }
-  nodes_[node].listening_from = power_up.at + kCatchUp;
+  nodes_.at(node).listening_from = power_up.at + kCatchUp;
   cue(node, Start{epoch_, power_up});
 }
 
 void ProcessPlant::power_off(NodeId id) {
-  Node& node = nodes_[id];
+  Node& node = nodes_.at(id);
   reap(id);  // A crash must not pass for this kill.
   if (node.child) node.child->kill();
   node.dismissed = true;
@@ -117,7 +137,7 @@ void ProcessPlant::power_off(NodeId id) {
 }
 
 void ProcessPlant::set_frozen(NodeId id, bool frozen) {
-  Node& node = nodes_[id];
+  Node& node = nodes_.at(id);
   if (!node.child) return;
   frozen ? node.child->freeze() : node.child->thaw();
   count_losses(id);
@@ -125,8 +145,8 @@ void ProcessPlant::set_frozen(NodeId id, bool frozen) {
 }
 
 void ProcessPlant::cue(NodeId node, const Cue& cue) {
-  nodes_[node].waiting.push_back(cue);
-  pass_cues(nodes_[node]);
+  nodes_.at(node).waiting.push_back(cue);
+  pass_cues(nodes_.at(node));
 }
 
 void ProcessPlant::pass_cues(Node& node) {
@@ -135,15 +155,15 @@ void ProcessPlant::pass_cues(Node& node) {
 
 void ProcessPlant::tend() {
   for (std::size_t i = 0; i < std::min(kTendedAtOnce, nodes_.size()); ++i) {
-    tended_ = static_cast<NodeId>((tended_ + 1) % nodes_.size());
-    reap(tended_);
-    pass_cues(nodes_[tended_]);
-    count_losses(tended_);
+    const NodeId id = here_[tended_++ % here_.size()];
+    reap(id);
+    pass_cues(nodes_.at(id));
+    count_losses(id);
   }
 }
 
 void ProcessPlant::reap(NodeId id) {
-  Node& node = nodes_[id];
+  Node& node = nodes_.at(id);
   const std::optional<std::string> how = node.child ? node.child->reap() : std::nullopt;
   if (!how) return;
   node.child.reset();
@@ -152,22 +172,22 @@ void ProcessPlant::reap(NodeId id) {
 }
 
 void ProcessPlant::count_losses(NodeId id) {
-  Node& node = nodes_[id];
+  Node& node = nodes_.at(id);
   const std::uint64_t before = std::exchange(node.overflowed, panel_.overflowed(id));
   if (node.listening_from && clock().now() >= *node.listening_from) node.lost += node.overflowed - before;
 }
 
 std::uint64_t ProcessPlant::datagrams_lost() const {
-  std::uint64_t datagrams = 0;
-  for (const Node& node : nodes_) datagrams += node.lost + node.umbilical.vitals().unsent;
+  std::uint64_t datagrams = panel_.overflowed(panel_.gateway());
+  for (const auto& [id, node] : nodes_) datagrams += node.lost + node.umbilical.vitals().unsent;
   return datagrams;
 }
 
 void ProcessPlant::finish() {
-  for (NodeId id = 0; id < nodes_.size(); ++id) cue(id, Finish{});
+  for (const NodeId id : here_) cue(id, Finish{});
   const HostTime deadline = host_now() + kLongestFinish;
-  for (NodeId id = 0; id < nodes_.size(); ++id) {
-    Node& node = nodes_[id];
+  for (const NodeId id : here_) {
+    Node& node = nodes_.at(id);
     node.dismissed = true;  // A crash from now on leaves its evidence without an end, which fails the run.
     for (reap(id); node.child && host_now() < deadline; reap(id)) {
       pass_cues(node);

@@ -35,13 +35,21 @@ class ProcessPlant final : public worlds::Plant {
   /// Tells every node that the run is over, and waits for them to end.
   void finish();
 
-  RigClock clock() const { return RigClock(epoch_); }
-  const Umbilical& umbilical(NodeId node) const { return nodes_[node].umbilical; }
+  // Where several machines share the show.
+  void count_from(HostTime epoch) { epoch_ = epoch; }
+  Correction& correction() const { return *reinterpret_cast<Correction*>(correction_.bytes().data()); }
+  std::unique_ptr<Cables> plug_in_gateway(const std::optional<HostClocks>& kernel_stamps) const;
+
+  /// Those that run on this machine. Nothing here may be asked of any other.
+  const std::vector<NodeId>& nodes() const { return here_; }
+
+  RigClock clock() const { return RigClock(epoch_, &correction()); }
+  const Umbilical& umbilical(NodeId node) const { return nodes_.at(node).umbilical; }
 
   const std::map<NodeId, ControllerPost>& controllers() const { return controllers_; }
 
   /// Zero when it has none.
-  pid_t process_of(NodeId node) const { return nodes_[node].child ? nodes_[node].child->id() : 0; }
+  pid_t process_of(NodeId node) const { return nodes_.at(node).child ? nodes_.at(node).child->id() : 0; }
 
   std::vector<std::uint16_t> udp_ports_of(NodeId node) const { return panel_.udp_ports_of(node); }
 
@@ -56,6 +64,7 @@ class ProcessPlant final : public worlds::Plant {
     Umbilical umbilical;
     std::vector<int> inherited;
     std::optional<Child> child;
+    bool has_lived = false;
     bool dismissed = false;
     std::deque<Cue> waiting;
     std::optional<TrueTime> listening_from;  ///< nothing while it is dead or frozen
@@ -63,8 +72,8 @@ class ProcessPlant final : public worlds::Plant {
     std::uint64_t lost = 0;
   };
 
-  ProcessPlant(const show::Show& show, SharedMemory snapshot, PatchPanel panel)
-      : show_(show), snapshot_(std::move(snapshot)), panel_(std::move(panel)) {}
+  ProcessPlant(const show::Show& show, SharedMemory snapshot, SharedMemory correction, PatchPanel panel)
+      : show_(show), snapshot_(std::move(snapshot)), correction_(std::move(correction)), panel_(std::move(panel)) {}
 
   Result<> start(NodeId node);
   Result<> await_standby();
@@ -76,11 +85,13 @@ class ProcessPlant final : public worlds::Plant {
 
   const show::Show& show_;
   SharedMemory snapshot_;
+  SharedMemory correction_;
   PatchPanel panel_;
   std::map<NodeId, ControllerPost> controllers_;
-  std::deque<Node> nodes_;
+  std::vector<NodeId> here_;
+  std::map<NodeId, Node> nodes_;
   HostTime epoch_;
-  NodeId tended_ = 0;
+  std::size_t tended_ = 0;
   std::vector<std::string> failures_;
 };
 

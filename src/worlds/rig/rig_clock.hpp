@@ -1,6 +1,8 @@
 // True time in the rig: the host's monotonic clock, counted from the instant at which the run began.
 #pragma once
 
+#include <algorithm>
+#include <atomic>
 #include <ctime>
 
 #include "evidence/true_time.hpp"
@@ -22,16 +24,25 @@ inline void sleep_until(HostTime time) {
   clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr);
 }
 
-/// Nothing else in the rig converts between the two, so a time agreed between machines would replace only this.
+/// How far the time that several machines have agreed is ahead of this host's. It moves by under a microsecond at once.
+using Correction = std::atomic<Duration>;
+
+/// Nothing else in the rig converts between the two. Each thread needs its own copy.
 class RigClock {
  public:
-  explicit RigClock(HostTime epoch) : epoch_(epoch) {}
+  explicit RigClock(HostTime epoch, const Correction* correction = nullptr) : epoch_(epoch), correction_(correction) {}
 
-  TrueTime now() const { return {(host_now() - epoch_).count()}; }
-  void sleep_until(TrueTime time) const { rig::sleep_until(epoch_ + Duration{time.ns}); }
+  /// It never goes back.
+  TrueTime now() const { return latest_ = std::max(latest_, TrueTime{} + (host_now() - epoch_) + correction()); }
+  void sleep_until(TrueTime time) const { rig::sleep_until(epoch_ + Duration{time.ns} - correction()); }
+
+  HostTime epoch() const { return epoch_; }
+  Duration correction() const { return correction_ ? correction_->load(std::memory_order_relaxed) : 0ns; }
 
  private:
   HostTime epoch_;
+  const Correction* correction_;
+  mutable TrueTime latest_{-TrueTime::never().ns};
 };
 
 /// The first multiple of `period` after `time`. Processes that sleep until it share one timer interrupt.

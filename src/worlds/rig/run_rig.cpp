@@ -11,7 +11,7 @@ namespace {
 constexpr double kMostCoresOverSockets = 8;
 
 rig::Settings with_cables_chosen(rig::Settings settings, const show::Show& show) {
-  const bool big = show::census_of(show).busy_cores() > kMostCoresOverSockets;
+  const bool big = settings.berth || show::census_of(show).busy_cores() > kMostCoresOverSockets;
   if (!settings.cables) settings.cables = big ? rig::CableKind::memory : rig::CableKind::sockets;
   return settings;
 }
@@ -23,20 +23,26 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenari
   const rig::Settings chosen = with_cables_chosen(settings, show);
   const rig::HostTime began = rig::host_now();
   const std::vector<rig::Core> cores = rig::allowed_cores();
-  const std::optional<std::string> warning = rig::too_small(show);
+  const std::optional<std::string> warning = settings.berth ? std::nullopt : rig::too_small(show);
   if (warning) fmt::print(stderr, "corvane: warning: {}\n", *warning);
   rig::raise_descriptor_limit();
 
   // A bad WAV file is reported once from here, rather than by every node.
   if (const auto sources = physics::Sources::load(show); !sources) return tl::unexpected(sources.error());
+  Result<fleet::TieSocket> socket = settings.berth ? fleet::TieSocket::open(*settings.berth) : fleet::TieSocket();
+  if (!socket) return tl::unexpected(socket.error());
   const auto recorder = options.out.empty() ? nullptr : Recorder::open("rig", show, scenario, options);
   if (!recorder) return tl::unexpected(recorder.error());
-  const rig::Seating seating = rig::seat_nodes(show, cores, *chosen.cables);
+  const rig::Seating seating =
+      settings.berth ? seat_machine(show, *settings.berth, cores) : rig::seat_nodes(show, cores, *chosen.cables);
   const Result<std::unique_ptr<rig::ProcessPlant>> plant = rig::ProcessPlant::launch(show, options, chosen, seating);
   if (!plant) return tl::unexpected(plant.error());
+  const auto others =
+      settings.berth ? fleet::Fleet::join(show, options, chosen, seating, std::move(*socket), **plant) : nullptr;
+  if (!others) return tl::unexpected(others.error());
 
   rig::keep_to(seating.backstage);
-  rig::Launcher launcher(show, scenario, options, **plant, recorder->get(), settings.intercom, cores);
+  rig::Launcher launcher(show, scenario, options, **plant, recorder->get(), settings.intercom, others->get(), cores);
   Result<evidence::Measurements> measured = launcher.run(settings.rehearsal);
   rig::keep_to(cores);
   if (!measured) return tl::unexpected(measured.error());
@@ -48,7 +54,8 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenari
   measured->wall = rig::host_now() - began;
   const Duration true_now = (*plant)->clock().now() - TrueTime{};
   measured->began_unix = std::chrono::system_clock::now().time_since_epoch() - true_now;
-  const Result<> written = *recorder ? (*recorder)->finish(*measured) : Result<>{};
+  Result<> written = *recorder ? (*recorder)->finish(*measured) : Result<>{};
+  if (written && *others) written = (*others)->close_log();
   return written.map([&] { return *measured; });
 }
 

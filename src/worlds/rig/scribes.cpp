@@ -4,6 +4,7 @@ namespace corvane::rig {
 namespace {
 
 constexpr Duration kRound = 20ms;
+constexpr std::size_t kRoundsBetweenSeals = 35;
 constexpr std::size_t kNodesForEachScribe = 200;
 
 class Tee final : public evidence::Sink {
@@ -24,24 +25,30 @@ class Tee final : public evidence::Sink {
 }  // namespace
 
 Scribes::Scribes(const show::Show& show, const worlds::RunOptions& options, const ProcessPlant& plant,
-                 worlds::Recorder* recorder, Board& board)
+                 worlds::Recorder* recorder, Board& board, bool seal_often)
     : show_(show), plant_(plant), recorder_(recorder), board_(board) {
-  const auto nodes = static_cast<NodeId>(show.nodes.size());
-  const auto scribes = static_cast<NodeId>(nodes / kNodesForEachScribe + 1);
-  for (NodeId first = 0; first < scribes; ++first) {
-    hire([=, this] {
-      for (NodeId node = first; node < nodes; node += scribes) copy_evidence(node);
+  const std::vector<NodeId>& nodes = plant.nodes();
+  const std::size_t scribes = nodes.size() / kNodesForEachScribe + 1;
+  for (std::size_t first = 0; first < scribes; ++first) {
+    hire([=, this, round = std::size_t{0}]() mutable {
+      ++round;
+      for (std::size_t i = first; i < nodes.size(); i += scribes) {
+        copy_evidence(nodes[i]);
+        // A controller says little, and what it has acknowledged must not go unrecorded.
+        const bool due = (round + i) % kRoundsBetweenSeals == 0 || show_.nodes[nodes[i]].role == show::Role::controller;
+        if (seal_often && due && recorder_ != nullptr) recorder_->seal(nodes[i]);
+      }
     });
   }
   if (options.pcap.empty()) return;
   hire([=, this] {
-    for (NodeId node = 0; node < nodes; ++node) copy_taps(node);
+    for (const NodeId node : nodes) copy_taps(node);
   });
 }
 
 template <class Round>
 void Scribes::hire(Round round) {
-  threads_.emplace_back([round](const std::stop_token& stop) {
+  threads_.emplace_back([round](const std::stop_token& stop) mutable {
     while (!stop.stop_requested()) {
       round();
       sleep_until(next_tick(host_now(), kRound));
@@ -64,7 +71,7 @@ void Scribes::copy_taps(NodeId node) {
 
 std::vector<std::string> Scribes::failures() const {
   std::vector<std::string> failures;
-  for (NodeId node = 0; node < show_.nodes.size(); ++node) {
+  for (const NodeId node : plant_.nodes()) {
     const auto note = [&](const Ring& ring, std::string_view what) {
       if (ring.lost() == 0) return;
       failures.push_back(fmt::format("{}: {} {} are missing, because the launcher could not write them fast enough",

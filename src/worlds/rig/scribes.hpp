@@ -16,8 +16,9 @@ namespace corvane::rig {
 class Scribes {
  public:
   /// Without a `recorder`, records reach only the board. Everything passed outlives them.
+  /// They `seal_often` on a machine whose evidence must be good up to the second at which it may lose its power.
   Scribes(const show::Show& show, const worlds::RunOptions& options, const ProcessPlant& plant,
-          worlds::Recorder* recorder, Board& board);
+          worlds::Recorder* recorder, Board& board, bool seal_often);
 
   /// Writes the last of everything, once the nodes have ended.
   void finish() { threads_.clear(); }

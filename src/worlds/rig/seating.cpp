@@ -49,6 +49,15 @@ void seat_section(Section section, std::span<const Core> cores, std::span<const 
   }
 }
 
+void give_priorities(const show::Show& show, Seating& seating) {
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    const bool is_switch = show.nodes[node].role == show::Role::network_switch;
+    seating.seats[node].priority = is_switch ? Priority::network_switch : Priority::host;
+    // It has no deadline, and a big scene keeps it busy for longer than a device beside it could wait.
+    if (show.nodes[node].role == show::Role::controller) seating.seats[node] = {seating.backstage};
+  }
+}
+
 }  // namespace
 
 Seating seat_nodes(const show::Show& show, std::span<const Core> cores, CableKind cables) {
@@ -68,12 +77,19 @@ Seating seat_nodes(const show::Show& show, std::span<const Core> cores, CableKin
     seat_section(section, cores.first(section.cores), demands, seating);
     cores = cores.subspan(section.cores);
   }
-  for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    const bool is_switch = show.nodes[node].role == show::Role::network_switch;
-    seating.seats[node].priority = is_switch ? Priority::network_switch : Priority::host;
-    // It has no deadline, and a big scene keeps it busy for longer than a device beside it could wait.
-    if (show.nodes[node].role == show::Role::controller) seating.seats[node] = {seating.backstage};
-  }
+  give_priorities(show, seating);
+  return seating;
+}
+
+Seating seat_together(const show::Show& show, std::span<const NodeId> nodes, std::span<const Core> cores) {
+  const std::vector<Core> anywhere(cores.begin(), cores.end());
+  Seating seating{std::vector(show.nodes.size(), Seat{anywhere}), anywhere};
+  const std::vector<Demand> demands = demands_of(show);
+  Section all{{nodes.begin(), nodes.end()}};
+  for (const NodeId node : nodes) all.demand += demands[node].cores;
+  if (all.demand > static_cast<double>(cores.size())) return seating;
+  seat_section(all, cores, demands, seating);
+  give_priorities(show, seating);
   return seating;
 }
 

@@ -18,11 +18,15 @@ struct Seat {
 struct Seating {
   std::vector<Seat> seats;      ///< by NodeId
   std::vector<Core> backstage;  ///< for all that has no deadline: launcher, controllers, and nodes that boot or die
+  Seat gateway;
 };
 
 /// Red switches, blue switches and hosts get cores of their own where there are enough, so that a core which the
 /// host takes away stalls only one leg. A plant too big for `cores` is left to the ordinary scheduler, because at
 /// real-time priority it would lock the machine up.
 Seating seat_nodes(const show::Show& show, std::span<const Core> cores, CableKind cables = CableKind::sockets);
+
+/// For a machine that runs only `nodes`, among which are the switches of only one network.
+Seating seat_together(const show::Show& show, std::span<const NodeId> nodes, std::span<const Core> cores);
 
 }  // namespace corvane::rig

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "show/show.hpp"
+#include "worlds/fleet/berth.hpp"
 #include "worlds/intercom.hpp"
 
 namespace corvane::rig {
@@ -27,13 +28,19 @@ struct Settings {
   bool rehearsal = true;              ///< `status` and `fault` prefer a plant that is not one
   std::map<NodeId, ControllerPost> controllers;
   worlds::Intercom* intercom = nullptr;  ///< to them, for the crew's events
+  std::optional<fleet::Berth> berth;     ///< where several machines share the show
+
+  bool runs_here(NodeId node) const { return !berth || berth->holds(node); }
 
   /// Between a node's turns. Turns are costly, so a show with latency to spare takes fewer.
   Duration tick_of(const show::Show& show, NodeId node) const {
-    const bool relaxed = show.latency >= 50ms;
-    if (show.nodes[node].role == show::Role::network_switch) return switch_tick.value_or(relaxed ? 1000us : 250us);
-    return host_tick.value_or(relaxed ? 2ms : 1ms);
+    if (show.nodes[node].role == show::Role::network_switch) return switch_tick_of(show);
+    return host_tick.value_or(is_relaxed(show) ? 2ms : 1ms);
   }
+  Duration switch_tick_of(const show::Show& show) const {
+    return switch_tick.value_or(is_relaxed(show) ? 1000us : 250us);
+  }
+  static bool is_relaxed(const show::Show& show) { return show.latency >= 50ms; }
 };
 
 }  // namespace corvane::rig

@@ -69,7 +69,7 @@ SocketCables::Batch::Batch(std::size_t size) : buffers(size), messages(size) {
 
 SocketCables::Stamping::Stamping(const Wiring& wiring, const HostClocks& clocks)
     : clock(clocks.monotonic),
-      wall(clocks.wall),
+      wall(clocks.wall, clocks.monotonic),
       sender(wiring.run, wall),
       reader(wiring.run, static_cast<PortId>(wiring.far_ends.size())),
       spaces(batch_size(wiring)) {}

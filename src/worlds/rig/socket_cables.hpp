@@ -52,6 +52,10 @@ struct Wiring {
 struct HostClocks {
   RigClock monotonic;
   WallClock::Origin wall;
+
+  static HostClocks of(const RigClock& clock) {
+    return {clock, [epoch = clock.epoch()] { return wall_time_at(epoch); }};
+  }
 };
 
 class SocketCables final : public Cables {

@@ -6,6 +6,8 @@
 #include <utility>
 
 #include "base/assert.hpp"
+#include "wire/classify.hpp"
+#include "wire/ptp.hpp"
 
 namespace corvane::rig {
 namespace {
@@ -111,6 +113,11 @@ bool TrainReader::read(Bytes datagram, std::optional<TrueTime> stamp, FrameSink&
   }
   if (soonest != TrueTime::never()) sink.arrive(port, datagram.subspan(kFrameAt), soonest);
   return true;
+}
+
+bool is_timed(Bytes frame) {
+  const auto datagram = wire::peek_udp(frame);
+  return datagram && datagram->destination.port == wire::ptp::kEventPort;
 }
 
 }  // namespace corvane::rig

@@ -62,4 +62,7 @@ class TrainReader {
   std::vector<Train> trains_;
 };
 
+/// Whether a frame is one whose stamps a clock will use.
+bool is_timed(Bytes frame);
+
 }  // namespace corvane::rig

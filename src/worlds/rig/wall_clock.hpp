@@ -30,7 +30,8 @@ class WallClock {
   /// Gives the wall clock's reading at true time zero.
   using Origin = std::function<WallTime()>;
 
-  explicit WallClock(Origin origin) : read_origin_(std::move(origin)), origin_(read_origin_()), former_(origin_) {}
+  explicit WallClock(Origin origin, RigClock rig = RigClock({}))
+      : rig_(rig), read_origin_(std::move(origin)), origin_(read_origin_()), former_(origin_) {}
 
   /// To be called after collecting stamps, and before translating them. True when it finds a step.
   bool check();
@@ -40,7 +41,7 @@ class WallClock {
   void end_pass(bool emptied) { doubted_ = doubted_ && (stepped_in_pass_ || !emptied); }
 
   /// For a stamp that is known to be later than the last step.
-  TrueTime translate(WallTime stamp) const { return TrueTime{} + (stamp - origin_); }
+  TrueTime translate(WallTime stamp) const { return TrueTime{} + (stamp - origin_) + rig_.correction(); }
 
   /// Nothing while a stamp may be from before a step.
   std::optional<TrueTime> exactly(std::optional<WallTime> stamp) const;
@@ -49,6 +50,7 @@ class WallClock {
   TrueTime roughly(std::optional<WallTime> stamp, TrueTime now) const;
 
  private:
+  RigClock rig_;  ///< only for its correction
   Origin read_origin_;
   WallTime origin_;
   WallTime former_;

@@ -1,0 +1,117 @@
+#include "worlds/fleet/fleet.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "evidence/layout.hpp"
+
+namespace corvane::fleet {
+namespace {
+
+constexpr Duration kPoll = 20ms;
+constexpr Duration kBetweenReminders = 10s;
+constexpr Duration kBetweenSyncs = 500ms;
+
+/// The gateway stands between many cables' two ends, so it turns no more often than it must.
+constexpr Duration kShortestTick = 250us;
+
+}  // namespace
+
+// Real-time nodes would starve a tunnel or a driver that runs at ordinary priority.
+rig::Seating seat_machine(const show::Show& show, const Berth& berth, std::span<const rig::Core> cores) {
+  const show::MachineLoad load = machine_loads(show, berth.machines, berth.placement)[berth.here];
+  const auto needed = static_cast<std::size_t>(std::ceil(1.5 * (load.cores - load.crossing_cores)));
+  const auto wanted = static_cast<std::size_t>(std::ceil(2 * load.crossing_cores));
+  const std::size_t kept = std::min(wanted, cores.size() - std::min(needed, cores.size()));
+
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (berth.holds(node)) nodes.push_back(node);
+  }
+  rig::Seating seating = rig::seat_together(show, nodes, cores.subspan(std::min(kept, cores.size() - 1)));
+  seating.backstage.assign(cores.begin(), cores.end());
+  seating.gateway = {{cores.begin(), cores.begin() + std::max<std::ptrdiff_t>(1, std::ptrdiff_t(kept))},
+                     rig::Priority::gateway};
+  return seating;
+}
+
+Result<std::unique_ptr<Fleet>> Fleet::join(const show::Show& show, const worlds::RunOptions& options,
+                                           const rig::Settings& settings, const rig::Seating& seating, TieSocket socket,
+                                           rig::ProcessPlant& plant) {
+  const Berth& berth = *settings.berth;
+  std::unique_ptr<Fleet> fleet(new Fleet(berth, options.out));
+  const auto plug_in = [&plant, kernel = options.stamps == physics::Stamps::kernel](rig::HostTime epoch) {
+    const rig::HostClocks clocks = rig::HostClocks::of(rig::RigClock(epoch, &plant.correction()));
+    return plant.plug_in_gateway(kernel ? std::optional(clocks) : std::nullopt);
+  };
+  fleet->gateway_.emplace(show, berth, std::move(socket), plug_in, plant.correction(), seating.gateway,
+                          std::max(settings.switch_tick_of(show), kShortestTick));
+  const Result<rig::HostTime> epoch = fleet->await_epoch(options);
+  if (!epoch) return tl::unexpected(epoch.error());
+  plant.count_from(*epoch);
+
+  const rig::RigClock clock = plant.clock();
+  evidence::MachineLog& log = fleet->identity_ = {.machine = berth.here, .placement = berth.placement};
+  for (const show::Machine& machine : berth.machines.list) log.machines.push_back(machine.name);
+  log.joined = std::max(clock.now(), TrueTime{});
+  log.began_unix = std::chrono::system_clock::now().time_since_epoch() - (clock.now() - TrueTime{});
+  if (const Result<> saved = fleet->save_log(); !saved) return tl::unexpected(saved.error());
+  if (!options.out.empty()) fleet->keeper_ = std::jthread(std::bind_front(&Fleet::keep_evidence, fleet.get()));
+  while (clock.now() < TrueTime{}) clock.sleep_until({});
+  return fleet;
+}
+
+Result<rig::HostTime> Fleet::await_epoch(const worlds::RunOptions& options) const {
+  for (rig::HostTime remind = rig::host_now() + 1s;; rig::sleep_until(rig::host_now() + kPoll)) {
+    const Outlook outlook = gateway_->outlook();
+    if (outlook.epoch) return *outlook.epoch;
+    if (options.on_progress && !options.on_progress({.waiting = true})) {
+      return fail("stopped while waiting for {}", absentees(outlook));
+    }
+    if (rig::host_now() < remind) continue;
+    remind = rig::host_now() + kBetweenReminders;
+    fmt::print(stderr, "corvane: {} is waiting for {}\n", berth_.machine().name, absentees(outlook));
+  }
+}
+
+std::string Fleet::absentees(const Outlook& outlook) const {
+  std::vector<std::string> names;
+  for (MachineId id = 0; id < outlook.notes.size(); ++id) {
+    const std::string& name = berth_.machines.list[id].name;
+    if (id == berth_.here || (outlook.notes[id] && outlook.notes[id]->fingerprint == berth_.fingerprint)) continue;
+    names.push_back(outlook.notes[id] ? name + " (which was given other files or options than this one)" : name);
+  }
+  if (names.empty()) return "the start";
+  return fmt::format("{}{}", fmt::join(names, ", "),
+                     outlook.log.junk > 0 ? "; something is sending without the show's key" : "");
+}
+
+Result<> Fleet::save_log() const {
+  if (out_.empty()) return {};
+  const evidence::MachineLog latest = gateway_->outlook().log;
+  evidence::MachineLog log = identity_;
+  log.run = latest.run;
+  log.junk = latest.junk;
+  log.paths = latest.paths;
+  return save(log, evidence::machine_file(out_));
+}
+
+// A machine that loses its power must not take the night's evidence with it. close_log() reports a disk that fails.
+void Fleet::keep_evidence(const std::stop_token& stop) const {
+  const rig::Descriptor folder(open(out_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  for (rig::HostTime due; !stop.stop_requested(); rig::sleep_until(rig::host_now() + kPoll)) {
+    if (rig::host_now() < due) continue;
+    due = rig::host_now() + kBetweenSyncs;
+    std::ignore = save_log();
+    syncfs(folder.number());
+  }
+}
+
+Result<> Fleet::close_log() {
+  keeper_ = {};
+  return save_log();
+}
+
+}  // namespace corvane::fleet

@@ -1,0 +1,93 @@
+#include "worlds/fleet/peer.hpp"
+
+namespace corvane::fleet {
+
+Peer::Peer(show::MachineId id, const TieLineSpec& out, const TieLineSpec& in, RigTime& time,
+           std::function<void(Life, Bytes)> post, Post deliver)
+    : time_(time),
+      post_(std::move(post)),
+      parcel_bytes_(out.parcel_bytes()),
+      sender_(out, [this](Bytes content) { post_(life_, content); }),
+      receiver_(in, std::move(deliver), [this](Bytes content) { post_(life_, content); }),
+      log_{.from = id} {
+  if (out.bytes_per_second > 0) packer_.emplace(parcel_bytes_, [this](Bytes parcel) { send_parcel(parcel); });
+}
+
+void Peer::hear(const Letter& letter, MachineTime arrived, std::uint64_t run) {
+  if (letter.sender != life_) {
+    if (past_lives_.contains(letter.sender)) return;
+    past_lives_.insert(std::exchange(life_, letter.sender));
+    receiver_.restart();
+    note_.reset();
+    in_this_run_ = false;
+  }
+  const auto kind = static_cast<Kind>(letter.content[0]);
+  if (kind == Kind::note) hear_note(letter.content, arrived, run);
+  if (kind == Kind::piece && in_this_run_) receiver_.hear_piece(letter.content, time_.at(arrived));
+  if (kind == Kind::want && in_this_run_) sender_.hear_want(letter.content, time_.at(now_));
+}
+
+void Peer::hear_note(Bytes content, MachineTime arrived, std::uint64_t run) {
+  Note note;
+  ByteReader in(content.subspan(1));
+  lay_out(in, note);
+  if (!in.ok() || (note_ && note.sent <= note_->sent)) return;  // replayed, or overtaken
+  note_ = note;
+  note_came_ = arrived;
+  in_this_run_ = run != 0 && note.run == run;
+  note_presence(arrived);
+  if (in_this_run_) receiver_.hear_count(note.pieces, time_.at(arrived));
+  if (note.echo == MachineTime{} || note.echo > arrived) return;
+
+  const Duration round_trip = arrived - note.echo;
+  round_trip_ += (std::min(round_trip, kSilence) - round_trip_) / 4;
+  if (in_this_run_ || (run == 0 && note.run != 0))
+    time_.hear(id(), {arrived, note.rig_time + round_trip / 2, round_trip});
+}
+
+void Peer::note_presence(MachineTime arrived) {
+  if (heard_ && arrived - *heard_ >= kSilence && time_.has_begun()) {
+    log_.silences.push_back({time_.at(*heard_), time_.at(arrived)});
+  }
+  heard_ = arrived;
+}
+
+void Peer::send_note(Note note, std::optional<Life> life) {
+  if (note_ && !life) note.echo = note_->sent + (note.sent - note_came_);
+  note.pieces = sender_.pieces_sent();
+  std::array<std::uint8_t, sizeof(Note) + 1> content{};
+  ByteWriter out(content);
+  out(Kind::note);
+  lay_out(out, note);
+  post_(life.value_or(life_), out.written());
+}
+
+void Peer::send_frame(LinkId link, Bytes frame, TrueTime arrival) {
+  if (in_this_run_) packer_->add(link, frame, arrival);
+}
+
+void Peer::send_parcel(Bytes parcel) {
+  if (in_this_run_) sender_.send(parcel, time_.at(now_));
+}
+
+void Peer::flush(MachineTime now) {
+  now_ = now;
+  if (packer_) packer_->flush();
+  receiver_.tend(time_.at(now), round_trip_);
+}
+
+void Peer::compare_time(MachineTime now) {
+  const std::optional<RigTime::Difference> difference = time_.difference(id(), now);
+  if (!difference) return;
+  log_.disagreement = std::max(log_.disagreement, abs(difference->ahead));
+  log_.doubt = std::max(log_.doubt, difference->doubt);
+}
+
+evidence::PathLog Peer::log(MachineTime now) const {
+  evidence::PathLog log = log_;
+  receiver_.count_into(log);
+  if (!heard_ || now - *heard_ >= kSilence) log.silences.push_back({heard_ ? time_.at(*heard_) : TrueTime{}});
+  return log;
+}
+
+}  // namespace corvane::fleet

@@ -1,0 +1,62 @@
+// All that a machine keeps about one other: which of its lives it talks to, the tie lines each way, and its last note.
+#pragma once
+
+#include <set>
+
+#include "worlds/fleet/parcel.hpp"
+#include "worlds/fleet/rig_time.hpp"
+#include "worlds/fleet/seal.hpp"
+
+namespace corvane::fleet {
+
+class Peer {
+ public:
+  /// `post` seals and sends what is for one of its lives. `deliver` gets the parcels that come from it.
+  Peer(show::MachineId id, const TieLineSpec& out, const TieLineSpec& in, RigTime& time,
+       std::function<void(Life, Bytes)> post, Post deliver);
+  Peer(Peer&&) = delete;
+
+  show::MachineId id() const { return log_.from; }
+
+  /// For a letter to this life of this machine. Frames are let in only from the same `run`.
+  void hear(const Letter& letter, MachineTime arrived, std::uint64_t run);
+
+  /// Adds to `note` what is for this peer alone. Only an answer to a stranger names another `life`.
+  void send_note(Note note, std::optional<Life> life = {});
+
+  void send_frame(LinkId link, Bytes frame, TrueTime arrival);
+  void send_parcel(Bytes parcel);
+  std::size_t parcel_bytes() const { return parcel_bytes_; }
+
+  /// At the end of each turn: ships its frames, and asks again for what has not come.
+  void flush(MachineTime now);
+
+  /// Nothing while it is silent.
+  const Note* note(MachineTime now) const { return heard_ && now - *heard_ < kSilence && note_ ? &*note_ : nullptr; }
+
+  /// Takes in the present disagreement.
+  void compare_time(MachineTime now);
+  evidence::PathLog log(MachineTime now) const;
+
+ private:
+  void hear_note(Bytes content, MachineTime arrived, std::uint64_t run);
+  void note_presence(MachineTime arrived);
+
+  RigTime& time_;
+  std::function<void(Life, Bytes)> post_;
+  std::size_t parcel_bytes_;
+  TieSender sender_;
+  TieReceiver receiver_;
+  std::optional<Packer> packer_;  ///< only where cables cross
+  Life life_ = 0;
+  std::set<Life> past_lives_;
+  std::optional<Note> note_;
+  MachineTime note_came_;
+  std::optional<MachineTime> heard_;
+  MachineTime now_;
+  bool in_this_run_ = false;
+  Duration round_trip_{};  ///< smoothed
+  evidence::PathLog log_;
+};
+
+}  // namespace corvane::fleet

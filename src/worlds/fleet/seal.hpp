@@ -1,0 +1,48 @@
+// The envelope of every datagram between machines. It proves that the sender has the show's key, and hides nothing.
+//
+//   from (2)  counter (6)  sender's life (8)  recipient's life (8)  content  tag (16)
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string_view>
+
+#include "base/bytes.hpp"
+#include "show/machines.hpp"
+
+namespace corvane::fleet {
+
+/// Drawn each time that a machine starts. A datagram that names the recipient's cannot be from an earlier run.
+using Life = std::uint64_t;
+
+inline constexpr std::size_t kEnvelopeBytes = 24;
+inline constexpr std::size_t kTagBytes = 16;
+
+struct Letter {
+  show::MachineId from = 0;
+  Life sender = 0;
+  Life recipient = 0;
+  Bytes content;
+};
+
+class Seal {
+ public:
+  Seal(std::string_view key, show::MachineId here);
+
+  Life life() const { return life_; }
+
+  /// The datagram, which lasts until the next call.
+  Bytes close(Life recipient, Bytes content);
+
+  /// Nothing, unless it was closed with the same key and has not been changed.
+  std::optional<Letter> open(Bytes datagram) const;
+
+ private:
+  std::array<std::uint8_t, 32> key_{};
+  show::MachineId here_;
+  Life life_ = 0;
+  std::uint64_t counter_ = 0;
+  std::vector<std::uint8_t> datagram_;
+};
+
+}  // namespace corvane::fleet

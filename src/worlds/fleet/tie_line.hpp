@@ -1,0 +1,112 @@
+// Carries parcels one way over a path that loses datagrams. What is lost is asked for again while it could still play,
+// and no parcel waits for another.
+//
+//   piece:  kind (1)  number (8)  place in its parcel (1)  pieces in the parcel (1)  sent (8)  bytes
+//   want:   kind (1)  number (8)...
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "evidence/histogram.hpp"
+#include "evidence/machine_log.hpp"
+
+namespace corvane::fleet {
+
+/// The first byte of a letter's content.
+enum class Kind : std::uint8_t { note, piece, want };
+
+/// A machine that has said nothing for this long is taken to be out of reach.
+inline constexpr Duration kSilence = 400ms;
+
+using Post = std::function<void(Bytes)>;
+
+struct TieLineSpec {
+  std::size_t content_bytes = 0;  ///< the most that one datagram holds
+  Duration patience{};            ///< after which a lost piece is of no use
+  double bytes_per_second = 0;    ///< to make room for
+
+  std::size_t piece_bytes() const;
+
+  /// A parcel is a few pieces long, so that a frame can be longer than a datagram and little room is wasted.
+  std::size_t parcel_bytes() const;
+};
+
+/// Nothing here allocates after it is made.
+class TieSender {
+ public:
+  TieSender(const TieLineSpec& spec, Post post);
+
+  void send(Bytes parcel, TrueTime now);
+  void hear_want(Bytes content, TrueTime now);
+
+  std::uint64_t pieces_sent() const { return next_; }
+
+ private:
+  struct Kept {
+    std::uint64_t number = ~0ULL;
+    std::uint64_t position = 0;  ///< counted through every turn of the store
+    std::size_t size = 0;
+    TrueTime sent;
+    int repeats = 0;
+  };
+
+  TieLineSpec spec_;
+  Post post_;
+  std::vector<std::uint8_t> store_;
+  std::vector<Kept> kept_;
+  std::uint64_t stored_ = 0;
+  std::uint64_t next_ = 0;
+};
+
+class TieReceiver {
+ public:
+  /// `deliver` gets each parcel once at most. `ask` posts a want.
+  TieReceiver(const TieLineSpec& spec, Post deliver, Post ask);
+
+  void hear_piece(Bytes content, TrueTime arrived);
+
+  /// The sender has sent so many. Nothing else would show that the last was lost.
+  void hear_count(std::uint64_t pieces, TrueTime now);
+
+  /// Asks for what is missing, and gives up what is too old.
+  void tend(TrueTime now, Duration round_trip);
+
+  /// The sender has begun another life.
+  void restart();
+
+  void count_into(evidence::PathLog& log) const;
+
+ private:
+  struct Hole {
+    std::uint64_t number;
+    TrueTime noticed;
+    bool in_silence;
+    std::optional<TrueTime> asked;
+  };
+  struct Partial {
+    std::optional<std::uint64_t> first;
+    std::size_t pieces = 0;
+    std::size_t size = 0;
+    std::vector<std::uint8_t> bytes;
+  };
+
+  bool is_news(std::uint64_t number, TrueTime now);
+  void give_up_before(TrueTime limit);
+  void assemble(std::uint64_t first, std::size_t place, std::size_t pieces, Bytes bytes);
+
+  TieLineSpec spec_;
+  Post deliver_;
+  Post ask_;
+  std::optional<std::uint64_t> next_;
+  TrueTime heard_;
+  std::vector<Hole> holes_;  ///< in order
+  std::vector<Partial> partials_;
+  std::vector<std::uint8_t> want_;
+  evidence::PathLog totals_;
+  evidence::Histogram delays_;
+};
+
+}  // namespace corvane::fleet
