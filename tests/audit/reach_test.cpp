@@ -32,7 +32,7 @@ class Reaching : public testing::Test {
 
   /// The best that can be said of the way from the main grandmaster to `name`.
   std::string way_to(std::string_view name, Duration at = 1ms) {
-    history_.close();
+    history_.close(history_.end());
     reach_.emplace(show_, history_);
     while (reach_->next_change() <= TrueTime{} + at) reach_->advance();
     const auto joins = [&](const Parts& parts) { return parts[id(name)] == parts[id("gm-main")]; };

@@ -4,7 +4,7 @@ namespace corvane::rig {
 namespace {
 
 constexpr Duration kRound = 20ms;
-constexpr std::size_t kRoundsBetweenSeals = 35;
+constexpr std::size_t kRoundsBetweenSeals = 70;
 constexpr std::size_t kNodesForEachScribe = 200;
 
 class Tee final : public evidence::Sink {
