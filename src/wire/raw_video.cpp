@@ -29,6 +29,24 @@ std::optional<RawVideo> parse_raw_video(Bytes payload) {
   return video;
 }
 
+bool for_each_segment(Bytes payload, const std::function<bool(RowSegment, Bytes pixels)>& visit) {
+  std::size_t headers_end = 2;
+  do {
+    headers_end += 6;
+    if (payload.size() < headers_end) return false;
+  } while (load_be<std::uint16_t>(&payload[headers_end - 2]) & kContinues);
+
+  Bytes pixels = payload.subspan(headers_end);
+  for (std::size_t at = 2; at < headers_end; at += 6) {
+    const RowSegment segment{load_be<std::uint16_t>(&payload[at]), load_be<std::uint16_t>(&payload[at + 2]),
+                             static_cast<std::uint16_t>(load_be<std::uint16_t>(&payload[at + 4]) & ~kContinues)};
+    if (segment.row & kSecondField || segment.bytes > pixels.size()) return false;
+    if (!visit(segment, pixels.first(segment.bytes))) return false;
+    pixels = pixels.subspan(segment.bytes);
+  }
+  return true;
+}
+
 MutableBytes write_raw_video(std::uint16_t sequence_high, const RowSegments& segments, MutableBytes payload) {
   CORVANE_ASSERT(payload.size() >= segments.header_bytes() + segments.pixel_bytes());
   store_be(payload.data(), sequence_high);

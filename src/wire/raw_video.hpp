@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <optional>
 
 #include "base/bytes.hpp"
@@ -39,6 +40,9 @@ struct RawVideo {
 };
 
 std::optional<RawVideo> parse_raw_video(Bytes payload);
+
+/// RFC 4175 itself allows any number of segments. False if the payload is unsound, or as soon as `visit` is.
+bool for_each_segment(Bytes payload, const std::function<bool(RowSegment, Bytes pixels)>& visit);
 
 /// Returns the part of `payload` where the pixels go.
 MutableBytes write_raw_video(std::uint16_t sequence_high, const RowSegments& segments, MutableBytes payload);

@@ -26,11 +26,6 @@ bool has_address(const std::string& name, wire::Ipv4 address) {
 
 }  // namespace
 
-std::string dotted(wire::Ipv4 address) {
-  const std::uint32_t bits = address.bits;
-  return fmt::format("{}.{}.{}.{}", bits >> 24, bits >> 16 & 0xff, bits >> 8 & 0xff, bits & 0xff);
-}
-
 Result<Interface> Interface::find(const std::string& name, wire::Ipv4 address) {
   if (if_nametoindex(name.c_str()) == 0) return fail("there is no interface \"{}\"; `ip link` lists them", name);
   if (!has_address(name, address)) {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/result.hpp"
+#include "wire/address_text.hpp"
 #include "wire/datagram.hpp"
 #include "worlds/native/system.hpp"
 
@@ -37,7 +38,5 @@ class Interface {
   wire::Ipv4 address_;
   Descriptor control_;
 };
-
-std::string dotted(wire::Ipv4 address);
 
 }  // namespace corvane::native

@@ -1,0 +1,41 @@
+// A session description as numbered lines in sections, which is all of its grammar and none of its meaning.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.hpp"
+
+namespace corvane::wire::sdp {
+
+/// Other people's text, made safe for a terminal and a log: 64 characters at most, and all of them printable ASCII.
+std::string plain(std::string_view text);
+
+std::string_view trimmed(std::string_view text);
+
+struct Line {
+  int number = 0;
+  std::string_view text;
+  std::string_view value;  ///< what follows the prefix by which it was found
+
+  /// Throws an Error, which parse_sdp() catches.
+  [[noreturn]] void reject(std::string_view why) const;
+};
+
+/// The session's own lines, or those from one m= to the next.
+struct Section {
+  std::vector<Line> lines;
+
+  std::vector<Line> all(std::string_view prefix) const;
+  std::optional<Line> find(std::string_view prefix) const;
+
+  /// Rejects the section's first line if there is none.
+  Line need(std::string_view prefix) const;
+};
+
+/// The session comes first. Each media section ends with the session's lines, which so apply unless it has its own.
+std::vector<Section> sections_of(std::string_view text);
+
+}  // namespace corvane::wire::sdp

@@ -1,0 +1,206 @@
+// Reads a session description. What it does not know it passes over, and what it could not play it refuses.
+#include <boost/algorithm/string/predicate.hpp>
+#include <cmath>
+
+#include "wire/address_text.hpp"
+#include "wire/sdp.hpp"
+#include "wire/sdp_lines.hpp"
+
+namespace corvane::wire {
+namespace {
+
+using boost::algorithm::iequals;
+using sdp::Line;
+using sdp::Section;
+
+template <class T>
+T number_in(const Line& line, std::string_view text, std::string_view what, T least, T most) {
+  const auto value = whole_number<T>(text);
+  if (!value || *value < least || *value > most)
+    line.reject(fmt::format("{} must be from {} to {}", what, least, most));
+  return *value;
+}
+
+double decimal_in(const Line& line, std::string_view what, double least, double most) {
+  double value = 0;
+  const char* end = line.value.data() + line.value.size();
+  if (std::from_chars(line.value.data(), end, value).ptr != end || !(value >= least && value <= most)) {
+    line.reject(fmt::format("{} must be from {} to {}", what, least, most));
+  }
+  return value;
+}
+
+std::string_view before(std::string_view text, char end) { return text.substr(0, text.find(end)); }
+
+// ---- Formats
+
+SdpAudio read_audio(const Section& section, const Line& map) {
+  const auto parts = split(map.value, '/');
+  if (parts.size() < 2 || parts.size() > 3 || !(iequals(parts[0], "L16") || iequals(parts[0], "L24"))) {
+    map.reject("audio must be L16 or L24, such as L24/48000/2");
+  }
+  if (parts[1] != "48000") map.reject("audio must be sampled at 48000 Hz");
+  SdpAudio audio{.bits = static_cast<std::uint8_t>(iequals(parts[0], "L16") ? 16 : 24)};
+  if (parts.size() == 3) audio.channels = number_in<std::uint16_t>(map, parts[2], "the channels", 1, 64);
+  if (const auto ptime = section.find("a=ptime:")) {
+    audio.samples_per_packet = std::lround(48 * decimal_in(*ptime, "the packet time in ms", 0.02, 100));
+  }
+  return audio;
+}
+
+std::optional<std::string_view> parameter(const Line& fmtp, std::string_view name) {
+  for (const std::string_view each : split(fmtp.value, ';')) {
+    const std::string_view key = before(each, '=');
+    if (iequals(sdp::trimmed(key), name)) return sdp::trimmed(each.substr(std::min(key.size() + 1, each.size())));
+  }
+  return std::nullopt;
+}
+
+std::pair<std::uint32_t, std::uint32_t> read_frame_rate(const Section& section, const Line& fmtp) {
+  if (const auto exact = parameter(fmtp, "exactframerate")) {
+    const std::string_view top = before(*exact, '/');
+    const std::string_view bottom = top == *exact ? "1" : exact->substr(top.size() + 1);
+    const auto per = number_in<std::uint32_t>(fmtp, bottom, "the frame rate's divisor", 1, 1001);
+    return {number_in<std::uint32_t>(fmtp, top, "exactframerate", per, 240 * per), per};
+  }
+  const auto rough = section.find("a=framerate:");
+  if (!rough) fmtp.reject("the frame rate is missing: add it, as in \"; exactframerate=50\"");
+  const double rate = decimal_in(*rough, "the frame rate", 1, 240);
+  const auto whole = static_cast<std::uint32_t>(std::lround(rate));
+  if (rate == whole) return {whole, 1};
+  if (std::abs(rate * 1.001 - whole) > 0.01) rough->reject("give a rate like this one as exactframerate, in a=fmtp");
+  return {whole * 1000, 1001};
+}
+
+SdpVideo read_video(const Section& section, const Line& map, const Line& fmtp) {
+  if (!iequals(map.value, "raw/90000")) map.reject("video must be uncompressed: raw/90000");
+  if (parameter(fmtp, "sampling") != "YCbCr-4:2:2") fmtp.reject("the sampling must be YCbCr-4:2:2");
+  if (parameter(fmtp, "interlace")) fmtp.reject("video must be progressive");
+  const auto depth = parameter(fmtp, "depth");
+  if (depth != "8" && depth != "10") fmtp.reject("the depth must be 8 or 10");
+
+  SdpVideo video{.bits = static_cast<std::uint8_t>(depth == "8" ? 8 : 10)};
+  video.width = number_in<std::uint16_t>(fmtp, parameter(fmtp, "width").value_or(""), "the width", 2, 7680);
+  video.height = number_in<std::uint16_t>(fmtp, parameter(fmtp, "height").value_or(""), "the height", 1, 4320);
+  if (video.width % 2 != 0) fmtp.reject("the width must be even");
+  std::tie(video.rate_numerator, video.rate_denominator) = read_frame_rate(section, fmtp);
+  return video;
+}
+
+// ---- Clocks (RFC 7273)
+
+std::optional<SdpPtpClock> read_ptp(const Section& section) {
+  const auto line = section.find("a=ts-refclk:ptp=");
+  if (!line) return std::nullopt;
+  const auto parts = split(line->value, ':');
+  if (!parts.empty() && parts.back() == "traceable") return SdpPtpClock{};
+
+  std::string digits(parts.size() < 2 ? "" : parts[1]);
+  std::erase(digits, '-');
+  SdpPtpClock clock{whole_number<std::uint64_t>(digits, 16)};
+  if (digits.size() != 16 || !clock.grandmaster) line->reject("write the grandmaster as 00-11-22-FF-FE-33-44-55");
+  if (parts.size() > 2) {
+    clock.domain = number_in<std::uint8_t>(*line, parts[2].substr(parts[2].find('=') + 1), "the domain", 0, 255);
+  }
+  return clock;
+}
+
+std::optional<std::uint32_t> read_clock_offset(const Section& section) {
+  const auto line = section.find("a=mediaclk:direct");
+  if (!line) return std::nullopt;
+  if (line->value.find("rate=") != line->value.npos && !line->value.ends_with("rate=1/1")) {
+    line->reject("a media clock that is pulled up or down cannot be played");
+  }
+  if (!line->value.starts_with('=')) return 0;
+  return number_in<std::uint32_t>(*line, before(line->value.substr(1), ' '), "the offset", 0, 0xffff'ffff);
+}
+
+// ---- Sections
+
+Ipv4 read_source(const Section& section, Ipv4 group) {
+  for (const Line& line : section.all("a=source-filter:")) {
+    const auto words = split(line.value, ' ');
+    if (words.size() >= 5 && words[3] != "*" && parse_ipv4(before(words[3], '/')).value_or(group) != group) continue;
+    const auto source = words.size() == 5 && words[0] == "incl" ? parse_ipv4(words[4]) : std::nullopt;
+    if (!source || source->is_multicast()) line.reject("include one sender, as in \"incl IN IP4 239.69.0.1 10.1.0.5\"");
+    return *source;
+  }
+  return {};
+}
+
+SdpPath read_path(const Section& section, std::string_view port) {
+  const Line connection = section.need("c=");
+  const auto words = split(connection.value, ' ');
+  const auto group = words.size() == 3 && words[1] == "IP4" ? parse_ipv4(before(words[2], '/')) : std::nullopt;
+  if (!group || !group->is_multicast()) connection.reject("give an IPv4 multicast group, as in c=IN IP4 239.69.0.1/32");
+  return {{*group, number_in<std::uint16_t>(section.lines.front(), port, "the port", 1, 0xffff)},
+          read_source(section, *group),
+          sdp::plain(section.find("a=mid:").value_or(Line{}).value)};
+}
+
+std::pair<SdpMedia, SdpPath> read_section(const Section& section) {
+  const Line head = section.need("m=");
+  const auto words = split(head.value, ' ');
+  if (words.size() < 4 || (words[0] != "audio" && words[0] != "video") || words[2] != "RTP/AVP") {
+    head.reject("a stream is audio or video over plain RTP, as in m=audio 5004 RTP/AVP 97");
+  }
+  SdpMedia media{.payload_type = number_in<std::uint8_t>(head, words[3], "the payload type", 0, 127)};
+  const auto about_it = [&](const char* key) { return section.need(fmt::format("a={}:{} ", key, media.payload_type)); };
+  const Line map = about_it("rtpmap");
+  if (words[0] == "audio") {
+    media.format = read_audio(section, map);
+  } else {
+    media.format = read_video(section, map, about_it("fmtp"));
+  }
+  media.ptp = read_ptp(section);
+  media.clock_offset = read_clock_offset(section);
+  return {media, read_path(section, words[1])};
+}
+
+void add_second_leg(Sdp& sdp, const Section& session, const Section& section) {
+  const Line head = section.lines.front();
+  const auto group = session.find("a=group:DUP ");
+  if (!group) head.reject("a second m= section must be a copy of the first, and named in a=group:DUP");
+
+  auto [media, path] = read_section(section);
+  // Each network may show a grandmaster of its own.
+  if (media.ptp && sdp.media.ptp) media.ptp = sdp.media.ptp;
+  if (media != sdp.media) head.reject("the two legs must have one format, payload type and media clock");
+  if (path.group == sdp.paths[0].group && path.source == sdp.paths[0].source) {
+    head.reject("the two legs must differ in their group or their source");
+  }
+  sdp.paths.push_back(std::move(path));
+
+  const auto mids = split(group->value, ' ');
+  if (mids.size() == 2 && mids[0] == sdp.paths[1].mid) std::swap(sdp.paths[0], sdp.paths[1]);
+  if (mids.size() != 2 || mids[0] == mids[1] || mids[0] != sdp.paths[0].mid || mids[1] != sdp.paths[1].mid) {
+    group->reject("it must name the a=mid of each of the two m= sections");
+  }
+}
+
+Sdp read_session(const Section& session) {
+  const Line origin = session.need("o=");
+  const auto words = split(origin.value, ' ');
+  if (words.size() != 6) origin.reject("an origin has six words, as in o=- 1 0 IN IP4 10.1.0.5");
+  // These only tell one session from another, and some gear puts a host's name or an overlong number in them.
+  return {.name = sdp::plain(session.need("s=").value),
+          .origin = parse_ipv4(words[5]).value_or(Ipv4{}),
+          .session = whole_number<std::uint64_t>(words[1]).value_or(0),
+          .version = whole_number<std::uint64_t>(words[2]).value_or(0)};
+}
+
+}  // namespace
+
+Result<Sdp> parse_sdp(std::string_view text) {
+  try {
+    const std::vector<Section> sections = sdp::sections_of(text);
+    Sdp sdp = read_session(sections[0]);
+    std::tie(sdp.media, sdp.paths.emplace_back()) = read_section(sections[1]);
+    if (sections.size() > 2) add_second_leg(sdp, sections[0], sections[2]);
+    return sdp;
+  } catch (const Error& error) {
+    return tl::unexpected(error);
+  }
+}
+
+}  // namespace corvane::wire
