@@ -39,6 +39,21 @@ paths:
       responses:
         "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Show" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/streams:
+    get:
+      summary: The show's streams, those that others announce by SAP, and the last announcements that were refused
+      x-needs: viewer
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Streams" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/streams/{name}/sdp:
+    get:
+      summary: The SDP of one of those streams
+      x-needs: viewer
+      parameters: [{ name: name, in: path, required: true, schema: { type: string } }]
+      responses:
+        "200": { description: OK, content: { application/sdp: {} } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/status:
     get:
       summary: What each device last said of its clock, links and routes
@@ -263,6 +278,7 @@ components:
         receiver: *text
         output: &ordinal { type: integer, minimum: 1 }
         stream: { type: string, description: For add and swap }
+        sdp: &sdp { type: string, description: "Describes a foreign stream, which `stream` then only labels" }
         first_channel: { type: integer, minimum: 1, default: 1, description: For add and swap }
         channels: { type: integer, minimum: 1, description: For add and remove; else the whole stream or route }
         delay_samples: { type: integer, minimum: 0, description: For delay; and for add instead of the receiver's own }
@@ -304,7 +320,7 @@ components:
     SceneRoute:
       type: object
       required: [receiver, output, stream]
-      properties: { receiver: *text, output: *ordinal, channels: *ordinal, stream: *text, first_channel: *ordinal, delay_samples: *count }
+      properties: { receiver: *text, output: *ordinal, channels: *ordinal, stream: *text, sdp: *sdp, first_channel: *ordinal, delay_samples: *count }
     Route:
       type: object
       required: [receiver, output, channels, stream, first_channel, delay_samples, standing, reason]
@@ -318,6 +334,22 @@ components:
         standing: { enum: [unconfirmed, pending, unprotected, silent, acknowledged] }
         reason: *text
         counters: { $ref: "#/components/schemas/Counters" }
+    Streams:
+      type: object
+      required: [streams, refused]
+      properties:
+        streams:
+          type: array
+          items:
+            type: object
+            properties:
+              name: *text
+              sender: { type: string, description: A device or the announcer's address }
+              format: *text
+              groups: { type: array, items: *text, description: One for each leg }
+              clock: { enum: [ptp, own] }
+              announced_ms_ago: { type: [integer, "null"], description: Null for the show's own }
+        refused: { type: array, items: { type: object, properties: { from: *text, error: *text } } }
     Routes:
       type: object
       required: [routes]

@@ -44,12 +44,15 @@ std::vector<Trace> Tracer::trace(const Survey& survey, const Hearsay& hearsay, D
   for (const routing::ListedDevice& device : survey.devices) {
     beats_[device.node] = {};
     for (const routing::ListedRoute& listed : device.routes) {
-      const NodeId sender = show_.streams[listed.route.stream.id].sender;
+      // Nobody knows which cables a foreign stream crosses, so its symptoms are its receiver's and accuse none.
+      const bool foreign = media::is_foreign(listed.route.stream.id);
+      const NodeId sender = foreign ? device.node : show_.streams[listed.route.stream.id].sender;
       const std::tuple key{device.node, listed.route.output, listed.route.stream.id};
       if (auto known = earlier.extract(key)) memories_.insert(std::move(known));
       Memory& memory = memories_[key];
       for (const Leg leg : kLegs) {
-        if (memory.path[leg].empty()) memory.path[leg] = show::path_between(show_, sender, device.node, leg);
+        if (!foreign && memory.path[leg].empty())
+          memory.path[leg] = show::path_between(show_, sender, device.node, leg);
       }
       if (const media::RouteStats* stats = stats_of(device, listed.route)) remember(memory, *stats, now);
       if (now - memory.seconds[0].reported < kSymptomLasts) fold(memory.seconds[0].beat, beats_[device.node]);

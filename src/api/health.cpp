@@ -49,8 +49,10 @@ void get_device(Service& service, const Call& call) {
   Json gaps = Json::array();
   for (const routing::Incident& incident : service.lookout.gaps_at(*node)) {
     const media::Gap& gap = std::get<media::Gap>(incident.what);
-    if (gap.stream >= service.show.streams.size()) continue;
-    const media::Cadence cadence(service.show.streams[gap.stream].media.format);
+    const bool own = gap.stream < service.show.streams.size();
+    const auto live = std::ranges::find(device->routes, gap.stream, [](const auto& it) { return it.route.stream.id; });
+    if (!own && live == device->routes.end()) continue;
+    const media::Cadence cadence((own ? service.show.streams[gap.stream].media : live->route.stream).format);
     gaps.push_back({{"incident", view_of(service.show, routing::DeviceIncident{*node, incident})},
                     {"length_ms", 1000.0 * gap.packets / cadence.packets_per_second()}});
   }

@@ -108,7 +108,14 @@ void get_export(Service& service, const Call& call) {
     if (call.caller.role != Role::operator_) live.key.clear();
     std::string doubts;
     for (const routing::ListedDevice& device : devices) {
-      for (const routing::ListedRoute& route : device.routes) live.routes.push_back({device.node, route.route});
+      for (const routing::ListedRoute& route : device.routes) {
+        if (route.route.stream.dialect) {
+          doubts += fmt::format("# Left out: {} output {} plays {}, a foreign stream.\n", device.name,
+                                route.route.output + 1, route.stream);
+        } else {
+          live.routes.push_back({device.node, route.route});
+        }
+      }
       if (device.reconciled || live.nodes[device.node].outputs == 0) continue;
       doubts += fmt::format("# {} had not confirmed its routes, so they may be stale.\n", device.name);
       if (call.text("unconfirmed") == "true") continue;

@@ -115,10 +115,9 @@ std::string scrape(const show::Show& show, const Lookout& lookout) {
   for (const routing::ListedDevice& device : survey.devices) {
     if (!device.health || hearsay.is_silent(device.node)) continue;
     for (const media::RouteStats& stats : device.health->routes) {
-      if (stats.stream >= show.streams.size()) continue;
+      if (stats.stream >= show.streams.size() && !media::is_foreign(stats.stream)) continue;
       const std::string output = std::to_string(stats.output + 1);
-      add_route(sheet, {{"receiver", device.name}, {"output", output}, {"stream", show.streams[stats.stream].name}},
-                stats);
+      add_route(sheet, {{"receiver", device.name}, {"output", output}, {"stream", show.name_of(stats.stream)}}, stats);
     }
   }
   return sheet.text();

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "media/description.hpp"
 #include "show/names.hpp"
 
 namespace corvane::api {
@@ -85,6 +86,11 @@ routing::Edit read_edit(Object object, bool has_verb) {
   edit.output = static_cast<media::OutputId>(object.need("output", object.number("output", 1, kMostChannels)) - 1);
   if (edit.verb == add || edit.verb == swap) {
     edit.stream = object.need("stream", object.text("stream"));
+    if (const auto text = object.text("sdp")) {
+      const Result<wire::Sdp> sdp = wire::parse_sdp(*text);
+      if (!sdp) throw BadRequest{sdp.error().message};
+      edit.foreign = media::foreign_stream(*sdp);
+    }
     edit.first_channel = static_cast<std::uint16_t>(object.number("first_channel", 1, kMostChannels).value_or(1) - 1);
   }
   if (edit.verb == add || edit.verb == remove) edit.channels = object.number("channels", 1, kMostChannels);

@@ -34,6 +34,7 @@ Service::Service(const show::Show& plant, NodeId node, std::unique_ptr<http::Ser
   serve_index(*this);
   serve_changes(*this);
   serve_listings(*this);
+  serve_streams(*this);
   serve_events(*this);
   serve_health(*this);
   serve_metrics(*this);

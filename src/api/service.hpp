@@ -56,6 +56,7 @@ class Service {
 // The groups of endpoints. To add one, write such a function and call it in the service's constructor.
 void serve_changes(Service& service);
 void serve_listings(Service& service);
+void serve_streams(Service& service);
 void serve_events(Service& service);
 void serve_health(Service& service);
 void serve_metrics(Service& service);

@@ -27,7 +27,8 @@ Json counters_of(const routing::ListedDevice& device, const media::Route& route)
 Json view_of(const show::Show& show, const media::Gap& gap) {
   return {{"kind", "gap"},
           {"output", gap.output + 1},
-          {"stream", gap.stream < show.streams.size() ? Json(show.streams[gap.stream].name) : Json()},
+          {"stream",
+           gap.stream < show.streams.size() || media::is_foreign(gap.stream) ? Json(show.name_of(gap.stream)) : Json()},
           {"first_packet", gap.first},
           {"packets", gap.packets},
           {"cause", worlds::word(gap.cause)}};

@@ -5,9 +5,11 @@
 
 #include "base/text.hpp"
 #include "cli/controller_client.hpp"
+#include "cli/stream.hpp"
 #include "cli/table.hpp"
 #include "media/route.hpp"
 #include "show/units.hpp"
+#include "wire/sdp.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -15,6 +17,7 @@ namespace {
 constexpr char kExamples[] = R"(Outputs and channels count from 1. Examples:
   corvane route add talkback wedge-1:2       a whole stream, from output 2 on
   corvane route add drums:3-4 bar-amp:3      two of its channels
+  corvane route add dj bar-amp --sdp dj.sdp  somebody else's stream, under a name of your choosing
   corvane route swap crowd bar-amp:1         another source, with no gap and no overlap
   corvane route delay field-delay:1 262ms    or in samples, or as 90m of air
   corvane route remove wedge-1:2
@@ -60,6 +63,8 @@ struct EditArguments {
   std::string output;
   std::string delay;
   std::string at;
+  std::string sdp_file;
+  bool announced = false;
 };
 
 Result<Json> edit_of(const EditArguments& arguments) {
@@ -92,9 +97,26 @@ Result<Json> edit_of(const EditArguments& arguments) {
   });
 }
 
+/// Written afresh, so that what is sent is plain text whatever the file held.
+Result<std::string> read_sdp(const std::string& file) {
+  std::ifstream in(file);
+  std::string text(wire::kLongestSdp + 1, '\0');
+  text.resize(static_cast<std::size_t>(in.read(text.data(), std::ssize(text)).gcount()));
+  if (!in.is_open() || in.bad()) return fail("cannot read {}", file);
+  const Result<wire::Sdp> sdp = wire::parse_sdp(text);
+  if (!sdp) return fail("{}: {}", file, sdp.error().message);
+  return wire::write_sdp(*sdp);
+}
+
 Result<Exit> send_edit(EditArguments& arguments) {
-  const Result<Json> edit = edit_of(arguments);
+  Result<Json> edit = edit_of(arguments);
   if (!edit) return tl::unexpected(edit.error());
+  if (arguments.announced || !arguments.sdp_file.empty()) {
+    const auto sdp =
+        arguments.announced ? fetch_sdp(arguments.client, (*edit)["stream"]) : read_sdp(arguments.sdp_file);
+    if (!sdp) return tl::unexpected(sdp.error());
+    (*edit)["sdp"] = *sdp;
+  }
   return arguments.client.change_at(arguments.at, "/api/v1/routes", {{"edits", Json::array({*edit})}});
 }
 
@@ -104,6 +126,9 @@ Action declare_edit(CLI::App& options) {
   if (action == "add" || action == "swap") {
     const char* help = action == "add" ? "STREAM, STREAM:CHANNEL or STREAM:FIRST-LAST" : "STREAM or STREAM:FIRST";
     options.add_option("STREAM", arguments->source, help)->required();
+    auto* file = options.add_option("--sdp", arguments->sdp_file, "STREAM is a foreign one, which this file describes");
+    options.add_flag("--sap", arguments->announced, "STREAM is a foreign one, which `stream list` shows")
+        ->excludes(file);
   }
   options.add_option("OUTPUT", arguments->output, "RECEIVER:OUTPUT or RECEIVER:FIRST-LAST; RECEIVER is its output 1")
       ->required();

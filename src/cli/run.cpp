@@ -14,6 +14,7 @@
 #include "cli/route.hpp"
 #include "cli/scene.hpp"
 #include "cli/status.hpp"
+#include "cli/stream.hpp"
 #include "cli/up.hpp"
 
 namespace corvane::cli {
@@ -26,6 +27,7 @@ const std::vector<Command> kCommands = {
     {"up", "Run a plant until Ctrl-C", declare_up},
     {"status", "Show the clocks and the routes of a running plant", declare_status},
     {"route", "Add, remove, swap, delay, list and export routes", declare_route},
+    {"stream", "List streams, ours and those announced, and print their SDP", declare_stream},
     {"scene", "Save, recall, list and delete scenes", declare_scene},
     {"log", "Show who changed what", declare_log},
     {"fault", "Break something in a running plant", declare_fault},

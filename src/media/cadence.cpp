@@ -1,5 +1,7 @@
 #include "media/cadence.hpp"
 
+#include <algorithm>
+
 #include "media/raster.hpp"
 
 namespace corvane::media {
@@ -55,6 +57,13 @@ std::optional<PacketNumber> Cadence::picture_packet_at(Place place, ShowTime nea
   const std::int64_t frame = first_frame_from(tick, kVideoClockRate);
   if (frame_start(frame, kVideoClockRate) != tick) return std::nullopt;
   return frame * packets_per_frame_ + place.position;
+}
+
+SampleTime Cadence::nearest_stamp(std::uint32_t timestamp, ShowTime near) const {
+  if (!is_video()) return {extend(timestamp, sample_at(near).n)};
+  const std::int64_t tick = extend(timestamp, near.ns / kNanosecondRate * kVideoClockRate);
+  const std::int64_t half_a_frame = frame_start(1, kVideoClockRate) / 2;
+  return frame_stamp(first_frame_from(std::max<std::int64_t>(tick - half_a_frame, 0), kVideoClockRate));
 }
 
 SampleTime Cadence::frame_stamp(std::int64_t frame) const { return {frame_start(frame, kSampleRate)}; }

@@ -63,6 +63,9 @@ class Cadence {
     return sample / samples_per_packet_;
   }
 
+  /// For a sender that does not keep to our grid: the sample with this timestamp, or the picture nearest to it.
+  SampleTime nearest_stamp(std::uint32_t timestamp, ShowTime near) const;
+
  private:
   SampleTime frame_stamp(std::int64_t frame) const;
   std::int64_t frame_start(std::int64_t frame, std::int64_t ticks_per_second) const;

@@ -15,4 +15,12 @@ wire::Sdp describe(std::string name, const Stream& stream, const wire::SdpPtpClo
 /// Of two paths the first is red, unless they are named the other way. A lone path is listened for on both networks.
 Stream foreign_stream(const wire::Sdp& sdp);
 
+/// Whether it has a leg, and no group or port that is kept for something else.
+Result<> check_foreign(const Stream& stream);
+
+bool shares_a_group(const Stream& foreign, const Stream& own);
+
+/// Whether `foreign` was made from the SDP of `own`, or of one of its legs.
+bool tells_of(const Stream& foreign, const Stream& own);
+
 }  // namespace corvane::media

@@ -7,8 +7,6 @@
 namespace corvane::media {
 namespace {
 
-constexpr std::uint8_t kVideoPayloadType = 96;
-constexpr std::uint8_t kAudioPayloadType = 97;
 constexpr std::uint32_t kFirstSsrc = 0xc0'00'00'01;
 
 }  // namespace

@@ -13,6 +13,8 @@ namespace corvane::media {
 
 inline constexpr std::size_t kSampleBytes = 3;
 inline constexpr std::uint16_t kMaxChannels = 64;
+inline constexpr std::uint8_t kVideoPayloadType = 96;
+inline constexpr std::uint8_t kAudioPayloadType = 97;
 
 /// The longest packets that hold `channels`: 1 ms up to 8 channels, and 125 µs at 64.
 AudioFormat audio_format(std::uint16_t channels);

@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace corvane::media {
-namespace {
-
-/// With every header, this stays within ST 2110-10's 1,460 bytes of UDP.
-constexpr int kMostGroupsInPacket = 280;
-
-}  // namespace
 
 Raster::Raster(const VideoFormat& format)
     : height_(format.height),
@@ -32,8 +26,7 @@ wire::RowSegments Raster::segments(int position) const {
 
 std::optional<int> Raster::position_of(const wire::RowSegments& carried) const {
   const wire::RowSegment& first = carried.list[0];
-  const int position =
-      first.row / rows_per_packet_ * parts_per_row_ + first.first_pixel / kGroupPixels / groups_per_part_;
+  const int position = position_at(first.row, first.first_pixel);
   if (position >= packets() || segments(position) != carried) return std::nullopt;
   return position;
 }

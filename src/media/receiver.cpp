@@ -19,6 +19,11 @@ constexpr SampleTime whole_millisecond(SampleTime sample) {
   return {(sample.n + kSamples - 1) / kSamples * kSamples};
 }
 
+bool takes(const Subscription& subscription, Leg leg, const wire::Datagram& datagram) {
+  const wire::Ipv4 source = subscription.stream.flows[leg].source;
+  return source == datagram.source.address || source == wire::Ipv4{};
+}
+
 bool among(std::span<const Route> routes, const Route& route) { return std::ranges::count(routes, route) > 0; }
 
 bool plays(const Subscription& subscription, const Route& route) {
@@ -56,6 +61,8 @@ void Receiver::set_clock(const Timeline& clock, LocalTime now) {
 Receiver::Verdict Receiver::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
   Subscription* subscription = subscription_for(leg, datagram);
   if (!subscription) return Verdict::unwanted;
+  if (subscription->recutter) [[unlikely]]
+    return on_foreign(leg, datagram, arrived);
   const auto opened = subscription->packetiser.open(datagram.payload);
   if (!opened) return Verdict::malformed;
   if (!clock_) {
@@ -63,32 +70,58 @@ Receiver::Verdict Receiver::on_datagram(Leg leg, const wire::Datagram& datagram,
     return Verdict::taken;
   }
 
-  const Cadence& cadence = subscription->packetiser.cadence();
-  const auto packet = cadence.packet_at(opened->place, now_);
+  const auto packet = subscription->packetiser.cadence().packet_at(opened->place, now_);
   if (!packet) return Verdict::malformed;
-  const SampleTime stamp = cadence.stamp(*packet);
-  if (time_of(stamp) > now_ + kMostEarly) {
-    for (Playout& playout : subscription->playouts) playout.stray(leg);
-    return Verdict::taken;
-  }
-
-  // A stamp's noise can put an arrival after the turn that it caused.
-  const ShowTime arrival = arrived < local_now_ ? clock_->show_time(arrived) : now_;
-  const Copy copy{leg, *packet, stamp, time_of(stamp + cadence.playout_offset(latency_)) - arrival, opened->content};
-  if (copy.margin > 0ns) {
-    subscription->last_arrival[leg] = arrived;
-    subscription->newest = std::max(*packet, subscription->newest.value_or(*packet));
-  }
-  for (Playout& playout : subscription->playouts) playout.offer(copy);
+  offer(*subscription, leg, *packet, opened->content, arrived);
   return Verdict::taken;
+}
+
+// Two descriptions of one foreign stream share its group, as when a route is swapped to a corrected SDP.
+Receiver::Verdict Receiver::on_foreign(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
+  Verdict verdict = Verdict::malformed;
+  for (const auto& [key, subscription] :
+       std::ranges::equal_range(memberships_, key_of(leg, datagram.destination), {}, &Membership::key)) {
+    Recutter* recutter = subscription->recutter.get();
+    if (!recutter || !takes(*subscription, leg, datagram) || !recutter->is_sound(datagram.payload)) continue;
+    verdict = Verdict::taken;
+    if (!clock_) {
+      subscription->last_arrival[leg] = arrived;
+      continue;
+    }
+    for (const auto& [packet, content] : recutter->take(leg, datagram.payload, show_time_of(arrived))) {
+      offer(*subscription, leg, packet, content, arrived);
+    }
+  }
+  return verdict;
+}
+
+// A stamp's noise can put an arrival after the turn that it caused.
+inline ShowTime Receiver::show_time_of(LocalTime arrived) const {
+  return arrived < local_now_ ? clock_->show_time(arrived) : now_;
+}
+
+[[gnu::always_inline]] inline void Receiver::offer(Subscription& subscription, Leg leg, PacketNumber packet,
+                                                   Bytes content, LocalTime arrived) {
+  const Cadence& cadence = subscription.packetiser.cadence();
+  const SampleTime stamp = cadence.stamp(packet);
+  if (time_of(stamp) > now_ + kMostEarly || content.empty()) {
+    for (Playout& playout : subscription.playouts) playout.stray(leg);
+    return;
+  }
+  const Copy copy{leg, packet, stamp, time_of(stamp + cadence.playout_offset(latency_)) - show_time_of(arrived),
+                  content};
+  if (copy.margin > 0ns) {
+    subscription.last_arrival[leg] = arrived;
+    subscription.newest = std::max(packet, subscription.newest.value_or(packet));
+  }
+  for (Playout& playout : subscription.playouts) playout.offer(copy);
 }
 
 Subscription* Receiver::subscription_for(Leg leg, const wire::Datagram& datagram) const {
   const std::uint64_t key = key_of(leg, datagram.destination);
   auto found = std::ranges::lower_bound(memberships_, key, {}, &Membership::key);
   for (; found != memberships_.end() && found->key == key; ++found) {
-    const wire::Ipv4 source = found->subscription->stream.flows[leg].source;
-    if (source == datagram.source.address || source == wire::Ipv4{}) return found->subscription;
+    if (takes(*found->subscription, leg, datagram)) return found->subscription;
   }
   return nullptr;
 }
@@ -207,7 +240,7 @@ Subscription& Receiver::subscribe(const Stream& stream) {
   const auto found = std::ranges::find(subscriptions_, stream, &Subscription::stream);
   if (found != subscriptions_.end()) return **found;
 
-  subscriptions_.push_back(std::make_unique<Subscription>(stream));
+  subscriptions_.push_back(std::make_unique<Subscription>(stream, latency_));
   index_memberships();
   actions_.join(stream);
   return *subscriptions_.back();

@@ -52,6 +52,9 @@ class Receiver {
     Subscription* subscription;
   };
 
+  Verdict on_foreign(Leg leg, const wire::Datagram& datagram, LocalTime arrived);
+  ShowTime show_time_of(LocalTime arrived) const;
+  void offer(Subscription& subscription, Leg leg, PacketNumber packet, Bytes content, LocalTime arrived);
   Subscription& subscribe(const Stream& stream);
   Subscription* subscription_for(Leg leg, const wire::Datagram& datagram) const;
   void index_memberships();

@@ -14,7 +14,7 @@ class ReceiverActions {
  public:
   virtual ~ReceiverActions() = default;
 
-  /// On both legs.
+  /// On each leg that it has.
   virtual void join(const Stream& stream) = 0;
   virtual void leave(const Stream& stream) = 0;
 

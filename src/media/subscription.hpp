@@ -1,17 +1,23 @@
 // A receiver's membership of one stream, which all its routes from that stream share.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "media/packetiser.hpp"
 #include "media/playout.hpp"
+#include "media/recutter.hpp"
 
 namespace corvane::media {
 
 struct Subscription {
-  explicit Subscription(const Stream& joined) : packetiser(joined), stream(joined) {}
+  Subscription(const Stream& joined, Duration latency)
+      : recutter(joined.dialect ? std::make_unique<Recutter>(joined, latency) : nullptr),
+        packetiser(joined),
+        stream(joined) {}
 
+  std::unique_ptr<Recutter> recutter;  ///< of a foreign stream
   Packetiser packetiser;
   std::vector<Playout> playouts;
   PerLeg<std::optional<LocalTime>> last_arrival;

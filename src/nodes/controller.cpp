@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/sap.hpp"
+
 namespace corvane::nodes {
 
 Controller::Controller(ControllerConfig config, const platform::Platform& platform, platform::Network& network)
@@ -9,11 +11,19 @@ Controller::Controller(ControllerConfig config, const platform::Platform& platfo
       store_(platform.disk),
       outlet_(std::move(config.devices), platform, network),
       controller_(std::move(config.routing), platform.entropy, outlet_,
-                  [&clock = platform.clock] { return clock.now(); }) {}
+                  [&clock = platform.clock] { return clock.now(); }) {
+  if (!config.discovers) return;
+  for (const Leg leg : kLegs) {
+    for (const wire::Endpoint group : {wire::kSapGroup, wire::kGlobalSapGroup}) network.join(leg, group, {});
+  }
+}
 
 void Controller::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
-  if (!RouteOutlet::wants(datagram)) return reporter_.discarded(port_of(leg), platform::Discard::unwanted);
-  if (controller_.on_datagram(leg, datagram.payload, arrived)) return;
+  const bool announces = datagram.destination.port == wire::kSapPort;
+  if (!announces && !RouteOutlet::wants(datagram))
+    return reporter_.discarded(port_of(leg), platform::Discard::unwanted);
+  if (announces ? controller_.on_announcement(datagram) : controller_.on_datagram(leg, datagram.payload, arrived))
+    return;
   reporter_.discarded(port_of(leg), platform::Discard::malformed);
 }
 

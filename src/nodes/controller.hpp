@@ -9,6 +9,7 @@ namespace corvane::nodes {
 struct ControllerConfig {
   routing::ControllerSettings routing;
   Peers devices;
+  bool discovers = false;  ///< listens to SAP
 };
 
 class Controller final : public platform::Host {

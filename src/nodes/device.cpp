@@ -23,6 +23,7 @@ Device::Device(const DeviceConfig& config, const platform::Platform& platform, p
       timekeeper_(config.timing, platform, network),
       receiver_(config.latency, *this) {
   for (const media::Stream& stream : config.streams) senders_.emplace_back(stream, config.latency);
+  if (!config.announced.empty()) announcer_.emplace(config.announced, config.timing.profile.domain, network);
   if (config.keeper) {
     keeper_.emplace(*config.keeper, platform, network, receiver_);
     const routing::AgentSettings& agent = config.keeper->routing;
@@ -57,6 +58,7 @@ void Device::on_carrier(Leg leg, bool up) {
 LocalTime Device::run() {
   LocalTime due = keep_time();
   due = std::min(due, run_media());
+  if (announcer_) due = std::min(due, announce());
   if (!keeper_) return due;
   return std::min({due, keeper_->run(timekeeper_.timeline(), timekeeper_.status()), run_herald()});
 }
@@ -69,6 +71,12 @@ LocalTime Device::run_herald() {
   meter_.take(bulletin.readings, bulletin.sequence % kReadingsToAPicture == 0);
   herald_->send(metered_until_ ? kMeterInterval : routing::kBulletinInterval);
   return herald_->due();
+}
+
+LocalTime Device::announce() {
+  if (!timekeeper_.timeline()) return LocalTime::never();
+  const LocalTime now = platform_.clock.now();
+  return announcer_->run(now, timekeeper_.timeline()->show_time(now), timekeeper_.status().grandmaster);
 }
 
 LocalTime Device::run_media() {
@@ -116,11 +124,15 @@ ShowTime Device::send_due(media::Sender& sender, ShowTime now) {
 }
 
 void Device::join(const media::Stream& stream) {
-  for (const Leg leg : kLegs) network_.join(leg, stream.flows[leg].group, stream.flows[leg].source);
+  for (const Leg leg : kLegs) {
+    if (stream.flows[leg].exists()) network_.join(leg, stream.flows[leg].group, stream.flows[leg].source);
+  }
 }
 
 void Device::leave(const media::Stream& stream) {
-  for (const Leg leg : kLegs) network_.leave(leg, stream.flows[leg].group, stream.flows[leg].source);
+  for (const Leg leg : kLegs) {
+    if (stream.flows[leg].exists()) network_.leave(leg, stream.flows[leg].group, stream.flows[leg].source);
+  }
 }
 
 media::HandOver Device::play(media::Block block) {

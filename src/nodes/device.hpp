@@ -7,6 +7,7 @@
 #include "media/meter.hpp"
 #include "media/receiver.hpp"
 #include "media/sender.hpp"
+#include "nodes/announcer.hpp"
 #include "nodes/herald.hpp"
 #include "nodes/route_keeper.hpp"
 #include "nodes/timekeeper.hpp"
@@ -22,6 +23,7 @@ struct DeviceConfig {
   std::vector<media::Stream> streams;  ///< that it sends
   std::vector<media::Route> routes;    ///< that it plays from power-up, unless it has a keeper
   std::optional<RouteKeeperConfig> keeper;
+  std::vector<routing::Source> announced;  ///< by SAP
 };
 
 /// Sends and plays nothing until it has show time.
@@ -37,6 +39,7 @@ class Device final : public platform::Host, private media::ReceiverActions {
  private:
   void begin_turn();
   LocalTime keep_time();
+  LocalTime announce();
   LocalTime run_media();
   LocalTime run_herald();
   ShowTime send_due(media::Sender& sender, ShowTime now);
@@ -60,6 +63,7 @@ class Device final : public platform::Host, private media::ReceiverActions {
   media::Meter meter_;
   std::optional<LocalTime> metered_until_;
   std::optional<LocalTime> time_kept_;  ///< the turn in which the timekeeper last ran
+  std::optional<Announcer> announcer_;
 };
 
 }  // namespace corvane::nodes

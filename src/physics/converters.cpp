@@ -55,10 +55,11 @@ bool Converters::capture(StreamId stream, media::PacketNumber packet, MutableByt
 }
 
 bool Converters::play(const media::Block& block) {
-  const bool intact = is_intact(block);
+  const bool foreign = media::is_foreign(block.route.stream.id);
+  const Outcome content = foreign ? Outcome::foreign : is_intact(block) ? Outcome::intact : Outcome::wrong;
   const WordClock::Tick now = clock_.tick();
   const bool in_time = now.reading < media::time_of(block.fire);
-  const Outcome outcome = !in_time ? Outcome::late : intact ? Outcome::intact : Outcome::wrong;
+  const Outcome outcome = in_time ? content : Outcome::late;
 
   if (const auto* audio = std::get_if<media::AudioFormat>(&block.route.stream.format)) {
     evidence_.write({now.at, played(block, *audio, outcome, now.reading)});
@@ -95,7 +96,7 @@ void Converters::tap_audio(const media::Block& block, const media::AudioFormat& 
 
 // Only the first picture of each second: nobody looks at more, and all of them would swamp the evidence.
 void Converters::tap_video(const media::Block& block, const media::VideoFormat& format, TrueTime at) {
-  const media::Cadence& cadence = sources_.cadence(block.route.stream.id);
+  const media::Cadence cadence(format);
   const media::PacketNumber position =
       block.packet - cadence.first_from({block.stamp.n / media::kSampleRate * media::kSampleRate});
   if (position >= cadence.packets_per_frame()) return;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <fstream>
 
 #include "media/raster.hpp"
 
@@ -37,9 +38,11 @@ void PictureRecorder::load(const evidence::Tapped& piece) {
   Picture& picture = loaded_[{piece.fire, piece.output}];
   picture.width = piece.width;
   picture.height = piece.height;
+  picture.groups.resize(std::size_t{piece.width} / kGroupPixels * kGroupBytes * piece.height);
   picture.rgb.resize(kRgbBytes * piece.width * piece.height);
   for (std::size_t at = 0; at < piece.size; at += kGroupBytes) {
     to_rgb(&piece.bytes[at], &picture.rgb.at((piece.offset + at) / kGroupBytes * kGroupPixels * kRgbBytes));
+    std::copy_n(&piece.bytes[at], kGroupBytes, &picture.groups[piece.offset + at]);
   }
 }
 
@@ -60,6 +63,8 @@ void PictureRecorder::save(const Picture& picture, media::OutputId display, True
   if (!png_image_write_to_file(&image, file.c_str(), 0, picture.rgb.data(), 0, nullptr)) {
     fmt::print(stderr, "corvane: cannot write {}: {}\n", file.string(), image.message);
   }
+  std::ofstream(std::filesystem::path(file).replace_extension("uyvp"), std::ios::binary)
+      .write(reinterpret_cast<const char*>(picture.groups.data()), std::ssize(picture.groups));
 }
 
 }  // namespace corvane::physics

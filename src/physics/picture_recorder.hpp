@@ -26,6 +26,7 @@ class PictureRecorder {
   struct Picture {
     std::uint16_t width = 0;
     std::uint16_t height = 0;
+    std::vector<std::uint8_t> groups;  ///< all ten bits, which the PNG loses
     std::vector<std::uint8_t> rgb;
   };
 

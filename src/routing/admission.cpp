@@ -8,7 +8,7 @@ Admission::Admission(const Plant& plant) : plant_(plant), claims_(plant.devices.
   // A sender sends whether or not anybody listens.
   for (const Plant::Stream& stream : plant.streams) {
     for (const Leg leg : kLegs) {
-      count(2 * plant.devices[stream.sender].to_root[leg].front() + 1, stream.source.stream.id, 1);
+      count(2 * plant.devices[*stream.sender].to_root[leg].front() + 1, stream.source.stream.id, 1);
     }
   }
 }
@@ -16,8 +16,15 @@ Admission::Admission(const Plant& plant) : plant_(plant), claims_(plant.devices.
 std::vector<Admission::Lane> Admission::path(StreamId stream, std::size_t receiver) const {
   std::vector<Lane> lanes;
   for (const Leg leg : kLegs) {
-    const auto& up = plant_.devices[plant_.streams[stream].sender].to_root[leg];
     const auto& down = plant_.devices[receiver].to_root[leg];
+    const std::optional<std::size_t> sender = plant_.stream(stream).sender;
+    if (!sender) {
+      // Nobody knows where a foreign stream comes in, so it is counted from the root down.
+      if (!plant_.stream(stream).source.stream.flows[leg].exists()) continue;
+      for (const LinkId link : down) lanes.push_back(2 * link);
+      continue;
+    }
+    const auto& up = plant_.devices[*sender].to_root[leg];
     auto [rising, falling] = std::mismatch(up.rbegin(), up.rend(), down.rbegin(), down.rend());
     // A device hears its own streams through its switch.
     if (rising == up.rend() && falling == down.rend()) --falling;
@@ -31,7 +38,7 @@ void Admission::count(Lane lane, StreamId stream, int step) {
   int& takers = takers_[crossing(lane, stream)];
   const bool crossed = takers > 0;
   takers += step;
-  if (crossed != (takers > 0)) load_[lane] += step * plant_.streams[stream].bits_per_second;
+  if (crossed != (takers > 0)) load_[lane] += step * plant_.stream(stream).bits_per_second;
   if (takers == 0) takers_.erase(crossing(lane, stream));
 }
 
@@ -54,7 +61,7 @@ Result<> Admission::admit(const std::map<std::size_t, Streams>& more) const {
     for (const StreamId stream : streams) {
       for (const Lane lane : path(stream, device)) {
         if (takers_.contains(crossing(lane, stream)) || !counted.insert(crossing(lane, stream)).second) continue;
-        loads.try_emplace(lane, load_[lane]).first->second += plant_.streams[stream].bits_per_second;
+        loads.try_emplace(lane, load_[lane]).first->second += plant_.stream(stream).bits_per_second;
       }
     }
   }

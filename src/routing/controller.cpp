@@ -5,6 +5,15 @@
 #include "routing/term.hpp"
 
 namespace corvane::routing {
+namespace {
+
+std::vector<wire::Endpoint> red_groups_of(const Plant& plant) {
+  std::vector<wire::Endpoint> groups;
+  for (const Plant::Stream& own : plant.streams) groups.push_back(own.source.stream.flows.red.group);
+  return groups;
+}
+
+}  // namespace
 
 Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outlet& outlet,
                        std::function<LocalTime()> now)
@@ -12,7 +21,8 @@ Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outle
       random_(entropy),
       outlet_(outlet),
       now_(std::move(now)),
-      courier_(settings.node, settings.key, outlet) {
+      courier_(settings.node, settings.key, outlet),
+      directory_(red_groups_of(plant_)) {
   for (std::size_t i = 0; i < plant_.devices.size(); ++i) positions_[plant_.devices[i].node] = i;
 }
 
@@ -93,8 +103,10 @@ std::vector<ListedScene> Controller::scenes() const {
       ListedScene& scene = by_name.try_emplace(share.scene, ListedScene{share.scene}).first->second;
       scene.receivers.push_back(table.receiver);
       for (const Feed& feed : share.feeds) {
-        scene.routes.push_back({Verb::add, table.receiver, feed.outputs.first, plant_.streams[feed.stream].source.name,
-                                feed.first_channel, feed.outputs.count, feed.delay_samples});
+        const auto& [name, stream] = plant_.stream(feed.stream).source;
+        scene.routes.push_back({Verb::add, table.receiver, feed.outputs.first, name, feed.first_channel,
+                                feed.outputs.count, feed.delay_samples});
+        if (stream.dialect) scene.routes.back().foreign = stream;
       }
     }
   }

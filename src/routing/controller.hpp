@@ -33,6 +33,9 @@ class Controller final : public Desk {
   /// False if it is not from the show's nodes.
   bool on_datagram(Leg leg, Bytes datagram, LocalTime arrived);
 
+  /// A SAP packet, from anyone. False if it is refused.
+  bool on_announcement(const wire::Datagram& datagram) { return directory_.hear(datagram, now_()); }
+
   void on_opened(const Contents& contents);
   void on_committed();
   void on_failed(std::string why);
@@ -47,6 +50,7 @@ class Controller final : public Desk {
   std::optional<Reply> reply(std::string_view id) const override;
   std::vector<ListedDevice> devices() const override;
   std::vector<ListedScene> scenes() const override;
+  Discoveries discoveries() const override { return directory_.list(now_()); }
   std::vector<LogEntry> log(std::uint64_t after, std::size_t most) const override;
   std::vector<Notice> notices(std::optional<NodeId> only) const override { return noticeboard_.list(only, now_()); }
   void glance(NodeId device) override;
@@ -62,6 +66,7 @@ class Controller final : public Desk {
   std::function<LocalTime()> now_;
   Courier courier_;
   Noticeboard noticeboard_;
+  Directory directory_;
 
   std::unique_ptr<Term> term_;
   std::string trouble_;  ///< why the store does not open

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "routing/bulletin.hpp"
+#include "routing/directory.hpp"
 #include "routing/request.hpp"
 #include "routing/telemetry.hpp"
 
@@ -19,7 +20,7 @@ namespace corvane::routing {
 enum class Standing : std::uint8_t {
   unconfirmed,   ///< the receiver has not been heard lately, so this is only what the store says
   pending,       ///< not yet synced in both places, or not proved on both networks
-  unprotected,   ///< synced, but arriving on one network only: an emergency patch, or a fault since it was proved
+  unprotected,   ///< synced, but arriving on one network only: an emergency patch, a stream with one leg, or a fault
   silent,        ///< it was acknowledged, but arrives on neither network now
   acknowledged,  ///< synced in both places, and arriving on both networks
 };
@@ -101,6 +102,9 @@ class Desk {
   /// Every device, in the show's order. These lists are empty unless this controller leads.
   virtual std::vector<ListedDevice> devices() const = 0;
   virtual std::vector<ListedScene> scenes() const = 0;
+
+  /// What others announce by SAP.
+  virtual Discoveries discoveries() const = 0;
 
   /// Up to `most` of the entries whose order is above `after`, oldest first.
   virtual std::vector<LogEntry> log(std::uint64_t after, std::size_t most) const = 0;

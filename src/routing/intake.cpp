@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.hpp"
+#include "media/description.hpp"
 
 namespace corvane::routing {
 namespace {
@@ -83,6 +84,32 @@ Intake::Checked<std::size_t> Intake::receiver_named(const std::string& name) con
   return *device;
 }
 
+Intake::Checked<StreamId> Intake::stream_of(const Edit& edit) const {
+  const auto named = streams_.find(edit.stream);
+  if (!edit.foreign) {
+    if (named != streams_.end()) return named->second;
+    return reject(Refusal::unknown_name, "the show has no stream named \"{:.64}\"", edit.stream);
+  }
+  if (const auto sound = media::check_foreign(*edit.foreign); !sound) {
+    return reject(Refusal::invalid, "{}", sound.error().message);
+  }
+  for (const Plant::Stream& own : plant_.streams) {
+    const auto& [name, stream] = own.source;
+    if (!shares_a_group(*edit.foreign, stream)) continue;
+    if (tells_of(*edit.foreign, stream)) return stream.id;
+    return reject(Refusal::invalid, "that group carries the show's own {}, which is not as described; send to another",
+                  name);
+  }
+  if (named != streams_.end() || !is_name(edit.stream)) {
+    return reject(Refusal::invalid,
+                  "give a foreign stream a name of 1 to {} plain characters that the show does not use", kLongestName);
+  }
+  const Source source = foreign_source(edit.stream, *edit.foreign);
+  plant_.learn({source});
+  if (plant_.stream(source.stream.id).source == source) return source.stream.id;
+  return reject(Refusal::invalid, "by rare chance {} has another stream's digest; give it another name", edit.stream);
+}
+
 Intake::Checked<Step> Intake::step_of(const Edit& edit, const Plant::Device& device) const {
   Step step{edit.verb, {{edit.output, edit.channels.value_or(0)}, 0, edit.first_channel}};
   step.feed.delay_samples = edit.delay_samples.value_or(device.delay_samples);
@@ -93,13 +120,12 @@ Intake::Checked<Step> Intake::step_of(const Edit& edit, const Plant::Device& dev
   if (edit.verb == Verb::delay && !edit.delay_samples) return reject(Refusal::invalid, "give the new delay");
   if (edit.verb == Verb::remove || edit.verb == Verb::delay) return step;
 
-  const auto stream = streams_.find(edit.stream);
-  if (stream == streams_.end())
-    return reject(Refusal::unknown_name, "the show has no stream named \"{:.64}\"", edit.stream);
-  step.feed.stream = stream->second;
+  const auto stream = stream_of(edit);
+  if (!stream) return tl::unexpected(stream.error());
+  step.feed.stream = *stream;
   if (edit.verb == Verb::swap) return step;
 
-  const auto* audio = std::get_if<media::AudioFormat>(&plant_.streams[stream->second].source.stream.format);
+  const auto* audio = std::get_if<media::AudioFormat>(&plant_.stream(*stream).source.stream.format);
   const int rest = std::max((audio ? audio->channels : 1) - edit.first_channel, 1);
   step.feed.outputs.count = edit.channels.value_or(rest);
   if (const auto fits = check_fit(step.feed, device, plant_); !fits) {
@@ -116,6 +142,8 @@ Intake::Checked<Operations> Intake::split(const std::vector<Edit>& edits) const 
     const auto step = device.and_then([&](std::size_t index) { return step_of(edit, plant_.devices[index]); });
     if (!step) return tl::unexpected(step.error());
     std::get<Steps>(operations[*device].deed).list.push_back(*step);
+    if (media::is_foreign(step->feed.stream))
+      operations[*device].foreign.push_back(plant_.stream(step->feed.stream).source);
   }
   return operations;
 }

@@ -31,6 +31,7 @@ class Intake {
   using Checked = tl::expected<T, Rejection>;
 
   Checked<std::size_t> receiver_named(const std::string& name) const;
+  Checked<StreamId> stream_of(const Edit& edit) const;
   Checked<Step> step_of(const Edit& edit, const Plant::Device& device) const;
   Checked<Operations> split(const std::vector<Edit>& edits) const;
   Checked<Operations> split(const SaveScene& save) const;

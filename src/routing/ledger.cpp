@@ -43,7 +43,10 @@ bool Ledger::load(Bytes stored) {
 
   record_.queued = std::move(found->queued);
   record_.awaited = std::move(found->awaited);
-  for (Operation& operation : record_.queued) operation.inherited = true;
+  for (Operation& operation : record_.queued) {
+    operation.inherited = true;
+    plant_.learn(operation.foreign);
+  }
   for (Awaited& awaited : record_.awaited) awaited.settled = awaited.revision = 0;
   return true;
 }

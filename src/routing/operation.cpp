@@ -50,7 +50,7 @@ Result<Change> resolve_steps(const Steps& steps, Feeds feeds, const Plant::Devic
 }  // namespace
 
 Result<> check_fit(const Feed& feed, const Plant::Device& device, const Plant& plant) {
-  const Plant::Stream& stream = plant.streams[feed.stream];
+  const Plant::Stream& stream = plant.stream(feed.stream);
   const std::string& name = stream.source.name;
   const auto* audio = std::get_if<media::AudioFormat>(&stream.source.stream.format);
   const int channels = audio ? audio->channels : 1;

@@ -38,8 +38,9 @@ struct Ticket {
 struct Operation {
   std::variant<Steps, SaveShare, RecallScene, DeleteScene> deed;
   Ticket ticket;
-  bool admitted = false;   ///< against a table that had been reconciled
-  bool inherited = false;  ///< it was found in the store, rather than accepted by this leader
+  bool admitted = false;          ///< against a table that had been reconciled
+  bool inherited = false;         ///< it was found in the store, rather than accepted by this leader
+  std::vector<Source> foreign{};  ///< the foreign streams that it names, for a leader that finds it in the store
 };
 
 /// Whether `device` can play `feed`.

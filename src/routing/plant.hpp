@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,7 +23,7 @@ struct Plant {
 
   struct Stream {
     Source source;
-    std::size_t sender = 0;  ///< in `devices`
+    std::optional<std::size_t> sender;  ///< in `devices`, unless it is foreign
     double bits_per_second = 0;
   };
 
@@ -34,8 +36,18 @@ struct Plant {
   std::vector<Stream> streams;  ///< by StreamId
   std::vector<Link> links;      ///< by LinkId
 
+  /// The foreign streams that requests and tables have named. An id is a digest of all that is said of its stream, so
+  /// this is only a memo: no controller can disagree with another or with a disk, and nothing here needs saving.
+  mutable std::map<StreamId, Stream> foreign{};
+
+  bool knows(StreamId id) const { return id < streams.size() || foreign.contains(id); }
+  const Stream& stream(StreamId id) const { return media::is_foreign(id) ? foreign.at(id) : streams[id]; }
+
+  /// Makes the foreign ones among `sources` known.
+  void learn(const std::vector<Source>& sources) const;
+
   SourceOf source_of() const {
-    return [this](StreamId stream) { return streams[stream].source; };
+    return [this](StreamId id) { return stream(id).source; };
   }
 
   /// The successor of a table that was made under another show file: it follows streams by name, and drops the
@@ -45,5 +57,8 @@ struct Plant {
   /// Differs when a stream's id has come to mean something else.
   std::uint64_t fingerprint() const;
 };
+
+/// Gives it its id.
+Source foreign_source(std::string name, media::Stream stream);
 
 }  // namespace corvane::routing

@@ -9,6 +9,7 @@ constexpr char kUnreachable[] = "it cannot be reached on either network";
 constexpr char kCatchingUp[] = "the controller is catching up with its table";
 constexpr char kUnsaved[] = "the controller has not saved it yet";
 constexpr char kNoShowTime[] = "it has no show time yet";
+constexpr char kHasOneLeg[] = " has only one leg";
 constexpr char kSwitching[] = "it is switching";
 
 std::string_view missing_legs(PerLeg<bool> arriving) {
@@ -62,7 +63,7 @@ Streams Station::streams(LocalTime now) const {
   Streams streams = ledger.streams(session.device_time(now));
   if (!session.status()) return streams;
   for (const Playing& playing : session.status()->playing) {
-    if (playing.feed.stream < plant_.streams.size()) streams.insert(playing.feed.stream);
+    if (plant_.knows(playing.feed.stream)) streams.insert(playing.feed.stream);
   }
   return streams;
 }
@@ -93,7 +94,9 @@ Progress Station::judge(const Awaited& awaited, LocalTime now) const {
 
   progress.reason = reconciled() ? lacks(awaited, progress) : kCatchingUp;
   if (progress.reason.empty()) {
-    progress.outcome = awaited.ticket.emergency ? Outcome::unprotected : Outcome::acknowledged;
+    const Source* one_legged = one_legged_in(awaited.change.added);
+    if (one_legged) progress.reason = one_legged->name + kHasOneLeg;
+    progress.outcome = awaited.ticket.emergency || one_legged ? Outcome::unprotected : Outcome::acknowledged;
     return progress;
   }
   if (!session.reachable(now)) progress.reason = kUnreachable;
@@ -104,6 +107,14 @@ Progress Station::judge(const Awaited& awaited, LocalTime now) const {
     progress.reason = kOvertaken;
   }
   return progress;
+}
+
+const Source* Station::one_legged_in(const Feeds& feeds) const {
+  for (const Feed& feed : feeds) {
+    if (!media::is_foreign(feed.stream) || !plant_.knows(feed.stream)) continue;
+    if (const Source& source = plant_.stream(feed.stream).source; !source.stream.has_two_legs()) return &source;
+  }
+  return nullptr;
 }
 
 /// What stands between it and its acknowledgement. Empty if nothing does.
@@ -137,9 +148,11 @@ std::string Station::lacks_proof(const Awaited& awaited, const Switch& made) con
   if (!holds(awaited.change, feeds)) return kSwitching;
 
   for (const Playing& playing : session.status()->playing) {
-    const Serial proved = awaited.ticket.emergency ? playing.proved_on_one : playing.proved_on_both;
+    const Source* one_legged = one_legged_in({playing.feed});
+    const Serial proved = awaited.ticket.emergency || one_legged ? playing.proved_on_one : playing.proved_on_both;
     if (proved >= made.serial || !awaited.change.touches(playing.feed.outputs)) continue;
-    return fmt::format("waiting for {} to arrive on {}", plant_.streams[playing.feed.stream].source.name,
+    if (one_legged) return fmt::format("waiting for {} to arrive", one_legged->name);
+    return fmt::format("waiting for {} to arrive on {}", plant_.stream(playing.feed.stream).source.name,
                        missing_legs(playing.arriving));
   }
   // A removal has no stream to show that a leg is alive. The report that followed its leave down each cable does.
@@ -150,8 +163,11 @@ std::string Station::lacks_proof(const Awaited& awaited, const Switch& made) con
 }
 
 ListedRoute Station::list(const Feed& feed, LocalTime now) const {
-  const Source& source = plant_.streams[feed.stream].source;
+  const Source& source = plant_.stream(feed.stream).source;
   const auto listed = [&](Standing standing, std::string reason) {
+    if (source.stream.dialect && !source.stream.dialect->clock_offset) {
+      reason += (reason.empty() ? "" : "; ") + source.name + " has its own clock, so it will slip now and then";
+    }
     return ListedRoute{route_of(feed, source.stream), source.name, standing, std::move(reason)};
   };
   if (!reconciled() || !session.reachable(now)) return listed(Standing::unconfirmed, queue_waits_for(now));
@@ -166,6 +182,10 @@ ListedRoute Station::list(const Feed& feed, LocalTime now) const {
   if (ledger.awaited().empty() && status.synced != ledger.id().version) {
     return listed(Standing::pending,
                   status.disk_trouble.empty() ? "it has not saved its table yet" : status.disk_trouble);
+  }
+  if (one_legged_in({feed})) {
+    if (playing->arriving.red || playing->arriving.blue) return listed(Standing::unprotected, source.name + kHasOneLeg);
+    return listed(Standing::silent, source.name + " is not arriving");
   }
   if (playing->arriving.red && playing->arriving.blue) {
     if (playing->proved_on_both > 0) return listed(Standing::acknowledged, {});

@@ -45,6 +45,7 @@ class Station {
  private:
   bool device_is_ahead() const;
   const char* queue_waits_for(LocalTime now) const;
+  const Source* one_legged_in(const Feeds& feeds) const;
   std::string lacks(const Awaited& awaited, Progress& progress) const;
   std::string lacks_proof(const Awaited& awaited, const Switch& made) const;
   ListedRoute list(const Feed& feed, LocalTime now) const;

@@ -95,6 +95,11 @@ struct Show {
   std::vector<Link> links;
   std::vector<Stream> streams;
   std::vector<Route> routes;
+
+  /// A foreign stream's own name is known only to those who route it.
+  std::string name_of(StreamId stream) const {
+    return media::is_foreign(stream) ? "a foreign stream" : streams.at(stream).name;
+  }
 };
 
 }  // namespace corvane::show

@@ -1,5 +1,7 @@
 #include "worlds/assemble.hpp"
 
+#include <algorithm>
+
 #include "base/assert.hpp"
 #include "nodes/device.hpp"
 #include "nodes/grandmaster.hpp"
@@ -12,13 +14,15 @@
 namespace corvane::worlds {
 namespace {
 
-nodes::DeviceConfig device_config(const show::Show& show, NodeId node) {
+nodes::DeviceConfig device_config(const show::Show& show, NodeId node, Company company) {
   nodes::DeviceConfig config{.timing = timing_settings(show, node),
                              .latency = show.latency,
                              .mute_when_unlocked = show.nodes[node].mute_when_unlocked,
                              .keeper = route_keeper_config(show, node)};
   for (const show::Stream& stream : show.streams) {
-    if (stream.sender == node) config.streams.push_back(stream.media);
+    if (stream.sender != node) continue;
+    config.streams.push_back(stream.media);
+    if (company == Company::guests) config.announced.push_back({stream.name, stream.media});
   }
   for (const show::Route& route : show.routes) {
     if (route.receiver == node) config.routes.push_back(route.media);
@@ -57,12 +61,15 @@ nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
 }  // namespace
 
 std::unique_ptr<platform::Host> assemble_host(const show::Show& show, NodeId node, const platform::Platform& platform,
-                                              platform::Network& network, routing::Desk** desk) {
+                                              platform::Network& network, Company company, routing::Desk** desk) {
   const show::Role role = show.nodes[node].role;
   CORVANE_ASSERT(role != show::Role::network_switch);
-  if (role == show::Role::device) return std::make_unique<nodes::Device>(device_config(show, node), platform, network);
+  if (role == show::Role::device)
+    return std::make_unique<nodes::Device>(device_config(show, node, company), platform, network);
   if (role == show::Role::controller) {
-    auto controller = std::make_unique<nodes::Controller>(controller_config(show, node), platform, network);
+    nodes::ControllerConfig config = controller_config(show, node);
+    config.discovers = company == Company::guests;
+    auto controller = std::make_unique<nodes::Controller>(std::move(config), platform, network);
     if (desk) *desk = &controller->desk();
     return controller;
   }
@@ -78,7 +85,8 @@ std::unique_ptr<platform::Node> assemble_node(const show::Show& show, NodeId nod
   if (show.nodes[node].role == show::Role::wall_socket) return std::make_unique<EmptySocket>();
   const PerLeg<wire::Ipv4> addresses{show::address_of(node, Leg::red), show::address_of(node, Leg::blue)};
   auto stack = std::make_unique<nodes::HostStack>(addresses, platform, ports);
-  stack->attach(assemble_host(show, node, platform, *stack, desk));
+  const bool has_socket = std::ranges::count(show.nodes, show::Role::wall_socket, &show::Node::role) > 0;
+  stack->attach(assemble_host(show, node, platform, *stack, has_socket ? Company::guests : Company::alone, desk));
   return stack;
 }
 

@@ -11,10 +11,14 @@
 
 namespace corvane::worlds {
 
+/// Whether other people's gear can be on the networks. SAP runs only if so.
+enum class Company : std::uint8_t { alone, guests };
+
 /// A device, a grandmaster or a controller, on any network. The references outlive it.
 /// A controller leaves its front door in `desk`.
 std::unique_ptr<platform::Host> assemble_host(const show::Show& show, NodeId node, const platform::Platform& platform,
-                                              platform::Network& network, routing::Desk** desk = nullptr);
+                                              platform::Network& network, Company company,
+                                              routing::Desk** desk = nullptr);
 
 /// A switch, or else a host with its own IP stack. The references outlive it.
 std::unique_ptr<platform::Node> assemble_node(const show::Show& show, NodeId node, const platform::Platform& platform,

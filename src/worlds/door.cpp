@@ -2,7 +2,10 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
+
 #include "base/overloaded.hpp"
+#include "media/description.hpp"
 
 namespace corvane::worlds {
 
@@ -76,8 +79,14 @@ void Door::record(const routing::Edit& edit) const {
                           streams_.contains(edit.stream) ? streams_.at(edit.stream) : 0,
                           edit.first_channel,
                           edit.delay_samples.value_or(show_.nodes[receiver->second].delay_samples)};
+  if (edit.foreign) {
+    const auto own = std::ranges::find_if(
+        show_.streams, [&](const show::Stream& stream) { return shares_a_group(*edit.foreign, stream.media); });
+    edited.stream = own == show_.streams.end() ? media::kForeignBit : own->media.id;
+  }
   if (edit.verb == routing::Verb::add && !edit.channels) {
-    const auto* audio = std::get_if<media::AudioFormat>(&show_.streams[edited.stream].media.format);
+    const media::Stream& stream = media::is_foreign(edited.stream) ? *edit.foreign : show_.streams[edited.stream].media;
+    const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
     edited.channels = static_cast<std::uint16_t>(audio ? audio->channels - edit.first_channel : 1);
   }
   write(edited);

@@ -20,6 +20,7 @@ class Door final : public routing::Desk {
 
   std::vector<routing::ListedDevice> devices() const override { return desk_.devices(); }
   std::vector<routing::ListedScene> scenes() const override { return desk_.scenes(); }
+  routing::Discoveries discoveries() const override { return desk_.discoveries(); }
   std::vector<routing::LogEntry> log(std::uint64_t after, std::size_t most) const override {
     return desk_.log(after, most);
   }

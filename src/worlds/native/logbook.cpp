@@ -34,10 +34,7 @@ std::string grandmaster_name(const show::Show& show, timing::ClockIdentity ident
 }  // namespace
 
 Logbook::Logbook(const show::Show& show, NodeId node, std::unique_ptr<evidence::Sink> listener)
-    : show_(show),
-      listener_(std::move(listener)),
-      queue_(room_for(show.nodes[node])),
-      gap_packets_(show.streams.size()) {
+    : show_(show), listener_(std::move(listener)), queue_(room_for(show.nodes[node])) {
   thread_ = std::jthread([this](const std::stop_token& stop) {
     for (int drains = 1; !stop.stop_requested(); ++drains) {
       std::this_thread::sleep_for(kDrainInterval);
@@ -66,10 +63,10 @@ void Logbook::tell(const evidence::Fact& fact) {
                  [&](const timing::ClockStatus& status) { tell_clock(status); },
                  [&](const evidence::PortCounters& counters) { tell_port(counters); },
                  [&](const evidence::RouteStarted& route) {
-                   spdlog::info("output {} plays {}", route.output + 1, show_.streams.at(route.stream).name);
+                   spdlog::info("output {} plays {}", route.output + 1, show_.name_of(route.stream));
                  },
                  [&](const evidence::RouteStopped& route) { spdlog::info("output {} stops", route.output + 1); },
-                 [&](const media::Gap& gap) { gap_packets_.at(gap.stream) += gap.packets; },
+                 [&](const media::Gap& gap) { gap_packets_[gap.stream] += gap.packets; },
                  [&](const media::RouteStats& stats) {
                    spdlog::debug("output {}: played {}, gaps {}, lost on red {}, lost on blue {}", stats.output + 1,
                                  stats.played, stats.gaps, stats.legs.red.lost, stats.legs.blue.lost);
@@ -101,10 +98,8 @@ void Logbook::tell_port(const evidence::PortCounters& counters) {
 }
 
 void Logbook::tell_gaps() {
-  for (StreamId stream = 0; stream < gap_packets_.size(); ++stream) {
-    if (const std::uint64_t packets = std::exchange(gap_packets_[stream], 0)) {
-      spdlog::warn("gap: {} packets of {} were not played", packets, show_.streams[stream].name);
-    }
+  for (const auto& [stream, packets] : std::exchange(gap_packets_, {})) {
+    spdlog::warn("gap: {} packets of {} were not played", packets, show_.name_of(stream));
   }
 }
 

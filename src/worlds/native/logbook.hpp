@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <boost/lockfree/spsc_queue.hpp>
+#include <map>
 #include <memory>
 #include <optional>
 #include <thread>
@@ -33,7 +34,7 @@ class Logbook final : public evidence::Sink {
   std::atomic<std::uint64_t> lost_ = 0;
   std::optional<timing::ClockStatus> clock_;
   PerLeg<std::optional<bool>> carrier_;
-  std::vector<std::uint64_t> gap_packets_;  ///< by StreamId, since they were last told
+  std::map<StreamId, std::uint64_t> gap_packets_;  ///< since they were last told
   std::jthread thread_;
 };
 

@@ -20,7 +20,7 @@ Json route_of(const show::Show& show, NodeId receiver, const Latest::Route& rout
   Json json{{"receiver", show.nodes[receiver].name},
             {"output", route.started.output + 1},
             {"channels", route.started.channels},
-            {"stream", show.streams.at(route.started.stream).name}};
+            {"stream", show.name_of(route.started.stream)}};
   json.update(worlds::counters_json(route.stats));
   json["last_gap"] = last_gap_of(route);
   return json;

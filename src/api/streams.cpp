@@ -1,0 +1,107 @@
+#include "api/streams.hpp"
+
+#include "api/service.hpp"
+#include "media/description.hpp"
+#include "show/addresses.hpp"
+#include "show/names.hpp"
+#include "wire/address_text.hpp"
+
+namespace corvane::api {
+namespace {
+
+using routing::Desk;
+using routing::Discoveries;
+
+Discoveries discoveries_of(Desk& desk) { return desk.discoveries(); }
+
+std::string format_text(const wire::SdpAudio& audio) {
+  const std::string packet =
+      audio.samples_per_packet ? fmt::format(", {:.3g} ms", *audio.samples_per_packet / 48.0) : "";
+  return fmt::format("L{}, {} ch{}", audio.bits, audio.channels, packet);
+}
+
+std::string format_text(const wire::SdpVideo& video) {
+  const double rate = static_cast<double>(video.rate_numerator) / video.rate_denominator;
+  return fmt::format("{}x{}p{:.4g}, {}-bit", video.width, video.height, rate, video.bits);
+}
+
+Json view_of(const wire::Sdp& sdp, std::string_view sender, std::optional<Duration> age) {
+  Json groups = Json::array();
+  for (const wire::SdpPath& path : sdp.paths) {
+    groups.push_back(fmt::format("{}:{}", dotted(path.group.address), path.group.port));
+  }
+  return {{"name", sdp.name},
+          {"sender", sender},
+          {"format", std::visit([](const auto& format) { return format_text(format); }, sdp.media.format)},
+          {"groups", std::move(groups)},
+          {"clock", sdp.media.ptp && sdp.media.clock_offset ? "ptp" : "own"},
+          {"announced_ms_ago", age ? Json(*age / 1ms) : Json()}};
+}
+
+void get_streams(Service& service, const Call& call) {
+  service.ask_leader(call, discoveries_of, [&show = service.show, call](const Discoveries& found) {
+    Json streams = Json::array();
+    for (const show::Stream& own : show.streams) {
+      streams.push_back(view_of(media::describe(own.name, own.media, {}), show.nodes[own.sender].name, {}));
+    }
+    for (const auto& [sdp, announcer, age] : found.streams) streams.push_back(view_of(sdp, dotted(announcer), age));
+    Json refused = Json::array();
+    for (const auto& [announcer, why] : found.refusals)
+      refused.push_back({{"from", dotted(announcer)}, {"error", why}});
+    call.answer({{"streams", std::move(streams)}, {"refused", std::move(refused)}});
+  });
+}
+
+void answer_with_sdp(const Call& call, std::string sdp) {
+  call.responder->respond({200, {{"content-type", "application/sdp"}}, std::move(sdp)});
+}
+
+/// Anyone can announce any name, so a name that two streams claim gives neither.
+void answer_with_announced(const show::Show& show, const Call& call, const Discoveries& found) {
+  const std::string name = call.text("name").substr(0, routing::kLongestName);
+  const auto named = std::ranges::equal_range(found.streams, name, {}, [](const auto& it) { return it.sdp.name; });
+  if (named.size() == 1) return answer_with_sdp(call, wire::write_sdp(named.front().sdp));
+  if (!named.empty()) {
+    return call.refuse(409, fmt::format("{} streams are announced as \"{}\"; rename one, or use its own SDP file",
+                                        named.size(), name));
+  }
+  std::vector<std::string_view> names = show::names_of(show.streams);
+  for (const Discoveries::Stream& stream : found.streams) names.push_back(stream.sdp.name);
+  call.refuse(404,
+              fmt::format("no stream is named \"{}\", in the show or by SAP; {}", name, show::suggestion(name, names)));
+}
+
+void get_sdp(Service& service, const Call& call) {
+  const show::Show& show = service.show;
+  const auto own = std::ranges::find(show.streams, call.text("name"), &show::Stream::name);
+  if (own == show.streams.end()) {
+    return service.ask_leader(call, discoveries_of,
+                              [&show, call](const Discoveries& found) { answer_with_announced(show, call, found); });
+  }
+  service.ask_leader(
+      call, [&show, id = own->media.id](Desk& desk) { return sdp_of(show, desk, id); },
+      [call](std::string sdp) { answer_with_sdp(call, std::move(sdp)); });
+}
+
+}  // namespace
+
+std::string sdp_of(const show::Show& show, const Desk& desk, StreamId stream) {
+  const show::Stream& own = show.streams[stream];
+  const auto first = std::ranges::find(show.nodes, show::Role::grandmaster, &show::Node::role);
+  timing::ClockIdentity grandmaster = show::identity_of(static_cast<NodeId>(first - show.nodes.begin()));
+  for (const routing::ListedDevice& device : desk.devices()) {
+    if (device.node != own.sender || !device.health || device.health->clock.grandmaster == 0) continue;
+    grandmaster = device.health->clock.grandmaster;
+  }
+  return wire::write_sdp(media::describe(own.name, own.media, {grandmaster, show.timing.domain}));
+}
+
+void serve_streams(Service& service) {
+  const auto add = [&](const char* path, void (*get)(Service&, const Call&)) {
+    service.router.add({"GET", path, Role::viewer, [&service, get](const Call& call, auto) { get(service, call); }});
+  };
+  add("/api/v1/streams", get_streams);
+  add("/api/v1/streams/{name}/sdp", get_sdp);
+}
+
+}  // namespace corvane::api

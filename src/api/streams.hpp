@@ -1,0 +1,14 @@
+// The SDP of one of the show's streams, as the controller gives it out.
+#pragma once
+
+#include <string>
+
+#include "routing/desk.hpp"
+#include "show/show.hpp"
+
+namespace corvane::api {
+
+/// On the controller's thread. It names the grandmaster that the stream's sender last said that it follows.
+std::string sdp_of(const show::Show& show, const routing::Desk& desk, StreamId stream);
+
+}  // namespace corvane::api

@@ -1,0 +1,96 @@
+#include "media/description.hpp"
+
+#include "base/overloaded.hpp"
+#include "media/packetiser.hpp"
+#include "wire/address_text.hpp"
+#include "wire/sap.hpp"
+
+namespace corvane::media {
+namespace {
+
+/// No longer than the sender's, so that recutting them adds as little wait as it can.
+Format format_of(const wire::SdpAudio& audio) {
+  AudioFormat format = audio_format(audio.channels);
+  while (format.samples_per_packet > std::max<int>(audio.samples_per_packet.value_or(48), 6)) {
+    format.samples_per_packet /= 2;
+  }
+  return format;
+}
+
+Format format_of(const wire::SdpVideo& video) {
+  return VideoFormat{video.width, video.height, video.rate_numerator, video.rate_denominator};
+}
+
+Result<> check_flow(const Flow& flow) {
+  const auto [group, port] = flow.group;
+  // 224.0.0.0/23 is for the network's own protocols, and PTP is among them.
+  const bool reserved = group.bits >> 9 == wire::Ipv4::of(224, 0, 0, 0).bits >> 9;
+  if (!group.is_multicast() || reserved || port < 1024 || port == wire::kSapPort) {
+    return fail("{} port {} is not for media: use a group in 239.0.0.0/8, and a port such as 5004", dotted(group),
+                port);
+  }
+  if (flow.source.is_multicast()) return fail("{} is a group, and cannot be a stream's source", dotted(flow.source));
+  return {};
+}
+
+}  // namespace
+
+wire::Sdp describe(std::string name, const Stream& stream, const wire::SdpPtpClock& clock) {
+  wire::Sdp sdp{.name = std::move(name), .origin = stream.flows.red.source, .session = stream.id + 1};
+  std::visit(Overloaded{[&](const AudioFormat& audio) {
+                          sdp.media = {wire::SdpAudio{24, audio.channels, audio.samples_per_packet}, kAudioPayloadType};
+                        },
+                        [&](const VideoFormat& video) {
+                          sdp.media = {wire::SdpVideo{10, video.width, video.height, video.rate_numerator,
+                                                      video.rate_denominator},
+                                       kVideoPayloadType};
+                        }},
+             stream.format);
+  sdp.media.ptp = clock;
+  sdp.media.clock_offset = 0;
+  for (const Leg leg : kLegs) {
+    sdp.paths.push_back({stream.flows[leg].group, stream.flows[leg].source, std::string(corvane::name(leg))});
+  }
+  return sdp;
+}
+
+Stream foreign_stream(const wire::Sdp& sdp) {
+  const wire::SdpMedia& media = sdp.media;
+  const auto flow_of = [](const wire::SdpPath& path) { return Flow{path.source, path.group}; };
+  Stream stream{.format = std::visit([](const auto& format) { return format_of(format); }, media.format),
+                .flows = {flow_of(sdp.paths.front()), flow_of(sdp.paths.back())}};
+  if (sdp.paths.front().mid == name(Leg::blue)) std::swap(stream.flows.red, stream.flows.blue);
+  // Which grandmaster it names is no matter: that changes during a show, and the timestamps tell the truth.
+  stream.dialect = {media.payload_type, std::visit([](const auto& format) { return format.bits; }, media.format),
+                    media.ptp ? media.clock_offset : std::nullopt};
+  return stream;
+}
+
+Result<> check_foreign(const Stream& stream) {
+  if (!stream.dialect) return fail("a foreign stream needs an SDP");
+  if (!stream.flows.red.exists() && !stream.flows.blue.exists()) return fail("a stream needs at least one leg");
+  for (const Leg leg : kLegs) {
+    if (!stream.flows[leg].exists()) continue;
+    if (Result<> sound = check_flow(stream.flows[leg]); !sound) return sound;
+  }
+  return {};
+}
+
+bool shares_a_group(const Stream& foreign, const Stream& own) {
+  return std::ranges::any_of(kLegs, [&](Leg leg) {
+    const wire::Ipv4 group = foreign.flows[leg].group.address;
+    return group == own.flows.red.group.address || group == own.flows.blue.group.address;
+  });
+}
+
+bool tells_of(const Stream& foreign, const Stream& own) {
+  const auto is = [](const Flow& said, const Flow& flow) {
+    return said.group == flow.group && (said.source == flow.source || said.source == wire::Ipv4{});
+  };
+  return foreign.format.index() == own.format.index() && std::ranges::all_of(kLegs, [&](Leg leg) {
+           const Flow& said = foreign.flows[leg];
+           return !said.exists() || is(said, own.flows.red) || is(said, own.flows.blue);
+         });
+}
+
+}  // namespace corvane::media

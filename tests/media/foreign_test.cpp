@@ -1,0 +1,171 @@
+// Other people's streams, cut and timed in their own ways.
+#include "base/random.hpp"
+#include "media/receiver_bench.hpp"
+#include "wire/rtp.hpp"
+
+namespace corvane::media {
+namespace {
+
+constexpr std::uint32_t kOffset = 0xfedc'ba98;
+const SampleTime kFirst = sample_at(kNoon) + 17;
+
+/// A sender of mono audio, whose every sample is its own number, and a receiver that plays it on output 1.
+class Foreign : public testing::Test {
+ protected:
+  void play(Dialect dialect, Format format = AudioFormat{1}) {
+    stream = stream_of(kForeignBit | 9, format);
+    stream.dialect = dialect;
+    const Route route{.stream = stream, .output = 1};
+    bench.receiver.patch({&route, 1});
+  }
+
+  std::vector<std::uint8_t> packet(std::int64_t first, int samples, std::uint32_t offset = kOffset) const {
+    const int width = stream.dialect->bits / 8;
+    std::vector<std::uint8_t> bytes(wire::kRtpHeaderSize + samples * width);
+    const auto timestamp = static_cast<std::uint32_t>(kFirst.n + first + offset);
+    const MutableBytes payload = wire::write_rtp({.payload_type = 96, .timestamp = timestamp}, bytes);
+    for (int i = 0; i < samples; ++i) {
+      if (width == 3) store_be<std::int64_t, 3>(&payload[3 * i], first + i);
+      if (width == 2) store_be<std::int64_t, 2>(&payload[2 * i], first + i);
+    }
+    return bytes;
+  }
+
+  static ShowTime captured(std::int64_t sample) { return time_of(kFirst + sample) + kTransit; }
+
+  void send(Leg leg, std::int64_t first, int samples) {
+    bench.deliver(captured(first + samples), leg, stream, packet(first, samples));
+  }
+
+  /// A packet of 1 ms for each of `milliseconds`, by a clock that is `ppm` fast.
+  void send_free_running(int milliseconds, double ppm) {
+    for (int n = 0; n < milliseconds; ++n) {
+      bench.deliver(kNoon + from_seconds(n / 1000.0 / (1 + ppm / 1e6)), Leg::red, stream, packet(48 * n, 48));
+    }
+    bench.run_until(kNoon + from_seconds(milliseconds / 1000.0 / (1 + ppm / 1e6)));
+  }
+
+  /// By stamp, counted from kFirst.
+  std::map<std::int64_t, std::int64_t> heard() const {
+    std::map<std::int64_t, std::int64_t> samples;
+    for (const auto& block : bench.handed) {
+      for (std::size_t i = 0; i < block.content.size() / 3; ++i) {
+        const auto value = load_be<std::uint32_t, 3>(&block.content[3 * i]);
+        EXPECT_TRUE(samples.emplace(block.stamp - kFirst + i, value).second);
+      }
+    }
+    return samples;
+  }
+
+  /// Places where the sound is not the next sample. Each must be where a gap was reported.
+  int breaks() const {
+    int count = 0;
+    const auto samples = heard();
+    for (auto last = samples.begin(), next = std::next(last); next != samples.end(); last = next++) {
+      if (next->second == last->second + 1 && next->first == last->first + 1) continue;
+      ++count;
+      EXPECT_EQ(std::ranges::count(bench.gaps, (kFirst.n + last->first + 1) / 48, &Gap::first), 1);
+    }
+    return count;
+  }
+
+  ReceiverBench bench;
+  Stream stream;
+};
+
+TEST_F(Foreign, PacketsOfAnyLengthPlayAtTheirStampsLessTheOffset) {
+  play({96, 16, kOffset});
+  Random random(1);
+  for (std::int64_t first = 0, samples = 0; first < 48'000; first += samples) {
+    send(Leg::blue, first, static_cast<int>(samples = 1 + random.next() % 100));
+  }
+  bench.run_until(kNoon + 1100ms);
+  const auto samples = heard();
+  EXPECT_GE(samples.size(), 47'900);
+  EXPECT_EQ(samples.rbegin()->first - samples.begin()->first + 1, samples.size());
+  for (const auto& [stamp, value] : samples) ASSERT_EQ(value, stamp << 8);
+}
+
+TEST_F(Foreign, EachLegMayLoseEveryOtherPacketThoughOursStraddleTwoOfTheirs) {
+  play({96, 24, kOffset});
+  for (int n = 0; n < 500; ++n) send(kLegs[n % 2], 48 * n, 48);
+  bench.run_until(kNoon + 502ms);
+  EXPECT_EQ(heard().size(), 499 * 48);
+  EXPECT_EQ(breaks(), 0);
+}
+
+TEST_F(Foreign, ASenderThatClaimsShowTimeAndLacksItIsNotPlayed) {
+  play({96, 24, kOffset + 48'000});
+  send_free_running(2000, 0);
+  EXPECT_TRUE(bench.handed.empty());
+  EXPECT_FALSE(bench.receiver.last_arrival(stream.id, Leg::red));
+}
+
+class OwnClock : public Foreign, public testing::WithParamInterface<std::pair<double, int>> {};
+
+TEST_P(OwnClock, PlaysBitExactBetweenSlipsAndEachSlipIsAReportedGap) {
+  play({96, 24});
+  send_free_running(30'000, GetParam().first);
+  EXPECT_EQ(breaks(), GetParam().second);
+  EXPECT_GE(heard().size(), 29'950 * 48);
+}
+
+INSTANTIATE_TEST_SUITE_P(PartsPerMillion, OwnClock,
+                         testing::Values(std::pair{0.0, 0}, std::pair{20.0, 0}, std::pair{-20.0, 0},
+                                         std::pair{1000.0, 1}, std::pair{-100.0, 1}));
+
+TEST_F(Foreign, AStrayPacketOrAStallDoesNotMoveAFreeRunningSender) {
+  play({96, 24});
+  bench.deliver(kNoon + 100ms, Leg::red, stream, packet(0, 48, 0x1234'5678));
+  for (int n = 0; n < 2000; ++n) {
+    const Duration sent = n >= 500 && n < 900 ? 900ms : n * 1ms;
+    bench.deliver(kNoon + sent, Leg::red, stream, packet(48 * n, 48));
+  }
+  bench.run_until(kNoon + 2s);
+  const auto samples = heard();
+  EXPECT_EQ(breaks(), 1);
+  EXPECT_EQ(samples.begin()->first - samples.begin()->second, samples.rbegin()->first - samples.rbegin()->second);
+}
+
+TEST_F(Foreign, AFreeRunningSenderThatStartsAgainIsTakenUpAgain) {
+  play({96, 24});
+  for (int n = 0; n < 1000; ++n) {
+    bench.deliver(kNoon + n * 1ms, Leg::red, stream, packet(48 * n, 48, n < 300 ? kOffset : 0x4000'0000));
+  }
+  bench.run_until(kNoon + 1s);
+  EXPECT_EQ(breaks(), 1);
+  EXPECT_EQ(heard().size(), 800 * 48);
+}
+
+TEST_F(Foreign, RowsMayBeCutAnywhereAndDamagedHeadersNeverReachOutsideThePicture) {
+  const VideoFormat format{.width = 1284, .height = 5};
+  play({96, 10, kOffset}, format);
+  Random random(2);
+  std::vector<std::uint8_t> picture(642 * 5 * 5), shown;
+  std::ranges::generate(picture, [&] { return static_cast<std::uint8_t>(random.next()); });
+  const auto timestamp = static_cast<std::uint32_t>(kNoon.ns / 1'000'000'000 * 90'000 + kOffset + 1800 + 77);
+
+  for (int group = 0, groups = 0; group < 642 * 5; group += groups) {
+    groups = std::min(1 + static_cast<int>(random.next() % 290), 642 - group % 642);
+    const wire::RowSegment segment{static_cast<std::uint16_t>(5 * groups), static_cast<std::uint16_t>(group / 642),
+                                   static_cast<std::uint16_t>(group % 642 * 2)};
+    std::vector<std::uint8_t> bytes(wire::kRtpHeaderSize + 8 + segment.bytes);
+    const MutableBytes payload = wire::write_rtp({.payload_type = 96, .timestamp = timestamp}, bytes);
+    std::copy_n(&picture[5 * group], segment.bytes, wire::write_raw_video(0, {{segment}, 1}, payload).begin());
+    bench.deliver(kNoon + 25ms, Leg::red, stream, bytes);
+    for (int harms = 0; harms < 200; ++harms) {
+      bytes[wire::kRtpHeaderSize + random.next() % 8] =
+          static_cast<std::uint8_t>(random.next() % 300 / (1 + harms % 99));
+      bench.deliver(kNoon + 26ms, Leg::blue, stream, bytes);
+    }
+  }
+  bench.run_until(kNoon + 30ms);
+  for (const auto& block : bench.handed) {
+    EXPECT_EQ(block.stamp, sample_at(kNoon + 20ms));
+    shown.insert(shown.end(), block.content.begin(), block.content.end());
+  }
+  EXPECT_EQ(shown, picture);
+}
+
+}  // namespace
+}  // namespace corvane::media
