@@ -14,7 +14,7 @@
 namespace corvane::worlds {
 namespace {
 
-nodes::DeviceConfig device_config(const show::Show& show, NodeId node, Company company) {
+nodes::DeviceConfig device_config(const show::Show& show, NodeId node, Guests guests) {
   nodes::DeviceConfig config{.timing = timing_settings(show, node),
                              .latency = show.latency,
                              .mute_when_unlocked = show.nodes[node].mute_when_unlocked,
@@ -22,7 +22,7 @@ nodes::DeviceConfig device_config(const show::Show& show, NodeId node, Company c
   for (const show::Stream& stream : show.streams) {
     if (stream.sender != node) continue;
     config.streams.push_back(stream.media);
-    if (company == Company::guests) config.announced.push_back({stream.name, stream.media});
+    if (guests == Guests::possible) config.announced.push_back({stream.name, stream.media});
   }
   for (const show::Route& route : show.routes) {
     if (route.receiver == node) config.routes.push_back(route.media);
@@ -61,14 +61,14 @@ nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
 }  // namespace
 
 std::unique_ptr<platform::Host> assemble_host(const show::Show& show, NodeId node, const platform::Platform& platform,
-                                              platform::Network& network, Company company, routing::Desk** desk) {
+                                              platform::Network& network, Guests guests, routing::Desk** desk) {
   const show::Role role = show.nodes[node].role;
   CORVANE_ASSERT(role != show::Role::network_switch);
   if (role == show::Role::device)
-    return std::make_unique<nodes::Device>(device_config(show, node, company), platform, network);
+    return std::make_unique<nodes::Device>(device_config(show, node, guests), platform, network);
   if (role == show::Role::controller) {
     nodes::ControllerConfig config = controller_config(show, node);
-    config.discovers = company == Company::guests;
+    config.discovers = guests == Guests::possible;
     auto controller = std::make_unique<nodes::Controller>(std::move(config), platform, network);
     if (desk) *desk = &controller->desk();
     return controller;
@@ -86,7 +86,7 @@ std::unique_ptr<platform::Node> assemble_node(const show::Show& show, NodeId nod
   const PerLeg<wire::Ipv4> addresses{show::address_of(node, Leg::red), show::address_of(node, Leg::blue)};
   auto stack = std::make_unique<nodes::HostStack>(addresses, platform, ports);
   const bool has_socket = std::ranges::count(show.nodes, show::Role::wall_socket, &show::Node::role) > 0;
-  stack->attach(assemble_host(show, node, platform, *stack, has_socket ? Company::guests : Company::alone, desk));
+  stack->attach(assemble_host(show, node, platform, *stack, has_socket ? Guests::possible : Guests::none, desk));
   return stack;
 }
 

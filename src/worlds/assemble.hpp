@@ -12,12 +12,12 @@
 namespace corvane::worlds {
 
 /// Whether other people's gear can be on the networks. SAP runs only if so.
-enum class Company : std::uint8_t { alone, guests };
+enum class Guests : std::uint8_t { none, possible };
 
 /// A device, a grandmaster or a controller, on any network. The references outlive it.
 /// A controller leaves its front door in `desk`.
 std::unique_ptr<platform::Host> assemble_host(const show::Show& show, NodeId node, const platform::Platform& platform,
-                                              platform::Network& network, Company company,
+                                              platform::Network& network, Guests guests,
                                               routing::Desk** desk = nullptr);
 
 /// A switch, or else a host with its own IP stack. The references outlive it.

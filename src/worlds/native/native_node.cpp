@@ -46,7 +46,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
         testimony_(witness_, *this),
         disk_(mount_disk(options)),
         platform_{clock_, converters_, testimony_, office ? office->store() : *disk_, entropy()},
-        host_(worlds::assemble_host(show, node, platform_, *this, worlds::Company::guests, &desk_)) {}
+        host_(worlds::assemble_host(show, node, platform_, *this, worlds::Guests::possible, &desk_)) {}
 
   /// What the kernel refuses in the first turn is an error. Later, the show goes on without it.
   Result<> live(const std::function<bool()>& stop) {
