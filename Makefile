@@ -6,7 +6,7 @@ PYTHON ?= /usr/bin/python3
 PYTEST = CORVANE=$(abspath $(BUILD))/corvane $(PYTHON) -m pytest
 SOURCES = $(shell find src tests $(wildcard bench) -name '*.[ch]pp')
 
-.PHONY: corvane everything packages demo test lint unit blackbox realtime soak format clean
+.PHONY: corvane everything packages demo test lint unit blackbox realtime soak audit format clean
 .NOTPARALLEL:
 
 corvane: $(BUILD)/build.ninja
@@ -43,6 +43,9 @@ realtime: everything
 
 soak: everything
 	$(PYTEST) -m soak
+
+audit: corvane
+	cd tests/audit && CORVANE=$(abspath $(BUILD))/corvane $(PYTHON) -m outside all
 
 format: packages
 	clang-format -i $(SOURCES)

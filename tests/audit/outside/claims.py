@@ -1,0 +1,88 @@
+"""Judges a live night: the clients' own record stands in for the controller's, and what they were shown is checked."""
+import json
+
+from .clocks import LOCKED, judge_clocks, ticks
+from .history import Request, effects
+from .listen import judge_listen
+from .patch import judge_patch
+from .run import MS, S, Run
+from .sound import judge_sound
+
+STATUS_AGE = 1100 * MS
+
+
+def as_edit(run, edit):
+    stream = next((s for s, each in enumerate(run.streams) if each["name"] == edit.get("stream")), 0)
+    return (edit.get("action", "add"), run.place[edit["receiver"]], edit["output"] - 1, edit.get("channels", 0), stream,
+            edit.get("first_channel", 1) - 1, edit.get("delay_samples", 0))
+
+
+def as_request(run, entry, zero):
+    body, path = entry["body"], entry["path"].split("/")
+    deed = {"PUT": "save-routes", "DELETE": "delete"}.get(entry["method"], "recall" if path[-1] == "recall" else "patch")
+    edits = [as_edit(run, edit) for edit in body.get("edits", body.get("routes", []))]
+    request = Request(body["id"], deed, entry["asked"] - zero, (path + [None])[2], edits)
+    for t, reply in entry["replies"][:1]:
+        request.answered, request.outcome, request.order, request.stamp = t - zero, reply["outcome"], reply["order"], reply["at_sample"]
+        request.late = {run.place[each["receiver"]]: each["late"] for each in reply["receivers"]}
+    if request.outcome == "refused" and any(reply["outcome"] != "refused" for _, reply in entry["replies"]):
+        request.outcome, request.answered = "superseded", entry["replies"][-1][0] - zero  # Sent again, it was a new request.
+    return request
+
+
+def judge_statuses(run, clocks, statuses):
+    """`corvane status` may be a second old, and no more."""
+    for status in statuses:
+        now = status["running_s"] * S
+        for node in status["nodes"]:
+            if (node.get("clock") or {}).get("state") == "locked" and node["power"] == "on":
+                run.figures["locks_claimed"] += 1
+                n, lately = run.place[node["name"]], ticks(now - STATUS_AGE, now + 100 * MS)
+                if not (clocks.state[n, lately] == LOCKED).any():
+                    run.breaks("claims", f"status shows {node['name']} locked at {now / S:.3f} s")
+
+
+def judge_listings(run, patch, listings, zero):
+    """A route that is listed as acknowledged has not been replaced by an acknowledged change."""
+    for asked, answered, routes in listings:
+        for route in (route for route in routes if route["standing"] == "acknowledged"):
+            run.figures["routes_listed"] += 1
+            for key, value, _ in effects([as_edit(run, route)]):
+                if not any(w.value == value and w.may <= answered - zero and asked - zero < w.until for w in patch.writes[key]):
+                    run.breaks("claims", f"a stale route to {route['receiver']}:{route['output']} is listed as acknowledged "
+                                         f"at {(asked - zero) / S:.3f} s")
+
+
+def judge_the_end(run, patch, requests, record):
+    """In the healed plant, the listed patch is the one that plays, and the scenes are those saved and not deleted."""
+    listed = {as_edit(run, route)[1:] for route in record["last_routes"] or ()}
+    playing = {(n, s.output, s.channels, s.stream, s.first_channel, s.delay)
+               for n in run.role("device") for s in run.lives[n][-1].stints if not s.stopped}
+    for route in listed ^ playing:
+        run.breaks("claims", f"at the end, {route} on {run.name(route[0])} is {'listed' if route in listed else 'played'} only")
+    for route in (route for route in record["last_routes"] or () if route["standing"] != "acknowledged"):
+        run.breaks("claims", f"at the end, {route['receiver']}:{route['output']} is {route['standing']}: {route['reason']}")
+    for what in ("routes", "scenes"):
+        if record[f"morning_{what}"] != record[f"last_{what}"]:
+            run.breaks("keep", f"the {what} differ after the whole plant has restarted on its disks")
+    scenes = {scene["name"]: scene for scene in record["last_scenes"] or ()}
+    for name, save in patch.scenes.items():
+        deletions = [r for r in requests if r.deed == "delete" and r.scene == name]
+        whole = [edit for edit in save.edits if not patch.lost[edit[1]]]
+        if save.promised() and not deletions and scenes.get(name, {"routes": 0})["routes"] < len(whole):
+            run.breaks("keep", f"the scene {name}, saved at {save.answered / S:.3f} s, has lost routes")
+        if any(r.promised() for r in deletions) and name in scenes and len(whole) == len(save.edits):
+            run.breaks("keep", f"the deleted scene {name} is back")
+
+
+def judge(folder, plant):
+    run, record = Run(folder), json.loads((folder / "clients.json").read_text())
+    zero, clocks = run.measured["began_unix"], judge_clocks(run)
+    requests = [as_request(run, entry, zero) for entry in record["requests"]]
+    patch = judge_patch(run, clocks, judge_sound(run), requests, store_losses=[t - zero for t in record["store_losses"]],
+                        store_outages=[(begin - zero, end - zero) for begin, end in record["store_outages"]])
+    judge_listen(run, plant)
+    judge_statuses(run, clocks, record["statuses"])
+    judge_listings(run, patch, record["listings"], zero)
+    judge_the_end(run, patch, requests, record)
+    return run

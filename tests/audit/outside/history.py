@@ -1,0 +1,65 @@
+"""Requests as a client saw them, and what each writes to which output."""
+import collections
+import dataclasses
+
+from .run import NEVER
+
+SILENCE = "silence"
+
+
+@dataclasses.dataclass
+class Request:
+    name: str
+    deed: str
+    asked: int
+    scene: object = None
+    edits: list = dataclasses.field(default_factory=list)  # (verb, receiver, output, channels, stream, first, delay)
+    includes: list = dataclasses.field(default_factory=list)
+    answered: int = NEVER
+    outcome: str = "pending"
+    order: int = 0
+    stamp: int = 0
+    late: dict = dataclasses.field(default_factory=dict)  # for each receiver in the reply
+
+    def promised(self):
+        return self.outcome in ("acknowledged", "unprotected")
+
+
+def effects(edits):
+    """((receiver, output, field), value, whether it overwrites silence). Only mono routes are swapped or delayed."""
+    for verb, receiver, output, channels, stream, first, delay in edits:
+        for i in range(max(channels, 1)):
+            if verb != "delay":
+                yield (receiver, output + i, "source"), SILENCE if verb == "remove" else (stream, first + i), verb != "swap"
+            if verb in ("add", "delay"):
+                yield (receiver, output + i, "delay"), delay, True
+
+
+def from_the_door(run):
+    """The scenario's crew: what it asked is in the controllers' files, and what it was told in the conductor's."""
+    requests = {}
+    lives = [life for n in run.role("controller") for life in run.lives[n]]
+    for life in sorted(lives, key=lambda life: life.on):
+        for t, word, *f in life.door:
+            if word == "request":
+                request = requests.setdefault(f[0], Request(str(f[0]), f[1], t, f[2]))
+                request.asked, fresh = min(request.asked, t), not (request.edits or request.includes)
+            elif word == "edit" and fresh:
+                request.edits.append(tuple(f))
+            elif word == "include" and fresh:
+                request.includes.append(f[0])
+    replies = collections.defaultdict(list)
+    for life in lives:
+        for t, word, *f in life.door:
+            if word == "reply":
+                late = {}
+                replies[f[0]].append((t, f[2], f[1], f[4], late))
+            elif word == "settled":
+                late[f[0]] = bool(f[2])
+    for name, request in requests.items():
+        if name in run.told:
+            request.outcome, request.asked, request.answered = run.told[name]
+            for t, outcome, order, stamp, late in sorted(replies[name], key=lambda reply: reply[0]):
+                if outcome == request.outcome and t <= request.answered:
+                    request.order, request.stamp, request.late = order, stamp if stamp != "-" else 0, late
+    return list(requests.values())

@@ -1,0 +1,47 @@
+"""A show, rewritten so that every sample names its stream, its channel and its place."""
+import os
+import pathlib
+import re
+import subprocess
+import tomllib
+import wave
+
+import numpy as np
+
+ROOT = pathlib.Path(__file__).resolve().parents[3]
+CORVANE = os.environ.get("CORVANE", str(ROOT / "build/corvane"))
+SHOWS = {"club": ROOT / "shows/club.toml", "hall": pathlib.Path(__file__).with_name("hall.toml")}
+LOOP = 2**16
+
+
+def corvane(*words, **options):
+    return subprocess.run([CORVANE, *map(str, words)], capture_output=True, text=True, **options)
+
+
+def write_counter(path, first_mark, channels):
+    samples = (np.arange(LOOP)[:, None] + (first_mark + np.arange(channels)) * LOOP).astype("<u4")
+    with wave.open(str(path), "wb") as file:
+        file.setparams((channels, 3, 48000, 0, "NONE", ""))
+        file.writeframes(samples.view(np.uint8).reshape(-1, 4)[:, :3].tobytes())
+
+
+class Plant:
+    def __init__(self, name, folder):
+        folder.mkdir(parents=True, exist_ok=True)
+        blocks = re.split(r"(?m)^(?=\[\[)", corvane("plan", SHOWS[name], "--listed", check=True).stdout)
+        self.file, self.marks, self.audio, mark = folder / "show.toml", {}, {}, 1
+        for i, block in enumerate(blocks):
+            stream = tomllib.loads(block).get("stream", [{}])[0]
+            if stream and "picture" not in stream:
+                channels = stream.get("channels", 2)
+                write_counter(folder / f"{stream['name']}.wav", mark, channels)
+                self.marks[stream["name"]], self.audio[stream["name"]] = mark, (stream["from"], channels)
+                blocks[i] = re.sub(r"(?m)^(wav|channels) = .*\n", "", block) + f'wav = "{stream["name"]}.wav"\n'
+                mark += channels
+        self.file.write_text("".join(blocks))
+        self.show = tomllib.loads("".join(blocks))
+        self.amplifiers = [d["name"] for d in self.show["device"] if d["kind"] == "amplifier"]
+        self.busy = self.amplifiers[::max(1, len(self.amplifiers) // 4)][:4]  # listened to, fought over and often hit
+
+    def names(self, role):
+        return [node["name"] for node in self.show[role]]

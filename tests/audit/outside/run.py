@@ -1,0 +1,155 @@
+"""One run's evidence, read as docs/evidence.md describes it. Times are true nanoseconds."""
+import collections
+import dataclasses
+import json
+import pathlib
+
+import numpy as np
+
+MS, S, NEVER = 10**6, 10**9, 10**15
+TIMING, CONTROL, AUDIO, VIDEO = 1, 2, 4, 8
+FIRST_IDENTITY = 0x020000FFFE000001
+
+
+def read_records(path):
+    lines = path.read_text().splitlines()
+    return [[int(f) if f.lstrip("-").isdigit() else f for f in line.split()] for line in lines]
+
+
+@dataclasses.dataclass
+class LinkFault:
+    begin: int
+    end: int
+    direction: str
+    traffic: int
+    kind: str
+    settings: list
+
+    def unplugs(self):
+        return self.kind in ("cut", "flap") and self.settings[-1] == 1
+
+    def touches(self, traffic):
+        return self.unplugs() or bool(self.traffic & traffic and self.kind not in ("duplicate", "replay", "flood"))
+
+    def severs(self, traffic, direction="-"):
+        return self.kind == "cut" and (self.unplugs() or (self.touches(traffic) and self.direction in ("-", direction)))
+
+
+class Life:
+    """One node from power-on to power-off."""
+
+    def __init__(self, on, disk):
+        self.on, self.off, self.disk = on, NEVER, disk
+        self.said, self.door = collections.defaultdict(list), []
+
+    def settle(self, start):
+        readings = self.said["clock"] or [[self.on, start + self.on]]
+        # A step is two readings at one time, so part them by a hair.
+        self.times = np.array([r[0] for r in readings], float) + np.arange(len(readings)) * 1e-4
+        self.offsets = np.array([r[1] - start - r[0] for r in readings], float)
+        self.timed = next((r[0] for r in self.said["status"] if r[2] != "no-show-time"), self.off)
+        first = np.searchsorted(self.times, self.timed + 1) - 1
+        self.times, self.offsets = self.times[max(first, 0):], self.offsets[max(first, 0):]
+        self.first_sample = start * 48 // MS
+
+    def offset(self, t):
+        return np.interp(t, self.times, self.offsets)
+
+    def when(self, stamp):
+        """The true time at which this clock read a stamp."""
+        reading = (stamp - self.first_sample) * (MS / 48)
+        return reading - self.offset(reading - self.offset(reading - self.offsets[0]))
+
+    def stamp(self, t):
+        return self.first_sample + np.int64((t + self.offset(t)) * 48 / MS)
+
+
+class Run:
+    def __init__(self, folder):
+        self.folder = pathlib.Path(folder)
+        manifest = json.loads((self.folder / "evidence/manifest.json").read_text())
+        self.show, self.measured = manifest["show"], manifest["measured"]
+        self.nodes, self.links, self.streams = (self.show[key] for key in ("nodes", "links", "streams"))
+        self.latency, self.duration = self.show["latency"], self.measured["duration"]
+        self.order_lag = 0 if manifest["world"] == "sim" else 50 * MS
+        self.place = {node["name"]: n for n, node in enumerate(self.nodes)}
+        self.violations, self.figures = collections.defaultdict(list), collections.Counter()
+        self.lives, self.freezes, self.link_faults = (collections.defaultdict(list) for _ in range(3))
+        self.told = {}
+        self.read_conductor()
+        for n in range(len(self.nodes)):
+            self.read_node(n)
+        for failure in self.measured["failures"]:
+            self.breaks("evidence", f"the world reports: {failure}")
+
+    def breaks(self, promise, what):
+        self.violations[promise].append(what)
+
+    def worst(self, figure, value):
+        self.figures[figure] = max(self.figures[figure], int(value))
+
+    def name(self, n):
+        return self.nodes[n]["name"]
+
+    def role(self, role):
+        return [n for n, node in enumerate(self.nodes) if node["role"] == role]
+
+    def sealed(self, name):
+        records = read_records(self.folder / "evidence" / name)
+        if not records or records[-1][1:] != ["sealed", len(records) - 1]:
+            self.breaks("evidence", f"{name} is not sealed")
+        return records
+
+    def read_conductor(self):
+        lasting = {}
+        for t, word, *f in self.sealed("conductor.txt"):
+            if word == "link-fault":
+                lasting[f[0]] = LinkFault(t, NEVER, f[2], f[3], f[4], f[5:])
+                self.link_faults[f[1]].append(lasting[f[0]])
+            elif word == "fault-ended" and f[0] in lasting:
+                lasting[f[0]].end = min(lasting[f[0]].end, t)
+            elif word == "told":
+                self.told[f[0]] = (f[1], t - f[2], t)
+            elif word == "node-fault" and f[2] == "power-on":
+                self.lives[f[1]].append(Life(t, f[3]))
+            elif word == "node-fault" and f[2] == "power-off":
+                self.lives[f[1]][-1].off = min(self.lives[f[1]][-1].off, t)
+            elif word == "node-fault" and f[2] == "freeze":
+                lasting[f[0]] = LinkFault(t, NEVER, "-", 0, "freeze", [])
+                self.freezes[f[1]].append(lasting[f[0]])
+
+    def read_node(self, n):
+        life = None
+        for t, word, *f in self.sealed(f"nodes/{self.name(n)}.txt"):
+            if word == "boot":
+                life = [each for each in self.lives[n] if each.on <= t][-1]
+            if life:
+                life.said[word].append([t, *f])
+                if word in ("request", "edit", "include", "reply", "settled"):
+                    life.door.append([t, word, *f])
+        for life in self.lives[n]:
+            if life.off == NEVER and not life.said["end"]:
+                self.breaks("evidence", f"{self.name(n)} stops without a kill")
+            life.off = min(life.off, self.duration)
+            life.settle(self.show["start"])
+
+    def outages(self, n):
+        """When a node was off or frozen."""
+        edges = [-NEVER] + [t for life in self.lives[n] for t in (life.on, life.off)] + [NEVER]
+        return list(zip(edges[::2], edges[1::2])) + [(f.begin, f.end) for f in self.freezes[n]]
+
+    def climb(self, host, leg):
+        """The links from a host to the root of one network."""
+        links = [self.nodes[host]["ports"][leg]]
+        while True:
+            switch = self.links[links[-1]]["upper"]["node"]
+            above = [k for k in self.nodes[switch]["ports"] if self.links[k]["lower"]["node"] == switch]
+            if not above:
+                return links
+            links += above
+
+    def path(self, sender, receiver, leg):
+        """The hops, as (link, direction), and the switches between two hosts."""
+        up, down = self.climb(sender, leg), self.climb(receiver, leg)
+        hops = [(k, "up") for k in up if k not in down] + [(k, "down") for k in down if k not in up]
+        return hops, {self.links[k]["upper"]["node"] for k, _ in hops}

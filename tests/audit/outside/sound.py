@@ -1,0 +1,118 @@
+"""The promises play and gaps, packet by packet, on each route that a receiver began. patch.py judges which it began."""
+import collections
+import dataclasses
+
+import numpy as np
+
+from .excuses import Excuses
+from .run import MS, S
+
+TO_REPORT = 110 * MS
+
+
+@dataclasses.dataclass
+class Stint:
+    """One route, from the stamp at which it started to the one at which it stopped."""
+    output: int
+    channels: int
+    stream: int
+    first_channel: int
+    delay: int
+    begin: int
+    end: int
+    stopped: bool = False
+
+
+def stints_of(life, excuses):
+    stints = [Stint(*r[1:], life.stamp(life.off) + 48000) for r in life.said["started"]]
+    for output in {stint.output for stint in stints}:
+        stops = [r[2] for r in life.said["stopped"] if r[1] == output]
+        for stint, stamp in zip((s for s in stints if s.output == output), stops):
+            stint.end, stint.stopped = stamp, True
+    for stint in stints:
+        if frame := excuses.frame(stint.stream):  # A picture's stamp is the start of its frame.
+            stint.begin, stint.end = (-(-stamp // frame) * frame for stamp in (stint.begin, stint.end))
+    return stints
+
+
+def blocks_of(run, life, excuses):
+    """What the converters took in time, as (output, channels, stream, first channel, outcome, stamp, end, lag)."""
+    for _, output, channels, stream, first, outcome, _, samples, stamp, fire, *_ in life.said["played"]:
+        if outcome != "late":
+            yield output, channels, stream, first, outcome, stamp, stamp + samples, fire - stamp
+    for _, output, stream, outcome, _, first, packets, stamp, fire in life.said["shown"]:
+        if outcome != "late":
+            size = excuses.size(stream)
+            yield output, 1, stream, 0, outcome, first * size, (first + packets) * size, fire - stamp - excuses.frame(stream)
+
+
+def judge_blocks(run, n, life, stints, blocks):
+    """Nothing is wrong, twice, out of place or outside its route."""
+    fired, routed = collections.defaultdict(list), collections.defaultdict(list)
+    for s in sorted(stints, key=lambda s: s.begin):
+        spans = routed[s.output, s.channels, s.stream, s.first_channel, run.latency * 48 // MS + s.delay]
+        spans.append((spans.pop()[0] if spans and spans[-1][1] == s.begin else s.begin, s.end))
+    for output, channels, stream, first, outcome, begin, end, lag in blocks:
+        where = f"{run.name(n)}:{output + 1} at {life.when(begin) / S:.3f} s"
+        if outcome != "intact":
+            run.breaks("play", f"{where} plays wrong samples")
+        if not any(a <= begin and end <= b for a, b in routed[output, channels, stream, first, lag]):
+            run.breaks("play", f"{where} plays outside its route, or at the wrong time")
+        for channel in range(output, output + channels):
+            fired[channel, "fire"].append((begin + lag, end + lag, where))
+            fired[channel, stream, first + channel - output].append((begin, end, where))
+    for spans in fired.values():
+        spans.sort()
+        for (_, end, _), (begin, _, where) in zip(spans, spans[1:]):
+            if begin < end:
+                run.breaks("play", f"{where} plays twice")
+
+
+def last_reportable(run, n, life):
+    """The last deadline whose gap a receiver had time to report."""
+    end = life.off
+    for freeze in sorted(run.freezes[n], key=lambda f: -f.begin):
+        if freeze.begin < end <= freeze.end + TO_REPORT + run.order_lag:
+            end = freeze.begin
+    return end - TO_REPORT - run.order_lag
+
+
+def judge_stint(run, n, life, stint, blocks, excuses):
+    size = excuses.size(stint.stream)
+    first = stint.begin // size
+    packets = np.arange(first, -(-stint.end // size))
+    heard, reported = np.zeros(len(packets), int), np.zeros(len(packets), int)
+    for output, _, stream, _, _, begin, end, _ in blocks:
+        begin, end = max(begin, stint.begin), min(end, stint.end)
+        if (output, stream) == (stint.output, stint.stream) and begin < end:
+            heard[begin // size - first:-(-end // size) - first] = 1
+    for _, output, stream, begin, count, _ in life.said["gap"]:
+        if (output, stream) == (stint.output, stint.stream):
+            reported[max(begin - first, 0):max(begin + count - first, 0)] += 1
+    times = life.when(packets * size)
+    deadlines = times + run.latency + excuses.frame(stint.stream) * MS // 48
+    due = deadlines < life.off - run.order_lag
+    where = f"{run.name(n)}:{stint.output + 1} ({run.streams[stint.stream]['name']})"
+    wrong = (heard + reported != 1) & ((deadlines < last_reportable(run, n, life)) | (reported > 0))
+    if wrong.any():
+        run.breaks("gaps", f"{where} misreports {wrong.sum()} packets from {times[wrong][0] / S:.3f} s")
+    missed = due & (heard == 0)
+    run.figures.update(packets_played=int(heard.sum()), gaps_true=int(missed.sum()))
+    if missed.any():
+        taken, allowed = excuses.judge(stint.stream, n, packets[missed], times[missed], times[0])
+        run.figures.update(gaps_allowed=int((allowed & ~taken).sum()), avoidable_gaps=int((~allowed).sum()))
+        if not allowed.all():
+            owed = times[missed][~allowed] / S
+            run.breaks("play", f"{where} misses {len(owed)} owed packets from {owed[0]:.3f} to {owed[-1]:.3f} s")
+
+
+def judge_sound(run):
+    excuses = Excuses(run)
+    for n in run.role("device"):
+        for life in run.lives[n]:
+            life.begun, blocks = stints_of(life, excuses), list(blocks_of(run, life, excuses))
+            life.stints = [stint for stint in life.begun if stint.end > stint.begin]
+            judge_blocks(run, n, life, life.stints, blocks)
+            for stint in life.stints:
+                judge_stint(run, n, life, stint, blocks, excuses)
+    return excuses

@@ -1,0 +1,91 @@
+"""The outside audit: a short part in the sim, proof that its checker can fail, and the long parts. See docs/audit.md."""
+import shutil
+
+import pytest
+from outside import simulated
+from outside.clocks import judge_clocks
+from outside.history import from_the_door
+from outside.listen import judge_listen
+from outside.nights import audit
+from outside.patch import judge_patch
+from outside.run import Run
+from outside.sound import judge_sound
+
+SEED = 2
+OPEN_FINDINGS = {"unreported": "F1", "held-back": "F5"}  # See docs/audit.md. Take each out as it is mended.
+
+
+@pytest.fixture(scope="module")
+def night(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("night")
+    plant = simulated.rehearse("club", SEED, folder)
+    return folder, plant, simulated.judge(folder, plant)
+
+
+def test_a_random_night_keeps_every_promise(night):
+    run = night[2]
+    assert {promise: found for promise, found in run.violations.items() if promise not in OPEN_FINDINGS} == {}
+    assert all(run.figures[key] for key in ("gaps_true", "grandmaster_failures", "rejoins", "requests_acknowledged"))
+
+
+@pytest.mark.xfail(strict=True, reason="an open finding of docs/audit.md")
+@pytest.mark.parametrize("promise", OPEN_FINDINGS)
+def test_an_open_finding_is_mended(night, promise):
+    assert promise not in night[2].violations
+
+
+def add(place, amount):
+    return lambda f: f[:place] + [str(int(f[place]) + amount)] + f[place + 1:]
+
+
+def put(place, *words):
+    return lambda f: f[:place] + list(words) + f[place + len(words):]
+
+
+def planted():
+    """(promise, file, word, from second, what each such record becomes). The night is healed from 36 s on."""
+    amp = "nodes/stage-array.txt"
+    yield "play", "nodes/bar-amp.txt", "played", 45, lambda f: ["0", "nothing"]
+    yield "play", "nodes/bar-amp.txt", "played", 45, add(10, 1)
+    yield "gaps", "nodes/foh-desk.txt", "gap", 0, add(4, 1)
+    yield "time", amp, "clock", 48, add(2, 1100)
+    yield "align", "nodes/bar-amp.txt", "clock", 48, add(2, 21_500)
+    yield "slew", amp, "clock", 48, add(2, 300_000)
+    yield "status", amp, "status", 48, put(2, "holdover")
+    yield "election", "nodes/gm-*.txt", "status", 48, put(5, "0")
+    yield "rejoin", "nodes/*.txt", "status", 0, put(2, "holdover")
+    yield "keep", amp, "started", 20, add(5, 1)
+    yield "ack", "conductor.txt", "told", 0, lambda f: [str(int(f[0]) - int(f[4]) + 1), *f[1:4], "1"]
+    yield "listen", amp, "played", 0, add(9, 48)
+    yield "evidence", amp, "end", 0, put(1, "nothing")
+
+
+@pytest.mark.parametrize("promise, file, word, second, change", planted(), ids=lambda each: each if isinstance(each, str) else "")
+def test_the_checker_finds_a_planted_violation(night, tmp_path, promise, file, word, second, change):
+    shutil.copytree(night[0] / "evidence", tmp_path / "evidence")
+    if promise == "listen":
+        (tmp_path / "listen").symlink_to(night[0] / "listen")
+    for path in (tmp_path / "evidence").glob(file):
+        records = [line.split() for line in path.read_text().splitlines()]
+        records = [change(f) if f[1] == word and int(f[0]) >= second * 10**9 else f for f in records]
+        path.write_text("".join(" ".join(f) + "\n" for f in records))
+    run = Run(tmp_path)
+    if promise in ("ack", "keep"):
+        judge_patch(run, judge_clocks(run), judge_sound(run), from_the_door(run))
+    elif promise == "listen":
+        judge_listen(run, night[1])
+    elif promise != "evidence":
+        (judge_sound if promise in ("play", "gaps") else judge_clocks)(run)
+    assert run.violations[promise]
+
+
+@pytest.mark.soak
+def test_many_random_nights_keep_every_promise(tmp_path):
+    assert not audit([("sim", show, seed) for show in ("club", "hall") for seed in range(1, 101)], tmp_path)
+
+
+@pytest.mark.soak
+@pytest.mark.realtime
+@pytest.mark.parametrize("world, show, seed", [("live", "club", 1), ("live", "hall", 1), ("restore", "hall", 2)])
+def test_a_running_plant_keeps_every_promise_to_its_clients(tmp_path, world, show, seed):
+    assert not audit([(world, show, seed)], tmp_path)
