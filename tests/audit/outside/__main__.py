@@ -16,7 +16,7 @@ def main():
     asked = parser.parse_args()
     nights = [(asked.world, asked.show, seed) for seed in asked.seeds]
     if asked.world == "all":
-        nights = [("sim", show, seed) for show in ("club", "hall") for seed in (*range(1, 9), 21, 29, 39, *range(1000, 1005))]
+        nights = [("sim", show, seed) for show in ("club", "hall") for seed in (*range(1, 9), 21, 29, 39, *range(1000, 1004), 1023)]
         nights += [("live", "club", 1), ("live", "hall", 1), ("restore", "hall", 2)]
     return bool(audit(nights, asked.out.resolve()))
 

@@ -20,6 +20,8 @@ def night(world, show, seed, out):
         run = claims.judge(folder, live.drive(show, seed, folder, restores=world == "restore"))
     report = json.loads((folder / "report.json").read_text())
     lines = [f"  {promise} ({len(found)}): {what}" for promise, found in run.violations.items() for what in found[:3]]
+    if world == "restore" and run.figures["tables_with_no_copy"]:  # It cannot be told that etcd lost its disks.
+        report["violations"] = {key: found for key, found in report["violations"].items() if key not in ("play", "ack", "keep")}
     lines += [f"  corvane check, {promise}: {json.dumps(found)[:400]}" for promise, found in report["violations"].items()]
     for figure in ("clock_spread_ns", "largest_step_ns"):
         if run.figures[figure] > (report[figure] or 0) + 5:

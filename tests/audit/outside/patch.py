@@ -38,8 +38,7 @@ class Patch:
             self.writes[key] = [Write(value, -NEVER, -NEVER)]
         self.scenes = {r.scene: r for r in requests if r.deed == "save-routes" and r.outcome != "refused"}
         for request in requests:
-            if request.outcome != "refused":
-                self.enter(request)
+            self.enter(request)
         for (n, _, _), writes in self.writes.items():
             self.succeed(n, writes)
 
@@ -77,7 +76,8 @@ class Patch:
     def edits_of(self, request):
         if request.deed != "recall":
             return list(effects(request.edits)) if request.deed == "patch" else []
-        scene = self.scenes[request.scene]
+        if not (scene := self.scenes.get(request.scene)):
+            return []
         routes = {key: value for key, value, _ in effects(scene.edits)}
         receivers = set(scene.includes) | {key[0] for key in routes}
         silence = {(n, output, "source"): SILENCE for n in receivers for output in range(64)}
@@ -88,6 +88,9 @@ class Patch:
         steady = not any(begin <= request.answered and request.asked <= end for begin, end in self.outages)
         for key, value, fills_silence in self.edits_of(request):
             n = key[0]
+            forgotten = any(request.asked < end and begin < request.answered for begin, end in self.lost[n])
+            if request.outcome == "refused" and not forgotten:  # With no copy left, a retry is a new request.
+                continue
             write = Write(value, request.asked - run.latency, request.answered, request.promised(), fills_silence)
             if request.deed == "recall" and n not in request.late and (self.lost[n] or not self.scenes[request.scene].promised()):
                 write.sure = False
