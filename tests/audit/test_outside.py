@@ -1,4 +1,4 @@
-"""The outside audit: a short part in the sim, proof that its checker can fail, and the long parts. See docs/audit.md."""
+"""The outside audit: a short part in the sim, proof that its checker can fail, and the long parts."""
 import shutil
 
 import pytest
@@ -60,7 +60,8 @@ def planted():
     yield "evidence", amp, "end", 0, put(1, "nothing")
 
 
-@pytest.mark.parametrize("promise, file, word, second, change", planted(), ids=lambda each: each if isinstance(each, str) else "")
+@pytest.mark.parametrize("promise, file, word, second, change", planted(), ids=lambda each: each
+                         if isinstance(each, str) else "")
 def test_the_checker_finds_a_planted_violation(night, tmp_path, promise, file, word, second, change):
     shutil.copytree(night[0] / "evidence", tmp_path / "evidence")
     if promise == "listen":

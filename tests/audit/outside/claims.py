@@ -19,14 +19,17 @@ def as_edit(run, edit):
 
 def as_request(run, entry, zero):
     body, path = entry["body"], entry["path"].split("/")
-    deed = {"PUT": "save-routes", "DELETE": "delete"}.get(entry["method"], "recall" if path[-1] == "recall" else "patch")
+    posted = "recall" if path[-1] == "recall" else "patch"
+    deed = {"PUT": "save-routes", "DELETE": "delete"}.get(entry["method"], posted)
     edits = [as_edit(run, edit) for edit in body.get("edits", body.get("routes", []))]
     request = Request(body["id"], deed, entry["asked"] - zero, (path + [None])[2], edits)
     for t, reply in entry["replies"][:1]:
-        request.answered, request.outcome, request.order, request.stamp = t - zero, reply["outcome"], reply["order"], reply["at_sample"]
+        request.answered, request.outcome = t - zero, reply["outcome"]
+        request.order, request.stamp = reply["order"], reply["at_sample"]
         request.late = {run.place[each["receiver"]]: each["late"] for each in reply["receivers"]}
     if request.outcome == "refused" and any(reply["outcome"] != "refused" for _, reply in entry["replies"]):
-        request.outcome, request.answered = "superseded", entry["replies"][-1][0] - zero  # Sent again, it was a new request.
+        # Sent again, it was a new request.
+        request.outcome, request.answered = "superseded", entry["replies"][-1][0] - zero
     return request
 
 
@@ -48,8 +51,10 @@ def judge_listings(run, patch, listings, zero):
         for route in (route for route in routes if route["standing"] == "acknowledged"):
             run.figures["routes_listed"] += 1
             for key, value, _ in effects([as_edit(run, route)]):
-                if not any(w.value == value and w.may <= answered - zero and asked - zero < w.until for w in patch.writes[key]):
-                    run.breaks("claims", f"a stale route to {route['receiver']}:{route['output']} is listed as acknowledged "
+                if not any(w.value == value and w.may <= answered - zero and asked - zero < w.until
+                           for w in patch.writes[key]):
+                    run.breaks("claims",
+                               f"a stale route to {route['receiver']}:{route['output']} is listed as acknowledged "
                                          f"at {(asked - zero) / S:.3f} s")
 
 
@@ -59,9 +64,11 @@ def judge_the_end(run, patch, requests, record):
     playing = {(n, s.output, s.channels, s.stream, s.first_channel, s.delay)
                for n in run.role("device") for s in run.lives[n][-1].stints if not s.stopped}
     for route in listed ^ playing:
-        run.breaks("claims", f"at the end, {route} on {run.name(route[0])} is {'listed' if route in listed else 'played'} only")
+        run.breaks("claims",
+                   f"at the end, {route} on {run.name(route[0])} is {'listed' if route in listed else 'played'} only")
     for route in (route for route in record["last_routes"] or () if route["standing"] != "acknowledged"):
-        run.breaks("claims", f"at the end, {route['receiver']}:{route['output']} is {route['standing']}: {route['reason']}")
+        run.breaks("claims",
+                   f"at the end, {route['receiver']}:{route['output']} is {route['standing']}: {route['reason']}")
     for what in ("routes", "scenes"):
         if record[f"morning_{what}"] != record[f"last_{what}"]:
             run.breaks("keep", f"the {what} differ after the whole plant has restarted on its disks")
@@ -79,7 +86,8 @@ def judge(folder, plant):
     run, record = Run(folder), json.loads((folder / "clients.json").read_text())
     zero, clocks = run.measured["began_unix"], judge_clocks(run)
     requests = [as_request(run, entry, zero) for entry in record["requests"]]
-    patch = judge_patch(run, clocks, judge_sound(run), requests, store_losses=[t - zero for t in record["store_losses"]],
+    patch = judge_patch(run, clocks, judge_sound(run), requests,
+                        store_losses=[t - zero for t in record["store_losses"]],
                         store_outages=[(begin - zero, end - zero) for begin, end in record["store_outages"]])
     judge_listen(run, plant)
     judge_statuses(run, clocks, record["statuses"])

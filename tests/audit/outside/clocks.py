@@ -106,7 +106,8 @@ def judge_time_and_align(c):
     for part in np.unique(c.sound[:, settled]):
         inside = c.sound == part
         island = (inside == (c.possible == c.possible[part])).all(axis=0) & settled
-        c.forbid("align", island & (spread(c.offset, inside & c.read & (c.marked | c.unmarked)) > 20_800), "an island smears")
+        c.forbid("align", island & (spread(c.offset, inside & c.read & (c.marked | c.unmarked)) > 20_800),
+                 "an island smears")
 
 
 def judge_slew(run):
@@ -177,7 +178,8 @@ def judge_rejoin(c):
         most = 2 * (c.sound[c.devices] == c.sound[n]).sum(axis=0) > len(c.devices)
         led = np.any([(c.leader[g] == g) & (c.sound[g] == c.sound[n]) for g in run.role("grandmaster")], axis=0)
         lost = np.roll(locked[n], 1) & ~locked[n] & (c.state[n] > 0)
-        c.forbid("rejoin", lost & returned & (calm > 2000) & (lasted(most & led) > 2000), f"{run.name(n)} loses its lock")
+        c.forbid("rejoin", lost & returned & (calm > 2000) & (lasted(most & led) > 2000),
+                 f"{run.name(n)} loses its lock")
 
 
 def judge_clocks(run):

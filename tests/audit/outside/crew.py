@@ -53,7 +53,8 @@ class Client:
 
     def ask(self, method, path, body, command=None):
         body = {"id": f"{self.name}-{len(self.own)}", **body}
-        entry = {"method": method, "path": path, "body": body, "command": command, "asked": time.time_ns(), "replies": []}
+        entry = {"method": method, "path": path, "body": body, "command": command, "asked": time.time_ns(),
+                 "replies": []}
         self.own.append(entry)
         self.record["requests"].append(entry)
         self.attempt(entry)

@@ -47,7 +47,8 @@ class Excuses:
             self.sizes[stream] = described["format"].get("samples_per_packet")
             if not self.sizes[stream]:
                 life = next(life for life in self.run.lives[described["sender"]] if life.said["captured"])
-                self.sizes[stream] = round(life.first_sample / next(r[2] for r in life.said["captured"] if r[1] == stream))
+                self.sizes[stream] = round(life.first_sample / next(r[2] for r in life.said["captured"]
+                                                                    if r[1] == stream))
         return self.sizes[stream]
 
     def packet(self, stream, rtp, position, t):
@@ -78,7 +79,8 @@ class Excuses:
         taken, delay = np.zeros(len(packets), bool), np.zeros(len(packets))
         dark = [span for n in switches for span in run.outages(n)]
         for k, direction in hops:
-            dark += [(f.begin, f.end) for f in run.link_faults[k] if f.unplugs() or (f.kind == "flood" and f.traffic <= traffic)]
+            dark += [(f.begin, f.end) for f in run.link_faults[k] if f.unplugs()
+                     or (f.kind == "flood" and f.traffic <= traffic)]
             for first, last, harm, by in self.harms[k, direction, stream]:
                 hit = slice(*np.searchsorted(packets, [first, last + 1]))
                 if harm == "delayed":

@@ -30,7 +30,8 @@ def effects(edits):
     for verb, receiver, output, channels, stream, first, delay in edits:
         for i in range(max(channels, 1)):
             if verb != "delay":
-                yield (receiver, output + i, "source"), SILENCE if verb == "remove" else (stream, first + i), verb != "swap"
+                source = SILENCE if verb == "remove" else (stream, first + i)
+                yield (receiver, output + i, "source"), source, verb != "swap"
             if verb in ("add", "delay"):
                 yield (receiver, output + i, "delay"), delay, True
 

@@ -68,7 +68,8 @@ def work_the_night(rng, seed, plant, up, etcd, record, restores):
     clients[0].finish(zero + FAULTS_BEGIN)
     with concurrent.futures.ThreadPoolExecutor(CLIENTS + 3) as pool:
         jobs = [pool.submit(crew_member, client, zero, client is clients[-1]) for client in clients]
-        jobs += [pool.submit(inject, faults, up["plant"], zero), pool.submit(watch, urls, up["plant"], zero + DURATION, record)]
+        jobs += [pool.submit(inject, faults, up["plant"], zero),
+                 pool.submit(watch, urls, up["plant"], zero + DURATION, record)]
         jobs += [pool.submit(harry, etcd, rng, zero, record, restores)] if etcd else []
         for job in jobs:
             job.result()
@@ -82,7 +83,8 @@ def listing(up, what):
 
 @contextlib.contextmanager
 def running(*words):
-    launcher = subprocess.Popen([CORVANE, "up", "--json", *map(str, words)], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
+    launcher = subprocess.Popen([CORVANE, "up", "--json", *map(str, words)], stdout=subprocess.PIPE,
+                                stderr=subprocess.DEVNULL, text=True)
     try:
         yield json.loads(launcher.stdout.readline())
     finally:
@@ -100,7 +102,8 @@ def next_morning(up, record):
 
 
 def drive(show, seed, folder, restores=False):
-    plant, record = Plant(show, folder / "show"), {key: [] for key in ("requests", "statuses", "listings", "store_outages", "store_losses")}
+    plant = Plant(show, folder / "show")
+    record = {key: [] for key in ("requests", "statuses", "listings", "store_outages", "store_losses")}
     etcd = Etcd(folder / "etcd") if len(plant.names("controller")) > 1 else None
     words = [plant.file, "--seed", seed, "--disks", folder / "disks"] + (["--store", etcd.url] if etcd else [])
     try:

@@ -41,8 +41,10 @@ def draw_fault(rng, plant):
 
 def draw_disaster(rng):
     """A fault on many nodes at once."""
-    target = rng.choice([{"role": role} for role in ("candidate", "controller", "root-switch", "leaf-switch", "switch", "sender")]
-                        + [{"role": "amplifier", "count": 8}, {"role": "device"}, {"zone": "stage"}, {"role": "switch", "network": "red"}])
+    target = rng.choice([{"role": role}
+                         for role in ("candidate", "controller", "root-switch", "leaf-switch", "switch", "sender")]
+                        + [{"role": "amplifier", "count": 8}, {"role": "device"}, {"zone": "stage"},
+                           {"role": "switch", "network": "red"}])
     fault = node_fault(rng, None, ("kept", "older", "empty"))
     del fault["node"]
     return {**fault, **target}

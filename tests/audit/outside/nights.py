@@ -21,8 +21,10 @@ def night(world, show, seed, out):
     report = json.loads((folder / "report.json").read_text())
     lines = [f"  {promise} ({len(found)}): {what}" for promise, found in run.violations.items() for what in found[:3]]
     if world == "restore" and run.figures["tables_with_no_copy"]:  # It cannot be told that etcd lost its disks.
-        report["violations"] = {key: found for key, found in report["violations"].items() if key not in ("play", "ack", "keep")}
-    lines += [f"  corvane check, {promise}: {json.dumps(found)[:400]}" for promise, found in report["violations"].items()]
+        report["violations"] = {key: found for key, found in report["violations"].items()
+                                if key not in ("play", "ack", "keep")}
+    lines += [f"  corvane check, {promise}: {json.dumps(found)[:400]}"
+              for promise, found in report["violations"].items()]
     for figure in ("clock_spread_ns", "largest_step_ns"):
         if run.figures[figure] > (report[figure] or 0) + 5:
             lines.append(f"  corvane check gives {figure} as {report[figure]}, and it was {run.figures[figure]}")
@@ -41,7 +43,8 @@ def audit(nights, out):
     """Sim nights side by side, and then live ones alone. Returns how many failed."""
     totals, failed = collections.defaultdict(collections.Counter), 0
     for world in dict.fromkeys(each[0] for each in nights):
-        with concurrent.futures.ProcessPoolExecutor(min(8, len(os.sched_getaffinity(0))) if world == "sim" else 1) as pool:
+        workers = min(8, len(os.sched_getaffinity(0))) if world == "sim" else 1
+        with concurrent.futures.ProcessPoolExecutor(workers) as pool:
             for future in [pool.submit(night, *each, out) for each in nights if each[0] == world]:
                 name, lines, figures = future.result()
                 print(f"{name}: {'BROKEN' if lines else 'held'}", *lines, sep="\n", flush=True)

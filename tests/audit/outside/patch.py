@@ -92,11 +92,12 @@ class Patch:
             if request.outcome == "refused" and not forgotten:  # With no copy left, a retry is a new request.
                 continue
             write = Write(value, request.asked - run.latency, request.answered, request.promised(), fills_silence)
-            if request.deed == "recall" and n not in request.late and (self.lost[n] or not self.scenes[request.scene].promised()):
-                write.sure = False
+            if request.deed == "recall" and n not in request.late:
+                write.sure &= not self.lost[n] and self.scenes[request.scene].promised()
             if steady and write.sure:
                 write.order = request.order
-                life = next((each for each in run.lives[n] if each.on < request.asked and request.answered < each.off), None)
+                life = next((each for each in run.lives[n] if each.on < request.asked and request.answered < each.off),
+                            None)
                 if request.stamp and life and request.late.get(n) is False:
                     write.may = write.must = life.when(request.stamp)
             self.writes[key].append(write)
@@ -119,7 +120,8 @@ class Patch:
 
     def stale(self, n, life):
         """Until when a device on an old disk may play what it finds there."""
-        if life.disk == "kept" and not any(each.disk != "kept" and life.on < self.caught_up(n, each.on) for each in self.run.lives[n]):
+        if life.disk == "kept" and not any(each.disk != "kept" and life.on < self.caught_up(n, each.on)
+                                           for each in self.run.lives[n]):
             return life.on
         confirmed = next((r[0] for r in life.said["table"] if r[2] == 1), NEVER)
         return min(confirmed, self.caught_up(n, life.on)) + TO_LEAVE + 2 * self.run.latency
@@ -165,7 +167,9 @@ class Patch:
         owed = times[~(lawful | taken)]
         if len(owed):
             return owed[0]
-        self.run.breaks("unreported", f"{self.run.name(n)}:{output + 1} is silent from {begin / S:.4f} to {end / S:.4f} s, with no gap reported")
+        where = f"{self.run.name(n)}:{output + 1}"
+        self.run.breaks("unreported",
+                        f"{where} is silent from {begin / S:.4f} to {end / S:.4f} s, with no gap reported")
 
     def judge_output(self, n, life, output, stale):
         run, found = self.run, []
@@ -186,7 +190,8 @@ class Patch:
 
     def judge_outputs(self):
         for n in self.clocks.devices:
-            outputs = {key[1] for key, writes in self.writes.items() if key[0] == n and any(w.value != SILENCE for w in writes)}
+            outputs = {key[1] for key, writes in self.writes.items() if key[0] == n
+                       and any(w.value != SILENCE for w in writes)}
             for life in self.run.lives[n]:
                 for output in outputs | {s.output + i for s in life.stints for i in range(s.channels)}:
                     self.judge_output(n, life, output, self.stale(n, life))
@@ -219,14 +224,16 @@ class Patch:
             run.figures[f"requests_{request.outcome}"] += 1
             scene = self.scenes.get(request.scene)
             if request.outcome == "pending":
-                run.breaks("ack", f"{request.name}, asked at {request.asked / S:.3f} s, never completes in a healed plant")
+                run.breaks("ack",
+                           f"{request.name}, asked at {request.asked / S:.3f} s, never completes in a healed plant")
             elif request.deed == "recall" and request.outcome == "refused" and scene and scene.promised():
                 if scene.answered < request.asked and not any(self.lost.values()):
                     run.breaks("keep", f"{request.name}, at {request.asked / S:.3f} s, cannot recall a saved scene")
             elif request.promised():
                 sources = {(key[0], value) for key, value, _ in self.edits_of(request) if key[2] == "source"}
                 for n, source in sources:
-                    if (request.deed == "patch" or source != SILENCE) and n in request.late and not self.both_legs(request, n, source):
+                    judged = n in request.late and (request.deed == "patch" or source != SILENCE)
+                    if judged and not self.both_legs(request, n, source):
                         run.breaks("ack", f"{request.name} is {request.outcome} at {request.answered / S:.3f} s "
                                           f"though {source} had no path to {run.name(n)}")
 

@@ -21,7 +21,8 @@ def write_scenario(show, seed, plant, path):
     at = 5.5
     while (at := at + rng.choice([0.001, 0.03, 0.1, 0.25]) * rng.random() * 2) < FAULTS_END:
         edit = draw_edit(rng, plant)
-        event = {"do": edit.pop("action") + "-route", "node": edit.pop("receiver"), **edit, "emergency": rng.random() < 0.1}
+        event = {"do": edit.pop("action") + "-route", "node": edit.pop("receiver"), **edit,
+                 "emergency": rng.random() < 0.1}
         events.append((at, {"do": "recall-scene", "scene": rng.choice("ab")} if rng.random() < 0.02 else event))
     lines = [f'duration = "{DURATION}s"']
     for at, event in sorted(events, key=lambda each: each[0]):

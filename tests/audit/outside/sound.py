@@ -43,7 +43,8 @@ def blocks_of(run, life, excuses):
     for _, output, stream, outcome, _, first, packets, stamp, fire in life.said["shown"]:
         if outcome != "late":
             size = excuses.size(stream)
-            yield output, 1, stream, 0, outcome, first * size, (first + packets) * size, fire - stamp - excuses.frame(stream)
+            lag = fire - stamp - excuses.frame(stream)
+            yield output, 1, stream, 0, outcome, first * size, (first + packets) * size, lag
 
 
 def judge_blocks(run, n, life, stints, blocks):
