@@ -33,7 +33,8 @@ Recutter::Recutter(const Stream& stream, Duration latency)
   // A packet stays for as long as the later leg can still help to complete it.
   const auto in_latency = static_cast<std::size_t>(seconds(latency) * cadence_.packets_per_second());
   slots_.resize(in_latency + 2 * static_cast<std::size_t>(cadence_.packets_per_frame()) + kMostTouched);
-  contents_.resize(slots_.size() * slot_bytes_);
+  // Clearing a few whole pictures here would hold up the routes that are playing.
+  contents_ = std::make_unique_for_overwrite<std::uint8_t[]>(slots_.size() * slot_bytes_);
   completed_.reserve(kMostTouched);
 }
 

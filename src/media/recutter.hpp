@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bitset>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -53,7 +54,7 @@ class Recutter {
   std::size_t our_unit_bytes_ = 0;
   std::size_t slot_bytes_ = 0;
   std::vector<Slot> slots_;
-  std::vector<std::uint8_t> contents_;
+  std::unique_ptr<std::uint8_t[]> contents_;
   PacketNumber newest_ = 0;
   PacketNumber resume_from_ = 0;  ///< after a slip
 

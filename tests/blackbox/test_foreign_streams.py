@@ -1,0 +1,266 @@
+"""Sound and pictures to and from Debian's ffmpeg and GStreamer, over two snooping Linux bridges."""
+
+import json
+import subprocess
+import sys
+import time
+
+import numpy as np
+import pytest
+from guests import API, Plant, assert_unbroken, sdp_by_hand, write_noise
+from namespaces import open_hall
+from product import as_file
+
+pytestmark = pytest.mark.realtime
+
+FFMPEG = ("ffmpeg", "-nostdin", "-loglevel", "warning", "-y")
+FROM_SDP = ("-protocol_whitelist", "file,udp,rtp", "-buffer_size", "4000000", "-i")
+
+WIDTH, HEIGHT = 128, 72
+PICTURE_BYTES = WIDTH * HEIGHT * 5 // 2
+
+
+def gstreamer(pipeline):
+    return ("gst-launch-1.0", "-q", "-e", *pipeline.split())
+
+
+@pytest.fixture(scope="module", autouse=True)
+def plugins_are_scanned():
+    """GStreamer's first run can take half a minute, which would come out of a test's sound."""
+    subprocess.run(("gst-inspect-1.0", "sdpdemux"), capture_output=True, check=True)
+
+
+@pytest.fixture
+def hall(tmp_path):
+    with open_hall(tmp_path) as opened:
+        opened.add_bridges()
+        yield opened
+
+
+def await_end(program):
+    assert program.process.wait(timeout=60) == 0, program.log.read_text()
+
+
+def await_sdp(file):
+    deadline = time.monotonic() + 30
+    while not (file.exists() and "a=rtpmap" in file.read_text()):
+        assert time.monotonic() < deadline, "ffmpeg wrote no SDP"
+        time.sleep(0.1)
+    return file
+
+
+def record_with_gstreamer(plant, sdp, depayloader, file, size):
+    # The pad that is left unlinked is the other leg's.
+    pipeline = f"filesrc location={sdp} ! sdpdemux name=legs legs.stream_0 ! {depayloader} ! filesink location={file}"
+    program = plant.guest.start(*gstreamer(pipeline))
+    deadline = time.monotonic() + 60
+    while not (file.exists() and file.stat().st_size >= size):
+        assert program.process.poll() is None and time.monotonic() < deadline, program.log.read_text()
+        time.sleep(0.1)
+    program.process.kill()
+    return np.fromfile(file, np.uint8, size)
+
+
+def pack(planar):
+    """ffmpeg's yuv422p10le, as RFC 4175's pixel groups."""
+    luma, cb, cr = np.split(planar.astype(np.uint64), [WIDTH * HEIGHT, WIDTH * HEIGHT * 3 // 2])
+    groups = cb << np.uint64(30) | luma[0::2] << np.uint64(20) | cr << np.uint64(10) | luma[1::2]
+    return groups.astype(">u8").view(np.uint8).reshape(-1, 8)[:, 3:].tobytes()
+
+
+@pytest.mark.parametrize("channels", [2, 64], ids=["stereo in 1 ms packets", "64 channels in 125 us packets"])
+def test_ffmpeg_and_gstreamer_play_our_audio_bit_exact_from_our_sdp_and_ffmpeg_finds_it_by_sap(hall, channels):
+    noise = write_noise(hall.folder / "music.wav", channels)
+    plant = Plant(hall)
+
+    def record(name, *source):
+        return plant.guest.start(*FFMPEG, *source, "-t", "2", "-f", "s24le", hall.folder / name)
+
+    recorders = {"found": record("found", "-i", "sap://239.255.255.255", "-map", "0:0")}
+    plant.start()
+    sdp = plant.save_sdp("music")
+    await_end(recorders["found"])
+    recorders |= {leg: record(leg, *FROM_SDP, sdp, "-map", f"0:{index}") for index, leg in enumerate(("red", "blue"))}
+    for name, program in recorders.items():
+        await_end(program)
+        assert_unbroken(np.fromfile(hall.folder / name, np.uint8).reshape(-1, channels, 3), noise, seconds=1.99)
+
+    big_endian = record_with_gstreamer(plant, sdp, "rtpL24depay", hall.folder / "gst", 2 * 48_000 * channels * 3)
+    assert_unbroken(big_endian.reshape(-1, channels, 3)[..., ::-1], noise, seconds=2)
+
+
+def test_we_play_ffmpegs_and_gstreamers_audio_bit_exact_and_the_routes_outlive_a_power_cut(hall):
+    write_noise(hall.folder / "music.wav")
+    deep = write_noise(hall.folder / "24.wav", frames=40 * 48_000)
+    shallow = write_noise(hall.folder / "16.wav", width=2, frames=40 * 48_000)
+    plant = Plant(hall)
+    plant.start()
+
+    def play(bits):
+        return (*FFMPEG, "-re", "-i", hall.folder / f"{bits}.wav", "-c:a", f"pcm_s{bits}be")
+
+    def payload(bits, packet_ns):
+        source = f"filesrc location={hall.folder}/{bits}.wav ! wavparse ! audioconvert dithering=none"
+        return f"{source} ! rtpL{bits}pay pt=96 min-ptime={packet_ns} max-ptime={packet_ns}"
+
+    written = hall.folder / "ffmpeg.sdp"
+    plant.guest.start(*play(24), "-sdp_file", written, "-f", "rtp", "rtp://239.69.0.1:5004")
+    plant.guest.start(*play(16), "-metadata", "title=dj", "-f", "sap", "sap://239.69.0.2:5006")
+    both = "multiudpsink clients=239.69.0.3:5004,239.2.69.3:5004 auto-multicast=false"
+    plant.guest.start(*gstreamer(f"{payload(24, 1_000_000)} ! {both}"))
+    plant.guest.start(*gstreamer(f"{payload(16, 4_000_000)} ! udpsink host=239.2.69.4 port=5004 auto-multicast=false"))
+    twins = as_file(sdp_by_hand("audio", "L24/48000/2", "239.69.0.3", "239.2.69.3"), hall.folder / "twins.sdp")
+    lone = as_file(sdp_by_hand("audio", "L16/48000/2", "239.2.69.4"), hall.folder / "lone.sdp")
+
+    plant.await_streams(lambda listed: any(stream["name"] == "dj" for stream in listed["streams"]))
+    plant.patch("twins", "amp:5", "--sdp", twins, outcome="acknowledged")
+    plant.patch("lone", "amp:7", "--sdp", lone)
+    plant.patch("laptop", "amp:1", "--sdp", await_sdp(written))
+    plant.patch("dj", "amp:3", "--sap")
+    time.sleep(3)
+    routes = json.loads(plant.ask("route", "list", "--json").stdout)["routes"]
+    assert [route["standing"] for route in routes] == ["unprotected", "unprotected", "acknowledged", "unprotected"]
+    assert all("has its own clock" in route["reason"] for route in routes)
+
+    def assert_all_were_heard(seconds):
+        heard = plant.heard()
+        for pair, noise in enumerate((deep, shallow, deep, shallow)):
+            assert_unbroken(heard[:, 2 * pair : 2 * pair + 2], noise, seconds)
+
+    assert_all_were_heard(seconds=2.5)
+    plant.controller.process.kill()
+    plant.start_amp()
+    plant.amp.await_line("plays a foreign stream", times=4)
+    time.sleep(1.5)
+    assert_all_were_heard(seconds=1)
+
+
+# Gear that is locked to our clock, as neither peer can be here: it sends our own stream back in its own dialect.
+RELAY = """
+import socket, struct
+ear, mouth = socket.socket(2, 2), socket.socket(2, 2)
+ear.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+ear.bind(("239.1.0.1", 5004))
+ear.setsockopt(0, socket.IP_ADD_MEMBERSHIP, socket.inet_aton("239.1.0.1") + bytes(4))
+held = b""
+while packet := ear.recv(1500):
+    stamp = int.from_bytes(packet[4:8], "big") - len(held) // 4 + 4_000_000_007
+    held += b"".join(packet[at : at + 2] for at in range(12, len(packet), 3))
+    if len(held) >= 4 * 77:
+        mouth.sendto(struct.pack("!BBHII", 128, 96, 0, stamp % 2**32, 1) + held[: 4 * 77], ("239.69.0.1", 6000))
+        held = held[4 * 77 :]
+"""
+
+FETCH = "import sys, urllib.request; print(urllib.request.urlopen(sys.argv[1]).read().decode())"
+
+
+def test_a_foreign_stream_on_our_clock_plays_on_the_very_sample_that_ours_does(hall):
+    noise = write_noise(hall.folder / "music.wav", width=2)
+    plant = Plant(hall)
+    plant.start()
+    plant.guest.start(sys.executable, "-c", RELAY)
+    more = "a=source-filter: incl IN IP4 239.69.0.1 10.1.0.99\na=ts-refclk:ptp=IEEE1588-2008:traceable\n"
+    sdp = sdp_by_hand("audio", "L16/48000/2", "239.69.0.1", more=more + "a=mediaclk:direct=4000000007\n")
+    plant.patch("music", "amp:1", outcome="acknowledged")
+    plant.patch("relayed", "amp:3", "--sdp", as_file(sdp.replace("5004", "6000"), hall.folder / "relay.sdp"))
+    time.sleep(2.5)
+    for path, text in [("/metrics", "a foreign stream"), ("/api/v1/devices/amp", "relayed has only one leg")]:
+        assert text in plant.machines["control"].run(sys.executable, "-c", FETCH, f"http://{API}{path}").stdout
+
+    heard = plant.heard()
+    assert_unbroken(heard[:, 2:4], noise, seconds=2)
+    assert (heard[-96_000:, 2:4] == heard[-96_000:, 0:2]).all()
+
+
+def test_ffmpeg_and_gstreamer_show_the_same_pixels_as_our_own_display(hall):
+    plant = Plant(hall, f'name = "view", picture = "{WIDTH}x{HEIGHT}", rate = 25')
+    plant.start()
+    plant.patch("view", "amp:1", outcome="acknowledged")
+    sdp = plant.save_sdp("view")
+    planar = ("-map", "0:0", "-frames:v", "75", "-fps_mode", "passthrough", "-pix_fmt", "yuv422p10le", "-f", "rawvideo")
+    ffmpeg = plant.guest.start(*FFMPEG, *FROM_SDP, sdp, *planar, hall.folder / "ffmpeg")
+    by_gstreamer = record_with_gstreamer(plant, sdp, "rtpvrawdepay", hall.folder / "gst", 75 * PICTURE_BYTES)
+    await_end(ffmpeg)
+    time.sleep(0.5)
+    plant.amp.interrupt()
+
+    # Every picture differs, and our display keeps one in 25. The first that a peer joins may be only part of one.
+    ours = set(plant.shown(1))
+    by_ffmpeg = np.fromfile(hall.folder / "ffmpeg", "<u2").reshape(75, -1)
+    for pictures in (map(pack, by_ffmpeg), map(bytes, by_gstreamer.reshape(75, -1))):
+        same = [picture in ours for picture in pictures][25:]
+        assert sum(same) == 2 and same[:25] == same[25:]
+
+
+def test_we_show_the_same_pixels_as_ffmpeg_and_gstreamer_send(hall):
+    write_noise(hall.folder / "music.wav")
+    planar = np.random.default_rng().integers(4, 1020, (7, 2 * WIDTH * HEIGHT), dtype="<u2")
+    planar.tofile(hall.folder / "planar")
+    pictures = {10: [pack(picture) for picture in planar], 8: [pack(picture & 0x3FC) for picture in planar]}
+    (hall.folder / "packed").write_bytes(b"".join(pictures[10]) * 150)
+    luma, cb, cr = np.split((planar >> 2).astype(np.uint8), [WIDTH * HEIGHT, WIDTH * HEIGHT * 3 // 2], axis=1)
+    np.stack([cb, luma[:, 0::2], cr, luma[:, 1::2]], axis=2).tofile(hall.folder / "uyvy")
+    plant = Plant(hall)
+    plant.start()
+
+    depths = [("planar", "yuv422p10le", "bitpacked"), ("uyvy", "uyvy422", "rawvideo")]
+    for number, (file, pixels, codec) in enumerate(depths, 1):
+        raw = ("-f", "rawvideo", "-pixel_format", pixels, "-video_size", f"{WIDTH}x{HEIGHT}", "-framerate", "25")
+        out = ("-c:v", codec, "-sdp_file", hall.folder / f"{file}.sdp", "-f", "rtp", f"rtp://239.69.1.{number}:5004")
+        plant.guest.start(*FFMPEG, "-re", "-stream_loop", "-1", *raw, "-i", hall.folder / file, *out)
+    frames = f"rawvideoparse format=uyvp width={WIDTH} height={HEIGHT} framerate=25/1"
+    sink = "rtpvrawpay pt=96 ! udpsink host=239.69.1.3 port=5004 auto-multicast=false"
+    plant.guest.start(*gstreamer(f"filesrc location={hall.folder}/packed ! {frames} ! {sink}"))
+    fmtp = f"a=fmtp:96 sampling=YCbCr-4:2:2; width={WIDTH}; height={HEIGHT}; depth=10; exactframerate=25\n"
+    by_hand = as_file(sdp_by_hand("video", "raw/90000", "239.69.1.3", more=fmtp), hall.folder / "gst.sdp")
+    plant.patch("gst", "amp:3", "--sdp", by_hand)
+    for display, file in enumerate(("planar", "uyvy"), 1):
+        written = await_sdp(hall.folder / f"{file}.sdp")
+        # This ffmpeg does not say its frame rate.
+        written.write_text(written.read_text() + "a=framerate:25\n")
+        plant.patch(file, f"amp:{display}", "--sdp", written)
+    time.sleep(4.5)
+    plant.amp.interrupt()
+
+    for display, bits in ((1, 10), (2, 8), (3, 10)):
+        order = [pictures[bits].index(picture) for picture in plant.shown(display)[1:]]
+        assert len(order) >= 3 and set(np.diff(order) % 7) == {25 % 7}
+
+
+VANDAL = """
+import os, random, socket, sys
+mouth = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+good = b"\\x20\\0\\0\\1\\x0a\\1\\0\\x63application/sdp\\0" + sys.argv[1].encode()
+for packet in [os.urandom(random.randrange(99)) for _ in range(200)] + [good.replace(b"48000", b"\\x1b[2J\\xff"), good]:
+    mouth.sendto(packet, ("239.255.255.255", 9875))
+"""
+
+
+def test_a_bad_sdp_or_sap_gets_a_clear_error_and_changes_nothing(hall):
+    noise = write_noise(hall.folder / "music.wav")
+    plant = Plant(hall)
+    plant.start()
+    plant.patch("music", "amp:1", "--sdp", plant.save_sdp("music"), outcome="acknowledged")
+    before = plant.ask("log").stdout
+
+    good = sdp_by_hand("audio", "L24/48000/2", "239.69.0.9")
+    for text, error in [
+        ("GET / HTTP/1.1", "line 1 of the SDP"),
+        (good.replace("48000", "44100"), 'line 7 of the SDP, "a=rtpmap:96 L24/44100/2": audio must be sampled at 48000'),
+        (good.replace("239.69.0.9", "224.0.1.129"), "224.0.1.129 port 5004 is not for media"),
+        (good.replace("239.69.0.9", "239.1.0.1").replace("5004", "5006"), "carries the show's own music"),
+        (good * 1000, "at most 16384 bytes"),
+    ]:
+        done = plant.ask("route", "add", "bad", "amp:1", "--sdp", as_file(text, hall.folder / "bad.sdp"))
+        assert done.returncode == 2 and error in done.stdout + done.stderr, done.stdout + done.stderr
+
+    plant.guest.run(sys.executable, "-c", VANDAL, good.replace("s=guest", "s=music"), check=True)
+    listed = plant.await_streams(lambda listed: len(listed["streams"]) == 2)
+    assert listed["refused"][-1] == {
+        "from": "10.1.0.99",
+        "error": 'line 7 of the SDP, "a=rtpmap:96 L24/?[2J?/2": audio must be sampled at 48000 Hz',
+    }
+    assert "239.1.0.1" in plant.ask("stream", "sdp", "music").stdout
+    assert plant.ask("log").stdout == before
+    time.sleep(1)
+    assert_unbroken(plant.heard()[:, :2], noise, seconds=1)
