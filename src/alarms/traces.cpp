@@ -55,6 +55,8 @@ std::vector<Trace> Tracer::trace(const Survey& survey, const Hearsay& hearsay, D
           memory.path[leg] = show::path_between(show_, sender, device.node, leg);
       }
       if (const media::RouteStats* stats = stats_of(device, listed.route)) remember(memory, *stats, now);
+      // A leg that a stream does not have has lost nothing.
+      if (foreign && !listed.route.stream.has_two_legs()) memory.seconds[0].beat.loss = {};
       if (now - memory.seconds[0].reported < kSymptomLasts) fold(memory.seconds[0].beat, beats_[device.node]);
 
       Trace& trace = traces.emplace_back(Trace{device.node, listed.route.output, sender, memory.path, listed.standing});

@@ -59,7 +59,9 @@ void PlayJudge::hear(const Testimony& testimony) {
 
 Ledger* PlayJudge::ledger_of(const Testimony& testimony, media::OutputId output, StreamId stream) {
   if (stream >= hearing_.show.streams.size() || !hearing_.is_device(testimony.node)) {
-    hearing_.report.evidence.add({testimony.at, hearing_.name(testimony.node), "names a route that there cannot be"});
+    const char* what = media::is_foreign(stream) ? "played a foreign stream, which cannot be judged"
+                                                 : "names a route that there cannot be";
+    hearing_.report.evidence.add({testimony.at, hearing_.name(testimony.node), what});
     return nullptr;
   }
   const Key key{testimony.node, testimony.life, output, stream};
