@@ -39,8 +39,12 @@ class Plant:
         self.hall, self.folder = hall, hall.folder
         self.show = as_file(SHOW.replace("STREAM", stream), hall.folder / "show.toml")
         self.machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
-        self.guest = hall.add_machine("guest", 99)
-        self.guest.ip("route add 224.0.0.0/4 dev red", "route add 239.2.0.0/16 dev blue")
+        self.guest = self.add_guest("guest", 99)
+
+    def add_guest(self, name, host_number):
+        guest = self.hall.add_machine(name, host_number)
+        guest.ip("route add 224.0.0.0/4 dev red", "route add 239.2.0.0/16 dev blue")
+        return guest
 
     def start(self):
         self.machines["gm"].start_node("grandmaster", self.show)

@@ -50,12 +50,14 @@ def await_sdp(file):
 
 
 def record_with_gstreamer(plant, sdp, depayloader, file, size):
-    # The pad that is left unlinked is the other leg's.
-    pipeline = f"filesrc location={sdp} ! sdpdemux name=legs legs.stream_0 ! {depayloader} ! filesink location={file}"
-    program = plant.guest.start(*gstreamer(pipeline))
+    legs = f"legs.stream_0 ! {depayloader} ! filesink location={file} async=false legs.stream_1 ! fakesink async=false"
+    # On a machine of its own, so that it hears only what it has joined itself.
+    machine = plant.add_guest("gstreamer", 98)
+    program = machine.start(*gstreamer(f"filesrc location={sdp} ! sdpdemux name=legs {legs}"))
     deadline = time.monotonic() + 60
     while not (file.exists() and file.stat().st_size >= size):
-        assert program.process.poll() is None and time.monotonic() < deadline, program.log.read_text()
+        running = program.process.poll() is None and time.monotonic() < deadline
+        assert running, program.log.read_text() + machine.run("ip", "-stats", "link").stdout
         time.sleep(0.1)
     program.process.kill()
     return np.fromfile(file, np.uint8, size)

@@ -1,0 +1,66 @@
+# Foreign streams
+
+## The problem
+
+Our receiver is quick because it assumes so much: every packet is one length, begins on a grid counted from 1970, and
+bears show time. ffmpeg keeps none of that. It fills each datagram, starts at a random timestamp, and sends by its own
+clock. Our routes assumed as much again: a stream was a position in the show's list.
+
+## Recut, or loosen the merge
+
+A merge by sample would take any packet, and would tax every packet of ours. So foreign packets are cut into ours in
+front of the merge, behind one branch. Thread time for each copy of 8 channels, over 3 million packets, six runs:
+
+| | For each copy |
+|---|---|
+| our own stream, before | 32 to 33 ns |
+| our own stream, after | 31 to 33 ns |
+| foreign, on our grid (one run) | 187 ns |
+| foreign, 17 samples off it (one run) | 270 ns |
+
+The simple recutter keeps each leg apart. But a packet of ours that straddles two of theirs then needs both from the
+same leg. With 5% lost on each leg, in 100,000 packets, that would miss 966 (counted from the same losses, and not
+built). One buffer for both legs missed 492. If the legs lose alternate packets the first plays nothing, and the second
+everything. The price is that a leg gets the credit for a packet that it only finished.
+
+## A sender with its own clock
+
+| Option | |
+|---|---|
+| refuse it | Honest, and turns away both stock peers and every laptop. |
+| resample it | No clicks, and never bit-exact. It belongs where a sound card is, and was not built here. |
+| **fix an offset, and slip when it runs out** | Bit-exact between slips. Each slip is made to be a reported gap. |
+
+An hour of a sender without jitter, on a bench:
+
+| Sender | Latency 4 ms | Latency 100 ms |
+|---|---|---|
+| 20 ppm fast | 3 slips | 1 |
+| 20 ppm slow | 35 | 2 |
+
+A fast sender slips less because early packets can wait, so it is allowed 20 ms more. Left alone, its slip would only
+have dropped samples as duplicates, with no gap in any counter. So a slip always leaves out one whole packet.
+
+A sender that claims PTP is never slipped. If its timestamps are wrong it stays silent and `pending`, because playing
+it anyway would put it out of step without a word.
+
+## Where the description lives
+
+A register of foreign streams in the controller would have been a third thing to keep on two disks and reconcile.
+But a table already carries the description of each stream that it names. So the edit brings the description, the id is
+its digest, and the controller only remembers what it has seen. An empty store, an empty disk and a change of leader
+needed one line each. SAP only fills a list to choose from, since anyone can send it.
+
+## Wrong guesses
+
+- We took the PNGs of `--listen` for enough to compare pictures. They are 8-bit RGB, so the pixel groups are now saved too.
+- A one-legged route raised "Blue is losing packets", with advice to look for a damaged cable. It no longer counts as loss.
+- We expected the checker to excuse a leg that is later than the latency. It does not, rightly: the copy was owed.
+- A test that took 34 s was GStreamer's first scan of its plugins.
+
+## Not explained
+
+Once, on a loaded machine, GStreamer took 18 of our 64-channel packets and then said that it received none. The sender
+was alive throughout, and ffmpeg had just played both legs bit-exact. We suspected the bridge, because GStreamer joined
+a group that ffmpeg had only just left: ten such hand-overs lost nothing. We suspected its unlinked second pad: 78
+more starts all played. The test now has neither, and prints the interface's counters if it happens again.
