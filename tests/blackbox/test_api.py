@@ -200,3 +200,13 @@ def test_clients_that_stall_or_talk_nonsense_hold_up_nobody(api):
 
 def test_the_route_that_nobody_touched_lost_nothing(plant):
     assert plant.route_to("array")["played"] > 0 and plant.route_to("array")["gaps"] == 0
+
+
+def test_a_streams_own_sdp_routes_it_and_a_damaged_one_is_refused_with_its_line(api):
+    assert "keys" in [stream["name"] for stream in api.get("/streams")["streams"]]
+    sdp = api.send("GET", "/streams/keys/sdp").body.decode()
+    damaged = api.send("POST", "/routes", {"edits": [add("guest", "wedge-1") | {"sdp": sdp.replace("L24", "L8")}]})
+    assert damaged.status == 400 and b"line 9 of the SDP" in damaged.body and api.routes() == MAIN
+
+    api.acknowledged(add("guest", "wedge-1") | {"sdp": sdp})
+    assert api.routes() == MAIN | {("wedge-1", 1, "keys")}
