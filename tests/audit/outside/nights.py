@@ -28,7 +28,7 @@ def night(world, show, seed, out):
     for figure in ("clock_spread_ns", "largest_step_ns"):
         if run.figures[figure] > (report[figure] or 0) + 5:
             lines.append(f"  corvane check gives {figure} as {report[figure]}, and it was {run.figures[figure]}")
-    if lines and (report["host_stall_ms"] or 0) > report["latency_ms"] / 2:
+    if run.figures["avoidable_gaps"] and report["host_stall_ms"]:
         lines.append(f"  the host stalled for {report['host_stall_ms']:.0f} ms, which excuses nothing")
     if not lines:
         shutil.rmtree(folder)
