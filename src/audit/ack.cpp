@@ -23,6 +23,7 @@ class Claim {
     // What a swap or a recall means turns on the table that it meets, and after such a loss that may be any.
     const auto loses_table = [&](const Step& other) { return !other.request && contains(wait(), other.may.ns); };
     if (std::ranges::any_of(rack_.intent.steps(), loses_table)) return;
+    const bool witnessed = !intersects(hearing_.history.node(rack_.node).unwitnessed, wait());
 
     bool adds = false;
     for (const Feed& feed : step_.after.feeds) {
@@ -30,11 +31,11 @@ class Claim {
       adds = true;
       if (!step_.after.is_certain(feed)) continue;
       const std::string& stream = hearing_.show.streams[feed.stream].name;
-      if (!ran(feed)) complain(fmt::format("{} had not begun on output {}", stream, feed.first + 1));
+      if (witnessed && !ran(feed)) complain(fmt::format("{} had not begun on output {}", stream, feed.first + 1));
       if (!could_carry(feed.stream)) complain(stream + " could not reach it on both networks at once");
     }
     if (!adds && !could_leave()) complain("its removal could not reach both networks at once");
-    if (request_.reply.stamp && request_.settled.contains(rack_.node) && is_alone())
+    if (witnessed && request_.reply.stamp && request_.settled.contains(rack_.node) && is_alone())
       judge_switch(*request_.reply.stamp);
   }
 

@@ -1,0 +1,129 @@
+#include "worlds/fleet/tie_line.hpp"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <set>
+
+#include "base/random.hpp"
+#include "worlds/fleet/parcel.hpp"
+#include "worlds/fleet/seal.hpp"
+
+namespace corvane::fleet {
+namespace {
+
+using Buffer = std::vector<std::uint8_t>;
+
+constexpr TieLineSpec kSpec{.content_bytes = 1432, .patience = 100ms, .bytes_per_second = 10e6};
+
+Buffer noise(Random& random, std::size_t size) {
+  Buffer bytes(size);
+  for (std::uint8_t& byte : bytes) byte = static_cast<std::uint8_t>(random.next());
+  return bytes;
+}
+
+/// A millisecond each way, losing and repeating datagrams in both directions.
+struct Path {
+  explicit Path(double its_loss) : loss(its_loss) {}
+
+  Post into(std::deque<Buffer>& queue) {
+    return [this, &queue](Bytes content) {
+      EXPECT_LE(content.size(), kSpec.content_bytes);
+      if (random.chance(loss)) return;
+      for (int copies = 1 + random.chance(0.1); copies > 0; --copies)
+        queue.emplace_back(content.begin(), content.end());
+    };
+  }
+
+  void pass(Duration span) {
+    for (const TrueTime until = now + span; now < until; now += 1ms) {
+      for (const Buffer& piece : std::exchange(out, {})) receiver.hear_piece(piece, now);
+      receiver.hear_count(sender.pieces_sent(), now);
+      for (const Buffer& want : std::exchange(back, {})) sender.hear_want(want, now);
+      receiver.tend(now, 2ms);
+    }
+  }
+
+  evidence::PathLog log() const {
+    evidence::PathLog totals;
+    receiver.count_into(totals);
+    return totals;
+  }
+
+  double loss;
+  Random random{1};
+  TrueTime now;
+  std::deque<Buffer> out, back;
+  std::multiset<Buffer> delivered;
+  TieSender sender{kSpec, into(out)};
+  TieReceiver receiver{kSpec, [this](Bytes parcel) { delivered.emplace(parcel.begin(), parcel.end()); }, into(back)};
+};
+
+TEST(TieLine, DeliversEveryParcelOnceOverALossyPathAndCountsTheLoss) {
+  Path path(0.05);
+  path.pass(1ms);
+  std::multiset<Buffer> sent;
+  for (int turn = 0; turn < 2000; ++turn) {
+    path.sender.send(*sent.insert(noise(path.random, 8 + path.random.below(kSpec.parcel_bytes() - 7))), path.now);
+    path.pass(1ms);
+  }
+  path.pass(200ms);
+  EXPECT_TRUE(path.delivered == sent);
+  EXPECT_NEAR(static_cast<double>(path.log().lost) / static_cast<double>(path.log().datagrams), 0.05, 0.01);
+  EXPECT_EQ(path.log().unrepaired, 0);
+}
+
+TEST(TieLine, GivesUpWhatCanNoLongerPlayAndHoldsNothingElseBack) {
+  Path path(1);
+  path.pass(1ms);
+  path.sender.send(Buffer{1}, path.now);
+  path.pass(150ms);
+  path.loss = 0;
+  path.sender.send(Buffer{2}, path.now);
+  path.pass(1ms);
+  EXPECT_EQ(path.delivered, std::multiset<Buffer>{Buffer{2}});
+  EXPECT_EQ(path.log().unrepaired, 1);
+}
+
+TEST(Parcel, HoldsAFrameOnceHoweverManyCablesCarryIt) {
+  Random random(2);
+  std::size_t bytes = 0;
+  using Copy = std::tuple<LinkId, Buffer, TrueTime>;
+  std::multiset<Copy> sent, received;
+  Packer packer(kSpec.parcel_bytes(), [&](Bytes parcel) {
+    bytes += parcel.size();
+    unpack(parcel, [&](LinkId link, Bytes frame, TrueTime at) {
+      received.emplace(link, Buffer(frame.begin(), frame.end()), at);
+    });
+  });
+  const std::vector frames{noise(random, 1514), noise(random, 60), noise(random, 1200)};
+  for (LinkId link = 0; link < 300; ++link) {
+    for (const Buffer& frame : frames) {
+      const TrueTime arrival = TrueTime{} + 1h + Duration{random.below(1'000'000)} + (link == 7 ? 10s : 0s);
+      sent.emplace(link, frame, arrival);
+      packer.add(link, frame, arrival);
+    }
+  }
+  packer.flush();
+  EXPECT_TRUE(sent == received);
+  EXPECT_LT(bytes, 20'000);
+}
+
+TEST(Seal, OpensOnlyWithTheSameKeyAndNotABitChanged) {
+  Seal sender("secret", 3);
+  const Seal recipient("secret", 0);
+  const Bytes closed = sender.close(recipient.life(), Buffer{1, 2, 3});
+  Buffer datagram(closed.begin(), closed.end());
+  const std::optional<Letter> letter = recipient.open(datagram);
+  ASSERT_TRUE(letter);
+  EXPECT_EQ(std::tie(letter->from, letter->sender, letter->recipient), std::tuple(3, sender.life(), recipient.life()));
+  EXPECT_FALSE(Seal("another", 0).open(datagram));
+  for (std::size_t bit = 0; bit < 8 * datagram.size(); ++bit) {
+    Buffer changed = datagram;
+    changed[bit / 8] ^= static_cast<std::uint8_t>(1 << bit % 8);
+    EXPECT_FALSE(recipient.open(changed)) << bit;
+  }
+}
+
+}  // namespace
+}  // namespace corvane::fleet
