@@ -22,6 +22,11 @@ const Show& festival() {
   return kShow;
 }
 
+std::string refusal_of(const Machines& fleet) {
+  const Result<Placement> placement = place(festival(), fleet);
+  return placement ? "it fits" : placement.error().message;
+}
+
 TEST(Placement, LeavesNoMachineWhoseLossWouldStopTheShow) {
   for (const int count : {3, 4, 9}) {
     const Machines fleet = machines(count, "cores = 32\nbandwidth = '25G'");
@@ -55,17 +60,16 @@ TEST(Placement, SendsFarLessBetweenMachinesThanDealingTheNodesOutWould) {
   Placement dealt;
   for (NodeId id = 0; id < festival().nodes.size(); ++id) dealt.push_back(id % 8);
   const double planned = crossing(place(festival(), fleet).value());
-  RecordProperty("gbit", fmt::format("{} {}", planned / 1e9, crossing(dealt) / 1e9));
   EXPECT_LT(planned, 0.6 * crossing(dealt));
 }
 
 TEST(Placement, RefusesWhatCannotFitAndSaysWhatWould) {
-  const std::string refusal = place(festival(), machines(4, "cores = 4\nbandwidth = '25G'")).error().message;
+  const std::string refusal = refusal_of(machines(3, "cores = 8\nbandwidth = '25G'"));
   const std::size_t count = refusal.find("and so would ");
   ASSERT_NE(count, std::string::npos) << refusal;
-  EXPECT_TRUE(place(festival(), machines(std::stoi(refusal.substr(count + 13)), "cores = 4\nbandwidth = '25G'")));
-  EXPECT_THAT(place(festival(), machines(8, "cores = 32")).error().message, HasSubstr("would need a bandwidth of"));
-  EXPECT_THAT(place(festival(), machines(2, "cores = 32")).error().message, HasSubstr("list 3 machines or more"));
+  EXPECT_TRUE(place(festival(), machines(std::stoi(refusal.substr(count + 13)), "cores = 8\nbandwidth = '25G'")));
+  EXPECT_THAT(refusal_of(machines(8, "cores = 32")), HasSubstr("would need a bandwidth of"));
+  EXPECT_THAT(refusal_of(machines(2, "cores = 32")), HasSubstr("list 3 machines or more"));
 }
 
 TEST(Placement, PutsWhatAMachineHoldsOnIt) {
@@ -74,7 +78,7 @@ TEST(Placement, PutsWhatAMachineHoldsOnIt) {
   const Placement placement = place(festival(), fleet).value();
   for (const char* name : {"core-blue", "controller"}) EXPECT_EQ(placement[*find_node(festival(), name)], 0);
   fleet.list[0].holds = {"core-*"};
-  EXPECT_THAT(place(festival(), fleet).error().message, HasSubstr("would both be lost with m1"));
+  EXPECT_THAT(refusal_of(fleet), HasSubstr("would both be lost with m1"));
 }
 
 }  // namespace
