@@ -42,7 +42,8 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenari
   if (!others) return tl::unexpected(others.error());
 
   rig::keep_to(seating.backstage);
-  rig::Launcher launcher(show, scenario, options, **plant, recorder->get(), settings.intercom, others->get(), cores);
+  rig::Launcher launcher(show, scenario, options, **plant, recorder->get(), settings.intercom, others->get(),
+                         seating.stage());
   Result<evidence::Measurements> measured = launcher.run(settings.rehearsal);
   rig::keep_to(cores);
   if (!measured) return tl::unexpected(measured.error());

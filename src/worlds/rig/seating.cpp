@@ -1,6 +1,7 @@
 #include "worlds/rig/seating.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "show/census.hpp"
 #include "worlds/rig/demand.hpp"
@@ -10,6 +11,9 @@ namespace {
 
 constexpr std::size_t kCoresForEachBackstageCore = 10;
 constexpr std::size_t kFewestCoresToDivide = 4;
+
+/// Enough to catch up quickly after a stall. Every core beyond that is one more that the host can take away.
+constexpr double kMostCoresForEachBusyCore = 4;
 
 /// Demands are for sockets. Rings save a switch more than they save a host.
 constexpr double kSwitchWeightOverMemory = 0.55;
@@ -22,6 +26,11 @@ struct Section {
 
   double crowding() const { return demand / static_cast<double>(cores); }
 };
+
+std::size_t backstage_cores(std::size_t cores, double busy) {
+  const auto enough = std::max(kFewestCoresToDivide, static_cast<std::size_t>(busy * kMostCoresForEachBusyCore + 1));
+  return std::max(cores / kCoresForEachBackstageCore, cores - std::min(cores, enough));
+}
 
 std::vector<Section> sections_of(const show::Show& show, std::span<const Demand> demands, std::size_t cores) {
   std::vector<Section> sections(cores < kFewestCoresToDivide ? 1 : 3);
@@ -60,12 +69,21 @@ void give_priorities(const show::Show& show, Seating& seating) {
 
 }  // namespace
 
+std::vector<Core> Seating::stage() const {
+  std::set<Core> cores;
+  for (const Seat& seat : seats) {
+    if (seat.priority != Priority::ordinary) cores.insert(seat.cores.begin(), seat.cores.end());
+  }
+  return cores.empty() ? backstage : std::vector(cores.begin(), cores.end());
+}
+
 Seating seat_nodes(const show::Show& show, std::span<const Core> cores, CableKind cables) {
   const std::vector<Core> anywhere(cores.begin(), cores.end());
   Seating seating{std::vector(show.nodes.size(), Seat{anywhere}), anywhere};
-  if (show::census_of(show).busy_cores() > static_cast<double>(cores.size())) return seating;
+  const double busy = show::census_of(show).busy_cores();
+  if (busy > static_cast<double>(cores.size())) return seating;
 
-  if (const std::size_t kept = cores.size() / kCoresForEachBackstageCore; kept > 0) {
+  if (const std::size_t kept = backstage_cores(cores.size(), busy); kept > 0) {
     seating.backstage.resize(kept);
     cores = cores.subspan(kept);
   }

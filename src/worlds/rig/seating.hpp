@@ -19,6 +19,9 @@ struct Seating {
   std::vector<Seat> seats;      ///< by NodeId
   std::vector<Core> backstage;  ///< for all that has no deadline: launcher, controllers, and nodes that boot or die
   Seat gateway;
+
+  /// The cores that carry media, which are the only ones whose stalls matter.
+  std::vector<Core> stage() const;
 };
 
 /// Red switches, blue switches and hosts get cores of their own where there are enough, so that a core which the

@@ -3,7 +3,9 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "show/load.hpp"
@@ -29,6 +31,19 @@ TEST(Seating, RedAndBlueSwitchesNeverShareACore) {
     legs[seating.seats[node].cores.front()].insert(show.nodes[node].network);
   }
   for (const auto& [core, sharing] : legs) EXPECT_EQ(sharing.size(), 1u) << core;
+}
+
+TEST(Seating, ASmallPlantKeepsToAFewCoresAndAllElseStaysOffThem) {
+  const show::Show show = club();
+  std::vector<Core> cores(32);
+  std::iota(cores.begin(), cores.end(), 0);
+  const Seating seating = seat_nodes(show, cores);
+  const std::vector<Core> stage = seating.stage();
+  EXPECT_LE(stage.size(), 6u);
+  EXPECT_EQ(std::ranges::find_first_of(stage, seating.backstage), stage.end());
+  for (const Seat& seat : seating.seats) {
+    EXPECT_EQ(seat.priority == Priority::ordinary, seat.cores == seating.backstage);
+  }
 }
 
 TEST(Seating, APlantTooBigForTheMachineGetsNoRealTimePriority) {
