@@ -15,8 +15,8 @@ constexpr std::size_t kFewestCoresToDivide = 4;
 /// Enough to catch up quickly after a stall. Every core beyond that is one more that the host can take away.
 constexpr double kMostCoresForEachBusyCore = 4;
 
-/// Demands are for sockets. Rings save a switch more than they save a host.
-constexpr double kSwitchWeightOverMemory = 0.55;
+/// Demands are for sockets. Rings nearly halve a switch's against a host's, but on a slow day its core fills first.
+constexpr double kSwitchWeightOverMemory = 0.75;
 
 /// Nodes that share a set of cores.
 struct Section {
