@@ -78,6 +78,7 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
                         "The show plays on, but changes may not be acknowledged.", trouble});
   }
 
+  const bool grave = std::ranges::count(findings, Severity::failing, &Alarm::severity) > 0;
   assessment_.alarms = board_.post(std::move(findings), now, changes);
   assessment_.routes = census_of(traces_);
   assessment_.grandmaster = scene.grandmaster;
@@ -85,9 +86,9 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
     changes.emplace_back(Succession{std::exchange(last_grandmaster_, scene.grandmaster), *scene.grandmaster});
   }
   const RouteCensus& routes = assessment_.routes;
-  return steadied(routes.failing > 0       ? Verdict::failing
-                  : routes.unprotected > 0 ? Verdict::unprotected
-                                           : Verdict::protected_,
+  return steadied(grave || routes.failing > 0 ? Verdict::failing
+                  : routes.unprotected > 0    ? Verdict::unprotected
+                                              : Verdict::protected_,
                   now);
 }
 
@@ -105,7 +106,7 @@ void Monitor::mark_breaks(std::span<const Break> breaks, Duration now) {
   }
 }
 
-/// The routes can make the verdict worse before any alarm has a cause to name.
+/// The verdict gets worse at once, even while an alarm is still making sure of the cause.
 Verdict Monitor::steadied(Verdict present, Duration now) {
   if (present == Verdict::failing) failing_at_ = now;
   if (present == Verdict::unprotected) unprotected_at_ = now;

@@ -52,7 +52,7 @@ Lookout::Lookout(const show::Show& show, NodeId home, http::Server& server, Hatc
 Duration Lookout::now() { return std::chrono::steady_clock::now().time_since_epoch(); }
 
 std::optional<ShowTime> Lookout::show_time_at(Duration when) const {
-  return survey_.time ? std::optional(*survey_.time + (when - monitor_.assessment().at)) : std::nullopt;
+  return origin_ ? std::optional(*origin_ + when) : std::nullopt;
 }
 
 void Lookout::look() {
@@ -65,6 +65,8 @@ void Lookout::look() {
 void Lookout::take(alarms::Survey survey) {
   const Duration at = now();
   survey_ = std::move(survey);
+  // Held still, so that the time at which an alarm began does not flicker between two seconds.
+  if (survey_.time && (!origin_ || abs(*survey_.time - at - *origin_) > 500ms)) origin_ = *survey_.time - at;
   patch_digest_ = digest_of(survey_.devices);
   const std::vector<alarms::Change> changes = monitor_.observe(survey_, at);
   history_.add(alarms::Hearsay(survey_, show_.nodes.size()), monitor_.beats(), at);

@@ -45,6 +45,7 @@ class Lookout {
   alarms::Survey survey_;
   alarms::Monitor monitor_;
   alarms::History history_;
+  std::optional<ShowTime> origin_;  ///< of now()
   std::uint64_t patch_digest_ = 0;
   std::deque<std::pair<Duration, alarms::Alarm>> cleared_;
   std::deque<std::pair<Duration, alarms::Succession>> successions_;

@@ -1,6 +1,7 @@
 // The latest bulletin from each node, and when each leg last brought one.
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "routing/bulletin.hpp"
@@ -17,7 +18,9 @@ class Noticeboard {
     if (bulletin.sequence <= pinned.sequence[leg]) return;
     pinned.sequence[leg] = bulletin.sequence;
     pinned.heard[leg] = arrived;
-    if (bulletin.sequence > pinned.bulletin.sequence) pinned.bulletin = std::move(bulletin);
+    if (bulletin.sequence <= pinned.bulletin.sequence) return;
+    keep_pictures(pinned.bulletin, bulletin);
+    pinned.bulletin = std::move(bulletin);
   }
 
   std::vector<Notice> list(std::optional<NodeId> only, LocalTime now) const {
@@ -39,6 +42,15 @@ class Noticeboard {
     PerLeg<std::uint64_t> sequence;
     PerLeg<std::optional<LocalTime>> heard;
   };
+
+  /// Only some bulletins have room for them, and whoever looks may well miss those.
+  static void keep_pictures(Bulletin& earlier, Bulletin& later) {
+    for (media::Reading& reading : later.readings) {
+      if (reading.picture.width == 0 || !reading.picture.pixels.empty()) continue;
+      const auto same = std::ranges::find(earlier.readings, reading.output, &media::Reading::output);
+      if (same != earlier.readings.end()) reading.picture = std::move(same->picture);
+    }
+  }
 
   std::map<NodeId, Pinned> pinned_;
 };

@@ -109,6 +109,18 @@ def test_a_scene_is_recalled_and_undo_spares_what_somebody_else_has_changed_sinc
     eventually(lambda: wedge(plant) == set())
 
 
+def test_the_matrix_opens_down_to_channels_and_patches_one(plant, page):
+    page.choose_crosspoint("keys", "wedge")
+    page.find(".matrix").send_keys("r", "s", *[Keys.DOWN] * 5, *[Keys.RIGHT] * 2)
+    page.shows("#crosspoint h3", "keys 2 → wedge 5")
+    page.press("Patch to output 5")
+    page.shows(".patched", "Channel 2 on output 5")
+    page.shows("#news", "acknowledged")
+    assert wedge(plant) == {(5, "keys")}
+    page.press("Unpatch output 5")
+    eventually(lambda: wedge(plant) == set())
+
+
 def test_a_devices_page_shows_its_levels_and_its_picture(page):
     page.go("devices/array-1")
     page.shows(".levels", "-18 dB")  # the test signal fills 21 bits of the 24
@@ -166,6 +178,13 @@ def test_a_cut_blue_uplink_is_one_alarm_that_names_it_within_two_seconds(plant, 
         assert len(page.texts(".alarm")) == 1 and page.texts("#verdict") == ["Unprotected"]
     page.shows(".alarm", "Only red now carries 4 routes")
     page.shows("#verdict", "Protected")
+
+
+def test_a_devices_page_lists_its_gaps(plant, page):
+    page.go("devices/array-3")
+    plant.fault("cut", "node=array-3", "traffic=media", "for=300ms")
+    page.shows("#gaps", "lost on both networks")
+    page.shows("#verdict", "Failing")
 
 
 def test_killing_the_grandmaster_with_a_click_shows_its_successor(plant, page):

@@ -3,6 +3,7 @@
 
 #include "alarms/monitor.hpp"
 #include "plant/rehearsal.hpp"
+#include "show/addresses.hpp"
 #include "show/tree.hpp"
 
 namespace corvane::test {
@@ -98,6 +99,27 @@ TEST(Alarms, AHealthyShowIsProtectedAndRaisesNone) {
   EXPECT_THAT(night.keys(), IsEmpty());
   EXPECT_EQ(night.after(0s).verdict, Verdict::protected_);
   EXPECT_EQ(night.after(9s).routes.protected_, load_show("shows/club.toml").routes.size());
+}
+
+TEST(Alarms, AnUnlockedReceiverFailsTheShowAtOnceThoughItsAlarmWaitsToBeSure) {
+  const show::Show show = load_show("shows/club.toml");
+  const auto& [receiver, route] = show.routes.front();
+  alarms::Survey survey{{.leading = true}};
+  survey.devices.push_back({.node = receiver, .routes = {{route, "", routing::Standing::acknowledged}}});
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    survey.notices.push_back({node, {0s, 0s}});
+    routing::Bulletin& bulletin = survey.notices.back().bulletin;
+    bulletin.clock = {.state = timing::LockState::locked,
+                      .grandmaster = show::identity_of(*find_node(show, "gm-main"))};
+    bulletin.ports.assign(show.nodes[node].ports.size(), {true, true});
+  }
+  alarms::Monitor monitor(show, *find_node(show, "controller"));
+  for (const Duration now : {0s, 1s, 2s}) monitor.observe(survey, now);
+  ASSERT_EQ(monitor.assessment().verdict, Verdict::protected_);
+
+  survey.notices[receiver].bulletin.clock.state = timing::LockState::unlocked;
+  monitor.observe(survey, 2200ms);
+  EXPECT_EQ(monitor.assessment().verdict, Verdict::failing);
 }
 
 TEST(Alarms, ACutUplinkIsOneAlarmAtOnceAndClearsOnlyWhenItHasStayedMended) {

@@ -26,7 +26,7 @@ function lineFor(health: Health | undefined, staleMs: number | null): Line {
   const word = verdict === "failing" ? "Failing" : "Unprotected";
   if (routes.failing > 0) return [verdict, word, `${cause}${counted(routes.failing, "route")} failing.`];
   if (routes.unprotected > 0) return [verdict, word, `${cause}${counted(routes.unprotected, "route")} on one network.`];
-  return [verdict, word, grave.some((alarm) => !alarm.clearing) ? cause : "Better now. Waiting to see that it lasts."];
+  return [verdict, word, grave.some((alarm) => !alarm.clearing) ? cause : "Just now. This clears after five good seconds."];
 }
 
 export function Banner({ health, staleMs }: { health?: Health; staleMs: number | null }) {

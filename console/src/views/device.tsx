@@ -4,7 +4,7 @@ import { Live } from "../live";
 import { Net, State } from "../parts/marks";
 import { Plot } from "../parts/plot";
 import { RoutePlots } from "../parts/route_plots";
-import { toneOfStanding, withAilments } from "../tones";
+import { toneOfStanding, withAilments, worstFirst } from "../tones";
 import { Device, DeviceDetail, History, Network, networks, Reading, Route } from "../types";
 import { bitRate, number, pageOf, range, samplesIn, spaced, timeOfDay } from "../words";
 import { ClockState } from "./clocks";
@@ -60,6 +60,7 @@ function RouteRow({ live, route, reading }: { live: Live; route: Route; reading?
 function Routes({ live, path, routes }: { live: Live; path: string; routes: Route[] }) {
   const { value, error } = usePoll<{ readings: Reading[] }>(`${path}/meters`, 80);
   const readings = new Map((error ? [] : value?.readings ?? []).map((reading) => [reading.output, reading]));
+  const ailingFirst = [...routes].sort((one, other) => worstFirst(toneOfStanding[one.standing], toneOfStanding[other.standing]));
   return (
     <table class="list">
       <tr>
@@ -67,7 +68,7 @@ function Routes({ live, path, routes }: { live: Live; path: string; routes: Rout
         {networks.map((network) => ["lost", "late"].map((what) => <th class="figure"><Net network={network} />{what}</th>))}
         <th class="figure">Peak skew, ms</th><th class="figure">Margin, ms</th><th class="figure">Gaps</th>
       </tr>
-      {routes.map((route) => <RouteRow key={route.output} live={live} route={route} reading={readings.get(route.output)} />)}
+      {ailingFirst.map((route) => <RouteRow key={route.output} live={live} route={route} reading={readings.get(route.output)} />)}
     </table>
   );
 }
@@ -101,7 +102,7 @@ export function DevicePage({ live, device: { name, kind, zone, outputs } }: { li
         <dl class="facts">
           {networks.map((network) => <Cable live={live} device={name} network={network} />)}
           <div><dt>Clock{clock?.source && `, from ${clock.source}`}</dt><dd><ClockState clock={clock} /></dd></div>
-          {sends.length > 0 && <div><dt>Sends</dt><dd>{sends.join(", ")}</dd></div>}
+          {sends.length > 0 && <div><dt>Sends</dt><dd>{sends.slice(0, 4).join(", ")}{sends.length > 4 && ` and ${sends.length - 4} more`}</dd></div>}
         </dl>
         {alarms.map((alarm) => <a class="concern" href="#alarms"><State tone={alarm.severity}>{alarm.title}</State></a>)}
       </section>

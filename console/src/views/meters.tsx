@@ -26,7 +26,6 @@ function imageOf({ width, height, ycbcr }: Picture) {
   return image;
 }
 
-/** Only some readings carry a picture, so it keeps the last for as long as readings come. */
 export function Thumbnail({ reading }: { reading?: Reading }) {
   const canvas = useRef<HTMLCanvasElement>(null);
   useEffect(() => {
@@ -34,5 +33,5 @@ export function Thumbnail({ reading }: { reading?: Reading }) {
     Object.assign(canvas.current, { width: reading.picture.width, height: reading.picture.height });
     canvas.current.getContext("2d")!.putImageData(imageOf(reading.picture), 0, 0);
   }, [reading?.picture?.ycbcr]);
-  return reading ? <canvas class="thumbnail" ref={canvas} role="img" aria-label="The picture" /> : <span class="dim">no picture</span>;
+  return reading?.picture ? <canvas class="thumbnail" ref={canvas} role="img" aria-label="The picture" /> : <span class="dim">no picture</span>;
 }

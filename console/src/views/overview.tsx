@@ -4,12 +4,13 @@ import { Live } from "../live";
 import { AlarmCard } from "../parts/alarm_card";
 import { Icon, Net, State } from "../parts/marks";
 import { RoutePlots } from "../parts/route_plots";
-import { groupBy, Zone } from "../plant";
-import { Tone, tonesOfHosts, worst, worstFirst } from "../tones";
+import { Zone } from "../plant";
+import { Tone, tonesOfHosts, worst } from "../tones";
 import { History, Network, networks, Node } from "../types";
 import { bitRate, counted, pageOf } from "../words";
 
 const mostAlarms = 3;
+const mostZonesInSight = 4;
 /** A larger zone's hosts are tiles, too small for names. */
 const mostNamed = 18;
 
@@ -61,18 +62,33 @@ function Hosts({ hosts, toneOf }: { hosts: Node[]; toneOf: (host: string) => Ton
   );
 }
 
+function stateOf(live: Live, { racks, hosts }: Zone, toneOf: (host: string) => Tone): [Tone, string] {
+  const faults = racks.flatMap((rack) => networks.map((network) => faultAt(live, rack[network] ?? "", network)));
+  const tone = worst([...hosts.map(({ name }) => toneOf(name)), ...faults.map((fault) => fault?.[0] ?? "good")]);
+  if (tone === "good") return [tone, hosts.length > 1 ? `all ${hosts.length} well` : "well"];
+  const count = hosts.filter(({ name }) => toneOf(name) === tone).length;
+  const word = tone === "warning" ? "with a warning" : tone === "unknown" ? "not heard" : tone;
+  return [tone, count > 0 ? `${count} of ${hosts.length} ${word}` : tone];
+}
+
+/** The cards keep their places, which the crew learns. On a large site this says which of them to scroll to. */
+function ZoneStrip({ live, toneOf }: { live: Live; toneOf: (host: string) => Tone }) {
+  return (
+    <div class="bar">
+      {live.plant.zones.map((zone, index) => {
+        const [tone] = stateOf(live, zone, toneOf);
+        const show = () => document.querySelectorAll(".zone")[index].scrollIntoView({ block: "nearest" });
+        return <button class={`chip ${tone}`} onClick={show}><Icon tone={tone} />{zone.name}</button>;
+      })}
+    </div>
+  );
+}
+
 function ZoneCard({ live, zone, toneOf }: { live: Live; zone: Zone; toneOf: (host: string) => Tone }) {
-  const faults = zone.racks.flatMap((rack) => networks.map((network) => rack[network] && faultAt(live, rack[network]!, network)));
-  const ailing = [...groupBy(zone.hosts, (host) => toneOf(host.name))].filter(([tone]) => tone !== "good");
-  ailing.sort(([one], [other]) => worstFirst(one, other));
-  const tone = worst([...ailing.map(([each]) => each), ...faults.map((fault) => (fault ? fault[0] : "good"))]);
-  const count = ailing[0]?.[0] === tone ? `${ailing[0][1].length} of ${zone.hosts.length} ` : "";
+  const [tone, words] = stateOf(live, zone, toneOf);
   return (
     <section class={`zone card ${tone}`}>
-      <h2>
-        {zone.name}
-        <State tone={tone}>{tone === "good" ? `all ${zone.hosts.length} well` : count + (tone === "warning" && count ? "with a warning" : tone)}</State>
-      </h2>
+      <h2>{zone.name}<State tone={tone}>{words}</State></h2>
       <table>
         <tr><th>Uplinks</th>{networks.map((network) => <th><Net network={network} />{network}</th>)}</tr>
         {zone.racks.map((rack) => (
@@ -92,6 +108,7 @@ export function Overview({ live }: { live: Live }) {
     <>
       {live.alarms.slice(0, mostAlarms).map((alarm) => <AlarmCard key={alarm.key} alarm={alarm} brief />)}
       {more > 0 && <a href="#alarms">{counted(more, "more alarm")}</a>}
+      {live.plant.zones.length > mostZonesInSight && <ZoneStrip live={live} toneOf={toneOf} />}
       <div class="zones">{live.plant.zones.map((zone) => <ZoneCard key={zone.name} live={live} zone={zone} toneOf={toneOf} />)}</div>
       <section class="card"><h2>The worst route at each moment</h2><RoutePlots plant={live.plant} history={history} /></section>
     </>

@@ -1,0 +1,54 @@
+// Which receivers and streams the matrix shows: what is searched for, and what has been opened.
+import { useMemo, useState } from "preact/hooks";
+import { Live } from "../../live";
+import { matches } from "../../words";
+import { Axis, Line, Member } from "./axes";
+
+/** With more members than this, an axis starts with its zones closed. */
+const mostOpen = 60;
+
+function useOutline(members: Member[], noun: string, search: string, setSearch: (text: string) => void) {
+  const [toggled, setToggled] = useState(new Map<string, boolean>());
+  const [zonesOpen, setZonesOpen] = useState<boolean | null>(null);
+  const axis = useMemo(() => {
+    const usually = zonesOpen ?? (search !== "" || members.length <= mostOpen);
+    return new Axis(members, (key, depth) => toggled.get(key) ?? (depth === 0 && usually), noun);
+  }, [members, toggled, zonesOpen]);
+  const reset = (open: boolean | null) => (setZonesOpen(open), setToggled(new Map()));
+  return {
+    axis, search, reset,
+    find: (text: string) => (setSearch(text), reset(null)),
+    toggle: (line: Line) => line.open !== undefined && setToggled(new Map(toggled).set(line.key, !line.open)),
+  };
+}
+
+export type Outline = ReturnType<typeof useOutline>;
+
+const namesOf = (members: Member[]) => new Set(members.map(({ name }) => name));
+
+function membersOf({ plant, routes }: Live, searches: string[], onlyPatched: boolean): Member[][] {
+  const { devices, streams } = plant.show;
+  const found = [
+    devices.map(({ name, outputs }) => ({ name, group: plant.zoneOf(name), channels: outputs })),
+    streams.map(({ name, sender, channels }) => ({ name, group: plant.zoneOf(sender), channels })),
+  ].map((all, axis) => all.filter(({ name, group, channels }) => channels > 0 && matches(searches[axis], name, group)));
+  if (!onlyPatched) return found;
+
+  const [receivers, sources] = found.map(namesOf);
+  const between = routes.filter((route) => receivers.has(route.receiver) && sources.has(route.stream));
+  const used = [new Set(between.map((route) => route.receiver)), new Set(between.map((route) => route.stream))];
+  return found.map((members, axis) => members.filter(({ name }) => used[axis].has(name)));
+}
+
+export function useOutlines(live: Live, onlyPatched: boolean, receiver = "") {
+  const [rowSearch, setRowSearch] = useState(receiver);
+  const [columnSearch, setColumnSearch] = useState("");
+  const [receivers, streams] = useMemo(
+    () => membersOf(live, [rowSearch, columnSearch], onlyPatched),
+    [live.plant, onlyPatched && live.routes, rowSearch, columnSearch],
+  );
+  return {
+    rows: useOutline(receivers, "output", rowSearch, setRowSearch),
+    columns: useOutline(streams, "channel", columnSearch, setColumnSearch),
+  };
+}

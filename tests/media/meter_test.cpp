@@ -1,0 +1,45 @@
+// Levels and thumbnails, from blocks whose content is known.
+#include "media/meter.hpp"
+
+#include <gmock/gmock.h>
+
+#include "media/raster.hpp"
+
+namespace corvane::media {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(Meter, HoldsThePeakOfEachRoutedChannelUntilItIsTaken) {
+  const Route route{{.format = AudioFormat{3, 2}}, 1, 2, 4};
+  const std::vector<std::uint8_t> samples{0x7f, 0xff, 0xff, 0x10, 0, 0, 0, 0, 0, 0, 0, 0, 0xe0, 0, 0, 0x80, 0, 0};
+  Meter meter;
+  meter.measure({.route = route, .content = samples});
+  std::vector<Reading> readings;
+  meter.take(readings, true);
+  ASSERT_EQ(readings.size(), 1u);
+  EXPECT_EQ(readings[0].output, 4);
+  EXPECT_THAT(readings[0].peaks, ElementsAre(0x2000, 0x8000));
+
+  meter.take(readings, true);
+  EXPECT_TRUE(readings.empty());
+}
+
+TEST(Meter, ShrinksAPictureOfAnyShapeAndFillsEveryPixel) {
+  for (const VideoFormat format : {VideoFormat{64, 36}, VideoFormat{190, 50}, VideoFormat{1920, 1080}}) {
+    const Route route{{.format = format}};
+    const Raster raster(format);
+    Meter meter;
+    for (int packet = 0; packet < raster.packets(); ++packet) {
+      const std::vector<std::uint8_t> white(raster.segments(packet).pixel_bytes(), 0xff);
+      meter.measure({.route = route, .packet = 7 * raster.packets() + packet, .content = white});
+    }
+    std::vector<Reading> readings;
+    meter.take(readings, true);
+    EXPECT_EQ(readings.at(0).picture.width, 64);
+    EXPECT_THAT(readings[0].picture.pixels, testing::Each(0xff));
+  }
+}
+
+}  // namespace
+}  // namespace corvane::media

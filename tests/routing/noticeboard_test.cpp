@@ -1,0 +1,21 @@
+// What counts as a sign of life.
+#include "routing/noticeboard.hpp"
+
+#include <gtest/gtest.h>
+
+namespace corvane::routing {
+namespace {
+
+TEST(Noticeboard, AReplayedBulletinDoesNotMakeASilentNodeLookAlive) {
+  const auto at = [](Duration span) { return LocalTime{} + span; };
+  Noticeboard board;
+  board.pin(3, Leg::red, {.life = 7, .sequence = 50}, at(0s));
+  board.pin(3, Leg::red, {.life = 9, .sequence = 1}, at(1s));
+  board.pin(3, Leg::blue, {.life = 9, .sequence = 1}, at(2s));
+  board.pin(3, Leg::red, {.life = 9, .sequence = 1}, at(3s));
+  board.pin(3, Leg::red, {.life = 7, .sequence = 51}, at(4s));
+  EXPECT_EQ(board.list(3, at(5s)).at(0).age, (PerLeg<Duration>{4s, 3s}));
+}
+
+}  // namespace
+}  // namespace corvane::routing
