@@ -1,0 +1,215 @@
+#include "api/nmos/catalogue.hpp"
+
+#include <fmt/ranges.h>
+#include <sodium.h>
+
+#include <span>
+
+#include "show/addresses.hpp"
+#include "wire/ethernet.hpp"
+
+namespace corvane::api::nmos {
+namespace {
+
+constexpr char kAudio[] = "urn:x-nmos:format:audio";
+constexpr char kVideo[] = "urn:x-nmos:format:video";
+
+/// A version only has to grow, across restarts too, and is needed before there is any show time.
+std::int64_t calendar_tai() { return Duration(std::chrono::system_clock::now().time_since_epoch() + 37s).count(); }
+
+std::string hyphenated(std::uint64_t bits, int bytes) {
+  std::vector<std::uint8_t> parts;
+  while (bytes-- > 0) parts.push_back(static_cast<std::uint8_t>(bits >> 8 * bytes));
+  return fmt::format("{:02x}", fmt::join(parts, "-"));
+}
+
+std::string interface_name(const show::Node& node, Leg leg) { return fmt::format("{}.{}", node.name, name(leg)); }
+std::string receiver_label(const show::Node& node, int output) { return fmt::format("{}:{}", node.name, output + 1); }
+
+Json ptp_clock(timing::ClockIdentity grandmaster, bool locked) {
+  return Json::array({{{"name", "clk0"},
+                       {"ref_type", "ptp"},
+                       {"traceable", false},
+                       {"version", "IEEE1588-2008"},
+                       {"gmid", hyphenated(grandmaster, 8)},
+                       {"locked", locked}}});
+}
+
+struct Essence {
+  Json source;
+  Json flow;
+};
+
+Essence essence_of(const media::AudioFormat& audio) {
+  Json channels = Json::array();
+  for (int i = 1; i <= audio.channels; ++i) channels.push_back({{"label", std::to_string(i)}});
+  return {{{"format", kAudio}, {"channels", std::move(channels)}},
+          {{"format", kAudio},
+           {"media_type", "audio/L24"},
+           {"sample_rate", {{"numerator", media::kSampleRate}}},
+           {"bit_depth", 24}}};
+}
+
+Essence essence_of(const media::VideoFormat& video) {
+  const Json rate = {{"numerator", video.rate_numerator}, {"denominator", video.rate_denominator}};
+  const auto component = [&](const char* name, int width) {
+    return Json{{"name", name}, {"width", width}, {"height", video.height}, {"bit_depth", 10}};
+  };
+  const int half = video.width / 2;
+  return {{{"format", kVideo}, {"grain_rate", rate}},
+          {{"format", kVideo},
+           {"grain_rate", rate},
+           {"media_type", "video/raw"},
+           {"frame_width", video.width},
+           {"frame_height", video.height},
+           {"interlace_mode", "progressive"},
+           {"colorspace", "BT709"},
+           {"components", {component("Y", video.width), component("Cb", half), component("Cr", half)}}}};
+}
+
+}  // namespace
+
+std::string tai_text(std::int64_t ns) { return fmt::format("{}:{}", ns / 1'000'000'000, ns % 1'000'000'000); }
+
+Catalogue::Catalogue(const show::Show& show, const http::Address& address, Listener listener)
+    : show_(show), listener_(std::move(listener)) {
+  add_node(address);
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (show.nodes[node].role == show::Role::device) add_device(node, address.url());
+  }
+  for (const show::Stream& stream : show.streams) add_stream(stream, address.url());
+  for (std::size_t kind = 0; kind < resources_.size(); ++kind) {
+    for (auto& [id, resource] : resources_[kind]) publish(static_cast<Kind>(kind), resource);
+  }
+}
+
+std::string Catalogue::id_of(Kind kind, std::string_view label) const {
+  const std::string text = fmt::format("corvane\n{}\n{}\n{}", show_.name, name(kind), label);
+  std::array<std::uint8_t, 16> bytes{};
+  crypto_generichash(bytes.data(), bytes.size(), reinterpret_cast<const std::uint8_t*>(text.data()), text.size(),
+                     nullptr, 0);
+  bytes[6] = 0x50 | (bytes[6] & 0x0f);  // RFC 4122, 4.3: name-based
+  bytes[8] = 0x80 | (bytes[8] & 0x3f);
+  std::string id = fmt::format("{:02x}", fmt::join(bytes, ""));
+  for (const int at : {20, 16, 12, 8}) id.insert(at, 1, '-');
+  return id;
+}
+
+const Terminal* Catalogue::terminal(Kind kind, const std::string& id) const {
+  const auto found = terminals_.find(id);
+  return found != terminals_.end() && found->second.kind == kind ? &found->second : nullptr;
+}
+
+const Terminal& Catalogue::receiver(NodeId node, media::OutputId output) const {
+  return terminals_.at(id_of(Kind::receiver, receiver_label(show_.nodes[node], output)));
+}
+
+Json& Catalogue::add(Kind kind, std::string_view label, const Json& body) {
+  const std::string id = id_of(kind, label);
+  Json& resource = resources_[static_cast<int>(kind)][id];
+  resource = {{"id", id}, {"version", ""}, {"label", label}, {"description", ""}, {"tags", Json::object()}};
+  resource.update(body);
+  return resource;
+}
+
+void Catalogue::add_node(const http::Address& address) {
+  Json interfaces = Json::array();
+  for (NodeId node = 0; node < show_.nodes.size(); ++node) {
+    if (show_.nodes[node].role != show::Role::device) continue;
+    for (const Leg leg : kLegs) {
+      interfaces.push_back({{"name", interface_name(show_.nodes[node], leg)},
+                            {"chassis_id", nullptr},
+                            {"port_id", hyphenated(wire::mac_of(show::address_of(node, leg)).bits, 6)}});
+    }
+  }
+  const Json endpoint = {{"host", address.host}, {"port", address.port}, {"protocol", address.tls ? "https" : "http"}};
+  add(Kind::node, show_.name,
+      {{"href", address.url() + "/"},
+       {"api", {{"versions", Json::array({"v1.3"})}, {"endpoints", Json::array({endpoint})}}},
+       {"caps", Json::object()},
+       {"services", Json::array()},
+       {"clocks", ptp_clock(0, false)},
+       {"interfaces", std::move(interfaces)}});
+}
+
+void Catalogue::add_device(NodeId node, const std::string& url) {
+  const show::Node& device = show_.nodes[node];
+  const Json control = {{"type", "urn:x-nmos:control:sr-ctrl/v1.1"}, {"href", url + "/x-nmos/connection/v1.1/"}};
+  add(Kind::device, device.name,
+      {{"type", "urn:x-nmos:device:generic"},
+       {"node_id", node_id()},
+       {"senders", Json::array()},
+       {"receivers", Json::array()},
+       {"controls", Json::array({control})}});
+  const bool pictures = shows_pictures(device);
+  const Json types = pictures ? Json::array({"video/raw"}) : Json::array({"audio/L24", "audio/L16"});
+  for (std::uint32_t output = 0; output < device.outputs; ++output) {
+    add_terminal({Kind::receiver, node, output}, receiver_label(device, output),
+                 {{"format", pictures ? kVideo : kAudio},
+                  {"caps", {{"media_types", types}}},
+                  {"subscription", {{"sender_id", nullptr}, {"active", false}}}});
+  }
+}
+
+void Catalogue::add_stream(const show::Stream& stream, const std::string& url) {
+  const Essence essence = std::visit([](const auto& format) { return essence_of(format); }, stream.media.format);
+  const Json common = {{"device_id", id_of(Kind::device, show_.nodes[stream.sender].name)}, {"parents", Json::array()}};
+  Json& source = add(Kind::source, stream.name, essence.source);
+  source.update(common);
+  source.update({{"caps", Json::object()}, {"clock_name", "clk0"}});
+  Json& flow = add(Kind::flow, stream.name, essence.flow);
+  flow.update(common);
+  flow["source_id"] = source["id"];
+  const std::string manifest =
+      fmt::format("{}/x-nmos/connection/v1.1/single/senders/{}/transportfile", url, id_of(Kind::sender, stream.name));
+  add_terminal({Kind::sender, stream.sender, stream.media.id}, stream.name,
+               {{"flow_id", flow["id"]},
+                {"manifest_href", manifest},
+                {"subscription", {{"receiver_id", nullptr}, {"active", true}}}});
+}
+
+void Catalogue::add_terminal(Terminal terminal, const std::string& label, Json body) {
+  const show::Node& device = show_.nodes[terminal.node];
+  const std::string device_id = id_of(Kind::device, device.name);
+  // BCP-002-01: each stands alone, in a group of its own.
+  const std::string group = fmt::format("{} {}:main", name(terminal.kind), terminal.index + 1);
+  body.update({{"device_id", device_id},
+               {"tags", {{"urn:x-nmos:tag:grouphint/v1.0", Json::array({group})}}},
+               {"transport", "urn:x-nmos:transport:rtp.mcast"},
+               {"interface_bindings", Json::array({interface_name(device, Leg::red), interface_name(device, Leg::blue)})}});
+  terminal.id = add(terminal.kind, label, body)["id"];
+  resources_[static_cast<int>(Kind::device)][device_id][fmt::format("{}s", name(terminal.kind))].push_back(terminal.id);
+  terminals_.emplace(terminal.id, terminal);
+}
+
+void Catalogue::publish(Kind kind, Json& resource) {
+  version_ = std::max(version_ + 1, calendar_tai());
+  resource["version"] = tai_text(version_);
+  listener_(kind, resource);
+}
+
+void Catalogue::subscribe(const Terminal& terminal, const Json& subscription, bool activated) {
+  Json& resource = resources_[static_cast<int>(terminal.kind)][terminal.id];
+  if (!activated && resource["subscription"] == subscription) return;
+  resource["subscription"] = subscription;
+  publish(terminal.kind, resource);
+}
+
+void Catalogue::follow_clocks(const std::vector<routing::ListedDevice>& devices) {
+  timing::ClockIdentity grandmaster = 0;
+  bool locked = true;
+  for (const routing::ListedDevice& device : devices) {
+    if (!device.health || !(device.reachable.red || device.reachable.blue)) continue;
+    if (grandmaster == 0) grandmaster = device.health->clock.grandmaster;
+    locked = locked && device.health->clock.state == timing::LockState::locked;
+  }
+  Json& node = resources_[static_cast<int>(Kind::node)].begin()->second;
+  const Json clocks = ptp_clock(grandmaster, locked && grandmaster != 0);
+  const Json before = std::exchange(node["clocks"], clocks);
+  if (before != clocks) publish(Kind::node, node);
+  if (before[0]["gmid"] == clocks[0]["gmid"]) return;
+  // Each SDP names the grandmaster, and a new version is how a client learns to fetch it again.
+  for (auto& [id, sender] : resources_[static_cast<int>(Kind::sender)]) publish(Kind::sender, sender);
+}
+
+}  // namespace corvane::api::nmos

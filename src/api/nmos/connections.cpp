@@ -1,0 +1,229 @@
+#include "api/nmos/connections.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "api/nmos/parameters.hpp"
+#include "api/request_reader.hpp"
+
+namespace corvane::api::nmos {
+namespace {
+
+using routing::Outcome;
+using routing::Reply;
+
+/// A request for a given time cannot be withdrawn and an activation can, so it is held here until this long before.
+constexpr Duration kHandOver = 1s;
+/// For the proof of both networks. Clients commonly give up after a second.
+constexpr Duration kPatience = 700ms;
+constexpr Duration kGlance = 10ms;
+constexpr Duration kFurthestAhead = 96h;
+
+const media::Route* find_route(const routing::ListedDevice* device, std::uint32_t output) {
+  if (!device) return nullptr;
+  for (const routing::ListedRoute& each : device->routes) {
+    if (each.route.output <= output && output < 0u + each.route.output + each.route.channels) return &each.route;
+  }
+  return nullptr;
+}
+
+std::optional<media::Stream> stream_of(const media::Route* route) {
+  return route ? std::optional(route->stream) : std::nullopt;
+}
+
+bool is_cancellation(const Json& body) {
+  const auto mode = Json::json_pointer("/activation/mode");
+  return body.contains(mode) && body[mode].is_null();
+}
+
+}  // namespace
+
+Connections::Connections(Service& service, Catalogue& catalogue) : service_(service), catalogue_(catalogue) {}
+
+void Connections::refresh(std::function<void()> then) {
+  waiting_.push_back(std::move(then));
+  if (waiting_.size() > 1) return;
+  // Answers come through the hatch in order, so those who join meanwhile miss nothing that they have been told.
+  service_.hatch.ask(
+      [](routing::Desk& desk) { return std::tuple(desk.leadership(), desk.show_time(), Lookout::now(), desk.devices()); },
+      [this](auto seen) {
+        std::vector<routing::ListedDevice> devices;
+        std::tie(leadership_, time_, refreshed_, devices) = std::move(seen);
+        take(std::move(devices));
+        for (const auto& each : std::exchange(waiting_, {})) each();
+      });
+}
+
+void Connections::take(std::vector<routing::ListedDevice> devices) {
+  const std::vector<routing::ListedDevice> before = std::exchange(devices_, std::move(devices));
+  catalogue_.follow_clocks(devices_);
+  for (std::size_t i = 0; i < devices_.size(); ++i) {
+    const routing::ListedDevice& now = devices_[i];
+    const auto route = &routing::ListedRoute::route;
+    if (i < before.size() && std::ranges::equal(now.routes, before[i].routes, {}, route, route)) continue;
+    for (media::OutputId output = 0; output < service_.show.nodes[now.node].outputs; ++output) {
+      const Terminal& receiver = catalogue_.receiver(now.node, output);
+      const auto notes = notes_.find(receiver.id);
+      if (notes != notes_.end() && notes->second.stream != stream_of(route_of(receiver))) notes->second.active = {};
+      announce(receiver, false);
+    }
+  }
+}
+
+void Connections::announce(const Terminal& terminal, bool activated) {
+  const Json now = active(terminal);
+  const char* peer = peer_key(terminal);
+  // A multicast sender has no one receiver.
+  const bool has_peer = terminal.kind == Kind::receiver && now["master_enable"] == true;
+  catalogue_.subscribe(terminal, {{peer, has_peer ? now[peer] : Json()}, {"active", now["master_enable"]}}, activated);
+}
+
+const routing::ListedDevice* Connections::device(NodeId node) const {
+  const auto found = std::ranges::find(devices_, node, &routing::ListedDevice::node);
+  return found == devices_.end() ? nullptr : &*found;
+}
+
+const media::Route* Connections::route_feeding(const Terminal& terminal) const {
+  return terminal.kind == Kind::receiver ? find_route(device(terminal.node), terminal.index) : nullptr;
+}
+
+/// A route belongs to the receiver of its first output.
+const media::Route* Connections::route_of(const Terminal& terminal) const {
+  const media::Route* route = route_feeding(terminal);
+  return route && route->output == terminal.index ? route : nullptr;
+}
+
+Json Connections::active(const Terminal& terminal) const {
+  const auto notes = notes_.find(terminal.id);
+  if (notes != notes_.end() && !notes->second.active.is_null()) return notes->second.active;
+  return parameters_of(service_.show, catalogue_, terminal, route_of(terminal));
+}
+
+Json Connections::staged(const Terminal& terminal) const {
+  const auto notes = notes_.find(terminal.id);
+  return notes == notes_.end() || notes->second.staged.is_null() ? active(terminal) : notes->second.staged;
+}
+
+Duration Connections::until(ShowTime time) const { return time_ ? time - *time_ - (Lookout::now() - refreshed_) : 0s; }
+
+std::optional<routing::Edit> Connections::edit_of(const Activation& activation) const {
+  const Terminal& terminal = *activation.terminal;
+  if (terminal.kind == Kind::sender) return std::nullopt;
+  const routing::Edit edit =
+      edit_for(service_.show, terminal, resolved(service_.show, terminal, activation.staged), route_of(terminal));
+  const bool a_neighbours = route_feeding(terminal) != route_of(terminal);
+  return edit.verb == routing::Verb::remove && a_neighbours ? std::nullopt : std::optional(edit);
+}
+
+void Connections::patch(const Terminal& terminal, const Json& body, const std::string& who, Done done) {
+  Notes& notes = notes_[terminal.id];
+  if (notes.under_way && notes.under_way->handed_over) {
+    return done({423, "an activation is taking effect, and it is too late to cancel it; try again in a second"});
+  }
+  if (notes.under_way && !is_cancellation(body)) {
+    return done({423, "an activation is scheduled; cancel it first, with an activation whose mode is null"});
+  }
+  const auto ticket = std::make_shared<Activation>(Activation{.terminal = &terminal, .who = who, .done = done});
+  try {
+    ticket->staged = patched(service_.show, terminal, staged(terminal), body);
+    if (!ticket->staged["activation"]["mode"].is_null()) return begin(ticket);
+  } catch (const BadRequest& bad) {
+    return done({400, bad.why});
+  }
+  notes.staged = ticket->staged;
+  notes.under_way = nullptr;
+  done({200, notes.staged});
+}
+
+void Connections::begin(const Ticket& ticket) {
+  edit_of(*ticket);  // so that a mistake is refused now, and not when its time comes
+  if (!time_) return ticket->done({503, "no device has told the controller the show time yet; try again"});
+  Json& activation = ticket->staged["activation"];
+  const Duration asked{parse_tai(activation["requested_time"]).value_or(0)};
+  ticket->scheduled = activation["mode"] != kImmediate;
+  ticket->at = std::max(*time_, (activation["mode"] == kAbsolute ? ShowTime{} : *time_) + asked);
+  if (ticket->at > *time_ + kFurthestAhead) {
+    throw BadRequest{fmt::format("that is more than four days ahead of show time, which is {}", tai_text(time_->ns))};
+  }
+  activation["activation_time"] = tai_text(ticket->at.ns);
+  Notes& notes = notes_[ticket->terminal->id];
+  notes.under_way = ticket;
+  if (!ticket->scheduled) return hand_over(ticket);
+  notes.staged = ticket->staged;
+  std::exchange(ticket->done, {})({202, notes.staged});
+  wait_for_time(ticket);
+}
+
+void Connections::wait_for_time(const Ticket& ticket) {
+  if (notes_[ticket->terminal->id].under_way != ticket) return;
+  if (!leadership_.leading) return abandon(ticket, {503, "this controller no longer leads"});
+  const Duration left = until(ticket->at) - kHandOver;
+  if (left <= 0s) return hand_over(ticket);
+  // In steps, because this machine's clock drifts from show time.
+  service_.server->after(std::min<Duration>(left, 1s), [this, ticket] { refresh([=, this] { wait_for_time(ticket); }); });
+}
+
+void Connections::hand_over(const Ticket& ticket) {
+  ticket->handed_over = true;
+  try {
+    ticket->edit = edit_of(*ticket);
+  } catch (const BadRequest& bad) {
+    return abandon(ticket, {400, bad.why});
+  }
+  const Duration left = std::max<Duration>(until(ticket->at), 0s);
+  if (!ticket->edit) return service_.server->after(left, [this, ticket] { conclude(ticket, {}); });
+  routing::Request request{"nmos-" + fresh_request_id(), ticket->who, routing::Patch{{*ticket->edit}}};
+  service_.hatch.ask(
+      [request, at = ticket->at, scheduled = ticket->scheduled](routing::Desk& desk) mutable {
+        if (scheduled && at > desk.show_time()) request.at = at;
+        return desk.submit(request);
+      },
+      [=, this](const Reply& reply) { follow(ticket, reply, Lookout::now() + left + kPatience); });
+}
+
+void Connections::follow(const Ticket& ticket, const Reply& reply, Duration deadline) {
+  if (reply.outcome == Outcome::refused) return abandon(ticket, {400, reply.reason, reply});
+  if (reply.outcome == Outcome::unavailable) return abandon(ticket, {503, reply.reason, reply});
+  if (reply.outcome != Outcome::pending || Lookout::now() >= deadline) {
+    return service_.server->after(std::max<Duration>(until(ticket->at), 0s),
+                                  [=, this] { refresh([=, this] { conclude(ticket, reply); }); });
+  }
+  service_.server->after(kGlance, [=, this] {
+    service_.hatch.ask([id = reply.id](routing::Desk& desk) { return desk.reply(id); },
+                       [=, this](const std::optional<Reply>& now) { follow(ticket, now.value_or(reply), deadline); });
+  });
+}
+
+bool Connections::is_applied(const Activation& activation) const {
+  if (!activation.edit) return true;
+  const routing::Edit& edit = *activation.edit;
+  const media::Route* route = route_of(*activation.terminal);
+  if (!leadership_.leading) return false;
+  if (edit.verb == routing::Verb::remove) return !route;
+  if (!route || edit.foreign) return route && route->stream.flows == edit.foreign->flows;
+  return !route->stream.dialect && service_.show.streams[route->stream.id].name == edit.stream;
+}
+
+void Connections::conclude(const Ticket& ticket, const Reply& reply) {
+  if (!is_applied(*ticket)) {
+    return abandon(ticket, {500, fmt::format("it is {}, and not active: {}", name(reply.outcome), reply.reason), reply});
+  }
+  const Terminal& terminal = *ticket->terminal;
+  const media::Route* route = route_of(terminal);
+  Notes& notes = notes_[terminal.id];
+  notes = {ticket->staged, resolved(service_.show, terminal, ticket->staged), stream_of(route)};
+  notes.staged["activation"] = no_activation();
+  // One of the show's own streams is taken on both legs, however few were asked for.
+  if (route) notes.active["transport_params"] = parameters_of(service_.show, catalogue_, terminal, route)["transport_params"];
+  announce(terminal, true);
+  if (ticket->done) ticket->done({200, ticket->staged, reply});
+}
+
+void Connections::abandon(const Ticket& ticket, const Answer& answer) {
+  Notes& notes = notes_[ticket->terminal->id];
+  notes.under_way = nullptr;
+  if (ticket->done) return ticket->done(answer);
+  notes.staged["activation"] = no_activation();
+  spdlog::warn("the NMOS activation scheduled for {} failed: {}", ticket->terminal->id, text_of(answer.body));
+}
+
+}  // namespace corvane::api::nmos

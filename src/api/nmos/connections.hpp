@@ -1,0 +1,80 @@
+// IS-05's /staged and /active. An activation is a request like any other, and /active is read from the routes.
+#pragma once
+
+#include "api/nmos/catalogue.hpp"
+#include "api/service.hpp"
+
+namespace corvane::api::nmos {
+
+struct Answer {
+  int status = 200;
+  Json body;             ///< the staged parameters, or the words of an error
+  routing::Reply reply;  ///< has an id if a request was made
+};
+
+class Connections {
+ public:
+  using Done = std::function<void(const Answer&)>;
+
+  Connections(Service& service, Catalogue& catalogue);
+
+  /// Reads the routes and the time afresh.
+  void refresh(std::function<void()> then);
+
+  const routing::Leadership& leadership() const { return leadership_; }
+  const std::vector<routing::ListedDevice>& devices() const { return devices_; }
+
+  Json staged(const Terminal& terminal) const;
+  Json active(const Terminal& terminal) const;
+
+  /// Just after refresh(). Relative times count from that, so those of one bulk request fall on one sample.
+  void patch(const Terminal& terminal, const Json& body, const std::string& who, Done done);
+
+ private:
+  struct Activation {
+    const Terminal* terminal = nullptr;
+    Json staged;
+    std::string who;
+    ShowTime at;
+    bool scheduled = false;
+    bool handed_over = false;  ///< from then on it cannot be withdrawn
+    std::optional<routing::Edit> edit;
+    Done done;
+  };
+  using Ticket = std::shared_ptr<Activation>;
+
+  /// What the routes do not hold. It is in memory only.
+  struct Notes {
+    Json staged;
+    Json active;                          ///< as last activated here
+    std::optional<media::Stream> stream;  ///< what that played. With any other, the crew has patched since
+    Ticket under_way;
+  };
+
+  const routing::ListedDevice* device(NodeId node) const;
+  const media::Route* route_feeding(const Terminal& terminal) const;
+  const media::Route* route_of(const Terminal& terminal) const;
+  std::optional<routing::Edit> edit_of(const Activation& activation) const;
+  bool is_applied(const Activation& activation) const;
+  Duration until(ShowTime time) const;
+
+  void take(std::vector<routing::ListedDevice> devices);
+  void announce(const Terminal& terminal, bool activated);
+  void begin(const Ticket& ticket);
+  void wait_for_time(const Ticket& ticket);
+  void hand_over(const Ticket& ticket);
+  void follow(const Ticket& ticket, const routing::Reply& reply, Duration deadline);
+  void conclude(const Ticket& ticket, const routing::Reply& reply);
+  void abandon(const Ticket& ticket, const Answer& answer);
+
+  Service& service_;
+  Catalogue& catalogue_;
+  routing::Leadership leadership_;
+  std::optional<ShowTime> time_;
+  Duration refreshed_{};
+  std::vector<routing::ListedDevice> devices_;
+  std::vector<std::function<void()>> waiting_;
+  std::map<std::string, Notes> notes_;
+};
+
+}  // namespace corvane::api::nmos

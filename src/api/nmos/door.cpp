@@ -1,0 +1,45 @@
+#include "api/nmos/door.hpp"
+
+namespace corvane::api::nmos {
+namespace {
+
+bool is_nmos(const http::Request& request) {
+  return request.target.starts_with("/x-nmos") || request.target.starts_with(kMonitorsRoot);
+}
+
+/// Any origin may read the answer, because without a token another site's page is refused before there is one.
+http::Response dressed(http::Response response) {
+  response.headers["access-control-allow-origin"] = "*";
+  response.headers["access-control-allow-headers"] = "Content-Type, Accept, Authorization";
+  response.headers["access-control-allow-methods"] = "GET, HEAD, OPTIONS, PATCH, POST, PUT";
+  if (response.status >= 400) {
+    response.body = text_of({{"code", response.status}, {"error", Json::parse(response.body)["error"]}, {"debug", nullptr}});
+  }
+  return response;
+}
+
+class Dresser final : public http::Responder {
+ public:
+  explicit Dresser(std::shared_ptr<http::Responder> client) : client_(std::move(client)) {}
+
+  void respond(http::Response response) override { client_->respond(dressed(std::move(response))); }
+  void begin_stream(http::Response response) override { client_->begin_stream(dressed(std::move(response))); }
+  bool append(std::string_view more) override { return client_->append(more); }
+
+ private:
+  std::shared_ptr<http::Responder> client_;
+};
+
+}  // namespace
+
+std::optional<http::Response> Door::screen(const http::Request& head) {
+  const std::optional<http::Response> refusal = router_.screen(head);
+  return refusal && is_nmos(head) ? dressed(*refusal) : refusal;
+}
+
+void Door::handle(http::Request request, std::shared_ptr<http::Responder> responder) {
+  if (is_nmos(request)) responder = std::make_shared<Dresser>(std::move(responder));
+  router_.handle(std::move(request), std::move(responder));
+}
+
+}  // namespace corvane::api::nmos

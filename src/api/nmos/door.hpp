@@ -1,0 +1,22 @@
+// Stands before the router, and gives the NMOS paths the manners that IS-04 and IS-05 ask for, with the same access rules.
+#pragma once
+
+#include "api/router.hpp"
+
+namespace corvane::api::nmos {
+
+inline constexpr char kMonitorsRoot[] = "/x-manufacturer";
+
+class Door final : public http::Site {
+ public:
+  explicit Door(Router& router) : router_(router) {}
+
+  std::optional<http::Response> screen(const http::Request& head) override;
+  void handle(http::Request request, std::shared_ptr<http::Responder> responder) override;
+  http::Response error(int status, std::string_view why) override { return router_.error(status, why); }
+
+ private:
+  Router& router_;
+};
+
+}  // namespace corvane::api::nmos

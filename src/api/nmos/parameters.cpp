@@ -1,0 +1,245 @@
+#include "api/nmos/parameters.hpp"
+
+#include <regex>
+
+#include "api/router.hpp"
+#include "media/description.hpp"
+#include "show/addresses.hpp"
+#include "wire/address_text.hpp"
+
+namespace corvane::api::nmos {
+namespace {
+
+constexpr int kUsualPort = 5004;
+
+template <class... Args>
+void require(bool holds, fmt::format_string<Args...> format, Args&&... args) {
+  if (!holds) throw BadRequest{fmt::format(format, std::forward<Args>(args)...)};
+}
+
+Json address_or_null(wire::Ipv4 address) { return address == wire::Ipv4{} ? Json() : Json(dotted(address)); }
+
+std::optional<wire::Ipv4> address_in(const Json& value) {
+  return value.is_string() ? wire::parse_ipv4(value.get<std::string>()) : std::nullopt;
+}
+
+/// What the show fixes: everything of a sender, and a receiver's interface.
+Json fixed_on(const show::Show& show, const Terminal& terminal, Leg leg) {
+  if (terminal.kind == Kind::receiver) return {{"interface_ip", dotted(show::address_of(terminal.node, leg))}};
+  const media::Flow& flow = show.streams[terminal.index].media.flows[leg];
+  return {{"source_ip", dotted(flow.source)},
+          {"destination_ip", dotted(flow.group.address)},
+          {"source_port", flow.group.port},
+          {"destination_port", flow.group.port},
+          {"rtp_enabled", true}};
+}
+
+void listen_for(const media::Flow& flow, Json& leg) {
+  leg.update({{"source_ip", address_or_null(flow.source)},
+              {"multicast_ip", address_or_null(flow.group.address)},
+              {"destination_port", flow.exists() ? flow.group.port : kUsualPort},
+              {"rtp_enabled", flow.exists()}});
+}
+
+Json& leg_in(Json& parameters, Leg leg) { return parameters["transport_params"][static_cast<int>(leg)]; }
+
+wire::Sdp sdp_in(const Json& file) {
+  const Result<wire::Sdp> sdp = wire::parse_sdp(file["data"].get<std::string>());
+  if (!sdp) throw BadRequest{"transport_file: " + sdp.error().message};
+  return *sdp;
+}
+
+void require_keys(const Json& given, const Json& known, std::string_view what) {
+  require(given.is_object(), "{} is a JSON object", what);
+  for (const auto& each : given.items()) require(known.contains(each.key()), "{} has no `{:.64}`", what, each.key());
+}
+
+void take_file(const Json& file, Json& staged) {
+  require_keys(file, staged["transport_file"], "transport_file");
+  require(file.size() == 2, "transport_file needs both `data` and `type`");
+  staged["transport_file"] = file;
+  if (file["data"].is_null() && (file["type"].is_null() || file["type"] == "application/sdp")) return;
+  require(file["data"].is_string() && file["type"] == "application/sdp",
+          "transport_file holds the text of an SDP, with the type application/sdp");
+  const wire::Sdp sdp = sdp_in(file);
+  media::Stream stream = media::foreign_stream(sdp);
+  if (sdp.paths.size() == 1) stream.flows.blue = {};
+  for (const Leg leg : kLegs) listen_for(stream.flows[leg], leg_in(staged, leg));
+}
+
+void take_leg(const Json& given, const Json& fixed, Json& leg) {
+  require_keys(given, leg, "a leg of transport_params");
+  for (const auto& [key, value] : given.items()) {
+    if (key == "rtp_enabled") require(value.is_boolean(), "rtp_enabled is true or false");
+    if (fixed.contains(key)) {
+      require(value == "auto" || value == fixed[key], "the show file fixes this {} at {}", key, text_of(fixed[key]));
+    } else if (key == "destination_port") {
+      require(value == "auto" || (value.is_number_integer() && value >= 1024 && value <= 65535),
+              "destination_port is \"auto\", or from 1024 to 65535");
+    } else if (key != "rtp_enabled" && !value.is_null()) {
+      const auto address = address_in(value);
+      const bool group = key == "multicast_ip";
+      require(address && address->is_multicast() == group, "{} is null or an IPv4 {} address", key,
+              group ? "multicast" : "unicast");
+    }
+    leg[key] = value;
+  }
+}
+
+Json activation_in(const Json& given) {
+  require_keys(given, {{"mode", 0}, {"requested_time", 0}}, "activation");
+  require(given.contains("mode"), "activation needs a `mode`");
+  const Json &mode = given["mode"], time = given.value("requested_time", Json());
+  const bool scheduled = mode == kAbsolute || mode == kRelative;
+  require(scheduled || mode.is_null() || mode == kImmediate, "a mode is null, {}, {} or {}", kImmediate, kAbsolute,
+          kRelative);
+  require(parse_tai(time) || (!scheduled && time.is_null()), "requested_time is \"seconds:nanoseconds\"");
+  return {{"mode", mode}, {"requested_time", scheduled ? time : Json()}, {"activation_time", nullptr}};
+}
+
+bool is_uuid(const Json& value) {
+  static const std::regex kForm("[0-9a-f]{8}-[0-9a-f]{4}-[1-5][0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}");
+  const auto* text = value.get_ptr<const std::string*>();
+  return text && text->size() == 36 && std::regex_match(*text, kForm);
+}
+
+PerLeg<media::Flow> flows_in(const Json& parameters) {
+  PerLeg<media::Flow> flows;
+  for (const Leg leg : kLegs) {
+    const Json& given = parameters["transport_params"][static_cast<int>(leg)];
+    if (given["rtp_enabled"] == false) continue;
+    const auto group = address_in(given["multicast_ip"]);
+    require(group.has_value(), "the {} leg has no multicast_ip, and unicast is not received", name(leg));
+    flows[leg] = {address_in(given["source_ip"]).value_or(wire::Ipv4{}), {*group, given["destination_port"]}};
+  }
+  require(flows.red.exists() || flows.blue.exists(), "enable a leg, or set master_enable to false");
+  return flows;
+}
+
+/// Sets the edit's source, and returns it.
+media::Stream choose_stream(const show::Show& show, const Json& parameters, const media::Route* route,
+                            routing::Edit& edit) {
+  const PerLeg<media::Flow> flows = flows_in(parameters);
+  for (const show::Stream& own : show.streams) {
+    if (!media::tells_of({.format = own.media.format, .flows = flows}, own.media)) continue;
+    edit.stream = own.name;
+    return own.media;
+  }
+  const Json& file = parameters["transport_file"];
+  if (file["data"].is_null()) {
+    // A guess at the format would be noise in the loudspeakers.
+    require(route && route->stream.dialect && route->stream.flows == flows,
+            "that is none of the show's streams, so its format is unknown: stage its SDP as the transport_file");
+  }
+  media::Stream stream = file["data"].is_null() ? route->stream : media::foreign_stream(sdp_in(file));
+  stream.id = 0;
+  stream.flows = flows;
+  if (const Result<> sound = media::check_foreign(stream); !sound) throw BadRequest{sound.error().message};
+  edit.stream = dotted((flows.red.exists() ? flows.red : flows.blue).group.address);
+  edit.foreign = stream;
+  return stream;
+}
+
+}  // namespace
+
+const char* peer_key(const Terminal& terminal) { return terminal.kind == Kind::sender ? "receiver_id" : "sender_id"; }
+
+std::optional<std::int64_t> parse_tai(const Json& text) {
+  const std::string_view whole = text.is_string() ? text.get_ref<const std::string&>() : std::string_view();
+  const std::size_t colon = whole.find(':');
+  if (colon == whole.npos) return std::nullopt;
+  const auto seconds = whole_number<std::uint32_t>(whole.substr(0, colon));
+  const auto nanoseconds = whole_number<std::uint32_t>(whole.substr(colon + 1));
+  if (!seconds || !nanoseconds || *nanoseconds >= 1'000'000'000) return std::nullopt;
+  return std::int64_t{*seconds} * 1'000'000'000 + *nanoseconds;
+}
+
+Json no_activation() { return {{"mode", nullptr}, {"requested_time", nullptr}, {"activation_time", nullptr}}; }
+
+Json constraints_of(const show::Show& show, const Terminal& terminal) {
+  Json legs = Json::array();
+  for (const Leg leg : kLegs) {
+    Json constraints = {{"source_ip", Json::object()},
+                        {"destination_port", {{"minimum", 1024}, {"maximum", 65535}}},
+                        {"rtp_enabled", Json::object()}};
+    if (terminal.kind == Kind::receiver) constraints["multicast_ip"] = Json::object();
+    const Json fixed = fixed_on(show, terminal, leg);
+    for (const auto& [key, value] : fixed.items()) constraints[key] = {{"enum", Json::array({value})}};
+    legs.push_back(std::move(constraints));
+  }
+  return legs;
+}
+
+Json parameters_of(const show::Show& show, const Catalogue& catalogue, const Terminal& terminal,
+                   const media::Route* route) {
+  Json parameters = {
+      {peer_key(terminal), nullptr},
+      {"master_enable", terminal.kind == Kind::sender || route != nullptr},
+      {"activation", no_activation()},
+      {"transport_params", Json::array({fixed_on(show, terminal, Leg::red), fixed_on(show, terminal, Leg::blue)})}};
+  if (terminal.kind == Kind::sender) return parameters;
+  parameters["transport_file"] = {{"data", nullptr}, {"type", nullptr}};
+  for (const Leg leg : kLegs) {
+    listen_for(route ? route->stream.flows[leg] : media::Flow{}, leg_in(parameters, leg));
+    if (!route) leg_in(parameters, leg)["rtp_enabled"] = true;
+  }
+  if (route && route->stream.id < show.streams.size()) {
+    parameters["sender_id"] = catalogue.id_of(Kind::sender, show.streams[route->stream.id].name);
+  }
+  return parameters;
+}
+
+Json patched(const show::Show& show, const Terminal& terminal, Json staged, const Json& patch) {
+  require_keys(patch, staged, fmt::format("a {}'s PATCH", name(terminal.kind)));
+  if (const char* peer = peer_key(terminal); patch.contains(peer)) {
+    require(patch[peer].is_null() || is_uuid(patch[peer]), "{} is null or a UUID", peer);
+    staged[peer] = patch[peer];
+  }
+  if (patch.contains("master_enable")) {
+    require(patch["master_enable"].is_boolean(), "master_enable is true or false");
+    staged["master_enable"] = patch["master_enable"];
+  }
+  // The file comes first, because parameters in the same request outrank it.
+  if (patch.contains("transport_file")) take_file(patch["transport_file"], staged);
+  if (patch.contains("transport_params")) {
+    const Json& legs = patch["transport_params"];
+    require(legs.is_array() && legs.size() == 2, "transport_params has two legs: red, then blue");
+    for (const Leg leg : kLegs) take_leg(legs[static_cast<int>(leg)], fixed_on(show, terminal, leg), leg_in(staged, leg));
+  }
+  if (patch.contains("activation")) staged["activation"] = activation_in(patch["activation"]);
+  require(terminal.kind == Kind::receiver || staged["master_enable"] == true || staged["activation"]["mode"].is_null(),
+          "a sender of the show is always on: disable its receivers instead");
+  return staged;
+}
+
+Json resolved(const show::Show& show, const Terminal& terminal, Json staged) {
+  for (const Leg leg : kLegs) {
+    Json& values = leg_in(staged, leg);
+    if (values["destination_port"] == "auto") values["destination_port"] = kUsualPort;
+    values.update(fixed_on(show, terminal, leg));
+  }
+  return staged;
+}
+
+routing::Edit edit_for(const show::Show& show, const Terminal& receiver, const Json& parameters,
+                       const media::Route* route) {
+  const show::Node& device = show.nodes[receiver.node];
+  routing::Edit edit{routing::Verb::remove, device.name, static_cast<media::OutputId>(receiver.index)};
+  if (parameters["master_enable"] == false) return edit;
+
+  edit.verb = routing::Verb::add;
+  const media::Stream stream = choose_stream(show, parameters, route, edit);
+  const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
+  require(shows_pictures(device) == !audio, "{} takes {}", device.name, audio ? "video, not audio" : "audio, not video");
+  edit.channels = std::min<int>(audio ? audio->channels : 1, device.outputs - edit.output);
+  if (!route) return edit;
+  // IS-05 has no words for a delay or a choice of channels, so it must not undo the crew's.
+  edit.delay_samples = route->delay_samples;
+  if (route->stream.flows == stream.flows && route->stream.format == stream.format) {
+    edit.first_channel = route->first_channel;
+    edit.channels = route->channels;
+  }
+  return edit;
+}
+
+}  // namespace corvane::api::nmos

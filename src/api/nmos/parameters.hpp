@@ -1,0 +1,35 @@
+// IS-05 v1.1's parameters of one sender or receiver: what they are, what they may become, and the route they mean.
+#pragma once
+
+#include "api/nmos/catalogue.hpp"
+
+namespace corvane::api::nmos {
+
+inline constexpr char kImmediate[] = "activate_immediate";
+inline constexpr char kAbsolute[] = "activate_scheduled_absolute";
+inline constexpr char kRelative[] = "activate_scheduled_relative";
+
+/// "sender_id" at a receiver, and "receiver_id" at a sender.
+const char* peer_key(const Terminal& terminal);
+
+/// Nanoseconds. Empty unless it is "seconds:nanoseconds", of a time that can be counted.
+std::optional<std::int64_t> parse_tai(const Json& text);
+
+Json no_activation();
+Json constraints_of(const show::Show& show, const Terminal& terminal);
+
+/// As /active has them: of a sender, or of a receiver that plays `route` or else nothing.
+Json parameters_of(const show::Show& show, const Catalogue& catalogue, const Terminal& terminal,
+                   const media::Route* route);
+
+/// `staged` after a PATCH. Throws BadRequest.
+Json patched(const show::Show& show, const Terminal& terminal, Json staged, const Json& patch);
+
+/// With a value in place of each "auto".
+Json resolved(const show::Show& show, const Terminal& terminal, Json staged);
+
+/// The edit that a receiver's resolved parameters ask for, where it plays `route` now. Throws BadRequest.
+routing::Edit edit_for(const show::Show& show, const Terminal& receiver, const Json& parameters,
+                       const media::Route* route);
+
+}  // namespace corvane::api::nmos
