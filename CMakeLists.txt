@@ -49,7 +49,7 @@ add_layer(worlds Threads::Threads spdlog::spdlog)
 add_layer(audit)
 # GCC 12 sees a dangling pointer in its own std::set::swap, wherever an intersection of two Spans is inlined.
 target_compile_options(corvane_audit PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-dangling-pointer>)
-add_layer(api OpenSSL::SSL PkgConfig::prometheus)
+add_layer(api OpenSSL::SSL PkgConfig::prometheus resolv)
 add_layer(store SQLite::SQLite3)
 add_layer(cli CLI11::CLI11)
 enforce_layers()

@@ -4,6 +4,7 @@
 
 #include <climits>
 
+#include "api/nmos/node.hpp"
 #include "api/service.hpp"
 #include "store/etcd.hpp"
 #include "store/sqlite.hpp"
@@ -23,7 +24,11 @@ class Office final : public worlds::Office {
       if (const auto* leadership = std::get_if<routing::Leadership>(&event)) complain(*leadership);
     });
     service_.launcher = launcher;
-    service_.start();
+  }
+
+  void start() { service_.start(); }
+  void start_with_nmos(const http::Address& address, api::nmos::Discovery discovery) {
+    nmos_.emplace(service_, address, std::move(discovery));
   }
 
   platform::Disk& store() override { return *store_; }
@@ -41,6 +46,7 @@ class Office final : public worlds::Office {
   bool troubled_ = false;
   std::unique_ptr<store::Store> store_;
   api::Service service_;
+  std::optional<api::nmos::Node> nmos_;
 };
 
 bool is_etcd(std::string_view store) { return store.starts_with(store::EtcdSettings::kScheme); }
@@ -99,6 +105,8 @@ void OfficeArguments::declare(CLI::App& options, bool one_controller) {
         "Else SQLite for one controller, and etcd for several");
     add("--api", api, "HOST:PORT", "Where the API listens, with the next ports for further controllers; else loopback");
   }
+  add("--nmos", nmos, "HOW",
+      "Present the devices through NMOS too: serve, or also register, at a URL or by mdns:INTERFACE or dns:DOMAIN");
   add("--tokens", tokens, "FILE", "Lines of `viewer|operator NAME TOKEN`. Needed to listen beyond loopback");
   CLI::Option* certificate = add("--tls-cert", tls_certificate, "FILE", "Serve HTTPS with this PEM certificate");
   certificate->needs(add("--tls-key", tls_key, "FILE", "Its private key")->needs(certificate));
@@ -111,6 +119,7 @@ Result<http::Address> OfficeArguments::check(const show::Show& show) const {
   if (!address->is_loopback() && tokens.empty()) {
     return fail("--api {}: anyone on that network could patch the show; add --tokens FILE", api);
   }
+  if (const auto how = api::nmos::Discovery::parse(nmos); !how) return fail("--nmos: {}", how.error().message);
   if (const auto access = access_of(*this); !access) return tl::unexpected(access.error());
   const std::optional<http::Certificate> certificate = certificate_of(*this);
   if (address->tls && !certificate) return fail("--api {}: add --tls-cert and --tls-key", api);
@@ -123,6 +132,7 @@ std::vector<std::string> OfficeArguments::words() const {
   for (const auto& [name, value] : {std::pair{"--store", store},
                                     {"--api", api},
                                     {"--show-log", show_log},
+                                    {"--nmos", nmos},
                                     {"--tokens", tokens},
                                     {"--tls-cert", tls_certificate},
                                     {"--tls-key", tls_key}}) {
@@ -140,18 +150,30 @@ Result<std::unique_ptr<worlds::Office>> OfficeArguments::open(const show::Show& 
   Result<api::ShowLog> log = api::ShowLog::open(show_log_of(*this, show.nodes[node].name));
   if (!log) return fail("--show-log: {}", log.error().message);
 
+  const std::string reached_at = advertise.empty() ? address_for_others((*server)->address()) : advertise;
   std::unique_ptr<store::Store> kept;
   if (is_etcd(store)) {
     store::EtcdSettings settings = *store::EtcdSettings::parse(store);
     if (settings.folder.empty()) settings.folder = show.name;
     settings.controller = show.nodes[node].name;
-    settings.address = advertise.empty() ? address_for_others((*server)->address()) : advertise;
+    settings.address = reached_at;
     kept = store::open_etcd(std::move(settings));
   } else {
     store::suffer(store, fate);
     kept = store::open_sqlite(store);
   }
-  return std::make_unique<Office>(show, node, std::move(kept), std::move(*server), *access, std::move(*log), launcher);
+  auto office =
+      std::make_unique<Office>(show, node, std::move(kept), std::move(*server), *access, std::move(*log), launcher);
+  if (nmos.empty()) {
+    office->start();
+    return office;
+  }
+  const Result<http::Address> address = http::Address::parse(reached_at);
+  if (!address) return fail("--advertise: {}", address.error().message);
+  const auto discovery = api::nmos::Discovery::parse(nmos);
+  if (!discovery) return fail("--nmos: {}", discovery.error().message);
+  office->start_with_nmos(*address, *discovery);
+  return office;
 }
 
 }  // namespace corvane::cli

@@ -17,6 +17,7 @@ struct OfficeArguments {
   std::string api;
   std::string advertise;
   std::string show_log;
+  std::string nmos;
   std::string tokens;
   std::string tls_certificate;
   std::string tls_key;

@@ -173,10 +173,11 @@ void Catalogue::add_terminal(Terminal terminal, const std::string& label, Json b
   const std::string device_id = id_of(Kind::device, device.name);
   // BCP-002-01: each stands alone, in a group of its own.
   const std::string group = fmt::format("{} {}:main", name(terminal.kind), terminal.index + 1);
-  body.update({{"device_id", device_id},
-               {"tags", {{"urn:x-nmos:tag:grouphint/v1.0", Json::array({group})}}},
-               {"transport", "urn:x-nmos:transport:rtp.mcast"},
-               {"interface_bindings", Json::array({interface_name(device, Leg::red), interface_name(device, Leg::blue)})}});
+  body.update(
+      {{"device_id", device_id},
+       {"tags", {{"urn:x-nmos:tag:grouphint/v1.0", Json::array({group})}}},
+       {"transport", "urn:x-nmos:transport:rtp.mcast"},
+       {"interface_bindings", Json::array({interface_name(device, Leg::red), interface_name(device, Leg::blue)})}});
   terminal.id = add(terminal.kind, label, body)["id"];
   resources_[static_cast<int>(Kind::device)][device_id][fmt::format("{}s", name(terminal.kind))].push_back(terminal.id);
   terminals_.emplace(terminal.id, terminal);

@@ -13,7 +13,8 @@ namespace corvane::api::nmos {
 
 /// In the order in which a registry must be told of them.
 enum class Kind : std::uint8_t { node, device, source, flow, sender, receiver };
-inline constexpr std::array<std::string_view, 6> kKindNames = {"node", "device", "source", "flow", "sender", "receiver"};
+inline constexpr std::array<std::string_view, 6> kKindNames = {"node", "device", "source",
+                                                               "flow", "sender", "receiver"};
 
 constexpr std::string_view name(Kind kind) { return kKindNames[static_cast<int>(kind)]; }
 

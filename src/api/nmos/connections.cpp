@@ -44,7 +44,9 @@ void Connections::refresh(std::function<void()> then) {
   if (waiting_.size() > 1) return;
   // Answers come through the hatch in order, so those who join meanwhile miss nothing that they have been told.
   service_.hatch.ask(
-      [](routing::Desk& desk) { return std::tuple(desk.leadership(), desk.show_time(), Lookout::now(), desk.devices()); },
+      [](routing::Desk& desk) {
+        return std::tuple(desk.leadership(), desk.show_time(), Lookout::now(), desk.devices());
+      },
       [this](auto seen) {
         std::vector<routing::ListedDevice> devices;
         std::tie(leadership_, time_, refreshed_, devices) = std::move(seen);
@@ -159,7 +161,8 @@ void Connections::wait_for_time(const Ticket& ticket) {
   const Duration left = until(ticket->at) - kHandOver;
   if (left <= 0s) return hand_over(ticket);
   // In steps, because this machine's clock drifts from show time.
-  service_.server->after(std::min<Duration>(left, 1s), [this, ticket] { refresh([=, this] { wait_for_time(ticket); }); });
+  service_.server->after(std::min<Duration>(left, 1s),
+                         [this, ticket] { refresh([=, this] { wait_for_time(ticket); }); });
 }
 
 void Connections::hand_over(const Ticket& ticket) {
@@ -205,7 +208,8 @@ bool Connections::is_applied(const Activation& activation) const {
 
 void Connections::conclude(const Ticket& ticket, const Reply& reply) {
   if (!is_applied(*ticket)) {
-    return abandon(ticket, {500, fmt::format("it is {}, and not active: {}", name(reply.outcome), reply.reason), reply});
+    return abandon(ticket,
+                   {500, fmt::format("it is {}, and not active: {}", name(reply.outcome), reply.reason), reply});
   }
   const Terminal& terminal = *ticket->terminal;
   const media::Route* route = route_of(terminal);
@@ -213,7 +217,8 @@ void Connections::conclude(const Ticket& ticket, const Reply& reply) {
   notes = {ticket->staged, resolved(service_.show, terminal, ticket->staged), stream_of(route)};
   notes.staged["activation"] = no_activation();
   // One of the show's own streams is taken on both legs, however few were asked for.
-  if (route) notes.active["transport_params"] = parameters_of(service_.show, catalogue_, terminal, route)["transport_params"];
+  if (route)
+    notes.active["transport_params"] = parameters_of(service_.show, catalogue_, terminal, route)["transport_params"];
   announce(terminal, true);
   if (ticket->done) ticket->done({200, ticket->staged, reply});
 }

@@ -13,7 +13,8 @@ http::Response dressed(http::Response response) {
   response.headers["access-control-allow-headers"] = "Content-Type, Accept, Authorization";
   response.headers["access-control-allow-methods"] = "GET, HEAD, OPTIONS, PATCH, POST, PUT";
   if (response.status >= 400) {
-    response.body = text_of({{"code", response.status}, {"error", Json::parse(response.body)["error"]}, {"debug", nullptr}});
+    response.body =
+        text_of({{"code", response.status}, {"error", Json::parse(response.body)["error"]}, {"debug", nullptr}});
   }
   return response;
 }

@@ -1,4 +1,5 @@
-// Stands before the router, and gives the NMOS paths the manners that IS-04 and IS-05 ask for, with the same access rules.
+// Stands before the router, and gives the NMOS paths the manners that IS-04 and IS-05 ask for, with the same access
+// rules.
 #pragma once
 
 #include "api/router.hpp"

@@ -43,11 +43,13 @@ void Monitors::observe(const std::vector<routing::ListedDevice>& devices, Durati
 
 void Monitors::observe(const routing::ListedDevice& listed, Device& device, Duration now) {
   const bool heard = listed.health && (listed.reachable.red || listed.reachable.blue);
-  device.link.observe(heard ? Level(!listed.health->carrier.red + !listed.health->carrier.blue) : Level::unhealthy, now);
+  device.link.observe(heard ? Level(!listed.health->carrier.red + !listed.health->carrier.blue) : Level::unhealthy,
+                      now);
 
   const timing::ClockStatus clock = heard ? listed.health->clock : timing::ClockStatus{};
   const bool same_source = std::exchange(device.grandmaster, clock.grandmaster) == clock.grandmaster;
-  const Level in_step = clock.state == timing::LockState::locked && same_source ? Level::healthy : Level::partially_healthy;
+  const Level in_step =
+      clock.state == timing::LockState::locked && same_source ? Level::healthy : Level::partially_healthy;
   device.sync.observe(clock.state == timing::LockState::unlocked ? Level::unhealthy : in_step, now);
 
   std::map<media::OutputId, Route> before = std::exchange(device.routes, {});

@@ -194,7 +194,8 @@ void Node::patch_in_bulk(const Call& call, Kind kind, const Json& entries) {
       if (--*left == 0) call.answer(*results);
     };
     const Terminal* terminal = catalogue_.terminal(kind, id);
-    terminal ? connections_.patch(*terminal, entries[i]["params"], author_of(call), done) : done({404, unknown(kind, id)});
+    terminal ? connections_.patch(*terminal, entries[i]["params"], author_of(call), done)
+             : done({404, unknown(kind, id)});
   }
 }
 

@@ -204,7 +204,8 @@ Json patched(const show::Show& show, const Terminal& terminal, Json staged, cons
   if (patch.contains("transport_params")) {
     const Json& legs = patch["transport_params"];
     require(legs.is_array() && legs.size() == 2, "transport_params has two legs: red, then blue");
-    for (const Leg leg : kLegs) take_leg(legs[static_cast<int>(leg)], fixed_on(show, terminal, leg), leg_in(staged, leg));
+    for (const Leg leg : kLegs)
+      take_leg(legs[static_cast<int>(leg)], fixed_on(show, terminal, leg), leg_in(staged, leg));
   }
   if (patch.contains("activation")) staged["activation"] = activation_in(patch["activation"]);
   require(terminal.kind == Kind::receiver || staged["master_enable"] == true || staged["activation"]["mode"].is_null(),
@@ -230,7 +231,8 @@ routing::Edit edit_for(const show::Show& show, const Terminal& receiver, const J
   edit.verb = routing::Verb::add;
   const media::Stream stream = choose_stream(show, parameters, route, edit);
   const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
-  require(shows_pictures(device) == !audio, "{} takes {}", device.name, audio ? "video, not audio" : "audio, not video");
+  require(shows_pictures(device) == !audio, "{} takes {}", device.name,
+          audio ? "video, not audio" : "audio, not video");
   edit.channels = std::min<int>(audio ? audio->channels : 1, device.outputs - edit.output);
   if (!route) return edit;
   // IS-05 has no words for a delay or a choice of channels, so it must not undo the crew's.

@@ -1,4 +1,5 @@
-// Keeps the resources in an IS-04 registry while this controller leads. It has a thread, so a slow one holds up nothing.
+// Keeps the resources in an IS-04 registry while this controller leads. It has a thread, so a slow one holds up
+// nothing.
 #pragma once
 
 #include <condition_variable>

@@ -1,0 +1,176 @@
+"""NMOS is another way to the same routes. What plays is judged by the receivers' own evidence."""
+
+import sys
+
+import nmos
+import pytest
+from live import eventually
+from namespaces import open_hall
+from nmos import CONNECTION, NODE, NOW, Client, Registry
+from patching import Api, add, patchable, playing, remove, show_file
+from product import CORVANE, as_file
+
+pytestmark = pytest.mark.realtime
+
+OPERATOR, VIEWER = "0123456789abcdef-operator", "0123456789abcdef-viewer"
+FOREIGN = """v=0
+o=- 1 1 IN IP4 10.1.200.1
+s=guest
+t=0 0
+m=audio 5004 RTP/AVP 96
+c=IN IP4 239.69.0.1/32
+a=rtpmap:96 L16/48000/2
+"""
+
+
+@pytest.fixture(scope="module")
+def registries():
+    with Registry() as first, Registry() as second:
+        yield first, second
+
+
+@pytest.fixture(scope="module")
+def room(tmp_path_factory, registries):
+    folder = tmp_path_factory.mktemp("nmos")
+    tokens = as_file(f"operator anna {OPERATOR}\nviewer producer {VIEWER}\n", folder / "tokens")
+    urls = ",".join(registry.url for registry in registries)
+    with patchable(folder, "--nmos", urls, "--tokens", tokens, token=OPERATOR) as (plant, api):
+        yield plant, api, Client(api)
+
+
+def outcome_of(api, response):
+    return api.send("GET", f"/requests/{response.headers['corvane-request']}?wait_ms=10000").json["outcome"]
+
+
+def test_a_registry_is_told_of_everything_with_parents_first(room, registries):
+    registry, client = registries[0], room[2]
+    kinds = ["device", "source", "flow", "sender", "receiver"]
+    served = [client.get(f"{NODE}/self")] + [each for kind in kinds for each in client.get(f"{NODE}/{kind}s")]
+    eventually(lambda: set(registry.resources) == {each["id"] for each in served} and 200 in registry.heartbeats)
+    assert list(dict.fromkeys(each["type"] for each in registry.resources.values())) == ["node", *kinds]
+    assert not registries[1].resources
+
+
+def test_an_activation_is_a_route_in_the_log_and_a_route_is_active(room):
+    plant, api, client = room
+    before = client.resource("receivers", "wedge-1:3")["version"]
+    response = client.patch("wedge-1:3", client.connection_to("keys"))
+    assert response.status == 200 and outcome_of(api, response) == "acknowledged"
+    eventually(lambda: playing(plant, "wedge-1") == {("wedge-1", 3, "keys")})
+    assert api.get("/log")["entries"][-1]["who"] == "anna"
+    assert client.resource("receivers", "wedge-1:3")["version"] != before
+
+    assert client.patch("wedge-1:4", {"master_enable": False, "activation": NOW}).status == 200
+    assert api.routes("wedge-1") == {("wedge-1", 3, "keys")}, "a receiver does not own its neighbour's route"
+
+    api.acknowledged(add("vocal", "wedge-1", 3, delay_samples=480))
+    vocal = client.resource("senders", "vocal")["id"]
+    assert client.active("wedge-1:3")["sender_id"] == vocal
+    assert client.resource("receivers", "wedge-1:3")["subscription"] == {"sender_id": vocal, "active": True}
+
+    assert outcome_of(api, client.patch("wedge-1:3", client.connection_to("main"))) == "acknowledged"
+    assert [route["delay_samples"] for route in api.get("/routes?receiver=wedge-1")["routes"]] == [480]
+    assert outcome_of(api, client.patch("wedge-1:3", {"master_enable": False, "activation": NOW})) == "acknowledged"
+    eventually(lambda: playing(plant, "wedge-1") == set())
+
+
+def test_a_bulk_activation_switches_on_one_sample_and_one_that_is_cancelled_never_does(room):
+    plant, api, client = room
+    later = client.connection_to("vocal", {"mode": "activate_scheduled_relative", "requested_time": "2:500000000"})
+    ids = [client.resource("receivers", f"wedge-{n}:1")["id"] for n in (1, 2, 3)]
+    entries = [{"id": each, "params": later} for each in [*ids, "nobody"]]
+    assert [each["code"] for each in client.send("POST", f"{CONNECTION}/bulk/receivers", entries).json] == [202, 202, 202, 404]
+    assert client.patch("wedge-3:1", {"master_enable": False}).status == 423
+    assert client.patch("wedge-3:1", {"activation": {"mode": None}}).status == 200
+    assert api.routes("wedge-*") == set()
+
+    eventually(lambda: all(client.active(f"wedge-{n}:1")["activation"]["mode"] for n in (1, 2)))
+    replies = [api.get(f"/requests/{entry['id']}?wait_ms=10000") for entry in api.get("/log")["entries"][-2:]]
+    assert len({reply["receivers"][0]["from_sample"] for reply in replies}) == 1
+    eventually(lambda: playing(plant) - playing(plant, "array") == {("wedge-1", 1, "vocal"), ("wedge-2", 1, "vocal")})
+    api.acknowledged(remove("wedge-1"), remove("wedge-2"))
+
+
+def test_a_foreign_sdp_with_one_leg_is_routed_and_is_not_acknowledged_while_nothing_arrives(room):
+    _, api, client = room
+    file = {"type": "application/sdp", "data": FOREIGN}
+    legs = [{"destination_port": 5006}, {}]
+    response = client.patch("wedge-3:5", {"master_enable": True, "activation": NOW, "transport_file": file, "transport_params": legs})
+    assert (response.status, response.headers["corvane-outcome"]) == (200, "pending")
+    red, blue = client.active("wedge-3:5")["transport_params"]
+    assert (red["multicast_ip"], red["destination_port"], blue["rtp_enabled"]) == ("239.69.0.1", 5006, False)
+    assert client.monitor("wedge-3:5")["overallStatus"] == "Unhealthy"
+    api.acknowledged(remove("wedge-3", 5))
+    assert client.active("wedge-3:5")["master_enable"] is False
+
+
+def test_a_bad_request_gets_a_clear_error_and_changes_nothing(room):
+    _, api, client = room
+    good, on = client.connection_to("drums"), {"master_enable": True, "activation": NOW}
+    state = lambda: (api.routes(), client.get(client.path("receivers", "thin:1") + "/staged"), client.active("thin:1"))
+    before = state()
+    for body, words in [
+        ("{", "not JSON"),
+        ("[" * 1_000_000, "nested"),
+        ({str(key): 0 for key in range(100_000)}, "more keys"),
+        ([], "is a JSON object"),
+        ({**good, "gain": 11}, "no `gain`"),
+        ({**good, "sender_id": "x" * 100_000}, "UUID"),
+        ({**good, "master_enable": "yes"}, "true or false"),
+        ({**good, "transport_file": {"type": "application/sdp", "data": "v=0\nm=\0"}}, "transport_file: "),
+        ({**good, "transport_params": [{}]}, "two legs"),
+        ({**good, "transport_params": [{"destination_port": 2**64 - 1}, {}]}, "1024 to 65535"),
+        ({**good, "transport_params": [{"multicast_ip": "224.0.1.129"}, {}]}, "not for media"),
+        ({**good, "transport_params": [{}, {"interface_ip": "192.0.2.1"}]}, "fixes this interface_ip"),
+        ({**good, "activation": {"mode": "activate_scheduled_absolute", "requested_time": "-1:0"}}, "seconds:nanoseconds"),
+        ({**good, "activation": {"mode": "activate_scheduled_relative", "requested_time": "4294967295:0"}}, "four days"),
+        ({**on, "transport_params": [{"multicast_ip": "239.69.0.2"}, {"rtp_enabled": False}]}, "stage its SDP"),
+        (good, "thin.red"),  # its cable is too slow for it
+    ]:
+        response = client.patch("thin:1", body)
+        assert response.status == response.json["code"] == 400 and words in response.json["error"], response.text
+    assert client.send("POST", f"{CONNECTION}/bulk/receivers", [{"id": 5, "params": good}]).status == 400
+    assert client.send("PATCH", client.path("senders", "main") + "/staged", {**on, "master_enable": False}).status == 400
+
+    path, url = client.path("receivers", "array:1") + "/staged", api.address.geturl()
+    assert Client(Api(url)).send("GET", path).json["code"] == 401
+    assert Client(Api(url, VIEWER)).send("PATCH", path, good).json["code"] == 403
+    assert state() == before
+
+
+def test_with_a_network_down_an_activation_stays_pending_and_outlives_the_controller(room):
+    plant, api, client = room
+    assert client.monitor("wedge-2:7")["overallStatus"] == "Inactive"
+    plant.fault("cut", "link=wedge-2.blue", "carrier_down=true", "for=3s")
+    response = client.patch("wedge-2:7", client.connection_to("vocal"))
+    assert (response.status, response.headers["corvane-outcome"]) == (200, "pending")
+    assert [route["standing"] for route in api.get("/routes?receiver=wedge-2")["routes"]] == ["pending"]
+    wanted = {"linkStatus": "SomeDown", "standing": "pending"}.items()
+    eventually(lambda: wanted <= client.monitor("wedge-2:7").items())
+
+    assert outcome_of(api, response) == "acknowledged"
+    assert client.monitor("wedge-2:7")["overallStatus"] != "Healthy", "better news waits for 3 s"
+
+    before = client.active("wedge-2:7")
+    plant.fault("power-off", "node=control", "for=100ms")
+    eventually(api.is_settled)
+    after = client.active("wedge-2:7")
+    assert all(after[key] == before[key] for key in ("master_enable", "sender_id", "transport_params"))
+    eventually(lambda: client.monitor("wedge-2:7")["overallStatus"] == "Healthy")
+
+
+def test_when_a_registry_fails_the_next_is_told_and_is_kept_up_to_date(room, registries):
+    client, registries[0].failing = room[2], True
+    client.patch("wedge-1:8", client.connection_to("vocal"))
+    receiver = client.resource("receivers", "wedge-1:8")
+    eventually(lambda: registries[1].resources.get(receiver["id"], {}).get("data") == receiver)
+
+
+def test_mdns_finds_the_best_registry_that_suits(tmp_path):
+    with open_hall(tmp_path) as hall:
+        hall.ip("link set lo multicast on")
+        registries = hall.start(sys.executable, nmos.__file__)
+        plant = hall.start(CORVANE, "up", show_file(tmp_path), "--nmos", "mdns:lo")
+        registries.process.wait(timeout=30)
+        plant.interrupt()
+        assert "it chose the better one" in registries.log.read_text()
