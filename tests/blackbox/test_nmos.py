@@ -112,7 +112,7 @@ def test_a_bad_request_gets_a_clear_error_and_changes_nothing(room):
     for body, words in [
         ("{", "not JSON"),
         ("[" * 1_000_000, "nested"),
-        ({str(key): 0 for key in range(100_000)}, "more keys"),
+        ({str(key): 0 for key in range(100_000)}, "at most 2000"),
         ([], "is a JSON object"),
         ({**good, "gain": 11}, "no `gain`"),
         ({**good, "sender_id": "x" * 100_000}, "UUID"),

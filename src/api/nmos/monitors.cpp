@@ -83,7 +83,9 @@ Json Monitors::view(const Terminal& terminal) const {
     view[key + "TransitionCounter"] = status.transitions;
     worst = std::max(worst, status.level);
   };
-  const Device& device = devices_.at(terminal.node);
+  const auto known = devices_.find(terminal.node);
+  if (known == devices_.end()) return view;
+  const Device& device = known->second;
   tell("linkStatus", device.link, kLinkWords);
   tell("externalSynchronizationStatus", device.sync, kHealthWords);
   if (terminal.kind == Kind::receiver) {

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kWatchInterval = 500ms;
 constexpr std::size_t kMostInBulk = 2000;
+constexpr std::size_t kWidest = 32;
 constexpr int kDeepest = 8;
 
 const std::string kNodeApi = "/x-nmos/node/v1.3";
@@ -20,17 +21,13 @@ std::string unknown(Kind kind, const std::string& id) { return fmt::format("no {
 /// Copying JSON recurses, and its objects are searched in order, so depth and width are both bounded while it is read.
 Json read_json(std::string_view body) {
   using Event = Json::parse_event_t;
-  std::array<int, kDeepest + 2> keys{};
+  std::array<std::size_t, kDeepest + 2> members{};
   const auto bound = [&](int depth, Event event, const Json&) {
+    if (event != Event::object_start && event != Event::array_start && event != Event::value) return true;
     if (depth > kDeepest) throw BadRequest{"the body is nested more deeply than any IS-05 request"};
-    if (event == Event::object_start) keys[depth + 1] = 0;
-    if (event == Event::key && ++keys[depth] > 32) throw BadRequest{"an object has more keys than any in IS-05"};
-    if (event == Event::object_start && depth == 1 && ++keys[0] > static_cast<int>(kMostInBulk)) {
-      throw BadRequest{fmt::format("a bulk request holds at most {} entries", kMostInBulk)};
-    }
-    if (event == Event::object_start && depth > 1 && ++keys.back() > static_cast<int>(8 * kMostInBulk)) {
-      throw BadRequest{"the body has more objects than any IS-05 request"};
-    }
+    const std::size_t most = depth == 1 ? kMostInBulk : kWidest;
+    if (++members[depth] > most) throw BadRequest{fmt::format("a list or an object there holds at most {}", most)};
+    members[depth + 1] = 0;
     return true;
   };
   Json value = Json::parse(body, bound, false);

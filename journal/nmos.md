@@ -1,0 +1,27 @@
+# NMOS on top of durable routes
+
+IS-05 and our routes disagree in three places. Each was settled by reading the two contracts side by side, not by
+building both sides: the alternatives below were never run, and have no numbers.
+
+**200 against `acknowledged`.** IS-05 answers "once applied", and says that packet loss must not change `/active`. We
+acknowledge only when both networks have carried the stream. Holding the answer until then would hang a client whenever
+a sender is off or a cable is out, and AMWA's tool gives up after 1 s. Answering at once would say "active" of a route
+that admission may still refuse. So the answer waits up to 0.7 s for the proof, and is 200 if the route is in the
+table by then. The outcome travels in a header.
+
+**Cancelling.** IS-05 can withdraw a scheduled activation, and a cue cannot be withdrawn once a receiver has it. Sending
+the cue at once would have been durable, but a cancellation would then have been a lie. A timer that fires an
+ordinary edit could be cancelled to the last, but a bulk would not switch on one sample. So it is held until 1 s before,
+and then becomes a cue. The price: a controller that dies earlier forgets it. A cue that can be withdrawn would end that.
+
+**What a receiver is.** NMOS wants lasting receivers, and our routes come and go, with any width. A receiver for each
+route would change ids at every patch. One for each device could take only one stream. One for each output is stable,
+and loses only the choice of channels, which is IS-08's business. Two traps followed, and both are tested: disabling
+an output in the middle of a neighbour's route must not remove that route, and an activation must not reset a delay
+tower's delay.
+
+`/active` is derived from the routes rather than stored. A second store would have been a second truth, which a scene
+or a restart could leave behind.
+
+DNS-SD uses the C library's resolver to build and parse messages, and one-shot queries for mDNS. Avahi would have needed
+a daemon and D-Bus on every controller, and in every test's namespace.
