@@ -16,7 +16,7 @@ where a port's word needs 0.7 s, and it cannot tell the cable from the switch.
 
 | From the cut to its name on the page (rig, Chromium) | |
 |---|---|
-| the browser test's show, a leaf's uplink | 0.85 s |
+| the browser test's show, a leaf's uplink, two runs | 0.85 and 0.86 s |
 | club, a leaf's uplink, two runs | 0.80 and 0.81 s |
 | Stenholt, an inner switch's uplink: one alarm for 97 routes | 1.63 s |
 
@@ -24,7 +24,7 @@ Loss and delay trip no port. They are placed on the cable that the sick routes s
 
 ## What the screenshots showed and the tests had not
 
-The first twenty alarm tests passed at once, each with one kind of fault. Every view was then looked at on club and on
+The first twenty alarm tests passed at once, but none mixed loss with a cut. Every view was then looked at on club and on
 Stenholt, healthy and with four faults together.
 
 | Seen | Why | Now |
@@ -57,5 +57,7 @@ load of 60 and more on 32 cores), and the plant, which asks for 24 cores, had 20
 | the controller, with no console and with five | 0.04 and 0.09 cores |
 | gaps, in 10 s with none and over 30 s with five | 0 and 4 packets; the host stalled for 53 ms |
 
-Two further runs never became protected, with no console open: the host was overloaded. The alarms then included cut
-cables, because PTP really did not get through.
+So "no gap" is not shown. That run did not record where its four packets went, and the benchmark now does. Four further
+runs, one of them on 24 cores, never reached their measurement: with no console open the plant was already overloaded on
+the shared host. Their alarms included cut cables, which is how a link looks when PTP cannot get through it. This wants
+repeating on a quiet machine.

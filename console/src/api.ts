@@ -2,7 +2,10 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 
 export class Refusal extends Error {
-  constructor(readonly status: number, why: string) {
+  constructor(
+    readonly status: number,
+    why: string,
+  ) {
     super(why);
   }
 }

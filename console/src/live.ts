@@ -41,16 +41,28 @@ export function useLive(isOperator: boolean) {
   const news = JSON.stringify([health?.verdict, health?.routes, health?.grandmaster]);
   const telemetry = usePoll<Telemetry>("/telemetry", 1000, news).value;
   const listed = usePoll<{ routes: Route[] }>("/routes", null, health?.patch_digest).value?.routes;
-  const routes = useMemo(() => listed && telemetry && withAilments(listed, telemetry), [listed, JSON.stringify(telemetry?.ailing)]);
+  const routes = useMemo(
+    () => listed && telemetry && withAilments(listed, telemetry),
+    [listed, JSON.stringify(telemetry?.ailing)],
+  );
 
   const forbidden = !isOperator
     ? "You are a viewer, and cannot change anything."
     : staleMs !== null || !health?.controller.leading
-    ? "Nothing can be changed without a leading controller."
-    : null;
+      ? "Nothing can be changed without a leading controller."
+      : null;
   const live = useMemo<Live | undefined>(
-    () => plant && health && telemetry &&
-      { plant, alarms: health.alarms, grandmaster: health.grandmaster, telemetry, routes: routes ?? [], forbidden },
+    () =>
+      plant &&
+      health &&
+      telemetry && {
+        plant,
+        alarms: health.alarms,
+        grandmaster: health.grandmaster,
+        telemetry,
+        routes: routes ?? [],
+        forbidden,
+      },
     [plant, telemetry, routes, forbidden, health?.grandmaster, JSON.stringify(health?.alarms)],
   );
   return { live, health, staleMs, error };

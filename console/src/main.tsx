@@ -20,9 +20,16 @@ import { Rehearsal } from "./views/rehearsal";
 import { timeOfDay } from "./words";
 
 type View = (props: { live: Live; subject?: string }) => JSX.Element;
-const views = new Map<string, View>(Object.entries({
-  overview: Overview, alarms: Alarms, patch: Patch, clocks: Clocks, devices: Devices, rehearsal: Rehearsal,
-}));
+const views = new Map<string, View>(
+  Object.entries({
+    overview: Overview,
+    alarms: Alarms,
+    patch: Patch,
+    clocks: Clocks,
+    devices: Devices,
+    rehearsal: Rehearsal,
+  }),
+);
 
 /** The address is #view or #view/device. The keys 1 to 6 change view, and / goes to its search. */
 function usePlace(names: string[]): [view: string, subject?: string] {
@@ -53,16 +60,24 @@ function Console({ caller, onLeave }: { caller: Caller; onLeave: () => void }) {
   return (
     <>
       <header>
-        <h1><img src="/icon.svg" alt="Corvane" />{live?.plant.show.name}</h1>
+        <h1>
+          <img src="/icon.svg" alt="Corvane" />
+          {live?.plant.show.name}
+        </h1>
         <nav>
           {names.map((name) => (
             <a href={`#${name}`} aria-current={name === view ? "page" : undefined}>
-              {name}{name === "alarms" && alarms > 0 && <span class="count">{alarms}</span>}
+              {name}
+              {name === "alarms" && alarms > 0 && <span class="count">{alarms}</span>}
             </a>
           ))}
         </nav>
         <time title="Show time">{staleMs === null && health ? timeOfDay(health.time) : "--:--:--"}</time>
-        {caller.name && <button id="caller" onClick={onLeave} title="Log out">{caller.name}, {caller.role} · log out</button>}
+        {caller.name && (
+          <button id="caller" onClick={onLeave} title="Log out">
+            {caller.name}, {caller.role} · log out
+          </button>
+        )}
       </header>
       <Banner health={health} staleMs={staleMs} />
       <main class={`${view} ${stale ? "stale" : ""}`}>{content}</main>

@@ -33,11 +33,17 @@ export class Plant {
   private readonly above: Map<string, (Link & { index: number })[]>;
   private readonly networks = new Map<string, Network>();
 
-  constructor(readonly show: Show, readonly topology: Topology) {
+  constructor(
+    readonly show: Show,
+    readonly topology: Topology,
+  ) {
     this.nodes = byName(topology.nodes);
     this.devices = byName(show.devices);
     this.streams = byName(show.streams);
-    this.above = groupBy(topology.links.map((link, index) => ({ ...link, index })), (link) => link.lower);
+    this.above = groupBy(
+      topology.links.map((link, index) => ({ ...link, index })),
+      (link) => link.lower,
+    );
     for (const link of topology.links) this.networks.set(link.upper, link.network).set(link.lower, link.network);
     this.zones = [...groupBy(topology.nodes, (node) => this.zoneOf(node.name))].map(([name, nodes]) => ({
       name,

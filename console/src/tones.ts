@@ -3,15 +3,19 @@ import { Live } from "./live";
 import { Clock, Route, Standing, Telemetry } from "./types";
 
 const tones = ["good", "pending", "unknown", "warning", "unprotected", "failing"] as const;
-export type Tone = typeof tones[number];
+export type Tone = (typeof tones)[number];
 
 export const worse = (one: Tone, other: Tone) => (tones.indexOf(other) > tones.indexOf(one) ? other : one);
 export const worst = (all: Tone[]) => all.reduce(worse, "good");
 export const worstFirst = (one: Tone, other: Tone) => tones.indexOf(other) - tones.indexOf(one);
 
 export const toneOfStanding: Record<Standing, Tone> = {
-  acknowledged: "good", pending: "pending", unconfirmed: "unknown", unprotected: "unprotected",
-  silent: "failing", failing: "failing",
+  acknowledged: "good",
+  pending: "pending",
+  unconfirmed: "unknown",
+  unprotected: "unprotected",
+  silent: "failing",
+  failing: "failing",
 };
 
 export const toneOfClock = (clock?: Clock): Tone =>

@@ -7,34 +7,86 @@ export type Verdict = "unknown" | "protected" | "unprotected" | "failing";
 /** All but "failing" are the controller's own words for a route. See withAilments. */
 export type Standing = "failing" | "unconfirmed" | "pending" | "unprotected" | "silent" | "acknowledged";
 
-export interface Caller { role: "stranger" | "viewer" | "operator"; name: string | null }
-
-export interface Device { name: string; kind: string; zone: string; outputs: number; delay_samples: number }
-export interface Stream { name: string; sender: string; kind: "audio" | "video"; channels: number }
-export interface Show { name: string; latency_ms: number; devices: Device[]; streams: Stream[] }
-
-export interface Node { name: string; role: string; zone: string }
-export interface Link {
-  name: string; network: Network; upper: string; lower: string; length_m: number; bits_per_second: number;
+export interface Caller {
+  role: "stranger" | "viewer" | "operator";
+  name: string | null;
 }
-export interface Topology { skew_window_ms: number; nodes: Node[]; links: Link[] }
+
+export interface Device {
+  name: string;
+  kind: string;
+  zone: string;
+  outputs: number;
+  delay_samples: number;
+}
+export interface Stream {
+  name: string;
+  sender: string;
+  kind: "audio" | "video";
+  channels: number;
+}
+export interface Show {
+  name: string;
+  latency_ms: number;
+  devices: Device[];
+  streams: Stream[];
+}
+
+export interface Node {
+  name: string;
+  role: string;
+  zone: string;
+}
+export interface Link {
+  name: string;
+  network: Network;
+  upper: string;
+  lower: string;
+  length_m: number;
+  bits_per_second: number;
+}
+export interface Topology {
+  skew_window_ms: number;
+  nodes: Node[];
+  links: Link[];
+}
 
 export interface Alarm {
-  key: string; cause: string; severity: Severity; title: string; effect: string; advice: string;
-  network: Network | null; links: string[]; nodes: string[]; receivers: string[]; routes: number;
-  raised: string | null; lasted_s: number; clearing: boolean;
+  key: string;
+  cause: string;
+  severity: Severity;
+  title: string;
+  effect: string;
+  advice: string;
+  network: Network | null;
+  links: string[];
+  nodes: string[];
+  receivers: string[];
+  routes: number;
+  raised: string | null;
+  lasted_s: number;
+  clearing: boolean;
 }
 
 export interface Health {
-  time: string | null; age_ms: number; verdict: Verdict; grandmaster: string | null; alarms: Alarm[];
+  time: string | null;
+  age_ms: number;
+  verdict: Verdict;
+  grandmaster: string | null;
+  alarms: Alarm[];
   routes: { protected: number; unprotected: number; failing: number; pending: number };
   controller: { name: string; leading: boolean; leader: string | null; trouble: string | null };
-  patch_digest: string; rehearsal: boolean;
+  patch_digest: string;
+  rehearsal: boolean;
 }
 
 export interface Clock {
-  state: "locked" | "holdover" | "unlocked"; reason: string; bound_ns: number | null;
-  grandmaster: string | null; source: string | null; steps_removed: number;
+  state: "locked" | "holdover" | "unlocked";
+  reason: string;
+  bound_ns: number | null;
+  grandmaster: string | null;
+  source: string | null;
+  steps_removed: number;
 }
 
 export interface Telemetry {
@@ -45,15 +97,39 @@ export interface Telemetry {
   elections: { time: string | null; from: string | null; to: string }[];
 }
 
-export interface History { columns: string[]; points: (number | null)[][] }
+export interface History {
+  columns: string[];
+  points: (number | null)[][];
+}
 
-export interface Outputs { receiver: string; output: number; channels: number }
-export interface Feed extends Outputs { stream: string; first_channel: number; delay_samples: number }
-export interface Route extends Feed { standing: Standing; reason: string; counters?: Counters | null }
+export interface Outputs {
+  receiver: string;
+  output: number;
+  channels: number;
+}
+export interface Feed extends Outputs {
+  stream: string;
+  first_channel: number;
+  delay_samples: number;
+}
+export interface Route extends Feed {
+  standing: Standing;
+  reason: string;
+  counters?: Counters | null;
+}
 
-export interface LegCounters { received: number; lost: number; late: number }
+export interface LegCounters {
+  received: number;
+  lost: number;
+  late: number;
+}
 export interface Counters {
-  red: LegCounters; blue: LegCounters; skew_ms: number; margin_ms: number; played: number; gaps: number;
+  red: LegCounters;
+  blue: LegCounters;
+  skew_ms: number;
+  margin_ms: number;
+  played: number;
+  gaps: number;
 }
 
 export interface DeviceDetail {
@@ -61,7 +137,19 @@ export interface DeviceDetail {
   gaps: { length_ms: number; incident: { time: string | null; output: number; stream: string; cause: string } }[];
 }
 
-export interface Picture { width: number; height: number; ycbcr: string }
-export interface Reading { output: number; peaks_dbfs: (number | null)[]; picture: Picture | null }
+export interface Picture {
+  width: number;
+  height: number;
+  ycbcr: string;
+}
+export interface Reading {
+  output: number;
+  peaks_dbfs: (number | null)[];
+  picture: Picture | null;
+}
 
-export interface Reply { id: string; outcome: string; reason: string }
+export interface Reply {
+  id: string;
+  outcome: string;
+  reason: string;
+}

@@ -30,7 +30,10 @@ export const samplesIn = { ms: 48, samples: 1, metres: 48000 / 343 };
 /** Every word of the search must be somewhere in the texts. */
 export function matches(search: string, ...texts: string[]) {
   const all = texts.join(" ").toLowerCase();
-  return search.toLowerCase().split(/\s+/).every((word) => all.includes(word));
+  return search
+    .toLowerCase()
+    .split(/\s+/)
+    .every((word) => all.includes(word));
 }
 
 export const pageOf = (device: string) => `#devices/${encodeURIComponent(device)}`;

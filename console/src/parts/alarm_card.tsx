@@ -8,13 +8,22 @@ export function AlarmCard({ alarm, brief }: { alarm: Alarm; brief?: boolean }) {
     <article class={`alarm card ${alarm.severity} ${alarm.clearing ? "clearing" : ""}`}>
       <State tone={alarm.severity}>{alarm.severity}</State>
       <div>
-        <h3>{alarm.network && <Net network={alarm.network} />}{alarm.title}</h3>
+        <h3>
+          {alarm.network && <Net network={alarm.network} />}
+          {alarm.title}
+        </h3>
         <p>{alarm.effect}</p>
         {!brief && <p class="dim">{alarm.advice}</p>}
         {!brief && alarm.receivers.length > 0 && (
           <details>
             <summary>{counted(alarm.receivers.length, "receiver")}</summary>
-            <div class="chips">{alarm.receivers.map((name) => <a class="chip" href={pageOf(name)}>{name}</a>)}</div>
+            <div class="chips">
+              {alarm.receivers.map((name) => (
+                <a class="chip" href={pageOf(name)}>
+                  {name}
+                </a>
+              ))}
+            </div>
           </details>
         )}
       </div>

@@ -15,7 +15,8 @@ function lineFor(health: Health | undefined, staleMs: number | null): Line {
   if (!health) return ["unknown", "Connecting", ""];
   const { verdict, routes, alarms, controller } = health;
   if (!controller.leading) return ["unknown", "Standby", controller.trouble ?? `${controller.name} does not lead.`];
-  if (verdict === "unknown") return ["unknown", "Unknown", alarms[0]?.title ?? "The controller is listening for the plant."];
+  if (verdict === "unknown")
+    return ["unknown", "Unknown", alarms[0]?.title ?? "The controller is listening for the plant."];
   if (verdict === "protected") {
     const pending = routes.pending > 0 ? `, and ${number(routes.pending)} pending` : "";
     return ["good", "Protected", `${counted(routes.protected, "route")} on both networks${pending}.`];
@@ -26,7 +27,11 @@ function lineFor(health: Health | undefined, staleMs: number | null): Line {
   const word = verdict === "failing" ? "Failing" : "Unprotected";
   if (routes.failing > 0) return [verdict, word, `${cause}${counted(routes.failing, "route")} failing.`];
   if (routes.unprotected > 0) return [verdict, word, `${cause}${counted(routes.unprotected, "route")} on one network.`];
-  return [verdict, word, grave.some((alarm) => !alarm.clearing) ? cause : "Just now. This clears after five good seconds."];
+  return [
+    verdict,
+    word,
+    grave.some((alarm) => !alarm.clearing) ? cause : "Just now. This clears after five good seconds.",
+  ];
 }
 
 export function Banner({ health, staleMs }: { health?: Health; staleMs: number | null }) {
@@ -38,9 +43,18 @@ export function Banner({ health, staleMs }: { health?: Health; staleMs: number |
   return (
     <div class={`banner ${tone}`}>
       <Icon tone={tone} />
-      <strong id="verdict" role="status">{word}</strong>
-      <p>{why} {leader && /^https?:/.test(leader) && <a href={leader}>Go to the leader</a>}</p>
-      {warnings.length > 0 && <a class="warnings" href="#alarms"><Icon tone="warning" />{counted(warnings.length, "warning")}</a>}
+      <strong id="verdict" role="status">
+        {word}
+      </strong>
+      <p>
+        {why} {leader && /^https?:/.test(leader) && <a href={leader}>Go to the leader</a>}
+      </p>
+      {warnings.length > 0 && (
+        <a class="warnings" href="#alarms">
+          <Icon tone="warning" />
+          {counted(warnings.length, "warning")}
+        </a>
+      )}
     </div>
   );
 }

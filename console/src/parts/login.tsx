@@ -16,8 +16,14 @@ export function Login({ onEnter }: { onEnter: () => void }) {
   };
   return (
     <form class="login card" onSubmit={enter}>
-      <h1><img src="/icon.svg" alt="" />Corvane</h1>
-      <label>Token<input name="token" type="password" autoComplete="current-password" autofocus required /></label>
+      <h1>
+        <img src="/icon.svg" alt="" />
+        Corvane
+      </h1>
+      <label>
+        Token
+        <input name="token" type="password" autoComplete="current-password" autofocus required />
+      </label>
       <button class="primary">Log in</button>
       <p role="alert">{trouble && <State tone="failing">{trouble}</State>}</p>
     </form>

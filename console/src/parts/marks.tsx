@@ -14,14 +14,21 @@ export const shapes: Record<Tone, string> = {
 };
 
 export const Icon = ({ tone }: { tone: Tone }) => (
-  <svg class={`icon ${tone}`} viewBox="0 0 24 24" role="img" aria-label={tone}><path d={shapes[tone]} /></svg>
+  <svg class={`icon ${tone}`} viewBox="0 0 24 24" role="img" aria-label={tone}>
+    <path d={shapes[tone]} />
+  </svg>
 );
 
 export const State = ({ tone, children }: { tone: Tone; children: ComponentChildren }) => (
-  <span class={`state ${tone}`}><Icon tone={tone} />{children}</span>
+  <span class={`state ${tone}`}>
+    <Icon tone={tone} />
+    {children}
+  </span>
 );
 
 /** Red is a square R and blue a round B. */
 export const Net = ({ network }: { network: Network }) => (
-  <span class={`net ${network}`} role="img" aria-label={network}>{network[0].toUpperCase()}</span>
+  <span class={`net ${network}`} role="img" aria-label={network}>
+    {network[0].toUpperCase()}
+  </span>
 );

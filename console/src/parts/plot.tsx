@@ -16,18 +16,36 @@ interface Props {
 const height = 170;
 
 function optionsFor({ lines, least }: Props, width: number): uPlot.Options {
-  const axis = { stroke: colour("dim"), grid: { stroke: colour("line"), width: 1 }, ticks: { show: false }, font: `13px ${colour("font")}` };
+  const axis = {
+    stroke: colour("dim"),
+    grid: { stroke: colour("line"), width: 1 },
+    ticks: { show: false },
+    font: `13px ${colour("font")}`,
+  };
   const ago = (s: number) => (s === 0 ? "now" : s % 60 === 0 ? `${-s / 60} min ago` : `${-s} s ago`);
   return {
-    width, height, padding: [10, 20, 0, 0], legend: { show: false }, cursor: { show: false },
+    width,
+    height,
+    padding: [10, 20, 0, 0],
+    legend: { show: false },
+    cursor: { show: false },
     scales: {
       x: { time: false, range: (_, oldest) => [Math.min(oldest, -60), 0] },
       y: { range: (_, low, high) => [Math.min(least[0], low * 1.1), Math.max(least[1], high * 1.1)] },
     },
-    axes: [{ ...axis, size: 28, space: 90, incrs: [15, 30, 60, 120, 300], values: (_, ticks) => ticks.map(ago) }, { ...axis, size: 56 }],
-    series: [{}, ...lines.map((line) => ({
-      stroke: colour(line.colour ?? "text"), width: 2, dash: line.dashed ? [6, 5] : undefined, points: { show: false },
-    }))],
+    axes: [
+      { ...axis, size: 28, space: 90, incrs: [15, 30, 60, 120, 300], values: (_, ticks) => ticks.map(ago) },
+      { ...axis, size: 56 },
+    ],
+    series: [
+      {},
+      ...lines.map((line) => ({
+        stroke: colour(line.colour ?? "text"),
+        width: 2,
+        dash: line.dashed ? [6, 5] : undefined,
+        points: { show: false },
+      })),
+    ],
   };
 }
 
@@ -46,5 +64,10 @@ export function Plot(props: Props) {
     const column = (name: string) => points.map((point) => point[columns.indexOf(name)]);
     plot.current!.setData([column("seconds") as number[], ...props.lines.map((line) => column(line.column))]);
   }, [props.history]);
-  return <figure class="plot"><figcaption>{props.title}</figcaption><div ref={holder} /></figure>;
+  return (
+    <figure class="plot">
+      <figcaption>{props.title}</figcaption>
+      <div ref={holder} />
+    </figure>
+  );
 }

@@ -5,12 +5,25 @@ import { Plot } from "./plot";
 
 export function RoutePlots({ plant, history }: { plant: Plant; history?: History }) {
   const window = plant.topology.skew_window_ms;
-  const losses = [{ column: "red_loss_percent", colour: "red" }, { column: "blue_loss_percent", colour: "blue", dashed: true }];
+  const losses = [
+    { column: "red_loss_percent", colour: "red" },
+    { column: "blue_loss_percent", colour: "blue", dashed: true },
+  ];
   return (
     <div class="plots">
       <Plot title="Lost or late, % (red solid, blue dashed)" history={history} lines={losses} least={[0, 1]} />
-      <Plot title={`Mean skew, ms that blue is behind (window ±${window})`} history={history} lines={[{ column: "skew_ms" }]} least={[-window, window]} />
-      <Plot title="Margin, ms (a gap at 0)" history={history} lines={[{ column: "margin_ms" }]} least={[0, plant.show.latency_ms]} />
+      <Plot
+        title={`Mean skew, ms that blue is behind (window ±${window})`}
+        history={history}
+        lines={[{ column: "skew_ms" }]}
+        least={[-window, window]}
+      />
+      <Plot
+        title="Margin, ms (a gap at 0)"
+        history={history}
+        lines={[{ column: "margin_ms" }]}
+        least={[0, plant.show.latency_ms]}
+      />
     </div>
   );
 }

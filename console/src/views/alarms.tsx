@@ -7,17 +7,28 @@ export function Alarms({ live }: { live: Live }) {
   const { cleared } = live.telemetry;
   return (
     <>
-      {live.alarms.map((alarm) => <AlarmCard key={alarm.key} alarm={alarm} />)}
+      {live.alarms.map((alarm) => (
+        <AlarmCard key={alarm.key} alarm={alarm} />
+      ))}
       {live.alarms.length === 0 && <p class="card empty">No alarms.</p>}
       {cleared.length > 0 && (
         <section class="card">
           <h2>Over, since this controller started</h2>
           <table class="list dim">
-            <tr><th>Began</th><th>Lasted</th><th>Was</th><th>Cause</th><th>Effect</th></tr>
+            <tr>
+              <th>Began</th>
+              <th>Lasted</th>
+              <th>Was</th>
+              <th>Cause</th>
+              <th>Effect</th>
+            </tr>
             {cleared.map((alarm) => (
               <tr>
-                <td>{timeOfDay(alarm.raised)}</td><td>{lasted(alarm.lasted_s)}</td><td>{alarm.severity}</td>
-                <td class="wraps">{alarm.title}</td><td class="wraps">{alarm.effect}</td>
+                <td>{timeOfDay(alarm.raised)}</td>
+                <td>{lasted(alarm.lasted_s)}</td>
+                <td>{alarm.severity}</td>
+                <td class="wraps">{alarm.title}</td>
+                <td class="wraps">{alarm.effect}</td>
               </tr>
             ))}
           </table>

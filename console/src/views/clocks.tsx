@@ -10,7 +10,9 @@ import { bound, counted, pageOf, spaced, timeOfDay } from "../words";
 
 export function ClockState({ clock }: { clock?: Clock }) {
   const why = clock && clock.state !== "locked" ? `: ${spaced(clock.reason)}` : "";
-  return <State tone={toneOfClock(clock)}>{clock ? `${clock.state} ${bound(clock.bound_ns)}${why}` : "not heard"}</State>;
+  return (
+    <State tone={toneOfClock(clock)}>{clock ? `${clock.state} ${bound(clock.bound_ns)}${why}` : "not heard"}</State>
+  );
 }
 
 type Followers = Map<string | null, string[]>;
@@ -23,7 +25,10 @@ function hierarchy({ plant, telemetry: { clocks } }: Live): Followers {
     return above === name ? null : clocks[name]?.source ?? null;
   };
   const keepers = plant.topology.nodes.filter(({ role }) => role !== "controller" && role !== "wall-socket");
-  return groupBy(keepers.map(({ name }) => name), sourceOf);
+  return groupBy(
+    keepers.map(({ name }) => name),
+    sourceOf,
+  );
 }
 
 function Leaves({ live, names }: { live: Live; names: string[] }) {
@@ -35,13 +40,16 @@ function Leaves({ live, names }: { live: Live; names: string[] }) {
       <summary>
         <span>{counted(names.length, "device")}</span>
         <State tone={worst(names.map((name) => toneOfClock(clocks[name])))}>
-          {ailing.length > 0 ? `${ailing.length} ${ailing.some((name) => clocks[name]) ? "not locked" : "not heard"}` : `locked ${bound(widest)}`}
+          {ailing.length > 0
+            ? `${ailing.length} ${ailing.some((name) => clocks[name]) ? "not locked" : "not heard"}`
+            : `locked ${bound(widest)}`}
         </State>
       </summary>
       <div class="chips">
         {names.map((name) => (
           <a class={`chip ${toneOfClock(clocks[name])}`} href={pageOf(name)}>
-            <Icon tone={toneOfClock(clocks[name])} />{name} <span class="dim">{clocks[name] ? bound(clocks[name]!.bound_ns) : "not heard"}</span>
+            <Icon tone={toneOfClock(clocks[name])} />
+            {name} <span class="dim">{clocks[name] ? bound(clocks[name]!.bound_ns) : "not heard"}</span>
           </a>
         ))}
       </div>
@@ -53,15 +61,24 @@ function Branches({ live, followers, of }: { live: Live; followers: Followers; o
   const names = followers.get(of) ?? [];
   const isLeaf = (name: string) => live.plant.devices.has(name) && !followers.has(name);
   const leaves = names.filter(isLeaf);
-  const branches = names.filter((name) => !isLeaf(name)).sort((a, b) => +(b === live.grandmaster) - +(a === live.grandmaster));
-  const devices = leaves.length > 0 && <li key=""><Leaves live={live} names={leaves} /></li>;
+  const branches = names
+    .filter((name) => !isLeaf(name))
+    .sort((a, b) => +(b === live.grandmaster) - +(a === live.grandmaster));
+  const devices = leaves.length > 0 && (
+    <li key="">
+      <Leaves live={live} names={leaves} />
+    </li>
+  );
   return (
     <ul>
       {of !== null && devices}
       {branches.map((name) => (
         <li key={name}>
           <div>
-            <b>{live.plant.nodes.get(name)?.role === "switch" && <Net network={live.plant.networkOf(name)} />}{name}</b>
+            <b>
+              {live.plant.nodes.get(name)?.role === "switch" && <Net network={live.plant.networkOf(name)} />}
+              {name}
+            </b>
             <ClockState clock={live.telemetry.clocks[name]} />
           </div>
           {followers.has(name) && <Branches live={live} followers={followers} of={name} />}
@@ -77,12 +94,18 @@ function Grandmasters({ live }: { live: Live }) {
     name === live.grandmaster ? "Leads" : !clock ? "" : clock.grandmaster === name ? "Leads an island" : "Backup";
   return (
     <table class="list">
-      {live.plant.topology.nodes.filter(({ role }) => role === "grandmaster").map(({ name, zone }) => (
-        <tr class={name === live.grandmaster ? "leads" : ""}>
-          <td>{name}</td><td>{partOf(name, live.telemetry.clocks[name])}</td><td class="dim">{zone}</td>
-          <td><ClockState clock={live.telemetry.clocks[name]} /></td>
-        </tr>
-      ))}
+      {live.plant.topology.nodes
+        .filter(({ role }) => role === "grandmaster")
+        .map(({ name, zone }) => (
+          <tr class={name === live.grandmaster ? "leads" : ""}>
+            <td>{name}</td>
+            <td>{partOf(name, live.telemetry.clocks[name])}</td>
+            <td class="dim">{zone}</td>
+            <td>
+              <ClockState clock={live.telemetry.clocks[name]} />
+            </td>
+          </tr>
+        ))}
     </table>
   );
 }
@@ -93,18 +116,39 @@ export function Clocks({ live }: { live: Live }) {
   const census = groupBy(live.plant.show.devices, ({ name }) => clocks[name]?.state ?? "not heard");
   return (
     <>
-      <section class="card tree"><h2>Who follows whom</h2><Branches live={live} followers={hierarchy(live)} of={null} /></section>
+      <section class="card tree">
+        <h2>Who follows whom</h2>
+        <Branches live={live} followers={hierarchy(live)} of={null} />
+      </section>
       <div class="stack">
-        <section class="card"><h2>Grandmasters</h2><Grandmasters live={live} /></section>
         <section class="card">
-          <h2>Devices{[...census].map(([state, all]) => <State tone={toneOfClock(clocks[all[0].name])}>{all.length} {state}</State>)}</h2>
-          <Plot title="The widest error bound, ns (locked within 500)" history={history} lines={[{ column: "bound_ns" }]} least={[0, 500]} />
+          <h2>Grandmasters</h2>
+          <Grandmasters live={live} />
+        </section>
+        <section class="card">
+          <h2>
+            Devices
+            {[...census].map(([state, all]) => (
+              <State tone={toneOfClock(clocks[all[0].name])}>
+                {all.length} {state}
+              </State>
+            ))}
+          </h2>
+          <Plot
+            title="The widest error bound, ns (locked within 500)"
+            history={history}
+            lines={[{ column: "bound_ns" }]}
+            least={[0, 500]}
+          />
         </section>
         <section class="card" id="elections">
           <h2>Elections, since this controller started</h2>
           <table class="list">
             {elections.map(({ time, from, to }) => (
-              <tr><td>{timeOfDay(time)}</td><td class="wraps">{from ? `${to} took over from ${from}` : `${to} was found leading`}</td></tr>
+              <tr>
+                <td>{timeOfDay(time)}</td>
+                <td class="wraps">{from ? `${to} took over from ${from}` : `${to} was found leading`}</td>
+              </tr>
             ))}
           </table>
         </section>

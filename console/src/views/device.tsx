@@ -11,7 +11,10 @@ import { ClockState } from "./clocks";
 import { Levels, Thumbnail } from "./meters";
 
 const causes: Record<string, string> = {
-  lost: "lost on both networks", late: "came too late", overrun: "the device was late", muted: "muted while unlocked",
+  lost: "lost on both networks",
+  late: "came too late",
+  overrun: "the device was late",
+  muted: "muted while unlocked",
 };
 
 function Cable({ live, device, network }: { live: Live; device: string; network: Network }) {
@@ -21,17 +24,26 @@ function Cable({ live, device, network }: { live: Live; device: string; network:
   const alarm = live.alarms.find((each) => each.links.includes(link.name));
   return (
     <div>
-      <dt><Net network={network} />{network}, to {link.upper}</dt>
+      <dt>
+        <Net network={network} />
+        {network}, to {link.upper}
+      </dt>
       <dd>
-        {alarm ? <State tone={alarm.severity}>{spaced(alarm.cause)}</State>
-          : down == null || up == null ? <State tone="unknown">switch not heard</State>
-          : `${bitRate(down)} in, ${bitRate(up)} out`}
+        {alarm ? (
+          <State tone={alarm.severity}>{spaced(alarm.cause)}</State>
+        ) : down == null || up == null ? (
+          <State tone="unknown">switch not heard</State>
+        ) : (
+          `${bitRate(down)} in, ${bitRate(up)} out`
+        )}
       </dd>
     </div>
   );
 }
 
-const Count = ({ of }: { of?: number }) => <td class={`figure ${of ? "strong" : "dim"}`}>{of === undefined ? "–" : number(of)}</td>;
+const Count = ({ of }: { of?: number }) => (
+  <td class={`figure ${of ? "strong" : "dim"}`}>{of === undefined ? "–" : number(of)}</td>
+);
 
 function RouteRow({ live, route, reading }: { live: Live; route: Route; reading?: Reading }) {
   const stream = live.plant.streams.get(route.stream);
@@ -47,9 +59,23 @@ function RouteRow({ live, route, reading }: { live: Live; route: Route; reading?
           {route.delay_samples > 0 && `, delayed ${(route.delay_samples / samplesIn.ms).toFixed(2)} ms`}
         </small>
       </td>
-      <td class="wraps"><State tone={toneOfStanding[route.standing]}>{route.standing}</State><small>{route.reason}</small></td>
-      <td>{stream?.kind === "video" ? <Thumbnail reading={reading} /> : <Levels channels={route.channels} reading={reading} />}</td>
-      {networks.map((network) => <><Count of={counters?.[network].lost} /><Count of={counters?.[network].late} /></>)}
+      <td class="wraps">
+        <State tone={toneOfStanding[route.standing]}>{route.standing}</State>
+        <small>{route.reason}</small>
+      </td>
+      <td>
+        {stream?.kind === "video" ? (
+          <Thumbnail reading={reading} />
+        ) : (
+          <Levels channels={route.channels} reading={reading} />
+        )}
+      </td>
+      {networks.map((network) => (
+        <>
+          <Count of={counters?.[network].lost} />
+          <Count of={counters?.[network].late} />
+        </>
+      ))}
       <td class="figure">{arrives && counters.skew_ms !== 0 ? counters.skew_ms.toFixed(2) : "–"}</td>
       <td class="figure">{arrives ? counters.margin_ms.toFixed(1) : "–"}</td>
       <Count of={counters?.gaps} />
@@ -60,15 +86,31 @@ function RouteRow({ live, route, reading }: { live: Live; route: Route; reading?
 function Routes({ live, path, routes }: { live: Live; path: string; routes: Route[] }) {
   const { value, error } = usePoll<{ readings: Reading[] }>(`${path}/meters`, 80);
   const readings = new Map((error ? [] : value?.readings ?? []).map((reading) => [reading.output, reading]));
-  const ailingFirst = [...routes].sort((one, other) => worstFirst(toneOfStanding[one.standing], toneOfStanding[other.standing]));
+  const ailingFirst = [...routes].sort((one, other) =>
+    worstFirst(toneOfStanding[one.standing], toneOfStanding[other.standing]),
+  );
   return (
     <table class="list">
       <tr>
-        <th>Output</th><th>Stream</th><th>Standing</th><th>Signal</th>
-        {networks.map((network) => ["lost", "late"].map((what) => <th class="figure"><Net network={network} />{what}</th>))}
-        <th class="figure">Peak skew, ms</th><th class="figure">Margin, ms</th><th class="figure">Gaps</th>
+        <th>Output</th>
+        <th>Stream</th>
+        <th>Standing</th>
+        <th>Signal</th>
+        {networks.map((network) =>
+          ["lost", "late"].map((what) => (
+            <th class="figure">
+              <Net network={network} />
+              {what}
+            </th>
+          )),
+        )}
+        <th class="figure">Peak skew, ms</th>
+        <th class="figure">Margin, ms</th>
+        <th class="figure">Gaps</th>
       </tr>
-      {ailingFirst.map((route) => <RouteRow key={route.output} live={live} route={route} reading={readings.get(route.output)} />)}
+      {ailingFirst.map((route) => (
+        <RouteRow key={route.output} live={live} route={route} reading={readings.get(route.output)} />
+      ))}
     </table>
   );
 }
@@ -77,11 +119,20 @@ function Gaps({ gaps }: { gaps: DeviceDetail["gaps"] }) {
   if (gaps.length === 0) return <p class="dim">None reported since this controller started.</p>;
   return (
     <table class="list" id="gaps">
-      <tr><th>Reported</th><th>Output</th><th>Stream</th><th class="figure">Length, ms</th><th>Why</th></tr>
+      <tr>
+        <th>Reported</th>
+        <th>Output</th>
+        <th>Stream</th>
+        <th class="figure">Length, ms</th>
+        <th>Why</th>
+      </tr>
       {gaps.map(({ incident, length_ms }) => (
         <tr>
-          <td>{timeOfDay(incident.time)}</td><td>{incident.output}</td><td>{incident.stream}</td>
-          <td class="figure">{number(+length_ms.toFixed(1))}</td><td>{causes[incident.cause]}</td>
+          <td>{timeOfDay(incident.time)}</td>
+          <td>{incident.output}</td>
+          <td>{incident.stream}</td>
+          <td class="figure">{number(+length_ms.toFixed(1))}</td>
+          <td>{causes[incident.cause]}</td>
         </tr>
       ))}
     </table>
@@ -98,25 +149,66 @@ export function DevicePage({ live, device: { name, kind, zone, outputs } }: { li
   return (
     <div class="stack">
       <section class="card">
-        <h2 class="title">{name}<span class="dim">{spaced(kind)} in {zone}</span>{outputs > 0 && <a class="button" href={`#patch/${encodeURIComponent(name)}`}>Patch</a>}</h2>
+        <h2 class="title">
+          {name}
+          <span class="dim">
+            {spaced(kind)} in {zone}
+          </span>
+          {outputs > 0 && (
+            <a class="button" href={`#patch/${encodeURIComponent(name)}`}>
+              Patch
+            </a>
+          )}
+        </h2>
         <dl class="facts">
-          {networks.map((network) => <Cable live={live} device={name} network={network} />)}
-          <div><dt>Clock{clock?.source && `, from ${clock.source}`}</dt><dd><ClockState clock={clock} /></dd></div>
-          {sends.length > 0 && <div><dt>Sends</dt><dd>{sends.slice(0, 4).join(", ")}{sends.length > 4 && ` and ${sends.length - 4} more`}</dd></div>}
+          {networks.map((network) => (
+            <Cable live={live} device={name} network={network} />
+          ))}
+          <div>
+            <dt>Clock{clock?.source && `, from ${clock.source}`}</dt>
+            <dd>
+              <ClockState clock={clock} />
+            </dd>
+          </div>
+          {sends.length > 0 && (
+            <div>
+              <dt>Sends</dt>
+              <dd>
+                {sends.slice(0, 4).join(", ")}
+                {sends.length > 4 && ` and ${sends.length - 4} more`}
+              </dd>
+            </div>
+          )}
         </dl>
-        {alarms.map((alarm) => <a class="concern" href="#alarms"><State tone={alarm.severity}>{alarm.title}</State></a>)}
+        {alarms.map((alarm) => (
+          <a class="concern" href="#alarms">
+            <State tone={alarm.severity}>{alarm.title}</State>
+          </a>
+        ))}
       </section>
       {detail && detail.device.routes.length > 0 && (
         <section class="card scrolls">
-          <h2>Routes<span class="dim">packets, since each route began</span></h2>
+          <h2>
+            Routes<span class="dim">packets, since each route began</span>
+          </h2>
           <Routes live={live} path={path} routes={withAilments(detail.device.routes, live.telemetry)} />
         </section>
       )}
       <section class="card">
         {outputs > 0 && <RoutePlots plant={live.plant} history={history} />}
-        <Plot title="Clock error bound, ns (locked within 500)" history={history} lines={[{ column: "bound_ns" }]} least={[0, 500]} />
+        <Plot
+          title="Clock error bound, ns (locked within 500)"
+          history={history}
+          lines={[{ column: "bound_ns" }]}
+          least={[0, 500]}
+        />
       </section>
-      {detail && outputs > 0 && <section class="card"><h2>Gaps</h2><Gaps gaps={detail.gaps} /></section>}
+      {detail && outputs > 0 && (
+        <section class="card">
+          <h2>Gaps</h2>
+          <Gaps gaps={detail.gaps} />
+        </section>
+      )}
     </div>
   );
 }

@@ -16,16 +16,28 @@ export function Devices({ live, subject }: { live: Live; subject?: string }) {
   return (
     <>
       <aside class="card">
-        <input type="search" placeholder="Name, zone or kind" aria-label="Find a device" value={search}
+        <input
+          type="search"
+          placeholder="Name, zone or kind"
+          aria-label="Find a device"
+          value={search}
           onInput={(event) => setSearch(event.currentTarget.value)}
-          onKeyDown={(event) => event.key === "Enter" && listed[0] && (location.hash = pageOf(listed[0].name))} />
+          onKeyDown={(event) => event.key === "Enter" && listed[0] && (location.hash = pageOf(listed[0].name))}
+        />
         <nav>
           {listed.map(({ name }) => (
-            <a key={name} href={pageOf(name)} aria-current={name === subject ? "page" : undefined}><Icon tone={toneOf(name)} />{name}</a>
+            <a key={name} href={pageOf(name)} aria-current={name === subject ? "page" : undefined}>
+              <Icon tone={toneOf(name)} />
+              {name}
+            </a>
           ))}
         </nav>
       </aside>
-      {chosen ? <DevicePage key={chosen.name} live={live} device={chosen} /> : <p class="card empty">Choose a device.</p>}
+      {chosen ? (
+        <DevicePage key={chosen.name} live={live} device={chosen} />
+      ) : (
+        <p class="card empty">Choose a device.</p>
+      )}
     </>
   );
 }

@@ -27,20 +27,41 @@ function faultAt({ plant, alarms }: Live, name: string, network: Network): [Tone
 function Uplink({ live, name, network }: { live: Live; name?: string; network: Network }) {
   if (!name) return <td />;
   const fault = faultAt(live, name, network);
-  if (fault) return <td><div class={`gauge filled ${fault[0]}`}><Icon tone={fault[0]} />{fault[1]}</div></td>;
+  if (fault)
+    return (
+      <td>
+        <div class={`gauge filled ${fault[0]}`}>
+          <Icon tone={fault[0]} />
+          {fault[1]}
+        </div>
+      </td>
+    );
   const link = live.plant.uplink(name, network);
   const loads = link ? live.telemetry.loads[link.index] ?? [] : [];
   if (link ? loads.every((load) => load === null) : !live.telemetry.clocks[name]) {
-    return <td><div class="gauge dark"><Icon tone="unknown" />not heard</div></td>;
+    return (
+      <td>
+        <div class="gauge dark">
+          <Icon tone="unknown" />
+          not heard
+        </div>
+      </td>
+    );
   }
-  if (!link) return <td><div class="gauge dim">root</div></td>;
+  if (!link)
+    return (
+      <td>
+        <div class="gauge dim">root</div>
+      </td>
+    );
   const load = Math.max(...loads.map((each) => each ?? 0));
   const percent = (100 * load) / link.bits_per_second;
   return (
     <td title={`${link.name}: ${link.length_m} m, ${bitRate(link.bits_per_second)}`}>
       <div class="gauge">
         <i style={{ width: `${Math.min(100, percent)}%` }} />
-        <span>{bitRate(load)}</span><span class="dim">{percent < 1 ? "<1" : percent.toFixed(0)}%</span>
+        <span>{bitRate(load)}</span>
+        <span class="dim">{percent < 1 ? "<1" : percent.toFixed(0)}%</span>
       </div>
     </td>
   );
@@ -54,9 +75,16 @@ function Hosts({ hosts, toneOf }: { hosts: Node[]; toneOf: (host: string) => Ton
         const tone = toneOf(name);
         const href = role === "device" ? pageOf(name) : role === "grandmaster" ? "#clocks" : undefined;
         const icon = tone !== "good" && <Icon tone={tone} />;
-        return named
-          ? <a key={name} class={`chip ${tone}`} href={href}>{icon}{name}</a>
-          : <a key={name} class={`tile ${tone}`} href={href} title={name} aria-label={name} tabIndex={-1}>{icon}</a>;
+        return named ? (
+          <a key={name} class={`chip ${tone}`} href={href}>
+            {icon}
+            {name}
+          </a>
+        ) : (
+          <a key={name} class={`tile ${tone}`} href={href} title={name} aria-label={name} tabIndex={-1}>
+            {icon}
+          </a>
+        );
       })}
     </div>
   );
@@ -78,7 +106,12 @@ function ZoneStrip({ live, toneOf }: { live: Live; toneOf: (host: string) => Ton
       {live.plant.zones.map((zone, index) => {
         const [tone] = stateOf(live, zone, toneOf);
         const show = () => document.querySelectorAll(".zone")[index].scrollIntoView({ block: "nearest" });
-        return <button class={`chip ${tone}`} onClick={show}><Icon tone={tone} />{zone.name}</button>;
+        return (
+          <button class={`chip ${tone}`} onClick={show}>
+            <Icon tone={tone} />
+            {zone.name}
+          </button>
+        );
       })}
     </div>
   );
@@ -88,11 +121,27 @@ function ZoneCard({ live, zone, toneOf }: { live: Live; zone: Zone; toneOf: (hos
   const [tone, words] = stateOf(live, zone, toneOf);
   return (
     <section class={`zone card ${tone}`}>
-      <h2>{zone.name}<State tone={tone}>{words}</State></h2>
+      <h2>
+        {zone.name}
+        <State tone={tone}>{words}</State>
+      </h2>
       <table>
-        <tr><th>Uplinks</th>{networks.map((network) => <th><Net network={network} />{network}</th>)}</tr>
+        <tr>
+          <th>Uplinks</th>
+          {networks.map((network) => (
+            <th>
+              <Net network={network} />
+              {network}
+            </th>
+          ))}
+        </tr>
         {zone.racks.map((rack) => (
-          <tr><th scope="row">{rack.name}</th>{networks.map((network) => <Uplink live={live} name={rack[network]} network={network} />)}</tr>
+          <tr>
+            <th scope="row">{rack.name}</th>
+            {networks.map((network) => (
+              <Uplink live={live} name={rack[network]} network={network} />
+            ))}
+          </tr>
         ))}
       </table>
       <Hosts hosts={zone.hosts} toneOf={toneOf} />
@@ -106,11 +155,20 @@ export function Overview({ live }: { live: Live }) {
   const more = live.alarms.length - mostAlarms;
   return (
     <>
-      {live.alarms.slice(0, mostAlarms).map((alarm) => <AlarmCard key={alarm.key} alarm={alarm} brief />)}
+      {live.alarms.slice(0, mostAlarms).map((alarm) => (
+        <AlarmCard key={alarm.key} alarm={alarm} brief />
+      ))}
       {more > 0 && <a href="#alarms">{counted(more, "more alarm")}</a>}
       {live.plant.zones.length > mostZonesInSight && <ZoneStrip live={live} toneOf={toneOf} />}
-      <div class="zones">{live.plant.zones.map((zone) => <ZoneCard key={zone.name} live={live} zone={zone} toneOf={toneOf} />)}</div>
-      <section class="card"><h2>The worst route at each moment</h2><RoutePlots plant={live.plant} history={history} /></section>
+      <div class="zones">
+        {live.plant.zones.map((zone) => (
+          <ZoneCard key={zone.name} live={live} zone={zone} toneOf={toneOf} />
+        ))}
+      </div>
+      <section class="card">
+        <h2>The worst route at each moment</h2>
+        <RoutePlots plant={live.plant} history={history} />
+      </section>
     </>
   );
 }

@@ -21,9 +21,15 @@ interface Done {
 }
 
 export const overlap = (one: Outputs, other: Outputs) =>
-  one.receiver === other.receiver && one.output < other.output + other.channels && other.output < one.output + one.channels;
+  one.receiver === other.receiver &&
+  one.output < other.output + other.channels &&
+  other.output < one.output + one.channels;
 
-const tones: Record<string, Tone | undefined> = { acknowledged: "good", pending: "pending", unprotected: "unprotected" };
+const tones: Record<string, Tone | undefined> = {
+  acknowledged: "good",
+  pending: "pending",
+  unprotected: "unprotected",
+};
 
 /** Kept outside the view, so that looking at an alarm loses neither the undo list nor a change under way. */
 const desk = { emergency: false, done: [] as Done[], sending: 0, news: null as { tone: Tone; text: string } | null };
@@ -47,7 +53,8 @@ const freshId = () => [...crypto.getRandomValues(new Uint32Array(3))].map((part)
 async function deliver({ label, path, method = "POST", body }: Change, onAccepted: () => Promise<void>) {
   const request = { id: freshId(), who: "console", emergency: desk.emergency, ...body };
   const turn = ++desk.sending;
-  const report = (outcome: string, reason?: string) => (turn === desk.sending || outcome !== "pending") && tell(label, outcome, reason);
+  const report = (outcome: string, reason?: string) =>
+    (turn === desk.sending || outcome !== "pending") && tell(label, outcome, reason);
   let accepted = false;
   for (report("pending"); ; ) {
     try {
@@ -88,7 +95,8 @@ async function undo() {
   const gone = lacking(last.before, now);
   const come = lacking(now, last.before);
   if (gone.length + come.length === 0) return tell(label, "not sent", "there is nothing to take back");
-  if (JSON.stringify(now) !== JSON.stringify(last.after)) return tell(label, "not sent", "those outputs have been changed since");
+  if (JSON.stringify(now) !== JSON.stringify(last.after))
+    return tell(label, "not sent", "those outputs have been changed since");
   const edits = [
     ...come.map(({ receiver, output }) => ({ action: "remove", receiver, output })),
     ...gone.map((feed) => ({ action: "add", ...feed })),

@@ -20,19 +20,39 @@ function Delay({ route, changes }: { route: Route; changes: Changes }) {
   const { receiver, output } = route;
   const set = () => {
     const edits = [{ action: "delay", receiver, output, delay_samples: samples }];
-    changes.send({ label: `Delay ${receiver} ${output} by ${inUnit(samples, unit)} ${unit}`, path: "/routes", body: { edits }, touches: [route] });
+    changes.send({
+      label: `Delay ${receiver} ${output} by ${inUnit(samples, unit)} ${unit}`,
+      path: "/routes",
+      body: { edits },
+      touches: [route],
+    });
     setTyped(null);
   };
   const units = Object.keys(samplesIn) as Unit[];
   return (
     <form class="delay" onSubmit={onSubmit(set)}>
-      <input type="number" min={0} step="any" required aria-label="Delay" value={typed ?? inUnit(samples, unit)}
-        onInput={(event) => setTyped(event.currentTarget.value)} />
+      <input
+        type="number"
+        min={0}
+        step="any"
+        required
+        aria-label="Delay"
+        value={typed ?? inUnit(samples, unit)}
+        onInput={(event) => setTyped(event.currentTarget.value)}
+      />
       <select aria-label="Unit" value={unit} onChange={(event) => setUnit(event.currentTarget.value as Unit)}>
-        {units.map((each) => <option value={each}>{each}</option>)}
+        {units.map((each) => (
+          <option value={each}>{each}</option>
+        ))}
       </select>
       <button disabled={samples === route.delay_samples}>Set delay</button>
-      <small>= {units.filter((each) => each !== unit).map((each) => `${inUnit(samples, each)} ${each}`).join(" = ")}</small>
+      <small>
+        ={" "}
+        {units
+          .filter((each) => each !== unit)
+          .map((each) => `${inUnit(samples, each)} ${each}`)
+          .join(" = ")}
+      </small>
     </form>
   );
 }
@@ -40,16 +60,24 @@ function Delay({ route, changes }: { route: Route; changes: Changes }) {
 function Patched({ route, only, changes }: { route: Route; only?: number; changes: Changes }) {
   const outputs = { receiver: route.receiver, output: only ?? route.output, channels: only ? 1 : route.channels };
   const where = range(outputs.output, outputs.channels);
-  const unpatch = () => changes.send({
-    label: `Unpatch ${route.receiver} ${where}`, path: "/routes", body: { edits: [{ action: "remove", ...outputs }] }, touches: [outputs],
-  });
+  const unpatch = () =>
+    changes.send({
+      label: `Unpatch ${route.receiver} ${where}`,
+      path: "/routes",
+      body: { edits: [{ action: "remove", ...outputs }] },
+      touches: [outputs],
+    });
   return (
     <div class="patched">
       <State tone={toneOfStanding[route.standing]}>{route.standing}</State>
       <p class="dim">{route.reason || "Saved in both places, and arriving on red and on blue."}</p>
-      <p>Channel {range(route.first_channel, route.channels)} on output {range(route.output, route.channels)}</p>
+      <p>
+        Channel {range(route.first_channel, route.channels)} on output {range(route.output, route.channels)}
+      </p>
       <Delay route={route} changes={changes} />
-      <button class="act" onClick={unpatch}>Unpatch output {where}</button>
+      <button class="act" onClick={unpatch}>
+        Unpatch output {where}
+      </button>
     </div>
   );
 }
@@ -61,23 +89,46 @@ function firstFree(device: Device, routes: Route[], channels: number) {
   return 1;
 }
 
-interface Ends { device: Device; stream: Stream; row: Line; column: Line }
+interface Ends {
+  device: Device;
+  stream: Stream;
+  row: Line;
+  column: Line;
+}
 
-function NewRoute({ ends: { device, stream, row, column }, routes, changes }: { ends: Ends; routes: Route[]; changes: Changes }) {
+function NewRoute({
+  ends: { device, stream, row, column },
+  routes,
+  changes,
+}: {
+  ends: Ends;
+  routes: Route[];
+  changes: Changes;
+}) {
   const [draft, setDraft] = useState(() => {
     const channels = column.channel ? 1 : Math.min(stream.channels, device.outputs + 1 - (row.channel ?? 1));
     return { first_channel: column.channel ?? 1, channels, output: row.channel ?? firstFree(device, routes, channels) };
   });
   const feed = { ...draft, receiver: device.name, stream: stream.name };
   const ousted = [...new Set(routes.filter((route) => overlap(route, feed)).map((route) => route.stream))];
-  const patch = () => changes.send({
-    label: `Patch ${stream.name} to ${device.name} ${range(feed.output, feed.channels)}`,
-    path: "/routes", body: { edits: [{ action: "add", ...feed }] }, touches: [feed],
-  });
+  const patch = () =>
+    changes.send({
+      label: `Patch ${stream.name} to ${device.name} ${range(feed.output, feed.channels)}`,
+      path: "/routes",
+      body: { edits: [{ action: "add", ...feed }] },
+      touches: [feed],
+    });
   const field = (key: keyof typeof draft, label: string, most: number) => (
-    <label>{label}
-      <input type="number" min={1} max={most} required value={draft[key] || ""}
-        onInput={(event) => setDraft({ ...draft, [key]: +event.currentTarget.value })} />
+    <label>
+      {label}
+      <input
+        type="number"
+        min={1}
+        max={most}
+        required
+        value={draft[key] || ""}
+        onInput={(event) => setDraft({ ...draft, [key]: +event.currentTarget.value })}
+      />
     </label>
   );
   return (
@@ -91,7 +142,13 @@ function NewRoute({ ends: { device, stream, row, column }, routes, changes }: { 
   );
 }
 
-interface Props { live: Live; row?: Line; column?: Line; routes: Route[]; changes: Changes }
+interface Props {
+  live: Live;
+  row?: Line;
+  column?: Line;
+  routes: Route[];
+  changes: Changes;
+}
 
 export function Crosspoint({ live, row, column, routes, changes }: Props) {
   const device = live.plant.devices.get(row?.name ?? "");
@@ -99,15 +156,35 @@ export function Crosspoint({ live, row, column, routes, changes }: Props) {
   if (!device || !stream || !row || !column) {
     return <p class="dim">Choose where a stream meets a receiver. Touch a name to open it, down to channels.</p>;
   }
-  const outputOf = (route: Route) => row.channel ?? (column.channel && route.output + column.channel - route.first_channel);
-  const draft = <NewRoute key={`${row.key} ${column.key}`} ends={{ device, stream, row, column }} changes={changes}
-    routes={live.routes.filter((route) => route.receiver === device.name)} />;
+  const outputOf = (route: Route) =>
+    row.channel ?? (column.channel && route.output + column.channel - route.first_channel);
+  const draft = (
+    <NewRoute
+      key={`${row.key} ${column.key}`}
+      ends={{ device, stream, row, column }}
+      changes={changes}
+      routes={live.routes.filter((route) => route.receiver === device.name)}
+    />
+  );
   return (
     <>
-      <h3>{stream.name}{column.channel && ` ${column.channel}`} → <a href={pageOf(device.name)}>{device.name}</a>{row.channel && ` ${row.channel}`}</h3>
+      <h3>
+        {stream.name}
+        {column.channel && ` ${column.channel}`} → <a href={pageOf(device.name)}>{device.name}</a>
+        {row.channel && ` ${row.channel}`}
+      </h3>
       <fieldset disabled={!!live.forbidden}>
-        {routes.map((route) => <Patched key={`${route.receiver} ${route.output}`} route={route} only={outputOf(route)} changes={changes} />)}
-        {routes.length === 0 ? draft : <details><summary>Patch it again</summary>{draft}</details>}
+        {routes.map((route) => (
+          <Patched key={`${route.receiver} ${route.output}`} route={route} only={outputOf(route)} changes={changes} />
+        ))}
+        {routes.length === 0 ? (
+          draft
+        ) : (
+          <details>
+            <summary>Patch it again</summary>
+            {draft}
+          </details>
+        )}
       </fieldset>
     </>
   );

@@ -13,7 +13,12 @@ interface Props {
 }
 
 const moves: Record<string, [rows: number, columns: number] | undefined> = {
-  ArrowUp: [-1, 0], ArrowDown: [1, 0], ArrowLeft: [0, -1], ArrowRight: [0, 1], PageUp: [-10, 0], PageDown: [10, 0],
+  ArrowUp: [-1, 0],
+  ArrowDown: [1, 0],
+  ArrowLeft: [0, -1],
+  ArrowRight: [0, 1],
+  PageUp: [-10, 0],
+  PageDown: [10, 0],
 };
 
 const within = (value: number, least: number, most: number) => Math.max(least, Math.min(most, value));
@@ -50,7 +55,10 @@ export function Matrix({ grid, row, column, onChoose, onToggle, onEnter }: Props
     const across = x >= labelWidth && columns[Math.floor((x - labelWidth + frame.current!.scrollLeft) / cell)];
     const down = y >= labelHeight && rows[Math.floor((y - labelHeight + frame.current!.scrollTop) / cell)];
     if (down && across) {
-      for (const [axis, line] of [["rows", down], ["columns", across]] as const) {
+      for (const [axis, line] of [
+        ["rows", down],
+        ["columns", across],
+      ] as const) {
         if (line.depth === 0 && !line.open) onToggle(axis, line);
       }
       onChoose(down, across);
@@ -63,7 +71,11 @@ export function Matrix({ grid, row, column, onChoose, onToggle, onEnter }: Props
   const press = (event: KeyboardEvent) => {
     if (rows.length === 0 || columns.length === 0 || event.ctrlKey || event.metaKey) return;
     const move = moves[event.key];
-    if (move) onChoose(rows[within(row + move[0], 0, rows.length - 1)], columns[within(column + move[1], 0, columns.length - 1)]);
+    if (move)
+      onChoose(
+        rows[within(row + move[0], 0, rows.length - 1)],
+        columns[within(column + move[1], 0, columns.length - 1)],
+      );
     else if (event.key === "r" && rows[row]) onToggle("rows", rows[row]);
     else if (event.key === "s" && columns[column]) onToggle("columns", columns[column]);
     else if (event.key === "Enter") onEnter();
@@ -72,7 +84,15 @@ export function Matrix({ grid, row, column, onChoose, onToggle, onEnter }: Props
   };
 
   return (
-    <div class="matrix" ref={frame} tabIndex={0} role="application" aria-label="Crosspoints" onScroll={repaint} onKeyDown={press}>
+    <div
+      class="matrix"
+      ref={frame}
+      tabIndex={0}
+      role="application"
+      aria-label="Crosspoints"
+      onScroll={repaint}
+      onKeyDown={press}
+    >
       <div style={{ width: labelWidth + columns.length * cell, height: labelHeight + rows.length * cell }}>
         <canvas ref={canvas} onClick={click} />
       </div>

@@ -16,7 +16,9 @@ function useOutline(members: Member[], noun: string, search: string, setSearch: 
   }, [members, toggled, zonesOpen]);
   const reset = (open: boolean | null) => (setZonesOpen(open), setToggled(new Map()));
   return {
-    axis, search, reset,
+    axis,
+    search,
+    reset,
     find: (text: string) => (setSearch(text), reset(null)),
     toggle: (line: Line) => line.open !== undefined && setToggled(new Map(toggled).set(line.key, !line.open)),
   };

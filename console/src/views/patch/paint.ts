@@ -36,7 +36,11 @@ function mark(pen: Pen, routes: Set<Route>, x: number, y: number, isSummary: boo
   if (isSummary && tone === "good") {
     pen.fillStyle = ink("good");
     pen.font = `bold 14px ${ink("font")}`;
-    return pen.fillText(String(routes.size), x + cell / 2 - pen.measureText(String(routes.size)).width / 2, y + cell / 2 + 1);
+    return pen.fillText(
+      String(routes.size),
+      x + cell / 2 - pen.measureText(String(routes.size)).width / 2,
+      y + cell / 2 + 1,
+    );
   }
   fill(pen, tone, x + 2, y + 2, cell - 3, cell - 3);
   pen.save();

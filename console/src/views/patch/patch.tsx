@@ -12,7 +12,13 @@ import { Outline, useOutlines } from "./outlines";
 import { Scenes } from "./scenes";
 
 const Search = ({ outline, label }: { outline: Outline; label: string }) => (
-  <input type="search" placeholder={label} aria-label={label} value={outline.search} onInput={(event) => outline.find(event.currentTarget.value)} />
+  <input
+    type="search"
+    placeholder={label}
+    aria-label={label}
+    value={outline.search}
+    onInput={(event) => outline.find(event.currentTarget.value)}
+  />
 );
 
 export function Patch({ live, subject }: { live: Live; subject?: string }) {
@@ -30,27 +36,65 @@ export function Patch({ live, subject }: { live: Live; subject?: string }) {
       <div class="bar">
         <Search outline={rows} label="Find receivers" />
         <Search outline={columns} label="Find streams" />
-        <button id="zones" onClick={() => (rows.reset(anyClosed), columns.reset(anyClosed))}>{anyClosed ? "Open" : "Close"} all zones</button>
-        <button aria-pressed={onlyPatched} onClick={() => setOnlyPatched(!onlyPatched)}>Only patched</button>
-        <button id="undo" disabled={!changes.undoable || !!live.forbidden} onClick={changes.undo} title={changes.undoable}>Undo</button>
-        <span id="news" role="status">{changes.news && <State tone={changes.news.tone}>{changes.news.text}</State>}</span>
+        <button id="zones" onClick={() => (rows.reset(anyClosed), columns.reset(anyClosed))}>
+          {anyClosed ? "Open" : "Close"} all zones
+        </button>
+        <button aria-pressed={onlyPatched} onClick={() => setOnlyPatched(!onlyPatched)}>
+          Only patched
+        </button>
+        <button
+          id="undo"
+          disabled={!changes.undoable || !!live.forbidden}
+          onClick={changes.undo}
+          title={changes.undoable}
+        >
+          Undo
+        </button>
+        <span id="news" role="status">
+          {changes.news && <State tone={changes.news.tone}>{changes.news.text}</State>}
+        </span>
       </div>
-      <Matrix grid={grid} row={row} column={column} onChoose={(down, across) => setCursor([down.key, across.key])}
-        onToggle={(axis, line) => outlines[axis].toggle(line)} onEnter={() => document.querySelector<HTMLElement>("button.act")?.focus()} />
+      <Matrix
+        grid={grid}
+        row={row}
+        column={column}
+        onChoose={(down, across) => setCursor([down.key, across.key])}
+        onToggle={(axis, line) => outlines[axis].toggle(line)}
+        onEnter={() => document.querySelector<HTMLElement>("button.act")?.focus()}
+      />
       <aside class="stack">
         <section class="card" id="crosspoint" aria-live="polite">
-          {live.forbidden && <p><State tone="warning">{live.forbidden}</State></p>}
-          <Crosspoint live={live} row={rows.axis.lines[row]} column={columns.axis.lines[column]}
-            routes={[...(grid.routesAt(row, column) ?? [])]} changes={changes} />
+          {live.forbidden && (
+            <p>
+              <State tone="warning">{live.forbidden}</State>
+            </p>
+          )}
+          <Crosspoint
+            live={live}
+            row={rows.axis.lines[row]}
+            column={columns.axis.lines[column]}
+            routes={[...(grid.routesAt(row, column) ?? [])]}
+            changes={changes}
+          />
           <label class="check">
-            <input type="checkbox" checked={changes.emergency} disabled={!!live.forbidden} onChange={(event) => changes.setEmergency(event.currentTarget.checked)} />
+            <input
+              type="checkbox"
+              checked={changes.emergency}
+              disabled={!!live.forbidden}
+              onChange={(event) => changes.setEmergency(event.currentTarget.checked)}
+            />
             Emergency: one network is enough
           </label>
         </section>
-        <section class="card"><h2>Scenes</h2><Scenes live={live} changes={changes} /></section>
+        <section class="card">
+          <h2>Scenes</h2>
+          <Scenes live={live} changes={changes} />
+        </section>
       </aside>
       <footer>
-        {(["acknowledged", "pending", "unprotected", "failing", "unconfirmed"] as Standing[]).map((each) => <State tone={toneOfStanding[each]}>{each}</State>)}
+        {(["acknowledged", "pending", "unprotected", "failing", "unconfirmed"] as Standing[]).map((each) => (
+          <State tone={toneOfStanding[each]}>{each}</State>
+        ))}
         <span class="dim">Arrows move · R opens the receiver, S the stream · Enter goes to the button</span>
       </footer>
     </>

@@ -5,7 +5,11 @@ import { Live } from "../../live";
 import { counted } from "../../words";
 import { Changes } from "./changes";
 
-interface Scene { name: string; receivers: number; routes: number }
+interface Scene {
+  name: string;
+  receivers: number;
+  routes: number;
+}
 type Verb = "Recall" | "Delete" | "Replace" | "Save";
 
 export function Scenes({ live, changes }: { live: Live; changes: Changes }) {
@@ -27,20 +31,41 @@ export function Scenes({ live, changes }: { live: Live; changes: Changes }) {
     scenes.some((scene) => scene.name === name) ? setArmed(["Replace", name]) : act("Save", name);
     setName("");
   };
-  const buttons = (scene: string) => armed?.[1] === scene
-    ? <><button onClick={() => setArmed(null)}>Cancel</button><button class="primary" onClick={() => act(...armed)}>{armed[0]} now</button></>
-    : <><button onClick={() => setArmed(["Recall", scene])}>Recall</button><button onClick={() => setArmed(["Delete", scene])}>Delete</button></>;
+  const buttons = (scene: string) =>
+    armed?.[1] === scene ? (
+      <>
+        <button onClick={() => setArmed(null)}>Cancel</button>
+        <button class="primary" onClick={() => act(...armed)}>
+          {armed[0]} now
+        </button>
+      </>
+    ) : (
+      <>
+        <button onClick={() => setArmed(["Recall", scene])}>Recall</button>
+        <button onClick={() => setArmed(["Delete", scene])}>Delete</button>
+      </>
+    );
 
   return (
     <fieldset disabled={!!live.forbidden}>
       {scenes.map((scene) => (
         <div class="scene" key={scene.name}>
-          <div><b>{scene.name}</b><small>{counted(scene.routes, "route")}</small></div>{buttons(scene.name)}
+          <div>
+            <b>{scene.name}</b>
+            <small>{counted(scene.routes, "route")}</small>
+          </div>
+          {buttons(scene.name)}
         </div>
       ))}
       <form class="scene" onSubmit={save}>
-        <input placeholder="Name the live patch" aria-label="Scene name" required maxLength={64} value={name}
-          onInput={(event) => setName(event.currentTarget.value)} />
+        <input
+          placeholder="Name the live patch"
+          aria-label="Scene name"
+          required
+          maxLength={64}
+          value={name}
+          onInput={(event) => setName(event.currentTarget.value)}
+        />
         <button>Save</button>
       </form>
     </fieldset>
