@@ -27,7 +27,6 @@ def test_the_club_survives_a_bad_night(tmp_path):
     assert run.report["processes"] > run.report["devices"] + run.report["switches"]
 
 
-@pytest.mark.parametrize("cables", ["sockets", "memory"])
 def test_the_club_stays_locked_through_a_bad_night_on_the_kernels_own_stamps(tmp_path):
     run = rehearse(tmp_path, CLUB, BAD_NIGHT, *LATENCY, "--timestamps", "kernel")
     run.assert_holds(*PLANT_PROMISES)
@@ -35,6 +34,7 @@ def test_the_club_stays_locked_through_a_bad_night_on_the_kernels_own_stamps(tmp
     assert run.report["timestamps"] == "kernel" and run.report["bounds_exceeded"] == 0
 
 
+@pytest.mark.parametrize("cables", ["sockets", "memory"])
 def test_every_link_and_node_event_is_done_and_survived(tmp_path, cables):
     run = rehearse(tmp_path, CLUB, EVERY_EVENT, *LATENCY, "--cables", cables)
     run.assert_holds("play", "gaps", "time", "align", "slew", "status")
