@@ -18,8 +18,10 @@ std::size_t ring_packets(const Cadence& cadence, Duration latency) {
 
 }  // namespace
 
-Playout::Playout(const Route& route, Duration latency, SampleTime not_before, ReceiverActions& actions)
+Playout::Playout(const Route& asked, const Route& route, Duration latency, SampleTime not_before,
+                 ReceiverActions& actions)
     : earliest_(not_before),
+      asked_(asked),
       route_(route),
       cadence_(route.stream.format),
       latency_(latency),

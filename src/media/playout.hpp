@@ -28,8 +28,10 @@ struct Copy {
 class Playout {
  public:
   /// It waits, silent and without counting, until begin() or until a copy comes in time.
-  Playout(const Route& route, Duration latency, SampleTime not_before, ReceiverActions& actions);
+  /// `route` is all of `asked`, or those of its outputs that fall free at the same time.
+  Playout(const Route& asked, const Route& route, Duration latency, SampleTime not_before, ReceiverActions& actions);
 
+  const Route& asked() const { return asked_; }
   const Route& route() const { return route_; }
   bool begun() const { return begun_; }
   bool stopped() const { return until_.has_value(); }
@@ -70,6 +72,7 @@ class Playout {
   std::optional<SampleTime> until_;
   bool begun_ = false;
   bool retired_ = false;
+  Route asked_;
   Route route_;
   Cadence cadence_;
   Duration latency_;

@@ -26,16 +26,23 @@ bool takes(const Subscription& subscription, Leg leg, const wire::Datagram& data
 
 bool among(std::span<const Route> routes, const Route& route) { return std::ranges::count(routes, route) > 0; }
 
+Route part_of(Route route, std::ptrdiff_t skipped, std::ptrdiff_t channels) {
+  route.first_channel = static_cast<std::uint16_t>(route.first_channel + skipped);
+  route.output = static_cast<OutputId>(route.output + skipped);
+  route.channels = static_cast<std::uint16_t>(channels);
+  return route;
+}
+
 bool plays(const Subscription& subscription, const Route& route) {
   return std::ranges::any_of(subscription.playouts,
-                             [&](const Playout& playout) { return !playout.stopped() && playout.route() == route; });
+                             [&](const Playout& playout) { return !playout.stopped() && playout.asked() == route; });
 }
 
 bool is_changed_by(const Subscription& subscription, std::span<const Route> routes) {
   const auto added = [&](const Route& route) {
     return route.stream == subscription.stream && !plays(subscription, route);
   };
-  const auto removed = [&](const Playout& playout) { return !playout.stopped() && !among(routes, playout.route()); };
+  const auto removed = [&](const Playout& playout) { return !playout.stopped() && !among(routes, playout.asked()); };
   return std::ranges::any_of(routes, added) || std::ranges::any_of(subscription.playouts, removed);
 }
 
@@ -148,9 +155,7 @@ void Receiver::sweep() {
   const bool stats_due = now_ >= next_stats_;
   for (const auto& subscription : subscriptions_) {
     for (Playout& playout : subscription->playouts) {
-      if (!playout.begun() && now_ >= time_of(playout.earliest()) + kRoutePatience) {
-        playout.begin(whole_millisecond(sample_at(now_) + 1));
-      }
+      if (!playout.begun() && now_ >= time_of(playout.earliest()) + kRoutePatience) stop_waiting(playout);
       playout.settle(now_ - kSettleAfter);
       if (stats_due) playout.report_stats();
     }
@@ -159,6 +164,12 @@ void Receiver::sweep() {
   const auto next_multiple = [&](Duration step) { return now_ - Duration{now_.ns} % step + step; };
   next_sweep_ = next_multiple(kSweepInterval);
   if (stats_due) next_stats_ = next_multiple(kStatsInterval);
+}
+
+/// Its silence so far becomes a gap. Only after a freeze can there be more of that than its patience.
+void Receiver::stop_waiting(Playout& playout) const {
+  playout.begin(whole_millisecond(sample_at(now_ - kRoutePatience - 2 * kSweepInterval)));
+  playout.settle(now_ - kSettleAfter);
 }
 
 ShowTime Receiver::retire_stopped() {
@@ -204,17 +215,17 @@ SampleTime Receiver::earliest_patch(std::span<const Route> routes, SampleTime fr
 }
 
 void Receiver::remove_all_but(std::span<const Route> routes, SampleTime from) {
-  const SampleTime soon = whole_millisecond(sample_at(now_) + 1);
   for (const auto& subscription : subscriptions_) {
-    // A route that still waits for its stream is owed until `from`, and the stream may come before then.
+    // A route that still waits for its stream is owed until `from`, and its first packets may be on their way.
     for (Playout& playout : subscription->playouts) {
-      if (clock_ && soon < from && !playout.begun() && !among(routes, playout.route())) playout.begin(soon);
+      if (!clock_ || playout.begun() || among(routes, playout.asked())) continue;
+      if (playout.earliest() < from) stop_waiting(playout);
     }
     std::erase_if(subscription->playouts,
-                  [&](const Playout& playout) { return !playout.begun() && !among(routes, playout.route()); });
+                  [&](const Playout& playout) { return !playout.begun() && !among(routes, playout.asked()); });
     for (Playout& playout : subscription->playouts) {
       const Route& route = playout.route();
-      if (playout.stopped() || among(routes, route)) continue;
+      if (playout.stopped() || among(routes, playout.asked())) continue;
       std::ranges::fill(std::span(silent_from_).subspan(route.output, route.channels), playout.stop(from));
       retiring_ = true;
     }
@@ -225,13 +236,18 @@ void Receiver::add(const Route& route, SampleTime from) {
   Subscription& subscription = subscribe(route.stream);
   if (plays(subscription, route)) return;
 
-  Playout& playout = subscription.playouts.emplace_back(route, latency_, from, actions_);
-  // Under a shorter delay, the first samples would land on the old route's last. Skip those.
+  // Under a shorter delay, the first samples would land on the old route's last. Each output skips only its own.
   silent_from_.resize(std::max<std::size_t>(silent_from_.size(), route.output + route.channels));
-  for (const SampleTime silent : std::span(silent_from_).subspan(route.output, route.channels)) {
-    playout.hold_until(silent - playout.fire_offset());
+  const std::span silences = std::span(silent_from_).subspan(route.output, route.channels);
+  const std::int64_t fire_offset = subscription.packetiser.cadence().playout_offset(latency_) + route.delay_samples;
+  const auto free_from = [&](SampleTime silent) { return std::max(from, silent - fire_offset); };
+  for (auto first = silences.begin(), end = first; first != silences.end(); first = end) {
+    end = std::find_if(first, silences.end(), [&](SampleTime each) { return free_from(each) != free_from(*first); });
+    const Route part = part_of(route, first - silences.begin(), end - first);
+    Playout& playout = subscription.playouts.emplace_back(route, part, latency_, free_from(*first), actions_);
+    // Where it takes over from another route, any wait for its stream is heard as a gap.
+    if (subscription.newest || *std::max_element(first, end) > from) playout.begin(from);
   }
-  if (subscription.newest) playout.begin(from);
 }
 
 // ---- Memberships

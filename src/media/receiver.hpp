@@ -64,6 +64,7 @@ class Receiver {
   void add(const Route& route, SampleTime from);
   ShowTime retire_stopped();
   void sweep();
+  void stop_waiting(Playout& playout) const;
 
   Duration latency_;
   ReceiverActions& actions_;

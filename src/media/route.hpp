@@ -40,8 +40,8 @@ enum class GapCause : std::uint8_t {
 /// A running receiver reports each gap within this long of its deadline. It waits a little, to tell late from lost.
 inline constexpr Duration kGapNotice = 100ms;
 
-/// A new route begins with its stream's first packet, or after this long without one. From then on silence is a gap.
-inline constexpr Duration kRoutePatience = 5s;
+/// A route on silent outputs begins with its stream's first packet. If that takes this long, the whole wait is a gap.
+inline constexpr Duration kRoutePatience = 1s;
 
 struct Gap {
   OutputId output = 0;

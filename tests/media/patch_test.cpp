@@ -160,7 +160,17 @@ TEST_F(Patch, AStreamThatNeverComesBecomesAGap) {
   bench.run_until(bench.sent(0) + kRoutePatience + 1s);
   ASSERT_THAT(bench.missed(), testing::SizeIs(1));
   EXPECT_EQ(bench.gaps.front().first * 48, bench.started[0].n);
-  EXPECT_GT(bench.missed().front().packets, 850);
+  EXPECT_EQ(bench.started[0], at(0));
+  EXPECT_GT(bench.missed().front().packets, 1850);
+}
+
+TEST_F(Patch, ARouteThatIsRemovedWhileItWaitsReportsItsSilenceAtOnce) {
+  const Route waiting{.stream = stream_of(1), .output = 8};
+  bench.receiver.patch({&waiting, 1}, at(0));
+  bench.run_until(bench.sent(500));
+  bench.receiver.patch({}, {});
+  ASSERT_THAT(bench.missed(), testing::SizeIs(1));
+  EXPECT_GT(bench.missed().front().packets, 440);
 }
 
 TEST_F(Patch, ProofOfArrivalIsForOneLegAndIgnoresStaleCopies) {
