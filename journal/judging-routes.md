@@ -50,10 +50,18 @@ The checker was wrong more often than the product. These were our wrong guesses:
 - *A run of played packets lies within one route.* A screen whose route is removed and added again between two frames
   shows an unbroken run.
 - *Controllers' files can be read one after another.* One may finish what the other accepted.
-- *A request ends once.* A controller that restarts may acknowledge what it had called superseded.
+- *A request ends once.* A controller with an older store may acknowledge what it had called superseded.
 
 ## Where it stands
 
 In the sim, changeover held on the club for 60 seeds in 60, and on Stenholt (143 million packets, no avoidable gap, 566
 of 606 requests acknowledged, typically in 11 ms). Of 5,000 fresh swarm seeds with 170,000 requests, six failed, each
 through a fault in the checker that has since been mended.
+
+The 10,000 seeds of `make soak` then failed in four. One was the checker's ([checker.md](checker.md)). The others:
+
+| Found by | The product's fault |
+|---|---|
+| swarm 106458 | A route that still waited for its stream was replaced while its first two packets were on their way, and lost them. |
+| swarm 107712, 108919 | An old store's queue held a swap that had since been superseded. It was worked out again on the present table, and so borrowed a later edit's proof. |
+| reading, after swarm 21836 | `superseded` was said before it was saved, so a crash could take it back. |

@@ -10,6 +10,8 @@ namespace {
 /// Several times what a proof takes while both networks are whole.
 constexpr Duration kHold = 150ms;
 
+constexpr char kOutOfDate[] = "the controller's store was out of date: check the patch, and edit again";
+
 bool is_cued(const Table& table, RequestKey request) {
   return std::ranges::count(table.cues, request, &Cue::request) > 0;
 }
@@ -52,7 +54,6 @@ bool Ledger::load(Bytes stored) {
 }
 
 void Ledger::adopt(Table table) {
-  static constexpr char kOutOfDate[] = "the controller's store was out of date: check the patch, and edit again";
   hold(plant_.refit(table, device_).value_or(table));
   touch();
   for (Awaited& awaited : record_.awaited) {
@@ -92,6 +93,9 @@ void Ledger::await_again(const Operation& operation, const Table& table, ShowTim
     awaited.ticket.at = cue->at;
     awaited.ticket.scheduled = cue->scheduled;
     awaited.change = cue->change;
+  } else if (operation.inherited && is_relative(operation) && table.recent.back() != operation.ticket.request) {
+    // The table that it met is gone, so there is no telling what would prove it.
+    return turn_away(operation.ticket, Outcome::superseded, kOutOfDate);
   } else if (auto change = resolve({operation.deed}, table, device_, plant_); change && holds(*change, table.feeds)) {
     awaited.change = std::move(*change);
   } else {
@@ -117,13 +121,12 @@ bool Ledger::has_work(std::optional<ShowTime> device_time) const {
                              [&](const Awaited& awaited) { return can_settle(awaited, record_.table); });
 }
 
-/// Before the queue can happen to restore one, and so lend it a proof from when it was not in force.
-bool Ledger::dismiss_overtaken(const Table& table) {
+bool Ledger::supersede(const std::function<bool(const Awaited&)>& overtaken) {
   bool any = false;
   for (Awaited& awaited : record_.awaited) {
-    if (!can_settle(awaited, table) || holds(awaited.change, table.feeds)) continue;
+    if (awaited.verdict != Outcome::pending || !overtaken(awaited)) continue;
     awaited.verdict = Outcome::superseded;
-    awaited.reason = kOvertaken;
+    awaited.reason = "a later change overtook it";
     awaited.revision = touch();
     any = true;
   }
@@ -135,7 +138,9 @@ bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Resul
   next.parent = id_;
   next.version = std::max(id_.version + 1, static_cast<Version>(std::max<std::int64_t>(device_time.ns, 0) / 1000));
   next.fold_cues(media::sample_at(device_time));
-  const bool dismissed = dismiss_overtaken(next);
+  // Before the queue can happen to restore one, and so lend it a proof from when it was not in force.
+  const bool dismissed = supersede(
+      [&](const Awaited& awaited) { return can_settle(awaited, next) && !holds(awaited.change, next.feeds); });
 
   auto operation = record_.queued.begin();
   for (; operation != record_.queued.end(); ++operation) {

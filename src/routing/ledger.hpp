@@ -15,8 +15,6 @@ namespace corvane::routing {
 /// Counts a ledger's changes, within one spell of leadership.
 using Revision = std::uint64_t;
 
-inline constexpr char kOvertaken[] = "a later change overtook it";
-
 /// An operation that has left the queue, until its outcome is known.
 struct Awaited {
   Ticket ticket;
@@ -26,7 +24,7 @@ struct Awaited {
   /// undone if show time were founded earlier, and an older leader's version could be outranked by a disk's return.
   Version settled = 0;
   ShowTime held_until;                 ///< a later edit of the same outputs gives it this long to be proved
-  Outcome verdict = Outcome::pending;  ///< unless it was turned away without being enacted
+  Outcome verdict = Outcome::pending;  ///< unless it was turned away or overtaken
   std::string reason;
   Revision revision = 0;  ///< nothing is said of it before this is saved
 };
@@ -51,6 +49,9 @@ class Ledger {
   /// vets those that were accepted before that. With `patient`, an edit waits a little for the proof of one that it
   /// would overtake.
   bool issue(ShowTime device_time, bool patient, const std::function<Result<>(const Change&)>& admit);
+
+  /// True if there were any. The verdict is saved before it is told, or a successor might acknowledge them after all.
+  bool supersede(const std::function<bool(const Awaited&)>& overtaken);
 
   /// Drops those for which `done` is true.
   void retire(const std::function<bool(const Awaited&)>& done);
@@ -95,7 +96,6 @@ class Ledger {
   void hold(Table table);
   void turn_away(const Ticket& ticket, Outcome verdict, std::string reason);
   void await_again(const Operation& operation, const Table& table, ShowTime device_time);
-  bool dismiss_overtaken(const Table& table);
   bool would_overtake(const Change& change, const Table& table, ShowTime device_time, bool patient) const;
 
   const Plant& plant_;

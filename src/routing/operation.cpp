@@ -49,6 +49,14 @@ Result<Change> resolve_steps(const Steps& steps, Feeds feeds, const Plant::Devic
 
 }  // namespace
 
+bool is_relative(const Operation& operation) {
+  const auto* steps = std::get_if<Steps>(&operation.deed);
+  if (!steps) return std::holds_alternative<RecallScene>(operation.deed);
+  return std::ranges::any_of(steps->list, [](const Step& step) {
+    return step.verb != Verb::add && (step.verb != Verb::remove || step.feed.outputs.count == 0);
+  });
+}
+
 Result<> check_fit(const Feed& feed, const Plant::Device& device, const Plant& plant) {
   const Plant::Stream& stream = plant.stream(feed.stream);
   const std::string& name = stream.source.name;

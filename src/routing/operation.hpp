@@ -43,6 +43,9 @@ struct Operation {
   std::vector<Source> foreign{};  ///< the foreign streams that it names, for a leader that finds it in the store
 };
 
+/// Whether what it does turns on the table that it meets, as a swap keeps the delay that it finds.
+bool is_relative(const Operation& operation);
+
 /// Whether `device` can play `feed`.
 Result<> check_fit(const Feed& feed, const Plant::Device& device, const Plant& plant);
 

@@ -100,12 +100,6 @@ Progress Station::judge(const Awaited& awaited, LocalTime now) const {
     return progress;
   }
   if (!session.reachable(now)) progress.reason = kUnreachable;
-
-  const media::SampleTime stamp = media::sample_at(session.device_time(now).value_or(ShowTime{}));
-  if (reconciled() && awaited.settled > 0 && !holds(awaited.change, ledger.saved_table().feeds_at(stamp))) {
-    progress.outcome = Outcome::superseded;
-    progress.reason = kOvertaken;
-  }
   return progress;
 }
 
@@ -115,6 +109,14 @@ const Source* Station::one_legged_in(const Feeds& feeds) const {
     if (const Source& source = plant_.stream(feed.stream).source; !source.stream.has_two_legs()) return &source;
   }
   return nullptr;
+}
+
+bool Station::give_up_overtaken(LocalTime now) {
+  const media::SampleTime stamp = media::sample_at(session.device_time(now).value_or(ShowTime{}));
+  return reconciled() && ledger.supersede([&](const Awaited& awaited) {
+    return awaited.settled > 0 && ledger.saved(awaited.revision) &&
+           !holds(awaited.change, ledger.saved_table().feeds_at(stamp));
+  });
 }
 
 /// What stands between it and its acknowledgement. Empty if nothing does.

@@ -37,6 +37,9 @@ class Station {
   /// How an operation stands: the one place that says "acknowledged".
   Progress judge(const Awaited& awaited, LocalTime now) const;
 
+  /// Supersedes what a later change has overwritten. True if it did, and then a commit is needed.
+  bool give_up_overtaken(LocalTime now);
+
   /// Empty if it has no part of `request`.
   std::optional<Progress> judge(RequestKey request, LocalTime now) const;
 

@@ -196,6 +196,10 @@ void Term::attend(std::size_t device, LocalTime now) {
     save_at_ = std::min(save_at_, now + kOutcomeSaveDelay);
     return true;
   });
+  if (station.give_up_overtaken(now)) {
+    unsaved_.insert(device);
+    save_at_ = now;
+  }
   if (station.take_news()) admission_.claim(device, station.streams(now));
 
   LocalTime next = station.session.due(station.wish(leader_), now);

@@ -90,6 +90,18 @@ TEST_F(Editing, WhatIsOverwrittenBeforeItIsProvedIsSuperseded) {
   EXPECT_EQ(outcome_after(0s, second), Outcome::acknowledged);
 }
 
+TEST_F(Editing, WhatWasSaidToBeSupersededStaysSoThroughACrashAtThatMoment) {
+  model.node(0).cut.blue = true;
+  const Reply first = ask(add(0, 0, 1));
+  desk().submit(request(add(0, 0, 2)));
+  for (int ms = 0; ms < 500 && outcome_after(1ms, first) == Outcome::pending;) ++ms;
+  ASSERT_EQ(outcome_after(0s, first), Outcome::superseded);
+
+  model.node(0).cut.red = true;
+  model.controller().reboot();
+  EXPECT_EQ(outcome_after(100ms, first), Outcome::superseded);
+}
+
 TEST_F(Editing, ARetryTakesEffectOnceAndAReusedIdIsRefused) {
   Request first = request(add(0, 0, 1));
   ask(first);

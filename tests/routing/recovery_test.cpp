@@ -108,6 +108,24 @@ TEST_F(Recovery, AnOldStoresQueueIsNotRunAgainAfterTheRackHasForgottenIt) {
   EXPECT_EQ(playing(0), current);
 }
 
+TEST_F(Recovery, ASwapInAnOldStoresQueueCannotBorrowTheProofOfALaterEdit) {
+  model.node(0).power_off();
+  model.controller().reboot();
+  model.run_for(100ms);
+  const Reply swapped = ask(swap(0, 4, 7));
+  const Contents with_queue = model.store().contents;
+  model.node(0).cut.blue = true;
+  model.node(0).power_on();
+  Edit later = add(0, 4, 7);
+  later.delay_samples = 910;
+  ask(later);
+  ASSERT_EQ(outcome_after(1s, swapped), Outcome::superseded);
+
+  model.node(0).cut = {};
+  reboot_with(model.controller(), with_queue);
+  EXPECT_EQ(outcome_after(1s, swapped), Outcome::superseded);
+}
+
 TEST_F(Recovery, AFullStoreAcknowledgesNothingAndSaysSo) {
   model.store().full = true;
   const Reply edit = ask(add(0, 6, 3), 2s);

@@ -72,6 +72,7 @@ class Swarm {
     int last_sent = 0;   ///< before it was acknowledged: after that a retry must do nothing
     int last_retried = 0;
     bool acknowledged = false;
+    bool superseded = false;  ///< by the word of the present store
     std::set<NodeId> played_on_both, on_disk, in_store, lost;
 
     const std::vector<Edit>& edits() const { return std::get<Patch>(request.action).edits; }
@@ -118,7 +119,9 @@ class Swarm {
   void hear(const Reply& reply) {
     Call& call = calls_[std::stoi(reply.id)];
     if (reply.outcome == Outcome::refused) complain("a sound request was refused: " + reply.reason);
+    call.superseded |= reply.outcome == Outcome::superseded;
     if (reply.outcome != Outcome::acknowledged || std::exchange(call.acknowledged, true)) return;
+    if (call.superseded) complain(reply.id + " was superseded, and then acknowledged");
     for (const Edit& edit : call.edits()) {
       const NodeId rack = rack_of(edit);
       if (!call.played_on_both.contains(rack))
@@ -126,7 +129,7 @@ class Swarm {
       if (!call.on_disk.contains(rack) || !call.in_store.contains(rack))
         complain(reply.id + " was acknowledged unsaved");
       // One rack's part may have been saved long before the last rack's, and both its copies lost since.
-      if (call.lost.contains(rack)) continue;
+      if (call.edits().size() > 1 && call.lost.contains(rack)) continue;
       kept_[rack].push_back(key_of(reply.id));
       for (const Progress& part : reply.receivers) {
         if (part.receiver == edit.receiver) kept_version_[rack] = std::max(kept_version_[rack], part.version);
@@ -259,6 +262,7 @@ class Swarm {
       kept_version_[rack] = 0;
       floor_[rack] = {};
     }
+    for (Call& call : calls_) call.superseded &= !store;
     forgive_retries();
   }
 
