@@ -59,3 +59,45 @@ have said unlocked at the time.
 After those fixes, 500 fresh schedules on the club and 35 on the towers gave one failure, and the checker was right
 about it: a device with 9 ms of one-way delay on both legs forgot its old round trip when its switches restarted, and
 slewed out of the merge window.
+
+## A second reader
+
+Authors changed the checker and some tests after seeing them fail. A second reader, who wrote none of it, held each
+change to the promise's own words.
+
+| In the checker | Verdict |
+|---|---|
+| A second's wait for a controller, even when one is there | **Too loose.** It now ends once a controller has been in touch for 0.5 s, and a show with none gets no wait. |
+| Joins that a fault hinders | **Too loose, and too tight.** Duplicates and a 50 ns delay earned 3 s, even after the acknowledgement; that is gone. But two joins that overlapped were counted from the first, so the second had no excuse (swarm 105632). |
+| Floods | The cable blames a flood only while its frames, of that class or a higher one, are in the queue, which is right. But any flood also excused its whole stretch, however light. **Now only one that fills the link does.** |
+| Stamps skipped when a delay shortens | Right for the output that had the delay, but it covered the route's other outputs too, and so hid 6 s of silence. **Now output by output**, and the receiver was mended. |
+| A dispute must last 2 s while a link half fails | Sound, as each burst is "the next fault". But after an election such a dispute had 10 s, not 2. **Now 2.** |
+| A delay both ways is not sound | **Laxer than the words, and kept.** A slow one cannot be told from a delay one way, so `time` and `status` cannot both be had. A test holds a sudden one to its lock. |
+| The last 110 ms of gaps | Kept. Nothing can report after a kill, and those packets are still owed. |
+| Wall sockets are skipped | Kept. They have no clock and no output. |
+| A handover, a founding order or fast heat restarts the settling | Kept. `election` names the first, the others are events too, and `time` and `slew` are judged throughout. |
+| Rejoin's 2 s | Kept. The promise gives no time, and 2 s is what `status` gives for the same admission. |
+| Status's 10 s when the lead moves | Kept. The sound path to the grandmaster begins then. |
+| A retry in doubt; both copies lost | Kept. Either order is lawful, and `keep` asks for one current copy. |
+| In the rig, a frame 5 ms late goes round the queue | Kept, as its lateness is judged in full. But a stalled rig does not show queueing: only the sim does. |
+
+| In the tests | Verdict |
+|---|---|
+| The deadline probed at ±15 µs in a plant | Kept. A unit test probes it at ±1 ns. |
+| A larger picture under the video flood | Kept. It is stricter, since the flood must now cost pictures. |
+| No switch restart in the comparison of red's bytes with blue's | Kept. A restart takes packets from one leg, and equality has no meaning then. |
+| The route swarm's four corrections | Three kept. "Both copies were lost before the last rack answered" also covered requests with one rack, and **no longer does**. |
+| The swap test's delay fault, cut to 2 s | **Put back** to the end of the run. |
+| `--pre-vote` for etcd | Kept: the rig's own etcd has it, so it is the system that changed. A stock etcd 3.4 still misses the 5 s now and then. |
+| A store damaged at a known record, not at a fixed offset | Stricter about the complaint, but blind damage went untested. **It is back**, and asks only that nothing is lost. |
+
+Two holes had no allowance to blame. An output that was given a dead stream fell silent with no route running, so
+neither side counted a gap. And nothing noticed `superseded` turning into `acknowledged`. Both are now violations.
+
+## Bounds that seemed to fail
+
+In 10,000 seeds the true error exceeded 18 of 2.13 million bounds, in four seeds. Each time the devices were right and
+the yardstick was wrong: a grandmaster serves its estimate of show time, and one that has just taken over may still be
+slewing its own clock onto that, which is what the checker measured from. Adding the leader's slew to every bound would
+have made the figure true, and unlocked a whole plant for as long as a backup slews. Trusting the leader's own bound
+would have judged by opinion. So when its readings show it slewing, the course that it arrives on will also do.

@@ -113,6 +113,16 @@ class Claim {
   const Request& request_;
 };
 
+/// A last word stands, unless the store that held it came back old or empty.
+void judge_change_of_mind(Hearing& hearing, const Request& request) {
+  if (!request.given_up) return;
+  const auto explains = [&](TrueTime loss) { return loss >= *request.given_up && loss <= request.closed; };
+  if (std::ranges::any_of(store_losses(hearing), explains)) return;
+  hearing.report[Promise::ack].add(
+      {request.closed, "the crew",
+       fmt::format("was told that request {} had failed, and then that it was acknowledged", request.reply.order)});
+}
+
 }  // namespace
 
 void judge_acknowledgements(Hearing& hearing, const Rack& rack) {
@@ -137,6 +147,7 @@ void judge_answers(Hearing& hearing) {
   for (const Request& request : hearing.requests.all()) {
     pending[request.head.request] = request.closed == TrueTime::never();
     if (!request.is_acknowledged()) continue;
+    judge_change_of_mind(hearing, request);
     const Duration held = std::max(request.head.ahead.value_or(0ns), 0ns);
     waits.try_emplace(request.head.request, std::max(request.closed - request.first_asked - held, 0ns));
   }

@@ -10,8 +10,9 @@ void ElectionJudge::judge(const Moment& moment) {
   const std::optional<Dispute> dispute = find_dispute(moment);
   if (moment.reach_changed) {
     // A fault in mid-election starts the two seconds again.
-    after_failure_ = dispute && ((dispute->leaderless && was_led_) || (after_failure_ && disputed_));
+    after_failure_ = dispute && ((dispute->leaderless && was_led_) || (after_failure_ && disputed_ && !won_));
     since_ = moment.from;
+    won_ = false;
   }
   // Each burst of a half-failing link is a fault of its own, at a time that no record gives.
   if (dispute && !disputed_) began_ = moment.from;
@@ -26,8 +27,8 @@ void ElectionJudge::judge(const Moment& moment) {
 
   Finding& finding = hearing_.report[Promise::election];
   if (after_failure_ && !dispute) finding.exercised = true;
-  if (!dispute && moment.reach.is_fitful()) after_failure_ = false;
-  if (after_failure_ && dispute) note_worst(hearing_.report.clocks.election, moment.until - since_);
+  won_ |= !dispute && moment.reach.is_fitful();
+  if (after_failure_ && dispute && !won_) note_worst(hearing_.report.clocks.election, moment.until - since_);
 
   TrueTime due = !dispute         ? TrueTime::never()
                  : after_failure_ ? since_ + kElectionLimit

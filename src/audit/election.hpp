@@ -29,6 +29,7 @@ class ElectionJudge {
   TrueTime since_;  ///< the last fault, or the last arrival of a candidate
   TrueTime began_;  ///< the present dispute
   bool after_failure_ = false;
+  bool won_ = false;  ///< amid half-failing links, whose later disputes are not part of the election
   bool was_led_ = false;
   bool disputed_ = false;
   Onset overdue_;

@@ -70,11 +70,12 @@ const Excuses::Paths& Excuses::paths_of(const Delivery& delivery) {
   if (!fresh) return paths;
   const NodeId sender = hearing_.show.streams[delivery.stream].sender;
   const wire::Traffic traffic = delivery.cadence.is_video() ? wire::Traffic::video : wire::Traffic::audio;
-  Spans joining = hearing_.joining_any[delivery.receiver];
-  if (hearing_.joining.contains(entry->first)) joining += hearing_.joining.at(entry->first);
+  std::vector<Join> joins = hearing_.joins_of_all[delivery.receiver];
+  if (hearing_.joins.contains(entry->first))
+    std::ranges::copy(hearing_.joins.at(entry->first), std::back_inserter(joins));
   for (const Leg leg : kLegs) {
     paths.legs[leg].hops = show::path_between(hearing_.show, sender, delivery.receiver, leg);
-    paths.legs[leg].outages = outages_of(hearing_, paths.legs[leg].hops, traffic, joining);
+    paths.legs[leg].outages = outages_of(hearing_, paths.legs[leg].hops, traffic, joins);
   }
   paths.end_outages = outages_of(hearing_, sender) + outages_of(hearing_, delivery.receiver);
   return paths;

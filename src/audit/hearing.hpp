@@ -26,6 +26,12 @@ struct Testimony {
   }
 };
 
+/// A time at which a receiver may have asked the switches for a stream.
+struct Join {
+  Span asked;
+  TrueTime proved = TrueTime::never();  ///< by an acknowledgement, which says that both networks bring it
+};
+
 /// Evidence is heard some seconds ahead of the time being judged, since a run of packets is dated at its end.
 struct Hearing {
   Hearing(Report& its_report, History its_history)
@@ -35,7 +41,7 @@ struct Hearing {
         clocks(show.nodes.size()),
         without_time(show.nodes.size()),
         may_mute(show.nodes.size()),
-        joining_any(show.nodes.size()) {}
+        joins_of_all(show.nodes.size()) {}
 
   const std::string& name(NodeId node) const { return show.nodes[node].name; }
   bool is_device(NodeId node) const { return show.nodes[node].role == show::Role::device; }
@@ -47,10 +53,10 @@ struct Hearing {
   History history;
   Requests requests{report};
   std::vector<ClockTrack> clocks;
-  std::vector<Spans> without_time;  ///< when each device had good reason neither to send nor to play
-  std::vector<Spans> may_mute;      ///< when one that is set to mute said unlocked
-  std::vector<Spans> joining_any;   ///< when a receiver may have had all its streams to join
-  std::map<std::pair<StreamId, NodeId>, Spans> joining;  ///< when a receiver may have had a new stream to join
+  std::vector<Spans> without_time;              ///< when each device had good reason neither to send nor to play
+  std::vector<Spans> may_mute;                  ///< when one that is set to mute said unlocked
+  std::vector<std::vector<Join>> joins_of_all;  ///< by receiver, when it had all its streams to join
+  std::map<std::pair<StreamId, NodeId>, std::vector<Join>> joins;
 };
 
 /// Raises `worst` to `value`.

@@ -25,7 +25,8 @@ Intent::Intent(Hearing& hearing, NodeId receiver) : hearing_(hearing), receiver_
   for (const Span life : hearing.history.node(receiver).lives) {
     // Without a controller it joins its streams only when it has show time, and has waited for one in vain.
     const TrueTime met = first_clear(out_of_touch_, start_of(life), 1ns);
-    hearing.joining_any[receiver] += between(start_of(life), std::min(met, start_of(life) + kLockLimit) + kTableWait);
+    hearing.joins_of_all[receiver].push_back(
+        {between(start_of(life), std::min(met, start_of(life) + kLockLimit) + kTableWait)});
   }
   list_requests();
   if (steps_.empty()) return;
@@ -72,7 +73,7 @@ Spans Intent::catching_up(const std::vector<TrueTime>& losses) const {
 void Intent::list_losses() {
   std::vector<TrueTime> losses = hearing_.history.node(receiver_).lost_disks;
   behind_ = catching_up(losses);
-  hearing_.joining_any[receiver_] += behind_;
+  for (const Span span : behind_) hearing_.joins_of_all[receiver_].push_back({span});
 
   const std::vector<TrueTime> of_store = store_losses(hearing_);
   const Spans no_copy = behind_ & catching_up(of_store);
@@ -176,11 +177,14 @@ Spans Intent::enact(const Request& request, Table& table, TrueTime now) const {
 }
 
 void Intent::note_joins(const Step& step, const Patchwork& before, const Patchwork& after) {
-  const TrueTime until = std::min(step.request->closed, first_clear(out_of_touch_, step.may, kCatchingUp));
+  const Request& request = *step.request;
+  const TrueTime until = std::min(request.closed, first_clear(out_of_touch_, step.may, kCatchingUp));
+  const bool proves = request.is_acknowledged() && step.must != TrueTime::never();
+  const Join join{between(request.accepted, until), proves ? step.must : TrueTime::never()};
   for (const Feed& feed : after.feeds) {
     const auto is_joined = [&](const Feed& old) { return old.stream == feed.stream && before.is_certain(old); };
     if (std::ranges::any_of(before.feeds, is_joined)) continue;
-    hearing_.joining[{feed.stream, receiver_}] += between(step.request->accepted, until);
+    hearing_.joins[{feed.stream, receiver_}].push_back(join);
   }
 }
 

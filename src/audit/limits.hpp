@@ -29,6 +29,9 @@ inline constexpr Duration kStartUp = 500ms;
 /// And then, for a receiver to find that no controller can be reached: until it has, `keep` forbids it to play.
 inline constexpr Duration kTableWait = 1s;
 
+/// And then for a route to begin, with its first packet or with a gap.
+inline constexpr Duration kFirstPacket = media::kRoutePatience + 250ms;
+
 /// For a controller and a device that can talk to bring an old or empty disk up to date, whichever of them has it.
 inline constexpr Duration kCatchingUp = 1s;
 

@@ -13,6 +13,16 @@ TrueTime thaw_after(const Spans& frozen, TrueTime at) {
   return freeze == frozen.end() ? TrueTime::never() : end_of(*freeze);
 }
 
+/// A clock that is this far from its later course is slewing. Heat and noise come to much less.
+constexpr Duration kPlainSlew = 100ns;
+
+/// Where a clock would have been at `at`, had it already been on the course that it keeps a moment later.
+std::optional<Duration> course_of(const ClockTrack& clock, TrueTime at) {
+  const auto soon = clock.offset_at(at + 250ms);
+  const auto later = clock.offset_at(at + 500ms);
+  return soon && later ? std::optional(2 * *soon - *later) : std::nullopt;
+}
+
 }  // namespace
 
 bool Moment::leads(NodeId node) const {
@@ -106,7 +116,8 @@ Claim Moments::claim_after(const Saying& saying) const {
   return claim;
 }
 
-// Show time is the clock of the grandmaster that a device names, for as long as that one leads.
+// Show time is the clock of the grandmaster that a device names, for as long as that one leads. A new leader's clock
+// may still be slewing onto the time that it serves, and then show time is the course that it arrives on.
 void Moments::compare_bound(const Saying& saying) {
   if (!saying.status || saying.status->state == timing::LockState::unlocked || !hearing_.is_device(saying.node)) return;
   const timing::ClockIdentity leader = saying.status->grandmaster - show::identity_of(0);
@@ -114,8 +125,11 @@ void Moments::compare_bound(const Saying& saying) {
   const auto own = hearing_.clocks[saying.node].offset_at(saying.at);
   const auto leaders = hearing_.clocks[leader].offset_at(saying.at);
   if (!own || !leaders) return;
+  const Duration course = course_of(hearing_.clocks[leader], saying.at).value_or(*leaders);
+  Duration error = abs(*own - *leaders);
+  if (abs(course - *leaders) > kPlainSlew) error = std::min(error, abs(*own - course));
   ++hearing_.report.clocks.bounds_claimed;
-  hearing_.report.clocks.bounds_exceeded += abs(*own - *leaders) > saying.status->bound;
+  hearing_.report.clocks.bounds_exceeded += error > saying.status->bound;
 }
 
 }  // namespace corvane::audit

@@ -10,10 +10,22 @@ namespace {
 
 bool is_flood(const LinkEpisode& episode) { return std::holds_alternative<show::Flood>(episode.fault.impairment); }
 
-/// Whether it can take packets without a record of which. A flood does so by delaying them.
+/// Such a flood leaves a backlog that goes on delaying packets when none of its own frames is in their way.
+bool fills_the_link(const LinkEpisode& episode) {
+  const auto* flood = std::get_if<show::Flood>(&episode.fault.impairment);
+  return flood != nullptr && (flood->load >= 1 || episode.outside);
+}
+
+/// Copies, and a delay that takes no packet, cost a join nothing either.
+bool spares_joins(const show::Impairment& impairment) {
+  const Duration delay = evidence::longest_delay(impairment);
+  return std::holds_alternative<show::Duplicate>(impairment) || (delay > 0ns && delay <= evidence::kPromisedSkew);
+}
+
+/// Whether it can take packets without a record of which.
 bool takes_unrecorded(const LinkEpisode& episode) {
   const bool takes = episode.loss() > 0 || evidence::longest_delay(episode.fault.impairment) > evidence::kPromisedSkew;
-  return episode.drops_carrier() || is_flood(episode) || (episode.outside && takes);
+  return episode.drops_carrier() || fills_the_link(episode) || (episode.outside && takes);
 }
 
 /// What a path goes through, gathered link by link and node by node.
@@ -41,14 +53,18 @@ class Ordeal {
     }
   }
 
-  Spans outages(const Spans& joining) const {
+  Spans outages(const std::vector<Join>& joins) const {
     const Spans hindered = joins_blocked_ + joins_hindered_;
+    const auto learned = [&](TrueTime at) {
+      return std::min(first_clear(hindered, at, kRelearning), first_clear(joins_blocked_, at, kLossyRelearning));
+    };
     Spans out = out_;
-    std::set<TrueTime> learning = forgot_;
-    for (const Span hindrance : hindered& joining) learning.insert(start_of(hindrance));
-    for (const TrueTime at : learning) {
-      out += between(
-          at, std::min(first_clear(hindered, at, kRelearning), first_clear(joins_blocked_, at, kLossyRelearning)));
+    for (const TrueTime at : forgot_) out += between(at, learned(at));
+    for (const Join& join : joins) {
+      const Spans hindrances = hindered & join.asked;
+      for (const Span hindrance : hindrances) {
+        out += between(start_of(hindrance), std::min(learned(start_of(hindrance)), join.proved));
+      }
     }
     return out;
   }
@@ -59,6 +75,7 @@ class Ordeal {
         !episode.touches(show::Direction::up, wire::Traffic::control)) {
       return;
     }
+    if (spares_joins(episode.fault.impairment)) return;
     const bool blocks = episode.loss() > kHeavyLoss || is_flood(episode);
     (blocks ? joins_blocked_ : joins_hindered_) += prolonged(episode.bites(), lag_);
   }
@@ -80,14 +97,14 @@ Spans outages_of(const Hearing& hearing, NodeId node) {
 }
 
 Spans outages_of(const Hearing& hearing, const std::vector<show::Hop>& path, wire::Traffic traffic,
-                 const Spans& joining) {
+                 const std::vector<Join>& joins) {
   Ordeal ordeal(hearing);
   for (const show::Hop& hop : path) {
     if (hop == path.front()) ordeal.add(hearing.show.links[hop.link].from(hop.direction).node);
     ordeal.add(hop, traffic);
     ordeal.add(hearing.show.links[hop.link].to(hop.direction).node);
   }
-  return ordeal.outages(joining);
+  return ordeal.outages(joins);
 }
 
 }  // namespace corvane::audit

@@ -9,9 +9,9 @@
 namespace corvane::audit {
 
 /// In true time. `path` runs from the sender to the receiver, and both count as part of it.
-/// While the receiver is `joining` the stream, whatever hinders its joins keeps the stream from it too.
+/// Whatever hinders one of the receiver's `joins` keeps the stream from it too.
 Spans outages_of(const Hearing& hearing, const std::vector<show::Hop>& path, wire::Traffic traffic,
-                 const Spans& joining = {});
+                 const std::vector<Join>& joins = {});
 
 /// When `node` was off or frozen, or working off the backlog of a freeze.
 Spans outages_of(const Hearing& hearing, NodeId node);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "audit/limits.hpp"
+#include "audit/outages.hpp"
 #include "audit/passage.hpp"
 #include "audit/words.hpp"
 
@@ -133,6 +134,7 @@ bool PatchJudge::judge_missing(const Piece& piece) {
   for (const auto& [output, missing] : by_output) {
     if (!missing.packets.empty()) by_route[missing.feed] += missing.packets;
   }
+  if (!covered) judge_silence(piece);
   for (const auto& [feed, packets] : by_route) {
     const media::Cadence cadence = cadence_of(feed);
     const TrueTime at =
@@ -146,12 +148,30 @@ bool PatchJudge::judge_missing(const Piece& piece) {
   return covered;
 }
 
+/// Without a route nothing counts an output's gaps. So even where faults excuse its silence, it must have one.
+void PatchJudge::judge_silence(const Piece& piece) {
+  const Spans starting = prolonged(without_table() + outages_of(hearing_, rack_.node) + stale(), kFirstPacket);
+  const Spans awaited = mapped(starting & between(start_of(piece.time) - 1s, end_of(piece.time) + 1s), [&](Span span) {
+    return Span{stamp_at(start_of(span)), stamp_at(end_of(span))};
+  });
+  for (const Feed& feed : piece.allowed.feeds) {
+    if (contains(piece.allowed.silent, feed.first) || unreported_) continue;
+    Spans holes = Spans(piece.stamps) - awaited;
+    for (const Feed& any : piece.allowed.feeds) {
+      if (any.feeds(feed.first)) holes &= uncovered(any, feed.first, piece.stamps);
+    }
+    unreported_ = !holes.empty();
+    if (unreported_) blame(Promise::gaps, feed, start_of(piece.time), "fell silent with no route to report the gap");
+  }
+}
+
 /// The stamps for which `output` had no route, though `feed` could have been playing.
 Spans PatchJudge::uncovered(const Feed& feed, std::int64_t output, Span stamps) const {
   Spans holes(stamps);
   for (const Spell* spell : spells_) {
-    if (spell->feed.feeds(output)) holes -= Span{spell->from, spell->until};
-    if (spell->until == kForever || !intersects(spell->feed.outputs(), feed.outputs())) continue;
+    if (!spell->feed.feeds(output)) continue;
+    holes -= Span{spell->from, spell->until};
+    if (spell->until == kForever) continue;
     // Under a shorter delay, these stamps would have fired while the old route was still sounding.
     const std::int64_t from = spell->until > spell->from ? spell->until : stamp_at(spell->started);
     holes -= Span{from, spell->until + fire_offset(spell->feed) - fire_offset(feed)};
@@ -169,8 +189,16 @@ Spans PatchJudge::unexcused(const Feed& feed, const Spans& stamps, const Piece& 
   const Span time = between(start_of(piece.time) - 1s, end_of(piece.time) + hearing_.show.latency + 2s);
   const Delivery delivery{rack_.node,    feed.stream, cadence,
                           hull(packets), time,        [&](TrueTime at) { return clock(at); }};
-  return packets - books_.excuses.excused(delivery) -
-         delivery.stamped_in(prolonged(hearing_.without_time[rack_.node], kTableWait));
+  return packets - books_.excuses.excused(delivery) - delivery.stamped_in(without_table());
+}
+
+/// When it had good reason to begin no route. It may wait for a controller only as long as none can answer.
+Spans PatchJudge::without_table() const {
+  const Spans& without_time = hearing_.without_time[rack_.node];
+  if (controllers_of(hearing_.show).empty()) return without_time;
+  const TrueTime powered = start_of(hearing_.history.node(rack_.node).lives[life_]);
+  const Span unanswered = between(powered, first_clear(rack_.intent.out_of_touch(), powered, kStartUp));
+  return without_time + (prolonged(without_time, kTableWait) & unanswered);
 }
 
 // ---- Complaints

@@ -47,12 +47,14 @@ class PatchJudge {
   bool judge(const Piece& piece);
   bool judge_running(const Piece& piece);
   bool judge_missing(const Piece& piece);
+  void judge_silence(const Piece& piece);
   Spans uncovered(const Feed& feed, std::int64_t output, Span stamps) const;
   Spans unexcused(const Feed& feed, const Spans& stamps, const Piece& piece);
   void complain(const Feed& feed, TrueTime at, std::string_view what, std::uint64_t packets = 0);
   void blame(Promise promise, const Feed& feed, TrueTime at, std::string what);
 
   Spans stale() const;
+  Spans without_table() const;
   ShowTime clock(TrueTime at) const;
   std::int64_t stamp_at(TrueTime at) const;
   media::Cadence cadence_of(const Feed& feed) const;
@@ -67,6 +69,7 @@ class PatchJudge {
   std::optional<std::int64_t> next_;  ///< the stamp to be judged, once the receiver has a clock
   std::vector<Spell*> spells_;        ///< those that may still matter
   Spans unconfirmed_;
+  bool unreported_ = false;          ///< it has been blamed for a silence
   const Patchwork* calm_ = nullptr;  ///< the stage that the spells are known to satisfy for good
   std::map<std::pair<Feed, std::string_view>, Complaint> complaints_;
 };

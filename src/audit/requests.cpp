@@ -48,6 +48,7 @@ void Requests::hear(TrueTime at, const evidence::Replied& reply) {
   if (!request || reply.outcome == routing::Outcome::pending) return;
   // A controller with an older store may end a request a second time. Any acknowledgement that it gives is judged.
   if (at >= request->closed && (request->is_acknowledged() || reply.outcome != routing::Outcome::acknowledged)) return;
+  if (at >= request->closed) request->given_up = request->closed;
   request->closed = at;
   request->reply = reply;
   request->settled.clear();

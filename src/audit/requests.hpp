@@ -20,6 +20,7 @@ struct Request {
   TrueTime first_asked;  ///< under this id
   TrueTime accepted;
   TrueTime closed = TrueTime::never();  ///< by its first acknowledgement, or else its first last word
+  std::optional<TrueTime> given_up;     ///< when it was said to have failed, if it was acknowledged after that
   evidence::Replied reply;              ///< that one, or else its first
   std::map<NodeId, evidence::Settled> settled;
 

@@ -1,7 +1,7 @@
 """Live patching keeps its promises through a changeover, and the checker names each violation that is planted."""
 
 import pytest
-from forgery import SECOND, Forgery
+from forgery import SECOND, Forgery, stamp_at
 from live import LATENCY, eventually, running
 from product import CLUB, REPOSITORY, rehearse
 from test_check import assert_names
@@ -118,6 +118,23 @@ def test_an_acknowledgement_that_no_controller_gave(forged):
     assert_names(forged, ack="no controller gave")
 
 
+def test_an_acknowledgement_of_what_was_said_to_be_superseded(forged):
+    acknowledged = forged.find("controller", "reply", 7, 8)[-1]
+    forged.add("controller", acknowledged[0] - 1, *acknowledged[1:4], "superseded", *acknowledged[5:])
+    assert_names(forged, ack="had failed, and then that it was acknowledged")
+
+
+def test_a_rack_that_waits_for_a_controller_that_is_there(forged):
+    started = forged.find("bar-amp", "started", 11)[0]
+    late = stamp_at(forged.manifest, 12.5)
+    for run in forged.find("bar-amp", "played", 11.2):
+        skipped = min(max(late - run[9], 0), run[8])
+        run[8:11] = run[8] - skipped, run[9] + skipped, run[10] + skipped
+    forged.remove("bar-amp", [run for run in forged.find("bar-amp", "played") if run[8] == 0])
+    started[7] = late
+    assert "owed, but the route was not running" in forged.check().stdout
+
+
 def test_a_route_that_stops_though_nobody_asked(forged):
     forged.remove("controller", [r for r in forged.records("controller") if 6 * SECOND <= r[0] < 7 * SECOND])
     forged.remove("conductor", forged.find("conductor", "told", 6, 7))
@@ -135,6 +152,15 @@ def move_start(forged, node, seconds, samples):
 def test_a_swap_with_a_gap_of_one_sample(forged):
     move_start(forged, "bar-amp", 5, 1)
     assert "1 packet owed, but the route was not running" in forged.check().stdout
+
+
+def test_a_swap_whose_silence_a_fault_excuses_but_nobody_reports(forged):
+    move_start(forged, "bar-amp", 5, 48)
+    started = forged.find("bar-amp", "started", 5, 6)[0]
+    sender = forged.manifest["show"]["nodes"][forged.manifest["show"]["streams"][started[4]]["sender"]]["name"]
+    for port in 0, 1:
+        forged.add(sender, started[0], "harmed", port, "dropped", started[4], (started[7] - 48) % 2**32, 0, 1, 0)
+    assert_names(forged, gaps="no route to report the gap")
 
 
 def test_a_swap_with_an_overlap_of_one_sample(forged):

@@ -38,6 +38,57 @@ TEST(Changeover, ARouteWhoseStreamComesJustBeforeASceneReplacesItIsPlayedUntilTh
   EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::ack}));
 }
 
+TEST(Changeover, ARouteWhoseFirstPacketIsOnItsWayAsItIsReplacedPlaysThatPacket) {
+  for (int back_ms = 5000; back_ms < 5012; ++back_ms) {
+    const Rehearsal run(kShow, fmt::format(R"(
+      duration = "6s"
+      event = [{{ at = "4s", for = "{}ms", do = "cut", node = "box", traffic = "media" }},
+               {{ at = "4.5s", do = "swap-route", node = "amp-1", stream = "mics", emergency = true }},
+               {{ at = "5s", do = "delay-route", node = "amp-1", output = 1, delay_samples = 90 }}])",
+                                           back_ms - 4000));
+    EXPECT_TRUE(run.holds({Promise::play, Promise::gaps})) << back_ms;
+  }
+}
+
+TEST(Changeover, AnOutputThatIsGivenADeadStreamReportsAllOfItsSilence) {
+  const Rehearsal run(kShow, R"(
+    duration = "12s"
+    event = [{ at = "4s", for = "6s", do = "cut", node = "box", traffic = "media" },
+             { at = "5s", do = "swap-route", node = "amp-{1..2}", stream = "mics" },
+             { at = "6s", for = "100ms", do = "power-off", node = "amp-2" }])");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps}));
+  const auto reported = [&](const char* node) {
+    std::int64_t packets = 0;
+    for (const media::Gap& gap : run.facts<media::Gap>(node)) packets += gap.packets;
+    return packets;
+  };
+  EXPECT_NEAR(reported("amp-1"), 4'900, 20) << "the old route plays on for 100 ms";
+  EXPECT_GT(reported("amp-2"), 4'000);
+}
+
+TEST(Changeover, AnOutputIsNotKeptSilentByItsNeighboursLongerDelay) {
+  const Rehearsal run(kShow, R"(
+    duration = "12s"
+    event = [{ at = "4s", do = "add-route", node = "amp-1", output = 3, channels = 1, stream = "mics", delay_samples = 96000 },
+             { at = "4s", do = "add-route", node = "amp-1", output = 4, channels = 1, stream = "mics" },
+             { at = "7s", do = "add-route", node = "amp-1", output = 3, channels = 2, stream = "mix" },
+             { at = "11s", do = "remove-route", node = "amp-1", output = 3 }])");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::ack}));
+  std::map<media::OutputId, media::SampleTime> from;
+  for (const auto& started : run.facts<evidence::RouteStarted>("amp-1")) from[started.output] = started.from;
+  EXPECT_EQ(from.at(2) - from.at(3), 96'000);
+}
+
+TEST(Changeover, AJoinThatLossHindersIsExcusedHoweverLongAfterAPowerUpInThatLoss) {
+  const Rehearsal run(kShow, R"(
+    duration = "16s"
+    event = [{ at = "3s", do = "loss", node = "amp-*", traffic = ["control", "media"], share = 0.4, burst = 5 },
+             { at = "4s", for = "100ms", do = "power-off", node = "amp-*" },
+             { at = "9s", every = "1s", until = "14s", do = "swap-route", node = "amp-*", stream = "mics" },
+             { at = "9.5s", every = "1s", until = "14s", do = "swap-route", node = "amp-*", stream = "mix" }])");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps}));
+}
+
 TEST(Changeover, ARetryThatTheStoreHadLostIsToldTheSampleOnWhichItTrulySwitched) {
   const Rehearsal run(kShow, R"(
     duration = "8s"

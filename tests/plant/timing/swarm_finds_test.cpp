@@ -99,6 +99,20 @@ TEST(TheSwarmFound, AFoundingThatMostVotersNeverHearOfSetsNoClock) {
   }
 }
 
+TEST(TheSwarmFound, BoundsAreTrueOfTheTimeThatANewLeaderServesWhileItsOwnClockStillSlews) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "30s"
+    event = [
+      { at = "5s", for = "20s", do = "cut", node = "gm-backup" },
+      { at = "5s", do = "heat", node = "gm-backup", ppm = 8, ramp = "16s" },
+      { at = "25.12s", do = "take-over", node = "gm-backup" },
+    ])");
+  EXPECT_EQ(status_at(run, "far-1", 25300ms).grandmaster, identity(run, "gm-backup"));
+  EXPECT_GT(spread(run, {"gm-backup", "far-1"}, 25250ms), 10us);
+  EXPECT_LT(bump(run, "far-1", 25s, 25300ms), 500ns);
+  EXPECT_EQ(run.report().clocks.bounds_exceeded, 0);
+}
+
 TEST(TheSwarmFound, ReplayedSyncsDoNotCrowdOutLiveOnes) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "25s"
