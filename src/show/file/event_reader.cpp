@@ -108,8 +108,10 @@ Action read_power_on(Table& table, const Show&) {
 
 Action read_freeze(Table&, const Show&) { return NodeEvent{.fault = Freeze{}}; }
 
-Action read_heat(Table& table, const Show&) {
+Action read_heat(Table& table, const Show& show) {
   Heat heat{table.need("ppm").number(-100, 100)};
+  // No crystal warms in no time. The show's drift is for the two ends of a link together.
+  if (show.timing.drift_ppb > 0) heat.ramp = from_seconds(std::abs(heat.ppm) * 1000 / (show.timing.drift_ppb / 2));
   table.read("ramp", heat.ramp, 0s, kLongestRun);
   return NodeEvent{.fault = heat};
 }

@@ -160,7 +160,7 @@ TEST(Heat, AtTheDeclaredRateNeverTakesAClockBeyondItsBound) {
 }
 
 TEST(Heat, FarBeyondTheDeclaredRateIsAdmittedAtTheNextMeasurement) {
-  for (const char* heat : {R"(ppm = 10, ramp = "1s")", "ppm = 4"}) {
+  for (const char* heat : {R"(ppm = 10, ramp = "1s")", R"(ppm = 4, ramp = "0s")"}) {
     const Rehearsal run(kTwoRooms, fmt::format(R"(
       duration = "30s"
       event = [{{ at = "12s", for = "12s", do = "heat", node = "far-1", {} }}])",

@@ -1,0 +1,73 @@
+// The limits in docs/timing.md: how near to each a plant keeps its promises, and what it says beyond.
+#include <fmt/core.h>
+
+#include "plant/timing/witness.hpp"
+
+namespace corvane::test {
+namespace {
+
+using enum audit::Promise;
+
+TEST(Heat, ThatNamesNoRampComesAtTheDeclaredRateAndCostsNoLock) {
+  const Rehearsal run(silenced(load_show(kTwoRooms)), R"(
+    duration = "100s"
+    event = [{ at = "8s", for = "45s", do = "heat", node = "far-1", ppm = 10 }])");
+  EXPECT_TRUE(run.holds({time, status}));
+  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 8s, 100s));
+  EXPECT_EQ(run.report().clocks.bounds_exceeded, 0);
+}
+
+TEST(Heat, ThatIsAJumpIsAdmittedOnePulseLaterAndCostsNoSound) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "20s"
+    event = [{ at = "8s", do = "heat", node = "far-1", ppm = 20, ramp = "0s" }])");
+  EXPECT_FALSE(stayed(run, "far-1", LockState::locked, 8s, 8260ms));
+  EXPECT_LT(run.report().clocks.spread, 3us) << "20 ppm for the 125 ms between two measurements, and the noise";
+  EXPECT_EQ(run.report().media.gaps_true, 0);
+  EXPECT_TRUE(run.report().clocks.all_locked_at_end);
+}
+
+TEST(ASuddenDelay, BothWaysOnBothLegsCostsNoMoreThanAMomentsLock) {
+  for (const char* by : {"300ns", "50us", "2ms"}) {
+    const Rehearsal run(kTwoRooms, fmt::format(R"(
+      duration = "30s"
+      event = [{{ at = "8s", do = "delay", node = "far-1", traffic = "timing", by = "{}" }}])",
+                                               by));
+    EXPECT_TRUE(run.holds({time})) << by;
+    EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 10s, 30s)) << by;
+  }
+}
+
+/// All but far-2 lose power while it is cut off, and come back with calendars that are `error` ahead.
+std::string second_founding(std::string_view error, std::string_view then = {}) {
+  return fmt::format(R"(
+    duration = "70s"
+    event = [
+      {{ at = "6s", for = "6s", do = "cut", node = "far-2" }},
+      {{ at = "6s", for = "1s", do = "power-off", node = "*", except = "far-2", clock_error = "{}" }},
+      {}
+    ])",
+                     error, then);
+}
+
+TEST(ASurvivorOfAnEarlierFounding, SaysThatItSlewsReportsEachGapAndEndsLocked) {
+  const Rehearsal run(kTwoRooms, second_founding("-20ms"));
+  for (const audit::Promise promise : {gaps, time, align, slew, status}) {
+    EXPECT_EQ(run.report().verdict(promise), audit::Verdict::held) << name(promise);
+  }
+  EXPECT_EQ(status_at(run, "far-2", 16s).reason, Reason::slewing);
+  EXPECT_GT(run.report().media.avoidable_gaps, 0);
+  for (const auto& gap : run.facts<media::Gap>("far-1")) EXPECT_LT(gap.when, TrueTime{} + 12s);
+  EXPECT_TRUE(run.report().clocks.all_locked_at_end);
+}
+
+TEST(ASurvivorOfAnEarlierFounding, PlaysAgainAsSoonAsItIsRestarted) {
+  const Rehearsal run(kTwoRooms,
+                      second_founding("-1h", R"({ at = "15s", for = "1s", do = "power-off", node = "far-2" })"));
+  EXPECT_TRUE(stayed(run, "far-2", LockState::locked, 18s, 70s));
+  EXPECT_GT(run.facts<evidence::Played>("far-2").back().when, TrueTime{} + 65s);
+  for (const auto& gap : run.facts<media::Gap>("far-2")) EXPECT_LT(gap.when, TrueTime{} + 16s);
+}
+
+}  // namespace
+}  // namespace corvane::test
