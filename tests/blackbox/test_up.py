@@ -45,6 +45,14 @@ def test_power_off_ends_the_process_and_power_on_plays_again(plant):
     assert plant.node("bar-amp")["process"] != first_life
 
 
+def test_a_node_that_has_just_been_powered_is_not_shown_as_it_was_in_its_last_life(plant):
+    plant.fault("power-off", "node=wedge-3")
+    plant.fault("cut", "node=wedge-3", "for=2s")
+    plant.fault("power-on", "node=wedge-3")
+    assert plant.node("wedge-3")["clock"]["state"] == "unlocked"
+    eventually(lambda: plant.node("wedge-3")["clock"]["state"] == "locked")
+
+
 def test_the_grandmaster_is_found_by_its_role(plant):
     plant.fault("power-off", "role=grandmaster")
     eventually(lambda: plant.status()["grandmaster"] == "gm-backup")

@@ -3,7 +3,7 @@
 namespace corvane::rig {
 namespace {
 
-void update(Latest& latest, TrueTime, const evidence::Boot&) { latest = {}; }
+void update(Latest& latest, TrueTime at, const evidence::Boot&) { latest = {.booted = at}; }
 void update(Latest& latest, TrueTime, const timing::ClockStatus& status) { latest.clock = status; }
 void update(Latest& latest, TrueTime, const evidence::RouteStarted& route) { latest.routes[route.output] = {route}; }
 void update(Latest& latest, TrueTime, const evidence::RouteStopped& route) { latest.routes.erase(route.output); }

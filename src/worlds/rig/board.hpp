@@ -20,6 +20,7 @@ struct Latest {
     TrueTime last_gap_at;
   };
 
+  TrueTime booted;
   timing::ClockStatus clock;
   std::map<media::OutputId, Route> routes;
 };

@@ -49,7 +49,9 @@ Json plant_status(const show::Show& show, const worlds::Conductor& conductor, co
   for (const NodeId node : plant.nodes()) {
     const std::string_view power = power_of(node, conductor, plant);
     const bool alive = power == "on" || power == "frozen";
-    const Latest latest = power == "on" ? board.latest(node) : Latest{};
+    Latest latest = board.latest(node);
+    // Until a new process has spoken, the board still holds the words of the last.
+    if (power != "on" || latest.booted < plant.powered_at(node)) latest = {};
     const Vitals& vitals = plant.umbilical(node).vitals();
     nodes.push_back({{"name", show.nodes[node].name},
                      {"role", command_of(show.nodes[node].role)},

@@ -123,6 +123,7 @@ void ProcessPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
   if (std::exchange(nodes_.at(node).has_lived, true)) {
     if (const Result<> started = start(node); !started) return report(node, started.error().message);
   }
+  nodes_.at(node).powered_at = power_up.at;
   nodes_.at(node).listening_from = power_up.at + kCatchUp;
   cue(node, Start{epoch_, power_up});
 }

@@ -49,6 +49,7 @@ class ProcessPlant final : public worlds::Plant {
   const std::map<NodeId, ControllerPost>& controllers() const { return controllers_; }
 
   /// Zero when it has none.
+  TrueTime powered_at(NodeId node) const { return nodes_.at(node).powered_at; }
   pid_t process_of(NodeId node) const { return nodes_.at(node).child ? nodes_.at(node).child->id() : 0; }
 
   std::vector<std::uint16_t> udp_ports_of(NodeId node) const { return panel_.udp_ports_of(node); }
@@ -67,6 +68,7 @@ class ProcessPlant final : public worlds::Plant {
     bool has_lived = false;
     bool dismissed = false;
     std::deque<Cue> waiting;
+    TrueTime powered_at;
     std::optional<TrueTime> listening_from;  ///< nothing while it is dead or frozen
     std::uint64_t overflowed = 0;            ///< when last looked at
     std::uint64_t lost = 0;
