@@ -68,6 +68,7 @@ DAMAGE = {
     "header": lambda data: [(0, 100)],
     "pages": lambda data: [(4096, len(data) - 4096)],
     "one-table": lambda data: [(found.end() + 4, 4) for found in re.finditer(b"table/wedge-1\\x01", data)],
+    "blindly": lambda data: [(start, 16) for start in range(4096 + 2000, len(data), 4096)],
 }
 
 
@@ -85,7 +86,8 @@ def test_a_corrupt_store_is_said_to_be_and_the_devices_restore_it(room, part):
     plant.fault("power-on", "node=control")
     assert_nothing_is_lost(plant, api, routes, part)
     controller = api.get("/controller")
-    assert "corrupt" in (controller["warning"] or controller["trouble"] or "")
+    # Blind damage may fall where nothing is kept, and then there is nothing to say.
+    assert part == "blindly" or "corrupt" in (controller["warning"] or controller["trouble"] or "")
 
 
 def test_a_plant_that_is_started_again_on_its_disks_plays_the_same_patch(tmp_path):
