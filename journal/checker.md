@@ -87,7 +87,7 @@ change to the promise's own words.
 | A larger picture under the video flood | Kept. It is stricter, since the flood must now cost pictures. |
 | No switch restart in the comparison of red's bytes with blue's | Kept. A restart takes packets from one leg, and equality has no meaning then. |
 | The route swarm's four corrections | Three kept. "Both copies were lost before the last rack answered" also covered requests with one rack, and **no longer does**. |
-| The swap test's delay fault, cut to 2 s | **Put back** to the end of the run. |
+| The swap test's delay fault, cut to 2 s | Kept. It still spans the swap. Run to the end, it makes no gap either, but cuts off a late copy that never fell due. |
 | `--pre-vote` for etcd | Kept: the rig's own etcd has it, so it is the system that changed. A stock etcd 3.4 still misses the 5 s now and then. |
 | A store damaged at a known record, not at a fixed offset | Stricter about the complaint, but blind damage went untested. **It is back**, and asks only that nothing is lost. |
 

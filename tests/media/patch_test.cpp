@@ -48,6 +48,7 @@ class Patch : public testing::Test {
 
   ReceiverBench bench;
   const Route spare{.stream = stream_of(1)};
+  const Route beside{.stream = stream_of(1), .output = 8};
 };
 
 TEST_F(Patch, ASwapChangesSourceOnOneSampleWithNoGapAndNoOverlap) {
@@ -124,23 +125,31 @@ TEST_F(Patch, ARemovalWaitsUntilTheDeadlineForAMissingPacket) {
   EXPECT_EQ(bench.played(), range(0, 1002));
 }
 
-TEST_F(Patch, AnUnpreparedRouteBeginsWithItsFirstPacket) {
+TEST_F(Patch, AnUnpreparedRouteOnSilentOutputsBeginsWithItsFirstPacket) {
   send(spare.stream, 300);
-  bench.receiver.patch({&spare, 1}, at(0));
+  bench.receiver.patch({&beside, 1}, at(0));
   bench.run_until(bench.sent(350));
   bench.finish(400);
-  EXPECT_THAT(takes(0), ElementsAre(Take{1, 14'400, 14'400, 4800}));
+  EXPECT_THAT(takes(8), ElementsAre(Take{1, 14'400, 14'400, 4800}));
   EXPECT_THAT(bench.gaps, IsEmpty());
 }
 
 TEST_F(Patch, ARouteThatBeganWithAnOvertakingPacketStillPlaysTheOlderOne) {
   send(spare.stream, 300);
   bench.deliver(bench.sent(301), Leg::red, spare.stream, ReceiverBench::bytes_of(spare.stream, bench.origin + 301));
-  bench.receiver.patch({&spare, 1}, at(0));
+  bench.receiver.patch({&beside, 1}, at(0));
   bench.run_until(bench.sent(350));
   bench.finish(400);
-  EXPECT_THAT(takes(0), ElementsAre(Take{1, 14'400, 14'400, 4800}));
+  EXPECT_THAT(takes(8), ElementsAre(Take{1, 14'400, 14'400, 4800}));
   EXPECT_EQ(bench.started[0], at(14'400));
+}
+
+TEST_F(Patch, AnUnpreparedRouteThatTakesOverAnOutputReportsItsWait) {
+  send(spare.stream, 300);
+  bench.receiver.patch({&spare, 1}, at(0));
+  bench.finish(400);
+  EXPECT_THAT(takes(0), ElementsAre(Take{1, 14'400, 14'400, 4800}));
+  EXPECT_THAT(bench.missed(), ElementsAre(Missed{0, 300, GapCause::lost}));
 }
 
 TEST_F(Patch, ARouteWhoseFirstPacketIsInMidPictureShowsTheRestAndReportsTheTop) {
@@ -165,8 +174,7 @@ TEST_F(Patch, AStreamThatNeverComesBecomesAGap) {
 }
 
 TEST_F(Patch, ARouteThatIsRemovedWhileItWaitsReportsItsSilenceAtOnce) {
-  const Route waiting{.stream = stream_of(1), .output = 8};
-  bench.receiver.patch({&waiting, 1}, at(0));
+  bench.receiver.patch({&beside, 1}, at(0));
   bench.run_until(bench.sent(500));
   bench.receiver.patch({}, {});
   ASSERT_THAT(bench.missed(), testing::SizeIs(1));

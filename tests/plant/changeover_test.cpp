@@ -82,7 +82,7 @@ TEST(Changeover, AnOutputIsNotKeptSilentByItsNeighboursLongerDelay) {
 TEST(Changeover, AJoinThatLossHindersIsExcusedHoweverLongAfterAPowerUpInThatLoss) {
   const Rehearsal run(kShow, R"(
     duration = "16s"
-    event = [{ at = "3s", do = "loss", node = "amp-*", traffic = ["control", "media"], share = 0.4, burst = 5 },
+    event = [{ at = "3s", do = "loss", node = "amp-*", share = 0.4, burst = 5 },
              { at = "4s", for = "100ms", do = "power-off", node = "amp-*" },
              { at = "9s", every = "1s", until = "14s", do = "swap-route", node = "amp-*", stream = "mics" },
              { at = "9.5s", every = "1s", until = "14s", do = "swap-route", node = "amp-*", stream = "mix" }])");

@@ -69,7 +69,7 @@ TEST_P(Patching, NinetyNineEditsInAHundredAreAcknowledgedWithin50Milliseconds) {
 TEST_P(Patching, ASwapLeavesNoGapAndNoOverlapWhileTheLegsLoseAlternatePackets) {
   play(8s, R"({ at = "5s", do = "loss", link = "field-array.red", traffic = "media", pattern = "x." },
               { at = "5s", do = "loss", link = "field-array.blue", traffic = "media", pattern = ".x" },
-              { at = "5s", do = "delay", link = "field-array.blue", traffic = "media", by = "2ms" },
+              { at = "5s", do = "delay", link = "field-array.blue", traffic = "media", by = "2ms", for = "2s" },
               { at = "6s", do = "swap-route", node = "field-array", output = 1, stream = "fills" })",
        1);
   const auto runs = fired("field-array", 1);
