@@ -12,7 +12,6 @@ from outside.run import Run
 from outside.sound import judge_sound
 
 SEED = 2
-OPEN_FINDINGS = {"unreported": "F1", "held-back": "F5"}  # See docs/audit.md. Take each out as it is mended.
 
 
 @pytest.fixture(scope="module")
@@ -24,14 +23,8 @@ def night(tmp_path_factory):
 
 def test_a_random_night_keeps_every_promise(night):
     run = night[2]
-    assert {promise: found for promise, found in run.violations.items() if promise not in OPEN_FINDINGS} == {}
+    assert run.violations == {}
     assert all(run.figures[key] for key in ("gaps_true", "grandmaster_failures", "rejoins", "requests_acknowledged"))
-
-
-@pytest.mark.xfail(strict=True, reason="an open finding of docs/audit.md")
-@pytest.mark.parametrize("promise", OPEN_FINDINGS)
-def test_an_open_finding_is_mended(night, promise):
-    assert promise not in night[2].violations
 
 
 def add(place, amount):
