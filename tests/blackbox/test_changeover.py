@@ -105,7 +105,7 @@ def test_an_acknowledgement_that_comes_before_the_change(forged):
     asked = forged.find("controller", "request", 7, 8)[0][0]
     for record in forged.find("controller", "reply", 7, 8) + forged.find("controller", "settled", 7, 8):
         record[0] = asked
-    assert_names(forged, ack="bass had not begun on output 2", play="route was not running")
+    assert_names(forged, ack="bass had not begun on output 2", play="route was not running", gaps="fell silent")
 
 
 def test_an_acknowledged_route_that_plays_something_else(forged):
@@ -138,7 +138,7 @@ def test_a_rack_that_waits_for_a_controller_that_is_there(forged):
 def test_a_route_that_stops_though_nobody_asked(forged):
     forged.remove("controller", [r for r in forged.records("controller") if 6 * SECOND <= r[0] < 7 * SECOND])
     forged.remove("conductor", forged.find("conductor", "told", 6, 7))
-    assert_names(forged, play="wedge-1 output 1 .* route was not running")
+    assert_names(forged, play="wedge-1 output 1 .* route was not running", gaps="fell silent")
 
 
 def move_start(forged, node, seconds, samples):
@@ -186,19 +186,19 @@ def test_a_removed_route_that_returns_after_a_restart(forged):
 
 def test_an_added_route_that_a_kept_disk_has_lost(forged):
     next(r for r in forged.find("conductor", "node-fault", 16.1, 17) if r[4] == "power-on")[5] = "kept"
-    assert_names(forged, keep=r"wedge-2 output 2 \(bass\).* not running", play="not running")
+    assert_names(forged, keep=r"wedge-2 output 2 \(bass\).* not running", play="not running", gaps="fell silent")
 
 
 def test_stale_routes_that_are_not_marked_unconfirmed(forged):
     forged.find("wedge-2", "table", 16)[0][3] = 1
-    assert_names(forged, keep=r"wedge-2 output 2 \(bass\).* not running", play="not running")
+    assert_names(forged, keep=r"wedge-2 output 2 \(bass\).* not running", play="not running", gaps="fell silent")
 
 
 def test_stale_routes_while_a_controller_can_be_reached(forged):
     controller = place(forged, "nodes", "controller")
     forged.remove("conductor", [r for r in forged.find("conductor", "node-fault", 15) if r[3] == controller])
     forged.remove("controller", forged.find("controller", "boot", 15))
-    assert_names(forged, keep=r"wedge-2 output 2 \(bass\).* not running", play="not running")
+    assert_names(forged, keep=r"wedge-2 output 2 \(bass\).* not running", play="not running", gaps="fell silent")
 
 
 def test_a_saved_scene_that_is_forgotten(forged):

@@ -122,7 +122,7 @@ def test_muting_is_an_excuse_only_while_unlocked(forged):
 
 def test_a_route_that_never_starts(forged):
     forged.remove("stage-array", forged.find("stage-array", "started") + forged.find("stage-array", "played"))
-    assert_names(forged, play="owed, but the route was not running", rejoin="stage-array: lost")
+    assert_names(forged, play="owed, but the route was not running", rejoin="stage-array: lost", gaps="fell silent")
 
 
 def test_a_route_with_the_wrong_delay(forged):

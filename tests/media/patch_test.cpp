@@ -141,7 +141,7 @@ TEST_F(Patch, ARouteThatBeganWithAnOvertakingPacketStillPlaysTheOlderOne) {
   bench.run_until(bench.sent(350));
   bench.finish(400);
   EXPECT_THAT(takes(8), ElementsAre(Take{1, 14'400, 14'400, 4800}));
-  EXPECT_EQ(bench.started[0], at(14'400));
+  EXPECT_EQ(bench.started[8], at(14'400));
 }
 
 TEST_F(Patch, AnUnpreparedRouteThatTakesOverAnOutputReportsItsWait) {
