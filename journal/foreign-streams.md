@@ -58,9 +58,13 @@ needed one line each. SAP only fills a list to choose from, since anyone can sen
 - We expected the checker to excuse a leg that is later than the latency. It does not, rightly: the copy was owed.
 - A test that took 34 s was GStreamer's first scan of its plugins.
 
-## Not explained
+## GStreamer and two legs
 
-Once, on a loaded machine, GStreamer took 18 of our 64-channel packets and then said that it received none. The sender
-was alive throughout, and ffmpeg had just played both legs bit-exact. We suspected the bridge, because GStreamer joined
-a group that ffmpeg had only just left: ten such hand-overs lost nothing. We suspected its unlinked second pad: 78
-more starts all played. The test now has neither, and prints the interface's counters if it happens again.
+Now and then GStreamer said that it received no packets. We blamed the bridge, because it had joined a group that ffmpeg
+had only just left: ten such hand-overs lost nothing. We blamed its unlinked second pad, and linked it: three tests
+failed. The interface's counters then showed the packets arriving, and its own log showed one `udpsrc` stopping as
+`not-linked`. Sixteen were started at once: 7 of the 12 with both legs played nothing, however their pads were linked,
+and all 4 with one leg played. Hence `corvane stream sdp --leg`.
+
+Of our 64 channels it played one run bit-exact, and in another lost packets 7 ms in. Its socket holds about 90, and
+`sdpdemux` cannot be given more. That case is no longer a test.

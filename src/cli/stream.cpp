@@ -2,7 +2,9 @@
 
 #include <memory>
 
+#include "base/ids.hpp"
 #include "cli/table.hpp"
+#include "wire/sdp.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -28,13 +30,25 @@ Action declare_list(CLI::App& options) {
   return [client] { return client->list("/api/v1/streams", print_streams); };
 }
 
+Result<std::string> narrowed(const std::string& text, const std::string& leg) {
+  if (leg.empty()) return text;
+  return wire::parse_sdp(text).map([&](wire::Sdp sdp) {
+    sdp.paths = std::vector{leg == name(Leg::red) ? sdp.paths.front() : sdp.paths.back()};
+    return wire::write_sdp(sdp);
+  });
+}
+
 Action declare_sdp(CLI::App& options) {
   auto client = std::make_shared<ControllerClient>();
   auto stream = std::make_shared<std::string>();
   options.add_option("STREAM", *stream, "One of the show's, or one that is announced")->required();
+  auto leg = std::make_shared<std::string>();
+  options.add_option("--leg", *leg, "Only this one, for gear that cannot take two")
+      ->check(CLI::IsMember({"red", "blue"}));
   client->declare(options);
-  return [client, stream] {
-    return fetch_sdp(*client, *stream).map([&](const std::string& sdp) {
+  return [client, stream, leg] {
+    const auto on_that_leg = [&](const std::string& sdp) { return narrowed(sdp, *leg); };
+    return fetch_sdp(*client, *stream).and_then(on_that_leg).map([&](const std::string& sdp) {
       fmt::print("{}", client->wants_json() ? Json{{"sdp", sdp}}.dump(2) + "\n" : sdp);
       return Exit::ok;
     });

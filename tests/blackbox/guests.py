@@ -65,8 +65,8 @@ class Plant:
         done = self.ask("route", "add", *arguments, "--wait", "30", "--json")
         assert json.loads(done.stdout).get("outcome") == outcome, done.stdout + done.stderr
 
-    def save_sdp(self, stream):
-        return as_file(self.ask("stream", "sdp", stream).stdout, self.folder / f"{stream}.sdp")
+    def save_sdp(self, stream, *options):
+        return as_file(self.ask("stream", "sdp", stream, *options).stdout, self.folder / f"{stream}{''.join(options)}.sdp")
 
     def await_streams(self, ready):
         deadline = time.monotonic() + 30

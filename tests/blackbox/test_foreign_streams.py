@@ -49,11 +49,12 @@ def await_sdp(file):
     return file
 
 
-def record_with_gstreamer(plant, sdp, depayloader, file, size):
-    legs = f"legs.stream_0 ! {depayloader} ! filesink location={file} async=false legs.stream_1 ! fakesink async=false"
+def record_with_gstreamer(plant, stream, depayloader, file, size):
+    # Given two sections, sdpdemux races to link them, and often loses.
+    sdp = plant.save_sdp(stream, "--leg", "red")
     # On a machine of its own, so that it hears only what it has joined itself.
     machine = plant.add_guest("gstreamer", 98)
-    program = machine.start(*gstreamer(f"filesrc location={sdp} ! sdpdemux name=legs {legs}"))
+    program = machine.start(*gstreamer(f"filesrc location={sdp} ! sdpdemux ! {depayloader} ! filesink location={file}"))
     deadline = time.monotonic() + 60
     while not (file.exists() and file.stat().st_size >= size):
         running = program.process.poll() is None and time.monotonic() < deadline
@@ -71,7 +72,7 @@ def pack(planar):
 
 
 @pytest.mark.parametrize("channels", [2, 64], ids=["stereo in 1 ms packets", "64 channels in 125 us packets"])
-def test_ffmpeg_and_gstreamer_play_our_audio_bit_exact_from_our_sdp_and_ffmpeg_finds_it_by_sap(hall, channels):
+def test_ffmpeg_plays_our_audio_bit_exact_from_our_sdp_and_finds_it_by_sap(hall, channels):
     noise = write_noise(hall.folder / "music.wav", channels)
     plant = Plant(hall)
 
@@ -87,8 +88,14 @@ def test_ffmpeg_and_gstreamer_play_our_audio_bit_exact_from_our_sdp_and_ffmpeg_f
         await_end(program)
         assert_unbroken(np.fromfile(hall.folder / name, np.uint8).reshape(-1, channels, 3), noise, seconds=1.99)
 
-    big_endian = record_with_gstreamer(plant, sdp, "rtpL24depay", hall.folder / "gst", 2 * 48_000 * channels * 3)
-    assert_unbroken(big_endian.reshape(-1, channels, 3)[..., ::-1], noise, seconds=2)
+
+def test_gstreamer_plays_our_audio_bit_exact_from_our_sdp(hall):
+    noise = write_noise(hall.folder / "music.wav")
+    plant = Plant(hall)
+    plant.start()
+    big_endian = record_with_gstreamer(plant, "music", "rtpL24depay", hall.folder / "gst", 3 * 48_000 * 6)
+    # It stalls while it builds its pipeline, and its socket holds only some 90 packets.
+    assert_unbroken(big_endian.reshape(-1, 2, 3)[48_000:, :, ::-1], noise, seconds=2)
 
 
 def test_we_play_ffmpegs_and_gstreamers_audio_bit_exact_and_the_routes_outlive_a_power_cut(hall):
@@ -181,7 +188,7 @@ def test_ffmpeg_and_gstreamer_show_the_same_pixels_as_our_own_display(hall):
     sdp = plant.save_sdp("view")
     planar = ("-map", "0:0", "-frames:v", "75", "-fps_mode", "passthrough", "-pix_fmt", "yuv422p10le", "-f", "rawvideo")
     ffmpeg = plant.guest.start(*FFMPEG, *FROM_SDP, sdp, *planar, hall.folder / "ffmpeg")
-    by_gstreamer = record_with_gstreamer(plant, sdp, "rtpvrawdepay", hall.folder / "gst", 75 * PICTURE_BYTES)
+    by_gstreamer = record_with_gstreamer(plant, "view", "rtpvrawdepay", hall.folder / "gst", 75 * PICTURE_BYTES)
     await_end(ffmpeg)
     time.sleep(0.5)
     plant.amp.interrupt()
