@@ -71,7 +71,7 @@ def test_the_commands_add_swap_delay_and_remove_what_really_plays(plant, api):
     eventually(lambda: playing(plant) == MAIN)
     entries = json.loads(plant.ask("log", "--json", "--last", "4").stdout)["entries"]
     assert [(each["who"], each["what"].split()[0]) for each in entries] == [
-        ("anna", verb) for verb in ("add", "swap", "delay", "remove")
+        ("anna", verb) for verb in ("add", "swap", "set", "remove")
     ]
 
 
