@@ -25,3 +25,14 @@ or a restart could leave behind.
 
 DNS-SD uses the C library's resolver to build and parse messages, and one-shot queries for mDNS. Avahi would have needed
 a daemon and D-Bus on every controller, and in every test's namespace.
+
+## What AMWA's suites found
+
+The figures are in [docs/nmos.md](../docs/nmos.md).
+
+- Every suite first got 403. The tool sends `Origin: null`, and the rule against other sites' pages refused it. The rule
+  stayed, and the suites ran with a token.
+- IS-04-01's test 28 failed: without BCP-002-02's optional tags, two devices count as the same asset. They have the tags now.
+- I expected staging an SDP to cure IS-05-02's 07 and 08. It did not: the suite enables every receiver at once, and a
+  stereo stream on output 1 takes output 2's route away. With a mono SDP both pass. That is the price of a receiver for each output.
+- 09 to 11 still fail. They could be passed by reporting a sender as off while it goes on sending, which would be a lie.

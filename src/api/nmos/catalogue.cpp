@@ -13,6 +13,8 @@ namespace {
 
 constexpr char kAudio[] = "urn:x-nmos:format:audio";
 constexpr char kVideo[] = "urn:x-nmos:format:video";
+/// By show::DeviceKind.
+constexpr const char* kFunctions[] = {"Stage box", "Console", "Camera", "Amplifier", "LED processor"};
 
 /// A version only has to grow, across restarts too, and is needed before there is any show time.
 std::int64_t calendar_tai() { return Duration(std::chrono::system_clock::now().time_since_epoch() + 37s).count(); }
@@ -33,6 +35,15 @@ Json ptp_clock(timing::ClockIdentity grandmaster, bool locked) {
                        {"version", "IEEE1588-2008"},
                        {"gmid", hyphenated(grandmaster, 8)},
                        {"locked", locked}}});
+}
+
+/// BCP-002-02.
+Json asset_tags(const std::string& instance, const char* function) {
+  const auto tag = [](const char* what) { return fmt::format("urn:x-nmos:tag:asset:{}/v1.0", what); };
+  return {{tag("manufacturer"), Json::array({"corvane"})},
+          {tag("product"), Json::array({"corvane"})},
+          {tag("instance-id"), Json::array({instance})},
+          {tag("function"), Json::array({function})}};
 }
 
 struct Essence {
@@ -124,7 +135,8 @@ void Catalogue::add_node(const http::Address& address) {
   }
   const Json endpoint = {{"host", address.host}, {"port", address.port}, {"protocol", address.tls ? "https" : "http"}};
   add(Kind::node, show_.name,
-      {{"href", address.url() + "/"},
+      {{"tags", asset_tags(show_.name, "Controller")},
+       {"href", address.url() + "/"},
        {"api", {{"versions", Json::array({"v1.3"})}, {"endpoints", Json::array({endpoint})}}},
        {"caps", Json::object()},
        {"services", Json::array()},
@@ -136,7 +148,8 @@ void Catalogue::add_device(NodeId node, const std::string& url) {
   const show::Node& device = show_.nodes[node];
   const Json control = {{"type", "urn:x-nmos:control:sr-ctrl/v1.1"}, {"href", url + "/x-nmos/connection/v1.1/"}};
   add(Kind::device, device.name,
-      {{"type", "urn:x-nmos:device:generic"},
+      {{"tags", asset_tags(show_.name + "/" + device.name, kFunctions[static_cast<int>(device.kind)])},
+       {"type", "urn:x-nmos:device:generic"},
        {"node_id", node_id()},
        {"senders", Json::array()},
        {"receivers", Json::array()},
