@@ -8,8 +8,9 @@ namespace {
 constexpr std::size_t kPieceHeaderBytes = 19;
 constexpr std::size_t kShortestParcel = 8'000;
 
-/// A path that loses because it is full must not be buried in repeats.
-constexpr int kMostRepeats = 6;
+/// A path that loses because it is full must not be buried in repeats. They are spread over all the time in which
+/// they could help, because the wants that wait in a stalled path all come out of it together.
+constexpr int kMostRepeats = 12;
 
 constexpr std::size_t kMostHoles = 4096;
 constexpr std::size_t kSpareStoreBytes = 256 << 10;
@@ -48,7 +49,7 @@ void TieSender::send(Bytes parcel, TrueTime now) {
     ByteWriter out(MutableBytes(store_).subspan(stored_ % store_.size()));
     out(Kind::piece, next_, place, pieces, now);
     copy_bytes(bytes, out.take(bytes.size()).data());
-    kept_[next_ % kept_.size()] = {next_, stored_, size, now};
+    kept_[next_ % kept_.size()] = {next_, stored_, size, now, now};
     ++next_;
     stored_ += size;
     post_(out.written());
@@ -60,7 +61,8 @@ void TieSender::hear_want(Bytes content, TrueTime now) {
     const auto number = load_be<std::uint64_t>(rest.data());
     Kept& piece = kept_[number % kept_.size()];
     const bool whole = piece.number == number && piece.size > 0 && stored_ - piece.position <= store_.size();
-    if (!whole || now - piece.sent > spec_.patience || ++piece.repeats > kMostRepeats) continue;
+    if (!whole || now - piece.sent > spec_.patience || now < piece.next_repeat) continue;
+    piece.next_repeat = now + spec_.patience / (2 * kMostRepeats);
     post_(Bytes(store_).subspan(piece.position % store_.size(), piece.size));
   }
 }
@@ -131,7 +133,7 @@ void TieReceiver::assemble(std::uint64_t first, std::size_t place, std::size_t p
 
 void TieReceiver::tend(TrueTime now, Duration round_trip) {
   give_up_before(now - spec_.patience);
-  const Duration again = std::max(round_trip * 3 / 2, spec_.patience / (2 * kMostRepeats));
+  const Duration again = std::max(round_trip * 3 / 2, spec_.patience / kMostRepeats);
   ByteWriter out(want_);
   out(Kind::want);
   for (Hole& hole : holes_) {

@@ -50,7 +50,7 @@ class TieSender {
     std::uint64_t position = 0;  ///< counted through every turn of the store
     std::size_t size = 0;
     TrueTime sent;
-    int repeats = 0;
+    TrueTime next_repeat;
   };
 
   TieLineSpec spec_;

@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kNodeStall = 300ms;
 constexpr Duration kScribeStall = 3s;
 
+/// A path between machines that has stalled gives up all that it held at once.
+constexpr Duration kLongestBacklog = 1200ms;
+
 /// A switch holds what comes up to 10 ms early. A sender holds its own while a fault delays them, or while it is
 /// stalled.
 constexpr Duration kSwitchHolds = 20ms;
@@ -79,7 +82,7 @@ std::size_t ring_bytes(const show::Show& show, show::Hop hop, const show::Load& 
   const std::size_t outputs = show.nodes[link.to(hop.direction).node].outputs;
   const std::size_t spare = trunk ? kSpareRingBytesForATrunk : kSpareRingBytes + outputs * kSpareRingBytesForAnOutput;
   return spare +
-         static_cast<std::size_t>(load.bits_per_second / 8 * seconds(std::min(show.latency + 20ms, kNodeStall)));
+         static_cast<std::size_t>(load.bits_per_second / 8 * seconds(std::min(show.latency + 20ms, kLongestBacklog)));
 }
 
 }  // namespace corvane::rig

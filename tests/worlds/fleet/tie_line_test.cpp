@@ -85,6 +85,19 @@ TEST(TieLine, GivesUpWhatCanNoLongerPlayAndHoldsNothingElseBack) {
   EXPECT_EQ(path.log().unrepaired, 1);
 }
 
+TEST(TieLine, StillRepeatsAPieceAfterABurstOfWantsThatCameToNothing) {
+  Path path(1);
+  path.pass(1ms);
+  path.sender.send(Buffer{1}, path.now);
+  path.pass(1ms);
+  const Buffer want{static_cast<std::uint8_t>(Kind::want), 0, 0, 0, 0, 0, 0, 0, 0};
+  path.back.assign(20, want);
+  path.pass(70ms);
+  path.loss = 0;
+  path.pass(20ms);
+  EXPECT_EQ(path.delivered.size(), 1);
+}
+
 TEST(Parcel, HoldsAFrameOnceHoweverManyCablesCarryIt) {
   Random random(2);
   std::size_t bytes = 0;
