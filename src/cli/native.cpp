@@ -71,6 +71,8 @@ NativeAction declare_native(CLI::App& options, worlds::OpenOffice open_office) {
   }
   options.add_option("--error-ppm", world.error_ppm, "Detune its oscillator, when nodes share a machine's crystal")
       ->check(CLI::Range(-100.0, 100.0));
+  options.add_option("--error-seconds", world.error_seconds, "Set its calendar wrong, when nodes share a machine's")
+      ->check(CLI::Range(-86'400.0, 86'400.0));
   options.add_flag("--log-json", arguments->log_json, "Log a JSON object on each line");
   options.add_flag("--verbose", arguments->verbose, "Log the clock's bound and all counters each second");
   options.footer(

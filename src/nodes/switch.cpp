@@ -1,5 +1,7 @@
 #include "nodes/switch.hpp"
 
+#include <algorithm>
+
 #include "base/assert.hpp"
 
 namespace corvane::nodes {
@@ -13,6 +15,12 @@ constexpr std::size_t kWireOverhead = 24;
 /// 224.0.0.x is never joined by IGMP, so a snooping switch floods it (RFC 4541 §2.1.2).
 bool is_snooped(wire::Ipv4 destination) { return destination.is_multicast() && destination.bits >> 8 != 0xe0'0000; }
 
+/// With a TLV, even a Delay_Req can carry a claim.
+bool only_asks_the_time(Bytes payload) {
+  const auto message = wire::ptp::parse(payload);
+  return message && message->type == wire::ptp::Type::delay_req && message->tlvs.empty();
+}
+
 }  // namespace
 
 Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, platform::Ports& ports)
@@ -22,6 +30,7 @@ Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, p
       reporter_(platform.reporter),
       ports_(ports),
       kinds_(config.ports),
+      serving_only_(config.serving_only),
       carrier_(config.ports.size()),
       stations_(config.ports.size()),
       multicast_(config.ports, platform.entropy, *this),
@@ -54,6 +63,9 @@ void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
 
 // This is the only place where the switch treats PTP unlike other traffic.
 void Switch::on_timing(PortId port, const wire::Frame& frame, Bytes bytes, LocalTime arrived) {
+  if (std::ranges::count(serving_only_, port) > 0 && !only_asks_the_time(frame.datagram.payload)) {
+    return reporter_.discarded(port, Discard::unwanted);
+  }
   if (!boundary_ && !transparent_) return forward_by_station(port, frame, bytes);
   stations_.learn(frame.source, port);
   if (boundary_) return boundary_->on_datagram(port, frame.datagram, arrived);

@@ -24,6 +24,7 @@ struct SwitchConfig {
   std::vector<timing::Skew> skews;  ///< of a transparent clock's ports
   Leg network = Leg::red;
   HeraldConfig herald;  ///< only a boundary clock knows who answers on its ports, so only that sends bulletins
+  std::vector<PortId> serving_only;  ///< where a guest may ask for the time, and not offer it
 };
 
 class Switch final : public platform::Node,
@@ -60,6 +61,7 @@ class Switch final : public platform::Node,
   platform::Reporter& reporter_;
   platform::Ports& ports_;
   std::vector<fabric::PortKind> kinds_;
+  std::vector<PortId> serving_only_;
   std::vector<bool> carrier_;
   fabric::Stations stations_;
   fabric::Multicast multicast_;

@@ -62,6 +62,7 @@ void list_node(Listing& out, const Show& show, NodeId id) {
     out.put("ptp", word_for(node.ptp, kPtpWords));
     out.put("timing_priority", node.timing_priority);
   }
+  if (node.role == Role::wall_socket) out.put("refuse_clock", node.refuse_clock);
   if (node.role == Role::grandmaster) {
     out.put("priority1", node.priority1);
     out.put("priority2", node.priority2);

@@ -42,6 +42,7 @@ struct Node {
   bool voter = true;  ///< of a device
   timing::SwitchKind ptp = timing::SwitchKind::boundary;
   bool timing_priority = true;  ///< of a switch. Without it, PTP waits in the lowest class
+  bool refuse_clock = false;    ///< of a wall socket: its switch serves time there, and takes none
 
   bool forwards_ptp() const { return ptp != timing::SwitchKind::boundary; }
   bool votes() const { return role == Role::device && voter; }

@@ -39,8 +39,9 @@ struct Claim {
   Reign reign;
   Pulse pulse;
   std::uint16_t steps_removed = 0;
-  std::uint16_t cost = 0;  ///< of its path
-  Estimate estimate;       ///< in terms of the claimant's oscillator
+  std::uint16_t cost = 0;          ///< of its path
+  Estimate estimate;               ///< in terms of the claimant's oscillator
+  wire::ptp::TimeProperties time;  ///< it travels in an Announce's own fields, and not in our TLV
 };
 
 }  // namespace corvane::timing

@@ -80,11 +80,11 @@ bool Election::should_succeed(LocalTime now) const {
     if (estimate_->uncertainty.as_of > takeover_ordered_at_ || now - takeover_ordered_at_ > kApprenticeship)
       return true;
   }
-  if (is_stock()) return own_dataset() < claim_.reign.leader && tenure(now) >= kApprenticeship;
   // Its rate too must be good, as the whole plant will take that on.
   const bool steady = estimate_->uncertainty.distance(1s) <= kLockedNs / 2 && claim_.cost < kTroubleCost;
-  return claim_.reign.office == Office::acting &&
-         now - had_grandmaster_at_ >= (steady ? kApprenticeship : kLongestApprenticeship);
+  const Duration apprenticeship = steady ? kApprenticeship : kLongestApprenticeship;
+  if (is_stock()) return own_dataset() < claim_.reign.leader && tenure(now) >= apprenticeship;
+  return claim_.reign.office == Office::acting && now - had_grandmaster_at_ >= apprenticeship;
 }
 
 /// How long after the last pulse this clock takes the lead, if it ever does. Grandmasters get the first chance.

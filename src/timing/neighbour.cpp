@@ -27,7 +27,9 @@ bool Neighbour::greet(Life life, LocalTime arrived) {
     life_ = life;
     forget_life();
   }
-  spoke_at_ = seen_at_ = arrived;
+  seen_at_ = arrived;
+  // A stock clock that has turned follower goes on sending Delay_Req, but only an Announce renews its claim.
+  if (!stock_) spoke_at_ = arrived;
   return true;
 }
 
@@ -40,10 +42,12 @@ void Neighbour::forget_life() {
   ballot_.open(0);
 }
 
-void Neighbour::hear(const Extensions& said) {
+void Neighbour::hear(const wire::ptp::Message& message, const Extensions& said) {
   if (written_at_ && said.reading->oscillator < *written_at_) return;
   written_at_ = said.reading->oscillator;
+  const auto time = message.type == wire::ptp::Type::announce ? message.time_properties() : claim_.time;
   claim_ = *said.claim;
+  claim_.time = time;
   take_path(said.path_trace);
   ballot_.open(said.ballot ? said.ballot->reign : 0);
   if (!said.ballot) return;
@@ -56,11 +60,13 @@ void Neighbour::hear_stock(const wire::ptp::Message& announce, Bytes path_trace,
   const ReignId id = announce.grandmaster.identity;
   if (id != claim_.reign.id) link_.forget_oscillator();
   stock_ = true;
+  spoke_at_ = arrived;
   patience_ = 3 * from_seconds(std::exp2(std::clamp<int>(announce.log_interval, kLogInterval, 4)));
   claim_ = {.reign = {.id = id, .office = Office::grandmaster, .backed = true, .leader = announce.grandmaster},
             .pulse = {arrived.ns},
             .steps_removed = announce.steps_removed,
-            .cost = announce.steps_removed};
+            .cost = announce.steps_removed,
+            .time = announce.time_properties()};
   take_path(path_trace);
 }
 

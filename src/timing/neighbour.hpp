@@ -21,7 +21,7 @@ class Neighbour {
   bool greet(Life life, LocalTime arrived);
 
   /// Takes the claim, path and ballot of one of our own clocks, unless they are older than the ones in hand.
-  void hear(const Extensions& said);
+  void hear(const wire::ptp::Message& message, const Extensions& said);
 
   /// Takes a stock clock's Announce as a claim that the time which it serves is show time.
   void hear_stock(const wire::ptp::Message& announce, Bytes path_trace, LocalTime arrived);
@@ -44,6 +44,7 @@ class Neighbour {
   PortIdentity identity() const { return identity_; }
   Life life() const { return life_; }
   LocalTime last_seen() const { return seen_at_; }
+  bool is_stock() const { return stock_; }
   bool follows_us() const { return looped_; }
   const Claim& claim() const { return claim_; }
   const PathTrace& path() const { return path_; }

@@ -52,7 +52,7 @@ News Port::receive(const ptp::Message& message, const Extensions& said, wire::Ip
 
   if (message.type == ptp::Type::delay_req) answer(neighbour, message, said, from, arrived);
   if (!neighbour) return {};
-  if (ours) neighbour->hear(said);
+  if (ours) neighbour->hear(message, said);
   if (stock) neighbour->hear_stock(message, said.path_trace, arrived);
   if (ours || stock) return {.from = neighbour, .claim = true};
 
@@ -156,9 +156,11 @@ void Port::speak(LocalTime now) {
 }
 
 void Port::request_delay(LocalTime now) {
+  // ST 2059-2 allows 128 Syncs a second, and each exchange would become a pulse through the whole plant.
+  if (master_ && master_->is_stock() && requested_at_ && now - *requested_at_ < kInterval * 3 / 4) return;
   const std::optional<std::uint16_t> sequence = carrier_ && master_ ? requester_.request(now) : std::nullopt;
   if (!sequence) return;
-  spoke_at_ = now;
+  spoke_at_ = requested_at_ = now;
   voice_.delay_req(id_, *sequence, now, echo_, shortest_to(master_));
 }
 

@@ -64,6 +64,7 @@ class Port {
   Requester requester_;
   std::optional<Echo> echo_;
   std::optional<LocalTime> spoke_at_;
+  std::optional<LocalTime> requested_at_;
   std::uint16_t announces_ = 0;
   std::uint16_t syncs_ = 0;
   std::uint16_t signals_ = 0;

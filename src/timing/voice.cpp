@@ -6,7 +6,9 @@ namespace ptp = wire::ptp;
 
 void Voice::announce(PortId port, std::uint16_t sequence, LocalTime now) {
   ptp::Message announce = message(ptp::Type::announce, port, sequence);
-  announce.flags = ptp::kPtpTimescale;
+  announce.flags = claim().time.flags;
+  announce.utc_offset = claim().time.utc_offset;
+  announce.time_source = claim().time.source;
   announce.grandmaster = claim().reign.leader;
   announce.steps_removed = claim().steps_removed;
   ByteWriter out = begin(announce);

@@ -16,8 +16,6 @@ struct Framing {
   std::uint8_t control = 0;
   std::int64_t seconds = 0;
   std::uint32_t nanoseconds = 0;
-  std::int16_t utc_offset = 37;
-  std::uint8_t time_source = 0xa0;  // an internal oscillator
 };
 
 /// Table 23, which version 1 hardware reads.
@@ -56,10 +54,10 @@ void body(auto& field, auto& message, Framing& framing) {
   }
   if (message.type == Type::announce) {
     auto& leader = message.grandmaster;
-    field(framing.utc_offset);
+    field(message.utc_offset);
     field.skip(1);
     field(leader.priority1, leader.clock_class, leader.accuracy, leader.variance, leader.priority2, leader.identity);
-    field(message.steps_removed, framing.time_source);
+    field(message.steps_removed, message.time_source);
   }
 }
 

@@ -28,7 +28,8 @@ constexpr bool is_event(Type type) { return static_cast<std::uint8_t>(type) < 8;
 
 inline constexpr std::uint16_t kUnicast = 0x0400;
 inline constexpr std::uint16_t kTwoStep = 0x0200;
-inline constexpr std::uint16_t kPtpTimescale = 0x0008;
+inline constexpr std::uint8_t kPtpTimescale = 0x08;
+inline constexpr std::uint8_t kUtcOffsetValid = 0x04;
 
 struct PortIdentity {
   std::uint64_t clock = 0;
@@ -49,6 +50,13 @@ struct Dataset {
   auto operator<=>(const Dataset&) const = default;
 };
 
+/// What an Announce says of its grandmaster's time. A boundary clock passes it on unchanged (Table 16).
+struct TimeProperties {
+  std::uint8_t flags = kPtpTimescale | kUtcOffsetValid;  ///< the second octet of the header's
+  std::int16_t utc_offset = 37;
+  std::uint8_t source = 0xa0;  ///< an internal oscillator
+};
+
 struct Message {
   Type type = Type::sync;
   std::uint8_t domain = 0;
@@ -62,10 +70,13 @@ struct Message {
   PortIdentity target;              ///< of Delay_Resp and Signaling
   Dataset grandmaster;              ///< of Announce
   std::uint16_t steps_removed = 0;  ///< of Announce
+  std::int16_t utc_offset = 37;     ///< of Announce
+  std::uint8_t time_source = 0xa0;  ///< of Announce
 
   Bytes tlvs;  ///< for next_tlv()
 
   Duration corrected_by() const { return Duration{correction >> 16}; }
+  TimeProperties time_properties() const { return {static_cast<std::uint8_t>(flags), utc_offset, time_source}; }
 };
 
 /// Empty when malformed. A type that is not listed above comes back with its header alone.

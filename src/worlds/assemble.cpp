@@ -45,8 +45,11 @@ class EmptySocket final : public platform::Node {
 
 nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
   std::vector<fabric::PortKind> kinds;
+  std::vector<PortId> serving_only;
   for (const LinkId link : show.nodes[node].ports) {
-    kinds.push_back(kind_of_port_to(show.nodes[show.links[link].lower.node].role));
+    const show::Node& below = show.nodes[show.links[link].lower.node];
+    kinds.push_back(kind_of_port_to(below.role));
+    if (below.refuse_clock) serving_only.push_back(show.links[link].upper.port);
   }
   return {show::address_of(node, show.nodes[node].network),
           kinds,
@@ -55,7 +58,8 @@ nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
           show.nodes[node].ptp,
           transparent_skews(show, node),
           show.nodes[node].network,
-          herald_config(show, node)};
+          herald_config(show, node),
+          serving_only};
 }
 
 }  // namespace

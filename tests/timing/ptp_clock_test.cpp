@@ -92,6 +92,19 @@ TEST(AStockMaster, IsAGuestThatCannotTakeOverAShow) {
   EXPECT_FALSE(bench.clock.timeline());
 }
 
+TEST(AStockMaster, IsGivenUpWhenItTurnsFollowerAndSendsOnlyDelayRequests) {
+  Bench bench(ClockRole::device, ElectionKind::stock);
+  for (std::uint16_t sequence = 0; sequence < 40; ++sequence) bench.serve(sequence, true);
+  std::vector<Payload> said;
+  for (std::uint16_t sequence = 0; sequence < 60; ++sequence) {
+    bench.now += kInterval;
+    bench.turn();
+    bench.hear({.type = ptp::Type::delay_req, .sequence = sequence});
+    said = bench.turn();
+  }
+  EXPECT_EQ(ptp::parse(said.at(0))->type, ptp::Type::delay_resp);
+}
+
 // Found by the swarm. A switch held such a pulse back, and down a chain that added up to the leader's timeout.
 TEST(APulse, IsPassedOnEvenJustAfterASwitchsOwn) {
   Bench bench(ClockRole::boundary, ElectionKind::stock);

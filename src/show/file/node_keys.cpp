@@ -12,6 +12,7 @@ void read_node_keys(Table& table, Node& node) {
     table.read("ptp", node.ptp, kPtpWords);
     table.read("timing_priority", node.timing_priority);
   }
+  if (node.role == Role::wall_socket) table.read("refuse_clock", node.refuse_clock);
   if (node.role == Role::grandmaster) {
     table.read("priority1", node.priority1, 0, 255);
     table.read("priority2", node.priority2, 0, 255);

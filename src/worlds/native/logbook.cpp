@@ -53,14 +53,17 @@ void Logbook::write(const evidence::Record& record) {
 void Logbook::drain() {
   queue_.consume_all([this](const evidence::Record& record) {
     if (listener_) listener_->write(record);
-    tell(record.fact);
+    tell(record);
   });
   if (const std::uint64_t lost = lost_.exchange(0)) spdlog::warn("{} records were lost: the disk is too slow", lost);
 }
 
-void Logbook::tell(const evidence::Fact& fact) {
+void Logbook::tell(const evidence::Record& record) {
   std::visit(Overloaded{
                  [&](const timing::ClockStatus& status) { tell_clock(status); },
+                 [&](const evidence::ClockReading& clock) {
+                   spdlog::debug("clock read {} when the crystal read {}", clock.reading.ns, record.at.ns);
+                 },
                  [&](const evidence::PortCounters& counters) { tell_port(counters); },
                  [&](const evidence::RouteStarted& route) {
                    spdlog::info("output {} plays {}", route.output + 1, show_.name_of(route.stream));
@@ -73,7 +76,7 @@ void Logbook::tell(const evidence::Fact& fact) {
                  },
                  [](const auto&) {},
              },
-             fact);
+             record.fact);
 }
 
 void Logbook::tell_clock(const timing::ClockStatus& status) {

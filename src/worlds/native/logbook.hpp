@@ -23,7 +23,7 @@ class Logbook final : public evidence::Sink {
 
  private:
   void drain();
-  void tell(const evidence::Fact& fact);
+  void tell(const evidence::Record& record);
   void tell_clock(const timing::ClockStatus& status);
   void tell_port(const evidence::PortCounters& counters);
   void tell_gaps();

@@ -41,7 +41,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
       : legs_(legs),
         office_(office),
         witness_(logbook, machine_now()),
-        clock_(Crystal(options.error_ppm), witness_),
+        clock_(Crystal(options.error_ppm), from_seconds(options.error_seconds), witness_),
         converters_(sources, clock_, witness_, options.listen.has_value()),
         testimony_(witness_, *this),
         disk_(mount_disk(options)),

@@ -16,6 +16,7 @@ struct Options {
   std::optional<std::filesystem::path> listen;  ///< the folder for what the outputs play
   std::optional<std::filesystem::path> disk;    ///< the file for its routes
   double error_ppm = 0;                         ///< added to the crystal's own
+  double error_seconds = 0;                     ///< added to the calendar
   worlds::OpenOffice open_office;               ///< for a controller
 };
 

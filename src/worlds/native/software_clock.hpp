@@ -12,7 +12,8 @@ namespace corvane::native {
 
 class SoftwareClock final : public platform::Clock, public physics::WordClock {
  public:
-  SoftwareClock(Crystal crystal, physics::Witness& witness) : crystal_(crystal), witness_(witness) {}
+  SoftwareClock(Crystal crystal, Duration calendar_error, physics::Witness& witness)
+      : crystal_(crystal), calendar_error_(calendar_error), witness_(witness) {}
 
   LocalTime now() const override { return crystal_.read(witness_.now()); }
   ShowTime calendar() const override;
@@ -28,6 +29,7 @@ class SoftwareClock final : public platform::Clock, public physics::WordClock {
 
  private:
   Crystal crystal_;
+  Duration calendar_error_;
   physics::Witness& witness_;
   std::optional<Timeline> timeline_;
   TrueTime reading_due_ = TrueTime::never();

@@ -1,0 +1,65 @@
+"""Other people's PTP daemons, run so that they cannot touch the machine's clock."""
+
+import re
+import time
+
+# Each is also told to adjust nothing, and its namespace has no say over the clock either.
+POWERLESS = ("setpriv", "--bounding-set=-sys_time", "--inh-caps=-sys_time")
+
+# The defaults of each profile. Intervals are log2 seconds.
+PROFILES = {
+    "st2059-2": {"domainNumber": 127, "logAnnounceInterval": -2, "logSyncInterval": -3, "logMinDelayReqInterval": -3},
+    "aes67": {"domainNumber": 0, "logAnnounceInterval": 1, "logSyncInterval": -3, "logMinDelayReqInterval": 0},
+}
+
+
+def start_ptp4l(machine, profile, **settings):
+    settings = {**PROFILES[profile], "summary_interval": -7, "freq_est_interval": 0, "tx_timestamp_timeout": 100, **settings}
+    settings |= {"free_running": 1, "time_stamping": "software", "uds_address": machine.name}
+    file = machine.hall.folder / f"{machine.name}.cfg"
+    file.write_text("[global]\n" + "".join(f"{key} {value}\n" for key, value in settings.items()))
+    # Its sockets are named from inside the folder, because a socket's path must be short.
+    inside = ("env", "-C", machine.hall.folder, *POWERLESS)
+    ptp4l = machine.start(*inside, "/usr/sbin/ptp4l", "-f", file, "-i", "red", "-m", "-q")
+    pmc = (*inside, "/usr/sbin/pmc", "-f", file, "-u", "-b", 0, "-i", f"{machine.name}.pmc")
+    ptp4l.ask = lambda dataset: machine.run(*pmc, f"GET {dataset}").stdout
+    return ptp4l
+
+
+def start_ptpd(machine, profile):
+    timers = PROFILES[profile]
+    return machine.start(
+        *(*POWERLESS, "stdbuf", "-oL", "/usr/sbin/ptpd", "--noadjust", "--clock:no_reset=y", "--slaveonly"),
+        *("--verbose", "--ignore-lock", "--interface", "red", "--domain", timers["domainNumber"]),
+        f"--ptpengine:log_announce_interval={timers['logAnnounceInterval']}",
+    )
+
+
+def ptp4l_choice(ptp4l):
+    """The grandmaster that it has chosen, in sixteen digits."""
+    chosen = re.findall(r"grandmasterIdentity +(\S+)", ptp4l.ask("PARENT_DATA_SET"))
+    return chosen[-1].replace(".", "") if chosen else None
+
+
+def ptp4l_offsets(ptp4l):
+    """Of the machine's clock from its grandmaster, in seconds."""
+    return [int(ns) / 1e9 for ns in re.findall(r"master offset +(-?\d+)", ptp4l.log.read_text())]
+
+
+def ptpd_choice(ptpd):
+    # It names its parent, and then the grandmaster if that is another clock.
+    chosen = re.findall(r", slv, [^,]*([0-9a-f]{16})[^,]*,", ptpd.log.read_text())
+    return chosen[-1] if chosen else None
+
+
+def ptpd_offsets(ptpd):
+    """Only those since it measured the path's delay."""
+    rows = re.findall(r", slv, [^,]+, +(-?[\d.]+), +(-?[\d.]+),", ptpd.log.read_text())
+    return [float(offset) for delay, offset in rows if float(delay) != 0]
+
+
+def await_that(holds, *programs, seconds=30):
+    deadline = time.monotonic() + seconds
+    while not holds():
+        assert time.monotonic() < deadline, "\n".join(program.log.read_text()[-2000:] for program in programs)
+        time.sleep(0.1)

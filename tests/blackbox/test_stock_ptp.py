@@ -1,0 +1,208 @@
+"""Our clocks with linuxptp's and ptpd's. All share one machine, whose own clock is therefore the truth."""
+
+import contextlib
+import re
+import time
+
+import numpy as np
+import pytest
+from namespaces import open_hall
+from product import CORVANE, as_file
+from stock_clocks import PROFILES, await_that, ptp4l_choice, ptp4l_offsets, ptpd_choice, ptpd_offsets, start_ptp4l, start_ptpd
+
+pytestmark = pytest.mark.realtime
+
+SHOW = """
+name = "Among strangers"
+latency = "100ms"
+election = "{election}"
+ptp_domain = {domain}
+switch = [{{ name = "core" }}]
+grandmaster = [{{ name = "gm", switch = "core" }}]
+device = [{{ name = "amp", kind = "amplifier", switch = "core", outputs = 2 }}]
+"""
+WALLS = """wall = [
+  { name = ["ptp4l", "ptpd", "welcome"], switch = "core" },
+  { name = "refused", switch = "core", refuse_clock = true },
+]"""
+GM, AMP = 3, 4  # the last bytes of their addresses
+OURS, LOWER, HIGHER = "020000fffe000003", "010000fffe000001", "030000fffe000001"
+TAI_MINUS_UTC = 37
+
+# Each field of IEEE 1588's comparison, in its order, with values better and worse than our grandmaster's.
+# Our variance is "not computed", and nothing is worse.
+FIELDS = {
+    "priority1": (127, 128, 129),
+    "clockClass": (247, 248, 249),
+    "clockAccuracy": (0xFD, 0xFE, 0xFF),
+    "offsetScaledLogVariance": (0xFFFE, 0xFFFF, 0xFFFF),
+    "priority2": (127, 128, 129),
+    "clockIdentity": (LOWER, None, HIGHER),
+}
+
+
+def dotted(identity):
+    return f"{identity[:6]}.{identity[6:10]}.{identity[10:]}"
+
+
+@pytest.fixture
+def halls(tmp_path):
+    """Opens a hall for each case, so that they can all run at once. Each has its show in `show`."""
+    with contextlib.ExitStack() as stack:
+
+        def open_one(name, profile, election, extra=""):
+            (tmp_path / name).mkdir()
+            hall = stack.enter_context(open_hall(tmp_path / name))
+            text = SHOW.format(election=election, domain=PROFILES[profile]["domainNumber"])
+            hall.show = as_file(text + extra, hall.folder / "show.toml")
+            if not extra:
+                hall.add_bridges()
+            return hall
+
+        yield open_one
+
+
+def our_choice(node):
+    chosen = re.findall(r"grandmaster (\w+)", node.log.read_text())
+    return {"gm": OURS}.get(chosen[-1], chosen[-1]) if chosen else None
+
+
+def compare_clocks():
+    """The machine's crystal, and how far its time of day is ahead of that, in nanoseconds."""
+    reads = [(time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW), time.time_ns(), time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)) for _ in range(20)]
+    before, day, after = min(reads, key=lambda read: read[2] - read[0])
+    return before, day - (before + after) // 2
+
+
+def watch_the_machines_clock(seconds):
+    comparisons = []
+    for _ in range(seconds * 10):
+        comparisons.append(compare_clocks())
+        time.sleep(0.1)
+    return np.array(comparisons)
+
+
+def true_errors(node, comparisons):
+    """How far each reading of the node's clock was ahead of the machine's time of day, in seconds."""
+    readings = np.array(re.findall(r"clock read (\d+) when the crystal read (\d+)\n", node.log.read_text()), np.int64)
+    crystal, ahead = comparisons.T
+    read, at = readings[(readings[:, 1] > crystal[0]) & (readings[:, 1] < crystal[-1])].T
+    assert len(at) >= 10
+    return (read - at - ahead[0] - np.interp(at, crystal, ahead - ahead[0])) / 1e9
+
+
+def start_followers(hall, profile):
+    ptp4l = start_ptp4l(hall.add_machine("ptp4l", 200), profile, slaveOnly=1)
+    return ptp4l, start_ptpd(hall.add_machine("ptpd", 201), profile)
+
+
+def await_followers(ptp4l, ptpd, grandmaster):
+    await_that(lambda: ptp4l_choice(ptp4l) == grandmaster and len(ptp4l_offsets(ptp4l)) >= 3, ptp4l)
+    await_that(lambda: ptpd_choice(ptpd) == grandmaster and len(ptpd_offsets(ptpd)) >= 16, ptpd)
+
+
+def test_ptp4l_and_ptpd_choose_our_grandmaster_and_read_its_time(halls):
+    plants = {}
+    for profile in PROFILES:
+        hall = halls(profile, profile, "show")
+        gm = hall.add_machine("gm", GM).start_node("grandmaster", hall.show, "--verbose", "--error-seconds", "-0.25")
+        hall.add_machine("amp", AMP).start_node("device", hall.show)
+        plants[profile] = gm, *start_followers(hall, profile)
+    comparisons = watch_the_machines_clock(5)
+
+    for profile, (gm, ptp4l, ptpd) in plants.items():
+        await_followers(ptp4l, ptpd, OURS)
+        behind = TAI_MINUS_UTC - np.median(true_errors(gm, comparisons))
+        misread = np.median(ptp4l_offsets(ptp4l)) - behind, np.median(ptpd_offsets(ptpd)) - behind
+        print(f"{profile}: ptp4l misreads us by {misread[0] * 1e6:.1f} µs, and ptpd by {misread[1] * 1e6:.1f} µs")
+        assert behind == pytest.approx(0.25, abs=0.01)
+        assert np.abs(misread).max() < 200e-6
+
+
+def start_rig(hall):
+    plant = hall.start(CORVANE, "up", hall.show, "--out", hall.folder / "out")
+    plant.await_line("is up")
+    return plant
+
+
+def test_both_choose_it_through_our_boundary_clock_whatever_a_guest_claims(halls):
+    plants = []
+    for profile in PROFILES:
+        hall = halls(profile, profile, "show", WALLS)
+        plant = start_rig(hall)
+        start_ptp4l(hall.add_machine("welcome", 202), profile, priority1=0)
+        plants.append((plant, *start_followers(hall, profile)))
+
+    for plant, ptp4l, ptpd in plants:
+        await_followers(ptp4l, ptpd, OURS)
+        assert re.search(r"parentPortIdentity +020000.fffe.000001-", ptp4l.ask("PARENT_DATA_SET")), "its parent is the switch"
+        assert np.median(ptp4l_offsets(ptp4l)) == pytest.approx(np.median(ptpd_offsets(ptpd)), abs=5e-3)
+    for plant, _, _ in plants:
+        plant.interrupt()  # which also says that no promise broke
+
+
+def test_in_a_stock_election_a_guest_leads_unless_its_socket_refuses_its_clock(halls):
+    hall = halls("rig", "st2059-2", "stock", WALLS)
+    start_rig(hall)
+    witness = start_ptp4l(hall.add_machine("ptp4l", 200), "st2059-2", slaveOnly=1)
+    refused = hall.add_machine("refused", 201)
+    best = start_ptp4l(refused, "st2059-2", priority1=0, clockIdentity=dotted(LOWER))
+    best.await_line("assuming the grand master role")
+    await_that(lambda: len(ptp4l_offsets(witness)) >= 3, witness)
+    assert ptp4l_choice(witness) == OURS
+
+    start_ptp4l(hall.add_machine("welcome", 202), "st2059-2", priority1=1, clockIdentity=dotted(HIGHER))
+    await_that(lambda: ptp4l_choice(witness) == HIGHER, witness)
+    # Its time of day has crossed our switch, with the word that it has no leap seconds to take off.
+    await_that(lambda: abs(ptp4l_offsets(witness)[-1]) < 0.02, witness)
+    assert dotted(LOWER) not in witness.log.read_text()
+
+    best.process.kill()
+    best.process.wait()
+    served = start_ptp4l(refused, "st2059-2", slaveOnly=1)
+    await_that(lambda: ptp4l_choice(served) == HIGHER and ptp4l_offsets(served), served)
+
+
+def test_we_follow_ptp4l_from_a_clock_that_starts_a_second_and_20_ppm_off(halls):
+    amps = {}
+    for profile in PROFILES:
+        hall = halls(profile, profile, "stock")
+        start_ptp4l(hall.add_machine("ptp4l", 200), profile, clockIdentity=dotted(HIGHER))
+        wrong = ("--error-seconds", "1", "--error-ppm", "20", "--verbose")
+        amps[profile] = hall.add_machine("amp", AMP).start_node("device", hall.show, *wrong)
+    for amp in amps.values():
+        amp.await_line("clock read")
+    time.sleep(2)
+    comparisons = watch_the_machines_clock(5)
+
+    for profile, amp in amps.items():
+        errors = true_errors(amp, comparisons) * 1e6
+        print(f"{profile}: true error {errors.mean():.1f} µs on average, and {np.abs(errors).max():.1f} µs at worst")
+        assert our_choice(amp) == HIGHER
+        assert np.abs(errors).max() < 50, "unsteered, it would drift by 100 µs in this time"
+        assert "clock locked" not in amp.log.read_text(), "the kernel's stamps cannot show 500 ns"
+
+
+def contests():
+    """ptp4l ties on the earlier fields, and the later ones all point to the loser."""
+    for place, field in enumerate(FIELDS):
+        for winner, (deciding, later) in {"ptp4l": (0, 2), "gm": (2, 0)}.items():
+            picks = [1] * place + [deciding] + [later] * len(FIELDS)
+            if FIELDS[field][deciding] != FIELDS[field][1]:
+                yield f"{field}-{winner}", {key: values[pick] for (key, values), pick in zip(FIELDS.items(), picks)}, winner
+
+
+def test_a_stock_election_against_ptp4l_is_decided_by_each_field_in_turn(halls):
+    running = []
+    for name, dataset, winner in contests():
+        hall = halls(name, "st2059-2", "stock")
+        identity = dataset.pop("clockIdentity")
+        ptp4l = start_ptp4l(hall.add_machine("ptp4l", 200), "st2059-2", clockIdentity=dotted(identity), **dataset)
+        gm = hall.add_machine("gm", GM).start_node("grandmaster", hall.show)
+        running.append((name, ptp4l, gm, OURS if winner == "gm" else identity))
+
+    for _, ptp4l, gm, expected in running:
+        await_that(lambda: our_choice(gm) == expected, ptp4l, gm)
+    time.sleep(4)  # longer than either listens before it leads
+    for name, ptp4l, gm, expected in running:
+        assert ptp4l_choice(ptp4l) == our_choice(gm) == expected, name
