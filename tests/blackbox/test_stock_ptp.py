@@ -8,7 +8,16 @@ import numpy as np
 import pytest
 from namespaces import open_hall
 from product import CORVANE, as_file
-from stock_clocks import PROFILES, await_that, ptp4l_choice, ptp4l_offsets, ptpd_choice, ptpd_offsets, start_ptp4l, start_ptpd
+from stock_clocks import (
+    PROFILES,
+    await_that,
+    ptp4l_choice,
+    ptp4l_offsets,
+    ptpd_choice,
+    ptpd_offsets,
+    start_ptp4l,
+    start_ptpd,
+)
 
 pytestmark = pytest.mark.realtime
 
@@ -69,7 +78,8 @@ def our_choice(node):
 
 def compare_clocks():
     """The machine's crystal, and how far its time of day is ahead of that, in nanoseconds."""
-    reads = [(time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW), time.time_ns(), time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)) for _ in range(20)]
+    clocks = (time.CLOCK_MONOTONIC_RAW, time.CLOCK_REALTIME, time.CLOCK_MONOTONIC_RAW)
+    reads = [[time.clock_gettime_ns(clock) for clock in clocks] for _ in range(20)]
     before, day, after = min(reads, key=lambda read: read[2] - read[0])
     return before, day - (before + after) // 2
 
@@ -135,7 +145,7 @@ def test_both_choose_it_through_our_boundary_clock_whatever_a_guest_claims(halls
 
     for plant, ptp4l, ptpd in plants:
         await_followers(ptp4l, ptpd, OURS)
-        assert re.search(r"parentPortIdentity +020000.fffe.000001-", ptp4l.ask("PARENT_DATA_SET")), "its parent is the switch"
+        assert re.search(r"parentPortIdentity +020000.fffe.000001-", ptp4l.ask("PARENT_DATA_SET")), "the red switch"
         assert np.median(ptp4l_offsets(ptp4l)) == pytest.approx(np.median(ptpd_offsets(ptpd)), abs=5e-3)
     for plant, _, _ in plants:
         plant.interrupt()  # which also says that no promise broke

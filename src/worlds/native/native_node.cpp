@@ -9,6 +9,7 @@
 #include "platform/absent_disk.hpp"
 #include "show/addresses.hpp"
 #include "worlds/assemble.hpp"
+#include "worlds/native/jack_ports.hpp"
 #include "worlds/native/kernel_leg.hpp"
 #include "worlds/native/logbook.hpp"
 #include "worlds/native/software_clock.hpp"
@@ -37,15 +38,17 @@ std::unique_ptr<platform::Disk> mount_disk(const Options& options) {
 class Life final : platform::Network, physics::DiscardCounter, Turn {
  public:
   Life(const show::Show& show, NodeId node, const physics::Sources& sources, PerLeg<KernelLeg>& legs,
-       const Options& options, Logbook& logbook, worlds::Office* office)
+       const Options& options, Logbook& logbook, worlds::Office* office, JackPorts* jack)
       : legs_(legs),
         office_(office),
+        jack_(jack),
         witness_(logbook, machine_now()),
         clock_(Crystal(options.error_ppm), from_seconds(options.error_seconds), witness_),
         converters_(sources, clock_, witness_, options.listen.has_value()),
+        through_jack_(converters_, jack),
         testimony_(witness_, *this),
         disk_(mount_disk(options)),
-        platform_{clock_, converters_, testimony_, office ? office->store() : *disk_, entropy()},
+        platform_{clock_, through_jack_, testimony_, office ? office->store() : *disk_, entropy()},
         host_(worlds::assemble_host(show, node, platform_, *this, worlds::Guests::possible, &desk_)) {}
 
   /// What the kernel refuses in the first turn is an error. Later, the show goes on without it.
@@ -83,12 +86,14 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
     if (clock_.now() >= links_due_) check_links();
     if (office_) office_->attend(*desk_);
     wake_ = host_->run();
+    if (jack_) jack_->set_time(clock_.tick());
   }
 
   void check_links() {
     links_due_ = clock_.now() + kLinkCheckInterval;
     const bool counters_due = clock_.now() >= counters_due_;
     if (counters_due) counters_due_ = clock_.now() + kCountersInterval;
+    if (counters_due && jack_) jack_->report();
     for (const Leg leg : kLegs) {
       const bool changed = legs_[leg].check_link();
       if (changed) host_->on_carrier(leg, legs_[leg].counters().carrier);
@@ -132,10 +137,12 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
 
   PerLeg<KernelLeg>& legs_;
   worlds::Office* office_;  ///< a controller's
+  JackPorts* jack_;
   routing::Desk* desk_ = nullptr;
   physics::Witness witness_;
   SoftwareClock clock_;
   physics::Converters converters_;
+  JackConverters through_jack_;
   physics::Testimony testimony_;
   std::unique_ptr<platform::Disk> disk_;
   platform::Platform platform_;
@@ -176,8 +183,11 @@ Result<> run_node(show::Show show, NodeId node, const Options& options, const st
   Result<std::unique_ptr<worlds::Office>> office = nullptr;
   if (show.nodes[node].role == show::Role::controller) office = options.open_office(show, node, {});
   if (!office) return tl::unexpected(office.error());
+  Result<std::unique_ptr<JackPorts>> jack = nullptr;
+  if (options.jack) jack = JackPorts::open(show, node);
+  if (!jack) return tl::unexpected(jack.error());
   Logbook logbook(show, node, std::move(*listener));
-  return Life(show, node, *sources, *legs, options, logbook, office->get()).live(stop);
+  return Life(show, node, *sources, *legs, options, logbook, office->get(), jack->get()).live(stop);
 }
 
 }  // namespace corvane::native

@@ -1,0 +1,56 @@
+// Finds how fast a sound card's frames must be paced to keep step with show time.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/time.hpp"
+
+namespace corvane::native {
+
+/// A critically damped phase-locked loop behind a low-pass filter, so that a callback's jitter does not bend the pitch.
+class DriftLoop {
+ public:
+  /// The card's next frame is taken to be at `now`. What is known of its rate is kept.
+  void restart(ShowTime now) {
+    origin_ = now;
+    position_ = smoothed_ = age_ = 0;
+  }
+
+  /// Of the card's next frame behind `now`, in seconds.
+  double lag(ShowTime now) const { return seconds(now - origin_) - position_; }
+
+  /// For a period that begins at `now` and by the card lasts `span` seconds: how much show time passes in each of
+  /// those.
+  double pace(ShowTime now, double span) {
+    const double bandwidth = std::max(kQuick / (1 + age_ / 2), kCalm);
+    smoothed_ += (lag(now) - smoothed_) * std::min(8 * bandwidth * span, 1.0);
+    const double wanted = drift_ + 2 * bandwidth * smoothed_;
+    if (std::abs(wanted) < kWidest) drift_ += bandwidth * bandwidth * smoothed_ * span;
+    const double pace = 1 + std::clamp(wanted, -kWidest, kWidest);
+
+    position_ += span * pace - seconds(now - origin_);
+    origin_ = now;
+    age_ += span;
+    return pace;
+  }
+
+  /// How much faster show time runs than the card.
+  double drift_ppm() const { return drift_ * 1e6; }
+
+ private:
+  // In radians a second: at first, and once it has settled.
+  static constexpr double kQuick = 1.5;
+  static constexpr double kCalm = 0.25;
+
+  /// Room for a slewing clock and a poor crystal together. It is under two cents of pitch.
+  static constexpr double kWidest = 1e-3;
+
+  ShowTime origin_;
+  double position_ = 0;  ///< seconds after the origin
+  double smoothed_ = 0;
+  double drift_ = 0;
+  double age_ = 0;
+};
+
+}  // namespace corvane::native

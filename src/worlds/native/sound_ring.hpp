@@ -1,0 +1,38 @@
+// One channel's samples by show time, between a node's thread and a sound card's.
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <vector>
+
+#include "media/sample_time.hpp"
+
+namespace corvane::native {
+
+/// Safe in real time. Each slot holds 24 bits of sound and the lap that they belong to, so samples may be put in any
+/// order, and one that came too late is not heard a lap later.
+class SoundRing {
+ public:
+  /// It holds 2^`bits` samples.
+  explicit SoundRing(int bits) : bits_(bits), slots_(std::size_t{1} << bits) {}
+
+  /// `level` is in the low 24 bits.
+  void put(media::SampleTime sample, std::uint32_t level) {
+    slot(sample).store(level << 8 | lap(sample), std::memory_order_relaxed);
+  }
+
+  std::optional<std::int32_t> take(media::SampleTime sample) {
+    const std::uint32_t held = slot(sample).exchange(0, std::memory_order_relaxed);
+    if ((held & 0xff) != lap(sample)) return std::nullopt;
+    return static_cast<std::int32_t>(held) >> 8;
+  }
+
+ private:
+  std::atomic<std::uint32_t>& slot(media::SampleTime sample) { return slots_[sample.n & (slots_.size() - 1)]; }
+  std::uint32_t lap(media::SampleTime sample) const { return 0x80 | (sample.n >> bits_ & 0x7f); }
+
+  int bits_;
+  std::vector<std::atomic<std::uint32_t>> slots_;
+};
+
+}  // namespace corvane::native

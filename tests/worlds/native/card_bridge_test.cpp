@@ -1,0 +1,87 @@
+// A sound card that drifts, with its outputs fed from its inputs through show time.
+#include "worlds/native/card_bridge.hpp"
+
+#include <gtest/gtest.h>
+
+#include <numbers>
+#include <random>
+
+namespace corvane::native {
+namespace {
+
+constexpr std::size_t kPeriod = 256;
+constexpr double kPitch = 997;
+constexpr std::int64_t kLatency = 2400;
+constexpr ShowTime kStart{1'800'000'000'000'000'000};
+
+struct Card {
+  Card(double nominal_rate, double show_ppm) : rate(nominal_rate), ppm(show_ppm), bridge(rate, 1, 1) {}
+
+  /// Plays the tone in, and returns what comes out. Each period is reported up to 200 µs late.
+  std::vector<float> run(Duration length) {
+    std::vector<float> heard;
+    for (; static_cast<double>(heard.size()) < seconds(length) * rate; frames += kPeriod) {
+      std::array<float, kPeriod> in{};
+      std::array<float, kPeriod> out{};
+      for (std::size_t frame = 0; frame < kPeriod; ++frame)
+        in[frame] = static_cast<float>(0.5 * std::sin(turn() * static_cast<double>(frames + frame)));
+      const ShowTime now = kStart + lost + from_seconds(static_cast<double>(frames) / rate * (1 + ppm * 1e-6));
+      bridge.exchange(now + Duration{jitter() % 200'000}, kPeriod, std::array{&std::as_const(in[0])},
+                      std::array{out.data()});
+      for (; carried < media::sample_at(now); ++carried.n) {
+        if (const auto level = bridge.input(0).take(carried)) bridge.output(0).put(carried + kLatency, *level);
+      }
+      heard.insert(heard.end(), out.begin(), out.end());
+    }
+    return heard;
+  }
+
+  /// The furthest that a sample is from where the two before it point. A dropped sample gives about 0.05.
+  double worst_click(const std::vector<float>& heard) const {
+    double worst = 0;
+    for (std::size_t n = 2; n < heard.size(); ++n)
+      worst = std::max(worst, std::abs(heard[n] - 2 * std::cos(turn()) * heard[n - 1] + heard[n - 2]));
+    EXPECT_NEAR(std::ranges::max(heard), 0.5, 0.001);
+    return worst;
+  }
+
+  double turn() const { return 2 * std::numbers::pi * kPitch / rate; }
+
+  double rate;
+  double ppm;
+  CardBridge bridge;
+  Duration lost{};
+  std::size_t frames = 0;
+  media::SampleTime carried = media::sample_at(kStart);
+  std::minstd_rand jitter;
+};
+
+TEST(ACardThatDrifts, PassesAToneWithoutAClickLongAfterItsSlackWouldHaveRunOut) {
+  for (const auto& [rate, ppm] : {std::pair{48'000.0, 300.0}, {44'100.0, -300.0}}) {
+    Card card(rate, ppm);
+    card.run(200ms);
+    EXPECT_LT(card.worst_click(card.run(60s)), 1e-4);
+    EXPECT_NEAR(card.bridge.drift_ppm(), ppm, 5);
+    EXPECT_EQ(card.bridge.jumps(), 0);
+  }
+}
+
+TEST(ACardThatStalls, JumpsBackIntoStepOnceAndSaysSo) {
+  Card card(48'000, 20);
+  card.run(1s);
+  card.lost = 30ms;
+  card.run(200ms);
+  EXPECT_LT(card.worst_click(card.run(2s)), 1e-4);
+  EXPECT_EQ(card.bridge.jumps(), 1);
+}
+
+TEST(ASampleThatCameLate, IsNotHeardALapLater) {
+  SoundRing ring(4);
+  ring.put({3}, 0xff'ffff);
+  EXPECT_EQ(ring.take({3}), -1);
+  ring.put({3}, 5);
+  EXPECT_FALSE(ring.take({3 + 16}));
+}
+
+}  // namespace
+}  // namespace corvane::native
