@@ -1,6 +1,7 @@
 """Sound in and out through JACK's dummy backend, whose periods keep to the machine's clock."""
 
 import os
+import re
 import time
 import wave
 
@@ -71,7 +72,7 @@ def test_a_tone_passes_from_jack_over_red_and_blue_to_jack_without_a_click(hall,
     # Show time, and so each device's clock, runs 20 ppm faster than the card.
     machines["gm"].start_node("grandmaster", show, "--error-ppm", "20")
     box = machines["box"].start_node("device", show, "--jack", "--error-ppm", "-20")
-    amp = machines["amp"].start_node("device", show, "--jack", "--listen", hall.folder)
+    amp = machines["amp"].start_node("device", show, "--jack", "--verbose", "--listen", hall.folder)
     hall.start("jack_simple_client", "sine")
     amp.await_line("plays tone")
     for channel in (1, 2):
@@ -81,15 +82,18 @@ def test_a_tone_passes_from_jack_over_red_and_blue_to_jack_without_a_click(hall,
     recording = ("-f", hall.folder / "out.wav", "-d", 12, "-b", 24, "-B", 1 << 20)
     recorder = hall.start("jack_rec", *recording, "amp:output_1", "amp:output_2")
     for leg in ("red", "blue"):
-        time.sleep(3)
-        hall.ip(f"link set dev amp-{leg} down")
-        time.sleep(1)
-        hall.ip(f"link set dev amp-{leg} up")
+        time.sleep(2)
+        # Not by taking a link down, which can stall the machine, and so the dummy card, for 50 ms.
+        for isolated in ("on", "off"):
+            hall.ip(*(f"link set dev {name}-{leg} type bridge_slave isolated {isolated}" for name in ("box", "amp")))
+            time.sleep(1)
     assert recorder.process.wait(timeout=30) == 0
     for device in (amp, box):
         device.interrupt()
 
     logs = box.log.read_text() + amp.log.read_text() + jackd.log.read_text()
+    assert re.search(r"gaps 0, lost on red \d{3,}, lost on blue \d{3,}", logs), "each leg carried it alone for a while"
+    measured = []
     for out, carried, pitch in zip(read_channels(hall.folder / "out.wav"), read_channels(hall.folder / "amp.wav"), PITCHES):
         out = out[RATE // 2 : 11 * RATE + RATE // 2]  # the recorder begins before its ports are connected
         flat = -sharpness_ppm(carried[-11 * RATE :], pitch)
@@ -97,6 +101,11 @@ def test_a_tone_passes_from_jack_over_red_and_blue_to_jack_without_a_click(hall,
         print(f"{pitch} Hz: worst click {click:.1e}; {flat:.1f} ppm flat in show time, and {sharp:.1f} sharp after it")
         assert out.std() == pytest.approx(LEVEL / np.sqrt(2), rel=0.01), logs
         assert click < 1e-4, logs
+        measured.append((flat, sharp))
+
+    if "XRun" in jackd.log.read_text():
+        pytest.skip("there was no click, but the dummy card stalled and lost time, so its rate is not the machine's")
+    for flat, sharp in measured:
         assert flat == pytest.approx(20, abs=10), "each second of the card's fills more samples of show time"
         assert sharp == pytest.approx(0, abs=10)
 

@@ -8,13 +8,14 @@
 
 namespace corvane::native {
 
-/// A critically damped phase-locked loop behind a low-pass filter, so that a callback's jitter does not bend the pitch.
+/// A critically damped phase-locked loop. A period is only ever noticed late, so it steers by the earliest of several,
+/// smoothed, and a busy machine does not bend the pitch.
 class DriftLoop {
  public:
   /// The card's next frame is taken to be at `now`. What is known of its rate is kept.
   void restart(ShowTime now) {
     origin_ = now;
-    position_ = smoothed_ = age_ = 0;
+    position_ = earliest_ = smoothed_ = age_ = watched_ = 0;
   }
 
   /// Of the card's next frame behind `now`, in seconds.
@@ -24,7 +25,8 @@ class DriftLoop {
   /// those.
   double pace(ShowTime now, double span) {
     const double bandwidth = std::max(kQuick / (1 + age_ / 2), kCalm);
-    smoothed_ += (lag(now) - smoothed_) * std::min(8 * bandwidth * span, 1.0);
+    watch(lag(now), span);
+    smoothed_ += (earliest_ - smoothed_) * std::min(8 * bandwidth * span, 1.0);
     const double wanted = drift_ + 2 * bandwidth * smoothed_;
     if (std::abs(wanted) < kWidest) drift_ += bandwidth * bandwidth * smoothed_ * span;
     const double pace = 1 + std::clamp(wanted, -kWidest, kWidest);
@@ -39,8 +41,18 @@ class DriftLoop {
   double drift_ppm() const { return drift_ * 1e6; }
 
  private:
+  void watch(double lag, double span) {
+    least_ = watched_ == 0 ? lag : std::min(least_, lag);
+    watched_ += span;
+    if (watched_ < kWindow) return;
+    earliest_ = least_;
+    watched_ = 0;
+  }
+
+  static constexpr double kWindow = 0.2;
+
   // In radians a second: at first, and once it has settled.
-  static constexpr double kQuick = 1.5;
+  static constexpr double kQuick = 1;
   static constexpr double kCalm = 0.25;
 
   /// Room for a slewing clock and a poor crystal together. It is under two cents of pitch.
@@ -48,6 +60,9 @@ class DriftLoop {
 
   ShowTime origin_;
   double position_ = 0;  ///< seconds after the origin
+  double least_ = 0;     ///< lag, in this window so far
+  double earliest_ = 0;  ///< and in the last whole one
+  double watched_ = 0;
   double smoothed_ = 0;
   double drift_ = 0;
   double age_ = 0;

@@ -79,9 +79,9 @@ void JackPorts::process(jack_nframes_t frames) {
     return;
   }
 
-  // The server's own estimate of when the period began leaves out the time that other clients have taken since.
-  const jack_time_t began = jack_frames_to_time(client_.get(), jack_last_frame_time(client_.get()));
-  const std::chrono::microseconds since{static_cast<std::int64_t>(jack_get_time() - began)};
+  // Not the server's smoothed time: after one late period, that is out for seconds.
+  const Duration since =
+      Duration{1s} * jack_frames_since_cycle_start(client_.get()) / jack_get_sample_rate(client_.get());
   bridge_->exchange(ShowTime{machine_now().ns} + ahead - since, frames, input_buffers_, output_buffers_);
 }
 
