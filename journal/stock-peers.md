@@ -35,7 +35,7 @@ and never has to ask how much the filter holds.
 The first loop took each period's start from JACK's own smoothed clock. It made no click, but the pitch wandered by
 200 ppm for seconds, and averaged 57 ppm flat where 20 was right. We put that down to late periods, which JACK's filter
 spreads out. Lateness has only one sign, so the loop now takes the raw start, and the earliest in each 200 ms.
-That gave 20.9 ppm.
+Six runs then gave 21 to 29 ppm. They lean high, probably because the loop is still settling 5 s after its start.
 
 In two runs of four the dummy card stalled, for 38 and 50 ms, just as the test took a link down. The loop made up the
 lost time at its limit of 1,000 ppm, with no click. The test now cuts a leg inside the bridge. After any stall the card's

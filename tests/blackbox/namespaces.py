@@ -42,7 +42,7 @@ class Machine:
         hall.cleanup.enter_context(holder)
         assert holder.stdout.readline(), "the namespace was not made"
         self.id = holder.pid
-        self.enter = ("nsenter", "--target", str(self.id), "--user", "--net", "--preserve-credentials", *TETHER)
+        self.enter = ("nsenter", "--target", str(self.id), *hall.spaces, "--preserve-credentials", *TETHER)
         self.ip("link set lo up")
 
     def run(self, *command, **options):
@@ -67,10 +67,12 @@ class Machine:
 class Hall(Machine):
     """The namespace that holds the near end of every machine's cables, each named MACHINE-LEG."""
 
-    def __init__(self, folder, cleanup):
+    def __init__(self, folder, cleanup, own_mounts):
         self.folder, self.cleanup, self.programs = folder, cleanup, 0
         self.bridged = False
-        super().__init__(self, "hall", UNSHARE)
+        mounts = ("--mount",) if own_mounts else ()
+        self.spaces = ("--user", "--net", *mounts)
+        super().__init__(self, "hall", (*UNSHARE, *mounts))
 
     def add_bridges(self):
         """They snoop and query, so a stream reaches only the machines whose joins have really worked."""
@@ -97,9 +99,9 @@ class Hall(Machine):
 
 
 @contextlib.contextmanager
-def open_hall(folder):
+def open_hall(folder, own_mounts=False):
     probe = subprocess.run([*UNSHARE, "ip", "link", "add", "type", "veth"], capture_output=True, text=True)
     if probe.returncode != 0:
         pytest.skip(f"this machine gives no network namespaces: {probe.stderr.strip()}")
     with contextlib.ExitStack() as cleanup:
-        yield Hall(folder, cleanup)
+        yield Hall(folder, cleanup, own_mounts)

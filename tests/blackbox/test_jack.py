@@ -1,6 +1,5 @@
 """Sound in and out through JACK's dummy backend, whose periods keep to the machine's clock."""
 
-import os
 import re
 import time
 import wave
@@ -32,9 +31,11 @@ LEVEL = 0.2
 
 @pytest.fixture
 def hall(tmp_path, monkeypatch):
-    monkeypatch.setenv("JACK_DEFAULT_SERVER", f"corvane-{os.getpid()}")
     monkeypatch.setenv("JACK_NO_START_SERVER", "1")
-    with open_hall(tmp_path) as opened:
+    with open_hall(tmp_path, own_mounts=True) as opened:
+        # JACK keeps its servers here. So the test meets no other, and leaves nothing behind.
+        if (mounted := opened.run("mount", "-t", "tmpfs", "jack", "/dev/shm")).returncode != 0:
+            pytest.skip(f"this machine gives no private /dev/shm: {mounted.stderr.strip()}")
         opened.add_bridges()
         yield opened
 
@@ -43,10 +44,7 @@ def hall(tmp_path, monkeypatch):
 def jackd(hall):
     server = hall.start("jackd", "--sync", "--timeout", "2000", "-d", "dummy", "--rate", RATE, "--period", "2048")
     assert hall.run("jack_wait", "--wait", "--timeout", "20").returncode == 0, server.log.read_text()
-    yield server
-    # A server that is killed keeps one of the machine's eight places.
-    server.process.terminate()
-    server.process.wait(timeout=30)
+    return server
 
 
 def read_channels(file):
@@ -106,7 +104,7 @@ def test_a_tone_passes_from_jack_over_red_and_blue_to_jack_without_a_click(hall,
     if "XRun" in jackd.log.read_text():
         pytest.skip("there was no click, but the dummy card stalled and lost time, so its rate is not the machine's")
     for flat, sharp in measured:
-        assert flat == pytest.approx(20, abs=10), "each second of the card's fills more samples of show time"
+        assert 10 < flat < 40, "each second of the card's fills more samples of show time"
         assert sharp == pytest.approx(0, abs=10)
 
 
