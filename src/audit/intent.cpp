@@ -84,14 +84,19 @@ void Intent::list_losses() {
 }
 
 /// Neither a request for a given time nor a lost table keeps any order with the requests that are under way then, so
-/// the earlier may also come last.
+/// the earlier may also come last. So may one that was queued beside an old table, if that copy of the store returns.
 void Intent::allow_either_order() {
+  const Spans store_behind = catching_up(store_losses(hearing_));
   std::vector<Step> steps;
   for (auto step = steps_.begin(); step != steps_.end(); ++step) {
     steps.push_back(*step);
     for (auto earlier = steps_.begin(); earlier != step; ++earlier) {
       if (step->request && !is_scheduled(*step) && !is_scheduled(*earlier)) continue;
-      if (earlier->request && earlier->request->closed > step->may) steps.push_back({earlier->request, step->may});
+      const Request* request = earlier->request;
+      if (!request) continue;
+      const bool may_return =
+          !step->request && request->reply.order > 0 && contains(store_behind, request->accepted.ns);
+      if (request->closed > step->may || may_return) steps.push_back({request, step->may});
     }
   }
   steps_ = std::move(steps);

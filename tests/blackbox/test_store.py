@@ -67,7 +67,7 @@ def test_a_command_waits_out_a_restart_and_takes_effect_once(room):
 DAMAGE = {
     "header": lambda data: [(0, 100)],
     "pages": lambda data: [(4096, len(data) - 4096)],
-    "one-table": lambda data: [(found.end() + 4, 4) for found in re.finditer(b"table/wedge-1\\x01", data)],
+    "one-table": lambda data: [(found.end() + 4, 4) for found in re.finditer(rb"table/wedge-1[\x01-\x09]", data)],
     "blindly": lambda data: [(start, 16) for start in range(4096 + 2000, len(data), 4096)],
 }
 

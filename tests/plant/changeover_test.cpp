@@ -79,6 +79,21 @@ TEST(Changeover, AnOutputIsNotKeptSilentByItsNeighboursLongerDelay) {
   EXPECT_EQ(from.at(2) - from.at(3), 96'000);
 }
 
+TEST(Changeover, WithBothCopiesLostAnOldStoreMayRunItsQueueOnItsOldTable) {
+  for (const std::uint64_t seed : {1, 2, 3, 4, 5, 6, 7, 8}) {
+    const Rehearsal run(kShow, R"(
+      duration = "16s"
+      event = [{ at = "4s", do = "swap-route", node = "amp-1", stream = "mics" },
+               { at = "5s", for = "3s", do = "power-off", node = "amp-1" },
+               { at = "5s", for = "100ms", do = "power-off", role = "controller", disk = "empty" },
+               { at = "6s", do = "delay-route", node = "amp-1", output = 1, delay_samples = 1445 },
+               { at = "11s", for = "1s", do = "power-off", node = "amp-1", disk = "empty" },
+               { at = "11s", for = "1s", do = "power-off", role = "controller", disk = "older" }])",
+                        seed);
+    EXPECT_TRUE(run.holds({Promise::play})) << seed;
+  }
+}
+
 TEST(Changeover, AJoinThatLossHindersIsExcusedHoweverLongAfterAPowerUpInThatLoss) {
   const Rehearsal run(kShow, R"(
     duration = "16s"
