@@ -22,6 +22,9 @@ constexpr Duration kPatientOrder = 3s;
 
 constexpr double kWorthKeepingNs = 50;
 
+/// A plant that followed a leader this far out would slew for seconds, and lose sound if it were much more.
+constexpr double kGuessNs = 1e6;
+
 bool has_adopted(const Estimate& estimate) { return estimate.uncertainty.distance(1s) <= kAdoptedNs; }
 
 }  // namespace
@@ -41,7 +44,7 @@ Election::Election(const Settings& settings, LocalTime boot, ShowTime calendar, 
 
 void Election::decide(const std::optional<Source>& best, LocalTime now) {
   if (leading_ && estimate_ && !is_stock()) claim_.reign.backed = now - estimate_->confirmed_at <= kLockWarrant;
-  if (!estimate_ || claim_.reign.office == Office::grandmaster) had_grandmaster_at_ = now;
+  if (!estimate_ || only_guesses() || claim_.reign.office == Office::grandmaster) had_grandmaster_at_ = now;
   proposal_heard_ = best && !best->neighbour->claim().reign.has_time();
   if (best && accepts(*best)) {
     follow(*best, now);
@@ -51,6 +54,7 @@ void Election::decide(const std::optional<Source>& best, LocalTime now) {
     lead(now);
   } else if (!leading_) {
     stand_by();
+    if (only_guesses()) estimate_.reset();
     if (now >= next_decision()) lead(now);
   }
   if (leading_ && !estimate_ && grandmaster(now) != 0 && (now - founding_ordered_at_ < kPatientOrder || is_stock()))
@@ -73,7 +77,7 @@ bool Election::accepts(const Source& source) const {
 }
 
 bool Election::should_succeed(LocalTime now) const {
-  if (settings_.role != ClockRole::candidate || !estimate_) return false;
+  if (settings_.role != ClockRole::candidate || !estimate_ || only_guesses()) return false;
   const bool adopted = has_adopted(*estimate_);
   if (adopted && now - takeover_ordered_at_ < kPatientOrder) {
     // Just after a measurement, when what it inherits is at its best.
@@ -86,6 +90,9 @@ bool Election::should_succeed(LocalTime now) const {
   if (is_stock()) return own_dataset() < claim_.reign.leader && tenure(now) >= apprenticeship;
   return claim_.reign.office == Office::acting && now - had_grandmaster_at_ >= apprenticeship;
 }
+
+/// It has heard show time only over a path too bad to set its clock by. That is nothing to lead with, or to hold on to.
+bool Election::only_guesses() const { return !clock_set_ && estimate_ && estimate_->uncertainty.distance() > kGuessNs; }
 
 /// How long after the last pulse this clock takes the lead, if it ever does. Grandmasters get the first chance.
 std::optional<Duration> Election::patience() const {

@@ -22,6 +22,8 @@ class Election {
   void confirm(LocalTime sent, LocalTime now);
   void set_support(std::uint16_t voters) { claim_.reign.support = voters; }
 
+  void note_clock_set() { clock_set_ = true; }
+
   /// This clock did not run for a while, so whatever it led has been given up for dead.
   void wake(LocalTime now);
 
@@ -57,6 +59,7 @@ class Election {
  private:
   bool accepts(const Source& source) const;
   bool should_succeed(LocalTime now) const;
+  bool only_guesses() const;
   std::optional<Duration> patience() const;
   void follow(const Source& source, LocalTime now);
   Estimate better_of(const Estimate& kept, const Estimate& offered, LocalTime now) const;
@@ -78,6 +81,7 @@ class Election {
   std::optional<Estimate> estimate_;
 
   bool leading_ = false;
+  bool clock_set_ = false;
   bool proposal_heard_ = false;
   std::optional<Mandate> mandate_;  ///< while it leads with show time
   ShowTime seniority_;              ///< of the time that this clock holds

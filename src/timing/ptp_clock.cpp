@@ -152,6 +152,7 @@ bool PtpClock::steer(LocalTime now) {
   if (!estimate || (!timeline() && election_.provisional())) return false;
   const std::optional<Source>& source = election_.source();
   if (!timeline() && !election_.leading() && !time_to_set(*estimate, now)) return false;
+  election_.note_clock_set();
   Estimate target = *estimate;
   if (source) target.timeline.reading += source->second_opinion;
   return steering_.steer(holdover_.course(target, now), now);

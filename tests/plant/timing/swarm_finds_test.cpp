@@ -131,6 +131,21 @@ TEST(TheSwarmFound, AClockIsNotSetOverAPathThatWouldTakeMinutesToSlewAway) {
   EXPECT_TRUE(run.report().clocks.all_locked_at_end);
 }
 
+TEST(TheSwarmFound, AGrandmasterThatReturnsOverAHopelessPathDoesNotLeadWithItsGuess) {
+  for (const char* by : {"20ms", "220ms", "438ms"}) {
+    const Rehearsal run(kTwoRooms, fmt::format(R"(
+      duration = "20s"
+      event = [
+        {{ at = "5s", do = "power-off", node = "gm-backup" }},
+        {{ at = "5s", for = "2s", do = "power-off", node = "gm-main" }},
+        {{ at = "5s", for = "6s", do = "delay", node = "gm-main", direction = "up", traffic = "timing", by = "{}" }},
+      ])",
+                                               by));
+    EXPECT_TRUE(run.report().clocks.all_locked_at_end) << by;
+    EXPECT_LT(bump(run, "far-1", 5s, 19s), 10us) << by;
+  }
+}
+
 TEST(TheSwarmFound, AGoodClockIsNotSteeredByAPathThatMayHideMilliseconds) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "25s"
