@@ -101,3 +101,14 @@ the yardstick was wrong: a grandmaster serves its estimate of show time, and one
 slewing its own clock onto that, which is what the checker measured from. Adding the leader's slew to every bound would
 have made the figure true, and unlocked a whole plant for as long as a backup slews. Trusting the leader's own bound
 would have judged by opinion. So when its readings show it slewing, the course that it arrives on will also do.
+
+## Ten thousand seeds that nothing had been tuned on
+
+Seeds 400,001 to 410,000 then failed twice, and exceeded one bound in 2.14 million.
+
+- **400473 was the checker's.** With both copies of a table lost, an old store ran its queue on its old table, which made
+  a patch that had never been. `keep` promises nothing there, so that is now allowed.
+- **408858 was the product's.** The only grandmaster came back behind 438 ms of delay one way, lost that source too, and
+  led with a time 0.2 s out, to which the plant would have slewed for minutes. A clock now forgets such a guess.
+- **401165 is not explained.** A device that had rebooted amid changing delays on both legs claimed holdover within
+  1.7 µs, and was 2.5 µs out. No promise broke.

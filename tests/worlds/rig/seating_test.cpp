@@ -16,7 +16,11 @@ namespace {
 show::Show club() { return show::load_show(CORVANE_SOURCE_DIR "/shows/club.toml").value(); }
 
 TEST(Seating, TheClubFitsTwoCoresAndStaysInsideThem) {
-  for (const Seat& seat : seat_nodes(club(), std::vector{3, 9}).seats) {
+  const show::Show show = club();
+  const Seating seating = seat_nodes(show, std::vector{3, 9});
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (show.nodes[node].role == show::Role::controller) continue;  // it sits backstage
+    const Seat& seat = seating.seats[node];
     EXPECT_TRUE(seat.cores == std::vector{3} || seat.cores == std::vector{9});
     EXPECT_NE(seat.priority, Priority::ordinary);
   }
