@@ -41,7 +41,7 @@ enum class GapCause : std::uint8_t {
 inline constexpr Duration kGapNotice = 100ms;
 
 /// A route on silent outputs begins with its stream's first packet. If that takes this long, the whole wait is a gap.
-inline constexpr Duration kRoutePatience = 1s;
+inline constexpr Duration kRoutePatience = 200ms;
 
 struct Gap {
   OutputId output = 0;

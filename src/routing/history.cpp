@@ -94,6 +94,11 @@ const Reply* History::complete(const Ticket& ticket, Progress progress) {
   part = std::move(progress);
   unsaved_.insert(reply.order);
   if (std::ranges::find(reply.receivers, Outcome::pending, &Progress::outcome) != reply.receivers.end()) return nullptr;
+  // After a restart a recall is put to every receiver not yet heard. Those that are not in the scene did not switch.
+  if (reply.at) {
+    std::erase_if(reply.receivers,
+                  [](const Progress& each) { return each.outcome == Outcome::acknowledged && !each.from; });
+  }
   sum_up(reply);
   return &reply;
 }

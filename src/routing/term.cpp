@@ -134,12 +134,17 @@ Reply Term::submit(const Request& request, LocalTime now) {
     if (earlier->digest == digest) return *reply(key, now);
     return {request.id, Outcome::refused, Refusal::id_reused, "another request had that id: " + earlier->what};
   }
+  if (const auto earlier = std::ranges::find(refused_, digest ^ key, &Refused::first); earlier != refused_.end()) {
+    return earlier->second;
+  }
   if (!failure_.empty()) return {request.id, Outcome::unavailable, {}, "the controller cannot save: " + failure_};
 
   auto operations = intake_.check(request, show_time(now), kSceneLead + 2 * commit_took_);
   if (!operations) {
     const auto& [refusal, reason] = operations.error();
-    return {request.id, refusal == Refusal::none ? Outcome::unavailable : Outcome::refused, refusal, reason};
+    if (refusal == Refusal::none) return {request.id, Outcome::unavailable, refusal, reason};
+    if (refused_.size() == kRefusalsKept) refused_.pop_front();
+    return refused_.emplace_back(digest ^ key, Reply{request.id, Outcome::refused, refusal, reason}).second;
   }
   Reply accepted{.id = request.id, .at = operations->begin()->second.ticket.at};
   for (auto& [device, operation] : *operations) {

@@ -53,6 +53,11 @@ class Term {
   Intake intake_;
   History history_;
 
+  /// The latest refusals at the door, by id and content, so that a late copy of one cannot take effect after all.
+  using Refused = std::pair<std::uint64_t, Reply>;
+  static constexpr std::size_t kRefusalsKept = 1000;
+  std::deque<Refused> refused_;
+
   Leader leader_;
   std::uint64_t epoch_wanted_ = 0;  ///< above any other leader's that a device obeys. A commit makes it this one's
   std::optional<std::pair<LocalTime, ShowTime>> time_heard_;

@@ -126,22 +126,29 @@ TEST_F(Patch, ARemovalWaitsUntilTheDeadlineForAMissingPacket) {
 }
 
 TEST_F(Patch, AnUnpreparedRouteOnSilentOutputsBeginsWithItsFirstPacket) {
-  send(spare.stream, 300);
+  send(spare.stream, 100);
   bench.receiver.patch({&beside, 1}, at(0));
-  bench.run_until(bench.sent(350));
-  bench.finish(400);
-  EXPECT_THAT(takes(8), ElementsAre(Take{1, 14'400, 14'400, 4800}));
+  bench.run_until(bench.sent(150));
+  bench.finish(200);
+  EXPECT_THAT(takes(8), ElementsAre(Take{1, 4800, 4800, 4800}));
   EXPECT_THAT(bench.gaps, IsEmpty());
 }
 
 TEST_F(Patch, ARouteThatBeganWithAnOvertakingPacketStillPlaysTheOlderOne) {
-  send(spare.stream, 300);
-  bench.deliver(bench.sent(301), Leg::red, spare.stream, ReceiverBench::bytes_of(spare.stream, bench.origin + 301));
+  send(spare.stream, 100);
+  bench.deliver(bench.sent(101), Leg::red, spare.stream, ReceiverBench::bytes_of(spare.stream, bench.origin + 101));
   bench.receiver.patch({&beside, 1}, at(0));
-  bench.run_until(bench.sent(350));
+  bench.run_until(bench.sent(150));
+  bench.finish(200);
+  EXPECT_THAT(takes(8), ElementsAre(Take{1, 4800, 4800, 4800}));
+  EXPECT_EQ(bench.started[8], at(4800));
+}
+
+TEST_F(Patch, AWaitForAFirstPacketThatIsLongerThanAJoinTakesIsAGap) {
+  send(spare.stream, 300);
+  bench.receiver.patch({&beside, 1}, at(0));
   bench.finish(400);
-  EXPECT_THAT(takes(8), ElementsAre(Take{1, 14'400, 14'400, 4800}));
-  EXPECT_EQ(bench.started[8], at(14'400));
+  EXPECT_THAT(bench.missed(), ElementsAre(Missed{0, 300, GapCause::lost}));
 }
 
 TEST_F(Patch, AnUnpreparedRouteThatTakesOverAnOutputReportsItsWait) {
@@ -170,15 +177,15 @@ TEST_F(Patch, AStreamThatNeverComesBecomesAGap) {
   ASSERT_THAT(bench.missed(), testing::SizeIs(1));
   EXPECT_EQ(bench.gaps.front().first * 48, bench.started[0].n);
   EXPECT_EQ(bench.started[0], at(0));
-  EXPECT_GT(bench.missed().front().packets, 1850);
+  EXPECT_GT(bench.missed().front().packets, (kRoutePatience + 850ms) / 1ms);
 }
 
 TEST_F(Patch, ARouteThatIsRemovedWhileItWaitsReportsItsSilenceAtOnce) {
   bench.receiver.patch({&beside, 1}, at(0));
-  bench.run_until(bench.sent(500));
+  bench.run_until(bench.sent(150));
   bench.receiver.patch({}, {});
   ASSERT_THAT(bench.missed(), testing::SizeIs(1));
-  EXPECT_GT(bench.missed().front().packets, 440);
+  EXPECT_GT(bench.missed().front().packets, 90);
 }
 
 TEST_F(Patch, ProofOfArrivalIsForOneLegAndIgnoresStaleCopies) {

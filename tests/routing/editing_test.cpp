@@ -167,6 +167,15 @@ TEST_F(Admitting, ARouteThatWouldOverloadALinkIsRefusedByItsName) {
   EXPECT_EQ(ask(add(0, 4, 1)).outcome, Outcome::acknowledged) << "a stream crosses a link once";
 }
 
+TEST_F(Admitting, ALateCopyOfARefusedRequestIsRefusedThoughThereIsRoomByThen) {
+  ask(add(0, 2, 1));
+  const Request third = request(add(0, 4, 2));
+  EXPECT_EQ(ask(third).refusal, Refusal::overload);
+  ask(remove(0, 2));
+  EXPECT_EQ(ask(third).refusal, Refusal::overload);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
+}
+
 TEST_F(Admitting, ASwapCountsTheOldStreamAndTheNew) {
   ask(add(0, 2, 1));
   EXPECT_EQ(ask(swap(0, 2, 2)).refusal, Refusal::overload);
