@@ -27,11 +27,35 @@ Club with bad-night over sockets, on four cores of a machine whose other cores w
 three runs of three, each time in one stall of many nodes: 119, 159 and 140 ms needed, with the watcher at 68, 90 and
 51 ms. In the second, every process that was looked at, and the conductor, stopped together for over 150 ms.
 
-Not yet explained, with what is known:
+What was known at first:
 
 - The watcher's worst is very often 50 ms. That is what Linux gives ordinary tasks ahead of `SCHED_FIFO` once they have
   been starved, and several cores on one path would add up. But club's cores are far from full.
 - The latency needed is often two or three times the watcher's worst, which reports one stall and not a run of them.
 - That machine's kernel had migrated two million pages, and all nodes share their code's. The EPYC machine migrated none.
 
-Trying ordinary priority with pinning, and logging each stall with its time and core, would tell these apart.
+## Logging each stall
+
+Every late turn was logged with its time, core, processor time, faults and switches, and `perf` traced the club's cores.
+
+| Suspect | Measured | So |
+|---|---|---|
+| the 50 ms lent to ordinary tasks | a real-time loop beside a busy thread: 8 to 11 ms late at 50% load, 54 ms at 97% | only on a full core |
+| page migration | 450,000 pages moved in a run that needed 21 ms; none during a stall of 58 ms | a wrong guess |
+| first touches and freeing | 8 GiB touched and freed: other cores at most 6 ms late | not the cause |
+| **the host, on the busy machine** | every 120 s most cores crawl for 40 to 84 ms, twice, 100 ms apart, even with no rig running | not ours; club needed 65 to 71 ms |
+| idle cores waking slowly | in those moments idle cores were 11 to 83 ms late, and spinning ones 5 to 62 | too little gain for whole cores |
+| **full cores, on the quiet machine** | switches stayed behind for up to 400 ms, with no page fault and the watcher under 10 ms | ours |
+
+Stenholt's cores are 30% full as a rule, but the same work cost 11 cores on one machine and 15 on another. Only switches fell
+behind. Seed 3959247677 of bad-night broke `play` and `rejoin` that way (109 ms, host stall 9 ms). Twenty seconds with two recalls:
+
+| Cores for hosts / red / blue | Load on a host's, a switch's | Worst latency | Cores |
+|---|---|---|---|
+| 17 / 6 / 6 | 31%, 28% | 12.7 ms | 11.0 |
+| 13 / 8 / 8 | 43%, 23% | 19.2 ms | 11.0 |
+| 13 / 8 / 8, switches free to move within their eight | 42%, 14 to 66% | 32.3 ms | 13.3 |
+
+We took a share between the first two, pinned. Controllers and dying nodes now keep off the real-time cores, a backlog is taken
+in smaller batches, and a small plant sits on four cores however many there are. Seven runs then held (docs/benchmarks.md),
+which does not prove that a slower day would. Clock-wars' flood still overloads the plant. Ordinary priority was not compared.
