@@ -12,6 +12,9 @@ using platform::Discard;
 /// The preamble, the check sequence and the gap.
 constexpr std::size_t kWireOverhead = 24;
 
+/// Control traffic goes ahead of audio, and has long since been sent again by this age.
+constexpr Duration kControlLifetime = 500ms;
+
 /// 224.0.0.x is never joined by IGMP, so a snooping switch floods it (RFC 4541 §2.1.2).
 bool is_snooped(wire::Ipv4 destination) { return destination.is_multicast() && destination.bits >> 8 != 0xe0'0000; }
 
@@ -53,8 +56,10 @@ void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
   if (frame->content == wire::Content::foreign) return reporter_.discarded(port, Discard::unwanted);
   if (frame->content == wire::Content::igmp) return on_igmp(port, *frame);
   if (Timekeeper::wants(frame->datagram)) return on_timing(port, *frame, bytes, arrived);
-  // After a stall, a backlog of dead audio would hold up the live streams on every port that it crossed.
-  if (frame->datagram.dscp == wire::dscp_of(wire::Traffic::audio) && clock_.now() - arrived > audio_lifetime_) {
+  // After a stall, a dead backlog would hold up the live streams on every port that it crossed.
+  const Duration waited = clock_.now() - arrived;
+  if ((frame->datagram.dscp == wire::dscp_of(wire::Traffic::audio) && waited > audio_lifetime_) ||
+      (frame->datagram.dscp == wire::dscp_of(wire::Traffic::control) && waited > kControlLifetime)) {
     return reporter_.discarded(port, Discard::unwanted);
   }
   if (is_snooped(frame->datagram.destination.address)) return forward_multicast(port, *frame, bytes);

@@ -10,9 +10,17 @@ from product import CORVANE
 SWARM = Path(CORVANE).with_name("swarm")
 
 
-@pytest.mark.parametrize("first, seeds", [(1, 200), pytest.param(100_001, 10_000, marks=pytest.mark.soak)])
-def test_no_seed_breaks_a_promise_and_all_lock_once_healed(first, seeds):
+def assert_all_hold(first, seeds):
     jobs = len(os.sched_getaffinity(0))
     done = subprocess.run([SWARM, f"--first={first}", f"--seeds={seeds}", f"--jobs={jobs}"], capture_output=True, text=True)
     print(done.stdout)
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.parametrize("first, seeds", [(1, 200), pytest.param(100_001, 10_000, marks=pytest.mark.soak)])
+def test_no_seed_breaks_a_promise_and_all_lock_once_healed(first, seeds):
+    assert_all_hold(first, seeds)
+
+
+def test_a_thawed_switchs_backlog_of_control_traffic_holds_up_no_audio():
+    assert_all_hold(104_297, 1)
