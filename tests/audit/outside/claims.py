@@ -1,4 +1,5 @@
 """Judges a live night: the clients' own record stands in for the controller's, and what they were shown is checked."""
+import collections
 import json
 
 from .clocks import LOCKED, judge_clocks, ticks
@@ -58,14 +59,21 @@ def judge_listings(run, patch, listings, zero):
                                          f"at {(asked - zero) / S:.3f} s")
 
 
+def by_output(routes):
+    """What feeds each output, since one route may play in parts. Counted, so that an output fed twice shows."""
+    return collections.Counter((n, output + i, stream, first + i, delay)
+                               for n, output, channels, stream, first, delay in routes for i in range(max(channels, 1)))
+
+
 def judge_the_end(run, patch, requests, record):
     """In the healed plant, the listed patch is the one that plays, and the scenes are those saved and not deleted."""
-    listed = {as_edit(run, route)[1:] for route in record["last_routes"] or ()}
-    playing = {(n, s.output, s.channels, s.stream, s.first_channel, s.delay)
-               for n in run.role("device") for s in run.lives[n][-1].stints if not s.stopped}
-    for route in listed ^ playing:
-        run.breaks("claims",
-                   f"at the end, {route} on {run.name(route[0])} is {'listed' if route in listed else 'played'} only")
+    listed = by_output(as_edit(run, route)[1:] for route in record["last_routes"] or ())
+    playing = by_output((n, s.output, s.channels, s.stream, s.first_channel, s.delay)
+                        for n in run.role("device") for s in run.lives[n][-1].stints if not s.stopped)
+    for only, feeds in (("listed", listed - playing), ("played", playing - listed)):
+        for n, output, stream, channel, delay in feeds:
+            run.breaks("claims", f"at the end, {run.streams[stream]['name']}:{channel + 1} on "
+                                 f"{run.name(n)}:{output + 1}, delayed by {delay}, is {only} only")
     for route in (route for route in record["last_routes"] or () if route["standing"] != "acknowledged"):
         run.breaks("claims",
                    f"at the end, {route['receiver']}:{route['output']} is {route['standing']}: {route['reason']}")
