@@ -59,3 +59,27 @@ behind. Seed 3959247677 of bad-night broke `play` and `rejoin` that way (109 ms,
 We took a share between the first two, pinned. Controllers and dying nodes now keep off the real-time cores, a backlog is taken
 in smaller batches, and a small plant sits on four cores however many there are. Seven runs then held (docs/benchmarks.md),
 which does not prove that a slower day would. Clock-wars' flood still overloads the plant. Ordinary priority was not compared.
+
+## The pause every two minutes
+
+With the Xeon machine nearly idle, club still broke `play` at 100 ms: clock-wars needed 118, 89 and 116 ms at 66, 187 and
+306 s, and a changeover beside it 102 ms at the first of those instants. The watcher said 45 ms, because it reports one
+late wake and the machine crawls through several. Seven quiet clubs then ran side by side for 140 s, through two such pauses:
+
+| Cables | Cores | Memory locked | Worst latency needed |
+|---|---|---|---|
+| sockets | 4 | no, yes | 89, 89 ms |
+| memory | 4 | no, yes | 88, 88 ms |
+| memory | 2 | yes | 86 ms |
+| sockets | 2 | yes | 374 ms |
+| memory | 1 | yes | 174 ms |
+
+The guess was that the kernel reclaims our cold pages, since its `kdamond` thread is busy there. Locking them changed
+nothing, and was not kept. Five unlike plants needing the same 86 to 89 ms says that the whole machine stops, and no
+design plays through a pause longer than its latency. The last two rows are ours: a core that is half full catches up slowly.
+
+**So on that machine a real-time test at 100 ms fails about once in eight minutes.** No test's latency was raised. The
+kernel-stamp night and the changeover, which take over a minute each, moved unchanged to `make soak`, and exposure to this
+pause was one reason. Club's bad night and the short ones stay in `make test`, which can therefore be red there. Still to
+decide: whether 100 ms is the wrong figure for such a machine. A replacement would have to hold our own share of the latency to
+the old limit, and that needs a watcher that adds a run of stalls up.

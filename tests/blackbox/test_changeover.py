@@ -25,6 +25,7 @@ def test_the_club_changes_over_in_the_sim(tmp_path, seed, latency_ms):
 
 
 @pytest.mark.realtime
+@pytest.mark.soak
 def test_the_club_changes_over_in_the_rig(tmp_path):
     assert_nothing_was_lost(rehearse(tmp_path, CLUB, CHANGEOVER, *LATENCY))
 

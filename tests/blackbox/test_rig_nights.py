@@ -27,6 +27,7 @@ def test_the_club_survives_a_bad_night(tmp_path):
     assert run.report["processes"] > run.report["devices"] + run.report["switches"]
 
 
+@pytest.mark.soak
 def test_the_club_stays_locked_through_a_bad_night_on_the_kernels_own_stamps(tmp_path):
     run = rehearse(tmp_path, CLUB, BAD_NIGHT, *LATENCY, "--timestamps", "kernel")
     run.assert_holds(*PLANT_PROMISES)
