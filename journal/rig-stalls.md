@@ -83,3 +83,10 @@ kernel-stamp night and the changeover, which take over a minute each, moved unch
 pause was one reason. Club's bad night and the short ones stay in `make test`, which can therefore be red there. Still to
 decide: whether 100 ms is the wrong figure for such a machine. A replacement would have to hold our own share of the latency to
 the old limit, and that needs a watcher that adds a run of stalls up.
+
+## Two runs on the same four cores
+
+The test of two runs at once failed: the one without privileges needed 324 ms while the other needed 13. Both had pinned
+themselves to the same four of 24 cores, and the one at real-time priority took them. A run that is refused that priority
+now pins nothing. Two privileged runs still share those cores. An earlier failure of that test, on four cores of a busy
+machine, was in the privileged run (209 ms), and is unexplained.

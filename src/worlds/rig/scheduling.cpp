@@ -11,6 +11,7 @@
 #include <cstdlib>
 #include <cstring>
 #include <fstream>
+#include <future>
 #include <string>
 
 namespace corvane::rig {
@@ -55,6 +56,10 @@ bool set_priority(Priority priority, int id) {
   const sched_param parameters{static_cast<int>(priority)};
   const int policy = priority == Priority::ordinary ? SCHED_OTHER : SCHED_FIFO;
   return sched_setscheduler(id, policy | SCHED_RESET_ON_FORK, &parameters) == 0;
+}
+
+bool may_run_in_real_time() {
+  return std::async(std::launch::async, [] { return set_priority(Priority::network_switch); }).get();
 }
 
 void wake_promptly() { prctl(PR_SET_TIMERSLACK, 1); }

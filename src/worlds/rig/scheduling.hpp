@@ -17,6 +17,7 @@ std::vector<Core> allowed_cores();
 /// These act on the calling thread, or on the process `id`. Its later threads and children are ordinary again.
 bool keep_to(std::span<const Core> cores, int id = 0);
 bool set_priority(Priority priority, int id = 0);
+bool may_run_in_real_time();
 
 /// Makes the calling thread's sleeps end when they are due, not up to 50 µs later.
 void wake_promptly();

@@ -77,9 +77,13 @@ std::vector<Core> Seating::stage() const {
   return cores.empty() ? backstage : std::vector(cores.begin(), cores.end());
 }
 
-Seating seat_nodes(const show::Show& show, std::span<const Core> cores, CableKind cables) {
+Seating seat_anywhere(const show::Show& show, std::span<const Core> cores) {
   const std::vector<Core> anywhere(cores.begin(), cores.end());
-  Seating seating{std::vector(show.nodes.size(), Seat{anywhere}), anywhere};
+  return {std::vector(show.nodes.size(), Seat{anywhere}), anywhere};
+}
+
+Seating seat_nodes(const show::Show& show, std::span<const Core> cores, CableKind cables) {
+  Seating seating = seat_anywhere(show, cores);
   const double busy = show::census_of(show).busy_cores();
   if (busy > static_cast<double>(cores.size())) return seating;
 
@@ -100,8 +104,7 @@ Seating seat_nodes(const show::Show& show, std::span<const Core> cores, CableKin
 }
 
 Seating seat_together(const show::Show& show, std::span<const NodeId> nodes, std::span<const Core> cores) {
-  const std::vector<Core> anywhere(cores.begin(), cores.end());
-  Seating seating{std::vector(show.nodes.size(), Seat{anywhere}), anywhere};
+  Seating seating = seat_anywhere(show, cores);
   const std::vector<Demand> demands = demands_of(show);
   Section all{{nodes.begin(), nodes.end()}};
   for (const NodeId node : nodes) all.demand += demands[node].cores;

@@ -29,6 +29,10 @@ struct Seating {
 /// real-time priority it would lock the machine up.
 Seating seat_nodes(const show::Show& show, std::span<const Core> cores, CableKind cables = CableKind::sockets);
 
+/// Without real-time priority a pinned node could not get away from whatever else comes to its core, such as another
+/// run.
+Seating seat_anywhere(const show::Show& show, std::span<const Core> cores);
+
 /// For a machine that runs only `nodes`, among which are the switches of only one network.
 Seating seat_together(const show::Show& show, std::span<const NodeId> nodes, std::span<const Core> cores);
 
