@@ -17,8 +17,14 @@ inline std::filesystem::path conductor_file(const std::filesystem::path& run) {
 inline std::filesystem::path machine_file(const std::filesystem::path& run) { return folder_of(run) / "machine.json"; }
 inline std::filesystem::path nodes_folder(const std::filesystem::path& run) { return folder_of(run) / "nodes"; }
 
+inline std::filesystem::path node_file(const std::filesystem::path& run, const show::Node& node, bool packed) {
+  return nodes_folder(run) / (node.name + (packed ? ".txt.gz" : ".txt"));
+}
+inline bool is_packed(const std::filesystem::path& file) { return file.extension() == ".gz"; }
+
+/// For a reader: whichever of the two is there.
 inline std::filesystem::path node_file(const std::filesystem::path& run, const show::Node& node) {
-  return nodes_folder(run) / (node.name + ".txt");
+  return node_file(run, node, exists(node_file(run, node, true)));
 }
 
 }  // namespace corvane::evidence

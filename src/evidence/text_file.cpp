@@ -5,13 +5,15 @@
 #include <fstream>
 #include <utility>
 
+#include "evidence/gzip.hpp"
+#include "evidence/layout.hpp"
 #include "evidence/line.hpp"
 
 namespace corvane::evidence {
 namespace {
 
 /// Small, because ten festivals have 6,000 files on the go.
-constexpr std::size_t kBufferBytes = 16 * 1024;
+constexpr std::size_t kBufferBytes = kMemberBytes;
 
 }  // namespace
 
@@ -36,7 +38,7 @@ Result<> FileSink::close() {
 
 void FileSink::flush() {
   std::ofstream file(path_, std::ios::app | std::ios::binary);
-  file << buffer_ << std::flush;
+  file << (is_packed(path_) ? pack(buffer_) : buffer_) << std::flush;
   if (!file && outcome_) outcome_ = fail("cannot write {}: {}", path_.string(), std::strerror(errno));
   buffer_.clear();
 }
@@ -92,13 +94,23 @@ std::optional<std::string_view> FileReader::next_line() {
 bool FileReader::refill() {
   if (ended_) return false;
   buffer_.erase(0, std::exchange(consumed_, 0));
-  const std::size_t kept = buffer_.size();
-  buffer_.resize(kBufferBytes);
+  char block[kLongestMember];
   std::ifstream file(path_, std::ios::binary);
-  file.seekg(offset_).read(buffer_.data() + kept, static_cast<std::streamsize>(kBufferBytes - kept));
-  offset_ += file.gcount();
-  buffer_.resize(kept + static_cast<std::size_t>(file.gcount()));
-  ended_ = file.gcount() == 0;
+  file.seekg(offset_).read(block, sizeof block);
+  std::string_view read(block, static_cast<std::size_t>(file.gcount()));
+  // No record is as long as a buffer, and a file with no line breaks must not fill the memory.
+  ended_ = read.empty() || buffer_.size() >= kBufferBytes;
+  if (ended_) return false;
+
+  if (!is_packed(path_)) {
+    buffer_ += read;
+  } else if (const auto member = unpack_first(read, buffer_)) {
+    read = read.substr(0, *member);
+  } else {
+    complain(fmt::format("it cannot be unpacked after line {}; if it was packed afresh, gunzip it", lines_));
+    ended_ = true;
+  }
+  offset_ += std::ssize(read);
   return !ended_;
 }
 

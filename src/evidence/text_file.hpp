@@ -11,7 +11,7 @@
 
 namespace corvane::evidence {
 
-/// Writes every record as it is. A witness that never speaks gets no file.
+/// Writes every record as it is. A witness that never speaks gets no file. One named .gz is packed.
 class FileSink final : public Sink {
  public:
   explicit FileSink(std::filesystem::path path) : path_(std::move(path)) {}

@@ -11,10 +11,10 @@ namespace {
 
 class FolderWriter final : public Writer {
  public:
-  FolderWriter(const std::filesystem::path& run, Manifest manifest)
+  FolderWriter(const std::filesystem::path& run, Manifest manifest, bool packed)
       : run_(run), manifest_(std::move(manifest)), conductor_(conductor_file(run)), doubt_(conductor_) {
     for (const show::Node& node : manifest_.show.nodes) {
-      condensers_.emplace_back(manifest_.show, doubt_, files_.emplace_back(node_file(run, node)));
+      condensers_.emplace_back(manifest_.show, doubt_, files_.emplace_back(node_file(run, node, packed)));
     }
   }
 
@@ -48,13 +48,13 @@ class FolderWriter final : public Writer {
 
 }  // namespace
 
-Result<std::unique_ptr<Writer>> Writer::create(const std::filesystem::path& run, Manifest manifest) {
+Result<std::unique_ptr<Writer>> Writer::create(const std::filesystem::path& run, Manifest manifest, bool packed) {
   std::error_code error;
   std::filesystem::remove_all(folder_of(run), error);
   if (!error) std::filesystem::create_directories(nodes_folder(run), error);
   if (error) return fail("cannot make {}: {}", folder_of(run).string(), error.message());
   if (const Result<> saved = save(manifest, manifest_file(run)); !saved) return tl::unexpected(saved.error());
-  return std::make_unique<FolderWriter>(run, std::move(manifest));
+  return std::make_unique<FolderWriter>(run, std::move(manifest), packed);
 }
 
 }  // namespace corvane::evidence

@@ -14,8 +14,9 @@ namespace corvane::evidence {
 /// threads. No file is held open between writes, so a plant of any size fits the limit on descriptors.
 class Writer {
  public:
-  /// Replaces `run`/evidence.
-  static Result<std::unique_ptr<Writer>> create(const std::filesystem::path& run, Manifest manifest);
+  /// Replaces `run`/evidence. The nodes' files may be `packed`, to a fifth of their size.
+  static Result<std::unique_ptr<Writer>> create(const std::filesystem::path& run, Manifest manifest,
+                                                bool packed = false);
 
   virtual ~Writer() = default;
 

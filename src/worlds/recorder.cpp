@@ -3,16 +3,23 @@
 #include "physics/listener.hpp"
 
 namespace corvane::worlds {
+namespace {
+
+/// A short run's evidence is for grep. A long one's is for keeping.
+constexpr Duration kLongestPlainRun = 10min;
+
+}  // namespace
 
 Result<std::unique_ptr<Recorder>> Recorder::open(std::string_view world, const show::Show& show,
                                                  const show::Scenario& scenario, const RunOptions& options) {
   std::unique_ptr<Recorder> recorder(new Recorder(show));
-  auto writer =
-      evidence::Writer::create(options.out, {.world = std::string(world),
-                                             .timestamps = options.stamps == physics::Stamps::phy ? "phy" : "kernel",
-                                             .scenario = scenario.name,
-                                             .seed = options.seed,
-                                             .show = show});
+  auto writer = evidence::Writer::create(options.out,
+                                         {.world = std::string(world),
+                                          .timestamps = options.stamps == physics::Stamps::phy ? "phy" : "kernel",
+                                          .scenario = scenario.name,
+                                          .seed = options.seed,
+                                          .show = show},
+                                         scenario.duration > kLongestPlainRun);
   if (!writer) return tl::unexpected(writer.error());
   recorder->writer_ = std::move(*writer);
 

@@ -331,6 +331,15 @@ def test_a_folder_that_holds_no_run_is_bad_input(tmp_path):
     assert "manifest.json" in done.stderr
 
 
+def test_a_long_runs_evidence_is_packed_and_is_judged_the_same_unpacked(tmp_path):
+    run = rehearse(tmp_path, CLUB, 'duration = "601s"\nevent = [{ at = "5s", do = "power-off", role = "sender" }]', "--sim")
+    run.assert_holds("play", "time")
+    as_packed = run.report
+    subprocess.run(["gunzip", *run.out.glob("evidence/nodes/*.txt.gz")], check=True, stdin=subprocess.DEVNULL)
+    assert corvane("check", run.out).returncode == 0
+    assert run.report == as_packed
+
+
 def test_the_page_of_python_in_the_documentation_agrees(honest, forged):
     page = re.search(r"```python\n(.*?)```", (REPOSITORY / "docs" / "evidence.md").read_text(), re.S)[1]
 

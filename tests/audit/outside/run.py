@@ -1,6 +1,7 @@
 """One run's evidence, read as docs/evidence.md describes it. Times are true nanoseconds."""
 import collections
 import dataclasses
+import gzip
 import json
 import pathlib
 
@@ -12,7 +13,8 @@ FIRST_IDENTITY = 0x020000FFFE000001
 
 
 def read_records(path):
-    lines = path.read_text().splitlines()
+    packed = path.with_suffix(".txt.gz")
+    lines = (gzip.decompress(packed.read_bytes()).decode() if packed.exists() else path.read_text()).splitlines()
     return [[int(f) if f.lstrip("-").isdigit() else f for f in line.split()] for line in lines]
 
 
