@@ -20,8 +20,10 @@ struct Replayed {
 /// Reads up to the first record that is torn or damaged.
 Replayed replay_log(Bytes log);
 
-constexpr bool wants_compacting(std::size_t size, std::size_t size_when_last_compacted) {
-  return size > 1024 * 1024 + 2 * size_when_last_compacted;
+/// A log holds no more than twice what it says, and some `slack`.
+constexpr bool wants_compacting(std::size_t size, std::size_t size_when_last_compacted,
+                                std::size_t slack = 1024 * 1024) {
+  return size > slack + 2 * size_when_last_compacted;
 }
 
 /// One record that says all that `log` does.

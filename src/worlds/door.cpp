@@ -8,8 +8,15 @@
 #include "media/description.hpp"
 
 namespace corvane::worlds {
+namespace {
 
 using evidence::Deed;
+
+/// Twice as many as a desk remembers.
+constexpr std::uint64_t kOrdersKept = 20'000;
+constexpr std::uint64_t kOrdersBetweenSweeps = 1000;
+
+}  // namespace
 
 evidence::NameKey key_of(std::string_view name) { return XXH64(name.data(), name.size(), 0); }
 
@@ -92,10 +99,18 @@ void Door::record(const routing::Edit& edit) const {
   write(edited);
 }
 
+// The newest is not touched, nor is one that is still open.
+void Door::forget_before(std::uint64_t newest) const {
+  std::erase_if(said_, [newest](const auto& said) {
+    return said.first.second + kOrdersKept < newest && said.second != routing::Outcome::pending;
+  });
+}
+
 void Door::record(const routing::Reply& reply) const {
   const evidence::NameKey request = key_of(reply.id);
   const auto [said, first] = said_.try_emplace({request, reply.order}, reply.outcome);
   if (!first && std::exchange(said->second, reply.outcome) == reply.outcome) return;
+  if (first && reply.order % kOrdersBetweenSweeps == 0) forget_before(reply.order);
   if (reply.order == 0) said_.erase(said);  // it was turned away, and may come again with other contents
 
   write(evidence::Replied{request, reply.order, reply.outcome, reply.refusal,

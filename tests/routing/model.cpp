@@ -136,7 +136,7 @@ void Model::Node::serve_disk(End& end) {
 }
 
 void Model::Node::finish_write() {
-  disk.past.push_back(disk.contents);
+  if (disk.keeps_past) disk.past.push_back(disk.contents);
   corvane::apply(*std::exchange(writing_, std::nullopt), disk.contents);
   if (model_.on_synced) model_.on_synced(id);
 }

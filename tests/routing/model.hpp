@@ -22,6 +22,7 @@ struct Storage {
   Contents contents;
   std::vector<Contents> past;  ///< every state that it has had, also in histories that it has abandoned
   bool full = false;
+  bool keeps_past = true;
 };
 
 class Model {

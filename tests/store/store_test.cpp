@@ -61,6 +61,14 @@ TEST_F(Stores, SqliteKeepsEveryCommitAcrossCheckpointsAndRestarts) {
   }
 }
 
+TEST_F(Stores, SqliteAndItsJournalStayInProportionToWhatTheyHold) {
+  const auto store = open_sqlite(file);
+  await<DiskOpened>(*store);
+  for (int n = 0; n < 40; ++n) commit(*store, scene(random, 600, 2000), expected);
+  commit(*store, {}, expected);  // by which time the last has been tidied away
+  EXPECT_LT(fs::file_size(file) + fs::file_size(file.string() + "-wal"), 6u << 20);
+}
+
 TEST_F(Stores, SqliteKeepsASecondControllerOutUntilTheFirstHasGone) {
   auto first = open_sqlite(file);
   await<DiskOpened>(*first);

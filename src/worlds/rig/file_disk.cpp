@@ -9,6 +9,9 @@
 namespace corvane::rig {
 namespace {
 
+/// Some sixty versions of a rack's table. A festival has 600 such files.
+constexpr std::size_t kSlack = 64 * 1024;
+
 Result<Blob> read_all(const Descriptor& file) {
   struct stat facts {};
   if (fstat(file.number(), &facts) != 0) return refused("read it");
@@ -117,7 +120,7 @@ void FileDisk::serve() {
 
 Result<> FileDisk::append(const Blob& record) {
   // Failing to compact costs only room.
-  if (platform::wants_compacting(size_, compacted_size_) && !compact()) compacted_size_ = size_;
+  if (platform::wants_compacting(size_, compacted_size_, kSlack) && !compact()) compacted_size_ = size_;
   Result<> done = write_synced(file_, record, size_);
   if (done && name_is_new_) done = sync_folder_of(path_);
   // After a failure, the next record overwrites this one.

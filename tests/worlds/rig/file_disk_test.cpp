@@ -61,6 +61,12 @@ TEST_F(RealDisk, StaysSmallHoweverOftenItIsWritten) {
   EXPECT_EQ(session({}), 7);
 }
 
+TEST_F(RealDisk, KeepsOnlyDozensOfOldVersionsOfASmallTable) {
+  session(std::vector<std::uint8_t>(150, 7), show::DiskState::kept, 1000);
+  EXPECT_LT(file_size(path), 70'000);
+  EXPECT_EQ(session({}), 7);
+}
+
 TEST_F(RealDisk, WithNoRoomACommitFailsAndWhatWasSavedStays) {
   session({1});
   rlimit usual{};
