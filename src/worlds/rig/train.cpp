@@ -35,14 +35,17 @@ TrainSender::TrainSender(RunToken run, WallClock& wall)
 std::optional<TrueTime> TrainSender::send(const sockaddr_in& to, PortId far_port, Bytes frame) {
   ++train_;
   wall_.check();
-  const bool sent = send_probes(to, far_port);
-  const std::optional<Stamps> left = collect_stamps();
-  if (wall_.check() || !sent || !left || left->back() - left->front() > kLongestTrain) return std::nullopt;
+  std::array<WallTime, kProbes> left;
+  for (std::size_t first = 0; first < kProbes; first += kBurst) {
+    const bool sent = send_burst(to, far_port, first);
+    if (!collect_stamps(std::span(left).subspan(first).first<kBurst>()) || !sent) return std::nullopt;
+  }
+  if (wall_.check() || left.back() - left.front() > kLongestTrain) return std::nullopt;
 
   std::array<std::uint8_t, kLongestClosing> closing;
   write_header(closing.data(), far_port, kProbes);
   for (std::size_t i = 0; i < kProbes; ++i) {
-    store_be(&closing[kProbeBytes + 4 * i], static_cast<std::uint32_t>((left->back() - (*left)[i]).count()));
+    store_be(&closing[kProbeBytes + 4 * i], static_cast<std::uint32_t>((left.back() - left[i]).count()));
   }
   copy_bytes(frame, &closing[kFrameAt]);
 
@@ -52,7 +55,7 @@ std::optional<TrueTime> TrainSender::send(const sockaddr_in& to, PortId far_port
   const msghdr message{const_cast<sockaddr_in*>(&to), sizeof to, &bytes, 1, control.data(), control.size()};
   *CMSG_FIRSTHDR(&message) = {CMSG_LEN(sizeof(int)), SOL_SOCKET, SO_TIMESTAMPING};
   if (sendmsg(socket_.number(), &message, 0) < 0) return std::nullopt;
-  return wall_.translate(left->back());
+  return wall_.translate(left.back());
 }
 
 void TrainSender::write_header(std::uint8_t* at, PortId far_port, std::size_t index) const {
@@ -62,33 +65,32 @@ void TrainSender::write_header(std::uint8_t* at, PortId far_port, std::size_t in
   at[14] = static_cast<std::uint8_t>(index);
 }
 
-bool TrainSender::send_probes(const sockaddr_in& to, PortId far_port) {
-  std::array<std::array<std::uint8_t, kProbeBytes>, kProbes> probes;
-  std::array<iovec, kProbes> buffers;
-  std::array<mmsghdr, kProbes> messages{};
-  for (std::size_t i = 0; i < kProbes; ++i) {
-    write_header(probes[i].data(), far_port, i);
+bool TrainSender::send_burst(const sockaddr_in& to, PortId far_port, std::size_t first) {
+  std::array<std::array<std::uint8_t, kProbeBytes>, kBurst> probes;
+  std::array<iovec, kBurst> buffers;
+  std::array<mmsghdr, kBurst> messages{};
+  for (std::size_t i = 0; i < kBurst; ++i) {
+    write_header(probes[i].data(), far_port, first + i);
     buffers[i] = {probes[i].data(), kProbeBytes};
     messages[i].msg_hdr = {const_cast<sockaddr_in*>(&to), sizeof to, &buffers[i], 1};
   }
-  return sendmmsg(socket_.number(), messages.data(), kProbes, 0) == kProbes;
+  return sendmmsg(socket_.number(), messages.data(), kBurst, 0) == kBurst;
 }
 
 // Loopback has stamped a datagram by the time that the send returns. Asking for more clears out any strays.
-std::optional<TrainSender::Stamps> TrainSender::collect_stamps() {
-  std::array<StampSpace, 2 * kProbes> spaces;
-  std::array<mmsghdr, 2 * kProbes> messages{};
+bool TrainSender::collect_stamps(std::span<WallTime, kBurst> stamps) {
+  std::array<StampSpace, 2 * kBurst> spaces;
+  std::array<mmsghdr, 2 * kBurst> messages{};
   for (std::size_t i = 0; i < messages.size(); ++i) {
     messages[i].msg_hdr = {.msg_control = &spaces[i], .msg_controllen = sizeof(StampSpace)};
   }
-  if (recvmmsg(socket_.number(), messages.data(), messages.size(), MSG_ERRQUEUE, {}) != kProbes) return std::nullopt;
-  Stamps stamps;
-  for (std::size_t i = 0; i < kProbes; ++i) {
+  if (recvmmsg(socket_.number(), messages.data(), messages.size(), MSG_ERRQUEUE, {}) != kBurst) return false;
+  for (std::size_t i = 0; i < kBurst; ++i) {
     const std::optional<WallTime> stamp = stamp_of(messages[i].msg_hdr);
-    if (!stamp) return std::nullopt;
+    if (!stamp) return false;
     stamps[i] = *stamp;
   }
-  return stamps;
+  return true;
 }
 
 bool TrainReader::read(Bytes datagram, std::optional<TrueTime> stamp, FrameSink& sink) {

@@ -3,14 +3,16 @@
 //   probe:    ~run (8)  train (4)  port (2)  index (1)
 //   closing:  ~run (8)  train (4)  port (2)  kProbes (1)  how long before the last probe each left (4 each)  frame
 //
-// The kernel takes 85 ns from one stamp to the other at best, but a microsecond when its caches are cold. The first
-// probes warm them, and the far end times the message by whichever was quickest. Only intervals cross the cable.
+// The kernel takes 85 ns from one stamp to the other at best, but 600 when it writes the first into memory that is in
+// no cache. So the probes go in short bursts: collecting one burst's stamps frees warm memory for the next. The far end
+// times the message by whichever probe was quickest. Only intervals cross the cable.
 #pragma once
 
 #include <netinet/in.h>
 
 #include <array>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "worlds/rig/bundle.hpp"
@@ -32,11 +34,12 @@ class TrainSender {
   std::optional<TrueTime> send(const sockaddr_in& to, PortId far_port, Bytes frame);
 
  private:
-  using Stamps = std::array<WallTime, kProbes>;
+  static constexpr std::size_t kBurst = 4;
+  static_assert(kProbes % kBurst == 0);
 
   void write_header(std::uint8_t* at, PortId far_port, std::size_t index) const;
-  bool send_probes(const sockaddr_in& to, PortId far_port);
-  std::optional<Stamps> collect_stamps();
+  bool send_burst(const sockaddr_in& to, PortId far_port, std::size_t first);
+  bool collect_stamps(std::span<WallTime, kBurst> stamps);
 
   RunToken run_;
   WallClock& wall_;
