@@ -8,8 +8,8 @@
 
 namespace corvane::physics {
 
-/// Fitted to the rig's round trips on a busy virtual machine (journal/kernel-stamps.md). The delay is all the sender's:
-/// a floor, and spells of a second or so in which its core is slow, or in which whole trains are often late.
+/// Harsher throughout than the rig's round trips on a busy machine (journal/kernel-stamps.md). The delay is all the
+/// sender's: a floor, and spells of a second or so in which its core is slow, or in which whole trains are often late.
 class KernelNoise {
  public:
   explicit KernelNoise(Random random) : random_(random) {}
@@ -17,11 +17,11 @@ class KernelNoise {
   Duration draw(TrueTime at) {
     if (at >= spell_ends_) {
       spell_ends_ = at + from_seconds(exponential(1));
-      slow_ns_ = random_.chance(0.35) ? random_.uniform(0, 100) : 0;
-      late_share_ = random_.chance(0.08) ? 0.6 : 0.025;
+      slow_ns_ = random_.chance(0.15) ? random_.uniform(0, 90) : 0;
+      late_share_ = random_.chance(0.06) ? 0.5 : 0.045;
     }
-    const double late_ns = random_.chance(late_share_) ? random_.uniform(50, 550) : 0;
-    return Duration{std::llround(kFloorNs + slow_ns_ + late_ns + exponential(6))};
+    const double late_ns = random_.chance(late_share_) ? random_.uniform(30, 450) : 0;
+    return Duration{std::llround(kFloorNs + slow_ns_ + late_ns + exponential(24))};
   }
 
  private:
