@@ -7,7 +7,9 @@ namespace corvane::timing {
 
 std::unique_ptr<Estimator> make_estimator(const Profile& profile) {
   if (profile.servo == ServoKind::pi) return std::make_unique<Pi>();
-  return std::make_unique<Kalman>(profile.wander_ppb);
+  // Late stamps keep to one side for a while too. A servo that took them for heat would let go for nothing.
+  const double loosest_ppb = profile.filter == FilterKind::lucky ? profile.drift_ppb / 4 : 10'000;
+  return std::make_unique<Kalman>(profile.wander_ppb, loosest_ppb);
 }
 
 }  // namespace corvane::timing

@@ -58,7 +58,8 @@ void Kalman::adapt(double innovation, double variance, double elapsed) {
     wander_ = std::max(wander_, std::min(rate_variance, square(1000)));
     trend_ = 0;
   } else {
-    wander_ = std::clamp(wander_ * (std::abs(trend_) > kSuspectTrend ? 3 : 0.85), calm_wander_, square(10'000));
+    const double raised = std::abs(trend_) > kSuspectTrend ? std::min(3 * wander_, loosest_wander_) : 0;
+    wander_ = std::max({calm_wander_, 0.85 * wander_, raised});
   }
 }
 

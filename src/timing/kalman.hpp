@@ -7,8 +7,10 @@ namespace corvane::timing {
 
 class Kalman final : public Estimator {
  public:
-  /// Both oscillators wander by `wander_ppb` for each √s.
-  explicit Kalman(double wander_ppb) : calm_wander_(2 * wander_ppb * wander_ppb), wander_(calm_wander_) {}
+  /// Both oscillators wander by `wander_ppb` for each √s. A mere suspicion of heat loosens that to `loosest_ppb` at
+  /// most.
+  Kalman(double wander_ppb, double loosest_ppb)
+      : calm_wander_(2 * wander_ppb * wander_ppb), loosest_wander_(loosest_ppb * loosest_ppb), wander_(calm_wander_) {}
 
   void restart(const Measurement& first) override;
   void add(const Measurement& measurement) override;
@@ -22,6 +24,7 @@ class Kalman final : public Estimator {
   Fit fit_;
   double covariance_ = 0;  ///< of offset and rate
   double calm_wander_;     ///< ppb² a second
+  double loosest_wander_;
   double wander_;
   double trend_ = 0;  ///< a short average of the innovations, in standard deviations
 };

@@ -25,6 +25,26 @@ bool is_blind(const Profile& profile, const PortSettings& port) {
   return port.unaware_between || (port.switches_between > 0 && profile.filter == FilterKind::lucky);
 }
 
+/// How late a kernel stamp is when nothing has gone wrong, over the very best, and how much that varies.
+constexpr double kUsualLateNs = 25;
+constexpr double kUsualSpreadNs = 30;
+
+struct Guess {
+  double skew = 0;
+  double deviation = 0;
+};
+
+/// How far lateness has put a sample out, given how far it is from the model, and the most that its round trip allows.
+Guess guess_skew(double residual, double most_skew) {
+  // A late exchange is nearly always late one way only. If the model agrees, the other way is as good as any.
+  const double from_edge = std::abs(residual) - (most_skew - kUsualLateNs);
+  if (most_skew > 2 * kUsualSpreadNs && from_edge > -2 * kUsualLateNs && from_edge < kUsualLateNs + 2 * kUsualSpreadNs)
+    return {std::copysign(most_skew - kUsualLateNs, residual), kUsualSpreadNs};
+  if (std::abs(residual) <= most_skew) return {0, 0.6 * most_skew};
+  // No delay explains so much, so an oscillator has moved at least as far as the rest.
+  return {std::copysign(most_skew, residual), most_skew / 4};
+}
+
 }  // namespace
 
 Link::Link(const Settings& settings, const PortSettings& port)
@@ -123,10 +143,8 @@ void Link::take_by_luck(const Sample& sample, double excess) {
   if (excess > kLuckyNs) return take_stray(sample, excess);
   if (doubt_ > kLuckyNs / 2) estimator_->expect_shift(doubt_);
   const double most_skew = delay_.excess(sample.round_trip + delay_.tolerance()) / 2;
-  const double doubt = delay_.lasting_excess() / 2;
-  if (std::abs(residual(sample)) <= most_skew) return measure(sample, 0, variance_ + square(0.7 * most_skew), doubt);
-  // No delay explains so much, so an oscillator has moved at least as far as the rest.
-  measure(sample, std::copysign(most_skew, residual(sample)), variance_ + square(most_skew / 4), doubt);
+  const auto [skew, deviation] = guess_skew(residual(sample), most_skew);
+  measure(sample, skew, variance_ + square(deviation), delay_.lasting_excess() / 2);
 }
 
 /// Wherever this leaves the model, the truth is within half the excess of the sample.
