@@ -2,14 +2,13 @@
 
 import json
 import time
-import wave
 
-import numpy as np
 from product import CORVANE, as_file
+from sound import read_sound
 
 # Addresses follow the order of the nodes, after the two switches.
 HOSTS = {"gm": 3, "control": 4, "box": 5, "amp": 6}
-API = "127.0.0.1:8000"
+API = "127.0.0.1:8000"  # inside the controller's own namespace
 
 SHOW = """
 name = "Guests"
@@ -76,30 +75,9 @@ class Plant:
         return listed
 
     def heard(self):
-        """Stops the amplifier. A row for each frame, a column for each output, and three bytes in each."""
+        """Stops the amplifier."""
         self.amp.interrupt()
-        with wave.open(str(self.folder / "amp.wav")) as played:
-            return np.frombuffer(played.readframes(played.getnframes()), np.uint8).reshape(-1, 8, 3)
+        return read_sound(self.folder / "amp.wav")
 
     def shown(self, display):
         return [file.read_bytes() for file in sorted((self.folder / "amp").glob(f"display{display}-*.uyvp"))]
-
-
-def write_noise(file, channels=2, width=3, frames=48_013):
-    """Never silent. Returns it as a 24-bit output would play it: frames, channels, three bytes."""
-    noise = np.random.default_rng().integers(1, 256, (frames, channels, width), dtype=np.uint8)
-    with wave.open(str(file), "wb") as out:
-        out.setparams((channels, width, 48_000, 0, "NONE", ""))
-        out.writeframes(noise.tobytes())
-    return np.pad(noise, ((0, 0), (0, 0), (3 - width, 0)))
-
-
-def assert_unbroken(heard, noise, seconds):
-    """From its first sound to its very end, it is `noise` on a loop."""
-    heard = heard.reshape(len(heard), -1)
-    noise = noise.reshape(len(noise), -1)
-    heard = heard[heard.any(axis=1).argmax() :]
-    assert len(heard) >= seconds * 48_000
-    start = (noise == heard[0]).all(axis=1).argmax()
-    wrong = (heard != noise[(start + np.arange(len(heard))) % len(noise)]).any(axis=1)
-    assert not wrong.any(), f"{wrong.sum()} samples differ, from {wrong.argmax() / 48_000:.3f} s on"

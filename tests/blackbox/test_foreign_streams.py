@@ -7,9 +7,9 @@ import time
 
 import numpy as np
 import pytest
-from guests import API, Plant, assert_unbroken, sdp_by_hand, write_noise
-from namespaces import open_hall
+from guests import API, Plant, sdp_by_hand
 from product import as_file
+from sound import assert_unbroken, write_noise
 
 pytestmark = pytest.mark.realtime
 
@@ -18,6 +18,8 @@ FROM_SDP = ("-protocol_whitelist", "file,udp,rtp", "-buffer_size", "4000000", "-
 
 WIDTH, HEIGHT = 128, 72
 PICTURE_BYTES = WIDTH * HEIGHT * 5 // 2
+
+narrow_and_wide = pytest.mark.parametrize("channels", [2, 64], ids=["stereo in 1 ms packets", "64 channels in 125 us packets"])
 
 
 def gstreamer(pipeline):
@@ -28,13 +30,6 @@ def gstreamer(pipeline):
 def plugins_are_scanned():
     """GStreamer's first run can take half a minute, which would come out of a test's sound."""
     subprocess.run(("gst-inspect-1.0", "sdpdemux"), capture_output=True, check=True)
-
-
-@pytest.fixture
-def hall(tmp_path):
-    with open_hall(tmp_path) as opened:
-        opened.add_bridges()
-        yield opened
 
 
 def await_end(program):
@@ -49,18 +44,19 @@ def await_sdp(file):
     return file
 
 
-def record_with_gstreamer(plant, stream, depayloader, file, size):
-    # Given two sections, sdpdemux races to link them, and often loses.
-    sdp = plant.save_sdp(stream, "--leg", "red")
-    # On a machine of its own, so that it hears only what it has joined itself.
-    machine = plant.add_guest("gstreamer", 98)
-    program = machine.start(*gstreamer(f"filesrc location={sdp} ! sdpdemux ! {depayloader} ! filesink location={file}"))
+def start_gstreamer(plant, sdp, depayloader, file):
+    """On a machine of its own, so that it hears only what it has joined itself."""
+    roomy = "udpsrc0::buffer-size=4000000 udpsrc2::buffer-size=4000000"
+    merge = "legs. ! both. legs. ! funnel name=both forward-sticky-events=false ! rtpjitterbuffer"
+    pipeline = f"filesrc location={sdp} ! sdpdemux name=legs {roomy} {merge} ! {depayloader} ! filesink location={file}"
+    return plant.add_guest("gstreamer", 98).start(*gstreamer(pipeline))
+
+
+def await_recording(program, file, size):
     deadline = time.monotonic() + 60
     while not (file.exists() and file.stat().st_size >= size):
-        running = program.process.poll() is None and time.monotonic() < deadline
-        assert running, program.log.read_text() + machine.run("ip", "-stats", "link").stdout
+        assert program.process.poll() is None and time.monotonic() < deadline, program.log.read_text()
         time.sleep(0.1)
-    program.process.kill()
     return np.fromfile(file, np.uint8, size)
 
 
@@ -71,7 +67,7 @@ def pack(planar):
     return groups.astype(">u8").view(np.uint8).reshape(-1, 8)[:, 3:].tobytes()
 
 
-@pytest.mark.parametrize("channels", [2, 64], ids=["stereo in 1 ms packets", "64 channels in 125 us packets"])
+@narrow_and_wide
 def test_ffmpeg_plays_our_audio_bit_exact_from_our_sdp_and_finds_it_by_sap(hall, channels):
     noise = write_noise(hall.folder / "music.wav", channels)
     plant = Plant(hall)
@@ -89,13 +85,17 @@ def test_ffmpeg_plays_our_audio_bit_exact_from_our_sdp_and_finds_it_by_sap(hall,
         assert_unbroken(np.fromfile(hall.folder / name, np.uint8).reshape(-1, channels, 3), noise, seconds=1.99)
 
 
-def test_gstreamer_plays_our_audio_bit_exact_from_our_sdp(hall):
-    noise = write_noise(hall.folder / "music.wav")
+@narrow_and_wide
+def test_gstreamer_plays_our_audio_bit_exact_from_our_sdp_also_when_it_loses_red(hall, channels):
+    noise = write_noise(hall.folder / "music.wav", channels)
     plant = Plant(hall)
     plant.start()
-    big_endian = record_with_gstreamer(plant, "music", "rtpL24depay", hall.folder / "gst", 3 * 48_000 * 6)
-    # It stalls while it builds its pipeline, and its socket holds only some 90 packets.
-    assert_unbroken(big_endian.reshape(-1, 2, 3)[48_000:, :, ::-1], noise, seconds=2)
+    file, second = hall.folder / "gst", 48_000 * channels * 3
+    program = start_gstreamer(plant, plant.save_sdp("music"), "rtpL24depay", file)
+    await_recording(program, file, second)
+    hall.ip("link set dev gstreamer-red down")
+    big_endian = await_recording(program, file, 3 * second)
+    assert_unbroken(big_endian.reshape(-1, channels, 3)[..., ::-1], noise, seconds=3)
 
 
 def test_we_play_ffmpegs_and_gstreamers_audio_bit_exact_and_the_routes_outlive_a_power_cut(hall):
@@ -188,17 +188,22 @@ def test_ffmpeg_and_gstreamer_show_the_same_pixels_as_our_own_display(hall):
     sdp = plant.save_sdp("view")
     planar = ("-map", "0:0", "-frames:v", "75", "-fps_mode", "passthrough", "-pix_fmt", "yuv422p10le", "-f", "rawvideo")
     ffmpeg = plant.guest.start(*FFMPEG, *FROM_SDP, sdp, *planar, hall.folder / "ffmpeg")
-    by_gstreamer = record_with_gstreamer(plant, "view", "rtpvrawdepay", hall.folder / "gst", 75 * PICTURE_BYTES)
+    file = hall.folder / "gst"
+    shown = await_recording(start_gstreamer(plant, sdp, "rtpvrawdepay", file), file, 75 * PICTURE_BYTES)
     await_end(ffmpeg)
     time.sleep(0.5)
     plant.amp.interrupt()
 
     # Every picture differs, and our display keeps one in 25. The first that a peer joins may be only part of one.
     ours = set(plant.shown(1))
-    by_ffmpeg = np.fromfile(hall.folder / "ffmpeg", "<u2").reshape(75, -1)
-    for pictures in (map(pack, by_ffmpeg), map(bytes, by_gstreamer.reshape(75, -1))):
-        same = [picture in ours for picture in pictures][25:]
-        assert sum(same) == 2 and same[:25] == same[25:]
+    by_ffmpeg = list(map(pack, np.fromfile(hall.folder / "ffmpeg", "<u2").reshape(75, -1)))[1:]
+    by_gstreamer = list(map(bytes, shown.reshape(75, -1)))[1:]
+    for pictures in (by_ffmpeg, by_gstreamer):
+        same = [picture in ours for picture in pictures]
+        assert sum(same[:25]) == 1 and same[:-25] == same[25:]
+    early, late = (by_ffmpeg, by_gstreamer) if by_gstreamer[0] in by_ffmpeg else (by_gstreamer, by_ffmpeg)
+    overlap = early[early.index(late[0]) :]
+    assert len(overlap) >= 25 and overlap == late[: len(overlap)], "and so are the pictures in between"
 
 
 def test_we_show_the_same_pixels_as_ffmpeg_and_gstreamer_send(hall):

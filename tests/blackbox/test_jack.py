@@ -2,12 +2,12 @@
 
 import re
 import time
-import wave
 
 import numpy as np
 import pytest
 from namespaces import open_hall
 from product import CORVANE, as_file
+from sound import read_sound
 
 SHOW = """
 name = "Sound cards"
@@ -48,9 +48,7 @@ def jackd(hall):
 
 
 def read_channels(file):
-    with wave.open(str(file)) as sound:
-        octets = np.frombuffer(sound.readframes(sound.getnframes()), np.uint8).reshape(-1, 3)
-    return (np.pad(octets, ((0, 0), (1, 0))).view("<i4").reshape(-1, 2) / 2**31).T
+    return (np.pad(read_sound(file), ((0, 0), (0, 0), (1, 0))).view("<i4")[..., 0] / 2**31).T
 
 
 def worst_click(tone, pitch):
@@ -80,18 +78,16 @@ def test_a_tone_passes_from_jack_over_red_and_blue_to_jack_without_a_click(hall,
     recording = ("-f", hall.folder / "out.wav", "-d", 12, "-b", 24, "-B", 1 << 20)
     recorder = hall.start("jack_rec", *recording, "amp:output_1", "amp:output_2")
     for leg in ("red", "blue"):
-        time.sleep(2)
-        # Not by taking a link down, which can stall the machine, and so the dummy card, for 50 ms.
-        for isolated in ("on", "off"):
-            hall.ip(*(f"link set dev {name}-{leg} type bridge_slave isolated {isolated}" for name in ("box", "amp")))
-            time.sleep(1)
+        time.sleep(3)
+        hall.ip(f"link set dev amp-{leg} down")
+        time.sleep(1)
+        hall.ip(f"link set dev amp-{leg} up")
     assert recorder.process.wait(timeout=30) == 0
     for device in (amp, box):
         device.interrupt()
 
     logs = box.log.read_text() + amp.log.read_text() + jackd.log.read_text()
     assert re.search(r"gaps 0, lost on red \d{3,}, lost on blue \d{3,}", logs), "each leg carried it alone for a while"
-    measured = []
     for out, carried, pitch in zip(read_channels(hall.folder / "out.wav"), read_channels(hall.folder / "amp.wav"), PITCHES):
         out = out[RATE // 2 : 11 * RATE + RATE // 2]  # the recorder begins before its ports are connected
         flat = -sharpness_ppm(carried[-11 * RATE :], pitch)
@@ -99,13 +95,8 @@ def test_a_tone_passes_from_jack_over_red_and_blue_to_jack_without_a_click(hall,
         print(f"{pitch} Hz: worst click {click:.1e}; {flat:.1f} ppm flat in show time, and {sharp:.1f} sharp after it")
         assert out.std() == pytest.approx(LEVEL / np.sqrt(2), rel=0.01), logs
         assert click < 1e-4, logs
-        measured.append((flat, sharp))
-
-    if "XRun" in jackd.log.read_text():
-        pytest.skip("there was no click, but the dummy card stalled and lost time, so its rate is not the machine's")
-    for flat, sharp in measured:
-        assert 10 < flat < 40, "each second of the card's fills more samples of show time"
-        assert sharp == pytest.approx(0, abs=10)
+        assert flat == pytest.approx(20, abs=10), "each second of the card's fills more samples of show time\n" + logs
+        assert sharp == pytest.approx(0, abs=10), logs
 
 
 def test_a_device_with_no_server_or_too_long_a_period_is_refused_with_the_fix(hall, request):

@@ -3,18 +3,11 @@
 import re
 import sys
 import time
-import wave
 
-import numpy as np
 import pytest
-from namespaces import open_hall
+from guests import API, HOSTS
 from product import CORVANE, as_file
-
-# Addresses follow the order of the nodes: two switches, which here are the bridges, and then these.
-HOSTS = {"gm": 3, "control": 4, "box": 5, "amp": 6}
-
-# Inside the controller's own namespace.
-API = "127.0.0.1:8000"
+from sound import assert_unbroken, read_sound, write_noise
 
 SHOW = """
 name = "Real gear"
@@ -38,33 +31,6 @@ while True:
     for target in ((sys.argv[2], 5004), ("224.0.1.129", 319), ("224.0.1.129", 320)):
         mouth.sendto(os.urandom(random.randrange(200)), target)
 """
-
-
-@pytest.fixture
-def hall(tmp_path):
-    with open_hall(tmp_path) as opened:
-        opened.add_bridges()
-        yield opened
-
-
-def write_noise(file, frames=48_013):
-    """Stereo, 24 bits, and never silent. Returns its bytes, a row for each frame."""
-    noise = np.random.default_rng().integers(1, 256, (frames, 6), dtype=np.uint8)
-    with wave.open(str(file), "wb") as out:
-        out.setparams((2, 3, 48_000, 0, "NONE", ""))
-        out.writeframes(noise.tobytes())
-    return noise
-
-
-def assert_plays_on_unbroken(file, noise, seconds):
-    """From its first sound to its very end, the file is `noise` on a loop."""
-    with wave.open(str(file)) as played:
-        heard = np.frombuffer(played.readframes(played.getnframes()), np.uint8).reshape(-1, 6)
-    heard = heard[heard.any(axis=1).argmax() :]
-    assert len(heard) >= seconds * 48_000
-    start = (noise == heard[0]).all(axis=1).argmax()
-    wrong = (heard != noise[(start + np.arange(len(heard))) % len(noise)]).any(axis=1)
-    assert not wrong.any(), f"{wrong.sum()} samples differ, from {wrong.argmax() / 48_000:.3f} s on"
 
 
 def start_plant(hall, show):
@@ -98,7 +64,7 @@ def test_a_route_patched_live_plays_bit_exact_while_red_and_then_blue_is_pulled(
 
     for name, device in (("amp", amp), ("box", box)):
         device.interrupt()
-        assert_plays_on_unbroken(hall.folder / f"{name}.wav", noise, seconds=10)
+        assert_unbroken(read_sound(hall.folder / f"{name}.wav"), noise, seconds=10)
 
 
 @pytest.mark.realtime
@@ -117,7 +83,7 @@ def test_an_interface_that_is_removed_and_plugged_in_again_carries_the_show_alon
     time.sleep(2)
 
     amp.interrupt()
-    assert_plays_on_unbroken(hall.folder / "amp.wav", noise, seconds=5)
+    assert_unbroken(read_sound(hall.folder / "amp.wav"), noise, seconds=5)
 
 
 @pytest.mark.realtime
@@ -130,7 +96,7 @@ def test_a_flood_of_junk_on_red_costs_no_sample(hall):
     time.sleep(4)
 
     amp.interrupt()
-    assert_plays_on_unbroken(hall.folder / "amp.wav", noise, seconds=3)
+    assert_unbroken(read_sound(hall.folder / "amp.wav"), noise, seconds=3)
     assert int(re.findall(r"red: in .* malformed (\d+)", amp.log.read_text())[-1]) > 1_000
 
 

@@ -1,0 +1,55 @@
+"""Noise to send, and the check that what was heard is that noise, bit for bit."""
+
+import time
+import wave
+
+import numpy as np
+
+
+def read_sound(file):
+    """A row for each frame, a column for each channel, and three bytes in each."""
+    with wave.open(str(file)) as sound:
+        return np.frombuffer(sound.readframes(sound.getnframes()), np.uint8).reshape(-1, sound.getnchannels(), 3)
+
+
+def write_noise(file, channels=2, width=3, frames=48_013):
+    """Never silent. Returns it as a 24-bit output would play it: frames, channels, three bytes."""
+    noise = np.random.default_rng().integers(1, 256, (frames, channels, width), dtype=np.uint8)
+    with wave.open(str(file), "wb") as out:
+        out.setparams((channels, width, 48_000, 0, "NONE", ""))
+        out.writeframes(noise.tobytes())
+    return np.pad(noise, ((0, 0), (0, 0), (3 - width, 0)))
+
+
+def assert_unbroken(heard, noise, seconds):
+    """From its first sound to its very end, it is `noise` on a loop."""
+    heard = heard.reshape(len(heard), -1)
+    noise = noise.reshape(len(noise), -1)
+    heard = heard[heard.any(axis=1).argmax() :]
+    assert len(heard) >= seconds * 48_000
+    start = (noise == heard[0]).all(axis=1).argmax()
+    wrong = (heard != noise[(start + np.arange(len(heard))) % len(noise)]).any(axis=1)
+    assert not wrong.any(), f"{wrong.sum()} samples differ, from {wrong.argmax() / 48_000:.3f} s on"
+
+
+def _split_mix(states):
+    bits = states + np.uint64(0x9E3779B97F4A7C15)
+    for shift, factor in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB)):
+        bits = (bits ^ bits >> np.uint64(shift)) * np.uint64(factor)
+    return bits ^ bits >> np.uint64(31)
+
+
+def is_test_signal(big_endian, stream, channels):
+    """Whether these bytes, which begin with a packet, are an unbroken run of a native sender's in the last minute."""
+    steps = np.arange(4096 + 48 * channels, dtype=np.uint64) * np.uint64(0x9E3779B97F4A7C15)
+    levels = (_split_mix(steps + np.uint64(seed)).view(np.int64) >> 43 for seed in (1, 2))
+    first, second = (np.lib.stride_tricks.sliding_window_view(table & 0xFFFFFF, 48 * channels) for table in levels)
+    octets = np.frombuffer(big_endian, np.uint8).reshape(-1, 48 * channels, 3)
+    heard = np.pad(octets, ((0, 0), (0, 0), (1, 0))).view(">u4")[..., 0]
+
+    tai_ms = int(time.time() + 37) * 1000
+    hashes = _split_mix(np.arange(tai_ms - 60_000, tai_ms + 2000, dtype=np.uint64) ^ np.uint64(stream << 44))
+    one, other = (hashes & np.uint64(4095)).astype(int), (hashes >> np.uint64(32) & np.uint64(4095)).astype(int)
+    start = (first[one, :2] ^ second[other, :2] == heard[0, :2]).all(axis=1).argmax()
+    span = slice(start, start + len(heard))
+    return np.array_equal(first[one[span]] ^ second[other[span]], heard)
