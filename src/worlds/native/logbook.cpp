@@ -5,12 +5,13 @@
 #include "base/overloaded.hpp"
 #include "evidence/forms.hpp"
 #include "show/addresses.hpp"
+#include "worlds/native/crystal.hpp"
 
 namespace corvane::native {
 namespace {
 
 constexpr Duration kDrainInterval = 10ms;
-constexpr int kDrainsBetweenGapReports = 100;
+constexpr Duration kReportInterval = 1s;
 
 /// About half a second: a record for each packet, and two more for each channel that is listened to.
 std::size_t room_for(const show::Node& node) { return 16'384 + 1'500 * std::size_t{node.outputs}; }
@@ -34,12 +35,17 @@ std::string grandmaster_name(const show::Show& show, timing::ClockIdentity ident
 }  // namespace
 
 Logbook::Logbook(const show::Show& show, NodeId node, std::unique_ptr<evidence::Sink> listener)
-    : show_(show), listener_(std::move(listener)), queue_(room_for(show.nodes[node])) {
+    : show_(show),
+      listener_(std::move(listener)),
+      queue_(room_for(show.nodes[node])),
+      fired_(show.nodes[node].outputs) {
   thread_ = std::jthread([this](const std::stop_token& stop) {
-    for (int drains = 1; !stop.stop_requested(); ++drains) {
+    for (TrueTime report_due = machine_now(); !stop.stop_requested();) {
       std::this_thread::sleep_for(kDrainInterval);
       drain();
-      if (drains % kDrainsBetweenGapReports == 0) tell_gaps();
+      if (machine_now() < report_due) continue;
+      report_due = machine_now() + kReportInterval;
+      tell_gaps();
     }
     drain();
     tell_gaps();
@@ -69,6 +75,7 @@ void Logbook::tell(const evidence::Record& record) {
                    spdlog::info("output {} plays {}", route.output + 1, show_.name_of(route.stream));
                  },
                  [&](const evidence::RouteStopped& route) { spdlog::info("output {} stops", route.output + 1); },
+                 [&](const evidence::Played& played) { fired_.add(played); },
                  [&](const media::Gap& gap) { gap_packets_[gap.stream] += gap.packets; },
                  [&](const media::RouteStats& stats) {
                    spdlog::debug("output {}: played {}, gaps {}, lost on red {}, lost on blue {}", stats.output + 1,
@@ -101,6 +108,10 @@ void Logbook::tell_port(const evidence::PortCounters& counters) {
 }
 
 void Logbook::tell_gaps() {
+  if (fired_.routes > 0) {
+    spdlog::debug("converters: {} routes, {} samples fired, {} wrong, {} skipped, by {}", fired_.routes, fired_.samples,
+                  fired_.wrong, fired_.skipped, machine_now().ns);
+  }
   for (const auto& [stream, packets] : std::exchange(gap_packets_, {})) {
     spdlog::warn("gap: {} packets of {} were not played", packets, show_.name_of(stream));
   }

@@ -10,6 +10,7 @@
 
 #include "evidence/records.hpp"
 #include "show/show.hpp"
+#include "worlds/native/fired_tally.hpp"
 
 namespace corvane::native {
 
@@ -35,6 +36,7 @@ class Logbook final : public evidence::Sink {
   std::optional<timing::ClockStatus> clock_;
   PerLeg<std::optional<bool>> carrier_;
   std::map<StreamId, std::uint64_t> gap_packets_;  ///< since they were last told
+  FiredTally fired_;
   std::jthread thread_;
 };
 
