@@ -84,6 +84,7 @@ Json path_figures(const evidence::PathLog& path) {
       {"lost", path.lost},
       {"unrepaired", path.unrepaired},
       {"unheard", path.unheard},
+      {"detoured", path.detoured},
       {"delay_ms", {{"p50", in_ms(path.delay_p50)}, {"p99", in_ms(path.delay_p99)}, {"max", in_ms(path.delay_max)}}},
       {"disagreement_ns", in_ns(path.disagreement)},
       {"disagreement_doubt_ns", in_ns(path.doubt)}};

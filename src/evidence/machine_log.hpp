@@ -25,6 +25,7 @@ struct PathLog {
   std::uint64_t lost = 0;        ///< at the first attempt
   std::uint64_t unrepaired = 0;  ///< of those, the ones that did not come within the latency either
   std::uint64_t unheard = 0;     ///< sent into one of the silences, and not counted as lost
+  std::uint64_t detoured = 0;    ///< that came by way of a third machine, because this path had stalled or lost them
   Duration delay_p50{};          ///< one way, in rig time
   Duration delay_p99{};
   Duration delay_max{};

@@ -8,7 +8,6 @@ namespace {
 constexpr std::size_t kIpAndUdpBytes = 28;
 constexpr std::size_t kLongestDatagram = 65'507;
 
-constexpr Duration kBetweenNotes = 50ms;
 constexpr Duration kBetweenSteerings = 100ms;
 constexpr Duration kBetweenLetterboxVisits = 5ms;
 constexpr Duration kBetweenLogs = 250ms;
@@ -48,8 +47,8 @@ Gateway::Gateway(const show::Show& show, const Berth& berth, TieSocket socket, P
   for (MachineId id = 0; id < loads.size(); ++id) {
     peers_.emplace_back(
         id, line(berth.here, id), line(id, berth.here), time_,
-        [this, id](Life life, Bytes content) { socket_.send(id, seal_.close(life, content)); },
-        [this, id](Bytes parcel) { deliver(id, parcel); });
+        Peer::Services{[this](const Address& to, Bytes content) { socket_.send(to.care_of.value_or(to.machine), seal_.close(to, content)); },
+        [this, id](Bytes parcel) { deliver(id, parcel); }, [this, id] { return next_go_between(id); }});
   }
   letterbox_.outlook.notes.resize(peers_.size());
   thread_ = std::jthread([this, seat](const std::stop_token& stop) { work(stop, seat); });
@@ -119,18 +118,36 @@ bool Gateway::receive() {
     if (!datagram) return false;
     if (losses_.chance(berth_.machine().loss)) continue;
     const std::optional<Letter> letter = seal_.open(datagram->bytes);
-    if (letter && letter->from < peers_.size() && letter->from != berth_.here) {
+    if (!letter || !is_for_here(*letter)) {
+      ++junk_;
+    } else if (letter->to.machine == berth_.here) {
       hear(*letter, own_time(datagram->arrived));
     } else {
-      ++junk_;
+      socket_.send(letter->to.machine, datagram->bytes);
     }
   }
   return true;
 }
 
+bool Gateway::is_for_here(const Letter& letter) const {
+  const Address& to = letter.to;
+  return std::max({letter.from, to.machine, to.care_of.value_or(0)}) < peers_.size() && letter.from != berth_.here &&
+         (to.machine == berth_.here || to.care_of == berth_.here);
+}
+
+// Each in turn, so that they share the load and one that cannot help costs only a moment.
+std::optional<MachineId> Gateway::next_go_between(MachineId far) {
+  const MachineTime now = own_time(rig::host_now());
+  for (std::size_t tries = 0; tries < peers_.size(); ++tries) {
+    const Peer& peer = peers_[++go_betweens_ % peers_.size()];
+    if (peer.id() != far && peer.is_prompt(now)) return peer.id();
+  }
+  return std::nullopt;
+}
+
 // A letter to another life may be a replay, so all that it gets is an answer, from which its sender learns this one.
 void Gateway::hear(const Letter& letter, MachineTime arrived) {
-  if (letter.recipient == seal_.life()) return peers_[letter.from].hear(letter, arrived, run_);
+  if (letter.to.life == seal_.life()) return peers_[letter.from].hear(letter, arrived, run_);
   if (static_cast<Kind>(letter.content[0]) == Kind::note) peers_[letter.from].send_note(own_note(), letter.sender);
 }
 

@@ -50,6 +50,8 @@ class Gateway final : rig::FrameSink {
   void work(const std::stop_token& stop, const rig::Seat& seat);
   bool take_turn();
   bool receive();
+  bool is_for_here(const Letter& letter) const;
+  std::optional<MachineId> next_go_between(MachineId far);
   void hear(const Letter& letter, MachineTime arrived);
   void deliver(MachineId from, Bytes parcel);
   void arrive(PortId port, Bytes frame, TrueTime arrival) override;
@@ -77,6 +79,7 @@ class Gateway final : rig::FrameSink {
   std::uint64_t run_ = 0;
   std::uint64_t junk_ = 0;
   std::uint64_t notes_sent_ = 0;
+  std::size_t go_betweens_ = 0;
   MachineTime steering_due_;
   MachineTime letterbox_due_;
   MachineTime log_due_;

@@ -13,6 +13,8 @@ namespace corvane::fleet {
 /// One machine's own clock, which nothing here steers.
 using MachineTime = Instant<struct MachineBase>;
 
+inline constexpr Duration kBetweenNotes = 50ms;
+
 /// The part that comes from the launcher.
 struct Word {
   /// How many of this machine's nodes follow one grandmaster.

@@ -2,13 +2,12 @@
 
 namespace corvane::fleet {
 
-Peer::Peer(show::MachineId id, const TieLineSpec& out, const TieLineSpec& in, RigTime& time,
-           std::function<void(Life, Bytes)> post, Post deliver)
+Peer::Peer(show::MachineId id, const TieLineSpec& out, const TieLineSpec& in, RigTime& time, Services services)
     : time_(time),
-      post_(std::move(post)),
+      services_(std::move(services)),
       parcel_bytes_(out.parcel_bytes()),
-      sender_(out, [this](Bytes content) { post_(life_, content); }),
-      receiver_(in, std::move(deliver), [this](Bytes content) { post_(life_, content); }),
+      sender_(out, [this](Bytes content, Way way) { post(content, way == Way::detour ? asked_through_ : std::nullopt); }),
+      receiver_(in, services_.deliver, [this](Bytes content, Way way) { post(content, way == Way::detour ? services_.go_between() : std::nullopt); }),
       log_{.from = id} {
   if (out.bytes_per_second > 0) packer_.emplace(parcel_bytes_, [this](Bytes parcel) { send_parcel(parcel); });
 }
@@ -23,9 +22,17 @@ void Peer::hear(const Letter& letter, MachineTime arrived, std::uint64_t run) {
   }
   const auto kind = static_cast<Kind>(letter.content[0]);
   if (kind == Kind::note) hear_note(letter.content, arrived, run);
-  if (kind == Kind::piece && in_this_run_) receiver_.hear_piece(letter.content, time_.at(arrived));
-  if (kind == Kind::want && in_this_run_) sender_.hear_want(letter.content, time_.at(now_));
+  if (!in_this_run_) return;
+  const Way way = letter.to.care_of ? Way::detour : Way::direct;
+  asked_through_ = letter.to.care_of;
+  if (kind == Kind::piece) receiver_.hear_piece(letter.content, time_.at(arrived), way);
+  if (kind == Kind::tally) receiver_.hear_tally(letter.content, time_.at(arrived), way);
+  if (kind == Kind::want) sender_.hear_want(letter.content, time_.at(now_), way);
 }
+
+void Peer::post(Bytes content, std::optional<show::MachineId> care_of) { services_.post({id(), life_, care_of}, content); }
+
+bool Peer::is_prompt(MachineTime now) const { return in_this_run_ && heard_ && now - *heard_ < kBetweenNotes * 3 / 2; }
 
 void Peer::hear_note(Bytes content, MachineTime arrived, std::uint64_t run) {
   Note note;
@@ -59,7 +66,7 @@ void Peer::send_note(Note note, std::optional<Life> life) {
   ByteWriter out(content);
   out(Kind::note);
   lay_out(out, note);
-  post_(life.value_or(life_), out.written());
+  services_.post({id(), life.value_or(life_)}, out.written());
 }
 
 void Peer::send_frame(LinkId link, Bytes frame, TrueTime arrival) {
@@ -73,6 +80,7 @@ void Peer::send_parcel(Bytes parcel) {
 void Peer::flush(MachineTime now) {
   now_ = now;
   if (packer_) packer_->flush();
+  if (in_this_run_) sender_.tend(time_.at(now));
   receiver_.tend(time_.at(now), round_trip_);
 }
 

@@ -11,9 +11,13 @@ namespace corvane::fleet {
 
 class Peer {
  public:
-  /// `post` seals and sends what is for one of its lives. `deliver` gets the parcels that come from it.
-  Peer(show::MachineId id, const TieLineSpec& out, const TieLineSpec& in, RigTime& time,
-       std::function<void(Life, Bytes)> post, Post deliver);
+  struct Services {
+    std::function<void(const Address&, Bytes)> post;             ///< seals and sends
+    Post deliver;                                                ///< gets the parcels that come from it
+    std::function<std::optional<show::MachineId>()> go_between;  ///< a third machine, for the next detour
+  };
+
+  Peer(show::MachineId id, const TieLineSpec& out, const TieLineSpec& in, RigTime& time, Services services);
   Peer(Peer&&) = delete;
 
   show::MachineId id() const { return log_.from; }
@@ -34,21 +38,26 @@ class Peer {
   /// Nothing while it is silent.
   const Note* note(MachineTime now) const { return heard_ && now - *heard_ < kSilence && note_ ? &*note_ : nullptr; }
 
+  /// Whether its notes are coming when they should, so that it may serve for a detour.
+  bool is_prompt(MachineTime now) const;
+
   /// Takes in the present disagreement.
   void compare_time(MachineTime now);
   evidence::PathLog log(MachineTime now) const;
 
  private:
   void hear_note(Bytes content, MachineTime arrived, std::uint64_t run);
+  void post(Bytes content, std::optional<show::MachineId> care_of);
   void note_presence(MachineTime arrived);
 
   RigTime& time_;
-  std::function<void(Life, Bytes)> post_;
+  Services services_;
   std::size_t parcel_bytes_;
   TieSender sender_;
   TieReceiver receiver_;
   std::optional<Packer> packer_;  ///< only where cables cross
   Life life_ = 0;
+  std::optional<show::MachineId> asked_through_;  ///< in the want that is being answered
   std::set<Life> past_lives_;
   std::optional<Note> note_;
   MachineTime note_came_;

@@ -1,6 +1,6 @@
 // The envelope of every datagram between machines. It proves that the sender has the show's key, and hides nothing.
 //
-//   from (2)  counter (6)  sender's life (8)  recipient's life (8)  content  tag (16)
+//   from (2)  counter (6)  sender's life (8)  recipient's life (8)  to (2)  by way of (2)  content  tag (16)
 #pragma once
 
 #include <array>
@@ -15,13 +15,19 @@ namespace corvane::fleet {
 /// Drawn each time that a machine starts. A datagram that names the recipient's cannot be from an earlier run.
 using Life = std::uint64_t;
 
-inline constexpr std::size_t kEnvelopeBytes = 24;
+inline constexpr std::size_t kEnvelopeBytes = 28;
 inline constexpr std::size_t kTagBytes = 16;
+
+struct Address {
+  show::MachineId machine = 0;
+  Life life = 0;
+  std::optional<show::MachineId> care_of;  ///< a third machine, which passes the datagram on as it is
+};
 
 struct Letter {
   show::MachineId from = 0;
   Life sender = 0;
-  Life recipient = 0;
+  Address to;
   Bytes content;
 };
 
@@ -32,7 +38,7 @@ class Seal {
   Life life() const { return life_; }
 
   /// The datagram, which lasts until the next call.
-  Bytes close(Life recipient, Bytes content);
+  Bytes close(const Address& to, Bytes content);
 
   /// Nothing, unless it was closed with the same key and has not been changed.
   std::optional<Letter> open(Bytes datagram) const;

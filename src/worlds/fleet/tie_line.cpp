@@ -12,15 +12,34 @@ constexpr std::size_t kShortestParcel = 8'000;
 /// they could help, because the wants that wait in a stalled path all come out of it together.
 constexpr int kMostRepeats = 12;
 
-constexpr std::size_t kMostHoles = 4096;
+/// A tunnel over TCP stops for 200 ms or more when it loses a segment, and only between those two machines.
+constexpr Duration kBetweenTallies = 10ms;
+constexpr Duration kStall = 20ms;
+constexpr Duration kBetweenDetours = 4ms;
+
+/// Asking for a whole backlog at once would overflow the path that brings it. This is against the line's own pace.
+constexpr double kPaceOfRepeats = 3;
+constexpr Duration kLongestBurstOfRepeats = 8ms;
+
 constexpr std::size_t kSpareStoreBytes = 256 << 10;
 
 /// A line sends something each millisecond or so, however little it carries.
 constexpr double kSmallPiecesPerSecond = 4000;
 
+constexpr double kTurnsPerSecond = 1000;
+
+double pieces_per_second(const TieLineSpec& spec) {
+  return spec.bytes_per_second / static_cast<double>(spec.piece_bytes()) + kTurnsPerSecond;
+}
+
 /// Twice the planned load, for routes that are added later and for catching up.
 std::size_t bytes_in_flight(const TieLineSpec& spec) {
   return kSpareStoreBytes + static_cast<std::size_t>(2 * spec.bytes_per_second * seconds(spec.patience));
+}
+
+std::size_t pieces_in_flight(const TieLineSpec& spec) {
+  return bytes_in_flight(spec) / spec.piece_bytes() +
+         static_cast<std::size_t>(kSmallPiecesPerSecond * seconds(spec.patience));
 }
 
 }  // namespace
@@ -30,12 +49,11 @@ std::size_t TieLineSpec::parcel_bytes() const { return (kShortestParcel / piece_
 
 // ---- Sending
 
-TieSender::TieSender(const TieLineSpec& spec, Post post)
+TieSender::TieSender(const TieLineSpec& spec, Dispatch post)
     : spec_(spec),
       post_(std::move(post)),
       store_(bytes_in_flight(spec)),
-      kept_(store_.size() / spec.piece_bytes() +
-            static_cast<std::size_t>(kSmallPiecesPerSecond * seconds(spec.patience))) {}
+      kept_(pieces_in_flight(spec)) {}
 
 void TieSender::send(Bytes parcel, TrueTime now) {
   CORVANE_ASSERT(parcel.size() <= spec_.parcel_bytes());
@@ -52,26 +70,41 @@ void TieSender::send(Bytes parcel, TrueTime now) {
     kept_[next_ % kept_.size()] = {next_, stored_, size, now, now};
     ++next_;
     stored_ += size;
-    post_(out.written());
+    post_(out.written(), Way::direct);
   }
+  spoke_ = now;
 }
 
-void TieSender::hear_want(Bytes content, TrueTime now) {
+void TieSender::hear_want(Bytes content, TrueTime now, Way way) {
   for (Bytes rest = content.subspan(1); rest.size() >= 8; rest = rest.subspan(8)) {
     const auto number = load_be<std::uint64_t>(rest.data());
     Kept& piece = kept_[number % kept_.size()];
     const bool whole = piece.number == number && piece.size > 0 && stored_ - piece.position <= store_.size();
     if (!whole || now - piece.sent > spec_.patience || now < piece.next_repeat) continue;
     piece.next_repeat = now + spec_.patience / (2 * kMostRepeats);
-    post_(Bytes(store_).subspan(piece.position % store_.size(), piece.size));
+    post_(Bytes(store_).subspan(piece.position % store_.size(), piece.size), way);
   }
+  if (way == Way::detour) send_tally(now, way);
+}
+
+void TieSender::tend(TrueTime now) {
+  if (spec_.bytes_per_second == 0 || abs(now - spoke_) < kBetweenTallies) return;
+  spoke_ = now;
+  send_tally(now, Way::direct);
+}
+
+void TieSender::send_tally(TrueTime now, Way way) {
+  std::array<std::uint8_t, 17> content{};
+  ByteWriter out(content);
+  out(Kind::tally, next_, now);
+  post_(out.written(), way);
 }
 
 // ---- Receiving
 
-TieReceiver::TieReceiver(const TieLineSpec& spec, Post deliver, Post ask)
+TieReceiver::TieReceiver(const TieLineSpec& spec, Post deliver, Dispatch ask)
     : spec_(spec), deliver_(std::move(deliver)), ask_(std::move(ask)), want_(spec.content_bytes) {
-  holes_.reserve(kMostHoles);
+  holes_.reserve(pieces_in_flight(spec));
   if (spec.parcel_bytes() > spec.piece_bytes()) {
     partials_.resize(bytes_in_flight(spec) / spec.parcel_bytes(),
                      {.bytes = std::vector<std::uint8_t>(spec.parcel_bytes())});
@@ -79,7 +112,7 @@ TieReceiver::TieReceiver(const TieLineSpec& spec, Post deliver, Post ask)
   delays_.add(1min, 0);
 }
 
-void TieReceiver::hear_piece(Bytes content, TrueTime arrived) {
+void TieReceiver::hear_piece(Bytes content, TrueTime arrived, Way way) {
   std::uint64_t number = 0;
   std::uint8_t place = 0;
   std::uint8_t pieces = 0;
@@ -87,32 +120,57 @@ void TieReceiver::hear_piece(Bytes content, TrueTime arrived) {
   ByteReader in(content.subspan(1));
   in(number, place, pieces, sent);
   const bool fits = in.rest().size() <= spec_.piece_bytes() && pieces * spec_.piece_bytes() <= spec_.parcel_bytes();
-  if (!in.ok() || !fits || place >= pieces || !is_news(number, arrived)) return;
+  if (!in.ok() || !fits || place >= pieces) return;
+  note_pace(sent, arrived, way);
+  if (!is_news(number, arrived, way)) return;
+  totals_.detoured += way == Way::detour;
   ++totals_.datagrams;
   totals_.bytes += content.size();
   delays_.add(std::min<Duration>(arrived - sent, 1min));
   pieces == 1 ? deliver_(in.rest()) : assemble(number - place, place, pieces, in.rest());
 }
 
-bool TieReceiver::is_news(std::uint64_t number, TrueTime now) {
-  hear_count(number, now);
-  if (number == *next_) return ++*next_, true;
-  const auto hole = std::ranges::lower_bound(holes_, number, {}, &Hole::number);
-  if (hole == holes_.end() || hole->number != number) return false;
-  holes_.erase(hole);
-  return true;
+void TieReceiver::hear_tally(Bytes content, TrueTime arrived, Way way) {
+  std::uint64_t pieces = 0;
+  TrueTime sent;
+  ByteReader in(content.subspan(1));
+  in(pieces, sent);
+  if (!in.ok()) return;
+  note_pace(sent, arrived, way);
+  hear_count(pieces, arrived, way);
 }
 
-void TieReceiver::hear_count(std::uint64_t pieces, TrueTime now) {
+void TieReceiver::note_pace(TrueTime sent, TrueTime arrived, Way way) {
+  if (way == Way::detour) return;
+  latest_direct_ = std::max(latest_direct_.value_or(sent), sent);
+  quickest_ = std::clamp<Duration>(arrived - sent, 0ns, quickest_);
+}
+
+// Whether it is silent or only behind, the newest thing that it has brought is old.
+bool TieReceiver::is_stalled(TrueTime now) const {
+  return spec_.bytes_per_second > 0 && latest_direct_ && now - *latest_direct_ > quickest_ + kStall;
+}
+
+bool TieReceiver::is_news(std::uint64_t number, TrueTime now, Way way) {
+  hear_count(number, now, way);
+  if (number == *next_) return ++*next_, true;
+  const auto hole = std::ranges::lower_bound(holes_, number, {}, &Hole::number);
+  return hole != holes_.end() && hole->number == number && !std::exchange(hole->filled, true);
+}
+
+void TieReceiver::hear_count(std::uint64_t pieces, TrueTime now, Way way) {
   next_ = next_.value_or(pieces);
-  const bool in_silence = now - std::exchange(heard_, now) >= kSilence;
+  const Duration quiet = now - std::exchange(heard_, now);
   if (pieces <= *next_) return;
+  const bool in_silence = quiet >= kSilence;
   const std::uint64_t missing = pieces - *next_;
-  const std::uint64_t remembered = std::min<std::uint64_t>(missing, kMostHoles - holes_.size());
-  (in_silence ? totals_.unheard : totals_.lost) += missing;
+  const std::uint64_t remembered = std::min<std::uint64_t>(missing, holes_.capacity() - holes_.size());
+  if (in_silence || way == Way::direct) (in_silence ? totals_.unheard : totals_.lost) += missing;
   if (!in_silence) totals_.unrepaired += missing - remembered;
-  for (std::uint64_t number = pieces - remembered; number < pieces; ++number)
-    holes_.push_back({number, now, in_silence});
+  for (std::uint64_t number = pieces - remembered; number < pieces; ++number) {
+    const double share = static_cast<double>(pieces - 1 - number) / static_cast<double>(missing);
+    holes_.push_back({number, now - from_seconds(seconds(quiet) * share), in_silence});
+  }
   next_ = pieces;
 }
 
@@ -133,27 +191,46 @@ void TieReceiver::assemble(std::uint64_t first, std::size_t place, std::size_t p
 
 void TieReceiver::tend(TrueTime now, Duration round_trip) {
   give_up_before(now - spec_.patience);
-  const Duration again = std::max(round_trip * 3 / 2, spec_.patience / kMostRepeats);
+  const double pace = kPaceOfRepeats * pieces_per_second(spec_);
+  may_ask_ = std::clamp(may_ask_ + pace * seconds(now - std::exchange(tended_, now)), 0.0,
+                        pace * seconds(kLongestBurstOfRepeats));
+  // A stall inflates the round trip just when repeats are wanted.
+  const Duration again = std::clamp(round_trip * 3 / 2, spec_.patience / kMostRepeats, spec_.patience / 4);
+  ask(Way::direct, now, again);
+  ask(Way::detour, now, again);
+}
+
+// The want may be what is lost, so every other one takes a detour. In a stall all do, and even an empty one is sent.
+void TieReceiver::ask(Way way, TrueTime now, Duration again) {
+  const bool stalled = is_stalled(now);
   ByteWriter out(want_);
   out(Kind::want);
   for (Hole& hole : holes_) {
-    if (out.written().size() + 8 > want_.size()) break;
-    if (hole.asked && now - *hole.asked < again) continue;
+    if (may_ask_ < 1 || out.written().size() + 8 > want_.size()) break;
+    const Way its_way = stalled || hole.asks % 2 == 1 ? Way::detour : Way::direct;
+    if (its_way != way || (hole.asks > 0 && now - hole.asked < again)) continue;
     hole.asked = now;
+    ++hole.asks;
+    --may_ask_;
     out(hole.number);
   }
-  if (out.written().size() > 1) ask_(out.written());
+  const bool for_a_tally = way == Way::detour && stalled && now >= next_detour_;
+  if (out.written().size() == 1 && !for_a_tally) return;
+  if (way == Way::detour) next_detour_ = now + (now - heard_ < kSilence ? kBetweenDetours : kStall);
+  ask_(out.written(), way);
 }
 
 void TieReceiver::give_up_before(TrueTime limit) {
-  const auto kept = std::ranges::find_if(holes_, [&](const Hole& hole) { return hole.noticed >= limit; });
-  totals_.unrepaired += static_cast<std::uint64_t>(std::ranges::count(holes_.begin(), kept, false, &Hole::in_silence));
-  holes_.erase(holes_.begin(), kept);
+  std::erase_if(holes_, [&](const Hole& hole) {
+    totals_.unrepaired += !hole.filled && hole.missed < limit && !hole.in_silence;
+    return hole.filled || hole.missed < limit;
+  });
 }
 
 void TieReceiver::restart() {
   give_up_before(TrueTime::never());
   next_.reset();
+  latest_direct_.reset();
   for (Partial& partial : partials_) partial.first.reset();
 }
 
@@ -163,6 +240,7 @@ void TieReceiver::count_into(evidence::PathLog& log) const {
   log.lost = totals_.lost;
   log.unrepaired = totals_.unrepaired;
   log.unheard = totals_.unheard;
+  log.detoured = totals_.detoured;
   log.delay_p50 = delays_.at(0.5);
   log.delay_p99 = delays_.at(0.99);
   log.delay_max = delays_.at(1);

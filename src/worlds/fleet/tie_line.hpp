@@ -1,8 +1,9 @@
-// Carries parcels one way over a path that loses datagrams. What is lost is asked for again while it could still play,
-// and no parcel waits for another.
+// Carries parcels one way over a path that loses datagrams, and stalls. What is lost is asked for again while it could
+// still play, what is held up is fetched by way of a third machine, and no parcel waits for another.
 //
 //   piece:  kind (1)  number (8)  place in its parcel (1)  pieces in the parcel (1)  sent (8)  bytes
 //   want:   kind (1)  number (8)...
+//   tally:  kind (1)  pieces sent so far (8)  sent (8)
 #pragma once
 
 #include <functional>
@@ -16,17 +17,20 @@
 namespace corvane::fleet {
 
 /// The first byte of a letter's content.
-enum class Kind : std::uint8_t { note, piece, want };
+enum class Kind : std::uint8_t { note, piece, want, tally };
+
+enum class Way : std::uint8_t { direct, detour };
 
 /// A machine that has said nothing for this long is taken to be out of reach.
 inline constexpr Duration kSilence = 400ms;
 
 using Post = std::function<void(Bytes)>;
+using Dispatch = std::function<void(Bytes, Way)>;
 
 struct TieLineSpec {
   std::size_t content_bytes = 0;  ///< the most that one datagram holds
   Duration patience{};            ///< after which a lost piece is of no use
-  double bytes_per_second = 0;    ///< to make room for
+  double bytes_per_second = 0;    ///< to make room for. None where no cable crosses
 
   std::size_t piece_bytes() const;
 
@@ -37,10 +41,15 @@ struct TieLineSpec {
 /// Nothing here allocates after it is made.
 class TieSender {
  public:
-  TieSender(const TieLineSpec& spec, Post post);
+  TieSender(const TieLineSpec& spec, Dispatch post);
 
   void send(Bytes parcel, TrueTime now);
-  void hear_want(Bytes content, TrueTime now);
+
+  /// It answers by the way that the want came. By a detour it adds a tally, which tells what else is held up.
+  void hear_want(Bytes content, TrueTime now, Way way);
+
+  /// Sends a tally when it has been idle, so that silence means a stall.
+  void tend(TrueTime now);
 
   std::uint64_t pieces_sent() const { return next_; }
 
@@ -53,8 +62,11 @@ class TieSender {
     TrueTime next_repeat;
   };
 
+  void send_tally(TrueTime now, Way way);
+
   TieLineSpec spec_;
-  Post post_;
+  Dispatch post_;
+  TrueTime spoke_;
   std::vector<std::uint8_t> store_;
   std::vector<Kept> kept_;
   std::uint64_t stored_ = 0;
@@ -64,12 +76,13 @@ class TieSender {
 class TieReceiver {
  public:
   /// `deliver` gets each parcel once at most. `ask` posts a want.
-  TieReceiver(const TieLineSpec& spec, Post deliver, Post ask);
+  TieReceiver(const TieLineSpec& spec, Post deliver, Dispatch ask);
 
-  void hear_piece(Bytes content, TrueTime arrived);
+  void hear_piece(Bytes content, TrueTime arrived, Way way);
+  void hear_tally(Bytes content, TrueTime arrived, Way way);
 
   /// The sender has sent so many. Nothing else would show that the last was lost.
-  void hear_count(std::uint64_t pieces, TrueTime now);
+  void hear_count(std::uint64_t pieces, TrueTime now, Way way = Way::direct);
 
   /// Asks for what is missing, and gives up what is too old.
   void tend(TrueTime now, Duration round_trip);
@@ -82,9 +95,11 @@ class TieReceiver {
  private:
   struct Hole {
     std::uint64_t number;
-    TrueTime noticed;
+    TrueTime missed;  ///< about when it should have come
     bool in_silence;
-    std::optional<TrueTime> asked;
+    bool filled = false;
+    int asks = 0;
+    TrueTime asked;
   };
   struct Partial {
     std::optional<std::uint64_t> first;
@@ -93,15 +108,23 @@ class TieReceiver {
     std::vector<std::uint8_t> bytes;
   };
 
-  bool is_news(std::uint64_t number, TrueTime now);
+  bool is_news(std::uint64_t number, TrueTime now, Way way);
+  void note_pace(TrueTime sent, TrueTime arrived, Way way);
+  bool is_stalled(TrueTime now) const;
+  void ask(Way way, TrueTime now, Duration again);
   void give_up_before(TrueTime limit);
   void assemble(std::uint64_t first, std::size_t place, std::size_t pieces, Bytes bytes);
 
   TieLineSpec spec_;
   Post deliver_;
-  Post ask_;
+  Dispatch ask_;
   std::optional<std::uint64_t> next_;
   TrueTime heard_;
+  std::optional<TrueTime> latest_direct_;  ///< when the newest datagram that came straight was sent
+  Duration quickest_ = 1min;
+  TrueTime tended_;
+  TrueTime next_detour_;
+  double may_ask_ = 0;  ///< for so many pieces
   std::vector<Hole> holes_;  ///< in order
   std::vector<Partial> partials_;
   std::vector<std::uint8_t> want_;

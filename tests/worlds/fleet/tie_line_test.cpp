@@ -22,25 +22,43 @@ Buffer noise(Random& random, std::size_t size) {
   return bytes;
 }
 
-/// A millisecond each way, losing and repeating datagrams in both directions.
+/// A millisecond each way, losing and repeating datagrams in both directions. A detour is no different.
 struct Path {
+  using Queue = std::deque<std::pair<Buffer, Way>>;
+
   explicit Path(double its_loss) : loss(its_loss) {}
 
-  Post into(std::deque<Buffer>& queue) {
-    return [this, &queue](Bytes content) {
+  Dispatch into(Queue& queue) {
+    return [this, &queue](Bytes content, Way way) {
       EXPECT_LE(content.size(), kSpec.content_bytes);
       if (random.chance(loss)) return;
       for (int copies = 1 + random.chance(0.1); copies > 0; --copies)
-        queue.emplace_back(content.begin(), content.end());
+        queue.emplace_back(Buffer(content.begin(), content.end()), way);
     };
+  }
+
+  Queue take(Queue& queue) const {
+    Queue taken;
+    for (auto& each : std::exchange(queue, {})) (stalled.contains(each.second) ? queue : taken).push_back(each);
+    return taken;
   }
 
   void pass(Duration span) {
     for (const TrueTime until = now + span; now < until; now += 1ms) {
-      for (const Buffer& piece : std::exchange(out, {})) receiver.hear_piece(piece, now);
-      receiver.hear_count(sender.pieces_sent(), now);
-      for (const Buffer& want : std::exchange(back, {})) sender.hear_want(want, now);
+      for (const auto& [content, way] : take(out)) {
+        const bool is_piece = static_cast<Kind>(content[0]) == Kind::piece;
+        is_piece ? receiver.hear_piece(content, now, way) : receiver.hear_tally(content, now, way);
+      }
+      if (stalled.empty()) receiver.hear_count(sender.pieces_sent(), now);
+      for (const auto& [want, way] : take(back)) sender.hear_want(want, now, way);
       receiver.tend(now, 2ms);
+    }
+  }
+
+  /// At the planned rate.
+  void carry(Duration span) {
+    for (const TrueTime until = now + span; now < until; pass(1ms)) {
+      sender.send(*sent.insert(noise(random, kSpec.parcel_bytes())), now);
     }
   }
 
@@ -53,8 +71,9 @@ struct Path {
   double loss;
   Random random{1};
   TrueTime now;
-  std::deque<Buffer> out, back;
-  std::multiset<Buffer> delivered;
+  Queue out, back;
+  std::set<Way> stalled;
+  std::multiset<Buffer> sent, delivered;
   TieSender sender{kSpec, into(out)};
   TieReceiver receiver{kSpec, [this](Bytes parcel) { delivered.emplace(parcel.begin(), parcel.end()); }, into(back)};
 };
@@ -91,11 +110,44 @@ TEST(TieLine, StillRepeatsAPieceAfterABurstOfWantsThatCameToNothing) {
   path.sender.send(Buffer{1}, path.now);
   path.pass(1ms);
   const Buffer want{static_cast<std::uint8_t>(Kind::want), 0, 0, 0, 0, 0, 0, 0, 0};
-  path.back.assign(20, want);
+  path.back.assign(20, {want, Way::direct});
   path.pass(70ms);
   path.loss = 0;
   path.pass(20ms);
   EXPECT_EQ(path.delivered.size(), 1);
+}
+
+TEST(TieLine, FetchesByADetourWhatAStalledPathHolds) {
+  Path path(0);
+  path.carry(50ms);
+  EXPECT_EQ(path.log().detoured, 0);
+  path.stalled = {Way::direct};
+  path.carry(1s);
+  path.stalled.clear();
+  path.carry(50ms);
+  EXPECT_TRUE(path.delivered == path.sent);
+  EXPECT_LT(path.log().delay_max, 30ms);
+  EXPECT_EQ(path.log().lost, 0);
+}
+
+TEST(TieLine, RepeatsNothingWhenTheDetourIsNoQuicker) {
+  Path path(0);
+  path.carry(50ms);
+  path.stalled = {Way::direct, Way::detour};
+  path.carry(70ms);
+  path.stalled.clear();
+  path.carry(50ms);
+  EXPECT_TRUE(path.delivered == path.sent);
+  EXPECT_EQ(path.log().detoured, 0);
+}
+
+TEST(TieLine, AnIdleLineIsNotTakenForAStalledOne) {
+  Path path(0);
+  for (int turn = 0; turn < 200; ++turn) {
+    path.sender.tend(path.now);
+    path.pass(1ms);
+    ASSERT_TRUE(path.back.empty());
+  }
 }
 
 TEST(Parcel, HoldsAFrameOnceHoweverManyCablesCarryIt) {
@@ -125,11 +177,12 @@ TEST(Parcel, HoldsAFrameOnceHoweverManyCablesCarryIt) {
 TEST(Seal, OpensOnlyWithTheSameKeyAndNotABitChanged) {
   Seal sender("secret", 3);
   const Seal recipient("secret", 0);
-  const Bytes closed = sender.close(recipient.life(), Buffer{1, 2, 3});
+  const Bytes closed = sender.close({0, recipient.life(), 2}, Buffer{1, 2, 3});
   Buffer datagram(closed.begin(), closed.end());
   const std::optional<Letter> letter = recipient.open(datagram);
   ASSERT_TRUE(letter);
-  EXPECT_EQ(std::tie(letter->from, letter->sender, letter->recipient), std::tuple(3, sender.life(), recipient.life()));
+  EXPECT_EQ(std::tie(letter->from, letter->sender, letter->to.life), std::tuple(3, sender.life(), recipient.life()));
+  EXPECT_EQ(letter->to.care_of, 2);
   EXPECT_FALSE(Seal("another", 0).open(datagram));
   for (std::size_t bit = 0; bit < 8 * datagram.size(); ++bit) {
     Buffer changed = datagram;
