@@ -11,10 +11,10 @@ namespace {
 
 class HashedSamples final : public Source {
  public:
-  HashedSamples(StreamId stream, std::uint16_t channels) : stream_(stream), channels_(channels) {}
+  explicit HashedSamples(std::uint16_t channels) : channels_(channels) {}
 
-  void render(media::PacketNumber, media::SampleTime stamp, MutableBytes content) const override {
-    std::uint64_t index = static_cast<std::uint64_t>(stamp.n) * channels_ ^ std::uint64_t{stream_} << 54;
+  void render(StreamId stream, media::PacketNumber, media::SampleTime stamp, MutableBytes content) const override {
+    std::uint64_t index = static_cast<std::uint64_t>(stamp.n) * channels_ ^ std::uint64_t{stream} << 54;
     for (std::size_t at = 0; at < content.size(); at += media::kSampleBytes) {
       store_be<std::int64_t, media::kSampleBytes>(&content[at],
                                                   static_cast<std::int64_t>(Random(index++).next()) >> 43);
@@ -22,7 +22,6 @@ class HashedSamples final : public Source {
   }
 
  private:
-  StreamId stream_;
   std::uint16_t channels_;
 };
 
@@ -31,7 +30,7 @@ void render_packets(benchmark::State& state, const Source& source, std::size_t b
   media::PacketNumber packet = 1'800'000'000'000;
   for (auto _ : state) {
     ++packet;
-    source.render(packet, {packet * 48}, content);
+    source.render(1, packet, {packet * 48}, content);
     benchmark::DoNotOptimize(content.data());
     benchmark::ClobberMemory();
   }
@@ -40,13 +39,13 @@ void render_packets(benchmark::State& state, const Source& source, std::size_t b
 template <class Signal>
 void audio_packet(benchmark::State& state) {
   const auto channels = static_cast<std::uint16_t>(state.range(0));
-  render_packets(state, Signal(1, channels), 48 * channels * media::kSampleBytes);
+  render_packets(state, Signal(channels), 48 * channels * media::kSampleBytes);
 }
 
 void video_packet(benchmark::State& state) {
   const media::VideoFormat format{static_cast<std::uint16_t>(state.range(0)),
                                   static_cast<std::uint16_t>(state.range(1))};
-  render_packets(state, TestPicture(1, format, 0), media::Raster(format).segments(0).pixel_bytes());
+  render_packets(state, TestPicture(format, 0), media::Raster(format).segments(0).pixel_bytes());
 }
 
 BENCHMARK(audio_packet<TestSignal>)->Arg(2)->Arg(8);

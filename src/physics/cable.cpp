@@ -55,8 +55,8 @@ void Cable::record(const Frame& frame, evidence::Harm harm, Duration delay) {
   if (!frame.is_media() || !datagram) return;
   for (const Leg leg : kLegs) {
     const StreamId stream = datagram->destination.address.bits - show::flow_of(0, 0, leg).group.address.bits;
-    if (stream >= backplane_.show.streams.size()) continue;
-    if (const auto packet = media::Packetiser(backplane_.show.streams[stream].media).open(datagram->payload)) {
+    if (stream >= backplane_.sources.count()) continue;
+    if (const auto packet = media::Packetiser({stream, backplane_.sources.format(stream)}).open(datagram->payload)) {
       backplane_.witness.write(evidence::Harmed{port_, harm, stream, packet->place.timestamp,
                                                 static_cast<std::uint16_t>(packet->place.position), delay});
     }

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "physics/link_faults.hpp"
+#include "physics/sources.hpp"
 #include "physics/surroundings.hpp"
 #include "physics/witness.hpp"
 #include "show/show.hpp"
@@ -13,6 +14,7 @@ namespace corvane::physics {
 /// What all the ports of one chassis share.
 struct Backplane {
   const show::Show& show;
+  const Sources& sources;
   Surroundings& world;
   Witness& witness;
   FramePool& frames;

@@ -19,7 +19,7 @@ Chassis::Chassis(const show::Show& show, const Sources& sources, const ChassisSp
                  evidence::Sink& evidence, FramePool& frames)
     : spec_(spec),
       witness_(evidence, spec.power_up.at),
-      backplane_{show, world, witness_, frames, spec.stamps},
+      backplane_{show, sources, world, witness_, frames, spec.stamps},
       oscillator_(show.nodes[spec.node].oscillator, draws(spec.seed, Draw::crystal, spec.node),
                   draws_for(spec, Draw::wander), spec.power_up.at),
       clock_(oscillator_, witness_, show.start + spec.power_up.calendar_error),

@@ -49,7 +49,7 @@ bool Converters::capture(StreamId stream, media::PacketNumber packet, MutableByt
   const Duration age = now.reading - cadence.send_time(packet);
   if (age < 0ns || age > kCaptureBuffer) return false;
 
-  sources_.source(stream).render(packet, cadence.stamp(packet), content);
+  sources_.render(stream, packet, cadence.stamp(packet), content);
   evidence_.write({now.at, evidence::Captured{stream, packet}});
   return true;
 }
@@ -75,7 +75,7 @@ bool Converters::is_intact(const media::Block& block) const {
   std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
   CORVANE_ASSERT(block.content.size() <= buffer.size());
   const MutableBytes expected = MutableBytes(buffer).first(block.content.size());
-  sources_.source(block.route.stream.id).render(block.packet, block.stamp, expected);
+  sources_.render(block.route.stream.id, block.packet, block.stamp, expected);
   return std::equal(expected.begin(), expected.end(), block.content.begin());
 }
 

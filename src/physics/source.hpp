@@ -1,4 +1,4 @@
-// One stream's content as a function of its stamp: a sender captures it, and outputs are checked against it.
+// Streams' content as a function of the stamp: a sender captures it, and outputs are checked against it.
 #pragma once
 
 #include "base/bytes.hpp"
@@ -12,7 +12,8 @@ class Source {
   virtual ~Source() = default;
 
   /// Audio fills `content` from the sample `stamp` on; video fills it with the pixels of `packet`.
-  virtual void render(media::PacketNumber packet, media::SampleTime stamp, MutableBytes content) const = 0;
+  virtual void render(StreamId stream, media::PacketNumber packet, media::SampleTime stamp,
+                      MutableBytes content) const = 0;
 };
 
 }  // namespace corvane::physics

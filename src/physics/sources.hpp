@@ -17,12 +17,28 @@ class Sources {
   /// Fails when a stream's WAV file cannot be used.
   static Result<Sources> load(const show::Show& show);
 
-  const Source& source(StreamId stream) const { return *sources_.at(stream); }
-  const media::Cadence& cadence(StreamId stream) const { return cadences_.at(stream); }
+  std::size_t count() const { return kind_of_.size(); }
+  const media::Format& format(StreamId stream) const { return kind(stream).format; }
+  const media::Cadence& cadence(StreamId stream) const { return kind(stream).cadence; }
+
+  void render(StreamId stream, media::PacketNumber packet, media::SampleTime stamp, MutableBytes content) const {
+    kind(stream).source->render(stream, packet, stamp, content);
+  }
 
  private:
-  std::vector<std::shared_ptr<const Source>> sources_;
-  std::vector<media::Cadence> cadences_;
+  /// Streams that differ only in their ids share one. Any stream may be routed to any node, so each process of the rig
+  /// must know them all, and this keeps that to a few bytes for each.
+  struct Kind {
+    media::Format format;
+    std::filesystem::path wav;
+    media::Cadence cadence;
+    std::shared_ptr<const Source> source;
+  };
+
+  const Kind& kind(StreamId stream) const { return kinds_[kind_of_.at(stream)]; }
+
+  std::vector<Kind> kinds_;
+  std::vector<std::uint32_t> kind_of_;  ///< by StreamId
 };
 
 }  // namespace corvane::physics

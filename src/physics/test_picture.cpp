@@ -55,9 +55,8 @@ std::uint32_t caption_dots(int dot_row, std::uint64_t stream, std::uint64_t fram
 
 }  // namespace
 
-TestPicture::TestPicture(StreamId stream, const media::VideoFormat& format, std::int64_t first_frame)
-    : stream_(stream),
-      raster_(format),
+TestPicture::TestPicture(const media::VideoFormat& format, std::int64_t first_frame)
+    : raster_(format),
       groups_per_row_(format.width / kGroupPixels),
       height_(format.height),
       first_frame_(first_frame),
@@ -68,7 +67,7 @@ TestPicture::TestPicture(StreamId stream, const media::VideoFormat& format, std:
   }
 }
 
-void TestPicture::render(media::PacketNumber packet, media::SampleTime, MutableBytes content) const {
+void TestPicture::render(StreamId stream, media::PacketNumber packet, media::SampleTime, MutableBytes content) const {
   const std::int64_t frame = packet / raster_.packets();
   const auto drift = static_cast<int>(frame % groups_per_row_);
   for (const wire::RowSegment& segment : raster_.segments(static_cast<int>(packet % raster_.packets()))) {
@@ -76,19 +75,20 @@ void TestPicture::render(media::PacketNumber packet, media::SampleTime, MutableB
     const int first_group = segment.first_pixel / kGroupPixels;
     const int phase = (drift + segment.row / 4 + first_group) % groups_per_row_;
     std::copy_n(bars_.begin() + phase * kGroupBytes, groups.size(), groups.begin());
-    draw_caption(frame, segment.row, first_group, groups);
-    watermark(frame, segment.row, first_group, groups);
+    draw_caption(stream, frame, segment.row, first_group, groups);
+    watermark(stream, frame, segment.row, first_group, groups);
     content = content.subspan(groups.size());
   }
 }
 
-void TestPicture::draw_caption(std::int64_t frame, int row, int first_group, MutableBytes groups) const {
+void TestPicture::draw_caption(StreamId stream, std::int64_t frame, int row, int first_group,
+                               MutableBytes groups) const {
   const int dot_rows = dot_groups_ * kGroupPixels;
   const int below_top = row - (height_ - kCaptionHeight * dot_rows) / 2;
   if (below_top < 0 || below_top >= kCaptionHeight * dot_rows) return;
 
   const auto counted = static_cast<std::uint64_t>(std::max<std::int64_t>(frame - first_frame_, 0));
-  const std::uint32_t dots = caption_dots(below_top / dot_rows, stream_ + 1, counted);
+  const std::uint32_t dots = caption_dots(below_top / dot_rows, stream + 1, counted);
   const int left = (groups_per_row_ - kCaptionWidth * dot_groups_) / 2 - first_group;
   const int end = std::min(left + kCaptionWidth * dot_groups_, static_cast<int>(groups.size()) / kGroupBytes);
   for (int group = std::max(left, 0); group < end; ++group) {
@@ -98,10 +98,10 @@ void TestPicture::draw_caption(std::int64_t frame, int row, int first_group, Mut
 }
 
 // Two bits in the second pixel of each of a segment's first groups: less than one step of an 8-bit display.
-void TestPicture::watermark(std::int64_t frame, int row, int first_group, MutableBytes groups) const {
+void TestPicture::watermark(StreamId stream, std::int64_t frame, int row, int first_group, MutableBytes groups) const {
   constexpr std::size_t kMarkedBytes = 16 * kGroupBytes;
   const auto where = static_cast<std::uint64_t>((frame * height_ + row) * groups_per_row_ + first_group);
-  std::uint64_t hash = Random(where).fork(stream_).next();
+  std::uint64_t hash = Random(where).fork(stream).next();
   for (std::size_t at = kGroupBytes - 1; at < std::min(groups.size(), kMarkedBytes); at += kGroupBytes, hash >>= 2) {
     groups[at] ^= hash & 3;
   }

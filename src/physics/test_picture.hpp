@@ -14,15 +14,15 @@ namespace corvane::physics {
 class TestPicture final : public Source {
  public:
   /// The caption counts streams from 1, and frames from `first_frame`.
-  TestPicture(StreamId stream, const media::VideoFormat& format, std::int64_t first_frame);
+  TestPicture(const media::VideoFormat& format, std::int64_t first_frame);
 
-  void render(media::PacketNumber packet, media::SampleTime stamp, MutableBytes content) const override;
+  void render(StreamId stream, media::PacketNumber packet, media::SampleTime stamp,
+              MutableBytes content) const override;
 
  private:
-  void draw_caption(std::int64_t frame, int row, int first_group, MutableBytes groups) const;
-  void watermark(std::int64_t frame, int row, int first_group, MutableBytes groups) const;
+  void draw_caption(StreamId stream, std::int64_t frame, int row, int first_group, MutableBytes groups) const;
+  void watermark(StreamId stream, std::int64_t frame, int row, int first_group, MutableBytes groups) const;
 
-  StreamId stream_;
   media::Raster raster_;
   int groups_per_row_;
   int height_;

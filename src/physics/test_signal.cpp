@@ -46,12 +46,12 @@ void exclusive_or(const std::uint8_t* first, const std::uint8_t* second, Mutable
 
 }  // namespace
 
-void TestSignal::render(media::PacketNumber, media::SampleTime stamp, MutableBytes content) const {
+void TestSignal::render(StreamId stream, media::PacketNumber, media::SampleTime stamp, MutableBytes content) const {
   const std::size_t stride = channels_ * kSampleBytes;
   auto block = static_cast<std::uint64_t>(stamp.n / kBlockSamples);
   auto skipped = static_cast<std::size_t>(stamp.n % kBlockSamples) * stride;
   for (; !content.empty(); ++block, skipped = 0) {
-    const std::uint64_t hash = Random(block ^ std::uint64_t{stream_} << 44).next();
+    const std::uint64_t hash = Random(block ^ std::uint64_t{stream} << 44).next();
     const std::size_t size = std::min(content.size(), kBlockSamples * stride - skipped);
     exclusive_or(&kFirstNoise[hash % kStretches * kSampleBytes + skipped],
                  &kSecondNoise[(hash >> 32) % kStretches * kSampleBytes + skipped], content.first(size));

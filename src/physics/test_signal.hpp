@@ -11,12 +11,12 @@ namespace corvane::physics {
 /// millisecond. That is as cheap as a copy, and a block from anywhere else matches once in 16 million.
 class TestSignal final : public Source {
  public:
-  TestSignal(StreamId stream, std::uint16_t channels) : stream_(stream), channels_(channels) {}
+  explicit TestSignal(std::uint16_t channels) : channels_(channels) {}
 
-  void render(media::PacketNumber packet, media::SampleTime stamp, MutableBytes content) const override;
+  void render(StreamId stream, media::PacketNumber packet, media::SampleTime stamp,
+              MutableBytes content) const override;
 
  private:
-  StreamId stream_;
   std::uint16_t channels_;
 };
 

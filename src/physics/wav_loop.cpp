@@ -43,7 +43,7 @@ Result<WavLoop> WavLoop::load(const std::filesystem::path& file, std::uint16_t c
   return loop;
 }
 
-void WavLoop::render(media::PacketNumber, media::SampleTime stamp, MutableBytes content) const {
+void WavLoop::render(StreamId, media::PacketNumber, media::SampleTime stamp, MutableBytes content) const {
   auto at = static_cast<std::size_t>(((stamp - start_) % length_ + length_) % length_) * stride_;
   for (; !content.empty(); at = 0) {
     const std::size_t size = std::min(content.size(), samples_.size() - at);

@@ -14,7 +14,8 @@ class WavLoop final : public Source {
   /// The file's first sample is stamped `start`. A file with fewer channels than the stream is repeated across them.
   static Result<WavLoop> load(const std::filesystem::path& file, std::uint16_t channels, media::SampleTime start);
 
-  void render(media::PacketNumber packet, media::SampleTime stamp, MutableBytes content) const override;
+  void render(StreamId stream, media::PacketNumber packet, media::SampleTime stamp,
+              MutableBytes content) const override;
 
  private:
   std::vector<std::uint8_t> samples_;  ///< as they go on the wire

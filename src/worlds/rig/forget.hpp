@@ -5,10 +5,11 @@
 
 namespace corvane::rig {
 
-/// The streams stay, because the crew may route any of them here, and a cable names those that it harms.
+/// A route brings its stream's description with it, and physics::Sources has the rest.
 inline void forget_plant(show::Show& show) {
   show.nodes = std::vector<show::Node>();
   show.links = std::vector<show::Link>();
+  show.streams = std::vector<show::Stream>();
   show.routes = std::vector<show::Route>();
 }
 

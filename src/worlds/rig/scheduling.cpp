@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <cstdint>
 #include <cstdio>
@@ -13,6 +14,7 @@
 #include <fstream>
 #include <future>
 #include <string>
+#include <utility>
 
 namespace corvane::rig {
 namespace {
@@ -31,6 +33,20 @@ void touch_spare_heap() {
   mallopt(M_MMAP_MAX, 0);
   std::vector<std::uint8_t> spare(kSpareHeapBytes);
   explicit_bzero(spare.data(), spare.size());
+}
+
+/// The show was read onto the heap, and has left a hole as big as the plant. It is claimed for good, so that nothing
+/// will come to touch it again.
+void give_back_surplus_heap() {
+  constexpr std::size_t kBlockBytes = 128 * 1024;
+  static void* claimed = nullptr;  // a list, through the first word of each block
+  const auto page = static_cast<std::uintptr_t>(getpagesize());
+  for (std::size_t free = mallinfo2().fordblks; free > 2 * kSpareHeapBytes + kBlockBytes; free -= kBlockBytes) {
+    void** block = static_cast<void**>(std::malloc(kBlockBytes));
+    *block = std::exchange(claimed, block);
+    const std::uintptr_t start = (reinterpret_cast<std::uintptr_t>(block) / page + 1) * page;
+    madvise(reinterpret_cast<void*>(start), kBlockBytes - page, MADV_DONTNEED);
+  }
 }
 
 }  // namespace
@@ -79,6 +95,8 @@ void touch_all_memory() {
     if (!code && !data) continue;
     madvise(reinterpret_cast<void*>(start), end - start, data ? MADV_POPULATE_WRITE : MADV_POPULATE_READ);
   }
+  give_back_surplus_heap();
+  touch_spare_heap();
 }
 
 void raise_descriptor_limit() {
