@@ -29,8 +29,8 @@ std::vector<std::string> overload_warnings(const show::Show& show, const Process
                                    show.nodes[*worst].name, 100 * late_share(*worst)));
   }
   if (plant.datagrams_lost() > 0) {
-    warnings.push_back(
-        fmt::format("overloaded: {} datagrams or frames found their cable full", plant.datagrams_lost()));
+    warnings.push_back(fmt::format("overloaded: {} datagrams or frames found their cable full, most on the way to {}",
+                                   plant.datagrams_lost(), plant.most_overrun()));
   }
   return warnings;
 }

@@ -184,6 +184,12 @@ std::uint64_t ProcessPlant::datagrams_lost() const {
   return datagrams;
 }
 
+std::string ProcessPlant::most_overrun() const {
+  const auto worst = std::ranges::max_element(nodes_, {}, [](const auto& each) { return each.second.lost; });
+  const bool a_node = worst != nodes_.end() && worst->second.lost >= panel_.overflowed(panel_.gateway());
+  return a_node ? show_.nodes[worst->first].name : "another machine";
+}
+
 void ProcessPlant::finish() {
   for (const NodeId id : here_) cue(id, Finish{});
   const HostTime deadline = host_now() + kLongestFinish;

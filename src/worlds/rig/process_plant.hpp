@@ -56,6 +56,7 @@ class ProcessPlant final : public worlds::Plant {
 
   /// By the host, on the way to a node that was running. What a dead or frozen one misses is the fault's doing.
   std::uint64_t datagrams_lost() const;
+  std::string most_overrun() const;
 
   /// A sentence for each process that ended unbidden, or would not start or end.
   const std::vector<std::string>& failures() const { return failures_; }
