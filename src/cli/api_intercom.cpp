@@ -130,9 +130,14 @@ void ApiIntercom::work(const std::stop_token& stop) {
 Outcome ApiIntercom::try_each_controller(const Call& call, Lines& lines) const {
   http::Request request = http_of(call.request, call.tried ? kNoWait : kFirstWait);
   if (!token_.empty()) request.headers["authorization"] = "Bearer " + token_;
-  for (http::Client& line : lines) {
-    if (const Outcome outcome = outcome_of(line.send(request, kPatience)); outcome != Outcome::unavailable)
-      return outcome;
+  for (std::size_t line = 0; line < lines.size(); ++line) {
+    const Result<http::Response> response = lines[line].send(request, kPatience);
+    if (const Outcome outcome = outcome_of(response); outcome != Outcome::unavailable) return outcome;
+
+    // A standby names the leader, which may be on another machine.
+    const auto leader = http::Address::parse(response ? http::field(response->headers, "location") : "");
+    if (leader && std::ranges::count(lines, *leader, &http::Client::address) == 0)
+      lines.emplace_back(*leader, certificate_);
   }
   return Outcome::unavailable;
 }

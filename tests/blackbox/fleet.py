@@ -24,7 +24,8 @@ class Fleet:
 
     NAMES = ("ash", "beech", "cedar")
 
-    def __init__(self, folder, scenario, *options, loss=0.01):
+    def __init__(self, folder, scenario, *options, loss=0.01, show=CLUB):
+        self.show = show
         self.folder, self.options, self.launchers, self.outs = folder, options, {}, []
         self.scenario = as_file(scenario, folder / "scenario.toml")
         self.ports = free_ports(3)
@@ -53,13 +54,13 @@ class Fleet:
             launcher.communicate()
 
     def holder_of(self, node):
-        plan = json.loads(corvane("plan", CLUB, "--machines", self.file, "--json").stdout)
+        plan = json.loads(corvane("plan", self.show, "--machines", self.file, "--json").stdout)
         return next(machine["name"] for machine in plan["machines"] if node in machine["nodes"])
 
     def start(self, *names, options=()):
         for name in names or self.NAMES:
             self.outs.append(self.folder / f"{name}-{len(self.outs)}")
-            command = [CORVANE, "rehearse", CLUB, self.scenario, "--machines", self.file, "--machine", name]
+            command = [CORVANE, "rehearse", self.show, self.scenario, "--machines", self.file, "--machine", name]
             command += ["--out", self.outs[-1], "--disks", self.folder / name, *LATENCY, *self.options, *options]
             self.launchers[name] = subprocess.Popen(
                 list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, start_new_session=True

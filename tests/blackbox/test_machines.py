@@ -6,8 +6,10 @@ import socket
 import time
 
 import pytest
+from etcd_cluster import Cluster
 from fleet import Fleet
 from live import eventually
+from product import CLUB, as_file
 
 pytestmark = pytest.mark.realtime
 
@@ -93,6 +95,37 @@ def test_a_paused_machine_and_one_that_returns_keep_every_promise(tmp_path):
     run.assert_holds("play", "gaps", "time", "align", "slew", "status", "ack", "keep")
     conducted = "".join((out / "evidence" / "conductor.txt").read_text() for out in fleet.outs)
     assert conducted.count(" power-off") == 4
+
+
+@pytest.mark.soak
+def test_the_crew_patches_on_when_each_controllers_machine_is_killed_in_turn(tmp_path):
+    scenario = """
+    duration = "36s"
+    event = [{ at = "6s", every = "250ms", until = "33s", do = "edit-routes", edits = 1 }]
+    """
+    show = as_file(CLUB.read_text().replace('name = "controller"', 'name = "controller-{a,b}"'), tmp_path / "show.toml")
+    with Cluster(tmp_path) as etcd, Fleet(tmp_path, scenario, "--store", etcd.url, show=show) as fleet:
+        etcd.leader()
+        first, second = fleet.holder_of("controller-a"), fleet.holder_of("controller-b")
+        fleet.start()
+        fleet.wait_until(10)
+        fleet.cut_power(first)
+        fleet.wait_until(17)
+        fleet.start(first)
+        fleet.wait_until(25)
+        fleet.cut_power(second)
+        fleet.finish()
+        run = fleet.check("--faults", fleet.faults)
+    run.assert_holds("play", "gaps", "time", "align", "slew", "status", "ack", "keep")
+
+    def acknowledged_by(controller):
+        files = (out / "evidence" / "nodes" / f"{controller}.txt" for out in fleet.outs)
+        records = [line.split() for file in files if file.exists() for line in file.read_text().splitlines()]
+        return [int(words[0]) / 1e9 for words in records if words[1:2] == ["reply"] and "acknowledged" in words]
+
+    assert any(10 < at < 17 for at in acknowledged_by("controller-b")), "with the first machine dead"
+    assert any(21 < at < 25 for at in acknowledged_by("controller-b")), "through the first machine's standby"
+    assert any(25 < at < 32 for at in acknowledged_by("controller-a")), "with the second machine dead"
 
 
 def test_with_kernel_stamps_media_flows_and_no_lock_is_false(tmp_path):

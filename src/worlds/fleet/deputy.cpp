@@ -74,6 +74,7 @@ void Deputy::confer(TrueTime now) {
   if (now < next_comparison_) return;
   next_comparison_ = now + kBetweenComparisons;
   const Outlook outlook = gateway_.outlook();
+  share_.seat_crew([&](MachineId id) { return outlook.notes[id].has_value(); });
   for (MachineId id = 0; id < outlook.notes.size(); ++id) {
     if (!outlook.notes[id] || outlook.notes[id]->word.minutes == minutes_.digest()) continue;
     for (const std::string& page : minutes_.pages()) gateway_.send_minutes(page, id);

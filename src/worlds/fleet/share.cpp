@@ -4,9 +4,12 @@ namespace corvane::fleet {
 
 Share::Share(const show::Show& show, const Berth& berth, worlds::Plant& plant, evidence::Sink& evidence,
              worlds::Intercom* intercom)
-    : show_(show), berth_(berth), plant_(plant), evidence_(evidence), intercom_(nullptr) {
-  const auto first = std::ranges::find(show.nodes, show::Role::controller, &show::Node::role);
-  if (first != show.nodes.end() && berth.holds(static_cast<NodeId>(first - show.nodes.begin()))) intercom_ = intercom;
+    : show_(show), berth_(berth), plant_(plant), evidence_(evidence), intercom_(intercom) {
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (show.nodes[node].role == show::Role::controller) offices_.push_back(berth.placement[node]);
+  }
+  if (std::ranges::count(offices_, berth.here) == 0) intercom_ = nullptr;
+  has_the_crew_ = intercom_ && offices_.front() == berth.here;
 }
 
 void Share::join(TrueTime now) {
@@ -89,8 +92,13 @@ void Share::keep_for_joining(const evidence::Fact& fact) {
 
 // ---- The crew
 
+void Share::seat_crew(const std::function<bool(MachineId)>& is_there) {
+  const auto first = std::ranges::find_if(offices_, [&](MachineId id) { return id == berth_.here || is_there(id); });
+  has_the_crew_ = intercom_ && *first == berth_.here;
+}
+
 void Share::send(routing::Request request, TrueTime now) {
-  if (intercom_ && joined_) intercom_->send(std::move(request), now);
+  if (has_the_crew_ && joined_) intercom_->send(std::move(request), now);
 }
 
 TrueTime Share::collect(TrueTime now, std::vector<worlds::Answer>& answers) {

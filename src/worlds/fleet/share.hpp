@@ -1,6 +1,7 @@
 // Every machine's conductor walks the whole scenario. This lets through only what is done on this machine.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -26,6 +27,9 @@ class Share final : public worlds::Plant, public evidence::Sink, public worlds::
 
   void write(const evidence::Record& record) override;
 
+  /// The crew works beside the first controller whose machine is there, so that it outlives any one.
+  void seat_crew(const std::function<bool(MachineId)>& is_there);
+
   std::string call_sign() const override { return intercom_ ? intercom_->call_sign() : ""; }
   void send(routing::Request request, TrueTime now) override;
   TrueTime collect(TrueTime now, std::vector<worlds::Answer>& answers) override;
@@ -44,7 +48,9 @@ class Share final : public worlds::Plant, public evidence::Sink, public worlds::
   const Berth& berth_;
   worlds::Plant& plant_;
   evidence::Sink& evidence_;
-  worlds::Intercom* intercom_;  ///< only on the machine of the first controller
+  worlds::Intercom* intercom_;      ///< only on a controller's machine
+  std::vector<MachineId> offices_;  ///< the controllers' machines
+  bool has_the_crew_ = false;
   std::optional<TrueTime> joined_;
   std::map<NodeId, Missed> missed_;  ///< of those that have power
   std::set<evidence::FaultId> own_faults_;
