@@ -62,7 +62,8 @@ void watch_core(unsigned core, Clock::time_point end) {
   }
 }
 
-void send_all(int socket, std::size_t bytes, std::size_t own, const std::vector<sockaddr>& hosts, Clock::time_point end) {
+void send_all(int socket, std::size_t bytes, std::size_t own, const std::vector<sockaddr>& hosts,
+              Clock::time_point end) {
   take_top_priority();
   std::vector<char> datagram(std::max(bytes, sizeof(Stamp)));
   long number = 0;
@@ -87,7 +88,7 @@ void hear(Path& path, const Stamp& stamp) {
 }
 
 void report(std::vector<Path>& paths) {
-  for (std::size_t from = 0; Path& path : paths) {
+  for (std::size_t from = 0; Path & path : paths) {
     if (std::max(path.delay_ms, path.silence_ms) > kWorthSayingMs || path.lost > 0) {
       std::printf("%.3f from %zu delay %.0f silence %.0f lost %ld\n", unix_s(), from, path.delay_ms, path.silence_ms,
                   path.lost);
@@ -140,7 +141,8 @@ int main(int count, char** words) {
   mlockall(MCL_CURRENT);
 
   std::vector<std::jthread> threads;
-  for (unsigned core = 0; core < std::thread::hardware_concurrency(); ++core) threads.emplace_back(watch_core, core, end);
+  for (unsigned core = 0; core < std::thread::hardware_concurrency(); ++core)
+    threads.emplace_back(watch_core, core, end);
   threads.emplace_back(send_all, udp, std::atoi(words[2]), std::atoi(words[3]), std::cref(hosts), end);
   receive_all(udp, hosts.size(), end);
 }

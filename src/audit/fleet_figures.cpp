@@ -35,8 +35,8 @@ evidence::PathLog FleetFigures::over_all_paths() const {
   using evidence::PathLog;
   PathLog all;
   for (const RealPath& path : paths) {
-    for (const auto count :
-         {&PathLog::datagrams, &PathLog::bytes, &PathLog::lost, &PathLog::unrepaired, &PathLog::unheard, &PathLog::detoured}) {
+    for (const auto count : {&PathLog::datagrams, &PathLog::bytes, &PathLog::lost, &PathLog::unrepaired,
+                             &PathLog::unheard, &PathLog::detoured}) {
       all.*count += path.log.*count;
     }
     for (const auto time :
@@ -53,9 +53,11 @@ std::vector<std::pair<std::string, std::string>> in_words(const FleetFigures& fl
   std::vector<std::pair<std::string, std::string>> rows{
       {"Rig time", fmt::format("clocks and alignment are judged in it; the machines really differed by up to {} (± {})",
                                in_words(all.disagreement), in_words(all.doubt))},
-      {"Real paths", fmt::format("lost {} of {}, {} for good, and {} took a detour; the slowest took {} typically, {} for 99%, {} at worst",
-                                 all.lost, counted(all.datagrams + all.unrepaired, "datagram"), all.unrepaired, all.detoured,
-                                 in_words(all.delay_p50), in_words(all.delay_p99), in_words(all.delay_max))}};
+      {"Real paths",
+       fmt::format(
+           "lost {} of {}, {} for good, and {} took a detour; the slowest took {} typically, {} for 99%, {} at worst",
+           all.lost, counted(all.datagrams + all.unrepaired, "datagram"), all.unrepaired, all.detoured,
+           in_words(all.delay_p50), in_words(all.delay_p99), in_words(all.delay_max))}};
   for (const LostMachine& lost : fleet.lost) {
     rows.emplace_back("Machine lost",
                       fmt::format("{} {} at {:.3f} s, and took {}", lost.name, lost.died ? "died" : "was stopped",

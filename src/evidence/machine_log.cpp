@@ -11,8 +11,8 @@
 namespace corvane::evidence {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Silence, from, until)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PathLog, from, datagrams, bytes, lost, unrepaired, unheard, detoured, delay_p50, delay_p99,
-                                   delay_max, disagreement, doubt, silences)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PathLog, from, datagrams, bytes, lost, unrepaired, unheard, detoured, delay_p50,
+                                   delay_p99, delay_max, disagreement, doubt, silences)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineLog, run, machines, machine, placement, joined, began_unix, junk, paths)
 
 Result<> save(const MachineLog& log, const std::filesystem::path& file) {

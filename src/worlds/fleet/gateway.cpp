@@ -47,8 +47,10 @@ Gateway::Gateway(const show::Show& show, const Berth& berth, TieSocket socket, P
   for (MachineId id = 0; id < loads.size(); ++id) {
     peers_.emplace_back(
         id, line(berth.here, id), line(id, berth.here), time_,
-        Peer::Services{[this](const Address& to, Bytes content) { socket_.send(to.care_of.value_or(to.machine), seal_.close(to, content)); },
-        [this, id](Bytes parcel) { deliver(id, parcel); }, [this, id] { return next_go_between(id); }});
+        Peer::Services{[this](const Address& to, Bytes content) {
+                         socket_.send(to.care_of.value_or(to.machine), seal_.close(to, content));
+                       },
+                       [this, id](Bytes parcel) { deliver(id, parcel); }, [this, id] { return next_go_between(id); }});
   }
   letterbox_.outlook.notes.resize(peers_.size());
   thread_ = std::jthread([this, seat](const std::stop_token& stop) { work(stop, seat); });

@@ -6,8 +6,12 @@ Peer::Peer(show::MachineId id, const TieLineSpec& out, const TieLineSpec& in, Ri
     : time_(time),
       services_(std::move(services)),
       parcel_bytes_(out.parcel_bytes()),
-      sender_(out, [this](Bytes content, Way way) { post(content, way == Way::detour ? asked_through_ : std::nullopt); }),
-      receiver_(in, services_.deliver, [this](Bytes content, Way way) { post(content, way == Way::detour ? services_.go_between() : std::nullopt); }),
+      sender_(out,
+              [this](Bytes content, Way way) { post(content, way == Way::detour ? asked_through_ : std::nullopt); }),
+      receiver_(in, services_.deliver,
+                [this](Bytes content, Way way) {
+                  post(content, way == Way::detour ? services_.go_between() : std::nullopt);
+                }),
       log_{.from = id} {
   if (out.bytes_per_second > 0) packer_.emplace(parcel_bytes_, [this](Bytes parcel) { send_parcel(parcel); });
 }
@@ -18,8 +22,11 @@ void Peer::hear(const Letter& letter, MachineTime arrived, std::uint64_t run) {
     past_lives_.insert(std::exchange(life_, letter.sender));
     receiver_.restart();
     note_.reset();
+    next_counter_ = 0;
     in_this_run_ = false;
   }
+  if (letter.counter >= next_counter_) note_presence(arrived);
+  next_counter_ = std::max(next_counter_, letter.counter + 1);
   const auto kind = static_cast<Kind>(letter.content[0]);
   if (kind == Kind::note) hear_note(letter.content, arrived, run);
   if (!in_this_run_) return;
@@ -30,9 +37,11 @@ void Peer::hear(const Letter& letter, MachineTime arrived, std::uint64_t run) {
   if (kind == Kind::want) sender_.hear_want(letter.content, time_.at(now_), way);
 }
 
-void Peer::post(Bytes content, std::optional<show::MachineId> care_of) { services_.post({id(), life_, care_of}, content); }
+void Peer::post(Bytes content, std::optional<show::MachineId> care_of) {
+  services_.post({id(), life_, care_of}, content);
+}
 
-bool Peer::is_prompt(MachineTime now) const { return in_this_run_ && heard_ && now - *heard_ < kBetweenNotes * 3 / 2; }
+bool Peer::is_prompt(MachineTime now) const { return in_this_run_ && now - note_came_ < kBetweenNotes * 3 / 2; }
 
 void Peer::hear_note(Bytes content, MachineTime arrived, std::uint64_t run) {
   Note note;
@@ -42,16 +51,15 @@ void Peer::hear_note(Bytes content, MachineTime arrived, std::uint64_t run) {
   note_ = note;
   note_came_ = arrived;
   in_this_run_ = run != 0 && note.run == run;
-  note_presence(arrived);
   if (in_this_run_) receiver_.hear_count(note.pieces, time_.at(arrived));
   if (note.echo == MachineTime{} || note.echo > arrived) return;
 
   const Duration round_trip = arrived - note.echo;
-  round_trip_ += (std::min(round_trip, kSilence) - round_trip_) / 4;
   if (in_this_run_ || (run == 0 && note.run != 0))
     time_.hear(id(), {arrived, note.rig_time + round_trip / 2, round_trip});
 }
 
+// Any letter ends a silence, and not only a note: the checker dates a heal by it, and frames flow from the first.
 void Peer::note_presence(MachineTime arrived) {
   if (heard_ && arrived - *heard_ >= kSilence && time_.has_begun()) {
     log_.silences.push_back({time_.at(*heard_), time_.at(arrived)});
@@ -81,7 +89,7 @@ void Peer::flush(MachineTime now) {
   now_ = now;
   if (packer_) packer_->flush();
   if (in_this_run_) sender_.tend(time_.at(now));
-  receiver_.tend(time_.at(now), round_trip_);
+  receiver_.tend(time_.at(now));
 }
 
 void Peer::compare_time(MachineTime now) {

@@ -58,13 +58,13 @@ class Peer {
   std::optional<Packer> packer_;  ///< only where cables cross
   Life life_ = 0;
   std::optional<show::MachineId> asked_through_;  ///< in the want that is being answered
+  std::uint64_t next_counter_ = 0;                ///< a letter with less may be a replay
   std::set<Life> past_lives_;
   std::optional<Note> note_;
   MachineTime note_came_;
   std::optional<MachineTime> heard_;
   MachineTime now_;
   bool in_this_run_ = false;
-  Duration round_trip_{};  ///< smoothed
   evidence::PathLog log_;
 };
 

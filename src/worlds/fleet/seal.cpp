@@ -40,7 +40,7 @@ std::optional<Letter> Seal::open(Bytes datagram) const {
   show::MachineId first_stop = 0;
   ByteReader in(datagram.first(datagram.size() - kTagBytes));
   in(letter.from);
-  in.skip(6);
+  in.sized<6>(letter.counter);
   in(letter.sender, letter.to.life);
   const Bytes proved = in.rest();
   in(letter.to.machine, first_stop);

@@ -26,6 +26,7 @@ struct Address {
 
 struct Letter {
   show::MachineId from = 0;
+  std::uint64_t counter = 0;  ///< rises through the sender's life
   Life sender = 0;
   Address to;
   Bytes content;

@@ -11,6 +11,7 @@ constexpr std::size_t kShortestParcel = 8'000;
 /// A path that loses because it is full must not be buried in repeats. They are spread over all the time in which
 /// they could help, because the wants that wait in a stalled path all come out of it together.
 constexpr int kMostRepeats = 12;
+constexpr Duration kFirstWaitForARepeat = 12ms;
 
 /// A tunnel over TCP stops for 200 ms or more when it loses a segment, and only between those two machines.
 constexpr Duration kBetweenTallies = 10ms;
@@ -50,10 +51,7 @@ std::size_t TieLineSpec::parcel_bytes() const { return (kShortestParcel / piece_
 // ---- Sending
 
 TieSender::TieSender(const TieLineSpec& spec, Dispatch post)
-    : spec_(spec),
-      post_(std::move(post)),
-      store_(bytes_in_flight(spec)),
-      kept_(pieces_in_flight(spec)) {}
+    : spec_(spec), post_(std::move(post)), store_(bytes_in_flight(spec)), kept_(pieces_in_flight(spec)) {}
 
 void TieSender::send(Bytes parcel, TrueTime now) {
   CORVANE_ASSERT(parcel.size() <= spec_.parcel_bytes());
@@ -81,7 +79,7 @@ void TieSender::hear_want(Bytes content, TrueTime now, Way way) {
     Kept& piece = kept_[number % kept_.size()];
     const bool whole = piece.number == number && piece.size > 0 && stored_ - piece.position <= store_.size();
     if (!whole || now - piece.sent > spec_.patience || now < piece.next_repeat) continue;
-    piece.next_repeat = now + spec_.patience / (2 * kMostRepeats);
+    piece.next_repeat = now + kFirstWaitForARepeat / 2;
     post_(Bytes(store_).subspan(piece.position % store_.size(), piece.size), way);
   }
   if (way == Way::detour) send_tally(now, way);
@@ -143,12 +141,12 @@ void TieReceiver::hear_tally(Bytes content, TrueTime arrived, Way way) {
 void TieReceiver::note_pace(TrueTime sent, TrueTime arrived, Way way) {
   if (way == Way::detour) return;
   latest_direct_ = std::max(latest_direct_.value_or(sent), sent);
-  quickest_ = std::clamp<Duration>(arrived - sent, 0ns, quickest_);
+  quickest_ = std::clamp<Duration>(arrived - sent, 0ns, quickest_.value_or(1min));
 }
 
 // Whether it is silent or only behind, the newest thing that it has brought is old.
 bool TieReceiver::is_stalled(TrueTime now) const {
-  return spec_.bytes_per_second > 0 && latest_direct_ && now - *latest_direct_ > quickest_ + kStall;
+  return spec_.bytes_per_second > 0 && latest_direct_ && now - *latest_direct_ > *quickest_ + kStall;
 }
 
 bool TieReceiver::is_news(std::uint64_t number, TrueTime now, Way way) {
@@ -189,25 +187,26 @@ void TieReceiver::assemble(std::uint64_t first, std::size_t place, std::size_t p
   deliver_(Bytes(partial->bytes).first(partial->size));
 }
 
-void TieReceiver::tend(TrueTime now, Duration round_trip) {
+void TieReceiver::tend(TrueTime now) {
   give_up_before(now - spec_.patience);
   const double pace = kPaceOfRepeats * pieces_per_second(spec_);
   may_ask_ = std::clamp(may_ask_ + pace * seconds(now - std::exchange(tended_, now)), 0.0,
                         pace * seconds(kLongestBurstOfRepeats));
-  // A stall inflates the round trip just when repeats are wanted.
-  const Duration again = std::clamp(round_trip * 3 / 2, spec_.patience / kMostRepeats, spec_.patience / 4);
-  ask(Way::direct, now, again);
-  ask(Way::detour, now, again);
+  ask(Way::direct, now);
+  ask(Way::detour, now);
 }
 
 // The want may be what is lost, so every other one takes a detour. In a stall all do, and even an empty one is sent.
-void TieReceiver::ask(Way way, TrueTime now, Duration again) {
+void TieReceiver::ask(Way way, TrueTime now) {
   const bool stalled = is_stalled(now);
   ByteWriter out(want_);
   out(Kind::want);
   for (Hole& hole : holes_) {
     if (may_ask_ < 1 || out.written().size() + 8 > want_.size()) break;
     const Way its_way = stalled || hole.asks % 2 == 1 ? Way::detour : Way::direct;
+    // By the path at its best: a stall inflates any mean just when repeats are wanted.
+    const Duration again =
+        4 * quickest_.value_or(0ns) + std::min(hole.asks * kFirstWaitForARepeat, spec_.patience / kMostRepeats);
     if (its_way != way || (hole.asks > 0 && now - hole.asked < again)) continue;
     hole.asked = now;
     ++hole.asks;

@@ -85,7 +85,7 @@ class TieReceiver {
   void hear_count(std::uint64_t pieces, TrueTime now, Way way = Way::direct);
 
   /// Asks for what is missing, and gives up what is too old.
-  void tend(TrueTime now, Duration round_trip);
+  void tend(TrueTime now);
 
   /// The sender has begun another life.
   void restart();
@@ -111,7 +111,7 @@ class TieReceiver {
   bool is_news(std::uint64_t number, TrueTime now, Way way);
   void note_pace(TrueTime sent, TrueTime arrived, Way way);
   bool is_stalled(TrueTime now) const;
-  void ask(Way way, TrueTime now, Duration again);
+  void ask(Way way, TrueTime now);
   void give_up_before(TrueTime limit);
   void assemble(std::uint64_t first, std::size_t place, std::size_t pieces, Bytes bytes);
 
@@ -121,10 +121,10 @@ class TieReceiver {
   std::optional<std::uint64_t> next_;
   TrueTime heard_;
   std::optional<TrueTime> latest_direct_;  ///< when the newest datagram that came straight was sent
-  Duration quickest_ = 1min;
+  std::optional<Duration> quickest_;
   TrueTime tended_;
   TrueTime next_detour_;
-  double may_ask_ = 0;  ///< for so many pieces
+  double may_ask_ = 0;       ///< for so many pieces
   std::vector<Hole> holes_;  ///< in order
   std::vector<Partial> partials_;
   std::vector<std::uint8_t> want_;

@@ -39,7 +39,8 @@ struct Path {
 
   Queue take(Queue& queue) const {
     Queue taken;
-    for (auto& each : std::exchange(queue, {})) (stalled.contains(each.second) ? queue : taken).push_back(each);
+    for (auto& each : std::exchange(queue, {}))
+      (stalled.contains(each.second) ? queue : taken).push_back(std::move(each));
     return taken;
   }
 
@@ -51,7 +52,7 @@ struct Path {
       }
       if (stalled.empty()) receiver.hear_count(sender.pieces_sent(), now);
       for (const auto& [want, way] : take(back)) sender.hear_want(want, now, way);
-      receiver.tend(now, 2ms);
+      receiver.tend(now);
     }
   }
 
