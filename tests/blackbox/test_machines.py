@@ -103,6 +103,7 @@ def test_the_crew_patches_on_when_each_controllers_machine_is_killed_in_turn(tmp
     duration = "36s"
     event = [{ at = "6s", every = "250ms", until = "33s", do = "edit-routes", edits = 1 }]
     """
+    (tmp_path / "audio").symlink_to(CLUB.with_name("audio"))
     show = as_file(CLUB.read_text().replace('name = "controller"', 'name = "controller-{a,b}"'), tmp_path / "show.toml")
     with Cluster(tmp_path) as etcd, Fleet(tmp_path, scenario, "--store", etcd.url, show=show) as fleet:
         etcd.leader()
