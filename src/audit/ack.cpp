@@ -113,14 +113,11 @@ class Claim {
   const Request& request_;
 };
 
-/// A last word stands, unless the store that held it came back old or empty, or a paused leader never heard it.
+/// A last word stands, unless the store that held it came back old or empty.
 void judge_change_of_mind(Hearing& hearing, const Request& request) {
   if (!request.given_up) return;
   const auto explains = [&](TrueTime loss) { return loss >= *request.given_up && loss <= request.closed; };
-  const auto missed_it = [&](NodeId node) { return contains(hearing.history.node(node).frozen, request.given_up->ns); };
-  if (std::ranges::any_of(store_losses(hearing), explains) ||
-      std::ranges::any_of(controllers_of(hearing.show), missed_it))
-    return;
+  if (std::ranges::any_of(store_losses(hearing), explains)) return;
   hearing.report[Promise::ack].add(
       {request.closed, "the crew",
        fmt::format("was told that request {} had failed, and then that it was acknowledged", request.reply.order)});

@@ -84,7 +84,7 @@ struct DeviceIncident {
   Incident incident;
 };
 
-/// A Reply comes when a request is accepted, and again when it is final. Refusals at the door make none.
+/// A Reply comes when a request is accepted, and when its last word is saved. What is refused at once makes none.
 /// When leadership is lost, pending requests get no more events here: retry them, by id, at the next leader.
 using Event = std::variant<Reply, TableChanged, DeviceIncident, Leadership>;
 
@@ -93,7 +93,7 @@ class Desk {
  public:
   virtual ~Desk() = default;
 
-  /// Answers at once: `pending` if the request is new and sound, or how it stands if this is a retry.
+  /// Answers at once: `pending` if the request is new and fits the show, or how it stands if this is a retry.
   virtual Reply submit(const Request& request) = 0;
 
   /// How a request stands now, with what it waits for. Empty if the log does not have it.

@@ -69,7 +69,7 @@ const History::Entry& History::insert(Entry entry) {
 const History::Entry& History::add(Entry entry) {
   entry.reply.order = entries_.empty() ? 1 : entries_.rbegin()->first + 1;
   for (auto old = entries_.begin(); old != entries_.end() && weight_ > kMostWeight;) {
-    if (old->second.reply.outcome == Outcome::pending) {
+    if (old->second.reply.outcome == Outcome::pending || is_withheld(old->second.reply)) {
       ++old;
       continue;
     }
@@ -82,25 +82,38 @@ const History::Entry& History::add(Entry entry) {
   return insert(std::move(entry));
 }
 
-const Reply* History::complete(const Ticket& ticket, Progress progress) {
+bool History::complete(const Ticket& ticket, Progress progress) {
   const auto order = orders_.find(ticket.request);
-  if (order == orders_.end()) return nullptr;
+  if (order == orders_.end()) return false;
   Reply& reply = entries_.at(order->second).reply;
   // Only a damaged store leaves an operation whose entry is another's.
-  if (ticket.part >= reply.receivers.size()) return nullptr;
+  if (ticket.part >= reply.receivers.size()) return false;
   Progress& part = reply.receivers[ticket.part];
-  if (part.receiver != progress.receiver || part.outcome != Outcome::pending) return nullptr;
+  if (part.receiver != progress.receiver || part.outcome != Outcome::pending) return false;
 
   part = std::move(progress);
   unsaved_.insert(reply.order);
-  if (std::ranges::find(reply.receivers, Outcome::pending, &Progress::outcome) != reply.receivers.end()) return nullptr;
+  if (std::ranges::find(reply.receivers, Outcome::pending, &Progress::outcome) != reply.receivers.end()) return false;
   // After a restart a recall is put to every receiver not yet heard. Those that are not in the scene did not switch.
   if (reply.at) {
     std::erase_if(reply.receivers,
                   [](const Progress& each) { return each.outcome == Outcome::acknowledged && !each.from; });
   }
   sum_up(reply);
-  return &reply;
+  return true;
+}
+
+bool History::is_withheld(const Reply& reply) const {
+  return reply.outcome != Outcome::pending && (unsaved_.contains(reply.order) || saving_.contains(reply.order));
+}
+
+Reply History::as_told(const Entry& entry) const {
+  const Reply& reply = entry.reply;
+  if (!is_withheld(reply)) return reply;
+  Reply told{.id = reply.id, .reason = "the controller is saving its answer", .order = reply.order, .at = reply.at};
+  for (const Progress& each : reply.receivers)
+    told.receivers.push_back({.receiver = each.receiver, .version = each.version});
+  return told;
 }
 
 const History::Entry* History::find(RequestKey request) const {
@@ -112,8 +125,10 @@ std::vector<LogEntry> History::log(std::uint64_t after, std::size_t most) const 
   std::vector<LogEntry> lines;
   for (auto each = entries_.upper_bound(after); each != entries_.end() && lines.size() < most; ++each) {
     const auto& [order, entry] = *each;
-    lines.push_back(
-        {order, entry.time, entry.reply.id, entry.who, entry.what, entry.reply.outcome, entry.reply.reason});
+    lines.push_back({order, entry.time, entry.reply.id, entry.who, entry.what});
+    if (is_withheld(entry.reply)) continue;
+    lines.back().outcome = entry.reply.outcome;
+    lines.back().reason = entry.reply.reason;
   }
   return lines;
 }
@@ -126,6 +141,16 @@ void History::begin_save(Transaction& transaction) {
     transaction[fmt::format("{}{:012}", kPrefix, order)] =
         entry == entries_.end() ? std::nullopt : std::optional(to_stored(entry->second));
   }
+}
+
+std::vector<Reply> History::end_save() {
+  std::vector<Reply> sayable;
+  for (const std::uint64_t order : std::exchange(saving_, {})) {
+    const auto entry = entries_.find(order);
+    if (entry == entries_.end() || entry->second.reply.outcome == Outcome::pending) continue;
+    if (!is_withheld(entry->second.reply)) sayable.push_back(entry->second.reply);
+  }
+  return sayable;
 }
 
 }  // namespace corvane::routing

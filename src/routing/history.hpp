@@ -5,6 +5,7 @@
 #include <set>
 #include <string_view>
 #include <unordered_map>
+#include <vector>
 
 #include "base/key_value.hpp"
 #include "routing/desk.hpp"
@@ -33,8 +34,11 @@ class History {
   /// Gives it the next order, and forgets the oldest that are final if there are too many.
   const Entry& add(Entry entry);
 
-  /// Records one receiver's outcome. Returns the reply if that was the last.
-  const Reply* complete(const Ticket& ticket, Progress progress);
+  /// Records one receiver's outcome. True if that was the last, and the request now waits only for a commit.
+  bool complete(const Ticket& ticket, Progress progress);
+
+  /// A last word is told only once the store holds it, or a successor could give another. Until then it is pending.
+  Reply as_told(const Entry& entry) const;
 
   const Entry* find(RequestKey request) const;
   const std::map<std::uint64_t, Entry>& entries() const { return entries_; }
@@ -42,9 +46,12 @@ class History {
 
   /// Adds what has changed since the last end_save().
   void begin_save(Transaction& transaction);
-  void end_save() { saving_.clear(); }
+
+  /// The last words that may now be told.
+  std::vector<Reply> end_save();
 
  private:
+  bool is_withheld(const Reply& reply) const;
   const Entry& insert(Entry entry);
 
   std::map<std::uint64_t, Entry> entries_;  ///< by order

@@ -18,6 +18,12 @@ tl::unexpected<Rejection> reject(Refusal refusal, fmt::format_string<Args...> fo
   return tl::unexpected(Rejection{refusal, fmt::format(format, std::forward<Args>(args)...)});
 }
 
+/// Another moment might grant it.
+Rejection for_now(Rejection rejection) {
+  rejection.for_ever = false;
+  return rejection;
+}
+
 bool is_name(std::string_view text) {
   return !text.empty() && text.size() <= kLongestName &&
          std::ranges::none_of(text, [](unsigned char letter) { return letter < ' ' || letter == 0x7f; });
@@ -249,20 +255,21 @@ tl::expected<Operations, Rejection> Intake::check(const Request& request, std::o
     return reject(Refusal::invalid, "a request's id and its author have 1 to {} plain characters", kLongestName);
   }
   const RequestKey key = key_of(request.id);
-  auto operations = std::visit(Overloaded{
-                                   [&](const Patch& patch) { return split(patch.edits); },
-                                   [&](const SaveScene& save) { return split(save); },
-                                   [&](const auto& of_scene) { return split(of_scene.name, {of_scene}, key); },
-                               },
-                               request.action);
+  auto operations =
+      std::visit(Overloaded{
+                     [&](const Patch& patch) { return split(patch.edits); },
+                     [&](const SaveScene& save) { return split(save); },
+                     [&](const auto& of_scene) { return split(of_scene.name, {of_scene}, key).map_error(for_now); },
+                 },
+                 request.action);
   if (!operations) return operations;
   if (operations->empty()) return reject(Refusal::invalid, "the request names no receiver");
 
   const auto at = sample_for(request, *operations, time, lead);
-  if (!at) return tl::unexpected(at.error());
+  if (!at) return tl::unexpected(for_now(at.error()));
   std::uint32_t part = 0;
   for (auto& each : *operations) each.second.ticket = {key, part++, *at, request.at.has_value(), request.emergency};
-  if (const auto sound = vet(*operations, time); !sound) return tl::unexpected(sound.error());
+  if (const auto sound = vet(*operations, time); !sound) return tl::unexpected(for_now(sound.error()));
   return operations;
 }
 

@@ -15,6 +15,7 @@ using Operations = std::map<std::size_t, Operation>;
 struct Rejection {
   Refusal refusal = Refusal::invalid;  ///< none, if it is only unavailable for now
   std::string reason;
+  bool for_ever = true;  ///< it does not fit the show, whatever the patch and the time
 };
 
 class Intake {

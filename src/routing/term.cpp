@@ -12,7 +12,7 @@ constexpr std::string_view kTablePrefix = "table/";
 
 /// To reach every receiver despite some loss, join the streams, and arm the switch.
 constexpr Duration kSceneLead = 200ms;
-/// An outcome can be proved again after a crash, so it need not delay the next edit's commit.
+/// One receiver's outcome can be proved again after a crash, so it can wait for the others'.
 constexpr Duration kOutcomeSaveDelay = 200ms;
 constexpr Duration kSaveRetry = 500ms;
 constexpr Duration kQueuePoll = 10ms;
@@ -59,6 +59,8 @@ void Term::load(const Contents& store) {
       leader_.epoch = from_stored<std::uint64_t>(value).value_or(0) + 1;
     } else if (key.starts_with(History::kPrefix)) {
       damaged += !history_.load(value);
+    } else if (key.starts_with(Refusals::kPrefix)) {
+      damaged += !refusals_.load(value);
     } else if (key.starts_with(kTablePrefix)) {
       const auto device = intake_.device_named(std::string_view(key).substr(kTablePrefix.size()));
       damaged += device && !stations_[*device].ledger.load(value);
@@ -90,7 +92,7 @@ void Term::hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived)
   if (news == Session::News::doubtful || news == Session::News::old) return;
 
   const Status& latest = *station.session.status();
-  learn_time(latest, arrived);
+  time_.hear(latest, arrived);
   for (Incident& incident : station.session.take_incidents()) {
     events_.push_back(DeviceIncident{plant_.devices[device].node, incident});
   }
@@ -108,25 +110,6 @@ void Term::hear(std::size_t device, Handover&& handover) {
   save_at_ = retry_at_;
 }
 
-/// A status is late by its journey, which a stalled switch can make seconds long, so the one that is furthest ahead is
-/// the best.
-void Term::learn_time(const Status& status, LocalTime arrived) {
-  if (!status.time) return;
-  const bool locked = status.health.clock.state == timing::LockState::locked;
-  const bool trusted = locked || !time_is_locked_ || status.device == time_teller_;
-  if (!time_heard_ || (trusted && *status.time > *show_time(arrived)) ||
-      arrived - time_heard_->first > (locked ? 1500ms : 3000ms)) {
-    time_heard_ = {arrived, *status.time};
-    time_is_locked_ = locked;
-    time_teller_ = status.device;
-  }
-}
-
-std::optional<ShowTime> Term::show_time(LocalTime now) const {
-  if (!time_heard_) return std::nullopt;
-  return time_heard_->second + (now - time_heard_->first);
-}
-
 Reply Term::submit(const Request& request, LocalTime now) {
   const RequestKey key = key_of(request.id);
   const std::uint64_t digest = digest_of_request(request);
@@ -134,18 +117,11 @@ Reply Term::submit(const Request& request, LocalTime now) {
     if (earlier->digest == digest) return *reply(key, now);
     return {request.id, Outcome::refused, Refusal::id_reused, "another request had that id: " + earlier->what};
   }
-  if (const auto earlier = std::ranges::find(refused_, digest ^ key, &Refused::first); earlier != refused_.end()) {
-    return earlier->second;
-  }
+  if (auto refusal = refusals_.find(key, digest)) return *refusal;
   if (!failure_.empty()) return {request.id, Outcome::unavailable, {}, "the controller cannot save: " + failure_};
 
   auto operations = intake_.check(request, show_time(now), kSceneLead + 2 * commit_took_);
-  if (!operations) {
-    const auto& [refusal, reason] = operations.error();
-    if (refusal == Refusal::none) return {request.id, Outcome::unavailable, refusal, reason};
-    if (refused_.size() == kRefusalsKept) refused_.pop_front();
-    return refused_.emplace_back(digest ^ key, Reply{request.id, Outcome::refused, refusal, reason}).second;
-  }
+  if (!operations) return reject(request, operations.error(), now);
   Reply accepted{.id = request.id, .at = operations->begin()->second.ticket.at};
   for (auto& [device, operation] : *operations) {
     accepted.receivers.push_back({plant_.devices[device].name});
@@ -159,11 +135,26 @@ Reply Term::submit(const Request& request, LocalTime now) {
   return std::get<Reply>(events_.emplace_back(*reply(key, now)));
 }
 
+Reply Term::reject(const Request& request, const Rejection& rejection, LocalTime now) {
+  if (rejection.refusal == Refusal::none) return {request.id, Outcome::unavailable, {}, rejection.reason};
+  const Reply refusal{request.id, Outcome::refused, rejection.refusal, rejection.reason};
+  if (rejection.for_ever) return refusal;
+  refusals_.add(refusal, digest_of_request(request));
+  save_at_ = now;
+  return *refusals_.find(key_of(request.id));
+}
+
 std::optional<Reply> Term::reply(RequestKey request, LocalTime now) const {
   const History::Entry* entry = history_.find(request);
-  if (!entry) return std::nullopt;
-  Reply reply = entry->reply;
-  if (reply.outcome != Outcome::pending) return reply;
+  std::optional<Reply> reply = entry ? history_.as_told(*entry) : refusals_.find(request);
+  if (!reply || reply->outcome != Outcome::pending) return reply;
+  if (entry && entry->reply.outcome == Outcome::pending) explain_wait(*reply, now);
+  if (!failure_.empty()) reply->reason = "the controller cannot save: " + failure_;
+  return reply;
+}
+
+void Term::explain_wait(Reply& reply, LocalTime now) const {
+  const RequestKey request = key_of(reply.id);
   for (Progress& progress : reply.receivers) {
     if (progress.outcome != Outcome::pending) continue;
     progress = stations_[*intake_.device_named(progress.receiver)].judge(request, now).value_or(progress);
@@ -171,8 +162,6 @@ std::optional<Reply> Term::reply(RequestKey request, LocalTime now) const {
     progress.outcome = Outcome::pending;
   }
   sum_up(reply);
-  if (!failure_.empty()) reply.reason = "the controller cannot save: " + failure_;
-  return reply;
 }
 
 LocalTime Term::run(LocalTime now) {
@@ -196,9 +185,9 @@ void Term::attend(std::size_t device, LocalTime now) {
   station.ledger.retire([&](const Awaited& awaited) {
     Progress progress = station.judge(awaited, now);
     if (progress.outcome == Outcome::pending) return false;
-    if (const Reply* last = history_.complete(awaited.ticket, std::move(progress))) events_.push_back(*last);
+    const bool last = history_.complete(awaited.ticket, std::move(progress));
     unsaved_.insert(device);
-    save_at_ = std::min(save_at_, now + kOutcomeSaveDelay);
+    save_at_ = std::min(save_at_, last ? now : now + kOutcomeSaveDelay);
     return true;
   });
   if (station.give_up_overtaken(now)) {
@@ -252,6 +241,7 @@ LocalTime Term::save(LocalTime now) {
     transaction[std::string(kTablePrefix) + plant_.devices[device].name] = stations_[device].ledger.begin_save();
   }
   history_.begin_save(transaction);
+  refusals_.begin_save(transaction);
   outlet_.commit(std::move(transaction));
   return LocalTime::never();
 }
@@ -259,7 +249,8 @@ LocalTime Term::save(LocalTime now) {
 void Term::on_committed(LocalTime now) {
   const Commit done = *std::exchange(commit_, std::nullopt);
   commit_took_ = std::min<Duration>(std::max(now - done.began, commit_took_ * 3 / 4), 200ms);
-  history_.end_save();
+  std::ranges::move(history_.end_save(), std::back_inserter(events_));
+  std::ranges::move(refusals_.end_save(), std::back_inserter(events_));
   for (const std::size_t device : done.devices) {
     Ledger& ledger = stations_[device].ledger;
     const TableId before = ledger.saved_id();

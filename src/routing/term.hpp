@@ -10,7 +10,9 @@
 #include "routing/courier.hpp"
 #include "routing/history.hpp"
 #include "routing/intake.hpp"
+#include "routing/refusals.hpp"
 #include "routing/station.hpp"
+#include "routing/time_teller.hpp"
 
 namespace corvane::routing {
 
@@ -32,12 +34,13 @@ class Term {
   const std::vector<Station>& stations() const { return stations_; }
   const History& history() const { return history_; }
   Leadership leadership() const { return {true, leader_.epoch, failure_.empty() ? damage_ : failure_}; }
-  std::optional<ShowTime> show_time(LocalTime now) const;
+  std::optional<ShowTime> show_time(LocalTime now) const { return time_.show_time(now); }
 
  private:
   void load(const Contents& store);
   void abandon_orphans();
-  void learn_time(const Status& status, LocalTime arrived);
+  Reply reject(const Request& request, const Rejection& rejection, LocalTime now);
+  void explain_wait(Reply& reply, LocalTime now) const;
   void attend(std::size_t device, LocalTime now);
   void schedule(std::size_t device, LocalTime when);
   void issue(std::size_t device, LocalTime now);
@@ -52,17 +55,11 @@ class Term {
   Admission admission_;
   Intake intake_;
   History history_;
-
-  /// The latest refusals at the door, by id and content, so that a late copy of one cannot take effect after all.
-  using Refused = std::pair<std::uint64_t, Reply>;
-  static constexpr std::size_t kRefusalsKept = 1000;
-  std::deque<Refused> refused_;
+  Refusals refusals_;
 
   Leader leader_;
   std::uint64_t epoch_wanted_ = 0;  ///< above any other leader's that a device obeys. A commit makes it this one's
-  std::optional<std::pair<LocalTime, ShowTime>> time_heard_;
-  Life time_teller_ = 0;
-  bool time_is_locked_ = false;  ///< whether that device was
+  TimeTeller time_;
 
   std::set<std::size_t> stirred_;
   std::set<std::pair<LocalTime, std::size_t>> agenda_;

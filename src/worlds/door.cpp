@@ -10,6 +10,14 @@
 namespace corvane::worlds {
 namespace {
 
+namespace {
+
+bool is_being_refused(const routing::Reply& reply) {
+  return reply.outcome == routing::Outcome::pending && reply.order == 0;
+}
+
+}  // namespace
+
 using evidence::Deed;
 
 /// Twice as many as a desk remembers.
@@ -30,10 +38,15 @@ Door::Door(const show::Show& show, routing::Desk& desk, evidence::Sink& evidence
 }
 
 routing::Reply Door::submit(const routing::Request& request) {
-  const bool known = desk_.reply(request.id).has_value();
+  const bool known = desk_.reply(request.id).value_or(routing::Reply{}).order > 0;
   routing::Reply reply = desk_.submit(request);
   if (reply.outcome == routing::Outcome::unavailable) return reply;
+  if (is_being_refused(reply)) {
+    refusing_.insert_or_assign(request.id, request);
+    return reply;
+  }
   if (!known) {
+    refusing_.erase(request.id);
     said_.erase({key_of(request.id), reply.order});
     record(request, reply.order > 0);
   }
@@ -107,6 +120,8 @@ void Door::forget_before(std::uint64_t newest) const {
 }
 
 void Door::record(const routing::Reply& reply) const {
+  if (is_being_refused(reply)) return;
+  if (const auto asked = refusing_.extract(reply.id); asked && reply.order == 0) record(asked.mapped(), false);
   const evidence::NameKey request = key_of(reply.id);
   const auto [said, first] = said_.try_emplace({request, reply.order}, reply.outcome);
   if (!first && std::exchange(said->second, reply.outcome) == reply.outcome) return;

@@ -176,6 +176,23 @@ TEST_F(Admitting, ALateCopyOfARefusedRequestIsRefusedThoughThereIsRoomByThen) {
   EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
 }
 
+TEST_F(Admitting, ARefusalIsInTheStoreBeforeItIsGivenAndOutlivesTheController) {
+  ask(add(0, 2, 1));
+  const Request third = request(add(0, 4, 2));
+  while (desk().submit(third).outcome == Outcome::pending) model.run_for(1ms);
+  model.controller().reboot();
+  model.run_for(100ms);
+  ask(remove(0, 2));
+  EXPECT_EQ(ask(third).refusal, Refusal::overload);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
+}
+
+TEST_F(Admitting, TheStoreKeepsOnlyTheLatestRefusals) {
+  for (int i = 0; i < 2500; ++i) ask(swap(0, 6, 1), 1ms);
+  model.run_for(20ms);
+  EXPECT_LT(model.store().contents.size(), 1010);
+}
+
 TEST_F(Admitting, ASwapCountsTheOldStreamAndTheNew) {
   ask(add(0, 2, 1));
   EXPECT_EQ(ask(swap(0, 2, 2)).refusal, Refusal::overload);

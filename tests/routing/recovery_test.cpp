@@ -1,4 +1,6 @@
 // Reboots, lost and damaged disks, deposed leaders and intruders, one at a time.
+#include <set>
+
 #include "routing/desk_fixture.hpp"
 
 namespace corvane::routing::test {
@@ -215,6 +217,46 @@ TEST_F(Recovery, AReplayNeitherPatchesARackNorSpeaksForIt) {
   model.run_for(10ms);
   replay();
   EXPECT_FALSE(desk().devices()[0].health);
+}
+
+class LastWords : public Recovery {
+ protected:
+  LastWords() : Recovery(2) {}
+};
+
+TEST_F(LastWords, ALeaderThatWakesToAProofDoesNotAcknowledgeWhatItsSuccessorSuperseded) {
+  std::set<Outcome> told;
+  std::string id;
+  model.on_event = [&](const Event& event) {
+    const auto* reply = std::get_if<Reply>(&event);
+    if (reply && reply->id == id && reply->outcome != Outcome::pending) told.insert(reply->outcome);
+  };
+  for (Duration pause_after = 1ms; pause_after < 30ms; pause_after += 1ms) {
+    told.clear();
+    const Request edit = request(add(0, 4, 6));
+    id = edit.id;
+    ask(edit, pause_after);
+    Model::Node& old = model.controller(std::exchange(leader, 1 - leader));
+    old.frozen = true;
+    model.run_for(20ms);
+    model.node(0).cut.blue = true;
+    model.node(0).reboot();
+    model.run_for(500ms);
+    ask(add(0, 4, 7));
+    model.node(0).cut = {};
+    old.frozen = false;
+    model.run_for(500ms);
+    EXPECT_LE(told.size(), 1) << pause_after / 1ms;
+    old.reboot();
+  }
+}
+
+TEST_F(Recovery, AnAcknowledgementIsInTheStoreBeforeItIsGiven) {
+  const Reply edit = ask(add(0, 4, 6), 0s);
+  while (outcome_after(1ms, edit) == Outcome::pending) continue;
+  model.node(0).power_off();
+  model.controller().reboot();
+  EXPECT_EQ(outcome_after(10ms, edit), Outcome::acknowledged);
 }
 
 /// The first controller pauses with an edit in hand, and the second takes over and makes another.

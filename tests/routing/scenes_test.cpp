@@ -100,6 +100,18 @@ TEST_F(Scenes, ARecallWaitsForARackWhoseShareTheStoreHasLost) {
   EXPECT_EQ(playing(2), Feeds{stereo(2, 3)});
 }
 
+TEST_F(Scenes, ARecallThatWasPutToEveryRackNamesOnlyThoseInTheScene) {
+  ask(SaveScene{"solo", {rack(0)}});
+  model.node(2).cut = {true, true};
+  model.controller().reboot();
+  model.run_for(100ms);
+  const Reply reply = ask(RecallScene{"solo"});
+  ASSERT_EQ(reply.receivers.size(), 2);
+  model.node(2).cut = {};
+  EXPECT_EQ(outcome_after(1s, reply), Outcome::acknowledged);
+  EXPECT_THAT(model.outcome_of(reply.id).receivers, testing::ElementsAre(testing::Field(&Progress::receiver, rack(0))));
+}
+
 TEST_F(Scenes, ARecallOutlivesAPowerCutAfterWhichShowTimeIsEarlier) {
   const auto power_cut = [&] {
     for (NodeId node = 0; node <= 4; ++node) model.node(node).power_off();

@@ -119,7 +119,7 @@ class Swarm {
   void hear(const Reply& reply) {
     Call& call = calls_[std::stoi(reply.id)];
     if (reply.outcome == Outcome::refused) complain("a sound request was refused: " + reply.reason);
-    call.superseded |= reply.outcome == Outcome::superseded && !a_controller_is_paused();
+    call.superseded |= reply.outcome == Outcome::superseded;
     if (reply.outcome != Outcome::acknowledged || std::exchange(call.acknowledged, true)) return;
     if (call.superseded) complain(reply.id + " was superseded, and then acknowledged");
     for (const Edit& edit : call.edits()) {
@@ -137,9 +137,6 @@ class Swarm {
       floor_[rack][edit.output] = std::max(floor_[rack][edit.output], call.first_sent);
     }
   }
-
-  /// It may wake to a proof that came while it still led, and pass that on.
-  bool a_controller_is_paused() { return model_.controller(0).frozen || model_.controller(controllers_ - 1).frozen; }
 
   void note_sync(NodeId node) {
     for (NodeId rack = 0; rack < kRacks; ++rack) {

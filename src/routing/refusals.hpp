@@ -1,0 +1,46 @@
+// The latest refusals that another moment might have granted, kept in the store so that no late copy takes effect.
+#pragma once
+
+#include <deque>
+#include <string_view>
+#include <vector>
+
+#include "base/key_value.hpp"
+#include "routing/table.hpp"
+
+namespace corvane::routing {
+
+/// Like any last word, each is told only once it is saved. Until then it reads as `pending`, with no order.
+class Refusals {
+ public:
+  static constexpr std::string_view kPrefix = "refused/";
+
+  /// In the order of their keys. False if the record is damaged.
+  bool load(Bytes stored);
+
+  /// `digest` is of what was asked: the same id may come again with other contents, and is then a new request.
+  void add(Reply refusal, std::uint64_t digest);
+
+  /// The latest with that id and, if it is given, that digest.
+  std::optional<Reply> find(RequestKey request, std::optional<std::uint64_t> digest = {}) const;
+
+  void begin_save(Transaction& transaction);
+
+  /// Those that may now be told.
+  std::vector<Reply> end_save();
+
+ private:
+  struct Entry {
+    std::uint64_t number = 0;
+    RequestKey request = 0;
+    std::uint64_t digest = 0;
+    Reply reply;
+  };
+
+  std::deque<Entry> entries_;
+  std::uint64_t last_ = 0;  ///< these three are numbers of entries
+  std::uint64_t saving_ = 0;
+  std::uint64_t saved_ = 0;
+};
+
+}  // namespace corvane::routing
