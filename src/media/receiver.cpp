@@ -153,16 +153,18 @@ ShowTime Receiver::run() {
 
 void Receiver::sweep() {
   const bool stats_due = now_ >= next_stats_;
+  ShowTime patience_ends = ShowTime::never();
   for (const auto& subscription : subscriptions_) {
     for (Playout& playout : subscription->playouts) {
       if (!playout.begun() && now_ >= time_of(playout.earliest()) + kRoutePatience) stop_waiting(playout);
+      if (!playout.begun()) patience_ends = std::min(patience_ends, time_of(playout.earliest()) + kRoutePatience);
       playout.settle(now_ - kSettleAfter);
       if (stats_due) playout.report_stats();
     }
   }
   // On the grid of show time, so that a late turn does not push the next one later.
   const auto next_multiple = [&](Duration step) { return now_ - Duration{now_.ns} % step + step; };
-  next_sweep_ = next_multiple(kSweepInterval);
+  next_sweep_ = std::min(next_multiple(kSweepInterval), patience_ends);
   if (stats_due) next_stats_ = next_multiple(kStatsInterval);
 }
 

@@ -24,6 +24,12 @@ Blob log_record(const Transaction& transaction) {
   return record;
 }
 
+Result<> check_log_format(Bytes log) {
+  if (log.size() <= sizeof(Length)) return {};
+  const Bytes rest = log.subspan(sizeof(Length));
+  return routing::check_format(rest.first(std::min<std::size_t>(load_be<Length>(log.data()), rest.size())));
+}
+
 Replayed replay_log(Bytes log) {
   Replayed replayed;
   for (Bytes rest = log; rest.size() > sizeof(Length);) {

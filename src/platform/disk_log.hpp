@@ -6,6 +6,7 @@
 
 #include "base/bytes.hpp"
 #include "base/key_value.hpp"
+#include "base/result.hpp"
 
 namespace corvane::platform {
 
@@ -16,6 +17,9 @@ struct Replayed {
   Contents contents;
   std::vector<std::size_t> ends{0};  ///< zero, then where each sound record ends. Cut at any, it is an older log
 };
+
+/// An error if another build wrote it, in a form that replay_log() would take for damage.
+Result<> check_log_format(Bytes log);
 
 /// Reads up to the first record that is torn or damaged.
 Replayed replay_log(Bytes log);

@@ -122,7 +122,7 @@ LocalTime Agent::release(LocalTime now, bool has_time) {
     return patience_ends_.value_or(LocalTime::never());
   }
   if (disk_ == Disk::opening) return LocalTime::never();
-  if (!std::exchange(table_followed_, true)) switcher_.follow(table_);
+  if (!std::exchange(table_followed_, true)) switcher_.follow(table_, stale_until_.has_value());
   return LocalTime::never();
 }
 

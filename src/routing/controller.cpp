@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "routing/stored.hpp"
 #include "routing/term.hpp"
 
 namespace corvane::routing {
@@ -50,6 +51,9 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived) {
 
 void Controller::on_opened(const Contents& contents) {
   trouble_.clear();
+  for (const auto& [key, value] : contents) {
+    if (const Result<> readable = check_format(value); !readable) return on_failed(readable.error().message);
+  }
   heard_ = now_();
   term_ = std::make_unique<Term>(plant_, random_.next() | 1, contents, courier_, outlet_, events_, now_());
 }

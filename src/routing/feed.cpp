@@ -61,6 +61,16 @@ void apply(const Change& change, Feeds& feeds) {
   std::ranges::sort(feeds, {}, [](const Feed& feed) { return feed.outputs.first; });
 }
 
+Feeds within(const Feeds& feeds, Span outputs) {
+  Feeds parts;
+  for (const Feed& feed : feeds) {
+    if (!feed.outputs.overlaps(outputs)) continue;
+    parts.push_back(
+        part_of(feed, std::max(feed.outputs.first, outputs.first), std::min(feed.outputs.end(), outputs.end())));
+  }
+  return parts;
+}
+
 bool holds(const Change& change, const Feeds& feeds) {
   Feeds changed = feeds;
   apply(change, changed);

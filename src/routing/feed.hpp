@@ -49,6 +49,9 @@ struct Change {
 /// A feed that is partly cleared keeps its other outputs.
 void apply(const Change& change, Feeds& feeds);
 
+/// The parts of `feeds` that are on `outputs`.
+Feeds within(const Feeds& feeds, Span outputs);
+
 /// Whether every output that `change` touches plays what it says.
 bool holds(const Change& change, const Feeds& feeds);
 

@@ -103,6 +103,15 @@ bool History::complete(const Ticket& ticket, Progress progress) {
   return true;
 }
 
+void History::postpone(RequestKey request, media::SampleTime at) {
+  const auto order = orders_.find(request);
+  if (order == orders_.end()) return;
+  Reply& reply = entries_.at(order->second).reply;
+  if (reply.outcome != Outcome::pending) return;
+  reply.at = at;
+  unsaved_.insert(reply.order);
+}
+
 bool History::is_withheld(const Reply& reply) const {
   return reply.outcome != Outcome::pending && (unsaved_.contains(reply.order) || saving_.contains(reply.order));
 }

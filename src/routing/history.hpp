@@ -37,6 +37,9 @@ class History {
   /// Records one receiver's outcome. True if that was the last, and the request now waits only for a commit.
   bool complete(const Ticket& ticket, Progress progress);
 
+  /// Gives a pending request another sample.
+  void postpone(RequestKey request, media::SampleTime at);
+
   /// A last word is told only once the store holds it, or a successor could give another. Until then it is pending.
   Reply as_told(const Entry& entry) const;
 

@@ -4,14 +4,13 @@
 
 #include "base/overloaded.hpp"
 #include "media/description.hpp"
+#include "routing/pencil.hpp"
 
 namespace corvane::routing {
 namespace {
 
 constexpr std::size_t kMostWaiting = 1000;
 constexpr Duration kFurthestAhead = 96h;
-/// The controller sends the tables one after another.
-constexpr Duration kLeadForEachReceiver = 200us;
 
 template <class... Args>
 tl::unexpected<Rejection> reject(Refusal refusal, fmt::format_string<Args...> format, Args&&... args) {
@@ -228,7 +227,7 @@ Intake::Checked<std::optional<media::SampleTime>> Intake::sample_for(const Reque
     const ShowTime last = media::time_of(stations_[each.first].ledger.last_cue());
     if (last < *time + kLongestLead) start = std::max(start, std::min(last, *time + kLongestLead / 2));
   }
-  return whole_millisecond_after(start + lead + kLeadForEachReceiver * std::ssize(operations));
+  return whole_millisecond_after(start + lead + Pencil::kLeadForEachReceiver * std::ssize(operations));
 }
 
 /// Those for a receiver that is not reconciled cannot be judged yet, and are vetted when they leave its queue.

@@ -79,6 +79,27 @@ void Ledger::enqueue(Operation operation) {
   touch();
 }
 
+void Ledger::postpone(RequestKey request, media::SampleTime at, std::int64_t samples) {
+  const auto moves = [&](Ticket& ticket) {
+    const bool is_its = ticket.request == request && ticket.at == at;
+    if (is_its) ticket.at = at + samples;
+    return is_its;
+  };
+  for (Operation& operation : record_.queued) moves(operation.ticket);
+  for (Awaited& awaited : record_.awaited) {
+    if (moves(awaited.ticket)) awaited.held_until = media::time_of(at + samples) + kHold;
+  }
+  touch();
+  Table next = record_.table;
+  const auto cue = std::ranges::find(next.cues, request, &Cue::request);
+  if (cue == next.cues.end() || cue->at != at) return;
+  cue->at = at + samples;
+  std::ranges::stable_sort(next.cues, {}, &Cue::at);
+  next.parent = id_;
+  ++next.version;
+  hold(std::move(next));
+}
+
 void Ledger::turn_away(const Ticket& ticket, Outcome verdict, std::string reason) {
   record_.awaited.push_back({.ticket = ticket, .verdict = verdict, .reason = std::move(reason), .revision = touch()});
 }

@@ -42,6 +42,9 @@ class Ledger {
 
   void enqueue(Operation operation);
 
+  /// Moves a request that is to switch `at` a sample, which its receiver must not have been told.
+  void postpone(RequestKey request, media::SampleTime at, std::int64_t samples);
+
   /// Whether issue() may have anything to do, now or soon.
   bool has_work(std::optional<ShowTime> device_time) const;
 

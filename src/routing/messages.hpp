@@ -53,6 +53,7 @@ struct Switch {
   Version version = 0;
   media::SampleTime cues_until;
   media::SampleTime from;
+  Feeds deferred{};  ///< but for these, whose streams had not come. Their outputs kept what they had
 };
 
 struct Playing {

@@ -16,6 +16,12 @@ std::string_view missing_legs(PerLeg<bool> arriving) {
   return arriving.red == arriving.blue ? "red and blue" : name(arriving.red ? Leg::blue : Leg::red);
 }
 
+/// The part of `change` that a switch left for later, if any.
+const Feed* defers(const Switch& made, const Change& change) {
+  const auto feed = std::ranges::find_if(made.deferred, [&](const Feed& it) { return change.touches(it.outputs); });
+  return feed == made.deferred.end() ? nullptr : &*feed;
+}
+
 }  // namespace
 
 bool Station::device_is_ahead() const {
@@ -126,7 +132,8 @@ std::string Station::lacks(const Awaited& awaited, Progress& progress) const {
 
   const auto made = std::ranges::find_if(status.switches, [&](const Switch& each) {
     const bool settled = awaited.settled > 0 && each.version >= awaited.settled;
-    return each.version >= awaited.version && (!awaited.ticket.at || each.cues_until >= *awaited.ticket.at || settled);
+    return each.version >= awaited.version && !defers(each, awaited.change) &&
+           (!awaited.ticket.at || each.cues_until >= *awaited.ticket.at || settled);
   });
   const bool switches = !awaited.change.cleared.empty();
   if (switches && made != status.switches.end()) {
@@ -140,8 +147,18 @@ std::string Station::lacks(const Awaited& awaited, Progress& progress) const {
   if (!status.confirmed) return "its table has not been confirmed since it powered up";
   if (!switches) return awaited.settled > 0 ? "" : kUnsaved;
   if (!status.time) return kNoShowTime;
-  if (made == status.switches.end()) return awaited.ticket.at ? "it is armed, and waits for its sample" : kSwitching;
+  if (made == status.switches.end()) return lacks_switch(awaited);
   return awaited.settled > 0 ? lacks_proof(awaited, *made) : kUnsaved;
+}
+
+std::string Station::lacks_switch(const Awaited& awaited) const {
+  const std::vector<Switch>& switches = session.status()->switches;
+  if (const Feed* feed = switches.empty() ? nullptr : defers(switches.back(), awaited.change);
+      feed && plant_.knows(feed->stream)) {
+    return fmt::format("waiting for {} to arrive on red and blue; the old route plays on",
+                       plant_.stream(feed->stream).source.name);
+  }
+  return awaited.ticket.at ? "it is armed, and waits for its sample" : kSwitching;
 }
 
 std::string Station::lacks_proof(const Awaited& awaited, const Switch& made) const {

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/result.hpp"
 #include "routing/codec.hpp"
 
 namespace corvane::routing {
@@ -25,13 +26,27 @@ Blob to_stored(const T& value) {
   return bytes;
 }
 
+/// Empty if it is damaged.
+inline std::optional<std::uint8_t> format_of(Bytes bytes) {
+  if (bytes.size() <= sizeof(std::uint64_t)) return std::nullopt;
+  const Bytes body = bytes.first(bytes.size() - sizeof(std::uint64_t));
+  if (load_be<std::uint64_t>(body.data() + body.size()) != digest_of(body)) return std::nullopt;
+  return bytes.front();
+}
+
+/// A sound record that another build wrote is not damage, and must not be written over as if it were.
+inline Result<> check_format(Bytes bytes) {
+  if (bytes.empty() || bytes.front() == kStoredFormat || !format_of(bytes)) return {};
+  return fail(
+      "it is in stored format {}, and this corvane reads only format {}; run the build that wrote it, or move it aside",
+      bytes.front(), kStoredFormat);
+}
+
 /// Empty if it is damaged, or of another format.
 template <class T>
 std::optional<T> from_stored(Bytes bytes) {
-  if (bytes.size() <= sizeof(std::uint64_t) || bytes.front() != kStoredFormat) return std::nullopt;
-  const Bytes body = bytes.first(bytes.size() - sizeof(std::uint64_t));
-  if (load_be<std::uint64_t>(body.data() + body.size()) != digest_of(body)) return std::nullopt;
-  return decode<T>(body.subspan(1));
+  if (format_of(bytes) != kStoredFormat) return std::nullopt;
+  return decode<T>(bytes.subspan(1, bytes.size() - 1 - sizeof(std::uint64_t)));
 }
 
 }  // namespace corvane::routing

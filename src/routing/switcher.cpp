@@ -14,7 +14,7 @@ constexpr Duration kCueAhead = 60ms;
 /// So near its time, a cue no longer waits for the patch before it to take hold.
 constexpr Duration kCueLatest = 10ms;
 
-/// How long a switch waits for a new stream's second leg, and for its first.
+/// How long a switch waits for a new stream's second leg, and for its first. Then it goes ahead on the other outputs.
 constexpr Duration kSecondLegWait = 10ms;
 constexpr Duration kFirstLegWait = 100ms;
 
@@ -23,7 +23,8 @@ constexpr Duration kLately = 150ms;
 
 }  // namespace
 
-void Switcher::follow(const Table& table) {
+void Switcher::follow(const Table& table, bool stale) {
+  keeps_old_ = !stale;
   table_ = table;
   table_is_new_ = true;
   joining_since_.reset();
@@ -33,6 +34,7 @@ LocalTime Switcher::run(LocalTime now, const std::optional<Timeline>& clock) {
   if (!table_) return LocalTime::never();
   if (!clock) {
     // Patched now, it plays from the first moment of show time. Only a table with cues must know the time first.
+    keeps_old_ = false;  // nothing has sounded, so there is nothing to keep
     if (table_is_new_ && table_->cues.empty()) patch({}, now);
     return LocalTime::never();
   }
@@ -60,12 +62,14 @@ LocalTime Switcher::advance(LocalTime now, const Timeline& clock, bool taking_ho
     if (ready || to_cue <= kCueLatest) patch(cue->at, now);
     return now + kPoll;
   }
-  if (table_is_new_ || to_cue <= 0ns) {
+  const bool has_come = std::ranges::any_of(last_.deferred, [&](const Feed& feed) { return arriving(feed, now); });
+  if (table_is_new_ || to_cue <= 0ns || has_come) {
     const Feeds target = table_->feeds_at(earliest);
     if (!joining_since_) join(target, now);
     if (!taking_hold && new_streams_arrive(target, now)) patch(earliest, now);
     return now + kPoll;
   }
+  if (!last_.deferred.empty()) return now + std::clamp<Duration>(to_cue - kCueAhead, kPoll, kSecondLegWait);
   return cue ? now + std::max(std::min<Duration>(to_cue - kCueAhead, 1s), kPoll) : LocalTime::never();
 }
 
@@ -75,8 +79,9 @@ void Switcher::join(const Feeds& target, LocalTime now) {
   one_leg_since_.reset();
 }
 
-/// Joins the streams of `target`, and of every cue to come.
+/// Joins the streams of `target`, of what is deferred, and of every cue to come.
 void Switcher::prepare(Feeds target) {
+  if (!table_is_new_) target.insert(target.end(), last_.deferred.begin(), last_.deferred.end());
   for (const Cue& cue : table_->cues) {
     if (cue.at > last_.cues_until) target.insert(target.end(), cue.change.added.begin(), cue.change.added.end());
   }
@@ -84,11 +89,14 @@ void Switcher::prepare(Feeds target) {
 }
 
 bool Switcher::new_streams_arrive(const Feeds& target, LocalTime now) {
+  if (last_.serial == 0) return true;  // after a power-up the outputs are silent, and should begin as soon as they can
   int fewest_legs = 2;
   for (const Feed& feed : target) {
-    if (std::ranges::count(patched_, feed.stream, [](const media::Route& route) { return route.stream.id; }) > 0)
+    if (std::ranges::count(patched_, feed.stream, [](const media::Route& route) { return route.stream.id; }) > 0 &&
+        std::ranges::count(last_.deferred, feed) == 0)
       continue;
     const int legs = arriving(feed.stream, Leg::red, now) + arriving(feed.stream, Leg::blue, now);
+    if (legs == 0 && std::ranges::count(last_.deferred, feed.stream, &Feed::stream) > 0) continue;
     fewest_legs = std::min(fewest_legs, legs);
   }
   if (fewest_legs == 1 && !one_leg_since_) one_leg_since_ = now;
@@ -96,19 +104,44 @@ bool Switcher::new_streams_arrive(const Feeds& target, LocalTime now) {
          now - *joining_since_ >= kFirstLegWait;
 }
 
+/// Those that would put silence in place of another stream. A cue is never among them: a scene keeps its sample.
+Feeds Switcher::must_wait(const Feeds& target, media::SampleTime from, LocalTime now) const {
+  Feeds waiting;
+  for (const Feed& feed : target) {
+    const auto replaces = [&](const media::Route& route) {
+      return route.stream.id != feed.stream && feed_of(route).outputs.overlaps(feed.outputs);
+    };
+    const auto cued = [&](const Cue& cue) { return cue.at <= from && cue.change.touches(feed.outputs); };
+    if (!arriving(feed, now) && std::ranges::any_of(patched_, replaces) && std::ranges::none_of(table_->cues, cued))
+      waiting.push_back(feed);
+  }
+  return waiting;
+}
+
+/// The table may no longer describe the streams that are kept, so they are taken from the last patch.
+std::vector<media::Route> Switcher::routes_keeping(Feeds target, const Feeds& deferred) const {
+  std::erase_if(target, [&](const Feed& feed) { return std::ranges::count(deferred, feed) > 0; });
+  std::vector<media::Route> routes = routes_of(target);
+  for (const media::Route& old : patched_) {
+    for (const Feed& feed : deferred) {
+      for (const Feed& part : within({feed_of(old)}, feed.outputs)) routes.push_back(route_of(part, old.stream));
+    }
+  }
+  std::ranges::sort(routes, {}, &media::Route::output);
+  return routes;
+}
+
 void Switcher::patch(media::SampleTime from, LocalTime now) {
   Feeds come = table_->feeds_at(from);
-  patched_ = routes_of(come);
-  last_ = {last_.serial + 1, table_->version, from, from};
+  last_ = {last_.serial + 1, table_->version, from, from, keeps_old_ ? must_wait(come, from, now) : Feeds{}};
+  patched_ = routes_keeping(come, last_.deferred);
 
   // A route whose stream has not come begins with its first packet, rather than with a gap, if it is not prepared.
-  std::erase_if(come, [&](const Feed& feed) {
-    return !arriving(feed.stream, Leg::red, now) && !arriving(feed.stream, Leg::blue, now);
-  });
+  std::erase_if(come, [&](const Feed& feed) { return !arriving(feed, now); });
+  table_is_new_ = false;
   prepare(come);
   last_.from = playout_.patch(patched_, from);
   prepare({});
-  table_is_new_ = false;
   joining_since_.reset();
 }
 
@@ -152,6 +185,10 @@ LocalTime Switcher::prove(LocalTime now) {
 bool Switcher::arriving(StreamId stream, Leg leg, LocalTime now) const {
   const auto last = playout_.last_arrival(stream, leg);
   return last && now - *last <= kLately;
+}
+
+bool Switcher::arriving(const Feed& feed, LocalTime now) const {
+  return arriving(feed.stream, Leg::red, now) || arriving(feed.stream, Leg::blue, now);
 }
 
 std::vector<media::Route> Switcher::routes_of(const Feeds& feeds) const {

@@ -28,8 +28,9 @@ class Switcher {
  public:
   explicit Switcher(Playout& playout) : playout_(playout) {}
 
-  /// Nothing plays until the first call.
-  void follow(const Table& table);
+  /// Nothing plays until the first call. An old route plays on until its successor's stream comes, unless it is
+  /// `stale`.
+  void follow(const Table& table, bool stale);
 
   /// Says when it next needs to run.
   LocalTime run(LocalTime now, const std::optional<Timeline>& clock);
@@ -59,16 +60,20 @@ class Switcher {
   void join(const Feeds& target, LocalTime now);
   bool new_streams_arrive(const Feeds& target, LocalTime now);
   void prepare(Feeds target);
+  Feeds must_wait(const Feeds& target, media::SampleTime from, LocalTime now) const;
+  std::vector<media::Route> routes_keeping(Feeds target, const Feeds& deferred) const;
   void patch(media::SampleTime from, LocalTime now);
   void take_hold(LocalTime now);
   LocalTime prove(LocalTime now);
   bool arriving(StreamId stream, Leg leg, LocalTime now) const;
+  bool arriving(const Feed& feed, LocalTime now) const;
   std::vector<media::Route> routes_of(const Feeds& feeds) const;
   const Cue* next_cue() const;
 
   Playout& playout_;
   std::optional<Table> table_;
   bool table_is_new_ = false;  ///< no patch has been made from it
+  bool keeps_old_ = false;
   std::optional<LocalTime> joining_since_;
   std::optional<LocalTime> one_leg_since_;
 

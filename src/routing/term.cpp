@@ -1,6 +1,7 @@
 #include "routing/term.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "routing/stored.hpp"
 
@@ -110,6 +111,8 @@ void Term::hear(std::size_t device, Handover&& handover) {
   save_at_ = retry_at_;
 }
 
+Duration Term::scene_lead() const { return kSceneLead + 2 * commit_took_; }
+
 Reply Term::submit(const Request& request, LocalTime now) {
   const RequestKey key = key_of(request.id);
   const std::uint64_t digest = digest_of_request(request);
@@ -120,9 +123,11 @@ Reply Term::submit(const Request& request, LocalTime now) {
   if (auto refusal = refusals_.find(key, digest)) return *refusal;
   if (!failure_.empty()) return {request.id, Outcome::unavailable, {}, "the controller cannot save: " + failure_};
 
-  auto operations = intake_.check(request, show_time(now), kSceneLead + 2 * commit_took_);
+  auto operations = intake_.check(request, show_time(now), scene_lead());
   if (!operations) return reject(request, operations.error(), now);
   Reply accepted{.id = request.id, .at = operations->begin()->second.ticket.at};
+  const auto devices = std::views::keys(*operations);
+  pencil_.add(operations->begin()->second.ticket, {devices.begin(), devices.end()});
   for (auto& [device, operation] : *operations) {
     accepted.receivers.push_back({plant_.devices[device].name});
     stations_[device].ledger.enqueue(std::move(operation));
@@ -190,10 +195,7 @@ void Term::attend(std::size_t device, LocalTime now) {
     save_at_ = std::min(save_at_, last ? now : now + kOutcomeSaveDelay);
     return true;
   });
-  if (station.give_up_overtaken(now)) {
-    unsaved_.insert(device);
-    save_at_ = now;
-  }
+  if (station.give_up_overtaken(now)) save_now({device}, now);
   if (station.take_news()) admission_.claim(device, station.streams(now));
 
   LocalTime next = station.session.due(station.wish(leader_), now);
@@ -220,17 +222,22 @@ void Term::issue(std::size_t device, LocalTime now) {
   };
   if (station.ledger.issue(*time, patient, admit)) {
     admission_.claim(device, station.streams(now));
-    unsaved_.insert(device);
-    save_at_ = now;
+    save_now({device}, now);
   } else {
     schedule(device, std::min(scheduled_[device], now + kQueuePoll));
   }
+}
+
+void Term::save_now(const std::set<std::size_t>& devices, LocalTime now) {
+  unsaved_.insert(devices.begin(), devices.end());
+  if (!devices.empty()) save_at_ = now;
 }
 
 /// One commit at a time, which takes in all that happened during the last.
 LocalTime Term::save(LocalTime now) {
   if (commit_) return LocalTime::never();
   if (now < retry_at_) return retry_at_;
+  if (const auto time = show_time(now)) save_now(pencil_.postpone(*time, scene_lead()), now);
   for (const std::size_t device : std::exchange(issuable_, {})) issue(device, now);
   if (now < save_at_) return save_at_;
 
@@ -240,6 +247,7 @@ LocalTime Term::save(LocalTime now) {
   for (const std::size_t device : commit_->devices) {
     transaction[std::string(kTablePrefix) + plant_.devices[device].name] = stations_[device].ledger.begin_save();
   }
+  pencil_.begin_save();
   history_.begin_save(transaction);
   refusals_.begin_save(transaction);
   outlet_.commit(std::move(transaction));
@@ -249,9 +257,12 @@ LocalTime Term::save(LocalTime now) {
 void Term::on_committed(LocalTime now) {
   const Commit done = *std::exchange(commit_, std::nullopt);
   commit_took_ = std::min<Duration>(std::max(now - done.began, commit_took_ * 3 / 4), 200ms);
+  const std::set<std::size_t> held_back = pencil_.end_save(show_time(now).value_or(ShowTime{}), scene_lead());
+  save_now(held_back, now);
   std::ranges::move(history_.end_save(), std::back_inserter(events_));
   std::ranges::move(refusals_.end_save(), std::back_inserter(events_));
   for (const std::size_t device : done.devices) {
+    if (held_back.contains(device)) continue;
     Ledger& ledger = stations_[device].ledger;
     const TableId before = ledger.saved_id();
     ledger.end_save();

@@ -10,6 +10,7 @@
 #include "routing/courier.hpp"
 #include "routing/history.hpp"
 #include "routing/intake.hpp"
+#include "routing/pencil.hpp"
 #include "routing/refusals.hpp"
 #include "routing/station.hpp"
 #include "routing/time_teller.hpp"
@@ -39,6 +40,8 @@ class Term {
  private:
   void load(const Contents& store);
   void abandon_orphans();
+  Duration scene_lead() const;
+  void save_now(const std::set<std::size_t>& devices, LocalTime now);
   Reply reject(const Request& request, const Rejection& rejection, LocalTime now);
   void explain_wait(Reply& reply, LocalTime now) const;
   void attend(std::size_t device, LocalTime now);
@@ -56,6 +59,7 @@ class Term {
   Intake intake_;
   History history_;
   Refusals refusals_;
+  Pencil pencil_{stations_, history_};
 
   Leader leader_;
   std::uint64_t epoch_wanted_ = 0;  ///< above any other leader's that a device obeys. A commit makes it this one's

@@ -36,6 +36,9 @@ Result<Contents> EtcdLog::read() {
     piece_after[log.size()] =
         whole_number<std::uint64_t>(bytes_in(piece, "key").substr(prefix_.size())).value_or(0) + 1;
   }
+  if (const Result<> readable = platform::check_log_format(log); !readable) {
+    return fail("etcd's {}: {}", prefix_, readable.error().message);
+  }
   // A leader that fell between two pieces left a torn record, which the next write replaces.
   platform::Replayed replayed = platform::replay_log(log);
   size_ = replayed.ends.back();

@@ -151,6 +151,14 @@ TEST_F(Patch, AWaitForAFirstPacketThatIsLongerThanAJoinTakesIsAGap) {
   EXPECT_THAT(bench.missed(), ElementsAre(Missed{0, 300, GapCause::lost}));
 }
 
+TEST_F(Patch, AWaitThatIsJustLongerThanItsPatienceIsAGap) {
+  bench.run_until(bench.sent(3));
+  bench.receiver.patch({&beside, 1}, at(5 * 48));
+  send(spare.stream, 205);
+  bench.finish(400);
+  EXPECT_THAT(bench.missed(), ElementsAre(Missed{5, 200, GapCause::lost}));
+}
+
 TEST_F(Patch, AnUnpreparedRouteThatTakesOverAnOutputReportsItsWait) {
   send(spare.stream, 300);
   bench.receiver.patch({&spare, 1}, at(0));

@@ -102,6 +102,26 @@ TEST_F(Editing, WhatWasSaidToBeSupersededStaysSoThroughACrashAtThatMoment) {
   EXPECT_EQ(outcome_after(100ms, first), Outcome::superseded);
 }
 
+TEST_F(Editing, ASwapKeepsTheOldRouteUntilItsStreamComesAndHoldsUpNoOtherOutput) {
+  model.silent_streams = {7};
+  const Reply swapped = ask(swap(0, 0, 7), 3s);
+  EXPECT_THAT(swapped.reason, HasSubstr("waiting for mix-7 to arrive on red and blue; the old route plays on"));
+  EXPECT_EQ(ask(add(0, 4, 2), 50ms).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 2)}));
+
+  model.silent_streams = {};
+  EXPECT_EQ(outcome_after(60ms, swapped), Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 7), stereo(4, 2)}));
+  EXPECT_EQ(model.outcome_of(swapped.id).receivers.at(0).from, model.node(0).last_switch);
+}
+
+TEST_F(Editing, ARemovalSilencesAnOldRouteThatIsPlayingOn) {
+  model.silent_streams = {7};
+  ask(swap(0, 0, 7));
+  EXPECT_EQ(ask(remove(0, 0)).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), Feeds{});
+}
+
 TEST_F(Editing, ARetryTakesEffectOnceAndAReusedIdIsRefused) {
   Request first = request(add(0, 0, 1));
   ask(first);

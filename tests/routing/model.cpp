@@ -143,7 +143,7 @@ void Model::Node::finish_write() {
 
 void Model::Node::commit(Transaction transaction) {
   writing_ = std::move(transaction);
-  disk_due_ = model_.elapsed_ + kTick * (1 + model_.random_.below(8));
+  disk_due_ = model_.elapsed_ + kTick * (1 + model_.random_.below(8)) + disk.slowness;
 }
 
 void Model::Node::send(Leg leg, NodeId to, Bytes datagram) {
@@ -171,6 +171,8 @@ const Feeds& Model::Node::playing() {
 
 bool Model::Node::patched() const { return patches_.empty() || patches_.back().first <= model_.stamp(); }
 
-std::optional<LocalTime> Model::Node::last_arrival(StreamId, Leg leg) const { return arrived_[leg]; }
+std::optional<LocalTime> Model::Node::last_arrival(StreamId stream, Leg leg) const {
+  return model_.silent_streams.contains(stream) ? std::nullopt : arrived_[leg];
+}
 
 }  // namespace corvane::routing::test

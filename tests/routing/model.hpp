@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,7 @@ struct Storage {
   std::vector<Contents> past;  ///< every state that it has had, also in histories that it has abandoned
   bool full = false;
   bool keeps_past = true;
+  Duration slowness{};  ///< added to each commit that begins
 };
 
 class Model {
@@ -53,6 +55,7 @@ class Model {
   void inject(const Datagram& datagram) { in_flight_.emplace(elapsed_, datagram); }
 
   Duration refounded_by{};  ///< change it only while no node has power
+  std::set<StreamId> silent_streams;
   double loss = 0;
   double duplication = 0;
   Duration jitter{};

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "routing/desk_fixture.hpp"
+#include "routing/other_format.hpp"
 
 namespace corvane::routing::test {
 namespace {
@@ -50,6 +51,25 @@ TEST_F(Recovery, WithNoControllerARackPlaysItsStoredRoutesUnconfirmed) {
   model.controller().power_on();
   model.run_for(50ms);
   EXPECT_TRUE(model.node(0).agent->table_status()->confirmed);
+}
+
+TEST_F(Recovery, AStaleRouteDoesNotPlayOnForWantOfItsSuccessorsStream) {
+  model.controller().power_off();
+  reboot_with(model.node(0), older_disk);
+  model.run_for(1500ms);
+  model.silent_streams = {2};
+  model.controller().power_on();
+  model.run_for(300ms);
+  EXPECT_EQ(playing(0), current);
+}
+
+TEST_F(Recovery, AStoreOfAnotherFormatIsNamedAndLeftAsItIs) {
+  Contents other = model.store().contents;
+  for (auto& [key, value] : other) value = corvane::test::in_format(1, value);
+  reboot_with(model.controller(), other);
+  model.run_for(1s);
+  EXPECT_THAT(ask(add(0, 6, 3)).reason, HasSubstr("is in stored format 1, and this corvane reads only format 2"));
+  EXPECT_EQ(model.store().contents, other);
 }
 
 TEST_F(Recovery, AnEmptyOlderOrCorruptStoreCatchesUpAndUndoesNothing) {

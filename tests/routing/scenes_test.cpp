@@ -23,6 +23,32 @@ TEST_F(Scenes, ARecallSwitchesEveryRackOnOneSampleDespiteLoss) {
   }
 }
 
+TEST_F(Scenes, AStoreThatStallsPastTheSampleMovesItForAll) {
+  for (const bool behind_an_edit : {false, true}) {
+    ask(Patch{{add(0, 2, 7), add(1, 2, 7), add(2, 2, 7)}});
+    model.store().slowness = 1500ms;
+    if (behind_an_edit) ask(add(0, 6, 5), 1ms);
+    const Reply first = ask(RecallScene{"encore"}, 1ms);
+    model.store().slowness = {};
+    ASSERT_EQ(outcome_after(3s, first), Outcome::acknowledged);
+    const Reply reply = model.outcome_of(first.id);
+    EXPECT_EQ(reply.reason, "");
+    for (NodeId node = 0; node < 3; ++node) EXPECT_EQ(model.node(node).last_switch, reply.at);
+  }
+}
+
+TEST_F(Scenes, AStoreThatIsAlwaysSlowStillLetsARecallThrough) {
+  model.store().slowness = 900ms;
+  EXPECT_EQ(ask(RecallScene{"encore"}, 10s).outcome, Outcome::acknowledged);
+}
+
+TEST_F(Scenes, ARecallKeepsItsSampleThoughAStreamHasNotCome) {
+  model.silent_streams = {7};
+  const Reply reply = ask(Patch{{swap(0, 0, 7), swap(1, 0, 6)}, true});
+  EXPECT_EQ(model.node(0).last_switch, reply.at);
+  EXPECT_EQ(model.node(1).last_switch, reply.at);
+}
+
 TEST_F(Scenes, AStragglerIsNamedAndAppliesLate) {
   model.node(1).cut = {true, true};
   const Reply reply = ask(RecallScene{"encore"});

@@ -82,6 +82,7 @@ Result<Contents> FileDisk::open(show::DiskState state, Random random) {
   if (!file_) return refused("open it");
   const Result<Blob> log = read_all(file_);
   if (!log) return tl::unexpected(log.error());
+  if (const Result<> readable = platform::check_log_format(*log); !readable) return tl::unexpected(readable.error());
 
   size_ = physics::surviving_bytes(state, platform::replay_log(*log).ends, random);
   if (size_ < log->size() && ftruncate(file_.number(), static_cast<off_t>(size_)) != 0) return refused("cut it short");

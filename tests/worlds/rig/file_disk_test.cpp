@@ -4,9 +4,12 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "evidence/scratch.hpp"
+#include "platform/disk_log.hpp"
+#include "routing/other_format.hpp"
 
 namespace corvane::rig {
 namespace {
@@ -53,6 +56,16 @@ TEST_F(RealDisk, AWriteTornAtAnyByteLosesOnlyItself) {
     ASSERT_EQ(session({2}), 1);
   }
   EXPECT_EQ(session({}), 2);
+}
+
+TEST_F(RealDisk, OneOfAnotherFormatIsNamedAndLeftAsItIs) {
+  session({});
+  Blob log = log_record({{"value", Blob{7}}});
+  std::ranges::copy(test::in_format(1, {log.begin() + 4, log.end()}), log.begin() + 4);
+  std::ofstream(path).write(reinterpret_cast<const char*>(log.data()), std::ssize(log));
+  FileDisk disk(path, show::DiskState::kept);
+  EXPECT_THAT(std::get<DiskFailed>(await(disk)).why, testing::StartsWith("rack.disk: it is in stored format 1"));
+  EXPECT_EQ(file_size(path), log.size());
 }
 
 TEST_F(RealDisk, StaysSmallHoweverOftenItIsWritten) {
