@@ -60,6 +60,14 @@ class History {
     if (how.disk != show::DiskState::kept) nodes_[node].lost_disks.push_back(at);
   }
 
+  /// A store outside the plant was down.
+  void add_store_outage(Span span, show::DiskState disk) {
+    store_outages_ += span;
+    if (disk != show::DiskState::kept) lost_stores_.push_back(start_of(span));
+  }
+  const Spans& store_outages() const { return store_outages_; }
+  const std::vector<TrueTime>& lost_stores() const { return lost_stores_; }
+
   void note_unwitnessed(NodeId node, Span span, const show::Show& show);
 
   /// Ends the faults that outlast the run, or their machine.
@@ -87,6 +95,8 @@ class History {
   std::set<TrueTime> events_;
   std::multimap<TrueTime, NodeId> orders_;
   std::vector<HeatEpisode> heats_;
+  Spans store_outages_;
+  std::vector<TrueTime> lost_stores_;
   TrueTime end_;
 };
 

@@ -30,7 +30,7 @@ inline constexpr Duration kStartUp = 500ms;
 inline constexpr Duration kTableWait = 1s;
 
 /// And then for a route to begin, with its first packet or with a gap.
-inline constexpr Duration kFirstPacket = media::kRoutePatience + 250ms;
+inline constexpr Duration kFirstPacket = media::kRoutePatience + 5ms;
 
 /// For a controller and a device that can talk to bring an old or empty disk up to date, whichever of them has it.
 inline constexpr Duration kCatchingUp = 1s;

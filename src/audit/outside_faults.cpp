@@ -28,6 +28,11 @@ Result<> add_outside_faults(const std::filesystem::path& file, const evidence::M
   if (manifest.machines == 1) {
     if (const auto none = show::load_machine_faults(file, {}, began); !none) return tl::unexpected(none.error());
   }
+  const auto of_store = show::load_store_faults(file, began);
+  if (!of_store) return tl::unexpected(of_store.error());
+  for (const show::StoreFault& fault : *of_store) {
+    history.add_store_outage(between(TrueTime{} + fault.at, TrueTime{} + fault.at + fault.length), fault.disk);
+  }
   return show::load_faults(file, manifest.show, began).map([&](const std::vector<show::Event>& events) {
     for (const show::Event& event : events) add(event, manifest.show, history);
   });

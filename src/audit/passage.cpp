@@ -48,7 +48,7 @@ Spans blocked(const Hearing& hearing, const std::vector<show::Hop>& path, wire::
 
 Spans out_of_touch(const Hearing& hearing, NodeId device) {
   const std::vector<NodeId> controllers = controllers_of(hearing.show);
-  Spans apart;
+  Spans apart = prolonged(hearing.history.store_outages(), kTakeOver);
   // It is not known which of several leads, so trouble with any one counts until another has had time to take over.
   Spans with_all(Span{-kForever, kForever});
   for (const NodeId controller : controllers) {
@@ -73,7 +73,10 @@ std::vector<NodeId> controllers_of(const show::Show& show) {
 
 std::vector<TrueTime> store_losses(const Hearing& hearing) {
   const std::vector<NodeId> controllers = controllers_of(hearing.show);
-  return controllers.size() == 1 ? hearing.history.node(controllers.front()).lost_disks : std::vector<TrueTime>{};
+  std::vector<TrueTime> losses = hearing.history.lost_stores();
+  if (controllers.size() == 1)
+    std::ranges::copy(hearing.history.node(controllers.front()).lost_disks, std::back_inserter(losses));
+  return losses;
 }
 
 }  // namespace corvane::audit

@@ -1,6 +1,7 @@
 #include "audit/play.hpp"
 
 #include "audit/ack.hpp"
+#include "audit/limits.hpp"
 #include "base/overloaded.hpp"
 
 namespace corvane::audit {
@@ -100,13 +101,19 @@ void PlayJudge::close(const Key& key, Ledger& ledger) {
   first = std::min(first, *ledger.first_played());
   const TrueTime powered = start_of(hearing_.history.node(node).lives[life]);
   // A route that is added later says nothing of how soon a receiver plays.
-  const Intent::Stages& stages = racks_.at(node).intent.stages();
+  const Intent& intent = racks_.at(node).intent;
+  const Intent::Stages& stages = intent.stages();
   if (life == 0 || stages.upper_bound(powered) != stages.upper_bound(*ledger.first_played())) return;
   // Nor does the time for which its sender had no power.
   const NodeHistory& sender = hearing_.history.node(hearing_.show.streams[stream].sender);
   const std::optional<std::size_t> sending = sender.life_at(*ledger.first_played());
-  const TrueTime both_powered = sending ? std::max(powered, start_of(sender.lives[*sending])) : powered;
-  note_worst(hearing_.report.power_on_to_playing, *ledger.first_played() - both_powered);
+  TrueTime possible = sending ? std::max(powered, start_of(sender.lives[*sending])) : powered;
+  // Nor, for a route that its disk had lost, the time until a controller could be reached.
+  if (contains(intent.behind(), powered.ns)) {
+    const TrueTime met = first_clear(intent.out_of_touch(), powered, 1ns);
+    if (met - kRelearning < *ledger.first_played()) possible = std::max(possible, met - kRelearning);
+  }
+  note_worst(hearing_.report.power_on_to_playing, *ledger.first_played() - possible);
 }
 
 void PlayJudge::finish() {

@@ -87,6 +87,13 @@ Result<std::vector<MachineFault>> load_machine_faults(const std::filesystem::pat
   });
 }
 
+Result<std::vector<StoreFault>> load_store_faults(const std::filesystem::path& file,
+                                                  std::optional<std::chrono::system_clock::time_point> run_began) {
+  return read_text(file).and_then([&](const std::string& text) {
+    return parse_with(text, file, [&](file::Table& top) { return file::read_store_faults(top, run_began); });
+  });
+}
+
 Result<Machines> parse_machines(std::string_view text, const std::filesystem::path& file) {
   return parse_with(text, file, file::read_machines);
 }

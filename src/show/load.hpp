@@ -47,6 +47,17 @@ Result<std::vector<MachineFault>> load_machine_faults(const std::filesystem::pat
                                                       std::span<const std::string> machines,
                                                       std::optional<std::chrono::system_clock::time_point> run_began);
 
+/// The whole of a store that is not one of the show's nodes, which is to say etcd, was down.
+struct StoreFault {
+  Duration at{};
+  Duration length{};
+  DiskState disk = DiskState::kept;
+};
+
+/// The events of that same record which name the store.
+Result<std::vector<StoreFault>> load_store_faults(const std::filesystem::path& file,
+                                                  std::optional<std::chrono::system_clock::time_point> run_began);
+
 Result<Machines> load_machines(const std::filesystem::path& file);
 Result<Machines> parse_machines(std::string_view text, const std::filesystem::path& file = "machines.toml");
 

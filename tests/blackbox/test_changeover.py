@@ -179,6 +179,34 @@ def test_a_straggler_with_no_excuse(forged):
     assert_names(forged, ack="missed the scene's sample")
 
 
+def etcd_was_down(tmp_path, at, disk="kept"):
+    faults = tmp_path / "faults.toml"
+    faults.write_text(f'event = [{{ at = "{at}s", for = "1s", do = "power-off", store = "etcd", disk = "{disk}" }}]')
+    return "--faults", faults
+
+
+def test_a_straggler_is_excused_by_a_declared_outage_of_etcd_only_at_that_time(forged, tmp_path):
+    forged.find("controller", "settled", 9, 10)[0][4] = 1
+    forged.check(*etcd_was_down(tmp_path, 8.5)).assert_holds(*ROUTE_PROMISES)
+    assert "missed the scene's sample" in forged.check(*etcd_was_down(tmp_path, 12)).stdout
+
+
+def test_a_change_of_mind_is_excused_only_if_etcd_lost_its_disks_in_between(forged, tmp_path):
+    acknowledged = forged.find("controller", "reply", 7, 8)[-1]
+    asked = forged.find("controller", "request", 7, 8)[0][0]
+    forged.add("controller", asked + 1, *acknowledged[1:4], "superseded", *acknowledged[5:])
+    between = round((asked + acknowledged[0]) / 2 / SECOND, 6)
+    assert "had failed, and then" not in forged.check(*etcd_was_down(tmp_path, between, "older")).stdout
+    assert "had failed, and then" in forged.check(*etcd_was_down(tmp_path, between)).stdout
+
+
+def test_a_frozen_controller_is_no_excuse_for_a_change_of_mind(forged, tmp_path):
+    acknowledged = forged.find("controller", "reply", 7, 8)[-1]
+    forged.add("controller", acknowledged[0] - 1, *acknowledged[1:4], "superseded", *acknowledged[5:])
+    (tmp_path / "faults.toml").write_text('event = [{ at = "7s", for = "100ms", do = "freeze", node = "controller" }]')
+    assert "had failed, and then" in forged.check("--faults", tmp_path / "faults.toml").stdout
+
+
 def test_a_removed_route_that_returns_after_a_restart(forged):
     started = forged.find("wedge-1", "started")[0]
     forged.add("wedge-1", 14 * SECOND, *started[1:7], started[7] + 12 * 48_000)

@@ -54,7 +54,7 @@ TEST(Changeover, AnOutputThatIsGivenADeadStreamReportsAllOfItsSilence) {
   const Rehearsal run(kShow, R"(
     duration = "12s"
     event = [{ at = "4s", for = "6s", do = "cut", node = "box", traffic = "media" },
-             { at = "5s", do = "swap-route", node = "amp-{1..2}", stream = "mics" },
+             { at = "4.9s", do = "swap-route", node = "amp-{1..2}", stream = "mics", together = true },
              { at = "6s", for = "100ms", do = "power-off", node = "amp-2" }])");
   EXPECT_TRUE(run.holds({Promise::play, Promise::gaps}));
   const auto reported = [&](const char* node) {
@@ -62,8 +62,29 @@ TEST(Changeover, AnOutputThatIsGivenADeadStreamReportsAllOfItsSilence) {
     for (const media::Gap& gap : run.facts<media::Gap>(node)) packets += gap.packets;
     return packets;
   };
-  EXPECT_NEAR(reported("amp-1"), 4'900, 20) << "the old route plays on for 100 ms";
+  EXPECT_NEAR(reported("amp-1"), 4'900, 20) << "a scene keeps its sample";
   EXPECT_GT(reported("amp-2"), 4'000);
+}
+
+TEST(Changeover, ASwapWhoseJoinsAreSlowHasNoGap) {
+  const Rehearsal run(kShow, R"(
+    duration = "10s"
+    event = [{ at = "4s", for = "4s", do = "delay", node = "amp-1", traffic = "control", direction = "up", by = "700ms" },
+             { at = "5s", do = "swap-route", node = "amp-1", stream = "mics" }])");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::ack}));
+  EXPECT_EQ(run.report().routes.acknowledged, 1);
+  EXPECT_EQ(run.report().media.gaps_true, 0);
+}
+
+TEST(Changeover, ARackOnAnOldDiskIsNotTimedForTheRoutesThatNoControllerCouldGiveIt) {
+  const Rehearsal run(kShow, R"(
+    duration = "16s"
+    event = [{ at = "4s", do = "add-route", node = "amp-1", output = 3, stream = "mics" },
+             { at = "5s", for = "8s", do = "power-off", role = "controller" },
+             { at = "6s", for = "500ms", do = "power-off", node = "amp-1", disk = "empty" }])");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::keep}));
+  EXPECT_GT(*run.report().power_on_to_playing, 1s) << "it waits that long for a controller";
+  EXPECT_LT(*run.report().power_on_to_playing, 2s);
 }
 
 TEST(Changeover, AnOutputIsNotKeptSilentByItsNeighboursLongerDelay) {

@@ -92,7 +92,7 @@ Action on_link(Table& table, const Show&) {
 
 PowerOn read_return(Table& table) {
   PowerOn power;
-  table.read("disk", power.disk, kDiskWords);
+  power.disk = read_disk(table);
   table.read("clock_error", power.clock_error, -kLongestRun, kLongestRun);
   return power;
 }
@@ -177,6 +177,12 @@ void check_target(Table& table, const Show& show, const Target& target, bool on_
 }
 
 }  // namespace
+
+DiskState read_disk(Table& table) {
+  DiskState disk = DiskState::kept;
+  table.read("disk", disk, kDiskWords);
+  return disk;
+}
 
 Target* target_of(Action& action) {
   return std::visit(

@@ -12,6 +12,9 @@ inline constexpr Duration kLongestRun = 24h * 366;
 /// `draw` sets its seeded pick apart from other events' picks.
 Event read_event(Table& table, const Show& show, std::uint64_t draw);
 
+/// How a disk comes back.
+DiskState read_disk(Table& table);
+
 /// Each name and pattern must match something in `show`.
 Target read_target(Table& table, const Show& show, std::uint64_t draw);
 

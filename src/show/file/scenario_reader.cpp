@@ -67,7 +67,7 @@ std::vector<Event> read_outside_faults(Table& top, const Show& show,
                                        std::optional<std::chrono::system_clock::time_point> run_began) {
   std::vector<Event> events;
   for (Table& block : top.blocks("event")) {
-    if (block.find("machine")) continue;
+    if (block.find("machine") || block.find("store")) continue;
     const Duration at = read_outside_time(block.need("at"), run_began);
     Event event = read_event(block, show, 0);
     event.at = at;
@@ -93,6 +93,24 @@ std::vector<MachineFault> read_machine_faults(Table& top, std::span<const std::s
     if (!block.find("machine")) continue;
     faults.push_back(read_machine_fault(block, machines));
     faults.back().at = read_outside_time(block.need("at"), run_began);
+    block.finish();
+  }
+  return faults;
+}
+
+std::vector<StoreFault> read_store_faults(Table& top, std::optional<std::chrono::system_clock::time_point> run_began) {
+  std::vector<StoreFault> faults;
+  for (Table& block : top.blocks("event")) {
+    const auto store = block.find("store");
+    if (!store) continue;
+    if (store->text() != "etcd")
+      store->reject("write store = \"etcd\"; a SQLite store fails with its controller's `node`");
+    if (const Value deed = block.need("do"); deed.text() != "power-off") {
+      deed.reject("only a \"power-off\" of all of etcd excuses anything; leave out faults on one member");
+    }
+    faults.push_back({read_outside_time(block.need("at"), run_began), block.need("for").duration(1ns, kLongestRun),
+                      read_disk(block)});
+    block.find("note");
     block.finish();
   }
   return faults;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "show/file/table.hpp"
+#include "show/load.hpp"
 #include "show/machines.hpp"
 #include "show/scenario.hpp"
 
@@ -18,5 +19,7 @@ std::vector<Event> read_outside_faults(Table& top, const Show& show,
 
 std::vector<MachineFault> read_machine_faults(Table& top, std::span<const std::string> machines,
                                               std::optional<std::chrono::system_clock::time_point> run_began);
+
+std::vector<StoreFault> read_store_faults(Table& top, std::optional<std::chrono::system_clock::time_point> run_began);
 
 }  // namespace corvane::show::file

@@ -13,6 +13,7 @@ from .mischief import draw_faults
 from .plant import CORVANE, Plant, corvane
 
 FAULTS_BEGIN, FAULTS_END, DURATION, PATIENCE, CLIENTS = 7, 42, 55, 25, 5
+RESTORED = ("kept", "older", "empty")
 
 
 def sleep_until(moment):
@@ -33,7 +34,7 @@ def harry(etcd, rng, zero, record, restores):
         sleep_until(zero + at + rng.random())
         began, member = time.time_ns(), rng.randrange(3)
         if restores:
-            etcd.restart_all(("kept", "older", "empty")[turn])
+            etcd.restart_all(RESTORED[turn])
             record["store_losses"] += [began] * (turn > 0)
         else:
             harm, mend = rng.choice([(etcd.kill, etcd.start), (etcd.pause, etcd.resume)])
@@ -99,6 +100,16 @@ def next_morning(up, record):
         time.sleep(0.5)
         routes = listing(up, "routes")
     record["morning_routes"], record["morning_scenes"] = routes, listing(up, "scenes")
+
+
+def check_again(folder, zero):
+    """`corvane check` saw nothing of what was done to etcd, so it is told, and writes its report afresh."""
+    outages = json.loads((folder / "clients.json").read_text())["store_outages"]
+    (folder / "faults.toml").write_text("".join(
+        f'[[event]]\nat = "{(begin - zero) // 1000}us"\nfor = "{(end - begin) // 1000}us"\n'
+        f'do = "power-off"\nstore = "etcd"\ndisk = "{disk}"\n' for (begin, end), disk in zip(outages, RESTORED)))
+    done = corvane("check", folder, "--faults", folder / "faults.toml")
+    assert done.returncode in (0, 1), done.stderr
 
 
 def drive(show, seed, folder, restores=False):

@@ -18,11 +18,10 @@ def night(world, show, seed, out):
         run = simulated.judge(folder, simulated.rehearse(show, seed, folder))
     else:
         run = claims.judge(folder, live.drive(show, seed, folder, restores=world == "restore"))
+    if world == "restore":
+        live.check_again(folder, run.measured["began_unix"])
     report = json.loads((folder / "report.json").read_text())
     lines = [f"  {promise} ({len(found)}): {what}" for promise, found in run.violations.items() for what in found[:3]]
-    if world == "restore" and run.figures["tables_with_no_copy"]:  # It cannot be told that etcd lost its disks.
-        report["violations"] = {key: found for key, found in report["violations"].items()
-                                if key not in ("play", "ack", "keep")}
     lines += [f"  corvane check, {promise}: {json.dumps(found)[:400]}"
               for promise, found in report["violations"].items()]
     for figure in ("clock_spread_ns", "largest_step_ns"):
