@@ -15,6 +15,7 @@
 #include "worlds/rig/file_disk.hpp"
 #include "worlds/rig/forget.hpp"
 #include "worlds/rig/record_ring.hpp"
+#include "worlds/rig/sieve.hpp"
 #include "worlds/rig/snapshot.hpp"
 #include "worlds/rig/split_cables.hpp"
 #include "worlds/rig/umbilical.hpp"
@@ -26,7 +27,7 @@ namespace {
 constexpr Duration kStandbyPoll = 10ms;
 constexpr Duration kLateTurn = 5ms;
 
-/// A real port keeps only a few frames for a frozen node, and a socket keeps thousands. Media this old is of no use.
+/// So long after its deadline, a packet is not even counted as late.
 constexpr Duration kStaleMedia = 500ms;
 
 worlds::DiskFate fate_of_disk(const Briefing& briefing, const physics::PowerUp& power_up) {
@@ -59,9 +60,8 @@ class Life final : physics::Surroundings, FrameSink {
       : briefing_(briefing),
         office_(office),
         clock_(start.epoch, &correction),
-        born_(start.power_up.at),
-        due_(born_),
-        stale_(show.latency + kStaleMedia),
+        due_(start.power_up.at),
+        sieve_(*this, start.power_up.at, show.latency + kStaleMedia),
         vitals_(umbilical.vitals()),
         cues_(umbilical.cues()),
         taps_(umbilical.taps()),
@@ -107,8 +107,7 @@ class Life final : physics::Surroundings, FrameSink {
   }
 
   void take_turn() {
-    now_ = clock_.now();
-    const bool more = cables_->receive(*this);
+    const bool more = sieve_.receive(*cables_, clock_);
     now_ = clock_.now();
     const TrueTime next = next_tick(now_, briefing_.tick);
     chassis_.turn(now_, next);
@@ -132,9 +131,7 @@ class Life final : physics::Surroundings, FrameSink {
   }
 
   void arrive(PortId port, Bytes bytes, TrueTime arrival) override {
-    if (arrival < born_) return;  // The socket outlives the node, so it may hold what came while there was no power.
-    physics::Frame frame = frames_.copy(bytes);
-    if (!frame.is_media() || now_ - arrival < stale_) chassis_.receive(port, std::move(frame), arrival);
+    chassis_.receive(port, frames_.copy(bytes), arrival);
   }
 
   platform::Disk& disk() override { return office_ ? office_->store() : *disk_; }
@@ -158,10 +155,9 @@ class Life final : physics::Surroundings, FrameSink {
   worlds::Office* office_;  ///< a controller's
   std::optional<worlds::Door> door_;
   RigClock clock_;
-  TrueTime born_;
   TrueTime due_;
   TrueTime now_;
-  Duration stale_;
+  Sieve sieve_;
   Vitals& vitals_;
   Ring cues_;
   Ring taps_;
