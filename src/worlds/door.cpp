@@ -38,8 +38,11 @@ Door::Door(const show::Show& show, routing::Desk& desk, evidence::Sink& evidence
 }
 
 routing::Reply Door::submit(const routing::Request& request) {
-  const bool known = desk_.reply(request.id).value_or(routing::Reply{}).order > 0;
+  const routing::Reply earlier = desk_.reply(request.id).value_or(routing::Reply{});
   routing::Reply reply = desk_.submit(request);
+  // A refusal that the desk remembers was judged when it was first given, and says nothing of how things stand now.
+  const bool known =
+      earlier.order > 0 || (earlier.outcome == routing::Outcome::refused && earlier.reason == reply.reason);
   if (reply.outcome == routing::Outcome::unavailable) return reply;
   if (is_being_refused(reply)) {
     refusing_.insert_or_assign(request.id, request);

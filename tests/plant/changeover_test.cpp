@@ -87,6 +87,14 @@ TEST(Changeover, ARackOnAnOldDiskIsNotTimedForTheRoutesThatNoControllerCouldGive
   EXPECT_LT(*run.report().power_on_to_playing, 2s);
 }
 
+TEST(Changeover, ARecallThatWasRefusedBeforeItsSceneWasSavedIsRecordedOnce) {
+  const Rehearsal run(kShow, R"(
+    duration = "6s"
+    event = [{ at = "4s", do = "recall-scene", scene = "house" },
+             { at = "4s", do = "save-scene", scene = "house" }])");
+  EXPECT_EQ(run.facts<evidence::Requested>("controller").size(), 2);
+}
+
 TEST(Changeover, AnOutputIsNotKeptSilentByItsNeighboursLongerDelay) {
   const Rehearsal run(kShow, R"(
     duration = "12s"
