@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace corvane::timing {
 namespace {
@@ -54,6 +55,7 @@ Link::Link(const Settings& settings, const PortSettings& port)
       uncalibrated_((port.switches_between + 1) * nanoseconds(settings.profile.uncalibrated)),
       blind_(is_blind(settings.profile, port)),
       drift_ppb_(settings.profile.drift_ppb),
+      wander_ppb_(settings.profile.wander_ppb),
       estimator_(make_estimator(settings.profile)),
       delay_(stamp_error_, settings.profile.filter) {}
 
@@ -105,12 +107,15 @@ void Link::start(const Sample& sample, double excess) {
   started_ = true;
   measured_at_ = sample.at;
   doubt_ = excess / 2;
-  lately_ = surprise_ = 0;
+  lately_ = surprise_ = skew_variance_ = 0;
   detour_.reset();
+  passage_ = Passage(sample.round_trip, 0, doubt_);
 }
 
 void Link::take_direct(const Sample& sample, double excess) {
   if (doubt_ > delay_.tolerance()) estimator_->expect_shift(doubt_);
+  estimator_->expect_shift(std::sqrt(std::exchange(skew_variance_, 0)));
+  if (detour_ && detour_->even) lately_ = 0;
   detour_.reset();
   lately_ += (excess - lately_) / 4;
   const double beyond_noise = std::max(excess - delay_.tolerance() / 2, 0.0);
@@ -119,23 +124,40 @@ void Link::take_direct(const Sample& sample, double excess) {
 
 /// Oscillators cannot jump. So when the round trip does, and holds still, what the offset did is the path's doing.
 void Link::take_delayed(const Sample& sample, double excess) {
-  const bool trusted = detour_ && detour_->samples >= kDetourProof;
-  const double leeway = trusted ? delay_.tolerance() + drift({}, drift_ppb_) : delay_.tolerance() * 3 / 4;
-  const bool agrees = detour_ && std::abs(sample.round_trip - detour_->round_trip) <= delay_.tolerance() * 3 / 2 &&
-                      std::abs(residual(sample) - detour_->skew) <= leeway;
-  if (agrees) {
-    detour_->samples = std::min(detour_->samples + 1, kDetourProof);
-  } else {
-    const double doubt = error_at(sample.at) - drift({}, drift_ppb_) + delay_.tolerance();
-    detour_ = Detour{sample.round_trip, residual(sample), doubt};
-  }
+  follow_detour(sample);
   if (detour_->samples < kDetourProof) return take_stray(sample, excess);
+
+  // The doubt of an even one has no room for a round trip that creeps on.
+  if (detour_->even) lately_ += (sample.round_trip - detour_->round_trip - lately_) / 4;
+  const double crept = detour_->even ? std::max(std::abs(lately_) - delay_.tolerance() / 2, 0.0) / 2 : 0;
 
   // No skew can be more than half the excess. If the model says otherwise, it is the model that is wrong.
   const double skew = std::clamp(detour_->skew, -excess / 2 - stamp_error_, excess / 2 + stamp_error_);
   estimator_->expect_shift(detour_->skew - skew);
   detour_->skew = skew;
-  measure(sample, skew, variance_, std::min(detour_->doubt, excess / 2 + std::abs(skew) + stamp_error_));
+  measure(sample, skew, variance_, std::min(detour_->doubt + crept, excess / 2 + std::abs(skew) + stamp_error_));
+}
+
+void Link::follow_detour(const Sample& sample) {
+  const bool trusted = detour_ && detour_->samples >= kDetourProof;
+  const double leeway = trusted ? delay_.tolerance() + drift({}, drift_ppb_) : delay_.tolerance() * 3 / 4;
+  const bool agrees = detour_ && std::abs(sample.round_trip - detour_->round_trip) <= delay_.tolerance() * 3 / 2 &&
+                      std::abs(residual(sample) - detour_->skew) <= leeway;
+  const double coasted = coasting_variance(sample.at);
+  passage_.note({sample.at - last_.at, sample.round_trip, residual(sample), std::sqrt(coasted + variance_), !agrees});
+  if (!agrees) {
+    const double doubt = error_at(sample.at) - drift({}, drift_ppb_) + delay_.tolerance();
+    detour_ = Detour{sample.round_trip, residual(sample), doubt};
+  }
+  if (!agrees || trusted || ++detour_->samples < kDetourProof) return;
+
+  if (!passage_.was_even(delay_.tolerance())) {
+    skew_variance_ = 0;  // the detour's doubt has taken it in
+    return;
+  }
+  detour_ = Detour{sample.round_trip, passage_.skew(), passage_.doubt(), kDetourProof, true};
+  skew_variance_ += coasted + variance_ / kDetourProof;
+  lately_ = 0;
 }
 
 /// The lucky samples outweigh the rest. If there are none for long, the model may have drifted towards the unlucky.
@@ -174,12 +196,21 @@ void Link::measure(const Sample& sample, double skew, double variance, double do
   surprise_ = std::max(std::abs(residual(sample) - skew) - 5 * std::sqrt(expected), 0.0);
   estimator_->add({sample.at, sample.offset - skew, variance});
   measured_at_ = sample.at;
+  passage_ = Passage(sample.round_trip, skew, doubt);
+}
+
+/// Of the model's offset, if both oscillators have only wandered since it last learned anything.
+double Link::coasting_variance(LocalTime time) const {
+  const Fit& fit = estimator_->fit();
+  const double age = seconds(time - fit.at);
+  const double known = std::sqrt(fit.offset_variance) + std::sqrt(fit.rate_variance) * age;
+  return square(known) + 2 * square(wander_ppb_) * age * age * age / 3;
 }
 
 double Link::error_at(LocalTime time) const {
   const Fit& fit = estimator_->fit();
   const Uncertainty own{.doubt = doubt_,
-                        .offset_variance = fit.offset_variance,
+                        .offset_variance = fit.offset_variance + skew_variance_,
                         .rate_variance = fit.rate_variance,
                         .as_of = measured_at_};
   return own.distance_at(time, drift_ppb_);
@@ -205,7 +236,7 @@ Estimate Link::translate(const Estimate& theirs) const {
   const double in_the_shortest = !delay_.shortest() ? one_way : blind_ ? *delay_.shortest() / 2 : 0;
   ours.uncertainty.doubt += doubt_ + in_the_shortest + uncalibrated_ / 2;
   ours.uncertainty.surprise += surprise_;
-  ours.uncertainty.offset_variance += fit.offset_variance;
+  ours.uncertainty.offset_variance += fit.offset_variance + skew_variance_;
   ours.uncertainty.rate_variance += fit.rate_variance;
   ours.uncertainty.reach += one_way + std::abs(residual(last_));
   ours.uncertainty.as_of = std::min(local(theirs.uncertainty.as_of), measured_at_);

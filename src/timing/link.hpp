@@ -10,6 +10,7 @@
 #include "timing/delay_filter.hpp"
 #include "timing/estimate.hpp"
 #include "timing/estimator.hpp"
+#include "timing/passage.hpp"
 #include "timing/reputation.hpp"
 
 namespace corvane::timing {
@@ -59,11 +60,13 @@ class Link {
   void start(const Sample& sample, double excess);
   void take_direct(const Sample& sample, double excess);
   void take_delayed(const Sample& sample, double excess);
+  void follow_detour(const Sample& sample);
   void take_by_luck(const Sample& sample, double excess);
   void take_on_trust(const Sample& sample, double excess);
   void take_stray(const Sample& sample, double excess);
   void measure(const Sample& sample, double skew, double variance, double doubt);
   double residual(const Sample& sample) const { return sample.offset - estimator_->fit().offset_at(sample.at); }
+  double coasting_variance(LocalTime time) const;
   double error_at(LocalTime time) const;
   LocalTime to_local(PeerTime theirs) const;
 
@@ -73,6 +76,7 @@ class Link {
   double uncalibrated_;
   bool blind_;  ///< even the shortest round trip may be all one way
   double drift_ppb_;
+  double wander_ppb_;
   std::unique_ptr<Estimator> estimator_;
   DelayFilter delay_;
   Reputation reputation_;
@@ -82,16 +86,19 @@ class Link {
   Sample last_;
   LocalTime measured_at_;
 
-  double doubt_ = 0;     ///< the asymmetry that may have got into the model, as of then
-  double surprise_ = 0;  ///< of the latest measurement
-  double lately_ = 0;    ///< a short average of the small excesses, which no single sample shows
+  double doubt_ = 0;          ///< the asymmetry that may have got into the model, as of then
+  double surprise_ = 0;       ///< of the latest measurement
+  double lately_ = 0;         ///< a short average of the small excesses, which no single sample shows
+  double skew_variance_ = 0;  ///< of the skews that even passages have left in the model
+  Passage passage_;
 
   /// A longer round trip that holds still: what it does to the offset, and how well that is known.
   struct Detour {
     double round_trip = 0;
     double skew = 0;
     double doubt = 0;
-    int samples = 1;  ///< that have agreed with it, one after the other
+    int samples = 1;    ///< that have agreed with it, one after the other
+    bool even = false;  ///< it came the same both ways
   };
   std::optional<Detour> detour_;
 };

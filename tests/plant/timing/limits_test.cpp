@@ -38,6 +38,32 @@ TEST(ASuddenDelay, BothWaysOnBothLegsCostsNoMoreThanAMomentsLock) {
   }
 }
 
+TEST(ADelayBothWays, OnEveryLinkIsSoundAndThePlantLocksThroughIt) {
+  for (const char* shape : {R"("260ns")", R"("2ms")", R"("25us", ramp = "2s")", R"("2ms", ramp = "5s")"}) {
+    const Rehearsal run(silenced(load_show("shows/club.toml")), fmt::format(R"(
+      duration = "25s"
+      event = [{{ at = "6s", do = "delay", link = "*", by = {} }}])",
+                                                                            shape));
+    EXPECT_TRUE(run.holds({time, status})) << shape;
+    EXPECT_TRUE(stayed(run, "field-array", LockState::locked, 12s, 25s)) << shape;
+    EXPECT_EQ(run.report().clocks.bounds_exceeded, 0) << shape;
+  }
+}
+
+TEST(ADelayBothWays, HidesNoAsymmetryThatCreepsInBesideIt) {
+  for (const char* from : {"5s", "6s", "12s"}) {
+    const Rehearsal run(kTwoRooms, fmt::format(R"(
+      duration = "30s"
+      event = [
+        {{ at = "6s", do = "delay", link = "far-*.up", traffic = "timing", by = "500us", ramp = "4s" }},
+        {{ at = "{}", do = "delay", link = "far-*.up", traffic = "timing", direction = "up", by = "3us", ramp = "15s" }},
+      ])",
+                                               from));
+    EXPECT_TRUE(run.holds({time})) << from;
+    EXPECT_EQ(run.report().clocks.bounds_exceeded, 0) << from;
+  }
+}
+
 /// All but far-2 lose power while it is cut off, and come back with calendars that are `error` ahead.
 std::string second_founding(std::string_view error, std::string_view then = {}) {
   return fmt::format(R"(
