@@ -9,9 +9,10 @@ namespace corvane::audit {
 void ElectionJudge::judge(const Moment& moment) {
   const std::optional<Dispute> dispute = find_dispute(moment);
   if (moment.reach_changed) {
-    // A fault in mid-election starts the two seconds again.
-    after_failure_ = dispute && ((dispute->leaderless && was_led_) || (after_failure_ && disputed_ && !won_));
-    since_ = moment.from;
+    const bool electing = after_failure_ && disputed_ && !won_;
+    after_failure_ = dispute && ((dispute->leaderless && was_led_) || electing);
+    if (!electing || moment.reach.was_ordered()) since_ = moment.from;
+    note_electorates(moment);
     won_ = false;
   }
   // Each burst of a half-failing link is a fault of its own, at a time that no record gives.
@@ -25,20 +26,45 @@ void ElectionJudge::judge(const Moment& moment) {
   }
   disputed_ = dispute.has_value();
 
+  // A fault in mid-election starts the two seconds again only for those whose choice it changes.
+  const TrueTime since = dispute ? std::max(since_, electorates_[dispute->node].since) : since_;
   Finding& finding = hearing_.report[Promise::election];
   if (after_failure_ && !dispute) finding.exercised = true;
   won_ |= !dispute && moment.reach.is_fitful();
-  if (after_failure_ && dispute && !won_) note_worst(hearing_.report.clocks.election, moment.until - since_);
+  if (after_failure_ && dispute && !won_) note_worst(hearing_.report.clocks.election, moment.until - since);
 
   TrueTime due = !dispute         ? TrueTime::never()
-                 : after_failure_ ? since_ + kElectionLimit
-                                  : std::max(since_ + kSettling, moment.settled_at(dispute->node));
+                 : after_failure_ ? since + kElectionLimit
+                                  : std::max(since + kSettling, moment.settled_at(dispute->node));
   if (moment.reach.is_fitful()) due = std::max(due, began_ + kElectionLimit);
   if (overdue_(moment.until > due)) {
     const TrueTime at = std::max(due, moment.from);
     finding.add({at, hearing_.name(dispute->node),
-                 fmt::format("{}, {} after {}", dispute->what, in_words(at - since_),
+                 fmt::format("{}, {} after {}", dispute->what, in_words(at - since),
                              after_failure_ ? "the grandmaster failed" : "the last fault")});
+  }
+}
+
+void ElectionJudge::note_electorates(const Moment& moment) {
+  std::vector<Choice> choices(electorates_.size());
+  for (const Parts* parts : {&moment.reach.possible(), &moment.reach.sound()}) {
+    std::vector<Choice> by_part(parts->size());
+    std::vector<int> voters(parts->size());
+    int all_voters = 0;
+    for (NodeId node = 0; node < parts->size(); ++node) {
+      all_voters += hearing_.show.nodes[node].votes();
+      if (!moment.reach.is_awake(node)) continue;
+      voters[(*parts)[node]] += hearing_.show.nodes[node].votes();
+      if (hearing_.is_grandmaster(node)) by_part[(*parts)[node]].push_back(node);
+    }
+    for (NodeId node = 0; node < parts->size(); ++node) {
+      const NodeId part = (*parts)[node];
+      std::ranges::copy(by_part[part], std::back_inserter(choices[node]));
+      choices[node].push_back(2 * voters[part] > all_voters ? kMajority : kMinority);
+    }
+  }
+  for (NodeId node = 0; node < choices.size(); ++node) {
+    if (choices[node] != electorates_[node].choice) electorates_[node] = {std::move(choices[node]), moment.from};
   }
 }
 

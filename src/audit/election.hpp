@@ -10,7 +10,8 @@ namespace corvane::audit {
 
 class ElectionJudge {
  public:
-  explicit ElectionJudge(Hearing& hearing) : hearing_(hearing), was_candidate_(hearing.node_count()) {}
+  explicit ElectionJudge(Hearing& hearing)
+      : hearing_(hearing), was_candidate_(hearing.node_count()), electorates_(hearing.node_count()) {}
 
   void judge(const Moment& moment);
 
@@ -21,12 +22,24 @@ class ElectionJudge {
     bool leaderless = false;
   };
 
+  /// The grandmasters that a node may be joined to, and whether most voters are; then the same for sound paths.
+  using Choice = std::vector<std::int64_t>;
+  static constexpr std::int64_t kMajority = -1;
+  static constexpr std::int64_t kMinority = -2;
+
+  struct Electorate {
+    Choice choice;
+    TrueTime since;
+  };
+
+  void note_electorates(const Moment& moment);
   bool is_candidate(const Moment& moment, NodeId node) const;
   std::optional<Dispute> find_dispute(const Moment& moment) const;
 
   Hearing& hearing_;
   std::vector<bool> was_candidate_;
-  TrueTime since_;  ///< the last fault, or the last arrival of a candidate
+  std::vector<Electorate> electorates_;  ///< by node
+  TrueTime since_;  ///< the failure, or else the last fault; or a later handover or arrival of a candidate
   TrueTime began_;  ///< the present dispute
   bool after_failure_ = false;
   bool won_ = false;  ///< amid half-failing links, whose later disputes are not part of the election

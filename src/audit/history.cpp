@@ -24,6 +24,13 @@ bool LinkEpisode::touches(show::Direction direction, wire::Traffic traffic) cons
   return drops_carrier() || (fault.direction.value_or(direction) == direction && fault.traffic.has(traffic));
 }
 
+bool LinkEpisode::troubles_timing() const {
+  const bool copies = std::holds_alternative<show::Duplicate>(fault.impairment) ||
+                      std::holds_alternative<show::Replay>(fault.impairment);
+  return !copies &&
+         (touches(show::Direction::up, wire::Traffic::timing) || touches(show::Direction::down, wire::Traffic::timing));
+}
+
 double LinkEpisode::loss() const {
   return std::visit(Overloaded{[](const show::Cut&) { return 1.0; }, [](const show::Flap&) { return 1.0; },
                                [](const show::RandomLoss& random) { return random.share; },
@@ -43,6 +50,10 @@ Spans LinkEpisode::bites() const {
     downs += between(at, std::min(at + flap->down, end_of(span)));
   }
   return downs;
+}
+
+bool outruns_drift(const show::Show& show, const show::Heat& heat) {
+  return std::abs(heat.ppm) * 1000 > show.timing.drift_ppb * seconds(heat.ramp);
 }
 
 std::optional<std::size_t> NodeHistory::life_at(TrueTime at) const {

@@ -21,6 +21,9 @@ struct LinkEpisode {
   bool drops_carrier() const;
   bool touches(show::Direction direction, wire::Traffic traffic) const;
 
+  /// Whether it does more to timing, either way, than to copy it. Copies cost a clock nothing.
+  bool troubles_timing() const;
+
   /// The share of frames that it loses while it bites: all, for a cut or a flap.
   double loss() const;
 
@@ -33,6 +36,9 @@ struct HeatEpisode {
   show::Heat heat;
   Span span;
 };
+
+/// Whether it is faster than the show declares that heat can be.
+bool outruns_drift(const show::Show& show, const show::Heat& heat);
 
 struct NodeHistory {
   std::vector<Span> lives;  ///< with power, in order. One that was never killed lasts for ever

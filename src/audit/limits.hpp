@@ -69,6 +69,17 @@ inline constexpr double kHeavyLoss = 0.5;
 /// A link whose uncalibrated asymmetry is more than this is not a sound path.
 inline constexpr Duration kSoundAsymmetry = 200ns;
 
+/// A delay both ways is sound up to this, the most that takes nothing from `play` either.
+inline constexpr Duration kLongestSoundDelay = 2ms;
+
+/// It must stand out of the stamps' noise, and come before the oscillators have wandered by as much as a lock allows.
+inline constexpr Duration kPlainDelay = 250ns;
+inline constexpr double kSlowestPlainRamp = 2e-6;
+inline constexpr Duration kLongestPlainRamp = 10s;
+
+/// For this long before it comes, the two ends must have been measuring each other.
+inline constexpr Duration kWitnessing = 3s;
+
 /// A link that flaps is taken to work between its cuts only when that lasts this long.
 inline constexpr Duration kShortestUptime = 1s;
 

@@ -76,7 +76,7 @@ std::optional<Moment> Moments::next(TrueTime limit) {
 
 void Moments::change_reach() {
   reach_.advance();
-  calm_since_ = now_;
+  if (reach_.was_faulted()) calm_since_ = now_;
   for (NodeId node = 0; node < claims_.size(); ++node) {
     if (!reach_.has_power(node)) claims_[node] = {};
     if (!reach_.is_awake(node)) claims_[node].speaks = false;

@@ -27,7 +27,7 @@ struct Moment {
   const Reach& reach;
   const std::vector<Claim>& claims;
   bool reach_changed = false;  ///< at `from`
-  TrueTime calm_since;         ///< the last change of reach
+  TrueTime calm_since;         ///< the last fault on timing, or the end of one
 
   /// By node: when the clocks that it may be joined to can have slewed away the error that the faults left.
   const std::vector<TrueTime>& slewed_by;

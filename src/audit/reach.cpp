@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "audit/even_delays.hpp"
 #include "audit/limits.hpp"
 
 namespace corvane::audit {
@@ -11,11 +12,6 @@ namespace {
 using show::Direction;
 
 std::size_t index_of(Direction direction) { return static_cast<std::size_t>(direction); }
-
-/// Copies cost a clock nothing, so it must ride them out.
-bool is_harmless(const show::Impairment& impairment) {
-  return std::holds_alternative<show::Duplicate>(impairment) || std::holds_alternative<show::Replay>(impairment);
-}
 
 bool is_light_loss(const LinkEpisode& episode) {
   const auto* random = std::get_if<show::RandomLoss>(&episode.fault.impairment);
@@ -41,14 +37,14 @@ Reach::Reach(const show::Show& show, const History& history)
   for (LinkId link = 0; link < ways_.size(); ++link) {
     ways_[link][0].unsound = is_built_unsound(show, show.links[link]);
     for (const LinkEpisode& episode : history.link(link)) {
-      for (const Direction direction : {Direction::down, Direction::up}) plan(link, direction, episode);
+      const Span even = evenly_delayed(show, history, link, episode);
+      for (const Direction direction : {Direction::down, Direction::up}) plan(link, direction, episode, even);
     }
   }
-  // A handover joins and parts nothing, but the plant must settle after it as after a fault.
-  for (const auto& [at, node] : history.orders()) changes_.push_back({at, &fitful_, 0, node});
-  // So does each bend of a heat that is faster than the show declares.
+  for (const auto& [at, node] : history.orders()) changes_.push_back({at, &orders_, +1, node});
+  // A heat that is faster than the show declares parts nothing, but the plant must settle after each of its bends.
   for (const auto& [node, heat, span] : history.heats()) {
-    if (std::abs(heat.ppm) * 1000 <= show.timing.drift_ppb * seconds(heat.ramp)) continue;
+    if (!outruns_drift(show, heat)) continue;
     for (const TrueTime at : {start_of(span), start_of(span) + heat.ramp, end_of(span), end_of(span) + heat.ramp}) {
       changes_.push_back({at, &fitful_, 0, node});
     }
@@ -57,14 +53,17 @@ Reach::Reach(const show::Show& show, const History& history)
   std::ranges::stable_sort(changes_, {}, &Change::at);
 }
 
-void Reach::plan(LinkId link, Direction direction, const LinkEpisode& episode) {
+void Reach::plan(LinkId link, Direction direction, const LinkEpisode& episode, Span even) {
   const NodeId node = show_.links[link].lower.node;
-  if (!episode.touches(direction, wire::Traffic::timing) || is_harmless(episode.fault.impairment)) return;
+  if (!episode.touches(direction, wire::Traffic::timing) || !episode.troubles_timing()) return;
   Way& way = ways_[link][index_of(direction)];
   const auto* flap = std::get_if<show::Flap>(&episode.fault.impairment);
   if (episode.loss() < 1 || (flap != nullptr && flap->up < kShortestUptime)) {
-    plan(is_light_loss(episode) ? way.lossy : way.unsound, episode.span, node);
-    plan(fitful_, episode.span, node);
+    for (const Span span : Spans(episode.span) - even) {
+      plan(is_light_loss(episode) ? way.lossy : way.unsound, span, node);
+      plan(fitful_, span, node);
+    }
+    if (!is_empty(even)) plan(way.evenly_delayed, even, node);
     return;
   }
   for (const Span cut : episode.bites()) {
@@ -80,8 +79,11 @@ void Reach::plan(int& counter, Span span, NodeId node) {
 
 void Reach::advance() {
   only_devices_ = true;
+  faulted_ = false;
+  orders_ = 0;
   for (const TrueTime now = next_change(); next_ < changes_.size() && changes_[next_].at == now; ++next_) {
     const Change& change = changes_[next_];
+    faulted_ |= change.counter != &orders_;
     if (change.counter == nullptr) continue;  // the start of the run
     *change.counter += change.step;
     only_devices_ &= show_.nodes[change.node].role == show::Role::device;

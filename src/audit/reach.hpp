@@ -29,10 +29,10 @@ class Reach {
   /// Joined by links that pass something, at least one way.
   const Parts& possible() const { return possible_; }
 
-  /// Joined by links that pass timing both ways, undelayed, with no more than light loss.
+  /// Joined by links that pass timing both ways alike, with no more than light loss.
   const Parts& usable() const { return usable_; }
 
-  /// Joined by links that pass all timing both ways, undelayed.
+  /// Joined by links that pass all timing both ways alike.
   const Parts& sound() const { return sound_; }
 
   /// Whether anything that a running grandmaster sends can come to `node`.
@@ -47,11 +47,16 @@ class Reach {
   /// Whether the last change fell only on devices and their own links.
   bool only_devices_changed() const { return only_devices_; }
 
+  /// Whether the last change held a fault, or the end of one; and whether it held an operator's order.
+  bool was_faulted() const { return faulted_; }
+  bool was_ordered() const { return orders_ > 0; }
+
  private:
   /// Each counts the faults that make it so, for one direction of a link.
   struct Way {
     int lossy = 0;
     int unsound = 0;
+    int evenly_delayed = 0;  ///< which is sound, but its coming and going are faults like any other
     int dead = 0;
     int dead_to_audio_too = 0;
   };
@@ -66,7 +71,7 @@ class Reach {
     NodeId node;  ///< or a link's lower end
   };
 
-  void plan(LinkId link, show::Direction direction, const LinkEpisode& episode);
+  void plan(LinkId link, show::Direction direction, const LinkEpisode& episode, Span even);
   void plan(int& counter, Span span, NodeId node);
   Parts parts_joined_by(bool (*passes)(const Way& down, const Way& up)) const;
   void spread_from_grandmasters();
@@ -81,6 +86,8 @@ class Reach {
   Parts sound_;
   std::vector<bool> hears_;
   int fitful_ = 0;
+  int orders_ = 0;
+  bool faulted_ = false;
   bool only_devices_ = false;
 };
 

@@ -10,16 +10,10 @@ namespace corvane::audit {
 void StatusJudge::judge(const Moment& moment) {
   const std::vector<bool> sound = parts_that_must_lock(moment, moment.reach.sound());
   const std::vector<bool> usable = parts_that_must_lock(moment, moment.reach.usable());
-  if (moment.reach_changed &&
-      !std::ranges::all_of(leaders_, [&](NodeId node) { return usable[moment.reach.usable()[node]]; })) {
-    leaders_since_ = moment.from;
-  }
-  leaders_.clear();
 
   std::set<timing::ClockIdentity> followed;
   bool all_locked = true;
   for (NodeId node = 0; node < devices_.size(); ++node) {
-    if (moment.leads(node) && usable[moment.reach.usable()[node]]) leaders_.push_back(node);
     if (!hearing_.is_device(node)) continue;
     Device& device = devices_[node];
     const Claim& claim = moment.claims[node];
@@ -27,7 +21,7 @@ void StatusJudge::judge(const Moment& moment) {
     if (claim.locked() || !usable[moment.reach.usable()[node]]) device.locked_or_unable = moment.until;
 
     // Once the plant is calm it must stay locked. Amid faults elsewhere, or light loss, it must lock now and then.
-    TrueTime due = std::max({device.locked_or_unable, leaders_since_, moment.slewed_by[node]}) + kLockLimit;
+    TrueTime due = std::max(device.locked_or_unable, moment.slewed_by[node]) + kLockLimit;
     if (!device.could_lock) device.unsound = moment.until;
     if (device.could_lock) due = std::min(due, std::max(moment.settled_at(node), device.unsound + kLockLimit));
 

@@ -40,8 +40,6 @@ class StatusJudge {
 
   Hearing& hearing_;
   std::vector<Device> devices_;
-  std::vector<NodeId> leaders_;
-  TrueTime leaders_since_;  ///< when a fault last took one away
 };
 
 }  // namespace corvane::audit

@@ -96,6 +96,32 @@ TEST_F(Reaching, AFaultOnMediaLeavesTimingSound) {
 TEST_F(Reaching, ADelayIsNotSound) {
   EXPECT_EQ(way_over_red_with({show::Delay{50us, 50us}, Direction::up}), "possible");
 }
+
+class EvenDelay : public Reaching {
+ protected:
+  /// Over red alone, with `delay` from 5 s on.
+  std::string way_with(const show::Delay& delay, Duration at, std::vector<std::optional<Direction>> ways = {{}}) {
+    on_link("bar-amp.blue", {show::Cut{}});
+    for (const auto way : ways) {
+      const LinkId link = show::find_link(show_, "bar-amp.red").value();
+      history_.add({TrueTime{} + 5s, evidence::LinkFaultBegan{++faults_, link, {delay, way}}});
+    }
+    return way_to("bar-amp", at);
+  }
+};
+
+TEST_F(EvenDelay, IsSound) { EXPECT_EQ(way_with({2ms, 2ms}, 5s), "sound"); }
+TEST_F(EvenDelay, IsSoundWhenWrittenOneWayAtATime) {
+  EXPECT_EQ(way_with({50us, 50us}, 5s, {Direction::up, Direction::down}), "sound");
+}
+TEST_F(EvenDelay, IsSoundOnceItsRampIsOver) { EXPECT_EQ(way_with({0s, 50us, 10s}, 15s), "sound"); }
+TEST_F(EvenDelay, IsNotWhileItMoves) { EXPECT_EQ(way_with({0s, 50us, 10s}, 14s), "possible"); }
+TEST_F(EvenDelay, IsNotWhenItCreepsLikeWander) { EXPECT_EQ(way_with({0s, 2us, 60s}, 70s), "possible"); }
+TEST_F(EvenDelay, IsNotWhenAnEndWasAsleepAsItCame) {
+  history_.add_outside(id("bar-amp"), show::Freeze{}, between(TrueTime{} + 4s, TrueTime{} + 6s));
+  EXPECT_EQ(way_with({50us, 50us}, 20s), "possible");
+}
+
 TEST_F(Reaching, LightLossIsUsable) { EXPECT_EQ(way_over_red_with({show::RandomLoss{0.05}}), "usable"); }
 TEST_F(Reaching, HeavyLossIsNot) { EXPECT_EQ(way_over_red_with({show::RandomLoss{0.4}}), "possible"); }
 TEST_F(Reaching, AFloodBelowTimingIsNoExcuse) { EXPECT_EQ(way_over_red_with({show::Flood{2}}), "sound"); }

@@ -222,6 +222,14 @@ def test_a_slow_election(forged):
     assert run.report["election_s"] > 2
 
 
+def test_a_fault_that_changes_nobodys_choice_does_not_restart_an_election(tmp_path):
+    scenario = """duration = "22s"
+        event = [{ at = "15s", do = "power-off", node = "gm-main" }, { at = "16s", do = "cut", link = "field-red.up" }]"""
+    forged = Forgery(rehearse(tmp_path, CLUB, scenario, "--sim"), tmp_path)
+    forged.say("gm-backup", 15, 17.1, "holdover", forged.identity("gm-main"))
+    assert_names(forged, election="gm-backup: had not taken over, 2.00 s after the grandmaster failed")
+
+
 def test_a_device_that_follows_the_dead_grandmaster(forged):
     forged.say("camera", 15, 18, "holdover", forged.identity("gm-main"))
     assert_names(forged, election="camera: did not follow gm-backup")
@@ -239,6 +247,13 @@ def test_never_locking_is_no_way_to_pass(forged):
 
 def test_a_lock_dropped_in_calm(forged):
     forged.say("camera", 39, 41, "holdover")
+    assert_names(forged, status="camera: was not locked")
+
+
+def test_a_handover_excuses_no_lost_lock(tmp_path):
+    scenario = 'duration = "20s"\nevent = [{ at = "15s", do = "take-over", node = "gm-backup" }]'
+    forged = Forgery(rehearse(tmp_path, CLUB, scenario, "--sim"), tmp_path)
+    forged.say("camera", 16, 18, "holdover")
     assert_names(forged, status="camera: was not locked")
 
 

@@ -1,0 +1,80 @@
+#include "audit/even_delays.hpp"
+
+#include <algorithm>
+
+#include "audit/limits.hpp"
+
+namespace corvane::audit {
+namespace {
+
+using show::Direction;
+
+bool delays_timing(const LinkEpisode& episode, Direction direction) {
+  return std::holds_alternative<show::Delay>(episode.fault.impairment) &&
+         episode.touches(direction, wire::Traffic::timing);
+}
+
+/// Itself, if it goes both ways, or else the same delay written out for the other way.
+const LinkEpisode* other_half(const std::vector<LinkEpisode>& episodes, const LinkEpisode& episode) {
+  if (!episode.fault.direction) return &episode;
+  const Direction back = *episode.fault.direction == Direction::up ? Direction::down : Direction::up;
+  const auto shape = [](const LinkEpisode& each) {
+    const auto& delay = std::get<show::Delay>(each.fault.impairment);
+    return std::tuple(delay.from, delay.to, delay.ramp, each.span);
+  };
+  const auto found = std::ranges::find_if(episodes, [&](const LinkEpisode& other) {
+    return other.fault.direction == back && delays_timing(other, back) && shape(other) == shape(episode);
+  });
+  return found == episodes.end() ? nullptr : &*found;
+}
+
+bool stands_out_of_the_noise(const show::Delay& delay) {
+  if (delay.ramp == 0ns) return delay.to >= kPlainDelay;
+  const Duration least = std::max(kPlainDelay, from_seconds(seconds(delay.ramp) * kSlowestPlainRamp));
+  return delay.ramp <= kLongestPlainRamp && abs(delay.to - delay.from) >= least &&
+         (delay.from == 0ns || delay.from >= kPlainDelay);
+}
+
+/// When the oscillator of `node` bears no witness. Heat that the show declares matters only while the delay `comes`.
+Spans unwitnessed_by(const show::Show& show, const History& history, NodeId node, Span comes) {
+  Spans spans = history.node(node).off() + history.node(node).frozen;
+  for (const auto& [hot, heat, span] : history.heats()) {
+    if (hot != node) continue;
+    for (const TrueTime bend : {start_of(span), end_of(span)}) {
+      const Span moving = between(bend, bend + heat.ramp + kWitnessing);
+      if (outruns_drift(show, heat) || intersects(moving, comes)) spans += moving;
+    }
+  }
+  return spans;
+}
+
+}  // namespace
+
+Span evenly_delayed(const show::Show& show, const History& history, LinkId link, const LinkEpisode& episode) {
+  if (!delays_timing(episode, episode.fault.direction.value_or(Direction::up))) return {};
+  const auto& delay = std::get<show::Delay>(episode.fault.impairment);
+  const LinkEpisode* twin = other_half(history.link(link), episode);
+  if (twin == nullptr || std::max(delay.from, delay.to) > kLongestSoundDelay) return {};
+
+  // One that was there from the start is only a longer cable.
+  const TrueTime start = start_of(episode.span);
+  const bool cable = start == TrueTime{} && delay.ramp == 0ns;
+  if (cable) return episode.span;
+  if (!stands_out_of_the_noise(delay)) return {};
+
+  const Span comes = between(start - kWitnessing, start + delay.ramp + kWitnessing);
+  Spans blind;
+  for (const NodeId end : {show.links[link].upper.node, show.links[link].lower.node}) {
+    if (show.nodes[end].forwards_ptp()) return {};
+    blind += unwitnessed_by(show, history, end, comes);
+  }
+  for (const LinkEpisode& other : history.link(link)) {
+    if (&other != &episode && &other != twin && other.troubles_timing()) blind += other.span;
+  }
+  blind &= between(start_of(comes), end_of(episode.span));
+  const TrueTime until = blind.empty() ? end_of(episode.span) : start_of(*blind.begin());
+  // While it moves, a Sync and its answer meet different delays.
+  return until > start + delay.ramp ? between(start + delay.ramp, until) : Span{};
+}
+
+}  // namespace corvane::audit
