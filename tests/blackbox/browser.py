@@ -49,6 +49,10 @@ class Page:
             self.driver.refresh()
             self.type("[name=token]", token, Keys.ENTER)
 
+    def resize(self, width, height):
+        size = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": False}
+        self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", size)
+
     def go(self, place):
         self.run("location.hash = arguments[0]", place)
         self.find("main." + place.partition("/")[0] + " > *")
@@ -72,8 +76,8 @@ def chromium(width=1440, height=900):
     options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
     driver = webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options)
     try:
-        size = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": False}
-        driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", size)
-        yield Page(driver)
+        page = Page(driver)
+        page.resize(width, height)
+        yield page
     finally:
         driver.quit()
