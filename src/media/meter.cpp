@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <utility>
 
+#include "base/assert.hpp"
 #include "media/packetiser.hpp"
 #include "media/raster.hpp"
 
@@ -51,9 +52,25 @@ void look(const Block& block, const VideoFormat& format, Thumbnail& picture) {
 
 }  // namespace
 
+Meter::Needle* Meter::needle_on(OutputId output) {
+  const auto found = std::ranges::find(needles_, output, [](const Needle& it) { return it.reading.output; });
+  return found == needles_.end() ? nullptr : &*found;
+}
+
+// Room only ever grows, because an output's old route and its new one both play for a moment.
+void Meter::fit(const Route& route) {
+  if (!needle_on(route.output)) needles_.push_back({{route.output}});
+  Reading& reading = needle_on(route.output)->reading;
+  if (std::holds_alternative<AudioFormat>(route.stream.format)) {
+    reading.peaks.reserve(route.channels);
+  } else {
+    reading.picture.pixels.reserve(3 * Thumbnail::kWidest * Thumbnail::kTallest);
+  }
+}
+
 void Meter::measure(const Block& block) {
-  auto needle = std::ranges::find(needles_, block.route.output, [](const Needle& it) { return it.reading.output; });
-  if (needle == needles_.end()) needle = needles_.insert(needle, {{block.route.output}});
+  Needle* needle = needle_on(block.route.output);
+  CORVANE_ASSERT(needle);
   needle->moved = true;
   if (const auto* audio = std::get_if<AudioFormat>(&block.route.stream.format)) {
     listen(block, *audio, needle->reading.peaks);

@@ -26,7 +26,10 @@ struct Reading {
 
 class Meter {
  public:
-  /// Makes room for `block`'s route, which allocates the first time, and measures it.
+  /// Makes room for a route's readings, which allocates.
+  void fit(const Route& route);
+
+  /// Of a route that has been fitted. Safe in real time.
   void measure(const Block& block);
 
   /// Gives the routes that have played since the last call. Pictures are large, so they come only if asked for.
@@ -37,6 +40,8 @@ class Meter {
     Reading reading;
     bool moved = false;
   };
+
+  Needle* needle_on(OutputId output);
 
   std::vector<Needle> needles_;
 };

@@ -246,6 +246,7 @@ void Receiver::add(const Route& route, SampleTime from) {
   for (auto first = silences.begin(), end = first; first != silences.end(); first = end) {
     end = std::find_if(first, silences.end(), [&](SampleTime each) { return free_from(each) != free_from(*first); });
     const Route part = part_of(route, first - silences.begin(), end - first);
+    actions_.route_added(part);
     Playout& playout = subscription.playouts.emplace_back(route, part, latency_, free_from(*first), actions_);
     // Where it takes over from another route, any wait for its stream is heard as a gap.
     if (subscription.newest || *std::max_element(first, end) > from) playout.begin(from);

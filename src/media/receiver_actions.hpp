@@ -18,6 +18,9 @@ class ReceiverActions {
   virtual void join(const Stream& stream) = 0;
   virtual void leave(const Stream& stream) = 0;
 
+  /// During a patch, and so off the media path: the time to make any room that the route's blocks will need.
+  virtual void route_added(const Route&) {}
+
   virtual HandOver play(Block block) = 0;
 
   virtual void route_started(const Route& route, SampleTime from) = 0;

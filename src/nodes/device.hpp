@@ -46,6 +46,7 @@ class Device final : public platform::Host, private media::ReceiverActions {
 
   void join(const media::Stream& stream) override;
   void leave(const media::Stream& stream) override;
+  void route_added(const media::Route& route) override { meter_.fit(route); }
   media::HandOver play(media::Block block) override;
   void route_started(const media::Route& route, media::SampleTime from) override;
   void route_stopped(media::OutputId output, media::SampleTime from) override;

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "media/allocations.hpp"
 #include "media/raster.hpp"
 
 namespace corvane::media {
@@ -14,6 +15,7 @@ TEST(Meter, HoldsThePeakOfEachRoutedChannelUntilItIsTaken) {
   const Route route{{.format = AudioFormat{3, 2}}, 1, 2, 4};
   const std::vector<std::uint8_t> samples{0x7f, 0xff, 0xff, 0x10, 0, 0, 0, 0, 0, 0, 0, 0, 0xe0, 0, 0, 0x80, 0, 0};
   Meter meter;
+  meter.fit(route);
   meter.measure({.route = route, .content = samples});
   std::vector<Reading> readings;
   meter.take(readings, true);
@@ -30,6 +32,7 @@ TEST(Meter, ShrinksAPictureOfAnyShapeAndFillsEveryPixel) {
     const Route route{{.format = format}};
     const Raster raster(format);
     Meter meter;
+    meter.fit(route);
     for (int packet = 0; packet < raster.packets(); ++packet) {
       const std::vector<std::uint8_t> white(raster.segments(packet).pixel_bytes(), 0xff);
       meter.measure({.route = route, .packet = 7 * raster.packets() + packet, .content = white});
@@ -39,6 +42,20 @@ TEST(Meter, ShrinksAPictureOfAnyShapeAndFillsEveryPixel) {
     EXPECT_EQ(readings.at(0).picture.width, 64);
     EXPECT_THAT(readings[0].picture.pixels, testing::Each(0xff));
   }
+}
+
+TEST(Meter, AllocatesNothingForAFirstReadingOrWhileAnOutputChangesItsRoute) {
+  const VideoFormat format{190, 50};
+  const Route routes[] = {
+      {{.format = AudioFormat{8, 2}}, 0, 8}, {{.format = AudioFormat{8, 2}}, 0, 1}, {{.format = format}}};
+  const std::vector<std::uint8_t> content(Raster(format).segments(0).pixel_bytes());
+  Meter meter;
+  const std::uint64_t at_first = test::allocations();
+  for (const Route& route : routes) meter.fit(route);
+  const std::uint64_t when_fitted = test::allocations();
+  for (const Route& route : routes) meter.measure({.route = route, .content = content});
+  EXPECT_EQ(test::allocations(), when_fitted);
+  EXPECT_GT(when_fitted, at_first);
 }
 
 }  // namespace
