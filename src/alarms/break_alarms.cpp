@@ -23,7 +23,11 @@ const char* state_of_carrier(const Scene& scene, const show::Link& link) {
   for (const show::LinkEnd& end : {link.upper, link.lower}) {
     const routing::PortReport* port = scene.hearsay.on(end.node, end.port);
     if (!port || scene.hearsay.is_quiet(end.node)) continue;
-    return port->carrier ? "The link light is on, but nothing gets through" : "The link light is off";
+    if (!port->carrier) return "The link light is off";
+    if (std::max(scene.hearsay.age(link.upper.node, link.network), scene.hearsay.age(link.lower.node, link.network)) >
+        Hearsay::kQuiet)
+      return "The link light is on, but nothing gets through";
+    return "Both ends are still heard, so it may be cut only one way, or something may be dropping PTP";
   }
   return "Nothing beyond it is heard";
 }
@@ -80,7 +84,9 @@ Alarm alarm_for(const Scene& scene, const Break& found) {
     if (trace.is_failing() || found.cause == Cause::node_lost) add_victim(failing, trace);
   }
   if (alarm.routes > 0) alarm.severity = failing.routes > 0 ? Severity::failing : Severity::unprotected;
-  alarm.effect = effect_of(scene, alarm, failing);
+  const bool standby = found.node && scene.show.nodes[*found.node].role == show::Role::controller;
+  alarm.effect = standby ? fmt::format("It cannot take over the patch from {}.", scene.show.nodes[scene.home].name)
+                         : effect_of(scene, alarm, failing);
   return alarm;
 }
 

@@ -26,6 +26,7 @@ class Inquest {
   /// Nodes come first, because one dead node explains several dead cables.
   std::vector<Break> hold() && {
     for (NodeId node = 0; node < show_.nodes.size(); ++node) {
+      if (is_dark_controller(node)) breaks_.push_back({Cause::node_lost, show_.nodes[node].ports, node});
       if (!show::keeps_time(show_.nodes[node].role) || !hearsay_.is_quiet(node)) continue;
       if (is_switch(node) ? switch_lives(node) == Word::dead : is_lost(node)) {
         breaks_.push_back({is_switch(node) ? Cause::switch_down : Cause::node_lost, show_.nodes[node].ports, node});
@@ -93,6 +94,15 @@ class Inquest {
     const std::vector<LinkId>& links = show_.nodes[host].ports;
     return std::ranges::any_of(links, [&](LinkId link) { return is_cut(link); }) &&
            std::ranges::none_of(links, [&](LinkId link) { return word_on(link) == Word::live; });
+  }
+
+  /// Controllers send no bulletins, so the link lights at its switches are all that tell of a standby.
+  bool is_dark_controller(NodeId node) const {
+    const auto is_dark = [&](LinkId link) {
+      const routing::PortReport* port = hearsay_.on(show_.links[link].upper.node, show_.links[link].upper.port);
+      return port && !port->carrier;
+    };
+    return show_.nodes[node].role == show::Role::controller && std::ranges::all_of(show_.nodes[node].ports, is_dark);
   }
 
   /// From home, a dead switch and a cut in the cable to it look alike. Those on its far side can tell.

@@ -97,8 +97,17 @@ void find_adrift(const Scene& scene, std::vector<Alarm>& alarms) {
   }
 }
 
+bool is_lost_grandmaster(const Scene& scene, const Alarm& alarm) {
+  return alarm.cause == Cause::node_lost && scene.show.nodes[alarm.nodes.front()].role == show::Role::grandmaster;
+}
+
 void find_reserve(const Scene& scene, std::vector<Alarm>& alarms) {
-  if (!scene.grandmaster) return;
+  if (!scene.grandmaster) {
+    for (Alarm& alarm : alarms) {
+      if (is_lost_grandmaster(scene, alarm)) alarm.effect = "Clocks hold over until a grandmaster leads.";
+    }
+    return;
+  }
   const std::vector<NodeId> grandmasters = grandmasters_of(scene.show);
   std::vector<NodeId> ready;
   std::ranges::copy_if(grandmasters, std::back_inserter(ready), [&](NodeId node) {
@@ -110,7 +119,7 @@ void find_reserve(const Scene& scene, std::vector<Alarm>& alarms) {
                   ready.empty() ? "no backup grandmaster" : some_names(scene.show, ready) + " in reserve");
   bool told = false;
   for (Alarm& alarm : alarms) {
-    if (alarm.cause != Cause::node_lost || std::ranges::count(grandmasters, alarm.nodes.front()) == 0) continue;
+    if (!is_lost_grandmaster(scene, alarm)) continue;
     alarm.effect = alarm.nodes.front() == scene.grandmaster ? "A successor is being elected." : state;
     told = true;
   }

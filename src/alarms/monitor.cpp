@@ -9,6 +9,9 @@ namespace {
 /// A mended cable's routes are joined again, report, and their symptoms run out.
 constexpr Duration kAftermath = 2s + kSymptomLasts;
 
+/// How long after its first survey a controller may put off calling a show failing, for want of a cause to name.
+constexpr Duration kBenefitOfDoubt = 1500ms;
+
 RouteCensus census_of(std::span<const Trace> traces) {
   RouteCensus census;
   for (const Trace& trace : traces) {
@@ -86,10 +89,13 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
     changes.emplace_back(Succession{std::exchange(last_grandmaster_, scene.grandmaster), *scene.grandmaster});
   }
   const RouteCensus& routes = assessment_.routes;
-  return steadied(grave || routes.failing > 0 ? Verdict::failing
-                  : routes.unprotected > 0    ? Verdict::unprotected
-                                              : Verdict::protected_,
-                  now);
+  const Verdict present = grave || routes.failing > 0 ? Verdict::failing
+                          : routes.unprotected > 0    ? Verdict::unprotected
+                                                      : Verdict::protected_;
+  // A plant that is only just powering up would otherwise begin every night with five seconds of red.
+  const bool waking = assessment_.verdict == Verdict::unknown && assessment_.alarms.empty() &&
+                      now - *listening_since_ < Hearsay::kSilent + kBenefitOfDoubt;
+  return waking && present != Verdict::protected_ ? Verdict::unknown : steadied(present, now);
 }
 
 void Monitor::mark_breaks(std::span<const Break> breaks, Duration now) {

@@ -210,7 +210,9 @@ ListedRoute Station::list(const Feed& feed, LocalTime now) const {
     if (playing->proved_on_both > 0) return listed(Standing::acknowledged, {});
     return listed(Standing::unprotected, source.name + " has not been seen on both networks at once");
   }
-  return listed(playing->arriving.red || playing->arriving.blue ? Standing::unprotected : Standing::silent,
+  if (!playing->arriving.red && !playing->arriving.blue)
+    return listed(Standing::silent, source.name + " is arriving on neither network");
+  return listed(Standing::unprotected,
                 fmt::format("{} is not arriving on {}", source.name, missing_legs(playing->arriving)));
 }
 

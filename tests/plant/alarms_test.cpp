@@ -26,6 +26,15 @@ struct Night {
   }
   const alarms::Alarm& alarm(Duration span = 4s) const { return after(span).alarms.at(0); }
 
+  /// Each that it gave in that stretch after the fault, in order.
+  std::vector<Verdict> verdicts(Duration from, Duration until) const {
+    std::vector<Verdict> all;
+    for (const alarms::Assessment* each = &after(from); each != &after(until); ++each) {
+      if (all.empty() || all.back() != each->verdict) all.push_back(each->verdict);
+    }
+    return all;
+  }
+
   std::vector<std::string> keys() const {
     std::vector<std::string> all;
     for (const alarms::Alarm& each : raised) {
@@ -95,7 +104,7 @@ Night watch(const std::vector<std::string>& events, Duration lasting = 5s,
 
 TEST(Alarms, AHealthyShowIsProtectedAndRaisesNone) {
   const Night night = watch({}, 10s);
-  EXPECT_EQ(night.surveys.front().verdict, Verdict::unknown);
+  EXPECT_THAT(night.verdicts(-kFault, 9s), ElementsAre(Verdict::unknown, Verdict::protected_));
   EXPECT_THAT(night.keys(), IsEmpty());
   EXPECT_EQ(night.after(0s).verdict, Verdict::protected_);
   EXPECT_EQ(night.after(9s).routes.protected_, load_show("shows/club.toml").routes.size());
@@ -244,6 +253,22 @@ TEST(Alarms, ALostGrandmastersAlarmNamesItsSuccessorAndSaysThatThereIsNoBackup) 
 TEST(Alarms, WithEveryGrandmasterGoneThatIsOneAlarmAndNotOneForEachClock) {
   EXPECT_THAT(watch({"do = 'power-off', role = 'candidate'"}, 9s).keys(),
               UnorderedElementsAre("node-lost gm-main", "node-lost gm-backup", "no-grandmaster"));
+}
+
+TEST(Alarms, WithEveryGrandmasterGoneTheShowIsUnprotectedThoughEveryRouteIsWhole) {
+  const Night night = watch({"do = 'power-off', role = 'candidate'"}, 10s);
+  EXPECT_THAT(night.verdicts(2s, 9s), ElementsAre(Verdict::unprotected));
+  EXPECT_EQ(night.alarm().title, "No grandmaster leads");
+  EXPECT_EQ(night.after(4s).alarms.back().effect, "Clocks hold over until a grandmaster leads.");
+  EXPECT_EQ(night.after(9s).routes.protected_, load_show("shows/club.toml").routes.size());
+}
+
+TEST(Alarms, AReceiverWhoseTimingIsCutFailsTheShowUntilItHasLockedAgain) {
+  const Night night = watch({"do = 'cut', node = 'field-array', traffic = 'timing', for = '5s'"}, 13s);
+  EXPECT_THAT(night.verdicts(1s, 9s), ElementsAre(Verdict::failing));
+  EXPECT_THAT(night.alarm().advice, HasSubstr("dropping PTP"));
+  EXPECT_EQ(night.after(4s).alarms.back().title, "No source of time at field-array");
+  EXPECT_EQ(night.after(12s).verdict, Verdict::protected_);
 }
 
 TEST(Alarms, AGrandmasterThatReturnsWithTheWrongTimeIsPointedOut) {
