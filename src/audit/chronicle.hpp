@@ -1,7 +1,9 @@
 // A run against time, coarse enough to draw however long it was: the worst of each slice, and the faults beside it.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,10 +26,20 @@ struct FaultMark {
   std::string what;
 };
 
+/// The gaps that one receiver reported.
+struct Dropouts {
+  std::uint64_t packets = 0;
+  TrueTime first = TrueTime::never();
+  TrueTime last;
+  Duration longest{};  ///< on one output, without a break
+  std::set<std::string> streams;
+};
+
 struct Chronicle {
   Duration slice{};
   std::vector<Slice> slices;
-  std::vector<FaultMark> faults;  ///< in order of beginning
+  std::vector<FaultMark> faults;             ///< in order of beginning
+  std::map<std::string, Dropouts> dropouts;  ///< by receiver
 };
 
 }  // namespace corvane::audit

@@ -97,14 +97,30 @@ void Chronicler::hear(const Testimony& testimony) {
     for_each_slice(at - evidence::report_interval(at), at,
                    [&](Slice& slice, double) { note_worst(slice.skew, abs(stats->skew)); });
   } else if (const auto* gap = testimony.as<media::Gap>(); gap && gap->stream < hearing_.show.streams.size()) {
-    const media::Cadence cadence(hearing_.show.streams[gap->stream].media.format);
-    const Duration offset = hearing_.clocks[testimony.node].offset_near(at, testimony.life).value_or(0ns);
-    const auto when = [&](media::PacketNumber packet) {
-      return TrueTime{(media::time_of(cadence.stamp(packet)) - offset).ns};
-    };
-    for_each_slice(when(gap->first), when(gap->first + gap->packets),
-                   [&](Slice& slice, double share) { slice.gap_packets += gap->packets * share; });
+    note_gap(testimony, *gap);
   }
+}
+
+void Chronicler::note_gap(const Testimony& testimony, const media::Gap& gap) {
+  const show::Stream& stream = hearing_.show.streams[gap.stream];
+  const media::Cadence cadence(stream.media.format);
+  const Duration offset = hearing_.clocks[testimony.node].offset_near(testimony.at, testimony.life).value_or(0ns);
+  const auto when = [&](media::PacketNumber packet) {
+    return TrueTime{(media::time_of(cadence.stamp(packet)) - offset).ns};
+  };
+  const media::PacketNumber end = gap.first + gap.packets;
+  for_each_slice(when(gap.first), when(end),
+                 [&](Slice& slice, double share) { slice.gap_packets += gap.packets * share; });
+
+  Silence& silence = silences_[{testimony.node, gap.output}];
+  silence = {silence.end == gap.first ? silence.first : gap.first, end};
+  Dropouts& dropouts = chronicle_.dropouts[hearing_.show.nodes[testimony.node].name];
+  dropouts.packets += gap.packets;
+  dropouts.first = std::min(dropouts.first, when(gap.first));
+  dropouts.last = std::max(dropouts.last, when(end));
+  dropouts.longest =
+      std::max(dropouts.longest, from_seconds(static_cast<double>(end - silence.first) / cadence.packets_per_second()));
+  dropouts.streams.insert(stream.name);
 }
 
 void Chronicler::watch(const Moment& moment) {

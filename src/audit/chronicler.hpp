@@ -16,11 +16,19 @@ class Chronicler {
  private:
   /// Calls `mark` with each slice from `from` to `until`, and the share of that stretch that lies in it.
   void for_each_slice(TrueTime from, TrueTime until, auto mark);
+  void note_gap(const Testimony& testimony, const media::Gap& gap);
   void compare_clocks(const Moment& moment, TrueTime at);
 
   Hearing& hearing_;
   Chronicle& chronicle_;
   TrueTime next_look_;
+
+  /// A long gap is reported piece by piece.
+  struct Silence {
+    media::PacketNumber first = 0;
+    media::PacketNumber end = 0;
+  };
+  std::map<std::pair<NodeId, media::OutputId>, Silence> silences_;
 };
 
 }  // namespace corvane::audit

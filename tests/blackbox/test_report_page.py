@@ -47,6 +47,13 @@ def test_gaps_are_drawn_under_the_fault_that_made_them_and_under_no_other(page):
     assert gaps and all(right > began - 1 and left < ended + 1 for left, right in gaps)
 
 
+def test_it_says_where_the_crowd_heard_a_gap_though_no_promise_broke(page):
+    assert "No promise broke." in page
+    longest = re.search(r"1 receiver had gaps. The longest was ([\d.]+) ms, at bar-amp.", page)
+    assert 500 <= float(longest[1]) <= 510
+    assert re.search(r"<th>bar-amp.*0:10<td>bar\n", page)
+
+
 def test_the_player_has_both_arrays_in_step_so_their_sum_is_as_loud_as_either(run, page):
     with wave.open(io.BytesIO(base64.b64decode(re.search(r"base64,([^']+)", page)[1]))) as sound:
         summed = numpy.frombuffer(sound.readframes(sound.getnframes()), "<i2") / 2**15

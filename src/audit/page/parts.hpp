@@ -12,6 +12,15 @@ namespace corvane::audit::page {
 /// Safe between tags, though not within one.
 std::string escaped(std::string_view text);
 
+/// Since the run began, as a stopwatch shows it: "1:05", "26:00:00".
+std::string stopwatch(Duration since_start);
+
+/// A sentence on whether anything went unplayed. A promise can hold though the crowd heard a fault.
+std::string toll(const Report& report);
+
+/// The receivers that had gaps, the worst first. Empty when there were none.
+std::string dropouts(const Report& report);
+
 /// The faults, then clock error, skew, margin and gaps, on one axis of time.
 std::string timeline(const Report& report);
 

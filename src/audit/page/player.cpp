@@ -18,7 +18,8 @@ constexpr sf_count_t kSamplesInRow = media::kSampleRate / 1000;
 
 /// The stretch that is most worth hearing is where the clocks were furthest apart, once the show was playing.
 TrueTime excerpt_start(const Report& report) {
-  const auto& [slice, slices, faults] = report.chronicle;
+  const Duration slice = report.chronicle.slice;
+  const std::vector<Slice>& slices = report.chronicle.slices;
   const Duration earliest = report.cold_start.value_or(0ns);
   const auto first = slices.begin() + std::min(earliest / slice, std::ssize(slices) - 1);
   const Duration worst = slice * (std::ranges::max_element(first, slices.end(), {}, &Slice::spread) - slices.begin());
@@ -99,9 +100,10 @@ std::string player(const Report& report, const std::filesystem::path& listen) {
       .write(sum.data(), std::ssize(sum));
   return fmt::format(
       "<h2>As the crowd would hear it</h2>\n<p>The first outputs of {} and {}, summed as they really fired, from "
-      "{:.0f} s on: the stretch in which the clocks were furthest apart. A slip would be heard as smear.</p>\n"
+      "{} on: the stretch in which the clocks were furthest apart. A slip would be heard as smear.</p>\n"
       "<audio controls src='data:audio/wav;base64,{}'></audio>\n",
-      escaped(wavs[0].stem().string()), escaped(wavs[1].stem().string()), seconds(from - TrueTime{}), base64_of(file));
+      escaped(wavs[0].stem().string()), escaped(wavs[1].stem().string()), stopwatch(from - TrueTime{}),
+      base64_of(file));
 }
 
 }  // namespace corvane::audit::page

@@ -6,7 +6,6 @@
 #include "audit/limits.hpp"
 #include "audit/page/parts.hpp"
 #include "audit/words.hpp"
-#include "show/units.hpp"
 
 namespace corvane::audit::page {
 namespace {
@@ -27,7 +26,14 @@ Series in_ns(std::optional<Duration> Slice::*field) {
   };
 }
 
-std::string ns_in_words(double ns) { return in_words(from_seconds(ns / 1e9)); }
+/// Without the decimals that a round figure does not need.
+std::string briefly(Duration span) {
+  std::string words = in_words(span);
+  if (const std::size_t zeros = words.find(".00 "); zeros != words.npos) words.erase(zeros, 3);
+  return span == 0ns ? "0" : words;
+}
+
+std::string ns_in_words(double ns) { return briefly(from_seconds(ns / 1e9)); }
 
 double decade_above(double value) { return std::pow(10, std::ceil(std::log10(value))); }
 
@@ -105,6 +111,7 @@ class Drawing {
     bottom_ += kPlotPitch;
     const Scale scale{bottom_ - kPlotHeight, least, most, logarithmic};
     add("<text class=title x={} y={}>{}</text>", kLeft, scale.top - 9, title);
+    if (logarithmic) add("<text x={} y={} text-anchor=end>log scale</text>", kLeft + kWidth, scale.top - 9);
     add("<rect class=plot x={} y={} width={} height={} />", kLeft, scale.top, kWidth, kPlotHeight);
     return scale;
   }
@@ -117,7 +124,7 @@ class Drawing {
     const double y = scale.y(static_cast<double>(value.count()));
     add("<path class=limit d='M{} {:.1f}h{}' />", kLeft, y, kWidth);
     add("<text class=limit x={} y={:.1f} text-anchor=end>{}: {}</text>", kLeft + kWidth - 4, y - 4, meaning,
-        in_words(value));
+        briefly(value));
   }
 
   void trace(const Scale& scale, const Series& series, std::string_view style) {
@@ -145,7 +152,8 @@ class Drawing {
 
   void draw_skew() {
     const double most = decade_above(std::max(most_of(in_ns(&Slice::skew)), 1e8));
-    const Scale scale = begin_plot("Skew between red and blue, on the worst route", 1e4, most, true);
+    const Scale scale =
+        begin_plot("Skew between red and blue: the worst of each report, which covers some seconds", 1e4, most, true);
     for (const double value : {1e4, most}) label(scale, value, ns_in_words(value));
     limit(scale, show_.skew_window, "the window");
     trace(scale, in_ns(&Slice::skew), "trace");
@@ -153,7 +161,8 @@ class Drawing {
 
   void draw_margin() {
     const auto latency = static_cast<double>(show_.latency.count());
-    const Scale scale = begin_plot("Margin: the least time to spare before a deadline", 0, latency, false);
+    const Scale scale =
+        begin_plot("Margin: the least time to spare before a deadline. A gap comes at 0", 0, latency, false);
     for (const double value : {0.0, latency}) label(scale, value, ns_in_words(value));
     trace(scale, in_ns(&Slice::margin), "trace");
   }
@@ -177,7 +186,7 @@ class Drawing {
         *std::find_if(kSteps, std::end(kSteps) - 1, [&](Duration each) { return length_ / each <= 14; });
     for (Duration at = step; at <= length_; at += step) {
       add("<path class=grid d='M{:.1f} 20V{}' />", x(at), bottom_ + 4);
-      add("<text x={:.1f} y={} text-anchor=middle>{}</text>", x(at), bottom_ + 18, show::format_duration(at));
+      add("<text x={:.1f} y={} text-anchor=middle>{}</text>", x(at), bottom_ + 18, stopwatch(at));
     }
   }
 
