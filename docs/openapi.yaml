@@ -346,6 +346,7 @@ components:
               name: *text
               sender: { type: string, description: A device or the announcer's address }
               format: *text
+              channels: { type: integer, description: 1 for a picture }
               groups: { type: array, items: *text, description: One for each leg }
               clock: { enum: [ptp, own] }
               announced_ms_ago: { type: [integer, "null"], description: Null for the show's own }
@@ -482,6 +483,7 @@ components:
         alarms: &alarms { type: array, items: { $ref: "#/components/schemas/Alarm" } }
         patch_digest: { type: string, description: Changes when the answer of /routes does }
         controller: { $ref: "#/components/schemas/Controller" }
+        peers: { type: array, items: *text, description: The APIs of all the show's controllers if it has several }
         rehearsal: { type: boolean, description: Faults can be injected }
     Topology:
       type: object
@@ -504,7 +506,13 @@ components:
         ailing:
           type: array
           description: The routes that are not protected just now
-          items: { type: object, properties: { receiver: *text, output: *ordinal, severity: { enum: [unprotected, failing] } } }
+          items:
+            type: object
+            properties:
+              receiver: *text
+              output: *ordinal
+              severity: { enum: [unprotected, failing] }
+              network: { enum: [red, blue, null], description: The one at fault if it is only one }
         cleared: *alarms
         elections: { type: array, items: { type: object, properties: { time: *time, from: *maybe, to: *text } } }
     History:

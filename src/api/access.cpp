@@ -2,6 +2,7 @@
 
 #include <sodium.h>
 
+#include <algorithm>
 #include <fstream>
 #include <sstream>
 
@@ -64,9 +65,20 @@ Result<> Access::check_origin(const http::Fields& headers) const {
     return fail("without tokens the controller answers only to localhost; start it with --tokens");
   }
   const std::string_view origin = http::field(headers, "origin");
-  if (!origin.empty() && !origin.ends_with("://" + host))
+  if (!origin.empty() && !origin.ends_with("://" + host) && !is_from_peer(headers))
     return fail("another site's page may not use this controller");
   return {};
+}
+
+bool Access::is_from_peer(const http::Fields& headers) const {
+  const std::string_view origin = http::field(headers, "origin");
+  if (origin.empty() || peers_.empty()) return false;
+  // A peer goes by many names. Where tokens decide, that does not matter: another site's page has none.
+  if (has_tokens()) return true;
+  const Result<http::Address> page = http::Address::parse(origin);
+  return page && page->is_loopback() && std::ranges::any_of(peers_, [&](const http::Address& peer) {
+           return peer.is_loopback() && peer.port == page->port;
+         });
 }
 
 }  // namespace corvane::api

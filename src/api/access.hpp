@@ -36,11 +36,19 @@ class Access {
   /// Fails for a request that a browser makes for another site's page: being on this machine is no licence for that.
   Result<> check_origin(const http::Fields& headers) const;
 
+  /// The show's controllers, if it has several. A console that one of them served may turn to any other.
+  void set_peers(std::vector<http::Address> peers) { peers_ = std::move(peers); }
+  const std::vector<http::Address>& peers() const { return peers_; }
+
+  /// Whether a browser makes this request for such a console.
+  bool is_from_peer(const http::Fields& headers) const;
+
  private:
   using Digest = std::array<unsigned char, 32>;
   static Digest digest_of(std::string_view token);
 
   std::vector<std::pair<Digest, Caller>> holders_;
+  std::vector<http::Address> peers_;
 };
 
 }  // namespace corvane::api

@@ -22,6 +22,8 @@ std::optional<NodeId> node_named(const Service& service, const Call& call, const
 void get_health(Service& service, const Call& call) {
   Json view = view_of_health(service.show, service.lookout);
   view["controller"] = service.describe(service.lookout.survey().leadership);
+  view["peers"] = Json::array();
+  for (const http::Address& peer : service.router.access().peers()) view["peers"].push_back(peer.url());
   view["rehearsal"] = service.launcher.has_value();
   call.answer(view);
 }

@@ -34,14 +34,23 @@ Json load_on(const alarms::Hearsay& hearsay, const show::Show& show, const show:
   return port ? Json(port->bits_out) : Json();
 }
 
+Json network_at_fault(const alarms::Trace& trace) {
+  if (trace.is_failing()) return nullptr;
+  if (trace.blocked.red || trace.blocked.blue) return name(trace.blocked.red ? Leg::red : Leg::blue);
+  return trace.loss.red == trace.loss.blue ? Json()
+                                           : Json(name(trace.loss.red > trace.loss.blue ? Leg::red : Leg::blue));
+}
+
 /// A route can be acknowledged, and arriving on both networks, and still lose packets.
 Json ailing_routes(const show::Show& show, const alarms::Monitor& monitor) {
   Json routes = Json::array();
   for (const alarms::Trace& trace : monitor.traces()) {
     if (!trace.is_failing() && !trace.is_unprotected()) continue;
     const alarms::Severity severity = trace.is_failing() ? alarms::Severity::failing : alarms::Severity::unprotected;
-    routes.push_back(
-        {{"receiver", show.nodes[trace.receiver].name}, {"output", trace.output + 1}, {"severity", name(severity)}});
+    routes.push_back({{"receiver", show.nodes[trace.receiver].name},
+                      {"output", trace.output + 1},
+                      {"severity", name(severity)},
+                      {"network", network_at_fault(trace)}});
   }
   return routes;
 }

@@ -1,12 +1,27 @@
 #include "api/router.hpp"
 
+#include "api/http/dresser.hpp"
 #include "base/text.hpp"
 
 namespace corvane::api {
 namespace {
 
 /// Even a name that slipped into a page as markup could run nothing, and no other site can frame the console.
-constexpr char kOwnContentOnly[] = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+std::string content_policy(const std::vector<http::Address>& peers) {
+  std::string policy =
+      "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; connect-src 'self'";
+  for (const http::Address& peer : peers) policy += " " + peer.url();
+  return policy;
+}
+
+/// Only for a request that has been found to come from a peer's console.
+http::Response readable_elsewhere(http::Response response) {
+  response.headers.insert({{"access-control-allow-origin", "*"},
+                           {"access-control-allow-headers", "authorization"},
+                           {"access-control-allow-methods", "GET, POST, PUT, DELETE"},
+                           {"access-control-max-age", "600"}});
+  return response;
+}
 
 std::optional<http::Fields> match(std::string_view pattern, const std::vector<std::string_view>& parts) {
   const std::vector<std::string_view> wanted = split(pattern, '/');
@@ -51,11 +66,11 @@ std::uint64_t Call::number(std::string_view parameter, std::uint64_t otherwise, 
 }
 
 void Router::add_file(std::string path, std::string_view name, std::string_view content) {
-  add({"GET", std::move(path), Role::stranger, [type = type_of(name), content](const Call& call, std::string_view) {
-         call.responder->respond(
-             {200,
-              {{"content-type", type}, {"cache-control", "no-cache"}, {"content-security-policy", kOwnContentOnly}},
-              std::string(content)});
+  const http::Fields headers{{"content-type", type_of(name)},
+                             {"cache-control", "no-cache"},
+                             {"content-security-policy", content_policy(access_.peers())}};
+  add({"GET", std::move(path), Role::stranger, [headers, content](const Call& call, std::string_view) {
+         call.responder->respond({200, headers, std::string(content)});
        }});
 }
 
@@ -78,20 +93,29 @@ tl::expected<const Endpoint*, http::Response> Router::find(const http::Request& 
 }
 
 std::optional<http::Response> Router::screen(const http::Request& head) {
-  if (const Result<> own = access_.check_origin(head.headers); !own) return error(403, own.error().message);
+  std::optional<http::Response> refusal = refusal_of(head);
+  if (!refusal || !access_.is_from_peer(head.headers)) return refusal;
+  // A browser asks first, and without the token, whether it may ask.
+  return readable_elsewhere(head.method == "OPTIONS" ? http::Response{} : std::move(*refusal));
+}
+
+std::optional<http::Response> Router::refusal_of(const http::Request& head) const {
+  if (const Result<> own = access_.check_origin(head.headers); !own) return error_response(403, own.error().message);
   http::Fields unused;
   const auto endpoint = find(head, unused);
   if (!endpoint) return endpoint.error();
   const Caller caller = access_.identify(head.headers);
   if (caller.role >= (*endpoint)->needs) return std::nullopt;
   if (caller.role == Role::viewer)
-    return error(403, caller.name + " has a viewer's token, and this needs an operator's");
+    return error_response(403, caller.name + " has a viewer's token, and this needs an operator's");
   const char* why = head.headers.contains("authorization") ? "this controller does not know that token"
                                                            : "this needs a token: Authorization: Bearer TOKEN";
-  return with_header(error(401, why), "www-authenticate", "Bearer");
+  return with_header(error_response(401, why), "www-authenticate", "Bearer");
 }
 
 void Router::handle(http::Request request, std::shared_ptr<http::Responder> responder) {
+  if (access_.is_from_peer(request.headers))
+    responder = std::make_shared<http::Dresser>(std::move(responder), readable_elsewhere);
   Call call{request.target, {}, access_.identify(request.headers), std::move(responder)};
   const Endpoint& endpoint = **find(request, call.parameters);
   call.parameters.merge(http::query_of(request.target));

@@ -44,6 +44,8 @@ class Router final : public http::Site {
   /// Before the server starts. Of two that match, the first is taken.
   void add(Endpoint endpoint) { endpoints_.push_back(std::move(endpoint)); }
 
+  const Access& access() const { return access_; }
+
   /// For anyone to GET. Its type comes from the ending of `name`. `content` outlives the router.
   void add_file(std::string path, std::string_view name, std::string_view content);
 
@@ -54,6 +56,7 @@ class Router final : public http::Site {
   http::Response error(int status, std::string_view why) override { return error_response(status, why); }
 
  private:
+  std::optional<http::Response> refusal_of(const http::Request& head) const;
   tl::expected<const Endpoint*, http::Response> find(const http::Request& request, http::Fields& parameters) const;
 
   Access access_;

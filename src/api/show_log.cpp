@@ -34,8 +34,10 @@ Json entry_of(std::string_view kind, const alarms::Alarm& alarm) {
 Json entry_of(const Service& service, const routing::Event& event) {
   return std::visit(
       Overloaded{[](const routing::Reply& reply) {
-                   return entry_of("request",
-                                   Json{{"id", reply.id}, {"outcome", name(reply.outcome)}, {"reason", reply.reason}});
+                   return entry_of("request", Json{{"id", reply.id},
+                                                   {"order", reply.order},
+                                                   {"outcome", name(reply.outcome)},
+                                                   {"reason", reply.reason}});
                  },
                  [](const routing::TableChanged&) { return Json(); },
                  [&](const routing::DeviceIncident& incident) { return view_of(service.show, incident); },

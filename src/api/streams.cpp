@@ -30,9 +30,11 @@ Json view_of(const wire::Sdp& sdp, std::string_view sender, std::optional<Durati
   for (const wire::SdpPath& path : sdp.paths) {
     groups.push_back(fmt::format("{}:{}", dotted(path.group.address), path.group.port));
   }
+  const auto* audio = std::get_if<wire::SdpAudio>(&sdp.media.format);
   return {{"name", sdp.name},
           {"sender", sender},
           {"format", std::visit([](const auto& format) { return format_text(format); }, sdp.media.format)},
+          {"channels", audio ? audio->channels : 1},
           {"groups", std::move(groups)},
           {"clock", sdp.media.ptp && sdp.media.clock_offset ? "ptp" : "own"},
           {"announced_ms_ago", age ? Json(*age / 1ms) : Json()}};

@@ -4,6 +4,15 @@
 #include <sys/file.h>
 
 namespace corvane::cli {
+namespace {
+
+std::string peers_of(const std::map<NodeId, http::Address>& seats) {
+  std::string peers;
+  for (const auto& [node, address] : seats) peers += (peers.empty() ? "" : ",") + address_for_others(address);
+  return peers;
+}
+
+}  // namespace
 
 Result<std::unique_ptr<ControlRoom>> ControlRoom::open(const PlantArguments& arguments, const show::Show& show,
                                                        worlds::RunOptions& options, rig::Settings& settings) {
@@ -62,15 +71,20 @@ Result<> ControlRoom::seat_controllers(OfficeArguments office, const show::Show&
   Result<http::Address> wanted = office.check(show);
   if (!wanted) return tl::unexpected(wanted.error());
 
+  std::map<NodeId, http::Address> seats;
   for (const NodeId node : controllers) {
     if (!settings.runs_here(node)) continue;
     Result<rig::HeldPort> port = rig::HeldPort::hold(wanted->host, wanted->port);
     if (!port) return fail("--api: {}", port.error().message);
-    office.api = http::Address{wanted->host, port->number, wanted->tls}.url();
-    office.show_log = disks / (show.nodes[node].name + ".jsonl");
-    settings.controllers[node] = {office.api, office.store, office.words()};
+    seats[node] = {wanted->host, port->number, wanted->tls};
     ports_.push_back(std::move(*port));
     if (wanted->port != 0) ++wanted->port;
+  }
+  if (office.peers.empty() && seats.size() > 1) office.peers = peers_of(seats);
+  for (const auto& [node, address] : seats) {
+    office.api = address.url();
+    office.show_log = disks / (show.nodes[node].name + ".jsonl");
+    settings.controllers[node] = {office.api, office.store, office.words()};
   }
   return {};
 }

@@ -6,6 +6,7 @@
 
 #include "api/nmos/node.hpp"
 #include "api/service.hpp"
+#include "base/text.hpp"
 #include "store/etcd.hpp"
 #include "store/sqlite.hpp"
 
@@ -52,7 +53,16 @@ class Office final : public worlds::Office {
 bool is_etcd(std::string_view store) { return store.starts_with(store::EtcdSettings::kScheme); }
 
 Result<api::Access> access_of(const OfficeArguments& arguments) {
-  return arguments.tokens.empty() ? api::Access() : api::Access::load(arguments.tokens);
+  std::vector<http::Address> peers;
+  for (const std::string_view peer : split(arguments.peers, ',')) {
+    if (peer.empty()) continue;
+    const Result<http::Address> address = http::Address::parse(peer);
+    if (!address) return fail("--peers: {}", address.error().message);
+    peers.push_back(*address);
+  }
+  Result<api::Access> access = arguments.tokens.empty() ? api::Access() : api::Access::load(arguments.tokens);
+  if (access) access->set_peers(std::move(peers));
+  return access;
 }
 
 std::optional<http::Certificate> certificate_of(const OfficeArguments& arguments) {
@@ -66,12 +76,6 @@ std::filesystem::path show_log_of(const OfficeArguments& arguments, const std::s
   return beside.parent_path() / (controller + ".jsonl");
 }
 
-std::string address_for_others(http::Address address) {
-  char name[HOST_NAME_MAX + 1] = {};
-  if ((address.host == "0.0.0.0" || address.host == "::") && gethostname(name, HOST_NAME_MAX) == 0) address.host = name;
-  return address.url();
-}
-
 Result<> check_store(const std::string& store, const show::Show& show) {
   if (is_etcd(store)) return store::EtcdSettings::parse(store).map([](const auto&) {});
   if (store.empty()) return fail("say where the routes are to be kept: a SQLite file, or etcd://HOST:PORT,...");
@@ -81,6 +85,12 @@ Result<> check_store(const std::string& store, const show::Show& show) {
 }
 
 }  // namespace
+
+std::string address_for_others(http::Address address) {
+  char name[HOST_NAME_MAX + 1] = {};
+  if ((address.host == "0.0.0.0" || address.host == "::") && gethostname(name, HOST_NAME_MAX) == 0) address.host = name;
+  return address.url();
+}
 
 std::vector<NodeId> controllers_of(const show::Show& show) {
   std::vector<NodeId> controllers;
@@ -105,6 +115,8 @@ void OfficeArguments::declare(CLI::App& options, bool one_controller) {
         "Else SQLite for one controller, and etcd for several");
     add("--api", api, "HOST:PORT", "Where the API listens, with the next ports for further controllers; else loopback");
   }
+  add("--peers", peers, "URL,...",
+      "Every controller's API, so that an open console follows the lead from one to the next");
   add("--nmos", nmos, "HOW",
       "Present the devices through NMOS too: serve, or also register, at a URL or by mdns:INTERFACE or dns:DOMAIN");
   add("--tokens", tokens, "FILE", "Lines of `viewer|operator NAME TOKEN`. Needed to listen beyond loopback");
@@ -131,6 +143,7 @@ std::vector<std::string> OfficeArguments::words() const {
   std::vector<std::string> words;
   for (const auto& [name, value] : {std::pair{"--store", store},
                                     {"--api", api},
+                                    {"--peers", peers},
                                     {"--show-log", show_log},
                                     {"--nmos", nmos},
                                     {"--tokens", tokens},

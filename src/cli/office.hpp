@@ -16,6 +16,7 @@ struct OfficeArguments {
   std::string store;
   std::string api;
   std::string advertise;
+  std::string peers;
   std::string show_log;
   std::string nmos;
   std::string tokens;
@@ -34,6 +35,9 @@ struct OfficeArguments {
 
   Result<std::unique_ptr<worlds::Office>> open(const show::Show& show, NodeId node, worlds::DiskFate fate) const;
 };
+
+/// Its URL, with this machine's name in place of an address that means "any".
+std::string address_for_others(http::Address address);
 
 std::vector<NodeId> controllers_of(const show::Show& show);
 

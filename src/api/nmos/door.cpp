@@ -1,5 +1,7 @@
 #include "api/nmos/door.hpp"
 
+#include "api/http/dresser.hpp"
+
 namespace corvane::api::nmos {
 namespace {
 
@@ -19,18 +21,6 @@ http::Response dressed(http::Response response) {
   return response;
 }
 
-class Dresser final : public http::Responder {
- public:
-  explicit Dresser(std::shared_ptr<http::Responder> client) : client_(std::move(client)) {}
-
-  void respond(http::Response response) override { client_->respond(dressed(std::move(response))); }
-  void begin_stream(http::Response response) override { client_->begin_stream(dressed(std::move(response))); }
-  bool append(std::string_view more) override { return client_->append(more); }
-
- private:
-  std::shared_ptr<http::Responder> client_;
-};
-
 }  // namespace
 
 std::optional<http::Response> Door::screen(const http::Request& head) {
@@ -39,7 +29,7 @@ std::optional<http::Response> Door::screen(const http::Request& head) {
 }
 
 void Door::handle(http::Request request, std::shared_ptr<http::Responder> responder) {
-  if (is_nmos(request)) responder = std::make_shared<Dresser>(std::move(responder));
+  if (is_nmos(request)) responder = std::make_shared<http::Dresser>(std::move(responder), dressed);
   router_.handle(std::move(request), std::move(responder));
 }
 
