@@ -129,6 +129,23 @@ Result<std::string> ControllerClient::fetch(const std::string& target) {
   return std::move(response->body);
 }
 
+Result<Json> ControllerClient::health(const std::vector<std::string>& addresses) const {
+  http::Request request{"GET", "/api/v1/health"};
+  if (!token_.empty()) request.headers["authorization"] = "Bearer " + token_;
+  Result<Json> best = fail("no controller answers");
+  for (const std::string& text : addresses) {
+    const Result<http::Address> address = http::Address::parse(text);
+    if (!address) return fail("--controller: {}", address.error().message);
+    const Result<http::Response> response = http::Client(*address, authority_).send(request, kFirstPatience);
+    if (!response) continue;
+    const Json answer = Json::parse(response->body, nullptr, false);
+    if (!answer.contains("verdict")) return fail("{}", error_in(*response));
+    if (answer["controller"]["leading"]) return answer;
+    best = fail("no controller leads");
+  }
+  return best;
+}
+
 Result<Json> ControllerClient::get(const std::string& target) {
   return fetch(target).and_then([&](const std::string& body) -> Result<Json> {
     Json answer = Json::parse(body, nullptr, false);

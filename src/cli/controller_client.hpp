@@ -19,6 +19,14 @@ class ControllerClient {
 
   bool wants_json() const { return remote_.json; }
 
+  const Remote& remote() const { return remote_; }
+
+  /// Those that --controller names.
+  const std::vector<std::string>& named() const { return addresses_; }
+
+  /// The leader's verdict and alarms. Each of `addresses` is asked just once, and nothing is printed.
+  Result<Json> health(const std::vector<std::string>& addresses) const;
+
   /// The body of a successful answer. With --json, an error is printed as {"error": …} too.
   Result<std::string> fetch(const std::string& target);
   Result<Json> get(const std::string& target);

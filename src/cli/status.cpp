@@ -3,11 +3,12 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cctype>
 #include <memory>
 #include <thread>
 
 #include "base/time.hpp"
-#include "cli/remote.hpp"
+#include "cli/controller_client.hpp"
 #include "cli/table.hpp"
 #include "show/names.hpp"
 
@@ -18,7 +19,7 @@ namespace {
 constexpr std::size_t kScreenful = 100;
 
 struct Arguments {
-  Remote remote;
+  ControllerClient client;
   std::vector<std::string> nodes;
   bool watch = false;
 };
@@ -86,6 +87,31 @@ std::vector<Row> rows_of(const Json& items, const char* key, const Arguments& ar
   return rows;
 }
 
+std::string capitals(std::string word) {
+  std::ranges::transform(word, word.begin(), [](char letter) { return std::toupper(letter); });
+  return word;
+}
+
+/// The console's verdict and alarms.
+void print_health(const Json& health) {
+  const Json& routes = health["routes"];
+  fmt::print("{}: {} routes protected, {} unprotected, {} failing, {} pending\n", capitals(health["verdict"]),
+             text(routes["protected"]), text(routes["unprotected"]), text(routes["failing"]), text(routes["pending"]));
+  for (const Json& alarm : health["alarms"]) {
+    fmt::print("  {:<11}  {}. {}\n", alarm["clearing"] ? "clearing" : text(alarm["severity"]), text(alarm["title"]),
+               text(alarm["effect"]));
+  }
+}
+
+void print_health_of_rig(const Json& status, const ControllerClient& client) {
+  std::vector<std::string> addresses;
+  for (const Json& each : status["controllers"]) addresses.push_back(each["api"]);
+  if (addresses.empty()) return;
+  const Result<Json> health = client.health(addresses);
+  health ? print_health(*health) : fmt::print("NO VERDICT: {}\n", health.error().message);
+  fmt::print("\n");
+}
+
 void print_status(const Json& status, const Arguments& arguments) {
   const Json& nodes = status["nodes"];
   const Json& routes = status["routes"];
@@ -109,20 +135,34 @@ void print_status(const Json& status, const Arguments& arguments) {
   }
 }
 
+/// Real gear has no launcher to ask, and neither has a rig on another machine.
+Result<Exit> ask_controller(const ControllerClient& client) {
+  const Result<Json> health = client.health(client.named());
+  if (client.wants_json())
+    fmt::print("{}\n", health.value_or(Json{{"error", health ? "" : health.error().message}}).dump(2));
+  if (!health) return tl::unexpected(health.error());
+  if (!client.wants_json()) print_health(*health);
+  return Exit::ok;
+}
+
 Result<Exit> look(const Arguments& arguments) {
-  return arguments.remote.ask({"status"}).map([&](const Json& status) {
-    if (!arguments.remote.json) print_status(status, arguments);
+  const ControllerClient& client = arguments.client;
+  if (!client.named().empty() && client.remote().plant.empty()) return ask_controller(client);
+  return client.remote().ask({"status"}).map([&](const Json& status) {
+    if (client.wants_json()) return Exit::ok;
+    print_health_of_rig(status, client);
+    print_status(status, arguments);
     return Exit::ok;
   });
 }
 
 /// Until Ctrl-C. A plant that has gone leaves only the reason on the screen, never its last figures.
 [[noreturn]] void watch(const Arguments& arguments) {
-  const bool redraw = isatty(STDOUT_FILENO) != 0 && !arguments.remote.json;
+  const bool redraw = isatty(STDOUT_FILENO) != 0 && !arguments.client.wants_json();
   for (;; std::this_thread::sleep_for(1s)) {
     if (redraw) fmt::print("\033[H\033[2J");
     const Result<Exit> seen = look(arguments);
-    if (!seen && !arguments.remote.json) fmt::print("NO STATUS: {}\n", seen.error().message);
+    if (!seen && !arguments.client.wants_json()) fmt::print("NO STATUS: {}\n", seen.error().message);
     std::fflush(stdout);
   }
 }
@@ -133,7 +173,8 @@ Action declare_status(CLI::App& options) {
   auto arguments = std::make_shared<Arguments>();
   options.add_option("NODE", arguments->nodes, "List only these nodes: names or patterns. JSON always has them all");
   options.add_flag("--watch", arguments->watch, "Look again each second, until Ctrl-C");
-  arguments->remote.declare(options);
+  arguments->client.declare(options);
+  options.remove_option(options.get_option("--wait"));
   return [arguments] {
     if (arguments->watch) watch(*arguments);
     return look(*arguments);

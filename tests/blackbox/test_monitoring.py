@@ -9,7 +9,7 @@ import urllib.request
 import pytest
 from live import eventually
 from patching import patchable
-from product import CORVANE, REPOSITORY
+from product import CORVANE, REPOSITORY, corvane
 
 realtime = pytest.mark.realtime
 
@@ -67,6 +67,15 @@ def test_the_show_log_keeps_its_past_and_gets_what_happened_while_the_controller
     assert missed >= 290
     on_disk = [json.loads(line) for line in (folder / "disks" / "control.jsonl").read_text().splitlines()]
     assert on_disk[: len(before)] == before
+
+
+@realtime
+def test_status_gives_the_verdict_and_the_alarms_of_a_rig_or_of_any_controller(room):
+    plant, api = room
+    plant.fault("cut", "link=array.red", "for=4s")
+    eventually(lambda: "Cable array.red is cut" in plant.ask("status").stdout)
+    said = corvane("status", "--controller", api.address.geturl()).stdout
+    assert "1 unprotected" in said and "Cable array.red is cut. Only blue now carries 1 route to array." in said
 
 
 @realtime
