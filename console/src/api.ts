@@ -1,11 +1,8 @@
-// Talks to the controller that served this page, with the token that this tab was given.
+// Talks to the controller that served this page, or to a peer that leads in its place, with this tab's token.
 import { useEffect, useRef, useState } from "preact/hooks";
 
 export class Refusal extends Error {
-  constructor(
-    readonly status: number,
-    why: string,
-  ) {
+  constructor(readonly status: number, why: string) {
     super(why);
   }
 }
@@ -16,12 +13,30 @@ export const token = {
   forget: () => sessionStorage.removeItem("token"),
 };
 
+let controller = location.origin;
+const unanswered = new Set<AbortController>();
+
+/** A frozen controller would keep its questions for seconds, so they are given up, and their askers ask again. */
+export function turnTo(peer: string) {
+  if (peer === controller) return;
+  controller = peer;
+  unanswered.forEach((abort) => abort.abort());
+}
+
+interface Question {
+  method?: string;
+  body?: object;
+  of?: string;
+  patienceMs?: number;
+}
+
 /** Throws a Refusal if the controller says no, and something else if it says nothing. */
-export async function ask<T>(path: string, method = "GET", body?: object, patienceMs = 4000): Promise<T> {
+async function fetchText(path: string, { method, body, of = controller, patienceMs = 4000 }: Question) {
   const abort = new AbortController();
   const timer = setTimeout(() => abort.abort(), patienceMs);
+  unanswered.add(abort);
   try {
-    const response = await fetch("/api/v1" + path, {
+    const response = await fetch(`${of}/api/v1${path}`, {
       method,
       body: body && JSON.stringify(body),
       headers: token.get() ? { authorization: `Bearer ${token.get()}` } : {},
@@ -30,13 +45,19 @@ export async function ask<T>(path: string, method = "GET", body?: object, patien
       redirect: "manual",
     });
     if (response.type === "opaqueredirect") throw new Refusal(307, "this controller does not lead");
-    const answer = await response.json();
-    if (!response.ok) throw new Refusal(response.status, answer.error);
-    return answer;
+    const text = await response.text();
+    if (!response.ok) throw new Refusal(response.status, JSON.parse(text).error);
+    return text;
   } finally {
     clearTimeout(timer);
+    unanswered.delete(abort);
   }
 }
+
+export const ask = async <T>(path: string, question: Question = {}): Promise<T> =>
+  JSON.parse(await fetchText(path, question));
+
+export const sdpOf = (stream: string) => fetchText(`/streams/${encodeURIComponent(stream)}/sdp`, {});
 
 export const pause = (ms: number) => new Promise((resume) => setTimeout(resume, ms));
 

@@ -1,6 +1,7 @@
 // All that the views show, kept up to date, and whether it can still be believed.
 import { useEffect, useMemo, useState } from "preact/hooks";
 import { usePoll } from "./api";
+import { useLeader } from "./leader";
 import { Plant } from "./plant";
 import { withAilments } from "./tones";
 import { Alarm, Health, Route, Show, Telemetry, Topology } from "./types";
@@ -31,16 +32,17 @@ export function useLive(isOperator: boolean) {
   const { value: health, heardAt, error } = usePoll<Health>("/health", 150);
   const ageMs = useNow() - (heardAt ?? 0) + (health?.age_ms ?? 0);
   const staleMs = ageMs > staleAfterMs && (health || error) ? ageMs : null;
+  useLeader(health?.peers ?? [], staleMs !== null || !health?.controller.leading);
 
   // A controller that comes back may have been given another show file.
-  const connection = error === undefined;
+  const connection = error === undefined && health?.controller.name;
   const show = usePoll<Show>("/show", null, connection).value;
   const topology = usePoll<Topology>("/topology", null, connection).value;
   const plant = useMemo(() => show && topology && new Plant(show, topology), [show, topology]);
   // A second's lag would let the views contradict the verdict, so news of it brings the rest at once.
   const news = JSON.stringify([health?.verdict, health?.routes, health?.grandmaster]);
   const telemetry = usePoll<Telemetry>("/telemetry", 1000, news).value;
-  const listed = usePoll<{ routes: Route[] }>("/routes", null, health?.patch_digest).value?.routes;
+  const listed = usePoll<{ routes: Route[] }>("/routes", null, `${connection} ${health?.patch_digest}`).value?.routes;
   const routes = useMemo(
     () => listed && telemetry && withAilments(listed, telemetry),
     [listed, JSON.stringify(telemetry?.ailing)],
@@ -49,8 +51,8 @@ export function useLive(isOperator: boolean) {
   const forbidden = !isOperator
     ? "You are a viewer, and cannot change anything."
     : staleMs !== null || !health?.controller.leading
-      ? "Nothing can be changed without a leading controller."
-      : null;
+    ? "Nothing can be changed without a leading controller."
+    : null;
   const live = useMemo<Live | undefined>(
     () =>
       plant &&

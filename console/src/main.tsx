@@ -72,6 +72,11 @@ function Console({ caller, onLeave }: { caller: Caller; onLeave: () => void }) {
             </a>
           ))}
         </nav>
+        {health && health.peers.length > 0 && (
+          <span id="controller" class="dim">
+            from {health.controller.name}
+          </span>
+        )}
         <time title="Show time">{staleMs === null && health ? timeOfDay(health.time) : "--:--:--"}</time>
         {caller.name && (
           <button id="caller" onClick={onLeave} title="Log out">

@@ -33,10 +33,7 @@ export class Plant {
   private readonly above: Map<string, (Link & { index: number })[]>;
   private readonly networks = new Map<string, Network>();
 
-  constructor(
-    readonly show: Show,
-    readonly topology: Topology,
-  ) {
+  constructor(readonly show: Show, readonly topology: Topology) {
     this.nodes = byName(topology.nodes);
     this.devices = byName(show.devices);
     this.streams = byName(show.streams);
@@ -56,6 +53,12 @@ export class Plant {
 
   /** The cable from a node towards the root of a network. */
   uplink = (node: string, network: Network) => this.above.get(node)?.find((link) => link.network === network);
+
+  /** The names of all the cables from a node to the root. */
+  wayUp(node: string, network: Network): string[] {
+    const link = this.uplink(node, network);
+    return link ? [link.name, ...this.wayUp(link.upper, network)] : [];
+  }
 
   /** Of a switch. */
   networkOf = (node: string) => this.networks.get(node) ?? "red";

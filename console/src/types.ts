@@ -22,7 +22,11 @@ export interface Device {
 export interface Stream {
   name: string;
   sender: string;
-  kind: "audio" | "video";
+  kind: "audio" | "video" | "foreign";
+  channels: number;
+}
+export interface Described {
+  name: string;
   channels: number;
 }
 export interface Show {
@@ -76,6 +80,7 @@ export interface Health {
   alarms: Alarm[];
   routes: { protected: number; unprotected: number; failing: number; pending: number };
   controller: { name: string; leading: boolean; leader: string | null; trouble: string | null };
+  peers: string[];
   patch_digest: string;
   rehearsal: boolean;
 }
@@ -92,7 +97,7 @@ export interface Clock {
 export interface Telemetry {
   clocks: Record<string, Clock | undefined>;
   loads: [down: number | null, up: number | null][];
-  ailing: { receiver: string; output: number; severity: "unprotected" | "failing" }[];
+  ailing: { receiver: string; output: number; severity: "unprotected" | "failing"; network: Network | null }[];
   cleared: Alarm[];
   elections: { time: string | null; from: string | null; to: string }[];
 }
@@ -146,6 +151,31 @@ export interface Reading {
   output: number;
   peaks_dbfs: (number | null)[];
   picture: Picture | null;
+}
+
+/** One line of the show log. Which of the rest it has depends on its kind. */
+export interface Entry {
+  time: string | null;
+  kind: string;
+  device?: string;
+  title?: string;
+  severity?: Severity;
+  verdict?: Verdict;
+  name?: string;
+  leading?: boolean;
+  order?: number;
+  cause?: string;
+  clock?: Clock;
+  network?: Network;
+  up?: boolean;
+  count?: number;
+}
+
+export interface Request {
+  time: string | null;
+  who: string;
+  what: string;
+  outcome: string;
 }
 
 export interface Reply {

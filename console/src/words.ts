@@ -15,6 +15,7 @@ export function lasted(seconds: number) {
 }
 
 export function bitRate(bits: number) {
+  if (bits < 1e6) return `${(bits / 1e3).toFixed(0)} kb/s`;
   return bits >= 1e9 ? `${(bits / 1e9).toFixed(1)} Gb/s` : `${(bits / 1e6).toFixed(bits < 1e7 ? 1 : 0)} Mb/s`;
 }
 
@@ -22,6 +23,16 @@ export function bound(ns: number | null) {
   if (ns === null) return "no bound";
   return ns < 1e3 ? `±${ns} ns` : ns < 1e6 ? `±${(ns / 1e3).toFixed(1)} µs` : `±${(ns / 1e6).toFixed(1)} ms`;
 }
+
+export const someOf = (names: string[], most = 3) =>
+  names.length > most ? `${names.slice(0, most - 1).join(", ")} and ${names.length - most + 1} more` : names.join(", ");
+
+export const gapCauses: Record<string, string> = {
+  lost: "lost on both networks",
+  late: "came too late",
+  overrun: "the device was late",
+  muted: "muted while unlocked",
+};
 
 export const spaced = (word: string) => word.replace(/[-_]/g, " ");
 

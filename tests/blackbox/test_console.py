@@ -121,6 +121,19 @@ def test_the_matrix_opens_down_to_channels_and_patches_one(plant, page):
     eventually(lambda: wedge(plant) == set())
 
 
+def test_another_makers_stream_has_its_crosspoint_and_can_be_unpatched(page, url):
+    sdp = "v=0\no=- 1 1 IN IP4 10.9.0.1\ns=dj\nt=0 0\n"
+    sdp += "m=audio 5004 RTP/AVP 96\nc=IN IP4 239.69.0.9/32\na=rtpmap:96 L24/48000/2\n"
+    api = Api(url, OPERATOR)
+    assert api.patch(add("dj", "wedge", sdp=sdp), wait_ms=0).status == 202
+    page.go("patch")
+    page.type("[aria-label='Find receivers']", "wedge")
+    page.type("[aria-label='Find streams']", "dj")
+    page.until(lambda: page.find(".matrix").send_keys(Keys.DOWN, Keys.RIGHT) or page.texts(".patched"))
+    page.press("Unpatch output 1–2")
+    eventually(lambda: api.routes("wedge") == set())
+
+
 def test_a_devices_page_shows_its_levels_and_its_picture(page):
     page.go("devices/array-1")
     page.shows(".levels", "-18 dB")  # the test signal fills 21 bits of the 24
@@ -158,7 +171,7 @@ def test_a_device_named_with_html_does_no_harm(page, url, tmp_path):
     added = page.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": rename})
     page.open(url)
     page.driver.execute_cdp_cmd("Page.removeScriptToEvaluateOnNewDocument", added)
-    for place in ("overview", "patch", "clocks", "rehearsal", "devices/" + MARKUP):
+    for place in ("overview", "alarms", "patch", "clocks", "rehearsal", "devices", "devices/" + MARKUP):
         page.go(place)
         page.shows("main", MARKUP)
         assert page.run("return !window.harmed && !document.querySelector('main img')")
@@ -177,6 +190,17 @@ def test_a_cut_blue_uplink_is_one_alarm_that_names_it_within_two_seconds(plant, 
     while time.monotonic() < began + 5:
         assert len(page.texts(".alarm")) == 1 and page.texts("#verdict") == ["Unprotected"]
     page.shows(".alarm", "Only red now carries 4 routes")
+    page.shows("#verdict", "Protected")
+    page.go("overview")
+    page.shows("#last-alarm", "Cable field-blue.up is cut")
+
+
+def test_a_dead_sender_is_told_apart_from_the_receivers_that_it_silences(plant, page):
+    plant.fault("power-off", "node=camera", "for=3s")
+    page.shows(".chip.filled", "camera: lost")
+    page.shows(".chip.failing:not(.filled)", "screen")
+    page.go("devices")
+    page.shows("#devices tr", "1 of 1 silent")
     page.shows("#verdict", "Protected")
 
 
@@ -210,3 +234,8 @@ def test_without_its_controller_the_page_looks_stale_and_it_recovers_by_itself(p
     page.press("Patch to output 1")
     page.shows("#news", "acknowledged")
     assert wedge(plant) == {(1, "vocal")}
+
+    page.go("alarms")
+    for before_the_restart in ("Cable field-blue.up is cut", "Gaps (lost on both networks) at array-3"):
+        page.shows("#show-log", before_the_restart)
+    page.shows("#show-log", "anna: ")

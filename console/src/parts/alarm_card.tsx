@@ -3,6 +3,21 @@ import { Alarm } from "../types";
 import { counted, lasted, pageOf, timeOfDay } from "../words";
 import { Net, State } from "./marks";
 
+/** On one line, so that several leave room for the site. */
+export const AlarmRow = ({ alarm }: { alarm: Alarm }) => (
+  <a class={`alarm row card ${alarm.severity} ${alarm.clearing ? "clearing" : ""}`} href="#alarms">
+    <State tone={alarm.severity}>{alarm.severity}</State>
+    <div>
+      <h3>
+        {alarm.network && <Net network={alarm.network} />}
+        {alarm.title}
+      </h3>
+      <p>{alarm.effect}</p>
+    </div>
+    <b class="when">{alarm.clearing ? "clearing" : `for ${lasted(alarm.lasted_s)}`}</b>
+  </a>
+);
+
 export function AlarmCard({ alarm, brief }: { alarm: Alarm; brief?: boolean }) {
   return (
     <article class={`alarm card ${alarm.severity} ${alarm.clearing ? "clearing" : ""}`}>

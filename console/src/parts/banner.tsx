@@ -16,22 +16,21 @@ function lineFor(health: Health | undefined, staleMs: number | null): Line {
   const { verdict, routes, alarms, controller } = health;
   if (!controller.leading) return ["unknown", "Standby", controller.trouble ?? `${controller.name} does not lead.`];
   if (verdict === "unknown")
-    return ["unknown", "Unknown", alarms[0]?.title ?? "The controller is listening for the plant."];
+    return ["unknown", "Unknown", alarms[0]?.title ?? "The controller has only just begun to listen to the plant."];
   if (verdict === "protected") {
     const pending = routes.pending > 0 ? `, and ${number(routes.pending)} pending` : "";
+    if (routes.protected + routes.pending === 0) return ["good", "Protected", "Nothing is patched yet."];
     return ["good", "Protected", `${counted(routes.protected, "route")} on both networks${pending}.`];
   }
   const grave = alarms.filter((alarm) => alarm.severity !== "warning");
   const others = grave.length > 1 ? ` (and ${counted(grave.length - 1, "other fault")})` : "";
   const cause = grave.length === 0 ? "" : `${grave[0].title}${others}. `;
   const word = verdict === "failing" ? "Failing" : "Unprotected";
-  if (routes.failing > 0) return [verdict, word, `${cause}${counted(routes.failing, "route")} failing.`];
+  const rest = routes.unprotected > 0 ? `, ${number(routes.unprotected)} unprotected` : "";
+  if (routes.failing > 0) return [verdict, word, `${cause}${counted(routes.failing, "route")} failing${rest}.`];
   if (routes.unprotected > 0) return [verdict, word, `${cause}${counted(routes.unprotected, "route")} on one network.`];
-  return [
-    verdict,
-    word,
-    grave.some((alarm) => !alarm.clearing) ? cause : "Just now. This clears after five good seconds.",
-  ];
+  if (grave.some((alarm) => !alarm.clearing)) return [verdict, word, cause];
+  return [verdict, word, "A moment ago. This clears after five good seconds."];
 }
 
 export function Banner({ health, staleMs }: { health?: Health; staleMs: number | null }) {
@@ -52,7 +51,8 @@ export function Banner({ health, staleMs }: { health?: Health; staleMs: number |
       {warnings.length > 0 && (
         <a class="warnings" href="#alarms">
           <Icon tone="warning" />
-          {counted(warnings.length, "warning")}
+          <span>{tone === "good" ? warnings[0].title : counted(warnings.length, "warning")}</span>
+          {tone === "good" && warnings.length > 1 && `+${warnings.length - 1}`}
         </a>
       )}
     </div>

@@ -11,11 +11,22 @@ interface Props {
   lines: { column: string; colour?: string; dashed?: boolean }[];
   /** The axis always reaches this far, so that noise does not look like trouble. */
   least: [number, number];
+  /** Where trouble begins. */
+  limits?: number[];
 }
 
 const height = 170;
 
-function optionsFor({ lines, least }: Props, width: number): uPlot.Options {
+function drawLimits(plot: uPlot, limits: number[]) {
+  const { ctx: pen, bbox } = plot;
+  pen.save();
+  Object.assign(pen, { strokeStyle: colour("dim"), lineWidth: devicePixelRatio });
+  pen.setLineDash([2 * devicePixelRatio, 4 * devicePixelRatio]);
+  for (const limit of limits) pen.stroke(new Path2D(`M${bbox.left} ${plot.valToPos(limit, "y", true)}h${bbox.width}`));
+  pen.restore();
+}
+
+function optionsFor({ lines, least, limits = [] }: Props, width: number): uPlot.Options {
   const axis = {
     stroke: colour("dim"),
     grid: { stroke: colour("line"), width: 1 },
@@ -29,6 +40,7 @@ function optionsFor({ lines, least }: Props, width: number): uPlot.Options {
     padding: [10, 20, 0, 0],
     legend: { show: false },
     cursor: { show: false },
+    hooks: { drawAxes: [(plot) => drawLimits(plot, limits)] },
     scales: {
       x: { time: false, range: (_, oldest) => [Math.min(oldest, -60), 0] },
       y: { range: (_, low, high) => [Math.min(least[0], low * 1.1), Math.max(least[1], high * 1.1)] },
@@ -71,3 +83,13 @@ export function Plot(props: Props) {
     </figure>
   );
 }
+
+export const BoundPlot = ({ title, history }: { title: string; history?: History }) => (
+  <Plot
+    title={`${title}, ns (locked below the dots)`}
+    history={history}
+    lines={[{ column: "bound_ns" }]}
+    least={[0, 600]}
+    limits={[500]}
+  />
+);

@@ -13,13 +13,14 @@ export function RoutePlots({ plant, history }: { plant: Plant; history?: History
     <div class="plots">
       <Plot title="Lost or late, % (red solid, blue dashed)" history={history} lines={losses} least={[0, 1]} />
       <Plot
-        title={`Mean skew, ms that blue is behind (window ±${window})`}
+        title={`Mean skew, ms that blue is behind (dots: the window)`}
         history={history}
         lines={[{ column: "skew_ms" }]}
-        least={[-window, window]}
+        least={[-1.3 * window, 1.3 * window]}
+        limits={[-window, window]}
       />
       <Plot
-        title="Margin, ms (a gap at 0)"
+        title="Margin: ms to spare (a gap comes at 0)"
         history={history}
         lines={[{ column: "margin_ms" }]}
         least={[0, plant.show.latency_ms]}

@@ -1,7 +1,10 @@
-// Every alarm that stands, the worst first, and those that have cleared.
+// Every alarm that stands, the worst first; those that have cleared; and the show log.
 import { Live } from "../live";
 import { AlarmCard } from "../parts/alarm_card";
 import { lasted, timeOfDay } from "../words";
+import { ShowLog } from "./show_log";
+
+const mostOver = 8;
 
 export function Alarms({ live }: { live: Live }) {
   const { cleared } = live.telemetry;
@@ -13,7 +16,7 @@ export function Alarms({ live }: { live: Live }) {
       {live.alarms.length === 0 && <p class="card empty">No alarms.</p>}
       {cleared.length > 0 && (
         <section class="card">
-          <h2>Over, since this controller started</h2>
+          <h2>Lately over</h2>
           <table class="list dim">
             <tr>
               <th>Began</th>
@@ -22,7 +25,7 @@ export function Alarms({ live }: { live: Live }) {
               <th>Cause</th>
               <th>Effect</th>
             </tr>
-            {cleared.map((alarm) => (
+            {cleared.slice(0, mostOver).map((alarm) => (
               <tr>
                 <td>{timeOfDay(alarm.raised)}</td>
                 <td>{lasted(alarm.lasted_s)}</td>
@@ -34,6 +37,7 @@ export function Alarms({ live }: { live: Live }) {
           </table>
         </section>
       )}
+      <ShowLog />
     </>
   );
 }

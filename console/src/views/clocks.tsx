@@ -1,19 +1,15 @@
 // Who follows whom, how sure each clock is, and who has led.
 import { usePoll } from "../api";
 import { Live } from "../live";
+import { ClockState } from "../parts/host_states";
 import { Icon, Net, State } from "../parts/marks";
-import { Plot } from "../parts/plot";
+import { BoundPlot } from "../parts/plot";
 import { groupBy } from "../plant";
 import { toneOfClock, worst } from "../tones";
 import { Clock, History } from "../types";
-import { bound, counted, pageOf, spaced, timeOfDay } from "../words";
+import { bound, counted, pageOf, timeOfDay } from "../words";
 
-export function ClockState({ clock }: { clock?: Clock }) {
-  const why = clock && clock.state !== "locked" ? `: ${spaced(clock.reason)}` : "";
-  return (
-    <State tone={toneOfClock(clock)}>{clock ? `${clock.state} ${bound(clock.bound_ns)}${why}` : "not heard"}</State>
-  );
-}
+const mostNamed = 4;
 
 type Followers = Map<string | null, string[]>;
 
@@ -59,7 +55,10 @@ function Leaves({ live, names }: { live: Live; names: string[] }) {
 
 function Branches({ live, followers, of }: { live: Live; followers: Followers; of: string | null }) {
   const names = followers.get(of) ?? [];
-  const isLeaf = (name: string) => live.plant.devices.has(name) && !followers.has(name);
+  const devicesOnly = names.filter((name) => live.plant.devices.has(name) && !followers.has(name));
+  // A few that need a look are named, and not folded away among the healthy.
+  const ailing = devicesOnly.filter((name) => live.telemetry.clocks[name]?.state !== "locked");
+  const isLeaf = (name: string) => devicesOnly.includes(name) && (ailing.length > mostNamed || !ailing.includes(name));
   const leaves = names.filter(isLeaf);
   const branches = names
     .filter((name) => !isLeaf(name))
@@ -78,8 +77,9 @@ function Branches({ live, followers, of }: { live: Live; followers: Followers; o
             <b>
               {live.plant.nodes.get(name)?.role === "switch" && <Net network={live.plant.networkOf(name)} />}
               {name}
+              {of === null && name === live.grandmaster && <span class="dim"> leads</span>}
             </b>
-            <ClockState clock={live.telemetry.clocks[name]} />
+            <ClockState live={live} of={name} />
           </div>
           {followers.has(name) && <Branches live={live} followers={followers} of={name} />}
         </li>
@@ -102,7 +102,7 @@ function Grandmasters({ live }: { live: Live }) {
             <td>{partOf(name, live.telemetry.clocks[name])}</td>
             <td class="dim">{zone}</td>
             <td>
-              <ClockState clock={live.telemetry.clocks[name]} />
+              <ClockState live={live} of={name} />
             </td>
           </tr>
         ))}
@@ -134,12 +134,7 @@ export function Clocks({ live }: { live: Live }) {
               </State>
             ))}
           </h2>
-          <Plot
-            title="The widest error bound, ns (locked within 500)"
-            history={history}
-            lines={[{ column: "bound_ns" }]}
-            least={[0, 500]}
-          />
+          <BoundPlot title="The widest error bound" history={history} />
         </section>
         <section class="card" id="elections">
           <h2>Elections, since this controller started</h2>

@@ -1,27 +1,18 @@
 // One device: its cables and clock, each route leg by leg, its history and its gaps.
 import { usePoll } from "../api";
 import { Live } from "../live";
+import { CableState, ClockState } from "../parts/host_states";
 import { Net, State } from "../parts/marks";
-import { Plot } from "../parts/plot";
+import { BoundPlot } from "../parts/plot";
 import { RoutePlots } from "../parts/route_plots";
 import { toneOfStanding, withAilments, worstFirst } from "../tones";
 import { Device, DeviceDetail, History, Network, networks, Reading, Route } from "../types";
-import { bitRate, number, pageOf, range, samplesIn, spaced, timeOfDay } from "../words";
-import { ClockState } from "./clocks";
+import { gapCauses, number, pageOf, range, samplesIn, someOf, spaced, timeOfDay } from "../words";
 import { Levels, Thumbnail } from "./meters";
-
-const causes: Record<string, string> = {
-  lost: "lost on both networks",
-  late: "came too late",
-  overrun: "the device was late",
-  muted: "muted while unlocked",
-};
 
 function Cable({ live, device, network }: { live: Live; device: string; network: Network }) {
   const link = live.plant.uplink(device, network);
   if (!link) return null;
-  const [down, up] = live.telemetry.loads[link.index] ?? [];
-  const alarm = live.alarms.find((each) => each.links.includes(link.name));
   return (
     <div>
       <dt>
@@ -29,13 +20,7 @@ function Cable({ live, device, network }: { live: Live; device: string; network:
         {network}, to {link.upper}
       </dt>
       <dd>
-        {alarm ? (
-          <State tone={alarm.severity}>{spaced(alarm.cause)}</State>
-        ) : down == null || up == null ? (
-          <State tone="unknown">switch not heard</State>
-        ) : (
-          `${bitRate(down)} in, ${bitRate(up)} out`
-        )}
+        <CableState live={live} of={device} network={network} />
       </dd>
     </div>
   );
@@ -55,7 +40,7 @@ function RouteRow({ live, route, reading }: { live: Live; route: Route; reading?
       <td>
         <b>{route.stream}</b> <span class="dim">{range(route.first_channel, route.channels)}</span>
         <small>
-          from <a href={pageOf(stream?.sender ?? "")}>{stream?.sender}</a>
+          from {stream ? <a href={pageOf(stream.sender)}>{stream.sender}</a> : "other gear"}
           {route.delay_samples > 0 && `, delayed ${(route.delay_samples / samplesIn.ms).toFixed(2)} ms`}
         </small>
       </td>
@@ -64,7 +49,7 @@ function RouteRow({ live, route, reading }: { live: Live; route: Route; reading?
         <small>{route.reason}</small>
       </td>
       <td>
-        {stream?.kind === "video" ? (
+        {stream?.kind === "video" || (!stream && reading?.picture) ? (
           <Thumbnail reading={reading} />
         ) : (
           <Levels channels={route.channels} reading={reading} />
@@ -90,7 +75,7 @@ function Routes({ live, path, routes }: { live: Live; path: string; routes: Rout
     worstFirst(toneOfStanding[one.standing], toneOfStanding[other.standing]),
   );
   return (
-    <table class="list">
+    <table class="list" id="routes">
       <tr>
         <th>Output</th>
         <th>Stream</th>
@@ -104,7 +89,7 @@ function Routes({ live, path, routes }: { live: Live; path: string; routes: Rout
             </th>
           )),
         )}
-        <th class="figure">Peak skew, ms</th>
+        <th class="figure">Skew, ms</th>
         <th class="figure">Margin, ms</th>
         <th class="figure">Gaps</th>
       </tr>
@@ -132,7 +117,7 @@ function Gaps({ gaps }: { gaps: DeviceDetail["gaps"] }) {
           <td>{incident.output}</td>
           <td>{incident.stream}</td>
           <td class="figure">{number(+length_ms.toFixed(1))}</td>
-          <td>{causes[incident.cause]}</td>
+          <td>{gapCauses[incident.cause]}</td>
         </tr>
       ))}
     </table>
@@ -150,12 +135,15 @@ export function DevicePage({ live, device: { name, kind, zone, outputs } }: { li
     <div class="stack">
       <section class="card">
         <h2 class="title">
+          <a class="button back" href="#devices" aria-label="All devices">
+            ←
+          </a>
           {name}
           <span class="dim">
             {spaced(kind)} in {zone}
           </span>
           {outputs > 0 && (
-            <a class="button" href={`#patch/${encodeURIComponent(name)}`}>
+            <a class="button onward" href={`#patch/${encodeURIComponent(name)}`}>
               Patch
             </a>
           )}
@@ -167,16 +155,13 @@ export function DevicePage({ live, device: { name, kind, zone, outputs } }: { li
           <div>
             <dt>Clock{clock?.source && `, from ${clock.source}`}</dt>
             <dd>
-              <ClockState clock={clock} />
+              <ClockState live={live} of={name} />
             </dd>
           </div>
           {sends.length > 0 && (
             <div>
               <dt>Sends</dt>
-              <dd>
-                {sends.slice(0, 4).join(", ")}
-                {sends.length > 4 && ` and ${sends.length - 4} more`}
-              </dd>
+              <dd>{someOf(sends, 5)}</dd>
             </div>
           )}
         </dl>
@@ -189,19 +174,15 @@ export function DevicePage({ live, device: { name, kind, zone, outputs } }: { li
       {detail && detail.device.routes.length > 0 && (
         <section class="card scrolls">
           <h2>
-            Routes<span class="dim">packets, since each route began</span>
+            Routes
+            <span class="dim">Counts are of packets, since each route began. Skew is the last second’s worst.</span>
           </h2>
           <Routes live={live} path={path} routes={withAilments(detail.device.routes, live.telemetry)} />
         </section>
       )}
       <section class="card">
         {outputs > 0 && <RoutePlots plant={live.plant} history={history} />}
-        <Plot
-          title="Clock error bound, ns (locked within 500)"
-          history={history}
-          lines={[{ column: "bound_ns" }]}
-          least={[0, 500]}
-        />
+        <BoundPlot title="Clock error bound" history={history} />
       </section>
       {detail && outputs > 0 && (
         <section class="card">

@@ -1,10 +1,93 @@
-// A searchable list of the devices, the ailing ones first, beside the page of the chosen one.
-import { useState } from "preact/hooks";
+// Every device on a line of its own, the ailing ones first; or a list of them beside the page of the chosen one.
+import { useEffect, useState } from "preact/hooks";
+import { tonesOfHosts } from "../faults";
 import { Live } from "../live";
-import { Icon } from "../parts/marks";
-import { tonesOfHosts, worstFirst } from "../tones";
-import { matches, pageOf } from "../words";
+import { CableState, ClockState } from "../parts/host_states";
+import { Icon, Net, State } from "../parts/marks";
+import { groupBy } from "../plant";
+import { Tone, toneOfStanding, worstFirst } from "../tones";
+import { Device, networks, Route } from "../types";
+import { counted, matches, pageOf, spaced } from "../words";
 import { DevicePage } from "./device";
+
+const mostRows = 100;
+
+interface Listing {
+  live: Live;
+  listed: Device[];
+  toneOf: (host: string) => Tone;
+}
+
+function Receives({ routes = [] }: { routes?: Route[] }) {
+  if (routes.length === 0) return <span class="dim">–</span>;
+  const [{ standing }] = [...routes].sort((a, b) => worstFirst(toneOfStanding[a.standing], toneOfStanding[b.standing]));
+  const count = routes.filter((route) => route.standing === standing).length;
+  const words = standing === "acknowledged" ? counted(count, "route") : `${count} of ${routes.length} ${standing}`;
+  return <State tone={toneOfStanding[standing]}>{words}</State>;
+}
+
+function Table({ live, listed, toneOf }: Listing) {
+  const routes = groupBy(live.routes, (route) => route.receiver);
+  return (
+    <table class="list" id="devices">
+      <tr>
+        <th>Device</th>
+        <th class="spare">Kind and zone</th>
+        <th>Receives</th>
+        <th>Clock</th>
+        {networks.map((network) => (
+          <th>
+            <Net network={network} />
+            {network} cable
+          </th>
+        ))}
+      </tr>
+      {listed.slice(0, mostRows).map(({ name, kind, zone }) => (
+        <tr key={name}>
+          <td>
+            <a href={pageOf(name)}>
+              <Icon tone={toneOf(name)} />
+              {name}
+            </a>
+          </td>
+          <td class="spare dim">{zone ? `${spaced(kind)}, ${zone}` : spaced(kind)}</td>
+          <td>
+            <Receives routes={routes.get(name)} />
+          </td>
+          <td class="wraps">
+            <ClockState live={live} of={name} />
+          </td>
+          {networks.map((network) => (
+            <td class="wraps dim">
+              <CableState live={live} of={name} network={network} />
+            </td>
+          ))}
+        </tr>
+      ))}
+      {listed.length > mostRows && (
+        <tr>
+          <td colSpan={6} class="dim">
+            Search to find the other {listed.length - mostRows}. None of them is worse than these.
+          </td>
+        </tr>
+      )}
+    </table>
+  );
+}
+
+function List({ listed, toneOf, chosen }: Omit<Listing, "live"> & { chosen: string }) {
+  useEffect(() => document.querySelector("aside [aria-current]")?.scrollIntoView({ block: "nearest" }), [chosen]);
+  return (
+    <nav>
+      {listed.map(({ name }) => (
+        <a key={name} href={pageOf(name)} aria-current={name === chosen ? "page" : undefined}>
+          <Icon tone={toneOf(name)} />
+          {name}
+        </a>
+      ))}
+    </nav>
+  );
+}
 
 export function Devices({ live, subject }: { live: Live; subject?: string }) {
   const [search, setSearch] = useState("");
@@ -13,31 +96,28 @@ export function Devices({ live, subject }: { live: Live; subject?: string }) {
     .filter(({ name, zone, kind }) => matches(search, name, zone, kind))
     .sort((one, other) => worstFirst(toneOf(one.name), toneOf(other.name)));
   const chosen = live.plant.devices.get(subject ?? "");
-  return (
+  const finder = (
+    <input
+      type="search"
+      placeholder="Name, zone or kind"
+      aria-label="Find a device"
+      value={search}
+      onInput={(event) => setSearch(event.currentTarget.value)}
+      onKeyDown={(event) => event.key === "Enter" && listed[0] && (location.hash = pageOf(listed[0].name))}
+    />
+  );
+  return chosen ? (
     <>
       <aside class="card">
-        <input
-          type="search"
-          placeholder="Name, zone or kind"
-          aria-label="Find a device"
-          value={search}
-          onInput={(event) => setSearch(event.currentTarget.value)}
-          onKeyDown={(event) => event.key === "Enter" && listed[0] && (location.hash = pageOf(listed[0].name))}
-        />
-        <nav>
-          {listed.map(({ name }) => (
-            <a key={name} href={pageOf(name)} aria-current={name === subject ? "page" : undefined}>
-              <Icon tone={toneOf(name)} />
-              {name}
-            </a>
-          ))}
-        </nav>
+        {finder}
+        <List listed={listed} toneOf={toneOf} chosen={chosen.name} />
       </aside>
-      {chosen ? (
-        <DevicePage key={chosen.name} live={live} device={chosen} />
-      ) : (
-        <p class="card empty">Choose a device.</p>
-      )}
+      <DevicePage key={chosen.name} live={live} device={chosen} />
     </>
+  ) : (
+    <section class="card stack whole">
+      {finder}
+      <Table live={live} listed={listed} toneOf={toneOf} />
+    </section>
   );
 }

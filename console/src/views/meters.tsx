@@ -18,10 +18,10 @@ export function Levels({ channels, reading }: { channels: number; reading?: Read
         {!reading
           ? "no signal"
           : loudest === -Infinity
-            ? "silence"
-            : loudest > -0.1
-              ? "CLIP"
-              : `${loudest.toFixed(0)} dB`}
+          ? "silence"
+          : loudest > -0.1
+          ? "CLIP"
+          : `${loudest.toFixed(0)} dB`}
       </span>
     </div>
   );

@@ -1,32 +1,24 @@
 // The site, zone by zone: both networks' switches and loads, every device, and faults where they are.
 import { usePoll } from "../api";
+import { faultOfHost, faultOfSwitch, tonesOfHosts } from "../faults";
 import { Live } from "../live";
-import { AlarmCard } from "../parts/alarm_card";
+import { AlarmRow } from "../parts/alarm_card";
 import { Icon, Net, State } from "../parts/marks";
 import { RoutePlots } from "../parts/route_plots";
 import { Zone } from "../plant";
-import { Tone, tonesOfHosts, worst } from "../tones";
+import { Tone, worst } from "../tones";
 import { History, Network, networks, Node } from "../types";
-import { bitRate, counted, pageOf } from "../words";
+import { bitRate, counted, lasted, pageOf, timeOfDay } from "../words";
 
-const mostAlarms = 3;
+const mostAlarms = 4;
 const mostZonesInSight = 4;
 /** A larger zone's hosts are tiles, too small for names. */
 const mostNamed = 18;
-
-const faultWords: Record<string, string> = { "cable-cut": "uplink cut", loss: "lossy", skew: "running late" };
-
-function faultAt({ plant, alarms }: Live, name: string, network: Network): [Tone, string] | undefined {
-  const down = alarms.find((alarm) => alarm.cause === "switch-down" && alarm.nodes.includes(name));
-  if (down) return [down.severity, "switch down"];
-  const uplink = plant.uplink(name, network)?.name;
-  const alarm = alarms.find((each) => faultWords[each.cause] && uplink && each.links.includes(uplink));
-  return alarm && [alarm.severity, alarm.nodes.includes(name) ? "cut or down" : faultWords[alarm.cause]];
-}
+const mostNamedAmongTiles = 6;
 
 function Uplink({ live, name, network }: { live: Live; name?: string; network: Network }) {
   if (!name) return <td />;
-  const fault = faultAt(live, name, network);
+  const fault = faultOfSwitch(live, name, network);
   if (fault)
     return (
       <td>
@@ -51,7 +43,7 @@ function Uplink({ live, name, network }: { live: Live; name?: string; network: N
   if (!link)
     return (
       <td>
-        <div class="gauge dim">root</div>
+        <div class="gauge dim">running</div>
       </td>
     );
   const load = Math.max(...loads.map((each) => each ?? 0));
@@ -67,31 +59,52 @@ function Uplink({ live, name, network }: { live: Live; name?: string; network: N
   );
 }
 
-function Hosts({ hosts, toneOf }: { hosts: Node[]; toneOf: (host: string) => Tone }) {
-  const named = hosts.length <= mostNamed;
+const linkTo = ({ name, role }: Node) =>
+  role === "device" ? pageOf(name) : role === "grandmaster" ? "#clocks" : undefined;
+
+/** Filled where the fault is, and outlined where it is only felt. */
+function Chip({ live, host, tone }: { live: Live; host: Node; tone: Tone }) {
+  const fault = faultOfHost(live, host.name);
   return (
-    <div class={named ? "chips" : "tiles"}>
-      {hosts.map(({ name, role }) => {
-        const tone = toneOf(name);
-        const href = role === "device" ? pageOf(name) : role === "grandmaster" ? "#clocks" : undefined;
-        const icon = tone !== "good" && <Icon tone={tone} />;
-        return named ? (
-          <a key={name} class={`chip ${tone}`} href={href}>
-            {icon}
-            {name}
-          </a>
-        ) : (
-          <a key={name} class={`tile ${tone}`} href={href} title={name} aria-label={name} tabIndex={-1}>
-            {icon}
-          </a>
-        );
-      })}
+    <a class={`chip ${tone} ${fault ? "filled" : ""}`} href={linkTo(host)}>
+      {tone !== "good" && <Icon tone={tone} />}
+      {host.name}
+      {fault && `: ${fault[1]}`}
+    </a>
+  );
+}
+
+function Hosts({ live, hosts, toneOf }: { live: Live; hosts: Node[]; toneOf: (host: string) => Tone }) {
+  const chips = (some: Node[]) => (
+    <div class="chips">
+      {some.map((host) => (
+        <Chip key={host.name} live={live} host={host} tone={toneOf(host.name)} />
+      ))}
     </div>
+  );
+  if (hosts.length <= mostNamed) return chips(hosts);
+  // A tablet cannot point at a tile to learn its name.
+  const ailing = hosts.filter(({ name }) => toneOf(name) !== "good");
+  const named = ailing.length <= mostNamedAmongTiles ? ailing : ailing.filter(({ name }) => faultOfHost(live, name));
+  return (
+    <>
+      {named.length > 0 && chips(named.slice(0, mostNamedAmongTiles))}
+      <div class="tiles">
+        {hosts.map((host) => {
+          const tone = toneOf(host.name);
+          return (
+            <a key={host.name} class={`tile ${tone}`} href={linkTo(host)} title={host.name} tabIndex={-1}>
+              {tone !== "good" && <Icon tone={tone} />}
+            </a>
+          );
+        })}
+      </div>
+    </>
   );
 }
 
 function stateOf(live: Live, { racks, hosts }: Zone, toneOf: (host: string) => Tone): [Tone, string] {
-  const faults = racks.flatMap((rack) => networks.map((network) => faultAt(live, rack[network] ?? "", network)));
+  const faults = racks.flatMap((rack) => networks.map((network) => faultOfSwitch(live, rack[network] ?? "", network)));
   const tone = worst([...hosts.map(({ name }) => toneOf(name)), ...faults.map((fault) => fault?.[0] ?? "good")]);
   if (tone === "good") return [tone, hosts.length > 1 ? `all ${hosts.length} well` : "well"];
   const count = hosts.filter(({ name }) => toneOf(name) === tone).length;
@@ -127,7 +140,7 @@ function ZoneCard({ live, zone, toneOf }: { live: Live; zone: Zone; toneOf: (hos
       </h2>
       <table>
         <tr>
-          <th>Uplinks</th>
+          <th>Switches</th>
           {networks.map((network) => (
             <th>
               <Net network={network} />
@@ -144,21 +157,37 @@ function ZoneCard({ live, zone, toneOf }: { live: Live; zone: Zone; toneOf: (hos
           </tr>
         ))}
       </table>
-      <Hosts hosts={zone.hosts} toneOf={toneOf} />
+      <Hosts live={live} hosts={zone.hosts} toneOf={toneOf} />
     </section>
+  );
+}
+
+function Alarms({ live: { alarms, telemetry } }: { live: Live }) {
+  const shown = alarms.length === mostAlarms + 1 ? alarms : alarms.slice(0, mostAlarms);
+  const [last] = telemetry.cleared;
+  if (alarms.length === 0 && !last) return null;
+  return (
+    <div class="rows">
+      {shown.map((alarm) => (
+        <AlarmRow key={alarm.key} alarm={alarm} />
+      ))}
+      {shown.length < alarms.length && <a href="#alarms">{counted(alarms.length - shown.length, "more alarm")}</a>}
+      {alarms.length === 0 && (
+        <a id="last-alarm" class="dim" href="#alarms">
+          The last alarm is over. It began at {timeOfDay(last.raised)} and lasted {lasted(last.lasted_s)}: “{last.title}
+          ”
+        </a>
+      )}
+    </div>
   );
 }
 
 export function Overview({ live }: { live: Live }) {
   const toneOf = tonesOfHosts(live);
   const history = usePoll<History>("/history", 2000).value;
-  const more = live.alarms.length - mostAlarms;
   return (
     <>
-      {live.alarms.slice(0, mostAlarms).map((alarm) => (
-        <AlarmCard key={alarm.key} alarm={alarm} brief />
-      ))}
-      {more > 0 && <a href="#alarms">{counted(more, "more alarm")}</a>}
+      <Alarms live={live} />
       {live.plant.zones.length > mostZonesInSight && <ZoneStrip live={live} toneOf={toneOf} />}
       <div class="zones">
         {live.plant.zones.map((zone) => (

@@ -102,7 +102,8 @@ export function Rehearsal({ live }: { live: Live }) {
   const [search, setSearch] = useState("");
   const [deeds, setDeeds] = useState<string[]>([]);
   const inject = async (deed: string, words: string[]) => {
-    const outcome = await ask<{ targets: number }>("/faults", "POST", { event: [...words, `for=${span}s`] }).then(
+    const body = { event: [...words, `for=${span}s`] };
+    const outcome = await ask<{ targets: number }>("/faults", { method: "POST", body }).then(
       ({ targets }) => (targets > 0 ? `for ${lasted(span)}` : "nothing fits that just now"),
       (error) => (error.status ? `refused: ${error.message}` : "the controller did not answer"),
     );

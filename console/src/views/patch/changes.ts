@@ -1,7 +1,7 @@
 // Sends a change, follows it to its outcome, and remembers how to take it back.
 import { useEffect, useState } from "preact/hooks";
 import { ask, pause, Refusal } from "../../api";
-import { Tone } from "../../tones";
+import { Tone, toneOfOutcome } from "../../tones";
 import { Feed, Outputs, Reply, Route } from "../../types";
 
 export interface Change {
@@ -25,18 +25,12 @@ export const overlap = (one: Outputs, other: Outputs) =>
   one.output < other.output + other.channels &&
   other.output < one.output + one.channels;
 
-const tones: Record<string, Tone | undefined> = {
-  acknowledged: "good",
-  pending: "pending",
-  unprotected: "unprotected",
-};
-
 /** Kept outside the view, so that looking at an alarm loses neither the undo list nor a change under way. */
 const desk = { emergency: false, done: [] as Done[], sending: 0, news: null as { tone: Tone; text: string } | null };
 let redraw = () => {};
 
 function tell(label: string, outcome: string, reason = "") {
-  desk.news = { tone: tones[outcome] ?? "warning", text: `${label}: ${outcome}${reason && `, ${reason}`}` };
+  desk.news = { tone: toneOfOutcome(outcome), text: `${label}: ${outcome}${reason && `, ${reason}`}` };
   redraw();
 }
 
@@ -58,13 +52,14 @@ async function deliver({ label, path, method = "POST", body }: Change, onAccepte
   let accepted = false;
   for (report("pending"); ; ) {
     try {
-      const reply = await ask<Reply>(`${path}?wait_ms=1000`, method, request);
+      const reply = await ask<Reply>(`${path}?wait_ms=1000`, { method, body: request });
       if (!accepted) await onAccepted();
       accepted = true;
       report(reply.outcome, reply.reason);
       if (reply.outcome !== "pending") return;
     } catch (error) {
-      if (error instanceof Refusal && error.status !== 503) return report("not acknowledged", error.message);
+      if (error instanceof Refusal && error.status !== 503 && error.status !== 307)
+        return report("not acknowledged", error.message);
       report("pending", "the controller is not answering; it will be sent again");
       await pause(500);
     }
@@ -111,7 +106,7 @@ export function useChanges() {
     return () => (redraw = () => {});
   }, []);
   const setEmergency = (on: boolean) => ((desk.emergency = on), redraw());
-  return { ...desk, send, undo, setEmergency, undoable: desk.done[desk.done.length - 1]?.label };
+  return { ...desk, send, tell, undo, setEmergency, undoable: desk.done[desk.done.length - 1]?.label };
 }
 
 export type Changes = ReturnType<typeof useChanges>;

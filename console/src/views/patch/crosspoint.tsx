@@ -1,5 +1,6 @@
 // The chosen crosspoint: how its routes stand and why, their delays, and the means to patch it.
 import { useState } from "preact/hooks";
+import { sdpOf } from "../../api";
 import { Live } from "../../live";
 import { State } from "../../parts/marks";
 import { toneOfStanding } from "../../tones";
@@ -31,6 +32,7 @@ function Delay({ route, changes }: { route: Route; changes: Changes }) {
   const units = Object.keys(samplesIn) as Unit[];
   return (
     <form class="delay" onSubmit={onSubmit(set)}>
+      <small>Delay</small>
       <input
         type="number"
         min={0}
@@ -111,13 +113,12 @@ function NewRoute({
   });
   const feed = { ...draft, receiver: device.name, stream: stream.name };
   const ousted = [...new Set(routes.filter((route) => overlap(route, feed)).map((route) => route.stream))];
-  const patch = () =>
-    changes.send({
-      label: `Patch ${stream.name} to ${device.name} ${range(feed.output, feed.channels)}`,
-      path: "/routes",
-      body: { edits: [{ action: "add", ...feed }] },
-      touches: [feed],
-    });
+  const patch = async () => {
+    const label = `Patch ${stream.name} to ${device.name} ${range(feed.output, feed.channels)}`;
+    const sdp = stream.kind === "foreign" ? await sdpOf(stream.name).catch(() => null) : undefined;
+    if (sdp === null) return changes.tell(label, "not sent", "no one stream is announced under that name");
+    changes.send({ label, path: "/routes", body: { edits: [{ action: "add", ...feed, sdp }] }, touches: [feed] });
+  };
   const field = (key: keyof typeof draft, label: string, most: number) => (
     <label>
       {label}
@@ -144,15 +145,15 @@ function NewRoute({
 
 interface Props {
   live: Live;
+  stream?: Stream;
   row?: Line;
   column?: Line;
   routes: Route[];
   changes: Changes;
 }
 
-export function Crosspoint({ live, row, column, routes, changes }: Props) {
+export function Crosspoint({ live, stream, row, column, routes, changes }: Props) {
   const device = live.plant.devices.get(row?.name ?? "");
-  const stream = live.plant.streams.get(column?.name ?? "");
   if (!device || !stream || !row || !column) {
     return <p class="dim">Choose where a stream meets a receiver. Touch a name to open it, down to channels.</p>;
   }
@@ -181,7 +182,7 @@ export function Crosspoint({ live, row, column, routes, changes }: Props) {
           draft
         ) : (
           <details>
-            <summary>Patch it again</summary>
+            <summary>Patch it to other outputs too</summary>
             {draft}
           </details>
         )}

@@ -1,6 +1,7 @@
 // Which receivers and streams the matrix shows: what is searched for, and what has been opened.
 import { useMemo, useState } from "preact/hooks";
 import { Live } from "../../live";
+import { Stream } from "../../types";
 import { matches } from "../../words";
 import { Axis, Line, Member } from "./axes";
 
@@ -28,11 +29,11 @@ export type Outline = ReturnType<typeof useOutline>;
 
 const namesOf = (members: Member[]) => new Set(members.map(({ name }) => name));
 
-function membersOf({ plant, routes }: Live, searches: string[], onlyPatched: boolean): Member[][] {
-  const { devices, streams } = plant.show;
+function membersOf({ plant, routes }: Live, streams: Stream[], searches: string[], onlyPatched: boolean): Member[][] {
+  const groupOf = (sender: string) => (sender ? plant.zoneOf(sender) : "other gear");
   const found = [
-    devices.map(({ name, outputs }) => ({ name, group: plant.zoneOf(name), channels: outputs })),
-    streams.map(({ name, sender, channels }) => ({ name, group: plant.zoneOf(sender), channels })),
+    plant.show.devices.map(({ name, outputs }) => ({ name, group: plant.zoneOf(name), channels: outputs })),
+    streams.map(({ name, sender, channels }) => ({ name, group: groupOf(sender), channels })),
   ].map((all, axis) => all.filter(({ name, group, channels }) => channels > 0 && matches(searches[axis], name, group)));
   if (!onlyPatched) return found;
 
@@ -42,12 +43,12 @@ function membersOf({ plant, routes }: Live, searches: string[], onlyPatched: boo
   return found.map((members, axis) => members.filter(({ name }) => used[axis].has(name)));
 }
 
-export function useOutlines(live: Live, onlyPatched: boolean, receiver = "") {
+export function useOutlines(live: Live, sources: Map<string, Stream>, onlyPatched: boolean, receiver = "") {
   const [rowSearch, setRowSearch] = useState(receiver);
   const [columnSearch, setColumnSearch] = useState("");
   const [receivers, streams] = useMemo(
-    () => membersOf(live, [rowSearch, columnSearch], onlyPatched),
-    [live.plant, onlyPatched && live.routes, rowSearch, columnSearch],
+    () => membersOf(live, [...sources.values()], [rowSearch, columnSearch], onlyPatched),
+    [sources, onlyPatched && live.routes, rowSearch, columnSearch],
   );
   return {
     rows: useOutline(receivers, "output", rowSearch, setRowSearch),

@@ -42,11 +42,17 @@ function mark(pen: Pen, routes: Set<Route>, x: number, y: number, isSummary: boo
       y + cell / 2 + 1,
     );
   }
-  fill(pen, tone, x + 2, y + 2, cell - 3, cell - 3);
+  // A healthy crosspoint is quiet, so that a sick one stands out among a thousand.
+  fill(pen, tone === "good" ? "calm" : tone, x + 2, y + 2, cell - 3, cell - 3);
   pen.save();
   pen.translate(x + 6, y + 6);
   pen.scale(0.875, 0.875);
-  Object.assign(pen, { strokeStyle: ink("page"), lineWidth: 2.6, lineCap: "round", lineJoin: "round" });
+  Object.assign(pen, {
+    strokeStyle: ink(tone === "good" ? "good" : "page"),
+    lineWidth: 2.6,
+    lineCap: "round",
+    lineJoin: "round",
+  });
   pen.stroke(paths.get(tone)!);
   pen.restore();
 }

@@ -10,6 +10,7 @@ import { Crosspoint } from "./crosspoint";
 import { Matrix } from "./matrix";
 import { Outline, useOutlines } from "./outlines";
 import { Scenes } from "./scenes";
+import { useSources } from "./sources";
 
 const Search = ({ outline, label }: { outline: Outline; label: string }) => (
   <input
@@ -23,7 +24,8 @@ const Search = ({ outline, label }: { outline: Outline; label: string }) => (
 
 export function Patch({ live, subject }: { live: Live; subject?: string }) {
   const [onlyPatched, setOnlyPatched] = useState(false);
-  const outlines = useOutlines(live, onlyPatched, subject);
+  const sources = useSources(live);
+  const outlines = useOutlines(live, sources, onlyPatched, subject);
   const { rows, columns } = outlines;
   const grid = useMemo(() => new Grid(rows.axis, columns.axis, live.routes), [rows.axis, columns.axis, live.routes]);
   const [cursor, setCursor] = useState<string[]>([]);
@@ -71,6 +73,7 @@ export function Patch({ live, subject }: { live: Live; subject?: string }) {
           )}
           <Crosspoint
             live={live}
+            stream={sources.get(columns.axis.lines[column]?.name ?? "")}
             row={rows.axis.lines[row]}
             column={columns.axis.lines[column]}
             routes={[...(grid.routesAt(row, column) ?? [])]}
@@ -95,7 +98,7 @@ export function Patch({ live, subject }: { live: Live; subject?: string }) {
         {(["acknowledged", "pending", "unprotected", "failing", "unconfirmed"] as Standing[]).map((each) => (
           <State tone={toneOfStanding[each]}>{each}</State>
         ))}
-        <span class="dim">Arrows move · R opens the receiver, S the stream · Enter goes to the button</span>
+        <span class="dim keys">Arrows move · R opens the receiver, S the stream · Enter goes to the button</span>
       </footer>
     </>
   );
