@@ -6,6 +6,9 @@
 #include <bit>
 #include <boost/circular_buffer.hpp>
 #include <cstdint>
+#include <functional>
+#include <numeric>
+#include <span>
 #include <utility>
 
 #include "base/assert.hpp"
@@ -15,6 +18,7 @@
 namespace corvane::fabric {
 
 inline constexpr std::size_t kTrafficClasses = static_cast<std::size_t>(wire::Traffic::other) + 1;
+inline constexpr std::size_t kJunkSize = wire::kMaxFrameSize;
 
 /// Every frame offered is sent, overflowed, flushed, or still waiting.
 struct EgressCounters {
@@ -26,6 +30,9 @@ struct EgressCounters {
 
 /// `Frame` is any movable handle, and `Time` any Instant. Before offering a frame at `now`, pop() all those whose
 /// next_start() is not after `now`: a frame holds its share of the buffer until it is popped.
+///
+/// Junk is full-sized frames that have no handle. It fares exactly as such frames would, but waits as counted runs,
+/// because a flood on one fast line is ten million of them a second.
 template <class Frame, class Time>
 class EgressQueue {
  public:
@@ -60,13 +67,44 @@ class EgressQueue {
       dropped(std::move(frame));
       return;
     }
-    if (waiting_ == 0) free_at_ = std::max(free_at_, now);
-    auto& queue = queues_[rank];
-    if (queue.full()) queue.set_capacity(std::max<std::size_t>(8, 2 * queue.capacity()));
-    queue.push_back({std::move(frame), now, static_cast<std::uint32_t>(size)});
-    room_ -= wire::stored_size(size);
-    held_[rank] += wire::stored_size(size);
-    waiting_ |= 1u << rank;
+    append(rank, {std::move(frame), now, static_cast<std::uint32_t>(size)});
+    hold(rank, wire::stored_size(size));
+  }
+
+  /// As push(), `frames` times. `dropped` hears only of frames that have a handle.
+  template <class Dropped>
+  void push_junk(std::size_t frames, wire::Traffic traffic, Time now, Dropped&& dropped) {
+    const auto rank = static_cast<std::size_t>(traffic);
+    const std::size_t admitted = std::min(frames, within_reach(rank) / kJunkStored);
+    counters_.overflowed[rank] += frames - admitted;
+    if (admitted == 0) return;
+    make_room(admitted * kJunkStored, rank, dropped);
+    if (queues_[rank].empty() || queues_[rank].back().junk == 0) append(rank, {.offered = now});
+    queues_[rank].back().junk += static_cast<std::uint32_t>(admitted);
+    junk_[rank] += admitted;
+    hold(rank, admitted * kJunkStored);
+  }
+
+  /// Whether junk of this class, or of a more urgent one, is waiting.
+  bool has_junk_ahead_of(wire::Traffic traffic) const {
+    return std::ranges::any_of(std::span(junk_).first(static_cast<std::size_t>(traffic) + 1), std::identity{});
+  }
+
+  /// Then pop_junk() is called in place of pop().
+  bool junk_is_next() const { return queues_[highest()].front().junk > 0; }
+
+  /// Sends as much of the next run as starts by `until`, which is not before next_start(). Returns its class.
+  wire::Traffic pop_junk(Time until) {
+    const Time start = next_start();
+    const std::size_t rank = highest();
+    const Duration each = line_time(kJunkSize);
+    Waiting& run = queues_[rank].front();
+    const std::int64_t frames = std::min<std::int64_t>(run.junk, (until - start) / each + 1);
+    if ((run.junk -= static_cast<std::uint32_t>(frames)) == 0) queues_[rank].pop_front();
+    release_junk(rank, static_cast<std::size_t>(frames));
+    free_at_ = start + frames * each;
+    count_sent(kJunkSize, static_cast<std::size_t>(frames));
+    return static_cast<wire::Traffic>(rank);
   }
 
   bool empty() const { return waiting_ == 0; }
@@ -76,12 +114,12 @@ class EgressQueue {
 
   /// Puts the most urgent frame on the line at next_start(). A frame on the line is never interrupted.
   Departure pop() {
-    CORVANE_ASSERT(!empty());
+    CORVANE_ASSERT(!empty() && !junk_is_next());
     const Time start = next_start();
     const std::size_t rank = highest();
     Waiting next = std::move(queues_[rank].front());
     queues_[rank].pop_front();
-    release(rank, next.size);
+    release(rank, wire::stored_size(next.size));
     occupy_line(next.size, start);
     return {std::move(next.frame), start, free_at_};
   }
@@ -89,13 +127,13 @@ class EgressQueue {
   /// Empties the buffer, as the loss of carrier does.
   template <class Dropped>
   void flush(Dropped&& dropped) {
-    for (; !empty(); ++counters_.flushed) dropped(take_newest(lowest()));
+    while (!empty()) counters_.flushed += drop_newest(lowest(), held_[lowest()], dropped);
   }
 
   /// For a frame that left by another way than this queue.
-  void count_sent(std::size_t size) {
-    ++counters_.frames;
-    counters_.bytes += size;
+  void count_sent(std::size_t size, std::size_t frames = 1) {
+    counters_.frames += frames;
+    counters_.bytes += frames * size;
   }
 
   const EgressCounters& counters() const { return counters_; }
@@ -104,39 +142,77 @@ class EgressQueue {
   struct Waiting {
     Frame frame;
     Time offered;
-    std::uint32_t size;
+    std::uint32_t size = 0;
+    std::uint32_t junk = 0;  ///< how many, if this is a run of junk and not a frame
   };
+
+  static constexpr std::size_t kJunkStored = wire::stored_size(kJunkSize);
 
   std::size_t highest() const { return static_cast<std::size_t>(std::countr_zero(waiting_)); }
   std::size_t lowest() const { return static_cast<std::size_t>(std::bit_width(waiting_)) - 1; }
 
+  Duration line_time(std::size_t size) const {
+    return Duration{(wire::line_size(size) * picoseconds_per_byte_ + 999) / 1000};
+  }
+
   void occupy_line(std::size_t size, Time start) {
-    free_at_ = start + Duration{(wire::line_size(size) * picoseconds_per_byte_ + 999) / 1000};
+    free_at_ = start + line_time(size);
     count_sent(size);
   }
 
-  void release(std::size_t rank, std::size_t size) {
-    room_ += wire::stored_size(size);
-    held_[rank] -= wire::stored_size(size);
+  void append(std::size_t rank, Waiting&& waiting) {
+    if (waiting_ == 0) free_at_ = std::max(free_at_, waiting.offered);
+    auto& queue = queues_[rank];
+    if (queue.full()) queue.set_capacity(std::max<std::size_t>(8, 2 * queue.capacity()));
+    queue.push_back(std::move(waiting));
+  }
+
+  void hold(std::size_t rank, std::size_t bytes) {
+    room_ -= bytes;
+    held_[rank] += bytes;
+    waiting_ |= 1u << rank;
+  }
+
+  void release(std::size_t rank, std::size_t bytes) {
+    room_ += bytes;
+    held_[rank] -= bytes;
     if (queues_[rank].empty()) waiting_ &= ~(1u << rank);
   }
 
-  Frame take_newest(std::size_t rank) {
-    Waiting newest = std::move(queues_[rank].back());
+  void release_junk(std::size_t rank, std::size_t frames) {
+    junk_[rank] -= frames;
+    release(rank, frames * kJunkStored);
+  }
+
+  /// One frame, or as much of a run of junk as frees `bytes`. Returns how many went.
+  template <class Dropped>
+  std::size_t drop_newest(std::size_t rank, std::size_t bytes, Dropped& dropped) {
+    Waiting& newest = queues_[rank].back();
+    if (newest.junk > 0) {
+      const std::size_t frames = std::min<std::size_t>(newest.junk, (bytes + kJunkStored - 1) / kJunkStored);
+      if ((newest.junk -= static_cast<std::uint32_t>(frames)) == 0) queues_[rank].pop_back();
+      release_junk(rank, frames);
+      return frames;
+    }
+    Waiting lost = std::move(newest);
     queues_[rank].pop_back();
-    release(rank, newest.size);
-    return std::move(newest.frame);
+    release(rank, wire::stored_size(lost.size));
+    dropped(std::move(lost.frame));
+    return 1;
+  }
+
+  /// The room that there is, and that lower classes could be made to give up.
+  std::size_t within_reach(std::size_t rank) const {
+    return std::reduce(held_.begin() + static_cast<std::ptrdiff_t>(rank) + 1, held_.end(), room_);
   }
 
   /// Pushes nothing out unless that will be enough.
   template <class Dropped>
   bool make_room(std::size_t needed, std::size_t rank, Dropped& dropped) {
-    std::size_t within_reach = room_;
-    for (std::size_t lower = rank + 1; lower < kTrafficClasses; ++lower) within_reach += held_[lower];
-    if (within_reach < needed) return false;
+    if (within_reach(rank) < needed) return false;
     while (room_ < needed) {
-      ++counters_.overflowed[lowest()];
-      dropped(take_newest(lowest()));
+      const std::size_t victim = lowest();
+      counters_.overflowed[victim] += drop_newest(victim, needed - room_, dropped);
     }
     return true;
   }
@@ -146,7 +222,8 @@ class EgressQueue {
   Time free_at_{-Time::never().ns};
   unsigned waiting_ = 0;  ///< a bit for each class that has a frame
   EgressCounters counters_;
-  std::array<std::size_t, kTrafficClasses> held_{};
+  std::array<std::size_t, kTrafficClasses> held_{};  ///< bytes
+  std::array<std::size_t, kTrafficClasses> junk_{};  ///< frames
   std::array<boost::circular_buffer<Waiting>, kTrafficClasses> queues_;
 };
 

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <numeric>
 
 namespace corvane::physics {
 namespace {
 
-constexpr std::size_t kJunkSize = wire::kMaxFrameSize;
+/// Bursts that would come closer than this are poured several at once, which bounds what any flood costs to model.
+constexpr Duration kClosestBursts = 1us;
 
 std::size_t rank_of(wire::Traffic traffic) { return static_cast<std::size_t>(traffic); }
 
@@ -44,7 +46,7 @@ TrueTime Transmitter::transmit(TrueTime horizon) {
       return std::min(next, cable_.next_release());
     }
     if (next == starts) {
-      leave_queue();
+      leave_queue(std::min({offered, next_flood_, horizon}));
     } else if (next == offered) {
       admit(offers_.pop());
     } else {
@@ -57,7 +59,7 @@ void Transmitter::admit(Offer&& offer) {
   const std::size_t size = offer.frame.size();
   if (!carrier_) {
     ++no_carrier_;
-    lose(std::move(offer), evidence::Harm::dropped);
+    cable_.record(offer.frame, evidence::Harm::dropped);
   } else if (offer.at < played_to_ - kMissedItsMoment) {
     queue_.count_sent(size);
     leave(std::move(offer), offer.at);
@@ -72,17 +74,18 @@ void Transmitter::enqueue(Offer&& offer, std::size_t size, wire::Traffic traffic
   const TrueTime now = offer.at;
   if (traffic == wire::Traffic::timing && !timing_priority_) traffic = wire::Traffic::other;
   queue_.push(std::move(offer), size, traffic, now, [this](Offer&& lost) {
-    const bool flooded = lost.frame && junk_waiting_[rank_of(lost.frame.traffic())] > 0;
-    lose(std::move(lost), flooded ? evidence::Harm::flooded_out : evidence::Harm::overflowed);
+    const bool flooded = queue_.has_junk_ahead_of(lost.frame.traffic());
+    cable_.record(lost.frame, flooded ? evidence::Harm::flooded_out : evidence::Harm::overflowed);
   });
 }
 
-void Transmitter::leave_queue() {
-  auto [offer, start, end] = queue_.pop();
-  if (!offer.frame) {
-    std::ranges::fill(std::span(junk_sent_).subspan(rank_of(offer.junk_class)), end);
-    return count_junk(offer.junk_class, -1);
+void Transmitter::leave_queue(TrueTime undisturbed_until) {
+  if (queue_.junk_is_next()) {
+    const wire::Traffic traffic = queue_.pop_junk(undisturbed_until);
+    std::ranges::fill(std::span(junk_sent_).subspan(rank_of(traffic)), queue_.free_at());
+    return;
   }
+  auto [offer, start, end] = queue_.pop();
   if (junk_sent_[rank_of(offer.frame.traffic())] > offer.at) {
     cable_.record(offer.frame, evidence::Harm::delayed, start - offer.at);
   }
@@ -94,13 +97,9 @@ void Transmitter::leave(Offer&& offer, TrueTime start) {
   cable_.send(std::move(offer.frame), start, offer.tag);
 }
 
-void Transmitter::lose(Offer&& offer, evidence::Harm harm) {
-  offer.frame ? cable_.record(offer.frame, harm) : count_junk(offer.junk_class, -1);
-}
-
 void Transmitter::set_carrier(bool up) {
   carrier_ = up;
-  if (!up) queue_.flush([this](Offer&& lost) { lose(std::move(lost), evidence::Harm::dropped); });
+  if (!up) queue_.flush([this](Offer&& lost) { cable_.record(lost.frame, evidence::Harm::dropped); });
 }
 
 // ---- Floods
@@ -108,9 +107,11 @@ void Transmitter::set_carrier(bool up) {
 void Transmitter::begin_fault(const BeginLinkFault& order, Random random, TrueTime now) {
   const auto* flood = std::get_if<show::Flood>(&order.impairment);
   if (flood == nullptr) return cable_.faults().begin(order, random);
-  const double burst_bits = 8.0 * wire::line_size(kJunkSize) * flood->burst_frames;
+  const double burst_bits = 8.0 * wire::line_size(fabric::kJunkSize) * flood->burst_frames;
   const double interval_s = burst_bits / (flood->load * static_cast<double>(bits_per_second_));
-  floods_.push_back({order.id, least_urgent(order.traffic), flood->burst_frames, interval_s, random, now});
+  const auto together = static_cast<std::uint32_t>(std::ceil(seconds(kClosestBursts) / interval_s));
+  floods_.push_back(
+      {order.id, least_urgent(order.traffic), together * flood->burst_frames, together * interval_s, random, now});
   next_flood_ = std::min(next_flood_, now);
 }
 
@@ -122,17 +123,13 @@ void Transmitter::end_fault(evidence::FaultId id) {
 
 void Transmitter::pour_flood() {
   Flood& flood = *std::ranges::min_element(floods_, {}, &Flood::next);
-  for (std::uint32_t poured = 0; carrier_ && poured < flood.burst_frames; ++poured) {
-    count_junk(flood.traffic, +1);
-    enqueue({.at = flood.next, .junk_class = flood.traffic}, kJunkSize, flood.traffic);
+  if (carrier_) {
+    queue_.push_junk(flood.burst_frames, flood.traffic, flood.next,
+                     [this](Offer&& lost) { cable_.record(lost.frame, evidence::Harm::flooded_out); });
   }
   // Uneven, so that the flood cannot fall into step with the media or with PTP.
   flood.next += std::max(1ns, from_seconds(flood.mean_interval_s * flood.random.uniform(0.5, 1.5)));
   next_flood_ = std::ranges::min_element(floods_, {}, &Flood::next)->next;
-}
-
-void Transmitter::count_junk(wire::Traffic traffic, int change) {
-  for (int& waiting : std::span(junk_waiting_).subspan(rank_of(traffic))) waiting += change;
 }
 
 void Transmitter::count_into(evidence::PortCounters& counters) const {

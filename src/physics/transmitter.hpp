@@ -44,13 +44,12 @@ class Transmitter {
   void count_into(evidence::PortCounters& counters) const;
 
  private:
-  /// Junk has no frame: it takes up the buffer and the line, and the far end never sees it.
   struct Offer {
     TrueTime at;
     Frame frame;
     std::uint32_t tag = 0;
-    wire::Traffic junk_class = wire::Traffic::other;
   };
+  /// Its junk takes up the buffer and the line, and the far end never sees it.
   struct Flood {
     evidence::FaultId id;
     wire::Traffic traffic;
@@ -64,9 +63,7 @@ class Transmitter {
   void enqueue(Offer&& offer, std::size_t size, wire::Traffic traffic);
   void pour_flood();
   void leave(Offer&& offer, TrueTime start);
-  void leave_queue();
-  void lose(Offer&& offer, evidence::Harm harm);
-  void count_junk(wire::Traffic traffic, int change);
+  void leave_queue(TrueTime undisturbed_until);
 
   TimedQueue<Offer> offers_;
   TrueTime next_flood_ = TrueTime::never();
@@ -84,7 +81,6 @@ class Transmitter {
 
   // By class, with the junk of that class and of all more urgent ones. Junk of a lower class excuses nothing: keeping
   // it out of the way is what the priorities are for.
-  std::array<int, fabric::kTrafficClasses> junk_waiting_{};
   std::array<TrueTime, fabric::kTrafficClasses> junk_sent_{};
 };
 

@@ -98,5 +98,70 @@ TEST_F(Egress, UnderOverloadTheLineIsFullAndEveryFrameEndsInOneCounter) {
   EXPECT_THAT(drain(), IsEmpty());
 }
 
+/// The same traffic twice over: with junk as counted runs, and with each frame of it pushed alone.
+class Twins {
+ public:
+  void pour(std::size_t frames, Traffic traffic, LocalTime now) {
+    runs_.push_junk(frames, traffic, now, [&](int lost) { by_runs.push_back({lost, -1}); });
+    while (frames-- > 0) push_singly(kJunk, kJunkSize, traffic, now);
+  }
+
+  void offer(int frame, std::size_t size, Traffic traffic, LocalTime now) {
+    runs_.push(frame, size, traffic, now, [&](int lost) { by_runs.push_back({lost, -1}); });
+    push_singly(frame, size, traffic, now);
+  }
+
+  void play_to(LocalTime now) {
+    while (runs_.next_start() <= now) {
+      if (runs_.junk_is_next()) {
+        runs_.pop_junk(now);
+      } else {
+        const auto left = runs_.pop();
+        by_runs.push_back({left.frame, left.start.ns});
+      }
+    }
+    while (singles_.next_start() <= now) {
+      if (const auto left = singles_.pop(); left.frame != kJunk) singly.push_back({left.frame, left.start.ns});
+    }
+  }
+
+  void expect_same_counters_once_flushed() {
+    runs_.flush([](int) {});
+    singles_.flush([](int) {});
+    EXPECT_EQ(runs_.counters().bytes, singles_.counters().bytes);
+    EXPECT_EQ(runs_.counters().overflowed, singles_.counters().overflowed);
+    EXPECT_EQ(runs_.counters().flushed, singles_.counters().flushed);
+  }
+
+  std::vector<std::pair<int, std::int64_t>> by_runs, singly;  ///< each frame, and when it left if it did
+
+ private:
+  static constexpr int kJunk = 0;
+
+  void push_singly(int frame, std::size_t size, Traffic traffic, LocalTime now) {
+    singles_.push(frame, size, traffic, now, [&](int lost) {
+      if (lost != kJunk) singly.push_back({lost, -1});
+    });
+  }
+
+  EgressQueue<int, LocalTime> runs_{1'000'000'000, 40'000};
+  EgressQueue<int, LocalTime> singles_{1'000'000'000, 40'000};
+};
+
+TEST(Junk, InCountedRunsItDelaysAndDropsFramesExactlyAsItWouldOneByOne) {
+  Twins twins;
+  Random random(1);
+  LocalTime now;
+  for (int frame = 1; frame <= 50'000; ++frame) {
+    twins.play_to(now += Duration{random.below(40'000)});
+    const auto traffic = static_cast<Traffic>(random.below(kTrafficClasses));
+    if (random.below(8) == 0) twins.pour(1 + random.below(16), traffic, now);
+    twins.offer(frame, 60 + random.below(1400), static_cast<Traffic>(random.below(kTrafficClasses)), now);
+  }
+  EXPECT_EQ(twins.by_runs, twins.singly);
+  EXPECT_GT(std::ranges::count(twins.singly, -1, &std::pair<int, std::int64_t>::second), 1000);
+  twins.expect_same_counters_once_flushed();
+}
+
 }  // namespace
 }  // namespace corvane::fabric
