@@ -1,6 +1,7 @@
 #include "worlds/rig/ring.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace corvane::rig {
 
@@ -13,11 +14,17 @@ Ring::Ring(MutableBytes memory)
 
 bool Ring::write(Bytes head, Bytes body) {
   const auto length = static_cast<Length>(head.size() + body.size());
-  const std::uint64_t written = shared_->written.load(std::memory_order_relaxed);
+  std::uint64_t written = shared_->written.load(std::memory_order_relaxed);
+  const std::uint64_t read = shared_->read.load(std::memory_order_acquire);
   std::size_t offset = written % space_.size();
+  if (read == written && offset != 0) {
+    written += space_.size() - std::exchange(offset, 0);
+    shared_->fresh_start.store(written, std::memory_order_relaxed);
+  }
+  const std::uint64_t oldest = std::max(read, shared_->fresh_start.load(std::memory_order_relaxed));
   const std::size_t skipped = offset + slot_bytes(length) > space_.size() ? space_.size() - offset : 0;
   const std::uint64_t end = written + skipped + slot_bytes(length);
-  if (end - shared_->read.load(std::memory_order_acquire) > space_.size()) {
+  if (end - oldest > space_.size()) {
     shared_->lost.fetch_add(1, std::memory_order_release);
     return false;
   }
@@ -29,6 +36,15 @@ bool Ring::write(Bytes head, Bytes body) {
   copy_bytes(body, copy_bytes(head, space_.data() + offset + sizeof length));
   shared_->written.store(end, std::memory_order_release);
   return true;
+}
+
+std::uint64_t Ring::prefetch(std::uint64_t from, std::uint64_t until) const {
+  if (from >= until) return from;
+  for (std::size_t offset = from % space_.size(); from < until; from += alignof(Shared), offset += alignof(Shared)) {
+    if (offset >= space_.size()) offset -= space_.size();
+    __builtin_prefetch(&space_[offset]);
+  }
+  return from;
 }
 
 Bytes Ring::take(std::uint64_t& position) const {

@@ -11,6 +11,9 @@
 namespace corvane::rig {
 
 /// One writer and one reader. A message is published whole or not at all, so the writer may be killed at any instant.
+///
+/// A ring is sized for its worst backlog and is nearly always empty, so it starts afresh whenever it empties. That
+/// keeps it to a few cached pages, where going round would make every byte a miss (journal/rig-full-size.md).
 class Ring {
  public:
   /// The memory that a ring with room for `bytes` of messages takes.
@@ -28,7 +31,11 @@ class Ring {
     const std::uint64_t written = shared_->written.load(std::memory_order_acquire);
     std::uint64_t position = shared_->read.load(std::memory_order_relaxed);
     if (position == written) return false;
-    for (const std::uint64_t end = std::min(written, position + most_bytes); position < end;) each(take(position));
+    position = std::max(position, shared_->fresh_start.load(std::memory_order_relaxed));
+    std::uint64_t fetched = position;
+    for (const std::uint64_t end = std::min(written, position + most_bytes); position < end; each(take(position))) {
+      fetched = prefetch(fetched, std::min(end, position + kReadAhead));
+    }
     shared_->read.store(position, std::memory_order_release);
     return position != written;
   }
@@ -42,9 +49,13 @@ class Ring {
   using Length = std::uint32_t;
   static constexpr Length kSkipToStart = ~Length{0};
 
+  /// What another core wrote is slow to come, but many lines can be on their way at once.
+  static constexpr std::size_t kReadAhead = 4096;
+
   /// Counts of bytes since the beginning, apart so that the two sides do not fight over a cache line.
   struct Shared {
     alignas(64) std::atomic<std::uint64_t> written;
+    std::atomic<std::uint64_t> fresh_start;  ///< nothing lies between `read` and here
     std::atomic<std::uint64_t> lost;
     alignas(64) std::atomic<std::uint64_t> read;
   };
@@ -53,6 +64,9 @@ class Ring {
 
   /// The message at `position`, which moves on to the next.
   Bytes take(std::uint64_t& position) const;
+
+  /// Returns how far it got.
+  std::uint64_t prefetch(std::uint64_t from, std::uint64_t until) const;
 
   Shared* shared_;
   MutableBytes space_;

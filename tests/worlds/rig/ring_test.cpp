@@ -47,6 +47,18 @@ TEST_F(RingTest, EveryMessageIsEitherReadOrCountedAsLost) {
   EXPECT_TRUE(writer.write(bytes_of(read)));
 }
 
+TEST_F(RingTest, OnceEmptiedItStartsAfreshWithAllItsRoom) {
+  const auto fill_and_empty = [&](int most) {
+    std::vector<const std::uint8_t*> places;
+    for (int number = 0; number < most; ++number) writer.write(bytes_of(number));
+    reader.read([&](Bytes message) { places.push_back(message.data()); });
+    return places;
+  };
+  const auto whole_ring = fill_and_empty(1000);
+  EXPECT_EQ(fill_and_empty(3).front(), whole_ring.front());
+  EXPECT_EQ(fill_and_empty(1000), whole_ring);
+}
+
 TEST_F(RingTest, RecordsKeepTheirTimeAndKind) {
   struct Kept final : evidence::Sink {
     void write(const evidence::Record& record) override { all.push_back(record); }
