@@ -57,6 +57,7 @@ Demand demand_of(show::Role role, const Traffic& traffic) {
                         (is_switch ? 0 : traffic.out.packets_per_second * seconds(kSenderHolds));
   return {
       .cores = show::busy_cores(role, packets),
+      .packets_per_second = packets,
       .frames = kSpareFrames + static_cast<std::size_t>(frames),
       .backlog_bytes =
           kSpareBacklogBytes + static_cast<std::size_t>(traffic.in.bits_per_second / 8 * seconds(kNodeStall)),

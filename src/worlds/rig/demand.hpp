@@ -10,6 +10,7 @@ namespace corvane::rig {
 
 struct Demand {
   double cores = 0;
+  double packets_per_second = 0;   ///< in and out
   std::size_t frames = 0;          ///< that it may hold at once
   std::size_t backlog_bytes = 0;   ///< of frames that may wait in its sockets while it is stalled
   std::size_t evidence_bytes = 0;  ///< of records that may wait in its ring while its scribe is stalled

@@ -4,14 +4,16 @@ namespace corvane::rig {
 namespace {
 
 /// A backlog is taken a little at a time, or the node would grow its pool of frames, on fresh pages, to hold it all.
-std::size_t batch_bytes(const Ring& ring) { return std::min<std::size_t>(ring.capacity() / 16, 256 * 1024); }
+constexpr std::size_t kGulpBytes = 256 << 10;
+constexpr std::size_t kSipBytes = 12 << 10;
 
 }  // namespace
 
 MemoryCables::MemoryCables(const std::vector<RingPair>& ports) {
   for (const RingPair& port : ports) {
     out_.push_back(attach(port.out));
-    in_.push_back(attach(port.in));
+    const Ring in = attach(port.in);
+    in_.push_back({in, std::min(in.capacity() / 16, port.sips ? kSipBytes : kGulpBytes)});
   }
 }
 
@@ -28,7 +30,7 @@ bool MemoryCables::receive(FrameSink& sink) {
       const auto arrival = take_value<TrueTime>(message);
       sink.arrive(port, message, arrival);
     };
-    more |= in_[port].read(hand_over, batch_bytes(in_[port]));
+    more |= in_[port].ring.read(hand_over, in_[port].batch_bytes);
   }
   return more;
 }

@@ -13,6 +13,10 @@ namespace corvane::rig {
 struct RingPair {
   int out = -1;
   int in = -1;
+
+  /// A switch must see a whole tick of all its ports together, to queue their frames in order of time. A host need not,
+  /// and sips: that way it uses the same few buffers again while they are still in the cache.
+  bool sips = false;
 };
 
 class MemoryCables final : public Cables {
@@ -29,11 +33,16 @@ class MemoryCables final : public Cables {
   CableTotals take_totals() override { return {}; }
 
  private:
+  struct Inlet {
+    Ring ring;
+    std::size_t batch_bytes;
+  };
+
   Ring attach(int descriptor);
 
   std::vector<SharedMemory> memories_;
   std::vector<Ring> out_;
-  std::vector<Ring> in_;
+  std::vector<Inlet> in_;
 };
 
 }  // namespace corvane::rig

@@ -15,6 +15,7 @@
 #include "worlds/rig/file_disk.hpp"
 #include "worlds/rig/forget.hpp"
 #include "worlds/rig/record_ring.hpp"
+#include "worlds/rig/roaming.hpp"
 #include "worlds/rig/sieve.hpp"
 #include "worlds/rig/snapshot.hpp"
 #include "worlds/rig/split_cables.hpp"
@@ -26,6 +27,7 @@ namespace {
 
 constexpr Duration kStandbyPoll = 10ms;
 constexpr Duration kLateTurn = 5ms;
+constexpr Duration kSlice = 1ms;
 
 /// So long after its deadline, a packet is not even counted as late.
 constexpr Duration kStaleMedia = 500ms;
@@ -107,6 +109,7 @@ class Life final : physics::Surroundings, FrameSink {
   }
 
   void take_turn() {
+    roaming_.note_turn(due_, clock_.now());
     const bool more = sieve_.receive(*cables_, clock_);
     now_ = clock_.now();
     const TrueTime next = next_tick(now_, briefing_.tick);
@@ -116,10 +119,19 @@ class Life final : physics::Surroundings, FrameSink {
       chassis_.turn(now_, next);
     }
     cables_->flush(next);
-    if (more) return std::this_thread::yield();  // At real-time priority, nothing else would let its neighbours run.
+    if (more) return share_core();
     note_vitals();
     due_ = next;
     clock_.sleep_until(next);
+    running_since_.reset();
+  }
+
+  /// At real-time priority, nothing else would let its neighbours run while it clears a backlog.
+  void share_core() {
+    if (!running_since_) running_since_ = now_;
+    if (clock_.now() - *running_since_ < kSlice) return;
+    running_since_.reset();
+    std::this_thread::yield();
   }
 
   void note_vitals() {
@@ -157,7 +169,9 @@ class Life final : physics::Surroundings, FrameSink {
   RigClock clock_;
   TrueTime due_;
   TrueTime now_;
+  std::optional<TrueTime> running_since_;
   Sieve sieve_;
+  Roaming roaming_{briefing_.seat};
   Vitals& vitals_;
   Ring cues_;
   Ring taps_;

@@ -63,6 +63,7 @@ Result<> PatchPanel::lay_rings(const show::Show& show) {
       Result<SharedMemory> ring =
           SharedMemory::create(Ring::footprint(ring_bytes(show, inwards, loads[inwards.link][inwards.direction])));
       if (!ring) return tl::unexpected(ring.error());
+      ring_pairs_[node][port].sips = node != gateway() && show.nodes[node].role == show::Role::device;
       ring_pairs_[node][port++].in = ring->descriptor();
       ring_pairs_[far.node][far.port].out = ring->descriptor();
       rings_in_[node].push_back(std::move(*ring));

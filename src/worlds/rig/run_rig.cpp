@@ -34,7 +34,7 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenari
   const auto recorder = options.out.empty() ? nullptr : Recorder::open("rig", show, scenario, options);
   if (!recorder) return tl::unexpected(recorder.error());
   const rig::Seating seating = settings.berth                ? seat_machine(show, *settings.berth, cores)
-                               : rig::may_run_in_real_time() ? rig::seat_nodes(show, cores, *chosen.cables)
+                               : rig::may_run_in_real_time() ? rig::seat_nodes(show, cores, chosen)
                                                              : rig::seat_anywhere(show, cores);
   const Result<std::unique_ptr<rig::ProcessPlant>> plant = rig::ProcessPlant::launch(show, options, chosen, seating);
   if (!plant) return tl::unexpected(plant.error());

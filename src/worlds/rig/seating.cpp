@@ -15,8 +15,19 @@ constexpr std::size_t kFewestCoresToDivide = 4;
 /// Enough to catch up quickly after a stall. Every core beyond that is one more that the host can take away.
 constexpr double kMostCoresForEachBusyCore = 4;
 
-/// Demands are for sockets. Rings nearly halve a switch's against a host's, but on a slow day its core fills first.
-constexpr double kSwitchWeightOverMemory = 0.75;
+/// What a node costs over rings, measured on the slower of two kinds of machine (journal/rig-full-size.md).
+struct Costs {
+  double turn_s;
+  double packet_s;
+};
+constexpr Costs kHostCosts{30e-6, 0.65e-6};
+constexpr Costs kSwitchCosts{25e-6, 0.4e-6};
+
+/// A stall leaves a backlog of packets but not of turns, so a core must have room for its packets twice over.
+constexpr double kCatchUpSpeed = 2;
+
+/// A node with fewer packets a second than this clears any backlog in one turn.
+constexpr double kFewestPacketsToRoam = 30'000;
 
 /// Nodes that share a set of cores.
 struct Section {
@@ -26,6 +37,17 @@ struct Section {
 
   double crowding() const { return demand / static_cast<double>(cores); }
 };
+
+/// The cores that each node takes while it catches up.
+std::vector<Demand> demands_over_rings(const show::Show& show, const Settings& settings) {
+  std::vector<Demand> demands = demands_of(show);
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    const Costs& costs = show.nodes[node].role == show::Role::network_switch ? kSwitchCosts : kHostCosts;
+    demands[node].cores = costs.turn_s / seconds(settings.tick_of(show, node)) +
+                          kCatchUpSpeed * costs.packet_s * demands[node].packets_per_second;
+  }
+  return demands;
+}
 
 std::size_t backstage_cores(std::size_t cores, double busy) {
   const auto enough = std::max(kFewestCoresToDivide, static_cast<std::size_t>(busy * kMostCoresForEachBusyCore + 1));
@@ -55,6 +77,8 @@ void seat_section(Section section, std::span<const Core> cores, std::span<const 
     const auto lightest = std::ranges::min_element(loads);
     *lightest += demands[node].cores;
     seating.seats[node].cores = {cores[static_cast<std::size_t>(lightest - loads.begin())]};
+    if (cores.size() > 1 && demands[node].packets_per_second >= kFewestPacketsToRoam)
+      seating.seats[node].refuge.assign(cores.begin(), cores.end());
   }
 }
 
@@ -82,7 +106,7 @@ Seating seat_anywhere(const show::Show& show, std::span<const Core> cores) {
   return {std::vector(show.nodes.size(), Seat{anywhere}), anywhere};
 }
 
-Seating seat_nodes(const show::Show& show, std::span<const Core> cores, CableKind cables) {
+Seating seat_nodes(const show::Show& show, std::span<const Core> cores, const Settings& settings) {
   Seating seating = seat_anywhere(show, cores);
   const double busy = show::census_of(show).busy_cores();
   if (busy > static_cast<double>(cores.size())) return seating;
@@ -91,10 +115,8 @@ Seating seat_nodes(const show::Show& show, std::span<const Core> cores, CableKin
     seating.backstage.resize(kept);
     cores = cores.subspan(kept);
   }
-  std::vector<Demand> demands = demands_of(show);
-  for (NodeId node = 0; node < show.nodes.size() && cables == CableKind::memory; ++node) {
-    if (show.nodes[node].role == show::Role::network_switch) demands[node].cores *= kSwitchWeightOverMemory;
-  }
+  const std::vector<Demand> demands =
+      settings.cables == CableKind::memory ? demands_over_rings(show, settings) : demands_of(show);
   for (const Section& section : sections_of(show, demands, cores.size())) {
     seat_section(section, cores.first(section.cores), demands, seating);
     cores = cores.subspan(section.cores);

@@ -13,6 +13,7 @@ namespace corvane::rig {
 struct Seat {
   std::vector<Core> cores;
   Priority priority = Priority::ordinary;  ///< real time only on one core: unpinned, it costs five times the CPU
+  std::vector<Core> refuge;                ///< where it may go while it is behind
 };
 
 struct Seating {
@@ -27,7 +28,7 @@ struct Seating {
 /// Red switches, blue switches and hosts get cores of their own where there are enough, so that a core which the
 /// host takes away stalls only one leg. A plant too big for `cores` is left to the ordinary scheduler, because at
 /// real-time priority it would lock the machine up.
-Seating seat_nodes(const show::Show& show, std::span<const Core> cores, CableKind cables = CableKind::sockets);
+Seating seat_nodes(const show::Show& show, std::span<const Core> cores, const Settings& settings = {});
 
 /// Without real-time priority a pinned node could not get away from whatever else comes to its core, such as another
 /// run.

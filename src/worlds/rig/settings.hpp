@@ -1,6 +1,7 @@
 // The rig's own choices, which change what a run costs and how late it is, but nothing that is modelled.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <map>
 #include <optional>
@@ -35,12 +36,19 @@ struct Settings {
   /// Between a node's turns. Turns are costly, so a show with latency to spare takes fewer.
   Duration tick_of(const show::Show& show, NodeId node) const {
     if (show.nodes[node].role == show::Role::network_switch) return switch_tick_of(show);
-    return host_tick.value_or(is_relaxed(show) ? 2ms : 1ms);
+    if (!is_relaxed(show)) return host_tick.value_or(1ms);
+    return host_tick.value_or(cables == CableKind::memory && only_listens(show, node) ? 4ms : 2ms);
   }
   Duration switch_tick_of(const show::Show& show) const {
     return switch_tick.value_or(is_relaxed(show) ? 1000us : 250us);
   }
   static bool is_relaxed(const show::Show& show) { return show.latency >= 50ms; }
+
+  /// Most of a big plant. A turn costs such a device more than its frames do, and rarer ones make no bursts.
+  static bool only_listens(const show::Show& show, NodeId node) {
+    return show.nodes[node].role == show::Role::device &&
+           std::ranges::count(show.streams, node, &show::Stream::sender) == 0;
+  }
 };
 
 }  // namespace corvane::rig

@@ -50,6 +50,19 @@ TEST(Seating, ASmallPlantKeepsToAFewCoresAndAllElseStaysOffThem) {
   }
 }
 
+TEST(Seating, TheFestivalsBusiestNodesHaveTheFewestNeighbours) {
+  const show::Show show = show::load_show(CORVANE_SOURCE_DIR "/shows/stenholt.toml").value();
+  std::vector<Core> cores(32);
+  std::iota(cores.begin(), cores.end(), 0);
+  const Seating seating = seat_nodes(show, cores, {.cables = CableKind::memory});
+  const auto on_core_of = [&](std::string_view name) {
+    const Seat& seat = seating.seats[std::ranges::find(show.nodes, name, &show::Node::name) - show.nodes.begin()];
+    return std::ranges::count(seating.seats, seat.cores, &Seat::cores);
+  };
+  EXPECT_LE(on_core_of("core-red"), 3);
+  EXPECT_LT(on_core_of("main-foh-a"), on_core_of("lake-system"));
+}
+
 TEST(Seating, APlantTooBigForTheMachineGetsNoRealTimePriority) {
   show::Show show = club();
   show.nodes.resize(1000, show.nodes.back());
