@@ -104,7 +104,9 @@ Result<http::Response> ControllerClient::persist(http::Request request) {
 
     if (status == 202 && Clock::now() >= deadline) return response;
     if (status == 202 || (status == 503 && !(best && best->status == 202))) best = response;
-    if (!response && !best) best = fail("no controller answers ({})", response.error().message);
+    if (!response && !best)
+      best = fail("no controller answers ({}); is the show up? --controller names one elsewhere",
+                  response.error().message);
     const auto leader = http::Address::parse(status == 307 ? http::field(response->headers, "location") : "");
     // A token that was sent over TLS must not follow a redirection out of it.
     if (leader && leader->tls >= controllers_[next].address().tls) {

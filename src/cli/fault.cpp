@@ -7,13 +7,6 @@
 namespace corvane::cli {
 namespace {
 
-constexpr const char* kExamples = R"(Examples:
-  corvane fault cut link=field-red.up for=5s
-  corvane fault loss role=uplink network=blue share=0.01
-  corvane fault power-off role=grandmaster for=20s
-  corvane fault edit-routes edits=20
-docs/scenarios.md lists every event and every way to choose its targets.)";
-
 struct Arguments {
   Remote remote;
   std::vector<std::string> words;
@@ -38,7 +31,6 @@ Action declare_fault(CLI::App& options) {
   auto arguments = std::make_shared<Arguments>();
   options.add_option("EVENT", arguments->words, "A scenario's event, then its keys as key=value")->required();
   arguments->remote.declare(options);
-  options.footer(kExamples);
   return [arguments] { return inject(*arguments); };
 }
 

@@ -76,8 +76,6 @@ NativeAction declare_native(CLI::App& options, worlds::OpenOffice open_office) {
       ->check(CLI::Range(-86'400.0, 86'400.0));
   options.add_flag("--log-json", arguments->log_json, "Log a JSON object on each line");
   options.add_flag("--verbose", arguments->verbose, "Log the clock's bound and all counters each second");
-  options.footer(
-      fmt::format("Example:\n  corvane {} NAME --show shows/club.toml --red eth0 --blue eth1", options.get_name()));
   return [arguments](const std::string& name) { return run_native(name, *arguments); };
 }
 

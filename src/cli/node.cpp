@@ -14,7 +14,7 @@ Action declare_node(CLI::App& options) {
   auto name = std::make_shared<std::string>();
   auto umbilical = std::make_shared<int>(-1);
   options.add_option("NAME", *name, "The node's name in its show")->required();
-  options.add_option("--umbilical", *umbilical, "The descriptor that joins it to the rig's launcher");
+  options.add_option("--umbilical", *umbilical, "The descriptor that joins it to the rig's launcher")->group("");
   auto office = std::make_shared<OfficeArguments>();
   if (options.get_name() == "controller") office->declare(options, true);
   const worlds::OpenOffice open_office = std::bind_front(&OfficeArguments::open, office);

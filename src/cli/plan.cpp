@@ -72,7 +72,6 @@ Action declare_plan(CLI::App& options) {
   auto* json = options.add_flag("--json", given->json, "Print the plan as JSON");
   options.add_flag("--listed", given->listed, "Print the show with every node, link, stream and route written out")
       ->excludes(json);
-  options.footer("Example: corvane plan shows/stenholt.toml scenarios/bad-night.toml --latency-ms 3.5");
   return [given] { return plan(*given); };
 }
 

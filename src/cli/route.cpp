@@ -14,15 +14,6 @@
 namespace corvane::cli {
 namespace {
 
-constexpr char kExamples[] = R"(Outputs and channels count from 1. Examples:
-  corvane route add talkback wedge-1:2       a whole stream, from output 2 on
-  corvane route add drums:3-4 bar-amp:3      two of its channels
-  corvane route add dj bar-amp --sdp dj.sdp  somebody else's stream, under a name of your choosing
-  corvane route swap crowd bar-amp:1         another source, with no gap and no overlap
-  corvane route delay field-delay:1 262ms    or in samples, or as 90m of air
-  corvane route remove wedge-1:2
-Exit codes: 0 acknowledged, 1 pending or unreachable, 2 refused, 3 unprotected.)";
-
 constexpr double kMetresOfAirEachSecond = 343;
 
 /// NAME, NAME:3 or NAME:3-4.
@@ -137,7 +128,6 @@ Action declare_edit(CLI::App& options) {
   if (action == "delay") options.add_option("DELAY", arguments->delay, kDelayHelp)->required();
   options.add_option("--at", arguments->at, kTimeHelp);
   arguments->client.declare_change(options);
-  options.footer(kExamples);
   return [arguments] { return send_edit(*arguments); };
 }
 
@@ -203,7 +193,6 @@ void print_routes(const Json& routes) {
 }
 
 Action declare_route(CLI::App& options) {
-  options.footer(kExamples);
   return declare_commands(options, {{"add", "Put a stream, or some of its channels, on outputs", declare_edit},
                                     {"remove", "Silence the route on an output, or a range of outputs", declare_edit},
                                     {"swap", "Give the route on an output another source", declare_edit},

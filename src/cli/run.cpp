@@ -7,6 +7,7 @@
 #include "cli/check.hpp"
 #include "cli/command.hpp"
 #include "cli/fault.hpp"
+#include "cli/help.hpp"
 #include "cli/log.hpp"
 #include "cli/node.hpp"
 #include "cli/plan.hpp"
@@ -25,16 +26,16 @@ const std::vector<Command> kCommands = {
     {"check", "Judge a run's evidence against the promises", declare_check},
     {"plan", "Validate a show; print link loads, the latency budget and the machine needed", declare_plan},
     {"up", "Run a plant until Ctrl-C", declare_up},
-    {"status", "Show the clocks and the routes of a running plant", declare_status},
+    {"status", "Show whether a running plant is safe, and its alarms, clocks and routes", declare_status},
     {"route", "Add, remove, swap, delay, list and export routes", declare_route},
     {"stream", "List streams, ours and those announced, and print their SDP", declare_stream},
     {"scene", "Save, recall, list and delete scenes", declare_scene},
     {"log", "Show who changed what", declare_log},
     {"fault", "Break something in a running plant", declare_fault},
-    {"device", "Run one device", declare_node},
-    {"switch", "Run one switch", declare_node},
-    {"grandmaster", "Run one grandmaster", declare_node},
-    {"controller", "Run one controller", declare_node},
+    {"device", "Run one device, on real interfaces", declare_node},
+    {"switch", "Run one switch of a rig", declare_node},
+    {"grandmaster", "Run one grandmaster, on real interfaces", declare_node},
+    {"controller", "Run one controller, on real interfaces", declare_node},
     {"wall", "Run one wall socket of a rig", declare_node},
 };
 
@@ -48,10 +49,12 @@ int finish(const Result<Exit>& result) {
 int run(int argc, char** argv) {
   CLI::App app{"Live audio and video over two networks, in step to the sample.", "corvane"};
   const Action chosen = declare_commands(app, kCommands);
+  app.set_version_flag("--version", "corvane " CORVANE_VERSION);
+  add_examples(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
-    return static_cast<int>(app.exit(error) == 0 ? Exit::ok : Exit::bad_input);
+    return static_cast<int>(explain(app, error));
   }
   return finish(chosen());
 }

@@ -40,6 +40,9 @@ bool is_clean(const Json& route) {
   return route["gaps"] == 0 && !harmed("red") && !harmed("blue");
 }
 
+/// A controller has no clock to speak of, and is listed only when it is down.
+bool is_worth_a_row(const Json& node) { return keeps_time(node) || node["power"] != "on"; }
+
 Row clock_row(const Json& node) {
   const Json& clock = node["clock"];
   if (clock.is_null()) return {text(node["name"]), text(node["power"])};
@@ -125,8 +128,10 @@ void print_status(const Json& status, const Arguments& arguments) {
   for (const Json& failure : status["failures"]) fmt::print("FAILED: {}\n", text(failure));
   for (const Json& warning : status["warnings"]) fmt::print("warning: {}\n", text(warning));
 
+  Json clocks = Json::array();
+  std::ranges::copy_if(nodes, std::back_inserter(clocks), is_worth_a_row);
   print_table({"CLOCK", "STATE", "BOUND", "SOURCE", "GRANDMASTER", "REASON"}, "<<><<<",
-              rows_of(nodes, "name", arguments, is_locked, clock_row));
+              rows_of(clocks, "name", arguments, is_locked, clock_row));
   print_table({"RECEIVER", "OUT", "STREAM", "RED got / lost / late", "BLUE got / lost / late", "SKEW", "MARGIN", "GAPS",
                "LAST GAP"},
               "<<<>>>>><", rows_of(routes, "receiver", arguments, is_clean, route_row));

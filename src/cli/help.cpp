@@ -1,0 +1,128 @@
+#include "cli/help.hpp"
+
+#include <filesystem>
+
+#include "base/text.hpp"
+#include "show/names.hpp"
+
+namespace corvane::cli {
+namespace {
+
+constexpr std::string_view kFirstSteps = R"(
+  corvane up shows/club.toml               run a show, and print its console's address
+  corvane status --watch                   in another terminal: is it safe?
+  corvane route add talkback wedge-1:2     patch it
+  corvane fault cut link=field-red.up      break it
+  corvane route add --help                 every command has examples)";
+
+/// A command shows the lines that begin with its own words. The names are those of shows/club.toml.
+constexpr std::string_view kExamples = R"(
+corvane rehearse shows/club.toml scenarios/bad-night.toml --out out/night
+corvane rehearse shows/club.toml scenarios/changeover.toml --sim --latency-ms 3.5 --seed 7 --out out/sim
+corvane rehearse shows/club.toml scenarios/quiet.toml --sim --listen stage-array --listen field-array --out out/heard
+corvane check out/night
+corvane check night/* --faults faults.toml   a folder from each machine, and what was done to them
+corvane plan shows/club.toml
+corvane plan shows/stenholt.toml scenarios/bad-night.toml --latency-ms 3.5
+corvane up shows/club.toml
+corvane up shows/club.toml --disks club --out out/friday        keep the patch, and get a report at the end
+corvane up shows/club.toml --api 0.0.0.0:8480 --tokens tokens   for a tablet on the crew's network
+corvane status --watch
+corvane status 'wedge-*'
+corvane status --controller 127.0.0.1:8480   the verdict and the alarms alone, of real gear too
+corvane route add talkback wedge-1:2         a whole stream, from output 2 on
+corvane route add drums:3-4 bar-amp:3        two of its channels
+corvane route add dj bar-amp --sdp dj.sdp    somebody else's stream, under a name of your choosing
+corvane route swap crowd bar-amp:1           another source, with no gap and no overlap
+corvane route delay field-delay:1 262ms      or in samples, or as 90m of air
+corvane route remove wedge-1:2
+corvane route list 'wedge-*'
+corvane route list --stream main
+corvane route export tonight.toml
+corvane stream list
+corvane stream sdp drums > drums.sdp
+corvane stream sdp drums --leg red
+corvane scene save 'act one'
+corvane scene recall 'act one'               at the earliest safe sample
+corvane scene recall 'act one' --at +5s
+corvane scene list
+corvane scene delete 'act one'
+corvane log --last 10
+corvane fault cut link=field-red.up for=5s
+corvane fault loss role=uplink network=blue share=0.01 for=5s
+corvane fault power-off role=grandmaster for=20s
+corvane fault edit-routes edits=20
+corvane device bar-amp --show shows/club.toml --red eth0 --blue eth1 --disk routes --jack
+corvane grandmaster gm-main --show shows/club.toml --red eth0 --blue eth1
+corvane controller controller --show shows/club.toml --red eth0 --blue eth1 --store routes.db)";
+
+constexpr std::string_view kStandIn = "Only the rig runs this stand-in. Example:\n  corvane up shows/club.toml";
+constexpr std::string_view kVerdicts = "Exit codes: 0 no promise broke, 1 one did, 2 bad input.";
+constexpr std::string_view kOutcomes =
+    "Exit codes: 0 acknowledged, 1 pending or unreachable, 2 refused, 3 unprotected.";
+
+constexpr std::pair<std::string_view, std::string_view> kNotes[] = {
+    {"corvane rehearse ", kVerdicts},
+    {"corvane check ", kVerdicts},
+    {"corvane route ", "Outputs and channels count from 1."},
+    {"corvane route ", kOutcomes},
+    {"corvane scene ", kOutcomes},
+    {"corvane fault ", "docs/scenarios.md lists every event and every way to choose its targets."}};
+
+std::string words_of(const CLI::App& command) {
+  return (command.get_parent() ? words_of(*command.get_parent()) : "") + command.get_name() + " ";
+}
+
+std::string footer_of(const std::string& words) {
+  std::string footer;
+  for (const std::string_view line : split(kExamples, '\n')) {
+    if (fmt::format("{} ", line).starts_with(words)) footer += fmt::format("\n  {}", line);
+  }
+  if (footer.empty()) return std::string(kStandIn);
+  for (const auto& [under, note] : kNotes) {
+    if (words.starts_with(under)) footer += fmt::format("\n{}", note);
+  }
+  return "Examples:" + footer;
+}
+
+void add_footers(CLI::App& parent) {
+  for (CLI::App* command : parent.get_subcommands({})) {
+    command->footer(footer_of(words_of(*command)));
+    add_footers(*command);
+  }
+}
+
+std::string where_to_read_on() {
+  std::error_code unknown;
+  const auto share = std::filesystem::read_symlink("/proc/self/exe", unknown).parent_path().parent_path() / "share";
+  if (!exists(share / "corvane", unknown)) return "Begin with docs/guide.md.";
+  return fmt::format("shows/ and scenarios/ are in {0}/corvane. Begin with {0}/doc/corvane/docs/guide.md.",
+                     share.string());
+}
+
+}  // namespace
+
+void add_examples(CLI::App& program) {
+  add_footers(program);
+  program.footer(fmt::format("Examples:{}\n{}", kFirstSteps, where_to_read_on()));
+}
+
+Exit explain(const CLI::App& program, const CLI::ParseError& error) {
+  if (error.get_exit_code() == 0) return program.exit(error), Exit::ok;
+  const CLI::App* command = &program;
+  while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
+  std::vector<std::string_view> choices;
+  for (const CLI::App* each : command->get_subcommands({})) choices.push_back(each->get_name());
+
+  if (choices.empty()) {
+    fmt::print(stderr, "corvane: {}\n`{}--help` has examples.\n", error.what(), words_of(*command));
+  } else if (const std::vector<std::string> rest = command->remaining(); !rest.empty()) {
+    fmt::print(stderr, "corvane: there is no `{}{}`; {}\n", words_of(*command), rest[0],
+               show::suggestion(rest[0], choices));
+  } else {
+    fmt::print(stderr, "{}", program.help());
+  }
+  return Exit::bad_input;
+}
+
+}  // namespace corvane::cli
