@@ -55,6 +55,7 @@ target_compile_options(corvane_audit PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-dangl
 add_layer(api OpenSSL::SSL PkgConfig::prometheus resolv)
 add_layer(store SQLite::SQLite3)
 add_layer(cli CLI11::CLI11)
+set_property(SOURCE src/cli/run.cpp PROPERTY COMPILE_DEFINITIONS CORVANE_VERSION="${PROJECT_VERSION}")
 enforce_layers()
 
 include(cmake/embed.cmake)
@@ -64,6 +65,7 @@ link_embedded_files(corvane_api)
 
 add_executable(corvane src/main.cpp)
 target_link_libraries(corvane PRIVATE corvane_cli)
+include(cmake/install.cmake)
 
 enable_testing()
 add_subdirectory(tests)

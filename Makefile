@@ -1,12 +1,13 @@
 # The front door. CMake does the building; CONTRIBUTING.md explains each target.
 BUILD ?= build
+PREFIX ?= /usr/local
 JOBS ?= $(shell nproc)
 # Debian's own interpreter, because that is where Debian's numpy and pytest are.
 PYTHON ?= /usr/bin/python3
 PYTEST = CORVANE=$(abspath $(BUILD))/corvane $(PYTHON) -m pytest
 SOURCES = $(shell find src tests $(wildcard bench) -name '*.[ch]pp')
 
-.PHONY: corvane everything packages demo test lint unit blackbox realtime soak audit format clean
+.PHONY: corvane everything packages install deb demo test lint unit blackbox realtime soak audit format clean
 .NOTPARALLEL:
 
 corvane: $(BUILD)/build.ninja
@@ -20,6 +21,12 @@ packages:
 
 $(BUILD)/build.ninja: | packages
 	cmake -S . -B $(BUILD) -G Ninja
+
+install: corvane
+	DESTDIR="$(DESTDIR)" cmake --install $(BUILD) --prefix "$(PREFIX)" --strip
+
+deb: corvane
+	cd $(BUILD) && cpack
 
 demo: corvane
 	$(BUILD)/corvane rehearse shows/club.toml scenarios/quiet.toml --out out/quiet

@@ -1,0 +1,49 @@
+"""`make install` and the Debian package give a program that runs away from the source tree."""
+
+import re
+import subprocess
+from pathlib import Path
+
+from product import CORVANE, REPOSITORY
+
+BUILD = Path(CORVANE).parent
+
+
+def run(*command, **options):
+    done = subprocess.run(list(map(str, command)), capture_output=True, text=True, **options)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
+
+
+def make(*words):
+    """Without rebuilding the program that the other tests are running."""
+    run("make", "-C", REPOSITORY, "--old-file=corvane", f"BUILD={BUILD}", *words)
+
+
+def assert_complete(prefix, out):
+    program, data, documents = prefix / "bin" / "corvane", prefix / "share" / "corvane", prefix / "share" / "doc" / "corvane"
+    assert f"are in {data}." in run(program, "--help")
+    verdict = run(program, "rehearse", "shows/club.toml", "scenarios/quiet.toml", "--sim", "--out", out, cwd=data)
+    assert "No promise broke." in verdict
+    assert "ExecStart=corvane up" in (prefix / "lib" / "systemd" / "system" / "corvane.service").read_text()
+    for document in (documents / "README.md", documents / "docs" / "guide.md", documents / "docs" / "shows.md"):
+        for link in re.findall(r"\]\(([^)#:]+)[#)]", document.read_text()):
+            assert (document.parent / link).exists(), link
+
+
+def test_make_install_honours_prefix_and_destdir(tmp_path):
+    make("install", "PREFIX=/opt/show", f"DESTDIR={tmp_path / 'root'}")
+    assert [path.name for path in (tmp_path / "root").iterdir()] == ["opt"]
+    assert_complete(tmp_path / "root" / "opt" / "show", tmp_path / "out")
+
+
+def test_the_package_has_it_all_and_depends_on_every_library_that_it_links(tmp_path):
+    make("deb")
+    package = max(BUILD.glob("corvane_*.deb"), key=lambda path: path.stat().st_mtime)
+    run("dpkg-deb", "--extract", package, tmp_path / "root")
+    assert_complete(tmp_path / "root" / "usr", tmp_path / "out")
+
+    depends = run("dpkg-deb", "--field", package, "Depends")
+    for library in re.findall(r"NEEDED +(\S+)", run("objdump", "-p", CORVANE)):
+        owners = re.findall(r"^([^: ]+):", run("dpkg-query", "--search", "*/" + library), re.M)
+        assert any(owner in depends for owner in owners), f"{library} is from {owners}"
