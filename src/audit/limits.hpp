@@ -29,8 +29,8 @@ inline constexpr Duration kStartUp = 500ms;
 /// And then, for a receiver to find that no controller can be reached: until it has, `keep` forbids it to play.
 inline constexpr Duration kTableWait = 1s;
 
-/// And then for a route to begin, with its first packet or with a gap.
-inline constexpr Duration kFirstPacket = media::kRoutePatience + 5ms;
+/// And then for a route to begin: 100 ms to join its stream on both legs, and then with its first packet or with a gap.
+inline constexpr Duration kFirstPacket = media::kRoutePatience + 105ms;
 
 /// For a controller and a device that can talk to bring an old or empty disk up to date, whichever of them has it.
 inline constexpr Duration kCatchingUp = 1s;

@@ -89,7 +89,6 @@ void Switcher::prepare(Feeds target) {
 }
 
 bool Switcher::new_streams_arrive(const Feeds& target, LocalTime now) {
-  if (last_.serial == 0) return true;  // after a power-up the outputs are silent, and should begin as soon as they can
   int fewest_legs = 2;
   for (const Feed& feed : target) {
     if (std::ranges::count(patched_, feed.stream, [](const media::Route& route) { return route.stream.id; }) > 0 &&

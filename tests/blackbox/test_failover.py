@@ -184,6 +184,14 @@ def test_a_paused_old_leader_cannot_overwrite_a_newer_change_even_with_a_write_o
     assert venue.apis[new].routes("array") == playing(venue.plant, "array") == {("array", 1, "main"), ("array", 5, "vocal")}
 
 
+def test_a_scene_switches_on_one_sample_though_etcd_stalls_past_the_first_one_chosen(venue):
+    api = venue.apis[venue.leader()]
+    venue.etcd.cut.update(NAMES)
+    threading.Timer(0.7, venue.etcd.cut.clear).start()
+    reply = api.acknowledged(*(add("main", wedge, 1) for wedge in WEDGES), together=True)
+    assert [each["late"] for each in reply["receivers"]] == [False] * len(WEDGES)
+
+
 def test_without_a_quorum_nothing_is_acknowledged_and_the_show_plays_on(venue):
     api = venue.apis[venue.leader()]
     venue.etcd.cut.update(NAMES[:2])

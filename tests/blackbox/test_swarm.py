@@ -22,5 +22,9 @@ def test_no_seed_breaks_a_promise_and_all_lock_once_healed(first, seeds):
     assert_all_hold(first, seeds)
 
 
+def test_a_rack_that_is_repatched_as_it_boots_begins_no_route_before_its_join_can_bring_it():
+    assert_all_hold(711_997, 1)
+
+
 def test_a_thawed_switchs_backlog_of_control_traffic_holds_up_no_audio():
     assert_all_hold(104_297, 1)
