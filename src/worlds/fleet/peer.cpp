@@ -34,7 +34,7 @@ void Peer::hear(const Letter& letter, MachineTime arrived, std::uint64_t run) {
   asked_through_ = letter.to.care_of;
   if (kind == Kind::piece) receiver_.hear_piece(letter.content, time_.at(arrived), way);
   if (kind == Kind::tally) receiver_.hear_tally(letter.content, time_.at(arrived), way);
-  if (kind == Kind::want) sender_.hear_want(letter.content, time_.at(now_), way);
+  if (kind == Kind::want || kind == Kind::plea) sender_.hear_want(letter.content, time_.at(now_), way);
 }
 
 void Peer::post(Bytes content, std::optional<show::MachineId> care_of) {

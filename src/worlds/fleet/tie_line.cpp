@@ -16,11 +16,12 @@ constexpr Duration kFirstWaitForARepeat = 12ms;
 /// A tunnel over TCP stops for 200 ms or more when it loses a segment, and only between those two machines.
 constexpr Duration kBetweenTallies = 10ms;
 constexpr Duration kStall = 20ms;
-constexpr Duration kBetweenDetours = 4ms;
+constexpr Duration kBetweenPleas = 4ms;
 
-/// Asking for a whole backlog at once would overflow the path that brings it. This is against the line's own pace.
-constexpr double kPaceOfRepeats = 3;
-constexpr Duration kLongestBurstOfRepeats = 8ms;
+/// Against the line's own pace. A whole backlog at once would overflow the path that brings it. And a piece that is
+/// asked for again may only be slow, so later asks are what could flood a machine with copies.
+constexpr double kPaceOfFirstAsks = 3;
+constexpr double kPaceOfLaterAsks = 0.2;
 
 constexpr std::size_t kSpareStoreBytes = 256 << 10;
 
@@ -68,9 +69,10 @@ void TieSender::send(Bytes parcel, TrueTime now) {
     kept_[next_ % kept_.size()] = {next_, stored_, size, now, now};
     ++next_;
     stored_ += size;
+    if (holds_until_ > now) continue;
     post_(out.written(), Way::direct);
+    spoke_ = now;
   }
-  spoke_ = now;
 }
 
 void TieSender::hear_want(Bytes content, TrueTime now, Way way) {
@@ -82,7 +84,12 @@ void TieSender::hear_want(Bytes content, TrueTime now, Way way) {
     piece.next_repeat = now + kFirstWaitForARepeat / 2;
     post_(Bytes(store_).subspan(piece.position % store_.size(), piece.size), way);
   }
-  if (way == Way::detour) send_tally(now, way);
+  if (way == Way::direct) {
+    holds_until_.reset();
+  } else if (static_cast<Kind>(content[0]) == Kind::plea) {
+    holds_until_ = now + kStall;
+    send_tally(now, way);
+  }
 }
 
 void TieSender::tend(TrueTime now) {
@@ -101,7 +108,12 @@ void TieSender::send_tally(TrueTime now, Way way) {
 // ---- Receiving
 
 TieReceiver::TieReceiver(const TieLineSpec& spec, Post deliver, Dispatch ask)
-    : spec_(spec), deliver_(std::move(deliver)), ask_(std::move(ask)), want_(spec.content_bytes) {
+    : spec_(spec),
+      deliver_(std::move(deliver)),
+      ask_(std::move(ask)),
+      first_asks_{kPaceOfFirstAsks * pieces_per_second(spec), 8ms},
+      later_asks_{kPaceOfLaterAsks * pieces_per_second(spec), 200ms},
+      want_(spec.content_bytes) {
   holes_.reserve(pieces_in_flight(spec));
   if (spec.parcel_bytes() > spec.piece_bytes()) {
     partials_.resize(bytes_in_flight(spec) / spec.parcel_bytes(),
@@ -163,7 +175,8 @@ void TieReceiver::hear_count(std::uint64_t pieces, TrueTime now, Way way) {
   const bool in_silence = quiet >= kSilence;
   const std::uint64_t missing = pieces - *next_;
   const std::uint64_t remembered = std::min<std::uint64_t>(missing, holes_.capacity() - holes_.size());
-  if (in_silence || way == Way::direct) (in_silence ? totals_.unheard : totals_.lost) += missing;
+  const bool kept_back = way == Way::detour || (pleaded_ && now - *pleaded_ < 3 * kStall);
+  if (in_silence || !kept_back) (in_silence ? totals_.unheard : totals_.lost) += missing;
   if (!in_silence) totals_.unrepaired += missing - remembered;
   for (std::uint64_t number = pieces - remembered; number < pieces; ++number) {
     const double share = static_cast<double>(pieces - 1 - number) / static_cast<double>(missing);
@@ -189,33 +202,34 @@ void TieReceiver::assemble(std::uint64_t first, std::size_t place, std::size_t p
 
 void TieReceiver::tend(TrueTime now) {
   give_up_before(now - spec_.patience);
-  const double pace = kPaceOfRepeats * pieces_per_second(spec_);
-  may_ask_ = std::clamp(may_ask_ + pace * seconds(now - std::exchange(tended_, now)), 0.0,
-                        pace * seconds(kLongestBurstOfRepeats));
+  first_asks_.earn(now - tended_);
+  later_asks_.earn(now - tended_);
+  tended_ = now;
   ask(Way::direct, now);
   ask(Way::detour, now);
 }
 
-// The want may be what is lost, so every other one takes a detour. In a stall all do, and even an empty one is sent.
+// The want may be what is lost, so every other one takes a detour. In a stall all do, and an empty one gets a tally.
 void TieReceiver::ask(Way way, TrueTime now) {
   const bool stalled = is_stalled(now);
+  const bool pleads = stalled && way == Way::detour;
   ByteWriter out(want_);
-  out(Kind::want);
+  out(pleads ? Kind::plea : Kind::want);
   for (Hole& hole : holes_) {
-    if (may_ask_ < 1 || out.written().size() + 8 > want_.size()) break;
+    if (out.written().size() + 8 > want_.size()) break;
     const Way its_way = stalled || hole.asks % 2 == 1 ? Way::detour : Way::direct;
     // By the path at its best: a stall inflates any mean just when repeats are wanted.
     const Duration again =
         4 * quickest_.value_or(0ns) + std::min(hole.asks * kFirstWaitForARepeat, spec_.patience / kMostRepeats);
     if (its_way != way || (hole.asks > 0 && now - hole.asked < again)) continue;
+    if (!(hole.asks == 0 ? first_asks_ : later_asks_).spend()) continue;
     hole.asked = now;
     ++hole.asks;
-    --may_ask_;
     out(hole.number);
   }
-  const bool for_a_tally = way == Way::detour && stalled && now >= next_detour_;
-  if (out.written().size() == 1 && !for_a_tally) return;
-  if (way == Way::detour) next_detour_ = now + (now - heard_ < kSilence ? kBetweenDetours : kStall);
+  const bool plea_due = pleads && (!pleaded_ || now - *pleaded_ >= (now - heard_ < kSilence ? kBetweenPleas : kStall));
+  if (out.written().size() == 1 && !plea_due) return;
+  if (pleads) pleaded_ = now;
   ask_(out.written(), way);
 }
 

@@ -3,9 +3,11 @@
 //
 //   piece:  kind (1)  number (8)  place in its parcel (1)  pieces in the parcel (1)  sent (8)  bytes
 //   want:   kind (1)  number (8)...
+//   plea:   a want, from a receiver whose direct path has stalled
 //   tally:  kind (1)  pieces sent so far (8)  sent (8)
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -17,7 +19,7 @@
 namespace corvane::fleet {
 
 /// The first byte of a letter's content.
-enum class Kind : std::uint8_t { note, piece, want, tally };
+enum class Kind : std::uint8_t { note, piece, want, plea, tally };
 
 enum class Way : std::uint8_t { direct, detour };
 
@@ -45,7 +47,8 @@ class TieSender {
 
   void send(Bytes parcel, TrueTime now);
 
-  /// It answers by the way that the want came. By a detour it adds a tally, which tells what else is held up.
+  /// It answers by the way that the want came. While pleas come, it keeps new pieces off the stalled path until they
+  /// are asked for: sending all by both ways would keep a machine choked that had once fallen behind.
   void hear_want(Bytes content, TrueTime now, Way way);
 
   /// Sends a tally when it has been idle, so that silence means a stall.
@@ -67,6 +70,7 @@ class TieSender {
   TieLineSpec spec_;
   Dispatch post_;
   TrueTime spoke_;
+  std::optional<TrueTime> holds_until_;
   std::vector<std::uint8_t> store_;
   std::vector<Kept> kept_;
   std::uint64_t stored_ = 0;
@@ -101,6 +105,15 @@ class TieReceiver {
     int asks = 0;
     TrueTime asked;
   };
+  /// So many pieces a second, saved up for a while at most.
+  struct Allowance {
+    double pace;
+    Duration saved_for;
+    double left = 0;
+
+    void earn(Duration elapsed) { left = std::clamp(left + pace * seconds(elapsed), 0.0, pace * seconds(saved_for)); }
+    bool spend() { return left >= 1 && (--left, true); }
+  };
   struct Partial {
     std::optional<std::uint64_t> first;
     std::size_t pieces = 0;
@@ -123,8 +136,9 @@ class TieReceiver {
   std::optional<TrueTime> latest_direct_;  ///< when the newest datagram that came straight was sent
   std::optional<Duration> quickest_;
   TrueTime tended_;
-  TrueTime next_detour_;
-  double may_ask_ = 0;       ///< for so many pieces
+  std::optional<TrueTime> pleaded_;
+  Allowance first_asks_;
+  Allowance later_asks_;
   std::vector<Hole> holes_;  ///< in order
   std::vector<Partial> partials_;
   std::vector<std::uint8_t> want_;

@@ -105,4 +105,11 @@ std::uint64_t PatchPanel::overflowed(NodeId node) const {
   return datagrams;
 }
 
+std::optional<LinkId> PatchPanel::fullest_crossing() const {
+  const std::vector<SharedMemory>& rings = rings_in_[gateway()];
+  if (rings.empty()) return std::nullopt;
+  const auto fullest = std::ranges::max_element(rings, {}, [](const auto& ring) { return Ring(ring.bytes()).lost(); });
+  return leads_[gateway()][static_cast<std::size_t>(fullest - rings.begin())].inwards.link;
+}
+
 }  // namespace corvane::rig

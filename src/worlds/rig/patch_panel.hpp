@@ -28,6 +28,9 @@ class PatchPanel {
   /// Datagrams that have found one of the node's sockets full, and frames one of its rings.
   std::uint64_t overflowed(NodeId node) const;
 
+  /// Of the cables to other machines, the one whose ring has lost most.
+  std::optional<LinkId> fullest_crossing() const;
+
  private:
   /// Where one port's cable leads on this machine.
   struct Lead {

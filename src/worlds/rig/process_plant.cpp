@@ -187,7 +187,9 @@ std::uint64_t ProcessPlant::datagrams_lost() const {
 std::string ProcessPlant::most_overrun() const {
   const auto worst = std::ranges::max_element(nodes_, {}, [](const auto& each) { return each.second.lost; });
   const bool a_node = worst != nodes_.end() && worst->second.lost >= panel_.overflowed(panel_.gateway());
-  return a_node ? show_.nodes[worst->first].name : "another machine";
+  if (a_node) return show_.nodes[worst->first].name;
+  const std::optional<LinkId> link = panel_.fullest_crossing();
+  return "another machine" + (link ? " by " + show_.links[*link].name : "");
 }
 
 void ProcessPlant::finish() {

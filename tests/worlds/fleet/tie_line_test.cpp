@@ -44,13 +44,28 @@ struct Path {
     return taken;
   }
 
+  /// The two ways share the receiving machine's bandwidth, and what finds no room waits.
+  Queue through_the_neck(Queue come) {
+    for (auto& each : come) waiting[each.second == Way::detour].push_back(std::move(each));
+    Queue through;
+    for (room = std::min(room, 0.0) + bytes_each_ms; room > 0 && !(waiting[0].empty() && waiting[1].empty());) {
+      Queue& way = waiting[++turns % 7 > 0];  // there are more detours than direct paths
+      if (way.empty()) continue;
+      room -= static_cast<double>(way.front().first.size());
+      through.push_back(std::move(way.front()));
+      way.pop_front();
+    }
+    return through;
+  }
+
   void pass(Duration span) {
     for (const TrueTime until = now + span; now < until; now += 1ms) {
-      for (const auto& [content, way] : take(out)) {
+      for (const auto& [content, way] : through_the_neck(take(out))) {
         const bool is_piece = static_cast<Kind>(content[0]) == Kind::piece;
         is_piece ? receiver.hear_piece(content, now, way) : receiver.hear_tally(content, now, way);
       }
-      if (stalled.empty()) receiver.hear_count(sender.pieces_sent(), now);
+      sender.tend(now);
+      if (loss > 0) receiver.hear_count(sender.pieces_sent(), now);  // as a note would
       for (const auto& [want, way] : take(back)) sender.hear_want(want, now, way);
       receiver.tend(now);
     }
@@ -74,6 +89,10 @@ struct Path {
   TrueTime now;
   Queue out, back;
   std::set<Way> stalled;
+  double bytes_each_ms = 1e9;
+  double room = 0;
+  std::size_t turns = 0;
+  std::array<Queue, 2> waiting;
   std::multiset<Buffer> sent, delivered;
   TieSender sender{kSpec, into(out)};
   TieReceiver receiver{kSpec, [this](Bytes parcel) { delivered.emplace(parcel.begin(), parcel.end()); }, into(back)};
@@ -142,10 +161,23 @@ TEST(TieLine, RepeatsNothingWhenTheDetourIsNoQuicker) {
   EXPECT_EQ(path.log().detoured, 0);
 }
 
+TEST(TieLine, RecoversFromAStallWithLittleBandwidthToSpare) {
+  Path path(0);
+  path.bytes_each_ms = 1.5 * static_cast<double>(kSpec.parcel_bytes());
+  path.carry(50ms);
+  path.stalled = {Way::direct};
+  path.carry(300ms);
+  path.stalled.clear();
+  path.carry(1s);
+  const std::uint64_t detoured = path.log().detoured;
+  path.carry(100ms);
+  EXPECT_EQ(path.log().detoured, detoured);
+  EXPECT_TRUE(path.delivered == path.sent);
+}
+
 TEST(TieLine, AnIdleLineIsNotTakenForAStalledOne) {
   Path path(0);
   for (int turn = 0; turn < 200; ++turn) {
-    path.sender.tend(path.now);
     path.pass(1ms);
     ASSERT_TRUE(path.back.empty());
   }
