@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
@@ -31,16 +32,30 @@ class Overlap {
     // Skewed legs: one must have delivered between two deliveries of the other.
     const Leg later = last.red > last.blue ? Leg::red : Leg::blue;
     const std::optional<LocalTime> before = before_[later];
-    if (before && before <= last[other(later)] && *last[later] - *before <= longest_pause_) return before;
-    return std::nullopt;
+    if (before && *last[later] - *before <= longest_pause_) {
+      if (before <= last[other(later)]) return before;
+      if (!bracket_) bracket_ = {later, *before, *last[later]};
+    }
+    if (!bracket_ || *last[other(bracket_->leg)] < bracket_->from) return std::nullopt;
+    const Bracket reached = *std::exchange(bracket_, std::nullopt);
+    return *last[other(reached.leg)] <= reached.until ? std::optional(reached.from) : std::nullopt;
   }
 
  private:
+  /// Two deliveries of one leg, kept until the other has been read that far. A host may hand one leg's packets over
+  /// steadily later than the other's, though they arrived together.
+  struct Bracket {
+    Leg leg;
+    LocalTime from;
+    LocalTime until;
+  };
+
   static constexpr Duration kSamePacket = 100us;
 
   Duration longest_pause_ = 4ms;
   PerLeg<std::optional<LocalTime>> last_;
   PerLeg<std::optional<LocalTime>> before_;
+  std::optional<Bracket> bracket_;
 };
 
 }  // namespace corvane::routing

@@ -1,0 +1,34 @@
+#include "routing/overlap.hpp"
+
+#include <gtest/gtest.h>
+
+namespace corvane::routing {
+namespace {
+
+const media::Stream kAudio{.format = media::AudioFormat{}};
+constexpr LocalTime kStart = LocalTime{} + 1s;
+
+TEST(Overlap, IsSeenThoughTheHostHandsOneLegOverLate) {
+  for (const Duration turn : {1ms, 2ms, 4ms}) {
+    for (const Duration lag : {3ms, 7ms, 60ms}) {
+      Overlap overlap(kAudio);
+      std::optional<LocalTime> both;
+      for (LocalTime now = kStart; !both && now < kStart + lag + 4 * turn; now += turn) {
+        both = overlap.see({now, now - lag + 300us});
+      }
+      EXPECT_GE(both, kStart) << turn.count() << " " << lag.count();
+    }
+  }
+}
+
+TEST(Overlap, IsNotSeenWhenBlueBeginsOnlyAfterRedHasDied) {
+  Overlap overlap(kAudio);
+  const LocalTime change = kStart + 20ms;
+  for (LocalTime now = kStart; now < kStart + 60ms; now += 1ms) {
+    const LocalTime blue = now - 7ms > change ? now - 7ms : kStart - 500ms;
+    EXPECT_FALSE(overlap.see({std::min(now, change), blue}));
+  }
+}
+
+}  // namespace
+}  // namespace corvane::routing
