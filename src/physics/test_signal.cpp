@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/random.hpp"
+#include "base/wide_vectors.hpp"
 #include "media/packetiser.hpp"
 
 namespace corvane::physics {
@@ -30,18 +31,21 @@ constexpr auto make_noise(std::uint64_t seed) {
 constexpr auto kFirstNoise = make_noise(1);
 constexpr auto kSecondNoise = make_noise(2);
 
-void exclusive_or(const std::uint8_t* first, const std::uint8_t* second, MutableBytes result) {
-  using Chunk = std::uint8_t __attribute__((vector_size(16)));
-  std::size_t at = 0;
-#pragma GCC unroll 3
-  for (; at + sizeof(Chunk) <= result.size(); at += sizeof(Chunk)) {
+CORVANE_WIDE_VECTORS void exclusive_or(const std::uint8_t* first, const std::uint8_t* second, MutableBytes result) {
+  using Chunk = std::uint8_t __attribute__((vector_size(32)));
+  if (result.size() < sizeof(Chunk)) {
+    for (std::size_t at = 0; at < result.size(); ++at) result[at] = first[at] ^ second[at];
+    return;
+  }
+  const std::size_t last = result.size() - sizeof(Chunk);
+  for (std::size_t at = 0;; at = std::min(at + sizeof(Chunk), last)) {
     Chunk left, right;
     std::memcpy(&left, first + at, sizeof(Chunk));
     std::memcpy(&right, second + at, sizeof(Chunk));
     left ^= right;
     std::memcpy(&result[at], &left, sizeof(Chunk));
+    if (at == last) return;
   }
-  for (; at < result.size(); ++at) result[at] = first[at] ^ second[at];
 }
 
 }  // namespace

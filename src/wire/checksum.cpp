@@ -2,10 +2,23 @@
 
 #include <arpa/inet.h>
 
+#include <algorithm>
+#include <array>
 #include <cstring>
+
+#include "base/wide_vectors.hpp"
 
 namespace corvane::wire {
 namespace {
+
+using Block = std::uint64_t __attribute__((vector_size(32)));
+
+/// A block of zeros, then a block of ones.
+constexpr auto kMasks = [] {
+  std::array<std::uint8_t, 2 * sizeof(Block)> masks{};
+  std::fill(masks.begin() + sizeof(Block), masks.end(), 0xff);
+  return masks;
+}();
 
 template <class T>
 T load(const std::uint8_t* from) {
@@ -21,31 +34,43 @@ std::uint16_t fold(std::uint64_t sum) {
   return static_cast<std::uint16_t>(sum + (sum >> 16));
 }
 
-/// Adds up whole blocks of 32 bytes. Each lane keeps its wrapped total and the total of its high halves, from which
-/// the total of the low halves follows, so the loop has no carries to chase.
-std::uint64_t sum_blocks(const std::uint8_t* from, std::size_t blocks) {
-  using Lanes = std::uint64_t __attribute__((vector_size(16)));
-  Lanes wrapped{};
-  Lanes high{};
-  for (; blocks != 0; --blocks, from += 32) {
-    const auto first = load<Lanes>(from);
-    const auto second = load<Lanes>(from + 16);
-    wrapped += first + second;
-    high += (first >> 32) + (second >> 32);
+/// Each lane keeps its wrapped total and the total of its high halves, from which the total of the low halves
+/// follows, so the loop has no carries to chase. `size` is at least one block.
+CORVANE_WIDE_VECTORS std::uint64_t sum_of_many(const std::uint8_t* from, std::size_t size) {
+  Block wrapped{};
+  Block high{};
+  Block block;
+  const std::uint8_t* const last = from + size - sizeof(Block);
+#pragma GCC unroll 2
+  for (; from < last; from += sizeof(Block)) {
+    std::memcpy(&block, from, sizeof block);
+    wrapped += block;
+    high += block >> 32;
   }
-  const Lanes total = wrapped - (high << 32) + high;
-  return total[0] + total[1];
+  // The last block overlaps the one before, so what has been counted is masked off.
+  Block uncounted;
+  std::memcpy(&uncounted, &kMasks[sizeof(Block) - static_cast<std::size_t>(from - last)], sizeof uncounted);
+  std::memcpy(&block, last, sizeof block);
+  block &= uncounted;
+  wrapped += block;
+  high += block >> 32;
+  const Block total = wrapped - (high << 32) + high;
+  return total[0] + total[1] + total[2] + total[3];
+}
+
+std::uint64_t sum_of_few(const std::uint8_t* from, std::size_t size) {
+  std::uint64_t sum = 0;
+  for (; size >= 4; size -= 4, from += 4) sum += load<std::uint32_t>(from);
+  return size == 0 ? sum : sum + load<std::uint16_t>(from);
 }
 
 }  // namespace
 
 // The sum is the same in either byte order (RFC 1071 §2), so it is taken in the machine's own.
 std::uint16_t internet_checksum(Bytes bytes, std::uint64_t seed) {
-  std::uint64_t sum = sum_blocks(bytes.data(), bytes.size() / 32);
-  const std::uint8_t* at = bytes.data() + bytes.size() / 32 * 32;
-  std::size_t left = bytes.size() % 32;
-  for (; left >= 4; left -= 4, at += 4) sum += load<std::uint32_t>(at);
-  for (std::size_t i = 0; i < left; ++i) seed += i % 2 == 0 ? at[i] << 8 : at[i];
+  const std::size_t even = bytes.size() & ~std::size_t{1};
+  if (even < bytes.size()) seed += bytes[even] << 8;
+  const std::uint64_t sum = even >= sizeof(Block) ? sum_of_many(bytes.data(), even) : sum_of_few(bytes.data(), even);
   return static_cast<std::uint16_t>(~fold(ntohs(fold(sum)) + seed));
 }
 
