@@ -14,7 +14,7 @@ HostStack::HostStack(const PerLeg<wire::Ipv4>& addresses, const platform::Platfo
 
 void HostStack::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
   const Leg leg = leg_of(port);
-  const auto frame = wire::parse_frame(bytes);
+  const auto frame = ports_.open(bytes);
   if (!frame) return reporter_.discarded(port, Discard::malformed);
   if (frame->content == wire::Content::udp && accepts(interfaces_[leg], frame->datagram)) {
     return host_->on_datagram(leg, frame->datagram, arrived);

@@ -51,7 +51,7 @@ Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, p
 
 void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
   gauges_[port].bytes_in += bytes.size() + kWireOverhead;
-  const auto frame = wire::parse_frame(bytes);
+  const auto frame = ports_.open(bytes);
   if (!frame) return reporter_.discarded(port, Discard::malformed);
   if (frame->content == wire::Content::foreign) return reporter_.discarded(port, Discard::unwanted);
   if (frame->content == wire::Content::igmp) return on_igmp(port, *frame);

@@ -40,7 +40,7 @@ class Chassis final : private WordClock {
   /// In any order. A frame that is early is held until it is due; a late one is stamped from the oscillator's past.
   /// With kernel stamps, `arrives` is the kernel's stamp. Returns when the frame will be wholly in, and wants a turn.
   TrueTime receive(PortId port, Frame frame, TrueTime arrives) {
-    return ports_.receive(port, std::move(frame), arrives);
+    return ports_.inbox(port).receive(std::move(frame), arrives);
   }
 
   /// With kernel stamps: when the datagram of a tagged Departure really left.

@@ -74,6 +74,7 @@ bool Converters::play(const media::Block& block) {
 bool Converters::is_intact(const media::Block& block) const {
   std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
   CORVANE_ASSERT(block.content.size() <= buffer.size());
+  for (std::size_t at = 0; at < block.content.size(); at += 64) __builtin_prefetch(&block.content[at]);
   const MutableBytes expected = MutableBytes(buffer).first(block.content.size());
   sources_.render(block.route.stream.id, block.packet, block.stamp, expected);
   return std::equal(expected.begin(), expected.end(), block.content.begin());

@@ -20,6 +20,7 @@ Frame FramePool::copy(Bytes bytes) {
   buffer.size = static_cast<std::uint16_t>(bytes.size());
   buffer.traffic = wire::classify(bytes);
   std::memcpy(buffer.bytes.data(), bytes.data(), bytes.size());
+  buffer.plain_udp = wire::is_plain_udp(bytes);
   return Frame(&buffer);
 }
 
@@ -52,6 +53,7 @@ void FramePool::grow(std::size_t buffers) {
   FrameBuffer* block = blocks_.emplace_back(std::make_unique<FrameBuffer[]>(buffers)).get();
   for (FrameBuffer& buffer : std::span(block, buffers)) {
     buffer.free_list = free_list_.get();
+    buffer.crosses_threads = !free_list_;
     if (free_list_) buffer.next_free = std::exchange(*free_list_, &buffer);
     ring_.push_back(&buffer);
   }

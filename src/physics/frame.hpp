@@ -15,10 +15,14 @@ namespace corvane::physics {
 
 struct alignas(64) FrameBuffer {
   std::atomic<std::uint32_t> holders = 0;
-  alignas(64) std::uint16_t size = 0;  ///< on a line apart from the count, which other cores keep writing
-  wire::Traffic traffic = wire::Traffic::other;
   FrameBuffer** free_list = nullptr;  ///< its pool's; none if it crosses threads
   FrameBuffer* next_free = nullptr;
+
+  // One cache line holds these and every header, and it is apart from the count, which other cores keep writing.
+  alignas(64) std::uint16_t size = 0;
+  wire::Traffic traffic = wire::Traffic::other;
+  bool plain_udp = false;
+  bool crosses_threads = false;
   wire::FrameBuffer bytes{};
 };
 
@@ -26,13 +30,17 @@ struct alignas(64) FrameBuffer {
 class Frame {
  public:
   Frame() = default;
-  Frame(const Frame& other) : buffer_(other.buffer_) { count(+1); }
+  Frame(const Frame& other) : buffer_(other.buffer_) {
+    if (buffer_ != nullptr) count(+1);
+  }
   Frame(Frame&& other) noexcept : buffer_(std::exchange(other.buffer_, nullptr)) {}
   Frame& operator=(Frame other) noexcept {
     std::swap(buffer_, other.buffer_);
     return *this;
   }
-  ~Frame() { count(-1); }
+  ~Frame() {
+    if (buffer_ != nullptr) count(-1);
+  }
 
   explicit operator bool() const { return buffer_ != nullptr; }
   Bytes bytes() const { return {buffer_->bytes.data(), buffer_->size}; }
@@ -40,21 +48,20 @@ class Frame {
   wire::Traffic traffic() const { return buffer_->traffic; }
   bool is_media() const { return traffic() == wire::Traffic::audio || traffic() == wire::Traffic::video; }
 
+  /// The bytes never change, so they are checked once, when they are copied in, and not by each node that they reach.
+  bool is_plain_udp() const { return buffer_->plain_udp; }
+
   /// For a frame that is about to be read, and may have been written on another core.
-  void prefetch() const {
-    for (std::size_t at = 0; at < kPrefetchBytes; at += 64) __builtin_prefetch(&buffer_->bytes[at]);
-  }
+  void prefetch_headers() const { __builtin_prefetch(&buffer_->size); }
 
  private:
-  static constexpr std::size_t kPrefetchBytes = 768;
-
+  friend class FanOut;
   friend class FramePool;
   explicit Frame(FrameBuffer* counted) : buffer_(counted) {}
 
   void count(std::uint32_t change) {
-    if (buffer_ == nullptr) return;
     std::atomic<std::uint32_t>& holders = buffer_->holders;
-    if (buffer_->free_list == nullptr) {
+    if (buffer_->crosses_threads) {
       holders.fetch_add(change, std::memory_order_acq_rel);
       return;
     }
@@ -64,6 +71,27 @@ class Frame {
   }
 
   FrameBuffer* buffer_ = nullptr;
+};
+
+/// Makes one share into many, and changes the count once, as it ends. None of them may be let go before that.
+class FanOut {
+ public:
+  explicit FanOut(Frame&& frame) : frame_(std::move(frame)) {}
+  FanOut(const FanOut&) = delete;
+  ~FanOut() {
+    if (shares_ > 1) frame_.count(shares_ - 1);
+    if (shares_ > 0) frame_.buffer_ = nullptr;
+  }
+
+  const Frame& frame() const { return frame_; }
+  Frame share() {
+    ++shares_;
+    return Frame(frame_.buffer_);
+  }
+
+ private:
+  Frame frame_;
+  std::uint32_t shares_ = 0;
 };
 
 /// The buffers of one node. On one thread, the last to be let go is the next to be used, since it is still in the

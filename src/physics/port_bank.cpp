@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/classify.hpp"
+
 namespace corvane::physics {
 namespace {
 
@@ -14,35 +16,38 @@ constexpr std::int64_t kStampTickNs = 8;
 
 PortBank::PortBank(const Backplane& backplane, NodeId node, std::span<const PortId> tapped, Oscillator& oscillator,
                    Random stamp_noise)
-    : backplane_(backplane), oscillator_(oscillator), stamp_noise_(stamp_noise), kernel_noise_(stamp_noise) {
+    : next_in_(backplane.show.nodes[node].ports.size(), TrueTime::never()),
+      next_out_(next_in_),
+      backplane_(backplane),
+      oscillator_(oscillator),
+      tournament_(next_in_.size()),
+      stamp_noise_(stamp_noise),
+      kernel_noise_(stamp_noise) {
   const std::vector<LinkId>& links = backplane.show.nodes[node].ports;
   outputs_.reserve(links.size());
+  inboxes_.reserve(links.size());
   for (PortId port = 0; port < links.size(); ++port) {
     const show::Link& link = backplane.show.links[links[port]];
     const auto direction = link.upper.node == node ? show::Direction::down : show::Direction::up;
     outputs_.emplace_back(backplane, link, direction, std::ranges::count(tapped, port) > 0, stamps_);
-    inputs_.push_back({.picoseconds_per_byte = 8'000'000'000'000 / link.bits_per_second, .counters = {port}});
+    inboxes_.emplace_back(link.bits_per_second, next_in_[port]);
+    tallies_.push_back({.counters = {port}});
   }
-  next_in_.assign(links.size(), TrueTime::never());
-  next_out_ = next_in_;
-  busy_.reserve(links.size());
   carrier_news_.reserve(2 * links.size());
   stamps_.reserve(4 * links.size());
 }
 
 void PortBank::reserve(std::size_t frames) {
-  for (Input& input : inputs_) input.inbox.reserve(frames);
+  for (Inbox& inbox : inboxes_) inbox.reserve(frames);
   for (Transmitter& output : outputs_) output.reserve(frames);
 }
 
 // ---- Out
 
 void PortBank::send(PortId port, Bytes frame, platform::StampTag tag) {
-  const bool passed_on = receiving_ != nullptr && frame.data() == receiving_->frame.bytes().data() &&
-                         frame.size() == receiving_->frame.size();
-  TrueTime ready = passed_on ? receiving_->at + kForwardingTime : own_at_;
-  if (passed_on && ready >= missed_) ready = std::max(ready, passed_on_from_);
-  outputs_[port].offer(passed_on ? Frame(receiving_->frame) : backplane_.frames.copy(frame), ready, tag);
+  const bool passed_on = receiving_ != nullptr && receiving_->is(frame);
+  const TrueTime ready = passed_on ? receiving_->ready : own_at_;
+  outputs_[port].offer(passed_on ? receiving_->fan_out.share() : backplane_.frames.copy(frame), ready, tag);
   next_out_[port] = std::min(next_out_[port], ready);
 }
 
@@ -54,11 +59,33 @@ void PortBank::transmit(PortRange ports, TrueTime horizon) {
 
 // ---- In
 
-TrueTime PortBank::next_delivery() const {
-  return carrier_news_.empty() ? std::min(earliest(next_in_), stamps_.next()) : backplane_.witness.now();
+std::optional<wire::Frame> PortBank::open(Bytes frame) const {
+  const bool checked = receiving_ != nullptr && receiving_->is(frame) && receiving_->fan_out.frame().is_plain_udp();
+  if (checked) return wire::open_plain_udp(frame);
+  return wire::parse_frame(frame);
 }
 
 void PortBank::deliver(platform::Node& node, PortRange ports, TrueTime now) {
+  if (!carrier_news_.empty() || stamps_.next() <= now) deliver_news(node, now);
+
+  tournament_.open(now);
+  for (PortId port = ports.first; port < ports.end; ++port) {
+    if (next_in_[port] <= now) tournament_.enter(port);
+  }
+  if (tournament_.entrants().empty()) return;
+  if (tournament_.entrants().size() == 1) {
+    for (const PortId port = tournament_.entrants()[0]; next_in_[port] <= now;) deliver_frame(node, port);
+    return;
+  }
+  for (const PortId port : tournament_.entrants()) inboxes_[port].prefetch();
+  for (tournament_.start(next_in_); !tournament_.is_over();) {
+    const PortId port = tournament_.winner();
+    deliver_frame(node, port);
+    tournament_.replay(next_in_[port]);
+  }
+}
+
+void PortBank::deliver_news(platform::Node& node, TrueTime now) {
   for (const SetCarrier& news : carrier_news_) node.on_carrier(news.port, news.up);
   carrier_news_.clear();
   while (stamps_.next() <= now) {
@@ -66,27 +93,18 @@ void PortBank::deliver(platform::Node& node, PortRange ports, TrueTime now) {
     const Duration early = backplane_.stamps == Stamps::modelled_kernel ? kernel_noise_.draw(left.at) : 0ns;
     node.on_departure(left.port, left.tag, stamp(left.at - early));
   }
-
-  for (PortId port = ports.first; port < ports.end; ++port) {
-    if (next_in_[port] <= now) busy_.push_back(port);
-  }
-  while (!busy_.empty()) {
-    const auto first = std::ranges::min_element(busy_, {}, [this](PortId port) { return next_in_[port].ns; });
-    deliver_frame(node, *first);
-    if (next_in_[*first] > now) busy_.erase(first);
-  }
 }
 
-void PortBank::deliver_frame(platform::Node& node, PortId port) {
-  Input& input = inputs_[port];
-  const Arrival arrival = input.inbox.pop();
-  next_in_[port] = input.inbox.next();
-  if (const Arrival* next = input.inbox.peek()) next->frame.prefetch();
-  ++input.counters.frames_in;
-  receiving_ = &arrival;
+[[gnu::always_inline]] inline void PortBank::deliver_frame(platform::Node& node, PortId port) {
+  Inbox::Arrival arrival = inboxes_[port].take();
   // Nanoseconds mean nothing to media, so its stamps are spared the noise.
-  node.on_frame(port, arrival.frame.bytes(),
-                arrival.frame.is_media() ? oscillator_.read(arrival.first_bit) : stamp(arrival.first_bit));
+  const LocalTime arrived = arrival.frame.is_media() ? oscillator_.read(arrival.first_bit) : stamp(arrival.first_bit);
+  const Bytes bytes = arrival.frame.bytes();
+  const TrueTime ready = arrival.at + kForwardingTime;
+  Receiving receiving{FanOut(std::move(arrival.frame)), bytes,
+                      ready < missed_ ? ready : std::max(ready, passed_on_from_)};
+  receiving_ = &receiving;
+  node.on_frame(port, bytes, arrived);
   receiving_ = nullptr;
 }
 
@@ -118,17 +136,18 @@ void PortBank::end_fault(evidence::FaultId id) {
 }
 
 void PortBank::count_discard(PortId port, platform::Discard why) {
-  evidence::PortCounters& counters = inputs_[port].counters;
+  evidence::PortCounters& counters = tallies_[port].counters;
   ++(why == platform::Discard::malformed ? counters.malformed : counters.unwanted);
 }
 
 void PortBank::write_counters() {
   for (PortId port = 0; port < count(); ++port) {
-    evidence::PortCounters& counters = inputs_[port].counters;
+    evidence::PortCounters& counters = tallies_[port].counters;
+    counters.frames_in = inboxes_[port].taken();
     outputs_[port].count_into(counters);
     const std::uint64_t frames = counters.frames_in + counters.frames_out + counters.overflowed + counters.no_carrier;
     const std::uint64_t digest = 2 * frames + counters.carrier;
-    if (std::exchange(inputs_[port].written, digest) != digest) backplane_.witness.write(counters);
+    if (std::exchange(tallies_[port].written, digest) != digest) backplane_.witness.write(counters);
   }
 }
 

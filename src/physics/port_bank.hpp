@@ -4,8 +4,10 @@
 #include <vector>
 
 #include "physics/discard_counter.hpp"
+#include "physics/inbox.hpp"
 #include "physics/kernel_noise.hpp"
 #include "physics/oscillator.hpp"
+#include "physics/tournament.hpp"
 #include "physics/transmitter.hpp"
 #include "platform/ports.hpp"
 
@@ -25,19 +27,12 @@ class PortBank final : public platform::Ports, public DiscardCounter {
   /// Makes room now, on every port, for bursts of this many frames.
   void reserve(std::size_t frames);
 
-  PortId count() const override { return static_cast<PortId>(inputs_.size()); }
+  PortId count() const override { return static_cast<PortId>(next_in_.size()); }
   void send(PortId port, Bytes frame, platform::StampTag tag) override;
+  std::optional<wire::Frame> open(Bytes frame) const override;
   PortRange all() const { return {0, count()}; }
 
-  /// Different ports may receive on different threads at once. Returns when the frame will be wholly in.
-  TrueTime receive(PortId port, Frame&& frame, TrueTime arrives) {
-    Input& input = inputs_[port];
-    const TrueTime due = arrives + Duration{wire::stored_size(frame.size()) * input.picoseconds_per_byte / 1000};
-    input.inbox.push({due, arrives, std::move(frame)});
-    if (due < next_in_[port]) next_in_[port] = due;
-    return due;
-  }
-  std::size_t waiting(PortId port) const { return inputs_[port].inbox.size(); }
+  Inbox& inbox(PortId port) { return inboxes_[port]; }
   void stamp_departure(const DepartureStamp& stamp) { stamps_.push(DepartureStamp(stamp)); }
 
   /// From here on, a frame that the node passes on is offered no earlier than `passed_on`, and one of its own at `own`.
@@ -53,7 +48,9 @@ class PortBank final : public platform::Ports, public DiscardCounter {
   void transmit(PortRange ports, TrueTime horizon);
 
   TrueTime next_stamp() const { return stamps_.next(); }
-  TrueTime next_delivery() const;
+  TrueTime next_delivery() const {
+    return carrier_news_.empty() ? std::min(earliest(next_in_), stamps_.next()) : backplane_.witness.now();
+  }
   TrueTime next_transmission() const { return earliest(next_out_); }
 
   void set_carrier(const SetCarrier& order);
@@ -64,14 +61,15 @@ class PortBank final : public platform::Ports, public DiscardCounter {
   void write_counters();
 
  private:
-  struct Arrival {
-    TrueTime at;  ///< of its last bit
-    TrueTime first_bit;
-    Frame frame;
+  /// The frame that the node is being told of.
+  struct Receiving {
+    FanOut fan_out;
+    Bytes bytes;
+    TrueTime ready;  ///< to be passed on
+
+    bool is(Bytes other) const { return other.data() == bytes.data() && other.size() == bytes.size(); }
   };
-  struct alignas(64) Input {
-    TimedQueue<Arrival> inbox;
-    std::uint64_t picoseconds_per_byte = 0;
+  struct Tally {
     evidence::PortCounters counters;
     std::uint64_t written = 0;  ///< a digest of the counters when they last went into the evidence
   };
@@ -81,24 +79,26 @@ class PortBank final : public platform::Ports, public DiscardCounter {
     for (const TrueTime time : times) first.ns = std::min(first.ns, time.ns);
     return first;
   }
+  void deliver_news(platform::Node& node, TrueTime now);
   void deliver_frame(platform::Node& node, PortId port);
   LocalTime stamp(TrueTime at);
 
-  const Backplane& backplane_;
-  Oscillator& oscillator_;
-  Random stamp_noise_;
-  KernelNoise kernel_noise_;
-  std::vector<Input> inputs_;
-  std::vector<Transmitter> outputs_;
   std::vector<TrueTime> next_in_;  ///< apart from the ports themselves, so that finding the busy ones is quick
   std::vector<TrueTime> next_out_;
-  std::vector<PortId> busy_;
-  TimedQueue<DepartureStamp> stamps_;
-  std::vector<SetCarrier> carrier_news_;
-  const Arrival* receiving_ = nullptr;
+  std::vector<Inbox> inboxes_;
+  std::vector<Transmitter> outputs_;
+  Receiving* receiving_ = nullptr;
   TrueTime passed_on_from_;
   TrueTime own_at_;
   TrueTime missed_;
+  TimedQueue<DepartureStamp> stamps_;
+  std::vector<SetCarrier> carrier_news_;
+  const Backplane& backplane_;
+  Oscillator& oscillator_;
+  Tournament tournament_;
+  Random stamp_noise_;
+  KernelNoise kernel_noise_;
+  std::vector<Tally> tallies_;
 };
 
 }  // namespace corvane::physics

@@ -2,57 +2,74 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
 #include <utility>
-#include <vector>
 
 #include "evidence/true_time.hpp"
 
 namespace corvane::physics {
 
-/// `Item` has a TrueTime `at`. Equals keep their order. It allocates only when it is longer than ever before.
-/// It is not a ring, because one that starts afresh whenever it empties stays in the same few cache lines.
+/// `Item` has a TrueTime `at`, and holds nothing once it has been moved from. Equals keep their order. It allocates
+/// only when it is longer than ever before. It is not a ring, because one that starts afresh whenever it empties stays
+/// in the same few cache lines.
 template <class Item>
 class TimedQueue {
  public:
+  /// Touches the pages.
   void reserve(std::size_t items) {
-    const std::size_t used = items_.size();
-    items_.resize(std::max(items, used));  // touches the pages
-    items_.resize(used);
+    if (items > capacity()) move_to_room_for(items);
   }
 
-  void push(Item&& item) {
-    if (items_.size() == items_.capacity() && 2 * head_ > items_.size()) [[unlikely]] {
-      items_.erase(items_.begin(), items_.begin() + std::exchange(head_, 0));
-    }
-    if (item.at >= last_) [[likely]] {
-      last_ = item.at;
-      items_.push_back(std::move(item));
-    } else {
-      const auto place = std::ranges::upper_bound(items_.begin() + head_, items_.end(), item.at, {}, &Item::at);
-      items_.insert(place, std::move(item));
-    }
+  /// Returns whether it is now the first.
+  bool push(Item&& item) {
+    if (tail_ == end_) [[unlikely]]
+      make_room();
+    Item* place = tail_++;
+    if (place != head_ && item.at < place[-1].at) [[unlikely]]
+      place = open_gap(item.at);
+    std::construct_at(place, std::move(item));
+    return place == head_;
   }
 
   Item pop() {
-    Item item = std::move(items_[head_]);
-    if (++head_ == items_.size()) {
-      items_.clear();
-      head_ = 0;
-      last_ = kLongAgo;
-    }
+    Item item = std::move(*head_);
+    if (++head_ == tail_) head_ = tail_ = slots_.get();
     return item;
   }
 
-  const Item* peek() const { return items_.empty() ? nullptr : &items_[head_]; }
-  TrueTime next() const { return items_.empty() ? TrueTime::never() : items_[head_].at; }
-  std::size_t size() const { return items_.size() - head_; }
+  bool empty() const { return head_ == tail_; }
+  std::size_t size() const { return static_cast<std::size_t>(tail_ - head_); }
+  TrueTime next() const { return empty() ? TrueTime::never() : head_->at; }
+  const Item* begin() const { return head_; }
+  const Item* end() const { return tail_; }
 
  private:
-  static constexpr TrueTime kLongAgo{-TrueTime::never().ns};
+  std::size_t capacity() const { return static_cast<std::size_t>(end_ - slots_.get()); }
 
-  std::vector<Item> items_;
-  std::size_t head_ = 0;
-  TrueTime last_ = kLongAgo;
+  [[gnu::noinline]] Item* open_gap(TrueTime at) {
+    Item* place = std::ranges::upper_bound(head_, tail_ - 1, at, {}, &Item::at);
+    std::move_backward(place, tail_ - 1, tail_);
+    return place;
+  }
+
+  [[gnu::noinline]] void make_room() {
+    if (2 * size() >= capacity()) return move_to_room_for(std::max<std::size_t>(2, 2 * capacity()));
+    tail_ = std::move(head_, tail_, slots_.get());
+    head_ = slots_.get();
+  }
+
+  void move_to_room_for(std::size_t items) {
+    auto slots = std::make_unique<Item[]>(items);
+    tail_ = std::move(head_, tail_, slots.get());
+    head_ = slots.get();
+    end_ = head_ + items;
+    slots_ = std::move(slots);
+  }
+
+  std::unique_ptr<Item[]> slots_;
+  Item* head_ = nullptr;
+  Item* tail_ = nullptr;
+  Item* end_ = nullptr;
 };
 
 }  // namespace corvane::physics

@@ -6,6 +6,7 @@
 #include "base/bytes.hpp"
 #include "base/ids.hpp"
 #include "base/time.hpp"
+#include "wire/frame.hpp"
 
 namespace corvane::platform {
 
@@ -21,6 +22,9 @@ class Ports {
 
   /// Queues `frame` by its DSCP, or counts it as dropped. Passing on the frame that is being received copies nothing.
   virtual void send(PortId port, Bytes frame, StampTag tag) = 0;
+
+  /// wire::parse_frame(), but quick for the frame that is being received if the hardware has checked it already.
+  virtual std::optional<wire::Frame> open(Bytes frame) const { return wire::parse_frame(frame); }
 };
 
 /// A single-threaded state machine on Ports. A turn is any number of on_*() calls, then one run().

@@ -118,6 +118,12 @@ std::optional<Frame> parse_frame(Bytes frame) {
   return parsed;
 }
 
+[[gnu::flatten]] bool is_plain_udp(Bytes bytes) {
+  Frame frame;
+  return open_ethernet(bytes, frame) && frame.content == Content::udp &&
+         frame.datagram.payload.size() + kUdpFrameOverhead == bytes.size();
+}
+
 Bytes build_udp_frame(MutableBytes buffer, const Datagram& datagram) {
   const IpHeader header{datagram.source.address, datagram.destination.address, datagram.dscp, kProtocolUdp, 32};
   const MutableBytes segment = begin_ip_frame(buffer, header, kUdpHeaderSize + datagram.payload.size());

@@ -30,6 +30,9 @@ struct Frame {
 /// the Ethernet header, they catch any one flipped bit in a frame built here.
 std::optional<Frame> parse_frame(Bytes frame);
 
+/// Whether it passes all of parse_frame()'s checks, and is a datagram with no options or padding, as nearly all are.
+bool is_plain_udp(Bytes frame);
+
 /// The builders return the part of `buffer` that they filled. The Ethernet addresses follow from the IP addresses.
 Bytes build_udp_frame(MutableBytes buffer, const Datagram& datagram);
 

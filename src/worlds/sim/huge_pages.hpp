@@ -10,9 +10,10 @@
 
 namespace corvane::worlds::sim {
 
-/// Only a hint, for the next `bytes` that this thread allocates. Pages that are never used cost nothing.
+/// Only a hint, for the next `bytes` that any thread allocates. Pages that are never used cost nothing.
 inline void prefer_huge_pages(std::size_t bytes) {
   constexpr std::uintptr_t kHugePage = 2 << 20;
+  mallopt(M_ARENA_MAX, 1);
   mallopt(M_TOP_PAD, static_cast<int>(bytes));
   mallopt(M_MMAP_THRESHOLD, 16 * kHugePage);
   const auto from = (reinterpret_cast<std::uintptr_t>(sbrk(0)) + kHugePage - 1) / kHugePage * kHugePage;

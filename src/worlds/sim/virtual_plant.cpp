@@ -1,6 +1,7 @@
 #include "worlds/sim/virtual_plant.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "physics/draws.hpp"
 #include "show/budget.hpp"
@@ -36,20 +37,34 @@ VirtualPlant::VirtualPlant(const show::Show& show, const physics::Sources& sourc
       options_(options),
       recorder_(recorder),
       on_status_(std::move(on_status)),
-      workers_(threads_for(show, options), homes_of(show, threads_for(show, options))),
+      workers_(threads_for(show, options)),
       packet_time_(show::packet_time(show)),
       needs_(show.nodes.size()),
-      tiers_(tiers_of(show)) {
+      shares_(workers_.threads()) {
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     berths_.push_back(std::make_unique<Berth>(*this, node));
     if (show.nodes[node].role == show::Role::controller) controllers_.push_back(node);
-    if (show.nodes[node].role != show::Role::network_switch) hosts_.push_back(node);
     berths_[node]->uplinks = show::uplink_of(show, node, show.nodes[node].network).has_value();
   }
   for (const show::Stream& stream : show.streams) {
     berths_[stream.sender]->sends_audio |= std::holds_alternative<media::AudioFormat>(stream.media.format);
   }
   if (controllers_.size() > 1) medium(controllers_.front()).shared = true;
+  share_out();
+}
+
+void VirtualPlant::share_out() {
+  const std::vector<unsigned> homes = homes_of(show_, workers_.threads());
+  const std::vector<std::vector<NodeId>> tiers = tiers_of(show_);
+  depth_ = tiers.size();
+  for (Share& share : shares_) share.tiers.resize(depth_);
+  for (std::size_t depth = 0; depth < depth_; ++depth) {
+    for (const NodeId node : tiers[depth]) shares_[homes[node]].tiers[depth].push_back(node);
+  }
+  for (NodeId node = 0; node < homes.size(); ++node) {
+    shares_[homes[node]].nodes.push_back(node);
+    if (show_.nodes[node].role != show::Role::network_switch) shares_[homes[node]].hosts.push_back(node);
+  }
 }
 
 // A chassis holds frames from other berths' pools.
@@ -63,38 +78,60 @@ VirtualPlant::~VirtualPlant() {
 // ---- The sweep
 
 void VirtualPlant::step(TrueTime limit) {
+  if (std::exchange(ordered_, false)) {
+    for (Share& share : shares_) look_ahead(share);
+  }
   until_ = std::min(limit, window_end());
-  const auto sends = [this](const Needs& needs) { return needs.transmission <= until_; };
-  const auto has_work = [this](const Needs& needs) {
+  const auto has_work = [this](NodeId node) {
+    const Needs& needs = needs_[node];
     return needs.mail.load(std::memory_order_relaxed) || std::min(needs.turn, needs.transmission) <= until_;
   };
-  for_busy(hosts_, sends, [this](NodeId host) { send_from_host(host); });
-  for (std::size_t depth = tiers_.size(); depth-- > 1;) {
-    for_busy(tiers_[depth], has_work, [this](NodeId node) { forward_up(node); });
+  for_each_share([&](Share& share) {
+    for (const NodeId host : share.hosts) {
+      if (needs_[host].transmission <= until_) send_from_host(host);
+    }
+  });
+  for (std::size_t depth = depth_; depth-- > 1;) {
+    for_each_share([&](Share& share) {
+      for (const NodeId node : share.tiers[depth] | std::views::filter(has_work)) forward_up(node);
+    });
   }
-  for (const auto& tier : tiers_) for_busy(tier, has_work, [this](NodeId node) { forward_down(node); });
-  for_busy(hosts_, has_work, [this](NodeId host) { catch_up(host); });
+  for (std::size_t depth = 0; depth < depth_; ++depth) {
+    for_each_share([&](Share& share) {
+      for (const NodeId node : share.tiers[depth] | std::views::filter(has_work)) forward_down(node);
+    });
+  }
+  for_each_share([&](Share& share) {
+    for (const NodeId host : share.hosts | std::views::filter(has_work)) catch_up(host);
+    look_ahead(share);
+  });
   now_ = until_;
 }
 
-TrueTime VirtualPlant::window_end() const {
+template <class Job>
+void VirtualPlant::for_each_share(Job job) {
+  if (shares_.size() == 1) return job(shares_[0]);
+  workers_.run([&](unsigned thread) { job(shares_[thread]); });
+}
+
+void VirtualPlant::look_ahead(Share& share) const {
   std::int64_t work = TrueTime::never().ns;
   std::int64_t capture = work;
-  for (const Needs& needs : needs_) {
+  for (const NodeId node : share.nodes) {
+    const Needs& needs = needs_[node];
     work = std::min(work, std::min(needs.turn.ns, needs.transmission.ns));
     capture = std::min(capture, needs.capture.ns);
   }
-  return std::min(std::max(now_, TrueTime{work}) + options_.window, std::max(now_, TrueTime{capture}) + kCaptureSlack);
+  share.work = {work};
+  share.capture = {capture};
 }
 
-template <class Busy, class Job>
-void VirtualPlant::for_busy(const std::vector<NodeId>& nodes, Busy busy, Job job) {
-  busy_.clear();
-  for (const NodeId node : nodes) {
-    if (busy(needs_[node])) busy_.push_back(node);
+TrueTime VirtualPlant::window_end() const {
+  TrueTime end = TrueTime::never();
+  for (const Share& share : shares_) {
+    end = std::min({end, std::max(now_, share.work) + options_.window, std::max(now_, share.capture) + kCaptureSlack});
   }
-  if (workers_.threads() > 1 && busy_.size() > 1) return workers_.share_out(busy_, job);
-  for (const NodeId node : busy_) job(node);
+  return end;
 }
 
 void VirtualPlant::send_from_host(NodeId host) {
@@ -153,7 +190,7 @@ void VirtualPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
   routing::Desk* desk = nullptr;
   chassis.seat(options_.assemble(show_, node, chassis.platform(), chassis.ports(), &desk));
   if (desk) berth.door.emplace(show_, *desk, berth, [&chassis] { return chassis.now(); });
-  note_needs(berth);
+  plug_in(berth);
 }
 
 void VirtualPlant::power_off(NodeId node) {
@@ -166,12 +203,27 @@ void VirtualPlant::power_off(NodeId node) {
 
 void VirtualPlant::set_frozen(NodeId node, bool frozen) {
   berths_[node]->frozen = frozen;
-  note_needs(*berths_[node]);
+  plug_in(*berths_[node]);
+}
+
+void VirtualPlant::plug_in(Berth& berth) {
+  for (PortId port = 0; port < berth.leads.size(); ++port) {
+    const show::LinkEnd end = berth.leads[port].far_end;
+    Lead& lead = berths_[end.node]->leads[end.port];
+    lead.inbox = berth.chassis ? &berth.chassis->ports().inbox(port) : nullptr;
+    lead.mail = berth.frozen ? nullptr : &needs_[berth.node].mail;
+  }
+  note_orders(berth);
+}
+
+void VirtualPlant::note_orders(const Berth& berth) {
+  note_needs(berth);
+  ordered_ = true;
 }
 
 void VirtualPlant::order(NodeId node, const physics::Order& order) {
   berths_[node]->chassis->obey(order, now_);
-  note_needs(*berths_[node]);
+  note_orders(*berths_[node]);
 }
 
 bool VirtualPlant::at_desk(NodeId controller, const std::function<void(routing::Desk&)>& visit) {
@@ -182,7 +234,7 @@ bool VirtualPlant::at_desk(NodeId controller, const std::function<void(routing::
   chassis.deliver(chassis.ports().all(), now_);
   visit(*berth.door);
   chassis.run();
-  note_needs(berth);
+  note_orders(berth);
   return true;
 }
 
@@ -202,17 +254,15 @@ VirtualPlant::Berth::Berth(VirtualPlant& owner, NodeId id)
     : plant(owner), node(id), witness(owner.recorder_.node(id)), frames(0, owner.workers_.threads() > 1) {
   for (const LinkId port : owner.show_.nodes[id].ports) {
     const show::Link& link = owner.show_.links[port];
-    far_ends.push_back(link.upper.node == id ? link.lower : link.upper);
+    leads.push_back({.far_end = link.upper.node == id ? link.lower : link.upper});
   }
 }
 
 void VirtualPlant::Berth::carry(PortId port, physics::Departure&& departure) {
-  const show::LinkEnd end = far_ends[port];
-  Berth& far = *plant.berths_[end.node];
-  if (!far.chassis || (far.frozen && far.chassis->ports().waiting(end.port) >= kFrozenRingFrames)) return;
-  far.chassis->ports().receive(end.port, std::move(departure.frame), departure.arrives);
-  std::atomic<bool>& mail = plant.needs_[end.node].mail;
-  if (!far.frozen && !mail.load(std::memory_order_relaxed)) mail.store(true, std::memory_order_relaxed);
+  const Lead& lead = leads[port];
+  if (!lead.inbox || (!lead.mail && lead.inbox->waiting() >= kFrozenRingFrames)) return;
+  lead.inbox->receive(std::move(departure.frame), departure.arrives);
+  if (lead.mail && !lead.mail->load(std::memory_order_relaxed)) lead.mail->store(true, std::memory_order_relaxed);
 }
 
 void VirtualPlant::Berth::write(const evidence::Record& record) {

@@ -46,6 +46,13 @@ class VirtualPlant final : public Plant {
   void order(NodeId node, const physics::Order& order) override;
 
  private:
+  /// Where a port's cable goes. It spares a frame the look at the far node, which another core keeps writing.
+  struct Lead {
+    physics::Inbox* inbox = nullptr;    ///< while that node has power
+    std::atomic<bool>* mail = nullptr;  ///< unless it is frozen
+    show::LinkEnd far_end;
+  };
+
   /// A node's place in the plant, through all its lives.
   struct Berth final : physics::Surroundings, evidence::Sink {
     Berth(VirtualPlant& owner, NodeId id);
@@ -59,7 +66,7 @@ class VirtualPlant final : public Plant {
     VirtualPlant& plant;
     NodeId node;
     evidence::Sink& witness;
-    std::vector<show::LinkEnd> far_ends;
+    std::vector<Lead> leads;
     PortId uplinks = 0;  ///< of a switch: one, or none at the root
     bool sends_audio = false;
     bool frozen = false;
@@ -78,14 +85,27 @@ class VirtualPlant final : public Plant {
     std::atomic<bool> mail = false;
   };
 
+  /// One thread's nodes, and the earliest of their needs.
+  struct alignas(64) Share {
+    std::vector<NodeId> nodes;
+    std::vector<NodeId> hosts;
+    std::vector<std::vector<NodeId>> tiers;  ///< the switches of both networks, from the roots down
+    alignas(64) TrueTime work;
+    TrueTime capture;
+  };
+
+  void share_out();
+  template <class Job>
+  void for_each_share(Job job);
+  void look_ahead(Share& share) const;
   TrueTime window_end() const;
-  template <class Busy, class Job>
-  void for_busy(const std::vector<NodeId>& nodes, Busy busy, Job job);
   void send_from_host(NodeId host);
   void forward_up(NodeId node);
   void forward_down(NodeId node);
   void catch_up(NodeId host);
   void note_needs(const Berth& berth);
+  void note_orders(const Berth& berth);
+  void plug_in(Berth& berth);
 
   const show::Show& show_;
   const physics::Sources& sources_;
@@ -96,10 +116,10 @@ class VirtualPlant final : public Plant {
   Duration packet_time_;
   std::vector<std::unique_ptr<Berth>> berths_;
   std::vector<Needs> needs_;
-  std::vector<NodeId> hosts_;
+  std::vector<Share> shares_;
+  std::size_t depth_ = 0;  ///< in tiers
   std::vector<NodeId> controllers_;
-  std::vector<std::vector<NodeId>> tiers_;  ///< the switches of both networks, from the roots down
-  std::vector<NodeId> busy_;
+  bool ordered_ = true;  ///< some node's needs have changed since the last window
   TrueTime now_;
   TrueTime until_;  ///< the end of the window being swept
 };

@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include <chrono>
+#include <span>
 
 namespace corvane::worlds::sim {
 namespace {
@@ -23,20 +24,15 @@ void spin_until(Done done) {
 
 }  // namespace
 
-Workers::Workers(unsigned threads, std::vector<unsigned> homes) : homes_(std::move(homes)), shares_(threads) {
+Workers::Workers(unsigned threads) : shares_(threads) {
   for (Share& share : std::span(shares_).subspan(1)) {
     helpers_.emplace_back([this, &share](const std::stop_token& stop) { serve(share, stop); });
   }
 }
 
-void Workers::share_out(std::span<const NodeId> nodes, const Job& job) {
-  job_ = &job;
-  undone_.store(nodes.size(), std::memory_order_relaxed);
-  for (Share& share : shares_) share.nodes.clear();
-  for (const NodeId node : nodes) shares_[homes_[node]].nodes.push_back(node);
-  for (Share& share : shares_) {
-    if (!share.nodes.empty()) share.unclaimed.store(true, std::memory_order_release);
-  }
+void Workers::run(const Job& job) {
+  undone_.store(shares_.size(), std::memory_order_relaxed);
+  for (Share& share : shares_) share.unclaimed.store(&job, std::memory_order_release);
 
   const auto overdue = std::chrono::steady_clock::now() + kPatience;
   const auto done = [this] { return undone_.load(std::memory_order_acquire) == 0; };
@@ -56,9 +52,10 @@ void Workers::serve(Share& share, const std::stop_token& stop) {
 }
 
 void Workers::work(Share& share) {
-  if (!share.unclaimed.exchange(false, std::memory_order_acquire)) return;
-  for (const NodeId node : share.nodes) (*job_)(node);
-  undone_.fetch_sub(share.nodes.size(), std::memory_order_release);
+  const Job* job = share.unclaimed.exchange(nullptr, std::memory_order_acquire);
+  if (job == nullptr) return;
+  (*job)(static_cast<unsigned>(&share - shares_.data()));
+  undone_.fetch_sub(1, std::memory_order_release);
 }
 
 unsigned usable_cores() {
