@@ -57,6 +57,11 @@ class EgressQueue {
     return true;
   }
 
+  /// The same for a frame that would wait, if the caller knows that nothing will overtake it or push it out: nothing
+  /// else waits, and it starts at `start`, which is not before free_at().
+  void send_at(std::size_t size, Time start) { occupy_line(size, start); }
+  std::size_t room() const { return room_; }
+
   /// A full buffer makes room by pushing out the newest frames of lower classes, or else refuses this one.
   /// `dropped(Frame&&)` is called for each frame that is lost either way.
   template <class Dropped>

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <optional>
 #include <utility>
 
 #include "base/assert.hpp"
@@ -20,13 +21,18 @@ class Joins {
     const auto found = counts_.find(gone);
     CORVANE_ASSERT(found != counts_.end());
     if (--found->second == 0) counts_.erase(found);
+    covered_ = {};
     return std::none_of(counts_.begin(), counts_.end(), [&](auto& join) { return join.first.first == gone.first; });
   }
 
   /// A host hears its own datagrams only if it names itself as their source.
   bool cover(const wire::Datagram& datagram, wire::Ipv4 own_address) const {
-    return counts_.contains(key(datagram.destination, datagram.source.address)) ||
-           (datagram.source.address != own_address && counts_.contains(key(datagram.destination, {})));
+    const Key exact = key(datagram.destination, datagram.source.address);
+    if (covered_ == exact) return true;
+    if (!counts_.contains(exact))
+      return datagram.source.address != own_address && counts_.contains(key(datagram.destination, {}));
+    covered_ = exact;
+    return true;
   }
 
  private:
@@ -41,6 +47,7 @@ class Joins {
     std::size_t operator()(const Key& key) const { return key.first + key.second; }
   };
 
+  mutable std::optional<Key> covered_;  ///< the last that was found: most hosts have one stream, and a cold cache
   boost::unordered_flat_map<Key, std::uint32_t, Hash> counts_;
 };
 

@@ -37,6 +37,7 @@ void Transmitter::reserve(std::size_t frames) {
 
 TrueTime Transmitter::transmit(TrueTime horizon) {
   for (;;) {
+    if (queue_.empty() && carrier_ && next_flood_ == TrueTime::never()) send_unhindered(horizon);
     const TrueTime offered = offers_.next();
     const TrueTime starts = queue_.next_start();
     const TrueTime next = {std::min(std::min(offered.ns, starts.ns), next_flood_.ns)};
@@ -52,6 +53,20 @@ TrueTime Transmitter::transmit(TrueTime horizon) {
     } else {
       pour_flood();
     }
+  }
+}
+
+// A frame that cannot be overtaken or pushed out leaves when the line is free, so it need not be put in the buffer.
+[[gnu::flatten]] inline void Transmitter::send_unhindered(TrueTime horizon) {
+  while (!offers_.empty()) {
+    const Offer& first = *offers_.begin();
+    const TrueTime start = std::max(first.at, queue_.free_at());
+    if (start > horizon || first.at < played_to_ - kMissedItsMoment) return;
+    if (start > first.at &&
+        (class_of(first.frame) != burst_.most_urgent || burst_.bytes > queue_.room() || junk_sent_.back() > first.at))
+      return;
+    queue_.send_at(first.frame.size(), start);
+    leave(offers_.pop(), start);
   }
 }
 

@@ -31,7 +31,12 @@ class Transmitter {
 
   void reserve(std::size_t frames);
 
-  void offer(Frame&& frame, TrueTime ready, std::uint32_t tag) { offers_.push({ready, std::move(frame), tag}); }
+  void offer(Frame&& frame, TrueTime ready, std::uint32_t tag) {
+    if (offers_.empty()) burst_ = {};
+    burst_.bytes += wire::stored_size(frame.size());
+    burst_.most_urgent = std::min(burst_.most_urgent, class_of(frame));
+    offers_.push({ready, std::move(frame), tag});
+  }
 
   /// Sends off every frame that starts to leave by `horizon`, and returns when there will next be work to do.
   TrueTime transmit(TrueTime horizon);
@@ -59,6 +64,16 @@ class Transmitter {
     TrueTime next;
   };
 
+  /// Takes in all that has been offered since no offer was last waiting to be played.
+  struct Burst {
+    std::size_t bytes = 0;
+    wire::Traffic most_urgent = wire::Traffic::other;
+  };
+
+  wire::Traffic class_of(const Frame& frame) const {
+    return frame.traffic() == wire::Traffic::timing && !timing_priority_ ? wire::Traffic::other : frame.traffic();
+  }
+  void send_unhindered(TrueTime horizon);
   void admit(Offer&& offer);
   void enqueue(Offer&& offer, std::size_t size, wire::Traffic traffic);
   void pour_flood();
@@ -66,6 +81,7 @@ class Transmitter {
   void leave_queue(TrueTime undisturbed_until);
 
   TimedQueue<Offer> offers_;
+  Burst burst_;
   TrueTime next_flood_ = TrueTime::never();
   TrueTime played_to_;
   bool carrier_ = false;
