@@ -5,6 +5,12 @@
 
 namespace corvane {
 
+/// To the nearest nanosecond.
+constexpr Duration share_of(Duration span, double share) {
+  const double exact = static_cast<double>(span.count()) * share;
+  return Duration{static_cast<std::int64_t>(exact + (exact < 0 ? -0.5 : 0.5))};
+}
+
 struct Timeline {
   LocalTime anchor;
   ShowTime reading;  ///< at the anchor
@@ -12,13 +18,13 @@ struct Timeline {
 
   constexpr ShowTime show_time(LocalTime local) const {
     const Duration elapsed = local - anchor;
-    return reading + elapsed + from_seconds(seconds(elapsed) * rate);
+    return reading + elapsed + share_of(elapsed, rate);
   }
 
   /// The inverse of show_time(), to within a nanosecond.
   constexpr LocalTime local_time(ShowTime show) const {
     const Duration elapsed = show - reading;
-    return anchor + elapsed - from_seconds(seconds(elapsed) * rate / (1 + rate));
+    return anchor + elapsed - share_of(elapsed, rate / (1 + rate));
   }
 
   /// The same clock, without a step, running at another rate from `now` on.

@@ -55,8 +55,7 @@ Receiver::Receiver(Duration latency, ReceiverActions& actions) : latency_(latenc
 void Receiver::set_clock(const Timeline& clock, LocalTime now) {
   const bool first = !clock_;
   clock_ = clock;
-  local_now_ = now;
-  now_ = clock.show_time(now);
+  move_to(now);
   if (!first) return;
 
   next_stats_ = now_ + kStatsInterval;

@@ -39,6 +39,12 @@ class Receiver {
   /// Tells the time of this turn. Until the first call there is no show time, and nothing plays.
   void set_clock(const Timeline& clock, LocalTime now);
 
+  /// The same, when there is a clock and it has not been steered.
+  void move_to(LocalTime now) {
+    local_now_ = now;
+    now_ = clock_->show_time(now);
+  }
+
   enum class Verdict : std::uint8_t { taken, malformed, unwanted };
   Verdict on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived);
 

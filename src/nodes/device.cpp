@@ -34,8 +34,14 @@ Device::Device(const DeviceConfig& config, const platform::Platform& platform, p
 }
 
 void Device::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
-  if (Timekeeper::wants(datagram)) return timekeeper_.on_datagram(port_of(leg), datagram, arrived);
-  if (keeper_ && RouteOutlet::wants(datagram)) return keeper_->on_datagram(leg, datagram);
+  if (Timekeeper::wants(datagram)) {
+    at_ease_ = false;
+    return timekeeper_.on_datagram(port_of(leg), datagram, arrived);
+  }
+  if (RouteOutlet::wants(datagram) && keeper_) {
+    at_ease_ = false;
+    return keeper_->on_datagram(leg, datagram);
+  }
 
   begin_turn();
   using Verdict = media::Receiver::Verdict;
@@ -46,10 +52,12 @@ void Device::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arri
 }
 
 void Device::on_departure(Leg leg, platform::StampTag tag, LocalTime departed) {
+  at_ease_ = false;
   timekeeper_.on_departure(port_of(leg), tag, departed);
 }
 
 void Device::on_carrier(Leg leg, bool up) {
+  at_ease_ = false;
   timekeeper_.on_carrier(port_of(leg), up);
   if (keeper_) keeper_->logbook().note_carrier(leg, up);
   if (herald_) herald_->on_carrier(port_of(leg), up);
@@ -59,8 +67,9 @@ LocalTime Device::run() {
   LocalTime due = keep_time();
   due = std::min(due, run_media());
   if (announcer_) due = std::min(due, announce());
-  if (!keeper_) return due;
-  return std::min({due, keeper_->run(timekeeper_.timeline(), timekeeper_.status()), run_herald()});
+  if (keeper_) due = std::min({due, keeper_->run(timekeeper_.timeline(), timekeeper_.status()), run_herald()});
+  at_ease_ = timekeeper_.timeline() && receiver_.patched();
+  return due;
 }
 
 LocalTime Device::run_herald() {
@@ -95,14 +104,21 @@ LocalTime Device::run_media() {
 
 // After a pause the lock state is stale, and it must be true before the first block is marked with it.
 void Device::begin_turn() {
-  if (time_kept_ != platform_.clock.now()) keep_time();
+  const LocalTime now = platform_.clock.now();
+  if (time_kept_ == now) return;
+  if (at_ease_ && now < time_due_) {
+    time_kept_ = now;
+    return receiver_.move_to(now);
+  }
+  keep_time();
 }
 
 LocalTime Device::keep_time() {
-  const LocalTime due = timekeeper_.run();
+  at_ease_ = false;
+  time_due_ = timekeeper_.run();
   time_kept_ = platform_.clock.now();
   if (timekeeper_.timeline()) receiver_.set_clock(*timekeeper_.timeline(), *time_kept_);
-  return due;
+  return time_due_;
 }
 
 ShowTime Device::send_due(media::Sender& sender, ShowTime now) {
@@ -152,6 +168,7 @@ void Device::route_stopped(media::OutputId output, media::SampleTime from) {
 }
 
 void Device::gap(const media::Gap& gap) {
+  at_ease_ = false;
   platform_.reporter.gap(gap);
   if (keeper_) keeper_->logbook().note_gap(gap);
 }

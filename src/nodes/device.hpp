@@ -35,6 +35,7 @@ class Device final : public platform::Host, private media::ReceiverActions {
   void on_departure(Leg leg, platform::StampTag tag, LocalTime departed) override;
   void on_carrier(Leg leg, bool up) override;
   LocalTime run() override;
+  bool is_at_ease() const override { return at_ease_; }
 
  private:
   void begin_turn();
@@ -56,6 +57,8 @@ class Device final : public platform::Host, private media::ReceiverActions {
   platform::Platform platform_;
   platform::Network& network_;
   bool mute_when_unlocked_;
+  bool at_ease_ = false;  ///< nothing but media has come since the last run(), and no route waits to retire
+  LocalTime time_due_;    ///< when the timekeeper next needs a turn, if it hears nothing
   HostTimekeeper timekeeper_;
   std::vector<media::Sender> senders_;
   media::Receiver receiver_;

@@ -37,6 +37,7 @@ void HostStack::on_igmp(Leg leg, Bytes payload) {
   if (message->kind() == Kind::report || message->kind() == Kind::other) {
     return reporter_.discarded(port_of(leg), Discard::unwanted);
   }
+  stirred_ = true;
   interfaces_[leg].subscriber.on_query(*message);
 }
 
@@ -54,12 +55,14 @@ void HostStack::on_departure(PortId port, platform::StampTag tag, LocalTime depa
 }
 
 void HostStack::on_carrier(PortId port, bool up) {
+  stirred_ = true;
   interfaces_[leg_of(port)].subscriber.on_carrier(up);
   host_->on_carrier(leg_of(port), up);
 }
 
 LocalTime HostStack::run() {
   LocalTime next = host_->run();
+  stirred_ = false;
   const LocalTime now = clock_.now();
   for (const Leg leg : kLegs) {
     fabric::Subscriber& subscriber = interfaces_[leg].subscriber;
@@ -77,11 +80,13 @@ void HostStack::send(Leg leg, const wire::Datagram& datagram, platform::StampTag
 }
 
 void HostStack::join(Leg leg, wire::Endpoint group, wire::Ipv4 source) {
+  stirred_ = true;
   interfaces_[leg].joins.add(group, source);
   interfaces_[leg].subscriber.set({group.address, source}, true);
 }
 
 void HostStack::leave(Leg leg, wire::Endpoint group, wire::Ipv4 source) {
+  stirred_ = true;
   if (interfaces_[leg].joins.remove(group, source)) interfaces_[leg].subscriber.set({group.address, source}, false);
 }
 

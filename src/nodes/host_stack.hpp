@@ -25,6 +25,7 @@ class HostStack final : public platform::Node, public platform::Network, private
   void on_departure(PortId port, platform::StampTag tag, LocalTime departed) override;
   void on_carrier(PortId port, bool up) override;
   LocalTime run() override;
+  bool is_at_ease() const override { return !stirred_ && host_->is_at_ease(); }
 
   void send(Leg leg, const wire::Datagram& datagram, platform::StampTag tag) override;
   void join(Leg leg, wire::Endpoint group, wire::Ipv4 source) override;
@@ -46,6 +47,7 @@ class HostStack final : public platform::Node, public platform::Network, private
   platform::Clock& clock_;
   platform::Reporter& reporter_;
   platform::Ports& ports_;
+  bool stirred_ = true;  ///< IGMP may have something to say
   PerLeg<Interface> interfaces_;
   boost::container::flat_set<std::uint16_t> listening_;
   std::unique_ptr<platform::Host> host_;  ///< last, because it may leave its groups as it goes

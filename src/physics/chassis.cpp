@@ -63,7 +63,7 @@ TrueTime Chassis::turn(TrueTime now, TrueTime horizon) {
   return std::min(next_turn(), ports_.next_transmission());
 }
 
-void Chassis::run() {
+void Chassis::run_node() {
   const TrueTime now = witness_.now();
   // A turn at least once a second, even for a node that wants none, keeps its counters fresh.
   wanted_ = std::clamp(node_->run(), clock_.now(), clock_.now() + 1s);

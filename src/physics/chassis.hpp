@@ -67,7 +67,9 @@ class Chassis final : private WordClock {
     if (now > witness_.now()) clock_.move_to(now);
     ports_.deliver(*node_, from, now);
   }
-  void run();
+  void run() {
+    if (now() >= wake_ || now() >= counters_due_ || !node_->is_at_ease()) run_node();
+  }
 
   /// The end of the packet time in which the node next wakes, which is when a sender has audio to send.
   TrueTime next_capture(Duration packet_time) const;
@@ -76,6 +78,7 @@ class Chassis final : private WordClock {
 
  private:
   Tick tick() override;
+  void run_node();
 
   ChassisSpec spec_;
   Witness witness_;

@@ -33,6 +33,7 @@ class Host {
   virtual void on_departure(Leg leg, StampTag tag, LocalTime departed) = 0;
   virtual void on_carrier(Leg leg, bool up) = 0;
   virtual LocalTime run() = 0;
+  virtual bool is_at_ease() const { return false; }
 };
 
 }  // namespace corvane::platform

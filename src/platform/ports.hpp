@@ -41,6 +41,10 @@ class Node {
 
   /// Does whatever is due, and says when it next needs a turn. It may be given one earlier, or much later.
   virtual LocalTime run() = 0;
+
+  /// Whether all that it has been told since the last run() is dealt with, as passing media is. A turn before the time
+  /// that it asked for may then go without its run().
+  virtual bool is_at_ease() const { return false; }
 };
 
 }  // namespace corvane::platform
