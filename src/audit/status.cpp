@@ -11,6 +11,9 @@ void StatusJudge::judge(const Moment& moment) {
   const std::vector<bool> sound = parts_that_must_lock(moment, moment.reach.sound());
   const std::vector<bool> usable = parts_that_must_lock(moment, moment.reach.usable());
 
+  // A handover is an election, and has as long. It does not start the 10 s again.
+  if (moment.reach_changed && moment.reach.was_ordered()) handed_over_by_ = moment.from + kElectionLimit;
+
   std::set<timing::ClockIdentity> followed;
   bool all_locked = true;
   for (NodeId node = 0; node < devices_.size(); ++node) {
@@ -23,7 +26,8 @@ void StatusJudge::judge(const Moment& moment) {
     // Once the plant is calm it must stay locked. Amid faults elsewhere, or light loss, it must lock now and then.
     TrueTime due = std::max(device.locked_or_unable, moment.slewed_by[node]) + kLockLimit;
     if (!device.could_lock) device.unsound = moment.until;
-    if (device.could_lock) due = std::min(due, std::max(moment.settled_at(node), device.unsound + kLockLimit));
+    if (device.could_lock)
+      due = std::min(due, std::max({moment.settled_at(node), device.unsound + kLockLimit, handed_over_by_}));
 
     judge_admission(moment, node);
     judge_lock(moment, node, due);

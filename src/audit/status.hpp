@@ -40,6 +40,7 @@ class StatusJudge {
 
   Hearing& hearing_;
   std::vector<Device> devices_;
+  TrueTime handed_over_by_;
 };
 
 }  // namespace corvane::audit
