@@ -10,9 +10,10 @@ from product import CORVANE
 SWARM = Path(CORVANE).with_name("swarm")
 
 
-def assert_all_hold(first, seeds):
+def assert_all_hold(first, seeds, *options):
     jobs = len(os.sched_getaffinity(0))
-    done = subprocess.run([SWARM, f"--first={first}", f"--seeds={seeds}", f"--jobs={jobs}"], capture_output=True, text=True)
+    command = [SWARM, f"--first={first}", f"--seeds={seeds}", f"--jobs={jobs}", *options]
+    done = subprocess.run(command, capture_output=True, text=True)
     print(done.stdout)
     assert done.returncode == 0, done.stdout + done.stderr
 
@@ -24,6 +25,11 @@ def test_no_seed_breaks_a_promise_and_all_lock_once_healed(first, seeds):
 
 def test_a_rack_that_is_repatched_as_it_boots_begins_no_route_before_its_join_can_bring_it():
     assert_all_hold(711_997, 1)
+
+
+@pytest.mark.soak
+def test_nor_does_a_harsh_seed():
+    assert_all_hold(1, 400, "--harsh")
 
 
 def test_a_thawed_switchs_backlog_of_control_traffic_holds_up_no_audio():

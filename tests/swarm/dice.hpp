@@ -12,9 +12,17 @@
 
 namespace corvane::swarm {
 
+/// A harsh trial draws from wider ranges, and from more kinds of plant and of trouble.
+enum class Temper { usual, harsh };
+
 class Dice : public Random {
  public:
-  explicit Dice(Random random) : Random(random) {}
+  explicit Dice(Random random, Temper temper = Temper::usual) : Random(random), temper_(temper) {}
+
+  bool harsh() const { return temper_ == Temper::harsh; }
+
+  /// Never, and without using up a draw, in a usual trial.
+  bool harsh_chance(double share) { return harsh() && chance(share); }
 
   /// Both ends included.
   int between(int least, int most) { return least + static_cast<int>(below(most - least + 1)); }
@@ -27,6 +35,9 @@ class Dice : public Random {
   T one_of(const std::vector<T>& choices) {
     return choices[below(choices.size())];
   }
+
+ private:
+  Temper temper_;
 };
 
 /// As a TOML value.

@@ -73,14 +73,14 @@ class Tally {
   std::map<audit::Promise, std::uint64_t> held_;
 };
 
-int sweep(const std::string& program, std::uint64_t first, std::uint64_t count, unsigned jobs) {
-  Tally tally(program);
+int sweep(const std::string& program, Temper temper, std::uint64_t first, std::uint64_t count, unsigned jobs) {
+  Tally tally(temper == Temper::harsh ? program + " --harsh" : program);
   std::atomic<std::uint64_t> next = first;
   std::vector<std::jthread> workers;
   while (workers.size() < jobs) {
     workers.emplace_back([&] {
       for (std::uint64_t seed = next++; seed < first + count; seed = next++) {
-        tally.add(seed, run_trial(seed, evidence::Scratch().path()));
+        tally.add(seed, run_trial(seed, temper, evidence::Scratch().path()));
       }
     });
   }
@@ -88,11 +88,11 @@ int sweep(const std::string& program, std::uint64_t first, std::uint64_t count, 
   return tally.finish();
 }
 
-int replay(std::uint64_t seed, const std::filesystem::path& parent) {
+int replay(std::uint64_t seed, Temper temper, const std::filesystem::path& parent) {
   const std::filesystem::path folder = parent / fmt::format("swarm-{}", seed);
   std::filesystem::remove_all(folder);
   std::filesystem::create_directories(folder);
-  const Result<audit::Report> report = run_trial(seed, folder);
+  const Result<audit::Report> report = run_trial(seed, temper, folder);
   if (report) fmt::print("{}", audit::as_table(*report));
   const bool good = report && passed(*report);
   fmt::print("{}\nThe show, the scenario and the evidence are in {}\n", good ? "Passed." : complaint(report),
@@ -108,6 +108,7 @@ int main(int count, char** arguments) {
   std::uint64_t seeds = 200;
   unsigned jobs = std::thread::hardware_concurrency();
   std::optional<std::uint64_t> replay;
+  bool harsh = false;
   std::filesystem::path out = "out";
   CLI::App options("Random plants under random faults, judged by the checker");
   options.add_option("--first", first, "The first seed");
@@ -115,6 +116,9 @@ int main(int count, char** arguments) {
   options.add_option("--jobs", jobs, "How many at once");
   options.add_option("--replay", replay, "Run this seed alone, and keep its files");
   options.add_option("--out", out, "Where to keep them");
+  options.add_flag("--harsh", harsh, "Deeper and odder plants, under more faults at once");
   CLI11_PARSE(options, count, arguments);
-  return replay ? corvane::swarm::replay(*replay, out) : corvane::swarm::sweep(arguments[0], first, seeds, jobs);
+  const auto temper = harsh ? corvane::swarm::Temper::harsh : corvane::swarm::Temper::usual;
+  return replay ? corvane::swarm::replay(*replay, temper, out)
+                : corvane::swarm::sweep(arguments[0], temper, first, seeds, jobs);
 }

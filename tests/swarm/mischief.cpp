@@ -129,6 +129,21 @@ void delay(Occasion on) {
   if (on.dice.chance(0.4)) say(on, "ramp = {}", quoted(on.dice.span(100ms, 10s)));
 }
 
+/// The same both ways, which leaves a path sound.
+void even_delay(Occasion on) {
+  on.event.delayed = on_links(on, "delay", false);
+  say(on, "by = {}\ntraffic = \"timing\"", quoted(on.dice.span(250ns, 2ms)));
+  if (on.dice.chance(0.4)) say(on, "ramp = {}", quoted(on.dice.span(10ms, 2s)));
+}
+
+/// It may fall in step with the messages of a pulse, and take the same one every time.
+void patterned_loss(Occasion on) {
+  on_links(on, "loss");
+  std::string pattern = "x";
+  for (int n = on.dice.between(1, 15); n > 0; --n) pattern += on.dice.chance(0.15) ? 'x' : '.';
+  say(on, "pattern = \"{}\"", pattern);
+}
+
 void jitter(Occasion on) {
   on.event.delayed = on_links(on, "jitter");
   say(on, "by = {}", quoted(on.dice.span(100ns, on.dice.chance(0.2) ? 300ms : 1ms)));
@@ -185,12 +200,18 @@ void hand_over(Occasion on) {
   on.event.length.reset();
 }
 
-constexpr Mischief kMischief[] = {{cut, 6},    {unplug, 3}, {flap, 3},      {loss, 3},      {corrupt, 1},
-                                  {delay, 5},  {jitter, 2}, {duplicate, 1}, {replay, 2},    {flood, 1},
-                                  {reboot, 7}, {freeze, 4}, {heat, 2},      {hand_over, 1}, {black_out, 1}};
+constexpr Mischief kMischief[] = {{cut, 6},        {unplug, 3},         {flap, 3},      {loss, 3},      {corrupt, 1},
+                                  {delay, 5},      {jitter, 2},         {duplicate, 1}, {replay, 2},    {flood, 1},
+                                  {reboot, 7},     {freeze, 4},         {heat, 2},      {hand_over, 1}, {black_out, 1},
+                                  {even_delay, 5}, {patterned_loss, 2}, {hand_over, 3}};
+
+/// The last few are for harsh trials alone.
+constexpr std::size_t kUsualKinds = 15;
 
 }  // namespace
 
-std::span<const Mischief> all_mischief() { return kMischief; }
+std::span<const Mischief> all_mischief(bool harsh) {
+  return std::span(kMischief).first(harsh ? std::size(kMischief) : kUsualKinds);
+}
 
 }  // namespace corvane::swarm

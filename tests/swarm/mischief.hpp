@@ -1,4 +1,4 @@
-// Every kind of trouble that the swarm can make. A new kind is one function and one line in all_mischief().
+// Every kind of trouble that the swarm can make. A new kind is one function and one line in all_mischief(bool harsh).
 #pragma once
 
 #include <span>
@@ -32,6 +32,6 @@ struct Mischief {
   int weight;
 };
 
-std::span<const Mischief> all_mischief();
+std::span<const Mischief> all_mischief(bool harsh);
 
 }  // namespace corvane::swarm

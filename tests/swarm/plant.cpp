@@ -7,12 +7,13 @@ namespace {
 
 class Draft {
  public:
-  explicit Draft(Dice dice) : dice_(dice), switches_{dice_.between(1, 7), dice_.between(1, 7)} {}
+  explicit Draft(Dice dice) : dice_(dice), switches_{draw_switches(), draw_switches()} {}
 
   std::string write() {
     text_ = "name = \"swarm\"\nlatency = \"4ms\"\n";
+    if (dice_.harsh_chance(0.4)) text_ += fmt::format("stamp_noise = \"{}ns\"\n", dice_.one_of<int>({0, 4, 8, 30}));
     for (const Leg leg : kLegs) tree(leg);
-    for (int n = dice_.one_of<int>({1, 2, 2, 2, 3, 3}); n > 0; --n) {
+    for (int n = dice_.one_of<int>({1, 2, 2, 2, 3, 3}) + 2 * dice_.harsh_chance(0.2); n > 0; --n) {
       host("grandmaster", fmt::format("gm-{}", n));
       text_ += fmt::format("priority1 = {}\n", dice_.one_of<int>({1, 100, 128}));
     }
@@ -21,17 +22,23 @@ class Draft {
     for (int n = 1; n <= devices; ++n) {
       host("device", fmt::format("amp-{}", n));
       text_ += "kind = \"amplifier\"\noutputs = 4\n";
+      if (n > 1 && dice_.harsh_chance(0.15)) text_ += "voter = false\n";
+      if (dice_.harsh_chance(0.1)) text_ += "mute_when_unlocked = true\n";
     }
     media(devices);
     return text_;
   }
 
  private:
+  int draw_switches() { return dice_.between(1, dice_.harsh() ? 12 : 7); }
+
   void tree(Leg leg) {
     const double chain = dice_.uniform();
     for (int n = 1; n <= switches_[leg]; ++n) {
       node("switch", fmt::format("{}-{}", name(leg), n));
       text_ += fmt::format("network = \"{}\"\n", name(leg));
+      if (dice_.harsh_chance(0.1)) text_ += "timing_priority = false\n";
+      if (transparent_ && dice_.chance(0.4)) text_ += "ptp = \"transparent\"\n";
       if (n == 1) continue;
       text_ += fmt::format("uplink = \"{}-{}\"\n", name(leg), dice_.chance(chain) ? n - 1 : dice_.between(1, n - 1));
       cable(2500);
@@ -48,6 +55,7 @@ class Draft {
   void node(std::string_view role, const std::string& node_name) {
     text_ += fmt::format("\n[[{}]]\nname = \"{}\"\n", role, node_name);
     if (dice_.chance(0.3)) text_ += fmt::format("error_ppm = {}\n", dice_.one_of<int>({-20, 20}));
+    if (dice_.harsh_chance(0.2)) text_ += fmt::format("wander_ppb = {}\n", dice_.one_of<int>({0, 2, 3}));
   }
 
   /// Some have a fixed asymmetry, calibrated to within what a show allows by default.
@@ -66,6 +74,7 @@ class Draft {
 
   Dice dice_;
   PerLeg<int> switches_;
+  bool transparent_ = dice_.harsh_chance(0.15);
   std::string text_;
 };
 

@@ -18,7 +18,7 @@ std::vector<Mischief> draw_repertoire(Dice& dice) {
   const double share = dice.uniform(0.2, 1);
   std::vector<Mischief> repertoire;
   while (repertoire.empty()) {
-    for (const Mischief& mischief : all_mischief()) {
+    for (const Mischief& mischief : all_mischief(dice.harsh())) {
       if (dice.chance(share)) repertoire.insert(repertoire.end(), mischief.weight, mischief);
     }
   }
@@ -29,10 +29,10 @@ std::vector<Mischief> draw_repertoire(Dice& dice) {
 /// then they outlast the 10 s after which a wounded plant is held to its promises too.
 Duration add_storm(const show::Show& show, const std::vector<Mischief>& repertoire, Dice& dice, Duration start,
                    std::vector<Event>& events) {
-  const bool siege = dice.chance(0.25);
+  const bool siege = dice.chance(dice.harsh() ? 0.4 : 0.25);
   const Duration width = dice.span(100ms, 4s);
   Duration end = start;
-  for (int n = dice.between(1, 6); n > 0; --n) {
+  for (int n = dice.between(1, dice.harsh() ? 10 : 6); n > 0; --n) {
     Event& event = events.emplace_back(Event{.at = start + from_seconds(dice.uniform() * seconds(width))});
     event.length = siege ? start + width + dice.span(11s, 13s) - event.at : dice.span(50ms, 6s);
     dice.one_of(repertoire).make({show, dice, event});
@@ -42,9 +42,12 @@ Duration add_storm(const show::Show& show, const std::vector<Mischief>& repertoi
 }
 
 /// An asymmetry shows only as a change of round trip. Where neither end of the link can remember the round trip from
-/// before, no measurement can see it (docs/timing.md, "Limits").
+/// before, no measurement can see it (docs/timing.md, "Limits"). Two clocks that meet through a transparent switch
+/// first measure each other when one comes to follow the other, which may be at any time.
 bool is_unseeable(const show::Show& show, const Event& delay, const std::vector<Event>& events) {
   return std::ranges::any_of(delay.delayed, [&](LinkId link) {
+    const auto forwards = [&](show::LinkEnd end) { return show.nodes[end.node].forwards_ptp(); };
+    if (forwards(show.links[link].upper) || forwards(show.links[link].lower)) return true;
     return std::ranges::any_of(events, [&](const Event& other) {
       const bool forgets = std::ranges::count(other.rebooted, show.links[link].upper.node) > 0;
       return other.at < kMeasured || (forgets && other.at < delay.at + *delay.length);

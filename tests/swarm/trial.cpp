@@ -19,13 +19,14 @@ std::filesystem::path saved(const std::filesystem::path& file, const std::string
 
 }  // namespace
 
-Result<audit::Report> run_trial(std::uint64_t seed, const std::filesystem::path& folder) {
+Result<audit::Report> run_trial(std::uint64_t seed, Temper temper, const std::filesystem::path& folder) {
   const Random random(seed);
   const bool has_crew = random.fork(3).chance(0.5);
-  const std::string plant = random_plant(Dice(random.fork(1))) + (has_crew ? more_to_patch(Dice(random.fork(4))) : "");
+  const std::string plant =
+      random_plant(Dice(random.fork(1), temper)) + (has_crew ? more_to_patch(Dice(random.fork(4))) : "");
   const auto show = show::load_show(saved(folder / "show.toml", plant));
   if (!show) return tl::unexpected(show.error());
-  Schedule schedule = random_schedule(*show, Dice(random.fork(2)));
+  Schedule schedule = random_schedule(*show, Dice(random.fork(2), temper));
   if (has_crew) schedule.text += random_crew(schedule.healed, Dice(random.fork(5)));
   return show::load_scenario(saved(folder / "scenario.toml", schedule.text), *show)
       .and_then([&](const show::Scenario& scenario) {
