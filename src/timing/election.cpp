@@ -79,7 +79,9 @@ bool Election::accepts(const Source& source) const {
 bool Election::should_succeed(LocalTime now) const {
   if (settings_.role != ClockRole::candidate || !estimate_ || only_guesses()) return false;
   const bool adopted = has_adopted(*estimate_);
-  if (adopted && now - takeover_ordered_at_ < kPatientOrder) {
+  // Handovers in quick succession would pile up what each inherits, and keep the plant out of lock.
+  const bool clearing = claim_.reign.held && estimate_->uncertainty.inherited > 0 && tenure(now) < kHoldoverWarrant;
+  if (adopted && !clearing && now - takeover_ordered_at_ < kPatientOrder) {
     // Just after a measurement, when what it inherits is at its best.
     if (estimate_->uncertainty.as_of > takeover_ordered_at_ || now - takeover_ordered_at_ > kApprenticeship)
       return true;

@@ -93,6 +93,13 @@ TEST(Takeover, CanBeOrderedByTheOperator) {
   EXPECT_TRUE(stayed(run, "near-2", LockState::locked, 5s, 20s));
 }
 
+TEST(Takeover, OrderedAgainAndAgainDoesNotKeepADeepPlantOutOfLock) {
+  const Rehearsal run(silenced(load_show("shows/towers.toml")), R"(
+    duration = "30s"
+    event = [{ at = "15s", do = "take-over", role = "backup", pick = 1, every = "700ms", times = 12 }])");
+  EXPECT_TRUE(run.holds({audit::Promise::time, audit::Promise::status}));
+}
+
 TEST(WithoutAnyGrandmaster, ThePlantStaysInStepSaysHowAndTeachesTheOneThatReturns) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "75s"
