@@ -72,6 +72,54 @@ break `play` there with `phy` stamps too ([rig-full-size.md](rig-full-size.md)).
 timed messages go as datagrams. True time then crosses with the media, but reaches no clock.
 In its one run so far, that held every promise: 15.1 cores, 69 ms needed, 97 ns settled, and none of 78,937 bounds short.
 
-The margin is not wide. One quiet run of the club, with rings, on cores that it shared with compilers and simulations, broke
-`status`: 4.8 device-seconds out of lock in 25 s. It was 348 ns apart and its bounds were true. We suspect slower stamps
-on contended cores, but have not shown it.
+The margin was not wide. One quiet run of the club, on cores that it shared with compilers, broke `status`, and so did a
+bad night on a Xeon, though the true spread was under 170 ns. We suspected slower stamps on contended cores.
+
+## The slow stamps were cold memory
+
+That guess was wrong: on the Xeon a core of its own was as slow as a shared one. So we looked at each place in a train,
+and by accident at one whose stamps were collected after every eight. The median delays by place were 1,395, 651, 534 ...
+then **168, 153, 144, 147**, 576, 618, 521, 614, and so on: four quick after each collection, then four slow. Our reading
+is that the kernel allocates a buffer for each probe and for each stamp, and that one just freed is still in the cache.
+Sixteen in a row never get one. Quickest of the train in ns, on six to eight busy cores:
+
+| Train | Median | 90% | 99% | Cost |
+|---|---|---|---|---|
+| 16 at once | 197 to 219 | 344 to 363 | 468 to 508 | 88 µs |
+| 64 at once | 163 to 218 | 266 to 360 | 346 to 525 | |
+| 8, collect, 8 | 104 to 107 | 127 to 132 | 233 to 246 | 78 µs |
+| 8, 4, 4 | 106 | 127 | 215 | 72 µs |
+| two rehearsals of 4 to itself, then 4 | 105 | 124 to 129 | 198 to 212 | 57 to 64 µs |
+| rehearsing until one is quick, then 4 | 103 | 126 | 202 | 59 µs |
+
+Longer trains were no cure, and adaptive ones no better than fixed. We took **four bursts of four**, which needs no new
+message. We then recorded every train of three bad nights (101,000 each). A round trip's excess over its shortest:
+
+| | Median | 90% | 99% | 99.9% | Least of a second: 99% | 99.9% |
+|---|---|---|---|---|---|---|
+| 16 at once | 69 | 338 | 659 | 957 | 175 | 297 |
+| bursts, cores of its own | 53 | 158 | 375 | 571 | 59 | 77 |
+| bursts, cores shared with compilers | 50 | 163 | 396 | 563 | 56 | 142 |
+| the sim's model, refitted | 58 | 222 | 499 | 708 | 103 | 147 |
+
+The model had been milder at the median (46) than what we measured. It is now harsher than the bursts in every column.
+
+## Where the 500 ns went
+
+We replayed those traces through chains of five `Link`s, as in Stenholt, with modelled oscillators. A typical bound was 247:
+50 of doubt, 72 of drift and 125 of noise. Only the noise ever spiked, to 600. A few late samples on one side looked like
+heat, and the servo tripled its wander at each of them, without limit. The share of pulses with a bound over 450 ns:
+
+| | 30 ppb/s | 250 ppb/s |
+|---|---|---|
+| as it was | 0.14% | 3.7% |
+| bursts | 0.004% | 0.83% |
+| and a servo looser throughout (30 ppb, not 12) | | 1.8% |
+| or a gentler leap when it is sure of heat | 0.004% | 1.1% |
+| or suspicion loosens it to a quarter of `drift_ppb` at most | 0 | 0.06% |
+| **and a late exchange counts by its quicker way** | **0** (308 ns at worst) | **0.05%** |
+| and a late sample does not restart the drift term | 0 (387 ns) | 0.33% |
+
+At 250 ppb/s the chosen row's bound fell short in none of 238,000 pulses of the quiet trace, and in up to 21 with the model's
+noise, with no error over 420 ns. The last row was meant to cure that. It did not (26, on a harsher model still), and cost
+whole plants their lock in 10 nights of 24 against 1, so we dropped it. In whole plants no bound fell short in 150,000 claims.
