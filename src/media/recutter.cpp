@@ -4,7 +4,6 @@
 
 #include "media/packetiser.hpp"
 #include "media/playout.hpp"
-#include "wire/rtp.hpp"
 
 namespace corvane::media {
 namespace {
@@ -40,8 +39,8 @@ Recutter::Recutter(const Stream& stream, Duration latency)
 
 bool Recutter::is_sound(Bytes packet) const {
   const auto rtp = wire::parse_rtp(packet);
-  if (!rtp || rtp->header.payload_type != dialect_.payload_type || packet.size() > wire::kMaxDatagramPayload)
-    return false;
+  if (!rtp || packet.size() > wire::kMaxDatagramPayload) return false;
+  if (rtp->header.payload_type != dialect_.payload_type && !dialect_.is_presumed()) return false;
   if (!raster_) return !rtp->payload.empty() && rtp->payload.size() % their_unit_bytes_ == 0;
   return wire::for_each_segment(rtp->payload, [this](wire::RowSegment segment, Bytes) { return fits(segment); });
 }
@@ -58,6 +57,7 @@ std::span<const Recutter::Whole> Recutter::take(Leg leg, Bytes packet, ShowTime 
   leg_ = leg;
   arrival_ = arrival;
   completed_.clear();
+  if (dialect_.is_presumed() && !raster_ && !bears_out(rtp)) return {};
 
   // A slip leaves out a whole frame, so that it is always reported as a gap and never passes for unbroken sound.
   const std::int64_t frame = cadence_.packets_per_frame();
@@ -77,6 +77,16 @@ std::span<const Recutter::Whole> Recutter::take(Leg leg, Bytes packet, ShowTime 
     take_samples(stamp, rtp.payload);
   }
   return completed_;
+}
+
+/// A wrong guess would be noise in the loudspeakers. It is right if each packet lasts until the next one's timestamp.
+bool Recutter::bears_out(const wire::RtpPacket& rtp) {
+  std::optional<wire::RtpHeader>& expected = expected_[leg_];
+  if (expected && expected->sequence == rtp.header.sequence) borne_out_ = expected->timestamp == rtp.header.timestamp;
+  expected = rtp.header;
+  ++expected->sequence;
+  expected->timestamp += static_cast<std::uint32_t>(rtp.payload.size() / their_unit_bytes_);
+  return borne_out_;
 }
 
 void Recutter::take_samples(SampleTime stamp, Bytes samples) {

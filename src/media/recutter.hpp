@@ -9,6 +9,7 @@
 
 #include "media/foreign_clock.hpp"
 #include "media/raster.hpp"
+#include "wire/rtp.hpp"
 
 namespace corvane::media {
 
@@ -38,6 +39,7 @@ class Recutter {
     PerLeg<Units> brought;
   };
 
+  bool bears_out(const wire::RtpPacket& rtp);
   void take_samples(SampleTime stamp, Bytes samples);
   void take_pixels(PacketNumber frame, wire::RowSegment segment, Bytes pixels);
   void place(PacketNumber packet, std::size_t units, std::size_t first, Bytes piece);
@@ -56,7 +58,9 @@ class Recutter {
   std::vector<Slot> slots_;
   std::unique_ptr<std::uint8_t[]> contents_;
   PacketNumber newest_ = 0;
-  PacketNumber resume_from_ = 0;  ///< after a slip
+  PacketNumber resume_from_ = 0;                     ///< after a slip
+  PerLeg<std::optional<wire::RtpHeader>> expected_;  ///< of the next packet, if a presumed format is right
+  bool borne_out_ = false;
 
   // Of the packet that is being taken.
   Leg leg_ = Leg::red;

@@ -49,6 +49,10 @@ struct Dialect {
   std::uint8_t bits = 24;                     ///< 16 or 24 in a sample; 8 or 10 in a pixel's component
   std::optional<std::uint32_t> clock_offset;  ///< its timestamp at show time's epoch. None if it has its own clock
 
+  /// No SDP has told the format. RFC 3551 keeps this type for telephony, so no stream that we could play has it.
+  static constexpr std::uint8_t kPresumed = 0;
+
+  bool is_presumed() const { return payload_type == kPresumed; }
   bool operator==(const Dialect&) const = default;
 };
 

@@ -184,7 +184,9 @@ std::string Station::lacks_proof(const Awaited& awaited, const Switch& made) con
 ListedRoute Station::list(const Feed& feed, LocalTime now) const {
   const Source& source = plant_.stream(feed.stream).source;
   const auto listed = [&](Standing standing, std::string reason) {
-    if (source.stream.dialect && !source.stream.dialect->clock_offset) {
+    if (source.stream.dialect && source.stream.dialect->is_presumed()) {
+      reason += (reason.empty() ? "" : "; ") + source.name + " came without an SDP, so its format is only presumed";
+    } else if (source.stream.dialect && !source.stream.dialect->clock_offset) {
       reason += (reason.empty() ? "" : "; ") + source.name + " has its own clock, so it will slip now and then";
     }
     return ListedRoute{route_of(feed, source.stream), source.name, standing, std::move(reason)};

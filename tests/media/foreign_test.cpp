@@ -73,6 +73,23 @@ class Foreign : public testing::Test {
   Stream stream;
 };
 
+TEST_F(Foreign, APresumedFormatPlaysOnlyWhileTheTimestampsBearItOut) {
+  play({Dialect::kPresumed});
+  const auto send_numbered = [&](int n, int samples) {
+    std::vector<std::uint8_t> bytes = packet(48 * n, samples);
+    store_be(&bytes[2], static_cast<std::uint16_t>(n));
+    bench.deliver(captured(48 * n + 48), Leg::red, stream, bytes);
+  };
+  // Stereo. After a loss, its timestamp has moved by just as much as a mono packet of that size lasts.
+  for (const int n : {0, 1, 2, 4, 6, 7, 8, 9}) send_numbered(n, 96);
+  bench.run_until(captured(48 * 10));
+  EXPECT_TRUE(heard().empty());
+  for (int n = 10; n < 30; ++n) send_numbered(n, 48);
+  bench.run_until(captured(48 * 31));
+  ASSERT_EQ(heard().size(), 19 * 48);
+  EXPECT_EQ(breaks(), 0);
+}
+
 TEST_F(Foreign, PacketsOfAnyLengthPlayAtTheirStampsLessTheOffset) {
   play({96, 16, kOffset});
   Random random(1);

@@ -116,9 +116,19 @@ PerLeg<media::Flow> flows_in(const Json& parameters) {
   return flows;
 }
 
+/// For a group that is joined without an SDP: one channel of L24, as a receiver is one output, or the show's pictures.
+media::Stream presumed_stream(const show::Show& show, const show::Node& device) {
+  if (!shows_pictures(device)) return {.format = media::AudioFormat{1}, .dialect = {{media::Dialect::kPresumed, 24}}};
+  const auto camera = std::ranges::find_if(show.streams, [](const show::Stream& stream) {
+    return std::holds_alternative<media::VideoFormat>(stream.media.format);
+  });
+  return {.format = camera == show.streams.end() ? media::VideoFormat{} : camera->media.format,
+          .dialect = {{media::Dialect::kPresumed, 10}}};
+}
+
 /// Sets the edit's source, and returns it.
-media::Stream choose_stream(const show::Show& show, const Json& parameters, const media::Route* route,
-                            routing::Edit& edit) {
+media::Stream choose_stream(const show::Show& show, const show::Node& device, const Json& parameters,
+                            const media::Route* route, routing::Edit& edit) {
   const PerLeg<media::Flow> flows = flows_in(parameters);
   for (const show::Stream& own : show.streams) {
     if (!media::tells_of({.format = own.media.format, .flows = flows}, own.media)) continue;
@@ -126,12 +136,9 @@ media::Stream choose_stream(const show::Show& show, const Json& parameters, cons
     return own.media;
   }
   const Json& file = parameters["transport_file"];
-  if (file["data"].is_null()) {
-    // A guess at the format would be noise in the loudspeakers.
-    require(route && route->stream.dialect && route->stream.flows == flows,
-            "that is none of the show's streams, so its format is unknown: stage its SDP as the transport_file");
-  }
-  media::Stream stream = file["data"].is_null() ? route->stream : media::foreign_stream(sdp_in(file));
+  media::Stream stream = presumed_stream(show, device);
+  if (route && route->stream.dialect && route->stream.flows == flows) stream = route->stream;
+  if (!file["data"].is_null()) stream = media::foreign_stream(sdp_in(file));
   stream.id = 0;
   stream.flows = flows;
   if (const Result<> sound = media::check_foreign(stream); !sound) throw BadRequest{sound.error().message};
@@ -229,7 +236,7 @@ routing::Edit edit_for(const show::Show& show, const Terminal& receiver, const J
   if (parameters["master_enable"] == false) return edit;
 
   edit.verb = routing::Verb::add;
-  const media::Stream stream = choose_stream(show, parameters, route, edit);
+  const media::Stream stream = choose_stream(show, device, parameters, route, edit);
   const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
   require(shows_pictures(device) == !audio, "{} takes {}", device.name,
           audio ? "video, not audio" : "audio, not video");
