@@ -127,6 +127,14 @@ void Controller::glance(NodeId device) {
   if (positions_.contains(device)) courier_.send(device, Glance{});
 }
 
+void Controller::keep_memo(const std::string& name, std::optional<std::string> text) {
+  if (term_) term_->keep_memo(name, std::move(text), now_());
+}
+
+bool Controller::has_saved_memo(const std::string& name) const { return term_ && term_->memos().is_saved(name); }
+
+std::map<std::string, std::string> Controller::memos() const { return term_ ? term_->memos().all() : Memos().all(); }
+
 Leadership Controller::leadership() const { return term_ ? term_->leadership() : Leadership{.trouble = trouble_}; }
 
 std::optional<ShowTime> Controller::show_time() const { return term_ ? term_->show_time(now_()) : std::nullopt; }

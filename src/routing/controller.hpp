@@ -54,6 +54,9 @@ class Controller final : public Desk {
   std::vector<LogEntry> log(std::uint64_t after, std::size_t most) const override;
   std::vector<Notice> notices(std::optional<NodeId> only) const override { return noticeboard_.list(only, now_()); }
   void glance(NodeId device) override;
+  void keep_memo(const std::string& name, std::optional<std::string> text) override;
+  bool has_saved_memo(const std::string& name) const override;
+  std::map<std::string, std::string> memos() const override;
   Leadership leadership() const override;
   std::optional<ShowTime> show_time() const override;
   void subscribe(std::function<void(const Event&)> listener) override;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -114,6 +115,11 @@ class Desk {
 
   /// Has a device put its meters' readings in its bulletins for the next few seconds.
   virtual void glance(NodeId device) = 0;
+
+  /// Has the store keep `text` for a client, or without one forget it. Give the controller a turn afterwards.
+  virtual void keep_memo(const std::string& name, std::optional<std::string> text) = 0;
+  virtual bool has_saved_memo(const std::string& name) const = 0;
+  virtual std::map<std::string, std::string> memos() const = 0;
 
   virtual Leadership leadership() const = 0;
 

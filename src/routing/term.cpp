@@ -58,6 +58,8 @@ void Term::load(const Contents& store) {
   for (const auto& [key, value] : store) {
     if (key == kEpochKey) {
       leader_.epoch = from_stored<std::uint64_t>(value).value_or(0) + 1;
+    } else if (key.starts_with(Memos::kPrefix)) {
+      damaged += !memos_.load(key, value);
     } else if (key.starts_with(History::kPrefix)) {
       damaged += !history_.load(value);
     } else if (key.starts_with(Refusals::kPrefix)) {
@@ -169,6 +171,11 @@ void Term::explain_wait(Reply& reply, LocalTime now) const {
   sum_up(reply);
 }
 
+void Term::keep_memo(const std::string& name, std::optional<std::string> text, LocalTime now) {
+  memos_.keep(name, std::move(text));
+  save_at_ = now;
+}
+
 LocalTime Term::run(LocalTime now) {
   while (!agenda_.empty() && agenda_.begin()->first <= now) {
     stirred_.insert(agenda_.begin()->second);
@@ -244,6 +251,7 @@ LocalTime Term::save(LocalTime now) {
   commit_ = {std::exchange(unsaved_, {}), epoch_wanted_, now};
   save_at_ = LocalTime::never();
   Transaction transaction{{kEpochKey, to_stored(epoch_wanted_)}};
+  memos_.begin_save(transaction);
   for (const std::size_t device : commit_->devices) {
     transaction[std::string(kTablePrefix) + plant_.devices[device].name] = stations_[device].ledger.begin_save();
   }
@@ -269,6 +277,7 @@ void Term::on_committed(LocalTime now) {
     if (ledger.saved_id() != before) events_.push_back(TableChanged{ledger.device().node, ledger.saved_id().version});
     stirred_.insert(device);
   }
+  memos_.end_save();
   failure_.clear();
   if (std::exchange(leader_.epoch, done.epoch) == done.epoch) return;
   for (std::size_t device = 0; device < stations_.size(); ++device) stirred_.insert(device);

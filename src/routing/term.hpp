@@ -10,6 +10,7 @@
 #include "routing/courier.hpp"
 #include "routing/history.hpp"
 #include "routing/intake.hpp"
+#include "routing/memos.hpp"
 #include "routing/pencil.hpp"
 #include "routing/refusals.hpp"
 #include "routing/station.hpp"
@@ -31,6 +32,9 @@ class Term {
 
   Reply submit(const Request& request, LocalTime now);
   std::optional<Reply> reply(RequestKey request, LocalTime now) const;
+
+  void keep_memo(const std::string& name, std::optional<std::string> text, LocalTime now);
+  const Memos& memos() const { return memos_; }
 
   const std::vector<Station>& stations() const { return stations_; }
   const History& history() const { return history_; }
@@ -57,6 +61,7 @@ class Term {
   std::vector<Station> stations_;
   Admission admission_;
   Intake intake_;
+  Memos memos_;
   History history_;
   Refusals refusals_;
   Pencil pencil_{stations_, history_};

@@ -26,6 +26,11 @@ class Door final : public routing::Desk {
   }
   std::vector<routing::Notice> notices(std::optional<NodeId> only) const override { return desk_.notices(only); }
   void glance(NodeId device) override { desk_.glance(device); }
+  void keep_memo(const std::string& name, std::optional<std::string> text) override {
+    desk_.keep_memo(name, std::move(text));
+  }
+  bool has_saved_memo(const std::string& name) const override { return desk_.has_saved_memo(name); }
+  std::map<std::string, std::string> memos() const override { return desk_.memos(); }
   routing::Leadership leadership() const override { return desk_.leadership(); }
   std::optional<ShowTime> show_time() const override { return desk_.show_time(); }
   void subscribe(std::function<void(const routing::Event&)> listener) override { desk_.subscribe(std::move(listener)); }

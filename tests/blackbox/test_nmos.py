@@ -91,6 +91,40 @@ def test_a_bulk_activation_switches_on_one_sample_and_one_that_is_cancelled_neve
     api.acknowledged(remove("wedge-1"), remove("wedge-2"))
 
 
+def test_a_scheduled_activation_outlives_the_controller_and_so_does_its_cancellation(room):
+    plant, api, client = room
+    for wedge, seconds in {1: 6, 2: 6, 3: 2}.items():
+        later = client.connection_to("vocal", {"mode": "activate_scheduled_relative", "requested_time": f"{seconds}:0"})
+        assert (answer := client.patch(f"wedge-{wedge}:2", later)).status == 202
+        if wedge == 1:
+            promised = answer.json["activation"]
+    assert client.patch("wedge-2:2", {"activation": {"mode": None}}).status == 200
+    plant.fault("power-off", "node=control", "for=2s")
+    eventually(api.is_settled)
+    assert client.get(client.path("receivers", "wedge-1:2") + "/staged")["activation"] == promised
+    assert client.patch("wedge-1:2", {"master_enable": False}).status == 423
+
+    eventually(lambda: client.active("wedge-1:2")["activation"] == promised)
+    eventually(lambda: playing(plant, "wedge-1") | playing(plant, "wedge-3") == {("wedge-1", 2, "vocal"), ("wedge-3", 2, "vocal")})
+    assert api.routes("wedge-2") == set(), "the third fell due in the dark and came late, but the second was cancelled"
+    seconds, ns = map(int, promised["activation_time"].split(":"))
+    reply = api.get(f"/requests/{api.get('/log')['entries'][-1]['id']}?wait_ms=10000")
+    assert reply["receivers"][0]["from_sample"] == (seconds * 10**9 + ns) * 48 // 10**6
+
+    api.acknowledged(remove("wedge-1", 2), remove("wedge-3", 2))
+    plant.fault("power-off", "node=control", "for=100ms")
+    eventually(api.is_settled)
+    assert not client.active("wedge-1:2")["master_enable"] and api.routes("wedge-*") == set(), "none is carried out twice"
+
+
+def test_a_group_without_an_sdp_is_joined_as_one_channel(room):
+    _, api, client = room
+    legs = [{"multicast_ip": "239.69.0.2"}, {"multicast_ip": "239.69.0.3"}]
+    assert client.patch("wedge-3:4", {"master_enable": True, "activation": NOW, "transport_params": legs}).status == 200
+    assert [route["channels"] for route in api.get("/routes?receiver=wedge-3")["routes"]] == [1]
+    api.acknowledged(remove("wedge-3", 4))
+
+
 def test_a_foreign_sdp_with_one_leg_is_routed_and_is_not_acknowledged_while_nothing_arrives(room):
     _, api, client = room
     file = {"type": "application/sdp", "data": FOREIGN}
@@ -124,7 +158,7 @@ def test_a_bad_request_gets_a_clear_error_and_changes_nothing(room):
         ({**good, "transport_params": [{}, {"interface_ip": "192.0.2.1"}]}, "fixes this interface_ip"),
         ({**good, "activation": {"mode": "activate_scheduled_absolute", "requested_time": "-1:0"}}, "seconds:nanoseconds"),
         ({**good, "activation": {"mode": "activate_scheduled_relative", "requested_time": "4294967295:0"}}, "four days"),
-        ({**on, "transport_params": [{"multicast_ip": "239.69.0.2"}, {"rtp_enabled": False}]}, "stage its SDP"),
+        ({**on, "transport_params": [{"multicast_ip": None}, {"rtp_enabled": False}]}, "unicast is not received"),
         (good, "thin.red"),  # its cable is too slow for it
     ]:
         response = client.patch("thin:1", body)

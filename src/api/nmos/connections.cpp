@@ -44,15 +44,34 @@ void Connections::refresh(std::function<void()> then) {
   if (waiting_.size() > 1) return;
   // Answers come through the hatch in order, so those who join meanwhile miss nothing that they have been told.
   service_.hatch.ask(
-      [](routing::Desk& desk) {
-        return std::tuple(desk.leadership(), desk.show_time(), Lookout::now(), desk.devices());
+      [known = diary_epoch_](routing::Desk& desk) {
+        return std::tuple(desk.leadership(), desk.show_time(), Lookout::now(), desk.devices(),
+                          desk.leadership().epoch == known ? Diary::Entries() : Diary::read(desk));
       },
       [this](auto seen) {
         std::vector<routing::ListedDevice> devices;
-        std::tie(leadership_, time_, refreshed_, devices) = std::move(seen);
+        Diary::Entries scheduled;
+        std::tie(leadership_, time_, refreshed_, devices, scheduled) = std::move(seen);
         take(std::move(devices));
+        if (std::exchange(diary_epoch_, leadership_.epoch) != leadership_.epoch) inherit(scheduled);
         for (const auto& each : std::exchange(waiting_, {})) each();
       });
+}
+
+/// Another leader may have cancelled or replaced what this one was waiting for, so the store's word stands.
+void Connections::inherit(const Diary::Entries& entries) {
+  for (auto& [id, notes] : notes_) {
+    const Ticket ticket = notes.under_way;
+    if (ticket && !ticket->handed_over && !ticket->done) let_go(ticket);
+  }
+  for (const auto& [id, entry] : entries) {
+    const Terminal* terminal = catalogue_.terminal(Kind::receiver, id);
+    if (!terminal) terminal = catalogue_.terminal(Kind::sender, id);
+    if (!terminal || notes_[id].under_way) continue;
+    const auto ticket = std::make_shared<Activation>(Activation{entry, terminal, true, true});
+    notes_[id].staged = ticket->staged;
+    wait_for_time(notes_[id].under_way = ticket);
+  }
 }
 
 void Connections::take(std::vector<routing::ListedDevice> devices) {
@@ -124,7 +143,9 @@ void Connections::patch(const Terminal& terminal, const Json& body, const std::s
   if (notes.under_way && !is_cancellation(body)) {
     return done({423, "an activation is scheduled; cancel it first, with an activation whose mode is null"});
   }
-  const auto ticket = std::make_shared<Activation>(Activation{.terminal = &terminal, .who = who, .done = done});
+  const auto ticket =
+      std::make_shared<Activation>(Activation{{.who = who, .request = "nmos-" + fresh_request_id()}, &terminal});
+  ticket->done = done;
   try {
     ticket->staged = patched(service_.show, terminal, staged(terminal), body);
     if (!ticket->staged["activation"]["mode"].is_null()) return begin(ticket);
@@ -132,8 +153,16 @@ void Connections::patch(const Terminal& terminal, const Json& body, const std::s
     return done({400, bad.why});
   }
   notes.staged = ticket->staged;
+  notes.under_way ? cancel(terminal, done) : done({200, notes.staged});
+}
+
+void Connections::cancel(const Terminal& terminal, const Done& done) {
+  Notes& notes = notes_[terminal.id];
   notes.under_way = nullptr;
-  done({200, notes.staged});
+  diary_.write(terminal.id, nullptr, [done, staged = notes.staged](bool saved) {
+    done(saved ? Answer{200, staged}
+               : Answer{500, "the cancellation is not saved, so a restart could still carry the activation out"});
+  });
 }
 
 void Connections::begin(const Ticket& ticket) {
@@ -151,17 +180,23 @@ void Connections::begin(const Ticket& ticket) {
   notes.under_way = ticket;
   if (!ticket->scheduled) return hand_over(ticket);
   notes.staged = ticket->staged;
-  std::exchange(ticket->done, {})({202, notes.staged});
-  wait_for_time(ticket);
+  diary_.write(ticket->terminal->id, ticket.get(), [=, this](bool saved) {
+    if (!saved) return abandon(ticket, {503, "the controller cannot save the activation; try again"});
+    std::exchange(ticket->done, {})({202, ticket->staged});
+    wait_for_time(ticket);
+  });
 }
 
 void Connections::wait_for_time(const Ticket& ticket) {
   if (notes_[ticket->terminal->id].under_way != ticket) return;
-  if (!leadership_.leading) return abandon(ticket, {503, "this controller no longer leads"});
+  if (!leadership_.leading) return let_go(ticket);
   const Duration left = until(ticket->at) - kHandOver;
-  if (left <= 0s) return hand_over(ticket);
+  const routing::ListedDevice* receiver = device(ticket->terminal->node);
+  const bool knows_table =
+      !ticket->inherited || ticket->terminal->kind == Kind::sender || (receiver && receiver->reconciled);
+  if (left <= 0s && time_ && knows_table) return hand_over(ticket);
   // In steps, because this machine's clock drifts from show time.
-  service_.server->after(std::min<Duration>(left, 1s),
+  service_.server->after(left > 0s ? std::min<Duration>(left, 1s) : 10 * kGlance,
                          [this, ticket] { refresh([=, this] { wait_for_time(ticket); }); });
 }
 
@@ -174,9 +209,14 @@ void Connections::hand_over(const Ticket& ticket) {
   }
   const Duration left = std::max<Duration>(until(ticket->at), 0s);
   if (!ticket->edit) return service_.server->after(left, [this, ticket] { conclude(ticket, {}); });
-  routing::Request request{"nmos-" + fresh_request_id(), ticket->who, routing::Patch{{*ticket->edit}}};
+  routing::Request request{ticket->request, ticket->who, routing::Patch{{*ticket->edit}}};
+  // A version is the microsecond of its table. One that fell due while no controller led must not undo a later patch.
+  const auto due = static_cast<routing::Version>(ticket->at.ns / 1000);
+  const bool overtaken = ticket->inherited && device(ticket->terminal->node)->version > due;
   service_.hatch.ask(
-      [request, at = ticket->at, scheduled = ticket->scheduled](routing::Desk& desk) mutable {
+      [request, overtaken, at = ticket->at, scheduled = ticket->scheduled](routing::Desk& desk) mutable {
+        if (const std::optional<Reply> taken = desk.reply(request.id)) return *taken;
+        if (overtaken) return Reply{{}, Outcome::refused, {}, "its receiver has been patched since it fell due"};
         if (scheduled && at > desk.show_time()) request.at = at;
         return desk.submit(request);
       },
@@ -185,6 +225,11 @@ void Connections::hand_over(const Ticket& ticket) {
 
 void Connections::follow(const Ticket& ticket, const Reply& reply, Duration deadline) {
   if (reply.outcome == Outcome::refused) return abandon(ticket, {400, reply.reason, reply});
+  if (reply.outcome == Outcome::unavailable && ticket->scheduled) {
+    ticket->handed_over = false;
+    ticket->inherited = true;
+    return service_.server->after(10 * kGlance, [=, this] { refresh([=, this] { wait_for_time(ticket); }); });
+  }
   if (reply.outcome == Outcome::unavailable) return abandon(ticket, {503, reply.reason, reply});
   if (reply.outcome != Outcome::pending || Lookout::now() >= deadline) {
     return service_.server->after(std::max<Duration>(until(ticket->at), 0s),
@@ -220,14 +265,22 @@ void Connections::conclude(const Ticket& ticket, const Reply& reply) {
   if (route)
     notes.active["transport_params"] = parameters_of(service_.show, catalogue_, terminal, route)["transport_params"];
   announce(terminal, true);
+  if (ticket->scheduled) diary_.write(terminal.id, nullptr);
   if (ticket->done) ticket->done({200, ticket->staged, reply});
 }
 
-void Connections::abandon(const Ticket& ticket, const Answer& answer) {
+void Connections::let_go(const Ticket& ticket) {
   Notes& notes = notes_[ticket->terminal->id];
+  if (notes.under_way != ticket) return;
   notes.under_way = nullptr;
+  if (ticket->scheduled) notes.staged["activation"] = no_activation();
+}
+
+void Connections::abandon(const Ticket& ticket, const Answer& answer) {
+  if (ticket->scheduled && notes_[ticket->terminal->id].under_way == ticket)
+    diary_.write(ticket->terminal->id, nullptr);
+  let_go(ticket);
   if (ticket->done) return ticket->done(answer);
-  notes.staged["activation"] = no_activation();
   spdlog::warn("the NMOS activation scheduled for {} failed: {}", ticket->terminal->id, text_of(answer.body));
 }
 

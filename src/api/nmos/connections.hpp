@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/nmos/catalogue.hpp"
-#include "api/service.hpp"
+#include "api/nmos/diary.hpp"
 
 namespace corvane::api::nmos {
 
@@ -31,12 +31,10 @@ class Connections {
   void patch(const Terminal& terminal, const Json& body, const std::string& who, Done done);
 
  private:
-  struct Activation {
+  struct Activation : Diary::Entry {
     const Terminal* terminal = nullptr;
-    Json staged;
-    std::string who;
-    ShowTime at;
     bool scheduled = false;
+    bool inherited = false;    ///< it was found in the store
     bool handed_over = false;  ///< from then on it cannot be withdrawn
     std::optional<routing::Edit> edit;
     Done done;
@@ -60,15 +58,20 @@ class Connections {
 
   void take(std::vector<routing::ListedDevice> devices);
   void announce(const Terminal& terminal, bool activated);
+  void inherit(const Diary::Entries& entries);
+  void cancel(const Terminal& terminal, const Done& done);
   void begin(const Ticket& ticket);
   void wait_for_time(const Ticket& ticket);
   void hand_over(const Ticket& ticket);
   void follow(const Ticket& ticket, const routing::Reply& reply, Duration deadline);
   void conclude(const Ticket& ticket, const routing::Reply& reply);
+  void let_go(const Ticket& ticket);
   void abandon(const Ticket& ticket, const Answer& answer);
 
   Service& service_;
   Catalogue& catalogue_;
+  Diary diary_{service_};
+  std::uint64_t diary_epoch_ = 0;  ///< of the spell of leadership in which it was last read
   routing::Leadership leadership_;
   std::optional<ShowTime> time_;
   Duration refreshed_{};

@@ -1,0 +1,47 @@
+#include "api/nmos/diary.hpp"
+
+namespace corvane::api::nmos {
+namespace {
+
+const std::string kPrefix = "nmos/";
+
+constexpr Duration kPatience = 5s;
+constexpr Duration kGlance = 2ms;
+
+}  // namespace
+
+void Diary::write(const std::string& terminal, const Entry* entry, std::function<void(bool)> then) {
+  std::optional<std::string> text;
+  if (entry) text = text_of(Json::array({entry->staged, entry->who, entry->at.ns, entry->request}));
+  service_.hatch.ask(
+      [memo = kPrefix + terminal, text](routing::Desk& desk) {
+        desk.keep_memo(memo, text);
+        return desk.leadership().epoch;
+      },
+      [=, this](std::uint64_t epoch) {
+        if (then) await(kPrefix + terminal, epoch, Lookout::now() + kPatience, then);
+      });
+}
+
+void Diary::await(const std::string& memo, std::uint64_t epoch, Duration deadline, std::function<void(bool)> then) {
+  service_.hatch.ask([memo](routing::Desk& desk) { return std::pair(desk.leadership(), desk.has_saved_memo(memo)); },
+                     [=, this](const std::pair<routing::Leadership, bool>& seen) {
+                       const auto& [leadership, saved] = seen;
+                       // In another spell of leadership, "saved" would speak of whatever the store held.
+                       if (!leadership.leading || leadership.epoch != epoch) return then(false);
+                       if (saved || Lookout::now() >= deadline) return then(saved);
+                       service_.server->after(kGlance, [=, this] { await(memo, epoch, deadline, then); });
+                     });
+}
+
+Diary::Entries Diary::read(const routing::Desk& desk) {
+  Entries entries;
+  for (const auto& [memo, text] : desk.memos()) {
+    if (!memo.starts_with(kPrefix)) continue;
+    const Json fields = Json::parse(text);
+    entries[memo.substr(kPrefix.size())] = {fields[0], fields[1], ShowTime{fields[2].get<std::int64_t>()}, fields[3]};
+  }
+  return entries;
+}
+
+}  // namespace corvane::api::nmos

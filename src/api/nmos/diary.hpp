@@ -1,0 +1,34 @@
+// The scheduled activations, in the controller's store, so that a restart or a successor still carries them out.
+#pragma once
+
+#include "api/service.hpp"
+
+namespace corvane::api::nmos {
+
+class Diary {
+ public:
+  struct Entry {
+    Json staged;
+    std::string who;
+    ShowTime at;
+    std::string request;  ///< its id, which is fixed beforehand so that no restart can apply it twice
+  };
+
+  /// By a sender's or a receiver's id.
+  using Entries = std::map<std::string, Entry>;
+
+  explicit Diary(Service& service) : service_(service) {}
+
+  /// Without `entry`, strikes it out. `then` is told whether the store has that.
+  void write(const std::string& terminal, const Entry* entry, std::function<void(bool saved)> then = {});
+
+  /// On the controller's thread.
+  static Entries read(const routing::Desk& desk);
+
+ private:
+  void await(const std::string& memo, std::uint64_t epoch, Duration deadline, std::function<void(bool)> then);
+
+  Service& service_;
+};
+
+}  // namespace corvane::api::nmos
