@@ -105,13 +105,13 @@ void get_export(Service& service, const Call& call) {
   service.ask_leader(call, devices_of, [&service, call](const Devices& devices) {
     show::Show live = service.show;
     live.routes.clear();
+    live.foreign_routes.clear();
     if (call.caller.role != Role::operator_) live.key.clear();
     std::string doubts;
     for (const routing::ListedDevice& device : devices) {
       for (const routing::ListedRoute& route : device.routes) {
         if (route.route.stream.dialect) {
-          doubts += fmt::format("# Left out: {} output {} plays {}, a foreign stream.\n", device.name,
-                                route.route.output + 1, route.stream);
+          live.foreign_routes.push_back({route.stream, {device.node, route.route}});
         } else {
           live.routes.push_back({device.node, route.route});
         }

@@ -30,7 +30,7 @@ class Claim {
       if (!intersects(step_.touched, feed.outputs())) continue;
       adds = true;
       if (!step_.after.is_certain(feed)) continue;
-      const std::string& stream = hearing_.show.streams[feed.stream].name;
+      const std::string stream = hearing_.show.name_of(feed.stream);
       if (witnessed && !ran(feed)) complain(fmt::format("{} had not begun on output {}", stream, feed.first + 1));
       if (!could_carry(feed.stream)) complain(stream + " could not reach it on both networks at once");
     }
@@ -53,13 +53,16 @@ class Claim {
     return contains(outputs, feed.outputs());
   }
 
+  /// Of a foreign stream's path only the receiver's own cable is known.
   bool could_carry(StreamId id) const {
-    const show::Stream& stream = hearing_.show.streams[id];
-    const bool video = std::holds_alternative<media::VideoFormat>(stream.media.format);
+    const bool video = std::holds_alternative<media::VideoFormat>(hearing_.format_of(id));
     Spans whole(wait());
     for (const Leg leg : kLegs) {
-      whole -= blocked(hearing_, show::path_between(hearing_.show, stream.sender, rack_.node, leg),
-                       video ? wire::Traffic::video : wire::Traffic::audio);
+      const std::vector<show::Hop> path =
+          media::is_foreign(id)
+              ? std::vector<show::Hop>{{hearing_.show.nodes[rack_.node].ports[port_of(leg)], show::Direction::down}}
+              : show::path_between(hearing_.show, hearing_.show.streams[id].sender, rack_.node, leg);
+      whole -= blocked(hearing_, path, video ? wire::Traffic::video : wire::Traffic::audio);
     }
     return !whole.empty();
   }

@@ -96,14 +96,13 @@ void Chronicler::hear(const Testimony& testimony) {
   } else if (const auto* stats = testimony.as<media::RouteStats>()) {
     for_each_slice(at - evidence::report_interval(at), at,
                    [&](Slice& slice, double) { note_worst(slice.skew, abs(stats->skew)); });
-  } else if (const auto* gap = testimony.as<media::Gap>(); gap && gap->stream < hearing_.show.streams.size()) {
+  } else if (const auto* gap = testimony.as<media::Gap>(); gap && hearing_.knows(gap->stream)) {
     note_gap(testimony, *gap);
   }
 }
 
 void Chronicler::note_gap(const Testimony& testimony, const media::Gap& gap) {
-  const show::Stream& stream = hearing_.show.streams[gap.stream];
-  const media::Cadence cadence(stream.media.format);
+  const media::Cadence cadence(hearing_.format_of(gap.stream));
   const Duration offset = hearing_.clocks[testimony.node].offset_near(testimony.at, testimony.life).value_or(0ns);
   const auto when = [&](media::PacketNumber packet) {
     return TrueTime{(media::time_of(cadence.stamp(packet)) - offset).ns};
@@ -120,7 +119,7 @@ void Chronicler::note_gap(const Testimony& testimony, const media::Gap& gap) {
   dropouts.last = std::max(dropouts.last, when(end));
   dropouts.longest =
       std::max(dropouts.longest, from_seconds(static_cast<double>(end - silence.first) / cadence.packets_per_second()));
-  dropouts.streams.insert(stream.name);
+  dropouts.streams.insert(hearing_.show.name_of(gap.stream));
 }
 
 void Chronicler::watch(const Moment& moment) {

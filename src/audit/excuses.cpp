@@ -44,6 +44,7 @@ void Excuses::forget_before(TrueTime limit) {
 }
 
 Spans Excuses::excused(const Delivery& delivery) {
+  if (media::is_foreign(delivery.stream)) return Spans(delivery.packets);
   const Paths& paths = paths_of(delivery);
   const Duration in_flight = media::time_of({delivery.cadence.playout_offset(hearing_.show.latency) + 1}) - ShowTime{};
   PerLeg<Spans> taken;

@@ -34,7 +34,7 @@ class Excuses {
   void forget_before(TrueTime limit);
 
   /// The packets of `delivery` that faults took, that its sender had no show time to send, or that its receiver was
-  /// right to mute.
+  /// right to mute. All of a foreign stream's, because no witness saw any of them sent.
   Spans excused(const Delivery& delivery);
 
   Spans captured(StreamId stream) const;

@@ -46,6 +46,14 @@ struct Hearing {
   const std::string& name(NodeId node) const { return show.nodes[node].name; }
   bool is_device(NodeId node) const { return show.nodes[node].role == show::Role::device; }
   bool is_grandmaster(NodeId node) const { return show.nodes[node].role == show::Role::grandmaster; }
+  bool knows(StreamId stream) const { return stream < show.streams.size() || foreign.contains(stream); }
+
+  /// A foreign stream that has never begun to play has no packets to count, so any format will do.
+  media::Format format_of(StreamId stream) const {
+    if (!media::is_foreign(stream)) return show.streams[stream].media.format;
+    return foreign.contains(stream) ? foreign.at(stream) : media::Format{};
+  }
+
   NodeId node_count() const { return static_cast<NodeId>(show.nodes.size()); }
 
   Report& report;
@@ -57,6 +65,7 @@ struct Hearing {
   std::vector<Spans> may_mute;                  ///< when one that is set to mute said unlocked
   std::vector<std::vector<Join>> joins_of_all;  ///< by receiver, when it had all its streams to join
   std::map<std::pair<StreamId, NodeId>, std::vector<Join>> joins;
+  std::map<StreamId, media::Format> foreign;  ///< as their receivers described them
 };
 
 /// Raises `worst` to `value`.

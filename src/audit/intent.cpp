@@ -17,7 +17,7 @@ bool is_scheduled(const Intent::Step& step) { return step.request && step.reques
 
 Intent::Intent(Hearing& hearing, NodeId receiver) : hearing_(hearing), receiver_(receiver) {
   Table table;
-  for (const show::Route& route : hearing.show.routes) {
+  for (const show::Route& route : hearing.show.all_routes()) {
     if (route.receiver == receiver) table.patch.put(Feed::of(route.media, route.media.stream.id));
   }
   stages_[TrueTime{-kForever}] = table.patch;

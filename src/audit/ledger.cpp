@@ -17,7 +17,7 @@ Ledger::Ledger(Books& books, NodeId receiver, std::size_t life, media::OutputId 
       life_(life),
       output_(output),
       stream_(stream),
-      cadence_(books.hearing.show.streams[stream].media.format),
+      cadence_(books.hearing.format_of(stream)),
       units_per_packet_(cadence_.is_video() ? 1 : cadence_.stamp(1).n),
       playout_(media::time_of({cadence_.playout_offset(books.hearing.show.latency)}) - ShowTime{}) {
   const Span span = books.hearing.history.node(receiver).lives[life];
@@ -72,14 +72,16 @@ std::optional<std::int64_t> Ledger::enter(TrueTime at, Span units, Outcome outco
     const std::string amount = counted(static_cast<std::uint64_t>(std::abs(slip)), "sample");
     complain(Promise::play, at, packets, fmt::format("played {} {}", amount, slip > 0 ? "late" : "early"));
   }
-  if (outcome == Outcome::wrong) complain(Promise::play, at, packets, "played with the wrong content");
+  if (outcome != (media::is_foreign(stream_) ? Outcome::foreign : Outcome::intact))
+    complain(Promise::play, at, packets, "played with the wrong content");
   complain(Promise::play, at, packets_of(played_ & units), "played twice");
   if (next_) complain(Promise::play, at, packets & Span{-kForever, *next_}, "played seconds after its time");
 
   played_ += units;
   first_played_ = first_played_.value_or(at);
   books_.hearing.report.media.packets_played += count(packets);
-  books_.hearing.report[Promise::play].exercised = books_.hearing.report[Promise::gaps].exercised = true;
+  books_.hearing.report[Promise::play].exercised |= !media::is_foreign(stream_);
+  books_.hearing.report[Promise::gaps].exercised = true;
   return slip;
 }
 
@@ -200,7 +202,7 @@ void Ledger::complain(Promise promise, TrueTime near, const Spans& packets, std:
 
 void Ledger::complain(Promise promise, TrueTime at, std::string what) {
   const Hearing& hearing = books_.hearing;
-  const std::string& stream = hearing.show.streams[stream_].name;
+  const std::string stream = hearing.show.name_of(stream_);
   books_.hearing.report[promise].add(
       {at, fmt::format("{} output {} ({})", hearing.name(receiver_), output_ + 1, stream), std::move(what)});
 }

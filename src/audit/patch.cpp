@@ -226,7 +226,7 @@ void PatchJudge::close() {
 }
 
 void PatchJudge::blame(Promise promise, const Feed& feed, TrueTime at, std::string what) {
-  const std::string& stream = hearing_.show.streams[feed.stream].name;
+  const std::string stream = hearing_.show.name_of(feed.stream);
   hearing_.report[promise].add(
       {at, fmt::format("{} output {} ({})", hearing_.name(rack_.node), feed.first + 1, stream), std::move(what)});
 }
@@ -242,7 +242,7 @@ ShowTime PatchJudge::clock(TrueTime at) const {
 std::int64_t PatchJudge::stamp_at(TrueTime at) const { return media::sample_at(clock(at)).n / kGrid * kGrid; }
 
 media::Cadence PatchJudge::cadence_of(const Feed& feed) const {
-  return media::Cadence(hearing_.show.streams[feed.stream].media.format);
+  return media::Cadence(hearing_.format_of(feed.stream));
 }
 
 std::int64_t PatchJudge::fire_offset(const Feed& feed) const {

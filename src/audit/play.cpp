@@ -22,8 +22,7 @@ void PlayJudge::hear_patch(const Testimony& testimony) {
   if (testimony.as<evidence::Boot>()) {
     patches_.try_emplace({testimony.node, testimony.life}, books_, racks_.at(testimony.node), testimony.life);
   } else if (const auto* started = testimony.as<evidence::RouteStarted>()) {
-    if (started->stream < hearing_.show.streams.size())
-      with_patch([&](PatchJudge& it) { it.start(testimony.at, *started); });
+    if (hearing_.knows(started->stream)) with_patch([&](PatchJudge& it) { it.start(testimony.at, *started); });
   } else if (const auto* stopped = testimony.as<evidence::RouteStopped>()) {
     with_patch([&](PatchJudge& it) { it.stop(testimony.at, stopped->output, stopped->from); });
   } else if (const auto* table = testimony.as<routing::TableStatus>()) {
@@ -43,6 +42,7 @@ void PlayJudge::hear(const Testimony& testimony) {
             stop(testimony, started.output, started.from);
             with_ledger(started, [&](Ledger& ledger) { ledger.start(started); });
           },
+          [&](const evidence::Described& described) { learn(described); },
           [&](const evidence::RouteStopped& stopped) { stop(testimony, stopped.output, stopped.from); },
           [&](const evidence::Played& played) {
             with_ledger(played, [&](Ledger& ledger) {
@@ -58,11 +58,17 @@ void PlayJudge::hear(const Testimony& testimony) {
       testimony.fact);
 }
 
+void PlayJudge::learn(const evidence::Described& described) {
+  const auto& [stream, samples, picture] = described;
+  const bool has_pictures =
+      picture.width > 0 && picture.height > 0 && picture.rate_numerator > 0 && picture.rate_denominator > 0;
+  if (!media::is_foreign(stream) || (samples == 0 && !has_pictures)) return;
+  hearing_.foreign[stream] = samples > 0 ? media::Format{media::AudioFormat{.samples_per_packet = samples}} : picture;
+}
+
 Ledger* PlayJudge::ledger_of(const Testimony& testimony, media::OutputId output, StreamId stream) {
-  if (stream >= hearing_.show.streams.size() || !hearing_.is_device(testimony.node)) {
-    const char* what = media::is_foreign(stream) ? "played a foreign stream, which cannot be judged"
-                                                 : "names a route that there cannot be";
-    hearing_.report.evidence.add({testimony.at, hearing_.name(testimony.node), what});
+  if (!hearing_.knows(stream) || !hearing_.is_device(testimony.node)) {
+    hearing_.report.evidence.add({testimony.at, hearing_.name(testimony.node), "names a route that there cannot be"});
     return nullptr;
   }
   const Key key{testimony.node, testimony.life, output, stream};
@@ -95,8 +101,8 @@ void PlayJudge::judge(TrueTime until, TrueTime heard) {
 
 void PlayJudge::close(const Key& key, Ledger& ledger) {
   ledger.close();
-  if (!ledger.first_played()) return;
   const auto [node, life, output, stream] = key;
+  if (!ledger.first_played() || media::is_foreign(stream)) return;
   TrueTime& first = first_played_.try_emplace({node, output}, TrueTime::never()).first->second;
   first = std::min(first, *ledger.first_played());
   const TrueTime powered = start_of(hearing_.history.node(node).lives[life]);

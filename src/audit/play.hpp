@@ -27,6 +27,7 @@ class PlayJudge {
   using Key = std::tuple<NodeId, std::size_t, media::OutputId, StreamId>;  ///< the second is the life
 
   Ledger* ledger_of(const Testimony& testimony, media::OutputId output, StreamId stream);
+  void learn(const evidence::Described& described);
   void hear_patch(const Testimony& testimony);
   void stop(const Testimony& testimony, media::OutputId output, media::SampleTime from);
   void close(const Key& key, Ledger& ledger);

@@ -19,10 +19,7 @@ void Requests::hear(const evidence::Record& record) {
   std::visit(Overloaded{[&](const evidence::Requested& head) { asked_ = {.head = head, .accepted = record.at}; },
                         [&](const evidence::Edited& edit) {
                           if (is_sound(edit)) return asked_.edits[edit.receiver].push_back(edit);
-                          report_.evidence.add({record.at, "a controller",
-                                                media::is_foreign(edit.stream)
-                                                    ? "routed a foreign stream, whose source no witness saw"
-                                                    : "took an edit that there cannot be"});
+                          report_.evidence.add({record.at, "a controller", "took an edit that there cannot be"});
                         },
                         [&](const evidence::Included& included) { asked_.included.insert(included.receiver); },
                         [&](const evidence::Replied& reply) { hear(record.at, reply); },
@@ -35,7 +32,7 @@ void Requests::hear(const evidence::Record& record) {
 
 bool Requests::is_sound(const evidence::Edited& edit) const {
   const show::Show& show = report_.manifest.show;
-  return edit.receiver < show.nodes.size() && edit.stream < show.streams.size();
+  return edit.receiver < show.nodes.size() && (edit.stream < show.streams.size() || media::is_foreign(edit.stream));
 }
 
 void Requests::hear(TrueTime at, const evidence::Replied& reply) {

@@ -38,6 +38,9 @@ inline auto form(media::Gap& r)          { return Form("gap", r.output, r.stream
 inline auto form(media::LegStats& r)     { return Form("", r.received, r.lost, r.late, r.duplicates, r.strays); }
 inline auto form(media::RouteStats& r)   { return Form("stats", r.output, r.stream, r.legs.red, r.legs.blue, r.played,
                                                        r.gaps, r.damaged_frames, r.skew, r.margin); }
+inline auto form(Described& r)           { return Form("described", r.stream, r.samples_per_packet, r.picture.width,
+                                                       r.picture.height, r.picture.rate_numerator,
+                                                       r.picture.rate_denominator); }
 inline auto form(RouteStarted& r)        { return Form("started", r.output, r.channels, r.stream, r.first_channel,
                                                        r.delay_samples, r.from.n); }
 inline auto form(RouteStopped& r)        { return Form("stopped", r.output, r.from.n); }

@@ -70,7 +70,8 @@ static void from_json(const nlohmann::json& in, Route& route) {
   in.at("delay_samples").get_to(route.media.delay_samples);
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Show, name, start, latency, nodes, links, streams, routes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ForeignRoute, name, route)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Show, name, start, latency, nodes, links, streams, routes, foreign_routes)
 
 }  // namespace corvane::show
 
@@ -92,6 +93,7 @@ void link_up(show::Show& show) {
     route.media.stream = show.streams.at(route.media.stream.id).media;
     std::ignore = show.nodes.at(route.receiver);
   }
+  for (show::ForeignRoute& foreign : show.foreign_routes) foreign.route.media.stream.id |= media::kForeignBit;
   for (const show::Link& link : show.links) std::ignore = show.nodes.at(std::max(link.upper.node, link.lower.node));
   for (const show::Node& node : show.nodes) {
     for (const LinkId link : node.ports) std::ignore = show.links.at(link);

@@ -110,6 +110,13 @@ struct PortCounters {
 // ---- Said by a node, and so to be checked: timing::ClockStatus, media::Gap, media::RouteStats,
 // routing::TableStatus and these
 
+/// Comes before each start of a route from a foreign stream, since the show does not say how that is cut into packets.
+struct Described {
+  StreamId stream = 0;
+  std::uint16_t samples_per_packet = 0;  ///< zero for pictures
+  media::VideoFormat picture;
+};
+
 struct RouteStarted {
   media::OutputId output = 0;
   std::uint16_t channels = 0;
@@ -212,10 +219,10 @@ struct Sealed {
   std::uint64_t lines = 0;
 };
 
-using Fact =
-    std::variant<Boot, End, ClockReading, Captured, Played, Shown, Tapped, Harmed, PortCounters, timing::ClockStatus,
-                 media::Gap, media::RouteStats, RouteStarted, RouteStopped, routing::TableStatus, LinkFaultBegan,
-                 NodeFaultBegan, FaultEnded, Requested, Edited, Included, Replied, Settled, Told, ReadyTally, Sealed>;
+using Fact = std::variant<Boot, End, ClockReading, Captured, Played, Shown, Tapped, Harmed, PortCounters,
+                          timing::ClockStatus, media::Gap, media::RouteStats, RouteStarted, RouteStopped,
+                          routing::TableStatus, LinkFaultBegan, NodeFaultBegan, FaultEnded, Requested, Edited, Included,
+                          Replied, Settled, Told, ReadyTally, Described, Sealed>;
 
 struct Record {
   TrueTime at;

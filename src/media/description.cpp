@@ -66,6 +66,17 @@ Stream foreign_stream(const wire::Sdp& sdp) {
   return stream;
 }
 
+wire::Sdp describe_foreign(std::string name, const Stream& stream) {
+  wire::Sdp sdp = describe(std::move(name), stream, {});
+  const Dialect& dialect = *stream.dialect;
+  sdp.media.payload_type = dialect.payload_type;
+  std::visit([&](auto& format) { format.bits = dialect.bits; }, sdp.media.format);
+  sdp.media.clock_offset = dialect.clock_offset;
+  if (!dialect.clock_offset) sdp.media.ptp.reset();
+  if (!stream.has_two_legs()) sdp.paths = {stream.flows.red.exists() ? sdp.paths.front() : sdp.paths.back()};
+  return sdp;
+}
+
 Result<> check_foreign(const Stream& stream) {
   if (!stream.dialect) return fail("a foreign stream needs an SDP");
   if (!stream.flows.red.exists() && !stream.flows.blue.exists()) return fail("a stream needs at least one leg");

@@ -15,6 +15,9 @@ wire::Sdp describe(std::string name, const Stream& stream, const wire::SdpPtpClo
 /// Of two paths the first is red, unless they are named the other way. A lone path is listened for on both networks.
 Stream foreign_stream(const wire::Sdp& sdp);
 
+/// The reverse of that.
+wire::Sdp describe_foreign(std::string name, const Stream& stream);
+
 /// Whether it has a leg, and no group or port that is kept for something else.
 Result<> check_foreign(const Stream& stream);
 

@@ -13,6 +13,7 @@ class Testimony final : public platform::Reporter {
 
   void clock_status(const timing::ClockStatus& status) override { witness_.write(status); }
   void route_started(const media::Route& route, media::SampleTime from) override {
+    if (media::is_foreign(route.stream.id)) describe(route.stream);
     witness_.write(evidence::RouteStarted{route.output, route.channels, route.stream.id, route.first_channel,
                                           route.delay_samples, from});
   }
@@ -25,6 +26,12 @@ class Testimony final : public platform::Reporter {
   void discarded(PortId port, platform::Discard why) override { ports_.count_discard(port, why); }
 
  private:
+  void describe(const media::Stream& stream) {
+    const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
+    witness_.write(audio ? evidence::Described{stream.id, audio->samples_per_packet}
+                         : evidence::Described{stream.id, 0, std::get<media::VideoFormat>(stream.format)});
+  }
+
   Witness& witness_;
   DiscardCounter& ports_;
 };

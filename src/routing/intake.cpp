@@ -23,11 +23,6 @@ Rejection for_now(Rejection rejection) {
   return rejection;
 }
 
-bool is_name(std::string_view text) {
-  return !text.empty() && text.size() <= kLongestName &&
-         std::ranges::none_of(text, [](unsigned char letter) { return letter < ' ' || letter == 0x7f; });
-}
-
 std::string describe_source(const Edit& edit) {
   const int first = edit.first_channel + 1;
   if (!edit.channels) return first == 1 ? edit.stream : fmt::format("{} from channel {}", edit.stream, first);

@@ -1,6 +1,7 @@
 // What the crew asks of the controller, in the crew's own names, and what it is told.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -61,6 +62,11 @@ using Action = std::variant<Patch, SaveScene, RecallScene, DeleteScene>;
 
 inline constexpr std::size_t kLongestName = 64;  ///< of a request's id, of `who` and of a scene
 inline constexpr std::size_t kMostEdits = 50'000;
+
+constexpr bool is_name(std::string_view text) {
+  return !text.empty() && text.size() <= kLongestName &&
+         std::ranges::none_of(text, [](unsigned char letter) { return letter < ' ' || letter == 0x7f; });
+}
 
 struct Request {
   std::string id;   ///< chosen by the client, and the same in a retry, which then takes effect only once

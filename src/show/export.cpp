@@ -5,6 +5,7 @@
 
 #include <sstream>
 
+#include "media/description.hpp"
 #include "show/tree.hpp"
 #include "show/units.hpp"
 #include "show/words.hpp"
@@ -31,6 +32,12 @@ class Listing {
                                     toml::format_flags::allow_unicode_strings);
     }
     text_ << '\n';
+  }
+
+  void put_lines(std::string_view key, std::string lines) {
+    std::erase(lines, '\r');
+    constexpr auto kFlags = toml::format_flags::allow_unicode_strings | toml::format_flags::allow_multi_line_strings;
+    text_ << key << " = " << toml::toml_formatter(toml::value<std::string>(lines), kFlags) << '\n';
   }
 
   std::string text() const { return text_.str(); }
@@ -101,14 +108,16 @@ void list_stream(Listing& out, const Show& show, const Stream& stream) {
   out.put("pacing", word_for(video.pacing, kPacingWords));
 }
 
-void list_route(Listing& out, const Show& show, const Route& route) {
+void list_route(Listing& out, const Show& show, const Route& route, const std::string& stream) {
   out.block("route");
-  out.put("stream", show.streams[route.media.stream.id].name);
+  out.put("stream", stream);
   out.put("to", show.nodes[route.receiver].name);
   out.put("first_channel", route.media.first_channel + 1);
   out.put("channels", route.media.channels);
   out.put("output", route.media.output + 1);
   out.put("delay_samples", route.media.delay_samples);
+  if (route.media.stream.dialect)
+    out.put_lines("sdp", wire::write_sdp(media::describe_foreign(stream, route.media.stream)));
 }
 
 }  // namespace
@@ -130,7 +139,8 @@ std::string to_toml(const Show& show) {
   for (NodeId node = 0; node < show.nodes.size(); ++node) list_node(out, show, node);
   for (const Link& link : show.links) list_link(out, link);
   for (const Stream& stream : show.streams) list_stream(out, show, stream);
-  for (const Route& route : show.routes) list_route(out, show, route);
+  for (const Route& route : show.routes) list_route(out, show, route, show.name_of(route.media.stream.id));
+  for (const auto& [label, route] : show.foreign_routes) list_route(out, show, route, label);
   return out.text();
 }
 

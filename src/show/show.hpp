@@ -84,6 +84,12 @@ struct Route {
   media::Route media;
 };
 
+/// From a stream that other gear sends, which has no place in the show's list.
+struct ForeignRoute {
+  std::string name;
+  Route route;
+};
+
 struct Show {
   std::string name;
   std::string key;              ///< the secret that authenticates control messages. If it is empty, the name serves
@@ -96,6 +102,13 @@ struct Show {
   std::vector<Link> links;
   std::vector<Stream> streams;
   std::vector<Route> routes;
+  std::vector<ForeignRoute> foreign_routes;
+
+  std::vector<Route> all_routes() const {
+    std::vector<Route> all = routes;
+    for (const ForeignRoute& foreign : foreign_routes) all.push_back(foreign.route);
+    return all;
+  }
 
   /// A foreign stream's own name is known only to those who route it.
   std::string name_of(StreamId stream) const {

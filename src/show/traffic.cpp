@@ -1,6 +1,7 @@
 #include "show/traffic.hpp"
 
 #include <cmath>
+#include <set>
 #include <utility>
 
 #include "media/packetiser.hpp"
@@ -32,6 +33,20 @@ Load load_of(const media::Stream& stream) {
   return load;
 }
 
+/// Nobody knows where a foreign stream comes in, so it is counted from the root down.
+static void add_foreign(const Show& show, std::vector<LinkLoad>& loads) {
+  std::set<std::pair<LinkId, StreamId>> counted;
+  for (const auto& [label, route] : show.foreign_routes) {
+    const media::Stream& stream = route.media.stream;
+    for (const Leg leg : kLegs) {
+      for (auto link = uplink_of(show, route.receiver, leg); link;
+           link = uplink_of(show, show.links[*link].upper.node, leg)) {
+        if (counted.emplace(*link, stream.id).second) loads[*link][Direction::down] += load_of(stream);
+      }
+    }
+  }
+}
+
 std::vector<LinkLoad> link_loads(const Show& show, std::span<const Route> routes) {
   std::vector<std::vector<NodeId>> receivers(show.streams.size());
   for (const Route& route : routes) receivers[route.media.stream.id].push_back(route.receiver);
@@ -52,6 +67,7 @@ std::vector<LinkLoad> link_loads(const Show& show, std::span<const Route> routes
       }
     }
   }
+  add_foreign(show, loads);
   return loads;
 }
 

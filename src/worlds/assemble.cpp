@@ -24,7 +24,7 @@ nodes::DeviceConfig device_config(const show::Show& show, NodeId node, Guests gu
     config.streams.push_back(stream.media);
     if (guests == Guests::possible) config.announced.push_back({stream.name, stream.media});
   }
-  for (const show::Route& route : show.routes) {
+  for (const show::Route& route : show.all_routes()) {
     if (route.receiver == node) config.routes.push_back(route.media);
   }
   return config;

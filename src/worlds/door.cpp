@@ -6,6 +6,7 @@
 
 #include "base/overloaded.hpp"
 #include "media/description.hpp"
+#include "routing/plant.hpp"
 
 namespace corvane::worlds {
 namespace {
@@ -105,7 +106,8 @@ void Door::record(const routing::Edit& edit) const {
   if (edit.foreign) {
     const auto own = std::ranges::find_if(
         show_.streams, [&](const show::Stream& stream) { return shares_a_group(*edit.foreign, stream.media); });
-    edited.stream = own == show_.streams.end() ? media::kForeignBit : own->media.id;
+    edited.stream =
+        own == show_.streams.end() ? routing::foreign_source(edit.stream, *edit.foreign).stream.id : own->media.id;
   }
   if (edit.verb == routing::Verb::add && !edit.channels) {
     const media::Stream& stream = media::is_foreign(edited.stream) ? *edit.foreign : show_.streams[edited.stream].media;

@@ -39,13 +39,14 @@ routing::Plant routing_plant(const show::Show& show) {
     positions[node] = plant.devices.size();
     plant.devices.push_back(device_of(show, node));
   }
-  for (const show::Route& route : show.routes) {
+  for (const show::Route& route : show.all_routes()) {
     plant.devices[positions[route.receiver]].feeds.push_back(routing::feed_of(route.media));
   }
   for (const show::Stream& stream : show.streams) {
     plant.streams.push_back(
         {{stream.name, stream.media}, positions[stream.sender], show::load_of(stream.media).bits_per_second});
   }
+  for (const auto& [name, route] : show.foreign_routes) plant.learn({{name, route.media.stream}});
   for (const show::Link& link : show.links) {
     plant.links.push_back({link.name, show::kMostLinkShare * static_cast<double>(link.bits_per_second)});
   }
@@ -67,10 +68,13 @@ std::optional<nodes::RouteKeeperConfig> route_keeper_config(const show::Show& sh
   for (const auto& [controller, addresses] : config.controllers) config.routing.controllers.push_back(controller);
 
   routing::Feeds feeds;
-  for (const show::Route& route : show.routes) {
+  for (const show::Route& route : show.all_routes()) {
     if (route.receiver == node) feeds.push_back(routing::feed_of(route.media));
   }
   config.routing.first_table = routing::first_table(show.nodes[node].name, feeds, [&](StreamId stream) {
+    for (const auto& [name, route] : show.foreign_routes) {
+      if (route.media.stream.id == stream) return routing::Source{name, route.media.stream};
+    }
     return routing::Source{show.streams[stream].name, show.streams[stream].media};
   });
   return config;

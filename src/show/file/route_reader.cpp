@@ -1,4 +1,6 @@
 // Reads the routes of a show, and finds each its outputs.
+#include "media/description.hpp"
+#include "routing/plant.hpp"
 #include "show/file/draft.hpp"
 #include "show/file/node_keys.hpp"
 
@@ -63,6 +65,33 @@ void take_outputs(Table& block, const Node& receiver, Outputs& outputs, media::R
   route.output = static_cast<media::OutputId>(first - 1);
 }
 
+/// The block's `stream` is then only a label.
+Stream read_foreign(Table& block, const Value& text, const Show& show) {
+  Stream stream;
+  block.need("stream").put(stream.name);
+  std::string description;
+  text.put(description);
+  const Result<wire::Sdp> sdp = wire::parse_sdp(description);
+  if (!sdp) text.reject("{}", sdp.error().message);
+  if (!routing::is_name(stream.name))
+    block.reject("give a foreign stream a name of 1 to {} plain characters", routing::kLongestName);
+  stream.media = routing::foreign_source(stream.name, media::foreign_stream(*sdp)).stream;
+  if (const Result<> sound = media::check_foreign(stream.media); !sound) text.reject("{}", sound.error().message);
+  for (const Stream& own : show.streams) {
+    if (own.name != stream.name && !media::shares_a_group(stream.media, own.media)) continue;
+    block.reject("this has the name or a group of the show's own \"{}\"; change it, or leave out `sdp`", own.name);
+  }
+  return stream;
+}
+
+Route read_route(Table& block, const Stream& stream, const Show& show, NodeId receiver, Outputs& outputs) {
+  media::Route route{.stream = stream.media, .delay_samples = show.nodes[receiver].delay_samples};
+  read_channels(block, stream, route);
+  read_delay_keys(block, route.delay_samples);
+  take_outputs(block, show.nodes[receiver], outputs, route);
+  return {receiver, route};
+}
+
 }  // namespace
 
 void read_routes(std::span<Table> blocks, Draft& draft) {
@@ -70,13 +99,17 @@ void read_routes(std::span<Table> blocks, Draft& draft) {
   std::vector<Outputs> outputs(show.nodes.size());
   for (Table& block : blocks) {
     std::size_t member = 0;
-    for (const auto& [stream, receiver] : read_pairs(block, draft)) {
+    const auto next = [&](const Stream& stream, NodeId receiver) {
       block.speak_for(member++);
-      media::Route route{.stream = show.streams[stream].media, .delay_samples = show.nodes[receiver].delay_samples};
-      read_channels(block, show.streams[stream], route);
-      read_delay_keys(block, route.delay_samples);
-      take_outputs(block, show.nodes[receiver], outputs[receiver], route);
-      show.routes.push_back({receiver, route});
+      return read_route(block, stream, show, receiver, outputs[receiver]);
+    };
+    if (const auto sdp = block.find("sdp")) {
+      const Stream stream = read_foreign(block, *sdp, show);
+      for (const NodeId receiver : draft.devices.select(block.need("to")))
+        show.foreign_routes.push_back({stream.name, next(stream, receiver)});
+    } else {
+      for (const auto& [stream, receiver] : read_pairs(block, draft))
+        show.routes.push_back(next(show.streams[stream], receiver));
     }
     block.finish();
   }
