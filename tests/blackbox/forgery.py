@@ -1,5 +1,6 @@
 """Edits a copy of a real run's evidence, as docs/evidence.md describes it, and has `check` judge the result."""
 
+import gzip
 import json
 import shutil
 
@@ -19,6 +20,9 @@ class Forgery:
     def __init__(self, run, folder):
         self.out = folder / "forged"
         shutil.copytree(run.out / "evidence", self.out / "evidence")
+        for packed in list(self.out.rglob("*.gz")):
+            packed.with_suffix("").write_bytes(gzip.decompress(packed.read_bytes()))
+            packed.unlink()
         self.manifest = json.loads((self.out / "evidence" / "manifest.json").read_text())
         self.edited = {}
 
