@@ -41,6 +41,10 @@ class Peer {
   /// Whether its notes are coming when they should, so that it may serve for a detour.
   bool is_prompt(MachineTime now) const;
 
+  /// Of those to which cables cross, and which were heard a moment ago.
+  enum class Pace { unknown, sound, stalled };
+  Pace pace(MachineTime now) const;
+
   /// Takes in the present disagreement.
   void compare_time(MachineTime now);
   evidence::PathLog log(MachineTime now) const;

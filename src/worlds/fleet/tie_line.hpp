@@ -91,6 +91,8 @@ class TieReceiver {
   /// Asks for what is missing, and gives up what is too old.
   void tend(TrueTime now);
 
+  bool is_stalled(TrueTime now) const;
+
   /// The sender has begun another life.
   void restart();
 
@@ -123,7 +125,6 @@ class TieReceiver {
 
   bool is_news(std::uint64_t number, TrueTime now, Way way);
   void note_pace(TrueTime sent, TrueTime arrived, Way way);
-  bool is_stalled(TrueTime now) const;
   void ask(Way way, TrueTime now);
   void give_up_before(TrueTime limit);
   void assemble(std::uint64_t first, std::size_t place, std::size_t pieces, Bytes bytes);
