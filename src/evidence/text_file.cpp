@@ -1,5 +1,8 @@
 #include "evidence/text_file.hpp"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <cerrno>
 #include <cstring>
 #include <fstream>
@@ -29,6 +32,13 @@ void FileSink::seal() {
   append_line(buffer_, {last_, Sealed{lines_}});
   sealed_lines_ = ++lines_;
   flush();
+}
+
+void FileSink::sync() {
+  if (sealed_lines_ == 0) return;
+  const int file = open(path_.c_str(), O_RDONLY | O_CLOEXEC);
+  if (fdatasync(file) != 0 && outcome_) outcome_ = fail("cannot sync {}: {}", path_.string(), std::strerror(errno));
+  if (file >= 0) ::close(file);
 }
 
 Result<> FileSink::close() {

@@ -21,6 +21,9 @@ class FileSink final : public Sink {
   /// Ends what has been written with a count of its lines, unless that is so already. More may follow.
   void seal();
 
+  /// Waits until what has been sealed is on the disk.
+  void sync();
+
   /// Seals the file, and reports the first error of any write.
   Result<> close();
 

@@ -25,6 +25,7 @@ class FolderWriter final : public Writer {
     condensers_.at(node).flush_runs();
     files_.at(node).seal();
   }
+  void sync(NodeId node) override { files_.at(node).sync(); }
   void seal_conductor() override { conductor_.seal(); }
 
   Result<> finish(const Measurements& measured) override {

@@ -31,6 +31,9 @@ class Writer {
   virtual void seal(NodeId node) = 0;
   virtual void seal_conductor() = 0;
 
+  /// Waits until what has been sealed would outlive a power cut.
+  virtual void sync(NodeId node) = 0;
+
   /// After the last record. Reports the first error of any write.
   virtual Result<> finish(const Measurements& measured) = 0;
 };

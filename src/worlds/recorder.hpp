@@ -24,6 +24,7 @@ class Recorder {
 
   /// Writes out all that one witness has said so far. For the thread of its sink.
   void seal(NodeId node) { writer_->seal(node); }
+  void sync(NodeId node) { writer_->sync(node); }
   void seal_conductor() { writer_->seal_conductor(); }
 
   /// What Surroundings::tap() was given. The two ends of one link may not call this at the same time.

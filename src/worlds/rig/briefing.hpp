@@ -18,6 +18,7 @@ struct Briefing {
   Seat seat;
   Duration tick{};         ///< between its turns
   std::size_t frames = 0;  ///< to make room for
+  bool witnessed = false;  ///< its store waits for its evidence, on a machine that may lose its power
 };
 
 }  // namespace corvane::rig

@@ -20,6 +20,7 @@
 #include "worlds/rig/snapshot.hpp"
 #include "worlds/rig/split_cables.hpp"
 #include "worlds/rig/umbilical.hpp"
+#include "worlds/rig/witnessed_store.hpp"
 #include "worlds/timing_settings.hpp"
 
 namespace corvane::rig {
@@ -65,6 +66,7 @@ class Life final : physics::Surroundings, FrameSink {
         due_(start.power_up.at),
         sieve_(*this, start.power_up.at, show.latency + kStaleMedia),
         vitals_(umbilical.vitals()),
+        witnessed_(office && briefing.witnessed ? std::make_unique<WitnessedStore>(office->store(), vitals_) : nullptr),
         cues_(umbilical.cues()),
         taps_(umbilical.taps()),
         evidence_(umbilical.evidence()),
@@ -118,6 +120,7 @@ class Life final : physics::Surroundings, FrameSink {
       office_->attend(*door_);
       chassis_.turn(now_, next);
     }
+    if (witnessed_) witnessed_->ask_for_sync();
     cables_->flush(next);
     if (more) return share_core();
     note_vitals();
@@ -146,7 +149,10 @@ class Life final : physics::Surroundings, FrameSink {
     chassis_.receive(port, frames_.copy(bytes), arrival);
   }
 
-  platform::Disk& disk() override { return office_ ? office_->store() : *disk_; }
+  platform::Disk& disk() override {
+    if (witnessed_) return *witnessed_;
+    return office_ ? office_->store() : *disk_;
+  }
 
   void carry(PortId port, physics::Departure&& departure) override {
     if (briefing_.options.stamps == physics::Stamps::phy || departure.frame.is_media() ||
@@ -173,6 +179,7 @@ class Life final : physics::Surroundings, FrameSink {
   Sieve sieve_;
   Roaming roaming_{briefing_.seat};
   Vitals& vitals_;
+  std::unique_ptr<WitnessedStore> witnessed_;
   Ring cues_;
   Ring taps_;
   RecordWriter evidence_;

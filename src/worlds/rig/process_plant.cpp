@@ -67,7 +67,8 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
                             .rings = plant->panel_.rings_of(id),
                             .seat = seating.seats[id],
                             .tick = settings.tick_of(show, id),
-                            .frames = demands[id].frames};
+                            .frames = demands[id].frames,
+                            .witnessed = settings.berth && !options.out.empty()};
     Result<Umbilical> umbilical = umbilical_for(show, briefing, demands[id]);
     if (!umbilical) return tl::unexpected(umbilical.error());
     std::vector<int> inherited = briefing.wiring.sockets;

@@ -4,6 +4,7 @@ namespace corvane::rig {
 namespace {
 
 constexpr Duration kRound = 20ms;
+constexpr Duration kQuickRound = 1ms;
 constexpr std::size_t kRoundsBetweenSeals = 70;
 constexpr std::size_t kNodesForEachScribe = 200;
 
@@ -27,34 +28,51 @@ class Tee final : public evidence::Sink {
 Scribes::Scribes(const show::Show& show, const worlds::RunOptions& options, const ProcessPlant& plant,
                  worlds::Recorder* recorder, Board& board, bool seal_often)
     : show_(show), plant_(plant), recorder_(recorder), board_(board) {
-  const std::vector<NodeId>& nodes = plant.nodes();
+  seal_often &= recorder != nullptr;
+  std::vector<NodeId> nodes;
+  for (const NodeId node : plant.nodes()) {
+    if (seal_often && show.nodes[node].role == show::Role::controller) {
+      hire(kQuickRound, [=, this] { attend_controller(node); });
+    } else {
+      nodes.push_back(node);
+    }
+  }
   const std::size_t scribes = nodes.size() / kNodesForEachScribe + 1;
   for (std::size_t first = 0; first < scribes; ++first) {
-    hire([=, this, round = std::size_t{0}]() mutable {
+    hire(kRound, [=, this, round = std::size_t{0}]() mutable {
       ++round;
       for (std::size_t i = first; i < nodes.size(); i += scribes) {
         copy_evidence(nodes[i]);
-        // A controller says little, and what it has acknowledged must not go unrecorded.
-        const bool due = (round + i) % kRoundsBetweenSeals == 0 || show_.nodes[nodes[i]].role == show::Role::controller;
-        if (seal_often && due && recorder_ != nullptr) recorder_->seal(nodes[i]);
+        if (seal_often && (round + i) % kRoundsBetweenSeals == 0) recorder_->seal(nodes[i]);
       }
     });
   }
   if (options.pcap.empty()) return;
-  hire([=, this] {
-    for (const NodeId node : nodes) copy_taps(node);
+  hire(kRound, [this] {
+    for (const NodeId node : plant_.nodes()) copy_taps(node);
   });
 }
 
 template <class Round>
-void Scribes::hire(Round round) {
-  threads_.emplace_back([round](const std::stop_token& stop) mutable {
+void Scribes::hire(Duration every, Round round) {
+  threads_.emplace_back([every, round](const std::stop_token& stop) mutable {
     while (!stop.stop_requested()) {
       round();
-      sleep_until(next_tick(host_now(), kRound));
+      sleep_until(next_tick(host_now(), every));
     }
     round();
   });
+}
+
+// It says little, and neither what it was asked nor what it has acknowledged may go unrecorded.
+void Scribes::attend_controller(NodeId node) {
+  Vitals& vitals = plant_.umbilical(node).vitals();
+  const std::uint64_t asked = vitals.syncs_asked;
+  copy_evidence(node);
+  recorder_->seal(node);
+  if (asked == vitals.syncs_done) return;
+  recorder_->sync(node);
+  vitals.syncs_done = asked;
 }
 
 void Scribes::copy_evidence(NodeId node) {

@@ -28,7 +28,8 @@ class Scribes {
 
  private:
   template <class Round>
-  void hire(Round round);
+  void hire(Duration every, Round round);
+  void attend_controller(NodeId node);
   void copy_evidence(NodeId node);
   void copy_taps(NodeId node);
 

@@ -35,7 +35,9 @@ struct Vitals {
   std::atomic<std::uint64_t> junk;
   std::atomic<std::uint64_t> unsent;
   std::atomic<std::uint64_t> turns;
-  std::atomic<std::uint64_t> late_turns;  ///< that had not caught up 5 ms after they were due
+  std::atomic<std::uint64_t> late_turns;   ///< that had not caught up 5 ms after they were due
+  std::atomic<std::uint64_t> syncs_asked;  ///< of its evidence, by a WitnessedStore
+  std::atomic<std::uint64_t> syncs_done;
 };
 
 /// It is shared memory that serves all of a node's lives, so what a process wrote before a SIGKILL is not lost.
