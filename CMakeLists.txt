@@ -15,6 +15,12 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64 AND CMAKE_CXX_COMPILER_ID STREQUAL GNU
   add_compile_options(-mstringop-strategy=libcall -march=x86-64-v2)
 endif()
 
+if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
+  # Clang 14 misses a capture that only a generic lambda uses, and dislikes the braces that std::array elides.
+  add_compile_options(-Wno-unused-lambda-capture -Wno-missing-braces)
+endif()
+include(cmake/sanitizers.cmake)
+
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 find_package(Boost 1.81 REQUIRED)

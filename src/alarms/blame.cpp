@@ -42,9 +42,10 @@ std::vector<Suspects> blame(const show::Show& show, std::span<const Trace> trace
     const auto best = std::ranges::max_element(scores);
     if (*best <= 0) break;
     if (places.size() == kMostPlaces) return {};
-    const auto explained = std::ranges::partition(sick, [&](std::span<const show::Hop> path) {
+    const auto first_explained = std::partition(sick.begin(), sick.end(), [&](std::span<const show::Hop> path) {
       return std::ranges::count(path, static_cast<std::size_t>(best - scores.begin()), index_of) == 0;
     });
+    const std::span explained(first_explained, sick.end());
     Suspects suspects;
     for (const show::Hop& hop : explained.front()) {
       if (scores[index_of(hop)] == *best && std::ranges::count(suspects, hop.link) == 0) suspects.push_back(hop.link);
@@ -52,7 +53,7 @@ std::vector<Suspects> blame(const show::Show& show, std::span<const Trace> trace
     for (const std::span<const show::Hop> path : explained) {
       for (const show::Hop& hop : path) scores[index_of(hop)] -= kAccuses;
     }
-    sick.erase(explained.begin(), explained.end());
+    sick.erase(first_explained, sick.end());
     add_place(places, std::move(suspects));
   }
   return places;

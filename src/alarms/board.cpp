@@ -51,7 +51,7 @@ std::vector<Alarm> Board::post(std::vector<Alarm> findings, Duration now, std::v
     const bool news =
         entry.shown ? finding.severity > entry.alarm.severity : now - finding.raised >= patience_for(finding);
     entry = {std::move(finding), entry.shown || news, now, now};
-    if (news) changes.emplace_back(std::in_place_type<Raised>, entry.alarm);
+    if (news) changes.emplace_back(Raised{entry.alarm});
   }
 
   std::vector<Alarm> standing;
@@ -60,7 +60,7 @@ std::vector<Alarm> Board::post(std::vector<Alarm> findings, Duration now, std::v
     if (entry.found != now) entry.alarm.gone = entry.found;
     const bool over =
         entry.found != now && (!entry.shown || now - entry.found >= kBetterMustLast || is_overtaken(entry, now));
-    if (entry.shown && over) changes.emplace_back(std::in_place_type<Cleared>, entry.alarm);
+    if (entry.shown && over) changes.emplace_back(Cleared{entry.alarm});
     if (entry.shown && !over) standing.push_back(entry.alarm);
     each = over ? entries_.erase(each) : std::next(each);
   }

@@ -61,7 +61,9 @@ void answer_with_sdp(const Call& call, std::string sdp) {
 /// Anyone can announce any name, so a name that two streams claim gives neither.
 void answer_with_announced(const show::Show& show, const Call& call, const Discoveries& found) {
   const std::string name = call.text("name").substr(0, routing::kLongestName);
-  const auto named = std::ranges::equal_range(found.streams, name, {}, [](const auto& it) { return it.sdp.name; });
+  const auto name_of = [](const Discoveries::Stream& stream) { return stream.sdp.name; };
+  const std::span named(std::ranges::lower_bound(found.streams, name, {}, name_of),
+                        std::ranges::upper_bound(found.streams, name, {}, name_of));
   if (named.size() == 1) return answer_with_sdp(call, wire::write_sdp(named.front().sdp));
   if (!named.empty()) {
     return call.refuse(409, fmt::format("{} streams are announced as \"{}\"; rename one, or use its own SDP file",

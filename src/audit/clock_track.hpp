@@ -39,7 +39,8 @@ class ClockTrack {
 
   /// Falls back on the nearest reading of that life, which is good enough to tell which packets were due.
   std::optional<Duration> offset_near(TrueTime at, std::size_t life) const {
-    const auto [first, last] = std::ranges::equal_range(points_, life, {}, &ClockPoint::life);
+    const auto first = std::ranges::lower_bound(points_, life, {}, &ClockPoint::life);
+    const auto last = std::ranges::upper_bound(points_, life, {}, &ClockPoint::life);
     if (first == last) return std::nullopt;
     if (at < first->at) return first->offset;
     return at >= last[-1].at ? last[-1].offset : offset_at(at);

@@ -85,8 +85,10 @@ Receiver::Verdict Receiver::on_datagram(Leg leg, const wire::Datagram& datagram,
 // Two descriptions of one foreign stream share its group, as when a route is swapped to a corrected SDP.
 Receiver::Verdict Receiver::on_foreign(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
   Verdict verdict = Verdict::malformed;
-  for (const auto& [key, subscription] :
-       std::ranges::equal_range(memberships_, key_of(leg, datagram.destination), {}, &Membership::key)) {
+  const std::uint64_t key = key_of(leg, datagram.destination);
+  auto found = std::ranges::lower_bound(memberships_, key, {}, &Membership::key);
+  for (; found != memberships_.end() && found->key == key; ++found) {
+    Subscription* subscription = found->subscription;
     Recutter* recutter = subscription->recutter.get();
     if (!recutter || !takes(*subscription, leg, datagram) || !recutter->is_sound(datagram.payload)) continue;
     verdict = Verdict::taken;

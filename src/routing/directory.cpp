@@ -56,8 +56,8 @@ Discoveries Directory::list(LocalTime now) const {
   std::ranges::stable_sort(found.streams, {}, [](const Discoveries::Stream& stream) {
     return std::tie(stream.sdp.name, stream.sdp.paths.front().group);
   });
-  const auto twins = std::ranges::unique(found.streams, {}, &Discoveries::Stream::sdp);
-  found.streams.erase(twins.begin(), twins.end());
+  const auto are_twins = [](const auto& one, const auto& other) { return one.sdp == other.sdp; };
+  found.streams.erase(std::unique(found.streams.begin(), found.streams.end(), are_twins), found.streams.end());
   return found;
 }
 

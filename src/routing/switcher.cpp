@@ -171,7 +171,8 @@ LocalTime Switcher::prove(LocalTime now) {
   for (auto& [playing, overlap, born] : watched_) {
     if (playing.proved_on_both == latest.serial) continue;
     const StreamId stream = playing.feed.stream;
-    const PerLeg last{playout_.last_arrival(stream, Leg::red), playout_.last_arrival(stream, Leg::blue)};
+    const PerLeg<std::optional<LocalTime>> last{playout_.last_arrival(stream, Leg::red),
+                                                playout_.last_arrival(stream, Leg::blue)};
     if (const auto either = std::max(last.red, last.blue)) raise(playing.proved_on_one, born, *either);
     if (const auto both = overlap.see(last)) raise(playing.proved_on_both, born, *both);
     if (playing.proved_on_both == latest.serial) continue;

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <charconv>
 #include <numeric>
-#include <ranges>
 
 namespace corvane::show {
 namespace {
@@ -39,7 +38,9 @@ std::vector<std::string> alternatives(std::string_view inside, std::size_t most)
   std::vector<std::string> all;
   const std::size_t dots = inside.find("..");
   if (dots == std::string_view::npos) {
-    for (const auto word : std::views::split(inside, ',')) all.emplace_back(word.begin(), word.end());
+    for (std::size_t start = 0; !inside.empty() && start <= inside.size(); start += all.back().size() + 1) {
+      all.emplace_back(inside.substr(start, inside.find(',', start) - start));
+    }
     return all;
   }
   const auto first = whole_number(inside.substr(0, dots));

@@ -78,7 +78,7 @@ void keep_picked(std::vector<NodeId>& nodes, const Pick& pick, std::uint64_t see
   const auto size = static_cast<std::int64_t>(nodes.size());
   if (pick.count >= size) return;
   if (pick.first) {
-    std::ranges::rotate(nodes, nodes.begin() + (*pick.first % size + size) % size);
+    std::rotate(nodes.begin(), nodes.begin() + (*pick.first % size + size) % size, nodes.end());
   } else {
     Random random = Random(seed).fork(pick.draw);
     for (std::size_t i = 0; i < pick.count; ++i) std::swap(nodes[i], nodes[i + random.below(nodes.size() - i)]);

@@ -2,16 +2,18 @@
 #pragma once
 
 #include <cstdlib>
-#include <ranges>
+#include <numeric>
+#include <vector>
 
 namespace corvane::test {
 
-inline auto seeds(int usual_count) {
+inline std::vector<int> seeds(int usual_count) {
   const auto setting = [](const char* name, int usual) {
     return std::getenv(name) ? std::atoi(std::getenv(name)) : usual;
   };
-  const int first = setting("CORVANE_FIRST_SEED", 1);
-  return std::views::iota(first, first + setting("CORVANE_SEEDS", usual_count));
+  std::vector<int> all(setting("CORVANE_SEEDS", usual_count));
+  std::iota(all.begin(), all.end(), setting("CORVANE_FIRST_SEED", 1));
+  return all;
 }
 
 }  // namespace corvane::test

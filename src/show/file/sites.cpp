@@ -52,7 +52,7 @@ const Sites::Document& Sites::open(Table& block) {
   if (!text) named.reject("{}", text.error().message);
   Result<toml::table> top = parse_toml(*text, path);
   if (!top) throw Mistake{top.error()};
-  return documents_.emplace_back(path, std::move(*top));
+  return documents_.emplace_back(Document{path, std::move(*top)});
 }
 
 /// A site's patterns reach whatever begins with its prefix, so no prefix may begin with another.

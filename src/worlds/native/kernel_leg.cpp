@@ -121,7 +121,8 @@ void KernelLeg::take_arrival(const Stamped& stamped, Turn& turn) {
 
 void KernelLeg::take_departure(const Stamped& stamped, Turn& turn) {
   const auto awaited = std::find_if(awaited_.rbegin(), awaited_.rend(), [&](const AwaitedStamp& each) {
-    return !std::ranges::search(stamped.datagram.payload, each.opening).empty();
+    const Bytes sent = stamped.datagram.payload;
+    return std::search(sent.begin(), sent.end(), each.opening.begin(), each.opening.end()) != sent.end();
   });
   const std::optional<TrueTime> at = event_time(stamped);
   if (awaited != awaited_.rend() && at) turn.departed(leg_, awaited->tag, *at);

@@ -155,19 +155,14 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
   std::unique_ptr<platform::Host> host_;
 };
 
-Result<PerLeg<KernelLeg>> open_legs(NodeId node, const Options& options) {
+}  // namespace
+
+Result<> run_node(show::Show show, NodeId node, const Options& options, const std::function<bool()>& stop) {
   Result<Interface> red = Interface::find(options.interfaces.red, show::address_of(node, Leg::red));
   if (!red) return fail("--red: {}", red.error().message);
   Result<Interface> blue = Interface::find(options.interfaces.blue, show::address_of(node, Leg::blue));
   if (!blue) return fail("--blue: {}", blue.error().message);
-  return PerLeg<KernelLeg>{KernelLeg(Leg::red, std::move(*red)), KernelLeg(Leg::blue, std::move(*blue))};
-}
-
-}  // namespace
-
-Result<> run_node(show::Show show, NodeId node, const Options& options, const std::function<bool()>& stop) {
-  Result<PerLeg<KernelLeg>> legs = open_legs(node, options);
-  if (!legs) return tl::unexpected(legs.error());
+  PerLeg<KernelLeg> legs{KernelLeg(Leg::red, std::move(*red)), KernelLeg(Leg::blue, std::move(*blue))};
   const Result<physics::Sources> sources = physics::Sources::load(show);
   if (!sources) return tl::unexpected(sources.error());
   Result<std::unique_ptr<evidence::Sink>> listener = nullptr;
@@ -175,7 +170,7 @@ Result<> run_node(show::Show show, NodeId node, const Options& options, const st
   if (!listener) return tl::unexpected(listener.error());
 
   for (const Leg leg : kLegs) {
-    const KernelLeg& each = (*legs)[leg];
+    const KernelLeg& each = legs[leg];
     show.stamp_noise = std::max(show.stamp_noise, stamp_noise(each.stamper()));
     spdlog::info("{} is {} on {}, stamped by the {}", name(leg), dotted(each.interface().address()),
                  each.interface().name(), each.stamper() == Stamper::card ? "card" : "kernel");
@@ -187,7 +182,7 @@ Result<> run_node(show::Show show, NodeId node, const Options& options, const st
   if (options.jack) jack = JackPorts::open(show, node);
   if (!jack) return tl::unexpected(jack.error());
   Logbook logbook(show, node, std::move(*listener));
-  return Life(show, node, *sources, *legs, options, logbook, office->get(), jack->get()).live(stop);
+  return Life(show, node, *sources, legs, options, logbook, office->get(), jack->get()).live(stop);
 }
 
 }  // namespace corvane::native
