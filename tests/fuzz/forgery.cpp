@@ -1,0 +1,43 @@
+#include "fuzz/forgery.hpp"
+
+#include <sodium.h>
+
+#include "fuzz/tape.hpp"
+#include "wire/checksum.hpp"
+#include "wire/classify.hpp"
+
+namespace corvane::fuzz {
+
+const routing::Key& show_key() {
+  static const routing::Key key = routing::key_from(recording().show.name);
+  return key;
+}
+
+Blob signed_with_the_key(Bytes datagram) {
+  constexpr std::size_t kTagSize = 16;
+  Blob forged = blob_of(datagram);
+  if (forged.size() <= kTagSize) return forged;
+  const std::size_t body = forged.size() - kTagSize;
+  crypto_generichash(&forged[body], kTagSize, forged.data(), body, show_key().data(), show_key().size());
+  return forged;
+}
+
+Blob mended(Bytes frame) {
+  constexpr std::size_t kIgmpAt = 38;
+  frame = frame.first(std::min(frame.size(), wire::kMaxFrameSize));
+  wire::FrameBuffer buffer;
+  if (std::optional<wire::Datagram> datagram = wire::peek_udp(frame)) {
+    const bool control = datagram->destination.port == routing::kUdpPort;
+    const Blob payload = control ? signed_with_the_key(datagram->payload) : blob_of(datagram->payload);
+    datagram->payload = payload;
+    return blob_of(wire::build_udp_frame(buffer, *datagram));
+  }
+  if (frame.size() < kIgmpAt + 4 || frame[23] != 2) return blob_of(frame);
+  Blob message = blob_of(frame.subspan(kIgmpAt));
+  store_be<std::uint16_t>(&message[2], 0);
+  store_be(&message[2], wire::internet_checksum(message));
+  return blob_of(wire::build_igmp_frame(buffer, {load_be<std::uint32_t>(&frame[26])},
+                                        {load_be<std::uint32_t>(&frame[30])}, message));
+}
+
+}  // namespace corvane::fuzz

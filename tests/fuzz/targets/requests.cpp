@@ -1,0 +1,107 @@
+// Requests to the API and to NMOS, through the router and the handlers to a running controller.
+#include <fmt/format.h>
+
+#include "fuzz/front_desk.hpp"
+#include "media/description.hpp"
+
+namespace corvane::fuzz {
+namespace {
+
+using api::Json;
+
+/// A piece is the method, a space, the target, a newline and the body.
+http::Request request_of(std::string_view piece) {
+  const std::string_view line = piece.substr(0, piece.find('\n'));
+  const std::size_t space = std::min(line.find(' '), line.size());
+  return {std::string(line.substr(0, space)),
+          std::string(line.substr(std::min(space + 1, line.size()))),
+          {},
+          std::string(piece.substr(line.size()))};
+}
+
+void feed_requests(Bytes input) {
+  Stand stand("controller");
+  FrontDesk desk(stand);
+  const auto latest_change = [&] { return stand.desk().log(0, 1000).size(); };
+  for (const Blob& piece : pieces_of(input)) {
+    const http::Request request = request_of(text_of(piece));
+    const std::size_t before = latest_change();
+    const std::optional<http::Response> response = desk.ask(request);
+    const bool harmless = request.method == "GET" || (response && response->status == 405);
+    CORVANE_ASSERT(!harmless || latest_change() == before);
+    stand.play(10);
+  }
+  desk.tick();
+  desk.ask({"GET", "/api/v1/export"});
+  stand.play_out();
+}
+
+std::string foreign_sdp() {
+  media::Stream stream = recording().show.streams.front().media;
+  for (const Leg leg : kLegs) stream.flows[leg].group.address.bits += 1000;
+  return wire::write_sdp(media::describe("guest", stream, {}));
+}
+
+Inputs api_requests() {
+  const std::string add = R"("action": "add", "receiver": "amp", "output": 4, "stream": "keys")";
+  const std::string patch = "POST /api/v1/routes?wait_ms=0\n";
+  const Blob save = blob_of(R"(PUT /api/v1/scenes/encore
+      {"receivers": ["amp"], "routes": [{"receiver": "amp", "output": 1, "stream": "drums", "first_channel": 2}]})");
+  Inputs seeds{
+      blob_of(patch + R"({"id": "a", "who": "me", "emergency": true, "edits": [{)" + add + R"(, "channels": 1}]})"),
+      blob_of(patch + R"({"id": "b", "edits": [{)" + add + R"(, "sdp": )" + Json(foreign_sdp()).dump() + "}]}"),
+      blob_of(patch + R"({"id": "c", "together": true, "at": "2027-07-11T21:30:00.5Z", "edits": [
+          {"action": "swap", "receiver": "box", "output": 1, "stream": "keys"},
+          {"action": "delay", "receiver": "amp", "output": 1, "delay_samples": 480},
+          {"action": "remove", "receiver": "amp", "output": 2, "channels": 1}]})"),
+      joined({save, blob_of("POST /api/v1/scenes/encore/recall\n{\"id\": \"d\"}"), blob_of("GET /api/v1/requests/d")}),
+      joined({save, blob_of("GET /api/v1/scenes/encore"), blob_of("DELETE /api/v1/scenes/encore")}),
+      blob_of("GET /api/v1/log?after=0&limit=5&receiver=amp&last=2"),
+      blob_of("POST /api/v1/faults\n{\"event\": [\"cut\"]}")};
+  Stand stand("controller");
+  for (const std::string& page : FrontDesk(stand).pages(false)) seeds.push_back(blob_of("GET " + page));
+  return seeds;
+}
+
+Inputs nmos_requests() {
+  Stand stand("controller");
+  FrontDesk desk(stand);
+  const auto id_of = [&](const std::string& kind, std::size_t index) {
+    return Json::parse(desk.ask({"GET", "/x-nmos/node/v1.3/" + kind}).value().body).at(index)["id"].get<std::string>();
+  };
+  const std::string api = "/x-nmos/connection/v1.1";
+  const Json legs = Json::parse(R"([{"multicast_ip": "239.9.9.9", "source_ip": null, "destination_port": 5004},
+                                    {"rtp_enabled": false, "interface_ip": "auto"}])");
+  const Json file{{"type", "application/sdp"}, {"data", foreign_sdp()}};
+  Inputs seeds;
+  for (std::size_t index = 0; index < 3; ++index) {
+    const char* modes[] = {"activate_immediate", "activate_scheduled_relative", "activate_scheduled_absolute"};
+    const Json activation{{"mode", modes[index]}, {"requested_time", index == 0 ? Json() : Json("1:500")}};
+    const std::string receiver = id_of("receivers", index), sender = id_of("senders", index);
+    for (const Json& body : {Json{{"master_enable", true}, {"sender_id", sender}, {"activation", activation}},
+                             Json{{"master_enable", false}, {"activation", activation}},
+                             Json{{"master_enable", true},
+                                  {"transport_file", file},
+                                  {"transport_params", legs},
+                                  {"activation", activation}}}) {
+      const std::string one = fmt::format("{}/single/receivers/{}", api, receiver);
+      seeds.push_back(joined({blob_of("PATCH " + one + "/staged\n" + body.dump()), blob_of("GET " + one + "/active")}));
+      seeds.push_back(blob_of(
+          fmt::format(R"(POST {}/bulk/receivers{}[{{"id": "{}", "params": {}}}])", api, '\n', receiver, body.dump())));
+    }
+    seeds.push_back(
+        blob_of(fmt::format("PATCH {}/single/senders/{}/staged\n{{\"master_enable\": true}}", api, sender)));
+  }
+  for (std::string page : desk.pages(true)) {
+    const std::size_t at = page.find("{id}");
+    if (at != page.npos) page.replace(at, 4, id_of(page.find("senders") != page.npos ? "senders" : "receivers", 0));
+    if (page.starts_with("/x-")) seeds.push_back(blob_of("GET " + page));
+  }
+  return seeds;
+}
+
+const Enlist our_own("api", {feed_requests, api_requests});
+const Enlist nmos("nmos", {feed_requests, nmos_requests});
+
+}  // namespace
+}  // namespace corvane::fuzz
