@@ -18,7 +18,8 @@ Multicast::Multicast(std::span<const PortKind> ports, std::uint64_t entropy, Igm
   entries_.reserve(kExpectedEntries);
   ports_.reserve(ports.size());
   for (PortId port = 0; port < ports.size(); ++port) {
-    ports_.push_back({ports[port], Querier(port, static_cast<wire::Challenge>(random.next()), out, *this)});
+    const std::size_t room = ports[port] == PortKind::trunk ? Querier::kMostMemberships : Querier::kMostAtTheEdge;
+    ports_.push_back({ports[port], Querier(port, room, static_cast<wire::Challenge>(random.next()), out, *this)});
     if (ports[port] != PortKind::trunk) continue;
     ports_.back().subscriber.emplace(port, out);
     trunks_.push_back(port);

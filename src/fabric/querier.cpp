@@ -12,8 +12,8 @@ constexpr Duration kGuestSilence = 3 * kGeneralQueryInterval;
 
 }  // namespace
 
-Querier::Querier(PortId port, wire::Challenge first_challenge, IgmpPorts& out, Listener& listener)
-    : port_(port), last_challenge_(first_challenge), out_(out), listener_(listener) {}
+Querier::Querier(PortId port, std::size_t room, wire::Challenge first_challenge, IgmpPorts& out, Listener& listener)
+    : port_(port), room_(room), last_challenge_(first_challenge), out_(out), listener_(listener) {}
 
 bool Querier::on_report(const wire::IgmpMessage& report, LocalTime now) {
   bool all_taken = true;
@@ -28,7 +28,7 @@ bool Querier::on_report(const wire::IgmpMessage& report, LocalTime now) {
 }
 
 bool Querier::on_join(wire::Membership membership, bool guest, LocalTime now) {
-  if (members_.size() >= kMostMemberships && !members_.contains(membership)) return false;
+  if (members_.size() >= room_ && !members_.contains(membership)) return false;
   const Member member{.review = {now + (guest ? kGuestSilence : kSilence)}, .guest = guest};
   review_due_ = std::min(review_due_, member.review.due);
   if (members_.insert_or_assign(membership, member).second) listener_.on_membership(port_, membership, true);

@@ -19,11 +19,13 @@ class Querier {
 
   /// Bounds what one neighbour can make a switch remember.
   static constexpr std::size_t kMostMemberships = 16'384;
+  /// Far fewer, so that no one port can use up the room of the trunks above it. A device has 1,024 outputs at most.
+  static constexpr std::size_t kMostAtTheEdge = 2'560;
 
   /// A stream outlasts this much loss of carrier, so that it is there again with the first frame.
   static constexpr Duration kCarrierGrace = 60s;
 
-  Querier(PortId port, wire::Challenge first_challenge, IgmpPorts& out, Listener& listener);
+  Querier(PortId port, std::size_t room, wire::Challenge first_challenge, IgmpPorts& out, Listener& listener);
 
   /// False when a join was refused for lack of room.
   bool on_report(const wire::IgmpMessage& report, LocalTime now);
@@ -46,6 +48,7 @@ class Querier {
   wire::Challenge fresh_challenge();
 
   PortId port_;
+  std::size_t room_;
   wire::Challenge last_challenge_;
   IgmpPorts& out_;
   Listener& listener_;

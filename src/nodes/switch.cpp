@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/assert.hpp"
+#include "wire/sap.hpp"
 
 namespace corvane::nodes {
 namespace {
@@ -17,6 +18,14 @@ constexpr Duration kControlLifetime = 500ms;
 
 /// 224.0.0.x is never joined by IGMP, so a snooping switch floods it (RFC 4541 §2.1.2).
 bool is_snooped(wire::Ipv4 destination) { return destination.is_multicast() && destination.bits >> 8 != 0xe0'0000; }
+
+/// It goes only to those who have chosen to play it.
+bool is_media(const wire::Frame& frame) {
+  const wire::Endpoint to = frame.datagram.destination;
+  return frame.content != wire::Content::igmp && is_snooped(to.address) && !Timekeeper::wants(frame.datagram) &&
+         to.address != wire::ptp::kGroup && to.address != wire::kSapGroup.address &&
+         to.address != wire::kGlobalSapGroup.address;
+}
 
 /// With a TLV, even a Delay_Req can carry a claim.
 bool only_asks_the_time(Bytes payload) {
@@ -34,6 +43,7 @@ Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, p
       ports_(ports),
       kinds_(config.ports),
       serving_only_(config.serving_only),
+      guards_(config.guards),
       carrier_(config.ports.size()),
       stations_(config.ports.size()),
       multicast_(config.ports, platform.entropy, *this),
@@ -43,6 +53,7 @@ Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, p
       controllers_(config.herald.controllers),
       herald_(config.herald, ports.count(), platform, *this) {
   CORVANE_ASSERT(config.ports.size() == ports.count());
+  guards_.resize(ports.count());
   TimingPorts& own = *this;
   timing::Transmitter& passed_on = *this;
   if (config.ptp == timing::SwitchKind::boundary) boundary_.emplace(config.timing, platform, own);
@@ -53,7 +64,10 @@ void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
   gauges_[port].bytes_in += bytes.size() + kWireOverhead;
   const auto frame = ports_.open(bytes);
   if (!frame) return reporter_.discarded(port, Discard::malformed);
-  if (frame->content == wire::Content::foreign) return reporter_.discarded(port, Discard::unwanted);
+  if (frame->content == wire::Content::foreign || guards_[port].is_forged(*frame) ||
+      (!is_media(*frame) && !guards_[port].has_room(arrived))) {
+    return reporter_.discarded(port, Discard::unwanted);
+  }
   if (frame->content == wire::Content::igmp) return on_igmp(port, *frame);
   if (Timekeeper::wants(frame->datagram)) return on_timing(port, *frame, bytes, arrived);
   // After a stall, a dead backlog would hold up the live streams on every port that it crossed.

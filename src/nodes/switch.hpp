@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "fabric/multicast.hpp"
+#include "fabric/port_guard.hpp"
 #include "fabric/stations.hpp"
 #include "nodes/herald.hpp"
 #include "nodes/timekeeper.hpp"
@@ -24,7 +25,8 @@ struct SwitchConfig {
   std::vector<timing::Skew> skews;  ///< of a transparent clock's ports
   Leg network = Leg::red;
   HeraldConfig herald;  ///< only a boundary clock knows who answers on its ports, so only that sends bulletins
-  std::vector<PortId> serving_only;  ///< where a guest may ask for the time, and not offer it
+  std::vector<PortId> serving_only;       ///< where a guest may ask for the time, and not offer it
+  std::vector<fabric::PortGuard> guards;  ///< by PortId. A port without one lets all in
 };
 
 class Switch final : public platform::Node,
@@ -62,6 +64,7 @@ class Switch final : public platform::Node,
   platform::Ports& ports_;
   std::vector<fabric::PortKind> kinds_;
   std::vector<PortId> serving_only_;
+  std::vector<fabric::PortGuard> guards_;
   std::vector<bool> carrier_;
   fabric::Stations stations_;
   fabric::Multicast multicast_;

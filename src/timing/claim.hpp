@@ -13,7 +13,7 @@ namespace corvane::timing {
 /// The clocks that time has come through, from the leader on (IEEE 1588 16.2).
 class PathTrace {
  public:
-  static constexpr std::size_t kLongest = 43;
+  static constexpr std::size_t kLongest = 39;
 
   std::span<const ClockIdentity> clocks() const { return std::span(clocks_).first(size_); }
   bool full() const { return size_ == kLongest; }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include "timing/signature.hpp"
 
 namespace corvane::timing {
 namespace {
@@ -41,6 +42,9 @@ bool PtpClock::on_message(PortId port, const wire::Datagram& datagram, LocalTime
   if (!message || !parse_extensions(message->tlvs, said)) return false;
   const ClockIdentity sender = message->source.clock;
   if (message->domain != settings_.profile.domain || sender == settings_.identity || sender == 0) return true;
+  // All the show's identities share their first five bytes. A stock clock cannot sign, and is heard only as one.
+  const bool poses_as_ours = said.reading || said.claim || said.echo || sender >> 24 == settings_.identity >> 24;
+  if (settings_.key && poses_as_ours && !is_signed(datagram.payload, *settings_.key)) return false;
   take(ports_[port].receive(*message, said, datagram.source.address, arrived), arrived);
   return true;
 }

@@ -1,6 +1,7 @@
 // Everything that a clock is told before it starts.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -57,6 +58,8 @@ struct PortSettings {
 /// As many as one datagram can name, beside the longest path trace.
 inline constexpr std::uint16_t kMostVoters = 6400;
 
+using Key = std::array<std::uint8_t, 32>;
+
 struct Settings {
   ClockIdentity identity = 0;
   ClockRole role = ClockRole::device;
@@ -69,6 +72,7 @@ struct Settings {
 
   Duration stamp_noise = 20ns;  ///< a timestamp is wrong by up to this much, either way
   Profile profile;
+  std::optional<Key> key;  ///< with one, it signs what it sends, and takes nothing unsigned for a clock of the show's
 };
 
 }  // namespace corvane::timing

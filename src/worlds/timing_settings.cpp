@@ -1,5 +1,6 @@
 #include "worlds/timing_settings.hpp"
 
+#include "routing/courier.hpp"
 #include "show/addresses.hpp"
 
 namespace corvane::worlds {
@@ -55,6 +56,7 @@ timing::Settings timing_settings(const show::Show& show, NodeId node) {
                             .priority2 = self.priority2,
                             .stamp_noise = show.stamp_noise,
                             .profile = show.timing};
+  if (!show.key.empty()) settings.key = routing::key_from("time " + show.key);
   for (const LinkId link : self.ports) settings.ports.push_back(port_settings(show, node, link));
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
     if (!show.nodes[id].votes()) continue;
