@@ -15,6 +15,7 @@
 #include "base/bytes.hpp"
 #include "base/key_value.hpp"
 #include "base/time.hpp"
+#include "routing/sense.hpp"
 
 namespace corvane::routing {
 
@@ -66,7 +67,7 @@ class Encoder {
   Blob& out_;
 };
 
-/// Safe on any bytes. It checks form, not meaning, so give it only what was authenticated or checksummed.
+/// Safe on any bytes. It refuses what makes no sense, but cannot tell a lie: give it only what was authenticated.
 class Decoder {
  public:
   explicit Decoder(Bytes in) : in_(in) {}
@@ -84,11 +85,13 @@ class Decoder {
     } else if constexpr (!std::is_empty_v<T>) {
       boost::pfr::for_each_field(value, [this](auto& field) { get(field); });
     }
+    sound_ = sound_ && makes_sense(value);
   }
   void get(Duration& span) {
     Duration::rep count = 0;
     get(count);
     span = Duration{count};
+    sound_ = sound_ && makes_sense(span);
   }
   void get(std::string& text) { get_bytes(text); }
   void get(Blob& bytes) { get_bytes(bytes); }

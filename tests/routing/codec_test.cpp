@@ -16,8 +16,35 @@ Table a_table() {
           {9}};
 }
 
+Table a_playable_table() {
+  Table table = a_table();
+  table.for_each_list([](Feeds& feeds) { feeds = {{{1, 2}, 3, 4, 5}}; });
+  table.sources[0].stream.format = media::AudioFormat{8};
+  return table;
+}
+
+TEST(Codec, ATableThatNoDeviceCouldPlayIsRefused) {
+  const auto survives = [](void (*spoil)(Table&)) {
+    Table table = a_playable_table();
+    spoil(table);
+    return decode<Table>(encode(table)).has_value();
+  };
+  EXPECT_TRUE(survives([](Table&) {}));
+  EXPECT_FALSE(survives([](Table& it) { it.sources.clear(); }));
+  EXPECT_FALSE(survives([](Table& it) { it.feeds[0].first_channel = 7; }));
+  EXPECT_FALSE(survives([](Table& it) { it.feeds.push_back(it.feeds[0]); }));
+  EXPECT_FALSE(survives([](Table& it) { it.cues[0].change.cleared.clear(); }));
+  EXPECT_FALSE(survives([](Table& it) { it.cues[0].at.n = ~0ULL >> 1; }));
+  EXPECT_FALSE(survives([](Table& it) { it.sources[0].stream.format = media::AudioFormat{8, 0}; }));
+}
+
+TEST(Codec, AWordThatIsNotInTheListIsRefused) {
+  EXPECT_FALSE(decode<Incident>(encode(Incident{{}, CarrierChanged{Leg{2}}})));
+  EXPECT_FALSE(decode<Incident>(encode(Incident{{}, timing::ClockStatus{.reason = timing::Reason{200}}})));
+}
+
 TEST(Codec, AMessageSurvivesTheTripAndNoShorterOneParses) {
-  const Blob bytes = encode(Message{Directive{{1, ~0ull}, 2, 3, a_table()}});
+  const Blob bytes = encode(Message{Directive{{1, ~0ull}, 2, 3, a_playable_table()}});
   EXPECT_EQ(encode(decode<Message>(bytes).value()), bytes);
   for (std::size_t size = 0; size < bytes.size(); ++size) EXPECT_FALSE(decode<Message>(Bytes(bytes).first(size)));
 }
@@ -25,7 +52,7 @@ TEST(Codec, AMessageSurvivesTheTripAndNoShorterOneParses) {
 TEST(Codec, MangledBytesDoNoHarm) {
   Random random(1);
   for (int i = 0; i < 20'000; ++i) {
-    Blob bytes = encode(Message{Handover{1, 2, a_table()}});
+    Blob bytes = encode(Message{Handover{1, 2, a_playable_table()}});
     for (int flips = 0; flips < 3; ++flips)
       bytes[random.below(bytes.size())] = static_cast<std::uint8_t>(random.next());
     decode<Message>(bytes);
