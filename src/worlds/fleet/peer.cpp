@@ -54,7 +54,8 @@ void Peer::hear_note(Bytes content, MachineTime arrived, std::uint64_t run) {
   Note note;
   ByteReader in(content.subspan(1));
   lay_out(in, note);
-  if (!in.ok() || (note_ && note.sent <= note_->sent)) return;  // replayed, or overtaken
+  if (!in.ok() || !is_plausible(note.rig_time) || !is_plausible(note.sent) || !is_plausible(note.echo)) return;
+  if (note_ && note.sent <= note_->sent) return;  // replayed, or overtaken
   note_ = note;
   note_came_ = arrived;
   in_this_run_ = run != 0 && note.run == run;

@@ -130,7 +130,7 @@ void TieReceiver::hear_piece(Bytes content, TrueTime arrived, Way way) {
   ByteReader in(content.subspan(1));
   in(number, place, pieces, sent);
   const bool fits = in.rest().size() <= spec_.piece_bytes() && pieces * spec_.piece_bytes() <= spec_.parcel_bytes();
-  if (!in.ok() || !fits || place >= pieces) return;
+  if (!in.ok() || !fits || !is_plausible(sent) || place >= pieces) return;
   note_pace(sent, arrived, way);
   if (!is_news(number, arrived, way)) return;
   totals_.detoured += way == Way::detour;

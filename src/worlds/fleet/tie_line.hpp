@@ -26,6 +26,13 @@ enum class Way : std::uint8_t { direct, detour };
 /// A machine that has said nothing for this long is taken to be out of reach.
 inline constexpr Duration kSilence = 400ms;
 
+/// Whether a time that another machine sent is small enough to reckon with.
+template <class Base>
+constexpr bool is_plausible(Instant<Base> time) {
+  constexpr std::int64_t kLimit = std::int64_t{1} << 61;
+  return time.ns > -kLimit && time.ns < kLimit;
+}
+
 using Post = std::function<void(Bytes)>;
 using Dispatch = std::function<void(Bytes, Way)>;
 
