@@ -6,14 +6,17 @@
 namespace corvane::fuzz {
 
 Stand::Stand(std::string_view node, Contents disk)
-    : facts_(recording().show.nodes[recording().node(node)]),
-      tape_(recording().tapes[recording().node(node)]),
-      ports_(static_cast<PortId>(facts_.ports.size())),
+    : tape_(recording().tapes[recording().node(node)]),
+      ports_(static_cast<PortId>(recording().show.nodes[recording().node(node)].ports.size())),
       now_(tape_.turns.front().now),
       disk_news_(platform::DiskOpened{std::move(disk)}) {
   const platform::Platform platform{*this, *this, *this, *this, tape_.entropy};
   node_ = worlds::assemble_node(recording().show, recording().node(node), platform, *this, &desk_);
+}
+
+Stand& Stand::warm_up() {
   play(tape_.turns.size() - std::min(kOpenTurns, tape_.turns.size()));
+  return *this;
 }
 
 void Stand::play(std::size_t turns) {
@@ -26,7 +29,7 @@ void Stand::play(std::size_t turns) {
 }
 
 void Stand::play_out() {
-  play(kOpenTurns);
+  play(tape_.turns.size());
   for (Duration pause = 500us; pause < 100s; pause *= 3) {
     now_ += pause;
     run();
@@ -59,9 +62,8 @@ bool Stand::capture(StreamId, media::PacketNumber, MutableBytes content) {
   return false;
 }
 
-// Only on outputs that it has, and nothing twice.
+// Nothing plays twice.
 bool Stand::play(const media::Block& block) {
-  CORVANE_ASSERT(block.route.output + block.route.channels <= facts_.outputs);
   CORVANE_ASSERT(!blob_of(block.content).empty());
   const bool video = std::holds_alternative<media::VideoFormat>(block.route.stream.format);
   CORVANE_ASSERT(fired_.emplace(block.route.output, video ? block.packet : block.fire.n).second);

@@ -15,8 +15,10 @@ class Stand final : platform::Clock, platform::Converters, platform::Reporter, p
   /// The turns at the end of a tape, among which the fuzzer may put its own.
   static constexpr std::size_t kOpenTurns = 100;
 
-  /// Powers the node up, and plays its tape but for the open turns.
   explicit Stand(std::string_view node, Contents disk = {});
+
+  /// Plays the tape but for the open turns.
+  Stand& warm_up();
 
   /// Fewer if the tape ends.
   void play(std::size_t turns);
@@ -56,7 +58,6 @@ class Stand final : platform::Clock, platform::Converters, platform::Reporter, p
   void route_stats(const media::RouteStats&) override {}
   void discarded(PortId port, platform::Discard) override { CORVANE_ASSERT(port < ports_); }
 
-  const show::Node& facts_;
   const Tape& tape_;
   PortId ports_;
   std::size_t played_ = 0;

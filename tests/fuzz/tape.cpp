@@ -25,11 +25,11 @@ constexpr auto kShow = R"(
   route = [{ stream = ["drums", "camera"], to = "amp" }, { stream = "talkback", to = "box" }])";
 
 constexpr auto kScenario = R"(
-  duration = "3s"
+  duration = "3.2s"
   event = [{ at = "2.5s", do = "save-scene", scene = "encore" },
-           { at = "2.9s", do = "edit-routes", edits = 2 }])";
+           { at = "3.17s", do = "edit-routes", edits = 2 }])";
 
-constexpr Duration kMediaFrom = 2975ms;
+constexpr Duration kMediaKept = 25ms;
 
 bool is_media(Bytes frame) {
   return wire::classify(frame) == wire::Traffic::audio || wire::classify(frame) == wire::Traffic::video;
@@ -40,7 +40,7 @@ class TapeDeck final : public platform::Node, platform::Ports, platform::Disk {
  public:
   TapeDeck(const show::Show& show, NodeId node, const platform::Platform& real, platform::Ports& ports,
            routing::Desk** desk, Tape& tape)
-      : real_(real), ports_(ports), tape_(tape), media_from_(real.clock.now() + kMediaFrom) {
+      : real_(real), ports_(ports), tape_(tape) {
     tape.entropy = real.entropy;
     tape.calendar = Duration{real.clock.calendar().ns - real.clock.now().ns};
     node_ = worlds::assemble_node(show, node, {real.clock, real.converters, real.reporter, *this, real.entropy}, *this,
@@ -48,7 +48,7 @@ class TapeDeck final : public platform::Node, platform::Ports, platform::Disk {
   }
 
   void on_frame(PortId port, Bytes frame, LocalTime arrived) override {
-    if (!is_media(frame) || arrived > media_from_) events_.push_back({port, Tape::Arrival{blob_of(frame), arrived}});
+    events_.push_back({port, Tape::Arrival{blob_of(frame), arrived}});
     node_->on_frame(port, frame, arrived);
   }
   void on_departure(PortId port, platform::StampTag tag, LocalTime departed) override {
@@ -61,9 +61,7 @@ class TapeDeck final : public platform::Node, platform::Ports, platform::Disk {
   }
   LocalTime run() override {
     const LocalTime next = node_->run();
-    if (std::exchange(acted_, false) || !events_.empty()) {
-      tape_.turns.push_back({real_.clock.now(), std::exchange(events_, {})});
-    }
+    tape_.turns.push_back({real_.clock.now(), std::exchange(events_, {}), std::exchange(acted_, false)});
     return next;
   }
 
@@ -83,11 +81,22 @@ class TapeDeck final : public platform::Node, platform::Ports, platform::Disk {
   platform::Platform real_;
   platform::Ports& ports_;
   Tape& tape_;
-  LocalTime media_from_;
   std::vector<Tape::Event> events_;
   bool acted_ = false;
   std::unique_ptr<platform::Node> node_;
 };
+
+/// Media is nearly all of a tape, and only its last moments are needed.
+void thin_out(std::vector<Tape::Turn>& turns) {
+  const LocalTime kept_from = turns.back().now - kMediaKept;
+  for (Tape::Turn& turn : turns) {
+    std::erase_if(turn.events, [&](const Tape::Event& event) {
+      const auto* arrival = std::get_if<Tape::Arrival>(&event.what);
+      return arrival && is_media(arrival->frame) && turn.now < kept_from;
+    });
+  }
+  std::erase_if(turns, [](const Tape::Turn& turn) { return turn.events.empty() && !turn.spoke; });
+}
 
 Recording record(const std::filesystem::path& folder) {
   Recording made{show::parse_show(kShow).value(), {}, folder};
@@ -98,6 +107,7 @@ Recording record(const std::filesystem::path& folder) {
     return std::make_unique<TapeDeck>(show, node, real, ports, desk, made.tapes[node]);
   };
   CORVANE_ASSERT(worlds::simulate(made.show, show::parse_scenario(kScenario, made.show).value(), options));
+  for (Tape& tape : made.tapes) thin_out(tape.turns);
   return made;
 }
 

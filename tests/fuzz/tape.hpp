@@ -29,6 +29,7 @@ struct Tape {
   struct Turn {
     LocalTime now;
     std::vector<Event> events;
+    bool spoke = false;  ///< it sent something other than media
   };
 
   std::uint64_t entropy = 0;

@@ -11,9 +11,13 @@ namespace {
 
 /// A piece is: turns of the tape to play first (1), port (1), manner (1), frame.
 enum Manner : std::uint8_t { kMended, kRaw = 1, kCarrierDown = 2, kCarrierUp = 3 };
+/// As an input's first byte: its pieces come from power-up on, and not in mid-show.
+constexpr std::uint8_t kFromCold = 0xff;
 
 void give_pieces(Stand& stand, Bytes input) {
-  for (const Blob& piece : pieces_of(input)) {
+  const bool cold = !input.empty() && input[0] == kFromCold;
+  if (!cold) stand.warm_up();
+  for (const Blob& piece : pieces_of(input.subspan(cold))) {
     if (piece.size() < 3) continue;
     stand.play(piece[0]);
     const auto port = static_cast<PortId>(piece[1] % stand.count());
@@ -27,19 +31,25 @@ void give_pieces(Stand& stand, Bytes input) {
 }
 
 /// Each seed is a few of the tape's own frames, just ahead of themselves, so that their numbers and stamps are news.
-Inputs forestalling(std::string_view node) {
-  const std::vector<Tape::Turn>& turns = recording().tapes[recording().node(node)].turns;
-  const auto open = std::span(turns).last(std::min(Stand::kOpenTurns, turns.size()));
+Inputs forestalling(std::span<const Tape::Turn> turns, const Blob& head) {
   Inputs seeds;
-  for (std::size_t turn = 0; turn < open.size(); ++turn) {
+  for (std::size_t turn = 0; turn < turns.size(); ++turn) {
     Inputs pieces;
-    for (const Tape::Event& event : open[turn].events) {
+    for (const Tape::Event& event : turns[turn].events) {
       const auto* arrival = std::get_if<Tape::Arrival>(&event.what);
       const auto wait = static_cast<std::uint8_t>(pieces.empty() ? turn : 0);
       if (arrival) pieces.push_back(after({wait, static_cast<std::uint8_t>(event.port), kMended}, arrival->frame));
     }
-    if (!pieces.empty()) seeds.push_back(joined(pieces));
+    if (!pieces.empty()) seeds.push_back(after(head, joined(pieces)));
   }
+  return seeds;
+}
+
+Inputs forestalling(std::string_view node) {
+  const std::span turns(recording().tapes[recording().node(node)].turns);
+  const std::size_t open = std::min(Stand::kOpenTurns, turns.size());
+  Inputs seeds = forestalling(turns.last(open), {});
+  std::ranges::copy(forestalling(turns.first(open), {kFromCold}), std::back_inserter(seeds));
   return seeds;
 }
 
@@ -52,8 +62,8 @@ Target whole(const char* node) {
           [node] {
             // A tape that had lost step with its node would leave most of the node unreached.
             Stand stand(node);
+            stand.warm_up().play(Stand::kOpenTurns);
             CORVANE_ASSERT(stand.clock_status().state == timing::LockState::locked);
-            stand.play_out();
             CORVANE_ASSERT((stand.blocks_played() > 0) == (node == std::string_view("amp")));
             return forestalling(node);
           }};
@@ -70,12 +80,10 @@ void read_all_about(Stand& controller, FrontDesk& desk) {
 
 void feed_controller(Bytes input) {
   Stand stand("controller");
-  FrontDesk desk(stand);
-  desk.ask({"POST",
-            "/api/v1/routes",
-            {},
-            R"({"id": "1", "edits": [{"action": "remove", "receiver": "amp", "output": 1}]})"});
+  stand.run();
+  stand.desk().submit({"1", "", routing::Patch{{{routing::Verb::remove, "box"}}}});
   give_pieces(stand, input);
+  FrontDesk desk(stand);
   read_all_about(stand, desk);
 }
 
@@ -96,7 +104,7 @@ void feed_disks(Bytes input) {
   }
   if (disk.contains("table")) return Stand("amp", disk).play_out();
   Stand stand("controller", disk);
-  FrontDesk desk(stand);
+  FrontDesk desk(stand.warm_up());
   read_all_about(stand, desk);
 }
 

@@ -21,7 +21,7 @@ http::Request request_of(std::string_view piece) {
 
 void feed_requests(Bytes input) {
   Stand stand("controller");
-  FrontDesk desk(stand);
+  FrontDesk desk(stand.warm_up());
   const auto latest_change = [&] { return stand.desk().log(0, 1000).size(); };
   for (const Blob& piece : pieces_of(input)) {
     const http::Request request = request_of(text_of(piece));
@@ -65,7 +65,7 @@ Inputs api_requests() {
 
 Inputs nmos_requests() {
   Stand stand("controller");
-  FrontDesk desk(stand);
+  FrontDesk desk(stand.warm_up());
   const auto id_of = [&](const std::string& kind, std::size_t index) {
     return Json::parse(desk.ask({"GET", "/x-nmos/node/v1.3/" + kind}).value().body).at(index)["id"].get<std::string>();
   };

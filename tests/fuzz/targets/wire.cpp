@@ -4,6 +4,7 @@
 #include "media/description.hpp"
 #include "media/receiver.hpp"
 #include "routing/directory.hpp"
+#include "routing/sense.hpp"
 #include "timing/extensions.hpp"
 #include "wire/arp.hpp"
 #include "wire/classify.hpp"
@@ -105,6 +106,7 @@ void feed_sdp(Bytes input) {
   CORVANE_ASSERT(again && again->media == sdp->media && again->paths.front().group == sdp->paths.front().group);
   CORVANE_ASSERT(write_sdp(*again) == written);
   const media::Stream stream = media::foreign_stream(*sdp);
+  CORVANE_ASSERT(routing::makes_sense(stream));
   if (media::check_foreign(stream)) CORVANE_ASSERT(media::Packetiser(stream).largest_packet() <= kMaxDatagramPayload);
 }
 
