@@ -7,7 +7,7 @@
 namespace corvane::wire::sdp {
 
 std::string plain(std::string_view text) {
-  std::string safe(text.substr(0, 64));
+  std::string safe(trimmed(text.substr(0, 64)));
   const auto unprintable = [](unsigned char letter) { return letter < ' ' || letter > '~'; };
   std::ranges::replace_if(safe, unprintable, '?');
   return safe;

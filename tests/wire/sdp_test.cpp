@@ -38,6 +38,11 @@ TEST(Sdp, TwoLegsAreReadAndWrittenBackToTheLetter) {
   EXPECT_EQ(write_sdp(sdp), kTwoLegs);
 }
 
+TEST(Sdp, ALongNameThatIsCutAtASpaceReadsTheSameAgain) {
+  const Sdp sdp = parse_sdp(with(kTwoLegs, "drums", std::string(63, 'x') + " left")).value();
+  EXPECT_EQ(parse_sdp(write_sdp(sdp)).value().name, sdp.name);
+}
+
 TEST(Sdp, TheGroupLineGivesTheOrderOfTheLegs) {
   EXPECT_EQ(parse_sdp(with(kTwoLegs, "red blue", "blue red")).value().paths.at(0).mid, "blue");
 }
