@@ -11,6 +11,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr std::uint32_t kLongestHead = 16 << 10;
+constexpr std::size_t kLongestIdleBody = 4 << 10;
 constexpr std::size_t kMostUnsent = 4 << 20;
 constexpr std::size_t kMostConnections = 512;
 constexpr Duration kPatience = 30s;
@@ -54,25 +55,41 @@ class Answer final : public Responder {
   asio::steady_timer bell_;
 };
 
+/// A connection's claim to its place when there is no room for another. A stranger's never has any.
+enum class Claim : std::uint8_t { none, looking, changing };
+
+/// All that a stranger may ask is of this kind.
+bool only_looks(const Request& request) {
+  return request.method == "GET" || request.method == "HEAD" || request.method == "OPTIONS";
+}
+
 class Connection {
  public:
   Connection(tcp::socket socket, asio::ssl::context* tls, Site& site) : wire_(std::move(socket), tls), site_(site) {}
 
-  /// Since when it has had no request that the site let in. The end of time while it has one.
-  Clock::time_point idle_since() const { return idle_since_; }
-  void drop() { wire_.plain.close(); }
+  /// The least gives way first.
+  std::pair<Claim, Clock::time_point> standing() const { return {claim_, claimed_at_}; }
+  void drop() {
+    wire_.plain.close();
+    if (const std::shared_ptr<Answer> answer = awaited_.lock()) answer->respond({});
+  }
 
   /// Throws when the client goes away.
   awaitable<void> serve() {
     wire_.plain.socket().set_option(tcp::no_delay(true));
     wire_.plain.expires_after(kPatience);
     if (wire_.secure) co_await wire_.secure->async_handshake(asio::ssl::stream_base::server, use_awaitable);
-    for (bool more = true; more; idle_since_ = Clock::now()) more = co_await exchange();
+    for (bool more = true; more; claim(Claim::none)) more = co_await exchange();
     co_await linger();
   }
 
  private:
   using Parser = beast::http::request_parser<beast::http::string_body>;
+
+  void claim(Claim claim) {
+    claim_ = claim;
+    claimed_at_ = Clock::now();
+  }
 
   awaitable<bool> exchange() {
     Request request;
@@ -84,13 +101,16 @@ class Connection {
       co_return false;
     }
     const auto answer = std::make_shared<Answer>(wire_.get_executor());
+    awaited_ = answer;
     site_.handle(std::move(request), answer);
+    claim(std::max(claim_, Claim::looking));
     if (!answer->response) co_await answer->news();
     answer->respond(site_.error(503, "the controller did not answer"));
     if (answer->streaming) {
       co_await stream(*answer);
       co_return false;
     }
+    claim(Claim::none);
     co_await send(*answer->response);
     co_return keep_alive_;
   }
@@ -108,7 +128,10 @@ class Connection {
     request = {parser.get().method_string(), parser.get().target(), fields_of(parser.get())};
     keep_alive_ = parser.keep_alive();
     if (std::optional<Response> refusal = site_.screen(request)) co_return refusal;
-    idle_since_ = Clock::time_point::max();
+    if (only_looks(request) && (parser.chunked() || parser.content_length().value_or(0) > kLongestIdleBody)) {
+      co_return site_.error(413, "that method takes no body");
+    }
+    claim(only_looks(request) ? Claim::none : Claim::changing);
     if (field(request.headers, "expect") == "100-continue") co_await write("HTTP/1.1 100 Continue\r\n\r\n");
     co_await beast::http::async_read(wire_, buffer_, parser, asio::redirect_error(use_awaitable, error));
     if (error) co_return answer_to(error);
@@ -128,7 +151,8 @@ class Connection {
 
   static std::string head_of(const Response& response) {
     const std::string reason = beast::http::obsolete_reason(beast::http::int_to_status(response.status));
-    return fmt::format("HTTP/1.1 {} {}\r\n{}", response.status, reason, lines_of(response.headers));
+    return fmt::format("HTTP/1.1 {} {}\r\nx-content-type-options: nosniff\r\n{}", response.status, reason,
+                       lines_of(response.headers));
   }
 
   awaitable<void> send(const Response& response) {
@@ -164,7 +188,9 @@ class Connection {
   Wire wire_;
   Site& site_;
   beast::flat_buffer buffer_;
-  Clock::time_point idle_since_ = Clock::now();
+  std::weak_ptr<Answer> awaited_;
+  Claim claim_ = Claim::none;
+  Clock::time_point claimed_at_ = Clock::now();
   bool keep_alive_ = false;
   bool headless_ = false;
 };
@@ -222,12 +248,12 @@ class AsioServer final : public Server {
     }
   }
 
-  /// So that strangers who connect and say nothing cannot keep an operator out.
+  /// So that neither strangers who dawdle nor viewers who never leave can keep an operator out.
   bool make_room() {
     if (connections_.size() < kMostConnections) return true;
-    const auto idlest = std::ranges::min_element(connections_, {}, &Connection::idle_since);
-    if ((*idlest)->idle_since() == Clock::time_point::max()) return false;
-    connections_.extract(idlest).value()->drop();
+    const auto least = std::ranges::min_element(connections_, {}, &Connection::standing);
+    if ((*least)->standing().first == Claim::changing) return false;
+    connections_.extract(least).value()->drop();
     return true;
   }
 
