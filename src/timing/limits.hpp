@@ -1,6 +1,8 @@
 // The periods and thresholds that the protocol's promises rest on. docs/timing.md shows how they fit together.
 #pragma once
 
+#include <algorithm>
+
 #include "base/time.hpp"
 
 namespace corvane::timing {
@@ -34,8 +36,13 @@ inline constexpr double kFastestSlew = 500e-6;
 /// No two oscillators are further apart than this.
 inline constexpr double kWidestRate = 200e-6;
 
+/// Any clock's reading lies between these. After April 2067 a count of samples overflows.
+inline constexpr double kEarliestNs = -1e17;
+inline constexpr double kLatestNs = 3.07e18;
+
 constexpr double nanoseconds(Duration span) { return static_cast<double>(span.count()); }
-constexpr Duration from_nanoseconds(double span) { return from_seconds(span / 1e9); }
+/// No longer than 30 years either way, whatever a neighbour's stamps have made of `span`.
+constexpr Duration from_nanoseconds(double span) { return from_seconds(std::clamp(span, -1e18, 1e18) / 1e9); }
 constexpr double square(double value) { return value * value; }
 
 }  // namespace corvane::timing

@@ -11,6 +11,7 @@ namespace {
 constexpr double kTickError = 4;
 
 constexpr int kDetourProof = 3;
+constexpr double kWildRatePpb = 1e7;
 
 /// Where most exchanges are late, only one that is this late says that something is wrong with the link.
 constexpr double kAlarmingNs = 5'000;
@@ -220,6 +221,12 @@ LocalTime Link::to_local(PeerTime theirs) const {
   const Fit& fit = estimator_->fit();
   const double since_fit = static_cast<double>(theirs.ns - origin_ - fit.at.ns) - fit.offset;
   return fit.at + from_nanoseconds(since_fit / (1 + fit.rate * 1e-9));
+}
+
+bool Link::is_credible() const {
+  const Fit& fit = estimator_->fit();
+  const double their_reading = static_cast<double>(fit.at.ns + origin_) + fit.offset;
+  return std::abs(fit.rate) < kWildRatePpb && their_reading > kEarliestNs && their_reading < kLatestNs;
 }
 
 Estimate Link::translate(const Estimate& theirs) const {

@@ -48,6 +48,9 @@ class Link {
   /// Turns an estimate that is in terms of the neighbour's oscillator into one in terms of ours.
   Estimate translate(const Estimate& theirs) const;
 
+  /// False when the stamps have told of an oscillator that cannot be. Nothing can be translated then.
+  bool is_credible() const;
+
  private:
   struct Sample {
     LocalTime at;

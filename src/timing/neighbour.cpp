@@ -94,7 +94,7 @@ bool Neighbour::answers(LocalTime now) const {
 }
 
 std::optional<Estimate> Neighbour::offer(LocalTime now) const {
-  if (looped_ || claim_.reign.office == Office::vacant || !answers(now)) return std::nullopt;
+  if (looped_ || claim_.reign.office == Office::vacant || !answers(now) || !link_.is_credible()) return std::nullopt;
   if (stock_) {
     // It says nothing of its own error or of any vote, so all that can be bounded is the distance from it.
     Estimate estimate = link_.translate({.uncertainty = {.as_of = {Instant<PeerBase>::never().ns / 2}}});
@@ -102,6 +102,8 @@ std::optional<Estimate> Neighbour::offer(LocalTime now) const {
     return estimate;
   }
   Estimate estimate = link_.translate(claim_.estimate);
+  const auto reading = static_cast<double>(estimate.timeline.reading.ns);
+  if (reading < kEarliestNs || reading > kLatestNs) return std::nullopt;
   // A leader that is heard but hears nothing dies with the link, and not a further timeout later.
   estimate.heard_at = std::min(estimate.heard_at, *link_.last_exchange() + kLinkTimeout - kLeaderTimeout);
   if (now - estimate.heard_at >= kLeaderTimeout) return std::nullopt;

@@ -14,6 +14,9 @@ constexpr double kNoiseNs = 30;
 constexpr Duration kGentle = 4 * kInterval;
 constexpr Duration kGentlePause = kInterval * 3 / 2;
 
+/// Any more is slewed away a stretch at a time. The time that two months would take does not fit in a Duration.
+constexpr double kLongestStretchNs = 1e12;
+
 }  // namespace
 
 bool Steering::steer(const Timeline& target, LocalTime now) {
@@ -26,7 +29,7 @@ bool Steering::steer(const Timeline& target, LocalTime now) {
   const bool on_course = std::abs(behind(slewing ? arrives_at_ : now + kInterval)) <= kNoiseNs;
   if (on_course && (slewing ? now < arrives_at_ : now - timeline_->anchor < kGentlePause)) return false;
 
-  const double error = behind(now);
+  const double error = std::clamp(behind(now), -kLongestStretchNs, kLongestStretchNs);
   const bool gentle = std::abs(error) <= kNoiseNs;
   const Duration span = gentle ? kGentle : std::max(kInterval, from_nanoseconds(std::abs(error) / kFastestSlew));
   timeline_ = timeline_->slewed(now, std::clamp(target.rate, -kWidestRate, kWidestRate) + error / nanoseconds(span));

@@ -24,5 +24,12 @@ TEST(Steering, SlewsALargeErrorAwayAt500PpmWithoutAStepOrAnOvershoot) {
   EXPECT_NEAR(steering.timeline()->rate, target.rate, 10e-9);
 }
 
+TEST(Steering, ALeaderThatIsYearsAwayIsStillOnlySlewedTowards) {
+  Steering steering;
+  steering.steer({}, {});
+  steering.steer({{}, ShowTime{} + 24h * 3650}, LocalTime{} + 1s);
+  EXPECT_DOUBLE_EQ(steering.timeline()->rate, kFastestSlew);
+}
+
 }  // namespace
 }  // namespace corvane::timing

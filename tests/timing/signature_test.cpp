@@ -1,0 +1,40 @@
+// What a PTP signature covers, and that there is always room for it.
+#include "timing/signature.hpp"
+
+#include <gtest/gtest.h>
+
+#include "timing/extensions.hpp"
+
+namespace corvane::timing {
+namespace {
+
+constexpr Key kKey{1, 2, 3};
+
+TEST(Signature, CoversEveryByteOfTheLongestMessageButItsCorrection) {
+  PathTrace path;
+  while (!path.full()) path.append(7);
+  Ballot ballot{.voters = VoterSet(kMostVoters)};
+  for (const std::uint16_t voter : {0, kMostVoters - 1}) ballot.voters.insert(voter);
+
+  std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
+  ByteWriter out(buffer);
+  wire::ptp::begin(out, {.type = wire::ptp::Type::delay_req});
+  write(out, path);
+  write(out, Reading{});
+  write(out, Claim{});
+  write(out, ballot);
+  write(out, Echo{});
+  sign(out, kKey);
+
+  const MutableBytes message = out.written();
+  EXPECT_TRUE(wire::ptp::parse(message) && is_signed(message, kKey));
+  EXPECT_FALSE(is_signed(message, {}));
+  for (std::size_t at = 0; at < message.size(); ++at) {
+    message[at] ^= 1;
+    EXPECT_EQ(is_signed(message, kKey), at >= 8 && at < 16) << at;
+    message[at] ^= 1;
+  }
+}
+
+}  // namespace
+}  // namespace corvane::timing
