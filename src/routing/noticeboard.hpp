@@ -13,8 +13,8 @@ class Noticeboard {
   /// A replay is no sign of life, so it changes nothing.
   void pin(NodeId node, Leg leg, Bulletin&& bulletin, LocalTime arrived) {
     Pinned& pinned = pinned_[node];
-    if (bulletin.life == pinned.former_life) return;
-    if (bulletin.life != pinned.bulletin.life) pinned = {.former_life = pinned.bulletin.life};
+    if (bulletin.life == pinned.former_life && bulletin.sequence < pinned.former_sequence + kSignsOfLife) return;
+    if (bulletin.life != pinned.bulletin.life) pinned = {pinned.bulletin.life, pinned.bulletin.sequence};
     if (bulletin.sequence <= pinned.sequence[leg]) return;
     pinned.sequence[leg] = bulletin.sequence;
     pinned.heard[leg] = arrived;
@@ -36,8 +36,12 @@ class Noticeboard {
   }
 
  private:
+  /// A replay from a life that was never heard here looks like a restart. The true life shows itself by going on.
+  static constexpr std::uint64_t kSignsOfLife = 3;
+
   struct Pinned {
     std::uint64_t former_life = 0;
+    std::uint64_t former_sequence = 0;
     Bulletin bulletin;
     PerLeg<std::uint64_t> sequence;
     PerLeg<std::optional<LocalTime>> heard;

@@ -17,5 +17,13 @@ TEST(Noticeboard, AReplayedBulletinDoesNotMakeASilentNodeLookAlive) {
   EXPECT_EQ(board.list(3, at(5s)).at(0).age, (PerLeg<Duration>{4s, 3s}));
 }
 
+TEST(Noticeboard, AReplayFromAnUnknownLifeDoesNotSilenceALivingNodeForGood) {
+  Noticeboard board;
+  board.pin(3, Leg::red, {.life = 9, .sequence = 100}, {});
+  board.pin(3, Leg::red, {.life = 7, .sequence = 50}, {});
+  for (const std::uint64_t sequence : {101, 102, 103}) board.pin(3, Leg::red, {.life = 9, .sequence = sequence}, {});
+  EXPECT_EQ(board.list(3, {}).at(0).bulletin.life, 9);
+}
+
 }  // namespace
 }  // namespace corvane::routing
