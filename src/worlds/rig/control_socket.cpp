@@ -33,10 +33,10 @@ void set_patience(const Descriptor& socket, timeval patience) {
   }
 }
 
-bool is_trusted(const Descriptor& client) {
+bool is_trusted(const Descriptor& connection) {
   ucred peer{};
   socklen_t size = sizeof peer;
-  return getsockopt(client.number(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
+  return getsockopt(connection.number(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
          (peer.uid == geteuid() || peer.uid == 0);
 }
 
@@ -125,6 +125,8 @@ Result<std::string> ask(const PlantAddress& plant, const std::string& request) {
   const Descriptor connection(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
   set_patience(connection, kClientPatience);
   if (with_name(plant, connection, connect) != 0) return refused(fmt::format("reach plant {}", plant.launcher));
+  // Anyone can take such a name, and the answer says where the caller is to send its token.
+  if (geteuid() != 0 && !is_trusted(connection)) return fail("plant {} is another user's", plant.launcher);
   send_message(connection, request);
   if (auto reply = receive_message(connection, kLongestReply)) return std::move(*reply);
   return fail("plant {} did not answer: it has ended, or it is another user's", plant.launcher);

@@ -18,6 +18,17 @@ TEST(ControlSocket, APlantIsFoundAndAnswersOnlyWhileItRuns) {
   EXPECT_FALSE(choose_plant(running_plants(), id));
 }
 
+TEST(ControlSocket, NobodyIsAnsweredByAnotherUsersPlant) {
+  if (geteuid() != 0 || seteuid(1001) != 0) GTEST_SKIP() << "only root can be two users";
+  const PlantAddress address{getpid(), false, "a decoy"};
+  const auto decoy = ControlSocket::open(address, [](const std::string&) { return "send your token here"; });
+  ASSERT_TRUE(seteuid(0) == 0 && seteuid(1002) == 0);
+  const Result<std::string> answer = ask(address, "controllers");
+  ASSERT_EQ(seteuid(0), 0);
+  ASSERT_FALSE(answer);
+  EXPECT_THAT(answer.error().message, HasSubstr("another user's"));
+}
+
 TEST(ControlSocket, TwoPlantsMustBeToldApart) {
   const std::vector<PlantAddress> plants{{10, false, "club"}, {11, false, "arena"}};
   EXPECT_THAT(choose_plant(plants, "").error().message, HasSubstr("--plant 11"));
