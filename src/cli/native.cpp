@@ -49,6 +49,8 @@ Result<Exit> run_native(const std::string& name, const Arguments& arguments) {
   spdlog::set_pattern("%T.%e %^%l%$ " + name + ": %v");
   if (arguments.log_json) spdlog::set_formatter(std::make_unique<JsonLines>(name));
   spdlog::set_level(arguments.verbose ? spdlog::level::debug : spdlog::level::info);
+  if (show->key.empty())
+    spdlog::warn("the show has no `key`, so anyone on these networks can patch it, or set its time");
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = 1; });
   return native::run_node(*show, *node, arguments.options, [] { return interrupted != 0; }).map([] {
     return Exit::ok;

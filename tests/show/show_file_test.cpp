@@ -181,6 +181,11 @@ TEST(Export, EverySettingSurvivesARoundTrip) {
   EXPECT_EQ(show.routes[1].media.output, 64);
 }
 
+TEST(ShowFile, ASwitchWhoseNameCouldNotBeListedWithItsColourIsRefused) {
+  const auto show = parse_show(fmt::format("switch = [{{ name = '{}' }}]", std::string(58, 'x')));
+  EXPECT_THAT(show.error().message, testing::HasSubstr("x-red\" is too long"));
+}
+
 TEST(ShowFile, AMangledFileLoadsOrNamesItsLine) {
   const std::string alphabet = "0123456789-.,{}[]*'\"= \nxms";
   Random random(1);

@@ -5,8 +5,6 @@
 namespace corvane::show::file {
 namespace {
 
-constexpr std::size_t kLongestName = 60;
-
 /// Names become file names, command-line words and columns of evidence.
 bool is_plain(std::string_view name) {
   const auto plain = [](unsigned char letter) { return std::isalnum(letter) || letter == '-' || letter == '_'; };

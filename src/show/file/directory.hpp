@@ -10,6 +10,8 @@
 
 namespace corvane::show::file {
 
+inline constexpr std::size_t kLongestName = 60;
+
 class Directory {
  public:
   /// `sort` is for errors: "stream", "red switch".

@@ -111,6 +111,8 @@ class PlantReader {
       Node node = settings.node;
       node.network = group.network;
       if (groups.size() > 1) node.name += fmt::format("-{}", name(group.network));
+      if (node.name.size() > kLongestName)
+        place.reject("\"{}\" is too long; use up to {} letters", node.name, kLongestName);
       const NodeId id = add_node(node, place);
       if (groups.size() > 1) switches_[group.network].add(settings.node.name, id, place);
       switches_[group.network].add(node.name, id, place);
