@@ -19,8 +19,8 @@ class Querier {
 
   /// Bounds what one neighbour can make a switch remember.
   static constexpr std::size_t kMostMemberships = 16'384;
-  /// Far fewer, so that no one port can use up the room of the trunks above it. A device has 1,024 outputs at most.
-  static constexpr std::size_t kMostAtTheEdge = 2'560;
+  /// Far fewer, so that no one port can use up the room of the trunks above it.
+  static constexpr std::size_t kMostAtTheEdge = 5'000;
 
   /// A stream outlasts this much loss of carrier, so that it is there again with the first frame.
   static constexpr Duration kCarrierGrace = 60s;

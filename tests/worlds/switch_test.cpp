@@ -5,6 +5,7 @@
 
 #include "physics/chassis.hpp"
 #include "platform/absent_disk.hpp"
+#include "show/addresses.hpp"
 #include "show/load.hpp"
 #include "wire/checksum.hpp"
 #include "wire/classify.hpp"
@@ -21,7 +22,8 @@ using Buffer = std::vector<std::uint8_t>;
 constexpr PortId kPorts = 4;
 constexpr std::uint16_t kTestPort = 7;
 constexpr wire::Ipv4 kGroup = wire::Ipv4::of(239, 1, 0, 1);
-constexpr wire::Ipv4 host(PortId port) { return {wire::Ipv4::of(10, 1, 0, 100).bits + port}; }
+/// The two switches come first in the show.
+constexpr wire::Ipv4 host(PortId port) { return show::address_of(2 + port, Leg::red); }
 
 Buffer udp(PortId from, wire::Ipv4 to, std::uint16_t udp_port = kTestPort) {
   wire::FrameBuffer buffer;
@@ -110,6 +112,26 @@ TEST_F(OneSwitch, PtpEndsAtTheSwitchEvenForAPortThatJoinedIt) {
   constexpr wire::Ipv4 kPtpGroup = wire::Ipv4::of(224, 0, 1, 129);
   offer(2, join(2, {kPtpGroup, {}}));
   EXPECT_THAT(offer(1, udp(1, kPtpGroup, 319)), IsEmpty());
+}
+
+TEST_F(OneSwitch, AFrameUnderAnotherHostsAddressGoesNowhereAndTeachesNothing) {
+  offer(2, join(2, {kGroup, host(1)}));
+  offer(1, udp(1, host(0)));
+  EXPECT_THAT(offer(3, udp(1, kGroup)), IsEmpty());
+  EXPECT_THAT(offer(3, udp(1, host(0))), IsEmpty());
+  EXPECT_THAT(offer(0, udp(0, host(1))), ElementsAre(1));
+}
+
+TEST_F(OneSwitch, AHostsFloodIsCutToFiveThousandFramesASecondButItsMediaIsNot) {
+  constexpr int kOneSecond = 25'000;
+  offer(2, join(2, {kGroup, host(3)}));
+  std::size_t passed = 0;
+  for (int count = 0; count < 2 * kOneSecond; ++count) {
+    const bool passes = !offer(3, udp(3, host(0))).empty();
+    passed += passes && count >= kOneSecond;
+    ASSERT_THAT(offer(3, udp(3, kGroup)), ElementsAre(2));
+  }
+  EXPECT_NEAR(passed, 5'000, 10);
 }
 
 TEST_F(OneSwitch, JunkIsCountedAndDroppedAndLeavesAStreamAlone) {
