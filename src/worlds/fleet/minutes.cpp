@@ -43,6 +43,7 @@ void Minutes::merge(const std::string& lines) {
   for (const std::string_view text : split(lines, '\n')) {
     try {
       const Json line = Json::parse(text);
+      if (std::ranges::any_of(line, &Json::is_number_float)) continue;
       const TrueTime at{line.at(0).get<std::int64_t>()};
       line.at(1).is_array() ? call({at, line[1].get<std::vector<std::string>>()}) : propose(at, line[1], line.at(2));
     } catch (const Json::exception&) {
