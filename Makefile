@@ -7,7 +7,7 @@ PYTHON ?= /usr/bin/python3
 PYTEST = CORVANE=$(abspath $(BUILD))/corvane $(PYTHON) -m pytest
 SOURCES = $(shell find src tests $(wildcard bench) -name '*.[ch]pp')
 
-.PHONY: corvane everything packages install deb demo test lint unit blackbox realtime soak audit format clean
+.PHONY: corvane everything packages install deb demo test lint unit blackbox realtime soak audit fuzz sanitize format clean
 .NOTPARALLEL:
 
 corvane: $(BUILD)/build.ninja
@@ -53,6 +53,15 @@ soak: everything
 
 audit: corvane
 	cd tests/audit && CORVANE=$(abspath $(BUILD))/corvane $(PYTHON) -m outside all
+
+# Instrumented builds, by clang: build-address (with undefined behaviour, and libFuzzer's counters) and build-thread.
+$(BUILD)-%/build.ninja: | packages
+	cmake -S . -B $(@D) -G Ninja -DCMAKE_CXX_COMPILER=clang++ -DCORVANE_SANITIZER=$*
+
+FUZZ_SECONDS ?= 600
+fuzz: $(BUILD)-address/build.ninja
+	cmake --build $(BUILD)-address -j $(JOBS) --target fuzz
+	tools/fuzz $(BUILD)-address/fuzz $(FUZZ_TARGETS) --seconds $(FUZZ_SECONDS) --jobs $(JOBS)
 
 format: packages
 	clang-format -i $(SOURCES)

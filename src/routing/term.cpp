@@ -1,7 +1,6 @@
 #include "routing/term.hpp"
 
 #include <algorithm>
-#include <ranges>
 
 #include "routing/stored.hpp"
 
@@ -128,7 +127,8 @@ Reply Term::submit(const Request& request, LocalTime now) {
   auto operations = intake_.check(request, show_time(now), scene_lead());
   if (!operations) return reject(request, operations.error(), now);
   Reply accepted{.id = request.id, .at = operations->begin()->second.ticket.at};
-  const auto devices = std::views::keys(*operations);
+  std::vector<std::size_t> devices;
+  for (const auto& [device, operation] : *operations) devices.push_back(device);
   pencil_.add(operations->begin()->second.ticket, {devices.begin(), devices.end()});
   for (auto& [device, operation] : *operations) {
     accepted.receivers.push_back({plant_.devices[device].name});

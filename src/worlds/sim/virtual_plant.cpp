@@ -1,7 +1,6 @@
 #include "worlds/sim/virtual_plant.hpp"
 
 #include <algorithm>
-#include <ranges>
 
 #include "physics/draws.hpp"
 #include "show/budget.hpp"
@@ -93,16 +92,22 @@ void VirtualPlant::step(TrueTime limit) {
   });
   for (std::size_t depth = depth_; depth-- > 1;) {
     for_each_share([&](Share& share) {
-      for (const NodeId node : share.tiers[depth] | std::views::filter(has_work)) forward_up(node);
+      for (const NodeId node : share.tiers[depth]) {
+        if (has_work(node)) forward_up(node);
+      }
     });
   }
   for (std::size_t depth = 0; depth < depth_; ++depth) {
     for_each_share([&](Share& share) {
-      for (const NodeId node : share.tiers[depth] | std::views::filter(has_work)) forward_down(node);
+      for (const NodeId node : share.tiers[depth]) {
+        if (has_work(node)) forward_down(node);
+      }
     });
   }
   for_each_share([&](Share& share) {
-    for (const NodeId host : share.hosts | std::views::filter(has_work)) catch_up(host);
+    for (const NodeId host : share.hosts) {
+      if (has_work(host)) catch_up(host);
+    }
     look_ahead(share);
   });
   now_ = until_;
