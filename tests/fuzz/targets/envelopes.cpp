@@ -100,16 +100,20 @@ void open_parcel(Bytes parcel) {
 /// One machine's end of its line to another, in run 1.
 struct Machine {
   Machine() { time.begin(kNow, TrueTime{} + 1s); }
-  void hear(Bytes content, fleet::MachineTime at) { 
+  void hear(Bytes content, fleet::MachineTime at) {
     const auto care_of = content.size() % 3 == 0 ? std::optional<show::MachineId>(2) : std::nullopt;
     peer.hear({1, ++letters, 5, {0, 6, care_of}, content}, at, 1);
-   }
+  }
 
   Inputs sent;
   std::uint64_t letters = 0;
   fleet::RigTime time{2};
   fleet::Peer peer{
-      1, {300, 10ms, 0}, kLine, time, {[this](const fleet::Address&, Bytes it) { sent.push_back(blob_of(it)); }, open_parcel, [] { return 2; }}};
+      1,
+      {300, 10ms, 0},
+      kLine,
+      time,
+      {[this](const fleet::Address&, Bytes it) { sent.push_back(blob_of(it)); }, open_parcel, [] { return 2; }}};
 };
 
 void feed_letters(Bytes input) {
