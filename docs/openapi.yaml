@@ -364,6 +364,7 @@ components:
           properties: { received: *count, lost: *count, late: *count, duplicates: *count, strays: *count }
         blue: *leg
         skew_ms: &number { type: number }
+        mean_skew_ms: { type: number, description: Of the last second; skew_ms is its worst packet's }
         margin_ms: *number
         played: *count
         gaps: *count

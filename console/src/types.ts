@@ -132,6 +132,7 @@ export interface Counters {
   red: LegCounters;
   blue: LegCounters;
   skew_ms: number;
+  mean_skew_ms: number;
   margin_ms: number;
   played: number;
   gaps: number;

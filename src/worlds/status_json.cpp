@@ -42,6 +42,7 @@ Json counters_json(const media::RouteStats& stats) {
   return {{"red", leg_of(stats.legs.red)},
           {"blue", leg_of(stats.legs.blue)},
           {"skew_ms", milliseconds(stats.skew)},
+          {"mean_skew_ms", milliseconds(stats.mean_skew)},
           {"margin_ms", milliseconds(stats.margin)},
           {"played", stats.played},
           {"gaps", stats.gaps},

@@ -1,6 +1,7 @@
 """The console in real Chromium, worked as a person would work it."""
 
 import contextlib
+import os
 import time
 
 from selenium import webdriver
@@ -64,6 +65,15 @@ class Page:
         self.type("[aria-label='Find streams']", stream)
         self.find(".matrix").send_keys(Keys.DOWN, Keys.DOWN, Keys.RIGHT)
         self.shows("#crosspoint h3", f"{stream} → {receiver}")
+
+
+def set_cores_apart(for_browsers=4):
+    """Browsers are other machines in real life. Keeps them, and this process, off the cores of the command returned."""
+    cores = sorted(os.sched_getaffinity(0))
+    if len(cores) <= 2 * for_browsers:
+        return ()
+    os.sched_setaffinity(0, cores[-for_browsers:])
+    return ("taskset", "-c", ",".join(map(str, cores[:-for_browsers])))
 
 
 @contextlib.contextmanager

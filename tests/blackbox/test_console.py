@@ -196,11 +196,16 @@ def test_a_cut_blue_uplink_is_one_alarm_that_names_it_within_two_seconds(plant, 
 
 
 def test_a_dead_sender_is_told_apart_from_the_receivers_that_it_silences(plant, page):
-    plant.fault("power-off", "node=camera", "for=3s")
+    plant.fault("power-off", "node=camera")
     page.shows(".chip.filled", "camera: lost")
     page.shows(".chip.failing:not(.filled)", "screen")
     page.go("devices")
     page.shows("#devices tr", "1 of 1 silent")
+    page.go("patch")
+    page.press("Only ailing")
+    page.find(".matrix").send_keys(Keys.DOWN, Keys.DOWN, Keys.RIGHT)
+    page.shows("#crosspoint h3", "view → screen")
+    plant.fault("power-on", "node=camera")
     page.shows("#verdict", "Protected")
 
 

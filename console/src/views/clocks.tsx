@@ -10,6 +10,7 @@ import { Clock, History } from "../types";
 import { bound, counted, pageOf, timeOfDay } from "../words";
 
 const mostNamed = 4;
+const mostAdrift = 12;
 
 type Followers = Map<string | null, string[]>;
 
@@ -27,6 +28,20 @@ function hierarchy({ plant, telemetry: { clocks } }: Live): Followers {
   );
 }
 
+function Chips({ live, names }: { live: Live; names: string[] }) {
+  const { clocks } = live.telemetry;
+  return (
+    <div class="chips">
+      {names.map((name) => (
+        <a class={`chip ${toneOfClock(clocks[name])}`} href={pageOf(name)}>
+          <Icon tone={toneOfClock(clocks[name])} />
+          {name} <span class="dim">{clocks[name] ? bound(clocks[name]!.bound_ns) : "not heard"}</span>
+        </a>
+      ))}
+    </div>
+  );
+}
+
 function Leaves({ live, names }: { live: Live; names: string[] }) {
   const { clocks } = live.telemetry;
   const ailing = names.filter((name) => clocks[name]?.state !== "locked");
@@ -41,14 +56,7 @@ function Leaves({ live, names }: { live: Live; names: string[] }) {
             : `locked ${bound(widest)}`}
         </State>
       </summary>
-      <div class="chips">
-        {names.map((name) => (
-          <a class={`chip ${toneOfClock(clocks[name])}`} href={pageOf(name)}>
-            <Icon tone={toneOfClock(clocks[name])} />
-            {name} <span class="dim">{clocks[name] ? bound(clocks[name]!.bound_ns) : "not heard"}</span>
-          </a>
-        ))}
-      </div>
+      <Chips live={live} names={names} />
     </details>
   );
 }
@@ -113,6 +121,7 @@ function Grandmasters({ live }: { live: Live }) {
 export function Clocks({ live }: { live: Live }) {
   const history = usePoll<History>("/history", 2000).value;
   const { clocks, elections } = live.telemetry;
+  const adrift = live.plant.show.devices.map(({ name }) => name).filter((name) => clocks[name]?.state !== "locked");
   const census = groupBy(live.plant.show.devices, ({ name }) => clocks[name]?.state ?? "not heard");
   return (
     <>
@@ -134,6 +143,7 @@ export function Clocks({ live }: { live: Live }) {
               </State>
             ))}
           </h2>
+          <Chips live={live} names={adrift.slice(0, mostAdrift)} />
           <BoundPlot title="The widest error bound" history={history} />
         </section>
         <section class="card" id="elections">

@@ -6,7 +6,7 @@ import { Net, State } from "../parts/marks";
 import { BoundPlot } from "../parts/plot";
 import { RoutePlots } from "../parts/route_plots";
 import { toneOfStanding, withAilments, worstFirst } from "../tones";
-import { Device, DeviceDetail, History, Network, networks, Reading, Route } from "../types";
+import { Counters, Device, DeviceDetail, History, Network, networks, Reading, Route } from "../types";
 import { gapCauses, number, pageOf, range, samplesIn, someOf, spaced, timeOfDay } from "../words";
 import { Levels, Thumbnail } from "./meters";
 
@@ -28,6 +28,14 @@ function Cable({ live, device, network }: { live: Live; device: string; network:
 
 const Count = ({ of }: { of?: number }) => (
   <td class={`figure ${of ? "strong" : "dim"}`}>{of === undefined ? "–" : number(of)}</td>
+);
+
+/** One packet that a busy host held up says little of the networks, so the mean comes first. */
+const Skew = ({ mean_skew_ms, skew_ms }: Counters) => (
+  <>
+    {mean_skew_ms.toFixed(2)}
+    <small>peak {Math.abs(skew_ms).toFixed(1)}</small>
+  </>
 );
 
 function RouteRow({ live, route, reading }: { live: Live; route: Route; reading?: Reading }) {
@@ -61,7 +69,7 @@ function RouteRow({ live, route, reading }: { live: Live; route: Route; reading?
           <Count of={counters?.[network].late} />
         </>
       ))}
-      <td class="figure">{arrives && counters.skew_ms !== 0 ? counters.skew_ms.toFixed(2) : "–"}</td>
+      <td class="figure">{arrives && counters.skew_ms !== 0 ? <Skew {...counters} /> : "–"}</td>
       <td class="figure">{arrives ? counters.margin_ms.toFixed(1) : "–"}</td>
       <Count of={counters?.gaps} />
     </tr>
@@ -175,7 +183,7 @@ export function DevicePage({ live, device: { name, kind, zone, outputs } }: { li
         <section class="card scrolls">
           <h2>
             Routes
-            <span class="dim">Counts are of packets, since each route began. Skew is the last second’s worst.</span>
+            <span class="dim">Counts are of packets, since each route began.</span>
           </h2>
           <Routes live={live} path={path} routes={withAilments(detail.device.routes, live.telemetry)} />
         </section>

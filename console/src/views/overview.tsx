@@ -1,6 +1,6 @@
 // The site, zone by zone: both networks' switches and loads, every device, and faults where they are.
 import { usePoll } from "../api";
-import { faultOfHost, faultOfSwitch, tonesOfHosts } from "../faults";
+import { faultOfHost, faultOfSwitch, isBeyondBreak, tonesOfHosts } from "../faults";
 import { Live } from "../live";
 import { AlarmRow } from "../parts/alarm_card";
 import { Icon, Net, State } from "../parts/marks";
@@ -35,7 +35,7 @@ function Uplink({ live, name, network }: { live: Live; name?: string; network: N
       <td>
         <div class="gauge dark">
           <Icon tone="unknown" />
-          not heard
+          {isBeyondBreak(live, name, network) ? "cut off" : "not heard"}
         </div>
       </td>
     );

@@ -6,6 +6,8 @@ export interface Member {
   name: string;
   group: string;
   channels: number;
+  /** Of a receiver, so that each output can say what feeds it. */
+  routes?: Route[];
 }
 
 export interface Line {
@@ -16,6 +18,11 @@ export interface Line {
   open?: boolean;
   name?: string;
   channel?: number;
+}
+
+function feedOf(output: number, routes: Route[] = []) {
+  const route = routes.find((each) => each.output <= output && output < each.output + each.channels);
+  return route && `${output} ← ${route.stream} ${route.first_channel + output - route.output}`;
 }
 
 export class Axis {
@@ -34,10 +41,11 @@ export class Axis {
     }
   }
 
-  private add({ name, channels }: Member, open: boolean, noun: string) {
+  private add({ name, channels, routes }: Member, open: boolean, noun: string) {
     this.lines.push({ key: name, label: name, depth: 1, name, open: channels > 1 ? open : undefined });
     for (let channel = 1; open && channels > 1 && channel <= channels; ++channel) {
-      this.lines.push({ key: `${name} ${channel}`, label: `${noun} ${channel}`, depth: 2, name, channel });
+      const label = feedOf(channel, routes) ?? `${noun} ${channel}`;
+      this.lines.push({ key: `${name} ${channel}`, label, depth: 2, name, channel });
     }
   }
 

@@ -8,7 +8,7 @@ import { Grid } from "./axes";
 import { useChanges } from "./changes";
 import { Crosspoint } from "./crosspoint";
 import { Matrix } from "./matrix";
-import { Outline, useOutlines } from "./outlines";
+import { Only, Outline, useOutlines } from "./outlines";
 import { Scenes } from "./scenes";
 import { useSources } from "./sources";
 
@@ -23,9 +23,9 @@ const Search = ({ outline, label }: { outline: Outline; label: string }) => (
 );
 
 export function Patch({ live, subject }: { live: Live; subject?: string }) {
-  const [onlyPatched, setOnlyPatched] = useState(false);
+  const [only, setOnly] = useState<Only>(null);
   const sources = useSources(live);
-  const outlines = useOutlines(live, sources, onlyPatched, subject);
+  const outlines = useOutlines(live, sources, only, subject);
   const { rows, columns } = outlines;
   const grid = useMemo(() => new Grid(rows.axis, columns.axis, live.routes), [rows.axis, columns.axis, live.routes]);
   const [cursor, setCursor] = useState<string[]>([]);
@@ -41,9 +41,11 @@ export function Patch({ live, subject }: { live: Live; subject?: string }) {
         <button id="zones" onClick={() => (rows.reset(anyClosed), columns.reset(anyClosed))}>
           {anyClosed ? "Open" : "Close"} all zones
         </button>
-        <button aria-pressed={onlyPatched} onClick={() => setOnlyPatched(!onlyPatched)}>
-          Only patched
-        </button>
+        {(["patched", "ailing"] as const).map((each) => (
+          <button aria-pressed={only === each} onClick={() => setOnly(only === each ? null : each)}>
+            Only {each}
+          </button>
+        ))}
         <button
           id="undo"
           disabled={!changes.undoable || !!live.forbidden}
@@ -98,6 +100,9 @@ export function Patch({ live, subject }: { live: Live; subject?: string }) {
         {(["acknowledged", "pending", "unprotected", "failing", "unconfirmed"] as Standing[]).map((each) => (
           <State tone={toneOfStanding[each]}>{each}</State>
         ))}
+        <span>
+          <b class="tally">12</b> routes in a closed zone
+        </span>
         <span class="dim keys">Arrows move · R opens the receiver, S the stream · Enter goes to the button</span>
       </footer>
     </>
