@@ -14,13 +14,14 @@ namespace {
 void listen(const Block& block, const AudioFormat& format, std::vector<std::uint16_t>& peaks) {
   peaks.resize(block.route.channels);
   const std::size_t stride = format.channels * kSampleBytes;
-  for (std::size_t at = 0; at + stride <= block.content.size(); at += stride) {
-    const std::uint8_t* sample = &block.content[at + block.route.first_channel * kSampleBytes];
-    for (std::uint16_t& peak : peaks) {
-      const int level = std::abs(static_cast<std::int16_t>(load_be<std::uint16_t>(sample)));
-      peak = std::max(peak, static_cast<std::uint16_t>(level));
-      sample += kSampleBytes;
-    }
+  const std::size_t frames = block.content.size() / stride;
+  const std::uint8_t* channel = block.content.data() + block.route.first_channel * kSampleBytes;
+  for (std::uint16_t& peak : peaks) {
+    int most = peak;
+    for (std::size_t frame = 0; frame < frames; ++frame)
+      most = std::max(most, std::abs(static_cast<std::int16_t>(load_be<std::uint16_t>(channel + frame * stride))));
+    peak = static_cast<std::uint16_t>(most);
+    channel += kSampleBytes;
   }
 }
 

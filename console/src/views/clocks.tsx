@@ -1,4 +1,5 @@
 // Who follows whom, how sure each clock is, and who has led.
+import { useState } from "preact/hooks";
 import { usePoll } from "../api";
 import { Live } from "../live";
 import { ClockState } from "../parts/host_states";
@@ -44,10 +45,11 @@ function Chips({ live, names }: { live: Live; names: string[] }) {
 
 function Leaves({ live, names }: { live: Live; names: string[] }) {
   const { clocks } = live.telemetry;
+  const [open, setOpen] = useState(false);
   const ailing = names.filter((name) => clocks[name]?.state !== "locked");
   const widest = Math.max(...names.map((name) => clocks[name]?.bound_ns ?? 0));
   return (
-    <details>
+    <details onToggle={(event) => setOpen(event.currentTarget.open)}>
       <summary>
         <span>{counted(names.length, "device")}</span>
         <State tone={worst(names.map((name) => toneOfClock(clocks[name])))}>
@@ -56,7 +58,7 @@ function Leaves({ live, names }: { live: Live; names: string[] }) {
             : `locked ${bound(widest)}`}
         </State>
       </summary>
-      <Chips live={live} names={names} />
+      {open && <Chips live={live} names={names} />}
     </details>
   );
 }

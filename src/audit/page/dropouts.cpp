@@ -23,8 +23,7 @@ std::string row(const std::string& receiver, const Dropouts& gaps) {
   const std::string last = stopwatch(gaps.last - TrueTime{});
   const std::string others = gaps.streams.size() > 1 ? fmt::format(" and {} more", gaps.streams.size() - 1) : "";
   return fmt::format("<tr><th>{}<td>{}<td>{}<td>{}<td>{}{}\n", escaped(receiver), in_words(gaps.longest),
-                     counted(gaps.packets, "packet"),
-                     first == last ? "at " + first : "between " + first + " and " + last,
+                     counted(gaps.packets, "packet"), first == last ? first : first + " to " + last,
                      escaped(*gaps.streams.begin()), others);
 }
 
@@ -42,7 +41,8 @@ std::string dropouts(const Report& report) {
   if (all.empty()) return "";
   std::string html =
       "<h2>Gaps</h2>\n<p>As the receivers reported them. A gap breaks no promise if faults took the packet from both "
-      "networks, or from its sender.</p>\n<table>\n<tr class=heads><td>At<td>Longest<td>In all<td>When<td>Of\n";
+      "networks, or from its sender.</p>\n<table>\n<tr class=heads><td>At<td>Longest<td>Missed in all<td>First to "
+      "last<td>Of\n";
   for (std::size_t i = 0; i < std::min(all.size(), kMostRows); ++i) html += row(all[i].first, all[i].second);
   if (all.size() > kMostRows)
     html += fmt::format("<tr class=heads><td colspan=5>and {}, with none longer\n",

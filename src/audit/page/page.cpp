@@ -12,6 +12,7 @@ h1 { font-size: 1.5rem; margin-bottom: 0; } h2 { font-size: 1.1rem; margin-top: 
 table { border-collapse: collapse; width: 100%; }
 th, td { text-align: left; vertical-align: top; padding: .45rem .9rem .45rem 0; border-top: 1px solid #d8dee4; }
 .toll { margin: .2rem 0; font-size: 1.2rem; color: inherit; } .heads { color: #57606a; }
+th { white-space: nowrap; }
 ul { margin: .3rem 0 0; padding-left: 1.1rem; color: #b3261e; }
 .held { color: #1a7f37; } .broken { color: #b3261e; font-weight: bold; } .untested { color: #6e7781; }
 svg { width: 100%; font-size: 12px; fill: #424a53; } svg text { pointer-events: none; } audio { width: 100%; }
