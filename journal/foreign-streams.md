@@ -68,3 +68,23 @@ and all 4 with one leg played. Hence `corvane stream sdp --leg`.
 
 Of our 64 channels it played one run bit-exact, and in another lost packets 7 ms in. Its socket holds about 90, and
 `sdpdemux` cannot be given more. That case is no longer a test.
+
+**Both conclusions were wrong.** `sdpdemux` takes a second section with the same payload type for part of the first, and
+says "no more pads" after one. So a pipeline that wants only one leg depends on which comes first. One that funnels both
+does not, and is what a user wants anyway. With our ordinary SDP, twelve at a time, each on a machine of its own:
+
+| Pipeline | Bit-exact from the first sample | Played nothing |
+|---|---|---|
+| one pad linked | 45 of 72 | 27 |
+| both into a funnel, by name | 71 of 72; one broke 4 ms in | 0 |
+| both into a funnel, as they come (the recipe) | 72 of 72 | 0 |
+
+And its sockets can be given more, as children of the element: `udpsrc0::buffer-size`. Then 64 channels played in 8 runs
+of 8. The SDP itself needed no change.
+
+## Judging a stream that nobody saw sent
+
+The checker failed any run with a foreign route. Ignoring such routes would have hidden a wrong route on the same outputs.
+So they go through the same ledger as ours, with every missing packet excused. That needs the stream's cadence, which
+the show does not have, so the receiver writes it down before the route starts. The door names the stream by the same
+digest as the controller, so the checker still works out for itself what should be playing.

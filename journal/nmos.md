@@ -36,3 +36,15 @@ The figures are in [docs/nmos.md](../docs/nmos.md).
 - I expected staging an SDP to cure IS-05-02's 07 and 08. It did not: the suite enables every receiver at once, and a
   stereo stream on output 1 takes output 2's route away. With a mono SDP both pass. That is the price of a receiver for each output.
 - 09 to 11 still fail. They could be passed by reporting a sender as off while it goes on sending, which would be a lie.
+
+## Later: a durable diary, and a group without an SDP
+
+A 202 is a promise, and a restart broke it. A cue that can be withdrawn would fire with no controller at all, but a
+cancellation would then have to wait for a receiver that may be away. So the activation is a memo in the controller's
+store instead, saved before the answer, with its request's id fixed beforehand so that no restart applies it twice. The
+cue was not built.
+
+07 and 08 were ours after all: IS-05 lets a client name only a group, and we refused for fear of noise. But a guess of one
+channel of L24 can be checked, since no other usual format spends three bytes on a tick. Our first thought was to compare
+any two packets, and stereo with one packet lost passes that exactly. So only consecutive sequence numbers count. With the
+tool's defaults IS-05-02 went from 6 failures to 4.
