@@ -70,6 +70,8 @@ NativeAction declare_native(CLI::App& options, worlds::OpenOffice open_office) {
   if (arguments->command == "device") {
     options.add_option("--listen", world.listen, "A folder for NAME.wav, with all that its outputs play");
     options.add_flag("--jack", world.jack, "Give it JACK ports, for its streams and its outputs");
+    options.add_flag("--sockets", world.sockets,
+                     "Take media from UDP sockets, behind the firewall, and not from packet rings");
     options.add_option("--disk", world.disk, "A file for its routes. Without one, no change is acknowledged");
   }
   options.add_option("--error-ppm", world.error_ppm, "Detune its oscillator, when nodes share a machine's crystal")

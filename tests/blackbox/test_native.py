@@ -121,6 +121,22 @@ def test_a_device_holds_hundreds_of_source_specific_joins(hall):
     assert len(joined) == 2 * 401
 
 
+@pytest.mark.realtime
+def test_a_device_that_may_not_have_a_packet_ring_plays_from_sockets(hall):
+    noise = write_noise(hall.folder / "music.wav")
+    show = as_file(SHOW, hall.folder / "show.toml")
+    machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
+    machines["gm"].start_node("grandmaster", show)
+    machines["amp"].start_node("device", show)
+    node = ("device", "box", "--show", show, "--red", "red", "--blue", "blue", "--listen", hall.folder)
+    box = machines["box"].start("setpriv", "--bounding-set=-net_raw", "--inh-caps=-net_raw", CORVANE, *node)
+    box.await_line("media comes through sockets")
+    box.await_line("plays music")
+    time.sleep(1.5)
+    box.interrupt()
+    assert_unbroken(read_sound(hall.folder / "box.wav"), noise, seconds=1)
+
+
 def test_a_wrong_interface_or_role_is_refused_with_its_fix(hall):
     write_noise(hall.folder / "music.wav")
     show = as_file(SHOW, hall.folder / "show.toml")

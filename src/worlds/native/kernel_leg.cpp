@@ -8,10 +8,17 @@ namespace {
 /// The only port whose stamps must be exact (IEEE 1588 annex C).
 constexpr std::uint16_t kPtpEventPort = 319;
 
+/// About a tenth of a millisecond's work, so that a flood on one leg cannot keep the node from the other.
+constexpr std::size_t kRingBatch = 512;
+
 }  // namespace
 
-KernelLeg::KernelLeg(Leg leg, Interface interface)
-    : leg_(leg), interface_(std::move(interface)), index_(interface_.state().index), counters_{.port = port_of(leg)} {
+KernelLeg::KernelLeg(Leg leg, Interface interface, std::size_t ring_frames)
+    : leg_(leg),
+      interface_(std::move(interface)),
+      index_(interface_.state().index),
+      ring_frames_(ring_frames),
+      counters_{.port = port_of(leg)} {
   reopen();
 }
 
@@ -35,7 +42,7 @@ void KernelLeg::send(const wire::Datagram& datagram, platform::StampTag tag) {
 }
 
 void KernelLeg::join(wire::Endpoint group, wire::Ipv4 source) {
-  socket_for({group.port, {}});
+  if (!PacketRing::takes(group) || ring_frames_ == 0) socket_for({group.port, {}});
   joins_.add(group, source);
   note(memberships_.join({group.address, source}));
 }
@@ -73,25 +80,44 @@ void KernelLeg::reopen() {
   const std::optional<int> card = index_ != 0 ? interface_.enable_hardware_stamps() : std::nullopt;
   card_clock_ = card ? StampClock::of_card(*card) : std::nullopt;
   for (const auto& [name, old] : std::exchange(sockets_, {})) socket_for(name);
+  ring_.reset();
+  if (ring_frames_ > 0 && index_ != 0) {
+    note(PacketRing::open(index_, ring_frames_).map([&](PacketRing opened) { ring_ = std::move(opened); }));
+  }
   note(memberships_.move_to(index_));
 }
 
-void KernelLeg::watch(std::vector<pollfd>& watched) const {
+void KernelLeg::watch(std::vector<pollfd>& watched, bool with_media) const {
   for (const auto& [name, socket] : sockets_) {
-    if (socket) watched.push_back({.fd = socket->number(), .events = POLLIN});
+    if (socket && (with_media || !is_for_media(name))) watched.push_back({.fd = socket->number(), .events = POLLIN});
   }
+  if (ring_ && with_media) watched.push_back({.fd = ring_->number(), .events = POLLIN});
 }
 
-void KernelLeg::collect(const pollfd& ready, Inbox& inbox, Turn& turn) {
+Haul KernelLeg::collect(const pollfd& ready, Inbox& inbox, Turn& turn) {
+  if (ring_ && ready.fd == ring_->number()) return collect_ring(ready, turn);
   const auto found =
       std::ranges::find_if(sockets_, [&](auto& entry) { return entry.second && entry.second->number() == ready.fd; });
-  if (found == sockets_.end()) return;
+  if (found == sockets_.end()) return {};
 
   const bool departures = (ready.revents & POLLERR) != 0;
   const std::span<const Stamped> batch = departures ? found->second->departures(inbox) : found->second->arrivals(inbox);
   compare_clocks(found->first.first);
   turn.begin();
   for (const Stamped& stamped : batch) departures ? take_departure(stamped, turn) : take_arrival(stamped, turn);
+  return is_for_media(found->first) ? Haul{batch.size(), batch.size() == Inbox::kBatch} : Haul{};
+}
+
+Haul KernelLeg::collect_ring(const pollfd& ready, Turn& turn) {
+  if (ready.revents & POLLERR) ring_->clear_error();
+  const std::size_t count = ring_->waiting(kRingBatch);
+  system_clock_.compare();
+  turn.begin();
+  for (std::size_t taken = 0; taken < count; ++taken, ring_->pop()) {
+    const auto [stamped, outgoing] = ring_->front();
+    if (!outgoing || joins_.cover(stamped.datagram, interface_.address())) take_arrival(stamped, turn);
+  }
+  return {count, count == kRingBatch};
 }
 
 // Reading a card's clock crosses the bus, which is too slow to do for media.

@@ -13,7 +13,7 @@
 #include "platform/network.hpp"
 #include "worlds/native/crystal.hpp"
 #include "worlds/native/memberships.hpp"
-#include "worlds/native/udp_socket.hpp"
+#include "worlds/native/packet_ring.hpp"
 
 namespace corvane::native {
 
@@ -30,10 +30,17 @@ class Turn {
   virtual void departed(Leg leg, platform::StampTag tag, TrueTime at) = 0;
 };
 
+/// The media in one batch.
+struct Haul {
+  std::size_t packets = 0;
+  bool full = false;  ///< so more may be waiting
+};
+
 /// It shares nothing with the other leg, and never waits, so its failure cannot hold that one up.
 class KernelLeg {
  public:
-  KernelLeg(Leg leg, Interface interface);
+  /// Media comes through a ring of `ring_frames`, or with none through sockets.
+  KernelLeg(Leg leg, Interface interface, std::size_t ring_frames);
 
   void send(const wire::Datagram& datagram, platform::StampTag tag);
   void join(wire::Endpoint group, wire::Ipv4 source);
@@ -44,10 +51,10 @@ class KernelLeg {
   bool check_link();
 
   /// Adds its sockets to `watched`, PTP's event port before its general one.
-  void watch(std::vector<pollfd>& watched) const;
+  void watch(std::vector<pollfd>& watched, bool with_media) const;
 
   /// Reads one batch at most, and nothing unless `ready` is one of its own sockets.
-  void collect(const pollfd& ready, Inbox& inbox, Turn& turn);
+  Haul collect(const pollfd& ready, Inbox& inbox, Turn& turn);
 
   const Interface& interface() const { return interface_; }
   Stamper stamper() const { return card_clock_ ? Stamper::card : Stamper::kernel; }
@@ -67,6 +74,10 @@ class KernelLeg {
 
   const UdpSocket* socket_for(SocketName name);
   void reopen();
+  Haul collect_ring(const pollfd& ready, Turn& turn);
+  static bool is_for_media(SocketName name) {
+    return name.second == wire::Ipv4{} && PacketRing::takes({{}, name.first});
+  }
   void note(const Result<>& outcome);
   void compare_clocks(std::uint16_t udp_port);
   std::optional<TrueTime> event_time(const Stamped& stamped) const;
@@ -76,6 +87,8 @@ class KernelLeg {
   Leg leg_;
   Interface interface_;
   int index_ = 0;
+  std::size_t ring_frames_;
+  std::optional<PacketRing> ring_;
   StampClock system_clock_;
   std::optional<StampClock> card_clock_;
   std::map<SocketName, std::optional<UdpSocket>> sockets_;  ///< empty while there is no interface

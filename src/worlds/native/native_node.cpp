@@ -12,6 +12,7 @@
 #include "worlds/native/jack_ports.hpp"
 #include "worlds/native/kernel_leg.hpp"
 #include "worlds/native/logbook.hpp"
+#include "worlds/native/pacer.hpp"
 #include "worlds/native/software_clock.hpp"
 #include "worlds/rig/file_disk.hpp"
 #include "worlds/rig/scheduling.hpp"
@@ -42,6 +43,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
       : legs_(legs),
         office_(office),
         jack_(jack),
+        pacer_(show.latency),
         witness_(logbook, machine_now()),
         clock_(Crystal(options.error_ppm), from_seconds(options.error_seconds), witness_),
         converters_(sources, clock_, witness_, options.listen.has_value()),
@@ -58,11 +60,9 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
     rig::touch_all_memory();
     rig::wake_promptly();
     while (!stop()) {
-      wait();
-      for (const pollfd& socket : watched_) {
-        if (socket.revents == 0) continue;
-        for (const Leg leg : kLegs) legs_[leg].collect(socket, *inbox_, *this);
-      }
+      const bool resting = wait();
+      const Haul haul = collect();
+      if (!resting) pacer_.note(clock_.now(), haul.packets, !haul.full);
       take_turn();
       if (const std::optional<Error> trouble = take_trouble()) spdlog::warn(trouble->message);
     }
@@ -71,13 +71,29 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
   }
 
  private:
-  void wait() {
+  /// True if it left the media alone.
+  bool wait() {
+    const LocalTime rest_ends = pacer_.rest_ends(clock_.now());
+    const bool resting = rest_ends != LocalTime::never();
     watched_.clear();
-    for (const Leg leg : kLegs) legs_[leg].watch(watched_);
-    const LocalTime until = std::min(wake_, links_due_);
+    for (const Leg leg : kLegs) legs_[leg].watch(watched_, !resting);
+    const LocalTime until = std::min({wake_, links_due_, rest_ends});
     const Duration left = std::max(0ns, until - clock_.now() - (machine_now() - witness_.now()));
     const timespec timeout{left / 1s, (left % 1s).count()};
     ppoll(watched_.data(), watched_.size(), &timeout, nullptr);
+    return resting;
+  }
+
+  Haul collect() {
+    Haul all;
+    for (const pollfd& socket : watched_) {
+      if (socket.revents == 0) continue;
+      for (const Leg leg : kLegs) {
+        const Haul haul = legs_[leg].collect(socket, *inbox_, *this);
+        all = {all.packets + haul.packets, all.full || haul.full};
+      }
+    }
+    return all;
   }
 
   void take_turn() {
@@ -138,6 +154,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
   PerLeg<KernelLeg>& legs_;
   worlds::Office* office_;  ///< a controller's
   JackPorts* jack_;
+  Pacer pacer_;
   routing::Desk* desk_ = nullptr;
   physics::Witness witness_;
   SoftwareClock clock_;
@@ -155,6 +172,15 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
   std::unique_ptr<platform::Host> host_;
 };
 
+/// Room for a tenth of a second of stereo streams, and for a good many pictures' packets. Zero for sockets.
+std::size_t ring_frames(const show::Node& node, const Options& options) {
+  if (node.outputs == 0 || options.sockets) return 0;
+  const bool permitted = static_cast<bool>(Descriptor(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0)));
+  spdlog::info("media comes through {}",
+               permitted ? "packet rings" : "sockets; with cap_net_raw it would cost far less");
+  return permitted ? std::max<std::size_t>(8192, 50 * std::size_t{node.outputs}) : 0;
+}
+
 }  // namespace
 
 Result<> run_node(show::Show show, NodeId node, const Options& options, const std::function<bool()>& stop) {
@@ -162,7 +188,8 @@ Result<> run_node(show::Show show, NodeId node, const Options& options, const st
   if (!red) return fail("--red: {}", red.error().message);
   Result<Interface> blue = Interface::find(options.interfaces.blue, show::address_of(node, Leg::blue));
   if (!blue) return fail("--blue: {}", blue.error().message);
-  PerLeg<KernelLeg> legs{KernelLeg(Leg::red, std::move(*red)), KernelLeg(Leg::blue, std::move(*blue))};
+  const std::size_t frames = ring_frames(show.nodes[node], options);
+  PerLeg<KernelLeg> legs{KernelLeg(Leg::red, std::move(*red), frames), KernelLeg(Leg::blue, std::move(*blue), frames)};
   const Result<physics::Sources> sources = physics::Sources::load(show);
   if (!sources) return tl::unexpected(sources.error());
   Result<std::unique_ptr<evidence::Sink>> listener = nullptr;

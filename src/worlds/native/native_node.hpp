@@ -16,9 +16,10 @@ struct Options {
   std::optional<std::filesystem::path> listen;  ///< the folder for what the outputs play
   std::optional<std::filesystem::path> disk;    ///< the file for its routes
   bool jack = false;                            ///< sound comes from and goes to JACK ports
-  double error_ppm = 0;                         ///< added to the crystal's own
-  double error_seconds = 0;                     ///< added to the calendar
-  worlds::OpenOffice open_office;               ///< for a controller
+  bool sockets = false;            ///< media comes through UDP sockets, even where a packet ring is permitted
+  double error_ppm = 0;            ///< added to the crystal's own
+  double error_seconds = 0;        ///< added to the calendar
+  worlds::OpenOffice open_office;  ///< for a controller
 };
 
 /// Runs until `stop` says so, which it is asked at least ten times a second.
