@@ -13,3 +13,6 @@ target_link_libraries(node_memory PRIVATE corvane_worlds)
 
 add_executable(node_cost node_cost.cpp)
 target_link_libraries(node_cost PRIVATE corvane_worlds)
+
+add_executable(feeder feeder.cpp)
+target_link_libraries(feeder PRIVATE corvane_worlds)
