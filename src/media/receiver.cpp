@@ -19,11 +19,6 @@ constexpr SampleTime whole_millisecond(SampleTime sample) {
   return {(sample.n + kSamples - 1) / kSamples * kSamples};
 }
 
-bool takes(const Subscription& subscription, Leg leg, const wire::Datagram& datagram) {
-  const wire::Ipv4 source = subscription.stream.flows[leg].source;
-  return source == datagram.source.address || source == wire::Ipv4{};
-}
-
 bool among(std::span<const Route> routes, const Route& route) { return std::ranges::count(routes, route) > 0; }
 
 Route part_of(Route route, std::ptrdiff_t skipped, std::ptrdiff_t channels) {
@@ -90,7 +85,7 @@ Receiver::Verdict Receiver::on_foreign(Leg leg, const wire::Datagram& datagram, 
   for (; found != memberships_.end() && found->key == key; ++found) {
     Subscription* subscription = found->subscription;
     Recutter* recutter = subscription->recutter.get();
-    if (!recutter || !takes(*subscription, leg, datagram) || !recutter->is_sound(datagram.payload)) continue;
+    if (!recutter || !found->takes(datagram) || !recutter->is_sound(datagram.payload)) continue;
     verdict = Verdict::taken;
     if (!clock_) {
       subscription->last_arrival[leg] = arrived;
@@ -127,9 +122,13 @@ inline ShowTime Receiver::show_time_of(LocalTime arrived) const {
 
 Subscription* Receiver::subscription_for(Leg leg, const wire::Datagram& datagram) const {
   const std::uint64_t key = key_of(leg, datagram.destination);
-  auto found = std::ranges::lower_bound(memberships_, key, {}, &Membership::key);
+  // A console's streams come in no order that a branch could learn, so this search has none. It may end one short.
+  auto found = memberships_.begin();
+  for (auto left = std::ssize(memberships_); left > 1; left -= left / 2)
+    found += (found[left / 2].key < key) * (left / 2);
+  if (found != memberships_.end() && found->key < key) ++found;
   for (; found != memberships_.end() && found->key == key; ++found) {
-    if (takes(*found->subscription, leg, datagram)) return found->subscription;
+    if (found->takes(datagram)) return found->subscription;
   }
   return nullptr;
 }
@@ -280,7 +279,8 @@ void Receiver::index_memberships() {
   memberships_.clear();
   for (const auto& subscription : subscriptions_) {
     for (const Leg leg : kLegs) {
-      memberships_.push_back({key_of(leg, subscription->stream.flows[leg].group), subscription.get()});
+      const Flow& flow = subscription->stream.flows[leg];
+      memberships_.push_back({key_of(leg, flow.group), flow.source, subscription.get()});
     }
   }
   std::ranges::sort(memberships_, {}, &Membership::key);

@@ -55,7 +55,12 @@ class Receiver {
   /// Finds a datagram's subscription.
   struct Membership {
     std::uint64_t key;
+    wire::Ipv4 source;  ///< or none, for any
     Subscription* subscription;
+
+    bool takes(const wire::Datagram& datagram) const {
+      return source == datagram.source.address || source == wire::Ipv4{};
+    }
   };
 
   Verdict on_foreign(Leg leg, const wire::Datagram& datagram, LocalTime arrived);

@@ -8,6 +8,21 @@
 
 namespace corvane::physics {
 
+LateReleases::~LateReleases() {
+  present_ = nullptr;
+  for (const Owed& owed : owed_) owed.pay();
+}
+
+void LateReleases::release(FrameBuffer& buffer) {
+  if (present_ == nullptr) return Owed{&buffer, 1}.pay();
+  Owed& owed = present_->owed_[reinterpret_cast<std::uintptr_t>(&buffer) / alignof(FrameBuffer) % kPlaces];
+  if (owed.buffer != &buffer) {
+    std::exchange(owed, {&buffer}).pay();
+    __builtin_prefetch(&buffer.holders, 1);
+  }
+  ++owed.shares;
+}
+
 FramePool::FramePool(std::size_t reserve, bool crosses_threads)
     : free_list_(crosses_threads ? nullptr : std::make_unique<FrameBuffer*>()) {
   grow(std::max<std::size_t>(reserve, 4));

@@ -26,6 +26,32 @@ struct alignas(64) FrameBuffer {
   wire::FrameBuffer bytes{};
 };
 
+/// While one lasts, its thread lets go of frames that cross threads late, and of many shares in one frame at once.
+/// A main feed has hundreds of holders on many cores, and they would all queue for its count.
+class LateReleases {
+ public:
+  LateReleases() { present_ = this; }
+  LateReleases(const LateReleases&) = delete;
+  ~LateReleases();
+
+  static void release(FrameBuffer& buffer);
+
+ private:
+  struct Owed {
+    FrameBuffer* buffer = nullptr;
+    std::uint32_t shares = 0;
+
+    void pay() const {
+      if (shares > 0) buffer->holders.fetch_sub(shares, std::memory_order_release);
+    }
+  };
+
+  static constexpr std::size_t kPlaces = 61;
+
+  static inline thread_local LateReleases* present_ = nullptr;
+  std::array<Owed, kPlaces> owed_;
+};
+
 /// A share in a frame, whose bytes never change. It must not outlive its pool.
 class Frame {
  public:
@@ -39,7 +65,7 @@ class Frame {
     return *this;
   }
   ~Frame() {
-    if (buffer_ != nullptr) count(-1);
+    if (buffer_ != nullptr) buffer_->crosses_threads ? LateReleases::release(*buffer_) : count(-1);
   }
 
   explicit operator bool() const { return buffer_ != nullptr; }

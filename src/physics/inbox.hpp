@@ -47,7 +47,7 @@ class alignas(64) Inbox {
   std::uint64_t taken() const { return taken_; }
 
  private:
-  static constexpr std::size_t kLookAhead = 4;
+  static constexpr std::size_t kLookAhead = 8;
 
   TimedQueue<Arrival> arrivals_;
   std::uint64_t picoseconds_per_byte_;

@@ -33,6 +33,9 @@ class PortBank final : public platform::Ports, public DiscardCounter {
   PortRange all() const { return {0, count()}; }
 
   Inbox& inbox(PortId port) { return inboxes_[port]; }
+  void prefetch() const {
+    for (const Inbox& inbox : inboxes_) inbox.prefetch();
+  }
   void stamp_departure(const DepartureStamp& stamp) { stamps_.push(DepartureStamp(stamp)); }
 
   /// From here on, a frame that the node passes on is offered no earlier than `passed_on`, and one of its own at `own`.

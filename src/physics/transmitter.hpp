@@ -24,7 +24,7 @@ struct DepartureStamp {
 
 /// Offers are only noted down, and the queue is played through afterwards in order of time. So frames may be offered
 /// out of order, and none needs an event of its own, yet each waits exactly as long as it would have.
-class Transmitter {
+class alignas(64) Transmitter {
  public:
   Transmitter(const Backplane& backplane, const show::Link& link, show::Direction direction, bool tapped,
               TimedQueue<DepartureStamp>& stamps);

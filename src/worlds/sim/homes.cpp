@@ -13,6 +13,9 @@ namespace {
 /// A host with more packets than this each second is worth a place of its own.
 constexpr double kBusyHost = 30'000;
 
+/// To visit a node in each millisecond costs as much as so many packets a second.
+constexpr double kVisit = 1500;
+
 /// Nodes that go to one thread together.
 struct Party {
   std::vector<NodeId> nodes;
@@ -25,7 +28,7 @@ std::size_t depth_of(const show::Show& show, NodeId node) {
 }
 
 std::vector<double> packets_of(const show::Show& show) {
-  std::vector<double> packets(show.nodes.size(), 1000);
+  std::vector<double> packets(show.nodes.size(), kVisit);
   const std::vector<show::LinkLoad> loads = show::link_loads(show, show.routes);
   for (LinkId link = 0; link < loads.size(); ++link) {
     const double both_ways = loads[link].down.packets_per_second + loads[link].up.packets_per_second;
@@ -33,6 +36,35 @@ std::vector<double> packets_of(const show::Show& show) {
     packets[show.links[link].lower.node] += both_ways;
   }
   return packets;
+}
+
+/// Quiet hosts stay with their neighbours and their switches, in parties small enough to be dealt evenly.
+std::vector<Party> parties_of_hosts(const show::Show& show, const std::vector<double>& packets, unsigned threads) {
+  std::vector<Party> parties;
+  std::map<NodeId, Party> quiet;  // by their red switch
+  double all = 0;
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (show.nodes[node].role == show::Role::network_switch) continue;
+    const NodeId red_switch = show.links[show.nodes[node].ports[port_of(Leg::red)]].upper.node;
+    Party& party = packets[node] > kBusyHost ? parties.emplace_back() : quiet[red_switch];
+    party.nodes.push_back(node);
+    party.packets += packets[node];
+    all += packets[node];
+  }
+  for (auto& [red_switch, party] : quiet) {
+    const NodeId first = party.nodes[0];
+    while (party.nodes.size() > 1 && party.packets > all / threads / 2) {
+      parties.push_back({{party.nodes.back()}, packets[party.nodes.back()]});
+      party.nodes.pop_back();
+      party.packets -= parties.back().packets;
+    }
+    for (const LinkId link : show.nodes[first].ports) {
+      const NodeId above = show.links[link].upper.node;
+      if (packets[above] < party.packets) party.nodes.push_back(above);
+    }
+    parties.push_back(party);
+  }
+  return parties;
 }
 
 /// The heaviest first, each to the thread that has least so far.
@@ -68,23 +100,7 @@ std::vector<unsigned> homes_of(const show::Show& show, unsigned threads) {
     deal(switches, threads, homes);
   }
 
-  std::vector<Party> hosts;
-  std::map<NodeId, Party> quiet;  // by their red switch
-  for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    if (show.nodes[node].role == show::Role::network_switch) continue;
-    const NodeId red_switch = show.links[show.nodes[node].ports[port_of(Leg::red)]].upper.node;
-    Party& party = packets[node] > kBusyHost ? hosts.emplace_back() : quiet[red_switch];
-    party.nodes.push_back(node);
-    party.packets += packets[node];
-  }
-  for (auto& [red_switch, party] : quiet) {
-    for (const LinkId link : show.nodes[party.nodes[0]].ports) {
-      const NodeId above = show.links[link].upper.node;
-      if (packets[above] < 2 * party.packets) party.nodes.push_back(above);
-    }
-    hosts.push_back(party);
-  }
-  deal(hosts, threads, homes);
+  deal(parties_of_hosts(show, packets, threads), threads, homes);
 
   // Controllers may share a store, and which of them reaches it first must not be left to a race.
   for (NodeId node = 0; node < show.nodes.size(); ++node) {

@@ -18,13 +18,16 @@ constexpr Duration kCaptureSlack = 2us;
 /// What a frozen node's port holds, like a network card's ring, before it drops.
 constexpr std::size_t kFrozenRingFrames = 1024;
 
-constexpr std::size_t kNodesForEachThread = 80;
-constexpr unsigned kMostThreads = 8;
+constexpr std::size_t kNodesForEachThread = 40;
+constexpr unsigned kMostThreads = 16;
+
+/// Even on a busy machine. More would spend their time waiting for the one that has lost its processor.
+constexpr unsigned kFewestThreads = 4;
 
 unsigned threads_for(const show::Show& show, const RunOptions& options) {
   if (options.threads != 0) return options.threads;
   const auto useful = static_cast<unsigned>(show.streams.size() < 100 ? 1 : show.nodes.size() / kNodesForEachThread);
-  return std::max(1u, std::min({useful, kMostThreads, usable_cores()}));
+  return std::max(1u, std::min({useful, kMostThreads, usable_cores(), std::max(kFewestThreads, idle_cores())}));
 }
 
 }  // namespace
@@ -81,33 +84,19 @@ void VirtualPlant::step(TrueTime limit) {
     for (Share& share : shares_) look_ahead(share);
   }
   until_ = std::min(limit, window_end());
-  const auto has_work = [this](NodeId node) {
-    const Needs& needs = needs_[node];
-    return needs.mail.load(std::memory_order_relaxed) || std::min(needs.turn, needs.transmission) <= until_;
-  };
   for_each_share([&](Share& share) {
     for (const NodeId host : share.hosts) {
       if (needs_[host].transmission <= until_) send_from_host(host);
     }
   });
   for (std::size_t depth = depth_; depth-- > 1;) {
-    for_each_share([&](Share& share) {
-      for (const NodeId node : share.tiers[depth]) {
-        if (has_work(node)) forward_up(node);
-      }
-    });
+    for_each_share([&](Share& share) { for_busy(share.tiers[depth], [this](NodeId node) { forward_up(node); }); });
   }
   for (std::size_t depth = 0; depth < depth_; ++depth) {
-    for_each_share([&](Share& share) {
-      for (const NodeId node : share.tiers[depth]) {
-        if (has_work(node)) forward_down(node);
-      }
-    });
+    for_each_share([&](Share& share) { for_busy(share.tiers[depth], [this](NodeId node) { forward_down(node); }); });
   }
   for_each_share([&](Share& share) {
-    for (const NodeId host : share.hosts) {
-      if (has_work(host)) catch_up(host);
-    }
+    for_busy(share.hosts, [this](NodeId host) { catch_up(host); });
     look_ahead(share);
   });
   now_ = until_;
@@ -116,7 +105,18 @@ void VirtualPlant::step(TrueTime limit) {
 template <class Job>
 void VirtualPlant::for_each_share(Job job) {
   if (shares_.size() == 1) return job(shares_[0]);
-  workers_.run([&](unsigned thread) { job(shares_[thread]); });
+  workers_.run([&](unsigned thread) {
+    physics::LateReleases releases;
+    job(shares_[thread]);
+  });
+}
+
+template <class Job>
+void VirtualPlant::for_busy(const std::vector<NodeId>& nodes, Job job) {
+  for (const NodeId node : nodes) {
+    const Needs& needs = needs_[node];
+    if (needs.mail.load(std::memory_order_relaxed) || std::min(needs.turn, needs.transmission) <= until_) job(node);
+  }
 }
 
 void VirtualPlant::look_ahead(Share& share) const {
@@ -166,6 +166,7 @@ void VirtualPlant::catch_up(NodeId host) {
   Berth& berth = *berths_[host];
   physics::Chassis& chassis = *berth.chassis;
   chassis.ports().offer_from(until_, until_);
+  if (shares_.size() > 1) chassis.ports().prefetch();
   for (TrueTime turn; (turn = chassis.next_turn()) <= until_;) {
     chassis.deliver(chassis.ports().all(), std::max(turn, now_));
     chassis.run();

@@ -97,6 +97,8 @@ class VirtualPlant final : public Plant {
   void share_out();
   template <class Job>
   void for_each_share(Job job);
+  template <class Job>
+  void for_busy(const std::vector<NodeId>& nodes, Job job);
   void look_ahead(Share& share) const;
   TrueTime window_end() const;
   void send_from_host(NodeId host);

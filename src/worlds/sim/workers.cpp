@@ -2,7 +2,9 @@
 
 #include <sched.h>
 
+#include <algorithm>
 #include <chrono>
+#include <cstdlib>
 #include <span>
 
 namespace corvane::worlds::sim {
@@ -56,6 +58,12 @@ void Workers::work(Share& share) {
   if (job == nullptr) return;
   (*job)(static_cast<unsigned>(&share - shares_.data()));
   undone_.fetch_sub(1, std::memory_order_release);
+}
+
+unsigned idle_cores() {
+  double load = 0;
+  if (getloadavg(&load, 1) != 1) return usable_cores();
+  return static_cast<unsigned>(std::max(0.0, std::thread::hardware_concurrency() - load));
 }
 
 unsigned usable_cores() {

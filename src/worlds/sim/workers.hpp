@@ -37,4 +37,7 @@ class Workers {
 /// How many processors this process may run on.
 unsigned usable_cores();
 
+/// How many of the machine's have lately had nothing to do.
+unsigned idle_cores();
+
 }  // namespace corvane::worlds::sim
