@@ -27,6 +27,25 @@ TEST(FramePool, NeverReusesAFrameThatSomebodyStillHolds) {
   EXPECT_LE(pool.capacity(), 256);
 }
 
+TEST(FramePool, GetsAFrameBackOnlyWhenAllOfAFanOutHasBeenLetGo) {
+  for (const bool crosses_threads : {false, true}) {
+    FramePool pool(16, crosses_threads);
+    for (std::uint8_t n = 0; n < 200; ++n) {
+      LateReleases releases;
+      std::vector<Frame> shares;
+      {
+        FanOut fan_out(pool.copy(std::vector<std::uint8_t>(60, n)));
+        for (int port = 0; port < n % 4; ++port) shares.push_back(fan_out.share());
+      }
+      for (; !shares.empty(); shares.pop_back()) {
+        pool.copy(std::vector<std::uint8_t>(60, 0xff));
+        ASSERT_EQ(shares.back().bytes()[0], n);
+      }
+    }
+    EXPECT_EQ(pool.capacity(), 16u);
+  }
+}
+
 TEST(FramePool, DoesNotGrowWhileItsReserveIsEnough) {
   FramePool pool(64);
   std::vector<Frame> held(32);
