@@ -50,13 +50,18 @@ struct Tally {
   }
 };
 
+NodeId neighbour(const show::Show& show, NodeId node, PortId port) {
+  const show::Link& link = show.links[show.nodes[node].ports[port]];
+  return (link.upper.node == node ? link.lower : link.upper).node;
+}
+
 class Bench final : physics::Surroundings, evidence::Sink {
  public:
   Bench(const show::Show& show, NodeId node, const std::vector<Crossing>& crossings)
       : sources_(physics::Sources::load(show).value()), chassis_(show, sources_, {.node = node}, *this, *this, pool_) {
     chassis_.seat(worlds::assemble_node(show, node, chassis_.platform(), chassis_.ports()));
     for (PortId port = 0; port < chassis_.ports().count(); ++port) chassis_.obey(physics::SetCarrier{port, true}, now_);
-    for (const Crossing& crossing : crossings) add(crossing);
+    for (const Crossing& crossing : crossings) add(show, node, crossing);
   }
 
   /// Each frame is copied in, as from a socket.
@@ -87,7 +92,7 @@ class Bench final : physics::Surroundings, evidence::Sink {
     double owed = 0;
   };
 
-  void add(const Crossing& crossing) {
+  void add(const show::Show& show, NodeId node, const Crossing& crossing) {
     const media::Flow& flow = crossing.flow;
     const std::vector<std::uint8_t> payload(crossing.bytes, 0x5a);
     wire::FrameBuffer buffer;
@@ -99,7 +104,8 @@ class Bench final : physics::Surroundings, evidence::Sink {
     for (const PortId port : crossing.out) {
       wire::ReportBuilder report;
       report.add({flow.group.address, flow.source}, wire::ReportBuilder::Says::joined);
-      const Bytes join = wire::build_igmp_frame(buffer, flow.source, wire::kAllIgmpRouters, report.finish(0));
+      const wire::Ipv4 asker = show::address_of(neighbour(show, node, port), Leg::red);
+      const Bytes join = wire::build_igmp_frame(buffer, asker, wire::kAllIgmpRouters, report.finish(0));
       chassis_.receive(port, pool_.copy(join), now_);
     }
   }
@@ -127,11 +133,12 @@ class Bench final : physics::Surroundings, evidence::Sink {
 };
 
 /// Each stream has from 1 to 2 × `fan_out` - 1 listeners, and from 1 to 8 channels.
-std::vector<Crossing> drawn(std::uint64_t fan_out, Random random) {
+std::vector<Crossing> drawn(const show::Show& show, NodeId node, std::uint64_t fan_out, Random random) {
   std::vector<Crossing> crossings;
   for (StreamId stream = 0; stream < kStreams; ++stream) {
     const auto sender = static_cast<PortId>(1 + stream % (kPorts - 1));
-    crossings.push_back({sender, {}, show::flow_of(stream, sender, Leg::red), 12 + 144 * (1 + random.below(8))});
+    const media::Flow flow = show::flow_of(stream, neighbour(show, node, sender), Leg::red);
+    crossings.push_back({sender, {}, flow, 12 + 144 * (1 + random.below(8))});
     for (std::uint64_t left = 1 + random.below(2 * fan_out - 1), port = random.below(kPorts); left > 0; --left) {
       crossings.back().out.insert(static_cast<PortId>(1 + ++port % (kPorts - 1)));
     }
@@ -178,9 +185,10 @@ void measure(const show::Show& show) {
 int main(int count, char** words) {
   using namespace corvane;
   const show::Show one = show::parse_show(kShow).value();
+  const NodeId core = *show::find_node(one, "core-red");
   const Random random(std::chrono::system_clock::now().time_since_epoch().count());
   for (const std::uint64_t fan_out : {1, 4, 16}) {
-    Bench(one, *show::find_node(one, "core-red"), drawn(fan_out, random)).run().print("48 ports, 420 streams");
+    Bench(one, core, drawn(one, core, fan_out, random)).run().print("48 ports, 420 streams");
   }
   if (count > 1) measure(show::load_show(words[1]).value());
 }
