@@ -69,6 +69,7 @@ Spans PatchJudge::stale() const {
 }
 
 void PatchJudge::judge(TrueTime until) {
+  rack_.without_time += hearing_.without_time[rack_.node];
   until = std::min(until, last_stamp_);
   const Intent::Stages& stages = rack_.intent.stages();
   const Spans excused = stale();

@@ -21,6 +21,7 @@ struct Rack {
   NodeId node = 0;
   Intent intent;
   std::deque<Spell> spells;  ///< in the order started
+  Spans without_time{};      ///< as in the hearing, which forgets it before acknowledgements are judged
 };
 
 }  // namespace corvane::audit

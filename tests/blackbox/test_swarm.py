@@ -32,5 +32,9 @@ def test_nor_does_a_harsh_seed():
     assert_all_hold(1, 400, "--harsh")
 
 
+def test_a_rack_that_has_no_show_time_yet_may_miss_a_scenes_sample():
+    assert_all_hold(2_009_713, 1)
+
+
 def test_a_thawed_switchs_backlog_of_control_traffic_holds_up_no_audio():
     assert_all_hold(104_297, 1)
