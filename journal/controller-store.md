@@ -67,4 +67,10 @@ Each long run made about 7,500 edits. Every one was acknowledged, and none was l
   kept no evidence, so the test now does. In the second the packets had come in time and were handed over up to 1.2 ms
   late; all four receivers woke within 2 ms of each other, and the idle watcher's worst stall was 84 ms. That points to
   the machine, which was heavily shared, and not to fail-over. But both came about two minutes in, and it is not proved.
+- **Two more long runs, of 38 faults each, were laid beside the machine's [two-minute pause](rig-stalls.md).** The first
+  failed once, 176 s in: 555 packets at the very instant of a pause, when 124 ms were needed, and a club in another
+  process broke at the same instant. The counter of gaps only grows, so the 19 cases after it failed too. The second
+  passed whole, and needed 89 ms. In neither did a fail-over cost a packet.
+- **An edit once took 4.87 s**, with etcd's leader paused. The members' logs show two split votes before the third
+  election. With its stock timers a third split would miss the 5 s, and no client can mend that.
 - A frozen controller that is first in a command's list costs each command 0.8 s, until it wakes.
