@@ -13,7 +13,7 @@ void declare_rig(CLI::App& options, rig::Settings& settings) {
     options
         .add_option_function<int>(
             name, [&tick](int us) { tick = us * 1us; }, help)
-        ->check(CLI::Range(50, 2000))
+        ->check(CLI::Range(50, 4000))
         ->group(kGroup);
   };
   options
@@ -24,6 +24,18 @@ void declare_rig(CLI::App& options, rig::Settings& settings) {
           },
           "UDP sockets, or rings in shared memory, which a plant of over 8 cores gets")
       ->check(CLI::IsMember({"sockets", "memory"}))
+      ->group(kGroup);
+  options
+      .add_option_function<std::string>(
+          "--schedule",
+          [&](const std::string& kind) {
+            settings.schedule = kind == "relay" ? rig::Schedule::relay : rig::Schedule::ticks;
+          },
+          "Nodes wake at every tick, or in a relay as packets reach them, as they do under 50 ms of latency")
+      ->check(CLI::IsMember({"ticks", "relay"}))
+      ->group(kGroup);
+  options
+      .add_flag("--understudies,!--no-understudies", settings.understudies, "Spare cores stand in for a stalled one")
       ->group(kGroup);
   declare_tick("--switch-tick-us", settings.switch_tick,
                "Between a switch's turns: 250, or 1000 from 50 ms of latency");

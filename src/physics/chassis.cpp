@@ -79,6 +79,10 @@ TrueTime Chassis::next_capture(Duration packet_time) const {
   return clock_.is_set() ? std::max(wake_, clock_.next_multiple(wanted_ - 1us, packet_time)) : TrueTime::never();
 }
 
+TrueTime Chassis::next_beat(Duration period) const {
+  return clock_.is_set() ? clock_.next_multiple(clock_.now(), period) : TrueTime{};
+}
+
 void Chassis::settle(TrueTime now) {
   if (now > witness_.now()) clock_.move_to(now);
   clock_.write_reading();

@@ -73,6 +73,9 @@ class Chassis final : private WordClock {
 
   /// The end of the packet time in which the node next wakes, which is when a sender has audio to send.
   TrueTime next_capture(Duration packet_time) const;
+
+  /// An instant near now at which its clock reads a whole multiple of `period`. Time zero, if it is not set.
+  TrueTime next_beat(Duration period) const;
   TrueTime next_transmission() const { return ports_.next_transmission(); }
   TrueTime next_turn() const { return std::min(std::min(wake_, clock_.reading_due()), ports_.next_delivery()); }
 

@@ -4,6 +4,7 @@
 #include "worlds/rig/memory_cables.hpp"
 #include "worlds/rig/seating.hpp"
 #include "worlds/rig/socket_cables.hpp"
+#include "worlds/rig/timetable.hpp"
 #include "worlds/run.hpp"
 
 namespace corvane::rig {
@@ -16,7 +17,7 @@ struct Briefing {
   Wiring wiring;
   std::vector<RingPair> rings;  ///< used instead, if there are any
   Seat seat;
-  Duration tick{};         ///< between its turns
+  Timetable timetable;
   std::size_t frames = 0;  ///< to make room for
   bool witnessed = false;  ///< its store waits for its evidence, on a machine that may lose its power
 };

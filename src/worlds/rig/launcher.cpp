@@ -66,6 +66,7 @@ Result<evidence::Measurements> Launcher::run(bool rehearsal) {
 
   set_priority(Priority::conductor);
   conduct();
+  understudies_.reset();
   errands_.close();
   const TrueTime ended = clock_.now();
   evidence::Measurements measured = measure(ended);

@@ -13,6 +13,7 @@
 #include "worlds/rig/process_plant.hpp"
 #include "worlds/rig/scribes.hpp"
 #include "worlds/rig/stall_watch.hpp"
+#include "worlds/rig/understudies.hpp"
 #include "worlds/rig/usage.hpp"
 
 namespace corvane::rig {
@@ -23,6 +24,8 @@ class Launcher {
   Launcher(const show::Show& show, const show::Scenario& scenario, const worlds::RunOptions& options,
            ProcessPlant& plant, worlds::Recorder* recorder, worlds::Intercom* intercom, fleet::Fleet* fleet,
            std::span<const Core> cores);
+
+  void call_understudies(const Seating& seating) { understudies_.emplace(plant_, seating, stalls_); }
 
   /// Until the scenario ends or on_progress says so. No node's process is left afterwards.
   Result<evidence::Measurements> run(bool rehearsal);
@@ -50,6 +53,7 @@ class Launcher {
   Board board_;
   Scribes scribes_;
   StallWatch stalls_;
+  std::optional<Understudies> understudies_;
   MemoryGauge memory_;
   Unrecorded unrecorded_;
   evidence::Sink& evidence_;

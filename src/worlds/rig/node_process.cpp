@@ -95,8 +95,10 @@ class Life final : physics::Surroundings, FrameSink {
   void take_seat() {
     if (!office_) touch_all_memory();
     wake_promptly();
+    sleep_lightly();
     const Seat& seat = briefing_.seat;
     vitals_.real_time = keep_to(seat.cores) && seat.priority != Priority::ordinary && set_priority(seat.priority);
+    vitals_.process = getpid();
   }
 
   /// False when the run is over.
@@ -114,7 +116,7 @@ class Life final : physics::Surroundings, FrameSink {
     roaming_.note_turn(due_, clock_.now());
     const bool more = sieve_.receive(*cables_, clock_);
     now_ = clock_.now();
-    const TrueTime next = next_tick(now_, briefing_.tick);
+    const TrueTime next = next_call();
     chassis_.turn(now_, next);
     if (office_) {
       office_->attend(*door_);
@@ -125,8 +127,15 @@ class Life final : physics::Surroundings, FrameSink {
     if (more) return share_core();
     note_vitals();
     due_ = next;
+    vitals_.asleep.store(true, std::memory_order_relaxed);
     clock_.sleep_until(next);
+    vitals_.asleep.store(false, std::memory_order_relaxed);
     running_since_.reset();
+  }
+
+  TrueTime next_call() const {
+    const Timetable& timetable = briefing_.timetable;
+    return timetable.next_call(now_, timetable.keeps_show_time ? chassis_.next_beat(timetable.period) : TrueTime{});
   }
 
   /// At real-time priority, nothing else would let its neighbours run while it clears a backlog.

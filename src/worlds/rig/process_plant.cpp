@@ -57,6 +57,7 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
   std::unique_ptr<ProcessPlant> plant(
       new ProcessPlant(show, std::move(*snapshot), std::move(*correction), std::move(*panel)));
   plant->controllers_ = settings.controllers;
+  const std::vector<Timetable> timetables = timetables_of(show, settings);
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
     if (!settings.runs_here(id)) continue;
     const Briefing briefing{.node = id,
@@ -66,7 +67,7 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
                             .wiring = plant->panel_.wiring_of(show, id),
                             .rings = plant->panel_.rings_of(id),
                             .seat = seating.seats[id],
-                            .tick = settings.tick_of(show, id),
+                            .timetable = timetables[id],
                             .frames = demands[id].frames,
                             .witnessed = settings.berth && !options.out.empty()};
     Result<Umbilical> umbilical = umbilical_for(show, briefing, demands[id]);
@@ -132,6 +133,7 @@ void ProcessPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
 void ProcessPlant::power_off(NodeId id) {
   Node& node = nodes_.at(id);
   reap(id);  // A crash must not pass for this kill.
+  node.umbilical.vitals().process = 0;
   if (node.child) node.child->kill();
   node.dismissed = true;
   count_losses(id);
@@ -168,6 +170,7 @@ void ProcessPlant::reap(NodeId id) {
   Node& node = nodes_.at(id);
   const std::optional<std::string> how = node.child ? node.child->reap() : std::nullopt;
   if (!how) return;
+  node.umbilical.vitals().process = 0;
   node.child.reset();
   node.listening_from.reset();
   if (!node.dismissed) report(id, fmt::format("its process ended unbidden ({})", *how));

@@ -10,9 +10,11 @@ namespace {
 /// Sockets are the more lifelike, but cost twice the cores, which a big plant cannot spare (journal/rig-full-size.md).
 constexpr double kMostCoresOverSockets = 8;
 
-rig::Settings with_cables_chosen(rig::Settings settings, const show::Show& show) {
+rig::Settings with_choices_made(rig::Settings settings, const show::Show& show) {
   const bool big = settings.berth || show::census_of(show).busy_cores() > kMostCoresOverSockets;
   if (!settings.cables) settings.cables = big ? rig::CableKind::memory : rig::CableKind::sockets;
+  const bool hurried = !settings.berth && !rig::Settings::is_relaxed(show);
+  if (!settings.schedule) settings.schedule = hurried ? rig::Schedule::relay : rig::Schedule::ticks;
   return settings;
 }
 
@@ -20,7 +22,7 @@ rig::Settings with_cables_chosen(rig::Settings settings, const show::Show& show)
 
 Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenario, const RunOptions& options,
                            const rig::Settings& settings) {
-  const rig::Settings chosen = with_cables_chosen(settings, show);
+  const rig::Settings chosen = with_choices_made(settings, show);
   const rig::HostTime began = rig::host_now();
   const std::vector<rig::Core> cores = rig::allowed_cores();
   const std::optional<std::string> warning = settings.berth ? std::nullopt : rig::too_small(show);
@@ -45,6 +47,7 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenari
   rig::keep_to(seating.backstage);
   rig::Launcher launcher(show, scenario, options, **plant, recorder->get(), settings.intercom, others->get(),
                          seating.stage());
+  if (chosen.understudies) launcher.call_understudies(seating);
   Result<evidence::Measurements> measured = launcher.run(settings.rehearsal);
   rig::keep_to(cores);
   if (!measured) return tl::unexpected(measured.error());

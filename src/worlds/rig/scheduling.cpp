@@ -7,6 +7,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
@@ -79,6 +80,16 @@ bool may_run_in_real_time() {
 }
 
 void wake_promptly() { prctl(PR_SET_TIMERSLACK, 1); }
+
+void rouse(int id) { kill(id, SIGURG); }
+
+// A handler ends a timed sleep whatever its flags, and with this one it disturbs no other call.
+void sleep_lightly() {
+  struct sigaction action {};
+  action.sa_handler = [](int) {};
+  action.sa_flags = SA_RESTART;
+  sigaction(SIGURG, &action, nullptr);
+}
 
 // mlockall() would do this too, but an ordinary user may lock only 8 MiB.
 void touch_all_memory() {

@@ -22,6 +22,10 @@ bool may_run_in_real_time();
 /// Makes the calling thread's sleeps end when they are due, not up to 50 µs later.
 void wake_promptly();
 
+/// Ends the sleep of the process `id`, if it has called sleep_lightly(). Any other takes no notice.
+void rouse(int id);
+void sleep_lightly();
+
 /// Takes now the page faults that this process's heap, stack and code would otherwise take in real time.
 void touch_all_memory();
 

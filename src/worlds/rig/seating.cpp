@@ -5,6 +5,7 @@
 
 #include "show/census.hpp"
 #include "worlds/rig/demand.hpp"
+#include "worlds/rig/timetable.hpp"
 
 namespace corvane::rig {
 namespace {
@@ -41,9 +42,10 @@ struct Section {
 /// The cores that each node takes while it catches up.
 std::vector<Demand> demands_over_rings(const show::Show& show, const Settings& settings) {
   std::vector<Demand> demands = demands_of(show);
+  const std::vector<Timetable> timetables = timetables_of(show, settings);
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     const Costs& costs = show.nodes[node].role == show::Role::network_switch ? kSwitchCosts : kHostCosts;
-    demands[node].cores = costs.turn_s / seconds(settings.tick_of(show, node)) +
+    demands[node].cores = costs.turn_s * timetables[node].turns_per_second() +
                           kCatchUpSpeed * costs.packet_s * demands[node].packets_per_second;
   }
   return demands;

@@ -21,8 +21,13 @@ struct ControllerPost {
 
 enum class CableKind { sockets, memory };
 
+/// Every node wakes at each tick of its own, or only as a packet reaches it (timetable.hpp).
+enum class Schedule { ticks, relay };
+
 struct Settings {
-  std::optional<CableKind> cables;  ///< else run_rig() chooses
+  std::optional<CableKind> cables;   ///< else run_rig() chooses
+  std::optional<Schedule> schedule;  ///< likewise
+  bool understudies = true;
   std::optional<Duration> switch_tick;
   std::optional<Duration> host_tick;
   std::size_t bundle_bytes = 16'000;  ///< the longest datagram on a cable
@@ -40,7 +45,7 @@ struct Settings {
     return host_tick.value_or(cables == CableKind::memory && only_listens(show, node) ? 4ms : 2ms);
   }
   Duration switch_tick_of(const show::Show& show) const {
-    return switch_tick.value_or(is_relaxed(show) ? 1000us : 250us);
+    return switch_tick.value_or(is_relaxed(show) && schedule != Schedule::relay ? 1000us : 250us);
   }
   static bool is_relaxed(const show::Show& show) { return show.latency >= 50ms; }
 

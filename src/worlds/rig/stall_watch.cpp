@@ -3,6 +3,7 @@
 namespace corvane::rig {
 
 StallWatch::StallWatch(std::span<const Core> cores, RigClock clock) {
+  for (const Core core : cores) posts_.try_emplace(core);
   for (const Core core : cores) {
     watchers_.emplace_back([this, core, clock](const std::stop_token& stop) { watch(stop, core, clock); });
   }
@@ -11,8 +12,10 @@ StallWatch::StallWatch(std::span<const Core> cores, RigClock clock) {
 void StallWatch::watch(const std::stop_token& stop, Core core, RigClock clock) {
   if (keep_to({&core, 1})) set_priority(Priority::watcher);
   wake_promptly();
+  Post& post = posts_.at(core);
   for (TrueTime now = clock.now(); !stop.stop_requested();) {
     const TrueTime due = next_tick(now, 1ms);
+    post.due.store(due, std::memory_order_relaxed);
     clock.sleep_until(due);
     now = clock.now();
     for (Duration known = worst(); now - due > known && !worst_.compare_exchange_weak(known, now - due);) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <span>
 #include <thread>
 #include <vector>
@@ -18,10 +19,18 @@ class StallWatch {
 
   Duration worst() const { return worst_.load(); }
 
+  /// When the watcher of `core` is next due. It lies in the past while that core is stalled.
+  TrueTime next_wake_on(Core core) const { return posts_.at(core).due.load(std::memory_order_relaxed); }
+
  private:
+  struct alignas(64) Post {
+    std::atomic<TrueTime> due = TrueTime::never();
+  };
+
   void watch(const std::stop_token& stop, Core core, RigClock clock);
 
   std::atomic<Duration> worst_{};
+  std::map<Core, Post> posts_;
   std::vector<std::jthread> watchers_;
 };
 

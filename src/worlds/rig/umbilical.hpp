@@ -32,6 +32,8 @@ struct TappedFrame {
 struct Vitals {
   std::atomic<bool> standing_by;
   std::atomic<bool> real_time;  ///< the host granted its seat's priority
+  std::atomic<bool> asleep;     ///< between turns, even if the next is overdue
+  std::atomic<int> process;     ///< its id, from when it takes its seat until its power goes
   std::atomic<std::uint64_t> junk;
   std::atomic<std::uint64_t> unsent;
   std::atomic<std::uint64_t> turns;
