@@ -24,6 +24,7 @@ corvane check out/night
 corvane check night/* --faults faults.toml   a folder from each machine, and what was done to them
 corvane plan shows/club.toml
 corvane plan shows/stenholt.toml scenarios/bad-night.toml --latency-ms 3.5
+corvane plan shows/club.toml --measure       what latency can this machine hold?
 corvane up shows/club.toml
 corvane up shows/club.toml --disks club --out out/friday        keep the patch, and get a report at the end
 corvane up shows/club.toml --api 0.0.0.0:8480 --tokens tokens   for a tablet on the crew's network

@@ -3,6 +3,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "cli/measure.hpp"
 #include "cli/show_options.hpp"
 #include "show/export.hpp"
 #include "show/load.hpp"
@@ -21,6 +22,8 @@ struct PlanOptions {
   bool every_link = false;
   bool json = false;
   bool listed = false;
+  bool measure = false;
+  int measure_s = 130;  ///< long enough for whatever a host does every two minutes
 };
 
 Result<Exit> plan_on_machines(const PlanOptions& options, const show::Show& show) {
@@ -45,6 +48,9 @@ Result<Exit> plan(const PlanOptions& options) {
     if (const auto scenario = show::load_scenario(file, *show); !scenario) return tl::unexpected(scenario.error());
   }
 
+  if (options.measure) {
+    return measure_machine({.show = options.show, .reading = options.reading}, options.measure_s * 1s, options.json);
+  }
   if (options.listed) {
     fmt::print("{}", show::to_toml(*show));
   } else if (!options.machines.empty()) {
@@ -72,6 +78,14 @@ Action declare_plan(CLI::App& options) {
   auto* json = options.add_flag("--json", given->json, "Print the plan as JSON");
   options.add_flag("--listed", given->listed, "Print the show with every node, link, stream and route written out")
       ->excludes(json);
+  auto* measure =
+      options.add_flag("--measure", given->measure, "Try the show on this machine, and recommend a latency")
+          ->excludes("--listed", "--machines", "--latency-ms");
+  options.add_option("--for", given->measure_s, "How long to try it")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(8, 86'400))
+      ->capture_default_str()
+      ->needs(measure);
   return [given] { return plan(*given); };
 }
 
