@@ -42,12 +42,7 @@ void Peer::post(Bytes content, std::optional<show::MachineId> care_of) {
 }
 
 bool Peer::is_prompt(MachineTime now) const {
-  return in_this_run_ && now - note_came_ < kBetweenNotes * 3 / 2 && pace(now) != Pace::stalled;
-}
-
-Peer::Pace Peer::pace(MachineTime now) const {
-  if (!packer_ || !note(now)) return Pace::unknown;
-  return receiver_.is_stalled(time_.at(now)) ? Pace::stalled : Pace::sound;
+  return in_this_run_ && now - note_came_ < kBetweenNotes * 3 / 2 && !receiver_.is_stalled(time_.at(now));
 }
 
 void Peer::hear_note(Bytes content, MachineTime arrived, std::uint64_t run) {
@@ -63,6 +58,7 @@ void Peer::hear_note(Bytes content, MachineTime arrived, std::uint64_t run) {
   if (note.echo == MachineTime{} || note.echo > arrived) return;
 
   const Duration round_trip = arrived - note.echo;
+  if (round_trip >= kSilence) return;  // A path that was never any quicker must not pass for a sound one.
   if (in_this_run_ || (run == 0 && note.run != 0))
     time_.hear(id(), {arrived, note.rig_time + round_trip / 2, round_trip});
 }

@@ -21,7 +21,7 @@ constexpr Duration kBetweenPleas = 4ms;
 /// Against the line's own pace. A whole backlog at once would overflow the path that brings it. And a piece that is
 /// asked for again may only be slow, so later asks are what could flood a machine with copies.
 constexpr double kPaceOfFirstAsks = 3;
-constexpr double kPaceOfLaterAsks = 0.2;
+constexpr double kPaceOfLaterAsks = 0.35;
 
 constexpr std::size_t kSpareStoreBytes = 256 << 10;
 
