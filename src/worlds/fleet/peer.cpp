@@ -42,7 +42,12 @@ void Peer::post(Bytes content, std::optional<show::MachineId> care_of) {
 }
 
 bool Peer::is_prompt(MachineTime now) const {
-  return in_this_run_ && now - note_came_ < kBetweenNotes * 3 / 2 && !receiver_.is_stalled(time_.at(now));
+  return in_this_run_ && now - note_came_ < kBetweenNotes * 3 / 2 && pace(now) != Pace::stalled;
+}
+
+Peer::Pace Peer::pace(MachineTime now) const {
+  if (!packer_ || !note(now)) return Pace::unknown;
+  return receiver_.is_stalled(time_.at(now)) ? Pace::stalled : Pace::sound;
 }
 
 void Peer::hear_note(Bytes content, MachineTime arrived, std::uint64_t run) {

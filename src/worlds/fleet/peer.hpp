@@ -38,8 +38,12 @@ class Peer {
   /// Nothing while it is silent.
   const Note* note(MachineTime now) const { return heard_ && now - *heard_ < kSilence && note_ ? &*note_ : nullptr; }
 
-  /// Whether all that it sends is coming when it should, so that it may serve for a detour.
+  /// Whether its notes are coming when they should, so that it may serve for a detour.
   bool is_prompt(MachineTime now) const;
+
+  /// Of those to which cables cross, and which were heard a moment ago.
+  enum class Pace { unknown, sound, stalled };
+  Pace pace(MachineTime now) const;
 
   /// Takes in the present disagreement.
   void compare_time(MachineTime now);

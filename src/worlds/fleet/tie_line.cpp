@@ -16,12 +16,17 @@ constexpr Duration kFirstWaitForARepeat = 12ms;
 /// A tunnel over TCP stops for 200 ms or more when it loses a segment, and only between those two machines.
 constexpr Duration kBetweenTallies = 10ms;
 constexpr Duration kStall = 20ms;
+constexpr Duration kLongestStall = 100ms;  ///< that a show with latency to spare sits out
 constexpr Duration kBetweenPleas = 4ms;
 
 /// Against the line's own pace. A whole backlog at once would overflow the path that brings it. And a piece that is
 /// asked for again may only be slow, so later asks are what could flood a machine with copies.
 constexpr double kPaceOfFirstAsks = 3;
-constexpr double kPaceOfLaterAsks = 0.35;
+constexpr double kPaceOfLaterAsks = 0.2;
+
+/// A detour round a path that was only full brings a second copy, which fills it more. So much of that is borne.
+constexpr double kPaceOfWaste = 0.03;
+constexpr Duration kWasteSavedFor = 5s;
 
 constexpr std::size_t kSpareStoreBytes = 256 << 10;
 
@@ -113,12 +118,14 @@ TieReceiver::TieReceiver(const TieLineSpec& spec, Post deliver, Dispatch ask)
       ask_(std::move(ask)),
       first_asks_{kPaceOfFirstAsks * pieces_per_second(spec), 8ms},
       later_asks_{kPaceOfLaterAsks * pieces_per_second(spec), 200ms},
+      waste_{kPaceOfWaste * pieces_per_second(spec), kWasteSavedFor},
       want_(spec.content_bytes) {
   holes_.reserve(pieces_in_flight(spec));
   if (spec.parcel_bytes() > spec.piece_bytes()) {
     partials_.resize(bytes_in_flight(spec) / spec.parcel_bytes(),
                      {.bytes = std::vector<std::uint8_t>(spec.parcel_bytes())});
   }
+  waste_.earn(kWasteSavedFor);
   delays_.add(1min, 0);
 }
 
@@ -132,7 +139,7 @@ void TieReceiver::hear_piece(Bytes content, TrueTime arrived, Way way) {
   const bool fits = in.rest().size() <= spec_.piece_bytes() && pieces * spec_.piece_bytes() <= spec_.parcel_bytes();
   if (!in.ok() || !fits || !is_plausible(sent) || place >= pieces) return;
   note_pace(sent, arrived, way);
-  if (!is_news(number, arrived, way)) return;
+  if (!is_news(number, arrived, way)) return waste_.owe();
   totals_.detoured += way == Way::detour;
   ++totals_.datagrams;
   totals_.bytes += content.size();
@@ -158,7 +165,8 @@ void TieReceiver::note_pace(TrueTime sent, TrueTime arrived, Way way) {
 
 // Whether it is silent or only behind, the newest thing that it has brought is old.
 bool TieReceiver::is_stalled(TrueTime now) const {
-  return spec_.bytes_per_second > 0 && latest_direct_ && now - *latest_direct_ > *quickest_ + kStall;
+  const Duration borne = std::clamp(spec_.patience / 10, kStall, kLongestStall);
+  return spec_.bytes_per_second > 0 && latest_direct_ && now - *latest_direct_ > *quickest_ + borne;
 }
 
 bool TieReceiver::is_news(std::uint64_t number, TrueTime now, Way way) {
@@ -204,6 +212,7 @@ void TieReceiver::tend(TrueTime now) {
   give_up_before(now - spec_.patience);
   first_asks_.earn(now - tended_);
   later_asks_.earn(now - tended_);
+  waste_.earn(now - tended_);
   tended_ = now;
   ask(Way::direct, now);
   ask(Way::detour, now);
@@ -211,7 +220,8 @@ void TieReceiver::tend(TrueTime now) {
 
 // The want may be what is lost, so every other one takes a detour. In a stall all do, and an empty one gets a tally.
 void TieReceiver::ask(Way way, TrueTime now) {
-  const bool stalled = is_stalled(now);
+  const bool choked = waste_.left <= 0;
+  const bool stalled = is_stalled(now) && !choked;
   const bool pleads = stalled && way == Way::detour;
   ByteWriter out(want_);
   out(pleads ? Kind::plea : Kind::want);
@@ -221,7 +231,7 @@ void TieReceiver::ask(Way way, TrueTime now) {
     // By the path at its best: a stall inflates any mean just when repeats are wanted.
     const Duration again =
         4 * quickest_.value_or(0ns) + std::min(hole.asks * kFirstWaitForARepeat, spec_.patience / kMostRepeats);
-    if (its_way != way || (hole.asks > 0 && now - hole.asked < again)) continue;
+    if (its_way != way || (hole.asks > 0 && now - hole.asked < (choked ? spec_.patience / 3 : again))) continue;
     if (!(hole.asks == 0 ? first_asks_ : later_asks_).spend()) continue;
     hole.asked = now;
     ++hole.asks;

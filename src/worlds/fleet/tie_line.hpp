@@ -120,7 +120,9 @@ class TieReceiver {
     Duration saved_for;
     double left = 0;
 
-    void earn(Duration elapsed) { left = std::clamp(left + pace * seconds(elapsed), 0.0, pace * seconds(saved_for)); }
+    double most() const { return pace * seconds(saved_for); }
+    void earn(Duration elapsed) { left = std::min(left + pace * std::max(0.0, seconds(elapsed)), most()); }
+    void owe() { left = std::max(left - 1, -most() / 4); }
     bool spend() { return left >= 1 && (--left, true); }
   };
   struct Partial {
@@ -147,6 +149,7 @@ class TieReceiver {
   std::optional<TrueTime> pleaded_;
   Allowance first_asks_;
   Allowance later_asks_;
+  Allowance waste_;
   std::vector<Hole> holes_;  ///< in order
   std::vector<Partial> partials_;
   std::vector<std::uint8_t> want_;

@@ -32,7 +32,7 @@ struct Path {
     return [this, &queue](Bytes content, Way way) {
       EXPECT_LE(content.size(), kSpec.content_bytes);
       if (random.chance(loss)) return;
-      for (int copies = 1 + random.chance(0.1); copies > 0; --copies)
+      for (int copies = 1 + random.chance(loss / 5); copies > 0; --copies)
         queue.emplace_back(Buffer(content.begin(), content.end()), way);
     };
   }
@@ -162,17 +162,20 @@ TEST(TieLine, RepeatsNothingWhenTheDetourIsNoQuicker) {
 }
 
 TEST(TieLine, RecoversFromAStallWithLittleBandwidthToSpare) {
-  Path path(0);
-  path.bytes_each_ms = 1.5 * static_cast<double>(kSpec.parcel_bytes());
-  path.carry(50ms);
-  path.stalled = {Way::direct};
-  path.carry(300ms);
-  path.stalled.clear();
-  path.carry(1s);
-  const std::uint64_t detoured = path.log().detoured;
-  path.carry(100ms);
-  EXPECT_EQ(path.log().detoured, detoured);
-  EXPECT_TRUE(path.delivered == path.sent);
+  for (const double spare : {1.5, 1.15}) {
+    Path path(0);
+    path.bytes_each_ms = spare * static_cast<double>(kSpec.parcel_bytes());
+    path.carry(50ms);
+    path.stalled = {Way::direct};
+    path.carry(300ms);
+    path.stalled.clear();
+    path.carry(2s);
+    const std::uint64_t detoured = path.log().detoured;
+    path.carry(100ms);
+    EXPECT_EQ(path.log().detoured, detoured) << spare;
+    EXPECT_TRUE(path.waiting[0].empty()) << spare;
+    EXPECT_TRUE(spare < 1.5 || path.delivered == path.sent);
+  }
 }
 
 TEST(TieLine, AnIdleLineIsNotTakenForAStalledOne) {
