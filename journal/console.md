@@ -37,12 +37,43 @@ Stenholt, healthy and with four faults together.
 | A black thumbnail. | One bulletin in four had a picture, and polling missed them. | The controller keeps the last. |
 | At full size: an empty matrix, a failing route among a hundred, a faulty zone below the fold. | | "Only patched", ailing routes first, and a strip of zones. |
 
+A second look, with `tools/screenshots`, took in a tablet (820 by 1180) and report.html too.
+
+| Seen | Now |
+|---|---|
+| A dead stage box and the two desks that it silenced had the same mark. | The fault is filled in and says what it is. Its victims are outlined. In a zone of tiles it is named, since a tablet cannot hover. |
+| A sender behind a cut was "well". | It is unprotected, and its cable says "beyond a break". |
+| Three alarms filled a third of the screen, and "1 more alarm" hid a dead grandmaster. | One line each. Beside PROTECTED, a warning is named and not counted. |
+| Every night began with six seconds of FAILING, and no alarm to say why. | The first verdict waits up to 1.5 s for a cause. The sim test of a healthy show had only looked at its ends. |
+| On a tablet a route's blue counters, margin and gaps were off the screen. | The list of devices makes way. |
+| "One network is losing its packets." | It says which. |
+| A skew of 6.32 ms beside a tick, with a window of 2. It was one second's worst packet, on a busy host. | The mean, with the peak below it. |
+| A thousand bright green crosspoints, and two failing routes to be found among them. | Healthy ones are dim, and there is "Only ailing". An opened receiver says what feeds each output. |
+| The one clock that was not locked came last in a tree of 130 lines. | It is named beside the count. |
+| Another maker's stream could be playing and have no crosspoint. | It has a column. |
+| With the standby controller dead: "all 9 well". The fail-over test found this. | A warning, from its switches' link lights. |
+| report.html said "No promise broke" in green, over 5,358 missed packets. | Its second line says who had gaps, and the longest. |
+| `corvane status` counted lost packets and never said what was broken. It called the controller "unlocked". | It opens with the verdict and the alarms. |
+
+## Following the lead
+
+A page knew only the controller that served it, so after a fail-over it said "No contact" for as long as that one was dead.
+
+| Option | Why, or why not |
+|---|---|
+| load the new leader's page | loses the undo list and any change under way, and the token would travel in the address |
+| learn the others from etcd | a leader does not read etcd while it leads, and a read that waits on a dead member would hold up its commits |
+| **keep the page, and ask the others across origins** | chosen. It costs a list (`--peers`) and an exception to the rule against other sites' pages |
+
+Only the last was built. It showed a wrong answer too: a change that was retried at a deposed leader got a redirection,
+which the page called "not acknowledged" although it might have been made. Now it is sent on under the same id.
+
 ## Choices made without a race
 
 - **Polling, not a stream.** A browser gives one server six connections, which five tabs with a stream each would nearly use
   up, and `EventSource` cannot send a token. With polling, staleness and reconnection need no code of their own.
 - **Meters on demand.** Peaks mean reading every sample of two million packets a second. A device does it for 3 s after
-  somebody asks. Its first reading allocates, from heap that was touched at start-up: an exception to the media path's rule.
+  somebody asks. Its first reading used to allocate. The room is now made when the route is patched, and a test counts allocations.
 - **A canvas for the matrix.** Stenholt has a quarter of a million crosspoints before any channel is opened.
 
 ## On Stenholt

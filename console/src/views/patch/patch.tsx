@@ -100,9 +100,7 @@ export function Patch({ live, subject }: { live: Live; subject?: string }) {
         {(["acknowledged", "pending", "unprotected", "failing", "unconfirmed"] as Standing[]).map((each) => (
           <State tone={toneOfStanding[each]}>{each}</State>
         ))}
-        <span>
-          <b class="tally">12</b> routes in a closed zone
-        </span>
+        <span class="tally">Numbers count a closed zone’s routes</span>
         <span class="dim keys">Arrows move · R opens the receiver, S the stream · Enter goes to the button</span>
       </footer>
     </>
