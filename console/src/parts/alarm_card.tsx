@@ -3,16 +3,22 @@ import { Alarm } from "../types";
 import { counted, lasted, pageOf, timeOfDay } from "../words";
 import { Net, State } from "./marks";
 
+const Words = ({ alarm }: { alarm: Alarm }) => (
+  <>
+    <h3>
+      {alarm.network && <Net network={alarm.network} />}
+      {alarm.title}
+    </h3>
+    <p>{alarm.effect}</p>
+  </>
+);
+
 /** On one line, so that several leave room for the site. */
 export const AlarmRow = ({ alarm }: { alarm: Alarm }) => (
   <a class={`alarm row card ${alarm.severity} ${alarm.clearing ? "clearing" : ""}`} href="#alarms">
     <State tone={alarm.severity}>{alarm.severity}</State>
     <div>
-      <h3>
-        {alarm.network && <Net network={alarm.network} />}
-        {alarm.title}
-      </h3>
-      <p>{alarm.effect}</p>
+      <Words alarm={alarm} />
     </div>
     <b class="when">{alarm.clearing ? "clearing" : `for ${lasted(alarm.lasted_s)}`}</b>
   </a>
@@ -23,11 +29,7 @@ export function AlarmCard({ alarm, brief }: { alarm: Alarm; brief?: boolean }) {
     <article class={`alarm card ${alarm.severity} ${alarm.clearing ? "clearing" : ""}`}>
       <State tone={alarm.severity}>{alarm.severity}</State>
       <div>
-        <h3>
-          {alarm.network && <Net network={alarm.network} />}
-          {alarm.title}
-        </h3>
-        <p>{alarm.effect}</p>
+        <Words alarm={alarm} />
         {!brief && <p class="dim">{alarm.advice}</p>}
         {!brief && alarm.receivers.length > 0 && (
           <details>
