@@ -37,6 +37,8 @@ void declare_rig(CLI::App& options, rig::Settings& settings) {
   options
       .add_flag("--understudies,!--no-understudies", settings.understudies, "Spare cores stand in for a stalled one")
       ->group(kGroup);
+  options.add_flag("!--no-dockets", settings.dockets, "Over rings, copy the whole of every frame at every switch")
+      ->group(kGroup);
   declare_tick("--switch-tick-us", settings.switch_tick,
                "Between a switch's turns: 250, or 1000 from 50 ms of latency");
   declare_tick("--host-tick-us", settings.host_tick, "Between any other node's: 1000, or 2000 to 4000 likewise");

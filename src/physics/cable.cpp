@@ -42,6 +42,7 @@ void Cable::send_through_faults(Frame frame, TrueTime leaves, std::uint32_t tag)
 void Cable::carry_later(Departure departure) {
   const Duration head_start = backplane_.stamps == Stamps::kernel ? 0ns : kHeadStart;
   if (departure.on_cable - propagation_ <= head_start) return carry(std::move(departure));
+  departure.frame.give_up_docket();
   const TrueTime sets_off = departure.arrives - propagation_ - head_start;
   held_.emplace(sets_off, std::move(departure));
 }
@@ -51,7 +52,7 @@ void Cable::release(TrueTime horizon) {
 }
 
 void Cable::record(const Frame& frame, evidence::Harm harm, Duration delay) {
-  const auto datagram = wire::peek_udp(frame.bytes());
+  const auto datagram = wire::peek_udp(frame.outline());
   if (!frame.is_media() || !datagram) return;
   for (const Leg leg : kLegs) {
     const StreamId stream = datagram->destination.address.bits - show::flow_of(0, 0, leg).group.address.bits;

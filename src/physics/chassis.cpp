@@ -2,6 +2,7 @@
 
 #include "base/overloaded.hpp"
 #include "physics/draws.hpp"
+#include "wire/classify.hpp"
 
 namespace corvane::physics {
 namespace {
@@ -61,6 +62,16 @@ TrueTime Chassis::turn(TrueTime now, TrueTime horizon) {
     ports_.transmit(ports_.all(), horizon);
   } while (ports_.next_stamp() <= now);  // so that a Follow_Up leaves in the same turn as its Sync
   return std::min(next_turn(), ports_.next_transmission());
+}
+
+bool Chassis::deliver_in_place(PortId port, Bytes frame, TrueTime arrives, TrueTime now) {
+  const wire::Traffic traffic = wire::classify(frame);
+  const TrueTime due = ports_.inbox(port).due(frame.size(), arrives);
+  if (due > now || (traffic != wire::Traffic::audio && traffic != wire::Traffic::video)) return false;
+  if (now > witness_.now()) clock_.move_to(now);
+  ports_.offer_from(witness_.now(), witness_.now());
+  ports_.deliver_in_place(*node_, port, frame, arrives, due);
+  return true;
 }
 
 void Chassis::run_node() {

@@ -43,6 +43,10 @@ class Chassis final : private WordClock {
     return ports_.inbox(port).receive(std::move(frame), arrives);
   }
 
+  /// Instead, for a node that passes nothing on: gives it media that is in by `now` at once, with no copy. False, with
+  /// nothing done, for any other frame. Each port keeps its order, but the ports are not merged by time.
+  bool deliver_in_place(PortId port, Bytes frame, TrueTime arrives, TrueTime now);
+
   /// With kernel stamps: when the datagram of a tagged Departure really left.
   void stamp_departure(PortId port, std::uint32_t tag, TrueTime departed) {
     ports_.stamp_departure({departed, port, tag});

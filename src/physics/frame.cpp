@@ -23,6 +23,15 @@ void LateReleases::release(FrameBuffer& buffer) {
   ++owed.shares;
 }
 
+Bytes Frame::fetch() const {
+  using Body = FrameBuffer::Body;
+  if (buffer_->body == Body::left_behind) {
+    const bool found = buffer_->office->redeem(docket(), {buffer_->bytes.data(), size()});
+    buffer_->body = found ? Body::here : Body::lost;
+  }
+  return buffer_->body == Body::here ? outline() : Bytes{};
+}
+
 FramePool::FramePool(std::size_t reserve, bool crosses_threads)
     : free_list_(crosses_threads ? nullptr : std::make_unique<FrameBuffer*>()) {
   grow(std::max<std::size_t>(reserve, 4));
@@ -32,10 +41,27 @@ Frame FramePool::copy(Bytes bytes) {
   CORVANE_ASSERT(bytes.size() <= wire::kMaxFrameSize);
   FrameBuffer& buffer = free_list_ ? take_latest() : search();
   buffer.holders.store(1, std::memory_order_relaxed);
+  buffer.docket = {};
+  buffer.body = FrameBuffer::Body::here;
   buffer.size = static_cast<std::uint16_t>(bytes.size());
   buffer.traffic = wire::classify(bytes);
   std::memcpy(buffer.bytes.data(), bytes.data(), bytes.size());
   buffer.plain_udp = wire::is_plain_udp(bytes);
+  return Frame(&buffer);
+}
+
+Frame FramePool::copy_outline(Bytes outline, Docket docket, const DocketOffice& office) {
+  constexpr std::size_t kIpLengthAt = wire::kEthernetHeaderSize + 2;
+  FrameBuffer& buffer = take_latest();
+  buffer.holders.store(1, std::memory_order_relaxed);
+  buffer.docket = docket;
+  buffer.office = &office;
+  buffer.body = FrameBuffer::Body::left_behind;
+  buffer.size = wire::kEthernetHeaderSize + load_be<std::uint16_t>(&outline[kIpLengthAt]);
+  buffer.traffic = wire::classify(outline);
+  buffer.plain_udp = true;
+  CORVANE_ASSERT(outline.size() == kOutlineBytes && buffer.size <= wire::kMaxFrameSize);
+  std::memcpy(buffer.bytes.data(), outline.data(), kOutlineBytes);
   return Frame(&buffer);
 }
 

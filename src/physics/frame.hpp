@@ -9,20 +9,26 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "physics/docket.hpp"
 #include "wire/ethernet.hpp"
 
 namespace corvane::physics {
 
 struct alignas(64) FrameBuffer {
+  enum class Body : std::uint8_t { here, left_behind, lost };
+
   std::atomic<std::uint32_t> holders = 0;
   FrameBuffer** free_list = nullptr;  ///< its pool's; none if it crosses threads
   FrameBuffer* next_free = nullptr;
+  Docket docket;
+  const DocketOffice* office = nullptr;
 
   // One cache line holds these and every header, and it is apart from the count, which other cores keep writing.
   alignas(64) std::uint16_t size = 0;
   wire::Traffic traffic = wire::Traffic::other;
   bool plain_udp = false;
   bool crosses_threads = false;
+  Body body = Body::here;
   wire::FrameBuffer bytes{};
 };
 
@@ -69,13 +75,29 @@ class Frame {
   }
 
   explicit operator bool() const { return buffer_ != nullptr; }
-  Bytes bytes() const { return {buffer_->bytes.data(), buffer_->size}; }
+
+  /// Empty if they were left behind and have since been lost, which only a switch in the rig can find.
+  Bytes bytes() const { return buffer_->body == FrameBuffer::Body::here ? outline() : fetch(); }
+
+  /// As long as bytes(), but only the first kOutlineBytes are sure to be right.
+  Bytes outline() const { return {buffer_->bytes.data(), buffer_->size}; }
+
   std::size_t size() const { return buffer_->size; }
   wire::Traffic traffic() const { return buffer_->traffic; }
   bool is_media() const { return traffic() == wire::Traffic::audio || traffic() == wire::Traffic::video; }
 
   /// The bytes never change, so they are checked once, when they are copied in, and not by each node that they reach.
   bool is_plain_udp() const { return buffer_->plain_udp; }
+
+  /// Where its bytes can be had by another process, if anywhere. All its shares have the same.
+  Docket docket() const { return buffer_->docket; }
+
+  /// For a frame that may wait here for longer than its docket is good for.
+  void give_up_docket() {
+    if (!docket()) return;
+    bytes();
+    buffer_->docket = {};
+  }
 
   /// For a frame that is about to be read, and may have been written on another core.
   void prefetch_headers() const { __builtin_prefetch(&buffer_->size); }
@@ -84,6 +106,8 @@ class Frame {
   friend class FanOut;
   friend class FramePool;
   explicit Frame(FrameBuffer* counted) : buffer_(counted) {}
+
+  Bytes fetch() const;
 
   void count(std::uint32_t change) {
     std::atomic<std::uint32_t>& holders = buffer_->holders;
@@ -129,6 +153,9 @@ class FramePool {
 
   /// `bytes` is at most wire::kMaxFrameSize long.
   Frame copy(Bytes bytes);
+
+  /// Of a frame that is_plain_udp(). The rest is fetched from `office` if it is ever wanted.
+  Frame copy_outline(Bytes outline, Docket docket, const DocketOffice& office);
 
   std::size_t capacity() const { return ring_.size(); }
 

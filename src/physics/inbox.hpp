@@ -21,11 +21,15 @@ class alignas(64) Inbox {
 
   void reserve(std::size_t frames) { arrivals_.reserve(frames); }
 
-  /// Returns when the frame will be wholly in.
+  /// When a frame will be wholly in.
+  TrueTime due(std::size_t size, TrueTime arrives) const {
+    return arrives + Duration{wire::stored_size(size) * picoseconds_per_byte_ / 1000};
+  }
+
   TrueTime receive(Frame&& frame, TrueTime arrives) {
-    const TrueTime due = arrives + Duration{wire::stored_size(frame.size()) * picoseconds_per_byte_ / 1000};
-    if (arrivals_.push({due, arrives, std::move(frame)})) *next_ = due;
-    return due;
+    const TrueTime at = due(frame.size(), arrives);
+    if (arrivals_.push({at, arrives, std::move(frame)})) *next_ = at;
+    return at;
   }
 
   Arrival take() {
@@ -44,6 +48,7 @@ class alignas(64) Inbox {
   }
 
   std::size_t waiting() const { return arrivals_.size(); }
+  void count_taken() { ++taken_; }
   std::uint64_t taken() const { return taken_; }
 
  private:

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kDuplicateAfter = 15us;
 
 std::optional<std::uint16_t> rtp_sequence(const Frame& frame) {
-  const auto datagram = wire::peek_udp(frame.bytes());
+  const auto datagram = wire::peek_udp(frame.outline());
   if (!frame.is_media() || !datagram || datagram->payload.size() < 4) return {};
   return load_be<std::uint16_t>(&datagram->payload[2]);
 }
@@ -72,6 +72,7 @@ bool LinkFaults::Fault::loses(const show::RandomLoss& loss) {
 // The Internet checksums stand in for the frame check sequence, and two opposite flips on two cables could cancel in
 // them, as they never would in a CRC that each hop checks. So a bit is only ever set.
 Frame corrupted(const Frame& frame, std::uint64_t where, FramePool& pool) {
+  if (frame.bytes().empty()) return frame;
   wire::FrameBuffer buffer;
   copy_bytes(frame.bytes(), buffer.data());
   const std::size_t bits = frame.size() * 8;

@@ -85,6 +85,12 @@ void PortBank::deliver(platform::Node& node, PortRange ports, TrueTime now) {
   }
 }
 
+void PortBank::deliver_in_place(platform::Node& node, PortId port, Bytes frame, TrueTime arrives, TrueTime due) {
+  if (next_in_[port] <= due || !carrier_news_.empty()) deliver(node, {port, static_cast<PortId>(port + 1)}, due);
+  inboxes_[port].count_taken();
+  node.on_frame(port, frame, oscillator_.read(arrives));
+}
+
 void PortBank::deliver_news(platform::Node& node, TrueTime now) {
   for (const SetCarrier& news : carrier_news_) node.on_carrier(news.port, news.up);
   carrier_news_.clear();
@@ -99,7 +105,7 @@ void PortBank::deliver_news(platform::Node& node, TrueTime now) {
   Inbox::Arrival arrival = inboxes_[port].take();
   // Nanoseconds mean nothing to media, so its stamps are spared the noise.
   const LocalTime arrived = arrival.frame.is_media() ? oscillator_.read(arrival.first_bit) : stamp(arrival.first_bit);
-  const Bytes bytes = arrival.frame.bytes();
+  const Bytes bytes = arrival.frame.outline();
   const TrueTime ready = arrival.at + kForwardingTime;
   Receiving receiving{FanOut(std::move(arrival.frame)), bytes,
                       ready < missed_ ? ready : std::max(ready, passed_on_from_)};

@@ -48,6 +48,9 @@ class PortBank final : public platform::Ports, public DiscardCounter {
 
   /// Tells `node` of carrier changes, of departures, and of the frames that are in on `ports`, in order of time.
   void deliver(platform::Node& node, PortRange ports, TrueTime now);
+
+  /// A frame of media that was wholly in at `due`, after any that came before it on that port.
+  void deliver_in_place(platform::Node& node, PortId port, Bytes frame, TrueTime arrives, TrueTime due);
   void transmit(PortRange ports, TrueTime horizon);
 
   TrueTime next_stamp() const { return stamps_.next(); }

@@ -53,6 +53,15 @@ def test_the_whole_festival_plays_through_failures(tmp_path):
 
 
 @pytest.mark.soak
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 32, reason="the full-size run over sockets needs 32 cores")
+def test_the_whole_festival_plays_through_failures_over_sockets(tmp_path):
+    run = rehearse(tmp_path, REPOSITORY / "shows" / "stenholt.toml", SHORT_NIGHT, *LATENCY, "--cables", "sockets")
+    run.assert_holds(*PLANT_PROMISES)
+    assert_only_faults_made_gaps(run.report)
+    assert run.report["devices"] == 600 and run.report["datagrams_lost"] == 0
+
+
+@pytest.mark.soak
 def test_the_club_survives_clock_wars(tmp_path):
     run = rehearse(tmp_path, CLUB, REPOSITORY / "scenarios" / "clock-wars.toml", *LATENCY)
     run.assert_holds(*PLANT_PROMISES)

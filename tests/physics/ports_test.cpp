@@ -50,6 +50,17 @@ TEST_F(Ports, AFrameIsHeldUntilItsLastBitIsIn) {
   EXPECT_EQ(heard_.arrivals.size(), 1);
 }
 
+TEST_F(Ports, OnlyMediaThatIsWhollyInIsDeliveredInPlaceAndItOvertakesNothing) {
+  const Frame audio = frame_of(0, Traffic::audio);
+  chassis_->receive(0, frame_of(0, Traffic::timing), now_ + 1ms);
+  EXPECT_FALSE(chassis_->deliver_in_place(0, frame_of(0, Traffic::control).bytes(), now_ + 2ms, now_ + 3ms));
+  EXPECT_FALSE(chassis_->deliver_in_place(0, audio.bytes(), now_ + 2ms, now_ + 2ms + kFrameTime / 2));
+  EXPECT_TRUE(heard_.arrivals.empty());
+  EXPECT_TRUE(chassis_->deliver_in_place(0, audio.bytes(), now_ + 2ms, now_ + 3ms));
+  ASSERT_EQ(heard_.arrivals.size(), 2);
+  EXPECT_LE(abs(heard_.arrivals[1] - heard_.arrivals[0] - 1ms), show_.stamp_noise + 8ns);
+}
+
 TEST_F(Ports, AFullBufferDropsAndBlamesNoFault) {
   for (int packet = 0; packet < 1000; ++packet) send(packet);
   run_for(20ms);

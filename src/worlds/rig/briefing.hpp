@@ -1,6 +1,7 @@
 // What the launcher tells a node's process before it starts, the same in each of its lives.
 #pragma once
 
+#include "worlds/rig/freight.hpp"
 #include "worlds/rig/memory_cables.hpp"
 #include "worlds/rig/seating.hpp"
 #include "worlds/rig/socket_cables.hpp"
@@ -16,6 +17,7 @@ struct Briefing {
   worlds::RunOptions options;
   Wiring wiring;
   std::vector<RingPair> rings;  ///< used instead, if there are any
+  std::optional<FreightPlan> freight;
   Seat seat;
   Timetable timetable;
   std::size_t frames = 0;  ///< to make room for

@@ -4,9 +4,11 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/assert.hpp"
 #include "base/bytes.hpp"
 #include "base/ids.hpp"
 #include "evidence/true_time.hpp"
+#include "physics/docket.hpp"
 
 namespace corvane::rig {
 
@@ -16,6 +18,9 @@ class FrameSink {
 
   /// `frame` lasts only for this call. `arrival` may be in the past or in the future.
   virtual void arrive(PortId port, Bytes frame, TrueTime arrival) = 0;
+
+  /// Only a switch is sent these.
+  virtual void arrive_by_docket(PortId, Bytes /*outline*/, physics::Docket, TrueTime) { CORVANE_ASSERT(false); }
 };
 
 struct CableTotals {
@@ -29,6 +34,9 @@ class Cables {
   virtual ~Cables() = default;
 
   virtual void send(PortId port, Bytes frame, TrueTime arrival) = 0;
+
+  /// Only rings carry these.
+  virtual void send_docket(PortId, Bytes /*outline*/, physics::Docket, TrueTime) { CORVANE_ASSERT(false); }
 
   /// With kernel stamps, for a frame that is being timed: sends it at once, and returns when it left, if it did.
   virtual std::optional<TrueTime> send_stamped(PortId port, Bytes frame) = 0;

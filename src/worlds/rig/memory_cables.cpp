@@ -7,6 +7,9 @@ namespace {
 constexpr std::size_t kGulpBytes = 256 << 10;
 constexpr std::size_t kSipBytes = 12 << 10;
 
+/// A docket takes a buffer of the pool like any frame, so it counts as one of the usual length.
+constexpr std::size_t kDocketWeight = 512;
+
 }  // namespace
 
 MemoryCables::MemoryCables(const std::vector<RingPair>& ports) {
@@ -26,11 +29,18 @@ Ring MemoryCables::attach(int descriptor) {
 bool MemoryCables::receive(FrameSink& sink) {
   bool more = false;
   for (PortId port = 0; port < in_.size(); ++port) {
+    std::size_t taken = 0;
     const auto hand_over = [&](Bytes message) {
-      const auto arrival = take_value<TrueTime>(message);
-      sink.arrive(port, message, arrival);
+      const auto [arrival, docket] = take_value<Waybill>(message);
+      taken += docket ? kDocketWeight : message.size();
+      docket ? sink.arrive_by_docket(port, message, docket, arrival) : sink.arrive(port, message, arrival);
     };
-    more |= in_[port].ring.read(hand_over, in_[port].batch_bytes);
+    const std::size_t batch = in_[port].batch_bytes;
+    bool left = false;
+    do {
+      left = in_[port].ring.read(hand_over, std::min(batch, kSipBytes));
+    } while (left && taken + kSipBytes <= batch);
+    more |= left;
   }
   return more;
 }

@@ -24,7 +24,10 @@ class MemoryCables final : public Cables {
   /// `ports` is by PortId.
   explicit MemoryCables(const std::vector<RingPair>& ports);
 
-  void send(PortId port, Bytes frame, TrueTime arrival) override { out_[port].write(bytes_of(arrival), frame); }
+  void send(PortId port, Bytes frame, TrueTime arrival) override { send_docket(port, frame, {}, arrival); }
+  void send_docket(PortId port, Bytes outline, physics::Docket docket, TrueTime arrival) override {
+    out_[port].write(bytes_of(Waybill{arrival, docket}), outline);
+  }
   std::optional<TrueTime> send_stamped(PortId, Bytes) override { return std::nullopt; }  // no kernel sees a ring
   void flush(TrueTime /*next_turn*/) override {}
   bool receive(FrameSink& sink) override;
@@ -33,6 +36,11 @@ class MemoryCables final : public Cables {
   CableTotals take_totals() override { return {}; }
 
  private:
+  /// Goes before each frame, or before its outline if there is a docket.
+  struct Waybill {
+    TrueTime arrival;
+    physics::Docket docket;
+  };
   struct Inlet {
     Ring ring;
     std::size_t batch_bytes;

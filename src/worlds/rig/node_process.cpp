@@ -30,9 +30,6 @@ constexpr Duration kStandbyPoll = 10ms;
 constexpr Duration kLateTurn = 5ms;
 constexpr Duration kSlice = 1ms;
 
-/// So long after its deadline, a packet is not even counted as late.
-constexpr Duration kStaleMedia = 500ms;
-
 worlds::DiskFate fate_of_disk(const Briefing& briefing, const physics::PowerUp& power_up) {
   return {power_up.disk, physics::draws(briefing.options.seed, physics::Draw::disk, briefing.node, power_up.life)};
 }
@@ -62,6 +59,7 @@ class Life final : physics::Surroundings, FrameSink {
        const Start& start, const Correction& correction, worlds::Office* office)
       : briefing_(briefing),
         office_(office),
+        plays_in_place_(show.nodes[briefing.node].role == show::Role::device),
         clock_(start.epoch, &correction),
         due_(start.power_up.at),
         sieve_(*this, start.power_up.at, show.latency + kStaleMedia),
@@ -76,6 +74,7 @@ class Life final : physics::Surroundings, FrameSink {
         chassis_(show, sources, worlds::chassis_spec(show, briefing.options, briefing.node, start.power_up), *this,
                  evidence_, frames_) {
     chassis_.ports().reserve(briefing.frames / chassis_.ports().count());
+    if (briefing.freight) freight_.emplace(*briefing.freight, show.latency + kStaleMedia);
     const show::Node& node = show.nodes[briefing.node];
     routing::Desk* desk = nullptr;
     chassis_.seat(node.role == show::Role::wall_socket
@@ -113,7 +112,8 @@ class Life final : physics::Surroundings, FrameSink {
   }
 
   void take_turn() {
-    roaming_.note_turn(due_, clock_.now());
+    now_ = clock_.now();
+    roaming_.note_turn(due_, now_);
     const bool more = sieve_.receive(*cables_, clock_);
     now_ = clock_.now();
     const TrueTime next = next_call();
@@ -155,7 +155,11 @@ class Life final : physics::Surroundings, FrameSink {
   }
 
   void arrive(PortId port, Bytes bytes, TrueTime arrival) override {
-    chassis_.receive(port, frames_.copy(bytes), arrival);
+    if (plays_in_place_ && chassis_.deliver_in_place(port, bytes, arrival, now_)) return;
+    chassis_.receive(port, freight_ ? freight_->receive(frames_, port, bytes, now_) : frames_.copy(bytes), arrival);
+  }
+  void arrive_by_docket(PortId port, Bytes outline, physics::Docket docket, TrueTime arrival) override {
+    chassis_.receive(port, freight_->receive(frames_, outline, docket), arrival);
   }
 
   platform::Disk& disk() override {
@@ -164,6 +168,10 @@ class Life final : physics::Surroundings, FrameSink {
   }
 
   void carry(PortId port, physics::Departure&& departure) override {
+    if (freight_ && departure.frame.is_media()) {
+      if (!freight_->send(*cables_, port, departure.frame, departure.arrives, now_)) vitals_.unsent += 1;
+      return;
+    }
     if (briefing_.options.stamps == physics::Stamps::phy || departure.frame.is_media() ||
         !is_timed(departure.frame.bytes())) {
       return cables_->send(port, departure.frame.bytes(), departure.arrives);
@@ -180,6 +188,7 @@ class Life final : physics::Surroundings, FrameSink {
 
   const Briefing& briefing_;
   worlds::Office* office_;  ///< a controller's
+  bool plays_in_place_;
   std::optional<worlds::Door> door_;
   RigClock clock_;
   TrueTime due_;
@@ -193,6 +202,7 @@ class Life final : physics::Surroundings, FrameSink {
   Ring taps_;
   RecordWriter evidence_;
   std::unique_ptr<Cables> cables_;
+  std::optional<Freight> freight_;
   physics::FramePool frames_;
   std::unique_ptr<platform::Disk> disk_;
   physics::Chassis chassis_;

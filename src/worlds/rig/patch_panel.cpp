@@ -2,10 +2,15 @@
 
 #include <random>
 
+#include "worlds/rig/sieve.hpp"
+
 namespace corvane::rig {
 namespace {
 
 constexpr std::size_t kGatewayBacklogBytes = 16 << 20;
+
+/// A switch that fills its bays all the same sends whole frames for a while.
+constexpr std::uint32_t kSpareBays = 2;
 
 }  // namespace
 
@@ -18,6 +23,7 @@ Result<PatchPanel> PatchPanel::open(const show::Show& show, std::span<const Dema
   panel.sockets_.resize(panel.leads_.size());
   panel.rings_in_.resize(panel.leads_.size());
   panel.ring_pairs_.resize(panel.leads_.size());
+  panel.freight_.resize(panel.leads_.size());
   for (NodeId node = 0; node < panel.leads_.size(); ++node) {
     const Result<> opened =
         panel.open_sockets(node, node == panel.gateway() ? kGatewayBacklogBytes : demands[node].backlog_bytes);
@@ -69,7 +75,42 @@ Result<> PatchPanel::lay_rings(const show::Show& show) {
       rings_in_[node].push_back(std::move(*ring));
     }
   }
-  return {};
+  if (!settings_.dockets) return {};
+  return build_depot(show, Leg::red).and_then([&] { return build_depot(show, Leg::blue); });
+}
+
+// Red and blue share nothing, here as elsewhere.
+Result<> PatchPanel::build_depot(const show::Show& show, Leg network) {
+  const auto belongs = [&](NodeId node) {
+    return node != gateway() && settings_.runs_here(node) && show.nodes[node].role == show::Role::network_switch &&
+           show.nodes[node].network == network;
+  };
+  const std::vector<show::LinkLoad> loads = show::link_loads(show, show.routes);
+  const double kept_s = seconds(Freight::keep_for(show.latency + kStaleMedia));
+  std::vector<FreightPlan*> plans;
+  std::uint32_t bays = 0;
+  for (NodeId node = 0; node < gateway(); ++node) {
+    if (!belongs(node) ||
+        std::ranges::none_of(leads_[node], [&](const Lead& lead) { return belongs(lead.far.node); })) {
+      continue;
+    }
+    FreightPlan& plan = *plans.emplace_back(&freight_[node].emplace());
+    double bytes = 0;
+    for (const auto& [far, inwards] : leads_[node]) {
+      plan.trunks.push_back(belongs(far.node));
+      if (belongs(far.node)) continue;
+      plan.delivers |= far.node == gateway() || show.nodes[far.node].outputs > 0;
+      bytes += loads[inwards.link][inwards.direction].bits_per_second / 8 * kept_s;
+    }
+    plan.bays = {bays, bytes == 0 ? 0 : kSpareBays + static_cast<std::uint32_t>(bytes / Depot::kBayBytes)};
+    bays += plan.bays.count;
+  }
+  if (plans.empty()) return {};
+  return SharedMemory::create(Depot::footprint(std::max(bays, 1u))).map([&](SharedMemory&& depot) {
+    depot.touch();
+    for (FreightPlan* plan : plans) plan->depot = depot.descriptor();
+    depots_.push_back(std::move(depot));
+  });
 }
 
 Result<> PatchPanel::stamp_arrivals() const {

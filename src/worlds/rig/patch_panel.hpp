@@ -6,6 +6,7 @@
 
 #include "show/show.hpp"
 #include "worlds/rig/demand.hpp"
+#include "worlds/rig/freight.hpp"
 #include "worlds/rig/memory_cables.hpp"
 #include "worlds/rig/settings.hpp"
 #include "worlds/rig/socket_cables.hpp"
@@ -23,6 +24,7 @@ class PatchPanel {
   NodeId gateway() const { return static_cast<NodeId>(leads_.size() - 1); }
   Wiring wiring_of(const show::Show& show, NodeId node) const;
   std::vector<RingPair> rings_of(NodeId node) const { return ring_pairs_[node]; }
+  std::optional<FreightPlan> freight_of(NodeId node) const { return freight_[node]; }
   std::vector<std::uint16_t> udp_ports_of(NodeId node) const;
 
   /// Datagrams that have found one of the node's sockets full, and frames one of its rings.
@@ -41,6 +43,7 @@ class PatchPanel {
   void trace_cables(const show::Show& show);
   Result<> open_sockets(NodeId node, std::size_t backlog_bytes);
   Result<> lay_rings(const show::Show& show);
+  Result<> build_depot(const show::Show& show, Leg network);
 
   RunToken run_ = 0;
   Settings settings_;
@@ -48,6 +51,8 @@ class PatchPanel {
   std::vector<std::vector<CableSocket>> sockets_;    ///< by NodeId. A node's ports take its sockets in turn
   std::vector<std::vector<SharedMemory>> rings_in_;  ///< by NodeId and PortId
   std::vector<std::vector<RingPair>> ring_pairs_;
+  std::vector<SharedMemory> depots_;
+  std::vector<std::optional<FreightPlan>> freight_;  ///< by NodeId
 };
 
 }  // namespace corvane::rig

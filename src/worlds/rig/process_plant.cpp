@@ -66,6 +66,7 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
                             .options = options,
                             .wiring = plant->panel_.wiring_of(show, id),
                             .rings = plant->panel_.rings_of(id),
+                            .freight = plant->panel_.freight_of(id),
                             .seat = seating.seats[id],
                             .timetable = timetables[id],
                             .frames = demands[id].frames,
@@ -74,6 +75,7 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
     if (!umbilical) return tl::unexpected(umbilical.error());
     std::vector<int> inherited = briefing.wiring.sockets;
     for (const RingPair& port : briefing.rings) inherited.insert(inherited.end(), {port.out, port.in});
+    if (briefing.freight) inherited.push_back(briefing.freight->depot);
     inherited.insert(inherited.end(), {briefing.show, briefing.correction, umbilical->descriptor()});
     plant->here_.push_back(id);
     plant->nodes_.emplace(id, Node{std::move(*umbilical), std::move(inherited)});

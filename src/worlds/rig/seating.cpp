@@ -16,13 +16,15 @@ constexpr std::size_t kFewestCoresToDivide = 4;
 /// Enough to catch up quickly after a stall. Every core beyond that is one more that the host can take away.
 constexpr double kMostCoresForEachBusyCore = 4;
 
-/// What a node costs over rings, measured on the slower of two kinds of machine (journal/rig-full-size.md).
+/// What a node costs, measured on the slower of two kinds of machine (journal/rig-full-size.md, journal/cables.md).
+/// Sockets cost hosts and switches alike half as much again as rings, which moves no seat.
 struct Costs {
   double turn_s;
   double packet_s;
 };
 constexpr Costs kHostCosts{30e-6, 0.65e-6};
 constexpr Costs kSwitchCosts{25e-6, 0.4e-6};
+constexpr Costs kSwitchCostsWithDockets{25e-6, 0.2e-6};
 
 /// A stall leaves a backlog of packets but not of turns, so a core must have room for its packets twice over.
 constexpr double kCatchUpSpeed = 2;
@@ -40,11 +42,13 @@ struct Section {
 };
 
 /// The cores that each node takes while it catches up.
-std::vector<Demand> demands_over_rings(const show::Show& show, const Settings& settings) {
+std::vector<Demand> demands_in_a_backlog(const show::Show& show, const Settings& settings) {
   std::vector<Demand> demands = demands_of(show);
   const std::vector<Timetable> timetables = timetables_of(show, settings);
+  const bool dockets = settings.cables == CableKind::memory && settings.dockets;
+  const Costs& of_a_switch = dockets ? kSwitchCostsWithDockets : kSwitchCosts;
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    const Costs& costs = show.nodes[node].role == show::Role::network_switch ? kSwitchCosts : kHostCosts;
+    const Costs& costs = show.nodes[node].role == show::Role::network_switch ? of_a_switch : kHostCosts;
     demands[node].cores = costs.turn_s * timetables[node].turns_per_second() +
                           kCatchUpSpeed * costs.packet_s * demands[node].packets_per_second;
   }
@@ -117,8 +121,7 @@ Seating seat_nodes(const show::Show& show, std::span<const Core> cores, const Se
     seating.backstage.resize(kept);
     cores = cores.subspan(kept);
   }
-  const std::vector<Demand> demands =
-      settings.cables == CableKind::memory ? demands_over_rings(show, settings) : demands_of(show);
+  const std::vector<Demand> demands = demands_in_a_backlog(show, settings);
   for (const Section& section : sections_of(show, demands, cores.size())) {
     seat_section(section, cores.first(section.cores), demands, seating);
     cores = cores.subspan(section.cores);

@@ -30,6 +30,7 @@ struct Settings {
   bool understudies = true;
   std::optional<Duration> switch_tick;
   std::optional<Duration> host_tick;
+  bool dockets = true;                ///< over rings, for media between switches
   std::size_t bundle_bytes = 16'000;  ///< the longest datagram on a cable
   bool rehearsal = true;              ///< `status` and `fault` prefer a plant that is not one
   std::map<NodeId, ControllerPost> controllers;
@@ -42,7 +43,7 @@ struct Settings {
   Duration tick_of(const show::Show& show, NodeId node) const {
     if (show.nodes[node].role == show::Role::network_switch) return switch_tick_of(show);
     if (!is_relaxed(show)) return host_tick.value_or(1ms);
-    return host_tick.value_or(cables == CableKind::memory && only_listens(show, node) ? 4ms : 2ms);
+    return host_tick.value_or(only_listens(show, node) ? 4ms : 2ms);
   }
   Duration switch_tick_of(const show::Show& show) const {
     return switch_tick.value_or(is_relaxed(show) && schedule != Schedule::relay ? 1000us : 250us);

@@ -28,7 +28,11 @@ Result<SharedMemory> SharedMemory::map(Descriptor file) {
   return SharedMemory(std::move(file), Mapping(static_cast<std::uint8_t*>(start), Unmap{size}));
 }
 
-void SharedMemory::touch() const { madvise(bytes().data(), bytes().size(), MADV_POPULATE_WRITE); }
+void SharedMemory::touch(std::size_t from, std::size_t size) const {
+  madvise(bytes().data() + from, size, MADV_POPULATE_WRITE);
+}
+
+void SharedMemory::touch_for_reading() const { madvise(bytes().data(), bytes().size(), MADV_POPULATE_READ); }
 
 void SharedMemory::Unmap::operator()(std::uint8_t* start) const { munmap(start, size); }
 

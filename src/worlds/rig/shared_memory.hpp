@@ -16,7 +16,11 @@ class SharedMemory {
   static Result<SharedMemory> map(Descriptor file);
 
   /// Takes every page fault now, so that none is taken in real time.
-  void touch() const;
+  void touch() const { touch(0, bytes().size()); }
+  void touch(std::size_t from, std::size_t size) const;
+
+  /// Many times quicker, where others have touched it already.
+  void touch_for_reading() const;
 
   MutableBytes bytes() const { return {mapping_.get(), mapping_.get_deleter().size}; }
   int descriptor() const { return file_.number(); }

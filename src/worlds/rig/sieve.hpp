@@ -6,6 +6,9 @@
 
 namespace corvane::rig {
 
+/// So long after its deadline, a packet is not even counted as late.
+inline constexpr Duration kStaleMedia = 500ms;
+
 /// A real port keeps only a few frames for a frozen node, and a socket keeps thousands.
 class Sieve final : FrameSink {
  public:
@@ -30,15 +33,22 @@ class Sieve final : FrameSink {
       64;  ///< of the old frames that are not media, which the node's pool must hold
 
   void arrive(PortId port, Bytes frame, TrueTime arrival) override {
+    if (keeps(frame, arrival)) node_.arrive(port, frame, arrival);
+  }
+  void arrive_by_docket(PortId port, Bytes outline, physics::Docket docket, TrueTime arrival) override {
+    if (keeps(outline, arrival)) node_.arrive_by_docket(port, outline, docket, arrival);
+  }
+
+  bool keeps(Bytes frame, TrueTime arrival) {
     // The socket outlives the node, so it may hold what came while there was no power.
     const bool old = now_ - arrival >= stale_;
     if (arrival < born_ || (old && is_media(wire::classify(frame)))) {
       skipped_ = true;
-      return;
+      return false;
     }
     live_ |= !old;
     ++kept_;
-    node_.arrive(port, frame, arrival);
+    return true;
   }
 
   static bool is_media(wire::Traffic traffic) {
