@@ -54,13 +54,27 @@ TEST(Seating, TheFestivalsBusiestNodesHaveTheFewestNeighbours) {
   const show::Show show = show::load_show(CORVANE_SOURCE_DIR "/shows/stenholt.toml").value();
   std::vector<Core> cores(32);
   std::iota(cores.begin(), cores.end(), 0);
-  const Seating seating = seat_nodes(show, cores, {.cables = CableKind::memory});
+  const Seating seating = seat_nodes(show, cores, {.cables = CableKind::memory, .dockets = false});
   const auto on_core_of = [&](std::string_view name) {
     const Seat& seat = seating.seats[std::ranges::find(show.nodes, name, &show::Node::name) - show.nodes.begin()];
     return std::ranges::count(seating.seats, seat.cores, &Seat::cores);
   };
   EXPECT_LE(on_core_of("core-red"), 3);
   EXPECT_LT(on_core_of("main-foh-a"), on_core_of("lake-system"));
+}
+
+TEST(Seating, DocketsLeaveMoreCoresForTheHosts) {
+  const show::Show show = show::load_show(CORVANE_SOURCE_DIR "/shows/stenholt.toml").value();
+  std::vector<Core> cores(32);
+  std::iota(cores.begin(), cores.end(), 0);
+  const auto last_hosts_core = [&](bool dockets) {
+    const Seating seating = seat_nodes(show, cores, {.cables = CableKind::memory, .dockets = dockets});
+    Core last = 0;
+    for (const Seat& seat : seating.seats)
+      last = seat.priority == Priority::host ? std::max(last, seat.cores[0]) : last;
+    return last;
+  };
+  EXPECT_GT(last_hosts_core(true), last_hosts_core(false));
 }
 
 TEST(Seating, APlantTooBigForTheMachineGetsNoRealTimePriority) {
