@@ -3,6 +3,7 @@
 #include "audit/ack.hpp"
 #include "audit/limits.hpp"
 #include "base/overloaded.hpp"
+#include "routing/sense.hpp"
 
 namespace corvane::audit {
 
@@ -30,11 +31,32 @@ void PlayJudge::hear_patch(const Testimony& testimony) {
   }
 }
 
+/// Samples of a picture, or a packet whose time would not fit in 64 bits.
+static bool names_no_packet(const evidence::Fact& fact, const Hearing& hearing) {
+  constexpr media::SampleTime kLast = media::sample_at(ShowTime{} + 24h * 365 * 97);
+  if (const auto* played = std::get_if<evidence::Played>(&fact); played && hearing.knows(played->stream)) {
+    return media::Cadence(hearing.format_of(played->stream)).is_video();
+  }
+  return std::visit(
+      [&](const auto& it) {
+        if constexpr (requires { it.stream + it.first + it.packets; }) {
+          return hearing.knows(it.stream) &&
+                 (it.first < 0 || it.first > media::Cadence(hearing.format_of(it.stream)).first_from(kLast));
+        }
+        return false;
+      },
+      fact);
+}
+
 void PlayJudge::hear(const Testimony& testimony) {
   const auto with_ledger = [&](const auto& fact, auto act) {
     if (Ledger* ledger = ledger_of(testimony, fact.output, fact.stream)) act(*ledger);
   };
   const TrueTime at = testimony.at;
+  if (names_no_packet(testimony.fact, hearing_)) {
+    hearing_.report.evidence.add({at, hearing_.name(testimony.node), "names a packet that there cannot be"});
+    return;
+  }
   hear_patch(testimony);
   std::visit(
       Overloaded{
@@ -60,8 +82,7 @@ void PlayJudge::hear(const Testimony& testimony) {
 
 void PlayJudge::learn(const evidence::Described& described) {
   const auto& [stream, samples, picture] = described;
-  const bool has_pictures =
-      picture.width > 0 && picture.height > 0 && picture.rate_numerator > 0 && picture.rate_denominator > 0;
+  const bool has_pictures = routing::makes_sense(media::Stream{.format = picture});
   if (!media::is_foreign(stream) || (samples == 0 && !has_pictures)) return;
   hearing_.foreign[stream] = samples > 0 ? media::Format{media::AudioFormat{.samples_per_packet = samples}} : picture;
 }

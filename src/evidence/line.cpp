@@ -5,7 +5,9 @@
 #include <concepts>
 #include <type_traits>
 
+#include "base/overloaded.hpp"
 #include "evidence/forms.hpp"
+#include "routing/sense.hpp"
 
 namespace corvane::evidence {
 namespace {
@@ -77,7 +79,7 @@ class Parser {
     return error == std::errc{} && skip(static_cast<std::size_t>(end - rest_.begin()));
   }
   bool get(bool& value) { return (value = take("1")) || take("0"); }
-  bool get(Duration& value) { return get_as<Duration::rep>(value); }
+  bool get(Duration& value) { return get_as<Duration::rep>(value) && routing::makes_sense(value); }
 
   template <Enumeration T>
   bool get(T& value) {
@@ -136,6 +138,21 @@ class Parser {
   std::string_view rest_;
 };
 
+/// Whether its times are small enough for the checker to reckon with.
+bool is_possible(const Record& record) {
+  using routing::makes_sense;
+  const auto possible = Overloaded{
+      [](const ClockReading& it) { return makes_sense(it.reading); },
+      [](const Played& it) { return makes_sense(it.stamp) && makes_sense(it.fire); },
+      [](const Shown& it) { return makes_sense(it.stamp) && makes_sense(it.fire); },
+      [](const RouteStarted& it) { return makes_sense(it.from); },
+      [](const RouteStopped& it) { return makes_sense(it.from); },
+      [](const media::Gap& it) { return makes_sense(it); },
+      [](const auto&) { return true; },
+  };
+  return makes_sense(Duration{record.at.ns}) && std::visit(possible, record.fact);
+}
+
 }  // namespace
 
 void append_line(std::string& text, Record record) {
@@ -148,7 +165,7 @@ void append_line(std::string& text, Record record) {
 std::optional<Record> parse_line(std::string_view line) {
   Parser parser(line);
   Record record;
-  if (parser.get(record.at.ns) && parser.get(record.fact) && parser.done()) return record;
+  if (parser.get(record.at.ns) && parser.get(record.fact) && parser.done() && is_possible(record)) return record;
   return std::nullopt;
 }
 

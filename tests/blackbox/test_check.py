@@ -340,6 +340,12 @@ def test_evidence_from_two_machines_is_judged_together(honest, forged, tmp_path)
     assert forged.check(second.parent).report == honest.report
 
 
+def test_a_packet_that_there_cannot_be_is_damage_and_not_arithmetic(forged):
+    packet = forged.single_out("bar-amp", 5)
+    forged.add("bar-amp", packet[0], "gap", packet[2], packet[4], 10**17, 1, "lost")
+    assert "names a packet that there cannot be" in forged.check().stdout
+
+
 def test_a_folder_that_holds_no_run_is_bad_input(tmp_path):
     done = corvane("check", tmp_path)
     assert done.returncode == 2

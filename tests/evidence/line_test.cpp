@@ -53,6 +53,12 @@ TEST(Line, NestedAndOptionalFieldsKeepTheirValues) {
   }
 }
 
+TEST(Line, ATimeBeyondAllReckoningIsRefused) {
+  for (const char* text : {"5 clock 3539234717545412110", "5 stopped 0 9000000000000000", "9000000000000000000 end"}) {
+    EXPECT_FALSE(parse_line(text)) << text;
+  }
+}
+
 TEST(Line, AnythingElseIsRefused) {
   for (const char* text : {"", "5", "boot", "5 booted", "5 boot 1", "5 clock", "5 clock 1x", "5  boot", "x end",
                            "5 gap 70000 0 1 1 lost", "5 gap 0 0 1 1 stolen", "5 link-fault 7 3 up 12 snip 1"}) {
