@@ -32,8 +32,9 @@ class ShowLog {
  private:
   void remember(std::string line);
 
-  std::shared_ptr<spdlog::details::thread_pool> writer_;
   std::shared_ptr<spdlog::logger> file_;
+  std::shared_ptr<spdlog::details::thread_pool>
+      writer_;  ///< after the file, so that its thread has ended before that goes
   std::deque<std::string> recent_;
 };
 
