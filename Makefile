@@ -63,8 +63,23 @@ fuzz: $(BUILD)-address/build.ninja
 	cmake --build $(BUILD)-address -j $(JOBS) --target fuzz
 	tools/fuzz $(BUILD)-address/fuzz $(FUZZ_TARGETS) --seconds $(FUZZ_SECONDS) --jobs $(JOBS)
 
+# The black-box tests that a sanitizer leaves quick enough. tests/fuzz/README.md says what is left out.
+blackbox_files = $(patsubst %,tests/blackbox/test_%.py,$(1))
+sanitized = CORVANE=$(abspath $(BUILD))-$(1)/corvane tools/sanitize out/sanitize/$(1)
+sanitize: $(BUILD)-address/build.ninja $(BUILD)-thread/build.ninja
+	cmake --build $(BUILD)-address -j $(JOBS)
+	$(call sanitized,address) ctest --test-dir $(BUILD)-address -j $(JOBS) --output-on-failure
+	$(call sanitized,address) $(PYTHON) -m pytest -m 'not realtime and not soak' \
+	  $(call blackbox_files,bad_input plan pcap check listen api_access)
+	cmake --build $(BUILD)-thread -j $(JOBS) --target corvane $(patsubst %,%_test,physics worlds api store plant)
+	$(call sanitized,thread) ctest --test-dir $(BUILD)-thread -j $(JOBS) --output-on-failure \
+	  -R '^(physics|worlds|api|store)\.|^plant\..*[Tt]hread'
+	$(call sanitized,thread) $(PYTHON) -m pytest -m 'not soak' $(call blackbox_files,jack api nmos up monitoring)
+	@echo "A fleet cannot keep its deadlines under ThreadSanitizer, so only the sanitizer's verdict counts here."
+	$(call sanitized,thread) sh -c '$(PYTHON) -m pytest -q --tb=no $(call blackbox_files,machines) -k plays_on_when; true'
+
 format: packages
 	clang-format -i $(SOURCES)
 
 clean:
-	rm -rf $(BUILD) out
+	rm -rf $(BUILD) $(BUILD)-address $(BUILD)-thread out

@@ -17,6 +17,9 @@
 #include <string>
 #include <utility>
 
+/// Only a sanitizer's run-time library defines it.
+extern "C" [[gnu::weak]] void __sanitizer_print_stack_trace();
+
 namespace corvane::rig {
 namespace {
 
@@ -93,6 +96,7 @@ void sleep_lightly() {
 
 // mlockall() would do this too, but an ordinary user may lock only 8 MiB.
 void touch_all_memory() {
+  if (&__sanitizer_print_stack_trace != nullptr) return;  // its shadow memory is mapped by the terabyte
   touch_stack();
   touch_spare_heap();
   std::ifstream maps("/proc/self/maps");
