@@ -1,4 +1,4 @@
-// Asks for huge pages under the heap. A large plant touches thousands of small ones in every millisecond.
+// Asks for huge pages under the heap. Even a club touches more small ones each millisecond than a TLB holds.
 #pragma once
 
 #include <malloc.h>

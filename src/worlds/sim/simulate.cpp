@@ -14,6 +14,7 @@ using WallClock = std::chrono::steady_clock;
 
 constexpr Duration kProgressInterval = 200ms;
 constexpr std::size_t kLargePlant = 200;  // nodes
+constexpr Duration kLongRun = 10min;
 
 struct Usage {
   WallClock::time_point at = WallClock::now();
@@ -63,7 +64,7 @@ Result<RunOutcome> simulate(const show::Show& show, const show::Scenario& scenar
     modelled.stamps = physics::Stamps::modelled_kernel;
     return simulate(allowing_for(modelled.stamps, show), scenario, modelled);
   }
-  if (show.nodes.size() >= kLargePlant) sim::prefer_huge_pages(256 << 20);
+  if (show.nodes.size() >= kLargePlant || scenario.duration >= kLongRun) sim::prefer_huge_pages(256 << 20);
   const Usage before = usage_now();
   const Result<physics::Sources> sources = physics::Sources::load(show);
   if (!sources) return tl::unexpected(sources.error());
