@@ -68,6 +68,8 @@ unicast table. A header exactly one bit away from what its IP header implies is 
 `build/bench/switch_rate`: 48 ports, 420 streams of 1 to 8 channels, through the queues and cables but with no sockets.
 Three runs on fresh seeds, in millions of frames sent each second on one core:
 
-| Mean fan-out | 1 | 4 (the festival's) | 16 |
+| Mean fan-out | 1 | 4 | 16 |
 |---|---|---|---|
 | | 3.5 to 3.8 | 10.2 to 11.2 | 17.4 to 18.3 |
+
+It has since doubled: see [the simulator's second look](simulator.md#a-second-look-at-all-three-speeds).

@@ -78,8 +78,10 @@ a failover, 80 edits and two requests that touch every receiver:
 
 ## Left as it is
 
-- `check` judges the whole plant again at each node's power-up. A 10 s run takes it 0.3 s at 600 devices, 2.3 s at 1,800
+- `check` judges the whole plant again at each node's power-up, and whenever a clock changes what it says. To end that, five
+  judges would each have to work from changes alone. A 10 s run takes it 0.3 s at 600 devices, 2.3 s at 1,800
   and 15 s at 6,000 (with little media), in 33, 79 and 192 MiB.
 - A scene's lead is 0.2 ms for each receiver, so a scene for all ten sites is heard after 1.4 s. One site's takes 0.3 s.
-- At a cold start, every switch is asked for every stream until it flows. We suspect this, with the queues that it
-  fills, of the sim's memory for each device growing with the plant, but have not shown it.
+- The sim's memory for each device grows with the plant. A heap profile of a cold start of 6,000 narrow devices, stopped part of
+  the way, had 4.5 of its 6.5 GB in the pools of frames: each takes 1.6 kB however short it is, and a pool never shrinks. The largest part,
+  2.45 GB, was frames that nodes had made themselves. Every switch is asked for every stream until it flows, so we suspect those joins, but have not shown it.

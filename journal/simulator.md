@@ -68,3 +68,62 @@ A night with one audio and one video stream costs 5 to 5.5 ms a second, and chec
 
 All of three-nights, run once and before that mending, held in 29 min 21 s with its check. It had 82% of a processor,
 so its own share was 24 min 17 s. It used 21 MiB, and left 3.1 GiB of evidence. That is inside 30 minutes, but not by much.
+
+## A second look, at all three speeds
+
+The festival in the sim, one switch, and three nights share their per-frame code, so they were taken together. The machine
+carried two to five times as much work as it had processors, and has no counters, so the clock on the wall was useless.
+Three things stood in for it:
+
+- **Instructions and cache misses**, under callgrind, for the club at night. These are exact.
+- **Processor time of two binaries on one core at once.**
+- **For threads, the time of each share of each step**, at the first tercile of 1,500 windows. Their maxima add up to the
+  path that a quiet machine would take, less the waits at the steps' ends. It is an estimate, and no run.
+
+The second and third rows left every byte of evidence as it was, for bad-night, changeover and clock-wars on the club and for the festival.
+
+| Tried | Instructions in a millisecond of the club's night | Kept |
+|---|---|---|
+| to begin with | 64,300, of which 11,400 parse and sum the same frame at each hop | |
+| Check a frame once, as it is copied in; AVX2 for sums and the test signal; a tournament in place of a search of all busy ports for each frame; one change of a frame's count at each switch; each thread finds its own busy nodes | 54,900 | yes |
+| A frame that nothing can overtake or push out goes round the buffer | 54,900 with the next two; the club seldom queues | yes, for the festival's bursts |
+| A list of the ports that have something to send | 1,750 against about 1,500 for the scan | no |
+| The caption drawn without a division for each pixel | 1,174 against 1,145 | no |
+| A device that has had nothing but media is spared its `run()` | 50,500 | yes |
+
+| Tried | Processor time for ten minutes of that night | Kept |
+|---|---|---|
+| all of the above | 3.18 against 3.89 s; 3.69 against 4.27; 3.88 against 4.41 | |
+| and `-O3` with link-time optimisation | 3.76 against 3.88 s | no |
+| and a profile to guide the compiler | 3.53 against 3.88 s, and 45,500 instructions | no: every build would be two |
+| and huge pages | 4.23, 5.45 and 6.35 s against 4.61, 5.92 and 7.18; to begin with 5.10, 6.55 and 8.05 | for runs of ten minutes or more |
+
+**Wrong guess:** that the club was bound by instructions. Its millisecond visits 18 nodes and misses the first-level caches
+1,340 times, and no function has over 7% of either. With no media at all the night costs 1.1 s of 3.2, the main mix adds 1.7,
+and the camera 0.4. So three nights got a fifth quicker, and not the three times that was wanted. Only visiting a node once for
+several milliseconds would change that. It needs senders to run ahead of what they hear, which would delay every reply, so it was not built.
+
+**One switch**, in millions of frames a second, by the wall clock, from `build/bench/switch_rate shows/stenholt.toml`.
+The first pair of runs, and the second of the old, lost their processor for much of the time.
+
+| | Fan-out 1 | 4 | 16 | Stenholt's root (1.51) | All its switches in turn (1.52) |
+|---|---|---|---|---|---|
+| before | 4.0, 1.8, 4.0 | 11.8, 3.0, 11.7 | 18.4, 21.4, 22.9 | 4.4, 9.3, 9.7 | 3.7, 9.4, 9.7 |
+| after | 3.6, 7.8, 6.0 | 6.1, 23.5, 22.8 | 11.1, 41.5, 39.7 | 3.2, 10.7, 11.5 | 4.0, 10.6, 11.7 |
+
+**Wrong guess:** that the festival's fan-out was 4. That is routes for each stream; at a switch it is 1.5. And fan-out 1 was slow
+because it had 47 busy ports to search for each frame, which a real switch of the show has not. What is left is spread
+evenly: a third is copying each frame in and summing it, and the rest is queues.
+
+**The festival** runs 12.8 million instructions in a millisecond, and on one thread misses a 2 MiB cache 118,000 times. So it has to
+be spread over several caches. The shares' times, in µs for each millisecond:
+
+| Threads | Sum of all shares | Longest path | |
+|---|---|---|---|
+| 8 | 4,379 | 964 | |
+| 16 | 3,610 to 4,734 | 470 to 572 | half of it in the hosts, and 50 to 80 µs in each root |
+| 6, counts let go at once | 4,321, 3,254, 3,536 | 1,066, 714, 903 | |
+| **6, counts let go late and together**, hosts dealt in smaller parties, and a search without branches | 3,905, 2,708, 3,336 | 945, 722, 737 | With 16 threads no gain showed, but they seldom ran at the same time. |
+
+That path promises about twice real time on 16 quiet cores. Five times would need 200 µs, and the switches' five steps alone
+take that: they would have to overlap with the hosts of the window before. That was not built.
