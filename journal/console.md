@@ -90,5 +90,22 @@ load of 60 and more on 32 cores), and the plant, which asks for 24 cores, had 20
 
 So "no gap" is not shown. That run did not record where its four packets went, and the benchmark now does. Four further
 runs, one of them on 24 cores, never reached their measurement: with no console open the plant was already overloaded on
-the shared host. Their alarms included cut cables, which is how a link looks when PTP cannot get through it. This wants
-repeating on a quiet machine.
+the shared host. Their alarms included cut cables, which is how a link looks when PTP cannot get through it.
+
+Three more runs, on a Xeon of 32 virtual cores: 28 for the plant, which keeps about 19 busy there, and 4 for the browsers.
+Compilers were held back, but other work was not.
+
+| Other tasks running | No console, 10 s | Five consoles | Usable page | Controller | Matrix frame |
+|---|---|---|---|---|---|
+| 16 | no gap | 165,680 packets of gaps in 46 s | 0.91 to 2.80 s | 0.22 cores | 33 ms median |
+| 14 | 920 packets, and 19 s to be protected | 138,024 in 33 s | 0.91 to 1.63 s | 0.23 cores | 16.7 ms median |
+| 9 | failing, so never measured | | | | |
+
+Nearly every gap was an `overrun`, and in the second run most were at desks and vision mixers, metered or not. The host's pause
+every 120 s may explain one burst of the first run's six, and fell in neither of the other runs' gaps. `tools/screenshots`, with
+one browser, had shown no gaps alarm in 40 s shortly before the first.
+
+"No gap" is still not shown, and the gaps were far worse with the browsers than without. Our guess is that five Chromiums
+drawing in software take what little this host had to spare, but it is only a guess. To test it, the benchmark now ends by
+closing the browsers and sending their requests alone. The second run was stopped for time during that stretch, and the third
+never reached it. This wants a machine that holds Stenholt with room to spare, or browsers on another.
