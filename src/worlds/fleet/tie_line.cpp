@@ -19,6 +19,11 @@ constexpr Duration kStall = 20ms;
 constexpr Duration kLongestStall = 100ms;  ///< that a show with latency to spare sits out
 constexpr Duration kBetweenPleas = 4ms;
 
+/// A path that stalls again as soon as it is used is too narrow for now, and is left alone for longer each time.
+constexpr Duration kRelapse = 500ms;
+constexpr Duration kFirstRest = 500ms;
+constexpr Duration kLongestRest = 8s;
+
 /// Against the line's own pace. A whole backlog at once would overflow the path that brings it. And a piece that is
 /// asked for again may only be slow, so later asks are what could flood a machine with copies.
 constexpr double kPaceOfFirstAsks = 3;
@@ -214,14 +219,24 @@ void TieReceiver::tend(TrueTime now) {
   later_asks_.earn(now - tended_);
   waste_.earn(now - tended_);
   tended_ = now;
+  is_stalled(now) ? rest_path(now) : void(was_stalled_ = false);
   ask(Way::direct, now);
   ask(Way::detour, now);
+}
+
+void TieReceiver::rest_path(TrueTime now) {
+  if (!std::exchange(was_stalled_, true) && rests_until_ < now) {
+    const bool relapse = rests_until_ > now - kRelapse;
+    rest_ = relapse ? std::clamp(4 * rest_, kFirstRest, kLongestRest) : 0ns;
+    rests_until_ = now + rest_;
+  }
+  rests_until_ = std::max(*rests_until_, now);
 }
 
 // The want may be what is lost, so every other one takes a detour. In a stall all do, and an empty one gets a tally.
 void TieReceiver::ask(Way way, TrueTime now) {
   const bool choked = waste_.left <= 0;
-  const bool stalled = is_stalled(now) && !choked;
+  const bool stalled = rests_until_ >= now && !choked;
   const bool pleads = stalled && way == Way::detour;
   ByteWriter out(want_);
   out(pleads ? Kind::plea : Kind::want);
@@ -254,6 +269,8 @@ void TieReceiver::restart() {
   give_up_before(TrueTime::never());
   next_.reset();
   latest_direct_.reset();
+  rests_until_.reset();
+  was_stalled_ = false;
   for (Partial& partial : partials_) partial.first.reset();
 }
 

@@ -134,6 +134,7 @@ class TieReceiver {
 
   bool is_news(std::uint64_t number, TrueTime now, Way way);
   void note_pace(TrueTime sent, TrueTime arrived, Way way);
+  void rest_path(TrueTime now);
   void ask(Way way, TrueTime now);
   void give_up_before(TrueTime limit);
   void assemble(std::uint64_t first, std::size_t place, std::size_t pieces, Bytes bytes);
@@ -147,6 +148,9 @@ class TieReceiver {
   std::optional<Duration> quickest_;
   TrueTime tended_;
   std::optional<TrueTime> pleaded_;
+  bool was_stalled_ = false;
+  std::optional<TrueTime> rests_until_;  ///< the direct path: until then, all is fetched by detours
+  Duration rest_{};
   Allowance first_asks_;
   Allowance later_asks_;
   Allowance waste_;

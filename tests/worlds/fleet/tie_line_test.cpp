@@ -46,11 +46,14 @@ struct Path {
 
   /// The two ways share the receiving machine's bandwidth, and what finds no room waits.
   Queue through_the_neck(Queue come) {
+    std::size_t direct = 0;
     for (auto& each : come) waiting[each.second == Way::detour].push_back(std::move(each));
     Queue through;
     for (room = std::min(room, 0.0) + bytes_each_ms; room > 0 && !(waiting[0].empty() && waiting[1].empty());) {
       Queue& way = waiting[++turns % 7 > 0];  // there are more detours than direct paths
-      if (way.empty()) continue;
+      if (waiting[1].empty() && direct == most_direct_each_ms) break;
+      if (way.empty() || (&way == &waiting[0] && direct == most_direct_each_ms)) continue;
+      direct += &way == &waiting[0];
       room -= static_cast<double>(way.front().first.size());
       through.push_back(std::move(way.front()));
       way.pop_front();
@@ -90,6 +93,7 @@ struct Path {
   Queue out, back;
   std::set<Way> stalled;
   double bytes_each_ms = 1e9;
+  std::size_t most_direct_each_ms = 1000;  ///< datagrams
   double room = 0;
   std::size_t turns = 0;
   std::array<Queue, 2> waiting;
@@ -169,13 +173,22 @@ TEST(TieLine, RecoversFromAStallWithLittleBandwidthToSpare) {
     path.stalled = {Way::direct};
     path.carry(300ms);
     path.stalled.clear();
-    path.carry(2s);
+    path.carry(12s);
     const std::uint64_t detoured = path.log().detoured;
     path.carry(100ms);
     EXPECT_EQ(path.log().detoured, detoured) << spare;
     EXPECT_TRUE(path.waiting[0].empty()) << spare;
     EXPECT_TRUE(spare < 1.5 || path.delivered == path.sent);
   }
+}
+
+TEST(TieLine, KeepsToDetoursWhileThePathIsTooNarrow) {
+  Path path(0);
+  path.most_direct_each_ms = 3;  // half of what it needs
+  path.carry(10s);
+  path.pass(200ms);
+  EXPECT_TRUE(path.delivered == path.sent);
+  EXPECT_LT(path.log().delay_max, 60ms);
 }
 
 TEST(TieLine, AnIdleLineIsNotTakenForAStalledOne) {
