@@ -1,0 +1,47 @@
+# Paths that stall
+
+**The problem.** Faults from outside broke `play` at 200 ms in three runs of three, and never at the fault itself.
+[machines.md](machines.md) has the runs that are named here.
+
+## What the machines do without us
+
+[The probe](../bench/machines/probe.cpp) has none of our code. It sends a datagram each millisecond, and watches every core.
+
+| Machines | Sent to each other one | For | One path alone | All paths of one machine |
+|---|---|---|---|---|
+| 8 | 0.2 MB/s | 20 s | nothing over 30 ms | nothing |
+| the same | 10 MB/s | 65 s | 780 and 1,000 ms, and six of 256 ms with about 85 lost | up to 135 ms |
+| 8 others | 12 MB/s | 60 s | 116 ms | up to 166 ms; one had 31% of its time stolen |
+| 80, in pairs | 40 MB/s | 30 s | 181 ms | |
+
+The silences of 200 to 220 ms, and of about 800, are those of TCP that has lost a segment, and these tunnels run over TCP.
+Load provokes them. No core was late meanwhile, so we dropped two guesses: first touches of memory, and our real-time
+priority starving the tunnel. We did not test either further. A stall of one path takes both legs, because a device's
+red switch and its own machine are often the same one, and its blue switch's machine sends it both.
+
+**The probe never saw a whole machine stall for 200 ms, so the test is not wrong**, and its latency stays.
+
+## Options
+
+| Option | |
+|---|---|
+| Repeat on the same path | What we had. The repeat waits behind what it repeats. |
+| Send everything by two paths | Not built: the busiest machine already takes 115 MB/s, and has little to spare (below). |
+| Compress the headers | Not built: about a sixth less traffic, by count, and no help in a stall. |
+| **Fetch by way of a third machine, when the path is 20 ms behind** | Chosen. It costs a small datagram each 10 ms on an idle line, and nothing on a busy one. |
+
+The receiver decides, since only it can see a stall. It pleads through each prompt machine in turn, and the sender
+answers by the same way. The third machine passes the datagram on as it is.
+
+## It took four attempts
+
+| | Rule | Result |
+|---|---|---|
+| 1 | The sender goes on sending straight as well. | `play` held twice on 8 machines (runs 18, 19). On 80, two machines fell a second behind and stayed there (20): every piece came twice or more. |
+| 2 | It keeps new pieces off the stalled path, and later asks get a fifth of the line's pace. | A machine capped below its load for 1 s, and then at 1.3 times it, recovered in 2.5 s (21). But one whose paths all slowed for 300 ms crawled (24). |
+| 3 | No detour when most paths stall at once. | No machine stayed behind on 80, but two fell a second behind for a moment (26). **We guessed that this rule had denied them a detour**, and took it out: four machines then stayed behind (27). |
+| 4 | The rule again. A line may waste 3% on second copies, and then takes no detour until it has saved up. A show with latency to spare sits out a tenth of it. | Runs 28 and on. |
+
+A path that is only *full* looks like one that has stalled, and fetching what it holds fills the machine more. In the
+model of `tests/worlds/fleet/tie_line_test.cpp`, attempt 3 recovered with 50% of bandwidth to spare, and run 27's did
+not. Attempt 4 recovers with 15%. That test was failing when run 27 began, and we should have waited for it.
