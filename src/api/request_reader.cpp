@@ -12,6 +12,7 @@ namespace {
 using Value = nlohmann::json;
 
 constexpr int kMostChannels = 65'535;
+constexpr int kDeepest = 8;
 
 /// One JSON object, which knows where it is and which of its keys have been asked for.
 class Object {
@@ -119,14 +120,24 @@ std::optional<ShowTime> read_time(Object& object) {
   return time;
 }
 
+/// The parser's own callback could tell, but with one it takes quadratic time over a list of objects.
+bool is_shallow(std::string_view body) {
+  int depth = 0;
+  bool quoted = false;
+  for (std::size_t at = 0; at < body.size() && depth <= kDeepest; ++at) {
+    const char letter = body[at];
+    if (letter == '\\') ++at;
+    if (letter == '"') quoted = !quoted;
+    if (!quoted) depth += (letter == '[' || letter == '{') - (letter == ']' || letter == '}');
+  }
+  return depth <= kDeepest;
+}
+
 Value parse(std::string_view body) {
   // A megabyte of brackets would otherwise become hundreds.
-  const auto shallow = [](int depth, Value::parse_event_t, Value&) {
-    if (depth > 8) throw BadRequest{"the body is nested too deeply"};
-    return true;
-  };
+  if (!is_shallow(body)) throw BadRequest{"the body is nested too deeply"};
   try {
-    return body.empty() ? Value::object() : Value::parse(body, shallow);
+    return body.empty() ? Value::object() : Value::parse(body);
   } catch (const Value::exception& error) {
     const std::string_view what = error.what();
     throw BadRequest{fmt::format("the body is not JSON: {:.200}", what.substr(what.find("] ") + 2))};
