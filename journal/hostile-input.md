@@ -48,7 +48,7 @@ at each start, so they follow the formats, and the corpus holds only what once b
 | `tie_line` | 300 runs, then 2 min | Overflow on an absurd time from another machine, in a piece and then in the minutes | its corpus |
 | `sdp` | seconds | A name cut to 64 letters at a space changed when it was read again | `Sdp.ALongNameThatIsCutAtASpaceReadsTheSameAgain` |
 | `show` | minutes | A switch's name of 57 to 60 letters loaded, but its export did not | `ShowFile.ASwitchWhoseNameCouldNotBeListedWithItsColourIsRefused` |
-| `evidence` | seconds, each | The checker overflowed on an absurd clock reading, on an absurd packet number, and on samples of a video stream | `Line.ATimeBeyondAllReckoningIsRefused`, its corpus |
+| `evidence` | seconds, each | The checker overflowed on an absurd clock reading, on an absurd packet number, on samples of a video stream, and on a clock from before 1970 | `Line.ATimeBeyondAllReckoningIsRefused`, `Cadence.AClockFromBefore1970WaitsForTheFirstPicture`, `test_check.py`, its corpus |
 
 No target found a read or a write out of bounds. The parsers had been written for hostile bytes, and the code behind them had
 not been written for hostile *values*. Two of the findings came from round trips, and would never have crashed.
@@ -58,6 +58,11 @@ not been written for hostile *values*. Two of the findings came from round trips
 Address and undefined-behaviour checks found nothing in the ordinary tests. ThreadSanitizer made one report: the show log's
 logger was freed while its writing thread still ran. A reference count inside spdlog, which is not instrumented, very likely
 made that safe; ending the thread first was a change of two lines, and needs no suppression.
+
+Its slowness found more than its checks did. A test with 50,001 edits timed out, because nlohmann's parser takes quadratic
+time over a list of objects when it is given a callback, and ours used one to bound the depth. A body of a million `{}` held
+the API's only thread for longer than we would wait, which was 15 s; it now takes 0.7 s (`RequestReader.AMillionEmptyEditsAreRefused`).
+The fuzzers could not have seen that: their inputs end at 4 KiB.
 
 Clang 14 could not compile the tree. It cannot use GCC 12's views and subranges, nor make an aggregate from parentheses:
 about twenty places were rewritten. A rig's node touches every page that it has mapped, which under a sanitizer is terabytes,

@@ -74,6 +74,7 @@ std::int64_t Cadence::frame_start(std::int64_t frame, std::int64_t ticks_per_sec
 }
 
 std::int64_t Cadence::first_frame_from(std::int64_t tick, std::int64_t ticks_per_second) const {
+  if (tick < 0) return 0;  // there were no pictures before 1970
   const Wide divisor = rate_denominator_ * ticks_per_second;
   return static_cast<std::int64_t>((Wide(tick) * Wide(rate_numerator_) + divisor - 1) / divisor);
 }

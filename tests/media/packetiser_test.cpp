@@ -116,5 +116,7 @@ TEST(Sender, CatchesUpOnALongStallABurstAtATime) {
   EXPECT_EQ(burst(kNoon + 23ms), 6);
 }
 
+TEST(Cadence, AClockFromBefore1970WaitsForTheFirstPicture) { EXPECT_EQ(Cadence(VideoFormat{}).first_from({-5000}), 0); }
+
 }  // namespace
 }  // namespace corvane::media
