@@ -96,10 +96,6 @@ class Hall(Machine):
             f"link set dev far name {leg}", f"address add {machine.addresses[leg]}/16 dev {leg}", f"link set dev {leg} up"
         )
         self.ip(f"link set dev {cable} {f'master {leg}' if self.bridged else ''} up")
-        # The kernel opens the port in its own time, and a join that comes sooner is lost until the next query.
-        deadline = time.monotonic() + 30
-        while self.bridged and "state forwarding" not in self.run("ip", "-details", "link", "show", cable).stdout:
-            assert time.monotonic() < deadline, f"{cable} never came up"
 
 
 @contextlib.contextmanager

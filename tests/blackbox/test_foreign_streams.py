@@ -49,7 +49,10 @@ def start_gstreamer(plant, sdp, depayloader, file):
     roomy = "udpsrc0::buffer-size=4000000 udpsrc2::buffer-size=4000000"
     merge = "legs. ! both. legs. ! funnel name=both forward-sticky-events=false ! rtpjitterbuffer"
     pipeline = f"filesrc location={sdp} ! sdpdemux name=legs {roomy} {merge} ! {depayloader} ! filesink location={file}"
-    return plant.add_guest("gstreamer", 98).start(*gstreamer(pipeline))
+    machine = plant.add_guest("gstreamer", 98)
+    # Its two sockets share a port with SO_REUSEPORT, and this short cut of the kernel's then picks one at random.
+    machine.run("sh", "-c", "echo 0 > /proc/sys/net/ipv4/udp_early_demux", check=True)
+    return machine.start(*gstreamer(pipeline))
 
 
 def await_recording(program, file, size):

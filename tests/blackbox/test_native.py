@@ -1,5 +1,6 @@
 """The same nodes on the kernel's own network: two Linux bridges, and no stand-in switch."""
 
+import ast
 import re
 import sys
 import time
@@ -32,6 +33,14 @@ while True:
         mouth.sendto(os.urandom(random.randrange(200)), target)
 """
 
+# The UDP port and DSCP of each of 2,000 packets that arrive on red.
+MARKS = """
+import socket
+ear = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM)
+ear.bind(("red", 0x0800))
+print({(int.from_bytes(ip[22:24], "big"), ip[1] >> 2) for ip in (ear.recv(99) for _ in range(2000)) if ip[9] == 17})
+"""
+
 
 def start_plant(hall, show):
     """The box plays its own stream from the start, and the amplifier is patched to it live."""
@@ -52,6 +61,8 @@ def test_a_route_patched_live_plays_bit_exact_while_red_and_then_blue_is_pulled(
     noise = write_noise(hall.folder / "music.wav")
     machines, box, amp = start_plant(hall, as_file(SHOW, hall.folder / "show.toml"))
     amp.await_line("plays music")
+    marks = ast.literal_eval(machines["amp"].run(sys.executable, "-c", MARKS).stdout)
+    assert {mark for mark in marks if mark[0] in (319, 320, 5004)} == {(319, 46), (320, 46), (5004, 34)}
     time.sleep(2)
 
     for leg in ("red", "blue"):
