@@ -1,8 +1,8 @@
 // Sends stereo streams of the test signal as raw frames, for bench/receivers. Real senders would take thirty cores.
 //
-//   feeder RED BLUE SENDER FIRST END     two interfaces, then a node's and the streams' places in the show
+//   feeder LEG INTERFACE SENDER FIRST END     the last three are a node's and the streams' places in the show
 //
-// Blue is 2 ms behind red, and in each second both are silent for 20 ms, in turn. It prints each new worst lateness.
+// Blue is 2 ms behind red, and each is silent for 20 ms of each second, in turn. It prints each new worst lateness.
 #include <fmt/format.h>
 #include <linux/if_packet.h>
 
@@ -69,12 +69,12 @@ int main(int count, char** words) {
     streams.push_back(
         {id, media::AudioFormat{}, {show::flow_of(id, sender, Leg::red), show::flow_of(id, sender, Leg::blue)}});
   }
-  Cable red(words[1], Leg::red, streams), blue(words[2], Leg::blue, streams);
+  const Leg leg = words[1] == name(Leg::red) ? Leg::red : Leg::blue;
+  Cable cable(words[2], leg, streams);
   std::int64_t worst_ms = 0;
   for (media::PacketNumber packet = calendar() / 1ms;; ++packet) {
     std::this_thread::sleep_for((packet + 1) * 1ms - calendar());
-    red.send(packet);
-    blue.send(packet - 2);
+    cable.send(leg == Leg::red ? packet : packet - 2);
     if (calendar() / 1ms - packet <= worst_ms) continue;
     fmt::print(stderr, "{}\n", worst_ms = calendar() / 1ms - packet);
   }
