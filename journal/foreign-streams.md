@@ -69,18 +69,29 @@ and all 4 with one leg played. Hence `corvane stream sdp --leg`.
 Of our 64 channels it played one run bit-exact, and in another lost packets 7 ms in. Its socket holds about 90, and
 `sdpdemux` cannot be given more. That case is no longer a test.
 
-**Both conclusions were wrong.** `sdpdemux` takes a second section with the same payload type for part of the first, and
-says "no more pads" after one. So a pipeline that wants only one leg depends on which comes first. One that funnels both
-does not, and is what a user wants anyway. With our ordinary SDP, twelve at a time, each on a machine of its own:
+**Both conclusions were wrong, and so were the next two.** Its sockets can be given more, as children of the element:
+`udpsrc0::buffer-size`. Then 64 channels played in 8 runs of 8. And with our ordinary SDP, twelve at a time:
 
 | Pipeline | Bit-exact from the first sample | Played nothing |
 |---|---|---|
 | one pad linked | 45 of 72 | 27 |
 | both into a funnel, by name | 71 of 72; one broke 4 ms in | 0 |
-| both into a funnel, as they come (the recipe) | 72 of 72 | 0 |
+| both into a funnel, as they come | 72 of 72 | 0 |
 
-And its sockets can be given more, as children of the element: `udpsrc0::buffer-size`. Then 64 channels played in 8 runs
-of 8. The SDP itself needed no change.
+So we blamed a race to link the pads. But the test now also cut red, and it failed three times in six: the funnel had
+often been playing one leg. We blamed a bridge port that opened late, waited for it, and failed again. The guest's UDP
+counters then showed both legs read, and GStreamer's log showed one socket that never woke. Twenty lines of Python did
+the same, with two sockets on one port, each in its own group:
+
+| | Each socket got its own group |
+|---|---|
+| `SO_REUSEPORT`, which GStreamer sets | 2 of 6. In the rest, one socket got both and the other nothing |
+| without it, as ours are | 6 of 6 |
+| with it, and `net.ipv4.udp_early_demux=0` | 6 of 6 |
+
+So it is the kernel (7.3 here), and the recipe has that setting. With it all three pipelines played 24 times in 24.
+Another port for blue would also avoid it, and was not
+tried: it would change every stream on the wire for one peer on some kernels.
 
 ## Judging a stream that nobody saw sent
 

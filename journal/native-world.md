@@ -5,7 +5,8 @@
 The rig's nodes already have a whole stack down to Ethernet, so the short way was a packet socket under it. That needs
 `cap_net_raw` for every device, hides the node from the machine's firewall and tools, and leaves two stacks answering for
 one address. So hosts are written against datagrams (`platform::Network`), and the native world gives them kernel UDP.
-Raw frames are used only at the wall socket, where they are the point.
+Raw frames were at first used only at the wall socket, where they are the point. Incoming media has since moved to a
+packet ring, for [speed](native-receiver.md).
 
 ## Hundreds of joins
 

@@ -44,3 +44,7 @@ rate is not known, so it then checks for clicks and skips the pitch, saying why.
 Twenty ppm is only 11 samples in an 11 s test, and any buffer hides that. So "no click" proves little alone. The test
 also measures the tone's pitch in show time, where it must be 20 ppm flat, and a modelled card runs at 300 ppm for a
 minute, which is 18 ms against 7 ms of slack.
+
+A second reader later undid all three of those concessions: the link goes down again, nothing is skipped, and the pitch
+must be within 10 ppm. On quiet cores it passed four times in four, at 18.7 to 24.2 ppm, with no change to the loop. So the
+stalls were probably a busy machine's, and not the link's.
