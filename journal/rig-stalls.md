@@ -58,7 +58,7 @@ behind. Seed 3959247677 of bad-night broke `play` and `rejoin` that way (109 ms,
 
 We took a share between the first two, pinned. Controllers and dying nodes now keep off the real-time cores, a backlog is taken
 in smaller batches, and a small plant sits on four cores however many there are. Seven runs then held (docs/benchmarks.md),
-which does not prove that a slower day would. Clock-wars' flood still overloads the plant. Ordinary priority was not compared.
+which does not prove that a slower day would. Ordinary priority was not compared.
 
 ## The pause every two minutes
 
@@ -90,3 +90,22 @@ The test of two runs at once failed: the one without privileges needed 324 ms wh
 themselves to the same four of 24 cores, and the one at real-time priority took them. A run that is refused that priority
 now pins nothing. Two privileged runs still share those cores. An earlier failure of that test, on four cores of a busy
 machine, was in the privileged run (209 ms), and is unexplained.
+
+## A host that withholds its cores
+
+Six of the baseline's ten runs broke (docs/benchmarks.md). The first did so at 51.8 s of clock-wars, while the grandmaster's
+cables flap, with a host stall of 45 ms. The guess was a storm of election traffic. The same flap by itself, with every
+process's time sampled each 150 ms, showed none, and the next clock-wars held. A stall is likely, but nothing recorded one.
+
+So the other nine ran beside a sampler of the kernel's `steal` time. Its worst sample, meant to be 200 ms long and so to hold 6.4 s of the 32 cores:
+
+| Runs | Stolen in the worst sample | Verdict |
+|---|---|---|
+| four | 0.01 to 1.1 s | all held |
+| five, in one quarter of an hour | 6.3 to 28 s, so that the sampler itself was held up | all broken |
+
+Where both were printed, the seconds with most late packets were those with most stolen. No seating plays through that, but two things are ours:
+
+- **Consoles lost their grandmaster too.** Their timing messages wait in the same ring as the media, and are lost with it when it fills.
+  A real card has a queue for each class. That is the likely reason, and it has not been tried.
+- **`host_stall_ms` understates such a host.** It said 48 ms of a run in which the machine lost most of its time for seconds.
