@@ -42,8 +42,6 @@ def test_every_link_and_node_event_is_done_and_survived(tmp_path, cables):
     assert_only_faults_made_gaps(run.report)
 
 
-# It belongs in `make test`, and goes back when it passes on every such machine: see docs/benchmarks.md.
-@pytest.mark.soak
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 24, reason="the full-size rig run needs 24 cores")
 def test_the_whole_festival_plays_through_failures(tmp_path):
     run = rehearse(tmp_path, REPOSITORY / "shows" / "stenholt.toml", SHORT_NIGHT, *LATENCY)
