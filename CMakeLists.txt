@@ -71,6 +71,10 @@ link_embedded_files(corvane_api)
 
 add_executable(corvane src/main.cpp)
 target_link_libraries(corvane PRIVATE corvane_cli)
+include(cmake/whole_program.cmake)
+optimise_as_one(corvane LAYERS wire timing media fabric nodes physics
+  SOURCES src/worlds/rig/node_process.cpp src/worlds/rig/*_cables.cpp src/worlds/rig/ring.cpp src/worlds/rig/bundle.cpp
+          src/worlds/rig/freight.cpp src/worlds/rig/depot.cpp)
 include(cmake/install.cmake)
 
 enable_testing()
