@@ -42,9 +42,9 @@ void declare_rig(CLI::App& options, rig::Settings& settings) {
   declare_tick("--switch-tick-us", settings.switch_tick,
                "Between a switch's turns: 250, or 1000 from 50 ms of latency");
   declare_tick("--host-tick-us", settings.host_tick, "Between any other node's: 1000, or 2000 to 4000 likewise");
-  options.add_option("--bundle-bytes", settings.bundle_bytes, "The longest datagram on a cable")
+  options
+      .add_option("--bundle-bytes", settings.bundle_bytes, "The longest datagram on a cable: 16000, or 60000 if big")
       ->check(CLI::Range(512, 65'507))
-      ->capture_default_str()
       ->group(kGroup);
 }
 

@@ -123,7 +123,7 @@ Result<> PatchPanel::stamp_arrivals() const {
 }
 
 Wiring PatchPanel::wiring_of(const show::Show& show, NodeId node) const {
-  Wiring wiring{run_, settings_.bundle_bytes};
+  Wiring wiring{run_, settings_.bundle_bytes.value()};
   for (const CableSocket& socket : sockets_[node]) wiring.sockets.push_back(socket.descriptor());
   for (const auto& [far, inwards] : leads_[node]) {
     const std::vector<CableSocket>& sockets = sockets_[far.node];

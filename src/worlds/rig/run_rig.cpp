@@ -7,14 +7,21 @@
 namespace corvane::worlds {
 namespace {
 
-/// Sockets are the more lifelike, but cost twice the cores, which a big plant cannot spare (journal/rig-full-size.md).
+/// Sockets are the more lifelike, but cost half as many cores again, which a big plant cannot spare
+/// (journal/rig-full-size.md).
 constexpr double kMostCoresOverSockets = 8;
+
+/// Long ones cost less for each byte, and every node a megabyte to receive them in (journal/cables.md).
+constexpr std::size_t kBundleBytes = 16'000;
+constexpr std::size_t kLongBundleBytes = 60'000;
 
 rig::Settings with_choices_made(rig::Settings settings, const show::Show& show) {
   const bool big = settings.berth || show::census_of(show).busy_cores() > kMostCoresOverSockets;
   if (!settings.cables) settings.cables = big ? rig::CableKind::memory : rig::CableKind::sockets;
   const bool hurried = !settings.berth && !rig::Settings::is_relaxed(show);
   if (!settings.schedule) settings.schedule = hurried ? rig::Schedule::relay : rig::Schedule::ticks;
+  const bool long_bundles = big && settings.cables == rig::CableKind::sockets;
+  if (!settings.bundle_bytes) settings.bundle_bytes = long_bundles ? kLongBundleBytes : kBundleBytes;
   return settings;
 }
 

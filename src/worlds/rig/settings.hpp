@@ -30,9 +30,9 @@ struct Settings {
   bool understudies = true;
   std::optional<Duration> switch_tick;
   std::optional<Duration> host_tick;
-  bool dockets = true;                ///< over rings, for media between switches
-  std::size_t bundle_bytes = 16'000;  ///< the longest datagram on a cable
-  bool rehearsal = true;              ///< `status` and `fault` prefer a plant that is not one
+  bool dockets = true;                      ///< over rings, for media between switches
+  std::optional<std::size_t> bundle_bytes;  ///< the longest datagram on a cable, else run_rig() chooses
+  bool rehearsal = true;                    ///< `status` and `fault` prefer a plant that is not one
   std::map<NodeId, ControllerPost> controllers;
   worlds::Intercom* intercom = nullptr;  ///< to them, for the crew's events
   std::optional<fleet::Berth> berth;     ///< where several machines share the show
