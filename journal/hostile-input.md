@@ -31,7 +31,8 @@ same. PTP is 50 messages a second on a port, so there a signature is cheap, and 
 bytes, and the longest message had no room, so a path now holds 38 clocks and not 42. A wall socket may no longer offer
 time under our own election, which covers a show without a key.
 
-Wrong guesses. The first forged leader did nothing, and looked like a pass: it claimed seniority 0, and the later wins. The
+Wrong guesses. "Other clocks skip a TLV": when the tests among stock clocks were given a key, ptp4l 3.1 called every Sync a
+bad message. On a Sync the signature now trails the length that the header gives. The first forged leader did nothing, and looked like a pass: it claimed seniority 0, and the later wins. The
 first limit on memberships at the edge, 2,560, broke a test in which one host rightly joins 4,700.
 
 ## What the fuzzers found

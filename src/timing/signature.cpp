@@ -28,13 +28,17 @@ Signature signature_of(Bytes message, const Key& key) {
 
 }  // namespace
 
-void sign(ByteWriter& message, const Key& key) {
+Bytes sign(ByteWriter& message, const Key& key) {
+  // linuxptp 3 refuses a Sync whose length takes in a TLV. So there it trails the message, in the same datagram.
+  const bool trails = wire::ptp::finish(message)[0] == static_cast<std::uint8_t>(wire::ptp::Type::sync);
   MutableBytes room;
   wire::ptp::write_tlv(message, wire::ptp::TlvType::organization_extension, [&] {
     message.sized<6>(kSignatureTag);
     room = message.take(sizeof(Signature));
   });
-  copy_bytes(signature_of(wire::ptp::finish(message), key), room.data());
+  if (!trails) wire::ptp::finish(message);
+  copy_bytes(signature_of(message.written(), key), room.data());
+  return message.written();
 }
 
 bool is_signed(Bytes message, const Key& key) {

@@ -6,8 +6,8 @@
 
 namespace corvane::timing {
 
-/// Ends the message with the TLV. It covers all but the correctionField, which transparent clocks must change.
-void sign(ByteWriter& message, const Key& key);
+/// In place of ptp::finish(). It covers all but the correctionField, which transparent clocks must change.
+Bytes sign(ByteWriter& message, const Key& key);
 
 bool is_signed(Bytes message, const Key& key);
 

@@ -85,10 +85,10 @@ void Voice::write_stance(ByteWriter& out, LocalTime now, double shortest) const 
 }
 
 void Voice::send(ByteWriter& out, const ptp::Message& message, wire::Ipv4 to) {
-  if (settings_.key) sign(out, *settings_.key);
+  const Bytes payload = settings_.key ? sign(out, *settings_.key) : ptp::finish(out);
   const std::uint16_t udp_port = ptp::is_event(message.type) ? ptp::kEventPort : ptp::kGeneralPort;
   transmitter_.transmit(message.source.number - 1,
-                        {{{}, udp_port}, {to, udp_port}, wire::dscp_of(wire::Traffic::timing), ptp::finish(out)},
+                        {{{}, udp_port}, {to, udp_port}, wire::dscp_of(wire::Traffic::timing), payload},
                         ticket_of(message.type, message.sequence));
 }
 

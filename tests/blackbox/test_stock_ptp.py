@@ -23,6 +23,7 @@ pytestmark = pytest.mark.realtime
 
 SHOW = """
 name = "Among strangers"
+key = "so that all our PTP is signed"
 latency = "100ms"
 election = "{election}"
 ptp_domain = {domain}
