@@ -10,7 +10,7 @@ Unless it says otherwise, a figure is one run of Stenholt at 100 ms, 8 or 9 s lo
 machine on which other work kept up to a dozen cores busy. Its cores differ twofold in speed from minute to minute.
 Loads are sampled late in the run. "All" is the report's `cores`, which in so short a run is inflated by the start.
 
-A profile put 3.5 of the switches' 6.6 cores in three places: reading the ring, taking a buffer from the pool, and
+A profile put 3.2 of the switches' 6.6 cores in three places: reading the ring, taking a buffer from the pool, and
 writing the ring. Each is a miss in the cache, and so is the 0.8 of a core that the devices spent on their own pools. So the
 cure had to be fewer lines touched, and not fewer instructions.
 
