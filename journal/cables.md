@@ -36,7 +36,11 @@ overran. But then a burst that nobody planned for would have lost frames, so a f
 In the last run one hosts' core was 75% full while the switches' were under a third, so the hosts now get more of the cores.
 With that, short-night held (seed 1: 12.0 cores, 6,227 MiB, 94 ms at worst, host stall 12 ms), and one of two further quiet
 runs on the busy machine still broke `play` (138 ms, host stall 9 ms, again a host that was late for 15% of its turns).
+Both of those had understudies, and the earlier ones had none.
 Dockets cost 540 MiB. The last switch still copies a frame once for each device, which is a quarter of what switches now spend.
+
+The test of a paused machine then failed six times of six, with the gateways 100 to 190 ms late, and dockets were the
+suspect. Two of the six had none. It passed with dockets and without understudies twice of twice, and with neither twice of twice.
 
 ## Sockets
 
