@@ -36,7 +36,7 @@ overran. But then a burst that nobody planned for would have lost frames, so a f
 In the last run one hosts' core was 75% full while the switches' were under a third, so the hosts now get more of the cores.
 With that, short-night held (seed 1: 12.0 cores, 6,227 MiB, 94 ms at worst, host stall 12 ms), and one of two further quiet
 runs on the busy machine still broke `play` (138 ms, host stall 9 ms, again a host that was late for 15% of its turns).
-Both of those had understudies, and the earlier ones had none.
+These three runs had understudies, and those in the table had none.
 Dockets cost 540 MiB. The last switch still copies a frame once for each device, which is a quarter of what switches now spend.
 
 The test of a paused machine then failed six times of six, with the gateways 100 to 190 ms late, and dockets were the
@@ -48,8 +48,10 @@ suspect. Two of the six had none. It passed with dockets and without understudie
 |---|---|---|---|---|---|
 | before | 60% | 10.6 | 12.4 | 26.3 | 194, 47 ms: **broken** |
 | devices borrow, listeners tick at 4 ms, measured seats, bundles of 60,000 bytes | 46% | 9.1 | 8.8 | 21.1 | 84, 9 ms |
-| the same again | | 10.9 | 10.1 | 23.8 | 200, 50 ms: **broken** |
-| the same with bundles of 16,000 | | 11.2 | 10.6 | 25.5 | 194, 52 ms: **broken** |
+| the same, with understudies | | 10.9 | 10.1 | 23.8 | 200, 50 ms: **broken** |
+| with understudies, and bundles of 16,000 | | 11.2 | 10.6 | 25.5 | 194, 52 ms: **broken** |
+
+So sockets are not yet shown to hold at full size. `make soak` has the test, for a quiet machine of 32 cores.
 
 `micro_bench --benchmark_filter=sockets` sends a turn's datagrams and reads them again on one core, with a warm cache.
 That shows the most that each trick could save. The plant sends roughly 700,000 datagrams a second, by estimate.
