@@ -69,7 +69,9 @@ Span evenly_delayed(const show::Show& show, const History& history, LinkId link,
     blind += unwitnessed_by(show, history, end, comes);
   }
   for (const LinkEpisode& other : history.link(link)) {
-    if (&other != &episode && &other != twin && other.troubles_timing()) blind += other.span;
+    if (&other == &episode || &other == twin || !other.troubles_timing()) continue;
+    // Once it has come, the ends go on measuring each other through light loss.
+    blind += other.is_light_loss() ? other.span & comes : other.span;
   }
   blind &= between(start_of(comes), end_of(episode.span));
   const TrueTime until = blind.empty() ? end_of(episode.span) : start_of(*blind.begin());

@@ -4,6 +4,7 @@
 #include <bit>
 #include <utility>
 
+#include "audit/limits.hpp"
 #include "base/overloaded.hpp"
 
 namespace corvane::audit {
@@ -40,6 +41,11 @@ double LinkEpisode::loss() const {
                                },
                                [](const auto&) { return 0.0; }},
                     fault.impairment);
+}
+
+bool LinkEpisode::is_light_loss() const {
+  const auto* random = std::get_if<show::RandomLoss>(&fault.impairment);
+  return loss() > 0 && loss() * (random != nullptr ? random->burst : 1) <= kLightLoss;
 }
 
 Spans LinkEpisode::bites() const {
@@ -141,15 +147,17 @@ void History::add_outside(NodeId node, const show::NodeFault& fault, Span span) 
   note(span);
 }
 
-// The records of which packets its faults harmed are gone too.
+// The records of which packets were harmed as they left it are gone too. Those that came to it are its neighbours'.
 void History::note_unwitnessed(NodeId node, Span span, const show::Show& show) {
   nodes_[node].unwitnessed += span;
   for (const LinkId link : show.nodes[node].ports) {
+    const show::Direction out = show.links[link].upper.node == node ? show::Direction::down : show::Direction::up;
     for (const LinkEpisode& episode : std::vector(links_[link])) {
-      if (!intersects(episode.span, span)) continue;
-      show::LinkFault on_media = episode.fault;
-      on_media.traffic.bits &= static_cast<std::uint8_t>(~show::TrafficSet::only(wire::Traffic::timing).bits);
-      links_[link].push_back({on_media, episode.span & span, true});
+      for (const wire::Traffic media : {wire::Traffic::audio, wire::Traffic::video}) {
+        if (episode.drops_carrier() || !episode.touches(out, media)) continue;
+        for (const Span bite : episode.bites() & span)
+          links_[link].push_back({{episode.fault.impairment, out, show::TrafficSet::only(media)}, bite, true});
+      }
     }
   }
 }

@@ -26,6 +26,7 @@ struct LinkEpisode {
 
   /// The share of frames that it loses while it bites: all, for a cut or a flap.
   double loss() const;
+  bool is_light_loss() const;
 
   /// When it bites: all its span, or a flap's times down.
   Spans bites() const;

@@ -13,11 +13,6 @@ using show::Direction;
 
 std::size_t index_of(Direction direction) { return static_cast<std::size_t>(direction); }
 
-bool is_light_loss(const LinkEpisode& episode) {
-  const auto* random = std::get_if<show::RandomLoss>(&episode.fault.impairment);
-  return episode.loss() > 0 && episode.loss() * (random != nullptr ? random->burst : 1) <= kLightLoss;
-}
-
 /// A switch that is unaware of PTP delays it by an amount that nobody can measure, as a delay fault does.
 bool is_built_unsound(const show::Show& show, const show::Link& link) {
   const auto unaware = [&](show::LinkEnd end) { return show.nodes[end.node].ptp == timing::SwitchKind::unaware; };
@@ -60,7 +55,7 @@ void Reach::plan(LinkId link, Direction direction, const LinkEpisode& episode, S
   const auto* flap = std::get_if<show::Flap>(&episode.fault.impairment);
   if (episode.loss() < 1 || (flap != nullptr && flap->up < kShortestUptime)) {
     for (const Span span : Spans(episode.span) - even) {
-      plan(is_light_loss(episode) ? way.lossy : way.unsound, span, node);
+      plan(episode.is_light_loss() ? way.lossy : way.unsound, span, node);
       plan(fitful_, span, node);
     }
     if (!is_empty(even)) plan(way.evenly_delayed, even, node);

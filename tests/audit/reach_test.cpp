@@ -121,6 +121,11 @@ TEST_F(EvenDelay, IsNotWhenAnEndWasAsleepAsItCame) {
   history_.add_outside(id("bar-amp"), show::Freeze{}, between(TrueTime{} + 4s, TrueTime{} + 6s));
   EXPECT_EQ(way_with({50us, 50us}, 20s), "possible");
 }
+TEST_F(EvenDelay, IsStillSoundAfterALaterSpellOfLightLoss) {
+  history_.add_outside(show::find_link(show_, "bar-amp.red").value(), {show::RandomLoss{0.05}},
+                       between(TrueTime{} + 10s, TrueTime{} + 12s));
+  EXPECT_EQ(way_with({50us, 50us}, 20s), "sound");
+}
 
 TEST_F(Reaching, LightLossIsUsable) { EXPECT_EQ(way_over_red_with({show::RandomLoss{0.05}}), "usable"); }
 TEST_F(Reaching, HeavyLossIsNot) { EXPECT_EQ(way_over_red_with({show::RandomLoss{0.4}}), "possible"); }
