@@ -59,6 +59,7 @@ Json figures(const Report& report, const evidence::Measurements& measured) {
           {"election_s", in_s(clocks.election)},
           {"cold_start_s", in_s(report.cold_start)},
           {"power_on_to_playing_s", in_s(report.power_on_to_playing)},
+          {"power_on_to_last_route_s", in_s(report.power_on_to_last_route)},
           {"unexcused_unlocked_s", in_s(clocks.unexcused_unlocked)},
           {"locked_share", clocks.locked_share()},
           {"all_locked_at_end", clocks.all_locked_at_end},

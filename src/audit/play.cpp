@@ -120,6 +120,11 @@ void PlayJudge::judge(TrueTime until, TrueTime heard) {
   books_.excuses.forget_before(until - 1s);
 }
 
+/// Whether all the tables that a receiver has `ever` had play the same on `output`.
+static bool is_on_every_disk(const Patchwork& ever, media::OutputId output) {
+  return std::ranges::any_of(ever.feeds, [&](const Feed& feed) { return feed.feeds(output) && ever.is_certain(feed); });
+}
+
 void PlayJudge::close(const Key& key, Ledger& ledger) {
   ledger.close();
   const auto [node, life, output, stream] = key;
@@ -135,8 +140,9 @@ void PlayJudge::close(const Key& key, Ledger& ledger) {
   const NodeHistory& sender = hearing_.history.node(hearing_.show.streams[stream].sender);
   const std::optional<std::size_t> sending = sender.life_at(*ledger.first_played());
   TrueTime possible = sending ? std::max(powered, start_of(sender.lives[*sending])) : powered;
-  // Nor, for a route that its disk had lost, the time until a controller could be reached.
-  if (contains(intent.behind(), powered.ns)) {
+  note_worst(hearing_.report.power_on_to_last_route, *ledger.first_played() - possible);
+  // Nor, for a route that its disk may have lost, the time until a controller could be reached.
+  if (contains(intent.behind(), powered.ns) && !is_on_every_disk(intent.during({}, powered), output)) {
     const TrueTime met = first_clear(intent.out_of_touch(), powered, 1ns);
     if (met - kRelearning < *ledger.first_played()) possible = std::max(possible, met - kRelearning);
   }

@@ -89,8 +89,9 @@ struct Report {
   ClockFigures clocks;
   FleetFigures fleet;
   RouteFigures routes;
-  std::optional<Duration> cold_start;           ///< until every device has locked and every route has played
-  std::optional<Duration> power_on_to_playing;  ///< the slowest, of devices powered on in mid-show
+  std::optional<Duration> cold_start;              ///< until every device has locked and every route has played
+  std::optional<Duration> power_on_to_playing;     ///< the slowest, of devices powered on in mid-show
+  std::optional<Duration> power_on_to_last_route;  ///< the same, with any wait for an absent controller
   std::optional<Percentiles> route_ack;
   Chronicle chronicle;
 

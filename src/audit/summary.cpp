@@ -107,7 +107,10 @@ std::vector<std::pair<std::string, std::string>> other_figures(const Report& rep
                                          ? in_words(*report.cold_start) + " until all were locked and playing"
                                          : "some device never locked, or some route never played");
   if (report.power_on_to_playing) {
-    figures.emplace_back("Restart", in_words(*report.power_on_to_playing) + " from power to playing, at worst");
+    std::string words = in_words(*report.power_on_to_playing) + " from power to playing, at worst";
+    if (report.power_on_to_last_route > report.power_on_to_playing)
+      words += "; " + in_words(*report.power_on_to_last_route) + " with the wait for an absent controller";
+    figures.emplace_back("Restart", std::move(words));
   }
   if (report.clocks.bounds_claimed > 0) {
     figures.emplace_back("Error bounds",

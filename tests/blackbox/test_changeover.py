@@ -179,6 +179,19 @@ def test_a_straggler_with_no_excuse(forged):
     assert_names(forged, ack="missed the scene's sample")
 
 
+def test_a_straggler_that_had_no_show_time_when_asked_but_had_it_long_before_the_sample(tmp_path):
+    scenario = """duration = "9s"
+        event = [{ at = "7s", do = "swap-route", node = "bar-amp", stream = "fills", together = true }]"""
+    forged = Forgery(rehearse(tmp_path, CLUB, scenario, "--sim"), tmp_path)
+    request = forged.find("controller", "request")[0]
+    request[6] = ahead = 5_200_000_000
+    for record in [record for record in forged.records("controller") if record[0] == request[0]]:
+        record[0] -= ahead
+    forged.check().assert_holds("ack")
+    forged.find("controller", "settled")[0][4] = 1
+    assert_names(forged, ack="missed the scene's sample")
+
+
 def etcd_was_down(tmp_path, at, disk="kept"):
     faults = tmp_path / "faults.toml"
     faults.write_text(f'event = [{{ at = "{at}s", for = "1s", do = "power-off", store = "etcd", disk = "{disk}" }}]')
@@ -205,6 +218,12 @@ def test_a_frozen_controller_is_no_excuse_for_a_change_of_mind(forged, tmp_path)
     forged.add("controller", acknowledged[0] - 1, *acknowledged[1:4], "superseded", *acknowledged[5:])
     (tmp_path / "faults.toml").write_text('event = [{ at = "7s", for = "100ms", do = "freeze", node = "controller" }]')
     assert "had failed, and then" in forged.check("--faults", tmp_path / "faults.toml").stdout
+
+
+def test_a_route_that_every_disk_holds_is_timed_from_the_power_up_though_no_controller_runs(honest, forged):
+    assert honest.report["power_on_to_playing_s"] < 2 < 4.8 < honest.report["power_on_to_last_route_s"]
+    forged.remove("wedge-2", [played for played in forged.find("wedge-2", "played", 16, 21.5) if played[2] == 0])
+    assert forged.check().report["power_on_to_playing_s"] > 4
 
 
 def test_a_removed_route_that_returns_after_a_restart(forged):

@@ -66,6 +66,18 @@ TEST(Changeover, AnOutputThatIsGivenADeadStreamReportsAllOfItsSilence) {
   EXPECT_GT(reported("amp-2"), 4'000);
 }
 
+TEST(Changeover, APlainSwapToADeadStreamKeepsTheOldRouteOrElseReportsItsSilence) {
+  const Rehearsal run(kShow, R"(
+    duration = "12s"
+    event = [{ at = "4s", for = "6s", do = "cut", node = "box", traffic = "media" },
+             { at = "5s", do = "swap-route", node = "amp-{1..2}", stream = "mics" },
+             { at = "6s", for = "100ms", do = "power-off", node = "amp-2" }])");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::ack}));
+  EXPECT_EQ(run.report().routes.acknowledged, 2);
+  EXPECT_TRUE(run.facts<media::Gap>("amp-1").empty());
+  EXPECT_FALSE(run.facts<media::Gap>("amp-2").empty());
+}
+
 TEST(Changeover, ASwapWhoseJoinsAreSlowHasNoGap) {
   const Rehearsal run(kShow, R"(
     duration = "10s"
@@ -85,6 +97,7 @@ TEST(Changeover, ARackOnAnOldDiskIsNotTimedForTheRoutesThatNoControllerCouldGive
   EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::keep}));
   EXPECT_GT(*run.report().power_on_to_playing, 1s) << "it waits that long for a controller";
   EXPECT_LT(*run.report().power_on_to_playing, 2s);
+  EXPECT_GT(*run.report().power_on_to_last_route, 6500ms) << "but the wait is told";
 }
 
 TEST(Changeover, ARecallThatWasRefusedBeforeItsSceneWasSavedIsRecordedOnce) {
