@@ -1,4 +1,4 @@
-// Every kind of trouble that the swarm can make. A new kind is one function and one line in all_mischief(bool harsh).
+// Every kind of trouble that the swarm can make. A new kind is one function and one line in all_mischief().
 #pragma once
 
 #include <span>

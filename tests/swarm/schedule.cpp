@@ -43,7 +43,7 @@ Duration add_storm(const show::Show& show, const std::vector<Mischief>& repertoi
 
 /// An asymmetry shows only as a change of round trip. Where neither end of the link can remember the round trip from
 /// before, no measurement can see it (docs/timing.md, "Limits"). Two clocks that meet through a transparent switch
-/// first measure each other when one comes to follow the other, which may be at any time.
+/// first measure each other at any time. Their oscillators could often tell, but are not asked: F17 in docs/audit.md.
 bool is_unseeable(const show::Show& show, const Event& delay, const std::vector<Event>& events) {
   return std::ranges::any_of(delay.delayed, [&](LinkId link) {
     const auto forwards = [&](show::LinkEnd end) { return show.nodes[end.node].forwards_ptp(); };

@@ -32,7 +32,7 @@ struct Path {
     return [this, &queue](Bytes content, Way way) {
       EXPECT_LE(content.size(), kSpec.content_bytes);
       if (random.chance(loss)) return;
-      for (int copies = 1 + random.chance(loss / 5); copies > 0; --copies)
+      for (int copies = 1 + random.chance(loss > 0 ? 0.1 : 0); copies > 0; --copies)
         queue.emplace_back(Buffer(content.begin(), content.end()), way);
     };
   }
