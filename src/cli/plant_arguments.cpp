@@ -22,7 +22,7 @@ void declare_rig(CLI::App& options, rig::Settings& settings) {
           [&](const std::string& kind) {
             settings.cables = kind == "memory" ? rig::CableKind::memory : rig::CableKind::sockets;
           },
-          "UDP sockets, or rings in shared memory, which a plant of over 8 cores gets")
+          "UDP sockets, or rings in shared memory, which a big plant or a latency under 50 ms gets")
       ->check(CLI::IsMember({"sockets", "memory"}))
       ->group(kGroup);
   options
@@ -34,13 +34,13 @@ void declare_rig(CLI::App& options, rig::Settings& settings) {
           "Nodes wake at every tick, or in a relay as packets reach them, as they do under 50 ms of latency")
       ->check(CLI::IsMember({"ticks", "relay"}))
       ->group(kGroup);
-  options
-      .add_flag("--understudies,!--no-understudies", settings.understudies, "Spare cores stand in for a stalled one")
+  options.add_flag("--understudies", settings.understudies, "Spare cores stand in for a stalled one")
+      ->excludes("--machines")
       ->group(kGroup);
   options.add_flag("!--no-dockets", settings.dockets, "Over rings, copy the whole of every frame at every switch")
       ->group(kGroup);
   declare_tick("--switch-tick-us", settings.switch_tick,
-               "Between a switch's turns: 250, or 1000 from 50 ms of latency");
+               "Between a switch's turns, or the steps of a relay: 125 to 1000 unless given");
   declare_tick("--host-tick-us", settings.host_tick, "Between any other node's: 1000, or 2000 to 4000 likewise");
   options
       .add_option("--bundle-bytes", settings.bundle_bytes, "The longest datagram on a cable: 16000, or 60000 if big")

@@ -15,11 +15,17 @@ constexpr double kMostCoresOverSockets = 8;
 constexpr std::size_t kBundleBytes = 16'000;
 constexpr std::size_t kLongBundleBytes = 60'000;
 
-rig::Settings with_choices_made(rig::Settings settings, const show::Show& show) {
+/// The switches of a small plant finish a turn over rings in this long, so its relay need not wait for more.
+constexpr Duration kShortRelayStep = 125us;
+
+rig::Settings with_choices_made(rig::Settings settings, const show::Show& show, physics::Stamps stamps) {
   const bool big = settings.berth || show::census_of(show).busy_cores() > kMostCoresOverSockets;
-  if (!settings.cables) settings.cables = big ? rig::CableKind::memory : rig::CableKind::sockets;
   const bool hurried = !settings.berth && !rig::Settings::is_relaxed(show);
+  const bool rings = big || (hurried && stamps == physics::Stamps::phy);
+  if (!settings.cables) settings.cables = rings ? rig::CableKind::memory : rig::CableKind::sockets;
   if (!settings.schedule) settings.schedule = hurried ? rig::Schedule::relay : rig::Schedule::ticks;
+  const bool quick = !big && settings.cables == rig::CableKind::memory && settings.schedule == rig::Schedule::relay;
+  if (!settings.switch_tick && quick) settings.switch_tick = kShortRelayStep;
   const bool long_bundles = big && settings.cables == rig::CableKind::sockets;
   if (!settings.bundle_bytes) settings.bundle_bytes = long_bundles ? kLongBundleBytes : kBundleBytes;
   return settings;
@@ -29,7 +35,7 @@ rig::Settings with_choices_made(rig::Settings settings, const show::Show& show) 
 
 Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenario, const RunOptions& options,
                            const rig::Settings& settings) {
-  const rig::Settings chosen = with_choices_made(settings, show);
+  const rig::Settings chosen = with_choices_made(settings, show, options.stamps);
   const rig::HostTime began = rig::host_now();
   const std::vector<rig::Core> cores = rig::allowed_cores();
   const std::optional<std::string> warning = settings.berth ? std::nullopt : rig::too_small(show);

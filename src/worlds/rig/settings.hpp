@@ -27,7 +27,7 @@ enum class Schedule { ticks, relay };
 struct Settings {
   std::optional<CableKind> cables;   ///< else run_rig() chooses
   std::optional<Schedule> schedule;  ///< likewise
-  bool understudies = true;
+  bool understudies = false;
   std::optional<Duration> switch_tick;
   std::optional<Duration> host_tick;
   bool dockets = true;                      ///< over rings, for media between switches
