@@ -42,9 +42,12 @@ Result<std::unique_ptr<Fleet>> Fleet::join(const show::Show& show, const worlds:
                                            rig::ProcessPlant& plant) {
   const Berth& berth = *settings.berth;
   std::unique_ptr<Fleet> fleet(new Fleet(berth, options.out));
-  const auto plug_in = [&plant, kernel = options.stamps == physics::Stamps::kernel](rig::HostTime epoch) {
-    const rig::HostClocks clocks = rig::HostClocks::of(rig::RigClock(epoch, &plant.correction()));
-    return plant.plug_in_gateway(kernel ? std::optional(clocks) : std::nullopt);
+  // Touching the rings can take a second, which the countdown cannot spare. Only kernel stamps must wait for the epoch.
+  const auto ready = std::make_shared<std::unique_ptr<rig::Cables>>();
+  if (options.stamps != physics::Stamps::kernel) *ready = plant.plug_in_gateway(std::nullopt);
+  const auto plug_in = [&plant, ready](rig::HostTime epoch) {
+    if (*ready) return std::move(*ready);
+    return plant.plug_in_gateway(rig::HostClocks::of(rig::RigClock(epoch, &plant.correction())));
   };
   fleet->gateway_.emplace(show, berth, std::move(socket), plug_in, plant.correction(), seating.gateway,
                           std::max(settings.switch_tick_of(show), kShortestTick));
