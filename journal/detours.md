@@ -33,15 +33,16 @@ red switch and its own machine are often the same one, and its blue switch's mac
 The receiver decides, since only it can see a stall. It pleads through each prompt machine in turn, and the sender
 answers by the same way. The third machine passes the datagram on as it is.
 
-## It took four attempts
+## It took five attempts
 
 | | Rule | Result |
 |---|---|---|
 | 1 | The sender goes on sending straight as well. | `play` held twice on 8 machines (runs 18, 19). On 80, two machines fell a second behind and stayed there (20): every piece came twice or more. |
 | 2 | It keeps new pieces off the stalled path, and later asks get a fifth of the line's pace. | A machine capped below its load for 1 s, and then at 1.3 times it, recovered in 2.5 s (21). But one whose paths all slowed for 300 ms crawled (24). |
 | 3 | No detour when most paths stall at once. | No machine stayed behind on 80, but two fell a second behind for a moment (26). **We guessed that this rule had denied them a detour**, and took it out: four machines then stayed behind (27). |
-| 4 | The rule again. A line may waste 3% on second copies, and then takes no detour until it has saved up. A show with latency to spare sits out a tenth of it. | Runs 28 and on. |
+| 4 | The rule again. A line may waste 3% on second copies, and then takes no detour until it has saved up. A show with latency to spare sits out a tenth of it. | Two of three held (28 to 30). In the third one path was too narrow for 30 s, and going back to it again and again used up the 3%. |
+| 5 | A path that stalls again at once is left to rest, for 0.5, 2 and then 8 s. | Two of three held on the same machines (33 to 35). 6,000 devices did not (38). |
 
 A path that is only *full* looks like one that has stalled, and fetching what it holds fills the machine more. In the
 model of `tests/worlds/fleet/tie_line_test.cpp`, attempt 3 recovered with 50% of bandwidth to spare, and run 27's did
-not. Attempt 4 recovers with 15%. That test was failing when run 27 began, and we should have waited for it.
+not. Attempts 4 and 5 recover with 15%. That test was failing when run 27 began, and we should have waited for it.

@@ -58,13 +58,34 @@ worst one-way delay of a datagram.
 | 14 | the same, after the fix to repeats | 80 | 1 s | held | 0 | 10.4 / 871 ms | 863 ms |
 | 15 | 600 devices | 8 | 1 s | held | 0 | 9.8 / 229 ms | 229 ms |
 | 16 | 1,800 devices | 24 | 1 s | held | 0 | 9.7 / 201 ms | 345 ms |
+| 17 | Stenholt, outside faults, the probe beside it | 8 | 200 ms | **play broken** | 15,142 | 9.4 ms / over | one choked for 170 ms and more |
+| 18 | the same, with [detours](detours.md) | 8 | 200 ms | **status broken** | 0 | 9.6 ms | |
+| 19 | the same, a silence ended by any letter | 8 | 200 ms | held | 0 | 9.3 ms | |
+| 20 | 6,000 devices | 80 | 1 s | **gaps all through**; no verdict, as we lost one folder in copying | | over | 1.6 s |
+| 21 | Stenholt, quiet, one machine capped below its load on purpose | 8 | 1 s | **play broken** | 18,944 | 10.0 ms / over | 1.03 s |
+| 22 | 600 devices, 6 ms added to one machine on purpose | 8 | 1 s | held, but **the scene stayed pending** | 0 | 10.0 / 46 ms | 48 ms |
+| 23 | the same, after the fix to the proof | 8 | 1 s | held | 0 | 10.9 / 111 ms | 145 ms |
+| 24 | Stenholt, outside faults | 8 | 200 ms | **play and gaps broken** | 74,702 | 11.4 ms / over | 253 ms |
+| 25 | 600 devices | 8 | 1 s | held | 0 | 12.2 / 676 ms | 666 ms |
+| 26 | 6,000 devices | 80 | 1 s | **play, election and status broken** | 5,718 | 12.5 ms / over | 1.02 s |
+| 27 | the same, detours at any time | 80 | 1 s | **four machines a second behind**; `check` was stopped unfinished | | over | 1.7 s |
+| 28, 29, 30 | Stenholt, outside faults, three plants at once | 8 each | 200 ms | held; **play broken**; held | 0; 22,193; 0 | 10.5 to 11.3 ms | 29: one too narrow for 30 s |
+| 31 | 1,800 devices | 24 | 1 s | held | 0 | 11.0 / 121 ms | 123 ms |
+| 32 | 600 devices | 8 | 1 s | held | 0 | 11.8 / 66 ms | 118 ms |
+| 33, 34, 35 | as 28 to 30, with a narrow path left to rest | 8 each | 200 ms | held; held; **play broken** | 0; 0; 1,681 | 10.4 to 11.0 ms | 35: about 210 ms into one machine |
+| 36 | 1,800 devices | 24 | 1 s | held | 0 | 11.5 / 298 ms | 320 ms |
+| 37 | 600 devices | 8 | 1 s | held | 0 | 11.0 / 189 ms | 432 ms |
+| 38 | 6,000 devices | 80 | 1 s | **play, gaps, election and status broken** | 31 million | 14.9 ms / over | 1.6 s |
 
-Runs 15 and 16 give the table one latency; they do not cancel run 10. `time`, `align`, `slew` and `gaps` broke in none.
+Runs 33 to 38 are of one build. In the outside faults the worst latency, about 280 ms, is always that of packets which
+the pause or the partition had held, and which outputs with a delay of their own could still play.
+
+Runs 15 and 16 gave the first table one latency; they do not cancel run 10. `time`, `align`, `slew` and `gaps` broke in none.
 The MTU of 1,500 was the product's: the network under it would have taken more.
 
 **The outside faults** were, in 135 s of constant edits: power cut and restored on a machine of red switches, on the
 grandmaster's, and on the controller's (the same machine in runs 8 and 9); one paused for 3 s; two parted from the rest
-for 6 s; 2 ms added one way; and 2 ms one way as a cable fault. **No run of them held `play`.** In run 9 all else held:
+for 6 s; 2 ms added one way; and 2 ms one way as a cable fault. **None of runs 7 to 9 held `play`.** In run 9 all else held:
 elections took 393 ms, and `keep` held for 135 acknowledged changes that met a restart, as it did in runs 7 and 8. Its
 712 gaps begin at 48.8 s, 4 s after a machine had come back, on paths that lost datagrams and took up to 419 ms.
 
@@ -84,8 +105,27 @@ elections took 393 ms, and `keep` held for 135 acknowledged changes that met a r
 - The disagreement is the worst single estimate, so a choked path inflates it: 101 ms ± 102 in run 16, and 0.2 to 3.6 ms
   in most.
 
+- **Run 18's `status` was the evidence's mistake.** A silence ended with the first *note*, up to 50 ms after frames had begun
+  to flow, so devices seemed to lock 30 ms before the partition healed. Any datagram now ends it.
+- **In run 24 a power cut took the record of three requests, and left their effect**: the store was synced at once, and the
+  evidence twice a second. The checker saw routes that nobody had asked for, which is 63,172 of those gaps. Excusing that would
+  have blinded it, so a commit now waits for its controller's evidence. The rest were a stall of all paths into one machine.
+- **The scene that stayed pending at 6,000 had nothing to do with size.** We guessed at the controller, but 6,000 thin devices on 8
+  machines, at slow turns, acknowledged it in 2.0 s. A device proved both legs only from their *latest* arrivals, so it never could
+  while one leg was steadily read more than a turn later than the other, and among 80 machines some path is always that
+  slow. Adding 6 ms to one machine of 8 showed it (run 22). The proof now waits for the later leg, and run 26 acknowledged all 102 requests.
+- **Full cables** are, at their fullest, those to cameras and to a grandmaster, and the controller's. We think that the first are the flood of
+  reports at a cold start, before a switch has learned those ports.
+- **On 80 machines nearly all joined 0.6 to 1.8 s after the start** (runs 20 and 38), which would prolong that flood. The gateway
+  touched its rings only once the start was agreed, inside a countdown of 1.5 s. It now does so first. **That has not run on real machines.**
+
 ## Not understood
 
-- At 6,000 devices the scene's recall was still pending after 8 s, in all three runs. At 1,800 it was acknowledged.
-- Runs 12 to 14 and 16 warned of full cables on up to ten machines. In runs 14 and 16 that cost no packet.
+- **Why 6,000 devices held in run 14 and in none of four since.** In runs 26, 27 and 38 the host stole over 9% of the time
+  of about 9, 22 and 20 machines, and up to 34%. We did not record that for run 14, and have not run the two builds side by side, so
+  the detours may be partly to blame. In run 27 they were. The probe, at a third of the busiest machine's load, saw no such stall.
+- In run 35 everything into one machine was about 210 ms late for a moment. At that second run 33, on other machines,
+  had its worst moment too, which points at the hosts. No probe has shown a stall that long of a whole machine.
+- In run 38 the cold start took 29 s, and 150 routes began so late that their silence went unreported, which broke `gaps`.
+  Two requests were not acknowledged. We looked at one of those receivers: its route began 1.2 s late, on choked paths.
 - Run 12 counted 277 datagrams without the key, and no other run any.

@@ -44,8 +44,10 @@ Trunks are still flooded, which keeps unicast crossing a switch that has just re
 | 1,800 | 1.59 | 3.48 | 0.54 | 1.7 |
 | 6,000 | 5.31 | 11.71 | 1.88 | 5.3 |
 
-That was 76 GiB over the plant, and is now 12. It still grows, because any stream may be routed to any node, so each
-keeps them all. A table in shared memory would end that.
+That was 76 GiB over the plant, and is now 12. It still grew, because any stream may be routed to any node, so each
+kept them all. We had a table in shared memory in mind, but streams differ only in their id and one of a few formats. A process
+now keeps four bytes for each: 0.01, 0.01 and 0.04 MiB. It also gives back the hole that reading the show leaves in its heap.
+On real machines, memory for each device grew by 27% from 600 to 6,000, and now by 12 to 16%.
 
 **A scene could not hold the plant.** A request held 20,000 edits, and ten sites have 20,830 routes. It now holds 50,000.
 
