@@ -16,8 +16,8 @@
 
 The silences of 200 to 220 ms, and of about 800, are those of TCP that has lost a segment, and these tunnels run over TCP.
 Load provokes them. No core was late meanwhile, so we dropped two guesses: first touches of memory, and our real-time
-priority starving the tunnel. We did not test either further. A stall of one path takes both legs, because a device's
-red switch and its own machine are often the same one, and its blue switch's machine sends it both.
+priority starving the tunnel. We did not test either further. A stall of one path can take both legs, since the same two machines often hold
+a zone's red and blue switches, and its devices.
 
 **The probe never saw a whole machine stall for 200 ms, so the test is not wrong**, and its latency stays.
 

@@ -122,7 +122,7 @@ elections took 393 ms, and `keep` held for 135 acknowledged changes that met a r
 ## Not understood
 
 - **Why 6,000 devices held in run 14 and in none of four since.** In runs 26, 27 and 38 the host stole over 9% of the time
-  of about 9, 22 and 20 machines, and up to 34%. We did not record that for run 14, and have not run the two builds side by side, so
+  of about 9, 25 and 20 machines, and up to 34%. We did not record that for run 14, and have not run the two builds side by side, so
   the detours may be partly to blame. In run 27 they were. The probe, at a third of the busiest machine's load, saw no such stall.
 - In run 35 everything into one machine was about 210 ms late for a moment. At that second run 33, on other machines,
   had its worst moment too, which points at the hosts. No probe has shown a stall that long of a whole machine.
