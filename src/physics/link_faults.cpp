@@ -33,6 +33,9 @@ Fate LinkFaults::judge(const Frame& frame, TrueTime leaves) {
   for (Fault& fault : faults_) {
     if (fault.order.traffic.has(frame.traffic())) fault.act(frame, std::max(0ns, leaves - fault.order.since), fate);
   }
+  if (fate.echoes.empty() || fate.dropped) return fate;
+  if (!echo_limit_) echo_limit_ = std::make_unique<EchoLimit>();
+  fate.echoes.resize(echo_limit_->allow(frame, fate.echoes.size(), leaves));
   return fate;
 }
 

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <memory>
 #include <vector>
 
 #include "base/random.hpp"
+#include "physics/echo_limit.hpp"
 #include "physics/frame.hpp"
 #include "physics/orders.hpp"
 
@@ -40,6 +42,7 @@ class LinkFaults {
   };
 
   std::vector<Fault> faults_;
+  std::unique_ptr<EchoLimit> echo_limit_;  ///< from the first copy on, as few cables ever need one
 };
 
 /// A copy of `frame` with one bit wrong.
