@@ -63,7 +63,7 @@ bool parse_ours(Tag tag, ByteReader& in, Extensions& into) {
     }
     case Tag::ballot: {
       BallotView& ballot = into.ballot.emplace();
-      in(ballot.reign, ballot.pulse, ballot.first);
+      in(ballot.reign, ballot.pulse, ballot.overdue, ballot.first);
       ballot.bits = in.rest();
       return in_range(ballot.pulse);
     }
@@ -107,7 +107,7 @@ void write(ByteWriter& out, const Echo& echo) {
 void write(ByteWriter& out, const Ballot& ballot) {
   if (ballot.voters.bits().empty()) return;
   write_ours(out, Tag::ballot, [&] {
-    out(ballot.reign, ballot.pulse, static_cast<std::uint16_t>(ballot.voters.first()));
+    out(ballot.reign, ballot.pulse, ballot.overdue, static_cast<std::uint16_t>(ballot.voters.first()));
     out.append(ballot.voters.bits());
   });
 }

@@ -28,6 +28,7 @@ struct Echo {
 struct BallotView {
   ReignId reign = 0;
   Pulse pulse;
+  bool overdue = false;
   std::uint16_t first = 0;
   Bytes bits;
 };

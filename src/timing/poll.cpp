@@ -18,6 +18,10 @@ void Poll::collect(const Claim& claim, std::span<const Port> ports, Pulse since,
   ballot_.open(claim.reign.id);
   waiting_ = false;
   if (claim.reign.office == Office::vacant || settings_.profile.election == ElectionKind::stock) return;
+  if (!claim.reign.has_time()) {
+    if (2 * claim.reign.support > settings_.voters) vigil_.note_quorum(now);
+    ballot_.overdue = vigil_.is_over(now);
+  }
   if (settings_.voter && !abstaining_) {
     waiting_ = !lease_.vote(claim.reign.id, claim.pulse, now);
     if (!waiting_) {
@@ -49,7 +53,8 @@ Poll::Result Poll::count(const Claim& claim, std::span<const Port> ports, LocalT
     const std::uint16_t voters = ballot_.voters.size();
     result.support = std::max(result.support, voters);
     if (2 * voters <= settings_.voters || ballot_.pulse > claim.pulse) break;
-    result.confirmed = LocalTime{ballot_.pulse.ns};
+    if (claim.reign.has_time() || voters == settings_.voters || ballot_.overdue)
+      result.confirmed = LocalTime{ballot_.pulse.ns};
   }
   ballot_.open(0);
   return result;

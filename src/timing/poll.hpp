@@ -5,6 +5,7 @@
 #include <span>
 
 #include "timing/port.hpp"
+#include "timing/vigil.hpp"
 
 namespace corvane::timing {
 
@@ -26,7 +27,7 @@ class Poll {
     std::optional<LocalTime> confirmed;  ///< when the latest pulse that most voters answered was sent
   };
 
-  /// A leader's count.
+  /// A leader's count. A proposal needs every voter, until the vigil is over.
   Result count(const Claim& claim, std::span<const Port> ports, LocalTime now);
 
  private:
@@ -34,6 +35,7 @@ class Poll {
 
   const Settings& settings_;
   Lease lease_;
+  Vigil vigil_;
   bool abstaining_ = false;
   bool waiting_ = false;
   Ballot ballot_;

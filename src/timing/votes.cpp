@@ -33,11 +33,13 @@ void Ballot::open(ReignId id) {
   reign = id;
   pulse = Pulse::never();
   voters.clear();
+  overdue = false;
 }
 
 void Ballot::count(const Ballot& other, Pulse since) {
   if (other.reign != reign || other.pulse < since || other.voters.bits().empty()) return;
   voters.merge(other.voters);
+  overdue |= other.overdue;
   pulse = std::min(pulse, other.pulse);
 }
 
