@@ -1,6 +1,7 @@
 #include "audit/even_delays.hpp"
 
 #include <algorithm>
+#include <array>
 
 #include "audit/limits.hpp"
 
@@ -56,18 +57,18 @@ Span evenly_delayed(const show::Show& show, const History& history, LinkId link,
   const LinkEpisode* twin = other_half(history.link(link), episode);
   if (twin == nullptr || std::max(delay.from, delay.to) > kLongestSoundDelay) return {};
 
-  // One that was there from the start is only a longer cable.
+  const std::array ends{show.links[link].upper.node, show.links[link].lower.node};
+  if (std::ranges::any_of(ends, [&](NodeId end) { return show.nodes[end].forwards_ptp(); })) return {};
+
+  // One that was there from the start is only a longer cable, unless the show rules that out.
   const TrueTime start = start_of(episode.span);
   const bool cable = start == TrueTime{} && delay.ramp == 0ns;
-  if (cable) return episode.span;
+  if (cable) return show.surveyed ? Span{} : episode.span;
   if (!stands_out_of_the_noise(delay)) return {};
 
   const Span comes = between(start - kWitnessing, start + delay.ramp + kWitnessing);
   Spans blind;
-  for (const NodeId end : {show.links[link].upper.node, show.links[link].lower.node}) {
-    if (show.nodes[end].forwards_ptp()) return {};
-    blind += unwitnessed_by(show, history, end, comes);
-  }
+  for (const NodeId end : ends) blind += unwitnessed_by(show, history, end, comes);
   for (const LinkEpisode& other : history.link(link)) {
     if (&other == &episode || &other == twin || !other.troubles_timing()) continue;
     // Once it has come, the ends go on measuring each other through light loss.

@@ -7,8 +7,6 @@
 namespace corvane::physics {
 namespace {
 
-constexpr double kSecondsPerMetre = 4.9e-9;  // light in fibre
-
 /// With phy stamps a held frame sets off this long before it is due, since in real time the journey takes time too.
 constexpr Duration kHeadStart = 10ms;
 
@@ -20,7 +18,7 @@ constexpr std::size_t kMostHeld = 1 << 21;
 // The asymmetry is all added to the longer way, because half of it may be more than the whole length.
 Duration propagation(const show::Link& link, show::Direction direction) {
   const Duration longer_by = direction == show::Direction::down ? link.asymmetry : -link.asymmetry;
-  return from_seconds(link.length_m * kSecondsPerMetre) + std::max(0ns, longer_by) + 1ns;
+  return from_seconds(link.length_m * show::kSecondsPerMetre) + std::max(0ns, longer_by) + 1ns;
 }
 
 void Cable::send_through_faults(Frame frame, TrueTime leaves, std::uint32_t tag) {

@@ -8,7 +8,7 @@
 namespace corvane::show {
 namespace {
 
-constexpr double kSecondsPerMetre = 5e-9;
+constexpr double kMostSecondsPerMetre = 5e-9;
 constexpr double kLargestFrameBytes = 1538;
 
 Budget transit(const Show& show, const std::vector<Hop>& path, const std::vector<LinkLoad>& loads) {
@@ -16,7 +16,7 @@ Budget transit(const Show& show, const std::vector<Hop>& path, const std::vector
   for (const Hop hop : path) {
     const Link& link = show.links[hop.link];
     const double bytes = static_cast<double>(loads[hop.link][hop.direction].audio_bytes) + kLargestFrameBytes;
-    budget.cable += from_seconds(link.length_m * kSecondsPerMetre) + std::chrono::abs(link.asymmetry);
+    budget.cable += from_seconds(link.length_m * kMostSecondsPerMetre) + std::chrono::abs(link.asymmetry);
     budget.queueing += from_seconds(bytes * 8 / static_cast<double>(link.bits_per_second));
   }
   return budget;

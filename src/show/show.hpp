@@ -51,6 +51,8 @@ struct Node {
 /// Along a link: away from the root of its network's tree, or towards it.
 enum class Direction : std::uint8_t { down, up };
 
+inline constexpr double kSecondsPerMetre = 4.9e-9;  // light in fibre
+
 struct LinkEnd {
   NodeId node = 0;
   PortId port = 0;
@@ -97,6 +99,7 @@ struct Show {
   Duration latency = 4ms;       ///< from capture to playout, on every output
   Duration skew_window = 2ms;   ///< between the legs, that the latency must hold
   Duration stamp_noise = 20ns;  ///< a phy stamp is wrong by up to this much, either way
+  bool surveyed = false;        ///< no cable is longer than it is declared to be
   timing::Profile timing;
   std::vector<Node> nodes;
   std::vector<Link> links;

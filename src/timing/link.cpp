@@ -55,12 +55,15 @@ Link::Link(const Settings& settings, const PortSettings& port)
       calibration_(nanoseconds(port.calibration)),
       uncalibrated_((port.switches_between + 1) * nanoseconds(settings.profile.uncalibrated)),
       blind_(is_blind(settings.profile, port)),
+      cabling_(port.cabling),
       drift_ppb_(settings.profile.drift_ppb),
       wander_ppb_(settings.profile.wander_ppb),
       estimator_(make_estimator(settings.profile)),
       delay_(stamp_error_, settings.profile.filter) {}
 
-void Link::forget_everything() {
+void Link::forget_everything(ClockIdentity neighbour) {
+  const auto cabling = std::ranges::find(cabling_, neighbour, &Cabling::to);
+  cabled_ = cabling == cabling_.end() ? std::nullopt : std::optional(nanoseconds(cabling->round_trip));
   forget_oscillator();
   delay_ = DelayFilter(stamp_error_, delay_.kind());
   reputation_ = {};
@@ -217,6 +220,12 @@ double Link::error_at(LocalTime time) const {
   return own.distance_at(time, drift_ppb_);
 }
 
+/// How much even of the shortest round trip may be a delay that is all one way.
+double Link::unexplained(double round_trip) const {
+  if (blind_) return round_trip;
+  return cabled_ ? std::max(round_trip - *cabled_ - delay_.tolerance(), 0.0) : 0;
+}
+
 LocalTime Link::to_local(PeerTime theirs) const {
   const Fit& fit = estimator_->fit();
   const double since_fit = static_cast<double>(theirs.ns - origin_ - fit.at.ns) - fit.offset;
@@ -240,7 +249,7 @@ Estimate Link::translate(const Estimate& theirs) const {
   ours.heard_at = local(theirs.heard_at);
   ours.confirmed_at = local(theirs.confirmed_at);
   const double one_way = std::max(last_.round_trip, 0.0) / 2;
-  const double in_the_shortest = !delay_.shortest() ? one_way : blind_ ? *delay_.shortest() / 2 : 0;
+  const double in_the_shortest = delay_.shortest() ? unexplained(*delay_.shortest()) / 2 : one_way;
   ours.uncertainty.doubt += doubt_ + in_the_shortest + uncalibrated_ / 2;
   ours.uncertainty.surprise += surprise_;
   ours.uncertainty.offset_variance += fit.offset_variance + skew_variance_;

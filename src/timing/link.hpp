@@ -6,6 +6,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "timing/delay_filter.hpp"
 #include "timing/estimate.hpp"
@@ -36,7 +37,7 @@ class Link {
   void forget_oscillator() { started_ = false; }
 
   /// Another neighbour altogether.
-  void forget_everything();
+  void forget_everything(ClockIdentity neighbour);
 
   DelayFilter& delay() { return delay_; }
   Reputation& reputation() { return reputation_; }
@@ -71,6 +72,7 @@ class Link {
   double residual(const Sample& sample) const { return sample.offset - estimator_->fit().offset_at(sample.at); }
   double coasting_variance(LocalTime time) const;
   double error_at(LocalTime time) const;
+  double unexplained(double round_trip) const;
   LocalTime to_local(PeerTime theirs) const;
 
   double stamp_error_;
@@ -78,6 +80,8 @@ class Link {
   double calibration_;
   double uncalibrated_;
   bool blind_;  ///< even the shortest round trip may be all one way
+  std::span<const Cabling> cabling_;
+  std::optional<double> cabled_;  ///< the round trip that the show accounts for, if this link is held to it
   double drift_ppb_;
   double wander_ppb_;
   std::unique_ptr<Estimator> estimator_;

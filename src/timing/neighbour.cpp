@@ -16,7 +16,7 @@ void Neighbour::become(PortIdentity identity) {
   identity_ = identity;
   life_ = 0;
   earlier_lives_ = {};
-  link_.forget_everything();
+  link_.forget_everything(identity.clock);
   forget_life();
 }
 

@@ -46,6 +46,12 @@ struct Profile {
   double drift_ppb = 500;        ///< the fastest that heat can move two oscillators' rates apart, for each second
 };
 
+/// The longest round trip to another clock that the show's cables account for.
+struct Cabling {
+  ClockIdentity to = 0;
+  Duration round_trip{};
+};
+
 struct PortSettings {
   /// How much longer a frame is known to take on its way in than on its way out.
   Duration calibration{};
@@ -53,6 +59,9 @@ struct PortSettings {
   // Where the port leads to switches that forward PTP: the worst of the paths through them to another clock.
   int switches_between = 0;
   bool unaware_between = false;  ///< so that nothing is known of a round trip but its length
+
+  /// To the clocks whose first round trip cannot be taken on trust.
+  std::vector<Cabling> cabling;
 };
 
 /// As many as one datagram can name, beside the longest path trace.

@@ -27,20 +27,31 @@ Duration inward_calibration(const show::Link& link, NodeId node) {
   return link.lower.node == node ? link.calibration : -link.calibration;
 }
 
+/// By what the clocks are told, which is not the cable's true asymmetry.
+Duration declared_round_trip(const show::Link& link) {
+  return from_seconds(2 * link.length_m * show::kSecondsPerMetre) + std::chrono::abs(link.calibration);
+}
+
 /// Follows every path from `node`, which was reached by `came_by`, for as long as the switches forward PTP.
-void explore(const show::Show& show, NodeId node, LinkId came_by, int depth, timing::PortSettings& port) {
+void explore(const show::Show& show, NodeId node, LinkId came_by, int depth, Duration round_trip,
+             timing::PortSettings& port) {
   port.unaware_between |= show.links[came_by].tunnelled;
-  if (!show.nodes[node].forwards_ptp()) return;
+  round_trip += declared_round_trip(show.links[came_by]) + show.timing.uncalibrated;
+  if (!show.nodes[node].forwards_ptp()) {
+    // Two clocks with a switch between them may first meet in mid-show, under a delay that came long before.
+    if (depth > 1 || show.surveyed) port.cabling.push_back({show::identity_of(node), round_trip});
+    return;
+  }
   port.switches_between = std::max(port.switches_between, depth);
   port.unaware_between |= show.nodes[node].ptp == timing::SwitchKind::unaware;
   for (const LinkId link : show.nodes[node].ports) {
-    if (link != came_by) explore(show, far_end(show.links[link], node), link, depth + 1, port);
+    if (link != came_by) explore(show, far_end(show.links[link], node), link, depth + 1, round_trip, port);
   }
 }
 
 timing::PortSettings port_settings(const show::Show& show, NodeId node, LinkId link) {
   timing::PortSettings port;
-  explore(show, far_end(show.links[link], node), link, 1, port);
+  explore(show, far_end(show.links[link], node), link, 1, 0ns, port);
   // Through a switch, the two ends have different cables. A transparent one corrects for both itself.
   if (port.switches_between == 0) port.calibration = inward_calibration(show.links[link], node);
   return port;

@@ -42,12 +42,12 @@ Duration add_storm(const show::Show& show, const std::vector<Mischief>& repertoi
 }
 
 /// An asymmetry shows only as a change of round trip. Where neither end of the link can remember the round trip from
-/// before, no measurement can see it (docs/timing.md, "Limits"). Two clocks that meet through a transparent switch
-/// first measure each other at any time. Their oscillators could often tell, but are not asked: F17 in docs/audit.md.
+/// before, no measurement can see it (docs/timing.md, "Limits"). The declared lengths stand in for that
+/// memory in a surveyed show, and on a transparent switch's links.
 bool is_unseeable(const show::Show& show, const Event& delay, const std::vector<Event>& events) {
-  return std::ranges::any_of(delay.delayed, [&](LinkId link) {
+  return !show.surveyed && std::ranges::any_of(delay.delayed, [&](LinkId link) {
     const auto forwards = [&](show::LinkEnd end) { return show.nodes[end.node].forwards_ptp(); };
-    if (forwards(show.links[link].upper) || forwards(show.links[link].lower)) return true;
+    if (forwards(show.links[link].upper) || forwards(show.links[link].lower)) return false;
     return std::ranges::any_of(events, [&](const Event& other) {
       const bool forgets = std::ranges::count(other.rebooted, show.links[link].upper.node) > 0;
       return other.at < kMeasured || (forgets && other.at < delay.at + *delay.length);

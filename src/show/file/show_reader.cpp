@@ -69,6 +69,7 @@ void read_settings(Table& top, Show& show) {
   top.read("delay_filter", show.timing.filter, kFilterWords);
   top.read("ptp_domain", show.timing.domain, 0, 127);
   top.read("uncalibrated", show.timing.uncalibrated, 0s, 1ms);
+  top.read("surveyed", show.surveyed);
   top.read("drift_ppb", show.timing.drift_ppb, 0, 100'000);
 }
 
