@@ -146,12 +146,19 @@ Estimate Election::better_of(const Estimate& kept, const Estimate& offered, Loca
 }
 
 void Election::enter(const Reign& reign, LocalTime now) {
+  if (reign.id != last_reign_.id) keep_former(now);
   const bool lapsed = now - leader_heard_at_ >= kLeaderTimeout;
   if (reign.id != last_reign_.id && estimate_ && lapsed) {
     deposed_ = {last_reign_.id, estimate_->timeline.show_time(now), now + 2 * kLease};
   }
   if (reign.id != last_reign_.id || reign.office != last_reign_.office || (lapsed && !reign.has_time())) since_ = now;
   last_reign_ = reign;
+}
+
+void Election::keep_former(LocalTime now) {
+  if (!estimate_ || !had_grandmaster()) return;
+  const double drift_ppb = settings_.profile.drift_ppb;
+  if (!former_ || estimate_->bound(now, drift_ppb) < former_->bound(now, drift_ppb)) former_ = estimate_;
 }
 
 void Election::stand_by() {
@@ -199,7 +206,7 @@ void Election::pulse(LocalTime now) {
   claim_.estimate.heard_at = leader_heard_at_ = now;
   if (!mandate_) return;
   estimate_ = mandate_->pulse(now);
-  if (is_stock()) estimate_ = Estimate{estimate_->timeline, {.as_of = now}, now, now};
+  if (is_stock()) estimate_ = Estimate{estimate_->timeline, {.as_of = now, .linked_at = now}, now, now};
   claim_.estimate = *estimate_;
 
   claim_.reign.held = mandate_->held(now);
@@ -216,6 +223,10 @@ void Election::confirm(LocalTime sent, LocalTime now) {
   if (!mandate_->held(now)) return;
   seniority_ = claim_.reign.seniority = std::max(seniority_, estimate_->timeline.show_time(sent));
   if (!held) pulse(now);
+}
+
+void Election::acclaim(LocalTime sent, LocalTime now) {
+  if (mandate_ && mandate_->acclaim(sent, now)) pulse(now);
 }
 
 void Election::wake(LocalTime now) {

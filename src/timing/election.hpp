@@ -20,6 +20,7 @@ class Election {
   /// While leading: sends a pulse, and takes the answers to the one sent at `sent`.
   void pulse(LocalTime now);
   void confirm(LocalTime sent, LocalTime now);
+  void acclaim(LocalTime sent, LocalTime now);
   void set_support(std::uint16_t voters) { claim_.reign.support = voters; }
 
   void note_clock_set() { clock_set_ = true; }
@@ -43,7 +44,13 @@ class Election {
   /// Empty until this clock has known show time. Without a source, the last that it knew.
   const std::optional<Estimate>& estimate() const { return estimate_; }
 
-  /// Whether that came from a grandmaster, and not from an acting leader.
+  /// What it knew under an earlier grandmaster. While that one's warrant lasts, it may be the better proof.
+  const std::optional<Estimate>& former() const { return former_; }
+
+  /// The reign that estimate() came from.
+  ReignId reign() const { return last_reign_.id; }
+
+  /// Whether it was a grandmaster's, and not an acting leader's.
   bool had_grandmaster() const { return last_reign_.office == Office::grandmaster; }
 
   /// A founding that most voters never hear of may be followed by another, so no clock is set by it yet.
@@ -64,6 +71,7 @@ class Election {
   void follow(const Source& source, LocalTime now);
   Estimate better_of(const Estimate& kept, const Estimate& offered, LocalTime now) const;
   void enter(const Reign& reign, LocalTime now);
+  void keep_former(LocalTime now);
   void stand_by();
   void lead(LocalTime now);
   void found(LocalTime now);
@@ -79,6 +87,7 @@ class Election {
   PathTrace path_;
   std::optional<Source> source_;
   std::optional<Estimate> estimate_;
+  std::optional<Estimate> former_;
 
   bool leading_ = false;
   bool clock_set_ = false;

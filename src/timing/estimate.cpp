@@ -36,4 +36,9 @@ double Estimate::bound(LocalTime time, double drift_ppb) const {
          rival_margin(time);
 }
 
+double Estimate::bound_from_leader(LocalTime time, double drift_ppb) const {
+  const Duration age = time - uncertainty.linked_at;
+  return uncertainty.distance(age) + drift(age, drift_ppb) + uncertainty.dispute + uncertainty.surprise;
+}
+
 }  // namespace corvane::timing

@@ -16,6 +16,7 @@ struct Uncertainty {
   double rate_variance = 0;    ///< ppb²
   double reach = 0;            ///< the path's whole delay: no asymmetry could cause an error beyond this
   LocalTime as_of;             ///< the oldest measurement on the path
+  LocalTime linked_at;         ///< the same, leaving out those that the leader came into office with
 
   /// From the leader's time, `age` after the measurements, if no oscillator is warming or cooling.
   double distance(Duration age = {}) const;
@@ -38,6 +39,9 @@ struct Estimate {
 
   /// From show time.
   double bound(LocalTime time, double drift_ppb) const;
+
+  /// From the time that the leader serves, however far that may be from its predecessor's.
+  double bound_from_leader(LocalTime time, double drift_ppb) const;
 };
 
 /// How far `other` is ahead of `one`, in nanoseconds.

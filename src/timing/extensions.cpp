@@ -23,7 +23,7 @@ void claim_fields(auto& field, auto& claim) {
   auto& [timeline, error, heard_at, confirmed_at] = claim.estimate;
   field(timeline.anchor, timeline.reading, timeline.rate, heard_at, confirmed_at);
   field(error.inherited, error.doubt, error.dispute, error.offset_variance, error.rate_variance, error.reach);
-  field(error.surprise, error.as_of);
+  field(error.surprise, error.as_of, error.linked_at);
 }
 
 void echo_fields(auto& field, auto& echo) {
@@ -42,7 +42,7 @@ bool are_sizes(auto... values) { return ((values >= 0 && values < square(kUnknow
 bool is_sane(const Claim& claim) {
   const auto& [timeline, error, heard_at, confirmed_at] = claim.estimate;
   return claim.reign.office <= Office::grandmaster && std::abs(timeline.rate) < 0.01 &&
-         in_range(claim.pulse, timeline.anchor, heard_at, confirmed_at, error.as_of) &&
+         in_range(claim.pulse, timeline.anchor, heard_at, confirmed_at, error.as_of, error.linked_at) &&
          in_range(ShowTime{timeline.reading.ns / 2}, ShowTime{claim.reign.seniority.ns / 2}) &&
          are_sizes(error.inherited, error.surprise, error.doubt, error.dispute, error.offset_variance,
                    error.rate_variance, error.reach);

@@ -256,6 +256,7 @@ Estimate Link::translate(const Estimate& theirs) const {
   ours.uncertainty.rate_variance += fit.rate_variance;
   ours.uncertainty.reach += one_way + std::abs(residual(last_));
   ours.uncertainty.as_of = std::min(local(theirs.uncertainty.as_of), measured_at_);
+  ours.uncertainty.linked_at = std::min(local(theirs.uncertainty.linked_at), measured_at_);
   return ours;
 }
 

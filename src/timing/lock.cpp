@@ -16,43 +16,56 @@ LockState state_of(double bound) {
   return bound <= kHoldoverNs ? LockState::holdover : LockState::unlocked;
 }
 
-Reason reason_for(const Election& election, double off_course, LocalTime until) {
+double off_course(const Timeline& clock, const Estimate& estimate, LocalTime time) {
+  return std::abs(nanoseconds(clock.show_time(time) - estimate.timeline.show_time(time)));
+}
+
+/// A new leader's error is counted along its old path and then along ours. Our own old path is the shorter way round.
+double bound_until(const Election& election, const Timeline& clock, double drift_ppb, LocalTime now, LocalTime until) {
+  const auto stray = [&](const Estimate& from) {
+    return std::max(off_course(clock, from, now), off_course(clock, from, until));
+  };
+  const Estimate& estimate = *election.estimate();
+  const double by_leader = estimate.bound(until, drift_ppb) + stray(estimate);
+  const std::optional<Estimate>& former = election.former();
+  if (!former) return by_leader;
+  return std::min(by_leader, std::max(former->bound(until, drift_ppb) + stray(*former),
+                                      estimate.bound_from_leader(until, drift_ppb) + stray(estimate)));
+}
+
+Reason reason_for(const Election& election, double off_course_ns, LocalTime until) {
   const Reign& reign = election.claim().reign;
   const Estimate& estimate = *election.estimate();
   if (reign.office == Office::vacant) return Reason::no_source;
   if (reign.office == Office::acting) return Reason::no_grandmaster;
   if (estimate.rival_margin(until) > 0) return Reason::no_majority;
   if (estimate.uncertainty.dispute > 0) return Reason::legs_disagree;
-  return off_course > kLockedNs / 2 ? Reason::slewing : Reason::bound_too_wide;
+  return off_course_ns > kLockedNs / 2 ? Reason::slewing : Reason::bound_too_wide;
 }
 
 }  // namespace
 
-Lock judge_lock(const Election& election, const std::optional<Timeline>& clock, bool cut_off, const Profile& profile,
-                LocalTime now) {
+Lock judge_lock(const Election& election, const std::optional<Timeline>& clock, Standing standing,
+                const Profile& profile, LocalTime now) {
   ClockStatus status{.grandmaster = election.grandmaster(now), .steps_removed = election.claim().steps_removed};
   if (election.source()) status.source = election.source()->neighbour->port();
   if (!clock) return {status, now + kFarSight};
 
   const Estimate& estimate = *election.estimate();
-  const auto off_course = [&](LocalTime time) {
-    return std::abs(nanoseconds(clock->show_time(time) - estimate.timeline.show_time(time)));
-  };
-  const auto bound_until = [&](LocalTime time) {
-    return estimate.bound(time, profile.drift_ppb) + std::max(off_course(now), off_course(time));
-  };
-  const double near = bound_until(now + kNearSight);
-  const double far = bound_until(now + kFarSight);
+  const double near = bound_until(election, *clock, profile.drift_ppb, now, now + kNearSight);
+  const double far = bound_until(election, *clock, profile.drift_ppb, now, now + kFarSight);
   const bool at_risk = state_of(near) != state_of(far) ||
                        estimate.rival_margin(now + kNearSight) != estimate.rival_margin(now + kFarSight);
   const LocalTime until = now + (at_risk ? kNearSight : kFarSight);
   const double bound = at_risk ? near : far;
 
   if (bound < kUnknownNs) status.bound = from_nanoseconds(std::ceil(bound));
-  status.state = cut_off ? LockState::unlocked : state_of(bound);
-  if (!election.had_grandmaster()) status.state = std::min(status.state, LockState::holdover);
-  status.reason = status.state == LockState::locked ? Reason::in_step : reason_for(election, off_course(now), until);
-  if (cut_off) status.reason = Reason::no_source;
+  status.state = standing.cut_off ? LockState::unlocked : state_of(bound);
+  if (!election.had_grandmaster() || standing.pledged_elsewhere)
+    status.state = std::min(status.state, LockState::holdover);
+  status.reason = reason_for(election, off_course(*clock, estimate, now), until);
+  if (status.state == LockState::locked) status.reason = Reason::in_step;
+  if (standing.cut_off) status.reason = Reason::no_source;
   return {status, until};
 }
 

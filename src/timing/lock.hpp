@@ -5,13 +5,19 @@
 
 namespace corvane::timing {
 
+/// What can keep a clock from a state that its bound would allow.
+struct Standing {
+  bool cut_off = false;            ///< no neighbour answers
+  bool pledged_elsewhere = false;  ///< to another leader than the one that it follows
+};
+
 struct Lock {
   ClockStatus status;
   LocalTime good_until;  ///< it is true until then even if nothing more is heard, and must be judged again by then
 };
 
 /// `clock` is what drives the converters. A clock is `cut_off` when no neighbour answers it.
-Lock judge_lock(const Election& election, const std::optional<Timeline>& clock, bool cut_off, const Profile& profile,
-                LocalTime now);
+Lock judge_lock(const Election& election, const std::optional<Timeline>& clock, Standing standing,
+                const Profile& profile, LocalTime now);
 
 }  // namespace corvane::timing

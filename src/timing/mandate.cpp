@@ -8,6 +8,7 @@ Mandate::Mandate(const Estimate& inherited, double drift_ppb) : estimate_(inheri
   Uncertainty& error = estimate_.uncertainty;
   error.inherited = std::min(error.inherited + error.doubt + error.dispute + error.surprise, kUnknownNs);
   error.doubt = error.dispute = error.surprise = error.reach = 0;
+  takes_pledges_ = error.inherited > 0;
 }
 
 void Mandate::confirm(LocalTime sent, LocalTime now) {
@@ -18,15 +19,27 @@ void Mandate::confirm(LocalTime sent, LocalTime now) {
     const double margin = estimate_.rival_margin(now);
     const bool close = margin < kUnknownNs && error.inherited + error.distance_at(now, drift_ppb_) <= kAdoptedNs;
     clears_at_ = now + (close ? kLockWarrant : kHoldoverWarrant) - kLease;
+    takes_pledges_ &= close;
     error.inherited = std::min(error.inherited + margin, kUnknownNs);
   }
   estimate_.confirmed_at = std::max(estimate_.confirmed_at, sent);
   held_until_ = std::max(held_until_.value_or(sent), sent + kLease);
 }
 
+bool Mandate::acclaim(LocalTime sent, LocalTime now) {
+  // The pledges must outlast any rival's warrant.
+  if (!takes_pledges_ || !held(now) || sent + kLease < clears_at_) return false;
+  clears_at_ = now;
+  return true;
+}
+
 const Estimate& Mandate::pulse(LocalTime now) {
   if (!held(now) || now >= clears_at_) clears_at_ = LocalTime::never();
-  if (held(now) && clears_at_ == LocalTime::never()) estimate_.uncertainty = {.as_of = now};
+  if (held(now) && clears_at_ == LocalTime::never()) {
+    estimate_.uncertainty = {.as_of = now};
+    takes_pledges_ = false;
+  }
+  estimate_.uncertainty.linked_at = now;
   estimate_.heard_at = now;
   estimate_.confirmed_at = std::max(estimate_.confirmed_at, now - kLongAgo);
   return estimate_;

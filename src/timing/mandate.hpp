@@ -1,7 +1,8 @@
 // A leader's right to say that its time is show time, which it has only while it holds most of the votes.
 //
 // Another leader may have held them before, and that one's followers may still be saying locked or holdover. So a
-// leader that gains the votes goes on carrying the error that it came in with until those claims have run out.
+// leader that gains the votes goes on carrying the error that it came in with until those claims have run out,
+// or until every device has pledged to make none.
 #pragma once
 
 #include <optional>
@@ -18,6 +19,9 @@ class Mandate {
   /// Most voters have answered the pulse sent at `sent`.
   void confirm(LocalTime sent, LocalTime now);
 
+  /// Every device has answered it. True when that lets the inherited error go now.
+  bool acclaim(LocalTime sent, LocalTime now);
+
   /// What to tell the plant in a pulse sent now.
   const Estimate& pulse(LocalTime now);
 
@@ -29,6 +33,7 @@ class Mandate {
  private:
   Estimate estimate_;
   double drift_ppb_;
+  bool takes_pledges_ = false;  ///< all its pulses so far have told of an inherited error
   std::optional<LocalTime> held_until_;
   LocalTime clears_at_ = LocalTime::never();
 };

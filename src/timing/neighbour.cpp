@@ -98,7 +98,8 @@ std::optional<Estimate> Neighbour::offer(LocalTime now) const {
   if (looped_ || claim_.reign.office == Office::vacant || !answers(now) || !link_.is_credible()) return std::nullopt;
   if (stock_) {
     // It says nothing of its own error or of any vote, so all that can be bounded is the distance from it.
-    Estimate estimate = link_.translate({.uncertainty = {.as_of = {Instant<PeerBase>::never().ns / 2}}});
+    const LocalTime always{PeerTime::never().ns / 2};
+    Estimate estimate = link_.translate({.uncertainty = {.as_of = always, .linked_at = always}});
     estimate.heard_at = estimate.confirmed_at = now;
     return estimate;
   }

@@ -12,7 +12,25 @@ constexpr Duration kSecondThoughts = 3 * kInterval;
 }  // namespace
 
 Poll::Poll(const Settings& settings, LocalTime boot)
-    : settings_(settings), lease_(boot), ballot_{.voters = VoterSet(settings.voters)} {}
+    : settings_(settings),
+      lease_(boot),
+      pledged_until_(lease_.free_at()),
+      ballot_{.voters = VoterSet(settings.voters)} {}
+
+void Poll::vote(const Claim& claim, LocalTime now) {
+  waiting_ = !lease_.vote(claim.reign.id, claim.pulse, now);
+  if (waiting_) return;
+  ballot_.voters.insert(*settings_.voter);
+  ballot_.pulse = claim.pulse;
+  if (claim.estimate.uncertainty.inherited == 0) return;
+  pledged_to_ = claim.reign.id;
+  pledged_until_ = lease_.free_at();
+}
+
+bool Poll::is_pledged_against(ReignId reign, LocalTime now) const {
+  const bool votes = settings_.voter && settings_.profile.election == ElectionKind::show;
+  return votes && reign != pledged_to_ && now < pledged_until_;
+}
 
 void Poll::collect(const Claim& claim, std::span<const Port> ports, Pulse since, LocalTime now) {
   ballot_.open(claim.reign.id);
@@ -22,13 +40,7 @@ void Poll::collect(const Claim& claim, std::span<const Port> ports, Pulse since,
     if (2 * claim.reign.support > settings_.voters) vigil_.note_quorum(now);
     ballot_.overdue = vigil_.is_over(now);
   }
-  if (settings_.voter && !abstaining_) {
-    waiting_ = !lease_.vote(claim.reign.id, claim.pulse, now);
-    if (!waiting_) {
-      ballot_.voters.insert(*settings_.voter);
-      ballot_.pulse = claim.pulse;
-    }
-  }
+  if (settings_.voter && !abstaining_) vote(claim, now);
   for (const Port& port : ports) {
     if (!port.serving()) continue;
     for (const auto& neighbour : port.neighbours()) ballot_.count(neighbour->ballot(), since);
@@ -53,8 +65,9 @@ Poll::Result Poll::count(const Claim& claim, std::span<const Port> ports, LocalT
     const std::uint16_t voters = ballot_.voters.size();
     result.support = std::max(result.support, voters);
     if (2 * voters <= settings_.voters || ballot_.pulse > claim.pulse) break;
-    if (claim.reign.has_time() || voters == settings_.voters || ballot_.overdue)
-      result.confirmed = LocalTime{ballot_.pulse.ns};
+    const bool unanimous = voters == settings_.voters;
+    if (claim.reign.has_time() || unanimous || ballot_.overdue) result.confirmed = LocalTime{ballot_.pulse.ns};
+    if (unanimous && settings_.all_devices_vote) result.acclaimed = result.confirmed;
   }
   ballot_.open(0);
   return result;

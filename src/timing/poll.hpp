@@ -22,20 +22,28 @@ class Poll {
   /// When a vote that is being held back by an earlier lease can be cast.
   LocalTime next_vote() const { return waiting_ ? lease_.free_at() : LocalTime::never(); }
 
+  /// A vote for a leader that still carries an inherited error is also a pledge: not to say locked under any other
+  /// while the lease lasts. A voter may have given one just before it lost power.
+  bool is_pledged_against(ReignId reign, LocalTime now) const;
+
   struct Result {
     std::uint16_t support = 0;
     std::optional<LocalTime> confirmed;  ///< when the latest pulse that most voters answered was sent
+    std::optional<LocalTime> acclaimed;  ///< and the latest that every device did
   };
 
   /// A leader's count. A proposal needs every voter, until the vigil is over.
   Result count(const Claim& claim, std::span<const Port> ports, LocalTime now);
 
  private:
+  void vote(const Claim& claim, LocalTime now);
   void collect(const Claim& claim, std::span<const Port> ports, Pulse since, LocalTime now);
 
   const Settings& settings_;
   Lease lease_;
   Vigil vigil_;
+  ReignId pledged_to_ = 0;
+  LocalTime pledged_until_;
   bool abstaining_ = false;
   bool waiting_ = false;
   Ballot ballot_;

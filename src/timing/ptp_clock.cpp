@@ -99,7 +99,8 @@ PtpClock::Turn PtpClock::run(LocalTime now) {
   if (!judged && !changed) return {std::min(due_, count_at_)};
 
   const bool steered = steer(now);
-  lock_ = judge_lock(election_, steering_.timeline(), cut_off(now), settings_.profile, now);
+  const Standing standing{cut_off(now), poll_.is_pledged_against(election_.reign(), now)};
+  lock_ = judge_lock(election_, steering_.timeline(), standing, settings_.profile, now);
   due_ = std::min({pulse_at_, election_.next_decision(), election_.extra_pulse(), poll_.next_vote(),
                    steering_.arrives_at(), lock_.good_until});
   return {std::min(due_, count_at_), steered, true};
@@ -133,6 +134,7 @@ void PtpClock::count_votes(LocalTime now) {
   const Poll::Result result = poll_.count(election_.claim(), ports_, now);
   election_.set_support(result.support);
   if (result.confirmed) election_.confirm(*result.confirmed, now);
+  if (result.acclaimed) election_.acclaim(*result.acclaimed, now);
 }
 
 void PtpClock::talk(bool pulse, LocalTime now) {

@@ -78,6 +78,7 @@ struct Settings {
 
   std::optional<std::uint16_t> voter;  ///< this clock's place among the voters
   std::uint16_t voters = 0;            ///< how many the show has
+  bool all_devices_vote = false;
 
   Duration stamp_noise = 20ns;  ///< a timestamp is wrong by up to this much, either way
   Profile profile;

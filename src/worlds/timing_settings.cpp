@@ -1,5 +1,7 @@
 #include "worlds/timing_settings.hpp"
 
+#include <algorithm>
+
 #include "routing/courier.hpp"
 #include "show/addresses.hpp"
 
@@ -74,6 +76,7 @@ timing::Settings timing_settings(const show::Show& show, NodeId node) {
     if (id == node) settings.voter = settings.voters;
     ++settings.voters;
   }
+  settings.all_devices_vote = settings.voters == std::ranges::count(show.nodes, show::Role::device, &show::Node::role);
   return settings;
 }
 
