@@ -66,7 +66,10 @@ void Election::decide(const std::optional<Source>& best, LocalTime now) {
 bool Election::accepts(const Source& source) const {
   const Reign& offered = source.neighbour->claim().reign;
   if (!offered.has_time()) {
-    const bool better_than_ours = offered.leader < own_dataset() && source.cost < kTroubleCost;
+    const bool preferred = offered.leader < own_dataset() && source.cost < kTroubleCost;
+    const bool ours_has_quorum = leading_ && claim_.reign.has_quorum(settings_.voters);
+    const bool better_than_ours =
+        offered.has_quorum(settings_.voters) == ours_has_quorum ? preferred : !ours_has_quorum;
     return !estimate_ && (settings_.role != ClockRole::candidate || better_than_ours);
   }
   if (leading_) return outranks(offered, claim_.reign, settings_.profile.election);

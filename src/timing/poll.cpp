@@ -37,7 +37,7 @@ void Poll::collect(const Claim& claim, std::span<const Port> ports, Pulse since,
   waiting_ = false;
   if (claim.reign.office == Office::vacant || settings_.profile.election == ElectionKind::stock) return;
   if (!claim.reign.has_time()) {
-    if (2 * claim.reign.support > settings_.voters) vigil_.note_quorum(now);
+    if (claim.reign.has_quorum(settings_.voters)) vigil_.note_quorum(now);
     ballot_.overdue = vigil_.is_over(now);
   }
   if (settings_.voter && !abstaining_) vote(claim, now);

@@ -32,6 +32,7 @@ struct Reign {
   Dataset leader;
 
   bool has_time() const { return office >= Office::acting; }
+  bool has_quorum(std::uint16_t voters) const { return 2 * support > voters; }
 };
 
 /// Under the show's rules the time that the plant has been using wins, and priorities only break ties.

@@ -46,14 +46,17 @@ void Selection::gather(std::span<const Port> ports, const Deposed& deposed, Loca
 }
 
 void Selection::keep_best_reign() {
-  const Reign leading = std::ranges::min_element(offers_, [this](const Offer& one, const Offer& other) {
-                          // Any grandmaster will do to found a show, and one behind a failing link might never gather
-                          // the votes.
-                          const bool proposals = !one.reign().has_time() && !other.reign().has_time();
-                          if (proposals && (one.cost < kTroubleCost) != (other.cost < kTroubleCost))
-                            return one.cost < kTroubleCost;
-                          return outranks(one.reign(), other.reign(), settings_.profile.election);
-                        })->reign();
+  // Any grandmaster will do to found a show. All must rally to one that has most of the votes, and one behind a failing
+  // link might never gather them.
+  const auto promise = [this](const Offer& offer) {
+    return std::pair(offer.reign().has_quorum(settings_.voters), offer.cost < kTroubleCost);
+  };
+  const auto better = [&](const Offer& one, const Offer& other) {
+    const bool proposals = !one.reign().has_time() && !other.reign().has_time();
+    if (proposals && promise(one) != promise(other)) return promise(one) > promise(other);
+    return outranks(one.reign(), other.reign(), settings_.profile.election);
+  };
+  const Reign leading = std::ranges::min_element(offers_, better)->reign();
   std::erase_if(offers_, [&](const Offer& offer) {
     return offer.reign().id != leading.id || offer.reign().office != leading.office;
   });
