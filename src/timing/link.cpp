@@ -106,8 +106,15 @@ Link::Sample Link::sample_of(const Exchange& exchange) const {
           .slack = 4 * std::sqrt(fit.rate_variance) * std::abs(seconds(between))};
 }
 
+/// Until the rate is known, the slack can hide a delay. It puts the offset out by half of itself at the very most.
+double Link::variance_of(const Sample& sample) const {
+  if (!delay_.shortest() || sample.slack <= delay_.tolerance() / 2) return variance_;
+  const double hidden = std::min(delay_.excess(sample.round_trip + sample.slack), 2 * sample.slack);
+  return variance_ + square(hidden / 2 / 3);
+}
+
 void Link::start(const Sample& sample, double excess) {
-  estimator_->restart({sample.at, sample.offset, variance_ + square(excess / 2)});
+  estimator_->restart({sample.at, sample.offset, variance_of(sample) + square(excess / 2)});
   started_ = true;
   measured_at_ = sample.at;
   doubt_ = excess / 2;
@@ -123,7 +130,8 @@ void Link::take_direct(const Sample& sample, double excess) {
   detour_.reset();
   lately_ += (excess - lately_) / 4;
   const double beyond_noise = std::max(excess - delay_.tolerance() / 2, 0.0);
-  measure(sample, 0, variance_ + square(beyond_noise / 2), std::max(lately_ - delay_.tolerance() / 4, 0.0) / 2);
+  measure(sample, 0, variance_of(sample) + square(beyond_noise / 2),
+          std::max(lately_ - delay_.tolerance() / 4, 0.0) / 2);
 }
 
 /// Oscillators cannot jump. So when the round trip does, and holds still, what the offset did is the path's doing.

@@ -61,6 +61,7 @@ class Link {
   };
 
   Sample sample_of(const Exchange& exchange) const;
+  double variance_of(const Sample& sample) const;
   void start(const Sample& sample, double excess);
   void take_direct(const Sample& sample, double excess);
   void take_delayed(const Sample& sample, double excess);

@@ -95,6 +95,13 @@ TEST_F(LinkFault, DuplicatesAndReplaysAddCopiesAndExcuseNothing) {
   EXPECT_TRUE(harms_.empty());
 }
 
+TEST_F(LinkFault, MakesNoMoreThanEightCopiesOfOneFrame) {
+  for (int n = 1; n <= 12; ++n) inflict(show::Replay{.after = n * 1ms});
+  stream(3);
+  run_for(1s);
+  EXPECT_EQ(carried_.size(), 3 * 9);
+}
+
 TEST_F(LinkFault, ACorruptedFrameDoesNotParseEvenAfterASecondCorruption) {
   inflict(show::Corrupt{.share = 1});
   stream(5000);

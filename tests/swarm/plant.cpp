@@ -12,6 +12,7 @@ class Draft {
   std::string write() {
     text_ = "name = \"swarm\"\nlatency = \"4ms\"\n";
     if (dice_.harsh_chance(0.4)) text_ += fmt::format("stamp_noise = \"{}ns\"\n", dice_.one_of<int>({0, 4, 8, 30}));
+    if (dice_.harsh() && dice_.fork(1).chance(0.3)) text_ += "surveyed = true\n";
     for (const Leg leg : kLegs) tree(leg);
     for (int n = dice_.one_of<int>({1, 2, 2, 2, 3, 3}) + 2 * dice_.harsh_chance(0.2); n > 0; --n) {
       host("grandmaster", fmt::format("gm-{}", n));

@@ -17,8 +17,8 @@ class Cable {
   void exchange(int times) {
     for (; times > 0; --times) {
       now += kInterval;
-      link.add(
-          {theirs(now - inward) + noise(), now + noise(), now + 1ms + noise(), theirs(now + 1ms + outward) + noise()});
+      link.add({theirs(now - inward) + noise(), now + noise(), now + turn + noise(),
+                theirs(now + turn + outward) + noise()});
     }
   }
 
@@ -30,6 +30,7 @@ class Cable {
   LocalTime now;
   Duration inward = 10us;
   Duration outward = 10us;
+  Duration turn = 1ms;  ///< from a Sync to its answer
 
  private:
   static PeerTime theirs(LocalTime time) { return {1'800'000'000'000'000'000 + time.ns + time.ns / 25'000}; }
@@ -67,6 +68,17 @@ TEST(Link, IgnoresOneDelayedExchange) {
   cable.inward += 50us;
   cable.exchange(1);
   EXPECT_LT(cable.error(), 20);
+}
+
+TEST(Link, AllowsForADelayThatHidesWhileTheRateIsUnknown) {
+  Cable cable;
+  cable.turn = 3ms;
+  cable.link.delay().recall(20'000);
+  cable.exchange(1);
+  cable.inward += 200ns;
+  cable.exchange(1);
+  cable.now += 250ms;
+  EXPECT_LE(cable.error(), cable.estimate().uncertainty.distance(250ms));
 }
 
 TEST(Link, KeepsItsErrorWithinItsBoundWhateverTheDelayDoes) {

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "timing/mandate.hpp"
+#include "timing/poll.hpp"
 
 namespace corvane::timing {
 namespace {
@@ -59,6 +60,29 @@ Duration clears(double inherited_ns, Duration from) {
 TEST(Mandate, CarriesASmallInheritedErrorUntilOldLocksHaveRunOut) { EXPECT_EQ(clears(100, kLease), kLockWarrant); }
 
 TEST(Mandate, CarriesALargeOneUntilOldHoldoversHaveToo) { EXPECT_EQ(clears(5000, kLease), kHoldoverWarrant); }
+
+TEST(Mandate, DropsOnlyASmallInheritedErrorWhenEveryDeviceHasPledged) {
+  for (const double inherited_ns : {100, 5000}) {
+    Mandate mandate({.uncertainty = {.doubt = inherited_ns, .as_of = at(0s)}, .confirmed_at = at(0s)}, 500);
+    mandate.confirm(at(kLease), at(kLease));
+    EXPECT_FALSE(mandate.acclaim(at(200ms), at(kLease))) << "these pledges would end before a rival's warrant";
+    mandate.acclaim(at(kLease), at(kLease));
+    EXPECT_EQ(mandate.pulse(at(kLease)).uncertainty.inherited == 0, inherited_ns == 100);
+  }
+}
+
+TEST(Pledge, BindsAVoterFromPowerUpAndAfterAVoteForALeaderThatInherits) {
+  const Settings settings{.voter = 0, .voters = 1};
+  Poll poll(settings, at(0s));
+  EXPECT_TRUE(poll.is_pledged_against(1, at(400ms)));
+  poll.gather({.reign = {.id = 1, .office = Office::grandmaster}}, 1s, {}, at(1s));
+  EXPECT_FALSE(poll.is_pledged_against(2, at(1s)));
+  const Claim heir{.reign = {.id = 2, .office = Office::grandmaster}, .estimate = {.uncertainty = {.inherited = 30}}};
+  poll.gather(heir, 1s, {}, at(2s));
+  EXPECT_FALSE(poll.is_pledged_against(2, at(2s)));
+  EXPECT_TRUE(poll.is_pledged_against(1, at(2s + kLease)));
+  EXPECT_FALSE(poll.is_pledged_against(1, at(2600ms)));
+}
 
 TEST(Mandate, IsNotGivenByVotesWhoseLeaseHasRunOut) {
   Mandate mandate({}, 500);

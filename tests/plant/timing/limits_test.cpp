@@ -64,12 +64,33 @@ TEST(ADelayBothWays, HidesNoAsymmetryThatCreepsInBesideIt) {
   }
 }
 
-/// All but far-2 lose power while it is cut off, and come back with calendars that are `error` ahead.
+TEST(ADelayOneWay, ThatWasAlwaysThereIsSeenInASurveyedShow) {
+  const Rehearsal run("surveyed = true\n" + kTwoRooms, R"(
+    duration = "16s"
+    event = [{ at = "0s", for = "10s", do = "delay", node = "far-1", direction = "up", traffic = "timing", by = "3us" }])");
+  EXPECT_TRUE(run.holds({time}));
+  EXPECT_TRUE(stayed(run, "far-1", LockState::holdover, 4s, 10s));
+  EXPECT_TRUE(stayed(run, "far-2", LockState::locked, 4s, 16s));
+  EXPECT_TRUE(run.report().clocks.all_locked_at_end);
+}
+
+TEST(CopiesOfCopies, OnEveryLinkOfALongChainDoNotMultiply) {
+  const Rehearsal run("shows/towers.toml", R"(
+    duration = "5s"
+    event = [
+      { at = "4s", for = "50ms", do = "duplicate", link = "*" },
+      { at = "4s", for = "50ms", do = "replay", link = "*", after = "2ms" },
+    ])");
+  EXPECT_TRUE(run.holds({play, time}));
+}
+
+/// All but far-2 lose power while it is cut off, and come back with calendars that are `error` ahead. The cut lasts for
+/// longer than they can wait.
 std::string second_founding(std::string_view error, std::string_view then = {}) {
   return fmt::format(R"(
-    duration = "70s"
+    duration = "76s"
     event = [
-      {{ at = "6s", for = "6s", do = "cut", node = "far-2" }},
+      {{ at = "6s", for = "12s", do = "cut", node = "far-2" }},
       {{ at = "6s", for = "1s", do = "power-off", node = "*", except = "far-2", clock_error = "{}" }},
       {}
     ])",
@@ -81,18 +102,18 @@ TEST(ASurvivorOfAnEarlierFounding, SaysThatItSlewsReportsEachGapAndEndsLocked) {
   for (const audit::Promise promise : {gaps, time, align, slew, status}) {
     EXPECT_EQ(run.report().verdict(promise), audit::Verdict::held) << name(promise);
   }
-  EXPECT_EQ(status_at(run, "far-2", 16s).reason, Reason::slewing);
+  EXPECT_EQ(status_at(run, "far-2", 22s).reason, Reason::slewing);
   EXPECT_GT(run.report().media.avoidable_gaps, 0);
-  for (const auto& gap : run.facts<media::Gap>("far-1")) EXPECT_LT(gap.when, TrueTime{} + 12s);
+  for (const auto& gap : run.facts<media::Gap>("far-1")) EXPECT_LT(gap.when, TrueTime{} + 18s);
   EXPECT_TRUE(run.report().clocks.all_locked_at_end);
 }
 
 TEST(ASurvivorOfAnEarlierFounding, PlaysAgainAsSoonAsItIsRestarted) {
   const Rehearsal run(kTwoRooms,
-                      second_founding("-1h", R"({ at = "15s", for = "1s", do = "power-off", node = "far-2" })"));
-  EXPECT_TRUE(stayed(run, "far-2", LockState::locked, 18s, 70s));
-  EXPECT_GT(run.facts<evidence::Played>("far-2").back().when, TrueTime{} + 65s);
-  for (const auto& gap : run.facts<media::Gap>("far-2")) EXPECT_LT(gap.when, TrueTime{} + 16s);
+                      second_founding("-1h", R"({ at = "21s", for = "1s", do = "power-off", node = "far-2" })"));
+  EXPECT_TRUE(stayed(run, "far-2", LockState::locked, 24s, 76s));
+  EXPECT_GT(run.facts<evidence::Played>("far-2").back().when, TrueTime{} + 71s);
+  for (const auto& gap : run.facts<media::Gap>("far-2")) EXPECT_LT(gap.when, TrueTime{} + 22s);
 }
 
 }  // namespace

@@ -47,6 +47,55 @@ TEST(TheSwarmFound, OneSurvivorOfAPowerCutStopsASecondFounding) {
   EXPECT_TRUE(run.report().clocks.all_locked_at_end);
 }
 
+TEST(TheSwarmFound, ASurvivorThatIsCutOffIsWaitedForAndItsTimeGoesOn) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "18s"
+    event = [
+      { at = "6s", for = "7s", do = "cut", node = "far-2" },
+      { at = "6s", for = "1s", do = "power-off", node = "*", except = "far-2", clock_error = "-20ms" },
+    ])");
+  EXPECT_TRUE(run.holds({play}));
+  EXPECT_LT(bump(run, "far-2", 6s, 17s), 1us);
+  EXPECT_TRUE(run.report().clocks.all_locked_at_end);
+}
+
+TEST(TheSwarmFound, TheWaitForAMissingVoterEndsInTimeToLockThoughTheProposerChanges) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "12s"
+    event = [
+      { at = "0s", do = "power-off", node = ["far-2", "gm-main"] },
+      { at = "4s", do = "power-on", node = "gm-main" },
+      { at = "4.5s", do = "power-off", node = "gm-backup" },
+    ])");
+  EXPECT_TRUE(run.holds({status}));
+  EXPECT_EQ(status_at(run, "near-2", 6s).reason, Reason::no_show_time);
+  EXPECT_TRUE(stayed(run, "near-2", LockState::locked, 9500ms, 12s));
+}
+
+TEST(TheSwarmFound, ALongChainRalliesToOneProposal) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    const Rehearsal run(silenced(load_show("shows/towers.toml")), R"(duration = "4s")", {.seed = seed});
+    EXPECT_TRUE(run.report().clocks.all_locked_at_end) << seed;
+  }
+}
+
+TEST(TheSwarmFound, ClocksThatFirstMeetUnderADelayBehindATransparentSwitchDoNotLock) {
+  show::Show show = load_show(kTwoRooms);
+  for (show::Node& node : show.nodes) {
+    if (node.role == show::Role::network_switch) node.ptp = timing::SwitchKind::transparent;
+  }
+  const Rehearsal run(show, R"(
+    duration = "24s"
+    event = [
+      { at = "5s", for = "12s", do = "delay", link = "far-*.up", direction = "up", traffic = "timing", by = "5us" },
+      { at = "7s", do = "power-off", node = "gm-main" },
+    ])");
+  EXPECT_TRUE(run.holds({time}));
+  EXPECT_EQ(run.report().clocks.bounds_exceeded, 0);
+  EXPECT_NE(status_at(run, "near-2", 16s).state, LockState::locked);
+  EXPECT_TRUE(run.report().clocks.all_locked_at_end);
+}
+
 TEST(TheSwarmFound, AProposalDoesNotOutrunTheNewsOfARunningShowAsSwitchesComeBack) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "16s"

@@ -127,5 +127,19 @@ TEST(StockElection, GivesTheLeadBackToTheBestDatasetAndNeedsNoVotes) {
   EXPECT_EQ(status_at(run, "near-2", 15s).state, LockState::locked);
 }
 
+TEST(Takeover, CostsTheClubNoLockEvenUnderKernelStamps) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    const Rehearsal run(silenced(load_show("shows/club.toml")), R"(
+      duration = "12s"
+      event = [{ at = "10s", do = "power-off", role = "grandmaster" }])",
+                        {.seed = seed, .stamps = physics::Stamps::kernel});
+    EXPECT_EQ(run.report().clocks.bounds_exceeded, 0) << seed;
+    for (const show::Node& node : run.show().nodes) {
+      if (node.role != show::Role::device) continue;
+      EXPECT_TRUE(stayed(run, node.name, LockState::locked, 9s, 12s)) << node.name << " in seed " << seed;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace corvane::test
