@@ -53,8 +53,8 @@ The first 200 seeds passed, and we thought that we were done. The next 3,000 had
 | A good clock was steered 4.5 ms away by a path that admitted to that much doubt. | Hold course until our own bound is the wider. |
 | Devices locked, lost it and locked again as a grandmaster succeeded a switch. | No lock until the votes are in. |
 
-Not cured: about once in 30,000 seeds, nearly the whole plant lost power while one device was cut off. It came
-back milliseconds from the new time, and lost sound until it had slewed. It cannot both slew and play.
+About once in 30,000 seeds, nearly the whole plant lost power while one device was cut off. It came back milliseconds
+from the new time, and lost sound until it had slewed. That has its own page: [founding](founding.md).
 
 Some failures were the checker's, where it asked for more than the promise does. It took no notice of a handover; it held a
 plant to one leader at every instant while a link flapped; it blamed a device's return for a lock lost through its absence;

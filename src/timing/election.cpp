@@ -140,6 +140,8 @@ Estimate Election::better_of(const Estimate& kept, const Estimate& offered, Loca
   const double theirs = offered.uncertainty.distance_at(now, settings_.profile.drift_ppb);
   const bool agree = std::abs(apart(kept, offered, now)) <= ours + theirs;
   Estimate better = offered;
+  if (ours <= kLockedNs && agree && kept.uncertainty.inherited <= offered.uncertainty.inherited)
+    better.confirmed_at = std::max(kept.confirmed_at, offered.confirmed_at);
   if (ours > kLockedNs || ours + kWorthKeepingNs > theirs || !agree || offered.uncertainty.surprise > 0) return better;
   better.timeline = kept.timeline;
   better.uncertainty = kept.uncertainty;
