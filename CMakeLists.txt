@@ -63,6 +63,8 @@ add_layer(store SQLite::SQLite3)
 add_layer(cli CLI11::CLI11)
 set_property(SOURCE src/cli/run.cpp PROPERTY COMPILE_DEFINITIONS CORVANE_VERSION="${PROJECT_VERSION}")
 enforce_layers()
+include(cmake/tidy.cmake)
+add_tidy_target()
 
 include(cmake/embed.cmake)
 embed_file(/api/v1/openapi.yaml docs/openapi.yaml)

@@ -7,7 +7,7 @@ PYTHON ?= /usr/bin/python3
 PYTEST = CORVANE=$(abspath $(BUILD))/corvane $(PYTHON) -m pytest
 SOURCES = $(shell find src tests $(wildcard bench) -name '*.[ch]pp')
 
-.PHONY: corvane everything packages install deb demo test lint unit blackbox realtime soak audit fuzz sanitize format clean
+.PHONY: corvane everything packages install deb demo test lint tidy unit blackbox realtime soak audit fuzz sanitize format clean
 .NOTPARALLEL:
 
 corvane: $(BUILD)/build.ninja
@@ -35,8 +35,12 @@ demo: corvane
 test: lint unit blackbox realtime
 
 lint: $(BUILD)/build.ninja
-	clang-format --dry-run --Werror $(SOURCES)
+	@clang-format --dry-run --Werror $(SOURCES)
 	cmake --build $(BUILD) --target console_types
+	@if [ $(JOBS) -ge 8 ]; then $(MAKE) tidy; else echo 'SKIPPED clang-tidy: it takes an hour of processor time. `make tidy` runs it'; fi
+
+tidy: $(BUILD)/build.ninja
+	cmake --build $(BUILD) -j $(JOBS) --target tidy
 
 unit: everything
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error

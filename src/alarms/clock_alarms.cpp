@@ -74,13 +74,13 @@ void find_adrift(const Scene& scene, std::vector<Alarm>& alarms) {
     if (bulletin->clock.state == LockState::locked) continue;
     adrift[leaderless ? Reason::no_grandmaster : bulletin->clock.reason].push_back(node);
   }
-  for (auto& [reason, nodes] : adrift) {
+  for (const auto& [reason, nodes] : adrift) {
     const bool wrong = reason == Reason::slewing || reason == Reason::legs_disagree;
     Alarm alarm{.key = std::to_string(static_cast<int>(reason)),
                 .cause = wrong ? Cause::wrong_time : Cause::clock_adrift,
                 .title = fmt::format("{} at {}", phrases_for(reason).title, some_names(scene.show, nodes)),
                 .advice = phrases_for(reason).advice,
-                .nodes = std::move(nodes)};
+                .nodes = nodes};
     if (leaderless) {
       alarm = {"",
                Cause::no_grandmaster,

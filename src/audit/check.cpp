@@ -40,7 +40,7 @@ Result<evidence::Manifest> joint_manifest(const Folders& runs) {
   if (runs.empty()) return fail("name the folder of a run");
   Result<evidence::Manifest> joint = evidence::load_manifest(evidence::manifest_file(runs.front()));
   for (std::size_t i = 1; joint && i < runs.size(); ++i) {
-    const Result<evidence::Manifest> other = evidence::load_manifest(evidence::manifest_file(runs[i]));
+    Result<evidence::Manifest> other = evidence::load_manifest(evidence::manifest_file(runs[i]));
     if (!other) return other;
     if (other->seed != joint->seed || other->show.name != joint->show.name || other->show.start != joint->show.start) {
       return fail("{} and {} are not parts of one run; check each by itself", runs.front().string(), runs[i].string());

@@ -11,7 +11,7 @@ class GapAccount {
   /// Returns those that are reported twice, or that were played.
   Spans report(Span packets) {
     const Spans past(packets & Span{-kForever, settled_});
-    const Spans wrong = (past - unreported_) + (reported_ & packets);
+    Spans wrong = (past - unreported_) + (reported_ & packets);
     unreported_ -= past;
     reported_ += packets & Span{settled_, kForever};
     return wrong;
@@ -32,7 +32,7 @@ class GapAccount {
 
   /// Returns the gaps before `until` that were never reported, and gives up waiting for them.
   Spans give_up(std::int64_t until) {
-    const Spans never = unreported_ & Span{-kForever, until};
+    Spans never = unreported_ & Span{-kForever, until};
     forget_before(unreported_, until);
     return never;
   }

@@ -22,7 +22,7 @@ void add_up(evidence::Measurements& sum, const evidence::Measurements& more, con
   sum.memory_mib = sum.memory_mib.value_or(0) + more.memory_mib.value_or(0);
   sum.host_stall = std::max(sum.host_stall, more.host_stall);
   sum.datagrams_lost = sum.datagrams_lost.value_or(0) + more.datagrams_lost.value_or(0);
-  for (const std::string& warning : more.warnings) sum.warnings.push_back(machine + ": " + warning);
+  for (const std::string& warning : more.warnings) sum.warnings.push_back(fmt::format("{}: {}", machine, warning));
 }
 
 }  // namespace

@@ -50,7 +50,7 @@ Result<Exit> rehearse(const Arguments& arguments) {
 
   const Result<worlds::RunOutcome> outcome = play(arguments, *show, *scenario, *options, *settings);
   if (!outcome) return tl::unexpected(outcome.error());
-  const Result<Exit> verdict =
+  Result<Exit> verdict =
       settings->berth ? hand_over(*settings->berth, options->out, outcome->failures) : judge({options->out});
   if (!verdict || outcome->duration >= scenario->duration) return verdict;
 

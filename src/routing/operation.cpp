@@ -37,7 +37,7 @@ Result<Change> resolve_step(const Step& step, const Feeds& feeds, const Plant::D
 Result<Change> resolve_steps(const Steps& steps, Feeds feeds, const Plant::Device& device, const Plant& plant) {
   Change whole;
   for (const Step& step : steps.list) {
-    const Result<Change> change = resolve_step(step, feeds, device, plant);
+    Result<Change> change = resolve_step(step, feeds, device, plant);
     if (!change) return change;
     apply(*change, feeds);
     apply(*change, whole.added);

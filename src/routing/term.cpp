@@ -144,7 +144,7 @@ Reply Term::submit(const Request& request, LocalTime now) {
 
 Reply Term::reject(const Request& request, const Rejection& rejection, LocalTime now) {
   if (rejection.refusal == Refusal::none) return {request.id, Outcome::unavailable, {}, rejection.reason};
-  const Reply refusal{request.id, Outcome::refused, rejection.refusal, rejection.reason};
+  Reply refusal{request.id, Outcome::refused, rejection.refusal, rejection.reason};
   if (rejection.for_ever) return refusal;
   refusals_.add(refusal, digest_of_request(request));
   save_at_ = now;

@@ -71,7 +71,8 @@ std::optional<std::vector<std::string>> expand_braces(std::string_view text, std
     if (endings.empty() || names.size() * endings.size() > most) return std::nullopt;
     std::vector<std::string> longer;
     for (const std::string& name : names) {
-      for (const std::string& ending : endings) longer.push_back(name + std::string(text.substr(0, open)) + ending);
+      for (const std::string& ending : endings)
+        longer.push_back(fmt::format("{}{}{}", name, text.substr(0, open), ending));
     }
     names = std::move(longer);
     text.remove_prefix(close + 1);

@@ -54,7 +54,8 @@ std::string format(std::int64_t count, std::span<const Unit> units) {
     return count % each.size == 0 || (decimal && std::abs(count) > each.size && count % (each.size / 1000) == 0);
   });
   if (count % unit->size == 0) return fmt::format("{}{}", count / unit->size, unit->name);
-  return fmt::format("{}{}", static_cast<double>(count / (unit->size / 1000)) / 1000, unit->name);
+  const auto thousandths = count / (unit->size / 1000);
+  return fmt::format("{}{}", static_cast<double>(thousandths) / 1000, unit->name);
 }
 
 }  // namespace

@@ -69,7 +69,7 @@ platform::DiskEvent EtcdLog::append(const Blob& record) {
   const std::string_view bytes(reinterpret_cast<const char*>(record.data()), record.size());
   std::uint64_t piece = next_piece_;
   for (std::size_t done = 0; done < bytes.size(); done += kPieceBytes, ++piece) {
-    const platform::DiskEvent outcome =
+    platform::DiskEvent outcome =
         write(Json::array({put(key_of(piece), bytes.substr(done, kPieceBytes)), drop(key_of(piece + 1), end_key())}));
     if (!is_committed(outcome)) return outcome;
   }

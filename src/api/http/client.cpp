@@ -21,7 +21,8 @@ class Client::Connection {
     Response response;
     std::exception_ptr failure;
     wire_->plain.expires_after(timeout);
-    asio::co_spawn(context_, exchange(request, response), [&](std::exception_ptr thrown) { failure = thrown; });
+    asio::co_spawn(context_, exchange(request, response),
+                   [&](std::exception_ptr thrown) { failure = std::move(thrown); });
     context_.restart();
     context_.run();
     if (failure) std::rethrow_exception(failure);

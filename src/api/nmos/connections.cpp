@@ -135,7 +135,7 @@ std::optional<routing::Edit> Connections::edit_of(const Activation& activation) 
   return edit.verb == routing::Verb::remove && a_neighbours ? std::nullopt : std::optional(edit);
 }
 
-void Connections::patch(const Terminal& terminal, const Json& body, const std::string& who, Done done) {
+void Connections::patch(const Terminal& terminal, const Json& body, const std::string& who, const Done& done) {
   Notes& notes = notes_[terminal.id];
   if (notes.under_way && notes.under_way->handed_over) {
     return done({423, "an activation is taking effect, and it is too late to cancel it; try again in a second"});

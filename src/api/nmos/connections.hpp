@@ -28,7 +28,7 @@ class Connections {
   Json active(const Terminal& terminal) const;
 
   /// Just after refresh(). Relative times count from that, so those of one bulk request fall on one sample.
-  void patch(const Terminal& terminal, const Json& body, const std::string& who, Done done);
+  void patch(const Terminal& terminal, const Json& body, const std::string& who, const Done& done);
 
  private:
   struct Activation : Diary::Entry {

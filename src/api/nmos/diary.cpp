@@ -10,7 +10,7 @@ constexpr Duration kGlance = 2ms;
 
 }  // namespace
 
-void Diary::write(const std::string& terminal, const Entry* entry, std::function<void(bool)> then) {
+void Diary::write(const std::string& terminal, const Entry* entry, const std::function<void(bool)>& then) {
   std::optional<std::string> text;
   if (entry) text = text_of(Json::array({entry->staged, entry->who, entry->at.ns, entry->request}));
   service_.hatch.ask(
@@ -23,7 +23,8 @@ void Diary::write(const std::string& terminal, const Entry* entry, std::function
       });
 }
 
-void Diary::await(const std::string& memo, std::uint64_t epoch, Duration deadline, std::function<void(bool)> then) {
+void Diary::await(const std::string& memo, std::uint64_t epoch, Duration deadline,
+                  const std::function<void(bool)>& then) {
   service_.hatch.ask([memo](routing::Desk& desk) { return std::pair(desk.leadership(), desk.has_saved_memo(memo)); },
                      [=, this](const std::pair<routing::Leadership, bool>& seen) {
                        const auto& [leadership, saved] = seen;

@@ -20,13 +20,13 @@ class Diary {
   explicit Diary(Service& service) : service_(service) {}
 
   /// Without `entry`, strikes it out. `then` is told whether the store has that.
-  void write(const std::string& terminal, const Entry* entry, std::function<void(bool saved)> then = {});
+  void write(const std::string& terminal, const Entry* entry, const std::function<void(bool saved)>& then = {});
 
   /// On the controller's thread.
   static Entries read(const routing::Desk& desk);
 
  private:
-  void await(const std::string& memo, std::uint64_t epoch, Duration deadline, std::function<void(bool)> then);
+  void await(const std::string& memo, std::uint64_t epoch, Duration deadline, const std::function<void(bool)>& then);
 
   Service& service_;
 };

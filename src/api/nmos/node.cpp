@@ -106,7 +106,7 @@ void Node::add_listing(const std::string& path, Json children) {
 }
 
 void Node::add_terminal(const char* method, Kind kind, const std::string& path,
-                        std::function<void(const Call&, const Terminal&, std::string_view)> handler) {
+                        const std::function<void(const Call&, const Terminal&, std::string_view)>& handler) {
   add(method, path, [=, this](const Call& call, std::string_view body) {
     const Terminal* terminal = catalogue_.terminal(kind, call.text("id"));
     terminal ? handler(call, *terminal, body) : call.refuse(404, unknown(kind, call.text("id")));

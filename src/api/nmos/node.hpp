@@ -21,7 +21,7 @@ class Node {
   void add(const char* method, const std::string& path, Handler handler);
   void add_listing(const std::string& path, Json children);
   void add_terminal(const char* method, Kind kind, const std::string& path,
-                    std::function<void(const Call&, const Terminal&, std::string_view)> handler);
+                    const std::function<void(const Call&, const Terminal&, std::string_view)>& handler);
   void when_fresh(const Call& call, std::function<void()> work);
   Json ids_of(Kind kind) const;
 
