@@ -26,7 +26,7 @@ constexpr PortId kNoPort = 0xffff;
 }  // namespace
 
 Gateway::Gateway(const show::Show& show, const Berth& berth, TieSocket socket, PlugIn plug_in,
-                 std::atomic<Duration>& correction, rig::Seat seat, Duration tick)
+                 std::atomic<Duration>& correction, const rig::Seat& seat, Duration tick)
     : show_(show),
       berth_(berth),
       socket_(std::move(socket)),

@@ -29,7 +29,7 @@ class Gateway final : rig::FrameSink {
   /// To be made once this machine's nodes stand by. It keeps `correction`, by
   /// which rig time is ahead of the host's clock counted from the epoch. The references outlive it.
   Gateway(const show::Show& show, const Berth& berth, TieSocket socket, PlugIn plug_in,
-          std::atomic<Duration>& correction, rig::Seat seat, Duration tick);
+          std::atomic<Duration>& correction, const rig::Seat& seat, Duration tick);
 
   // These are for any thread. None makes the gateway wait.
   Outlook outlook() const;

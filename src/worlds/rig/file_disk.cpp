@@ -41,7 +41,7 @@ Result<> sync_folder_of(const std::filesystem::path& path) {
 
 }  // namespace
 
-FileDisk::FileDisk(std::filesystem::path path, show::DiskState state, Random random)
+FileDisk::FileDisk(const std::filesystem::path& path, show::DiskState state, Random random)
     : path_(std::filesystem::absolute(path)) {
   Result<Contents> contents = open(state, random);
   const Result<> started = contents.and_then([this](const Contents&) { return start_thread(); });
@@ -138,7 +138,7 @@ Result<> FileDisk::compact() {
   const std::string draft = path_.string() + ".new";
   Descriptor file(::open(draft.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
   if (!file) return refused("open its successor");
-  if (const Result<> written = write_synced(file, record, 0); !written) return written;
+  if (Result<> written = write_synced(file, record, 0); !written) return written;
   if (rename(draft.c_str(), path_.c_str()) != 0) return refused("replace it");
   file_ = std::move(file);
   size_ = compacted_size_ = record.size();

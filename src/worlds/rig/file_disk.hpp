@@ -18,7 +18,7 @@ class FileDisk final : public platform::Disk {
  public:
   /// Reads the file, so make it before the media starts. It makes the file, and its folder, if need be.
   /// Unless `state` is kept, it first throws away all of it or its later part.
-  explicit FileDisk(std::filesystem::path path, show::DiskState state = show::DiskState::kept,
+  explicit FileDisk(const std::filesystem::path& path, show::DiskState state = show::DiskState::kept,
                     Random random = Random(0));
   ~FileDisk() override;
 

@@ -116,7 +116,7 @@ Result<> PatchPanel::build_depot(const show::Show& show, Leg network) {
 Result<> PatchPanel::stamp_arrivals() const {
   for (const std::vector<CableSocket>& sockets : sockets_) {
     for (const CableSocket& socket : sockets) {
-      if (const Result<> stamping = socket.stamp_arrivals(); !stamping) return stamping;
+      if (Result<> stamping = socket.stamp_arrivals(); !stamping) return stamping;
     }
   }
   return {};

@@ -18,7 +18,7 @@
 #include <utility>
 
 /// Only a sanitizer's run-time library defines it.
-extern "C" [[gnu::weak]] void __sanitizer_print_stack_trace();
+extern "C" [[gnu::weak]] void __sanitizer_print_stack_trace();  // NOLINT(bugprone-reserved-identifier): theirs
 
 namespace corvane::rig {
 namespace {
@@ -49,6 +49,7 @@ void give_back_surplus_heap() {
     void** block = static_cast<void**>(std::malloc(kBlockBytes));
     *block = std::exchange(claimed, block);
     const std::uintptr_t start = (reinterpret_cast<std::uintptr_t>(block) / page + 1) * page;
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): the address is for the kernel
     madvise(reinterpret_cast<void*>(start), kBlockBytes - page, MADV_DONTNEED);
   }
 }
@@ -108,6 +109,7 @@ void touch_all_memory() {
     const bool code = access[2] == 'x';
     const bool data = access[1] == 'w' && line.find('/') == std::string::npos;
     if (!code && !data) continue;
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): the address is for the kernel
     madvise(reinterpret_cast<void*>(start), end - start, data ? MADV_POPULATE_WRITE : MADV_POPULATE_READ);
   }
   give_back_surplus_heap();

@@ -19,6 +19,7 @@ inline void prefer_huge_pages(std::size_t bytes) {
   const auto from = (reinterpret_cast<std::uintptr_t>(sbrk(0)) + kHugePage - 1) / kHugePage * kHugePage;
   void* volatile growth = std::malloc(8 * kHugePage);
   const auto to = reinterpret_cast<std::uintptr_t>(sbrk(0)) / kHugePage * kHugePage;
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): the address is for the kernel
   if (to > from) madvise(reinterpret_cast<void*>(from), to - from, MADV_HUGEPAGE);
   std::free(growth);
 }
