@@ -39,7 +39,7 @@ Result<Change> resolve_steps(const Steps& steps, Feeds feeds, const Plant::Devic
   for (const Step& step : steps.list) {
     Result<Change> change = resolve_step(step, feeds, device, plant);
     if (!change) return change;
-    apply(*change, feeds);
+    routing::apply(*change, feeds);
     apply(*change, whole.added);
     const Span cleared = change->cleared.front();
     if (std::ranges::count(whole.cleared, cleared) == 0) whole.cleared.push_back(cleared);
