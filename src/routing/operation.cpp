@@ -40,7 +40,7 @@ Result<Change> resolve_steps(const Steps& steps, Feeds feeds, const Plant::Devic
     Result<Change> change = resolve_step(step, feeds, device, plant);
     if (!change) return change;
     routing::apply(*change, feeds);
-    apply(*change, whole.added);
+    routing::apply(*change, whole.added);
     const Span cleared = change->cleared.front();
     if (std::ranges::count(whole.cleared, cleared) == 0) whole.cleared.push_back(cleared);
   }
