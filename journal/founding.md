@@ -26,8 +26,9 @@ That argument gives the survivor 10 s, and we had given it 0.6.
 | Wait only if a disk remembers an earlier show | Not built. An empty disk looks like a first power-up. |
 | **Found at once when every voter answers, and else after 6 s** | Both seeds hold. A whole plant starts as fast as before, and one with a voter missing locks 6 s later. |
 
-Every clock times the wait, and says in its ballot when it is over. Otherwise a grandmaster that arrived in the fifth second
-would begin it again.
+Each voter times the wait from the first proposal that it hears, and says in its ballot when it is over. We first timed it
+from when a proposal had most of the votes. In seed 4005246, one of 6,000, three grandmasters split them for over 5 s before
+that, and `status` broke. The price is that voters which have long been waiting for a majority do not wait again.
 
 We expected a whole plant not to notice. But towers then took over 5 s in one cold start of three. Links that changed
 direction as the two proposals met had missed exchanges, so each end thought the other's path a failing one, and the far

@@ -36,8 +36,8 @@ void Poll::collect(const Claim& claim, std::span<const Port> ports, Pulse since,
   ballot_.open(claim.reign.id);
   waiting_ = false;
   if (claim.reign.office == Office::vacant || settings_.profile.election == ElectionKind::stock) return;
-  if (!claim.reign.has_time()) {
-    if (claim.reign.has_quorum(settings_.voters)) vigil_.note_quorum(now);
+  if (settings_.voter && !claim.reign.has_time()) {
+    vigil_.note_proposal(now);
     ballot_.overdue = vigil_.is_over(now);
   }
   if (settings_.voter && !abstaining_) vote(claim, now);

@@ -10,11 +10,10 @@
 
 namespace corvane::timing {
 
-/// Every clock keeps one, so that the wait does not begin again when another grandmaster comes to propose.
+/// Each voter keeps its own, so that time spent in settling on one proposal counts towards it.
 class Vigil {
  public:
-  /// Most voters, but perhaps not all, are answering a proposal.
-  void note_quorum(LocalTime now) {
+  void note_proposal(LocalTime now) {
     if (!goes_on(now)) since_ = now;
     latest_ = now;
   }

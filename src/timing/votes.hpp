@@ -36,7 +36,7 @@ struct Ballot {
   ReignId reign = 0;
   Pulse pulse;
   VoterSet voters;
-  bool overdue = false;  ///< one of the clocks that it came through has waited long enough for the missing voters
+  bool overdue = false;  ///< one of them has waited long enough for the missing voters
 
   void open(ReignId id);
 

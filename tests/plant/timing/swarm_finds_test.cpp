@@ -72,6 +72,16 @@ TEST(TheSwarmFound, TheWaitForAMissingVoterEndsInTimeToLockThoughTheProposerChan
   EXPECT_TRUE(stayed(run, "near-2", LockState::locked, 9500ms, 12s));
 }
 
+TEST(TheSwarmFound, TimeSpentWithoutAMajorityCountsTowardsTheWaitForAMissingVoter) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "10s"
+    event = [
+      { at = "0s", do = "power-off", node = ["far-2", "near-3"] },
+      { at = "0s", for = "5s", do = "cut", link = "far-*.up" },
+    ])");
+  EXPECT_TRUE(stayed(run, "near-2", LockState::locked, 9s, 10s));
+}
+
 TEST(TheSwarmFound, ALongChainRalliesToOneProposal) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     const Rehearsal run(silenced(load_show("shows/towers.toml")), R"(duration = "4s")", {.seed = seed});
