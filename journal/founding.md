@@ -65,6 +65,11 @@ In seed 2005577 a device was 585 ns out and said 500, just after a reboot under 
 trip is uncertain by 240 ns either way. We gave it the benefit of that doubt, and so took a delayed sample at full weight,
 and a rate from it. What the slack may hide now enters the sample's variance.
 
+## A leader with a poor guess
+
+In seed 4101977 a switch had held its clock on course for 13 s against a path that might hide 38 ms. Then it took the lead,
+and served that path's estimate, so the whole plant had over a minute of slewing ahead. A leader now serves the course that it kept.
+
 ## Copies of copies
 
 `duplicate` and `replay` on all twelve links of towers make 3¹² copies of each frame. The sim managed 0.3 s in 12 s.

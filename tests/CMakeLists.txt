@@ -43,3 +43,6 @@ if(CORVANE_SANITIZER STREQUAL address)
   target_link_libraries(fuzz PRIVATE fuzz_targets -fsanitize=fuzzer)
   set_target_properties(fuzz PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 endif()
+
+# No small plant that we tried shows this one, so it keeps its seed.
+add_test(NAME TheSwarmFound.AClockThatTakesTheLeadContinuesItsOwnCourse COMMAND swarm --first 4101977 --seeds 1)

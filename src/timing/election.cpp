@@ -29,8 +29,9 @@ bool has_adopted(const Estimate& estimate) { return estimate.uncertainty.distanc
 
 }  // namespace
 
-Election::Election(const Settings& settings, LocalTime boot, ShowTime calendar, Random random)
+Election::Election(const Settings& settings, const Holdover& holdover, LocalTime boot, ShowTime calendar, Random random)
     : settings_(settings),
+      holdover_(holdover),
       calendar_{boot, calendar},
       random_(random),
       since_(boot),
@@ -184,6 +185,8 @@ void Election::lead(LocalTime now) {
   claim_.cost = 0;
   claim_.reign = {.id = random_.next() | 1, .office = Office::proposed, .leader = own_dataset()};
   if (estimate_) {
+    // The whole plant will follow, so it leads with the course that its clock has kept, not with a poor path's guess.
+    estimate_ = holdover_.better_than(*estimate_, now).value_or(*estimate_);
     claim_.reign.office = settings_.role == ClockRole::candidate ? Office::grandmaster : Office::acting;
     claim_.reign.seniority = seniority_;
     claim_.reign.provisional = last_reign_.provisional;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/random.hpp"
+#include "timing/holdover.hpp"
 #include "timing/mandate.hpp"
 #include "timing/selection.hpp"
 
@@ -12,7 +13,7 @@ namespace corvane::timing {
 class Election {
  public:
   /// `calendar` is the time of day at `boot`, and serves only to found show time.
-  Election(const Settings& settings, LocalTime boot, ShowTime calendar, Random random);
+  Election(const Settings& settings, const Holdover& holdover, LocalTime boot, ShowTime calendar, Random random);
 
   /// Given the best that any neighbour offers.
   void decide(const std::optional<Source>& best, LocalTime now);
@@ -80,6 +81,7 @@ class Election {
   bool is_stock() const { return settings_.profile.election == ElectionKind::stock; }
 
   const Settings& settings_;
+  const Holdover& holdover_;
   Timeline calendar_;
   Random random_;
 

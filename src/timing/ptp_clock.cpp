@@ -22,11 +22,11 @@ constexpr Duration kFirstWait = 6 * kInterval;
 PtpClock::PtpClock(Settings settings, LocalTime boot, ShowTime calendar, std::uint64_t entropy,
                    Transmitter& transmitter)
     : settings_(std::move(settings)),
-      election_(settings_, boot, calendar, Random(entropy).fork(settings_.identity)),
+      holdover_(settings_.profile.drift_ppb),
+      election_(settings_, holdover_, boot, calendar, Random(entropy).fork(settings_.identity)),
       poll_(settings_, boot),
       voice_(settings_, Random(entropy).next() | 1, {election_.claim(), election_.path(), poll_.ballot()}, transmitter),
       selection_(settings_),
-      holdover_(settings_.profile.drift_ppb),
       pulse_at_(boot),
       due_(boot),
       pulsed_at_(boot),

@@ -65,12 +65,12 @@ class PtpClock {
   Gist gist() const;
 
   Settings settings_;
+  Holdover holdover_;
   Election election_;
   Poll poll_;
   Voice voice_;
   std::vector<Port> ports_;
   Selection selection_;
-  Holdover holdover_;
   Steering steering_;
   Lock lock_;
 
