@@ -60,10 +60,10 @@ Span evenly_delayed(const show::Show& show, const History& history, LinkId link,
   const std::array ends{show.links[link].upper.node, show.links[link].lower.node};
   if (std::ranges::any_of(ends, [&](NodeId end) { return show.nodes[end].forwards_ptp(); })) return {};
 
-  // One that was there from the start is only a longer cable, unless the show rules that out.
+  // One that was there from the start is only a longer cable.
   const TrueTime start = start_of(episode.span);
   const bool cable = start == TrueTime{} && delay.ramp == 0ns;
-  if (cable) return show.surveyed ? Span{} : episode.span;
+  if (cable) return episode.span;
   if (!stands_out_of_the_noise(delay)) return {};
 
   const Span comes = between(start - kWitnessing, start + delay.ramp + kWitnessing);
