@@ -56,7 +56,7 @@ class Cable {
   std::vector<wire::FrameBuffer> frames_;
   std::vector<iovec> spans_;
   std::vector<mmsghdr> headers_;
-  native::Descriptor socket_{socket(AF_PACKET, SOCK_RAW, 0)};
+  Descriptor socket_{socket(AF_PACKET, SOCK_RAW, 0)};
 };
 
 }  // namespace

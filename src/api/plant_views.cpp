@@ -79,9 +79,7 @@ Json view_of_topology(const show::Show& show) {
                      {"length_m", link.length_m},
                      {"bits_per_second", link.bits_per_second}});
   }
-  return {{"skew_window_ms", worlds::milliseconds(show.skew_window)},
-          {"nodes", std::move(nodes)},
-          {"links", std::move(links)}};
+  return {{"skew_window_ms", milliseconds(show.skew_window)}, {"nodes", std::move(nodes)}, {"links", std::move(links)}};
 }
 
 Json view_of(const show::Show& show, const Lookout& lookout, const alarms::Alarm& alarm) {

@@ -134,7 +134,7 @@ Json view_of(const show::Show& show) {
                        {"channels", audio ? audio->channels : 1}});
   }
   return {{"name", show.name},
-          {"latency_ms", worlds::milliseconds(show.latency)},
+          {"latency_ms", milliseconds(show.latency)},
           {"devices", std::move(devices)},
           {"streams", std::move(streams)}};
 }

@@ -10,7 +10,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 Json in_s(std::optional<Duration> span) { return span ? Json(seconds(*span)) : Json(); }
-Json in_ms(std::optional<Duration> span) { return span ? Json(static_cast<double>(span->count()) / 1e6) : Json(); }
+Json in_ms(std::optional<Duration> span) { return span ? Json(milliseconds(*span)) : Json(); }
 Json in_ns(std::optional<Duration> span) { return span ? Json(span->count()) : Json(); }
 Json or_null(std::optional<double> value) { return value ? Json(*value) : Json(); }
 

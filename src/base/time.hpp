@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 using Duration = std::chrono::nanoseconds;
 
 constexpr double seconds(Duration span) { return static_cast<double>(span.count()) / 1e9; }
+constexpr double milliseconds(Duration span) { return static_cast<double>(span.count()) / 1e6; }
 
 /// To the nearest nanosecond.
 constexpr Duration from_seconds(double span) {

@@ -39,13 +39,13 @@ Result<> ControlRoom::claim_disks(const PlantArguments& arguments, worlds::RunOp
     options.disks = options.out / "disks";
   } else {
     std::string name = std::filesystem::temp_directory_path(shown_below) / "corvane-disks-XXXXXX";
-    if (!mkdtemp(name.data())) return rig::refused("make a temporary folder for the disks");
+    if (!mkdtemp(name.data())) return refused("make a temporary folder for the disks");
     options.disks = scratch_ = name;
   }
   if (arguments.disks.empty()) return {};
   std::filesystem::create_directories(options.disks, shown_below);
-  claim_ = rig::Descriptor(::open(options.disks.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!claim_) return rig::refused("keep the disks in " + arguments.disks);
+  claim_ = Descriptor(::open(options.disks.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!claim_) return refused("keep the disks in " + arguments.disks);
   if (flock(claim_.number(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
     return fail("--disks {}: another plant is using them; end it, or name another folder", arguments.disks);
   }

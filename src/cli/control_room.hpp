@@ -22,7 +22,7 @@ class ControlRoom {
                             rig::Settings& settings);
 
   std::filesystem::path scratch_;  ///< goes when the run ends
-  rig::Descriptor claim_;
+  Descriptor claim_;
   std::vector<rig::HeldPort> ports_;
   std::optional<store::LocalEtcd> etcd_;
   std::optional<ApiIntercom> intercom_;

@@ -12,8 +12,6 @@
 namespace corvane::cli {
 namespace {
 
-using worlds::milliseconds;
-
 /// The rig wakes its nodes often at the first and seldom at the second, which a slow machine may need.
 constexpr std::array<Duration, 2> kTrialLatencies{45ms, 500ms};
 

@@ -27,7 +27,7 @@ Action declare_node(CLI::App& options) {
       return fail("{} has no plant to join: `corvane up SHOW` and `corvane rehearse` start each node's process", *name);
     }
     office->launcher = getppid();
-    const Result<> lived = rig::run_node(rig::Descriptor(*umbilical), open_office);
+    const Result<> lived = rig::run_node(Descriptor(*umbilical), open_office);
     if (!lived) return fail("{}: {}", *name, lived.error().message);
     return Exit::ok;
   };

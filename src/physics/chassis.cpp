@@ -65,9 +65,8 @@ TrueTime Chassis::turn(TrueTime now, TrueTime horizon) {
 }
 
 bool Chassis::deliver_in_place(PortId port, Bytes frame, TrueTime arrives, TrueTime now) {
-  const wire::Traffic traffic = wire::classify(frame);
   const TrueTime due = ports_.inbox(port).due(frame.size(), arrives);
-  if (due > now || (traffic != wire::Traffic::audio && traffic != wire::Traffic::video)) return false;
+  if (due > now || !wire::is_media(wire::classify(frame))) return false;
   if (now > witness_.now()) clock_.move_to(now);
   ports_.offer_from(witness_.now(), witness_.now());
   ports_.deliver_in_place(*node_, port, frame, arrives, due);

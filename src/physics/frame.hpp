@@ -84,7 +84,7 @@ class Frame {
 
   std::size_t size() const { return buffer_->size; }
   wire::Traffic traffic() const { return buffer_->traffic; }
-  bool is_media() const { return traffic() == wire::Traffic::audio || traffic() == wire::Traffic::video; }
+  bool is_media() const { return wire::is_media(traffic()); }
 
   /// The bytes never change, so they are checked once, when they are copied in, and not by each node that they reach.
   bool is_plain_udp() const { return buffer_->plain_udp; }

@@ -28,8 +28,8 @@ class Switcher {
  public:
   explicit Switcher(Playout& playout) : playout_(playout) {}
 
-  /// Nothing plays until the first call. An old route plays on until its successor's stream comes, unless it is
-  /// `stale`.
+  /// Nothing plays until the first call.
+  /// An old route plays on until its successor's stream comes, unless what is playing is `stale`.
   void follow(const Table& table, bool stale);
 
   /// Says when it next needs to run.

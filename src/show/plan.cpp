@@ -35,8 +35,6 @@ std::vector<std::string> warnings_of(const Plan& plan) {
   return warnings;
 }
 
-double milliseconds(Duration span) { return static_cast<double>(span.count()) / 1e6; }
-
 Json json_of(const Load& load) {
   return {{"streams", load.streams},
           {"packets_per_s", load.packets_per_second},

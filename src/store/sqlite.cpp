@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <sqlite3.h>
 
-#include "worlds/rig/descriptor.hpp"
+#include "worlds/descriptor.hpp"
 
 namespace corvane::store {
 namespace {
@@ -129,7 +129,7 @@ class SqliteKeeper final : public Store::Keeper {
     }
     if (code != SQLITE_OK) return code;
     // What a killed controller wrote may be only in the kernel's cache, and is about to be trusted.
-    const rig::Descriptor journal(::open(journal_of(file_).c_str(), O_RDONLY | O_CLOEXEC));
+    const Descriptor journal(::open(journal_of(file_).c_str(), O_RDONLY | O_CLOEXEC));
     return !journal || fsync(journal.number()) == 0 ? SQLITE_OK : SQLITE_IOERR;
   }
 

@@ -16,7 +16,7 @@ struct Lock {
   LocalTime good_until;  ///< it is true until then even if nothing more is heard, and must be judged again by then
 };
 
-/// `clock` is what drives the converters. A clock is `cut_off` when no neighbour answers it.
+/// `clock` is what drives the converters.
 Lock judge_lock(const Election& election, const std::optional<Timeline>& clock, Standing standing,
                 const Profile& profile, LocalTime now);
 

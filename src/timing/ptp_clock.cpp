@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+
 #include "timing/signature.hpp"
 
 namespace corvane::timing {

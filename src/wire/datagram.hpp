@@ -28,6 +28,8 @@ struct Endpoint {
 /// From the most urgent to the least. IGMP counts as control.
 enum class Traffic : std::uint8_t { timing, control, audio, video, other };
 
+constexpr bool is_media(Traffic traffic) { return traffic == Traffic::audio || traffic == Traffic::video; }
+
 /// AES67's marks for the clock and for audio, with ours between and below them.
 constexpr std::uint8_t dscp_of(Traffic traffic) {
   constexpr std::uint8_t kMarks[] = {46, 40, 34, 26, 0};

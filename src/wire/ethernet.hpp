@@ -16,8 +16,6 @@ struct Mac {
   auto operator<=>(const Mac&) const = default;
 };
 
-inline constexpr Mac kBroadcastMac{0xffff'ffff'ffff};
-
 /// RFC 1112's mapping for a group. One of our own hosts is 02:c0 and then its address, so none has to ask for another.
 constexpr Mac mac_of(Ipv4 address) {
   const std::uint64_t bits = address.bits;

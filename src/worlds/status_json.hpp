@@ -10,8 +10,6 @@ namespace corvane::worlds {
 
 using Json = nlohmann::ordered_json;
 
-inline double milliseconds(Duration span) { return static_cast<double>(span.count()) / 1e6; }
-
 template <class Enum>
 const char* word(Enum value) {
   const auto words = evidence::words(value);

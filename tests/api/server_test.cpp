@@ -8,7 +8,7 @@
 #include <semaphore>
 
 #include "api/http/client.hpp"
-#include "worlds/rig/descriptor.hpp"
+#include "worlds/descriptor.hpp"
 
 namespace corvane::http {
 namespace {
@@ -50,7 +50,7 @@ class CrowdedServer : public testing::Test, Site {
   }
 
   std::counting_semaphore<> screened_{0};
-  std::vector<rig::Descriptor> crowd_;
+  std::vector<Descriptor> crowd_;
   std::unique_ptr<Server> server_ = Server::open({}, {}).value();
 };
 

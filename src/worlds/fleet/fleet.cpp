@@ -103,7 +103,7 @@ Result<> Fleet::save_log() const {
 
 // A machine that loses its power must not take the night's evidence with it. close_log() reports a disk that fails.
 void Fleet::keep_evidence(const std::stop_token& stop) const {
-  const rig::Descriptor folder(open(out_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const Descriptor folder(open(out_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   for (rig::HostTime due; !stop.stop_requested(); rig::sleep_until(rig::host_now() + kPoll)) {
     if (rig::host_now() < due) continue;
     due = rig::host_now() + kBetweenSyncs;

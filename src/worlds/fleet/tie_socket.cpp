@@ -23,7 +23,7 @@ Result<sockaddr_in> address_of(const show::Machine& machine) {
   return address;
 }
 
-bool set(const rig::Descriptor& socket, int option, int value) {
+bool set(const Descriptor& socket, int option, int value) {
   return setsockopt(socket.number(), SOL_SOCKET, option, &value, sizeof value) == 0;
 }
 
@@ -51,9 +51,9 @@ Result<TieSocket> TieSocket::open(const Berth& berth) {
   const auto on_loopback = [](const sockaddr_in& address) { return ntohl(address.sin_addr.s_addr) >> 24 == 127; };
   if (!std::ranges::all_of(made.addresses_, on_loopback)) own.sin_addr.s_addr = htonl(INADDR_ANY);
 
-  made.socket_ = rig::Descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  made.socket_ = Descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!made.socket_ || bind(made.socket_.number(), reinterpret_cast<const sockaddr*>(&own), sizeof own) != 0) {
-    return rig::refused(fmt::format("listen for the other machines on UDP port {}", berth.machine().port));
+    return refused(fmt::format("listen for the other machines on UDP port {}", berth.machine().port));
   }
   if (!set(made.socket_, SO_RCVBUFFORCE, kBufferBytes)) set(made.socket_, SO_RCVBUF, kBufferBytes);
   if (!set(made.socket_, SO_SNDBUFFORCE, kBufferBytes)) set(made.socket_, SO_SNDBUF, kBufferBytes);

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "worlds/descriptor.hpp"
 #include "worlds/fleet/berth.hpp"
-#include "worlds/rig/descriptor.hpp"
 #include "worlds/rig/rig_clock.hpp"
 
 namespace corvane::fleet {
@@ -28,7 +28,7 @@ class TieSocket {
   std::optional<Datagram> receive();
 
  private:
-  rig::Descriptor socket_;
+  Descriptor socket_;
   std::vector<sockaddr_in> addresses_;
   std::vector<std::uint8_t> inbox_ = std::vector<std::uint8_t>(1 << 16);
 };

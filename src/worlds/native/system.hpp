@@ -8,12 +8,9 @@
 #include <string>
 
 #include "wire/datagram.hpp"
-#include "worlds/rig/descriptor.hpp"
+#include "worlds/descriptor.hpp"
 
 namespace corvane::native {
-
-using rig::Descriptor;
-using rig::refused;
 
 inline sockaddr_in socket_address(wire::Endpoint endpoint) {
   return {AF_INET, htons(endpoint.port), {htonl(endpoint.address.bits)}};

@@ -8,7 +8,7 @@
 #include <csignal>
 #include <cstring>
 
-#include "worlds/rig/descriptor.hpp"
+#include "worlds/descriptor.hpp"
 #include "worlds/rig/scheduling.hpp"
 
 namespace corvane::rig {

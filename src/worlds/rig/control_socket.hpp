@@ -8,7 +8,7 @@
 #include <thread>
 #include <vector>
 
-#include "worlds/rig/descriptor.hpp"
+#include "worlds/descriptor.hpp"
 
 namespace corvane::rig {
 

@@ -10,7 +10,7 @@
 #include "base/random.hpp"
 #include "platform/disk.hpp"
 #include "show/fault.hpp"
-#include "worlds/rig/descriptor.hpp"
+#include "worlds/descriptor.hpp"
 
 namespace corvane::rig {
 

@@ -13,8 +13,7 @@ constexpr std::uint8_t kBareRtp = 0x80;
 
 /// Whether its outline is all that any switch will read. PTP, whatever its marking, has a lower port.
 bool may_be_left(Bytes frame) {
-  const wire::Traffic traffic = wire::classify(frame);
-  if (traffic != wire::Traffic::audio && traffic != wire::Traffic::video) return false;
+  if (!wire::is_media(wire::classify(frame))) return false;
   if (frame.size() < kShortestWorthLeaving || !wire::is_plain_udp(frame)) return false;
   const wire::Datagram datagram = wire::datagram_in(frame);
   return datagram.destination.port >= kLowestMediaPort && datagram.payload[0] == kBareRtp;

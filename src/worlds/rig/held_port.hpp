@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "worlds/rig/descriptor.hpp"
+#include "worlds/descriptor.hpp"
 
 namespace corvane::rig {
 

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "base/result.hpp"
+#include "worlds/descriptor.hpp"
 #include "worlds/office.hpp"
-#include "worlds/rig/descriptor.hpp"
 
 namespace corvane::rig {
 

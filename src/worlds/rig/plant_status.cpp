@@ -5,7 +5,6 @@
 namespace corvane::rig {
 namespace {
 
-using worlds::milliseconds;
 using worlds::word;
 
 Json last_gap_of(const Latest::Route& route) {

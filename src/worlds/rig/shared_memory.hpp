@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/bytes.hpp"
-#include "worlds/rig/descriptor.hpp"
+#include "worlds/descriptor.hpp"
 
 namespace corvane::rig {
 

@@ -29,8 +29,9 @@ class Sieve final : FrameSink {
 
  private:
   static constexpr Duration kLongestSkip = 2ms;
-  static constexpr std::size_t kMostKept =
-      64;  ///< of the old frames that are not media, which the node's pool must hold
+
+  /// Of the old frames that are not media, which the node's pool must hold.
+  static constexpr std::size_t kMostKept = 64;
 
   void arrive(PortId port, Bytes frame, TrueTime arrival) override {
     if (keeps(frame, arrival)) node_.arrive(port, frame, arrival);
@@ -42,17 +43,13 @@ class Sieve final : FrameSink {
   bool keeps(Bytes frame, TrueTime arrival) {
     // The socket outlives the node, so it may hold what came while there was no power.
     const bool old = now_ - arrival >= stale_;
-    if (arrival < born_ || (old && is_media(wire::classify(frame)))) {
+    if (arrival < born_ || (old && wire::is_media(wire::classify(frame)))) {
       skipped_ = true;
       return false;
     }
     live_ |= !old;
     ++kept_;
     return true;
-  }
-
-  static bool is_media(wire::Traffic traffic) {
-    return traffic == wire::Traffic::audio || traffic == wire::Traffic::video;
   }
 
   FrameSink& node_;

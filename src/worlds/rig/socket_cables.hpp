@@ -6,9 +6,9 @@
 
 #include <vector>
 
+#include "worlds/descriptor.hpp"
 #include "worlds/rig/bundle.hpp"
 #include "worlds/rig/cables.hpp"
-#include "worlds/rig/descriptor.hpp"
 #include "worlds/rig/train.hpp"
 
 namespace corvane::rig {

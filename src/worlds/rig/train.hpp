@@ -15,8 +15,8 @@
 #include <span>
 #include <vector>
 
+#include "worlds/descriptor.hpp"
 #include "worlds/rig/bundle.hpp"
-#include "worlds/rig/descriptor.hpp"
 #include "worlds/rig/wall_clock.hpp"
 
 namespace corvane::rig {

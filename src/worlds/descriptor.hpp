@@ -10,7 +10,7 @@
 
 #include "base/result.hpp"
 
-namespace corvane::rig {
+namespace corvane {
 
 class Descriptor {
  public:
@@ -37,4 +37,4 @@ inline tl::unexpected<Error> refused(std::string_view attempt) {
   return fail("cannot {}: {}", attempt, std::generic_category().message(errno));
 }
 
-}  // namespace corvane::rig
+}  // namespace corvane
