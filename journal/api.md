@@ -11,7 +11,7 @@ The server has its own thread, and does all parsing and all JSON there. It leave
 controller answers them for half a millisecond of each turn, by copying. Not built: a lock round the controller, which a
 descheduled server thread would hold; and a snapshot published at each turn, which costs most when nobody is looking.
 
-The controller runs at ordinary priority on any core. At a device's priority, a big scene would hold up the devices
+The controller runs at ordinary priority, and away from the devices' cores where there are any to spare. At a device's priority, a big scene would hold up the devices
 that share its core.
 
 `bench/routes`: 62 processes on four cores of a busy machine, at 100 ms of latency, a fresh seed each. Every reply is

@@ -81,6 +81,8 @@ change to the promise's own words.
 | A retry in doubt; both copies lost | Kept. Either order is lawful, and `keep` asks for one current copy. |
 | In the rig, a frame 5 ms late goes round the queue | Kept, as its lateness is judged in full. But a stalled rig does not show queueing: only the sim does. |
 
+Two of those that were kept have since been [tightened](even-delays.md): the delay both ways, and the handover.
+
 | In the tests | Verdict |
 |---|---|
 | The deadline probed at ±15 µs in a plant | Kept. A unit test probes it at ±1 ns. |

@@ -34,7 +34,8 @@ The ring needs no such guess, because both ends share a clock. That is also its 
 - **Settle 50 ms after the deadline.** At the deadline itself a late copy and a lost one look alike, and they send a crew
   to different faults. The price is that a device that loses power takes its last 100 ms of reports with it.
 - **A route begins with its first packet.** Counting from the moment that the receiver has show time would report a
-  gap at every cold start, for each sender that found the time a little later. After 5 s silence counts regardless.
+  gap at every cold start, for each sender that found the time a little later. After 200 ms (at first, 5 s)
+  silence counts regardless.
 
 ## What was wrong at first
 
@@ -53,7 +54,8 @@ Making a packet, receiving both copies, settling it and checking its content, wi
 
 At full size it is cache misses that count. In a profile of Stenholt in the sim, on one shared core, media and its stand-ins
 took 24% of the time, and the largest single item was the first touch of a route's slot. Prefetching the next slot and
-moving the source address into the look-up list left that at 24%: the miss only moved to the packet's first byte. Neither was kept.
+moving the source address into the look-up list left that at 24%: the miss only moved to the packet's first byte. Neither was kept
+then. The source address moved later, with [the other work on speed](simulator.md#a-second-look-at-all-three-speeds).
 
 ## How it is shown
 

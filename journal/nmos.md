@@ -12,7 +12,7 @@ table by then. The outcome travels in a header.
 **Cancelling.** IS-05 can withdraw a scheduled activation, and a cue cannot be withdrawn once a receiver has it. Sending
 the cue at once would have been durable, but a cancellation would then have been a lie. A timer that fires an
 ordinary edit could be cancelled to the last, but a bulk would not switch on one sample. So it is held until 1 s before,
-and then becomes a cue. The price: a controller that dies earlier forgets it. A cue that can be withdrawn would end that.
+and then becomes a cue. The price, at first: a controller that died earlier forgot it. The last section mends that.
 
 **What a receiver is.** NMOS wants lasting receivers, and our routes come and go, with any width. A receiver for each
 route would change ids at every patch. One for each device could take only one stream. One for each output is stable,
@@ -28,12 +28,12 @@ a daemon and D-Bus on every controller, and in every test's namespace.
 
 ## What AMWA's suites found
 
-The figures are in [docs/nmos.md](../docs/nmos.md).
+The figures are in [docs/interop.md](../docs/interop.md#nmos).
 
 - Every suite first got 403. The tool sends `Origin: null`, and the rule against other sites' pages refused it. The rule
   stayed, and the suites ran with a token.
 - IS-04-01's test 28 failed: without BCP-002-02's optional tags, two devices count as the same asset. They have the tags now.
-- I expected staging an SDP to cure IS-05-02's 07 and 08. It did not: the suite enables every receiver at once, and a
+- We expected staging an SDP to cure IS-05-02's 07 and 08. It did not: the suite enables every receiver at once, and a
   stereo stream on output 1 takes output 2's route away. With a mono SDP both pass. That is the price of a receiver for each output.
 - 09 to 11 still fail. They could be passed by reporting a sender as off while it goes on sending, which would be a lie.
 

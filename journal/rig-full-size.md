@@ -45,6 +45,7 @@ Eleven quiet seconds, one after another on one machine:
 | rings | 250 µs, 1 ms | 13.9 | 2.9 / 6.9 / 10.3 ms | 5.5 ms |
 
 So a big plant gets rings, which cost 2.5 GiB, and a small one keeps sockets, which are closer to real cables.
+[cables.md](cables.md) later took up long bundles and link-time optimisation again, and [latency.md](latency.md) gave rings to any plant under 50 ms.
 
 ## Bad-night over rings, at 100 ms
 

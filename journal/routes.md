@@ -31,7 +31,7 @@ does. The price is that an edit waits until its receiver has show time, without 
 
 **Who numbers.** The receiver could number its own versions, and forks could then not begin at the controller. That puts
 three syncs in a row (intent, receiver, store) where we have two, and a deposed leader could still send an operation.
-With the store first, it has nothing to send. This was decided on paper.
+With the store first, it has nothing to send. This was decided on paper. (A third sync came later, for [the answer](last-words.md).)
 
 **Where scenes keep their second copy.** A few keeper devices with a majority would have been a second protocol. Each
 receiver keeps its own share in its table instead, and the rules above cover it. The price is bigger tables, and that
@@ -81,4 +81,4 @@ retry that was queued at the moment of the loss, and a copy from an earlier hist
 requests. To see that correcting it had not blunted it, the table above was made before and after; no count fell. Once it
 also left a cable cut while it waited for the plant to settle.
 
-On the code as it stands, seeds 300,001 to 332,000 are clean, with 1,039,612 acknowledged requests.
+After those fixes, seeds 300,001 to 332,000 were clean, with 1,039,612 acknowledged requests.

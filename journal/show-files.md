@@ -27,10 +27,10 @@ Time in `load_show`, in a fresh process, three runs each on a busy machine:
 | 6,000 devices and 18,400 routes | 10 | 22 to 25 ms | 13 MiB |
 | the same, listed | 335,743 | 290 to 302 ms | 79 MiB |
 
-So expanding is cheaper than parsing the expansion. The rig hands each node the listed form, because that is the show
-as run; at Stenholt that is some 17 core-seconds before the start, and at 6,000 devices it will have to change.
+So expanding is cheaper than parsing the expansion. The rig at first handed each node the listed form, which at
+Stenholt cost some 17 core-seconds before the start. It now hands over [a snapshot](rig-full-size.md#starting).
 
-**A wrong guess.** I numbered links in the order in which the blocks made them, and thought that listing a show kept its
+**A wrong guess.** We numbered links in the order in which the blocks made them, and thought that listing a show kept its
 ids. It did not: a block made all its red links and then all its blue, while the listed form alternates. The launcher
 and its nodes would have disagreed about which cable a fault was on. Comparing the plans of a compact and a listed show
 found it. Links are now numbered by their lower node.

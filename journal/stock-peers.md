@@ -17,8 +17,9 @@ A wrong guess: we first judged ptp4l by its log. `selected best master clock` na
 ptp4l then leads, and so one contest seemed lost. The tests now ask it for its parent dataset.
 
 **Refusing a clock** could go in the timing port, as ptp4l's `masterOnly` does. It went in the switch, before PTP is
-handled at all, so it holds for transparent and unaware switches too, and against a guest that copies our TLVs. It is
-off by default because a stock plant's grandmaster has to come in through some socket.
+handled at all, so it holds for transparent and unaware switches too, and against a guest that copies our TLVs. In a
+stock election it is off by default, because that plant's grandmaster has to come in through some socket. In our own it is
+now [always on](hostile-input.md#an-intruder-on-one-network).
 
 **Not done.** Obeying AES67's one Delay_Req a second: the allowance for heat, ½ × 500 ppb × (1.4 s)², would be 490 ns of
 the 500 that a lock allows. That is arithmetic, and was not run.

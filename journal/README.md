@@ -1,0 +1,74 @@
+# The journal
+
+One file for each key decision: the problem and how we knew, the options with their numbers, the choice, and the wrong
+guesses. A figure here is of the code as it then was. [docs/](../docs/architecture.md) describes it as it is now.
+
+## Time
+
+| | What was decided |
+|---|---|
+| [passing-time-down](passing-time-down.md) | Each link models two free oscillators, and an estimate goes down the chain, so no servo follows another. |
+| [servos](servos.md) | A Kalman filter, though PI is better in mild heat. |
+| [switch-kinds](switch-kinds.md) | Switches are boundary clocks by default. Transparent and unaware ones were built too. |
+| [election](election.md) | The running time outranks priorities, and only a leader with most devices' votes may vouch for lock. |
+| [founding](founding.md) | A plant with no time waits 6 s for missing voters. Also pledges, and cables of declared length. |
+| [even-delays](even-delays.md) | A delay both ways is told from an asymmetry by the oscillators' course. |
+| [kernel-stamps](kernel-stamps.md) | A microsecond from real stamps: the quickest of sixteen probes, in bursts of four. |
+
+## Media and the network
+
+| | What was decided |
+|---|---|
+| [merge](merge.md) | Copies are placed by timestamp and the receiver's clock, and never by sequence number. |
+| [multicast](multicast.md) | A stream stops only when a fresh challenge is answered "no". |
+| [hostile-input](hostile-input.md) | Sources are checked at the edge, and PTP is signed. What an intruder and the fuzzers found. |
+
+## Routes and control
+
+| | What was decided |
+|---|---|
+| [routes](routes.md) | Whole tables, versioned by show time, in the store first and then on the receiver's disk. |
+| [last-words](last-words.md) | Every answer is saved before it is said. A scene's sample is pencilled in, and a swap waits for its stream. |
+| [controller-store](controller-store.md) | SQLite's write-ahead log for one controller, and a fenced log in etcd for several. |
+| [api](api.md) | The server has its own thread, and a standby redirects. |
+| [console](console.md) | Alarms name causes, from bulletins that use PTP as the probe. The page polls. |
+
+## Other people's gear
+
+| | What was decided |
+|---|---|
+| [native-world](native-world.md) | On real interfaces a node uses kernel sockets, and never steers a clock of the machine. |
+| [native-receiver](native-receiver.md) | Media comes in through packet rings. The races against GStreamer and ptp4l. |
+| [foreign-streams](foreign-streams.md) | They are recut into our packets before the merge, and slip rather than being resampled. |
+| [stock-peers](stock-peers.md) | What ptp4l and ptpd found in us, and a JACK bridge that steers by show time. |
+| [nmos](nmos.md) | A receiver for each output, and an activation is not an acknowledgement. |
+
+## The worlds
+
+| | What was decided |
+|---|---|
+| [platform](platform.md) | A node gets a raw oscillator and a line over it, and hands media over as it arrives. |
+| [show-files](show-files.md) | One grammar, in which any name may be many. |
+| [stand-ins](stand-ins.md) | How faults and hardware are modelled, so that they flatter nothing. |
+| [test-signals](test-signals.md) | Two tables of noise and a watermark, cheap enough to check every sample. |
+| [simulator](simulator.md) | Windows that go up and down the tree, and no queue of events. |
+| [rig-full-size](rig-full-size.md) | A big plant gets rings in shared memory, and not sockets. |
+| [cables](cables.md) | Media crosses the rig's trunks as headers and a docket. |
+| [latency](latency.md) | Under 50 ms nodes wake in a relay. Understudies were built, and are off. |
+| [rig-stalls](rig-stalls.md) | A stall costs time and not frames. Which stalls are the host's, and which ours. |
+
+## Many machines
+
+| | What was decided |
+|---|---|
+| [machines](machines.md) | One gateway on each, one colour to each, and no master of rig time. Every run on real ones. |
+| [detours](detours.md) | A stalled path's frames are fetched by way of a third machine. |
+| [scale](scale.md) | Ten sites needed neither spines nor summed status. Four other things were wrong. |
+
+## Judging
+
+| | What was decided |
+|---|---|
+| [evidence](evidence.md) | Every packet is recorded, as text, with like packets joined in runs. |
+| [checker](checker.md) | A packet is excused by a record of harm on its own path, and seldom by a stretch of time. |
+| [judging-routes](judging-routes.md) | Requests are recorded at the controller's door, and each output has a set of what it may play. |
