@@ -7,7 +7,6 @@
 #include "cli/progress_line.hpp"
 #include "evidence/scratch.hpp"
 #include "worlds/rig/run_rig.hpp"
-#include "worlds/status_json.hpp"
 
 namespace corvane::cli {
 namespace {

@@ -11,19 +11,15 @@
 namespace corvane::worlds {
 namespace {
 
-namespace {
-
-bool is_being_refused(const routing::Reply& reply) {
-  return reply.outcome == routing::Outcome::pending && reply.order == 0;
-}
-
-}  // namespace
-
 using evidence::Deed;
 
 /// Twice as many as a desk remembers.
 constexpr std::uint64_t kOrdersKept = 20'000;
 constexpr std::uint64_t kOrdersBetweenSweeps = 1000;
+
+bool is_being_refused(const routing::Reply& reply) {
+  return reply.outcome == routing::Outcome::pending && reply.order == 0;
+}
 
 }  // namespace
 

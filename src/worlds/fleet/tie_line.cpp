@@ -157,7 +157,7 @@ void TieReceiver::hear_tally(Bytes content, TrueTime arrived, Way way) {
   TrueTime sent;
   ByteReader in(content.subspan(1));
   in(pieces, sent);
-  if (!in.ok()) return;
+  if (!in.ok() || !is_plausible(sent)) return;
   note_pace(sent, arrived, way);
   hear_count(pieces, arrived, way);
 }

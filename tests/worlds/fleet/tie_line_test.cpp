@@ -5,6 +5,7 @@
 #include <deque>
 #include <set>
 
+#include "base/byte_cursor.hpp"
 #include "base/random.hpp"
 #include "worlds/fleet/parcel.hpp"
 #include "worlds/fleet/seal.hpp"
@@ -101,6 +102,16 @@ struct Path {
   TieSender sender{kSpec, into(out)};
   TieReceiver receiver{kSpec, [this](Bytes parcel) { delivered.emplace(parcel.begin(), parcel.end()); }, into(back)};
 };
+
+TEST(TieLine, ATallyWithAnAbsurdTimeDoesNotHideLaterStalls) {
+  Path path(0);
+  path.carry(10ms);
+  std::array<std::uint8_t, 17> tally{};
+  ByteWriter out(tally);
+  out(Kind::tally, std::uint64_t{0}, TrueTime::never());
+  path.receiver.hear_tally(out.written(), path.now, Way::direct);
+  EXPECT_TRUE(path.receiver.is_stalled(path.now + 1s));
+}
 
 TEST(TieLine, DeliversEveryParcelOnceOverALossyPathAndCountsTheLoss) {
   Path path(0.05);
