@@ -76,3 +76,10 @@ and served that path's estimate, so the whole plant had over a minute of slewing
 Now a cable makes at most eight copies of one frame in a second, so they add and do not multiply: 3 s of it
 takes 32 s of one core, and every promise holds. Marking a copy would have been cheaper, but the mark would not cross a
 transparent switch or the rig's cables.
+
+## A flap in step with the pulses
+
+One seed of 10,000 fresh ones, 6108798, broke `rejoin`. A rack's red cable flapped every 124.9 ms, and the rack said that it had
+no source, though its blue cable was sound. Our reading is that each flap swapped the roles on the blue link, so that neither
+end was serving as its pulse came. A port that begins to serve a link with no exchange for two intervals now sends a Sync at
+once. With the flap moved through 25 phases, the rack lost its source in 16 before, and in none after.

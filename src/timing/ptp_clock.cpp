@@ -18,6 +18,14 @@ constexpr Duration kCounting = 2ms;
 /// Enough to hear of a leader that is backed, if there is one.
 constexpr Duration kFirstWait = 6 * kInterval;
 
+/// When a flap elsewhere swaps a sound link's roles in step with the pulses, neither end is ever serving as its pulse
+/// comes. Both would soon take themselves to be cut off.
+bool is_starving(const Port& port, LocalTime now) {
+  return std::ranges::any_of(port.neighbours(), [now](const auto& neighbour) {
+    return neighbour->answers(now) && now - *neighbour->link().last_exchange() > 2 * kInterval;
+  });
+}
+
 }  // namespace
 
 PtpClock::PtpClock(Settings settings, LocalTime boot, ShowTime calendar, std::uint64_t entropy,
@@ -110,7 +118,12 @@ PtpClock::Turn PtpClock::run(LocalTime now) {
 void PtpClock::decide(LocalTime now) {
   election_.decide(selection_.choose(ports_, election_.deposed(), now), now);
   for (Port& port : ports_) {
-    if (port.decide_state(now) && gist() == told_) port.speak(now);
+    if (!port.decide_state(now)) continue;
+    if (port.serving() && is_starving(port, now)) {
+      port.pulse(now);
+    } else if (gist() == told_) {
+      port.speak(now);
+    }
   }
 }
 

@@ -38,3 +38,7 @@ def test_a_rack_that_has_no_show_time_yet_may_miss_a_scenes_sample():
 
 def test_a_thawed_switchs_backlog_of_control_traffic_holds_up_no_audio():
     assert_all_hold(104_297, 1)
+
+
+def test_a_leg_that_flaps_in_step_with_the_pulses_does_not_starve_the_other_of_exchanges():
+    assert_all_hold(6_108_798, 1)
