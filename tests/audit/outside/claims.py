@@ -5,11 +5,16 @@ import json
 from .clocks import LOCKED, judge_clocks, ticks
 from .history import Request, effects
 from .listen import judge_listen
+from .manners import judge_last_words
 from .patch import judge_patch
 from .run import MS, S, Run
 from .sound import judge_sound
 
 STATUS_AGE = 1100 * MS
+
+
+def new_record():
+    return {key: [] for key in ("requests", "statuses", "listings", "store_outages", "store_losses", "trespasses")}
 
 
 def as_edit(run, edit):
@@ -29,7 +34,7 @@ def as_request(run, entry, zero):
         request.order, request.stamp = reply["order"], reply["at_sample"]
         request.late = {run.place[each["receiver"]]: each["late"] for each in reply["receivers"]}
     if request.outcome == "refused" and any(reply["outcome"] != "refused" for _, reply in entry["replies"]):
-        # Sent again, it was a new request.
+        # Sent again, it was a new request. judge_last_words asks whether the store had the right to forget it.
         request.outcome, request.answered = "superseded", entry["replies"][-1][0] - zero
     return request
 
@@ -78,7 +83,7 @@ def judge_the_end(run, patch, requests, record):
         run.breaks("claims",
                    f"at the end, {route['receiver']}:{route['output']} is {route['standing']}: {route['reason']}")
     for what in ("routes", "scenes"):
-        if record[f"morning_{what}"] != record[f"last_{what}"]:
+        if record.get(f"morning_{what}", record[f"last_{what}"]) != record[f"last_{what}"]:
             run.breaks("keep", f"the {what} differ after the whole plant has restarted on its disks")
     scenes = {scene["name"]: scene for scene in record["last_scenes"] or ()}
     for name, save in patch.scenes.items():
@@ -90,13 +95,29 @@ def judge_the_end(run, patch, requests, record):
             run.breaks("keep", f"the deleted scene {name} is back")
 
 
+def last_words(entry, zero):
+    """What a client was told each time. A refusal that no other moment could have granted need not be kept."""
+    words = [(t, reply["outcome"]) for t, reply in entry["replies"]]
+    if words and "roll" in entry and (words[0][1], entry["roll"][1]) != ("refused", "forgotten"):
+        words.append(entry["roll"])
+    return [(t - zero, outcome) for t, outcome in words]
+
+
+def judge_trespasses(run, replies):
+    run.figures["trespasses"] += len(replies)
+    for reply in (reply for reply in replies if "outcome" in reply):
+        run.breaks("keys", f"a patch without an operator's token is {reply['outcome']}")
+
+
 def judge(folder, plant):
     run, record = Run(folder), json.loads((folder / "clients.json").read_text())
-    zero, clocks = run.measured["began_unix"], judge_clocks(run)
+    zero, clocks = record.get("zero", run.measured["began_unix"]), judge_clocks(run)
     requests = [as_request(run, entry, zero) for entry in record["requests"]]
     patch = judge_patch(run, clocks, judge_sound(run), requests,
                         store_losses=[t - zero for t in record["store_losses"]],
                         store_outages=[(begin - zero, end - zero) for begin, end in record["store_outages"]])
+    judge_last_words(run, patch, {entry["body"]["id"]: last_words(entry, zero) for entry in record["requests"]})
+    judge_trespasses(run, record["trespasses"])
     judge_listen(run, plant)
     judge_statuses(run, clocks, record["statuses"])
     judge_listings(run, patch, record["listings"], zero)

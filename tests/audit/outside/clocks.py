@@ -50,10 +50,9 @@ class Clocks:
         for (t, state, _, _, leader, *_), (until, *_) in zip(statuses, statuses[1:] + [[life.off]]):
             self.state[n, ticks(t, until)] = STATES[state]
             self.leader[n, ticks(t, until)] = leader - FIRST_IDENTITY if 0 <= leader - FIRST_IDENTITY < 9999 else -1
-        for _, _, _, _, _, outcome, marked, samples, _, fire, *_ in life.said["played"]:
-            if outcome != "late":
-                heard = ticks(life.when(fire), min(life.when(fire + samples), life.off))
-                (self.marked if marked else self.unmarked)[n, heard] = True
+        blocks = np.array([(r[6], r[9], r[9] + r[7]) for r in life.said["played"] if r[5] != "late"]).reshape(-1, 3)
+        for marked, (begin, end) in zip(blocks[:, 0].tolist(), life.when(blocks[:, 1:]).tolist()):
+            (self.marked if marked else self.unmarked)[n, ticks(begin, min(end, life.off))] = True
 
     def parts(self, parts_them):
         """For each node and millisecond, the lowest node that it is joined to."""
@@ -104,10 +103,11 @@ def judge_time_and_align(c):
     c.forbid("align", sounding > 20_800, f"unmarked outputs are up to {sounding.max():.0f} ns apart")
     settled = c.calm(lambda n: True) > 10_000 + c.slewing()
     for part in np.unique(c.sound[:, settled]):
-        inside = c.sound == part
-        island = (inside == (c.possible == c.possible[part])).all(axis=0) & settled
-        c.forbid("align", island & (spread(c.offset, inside & c.read & (c.marked | c.unmarked)) > 20_800),
-                 "an island smears")
+        when, smears = settled & (c.sound[part] == part), np.zeros(len(settled), bool)
+        inside, heard = c.sound[:, when] == part, c.read[:, when] & (c.marked[:, when] | c.unmarked[:, when])
+        island = (inside == (c.possible[:, when] == c.possible[part, when])).all(axis=0)
+        smears[when] = island & (spread(c.offset[:, when], inside & heard) > 20_800)
+        c.forbid("align", smears, "an island smears")
 
 
 def judge_slew(run):
@@ -174,8 +174,11 @@ def judge_rejoin(c):
         for t in np.flatnonzero(cut[:-1] & ~cut[1:]):
             returned[t:t + 10_000] = True
             run.figures["rejoins"] += 1
+    # A value that most of them share is also their median.
+    largest = np.partition(c.sound[c.devices], len(c.devices) // 2, axis=0)[len(c.devices) // 2]
+    has_most = 2 * (c.sound[c.devices] == largest).sum(axis=0) > len(c.devices)
     for n in c.devices:
-        most = 2 * (c.sound[c.devices] == c.sound[n]).sum(axis=0) > len(c.devices)
+        most = has_most & (c.sound[n] == largest)
         led = np.any([(c.leader[g] == g) & (c.sound[g] == c.sound[n]) for g in run.role("grandmaster")], axis=0)
         lost = np.roll(locked[n], 1) & ~locked[n] & (c.state[n] > 0)
         c.forbid("rejoin", lost & returned & (calm > 2000) & (lasted(most & led) > 2000),

@@ -4,17 +4,18 @@ import json
 import time
 import urllib.parse
 
-from .mischief import LAST_OUTPUT, draw_edit
+from .mischief import draw_edit
 from .plant import corvane
 
 FINAL = ("acknowledged", "unprotected", "superseded", "refused")
+OPERATOR, VIEWER = "an-operator-of-the-audit", "a-viewer-of-the-audit"
 
 
-def exchange(url, method, path, body=None, timeout=1.5):
+def exchange(url, method, path, body=None, timeout=1.5, token=OPERATOR):
     """The reply's JSON, or None if there was none."""
     connection = http.client.HTTPConnection(urllib.parse.urlsplit(url).netloc, timeout=timeout)
     try:
-        connection.request(method, "/api/v1" + path, body and json.dumps(body))
+        connection.request(method, "/api/v1" + path, body and json.dumps(body), {"Authorization": f"Bearer {token}"})
         return json.loads(connection.getresponse().read())
     except (OSError, http.client.HTTPException):
         return None
@@ -38,7 +39,8 @@ class Client:
 
     def send(self, entry):
         if entry["command"]:
-            words = ["--id", entry["body"]["id"], "--wait", 0.5, "--json", "--controller", ",".join(self.urls)]
+            words = ["--id", entry["body"]["id"], "--wait", 0.5, "--json", "--controller", ",".join(self.urls),
+                     "--token", OPERATOR]
             said = corvane(*entry["command"], *words, *["--emergency"] * entry["body"].get("emergency", 0)).stdout
             return json.loads(said) if said.strip() else None
         return exchange(self.urls[0], entry["method"], entry["path"] + "?wait_ms=300", entry["body"])
@@ -67,11 +69,20 @@ class Client:
             for entry in self.unanswered():
                 self.attempt(entry)
 
+    def call_the_roll(self):
+        """Asks after every request again. Whatever has restarted since, its last word must be the same."""
+        for entry in self.own:
+            for url in self.urls:
+                reply = exchange(url, "GET", f"/requests/{entry['body']['id']}") or {}
+                if "outcome" in reply and reply["outcome"] != "unavailable" or "request" in reply.get("error", ""):
+                    entry["roll"] = (time.time_ns(), reply.get("outcome", "forgotten"))
+                    break
+
     def save(self, scene):
         routes, output = [], {}
         for edit in (draw_edit(self.rng, self.plant) for _ in range(60)):
             if edit.pop("action") == "add" and edit["output"] > output.get(edit["receiver"], 0):
-                output[edit["receiver"]] = min(edit["output"] + edit["channels"] - 1, LAST_OUTPUT)
+                output[edit["receiver"]] = min(edit["output"] + edit["channels"] - 1, self.plant.last_output)
                 routes.append(edit)
         self.ask("PUT", f"/scenes/{scene}", {"routes": routes})
 

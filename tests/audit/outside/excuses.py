@@ -1,9 +1,11 @@
 """Which packets the injected faults took, and which only an allowance of docs/promises.md covers."""
 import collections
+import fractions
+import math
 
 import numpy as np
 
-from .run import AUDIO, CONTROL, MS, S, VIDEO
+from .run import AUDIO, CONTROL, MS, NEVER, S, VIDEO
 
 RELEARN, THAW, WAKE = 500 * MS, 50 * MS, 500 * MS
 
@@ -36,9 +38,24 @@ class Excuses:
         return max([t] + [f.end for f in self.run.freezes[n] if f.begin <= t + 5 * S and t <= f.end])
 
     def frame(self, stream):
-        """Samples in a picture, or 0 for audio."""
+        """Samples in a picture, which need not be a whole number, or 0 for audio."""
         form = self.run.streams[stream]["format"]
-        return 48000 * form["rate_denominator"] // form["rate_numerator"] if "width" in form else 0
+        return fractions.Fraction(48000 * form["rate_denominator"], form["rate_numerator"]) if "width" in form else 0
+
+    def flight(self, stream):
+        """From a packet's stamp to its deadline."""
+        return self.run.latency + int(self.frame(stream) * MS // 48)
+
+    def stamp_of(self, stream, packet):
+        return packet * self.size(stream).numerator // self.size(stream).denominator
+
+    def packet_at(self, stream, stamp):
+        return ((stamp + 1) * self.size(stream).denominator - 1) // self.size(stream).numerator
+
+    def next_frame(self, stream, stamp):
+        """The stamp of the first picture that begins no sooner."""
+        frame = self.frame(stream)
+        return math.floor(math.ceil(int(stamp) / frame) * frame)
 
     def size(self, stream):
         """Samples of show time to a packet."""
@@ -47,15 +64,17 @@ class Excuses:
             self.sizes[stream] = described["format"].get("samples_per_packet")
             if not self.sizes[stream]:
                 life = next(life for life in self.run.lives[described["sender"]] if life.said["captured"])
-                self.sizes[stream] = round(life.first_sample / next(r[2] for r in life.said["captured"]
-                                                                    if r[1] == stream))
+                packet = next(r[2] for r in life.said["captured"] if r[1] == stream)
+                self.sizes[stream] = self.frame(stream) / round(packet * self.frame(stream) / life.first_sample)
         return self.sizes[stream]
 
     def packet(self, stream, rtp, position, t):
         rate = 90 if self.frame(stream) else 48
         near = (self.run.show["start"] + t) * rate // MS
         whole = near + (rtp - near + 2**31) % 2**32 - 2**31
-        return whole * 48 // rate // self.size(stream) + position
+        if frame := self.frame(stream):
+            return int(round(whole * 48 / (rate * frame)) * frame / self.size(stream)) + position
+        return whole // self.size(stream) + position
 
     def unjoined(self, hops, switches, asked):
         """When a path may not yet have learnt a stream: after a power-up, or while a fault hinders a new join."""
@@ -72,15 +91,24 @@ class Excuses:
             if always:
                 yield begin - run.latency - RELEARN * (begin == asked), clear + RELEARN + run.order_lag
 
+    def unrecorded(self, k, direction, traffic):
+        """When a fault lay on a link, and the record of what it took died with the sender's machine."""
+        lives = self.run.lives[self.run.links[k]["lower" if direction == "up" else "upper"]["node"]]
+        return [(max(f.begin, life.seen), min(f.end, life.off)) for life in lives for f in self.run.link_faults[k]
+                if f.touches(traffic) and f.direction in ("-", direction)
+                and max(f.begin, life.seen) < min(f.end, life.off)]
+
     def on_leg(self, stream, receiver, leg, packets, times, asked):
         run, traffic = self.run, VIDEO if self.frame(stream) else AUDIO
         hops, switches = run.path(run.streams[stream]["sender"], receiver, leg)
-        flight = run.latency + self.frame(stream) * MS // 48
+        flight = self.flight(stream)
         taken, delay = np.zeros(len(packets), bool), np.zeros(len(packets))
         dark = [span for n in switches for span in run.outages(n)]
         for k, direction in hops:
             dark += [(f.begin, f.end) for f in run.link_faults[k] if f.unplugs()
-                     or (f.kind == "flood" and f.traffic <= traffic)]
+                     or (f.kind == "flood" and f.traffic <= traffic)
+                     or (f.kind == "partition" and f.direction == direction)]
+            dark += self.unrecorded(k, direction, traffic)
             for first, last, harm, by in self.harms[k, direction, stream]:
                 hit = slice(*np.searchsorted(packets, [first, last + 1]))
                 if harm == "delayed":
@@ -96,12 +124,11 @@ class Excuses:
         """For sorted packets that did not play: (a fault took it, a fault or an allowance did)."""
         run, sender = self.run, self.run.streams[stream]["sender"]
         red, blue = (self.on_leg(stream, receiver, leg, packets, times, asked) for leg in (0, 1))
-        flight = run.latency + self.frame(stream) * MS // 48
-        dark = [(begin - flight, end) for n in (sender, receiver) for begin, end in run.outages(n)]
+        dark = [(begin - self.flight(stream), end) for n in (sender, receiver) for begin, end in run.outages(n)]
         allowed = [(begin - run.order_lag, begin) for begin, _ in dark]
         allowed += [(f.end, f.end + THAW + run.order_lag) for n in (sender, receiver) for f in run.freezes[n]]
         for life in run.lives[sender]:
-            captured = [life.when(r[2] * self.size(stream)) for r in life.said["captured"] if r[1] == stream]
-            allowed.append((life.on, min([life.timed + WAKE + run.order_lag] + captured[:1])))
+            captured = (life.when(self.stamp_of(stream, r[2])) for r in life.said["captured"] if r[1] == stream)
+            allowed.append((life.on, min(life.timed + WAKE + run.order_lag, next(captured, NEVER))))
         taken = (red[0] & blue[0]) | within(times, dark)
         return taken, taken | (red[1] & blue[1]) | within(times, allowed)

@@ -36,6 +36,15 @@ def effects(edits):
                 yield (receiver, output + i, "delay"), delay, True
 
 
+def last_words_at_the_door(run):
+    """For each request, every (time, last word) that any controller gave."""
+    words = collections.defaultdict(list)
+    for life in (life for n in run.role("controller") for life in run.lives[n]):
+        for t, request, _, outcome, *_ in life.said["reply"]:
+            words[request] += [(t, outcome)] * (outcome != "pending")
+    return words
+
+
 def from_the_door(run):
     """The scenario's crew: what it asked is in the controllers' files, and what it was told in the conductor's."""
     requests = {}

@@ -25,9 +25,12 @@ def expected_sound(run, plant, life, first, shape):
 
 
 def judge_listen(run, plant):
-    for path in sorted((run.folder / "listen").glob("*.wav")):
+    """A machine that died left no whole WAV."""
+    heard_on = [(share, path) for share in run.shares for path in sorted(share.folder.glob("listen/*.wav"))
+                if not share.died and share.holds(run.place[path.stem])]
+    for share, path in heard_on:
         sound, rows = read_wav(path), np.loadtxt(path.with_suffix(".csv"), np.int64, delimiter=",", skiprows=1)
-        for life in run.lives[run.place[path.stem]]:
+        for life in (life for life in run.lives[run.place[path.stem]] if life.share is share):
             own = rows[(rows[:, 1] >= life.on) & (rows[:, 1] < life.off)]
             if not len(own):
                 if life.off - life.timed > S:

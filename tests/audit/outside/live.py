@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 
+from .claims import new_record
 from .crew import Client, exchange
 from .etcd import Etcd
 from .mischief import draw_faults
@@ -54,9 +55,9 @@ def watch(urls, plant_id, until, record):
         time.sleep(0.3)
 
 
-def crew_member(client, zero, by_command):
-    client.work(zero + FAULTS_END, by_command)
-    client.finish(zero + FAULTS_END + PATIENCE)
+def crew_member(client, until, deadline, by_command):
+    client.work(until, by_command)
+    client.finish(deadline)
 
 
 def work_the_night(rng, seed, plant, up, etcd, record, restores):
@@ -68,13 +69,15 @@ def work_the_night(rng, seed, plant, up, etcd, record, restores):
         clients[0].save(scene)
     clients[0].finish(zero + FAULTS_BEGIN)
     with concurrent.futures.ThreadPoolExecutor(CLIENTS + 3) as pool:
-        jobs = [pool.submit(crew_member, client, zero, client is clients[-1]) for client in clients]
+        until = zero + FAULTS_END
+        jobs = [pool.submit(crew_member, client, until, until + PATIENCE, client is clients[-1]) for client in clients]
         jobs += [pool.submit(inject, faults, up["plant"], zero),
                  pool.submit(watch, urls, up["plant"], zero + DURATION, record)]
         jobs += [pool.submit(harry, etcd, rng, zero, record, restores)] if etcd else []
         for job in jobs:
             job.result()
     record["last_routes"], record["last_scenes"] = listing(up, "routes"), listing(up, "scenes")
+    return clients
 
 
 def listing(up, what):
@@ -93,13 +96,16 @@ def running(*words):
         launcher.communicate()
 
 
-def next_morning(up, record):
+def next_morning(up, clients, record):
     """The same disks in a new plant, whose show time starts again from the beginning."""
     deadline, routes = time.monotonic() + PATIENCE, None
     while time.monotonic() < deadline and not (routes and all(route["standing"] == "acknowledged" for route in routes)):
         time.sleep(0.5)
         routes = listing(up, "routes")
     record["morning_routes"], record["morning_scenes"] = routes, listing(up, "scenes")
+    for client in clients:
+        client.urls = [each["api"] for each in up["controllers"]]
+        client.call_the_roll()
 
 
 def check_again(folder, zero):
@@ -114,14 +120,14 @@ def check_again(folder, zero):
 
 def drive(show, seed, folder, restores=False):
     plant = Plant(show, folder / "show")
-    record = {key: [] for key in ("requests", "statuses", "listings", "store_outages", "store_losses")}
+    record = new_record()
     etcd = Etcd(folder / "etcd") if len(plant.names("controller")) > 1 else None
     words = [plant.file, "--seed", seed, "--disks", folder / "disks"] + (["--store", etcd.url] if etcd else [])
     try:
         with running(*words, "--out", folder, *(word for name in plant.busy for word in ("--listen", name))) as up:
-            work_the_night(random.Random(f"live {show} {seed}"), seed, plant, up, etcd, record, restores)
+            clients = work_the_night(random.Random(f"live {show} {seed}"), seed, plant, up, etcd, record, restores)
         with running(*words) as up:
-            next_morning(up, record)
+            next_morning(up, clients, record)
     finally:
         if etcd:
             etcd.stop()

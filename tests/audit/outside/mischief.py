@@ -1,7 +1,6 @@
 """Seeded schedules of faults and edits, in the words of docs/scenarios.md."""
 
 FIRST_ROUGH_SEED = 1000  # From here on, a night has disasters too.
-LAST_OUTPUT = 4  # Kept for mono routes, so that what a swap or a delay touches is never in doubt.
 
 
 def node_fault(rng, name, disks=("kept",)):
@@ -69,12 +68,13 @@ def draw_edit(rng, plant):
     """One edit, in the words of the API."""
     edit = {"receiver": rng.choice(rng.choice([plant.busy, plant.busy, plant.amplifiers]))}
     stream, (_, width) = rng.choice(sorted(plant.audio.items()))
-    output = rng.randint(1, LAST_OUTPUT)
-    channels = rng.randint(1, max(1, min(width, LAST_OUTPUT - output)))
+    last = plant.last_output
+    output = rng.randint(1, last)
+    channels = rng.randint(1, max(1, min(width, last - output)))
     source = {"stream": stream, "first_channel": rng.randint(1, width - channels + 1)}
     delay = {"delay_samples": rng.choice([0, 0, 0, 7, 140, 480])}
     add = {"action": "add", "output": output, "channels": channels, **source, **delay}
     return {**edit, **rng.choice([
         add, add, add, {"action": "remove", "output": output, "channels": channels},
-        {"action": "swap", "output": LAST_OUTPUT, **source}, {"action": "delay", "output": LAST_OUTPUT, **delay},
+        {"action": "swap", "output": last, **source}, {"action": "delay", "output": last, **delay},
     ])}

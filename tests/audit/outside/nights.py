@@ -10,6 +10,22 @@ from . import claims, live, simulated
 WORST = ("clock_spread_ns", "alignment_ns", "largest_step_ns", "host_stall_ms")
 
 
+def findings(run, report):
+    lines = [f"  {promise} ({len(found)}): {what}" for promise, found in run.violations.items() for what in found[:3]]
+    lines += [f"  corvane check, {promise}: {json.dumps(found)[:400]}"
+              for promise, found in report["violations"].items()]
+    for figure in ("clock_spread_ns", "largest_step_ns"):
+        if run.figures[figure] > (report[figure] or 0) + 5:
+            lines.append(f"  corvane check gives {figure} as {report[figure]}, and it was {run.figures[figure]}")
+    if run.figures["avoidable_gaps"] and report["host_stall_ms"]:
+        lines.append(f"  the host stalled for {report['host_stall_ms']:.0f} ms, which excuses nothing")
+    return lines
+
+
+def in_words(figures):
+    return ", ".join(f"{key} {value:,}" for key, value in sorted(figures.items()))
+
+
 def night(world, show, seed, out):
     """Runs and judges one night. Its folder is kept only if either checker finds fault."""
     folder = out / f"{world}-{show}-{seed}"
@@ -21,14 +37,7 @@ def night(world, show, seed, out):
     if world == "restore":
         live.check_again(folder, run.measured["began_unix"])
     report = json.loads((folder / "report.json").read_text())
-    lines = [f"  {promise} ({len(found)}): {what}" for promise, found in run.violations.items() for what in found[:3]]
-    lines += [f"  corvane check, {promise}: {json.dumps(found)[:400]}"
-              for promise, found in report["violations"].items()]
-    for figure in ("clock_spread_ns", "largest_step_ns"):
-        if run.figures[figure] > (report[figure] or 0) + 5:
-            lines.append(f"  corvane check gives {figure} as {report[figure]}, and it was {run.figures[figure]}")
-    if run.figures["avoidable_gaps"] and report["host_stall_ms"]:
-        lines.append(f"  the host stalled for {report['host_stall_ms']:.0f} ms, which excuses nothing")
+    lines = findings(run, report)
     if not lines:
         shutil.rmtree(folder)
     elif "listen" not in run.violations:
@@ -51,6 +60,6 @@ def audit(nights, out):
                 for key, value in figures.items():
                     totals[world][key] = max(totals[world][key], value) if key in WORST else totals[world][key] + value
     for world, figures in totals.items():
-        print(f"{world}: " + ", ".join(f"{key} {value:,}" for key, value in sorted(figures.items())))
+        print(f"{world}: {in_words(figures)}")
     print(f"{failed} of {len(nights)} nights broke a promise" + (f"; see {out}" if failed else ""))
     return failed

@@ -5,7 +5,8 @@ import dataclasses
 import numpy as np
 
 from .clocks import lasted, ticks
-from .history import SILENCE, effects
+from .history import SILENCE, effects, last_words_at_the_door
+from .manners import judge_last_words, judge_swaps
 from .run import AUDIO, CONTROL, MS, NEVER, S
 
 TO_BEGIN, TO_MEET, TO_FAIL_OVER, TO_LEAVE = 1500 * MS, 1000, 5000, 250 * MS
@@ -102,14 +103,25 @@ class Patch:
                     write.may = write.must = life.when(request.stamp)
             self.writes[key].append(write)
 
+    def ended(self, old, successors):
+        until = NEVER
+        for new in successors:
+            ordered = 0 < old.order < new.order and not any(new.may < t < old.must for t in self.store_losses)
+            after = old.must < new.may + (self.run.latency if new.may != new.must else 0) or ordered
+            if new is not old and new.sure and after and (new.fills_silence or old.value != SILENCE):
+                until = min(until, new.must)
+        return until
+
     def succeed(self, n, writes):
+        """Each write lasts until its successor. But from the loss of both copies, any earlier one may return."""
+        returns = []
         for old in writes:
-            for new in writes:
-                ordered = 0 < old.order < new.order and not any(new.may < t < old.must for t in self.store_losses)
-                after = old.must < new.may + (self.run.latency if new.may != new.must else 0) or ordered
-                if new is not old and new.sure and after and (new.fills_silence or old.value != SILENCE):
-                    if not any(new.may < end for _, end in self.lost[n]):
-                        old.until = min(old.until, new.must)
+            old.until = self.ended(old, writes)
+            for begin, end in self.lost[n]:
+                if old.may < end:
+                    until = self.ended(old, [new for new in writes if new.may >= end])
+                    returns.append(dataclasses.replace(old, may=max(old.may, begin - self.run.latency), until=until))
+        writes += returns
 
     def allows(self, key, value, begin, end):
         """The first moment of a span at which an output may not hold a value, or None."""
@@ -145,9 +157,9 @@ class Patch:
         for freeze in sorted(run.freezes[n], key=lambda f: f.begin):
             if life.on < freeze.end and freeze.begin < begun:
                 begun += freeze.end - freeze.begin
-        busy = [(life.when(s.begin), life.when(s.end)) for s in stints]
+        busy = [(life.when(s.follows.end if s.follows else s.begin), life.when(s.end)) for s in stints]
         busy += list(self.waits(n, life, output, stints))
-        begun, last = min([begun] + [begin for begin, _ in busy]), life.off - run.order_lag - run.latency
+        begun, last = min([begun] + [begin for begin, _ in busy]), life.seen - run.order_lag - run.latency
         for begin, end in sorted(busy) + [(last, last)]:
             yield begun, min(begin, last)
             begun = max(begun, end)
@@ -162,7 +174,7 @@ class Patch:
             if write.value == SILENCE:
                 lawful |= live
             elif live.any():
-                packets = life.stamp(times[live] + MS / 2) // self.excuses.size(write.value[0])
+                packets = self.excuses.packet_at(write.value[0], life.stamp(times[live] + MS / 2))
                 taken[live] |= self.excuses.judge(write.value[0], n, packets, times[live], begin)[1]
         owed = times[~(lawful | taken)]
         if len(owed):
@@ -175,7 +187,7 @@ class Patch:
         run, found = self.run, []
         stints = [s for s in life.stints if 0 <= output - s.output < s.channels]
         for s in stints:
-            begin, end = life.when(s.begin), min(life.when(s.end), life.off - run.order_lag)
+            begin, end = life.when(s.begin), min(life.when(s.end), life.seen - run.order_lag)
             for field, value in (("source", (s.stream, s.first_channel + output - s.output)), ("delay", s.delay)):
                 known = any(w.value == value for w in self.writes[n, output, field])
                 wrong = self.allows((n, output, field), value, max(begin, stale) if known else begin, end)
@@ -242,4 +254,6 @@ def judge_patch(run, clocks, excuses, requests, **store):
     patch = Patch(run, clocks, excuses, requests, **store)
     patch.judge_outputs()
     patch.judge_replies()
+    judge_swaps(run, patch)
+    judge_last_words(run, patch, last_words_at_the_door(run))
     return patch

@@ -2,12 +2,14 @@
 import collections
 import dataclasses
 import gzip
-import json
+import itertools
 import pathlib
 
 import numpy as np
 
-MS, S, NEVER = 10**6, 10**9, 10**15
+from .machines import MOST_LOST, MS, S, Machines, Share
+
+NEVER = 10**15
 TIMING, CONTROL, AUDIO, VIDEO = 1, 2, 4, 8
 FIRST_IDENTITY = 0x020000FFFE000001
 
@@ -34,14 +36,15 @@ class LinkFault:
         return self.unplugs() or bool(self.traffic & traffic and self.kind not in ("duplicate", "replay", "flood"))
 
     def severs(self, traffic, direction="-"):
-        return self.kind == "cut" and (self.unplugs() or (self.touches(traffic) and self.direction in ("-", direction)))
+        one_way = self.touches(traffic) and self.direction in ("-", direction)
+        return self.kind in ("cut", "partition") and (self.unplugs() or one_way)
 
 
 class Life:
-    """One node from power-on to power-off."""
+    """One node from power-on to power-off. If its machine died, its records end sooner, at `seen`."""
 
-    def __init__(self, on, disk):
-        self.on, self.off, self.disk = on, NEVER, disk
+    def __init__(self, on, disk, share):
+        self.on, self.off, self.seen, self.disk, self.share = on, NEVER, NEVER, disk, share
         self.said, self.door = collections.defaultdict(list), []
 
     def settle(self, start):
@@ -69,7 +72,9 @@ class Life:
 class Run:
     def __init__(self, folder):
         self.folder = pathlib.Path(folder)
-        manifest = json.loads((self.folder / "evidence/manifest.json").read_text())
+        self.shares = [Share(each) for each in sorted(self.folder.glob("machines/*/life-*")) or [self.folder]]
+        manifest = min((share.manifest for share in self.shares if share.measured),
+                       key=lambda each: each["measured"]["duration"])
         self.show, self.measured = manifest["show"], manifest["measured"]
         self.nodes, self.links, self.streams = (self.show[key] for key in ("nodes", "links", "streams"))
         self.latency, self.duration = self.show["latency"], self.measured["duration"]
@@ -78,11 +83,21 @@ class Run:
         self.violations, self.figures = collections.defaultdict(list), collections.Counter()
         self.lives, self.freezes, self.link_faults = (collections.defaultdict(list) for _ in range(3))
         self.told = {}
-        self.read_conductor()
-        for n in range(len(self.nodes)):
-            self.read_node(n)
-        for failure in self.measured["failures"]:
-            self.breaks("evidence", f"the world reports: {failure}")
+        self.read_shares()
+
+    def read_shares(self):
+        if self.shares[0].own:
+            self.add_outside_faults(Machines(self, self.folder / "faults.toml"))
+        halves = collections.defaultdict(list)
+        for share in self.shares:
+            self.read_conductor(share, halves)
+            for n in filter(share.holds, range(len(self.nodes))):
+                self.read_node(share, n)
+            for failure in share.measured["failures"] if share.measured else ["a death"] * (not share.died):
+                self.breaks("evidence", f"{share.name or 'the world'} reports: {failure}")
+        self.join_halves(halves)
+        for n in (n for n in range(len(self.nodes)) if not self.lives[n]):
+            self.breaks("evidence", f"nothing is recorded of {self.name(n)}")
 
     def breaks(self, promise, what):
         self.violations[promise].append(what)
@@ -96,44 +111,72 @@ class Run:
     def role(self, role):
         return [n for n, node in enumerate(self.nodes) if node["role"] == role]
 
-    def sealed(self, name):
-        records = read_records(self.folder / "evidence" / name)
-        if not records or records[-1][1:] != ["sealed", len(records) - 1]:
+    def sealed(self, share, name):
+        """A file's records. A dead machine's count up to their last seal."""
+        records = read_records(share.folder / "evidence" / name)
+        while share.died and records and records[-1][1:] != ["sealed", len(records) - 1]:
+            records.pop()
+        if not share.died and (not records or records[-1][1:] != ["sealed", len(records) - 1]):
             self.breaks("evidence", f"{name} is not sealed")
         return records
 
-    def read_conductor(self):
-        lasting = {}
-        for t, word, *f in self.sealed("conductor.txt"):
+    def read_conductor(self, share, halves):
+        lasting, first = {}, set(range(len(self.nodes)))
+        for t, word, *f in self.sealed(share, "conductor.txt"):
             if word == "link-fault":
-                lasting[f[0]] = LinkFault(t, NEVER, f[2], f[3], f[4], f[5:])
+                lasting[f[0]] = LinkFault(t, share.died or NEVER, f[2], f[3], f[4], f[5:])
                 self.link_faults[f[1]].append(lasting[f[0]])
+                halves[f[0], f[1], f[2]].append(lasting[f[0]])
             elif word == "fault-ended" and f[0] in lasting:
                 lasting[f[0]].end = min(lasting[f[0]].end, t)
             elif word == "told":
                 self.told[f[0]] = (f[1], t - f[2], t)
             elif word == "node-fault" and f[2] == "power-on":
-                self.lives[f[1]].append(Life(t, f[3]))
-            elif word == "node-fault" and f[2] == "power-off":
+                self.lives[f[1]].append(Life(t, share.disk if f[1] in first and f[3] == "kept" else f[3], share))
+                first.discard(f[1])
+            elif word == "node-fault" and f[2] == "power-off" and self.lives[f[1]]:
                 self.lives[f[1]][-1].off = min(self.lives[f[1]][-1].off, t)
             elif word == "node-fault" and f[2] == "freeze":
-                lasting[f[0]] = LinkFault(t, NEVER, "-", 0, "freeze", [])
+                lasting[f[0]] = LinkFault(t, share.died or NEVER, "-", 0, "freeze", [])
                 self.freezes[f[1]].append(lasting[f[0]])
 
-    def read_node(self, n):
-        life = None
-        for t, word, *f in self.sealed(f"nodes/{self.name(n)}.txt"):
+    def join_halves(self, halves):
+        """On a link between two machines, each records only the direction in which it sends."""
+        for (name, k, direction), ups in list(halves.items()):
+            for up, down in itertools.product(ups, halves[name, k, "down"]) if direction == "up" else ():
+                both = dataclasses.replace(up, begin=max(up.begin, down.begin), end=min(up.end, down.end), direction="-")
+                self.link_faults[k] += [both] * (both.begin < both.end)
+
+    def add_outside_faults(self, machines):
+        for n, begin, end in machines.pauses:
+            self.freezes[n].append(LinkFault(begin, end, "-", 0, "freeze", []))
+        for k, direction, begin, end in machines.cuts:
+            self.link_faults[k].append(LinkFault(begin, end, direction, 255, "partition", []))
+
+    def read_node(self, share, n):
+        life, own = None, [each for each in self.lives[n] if each.share is share]
+        records = self.sealed(share, f"nodes/{self.name(n)}.txt")
+        for t, word, *f in records:
             if word == "boot":
-                life = [each for each in self.lives[n] if each.on <= t][-1]
+                life = [each for each in own if each.on <= t][-1]
             if life:
                 life.said[word].append([t, *f])
                 if word in ("request", "edit", "include", "reply", "settled"):
                     life.door.append([t, word, *f])
-        for life in self.lives[n]:
-            if life.off == NEVER and not life.said["end"]:
+        for life in own:
+            if life.off == NEVER and not life.said["end"] and not share.died:
                 self.breaks("evidence", f"{self.name(n)} stops without a kill")
-            life.off = min(life.off, self.duration)
+            life.off = life.seen = min(life.off, share.died or self.duration)
+            if share.died:
+                life.seen = max(life.on, min(life.off, records[-1][0] if records else 0))
+                self.judge_loss(n, life)
             life.settle(self.show["start"])
+
+    def judge_loss(self, n, life):
+        lost = life.off - max([life.seen] + [min(f.end, life.off) for f in self.freezes[n] if f.begin < life.off])
+        self.worst("evidence_lost_ms", lost // MS)
+        if lost > MOST_LOST:
+            self.breaks("evidence", f"{self.name(n)}'s machine took {lost / S:.1f} s of its records with it")
 
     def outages(self, n):
         """When a node was off or frozen."""

@@ -24,7 +24,11 @@ def write_scenario(show, seed, plant, path):
         event = {"do": edit.pop("action") + "-route", "node": edit.pop("receiver"), **edit,
                  "emergency": rng.random() < 0.1}
         events.append((at, {"do": "recall-scene", "scene": rng.choice("ab")} if rng.random() < 0.02 else event))
-    lines = [f'duration = "{DURATION}s"']
+    write_events(events, DURATION, path)
+
+
+def write_events(events, duration, path):
+    lines = [f'duration = "{duration}s"']
     for at, event in sorted(events, key=lambda each: each[0]):
         lines += ["", "[[event]]", f'at = "{at * 1e6:.0f}us"'] + [f"{k} = {json.dumps(v)}" for k, v in event.items()]
     path.write_text("\n".join(lines) + "\n")
@@ -34,7 +38,8 @@ def rehearse(show, seed, folder):
     plant = Plant(show, folder / "show")
     write_scenario(show, seed, plant, folder / "scenario.toml")
     listen = [word for name in plant.busy[:2] for word in ("--listen", name)]
-    done = corvane("rehearse", plant.file, folder / "scenario.toml", "--sim", "--threads", 1, "--seed", seed,
+    threads = ["--threads", 1] if len(plant.show["device"]) < 100 else []
+    done = corvane("rehearse", plant.file, folder / "scenario.toml", "--sim", *threads, "--seed", seed,
                    "--latency-ms", 4, "--out", folder, *listen)
     assert done.returncode in (0, 1), done.stderr
     return plant

@@ -1,11 +1,13 @@
 """The promises play and gaps, packet by packet, on each route that a receiver began. patch.py judges which it began."""
 import collections
 import dataclasses
+import itertools
+import math
 
 import numpy as np
 
 from .excuses import Excuses
-from .run import MS, S
+from .run import MS, NEVER, S
 
 TO_REPORT = 110 * MS
 
@@ -21,17 +23,23 @@ class Stint:
     begin: int
     end: int
     stopped: bool = False
+    follows: object = None  # the picture of another frame rate that it took over from, without a break
+    first_heard: float = NEVER  # the true time of the first stamp that it played
 
 
 def stints_of(life, excuses):
-    stints = [Stint(*r[1:], life.stamp(life.off) + 48000) for r in life.said["started"]]
+    stints = [Stint(*r[1:], life.stamp(life.seen) + 48000) for r in life.said["started"]]
     for output in {stint.output for stint in stints}:
         stops = [r[2] for r in life.said["stopped"] if r[1] == output]
         for stint, stamp in zip((s for s in stints if s.output == output), stops):
             stint.end, stint.stopped = stamp, True
+    for old, new in itertools.permutations((s for s in stints if excuses.frame(s.stream)), 2):
+        longer = math.ceil(excuses.frame(old.stream)) - math.ceil(excuses.frame(new.stream))
+        if old.output == new.output and longer and new.begin == old.end + max(longer + old.delay - new.delay, 0):
+            new.follows = old
     for stint in stints:
-        if frame := excuses.frame(stint.stream):  # A picture's stamp is the start of its frame.
-            stint.begin, stint.end = (-(-stamp // frame) * frame for stamp in (stint.begin, stint.end))
+        if excuses.frame(stint.stream):  # A picture's stamp is the start of its frame.
+            stint.begin, stint.end = (excuses.next_frame(stint.stream, stamp) for stamp in (stint.begin, stint.end))
     return stints
 
 
@@ -42,36 +50,50 @@ def blocks_of(run, life, excuses):
             yield output, channels, stream, first, outcome, stamp, stamp + samples, fire - stamp
     for _, output, stream, outcome, _, first, packets, stamp, fire in life.said["shown"]:
         if outcome != "late":
-            size = excuses.size(stream)
-            lag = fire - stamp - excuses.frame(stream)
-            yield output, 1, stream, 0, outcome, first * size, (first + packets) * size, lag
+            begin, end = (excuses.stamp_of(stream, packet) for packet in (first, first + packets))
+            yield output, 1, stream, 0, outcome, begin, end, fire - stamp - math.ceil(excuses.frame(stream))
 
 
-def judge_blocks(run, n, life, stints, blocks):
+def judge_blocks(run, n, life, stints, blocks, excuses):
     """Nothing is wrong, twice, out of place or outside its route."""
+    def where(output, stamp):
+        return f"{run.name(n)}:{output + 1} at {life.when(stamp) / S:.3f} s"
+
     fired, routed = collections.defaultdict(list), collections.defaultdict(list)
     for s in sorted(stints, key=lambda s: s.begin):
         spans = routed[s.output, s.channels, s.stream, s.first_channel, run.latency * 48 // MS + s.delay]
         spans.append((spans.pop()[0] if spans and spans[-1][1] == s.begin else s.begin, s.end))
     for output, channels, stream, first, outcome, begin, end, lag in blocks:
-        where = f"{run.name(n)}:{output + 1} at {life.when(begin) / S:.3f} s"
         if outcome != "intact":
-            run.breaks("play", f"{where} plays wrong samples")
+            run.breaks("play", f"{where(output, begin)} plays wrong samples")
         if not any(a <= begin and end <= b for a, b in routed[output, channels, stream, first, lag]):
-            run.breaks("play", f"{where} plays outside its route, or at the wrong time")
+            run.breaks("play", f"{where(output, begin)} plays outside its route, or at the wrong time")
         for channel in range(output, output + channels):
-            fired[channel, "fire"].append((begin + lag, end + lag, where))
-            fired[channel, stream, first + channel - output].append((begin, end, where))
-    for spans in fired.values():
+            fired[channel, "fire", excuses.frame(stream)].append((begin + lag, end + lag, begin))
+            fired[channel, stream, first + channel - output].append((begin, end, begin))
+    for (channel, *_), spans in fired.items():
         spans.sort()
-        for (_, end, _), (begin, _, where) in zip(spans, spans[1:]):
+        for (_, end, _), (begin, _, stamp) in zip(spans, spans[1:]):
             if begin < end:
-                run.breaks("play", f"{where} plays twice")
+                run.breaks("play", f"{where(channel, stamp)} plays twice")
+
+
+def judge_frame_rates(run, n, life, blocks, excuses):
+    """A picture fires at an instant, so one of another rate may follow within its frame. The two may not interleave."""
+    fired = collections.defaultdict(list)
+    for output, _, stream, _, _, begin, end, lag in blocks:
+        frame = excuses.frame(stream)
+        first, last = (excuses.next_frame(stream, t + 1) for t in (begin, end - 1)) if frame else (begin, end - 1)
+        fired[output].append((first + lag, last + lag, frame, begin))
+    for output, spans in fired.items():
+        for (_, last, frame, _), (first, _, other, stamp) in itertools.pairwise(sorted(spans)):
+            if frame != other and first < last:
+                run.breaks("play", f"{run.name(n)}:{output + 1} at {life.when(stamp) / S:.3f} s shows two streams")
 
 
 def last_reportable(run, n, life):
     """The last deadline whose gap a receiver had time to report."""
-    end = life.off
+    end = life.seen
     for freeze in sorted(run.freezes[n], key=lambda f: -f.begin):
         if freeze.begin < end <= freeze.end + TO_REPORT + run.order_lag:
             end = freeze.begin
@@ -79,20 +101,22 @@ def last_reportable(run, n, life):
 
 
 def judge_stint(run, n, life, stint, blocks, excuses):
-    size = excuses.size(stint.stream)
-    first = stint.begin // size
-    packets = np.arange(first, -(-stint.end // size))
+    def packet_at(stamp):
+        return excuses.packet_at(stint.stream, stamp)
+
+    first = packet_at(stint.begin)
+    packets = np.arange(first, packet_at(stint.end - 1) + 1)
     heard, reported = np.zeros(len(packets), int), np.zeros(len(packets), int)
-    for output, _, stream, _, _, begin, end, _ in blocks:
+    for *_, begin, end, _ in blocks:
         begin, end = max(begin, stint.begin), min(end, stint.end)
-        if (output, stream) == (stint.output, stint.stream) and begin < end:
-            heard[begin // size - first:-(-end // size) - first] = 1
+        if begin < end:
+            heard[packet_at(begin) - first:packet_at(end - 1) + 1 - first] = 1
     for _, output, stream, begin, count, _ in life.said["gap"]:
         if (output, stream) == (stint.output, stint.stream):
             reported[max(begin - first, 0):max(begin + count - first, 0)] += 1
-    times = life.when(packets * size)
-    deadlines = times + run.latency + excuses.frame(stint.stream) * MS // 48
-    due = deadlines < life.off - run.order_lag
+    times = life.when(excuses.stamp_of(stint.stream, packets))
+    deadlines, stint.first_heard = times + excuses.flight(stint.stream), times[heard > 0].min(initial=NEVER)
+    due = deadlines < life.seen - run.order_lag
     where = f"{run.name(n)}:{stint.output + 1} ({run.streams[stint.stream]['name']})"
     wrong = (heard + reported != 1) & ((deadlines < last_reportable(run, n, life)) | (reported > 0))
     if wrong.any():
@@ -113,7 +137,11 @@ def judge_sound(run):
         for life in run.lives[n]:
             life.begun, blocks = stints_of(life, excuses), list(blocks_of(run, life, excuses))
             life.stints = [stint for stint in life.begun if stint.end > stint.begin]
-            judge_blocks(run, n, life, life.stints, blocks)
+            judge_blocks(run, n, life, life.stints, blocks, excuses)
+            judge_frame_rates(run, n, life, blocks, excuses)
+            by_route = collections.defaultdict(list)
+            for block in blocks:
+                by_route[block[0], block[2]].append(block)
             for stint in life.stints:
-                judge_stint(run, n, life, stint, blocks, excuses)
+                judge_stint(run, n, life, stint, by_route[stint.output, stint.stream], excuses)
     return excuses
