@@ -8,7 +8,7 @@ from outside.history import from_the_door
 from outside.listen import judge_listen
 from outside.nights import audit
 from outside.patch import judge_patch
-from outside.run import Run
+from outside.run import NEVER, LinkFault, Run
 from outside.sound import judge_sound
 
 SEED = 2
@@ -49,6 +49,7 @@ def planted():
     yield "rejoin", "nodes/*.txt", "status", 0, put(2, "holdover")
     yield "keep", amp, "started", 20, add(5, 1)
     yield "ack", "conductor.txt", "told", 0, lambda f: [str(int(f[0]) - int(f[4]) + 1), *f[1:4], "1"]
+    yield "last-word", "nodes/controller.txt", "reply", 0, lambda f: [f[0], "reply", "1", *f[3:]]
     yield "listen", amp, "played", 0, add(9, 48)
     yield "evidence", amp, "end", 0, put(1, "nothing")
 
@@ -64,13 +65,29 @@ def test_the_checker_finds_a_planted_violation(night, tmp_path, promise, file, w
         records = [change(f) if f[1] == word and int(f[0]) >= second * 10**9 else f for f in records]
         path.write_text("".join(" ".join(f) + "\n" for f in records))
     run = Run(tmp_path)
-    if promise in ("ack", "keep"):
+    if promise in ("ack", "keep", "last-word"):
         judge_patch(run, judge_clocks(run), judge_sound(run), from_the_door(run))
     elif promise == "listen":
         judge_listen(run, night[1])
     elif promise != "evidence":
         (judge_sound if promise in ("play", "gaps") else judge_clocks)(run)
     assert run.violations[promise]
+
+
+def test_the_checker_finds_a_swap_that_did_not_wait_for_its_stream(night):
+    run = Run(night[0])
+    clocks, excuses = judge_clocks(run), judge_sound(run)
+    for stream in run.streams:
+        run.freezes[stream["sender"]].append(LinkFault(0, NEVER, "-", 0, "freeze", []))
+    for stint in (stint for n in clocks.devices for life in run.lives[n] for stint in life.stints):
+        stint.first_heard = NEVER
+    judge_patch(run, clocks, excuses, from_the_door(run))
+    assert run.violations["swap"]
+
+
+@pytest.mark.soak
+def test_stenholt_keeps_every_promise_at_full_size(tmp_path):
+    assert not audit([("sim", "stenholt", 1)], tmp_path)
 
 
 @pytest.mark.soak

@@ -24,7 +24,7 @@ FAULTS_BEGIN, HEALING = 10, 35
 
 def prepare(asked, key=KEY):
     """Every machine writes the same files from the seed. Its nodes meet drawn faults, as on any other night."""
-    folder = asked.night / ("show" if key == KEY else "impostor")
+    folder = asked.night / "files" / asked.machine / ("show" if key == KEY else "impostor")
     plant = Plant(asked.show, folder, key)
     rng = random.Random(f"fleet {asked.show} {asked.seed}")
     faults = draw_faults(rng, plant, FAULTS_BEGIN, asked.seconds - HEALING, asked.seed)

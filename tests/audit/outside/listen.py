@@ -6,6 +6,8 @@ import numpy as np
 from .plant import LOOP
 from .run import MS, S
 
+UNMARKED = -1
+
 
 def read_wav(path):
     with wave.open(str(path)) as file:
@@ -14,10 +16,13 @@ def read_wav(path):
 
 
 def expected_sound(run, plant, life, first, shape):
+    """Where a stream plays that we did not mark, the converter's own comparison must do."""
     sound = np.zeros(shape, np.int32)
     for _, output, channels, stream, channel, outcome, _, samples, stamp, fire, *_ in life.said["played"]:
         fires = np.arange(max(fire, first), min(fire + samples, first + shape[0]))
-        if outcome != "late" and len(fires):
+        if outcome != "late" and len(fires) and run.streams[stream]["name"] not in plant.marks:
+            sound[fires[0] - first:fires[-1] + 1 - first, output:output + channels] = UNMARKED
+        elif outcome != "late" and len(fires):
             marks = plant.marks[run.streams[stream]["name"]] + channel + np.arange(channels)
             places = (fires - fire + stamp - life.first_sample) % LOOP
             sound[fires[0] - first:fires[-1] + 1 - first, output:output + channels] = places[:, None] + marks * LOOP
@@ -41,8 +46,9 @@ def judge_listen(run, plant):
             if error.max(initial=0) > 1000:
                 run.breaks("listen", f"{path.stem}.csv is {error.max():.0f} ns from the clock's readings")
             heard = sound[own[0, 0]:own[-1, 0]]
-            wrong = (heard != expected_sound(run, plant, life, first, heard.shape)).any(axis=1)
-            run.figures["samples_heard"] += int(np.count_nonzero(heard))
+            expected = expected_sound(run, plant, life, first, heard.shape)
+            wrong = ((heard != expected) & (expected != UNMARKED)).any(axis=1)
+            run.figures["samples_heard"] += int(np.count_nonzero(expected > 0))
             if wrong.any():
                 at = life.when(first + wrong.argmax()) / S
                 run.breaks("listen", f"{path.name} differs from the records in {wrong.sum()} samples from {at:.4f} s")

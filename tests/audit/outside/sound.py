@@ -27,8 +27,22 @@ class Stint:
     first_heard: float = NEVER  # the true time of the first stamp that it played
 
 
-def stints_of(life, excuses):
-    stints = [Stint(*r[1:], life.stamp(life.seen) + 48000) for r in life.said["started"]]
+def starts_of(run, life):
+    """A route that has yet to sound starts again, sooner, when an older packet comes in time."""
+    starts, latest = [], {}
+    for t, output, *route, stamp in life.said["started"]:
+        since, same = latest.get(output, (NEVER, None))
+        if (same and same[1:-1] == route and stamp < same[-1] and t < life.when(stamp) + run.latency
+                and not any(r[1] == output and since <= r[0] <= t for r in life.said["stopped"])):
+            same[-1] = stamp
+        else:
+            starts.append([output, *route, stamp])
+            latest[output] = t, starts[-1]
+    return starts
+
+
+def stints_of(run, life, excuses):
+    stints = [Stint(*start, life.stamp(life.seen) + 48000) for start in starts_of(run, life)]
     for output in {stint.output for stint in stints}:
         stops = [r[2] for r in life.said["stopped"] if r[1] == output]
         for stint, stamp in zip((s for s in stints if s.output == output), stops):
@@ -135,7 +149,7 @@ def judge_sound(run):
     excuses = Excuses(run)
     for n in run.role("device"):
         for life in run.lives[n]:
-            life.begun, blocks = stints_of(life, excuses), list(blocks_of(run, life, excuses))
+            life.begun, blocks = stints_of(run, life, excuses), list(blocks_of(run, life, excuses))
             life.stints = [stint for stint in life.begun if stint.end > stint.begin]
             judge_blocks(run, n, life, life.stints, blocks, excuses)
             judge_frame_rates(run, n, life, blocks, excuses)
