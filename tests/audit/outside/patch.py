@@ -187,7 +187,7 @@ class Patch:
         run, found = self.run, []
         stints = [s for s in life.stints if 0 <= output - s.output < s.channels]
         for s in stints:
-            begin, end = life.when(s.begin), min(life.when(s.end), life.seen - run.order_lag)
+            begin, end = life.when(s.begin), min(life.when(s.stopped or s.end), life.seen - run.order_lag)
             for field, value in (("source", (s.stream, s.first_channel + output - s.output)), ("delay", s.delay)):
                 known = any(w.value == value for w in self.writes[n, output, field])
                 wrong = self.allows((n, output, field), value, max(begin, stale) if known else begin, end)

@@ -22,7 +22,7 @@ class Stint:
     delay: int
     begin: int
     end: int
-    stopped: bool = False
+    stopped: int = 0  # the stamp that it was given. A picture begun before that is shown to its end
     follows: object = None  # the picture of another frame rate that it took over from, without a break
     first_heard: float = NEVER  # the true time of the first stamp that it played
 
@@ -46,7 +46,7 @@ def stints_of(run, life, excuses):
     for output in {stint.output for stint in stints}:
         stops = [r[2] for r in life.said["stopped"] if r[1] == output]
         for stint, stamp in zip((s for s in stints if s.output == output), stops):
-            stint.end, stint.stopped = stamp, True
+            stint.end = stint.stopped = stamp
     for old, new in itertools.permutations((s for s in stints if excuses.frame(s.stream)), 2):
         longer = math.ceil(excuses.frame(old.stream)) - math.ceil(excuses.frame(new.stream))
         if old.output == new.output and longer and new.begin == old.end + max(longer + old.delay - new.delay, 0):
