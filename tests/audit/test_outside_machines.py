@@ -15,8 +15,8 @@ pytestmark = [pytest.mark.soak, pytest.mark.realtime]
 
 # a has the controller. c has the crew, so it is left in peace.
 MACHINES = "mtu = 60000\n" + "".join(
-    f'[[machine]]\nname = "{name}"\nhost = "127.0.0.1"\nport = {7400 + i}\ncores = 2\nholds = {holds}\n'
-    for i, (name, holds) in enumerate([("a", ["controller"]), ("b", []), ("c", []), ("d", [])]))
+    f'[[machine]]\nname = "{name}"\nhost = "127.0.0.1"\nport = {7400 + i}\ncores = 2\n'
+    + 'holds = "controller"\n' * (name == "a") for i, name in enumerate("abcd"))
 
 
 class Fleet:

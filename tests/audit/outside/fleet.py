@@ -19,7 +19,7 @@ from .run import S
 from .simulated import write_events
 
 KEY, WRONG_KEY, PORT = "a-key-for-the-audit" * 2, "not-the-audit's-key" * 2, 8480
-FAULTS_BEGIN, HEALING = 10, 35
+FAULTS_BEGIN, HEALING, TO_START = 10, 35, 70
 
 
 def prepare(asked, key=KEY):
@@ -78,7 +78,9 @@ def crew(asked):
     plant, url = Plant(asked.show, asked.night / "crew"), f"http://{asked.controller}:{PORT}"
     rng, record = random.Random(f"crew {asked.show} {asked.seed}"), claims.new_record()
     own = asked.night / "machines" / asked.machine / "life-0/evidence/machine.json"
+    patience = time.monotonic() + TO_START
     while not own.exists():
+        assert time.monotonic() < patience, f"{asked.machine} has not started: see what its launcher said"
         time.sleep(0.1)
     record["zero"] = json.loads(own.read_text())["began_unix"]
     zero = time.monotonic() + (record["zero"] - time.time_ns()) / S

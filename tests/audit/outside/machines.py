@@ -35,7 +35,8 @@ class Machines:
             if "machine" in event:
                 at = round(event["at"].timestamp() * 1000) * MS - self.zero
                 lasts = round(float(event.get("for", "0s").removesuffix("s")) * S)
-                {"power-off": self.kill, "pause": self.pause, "partition": self.part}[event["do"]](event, at, at + lasts)
+                deed = {"power-off": self.kill, "pause": self.pause, "partition": self.part}[event["do"]]
+                deed(event, at, at + lasts)
                 run.figures[f"machines_{event['do'].replace('-', '_')}"] += 1
 
     def heard(self, pairs, begin):

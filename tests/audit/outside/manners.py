@@ -1,4 +1,4 @@
-"""Two promises of docs/routes.md: a swap keeps its old route until the new stream comes, and a last word is the last."""
+"""Two promises of docs/routes.md: a swap keeps its old route until the new stream comes, and a last word stands."""
 import numpy as np
 
 from .history import SILENCE
@@ -28,7 +28,8 @@ def judge_swaps(run, patch):
         for new in (s for s in life.stints if s.first_heard > life.when(s.begin) + STILL_SILENT):
             at = life.when(new.begin)
             olds = [old for old in life.stints if old.output == new.output and old.stream != new.stream and old.stopped
-                    and old.begin < new.begin and 0 in (old.end - new.begin, old.end + old.delay - new.begin - new.delay)]
+                    and old.begin < new.begin
+                    and 0 in (old.end - new.begin, old.end + old.delay - new.begin - new.delay)]
             if olds and min(life.when(new.end), life.seen - run.latency) > at + STILL_SILENT:
                 if was_dead(patch, n, life, new.stream, at) and not may_cut_in(patch, n, life, new, at):
                     run.breaks("swap", f"{run.name(n)}:{new.output + 1} drops its route at {at / S:.3f} s for "

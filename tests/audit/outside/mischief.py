@@ -38,11 +38,11 @@ def draw_fault(rng, plant):
     ])
 
 
-def draw_disaster(rng):
+def draw_disaster(rng, plant):
     """A fault on many nodes at once."""
     target = rng.choice([{"role": role}
                          for role in ("candidate", "controller", "root-switch", "leaf-switch", "switch", "sender")]
-                        + [{"role": "amplifier", "count": 8}, {"role": "device"}, {"zone": "stage"},
+                        + [{"role": "amplifier", "count": 8}, {"role": "device"}, {"zone": plant.stage},
                            {"role": "switch", "network": "red"}])
     fault = node_fault(rng, None, ("kept", "older", "empty"))
     del fault["node"]
@@ -53,7 +53,7 @@ def draw_faults(rng, plant, begin, end, seed):
     """(second, event) pairs, overlapping, all healed by `end`. Some nights are thick with them, and some have lulls."""
     at, gap, held = begin, rng.choice([0.7, 1.5, 3]), {}
     while (at := at + rng.expovariate(1 / gap)) < end - 0.2:
-        fault = draw_disaster(rng) if seed >= FIRST_ROUGH_SEED and rng.random() < 0.25 else draw_fault(rng, plant)
+        fault = (draw_disaster if seed >= FIRST_ROUGH_SEED and rng.random() < 0.25 else draw_fault)(rng, plant)
         lasts = min(rng.choice([0.05, 0.3, 1, 3, 6, 14]) * rng.uniform(0.7, 1.3), end - at)
         target = fault.get("node", "leader")
         if fault["do"] in ("freeze", "power-off"):

@@ -33,8 +33,8 @@ class Plant:
         self.show, blocks = tomllib.loads(listed), re.split(r"(?m)^(?=\[\[)", listed)
         self.amplifiers = [d["name"] for d in self.show["device"] if d["kind"] == "amplifier"]
         self.busy = self.amplifiers[::max(1, len(self.amplifiers) // 4)][:4]  # listened to, fought over and often hit
-        # It is kept for mono routes, so that what a swap or a delay touches is never in doubt.
-        self.last_output = 8 if name in ("stenholt", "narrow") else 4
+        # The last output is kept for mono routes, so that what a swap or a delay touches is never in doubt.
+        self.stage, self.last_output = ("main-stage", 8) if name in ("stenholt", "narrow") else ("stage", 4)
         self.file, self.marks, self.audio, mark = folder / "show.toml", {}, {}, 1
         marked = self.streams_to_mark()
         for i, block in enumerate(blocks):

@@ -144,8 +144,8 @@ class Run:
         """On a link between two machines, each records only the direction in which it sends."""
         for (name, k, direction), ups in list(halves.items()):
             for up, down in itertools.product(ups, halves[name, k, "down"]) if direction == "up" else ():
-                both = dataclasses.replace(up, begin=max(up.begin, down.begin), end=min(up.end, down.end), direction="-")
-                self.link_faults[k] += [both] * (both.begin < both.end)
+                begin, end = max(up.begin, down.begin), min(up.end, down.end)
+                self.link_faults[k] += [dataclasses.replace(up, begin=begin, end=end, direction="-")] * (begin < end)
 
     def add_outside_faults(self, machines):
         for n, begin, end in machines.pauses:
