@@ -33,6 +33,9 @@ def as_request(run, entry, zero):
         request.answered, request.outcome = t - zero, reply["outcome"]
         request.order, request.stamp = reply["order"], reply["at_sample"]
         request.late = {run.place[each["receiver"]]: each["late"] for each in reply["receivers"]}
+    if not entry["replies"] and entry.get("roll", [0, "pending"])[1] not in ("pending", "forgotten"):
+        # It completed by itself, but its client ran out of time to ask again. So it promises nothing.
+        request.outcome, request.answered = "superseded", entry["roll"][0] - zero
     if request.outcome == "refused" and any(reply["outcome"] != "refused" for _, reply in entry["replies"]):
         # Sent again, it was a new request. judge_last_words asks whether the store had the right to forget it.
         request.outcome, request.answered = "superseded", entry["replies"][-1][0] - zero
@@ -95,12 +98,21 @@ def judge_the_end(run, patch, requests, record):
             run.breaks("keep", f"the deleted scene {name} is back")
 
 
-def last_words(entry, zero):
-    """What a client was told each time. A refusal that no other moment could have granted need not be kept."""
-    words = [(t, reply["outcome"]) for t, reply in entry["replies"]]
-    if words and "roll" in entry and (words[0][1], entry["roll"][1]) != ("refused", "forgotten"):
-        words.append(entry["roll"])
-    return [(t - zero, outcome) for t, outcome in words]
+def last_words(run, entries, zero):
+    """What each client was told. A word dates from when a door first gave it, since its client may ask for it late."""
+    given = collections.defaultdict(list)
+    for life in (life for n in run.role("controller") for life in run.lives[n]):
+        for t, _, order, outcome, *_ in life.said["reply"]:
+            given[order, outcome] += [t + zero] * (order != 0)
+    for entry in entries:
+        words = [(t, reply["outcome"]) for t, reply in entry["replies"]]
+        for told, reply in entry["replies"][:1]:
+            sooner = [t for t in given[reply["order"], reply["outcome"]] if entry["asked"] < t]
+            words[0] = min([told] + sooner), reply["outcome"]
+        # A refusal that no other moment could have granted need not be kept.
+        if words and "roll" in entry and (words[0][1], entry["roll"][1]) != ("refused", "forgotten"):
+            words.append(entry["roll"])
+        yield entry["body"]["id"], [(t - zero, outcome) for t, outcome in words]
 
 
 def judge_trespasses(run, replies):
@@ -116,7 +128,7 @@ def judge(folder, plant):
     patch = judge_patch(run, clocks, judge_sound(run), requests,
                         store_losses=[t - zero for t in record["store_losses"]],
                         store_outages=[(begin - zero, end - zero) for begin, end in record["store_outages"]])
-    judge_last_words(run, patch, {entry["body"]["id"]: last_words(entry, zero) for entry in record["requests"]})
+    judge_last_words(run, patch, dict(last_words(run, record["requests"], zero)))
     judge_trespasses(run, record["trespasses"])
     judge_listen(run, plant)
     judge_statuses(run, clocks, record["statuses"])

@@ -1,4 +1,6 @@
 """Two promises of docs/routes.md: a swap keeps its old route until the new stream comes, and a last word stands."""
+import itertools
+
 import numpy as np
 
 from .history import SILENCE
@@ -39,8 +41,8 @@ def judge_swaps(run, patch):
 def judge_last_words(run, patch, words):
     """`words` has each request's (time, outcome). Only a store that has come back old or empty may change its mind."""
     for name, said in words.items():
-        said = sorted(map(tuple, said))
-        for (first, word), (later, other) in zip(said, said[1:]):
-            run.figures["last_words_repeated"] += 1
-            if word != other and not any(first - S < t < later for t in patch.store_losses):
+        run.figures["last_words_repeated"] += len(said[1:])
+        changes = [next(same) for _, same in itertools.groupby(sorted(map(tuple, said)), key=lambda each: each[1])]
+        for (first, word), (later, other) in itertools.pairwise(changes):
+            if not any(first - S < t < later for t in patch.store_losses):
                 run.breaks("last-word", f"{name} is {word} at {first / S:.3f} s, and {other} at {later / S:.3f} s")

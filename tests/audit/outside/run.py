@@ -196,5 +196,7 @@ class Run:
     def path(self, sender, receiver, leg):
         """The hops, as (link, direction), and the switches between two hosts."""
         up, down = self.climb(sender, leg), self.climb(receiver, leg)
+        if sender == receiver:  # A device hears its own stream back from its switch.
+            return [(up[0], "up"), (up[0], "down")], {self.links[up[0]]["upper"]["node"]}
         hops = [(k, "up") for k in up if k not in down] + [(k, "down") for k in down if k not in up]
         return hops, {self.links[k]["upper"]["node"] for k, _ in hops}
