@@ -23,7 +23,7 @@ def as_edit(run, edit):
             edit.get("first_channel", 1) - 1, edit.get("delay_samples", 0))
 
 
-def as_request(run, entry, zero):
+def as_request(run, entry, zero, restarted):
     body, path = entry["body"], entry["path"].split("/")
     posted = "recall" if path[-1] == "recall" else "patch"
     deed = {"PUT": "save-routes", "DELETE": "delete"}.get(entry["method"], posted)
@@ -33,7 +33,7 @@ def as_request(run, entry, zero):
         request.answered, request.outcome = t - zero, reply["outcome"]
         request.order, request.stamp = reply["order"], reply["at_sample"]
         request.late = {run.place[each["receiver"]]: each["late"] for each in reply["receivers"]}
-    if not entry["replies"] and entry.get("roll", [0, "pending"])[1] not in ("pending", "forgotten"):
+    if not restarted and not entry["replies"] and entry.get("roll", [0, "pending"])[1] not in ("pending", "forgotten"):
         # It completed by itself, but its client ran out of time to ask again. So it promises nothing.
         request.outcome, request.answered = "superseded", entry["roll"][0] - zero
     if request.outcome == "refused" and any(reply["outcome"] != "refused" for _, reply in entry["replies"]):
@@ -124,7 +124,7 @@ def judge_trespasses(run, replies):
 def judge(folder, plant):
     run, record = Run(folder), json.loads((folder / "clients.json").read_text())
     zero, clocks = record.get("zero", run.measured["began_unix"]), judge_clocks(run)
-    requests = [as_request(run, entry, zero) for entry in record["requests"]]
+    requests = [as_request(run, entry, zero, "morning_routes" in record) for entry in record["requests"]]
     patch = judge_patch(run, clocks, judge_sound(run), requests,
                         store_losses=[t - zero for t in record["store_losses"]],
                         store_outages=[(begin - zero, end - zero) for begin, end in record["store_outages"]])
