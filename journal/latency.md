@@ -68,6 +68,10 @@ They are off unless asked for (`--understudies`), and refused with `--machines`.
   gives one late wake, and not a core that runs slowly for a while, so some of that may be the host's too. We have not
   traced those packets.
 
+These short runs promised too much. Over whole bad nights the club held 7 ms, but Stenholt broke 30 ms three times in three:
+twice while the host stalled for 50 ms, and once when a console fell 39 ms behind with the watcher at 5. Consoles are the
+first to fall behind in nearly every failed run, and are where to look next.
+
 ## Recommending a latency
 
 `corvane plan --measure` runs the show itself, with one leg cut and the other 2 ms late, and doubles what the slowest packet
