@@ -5,10 +5,15 @@ JOBS ?= $(shell nproc)
 # Debian's own interpreter, because that is where Debian's numpy and pytest are.
 PYTHON ?= /usr/bin/python3
 PYTEST = CORVANE=$(abspath $(BUILD))/corvane $(PYTHON) -m pytest
+TIDY = nice cmake --build $(BUILD) -j $(JOBS) --target tidy
+ROOMY = $(shell [ $(JOBS) -ge 8 ] && echo yes)
+BUILT = --no-print-directory --assume-old=everything
 SOURCES = $(shell find src tests $(wildcard bench) -name '*.[ch]pp')
 
 .PHONY: corvane everything packages install deb demo test lint tidy unit blackbox realtime soak audit fuzz sanitize format clean
+ifndef SIDE_BY_SIDE
 .NOTPARALLEL:
+endif
 
 corvane: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS) --target corvane
@@ -32,21 +37,24 @@ demo: corvane
 	$(BUILD)/corvane rehearse shows/club.toml scenarios/quiet.toml --out out/quiet
 	$(BUILD)/corvane rehearse shows/club.toml scenarios/bad-night.toml --out out/bad-night
 
-test: lint unit blackbox realtime
+# Each of the three ends on a few long jobs, so together they waste fewer cores. Each prints when it has finished.
+test: everything
+	@$(MAKE) $(BUILT) --jobs=$(if $(ROOMY),3,1) --output-sync=target SIDE_BY_SIDE=yes lint unit blackbox
+	@$(MAKE) $(BUILT) realtime
 
 lint: $(BUILD)/build.ninja
 	@clang-format --dry-run --Werror $(SOURCES)
 	cmake --build $(BUILD) --target console_types
-	@if [ $(JOBS) -ge 8 ]; then $(MAKE) tidy; else echo 'SKIPPED clang-tidy: it takes an hour of processor time. `make tidy` runs it'; fi
+	@$(if $(ROOMY),$(TIDY),echo 'SKIPPED clang-tidy: it takes an hour of processor time. `make tidy` runs it')
 
 tidy: $(BUILD)/build.ninja
-	cmake --build $(BUILD) -j $(JOBS) --target tidy
+	$(TIDY)
 
 unit: everything
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error
 
 blackbox: everything
-	$(PYTEST) -m 'not realtime and not soak'
+	$(PYTEST) -m 'not realtime and not soak' -n $(JOBS)
 
 # Last, and one at a time: these share the machine's real time with nothing else.
 realtime: everything
