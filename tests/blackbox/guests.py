@@ -10,7 +10,7 @@ from sound import read_sound
 HOSTS = {"gm": 3, "control": 4, "box": 5, "amp": 6}
 API = "127.0.0.1:8000"  # inside the controller's own namespace
 
-SHOW = """
+GEAR = """
 name = "Guests"
 latency = "100ms"
 switch = [{ name = "core" }]
@@ -20,7 +20,6 @@ device = [
   { name = "box", kind = "stage-box", switch = "core" },
   { name = "amp", kind = "amplifier", switch = "core", outputs = 8 },
 ]
-stream = [{ from = "box", STREAM }]
 """
 MUSIC = 'name = "music", wav = "music.wav"'
 
@@ -36,7 +35,7 @@ def sdp_by_hand(media, rtpmap, *groups, more=""):
 class Plant:
     def __init__(self, hall, stream=MUSIC):
         self.hall, self.folder = hall, hall.folder
-        self.show = as_file(SHOW.replace("STREAM", stream), hall.folder / "show.toml")
+        self.show = as_file(GEAR + f'stream = [{{ from = "box", {stream} }}]', hall.folder / "show.toml")
         self.machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
         self.guest = self.add_guest("guest", 99)
 

@@ -1,24 +1,17 @@
 """Routes from other people's streams, as the checker and the show file see them."""
 
 import json
+import re
 import sys
 import time
 
 import pytest
 from forgery import Forgery
-from guests import API, sdp_by_hand
+from guests import API, GEAR, sdp_by_hand
 from namespaces import open_hall
 from product import CORVANE, Run, as_file, corvane, rehearse
 
-SHOW = """
-latency = "100ms"
-switch = [{ name = "core" }]
-grandmaster = [{ name = "gm", switch = "core" }]
-controller = [{ name = "control", switch = "core" }]
-device = [
-  { name = "box", kind = "stage-box", switch = "core" },
-  { name = "amp", kind = "amplifier", switch = "core", outputs = 8 },
-]
+SHOW = GEAR + """
 wall = [{ name = "guest", switch = "core" }]
 stream = [{ name = "music", from = "box" }]
 
@@ -117,4 +110,6 @@ def test_an_exported_show_has_the_very_same_foreign_routes(night, tmp_path):
 )
 def test_a_bad_foreign_route_in_a_show_file_is_refused_with_its_line(tmp_path, name, sdp, words):
     done = corvane("plan", as_file(SHOW + foreign_route(name, sdp), tmp_path / "show.toml"))
-    assert done.returncode == 2 and "show.toml:1" in done.stderr and words in done.stderr, done.stderr
+    assert done.returncode == 2 and words in done.stderr, done.stderr
+    line = int(re.search(r"show.toml:(\d+)", done.stderr)[1])
+    assert 1 <= line - SHOW.count("\n") <= 4, done.stderr

@@ -6,20 +6,11 @@ import sys
 import time
 
 import pytest
-from guests import API, HOSTS
+from guests import API, GEAR, HOSTS
 from product import CORVANE, as_file
 from sound import assert_unbroken, read_sound, write_noise
 
-SHOW = """
-name = "Real gear"
-latency = "100ms"
-switch = [{ name = "core" }]
-grandmaster = [{ name = "gm", switch = "core" }]
-controller = [{ name = "control", switch = "core" }]
-device = [
-  { name = "box", kind = "stage-box", switch = "core", outputs = 2 },
-  { name = "amp", kind = "amplifier", switch = "core", outputs = 2 },
-]
+SHOW = GEAR.replace("outputs = 8", "outputs = 2") + """
 stream = [{ name = "music", from = "box", wav = "music.wav" }]
 route = [{ stream = "music", to = "box" }]
 """
