@@ -22,6 +22,12 @@ Json in_ms(const std::optional<Percentiles>& all) {
           {"max", one(&Percentiles::max)}};
 }
 
+Json in_s(const Spans& times) {
+  Json list = Json::array();
+  for (const Span span : times) list.push_back({in_s(start_of(span) - TrueTime{}), in_s(end_of(span) - TrueTime{})});
+  return list;
+}
+
 Json what_ran(const evidence::Manifest& run, const evidence::Measurements& measured) {
   const auto nodes = [&](show::Role role) { return std::ranges::count(run.show.nodes, role, &show::Node::role); };
   const auto video = std::ranges::count_if(run.show.streams, [](const show::Stream& stream) {
@@ -35,6 +41,7 @@ Json what_ran(const evidence::Manifest& run, const evidence::Measurements& measu
           {"seed", run.seed},
           {"duration_s", in_s(measured.duration)},
           {"wall_s", in_s(measured.wall)},
+          {"began_unix_s", in_s(measured.began_unix)},
           {"latency_ms", in_ms(run.show.latency)},
           {"processes", measured.processes},
           {"devices", nodes(show::Role::device)},
@@ -49,6 +56,7 @@ Json figures(const Report& report, const evidence::Measurements& measured) {
   const ClockFigures& clocks = report.clocks;
   return {{"packets_played", media.packets_played},
           {"avoidable_gaps", media.avoidable_gaps},
+          {"missed_deadlines_s", in_s(media.missed_deadlines)},
           {"gaps_true", media.gaps_true},
           {"gaps_reported", media.gaps_reported},
           {"damaged_frames", media.damaged_frames},
@@ -113,7 +121,7 @@ Json between_machines(const FleetFigures& fleet, const show::Show& show) {
 
 void add_violations(Json& all, std::string_view name, const Finding& finding) {
   if (finding.violations == 0) return;
-  Json& entry = all[std::string(name)] = {{"count", finding.violations}};
+  Json& entry = all[std::string(name)] = {{"count", finding.violations}, {"for_gaps", finding.for_gaps}};
   for (const Violation& each : finding.first) {
     entry["first"].push_back({{"at_s", in_s(each.at - TrueTime{})}, {"who", each.who}, {"what", each.what}});
   }

@@ -146,9 +146,9 @@ void Ledger::judge_missing(const Delivery& delivery, const Spans& gaps) {
   if (avoidable.empty()) return;
 
   const Spans captured = books_.excuses.captured(stream_);
-  complain(Promise::play, judged_until_, avoidable & late_, "owed, but handed to the converter too late");
-  complain(Promise::play, judged_until_, avoidable - late_ - captured, "owed, but never captured by the sender");
-  complain(Promise::play, judged_until_, (avoidable - late_) & captured, "owed, but not played");
+  complain_of_gaps(avoidable & late_, "owed, but handed to the converter too late");
+  complain_of_gaps(avoidable - late_ - captured, "owed, but never captured by the sender");
+  complain_of_gaps((avoidable - late_) & captured, "owed, but not played");
   books_.rejoin.hear_gap(receiver_, time_of(first(avoidable), judged_until_), count(avoidable));
 }
 
@@ -190,21 +190,30 @@ void Ledger::close() {
   figures.gaps_true -= count(gaps_.give_up(kForever));
   figures.gaps_reported -= gaps_.reports_ahead();
   for (const auto& [kind, complaint] : complaints_) {
-    complain(kind.first, complaint.from, fmt::format("{} {}", counted(complaint.packets, "packet"), kind.second));
+    complain(kind.first, complaint.from, fmt::format("{} {}", counted(complaint.packets, "packet"), kind.second),
+             complaint.is_gap);
   }
 }
 
-void Ledger::complain(Promise promise, TrueTime near, const Spans& packets, std::string_view what) {
+void Ledger::complain_of_gaps(const Spans& packets, std::string_view what) {
+  const auto deadline = [&](media::PacketNumber packet) { return time_of(packet, judged_until_) + playout_; };
+  for (const Span run : packets) {
+    books_.hearing.report.media.note_missed(between(deadline(run.lower()), deadline(run.upper() - 1) + 1ms));
+  }
+  complain(Promise::play, judged_until_, packets, what, true);
+}
+
+void Ledger::complain(Promise promise, TrueTime near, const Spans& packets, std::string_view what, bool is_gap) {
   if (packets.empty()) return;
-  const Complaint fresh{time_of(first(packets), near)};
+  const Complaint fresh{.from = time_of(first(packets), near), .is_gap = is_gap};
   complaints_.try_emplace({promise, std::string(what)}, fresh).first->second.packets += count(packets);
 }
 
-void Ledger::complain(Promise promise, TrueTime at, std::string what) {
+void Ledger::complain(Promise promise, TrueTime at, std::string what, bool is_gap) {
   const Hearing& hearing = books_.hearing;
   const std::string stream = hearing.show.name_of(stream_);
   books_.hearing.report[promise].add(
-      {at, fmt::format("{} output {} ({})", hearing.name(receiver_), output_ + 1, stream), std::move(what)});
+      {at, fmt::format("{} output {} ({})", hearing.name(receiver_), output_ + 1, stream), std::move(what), is_gap});
 }
 
 // ---- Units

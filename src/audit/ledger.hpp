@@ -57,6 +57,7 @@ class Ledger {
   struct Complaint {
     TrueTime from;
     std::uint64_t packets = 0;
+    bool is_gap = false;
   };
 
   std::optional<std::int64_t> enter(TrueTime at, Span units, evidence::Outcome outcome, std::int64_t offset);
@@ -67,8 +68,9 @@ class Ledger {
   void count_damaged_frames(const Spans& gaps);
   void tally_latency(const Delivery& delivery, const Spans& excused, Spans avoidable);
   void await_reports(TrueTime heard);
-  void complain(Promise promise, TrueTime near, const Spans& packets, std::string_view what);
-  void complain(Promise promise, TrueTime at, std::string what);
+  void complain_of_gaps(const Spans& packets, std::string_view what);
+  void complain(Promise promise, TrueTime near, const Spans& packets, std::string_view what, bool is_gap = false);
+  void complain(Promise promise, TrueTime at, std::string what, bool is_gap = false);
 
   std::int64_t unit_from(media::SampleTime stamp) const;
   Span packets_of(Span units) const;

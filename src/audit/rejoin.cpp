@@ -19,7 +19,7 @@ void RejoinJudge::judge(const Moment& moment) {
     const bool able = moment.from >= devices_[node].was_unable + kAdmissionLimit;
     const bool was_secure = std::exchange(devices_[node].secure, locked && able);
     if (was_secure && !locked && status_.could_lock(node) && moment.from >= upheaval_ + kAdmissionLimit) {
-      blame(node, moment.from, "its lock");
+      blame(node, moment.from, "its lock", false);
     }
   }
 }
@@ -57,16 +57,17 @@ void RejoinJudge::note_return(NodeId node, TrueTime at) {
 }
 
 void RejoinJudge::hear_gap(NodeId receiver, TrueTime at, std::uint64_t packets) {
-  blame(receiver, at, counted(packets, "packet"));
+  blame(receiver, at, counted(packets, "packet"), true);
 }
 
-void RejoinJudge::blame(NodeId victim, TrueTime at, const std::string& harm) {
+void RejoinJudge::blame(NodeId victim, TrueTime at, const std::string& harm, bool is_gap) {
   for (const Return& back : returns_) {
     if (!contains(back.span, at.ns) || back.devices.contains(victim)) continue;
     hearing_.report[Promise::rejoin].add(
         {at, hearing_.name(victim),
          fmt::format("lost {} {} after {} came back", harm, in_words(at - start_of(back.span)),
-                     hearing_.name(*back.devices.begin()))});
+                     hearing_.name(*back.devices.begin())),
+         is_gap});
     return;
   }
 }

@@ -37,7 +37,7 @@ class RejoinJudge {
 
   void judge_mark(const Moment& moment, NodeId node);
   void note_return(NodeId node, TrueTime at);
-  void blame(NodeId victim, TrueTime at, const std::string& harm);
+  void blame(NodeId victim, TrueTime at, const std::string& harm, bool is_gap);
 
   Hearing& hearing_;
   const StatusJudge& status_;

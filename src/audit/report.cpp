@@ -8,8 +8,17 @@ void Finding::add(Violation violation) {
   constexpr std::size_t kKept = 5;
   exercised = true;
   ++violations;
+  if (violation.is_gap) ++for_gaps;
   first.insert(std::ranges::upper_bound(first, violation.at, {}, &Violation::at), std::move(violation));
   if (first.size() > kKept) first.pop_back();
+}
+
+void MediaFigures::note_missed(Span deadlines) {
+  constexpr std::size_t kKept = 1000;
+  missed_deadlines += deadlines;
+  if (missed_deadlines.iterative_size() <= kKept) return;
+  const auto last = missed_deadlines.rbegin();
+  missed_deadlines += hull(*std::next(last), *last);
 }
 
 Verdict Report::verdict(Promise promise) const {

@@ -10,6 +10,7 @@
 
 #include "audit/chronicle.hpp"
 #include "audit/fleet_figures.hpp"
+#include "audit/spans.hpp"
 #include "evidence/manifest.hpp"
 #include "evidence/true_time.hpp"
 
@@ -27,12 +28,14 @@ struct Violation {
   TrueTime at;
   std::string who;
   std::string what;
+  bool is_gap = false;  ///< a running route was silent, and nothing else was wrong
 };
 
 /// One promise's account. It counts every violation and keeps the first few.
 struct Finding {
   bool exercised = false;
   std::uint64_t violations = 0;
+  std::uint64_t for_gaps = 0;  ///< of those
   std::vector<Violation> first;
 
   void add(Violation violation);
@@ -54,6 +57,10 @@ struct MediaFigures {
   std::uint64_t damaged_frames = 0;  ///< pictures with a true gap in them
   std::uint64_t deliveries = 0;      ///< copies that reached a route, over both networks
   std::optional<Percentiles> latency_needed;
+  Spans missed_deadlines;  ///< when running routes should have played their avoidable gaps, in true time
+
+  /// To stay small, it takes in the quiet between misses once there are very many.
+  void note_missed(Span deadlines);
 };
 
 /// Each is the worst seen, and absent when the run gave nothing to measure.
