@@ -28,6 +28,10 @@ target_include_directories(swarm PRIVATE .)
 target_link_libraries(swarm PRIVATE corvane_audit CLI11::CLI11)
 set_target_properties(swarm PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
+# Tells the real-time tests when the machine itself stood still. blackbox/host.py runs it.
+add_executable(witness witness/witness.cpp)
+set_target_properties(witness PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
 # The fuzz targets. Every build replays their corpus, and the instrumented one also makes the fuzzer.
 file(GLOB_RECURSE fuzz_sources CONFIGURE_DEPENDS fuzz/*.cpp)
 list(FILTER fuzz_sources EXCLUDE REGEX "(libfuzzer|_test)\\.cpp$")

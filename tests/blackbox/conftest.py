@@ -1,10 +1,28 @@
-"""What all the tests share: a hall of machines, and detail for the assertions that fail in helpers."""
+"""What all the tests share: a hall of machines, the witness of the host, and detail for assertions that fail elsewhere."""
+
+from pathlib import Path
 
 import pytest
 
 pytest.register_assert_rewrite("product", "patching", "contract")
 
+from host import HOST  # noqa: E402
 from namespaces import open_hall  # noqa: E402
+from product import CORVANE  # noqa: E402
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup(item):
+    witness = Path(CORVANE).with_name("witness")
+    if item.get_closest_marker("realtime") and witness.exists():
+        HOST.watch(witness)
+
+
+def pytest_terminal_summary(terminalreporter):
+    HOST.close()
+    if HOST.blamed:
+        terminalreporter.section("missed while the whole machine stood still", yellow=True)
+        terminalreporter.write_line("\n".join(HOST.blamed))
 
 
 @pytest.fixture

@@ -8,10 +8,11 @@ import subprocess
 import time
 from pathlib import Path
 
+from host import HOST, LATENCY_MS
 from product import CORVANE, corvane
 
 # Declared beforehand for every real-time test, because they share a noisy machine. The sim tests exact timing.
-LATENCY = ("--latency-ms", "100")
+LATENCY = ("--latency-ms", str(LATENCY_MS))
 
 
 def eventually(probe, seconds=20):
@@ -54,6 +55,12 @@ class Plant:
 
     def route_to(self, receiver):
         return next((route for route in self.status()["routes"] if route["receiver"] == receiver), None)
+
+    def harmed(self, receiver=None):
+        """The routes that have had a gap, unless the machine made every one."""
+        status = self.status()
+        routes = [route for route in status["routes"] if route["gaps"] and receiver in (None, route["receiver"])]
+        return [route for route in routes if not HOST.made_all_gaps(route, status["running_s"])]
 
     def processes(self):
         return [node["process"] for node in self.status()["nodes"] if node["process"]]

@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import pytest
-from product import CORVANE
+from product import CORVANE, Run
 
 LEGS = ("red", "blue")
 UNSHARE = ("unshare", "--user", "--map-root-user", "--net")
@@ -32,6 +32,13 @@ class Program:
     def interrupt(self):
         self.process.send_signal(signal.SIGINT)
         assert self.process.wait(timeout=30) == 0, self.log.read_text()
+
+    def end_the_night(self, out):
+        """For `corvane up --out`: no promise may have broken."""
+        self.process.send_signal(signal.SIGINT)
+        run = Run(out, self.process.wait(timeout=30), self.log.read_text(), "")
+        run.assert_holds()
+        return run
 
 
 class Machine:

@@ -6,6 +6,8 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
+from host import HOST
+
 REPOSITORY = Path(__file__).resolve().parents[2]
 CORVANE = os.environ.get("CORVANE", str(REPOSITORY / "build" / "corvane"))
 
@@ -45,9 +47,18 @@ class Run:
         return json.loads((self.out / "report.json").read_text())
 
     def assert_holds(self, *exercised):
-        """No promise broke, and none of `exercised` went untested."""
-        assert self.code == 0, self.stdout + self.stderr
-        assert all(self.report["promises"][name] == "held" for name in exercised), self.stdout
+        """No promise broke, and none of `exercised` went untested. host.py has the one exception."""
+        assert self.code == 0 or self.machine_stood_still(), self.stdout + self.stderr
+        assert all(self.report["promises"][name] != "untested" for name in exercised), self.stdout
+        assert self.code == 1 or "broken" not in self.report["promises"].values(), self.stdout
+
+    def machine_stood_still(self):
+        return self.code == 1 and (self.out / "report.json").exists() and HOST.broke(self.report)
+
+    @property
+    def own_gaps(self):
+        """The avoidable gaps, unless the machine made every one."""
+        return 0 if self.machine_stood_still() else self.report["avoidable_gaps"]
 
 
 def rehearse(folder, show, scenario, *options, timeout=900):

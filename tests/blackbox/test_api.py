@@ -201,7 +201,7 @@ def test_clients_that_stall_or_talk_nonsense_hold_up_nobody(api):
 
 
 def test_the_route_that_nobody_touched_lost_nothing(plant):
-    assert plant.route_to("array")["played"] > 0 and plant.route_to("array")["gaps"] == 0
+    assert plant.route_to("array")["played"] > 0 and not plant.harmed("array")
 
 
 def test_a_streams_own_sdp_routes_it_and_a_damaged_one_is_refused_with_its_line(api):

@@ -3,7 +3,7 @@
 import pytest
 from forgery import SECOND, Forgery, stamp_at
 from live import LATENCY, eventually, running
-from product import CLUB, REPOSITORY, rehearse
+from product import CLUB, REPOSITORY, Run, rehearse
 from test_check import assert_names
 
 CHANGEOVER = REPOSITORY / "scenarios" / "changeover.toml"
@@ -12,7 +12,7 @@ ROUTE_PROMISES = ("ack", "keep", "play", "gaps")
 
 def assert_nothing_was_lost(run):
     run.assert_holds(*ROUTE_PROMISES)
-    assert run.report["avoidable_gaps"] == 0
+    assert run.own_gaps == 0
     assert run.report["requests"] > 600 and run.report["requests_pending"] == 0
     assert run.report["requests_acknowledged"] > 0.8 * run.report["requests"]
 
@@ -46,7 +46,8 @@ def test_edits_made_by_hand_during_a_rehearsal_are_judged(tmp_path):
             assert done.returncode == 0, done.stdout + done.stderr
         plant.fault("swap-route", "node=field-array", "stream=crowd")
         code, output = plant.wait()
-    assert code == 0 and "3 of 3 requests" in output, output
+    Run(tmp_path / "out", code, output, "").assert_holds()
+    assert "3 of 3 requests" in output, output
 
 
 # ---- Planted violations

@@ -138,9 +138,7 @@ def test_edits_resume_within_5_s_none_is_lost_and_the_audio_never_notices(venue,
     assert longest < PROMISED_S
     for editor in editors:
         assert_kept(venue, editor)
-    status = venue.plant.status()
-    harmed = [(route["receiver"], route["last_gap"]) for route in status["routes"] if route["gaps"]]
-    assert not harmed, f"{harmed}; the host has stalled for up to {status['host_stall_ms']:.0f} ms"
+    assert not venue.plant.harmed()
 
 
 def test_a_standby_sends_clients_to_the_leader(venue):
@@ -203,7 +201,7 @@ def test_without_a_quorum_nothing_is_acknowledged_and_the_show_plays_on(venue):
     finally:
         venue.etcd.cut.clear()
     assert venue.plant.ask("route", "add", "keys", "array:7", "--id", "no-quorum", "--wait", 20).returncode == 0
-    assert venue.plant.route_to("array")["gaps"] == 0
+    assert venue.plant.route_to("array") and not venue.plant.harmed("array")
 
 
 def test_a_full_etcd_acknowledges_nothing_says_so_and_recovers_when_it_has_room(venue):

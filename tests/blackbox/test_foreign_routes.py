@@ -9,7 +9,7 @@ import pytest
 from forgery import Forgery
 from guests import API, GEAR, sdp_by_hand
 from namespaces import open_hall
-from product import CORVANE, Run, as_file, corvane, rehearse
+from product import CORVANE, as_file, corvane, rehearse
 
 SHOW = GEAR + """
 wall = [{ name = "guest", switch = "core" }]
@@ -63,15 +63,14 @@ def night(tmp_path_factory):
         assert route("swap", "music", "amp:1").returncode == 0
         exported, listed = route("export").stdout, json.loads(route("list", "--json").stdout)["routes"]
         time.sleep(1)
-        plant.interrupt()
-    return Run(folder / "out", 0, plant.log.read_text(), ""), exported, listed
+        return plant.end_the_night(folder / "out"), exported, listed
 
 
 @pytest.mark.realtime
 def test_a_run_with_foreign_streams_holds_and_their_gaps_are_all_reported(night):
     run = night[0]
     run.assert_holds("play", "gaps", "ack")
-    assert run.report["gaps_true"] == run.report["gaps_reported"] > 0 == run.report["avoidable_gaps"]
+    assert run.report["gaps_true"] == run.report["gaps_reported"] > 0 == run.own_gaps
 
 
 @pytest.mark.realtime

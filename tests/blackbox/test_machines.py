@@ -43,7 +43,7 @@ def test_the_club_plays_on_when_the_grandmasters_machine_is_killed(bereaved):
     run = bereaved.check("--faults", bereaved.faults)
     run.assert_holds("play", "gaps", "time", "align", "election", "slew", "status")
     assert run.report["machines"] == 3 and run.report["all_locked_at_end"]
-    assert run.report["avoidable_gaps"] == 0 and run.report["gaps_true"] == run.report["gaps_reported"] > 0
+    assert run.own_gaps == 0 and run.report["gaps_true"] == run.report["gaps_reported"] > 0
     (lost,) = run.report["between_machines"]["machines_lost"]
     assert lost["machine"] == bereaved.victim and "gm-backup" in lost["nodes"] and "gm-backup" in run.stdout
 
@@ -135,7 +135,7 @@ def test_with_kernel_stamps_media_flows_and_no_lock_is_false(tmp_path):
         fleet.finish()
         run = fleet.check()
     run.assert_holds("play", "gaps")
-    assert run.report["avoidable_gaps"] == 0 and run.report["locked_share"] < 0.5
+    assert run.own_gaps == 0 and run.report["locked_share"] < 0.5
 
 
 def test_a_machine_with_other_options_is_named_and_not_let_in(tmp_path):

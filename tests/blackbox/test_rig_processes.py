@@ -1,6 +1,5 @@
 """The rig as processes on somebody's machine: what it leaves behind, and what it does when meddled with."""
 
-import json
 import os
 import random
 import signal
@@ -8,7 +7,7 @@ import socket
 
 import pytest
 from live import eventually, process_state, running
-from product import CLUB, as_file, corvane
+from product import CLUB, Run, as_file, corvane
 
 pytestmark = pytest.mark.realtime
 
@@ -78,9 +77,7 @@ def test_two_runs_at_once_do_not_collide_and_junk_does_no_harm(tmp_path):
         throw_junk_at(first)
         eventually(lambda: all(node["junk_datagrams"] >= 21 for node in first.status()["nodes"]))
         assert not any(node["junk_datagrams"] for node in second.status()["nodes"])
-        for plant in (first, second):
-            code, output = plant.wait()
-            assert code == 0, output
-    for name in "ab":
-        report = json.loads((tmp_path / name / "out" / "report.json").read_text())
-        assert report["promises"]["play"] == "held" and report["gaps_true"] == 0
+        runs = [Run(tmp_path / name / "out", *plant.wait(), "") for name, plant in zip("ab", (first, second))]
+    for run in runs:
+        run.assert_holds("play")
+        assert run.report["gaps_true"] == run.report["avoidable_gaps"] and run.own_gaps == 0

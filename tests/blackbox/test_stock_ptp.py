@@ -149,7 +149,7 @@ def test_both_choose_it_through_our_boundary_clock_whatever_a_guest_claims(halls
         assert re.search(r"parentPortIdentity +020000.fffe.000001-", ptp4l.ask("PARENT_DATA_SET")), "the red switch"
         assert np.median(ptp4l_offsets(ptp4l)) == pytest.approx(np.median(ptpd_offsets(ptpd)), abs=5e-3)
     for plant, _, _ in plants:
-        plant.interrupt()  # which also says that no promise broke
+        plant.end_the_night(plant.log.with_name("out"))
 
 
 def test_in_a_stock_election_a_guest_leads_unless_its_socket_refuses_its_clock(halls):

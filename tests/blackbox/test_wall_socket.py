@@ -64,7 +64,7 @@ def hall(tmp_path):
         plant = opened.start(CORVANE, "up", as_file(SHOW, tmp_path / "show.toml"), "--out", tmp_path / "out")
         plant.await_line("is up")
         yield opened
-        plant.interrupt()  # which also says that no promise broke
+        plant.end_the_night(tmp_path / "out")
 
 
 @pytest.mark.realtime

@@ -1,0 +1,84 @@
+"""When the machine itself stood still, by the word of a witness that is no part of the product.
+
+A virtual machine may be stopped for longer than the latency, and nothing plays through that. So a test lets a packet
+be missed in one case: of the 100 ms before its deadline, most cores were withheld for over half. The plant is then held
+to 50 ms of running, where it is otherwise allowed all 100. Each such case is printed at the end (journal/stopped-machine.md).
+"""
+
+import os
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+
+LATENCY_MS = 100
+ENOUGH_MS = 50
+
+
+class Host:
+    def __init__(self):
+        self.witness = None
+        self.blamed = []
+
+    def watch(self, program):
+        """Until this is called, nothing is laid at the machine's door."""
+        if not self.witness:
+            self.log = tempfile.NamedTemporaryFile("a", prefix="witness-")
+            self.cores = len(os.sched_getaffinity(0))
+            self.witness = subprocess.Popen([program], stdin=subprocess.PIPE, stdout=self.log)
+
+    def close(self):
+        if self.witness:
+            self.witness.communicate()
+            self.log.close()
+
+    def hopeless(self, since, until):
+        """For the deadline at each millisecond between two Unix times, whether the machine left too little time for it."""
+        first, length = int(since * 1000) - LATENCY_MS, round((until - since) * 1000) + LATENCY_MS
+        if not self.witness:
+            return np.zeros(length - LATENCY_MS, bool)
+        withheld = {}
+        for line in Path(self.log.name).read_text().split("\n")[:-1]:
+            core, *span = map(int, line.split())
+            start, end = (max(0, round(ns / 1e6) - first) for ns in span)
+            withheld.setdefault(core, np.zeros(length, np.int8))[start:end] = 1
+        starved = np.zeros(length - LATENCY_MS, int)
+        for marks in withheld.values():
+            total = np.cumsum(marks)
+            starved += total[LATENCY_MS:] - total[:-LATENCY_MS] > LATENCY_MS - ENOUGH_MS
+        return starved > self.cores / 2
+
+    def unexplained(self, report):
+        """Those stretches of a run's missed deadlines that the machine does not account for in full."""
+        began = report["began_unix_s"]
+        spans = report["missed_deadlines_s"]
+        return [span for span in spans if not self.hopeless(began + span[0], began + span[1]).all()]
+
+    def broke(self, report):
+        """Whether the machine, and nothing else, broke whatever is broken in this report."""
+        only_gaps = all(found["count"] == found["for_gaps"] for found in report["violations"].values())
+        as_declared = report["world"] == "rig" and report["latency_ms"] == LATENCY_MS
+        if not (as_declared and only_gaps and report["missed_deadlines_s"]) or self.unexplained(report):
+            return False
+        self.blame(f"{report['avoidable_gaps']} packets, and so {' and '.join(report['violations'])}")
+        return True
+
+    def made_all_gaps(self, route, running_s):
+        """The same for a running plant's counters, which give the number of a route's gaps, and when it told of the last."""
+        now = time.time()
+        began = now - running_s
+        told = began + route["last_gap"]["at_s"]
+        if route["gaps"] > self.hopeless(began, now).sum() or not self.hopeless(told - 0.5, told).any():
+            return False
+        self.blame(f"{route['gaps']} packets at {route['receiver']}")
+        return True
+
+    def blame(self, loss):
+        line = f"{os.environ.get('PYTEST_CURRENT_TEST')}: {loss}"
+        if line not in self.blamed:
+            self.blamed.append(line)
+
+
+HOST = Host()
