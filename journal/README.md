@@ -56,6 +56,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [cables](cables.md) | Media crosses the rig's trunks as headers and a docket. |
 | [latency](latency.md) | Under 50 ms nodes wake in a relay. Understudies were built, and are off. |
 | [rig-stalls](rig-stalls.md) | A stall costs time and not frames. Which stalls are the host's, and which ours. |
+| [stopped-machine](stopped-machine.md) | Real-time tests keep their latency, and ask an outside witness whether the machine was running. |
 
 ## Many machines
 

@@ -80,9 +80,8 @@ design plays through a pause longer than its latency. The last two rows are ours
 
 **So on that machine a real-time test at 100 ms fails about once in eight minutes.** No test's latency was raised. The
 kernel-stamp night and the changeover, which take over a minute each, moved unchanged to `make soak`, and exposure to this
-pause was one reason. Club's bad night and the short ones stay in `make test`, which can therefore be red there. Still to
-decide: whether 100 ms is the wrong figure for such a machine. A replacement would have to hold our own share of the latency to
-the old limit, and that needs a watcher that adds a run of stalls up.
+pause was one reason. [stopped-machine.md](stopped-machine.md) says how the tests have since come to tell such a pause from
+our own lateness.
 
 ## Two runs on the same four cores
 

@@ -1,0 +1,62 @@
+# Testing in real time on a machine that stops
+
+## The problem, and how we knew
+
+The real-time tests failed in four runs of five on the Xeon virtual machine, each time in other tests, and mostly on packets
+that needed 105 to 146 ms where the latency is 100. [rig-stalls.md](rig-stalls.md) had found that the machine pauses every
+120 s. Two questions were left: whether we make such a pause worse, and whether a plant could be built to ride it out.
+
+**What the pause is.** Twenty threads, a core each, logged every gap in their own running for 255 s on the idle machine.
+Each of three pauses took all twenty cores at once. The time that a core lost, least to most:
+
+| Thread | 46 ms pause | 65 ms pause | Two of 46 ms, 100 ms apart |
+|---|---|---|---|
+| sleeps, at real-time priority | 45 to 46 | 72 to 75 | 92 to 96 |
+| the same, and touches 200 pages at each wake | 45 to 46 | 73 to 75 | 89 to 93 |
+| spins | 40 to 45 | 31 to 67 | 22 to 82 |
+| spins over 32 MiB of small pages | 23 to 40 | 54 to 70 | 12 to 67 |
+| spins over 32 MiB of huge pages | 31 to 40 | 23 to 66 | 16 to 57 |
+
+Our guess was that the host takes our pages away, so that huge ones would help. It was wrong: a thread that touches nothing
+suffers most. The cores come back in slivers of a few milliseconds, as if the host had other work for all of them. Spinning
+helps a little, costs every core, and still lost 62 ms in one piece. `host_stall_ms` reports the longest piece, which is why a
+run could need 115 ms beside a stall of 33.
+
+**What we add to it.** The whole club was stopped by signal, at a latency of 300 ms so that every packet was timed:
+
+| Stopped for | Latency needed over sockets, ms | Over rings |
+|---|---|---|
+| 46 ms, twice, 100 ms apart | 55 | 55 |
+| 70 ms | 80 | 117, as compilers started beside it |
+| 9 ms in every 10, for 70 ms | 57 | 72 |
+
+So, that one run apart, the club needs the pause plus 10 ms. A test that fails then says nothing about the product:
+no software plays a packet on time on a machine that is not running. The test was wrong, in that it took the machine for granted.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Raise the tests' latency | No. It is one of their limits, a plant that needs 150 ms would pass, and every fault would excuse more. |
+| Run a failed test again, or skip it after a stall | No. Either would hide a rare fault of ours, and a skip drops all its other checks. |
+| Start each test just after a pause | No. It fits one machine, and not all pauses keep to the period. |
+| Stop rig time when the machine stops | No. The figures would then flatter us. |
+| Hand the pause to `check --faults` as a freeze of every node | No. A freeze excuses a latency before it and 100 ms after, and restarts the timers of other promises. |
+| **Keep the run and its verdict, and ask an outside witness about each missed packet** | Chosen. |
+
+## What was chosen
+
+Latency, scenarios, seeds and `corvane check` are as they were: such a run still says that `play` is broken, and
+benchmarks count it so. Only the tests' reading of it has changed ([host.py](../tests/blackbox/host.py)). A missed packet is laid
+at the machine's door when **over half of the cores were each withheld for over 50 of the 100 ms before its deadline**.
+
+- The [witness](../tests/witness/witness.cpp) is a program of its own. It leaves out any time that it waited behind another
+  task, so our own load cannot pass for a stall, and one stalled core excuses nothing.
+- Every missed deadline of the run must be explained, and every violation must be a plain gap. One wrong, repeated or
+  unreported packet fails the test, as does any other promise.
+- Where the old test gave the plant 100 ms of a running machine, the new one gives it the same, and only 50 around a pause.
+- What was excused is printed at the end of the tests.
+- [test_host.py](../tests/blackbox/test_host.py) stops a plant with and without the witness, and demands a failure for the
+  second. It also demands that five stops of 45 ms in half a second cost nothing, which the old tests tried only by luck.
+
+The tests with real peers on the native world compare recordings, and have no such allowance. A long pause can still fail them.
