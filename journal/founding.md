@@ -35,6 +35,11 @@ direction as the two proposals met had missed exchanges, so each end thought the
 end went on proposing. A majority had hidden that. Now all rally to a proposal that most voters answer: 2.78 to 3.32 s in
 24 seeds, where it had been about 2.75.
 
+The wait is the 6.04 s that three-nights reports as its slowest start: the whole site loses power while the stage boxes are off. We
+looked again for a way to have it play within 5 s, and kept it. A disk could say that those voters had been silent for hours, but a
+device that has long been behind a cut is silent too, and is the very one that the wait protects. Sound on a provisional time would need a
+step to leave it. A wait of 4 s would lose the survivor of a 7 s cut, which a test demands. The crew can skip it, with `corvane fault found` or `voter = false`.
+
 ## A delay that was there before the first exchange
 
 Harsh seed 179 broke `time` by 271 µs. Two clocks behind transparent switches first met under a one-way delay of 542 µs. We

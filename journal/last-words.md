@@ -77,6 +77,16 @@ That was the figure's fault. The rack came back on an old disk while no controll
 after 1.2 s. The figure went on counting until it played a route that only the absent controller knew. Such a route now
 counts from when a controller can be reached: 6.51 s became 1.18 s in a small sim with the same events.
 
+## The reboot of 6.62 s
+
+The figure's fault again, twice over. The seed gave 6.51 s in the sim too, and none of 160 on club did. A wedge came back on an
+old disk and played four channels after 1.25 s. When the controller returned, it learned that its third output had been repatched, so its fourth
+became a route of its own. That output never missed a sample, but the figure timed the new route from the power-up. A remnant is no
+longer timed, and the same evidence gives 1.25 s.
+
+The test for that showed the second fault. The evidence dated only an output's very first packet exactly, and that of a later stream up to
+4 s late, so 0.5 s read as 3.0. Each stream's first packet now has a line of its own.
+
 ## A thaw
 
 A thawed process finds seconds of dead audio in its socket, and let its neighbours run after every 16 datagrams of it. On a

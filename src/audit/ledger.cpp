@@ -1,6 +1,7 @@
 #include "audit/ledger.hpp"
 
 #include "audit/limits.hpp"
+#include "audit/patchwork.hpp"
 #include "audit/words.hpp"
 #include "evidence/condenser.hpp"
 
@@ -30,6 +31,13 @@ Ledger::Ledger(Books& books, NodeId receiver, std::size_t life, media::OutputId 
 
 void Ledger::start(const evidence::RouteStarted& started) {
   spells_.push_back({started, {unit_from(started.from), kForever}});
+}
+
+bool Ledger::has_played(const evidence::RouteStarted& route) const {
+  if (!first_played_ || spells_.empty()) return false;
+  const Feed whole = Feed::of(spells_.front().route, stream_);
+  const Feed part = Feed::of(route, route.stream);
+  return whole.sounds_like(part) && whole.first <= part.first && part.end <= whole.end;
 }
 
 void Ledger::stop(media::SampleTime from) {

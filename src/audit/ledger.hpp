@@ -41,6 +41,9 @@ class Ledger {
   /// Hands in its complaints, one of each kind.
   void close();
 
+  /// Whether what it first played included all that `route` puts on its outputs.
+  bool has_played(const evidence::RouteStarted& route) const;
+
   bool is_done() const { return judged_until_ >= last_stamp_ && life_heard_; }
   std::optional<TrueTime> first_played() const { return first_played_; }
 

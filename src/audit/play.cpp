@@ -61,6 +61,7 @@ void PlayJudge::hear(const Testimony& testimony) {
   std::visit(
       Overloaded{
           [&](const evidence::RouteStarted& started) {
+            note_remnant(testimony, started);
             stop(testimony, started.output, started.from);
             with_ledger(started, [&](Ledger& ledger) { ledger.start(started); });
           },
@@ -103,6 +104,15 @@ void PlayJudge::stop(const Testimony& testimony, media::OutputId output, media::
   }
 }
 
+void PlayJudge::note_remnant(const Testimony& testimony, const evidence::RouteStarted& started) {
+  const Key key{testimony.node, testimony.life, started.output, started.stream};
+  if (ledgers_.contains(key)) return;
+  const auto last = ledgers_.lower_bound(key);
+  for (auto each = ledgers_.lower_bound({testimony.node, testimony.life, 0, 0}); each != last; ++each) {
+    if (each->second.has_played(started)) remnants_.insert(key);
+  }
+}
+
 void PlayJudge::judge(TrueTime until, TrueTime heard) {
   for (auto entry = ledgers_.begin(); entry != ledgers_.end();) {
     auto& [key, ledger] = *entry;
@@ -128,6 +138,7 @@ static bool is_on_every_disk(const Patchwork& ever, media::OutputId output) {
 void PlayJudge::close(const Key& key, Ledger& ledger) {
   ledger.close();
   const auto [node, life, output, stream] = key;
+  const bool is_remnant = remnants_.erase(key) > 0;
   if (!ledger.first_played() || media::is_foreign(stream)) return;
   TrueTime& first = first_played_.try_emplace({node, output}, TrueTime::never()).first->second;
   first = std::min(first, *ledger.first_played());
@@ -146,7 +157,7 @@ void PlayJudge::close(const Key& key, Ledger& ledger) {
     const TrueTime met = first_clear(intent.out_of_touch(), powered, 1ns);
     if (met - kRelearning < *ledger.first_played()) possible = std::max(possible, met - kRelearning);
   }
-  note_worst(hearing_.report.power_on_to_playing, *ledger.first_played() - possible);
+  if (!is_remnant) note_worst(hearing_.report.power_on_to_playing, *ledger.first_played() - possible);
 }
 
 void PlayJudge::finish() {

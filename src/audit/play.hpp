@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <tuple>
 #include <vector>
 
@@ -30,6 +31,7 @@ class PlayJudge {
   void learn(const evidence::Described& described);
   void hear_patch(const Testimony& testimony);
   void stop(const Testimony& testimony, media::OutputId output, media::SampleTime from);
+  void note_remnant(const Testimony& testimony, const evidence::RouteStarted& started);
   void close(const Key& key, Ledger& ledger);
 
   Hearing& hearing_;
@@ -38,6 +40,7 @@ class PlayJudge {
   std::map<NodeId, Rack> racks_;
   std::map<std::pair<NodeId, std::size_t>, PatchJudge> patches_;  ///< by life
   std::map<Key, Ledger> ledgers_;
+  std::set<Key> remnants_;  ///< began as what was left of a wider route, so their outputs were playing already
   std::map<std::pair<NodeId, media::OutputId>, TrueTime> first_played_;
 };
 

@@ -87,7 +87,7 @@ void Condenser::add(Run<Kind>& run, const Kind& next) {
   if (run.open && extend(*run.open, next)) return;
   close(run);
   run.open = next;
-  if (!std::exchange(run.begun, true)) close(run);
+  if (std::exchange(run.begun, next.stream) != next.stream) close(run);
 }
 
 template <class Kind>

@@ -32,11 +32,11 @@ class Condenser final : public Sink {
   void flush_runs();
 
  private:
-  /// The first packet of all is passed on alone, so that its line dates the start.
+  /// The first packet of each stream in turn is passed on alone, so that its line dates the start.
   template <class Kind>
   struct Run {
     std::optional<Kind> open;
-    bool begun = false;
+    std::optional<StreamId> begun;
   };
 
   void take(const ClockReading& clock);

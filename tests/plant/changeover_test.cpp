@@ -100,6 +100,19 @@ TEST(Changeover, ARackOnAnOldDiskIsNotTimedForTheRoutesThatNoControllerCouldGive
   EXPECT_GT(*run.report().power_on_to_last_route, 6500ms) << "but the wait is told";
 }
 
+TEST(Changeover, AnOutputThatPlaysOnAsItsRouteIsSplitIsTimedFromWhenItBegan) {
+  const Rehearsal run(kShow, R"(
+    duration = "16s"
+    event = [{ at = "4s", do = "add-route", node = "amp-1", output = 1, channels = 1, stream = "mics" },
+             { at = "5s", for = "8s", do = "power-off", role = "controller" },
+             { at = "6s", for = "500ms", do = "power-off", node = "amp-1", disk = "empty" }])");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::keep}));
+  const auto remnant = run.facts<evidence::RouteStarted>("amp-1").back();
+  ASSERT_TRUE(remnant.output == 1 && remnant.when > TrueTime{} + 13s);
+  EXPECT_GT(*run.report().power_on_to_playing, 1s);
+  EXPECT_LT(*run.report().power_on_to_playing, 2s);
+}
+
 TEST(Changeover, ARecallThatWasRefusedBeforeItsSceneWasSavedIsRecordedOnce) {
   const Rehearsal run(kShow, R"(
     duration = "6s"
