@@ -29,6 +29,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 |---|---|
 | [routes](routes.md) | Whole tables, versioned by show time, in the store first and then on the receiver's disk. |
 | [last-words](last-words.md) | Every answer is saved before it is said. A scene's sample is pencilled in, and a swap waits for its stream. |
+| [retries](retries.md) | Both disks remember a receiver's last 4,096 requests, in pages that are sent once. |
 | [controller-store](controller-store.md) | SQLite's write-ahead log for one controller, and a fenced log in etcd for several. |
 | [api](api.md) | The server has its own thread, and a standby redirects. |
 | [console](console.md) | Alarms name causes, from bulletins that use PTP as the probe. The page polls. |

@@ -22,7 +22,8 @@ Agent::Agent(const AgentSettings& settings, std::uint64_t entropy, Outlet& outle
       outlet_(outlet),
       courier_(settings.node, settings.key, outlet),
       switcher_(playout),
-      logbook_(settings.outputs) {
+      logbook_(settings.outputs),
+      archive_(settings.first_table.receiver) {
   status().device = random_.next() | 1;
   hold(settings.first_table);
 }
@@ -44,6 +45,8 @@ void Agent::on_opened(const Contents& contents) {
     status().device = random_.next() | 1;
     status().confirmed = false;
   }
+  archive_.load(contents);
+  status().pages = archive_.end();
   disk_ = Disk::open;
   status().disk_trouble.clear();
   stirred_ = changed_ = true;
@@ -51,6 +54,7 @@ void Agent::on_opened(const Contents& contents) {
 
 void Agent::on_committed() {
   status().synced = *std::exchange(saving_, std::nullopt);
+  archive_.end_save();
   status().disk_trouble.clear();
   stirred_ = changed_ = true;
 }
@@ -93,6 +97,9 @@ void Agent::obey(NodeId controller, Directive&& directive) {
   leader_node_ = controller;
   owes_status_ = true;
   owes_table_ = directive.wants_table;
+  owes_pages_ = directive.wants_pages;
+  archive_.merge(directive.pages);
+  status().pages = archive_.end();
 
   // Two show files can disagree about version zero, and then the controller's is right.
   if (directive.table && (directive.table->version > table_.version || table_.version == 0)) {
@@ -140,10 +147,13 @@ void Agent::mark_table() {
 
 LocalTime Agent::save(LocalTime now) {
   if (std::exchange(save_failed_, false)) save_after_ = now + kSaveRetry;
-  if (disk_ != Disk::open || saving_ || status().synced == table_.version) return LocalTime::never();
+  const bool is_saved = status().synced == table_.version && archive_.is_saved();
+  if (disk_ != Disk::open || saving_ || is_saved) return LocalTime::never();
   if (save_after_ && now < *save_after_) return *save_after_;
   saving_ = table_.version;
-  outlet_.commit({{kTableKey, to_stored(table_)}});
+  Transaction transaction{{kTableKey, to_stored(table_)}};
+  archive_.begin_save(transaction);
+  outlet_.commit(std::move(transaction));
   return LocalTime::never();
 }
 
@@ -180,7 +190,8 @@ void Agent::tell_controllers() {
     if (!leads && !status().confirmed) send_status(controller, {});
   }
   if (std::exchange(owes_table_, false)) {
-    courier_.send(leader_node_, Handover{status().leader.life, status().device, table_});
+    courier_.send(leader_node_,
+                  Handover{status().leader.life, status().device, table_, archive_.pages(owes_pages_, archive_.end())});
   }
 }
 

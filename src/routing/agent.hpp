@@ -69,6 +69,7 @@ class Agent {
   bool glanced_ = false;
 
   Table table_;
+  Archive archive_;
   bool table_followed_ = false;
   std::optional<TableStatus> table_status_;
   std::optional<Version> stale_until_;  ///< it has played unconfirmed, and this is the first version that was not
@@ -87,6 +88,7 @@ class Agent {
   bool changed_ = true;  ///< since the last status
   bool owes_status_ = false;
   bool owes_table_ = false;
+  PageNumber owes_pages_ = 0;  ///< with it, from this one on
   std::optional<LocalTime> next_health_;
   LocalTime last_report_;
 

@@ -187,7 +187,7 @@ Intake::Checked<Operations> Intake::split(const std::string& scene, const Operat
   Operations operations = holders_of(scene, operation);
   bool known = false;
   for (std::size_t i = 0; i < stations_.size(); ++i) {
-    const bool retried = stations_[i].ledger.table().took(request);
+    const bool retried = stations_[i].ledger.took(request);
     if (retried) operations[i] = operation;
     known = known || retried || (operations.contains(i) && stations_[i].ledger.outlook({}).share(scene));
   }
@@ -210,9 +210,8 @@ Intake::Checked<std::optional<media::SampleTime>> Intake::sample_for(const Reque
   if (!time) return reject(Refusal::none, "no device has told the controller the show time yet");
 
   if (request.at) {
-    const bool retried = std::ranges::any_of(
-        operations, [&](const auto& each) { return stations_[each.first].ledger.table().took(key_of(request.id)); });
-    if (*request.at < *time && !retried) return reject(Refusal::invalid, "that time has passed");
+    if (*request.at < *time && !is_retry(key_of(request.id), operations))
+      return reject(Refusal::invalid, "that time has passed");
     if (*request.at > *time + kFurthestAhead) return reject(Refusal::invalid, "that time is more than four days ahead");
     return media::sample_at(std::max(*request.at, ShowTime{}));
   }
@@ -225,16 +224,31 @@ Intake::Checked<std::optional<media::SampleTime>> Intake::sample_for(const Reque
   return whole_millisecond_after(start + lead + Pencil::kLeadForEachReceiver * std::ssize(operations));
 }
 
-/// Those for a receiver that is not reconciled cannot be judged yet, and are vetted when they leave its queue.
+bool Intake::is_retry(RequestKey request, const Operations& operations) const {
+  return std::ranges::any_of(operations, [&](const auto& each) { return stations_[each.first].ledger.took(request); });
+}
+
+/// A refusal says that nothing changed, and only its receivers know whether the store has lost an earlier try.
+Rejection Intake::unless_taken(Rejection rejection, const Operations& operations) const {
+  const auto unheard =
+      std::ranges::find_if(operations, [&](const auto& each) { return !stations_[each.first].reconciled(); });
+  if (unheard == operations.end() || rejection.refusal == Refusal::none) return for_now(std::move(rejection));
+  return {Refusal::none, fmt::format("{}, unless {} took an earlier try, and it has not been heard yet",
+                                     rejection.reason, plant_.devices[unheard->first].name)};
+}
+
+/// Those for a receiver that is not reconciled cannot be judged yet, and are vetted when they leave its queue. So are
+/// those of a retry, which it is too late to refuse as a whole.
 Intake::Checked<void> Intake::vet(Operations& operations, std::optional<ShowTime> time) const {
   std::map<std::size_t, Streams> streams;
+  const bool retried = is_retry(operations.begin()->second.ticket.request, operations);
   for (auto& [device, operation] : operations) {
     const Ledger& ledger = stations_[device].ledger;
     if (ledger.queued().size() + ledger.awaited().size() >= kMostWaiting) {
       return reject(Refusal::none, "{} has {} requests pending already", ledger.device().name, kMostWaiting);
     }
-    operation.admitted = stations_[device].reconciled();
-    if (!operation.admitted || ledger.table().took(operation.ticket.request)) continue;
+    operation.admitted = stations_[device].reconciled() && !retried;
+    if (!operation.admitted) continue;
     const Result<Change> change = resolve(operation, ledger.outlook(time), ledger.device(), plant_);
     if (!change) return reject(Refusal::invalid, "{}", change.error().message);
     for (const Feed& feed : change->added) streams[device].insert(feed.stream);
@@ -260,10 +274,11 @@ tl::expected<Operations, Rejection> Intake::check(const Request& request, std::o
   if (operations->empty()) return reject(Refusal::invalid, "the request names no receiver");
 
   const auto at = sample_for(request, *operations, time, lead);
-  if (!at) return tl::unexpected(for_now(at.error()));
+  if (!at) return tl::unexpected(unless_taken(at.error(), *operations));
   std::uint32_t part = 0;
   for (auto& each : *operations) each.second.ticket = {key, part++, *at, request.at.has_value(), request.emergency};
-  if (const auto sound = vet(*operations, time); !sound) return tl::unexpected(for_now(sound.error()));
+  if (const auto sound = vet(*operations, time); !sound)
+    return tl::unexpected(unless_taken(sound.error(), *operations));
   return operations;
 }
 

@@ -41,6 +41,8 @@ class Intake {
   Checked<std::optional<media::SampleTime>> sample_for(const Request& request, const Operations& operations,
                                                        std::optional<ShowTime> time, Duration lead) const;
   Checked<void> vet(Operations& operations, std::optional<ShowTime> time) const;
+  bool is_retry(RequestKey request, const Operations& operations) const;
+  Rejection unless_taken(Rejection rejection, const Operations& operations) const;
 
   const Plant& plant_;
   const std::vector<Station>& stations_;

@@ -12,6 +12,8 @@ constexpr Duration kHold = 150ms;
 
 constexpr char kOutOfDate[] = "the controller's store was out of date: check the patch, and edit again";
 
+std::string store_key(const Plant::Device& device) { return "table/" + device.name; }
+
 bool is_cued(const Table& table, RequestKey request) {
   return std::ranges::count(table.cues, request, &Cue::request) > 0;
 }
@@ -23,7 +25,7 @@ bool can_settle(const Awaited& awaited, const Table& table) {
 }  // namespace
 
 Ledger::Ledger(const Plant& plant, const Plant::Device& device, std::uint64_t fingerprint)
-    : plant_(plant), device_(device), record_{.fingerprint = fingerprint} {
+    : plant_(plant), device_(device), record_{.fingerprint = fingerprint}, archive_(device.name) {
   hold(first_table(device.name, device.feeds, plant.source_of()));
   saved_ = {record_.table, id_};
 }
@@ -31,6 +33,11 @@ Ledger::Ledger(const Plant& plant, const Plant::Device& device, std::uint64_t fi
 void Ledger::hold(Table table) {
   record_.table = std::move(table);
   id_ = record_.table.id();
+}
+
+std::size_t Ledger::load(const Contents& store) {
+  const auto record = store.find(store_key(device_));
+  return archive_.load(store) + (record != store.end() && !load(record->second));
 }
 
 bool Ledger::load(Bytes stored) {
@@ -58,7 +65,7 @@ void Ledger::adopt(Table table) {
   touch();
   for (Awaited& awaited : record_.awaited) {
     awaited.revision = revision_;
-    if (table.took(awaited.ticket.request)) {
+    if (took(awaited.ticket.request)) {
       awaited.version = id_.version;
       awaited.settled = 0;
     } else if (awaited.verdict == Outcome::pending) {
@@ -66,12 +73,17 @@ void Ledger::adopt(Table table) {
       awaited.reason = kOutOfDate;
     }
   }
-  // A queue from an old store may have been applied and overwritten so long ago that the table has forgotten it.
+  // A queue from an old store may have been applied and overwritten so long ago that even the archive has forgotten it.
   std::erase_if(record_.queued, [&](const Operation& operation) {
-    if (!operation.inherited || table.took(operation.ticket.request)) return false;
+    if (!operation.inherited || took(operation.ticket.request)) return false;
     turn_away(operation.ticket, Outcome::superseded, kOutOfDate);
     return true;
   });
+}
+
+void Ledger::adopt(const std::vector<Page>& pages) {
+  archive_.merge(pages);
+  touch();
 }
 
 void Ledger::enqueue(Operation operation) {
@@ -114,7 +126,8 @@ void Ledger::await_again(const Operation& operation, const Table& table, ShowTim
     awaited.ticket.at = cue->at;
     awaited.ticket.scheduled = cue->scheduled;
     awaited.change = cue->change;
-  } else if (operation.inherited && is_relative(operation) && table.recent.back() != operation.ticket.request) {
+  } else if (operation.inherited && is_relative(operation) &&
+             (table.recent.empty() || table.recent.back() != operation.ticket.request)) {
     // The table that it met is gone, so there is no telling what would prove it.
     return turn_away(operation.ticket, Outcome::superseded, kOutOfDate);
   } else if (auto change = resolve({operation.deed}, table, device_, plant_); change && holds(*change, table.feeds)) {
@@ -166,7 +179,7 @@ bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Resul
   auto operation = record_.queued.begin();
   for (; operation != record_.queued.end(); ++operation) {
     const Ticket& ticket = operation->ticket;
-    if (next.took(ticket.request)) {
+    if (took(ticket.request, next)) {
       await_again(*operation, next, device_time);
       continue;
     }
@@ -197,6 +210,7 @@ bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Resul
     awaited.settled = next.version;
     awaited.revision = revision_;
   }
+  archive_.relieve(next);
   next.describe_sources(plant_.source_of());
   hold(std::move(next));
   return true;
@@ -204,12 +218,16 @@ bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Resul
 
 void Ledger::retire(const std::function<bool(const Awaited&)>& done) { std::erase_if(record_.awaited, done); }
 
-Blob Ledger::begin_save() {
+void Ledger::begin_save(Transaction& transaction) {
   saving_ = {record_.table, id_, revision_};
-  return to_stored(record_);
+  transaction[store_key(device_)] = to_stored(record_);
+  archive_.begin_save(transaction);
 }
 
-void Ledger::end_save() { saved_ = std::move(saving_); }
+void Ledger::end_save() {
+  saved_ = std::move(saving_);
+  archive_.end_save();
+}
 
 Table Ledger::outlook(std::optional<ShowTime> time) const {
   Table table = record_.table;
@@ -217,7 +235,7 @@ Table Ledger::outlook(std::optional<ShowTime> time) const {
   table.feeds = table.feeds_soon();
   std::erase_if(table.cues, [](const Cue& cue) { return !cue.scheduled; });
   for (Operation operation : record_.queued) {
-    if (table.took(operation.ticket.request)) continue;
+    if (took(operation.ticket.request, table)) continue;
     if (!operation.ticket.scheduled) operation.ticket.at.reset();
     if (const auto change = resolve(operation, table, device_, plant_)) enact(operation, *change, table);
   }

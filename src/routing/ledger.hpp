@@ -8,6 +8,7 @@
 
 #include "base/key_value.hpp"
 #include "routing/admission.hpp"
+#include "routing/archive.hpp"
 #include "routing/operation.hpp"
 
 namespace corvane::routing {
@@ -34,11 +35,17 @@ class Ledger {
  public:
   Ledger(const Plant& plant, const Plant::Device& device, std::uint64_t fingerprint);
 
-  /// False if the record is damaged. It then starts as from an empty store.
-  bool load(Bytes stored);
+  /// Returns how many of its records were damaged. Each counts as missing.
+  std::size_t load(const Contents& store);
 
   /// Takes the device's table, which is newer.
   void adopt(Table table);
+
+  /// Takes pages of the device's archive.
+  void adopt(const std::vector<Page>& pages);
+
+  /// Whether a request has gone into the table, now or long ago.
+  bool took(RequestKey request) const { return took(request, record_.table); }
 
   void enqueue(Operation operation);
 
@@ -61,13 +68,14 @@ class Ledger {
 
   /// Asks for a commit, and says which revision will show that it has happened.
   Revision touch() { return ++revision_; }
-  Blob begin_save();
+  void begin_save(Transaction& transaction);
   void end_save();
   bool saved(Revision revision) const { return revision <= saved_.revision; }
 
   const Plant::Device& device() const { return device_; }
   const Table& table() const { return record_.table; }
   TableId id() const { return id_; }
+  const Archive& archive() const { return archive_; }
   const Table& saved_table() const { return saved_.table; }
   TableId saved_id() const { return saved_.id; }
   const std::vector<Operation>& queued() const { return record_.queued; }
@@ -96,6 +104,8 @@ class Ledger {
     Revision revision = 0;
   };
 
+  bool load(Bytes stored);
+  bool took(RequestKey request, const Table& table) const { return table.took(request) || archive_.has(request); }
   void hold(Table table);
   void turn_away(const Ticket& ticket, Outcome verdict, std::string reason);
   void await_again(const Operation& operation, const Table& table, ShowTime device_time);
@@ -104,6 +114,7 @@ class Ledger {
   const Plant& plant_;
   const Plant::Device& device_;
   Record record_;
+  Archive archive_;
   TableId id_;
   Revision revision_ = 0;
   Snapshot saving_;

@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "routing/archive.hpp"
 #include "routing/bulletin.hpp"
 #include "routing/table.hpp"
 #include "routing/telemetry.hpp"
@@ -42,6 +43,8 @@ struct Directive {
   bool wants_table = false;        ///< the device's is newer than the store's
   std::optional<TableId> current;  ///< this table is the newest, and the sender led after the device powered up
   std::uint64_t incidents_taken = 0;
+  std::vector<Page> pages{};   ///< of the archive, from the first that the device lacks
+  PageNumber wants_pages = 0;  ///< with the table, from this one on
 };
 
 /// Counts a device's switches from 1, within one life.
@@ -75,6 +78,7 @@ struct Status {
   Version synced = 0;
   std::string disk_trouble;
   bool confirmed = false;
+  PageNumber pages = 0;  ///< where its archive ends
 
   std::vector<Switch> switches;  ///< the last few that have taken hold, oldest first
   std::vector<Playing> playing;  ///< since the last of them
@@ -92,6 +96,7 @@ struct Handover {
   Life controller = 0;
   Life device = 0;
   Table table;
+  std::vector<Page> pages{};
 };
 
 using Message = std::variant<Directive, Status, Handover, Bulletin, Glance>;

@@ -115,7 +115,6 @@ void enact(const Operation& operation, const Change& change, Table& table) {
     table.cues.insert(std::ranges::upper_bound(table.cues, *ticket.at, {}, &Cue::at),
                       {*ticket.at, ticket.scheduled, ticket.request, change});
   }
-  if (table.recent.size() == Table::kMostRecent) table.recent.erase(table.recent.begin());
   table.recent.push_back(ticket.request);
 }
 

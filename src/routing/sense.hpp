@@ -31,5 +31,6 @@ bool makes_sense(const media::Thumbnail& picture);
 bool makes_sense(const Feed& feed);
 bool makes_sense(const Change& change);
 bool makes_sense(const Table& table);
+bool makes_sense(const Page& page);
 
 }  // namespace corvane::routing

@@ -71,7 +71,7 @@ std::vector<Incident> Session::take_incidents() {
 
 LocalTime Session::due(const Wish& wish, LocalTime now) const {
   const bool content = status_ && status_->leader == wish.leader && status_->confirmed && !wish.offered &&
-                       !wish.wants_table && !wish.wants_news;
+                       !wish.offered_pages && !wish.wants_table && !wish.wants_news;
   if (content && !prompted_) return LocalTime::never();
   if (wished_ != wish) return now;
   return sent_at_ + (prompted_ ? kFirstRepeat : backoff_);
@@ -89,7 +89,8 @@ Directive Session::direct(const Wish& wish, LocalTime now) {
           .device = status_ ? status_->device : 0,
           .wants_table = wish.wants_table,
           .current = wish.current,
-          .incidents_taken = incidents_taken_};
+          .incidents_taken = incidents_taken_,
+          .wants_pages = wish.wants_pages};
 }
 
 }  // namespace corvane::routing

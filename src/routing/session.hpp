@@ -46,6 +46,9 @@ class Session {
     bool wants_table = false;
     std::optional<TableId> current;
     bool wants_news = false;  ///< a request waits on it, and the status that would end the wait may be lost
+    PageNumber wants_pages = 0;
+    std::optional<PageNumber> offered_pages;  ///< from this one on
+    PageNumber pages_end = 0;
 
     bool operator==(const Wish&) const = default;
   };
@@ -53,7 +56,7 @@ class Session {
   /// When a directive should next be sent: never, if the device is as wished.
   LocalTime due(const Wish& wish, LocalTime now) const;
 
-  /// The directive to send now, but for its table. A repeat is the same bytes, so that pieces of each can be joined.
+  /// The directive to send now, but for its table and pages. A repeat is the same bytes, so that its pieces add up.
   Directive direct(const Wish& wish, LocalTime now);
 
  private:

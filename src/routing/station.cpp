@@ -33,7 +33,10 @@ bool Station::device_is_ahead() const {
 Session::News Station::hear(Leg leg, Status&& status, LocalTime arrived) {
   const Session::News news = session.hear(leg, std::move(status), arrived);
   if (news != Session::News::fresh && news != Session::News::new_life) return news;
-  if (news == Session::News::new_life) confirming_ = ledger.touch();
+  if (news == Session::News::new_life) {
+    confirming_ = ledger.touch();
+    fetched_ = 0;
+  }
 
   const Status& latest = *session.status();
   const Serial last_switch = latest.switches.empty() ? 0 : latest.switches.back().serial;
@@ -44,7 +47,11 @@ Session::News Station::hear(Leg leg, Status&& status, LocalTime arrived) {
 bool Station::hear(Handover&& handover) {
   const auto& status = session.status();
   if (!status || handover.controller != controller_ || handover.device != status->device) return false;
-  if (!device_is_ahead() || handover.table.id() != status->table) return false;
+  if (reconciled() || handover.table.id() != status->table) return false;
+  ledger.adopt(handover.pages);
+  if (!handover.pages.empty()) fetched_ = std::max(fetched_, handover.pages.back().number + 1);
+  // The table comes last, so that a store which has it has its pages too.
+  if (!device_is_ahead() || fetched_ < status->pages) return true;
   ledger.adopt(std::move(handover.table));
   news_ = true;
   confirming_ = ledger.touch();
@@ -54,12 +61,13 @@ bool Station::hear(Handover&& handover) {
 Session::Wish Station::wish(Leader leader) const {
   Session::Wish wish{.leader = leader};
   if (!session.status()) return wish;
-  wish.wants_table = device_is_ahead();
-  if (wish.wants_table) return wish;
+  if (!reconciled()) return {.leader = leader, .wants_table = true, .wants_pages = fetched_};
 
   const TableId theirs = session.status()->table;
   const TableId saved = ledger.saved_id();
   if (theirs != saved && (theirs.version < saved.version || theirs.version == 0)) wish.offered = saved;
+  wish.pages_end = ledger.archive().saved_end();
+  if (session.status()->pages < wish.pages_end) wish.offered_pages = session.status()->pages;
   if (ledger.saved(confirming_)) wish.current = saved;
   wish.wants_news = std::ranges::any_of(ledger.awaited(), [&](const Awaited& it) { return ledger.saved(it.revision); });
   return wish;

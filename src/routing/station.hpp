@@ -20,11 +20,11 @@ class Station {
 
   Session::News hear(Leg leg, Status&& status, LocalTime arrived);
 
-  /// Whether the ledger took the table.
+  /// Whether the ledger took any of it.
   bool hear(Handover&& handover);
 
-  /// The ledger is at least as new as the device's table, by a status that is fresh for both their lives.
-  bool reconciled() const { return session.status() && !device_is_ahead(); }
+  /// The ledger is at least as new as the device's table and archive, by a status that is fresh for both their lives.
+  bool reconciled() const { return session.status() && !device_is_ahead() && !lacks_pages(); }
 
   Session::Wish wish(Leader leader) const;
 
@@ -47,6 +47,7 @@ class Station {
 
  private:
   bool device_is_ahead() const;
+  bool lacks_pages() const { return session.status()->pages > ledger.archive().end(); }
   const char* queue_waits_for(LocalTime now) const;
   const Source* one_legged_in(const Feeds& feeds) const;
   std::string lacks(const Awaited& awaited, Progress& progress) const;
@@ -58,6 +59,7 @@ class Station {
   Life controller_;
   bool news_ = true;
   Serial last_switch_ = 0;
+  PageNumber fetched_ = 0;   ///< all are fetched, since an old store's may be of a history that the device never saw
   Revision confirming_ = 0;  ///< its commit shows that this controller still led after the device powered up
 };
 

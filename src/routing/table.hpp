@@ -72,7 +72,7 @@ struct Table {
   std::vector<Cue> cues;  ///< in order of time
   std::vector<Share> shares;
   std::vector<Source> sources;     ///< every stream that is named above, in order of id
-  std::vector<RequestKey> recent;  ///< the last requests that it took in, so that no retry is applied twice
+  std::vector<RequestKey> recent;  ///< the last requests that it took in. The Archive has those before
 
   TableId id() const;
   bool took(RequestKey request) const;

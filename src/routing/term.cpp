@@ -8,7 +8,6 @@ namespace corvane::routing {
 namespace {
 
 constexpr char kEpochKey[] = "epoch";
-constexpr std::string_view kTablePrefix = "table/";
 
 /// To reach every receiver despite some loss, join the streams, and arm the switch.
 constexpr Duration kSceneLead = 200ms;
@@ -63,11 +62,9 @@ void Term::load(const Contents& store) {
       damaged += !history_.load(value);
     } else if (key.starts_with(Refusals::kPrefix)) {
       damaged += !refusals_.load(value);
-    } else if (key.starts_with(kTablePrefix)) {
-      const auto device = intake_.device_named(std::string_view(key).substr(kTablePrefix.size()));
-      damaged += device && !stations_[*device].ledger.load(value);
     }
   }
+  for (Station& station : stations_) damaged += station.ledger.load(store);
   if (damaged > 0) {
     damage_ = fmt::format("{} of the store's records were corrupt: routes and scenes come from the devices", damaged);
   }
@@ -252,9 +249,7 @@ LocalTime Term::save(LocalTime now) {
   save_at_ = LocalTime::never();
   Transaction transaction{{kEpochKey, to_stored(epoch_wanted_)}};
   memos_.begin_save(transaction);
-  for (const std::size_t device : commit_->devices) {
-    transaction[std::string(kTablePrefix) + plant_.devices[device].name] = stations_[device].ledger.begin_save();
-  }
+  for (const std::size_t device : commit_->devices) stations_[device].ledger.begin_save(transaction);
   pencil_.begin_save();
   history_.begin_save(transaction);
   refusals_.begin_save(transaction);
@@ -298,6 +293,7 @@ LocalTime Term::send(LocalTime now) {
     const Session::Wish wish = station.wish(leader_);
     Directive directive = station.session.direct(wish, now);
     if (wish.offered) directive.table = station.ledger.saved_table();
+    if (wish.offered_pages) directive.pages = station.ledger.archive().pages(*wish.offered_pages, wish.pages_end);
     line_free_ +=
         kByteTime * static_cast<std::int64_t>(courier_.send(plant_.devices[device].node, std::move(directive)));
     in_outbox_[device] = false;

@@ -1,0 +1,99 @@
+#include "routing/archive.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "routing/stored.hpp"
+
+namespace corvane::routing {
+namespace {
+
+/// Four datagrams.
+constexpr std::size_t kPagesInAMessage = 8;
+
+PageNumber oldest_kept(PageNumber end) { return end - std::min<PageNumber>(end, Archive::kMostPages); }
+
+/// True if that added any.
+bool add_to(std::vector<RequestKey>& page, const std::vector<RequestKey>& requests) {
+  const std::size_t before = page.size();
+  page.insert(page.end(), requests.begin(), requests.end());
+  std::ranges::sort(page);
+  page.erase(std::unique(page.begin(), page.end()), page.end());
+  return page.size() > before;
+}
+
+}  // namespace
+
+Archive::Archive(std::string_view receiver) : prefix_(fmt::format("archive/{}/", receiver)) {}
+
+std::size_t Archive::load(const Contents& disk) {
+  std::size_t damaged = 0;
+  for (auto each = disk.lower_bound(prefix_); each != disk.end() && each->first.starts_with(prefix_); ++each) {
+    const std::optional<Page> page = from_stored<Page>(each->second);
+    if (page) add_to(pages_[page->number], page->requests);
+    damaged += !page;
+  }
+  if (!pages_.empty()) advance_to(oldest_kept(pages_.rbegin()->first + 1));
+  saved_end_ = end_;
+  return damaged;
+}
+
+void Archive::advance_to(PageNumber end) {
+  index_.clear();
+  end_ = std::max(end_, end);
+  while (pages_.contains(end_)) ++end_;
+  while (!pages_.empty() && pages_.begin()->first < oldest_kept(end_)) {
+    unsaved_.insert(pages_.extract(pages_.begin()).key());
+  }
+}
+
+void Archive::relieve(Table& table) {
+  while (table.recent.size() > Table::kMostRecent) {
+    const auto rest = table.recent.begin() + Page::kLength;
+    merge({{end_, {table.recent.begin(), rest}}});
+    table.recent.erase(table.recent.begin(), rest);
+  }
+}
+
+void Archive::merge(const std::vector<Page>& pages) {
+  for (const Page& page : pages) {
+    if (add_to(pages_[page.number], page.requests)) unsaved_.insert(page.number);
+    advance_to(page.number + 1);
+  }
+}
+
+bool Archive::has(RequestKey request) const {
+  if (index_.empty()) {
+    for (const auto& [number, requests] : pages_) index_.insert(index_.end(), requests.begin(), requests.end());
+    std::ranges::sort(index_);
+  }
+  return std::ranges::binary_search(index_, request);
+}
+
+std::vector<Page> Archive::pages(PageNumber from, PageNumber until) const {
+  std::vector<Page> few;
+  for (auto page = pages_.lower_bound(from); page != pages_.end() && page->first < until; ++page) {
+    few.push_back({page->first, page->second});
+    if (few.size() == kPagesInAMessage) break;
+  }
+  return few;
+}
+
+void Archive::begin_save(Transaction& transaction) {
+  saving_.merge(unsaved_);
+  unsaved_.clear();
+  saving_end_ = end_;
+  for (const PageNumber number : saving_) {
+    const auto page = pages_.find(number);
+    transaction[fmt::format("{}{:012}", prefix_, number)] =
+        page == pages_.end() ? std::nullopt : std::optional(to_stored(Page{number, page->second}));
+  }
+}
+
+void Archive::end_save() {
+  saving_.clear();
+  saved_end_ = saving_end_;
+}
+
+}  // namespace corvane::routing
