@@ -33,9 +33,10 @@ install: corvane
 deb: corvane
 	cd $(BUILD) && cpack
 
+LATENCY_MS ?= 100
 demo: corvane
-	$(BUILD)/corvane rehearse shows/club.toml scenarios/quiet.toml --out out/quiet
-	$(BUILD)/corvane rehearse shows/club.toml scenarios/bad-night.toml --out out/bad-night
+	$(BUILD)/corvane rehearse shows/club.toml scenarios/quiet.toml --latency-ms $(LATENCY_MS) --out out/quiet
+	$(BUILD)/corvane rehearse shows/club.toml scenarios/bad-night.toml --latency-ms $(LATENCY_MS) --out out/bad-night
 
 # Each of the three ends on a few long jobs, so together they waste fewer cores. Each prints when it has finished.
 test: everything

@@ -102,6 +102,9 @@ std::vector<std::pair<std::string, std::string>> other_figures(const Report& rep
     figures.emplace_back("Latency needed",
                          fmt::format("{} typically, {} for 99.99%, {} at worst", in_words(needed->p50),
                                      in_words(needed->p99_99), in_words(needed->max)));
+    const bool too_short = report.media.avoidable_gaps > 0 && needed->max > report.manifest.show.latency;
+    if (too_short && report.manifest.world == "rig")
+      figures.emplace_back("Advice", "raise --latency-ms: `corvane plan SHOW --measure` finds what this machine needs");
   }
   figures.emplace_back("Cold start", report.cold_start
                                          ? in_words(*report.cold_start) + " until all were locked and playing"

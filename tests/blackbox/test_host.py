@@ -49,6 +49,7 @@ def test_a_stop_is_the_machines_only_if_the_witness_stood_still_too(tmp_path, mo
     run = night_with(tmp_path, stop_twice)
     with pytest.raises(AssertionError, match="play +BROKEN"):
         run.assert_holds()
+    assert "raise --latency-ms" in run.stdout
 
     report, ours = run.report, HOST.unexplained(run.report)
     witnessed = [span for span in report["missed_deadlines_s"] if span not in ours]
