@@ -207,7 +207,8 @@ Intake::Checked<std::optional<media::SampleTime>> Intake::sample_for(const Reque
     return std::nullopt;
   }
   if (patch && !patch->together && !request.at) return std::nullopt;
-  if (!time) return reject(Refusal::none, "no device has told the controller the show time yet");
+  if (!time)
+    return reject(Refusal::none, "the controller has not heard enough from the devices to choose a sample yet");
 
   if (request.at) {
     if (*request.at < *time && !is_retry(key_of(request.id), operations))

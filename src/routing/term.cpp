@@ -47,6 +47,7 @@ Term::Term(const Plant& plant, Life life, const Contents& store, Courier& courie
   for (const Plant::Device& device : plant.devices) stations_.emplace_back(plant, device, fingerprint, life);
   load(store);
   abandon_orphans();
+  roll_call_.open();
   epoch_wanted_ = leader_.epoch;
   for (std::size_t device = 0; device < stations_.size(); ++device) stirred_.insert(device);
 }
@@ -121,7 +122,7 @@ Reply Term::submit(const Request& request, LocalTime now) {
   if (auto refusal = refusals_.find(key, digest)) return *refusal;
   if (!failure_.empty()) return {request.id, Outcome::unavailable, {}, "the controller cannot save: " + failure_};
 
-  auto operations = intake_.check(request, show_time(now), scene_lead());
+  auto operations = intake_.check(request, roll_call_.is_open() ? std::nullopt : show_time(now), scene_lead());
   if (!operations) return reject(request, operations.error(), now);
   Reply accepted{.id = request.id, .at = operations->begin()->second.ticket.at};
   std::vector<std::size_t> devices;
@@ -174,6 +175,7 @@ void Term::keep_memo(const std::string& name, std::optional<std::string> text, L
 }
 
 LocalTime Term::run(LocalTime now) {
+  call_the_roll(now);
   while (!agenda_.empty() && agenda_.begin()->first <= now) {
     stirred_.insert(agenda_.begin()->second);
     schedule(agenda_.begin()->second, LocalTime::never());
@@ -181,7 +183,20 @@ LocalTime Term::run(LocalTime now) {
   for (const std::size_t device : std::exchange(stirred_, {})) attend(device, now);
   const LocalTime next_save = save(now);
   const LocalTime next_send = send(now);
-  return std::min({next_save, next_send, agenda_.empty() ? LocalTime::never() : agenda_.begin()->first});
+  return std::min(
+      {next_save, next_send, roll_call_.due(), agenda_.empty() ? LocalTime::never() : agenda_.begin()->first});
+}
+
+void Term::call_the_roll(LocalTime now) {
+  if (!roll_call_.is_open() || !show_time(now)) return;
+  const std::set<std::size_t> finished = roll_call_.run(leader_, *show_time(now), scene_lead(), now);
+  stirred_.insert(finished.begin(), finished.end());
+  save_now(finished, now);
+}
+
+Session::Wish Term::wish_for(std::size_t device) const {
+  const Session::Wish wish = stations_[device].wish(leader_);
+  return roll_call_.withholds(device) && !wish.wants_table ? Session::Wish{leader_} : wish;
 }
 
 void Term::schedule(std::size_t device, LocalTime when) {
@@ -202,7 +217,7 @@ void Term::attend(std::size_t device, LocalTime now) {
   if (station.give_up_overtaken(now)) save_now({device}, now);
   if (station.take_news()) admission_.claim(device, station.streams(now));
 
-  LocalTime next = station.session.due(station.wish(leader_), now);
+  LocalTime next = station.session.due(wish_for(device), now);
   if (next <= now) {
     if (!in_outbox_[device]) outbox_.push_back(device);
     in_outbox_[device] = true;
@@ -215,7 +230,7 @@ void Term::attend(std::size_t device, LocalTime now) {
 void Term::issue(std::size_t device, LocalTime now) {
   Station& station = stations_[device];
   const auto time = station.session.device_time(now);
-  if (!station.reconciled() || !time) return;
+  if (!station.reconciled() || !time || roll_call_.waits_for(device)) return;
 
   const bool patient = station.session.reachable(Leg::red, now) && station.session.reachable(Leg::blue, now);
   Streams admitted;
@@ -290,7 +305,7 @@ LocalTime Term::send(LocalTime now) {
   for (; !outbox_.empty() && line_free_ < now + kLongestBurst; outbox_.pop_front()) {
     const std::size_t device = outbox_.front();
     Station& station = stations_[device];
-    const Session::Wish wish = station.wish(leader_);
+    const Session::Wish wish = wish_for(device);
     Directive directive = station.session.direct(wish, now);
     if (wish.offered) directive.table = station.ledger.saved_table();
     if (wish.offered_pages) directive.pages = station.ledger.archive().pages(*wish.offered_pages, wish.pages_end);

@@ -13,6 +13,7 @@
 #include "routing/memos.hpp"
 #include "routing/pencil.hpp"
 #include "routing/refusals.hpp"
+#include "routing/roll_call.hpp"
 #include "routing/station.hpp"
 #include "routing/time_teller.hpp"
 
@@ -48,6 +49,8 @@ class Term {
   void save_now(const std::set<std::size_t>& devices, LocalTime now);
   Reply reject(const Request& request, const Rejection& rejection, LocalTime now);
   void explain_wait(Reply& reply, LocalTime now) const;
+  Session::Wish wish_for(std::size_t device) const;
+  void call_the_roll(LocalTime now);
   void attend(std::size_t device, LocalTime now);
   void schedule(std::size_t device, LocalTime when);
   void issue(std::size_t device, LocalTime now);
@@ -65,6 +68,7 @@ class Term {
   History history_;
   Refusals refusals_;
   Pencil pencil_{stations_, history_};
+  RollCall roll_call_{stations_, history_, pencil_};
 
   Leader leader_;
   std::uint64_t epoch_wanted_ = 0;  ///< above any other leader's that a device obeys. A commit makes it this one's

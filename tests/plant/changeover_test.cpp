@@ -169,6 +169,20 @@ TEST(Changeover, ARetryThatTheStoreHadLostIsToldTheSampleOnWhichItTrulySwitched)
             run.facts<evidence::RouteStarted>("amp-1").back().from.n);
 }
 
+TEST(Changeover, ASceneWhoseSamplePassesWhileTheControllerIsDownStillSwitchesOnOne) {
+  const Rehearsal run(kShow, R"(
+    duration = "10s"
+    event = [{ at = "4.9s", for = "1s", do = "cut", node = "amp-*", traffic = "control", direction = "down" },
+             { at = "5s", do = "swap-route", role = "amplifier", stream = "mics", together = true },
+             { at = "5.05s", for = "2s", do = "power-off", role = "controller" },
+             { at = "6s", do = "delay", node = "amp-1", traffic = "control", by = "9ms" }])");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::ack}));
+  for (const char* amp : {"amp-1", "amp-2", "amp-3"}) {
+    EXPECT_EQ(run.facts<evidence::RouteStarted>(amp).back().from.n,
+              run.facts<evidence::Replied>("controller").back().stamp);
+  }
+}
+
 TEST(Changeover, ReportsThatAStalledSwitchHasHeldDoNotPutASceneInThePast) {
   for (const auto* stall : {"2.2s", "2.7s", "3.2s", "3.7s"}) {
     const Rehearsal run(kShow, fmt::format(R"(

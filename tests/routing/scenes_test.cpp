@@ -37,6 +37,59 @@ TEST_F(Scenes, AStoreThatStallsPastTheSampleMovesItForAll) {
   }
 }
 
+/// The leader saves a recall, and dies before `unarmed` have heard of it.
+class InheritedScenes : public Scenes {
+ protected:
+  Reply bequeath(const std::vector<NodeId>& unarmed, const std::vector<Action>& before = {}) {
+    for (const NodeId node : unarmed) model.node(node).cut = {true, true};
+    for (const Action& action : before) ask(action, 0s);
+    const Reply recall = ask(RecallScene{"encore"}, 40ms);
+    model.controller().power_off();
+    model.run_for(2s);
+    for (const NodeId node : unarmed) model.node(node).cut = {};
+    model.jitter = 15ms;
+    model.controller().power_on();
+    return recall;
+  }
+};
+
+TEST_F(InheritedScenes, OneThatNobodyWasArmedForMovesAsAWhole) {
+  const Reply recall = bequeath({0, 1, 2});
+  ASSERT_EQ(outcome_after(1s, recall), Outcome::acknowledged);
+  const Reply reply = model.outcome_of(recall.id);
+  EXPECT_EQ(reply.reason, "");
+  for (NodeId node = 0; node < 3; ++node) EXPECT_EQ(model.node(node).last_switch, reply.at);
+}
+
+TEST_F(InheritedScenes, StragglersSwitchTogetherAndAreNamed) {
+  const Reply recall = bequeath({1, 2});
+  ASSERT_EQ(outcome_after(1s, recall), Outcome::acknowledged);
+  const Reply reply = model.outcome_of(recall.id);
+  EXPECT_EQ(reply.reason, "switched late: rack-1, rack-2");
+  EXPECT_EQ(model.node(0).last_switch, reply.at);
+  EXPECT_EQ(model.node(1).last_switch, model.node(2).last_switch);
+}
+
+TEST_F(InheritedScenes, ARackThatIsAwayHoldsUpNoOther) {
+  const Reply recall = bequeath({0, 1, 2});
+  model.node(2).cut = {true, true};
+  model.run_for(600ms);
+  EXPECT_EQ(playing(0), Feeds{stereo(2, 1)});
+  EXPECT_EQ(model.node(0).last_switch, model.node(1).last_switch);
+  model.node(2).cut = {};
+  ASSERT_EQ(outcome_after(1s, recall), Outcome::acknowledged);
+  EXPECT_EQ(model.outcome_of(recall.id).reason, "switched late: rack-2");
+}
+
+TEST_F(InheritedScenes, TheyKeepTheirOrderAndComeBeforeANewOne) {
+  bequeath({0, 1, 2}, {Patch{{add(0, 2, 5), add(1, 2, 5)}, true}});
+  const Request next = request(Patch{{add(1, 2, 7), add(2, 2, 7)}, true});
+  while (ask(next, 0s).outcome == Outcome::unavailable) model.run_for(1ms);
+  EXPECT_EQ(ask(next, 2s).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), Feeds{stereo(2, 1)});
+  EXPECT_EQ(playing(1), Feeds{stereo(2, 7)});
+}
+
 TEST_F(Scenes, AStoreThatIsAlwaysSlowStillLetsARecallThrough) {
   model.store().slowness = 900ms;
   EXPECT_EQ(ask(RecallScene{"encore"}, 10s).outcome, Outcome::acknowledged);
