@@ -207,6 +207,7 @@ def test_a_dead_sender_is_told_apart_from_the_receivers_that_it_silences(plant, 
     page.shows("#crosspoint h3", "view → screen")
     plant.fault("power-on", "node=camera")
     page.shows("#verdict", "Protected")
+    page.shows(".matrix", "Nothing is ailing")
 
 
 def test_a_devices_page_lists_its_gaps(plant, page):

@@ -5,6 +5,7 @@ import { cell, labelHeight, labelWidth, paint } from "./paint";
 
 interface Props {
   grid: Grid;
+  whenEmpty: string;
   row: number;
   column: number;
   onChoose: (row: Line, column: Line) => void;
@@ -23,7 +24,7 @@ const moves: Record<string, [rows: number, columns: number] | undefined> = {
 
 const within = (value: number, least: number, most: number) => Math.max(least, Math.min(most, value));
 
-export function Matrix({ grid, row, column, onChoose, onToggle, onEnter }: Props) {
+export function Matrix({ grid, whenEmpty, row, column, onChoose, onToggle, onEnter }: Props) {
   const frame = useRef<HTMLDivElement>(null);
   const canvas = useRef<HTMLCanvasElement>(null);
   const rows = grid.rows.lines;
@@ -96,6 +97,11 @@ export function Matrix({ grid, row, column, onChoose, onToggle, onEnter }: Props
       <div style={{ width: labelWidth + columns.length * cell, height: labelHeight + rows.length * cell }}>
         <canvas ref={canvas} onClick={click} />
       </div>
+      {(rows.length === 0 || columns.length === 0) && (
+        <p class="empty" role="status">
+          {whenEmpty}
+        </p>
+      )}
     </div>
   );
 }

@@ -22,6 +22,13 @@ const Search = ({ outline, label }: { outline: Outline; label: string }) => (
   />
 );
 
+function nothingToShow(only: Only, searched: boolean) {
+  if (only === "ailing")
+    return searched ? "Nothing that matches is ailing." : "Nothing is ailing: every route is acknowledged.";
+  if (only === "patched") return searched ? "Nothing that matches is patched." : "Nothing is patched.";
+  return "Nothing matches.";
+}
+
 export function Patch({ live, subject }: { live: Live; subject?: string }) {
   const [only, setOnly] = useState<Only>(null);
   const sources = useSources(live);
@@ -60,6 +67,7 @@ export function Patch({ live, subject }: { live: Live; subject?: string }) {
       </div>
       <Matrix
         grid={grid}
+        whenEmpty={nothingToShow(only, rows.search + columns.search !== "")}
         row={row}
         column={column}
         onChoose={(down, across) => setCursor([down.key, across.key])}
