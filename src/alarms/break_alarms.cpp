@@ -51,6 +51,15 @@ Alarm name_node(const Scene& scene, const Break& found) {
             .advice = "It answers none of its neighbours. Check its power." + where,
             .network = node.network};
   }
+  const auto is_lit = [&](LinkId link) {
+    const show::LinkEnd& end = scene.show.links[link].upper;
+    return scene.hearsay.on(end.node, end.port) && scene.hearsay.on(end.node, end.port)->carrier;
+  };
+  if (node.role == show::Role::controller && std::ranges::any_of(node.ports, is_lit)) {
+    return {.key = node.name,
+            .title = fmt::format("{} is lost", node.name),
+            .advice = "Its link light is on, but it says nothing, so it may have hung. Restart it." + where};
+  }
   return {.key = node.name,
           .title = fmt::format("{}{} is lost", node.role == show::Role::grandmaster ? "Grandmaster " : "", node.name),
           .advice = "It is heard on neither network. Check its power, then both cables." + where};

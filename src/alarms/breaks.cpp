@@ -13,7 +13,7 @@ constexpr Duration kStandingLags = 1300ms;
 class Inquest {
  public:
   Inquest(const show::Show& show, NodeId home, const Hearsay& hearsay, std::span<const Trace> traces)
-      : show_(show), hearsay_(hearsay), traces_(traces), explained_(show.links.size()) {
+      : show_(show), home_(home), hearsay_(hearsay), traces_(traces), explained_(show.links.size()) {
     for (const Leg leg : kLegs) {
       homeward_[leg].resize(show.nodes.size());
       present_[leg].resize(show.nodes.size());
@@ -26,7 +26,7 @@ class Inquest {
   /// Nodes come first, because one dead node explains several dead cables.
   std::vector<Break> hold() && {
     for (NodeId node = 0; node < show_.nodes.size(); ++node) {
-      if (is_dark_controller(node)) breaks_.push_back({Cause::node_lost, show_.nodes[node].ports, node});
+      if (is_lost_controller(node)) breaks_.push_back({Cause::node_lost, show_.nodes[node].ports, node});
       if (!show::keeps_time(show_.nodes[node].role) || !hearsay_.is_quiet(node)) continue;
       if (is_switch(node) ? switch_lives(node) == Word::dead : is_lost(node)) {
         breaks_.push_back({is_switch(node) ? Cause::switch_down : Cause::node_lost, show_.nodes[node].ports, node});
@@ -96,13 +96,19 @@ class Inquest {
            std::ranges::none_of(links, [&](LinkId link) { return word_on(link) == Word::live; });
   }
 
-  /// Controllers send no bulletins, so the link lights at its switches are all that tell of a standby.
-  bool is_dark_controller(NodeId node) const {
+  /// Its link lights are off, or it says nothing although a switch that it is on is heard.
+  bool is_lost_controller(NodeId node) const {
+    if (show_.nodes[node].role != show::Role::controller || node == home_) return false;
     const auto is_dark = [&](LinkId link) {
       const routing::PortReport* port = hearsay_.on(show_.links[link].upper.node, show_.links[link].upper.port);
       return port && !port->carrier;
     };
-    return show_.nodes[node].role == show::Role::controller && std::ranges::all_of(show_.nodes[node].ports, is_dark);
+    const auto is_in_reach = [&](LinkId link) {
+      return present_[show_.links[link].network][show_.links[link].upper.node];
+    };
+    const std::vector<LinkId>& links = show_.nodes[node].ports;
+    return std::ranges::all_of(links, is_dark) ||
+           (hearsay_.is_silent_controller(node) && std::ranges::any_of(links, is_in_reach));
   }
 
   /// From home, a dead switch and a cut in the cable to it look alike. Those on its far side can tell.
@@ -133,6 +139,7 @@ class Inquest {
   }
 
   const show::Show& show_;
+  NodeId home_;
   const Hearsay& hearsay_;
   std::span<const Trace> traces_;
   PerLeg<std::vector<std::optional<LinkId>>> homeward_;

@@ -1,6 +1,9 @@
 // All that a controller knows of the plant at one moment. Alarms come from this and the show file, and nothing else.
 #pragma once
 
+#include <algorithm>
+#include <span>
+
 #include "routing/desk.hpp"
 
 namespace corvane::alarms {
@@ -10,9 +13,10 @@ struct Survey {
   std::optional<ShowTime> time;
   std::vector<routing::ListedDevice> devices;
   std::vector<routing::Notice> notices;
+  std::vector<routing::Notice> colleagues{};
 
   static Survey of(const routing::Desk& desk) {
-    return {desk.leadership(), desk.show_time(), desk.devices(), desk.notices(std::nullopt)};
+    return {desk.leadership(), desk.show_time(), desk.devices(), desk.notices(std::nullopt), desk.colleagues()};
   }
 };
 
@@ -24,7 +28,7 @@ class Hearsay {
   /// It has missed three.
   static constexpr Duration kSilent = 3 * routing::kBulletinInterval + 100ms;
 
-  Hearsay(const Survey& survey, std::size_t nodes) : notices_(nodes) {
+  Hearsay(const Survey& survey, std::size_t nodes) : notices_(nodes), colleagues_(survey.colleagues) {
     for (const routing::Notice& notice : survey.notices) {
       if (notice.node < nodes) notices_[notice.node] = &notice;
     }
@@ -34,6 +38,11 @@ class Hearsay {
   Duration age(NodeId node) const { return std::min(age(node, Leg::red), age(node, Leg::blue)); }
   bool is_quiet(NodeId node) const { return age(node) > kQuiet; }
   bool is_silent(NodeId node) const { return age(node) > kSilent; }
+
+  bool is_silent_controller(NodeId node) const {
+    const auto heard = std::ranges::find(colleagues_, node, &routing::Notice::node);
+    return heard == colleagues_.end() || std::min(heard->age.red, heard->age.blue) > kSilent;
+  }
 
   /// Null once the node is silent.
   const routing::Bulletin* from(NodeId node) const { return is_silent(node) ? nullptr : &notices_[node]->bulletin; }
@@ -45,6 +54,7 @@ class Hearsay {
 
  private:
   std::vector<const routing::Notice*> notices_;
+  std::span<const routing::Notice> colleagues_;
 };
 
 }  // namespace corvane::alarms

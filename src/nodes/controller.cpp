@@ -9,7 +9,7 @@ namespace corvane::nodes {
 Controller::Controller(ControllerConfig config, const platform::Platform& platform, platform::Network& network)
     : reporter_(platform.reporter),
       store_(platform.disk),
-      outlet_(std::move(config.devices), platform, network),
+      outlet_(std::move(config.peers), platform, network),
       controller_(std::move(config.routing), platform.entropy, outlet_,
                   [&clock = platform.clock] { return clock.now(); }) {
   if (!config.discovers) return;

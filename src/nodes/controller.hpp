@@ -8,7 +8,7 @@ namespace corvane::nodes {
 
 struct ControllerConfig {
   routing::ControllerSettings routing;
-  Peers devices;
+  Peers peers;             ///< the devices, and the other controllers
   bool discovers = false;  ///< listens to SAP
 };
 

@@ -23,7 +23,10 @@ Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outle
       outlet_(outlet),
       now_(std::move(now)),
       courier_(settings.node, settings.key, outlet),
-      directory_(red_groups_of(plant_)) {
+      directory_(red_groups_of(plant_)),
+      colleagues_(std::move(settings.colleagues)),
+      greeting_{.life = Random(~entropy).next() | 1},
+      greet_at_(now_()) {
   for (std::size_t i = 0; i < plant_.devices.size(); ++i) positions_[plant_.devices[i].node] = i;
 }
 
@@ -32,7 +35,8 @@ Controller::~Controller() = default;
 bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived) {
   Courier::Delivery delivery = courier_.receive(datagram);
   if (auto* bulletin = delivery.message ? std::get_if<Bulletin>(&*delivery.message) : nullptr) {
-    noticeboard_.pin(delivery.from, leg, std::move(*bulletin), arrived);
+    Noticeboard& board = std::ranges::count(colleagues_, delivery.from) > 0 ? staff_board_ : noticeboard_;
+    board.pin(delivery.from, leg, std::move(*bulletin), arrived);
     return true;
   }
   if (!term_) return true;
@@ -76,7 +80,16 @@ LocalTime Controller::run() {
   for (const Event& event : std::exchange(events_, {})) {
     for (const auto& listener : listeners_) listener(event);
   }
-  return next;
+  return std::min(next, greet_colleagues());
+}
+
+/// A standby has nothing else to send, and its link lights stay on if it hangs.
+LocalTime Controller::greet_colleagues() {
+  if (colleagues_.empty()) return LocalTime::never();
+  if (now_() < greet_at_) return greet_at_;
+  ++greeting_.sequence;
+  for (const NodeId colleague : colleagues_) courier_.send(colleague, greeting_);
+  return greet_at_ = now_() + kBulletinInterval;
 }
 
 Reply Controller::submit(const Request& request) {

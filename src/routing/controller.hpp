@@ -21,6 +21,7 @@ struct ControllerSettings {
   NodeId node = 0;
   Key key{};
   Plant plant;
+  std::vector<NodeId> colleagues{};  ///< the show's other controllers
 };
 
 /// A turn is any number of on_*() and Desk calls, then run().
@@ -53,6 +54,7 @@ class Controller final : public Desk {
   Discoveries discoveries() const override { return directory_.list(now_()); }
   std::vector<LogEntry> log(std::uint64_t after, std::size_t most) const override;
   std::vector<Notice> notices(std::optional<NodeId> only) const override { return noticeboard_.list(only, now_()); }
+  std::vector<Notice> colleagues() const override { return staff_board_.list(std::nullopt, now_()); }
   void glance(NodeId device) override;
   void keep_memo(const std::string& name, std::optional<std::string> text) override;
   bool has_saved_memo(const std::string& name) const override;
@@ -62,6 +64,8 @@ class Controller final : public Desk {
   void subscribe(std::function<void(const Event&)> listener) override;
 
  private:
+  LocalTime greet_colleagues();
+
   Plant plant_;
   std::map<NodeId, std::size_t> positions_;
   Random random_;
@@ -70,6 +74,11 @@ class Controller final : public Desk {
   Courier courier_;
   Noticeboard noticeboard_;
   Directory directory_;
+
+  std::vector<NodeId> colleagues_;
+  Noticeboard staff_board_;
+  Bulletin greeting_;
+  LocalTime greet_at_;
 
   std::unique_ptr<Term> term_;
   std::string trouble_;  ///< why the store does not open

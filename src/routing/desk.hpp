@@ -47,6 +47,7 @@ struct ListedDevice {
   PerLeg<bool> reachable;
   std::optional<Health> health;
   Duration health_age{};
+  bool has_queue = false;  ///< `routes` includes edits that have no version yet
 };
 
 struct ListedScene {
@@ -112,6 +113,9 @@ class Desk {
 
   /// The latest bulletin of every node that has sent one, or of only one.
   virtual std::vector<Notice> notices(std::optional<NodeId> only) const = 0;
+
+  /// The other controllers that it has heard. Their bulletins say only that they are running.
+  virtual std::vector<Notice> colleagues() const = 0;
 
   /// Has a device put its meters' readings in its bulletins for the next few seconds.
   virtual void glance(NodeId device) = 0;

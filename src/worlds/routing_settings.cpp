@@ -54,7 +54,11 @@ routing::Plant routing_plant(const show::Show& show) {
 }
 
 nodes::ControllerConfig controller_config(const show::Show& show, NodeId node) {
-  return {{node, key_of(show), routing_plant(show)}, peers_in(show, show::Role::device)};
+  nodes::ControllerConfig config{{node, key_of(show), routing_plant(show)}, peers_in(show, show::Role::controller)};
+  config.peers.erase(node);
+  for (const auto& [colleague, addresses] : config.peers) config.routing.colleagues.push_back(colleague);
+  config.peers.merge(peers_in(show, show::Role::device));
+  return config;
 }
 
 nodes::HeraldConfig herald_config(const show::Show& show, NodeId node) {

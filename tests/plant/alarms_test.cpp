@@ -94,7 +94,7 @@ Night watch(const std::vector<std::string>& events, Duration lasting = 5s,
   worlds::RunOptions options;
   options.assemble = [&](const show::Show& plant, NodeId node, const platform::Platform& platform,
                          platform::Ports& ports, routing::Desk** desk) -> std::unique_ptr<platform::Node> {
-    if (plant.nodes[node].role != show::Role::controller)
+    if (plant.nodes[node].role != show::Role::controller || plant.nodes[node].name == "standby")
       return worlds::assemble_node(plant, node, platform, ports, desk);
     return std::make_unique<Watched>(plant, node, platform, ports, desk, night);
   };
@@ -281,6 +281,21 @@ TEST(Alarms, AControllerThatHearsNothingDoesNotCallTheShowSafeOrBlameItsDevices)
   const Night night = watch({"do = 'cut', node = 'controller'"});
   EXPECT_THAT(night.keys(), ElementsAre("node-lost controller"));
   EXPECT_EQ(night.after(2s).verdict, Verdict::unknown);
+}
+
+TEST(Alarms, AStandbyControllerThatHangsIsNamedUntilItWakes) {
+  const Night night = watch({"do = 'freeze', node = 'standby', for = '4s'"}, 10s, load_show(R"(
+    switch = [{ name = "core" }]
+    grandmaster = [{ name = ["gm", "gm-backup"], switch = "core" }]
+    controller = [{ name = ["controller", "standby"], switch = "core" }]
+    device = [{ name = "box", kind = "stage-box", switch = "core" }, { name = "amp", kind = "amplifier", switch = "core" }]
+    stream = [{ name = "mics", from = "box" }]
+    route = [{ stream = "mics", to = "amp" }])"));
+  EXPECT_THAT(night.keys(), ElementsAre("node-lost standby"));
+  EXPECT_THAT(night.after(0s).alarms, IsEmpty());
+  EXPECT_THAT(night.alarm(2500ms).advice, HasSubstr("it may have hung"));
+  EXPECT_EQ(night.alarm().effect, "It cannot take over the patch from controller.");
+  EXPECT_THAT(night.after(9s).alarms, IsEmpty());
 }
 
 TEST(Alarms, AmongSwitchesThatSendNoBulletinsACutIsStillPlacedByWhoFallsSilent) {
