@@ -48,3 +48,8 @@ cue was not built.
 channel of L24 can be checked, since no other usual format spends three bytes on a tick. Our first thought was to compare
 any two packets, and stereo with one packet lost passes that exactly. So only consecutive sequence numbers count. With the
 tool's defaults IS-05-02 went from 6 failures to 4.
+
+An overdue activation was dropped if its device's table had any later version, even from another output or another overdue
+activation. The diary now also holds what its own outputs played, as last seen while it waited, and it gives way only if that has
+changed too. It can still be fooled by a patch of those outputs in a leader's last second. To be exact the log would have to keep each
+request's outputs, which is a new stored format, and was not built.

@@ -42,6 +42,13 @@ def outcome_of(api, response):
     return api.send("GET", f"/requests/{response.headers['corvane-request']}?wait_ms=10000").json["outcome"]
 
 
+def leads(api):
+    try:
+        return api.send("GET", "/status").status == 200
+    except ConnectionError:
+        return False
+
+
 def test_a_registry_is_told_of_everything_with_parents_first(room, registries):
     registry, client = registries[0], room[2]
     kinds = ["device", "source", "flow", "sender", "receiver"]
@@ -115,6 +122,23 @@ def test_a_scheduled_activation_outlives_the_controller_and_so_does_its_cancella
     plant.fault("power-off", "node=control", "for=100ms")
     eventually(api.is_settled)
     assert not client.active("wedge-1:2")["master_enable"] and api.routes("wedge-*") == set(), "none is carried out twice"
+
+
+def test_an_overdue_activation_gives_way_only_to_a_later_patch_of_its_own_outputs(room):
+    plant, api, client = room
+    later = client.connection_to("vocal", {"mode": "activate_scheduled_relative", "requested_time": "3:0"})
+    for receiver in ("wedge-1:1", "wedge-1:2", "wedge-2:1"):
+        assert client.patch(receiver, later).status == 202
+    plant.fault("cut", "node=wedge-*", "traffic=control", "for=6s")
+    plant.fault("power-off", "node=control", "for=3500ms")
+    eventually(lambda: leads(api))
+    assert api.patch(add("vocal", "wedge-1", 4), add("main", "wedge-2", 1), wait_ms=0).status == 202
+
+    patched = {("wedge-1", output, "vocal") for output in (1, 2, 4)} | {("wedge-2", 1, "main")}
+    eventually(lambda: playing(plant, "wedge-1") | playing(plant, "wedge-2") == patched)
+    eventually(lambda: client.get(client.path("receivers", "wedge-2:1") + "/staged")["activation"]["mode"] is None)
+    assert api.routes("wedge-*") == patched
+    api.acknowledged(*(remove(wedge, output) for wedge, output, _ in patched))
 
 
 def test_a_group_without_an_sdp_is_joined_as_one_channel(room):

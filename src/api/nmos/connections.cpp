@@ -135,6 +135,32 @@ std::optional<routing::Edit> Connections::edit_of(const Activation& activation) 
   return edit.verb == routing::Verb::remove && a_neighbours ? std::nullopt : std::optional(edit);
 }
 
+bool Connections::knows_table(const Activation& activation) const {
+  const routing::ListedDevice* receiver = device(activation.terminal->node);
+  return !activation.inherited || activation.terminal->kind == Kind::sender || (receiver && receiver->reconciled);
+}
+
+/// What plays on the outputs that it would patch.
+Json Connections::outputs_of(const Activation& activation) const try {
+  Json outputs = Json::array();
+  const std::optional<routing::Edit> edit = edit_of(activation);
+  for (int output = edit ? edit->output : 0; edit && output < edit->output + edit->channels.value_or(1); ++output) {
+    const media::Route* route = find_route(device(activation.terminal->node), output);
+    if (route) outputs.push_back({output, route->stream.id, route->first_channel + output - route->output});
+  }
+  return outputs;
+} catch (const BadRequest&) {
+  return {};  // it is refused when its time comes
+}
+
+/// One that fell due while no controller led must not undo a later patch. A version is the microsecond of its table.
+bool Connections::is_overtaken(const Activation& activation) const {
+  const auto due = static_cast<routing::Version>(activation.at.ns / 1000);
+  const routing::ListedDevice* receiver = device(activation.terminal->node);
+  return activation.inherited && receiver && (receiver->version > due || receiver->has_queue) &&
+         outputs_of(activation) != activation.found;
+}
+
 void Connections::patch(const Terminal& terminal, const Json& body, const std::string& who, const Done& done) {
   Notes& notes = notes_[terminal.id];
   if (notes.under_way && notes.under_way->handed_over) {
@@ -180,6 +206,7 @@ void Connections::begin(const Ticket& ticket) {
   notes.under_way = ticket;
   if (!ticket->scheduled) return hand_over(ticket);
   notes.staged = ticket->staged;
+  ticket->found = outputs_of(*ticket);
   diary_.write(ticket->terminal->id, ticket.get(), [=, this](bool saved) {
     if (!saved) return abandon(ticket, {503, "the controller cannot save the activation; try again"});
     std::exchange(ticket->done, {})({202, ticket->staged});
@@ -188,16 +215,30 @@ void Connections::begin(const Ticket& ticket) {
 }
 
 void Connections::wait_for_time(const Ticket& ticket) {
-  if (notes_[ticket->terminal->id].under_way != ticket) return;
+  if (notes_[ticket->terminal->id].under_way != ticket || ticket->handed_over) return;
   if (!leadership_.leading) return let_go(ticket);
   const Duration left = until(ticket->at) - kHandOver;
-  const routing::ListedDevice* receiver = device(ticket->terminal->node);
-  const bool knows_table =
-      !ticket->inherited || ticket->terminal->kind == Kind::sender || (receiver && receiver->reconciled);
-  if (left <= 0s && time_ && knows_table) return hand_over(ticket);
+  if (left <= 0s && time_ && knows_table(*ticket))
+    return ticket->inherited ? hand_over_inherited(ticket->terminal->node) : hand_over(ticket);
+  if (left > 0s && knows_table(*ticket) && ticket->found != outputs_of(*ticket)) {
+    ticket->found = outputs_of(*ticket);
+    diary_.write(ticket->terminal->id, ticket.get());
+  }
   // In steps, because this machine's clock drifts from show time.
   service_.server->after(left > 0s ? std::min<Duration>(left, 1s) : 10 * kGlance,
                          [this, ticket] { refresh([=, this] { wait_for_time(ticket); }); });
+}
+
+/// All that are due at one device go at once, in order, so that none takes another for a later patch.
+void Connections::hand_over_inherited(NodeId node) {
+  std::vector<Ticket> due;
+  for (const auto& [id, notes] : notes_) {
+    const Ticket& ticket = notes.under_way;
+    if (!ticket || !ticket->inherited || ticket->handed_over || ticket->terminal->node != node) continue;
+    if (knows_table(*ticket) && until(ticket->at) <= kHandOver) due.push_back(ticket);
+  }
+  std::ranges::sort(due, {}, [](const Ticket& ticket) { return ticket->at; });
+  for (const Ticket& ticket : due) hand_over(ticket);
 }
 
 void Connections::hand_over(const Ticket& ticket) {
@@ -210,13 +251,11 @@ void Connections::hand_over(const Ticket& ticket) {
   const Duration left = std::max<Duration>(until(ticket->at), 0s);
   if (!ticket->edit) return service_.server->after(left, [this, ticket] { conclude(ticket, {}); });
   routing::Request request{ticket->request, ticket->who, routing::Patch{{*ticket->edit}}};
-  // A version is the microsecond of its table. One that fell due while no controller led must not undo a later patch.
-  const auto due = static_cast<routing::Version>(ticket->at.ns / 1000);
-  const bool overtaken = ticket->inherited && device(ticket->terminal->node)->version > due;
+  const bool overtaken = is_overtaken(*ticket);
   service_.hatch.ask(
       [request, overtaken, at = ticket->at, scheduled = ticket->scheduled](routing::Desk& desk) mutable {
         if (const std::optional<Reply> taken = desk.reply(request.id)) return *taken;
-        if (overtaken) return Reply{{}, Outcome::refused, {}, "its receiver has been patched since it fell due"};
+        if (overtaken) return Reply{{}, Outcome::refused, {}, "its outputs have been patched since it fell due"};
         if (scheduled && at > desk.show_time()) request.at = at;
         return desk.submit(request);
       },

@@ -53,6 +53,9 @@ class Connections {
   const media::Route* route_feeding(const Terminal& terminal) const;
   const media::Route* route_of(const Terminal& terminal) const;
   std::optional<routing::Edit> edit_of(const Activation& activation) const;
+  bool knows_table(const Activation& activation) const;
+  Json outputs_of(const Activation& activation) const;
+  bool is_overtaken(const Activation& activation) const;
   bool is_applied(const Activation& activation) const;
   Duration until(ShowTime time) const;
 
@@ -62,6 +65,7 @@ class Connections {
   void cancel(const Terminal& terminal, const Done& done);
   void begin(const Ticket& ticket);
   void wait_for_time(const Ticket& ticket);
+  void hand_over_inherited(NodeId node);
   void hand_over(const Ticket& ticket);
   void follow(const Ticket& ticket, const routing::Reply& reply, Duration deadline);
   void conclude(const Ticket& ticket, const routing::Reply& reply);

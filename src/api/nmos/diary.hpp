@@ -12,6 +12,7 @@ class Diary {
     std::string who;
     ShowTime at;
     std::string request;  ///< its id, which is fixed beforehand so that no restart can apply it twice
+    Json found;           ///< what its outputs played when it was last seen waiting
   };
 
   /// By a sender's or a receiver's id.
