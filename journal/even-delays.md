@@ -27,6 +27,20 @@ The four are ramps of 10 s: three on towers, where eleven links' wander is more 
 half a device-second. No bound fell short. We did not try calling the skew zero when it is nearly so. That would lock them,
 and would lie about 1 ms down and 1.0003 ms up.
 
+We came back to those. With 2 ms on every link of towers, two seeds each:
+
+| Ramp | Widest bound afterwards | Worst true spread | `status` |
+|---|---|---|---|
+| none (one seed) | 465 ns | 62 ns | held |
+| 3 s | 500 ns | 92 ns | held |
+| 5 s | 706 ns | 116 ns | **broken** |
+| 10 s | 1,133 ns | 122 ns | **broken** |
+
+So the clocks are right, and say `holdover` because they cannot show it. By calculation, a link that coasts for 10 s is uncertain by
+39 ns at best, and by 25 if the rate after the ramp were used too. Five deviations of that, over eleven links, is 415 ns, and the rest of
+the bound does not fit in what is left. Most of it cancels along the chain, since each switch's wander enters two links with opposite signs. To claim
+that, each link would have to tell the next over what time it coasted and how its filter stood. That was not built, and `status` stays broken there.
+
 The gate must allow for the ramp itself, since a Sync and its answer pass at different moments: 2 ms in a second tilts
 the offset by 2 µs. So a link is not sound until the ramp is over.
 

@@ -47,7 +47,12 @@ the case by hand: with etcd cut off for 0.7 s, all three receivers of a scene sw
 Telling the checker about etcd would have excused it, and that was needed anyway. But the crew was promised one sample.
 So the sample is now only pencilled in until the tables may leave. If under 100 ms is left, it moves, and the tables are
 saved again before any receiver sees them. After three such commits in a row the scene goes out as it is, or a store that
-is always slow would let none through. A new leader cannot do the same: it does not know who was armed.
+is always slow would let none through.
+
+We first thought that a new leader could not do the same, since it does not know who was armed. But it can ask. It keeps the tables of an
+overdue scene back until each receiver obeys it, so that no paused leader can arm one meanwhile, or for 150 ms if one is away. Those that
+lack the cue get one new sample. If that is all of them, the scene has simply moved; otherwise they are named late, but are together.
+To have late receivers round up to a common quarter of a second needs no asking, but splits them whenever their tables straddle one. Not built.
 
 ## A swap whose stream is slow to come
 
