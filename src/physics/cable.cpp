@@ -40,7 +40,7 @@ void Cable::send_through_faults(Frame frame, TrueTime leaves, std::uint32_t tag)
 void Cable::carry_later(Departure departure) {
   const Duration head_start = backplane_.stamps == Stamps::kernel ? 0ns : kHeadStart;
   if (departure.on_cable - propagation_ <= head_start) return carry(std::move(departure));
-  departure.frame.give_up_docket();
+  departure.frame = backplane_.frames.keep(std::move(departure.frame));
   const TrueTime sets_off = departure.arrives - propagation_ - head_start;
   held_.emplace(sets_off, std::move(departure));
 }

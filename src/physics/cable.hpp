@@ -30,6 +30,7 @@ class Cable {
       : backplane_(backplane), propagation_(propagation), port_(port), tapped_(tapped) {}
 
   LinkFaults& faults() { return faults_; }
+  FramePool& frames() const { return backplane_.frames; }
 
   /// `leaves` is when the frame's first bit enters the cable.
   void send(Frame&& frame, TrueTime leaves, std::uint32_t tag) {

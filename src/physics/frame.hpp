@@ -1,12 +1,10 @@
-// Frames in transit: pooled, and shared rather than copied when a switch fans one out.
+// Frames in transit: packed side by side in slabs, and shared rather than copied when a switch fans one out.
 #pragma once
 
 #include <array>
 #include <atomic>
 #include <cstdint>
-#include <memory>
 #include <utility>
-#include <vector>
 
 #include "base/bytes.hpp"
 #include "physics/docket.hpp"
@@ -14,47 +12,70 @@
 
 namespace corvane::physics {
 
-struct alignas(64) FrameBuffer {
-  enum class Body : std::uint8_t { here, left_behind, lost };
+struct Slab;
 
-  std::atomic<std::uint32_t> holders = 0;
-  FrameBuffer** free_list = nullptr;  ///< its pool's; none if it crosses threads
-  FrameBuffer* next_free = nullptr;
-  Docket docket;
+/// What the slabs of one pool have in common.
+struct Shelf {
+  Slab* free = nullptr;  ///< the last to be let go. Slabs that cross threads are not listed
   const DocketOffice* office = nullptr;
-
-  // One cache line holds these and every header, and it is apart from the count, which other cores keep writing.
-  alignas(64) std::uint16_t size = 0;
-  wire::Traffic traffic = wire::Traffic::other;
-  bool plain_udp = false;
-  bool crosses_threads = false;
-  Body body = Body::here;
-  wire::FrameBuffer bytes{};
+  wire::FrameBuffer fetched;  ///< the last frame that was had from the office
 };
 
-/// While one lasts, its thread lets go of frames that cross threads late, and of many shares in one frame at once.
-/// A main feed has hundreds of holders on many cores, and they would all queue for its count.
-class LateReleases {
- public:
-  LateReleases() { present_ = this; }
-  LateReleases(const LateReleases&) = delete;
-  ~LateReleases();
+/// Frames that were made together die together, so they have one count. A node then writes and reads its frames in
+/// order of address, which the processor can foresee (journal/cold-turns.md).
+struct alignas(64) Slab {
+  static constexpr std::size_t kRoom = 8192 - 64;
 
-  static void release(FrameBuffer& buffer);
+  std::atomic<std::uint32_t> holders = 0;
+  Shelf* shelf = nullptr;
+  Slab* next_free = nullptr;
+  alignas(64) std::array<std::uint8_t, kRoom> room{};
+
+  /// For a slab that stays on one thread.
+  void count(std::uint32_t change) {
+    const std::uint32_t left = holders.load(std::memory_order_relaxed) + change;
+    holders.store(left, std::memory_order_relaxed);
+    if (left == 0) next_free = std::exchange(shelf->free, this);
+  }
+};
+
+/// Goes before a frame's bytes in its slab. One cache line holds it and every header up to UDP's.
+struct FrameLabel {
+  Docket docket;  ///< if there is one, only the outline is here
+  std::uint16_t size;
+  wire::Traffic traffic;
+  bool plain_udp;
+  bool crosses_threads;
+  std::uint16_t into_slab;  ///< in bytes
+
+  Slab& slab() { return *reinterpret_cast<Slab*>(reinterpret_cast<std::uint8_t*>(this) - into_slab); }
+  std::uint8_t* bytes() { return reinterpret_cast<std::uint8_t*>(this + 1); }
+};
+
+/// While one lasts, its thread counts its shares in slabs that cross threads late, and many at once. A main feed has
+/// hundreds of holders on many cores, and they would all queue for its count. It must end before another thread is
+/// given a share that was made under it.
+class LateCounts {
+ public:
+  LateCounts() { present_ = this; }
+  LateCounts(const LateCounts&) = delete;
+  ~LateCounts();
+
+  static void count(Slab& slab, std::uint32_t change);
 
  private:
   struct Owed {
-    FrameBuffer* buffer = nullptr;
-    std::uint32_t shares = 0;
+    Slab* slab = nullptr;
+    std::uint32_t change = 0;
 
     void pay() const {
-      if (shares > 0) buffer->holders.fetch_sub(shares, std::memory_order_release);
+      if (change != 0) slab->holders.fetch_add(change, std::memory_order_acq_rel);
     }
   };
 
-  static constexpr std::size_t kPlaces = 61;
+  static constexpr std::size_t kPlaces = 127;
 
-  static inline thread_local LateReleases* present_ = nullptr;
+  static inline thread_local LateCounts* present_ = nullptr;
   std::array<Owed, kPlaces> owed_;
 };
 
@@ -62,65 +83,52 @@ class LateReleases {
 class Frame {
  public:
   Frame() = default;
-  Frame(const Frame& other) : buffer_(other.buffer_) {
-    if (buffer_ != nullptr) count(+1);
+  Frame(const Frame& other) : label_(other.label_) {
+    if (label_ != nullptr) count(+1);
   }
-  Frame(Frame&& other) noexcept : buffer_(std::exchange(other.buffer_, nullptr)) {}
+  Frame(Frame&& other) noexcept : label_(std::exchange(other.label_, nullptr)) {}
   Frame& operator=(Frame other) noexcept {
-    std::swap(buffer_, other.buffer_);
+    std::swap(label_, other.label_);
     return *this;
   }
   ~Frame() {
-    if (buffer_ != nullptr) buffer_->crosses_threads ? LateReleases::release(*buffer_) : count(-1);
+    if (label_ != nullptr) count(-1);
   }
 
-  explicit operator bool() const { return buffer_ != nullptr; }
+  explicit operator bool() const { return label_ != nullptr; }
 
-  /// Empty if they were left behind and have since been lost, which only a switch in the rig can find.
-  Bytes bytes() const { return buffer_->body == FrameBuffer::Body::here ? outline() : fetch(); }
+  /// With a docket, which only a switch in the rig meets, they last until the next call on any frame of the pool, and
+  /// are empty if they have been lost.
+  Bytes bytes() const { return docket() ? fetch() : outline(); }
 
   /// As long as bytes(), but only the first kOutlineBytes are sure to be right.
-  Bytes outline() const { return {buffer_->bytes.data(), buffer_->size}; }
+  Bytes outline() const { return {label_->bytes(), label_->size}; }
 
-  std::size_t size() const { return buffer_->size; }
-  wire::Traffic traffic() const { return buffer_->traffic; }
+  std::size_t size() const { return label_->size; }
+  wire::Traffic traffic() const { return label_->traffic; }
   bool is_media() const { return wire::is_media(traffic()); }
 
   /// The bytes never change, so they are checked once, when they are copied in, and not by each node that they reach.
-  bool is_plain_udp() const { return buffer_->plain_udp; }
+  bool is_plain_udp() const { return label_->plain_udp; }
 
-  /// Where its bytes can be had by another process, if anywhere. All its shares have the same.
-  Docket docket() const { return buffer_->docket; }
-
-  /// For a frame that may wait here for longer than its docket is good for.
-  void give_up_docket() {
-    if (!docket()) return;
-    bytes();
-    buffer_->docket = {};
-  }
+  /// Where its bytes can be had by another process, if anywhere.
+  Docket docket() const { return label_->docket; }
 
   /// For a frame that is about to be read, and may have been written on another core.
-  void prefetch_headers() const { __builtin_prefetch(&buffer_->size); }
+  void prefetch_headers() const { __builtin_prefetch(label_); }
 
  private:
   friend class FanOut;
   friend class FramePool;
-  explicit Frame(FrameBuffer* counted) : buffer_(counted) {}
+  explicit Frame(FrameLabel* counted) : label_(counted) {}
 
   Bytes fetch() const;
 
   void count(std::uint32_t change) {
-    std::atomic<std::uint32_t>& holders = buffer_->holders;
-    if (buffer_->crosses_threads) {
-      holders.fetch_add(change, std::memory_order_acq_rel);
-      return;
-    }
-    const std::uint32_t left = holders.load(std::memory_order_relaxed) + change;
-    holders.store(left, std::memory_order_relaxed);
-    if (left == 0) buffer_->next_free = std::exchange(*buffer_->free_list, buffer_);
+    label_->crosses_threads ? LateCounts::count(label_->slab(), change) : label_->slab().count(change);
   }
 
-  FrameBuffer* buffer_ = nullptr;
+  FrameLabel* label_ = nullptr;
 };
 
 /// Makes one share into many, and changes the count once, as it ends. None of them may be let go before that.
@@ -130,45 +138,18 @@ class FanOut {
   FanOut(const FanOut&) = delete;
   ~FanOut() {
     if (shares_ > 1) frame_.count(shares_ - 1);
-    if (shares_ > 0) frame_.buffer_ = nullptr;
+    if (shares_ > 0) frame_.label_ = nullptr;
   }
 
   const Frame& frame() const { return frame_; }
   Frame share() {
     ++shares_;
-    return Frame(frame_.buffer_);
+    return Frame(frame_.label_);
   }
 
  private:
   Frame frame_;
   std::uint32_t shares_ = 0;
-};
-
-/// The buffers of one node. On one thread, the last to be let go is the next to be used, since it is still in the
-/// cache. Across threads there is no free list to lock: a buffer is free when nobody holds it.
-class FramePool {
- public:
-  /// `reserve` buffers are allocated and touched now. The pool grows only when most of them are held at once.
-  explicit FramePool(std::size_t reserve = 0, bool crosses_threads = false);
-
-  /// `bytes` is at most wire::kMaxFrameSize long.
-  Frame copy(Bytes bytes);
-
-  /// Of a frame that is_plain_udp(). The rest is fetched from `office` if it is ever wanted.
-  Frame copy_outline(Bytes outline, Docket docket, const DocketOffice& office);
-
-  std::size_t capacity() const { return ring_.size(); }
-
- private:
-  FrameBuffer& take_latest();
-  FrameBuffer& search();
-  void grow(std::size_t buffers);
-
-  std::vector<std::unique_ptr<FrameBuffer[]>> blocks_;
-  std::vector<FrameBuffer*> ring_;
-  std::size_t next_ = 0;
-  std::size_t found_held_ = 0;               ///< in this lap of the ring
-  std::unique_ptr<FrameBuffer*> free_list_;  ///< on the heap, so that the pool may move
 };
 
 }  // namespace corvane::physics

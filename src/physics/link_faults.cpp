@@ -75,9 +75,10 @@ bool LinkFaults::Fault::loses(const show::RandomLoss& loss) {
 // The Internet checksums stand in for the frame check sequence, and two opposite flips on two cables could cancel in
 // them, as they never would in a CRC that each hop checks. So a bit is only ever set.
 Frame corrupted(const Frame& frame, std::uint64_t where, FramePool& pool) {
-  if (frame.bytes().empty()) return frame;
+  const Bytes sound = frame.bytes();
+  if (sound.empty()) return frame;
   wire::FrameBuffer buffer;
-  copy_bytes(frame.bytes(), buffer.data());
+  copy_bytes(sound, buffer.data());
   const std::size_t bits = frame.size() * 8;
   for (std::size_t tried = 0; tried < bits; ++tried) {
     const std::size_t bit = (where % bits + tried) % bits;

@@ -7,7 +7,7 @@
 
 #include "base/random.hpp"
 #include "physics/echo_limit.hpp"
-#include "physics/frame.hpp"
+#include "physics/frame_pool.hpp"
 #include "physics/orders.hpp"
 
 namespace corvane::physics {

@@ -88,7 +88,7 @@ void Transmitter::admit(Offer&& offer) {
 void Transmitter::enqueue(Offer&& offer, std::size_t size, wire::Traffic traffic) {
   const TrueTime now = offer.at;
   if (traffic == wire::Traffic::timing && !timing_priority_) traffic = wire::Traffic::other;
-  if (!floods_.empty()) offer.frame.give_up_docket();
+  if (!floods_.empty() && offer.frame.docket()) offer.frame = cable_.frames().keep(std::move(offer.frame));
   queue_.push(std::move(offer), size, traffic, now, [this](Offer&& lost) {
     const bool flooded = queue_.has_junk_ahead_of(lost.frame.traffic());
     cable_.record(lost.frame, flooded ? evidence::Harm::flooded_out : evidence::Harm::overflowed);

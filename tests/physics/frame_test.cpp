@@ -1,4 +1,4 @@
-#include "physics/frame.hpp"
+#include "physics/frame_pool.hpp"
 
 #include <gtest/gtest.h>
 
@@ -30,27 +30,59 @@ TEST(FramePool, NeverReusesAFrameThatSomebodyStillHolds) {
 TEST(FramePool, GetsAFrameBackOnlyWhenAllOfAFanOutHasBeenLetGo) {
   for (const bool crosses_threads : {false, true}) {
     FramePool pool(16, crosses_threads);
+    const std::size_t reserved = pool.capacity();
     for (std::uint8_t n = 0; n < 200; ++n) {
-      LateReleases releases;
+      LateCounts counts;
       std::vector<Frame> shares;
       {
-        FanOut fan_out(pool.copy(std::vector<std::uint8_t>(60, n)));
+        FanOut fan_out(pool.copy(std::vector<std::uint8_t>(1400, n)));
         for (int port = 0; port < n % 4; ++port) shares.push_back(fan_out.share());
       }
       for (; !shares.empty(); shares.pop_back()) {
-        pool.copy(std::vector<std::uint8_t>(60, 0xff));
+        pool.copy(std::vector<std::uint8_t>(1400, 0xff));
         ASSERT_EQ(shares.back().bytes()[0], n);
       }
     }
-    EXPECT_EQ(pool.capacity(), 16u);
+    EXPECT_EQ(pool.capacity(), reserved);
   }
 }
 
 TEST(FramePool, DoesNotGrowWhileItsReserveIsEnough) {
   FramePool pool(64);
+  const std::size_t reserved = pool.capacity();
   std::vector<Frame> held(32);
   for (std::uint32_t number = 0; number < 5000; ++number) held[number * 7 % held.size()] = numbered(pool, number);
-  EXPECT_EQ(pool.capacity(), 64);
+  EXPECT_EQ(pool.capacity(), reserved);
+}
+
+TEST(FramePool, TheFewFramesThatAreKeptDoNotHoldUpTheManyThatPass) {
+  FramePool pool;
+  std::vector<Frame> kept;
+  for (std::uint32_t number = 0; number < 500'000; ++number) {
+    const Frame frame = numbered(pool, number);
+    if (number % 200 == 0) kept.push_back(pool.keep(frame));
+  }
+  for (std::uint32_t n = 0; n < kept.size(); ++n) ASSERT_EQ(load_be<std::uint32_t>(kept[n].bytes().data()), 200 * n);
+  EXPECT_LT(pool.capacity(), kept.size());
+}
+
+TEST(FramePool, AFrameThatIsKeptForManyPortsIsCopiedOnce) {
+  FramePool pool;
+  const Frame frame = numbered(pool, 1);
+  const Frame first = pool.keep(frame);
+  EXPECT_EQ(pool.keep(frame).bytes().data(), first.bytes().data());
+}
+
+TEST(FramePool, ASlabIsNotUsedAgainWhileItsCountIsOwed) {
+  FramePool pool(0, true);
+  const std::vector<std::uint8_t> filler(1400, 0xff);
+  Frame held = numbered(pool, 77);
+  for (int round = 0; round < 50; ++round) {
+    LateCounts counts;
+    held = Frame(held);
+    for (int n = 0; n < 20; ++n) pool.copy(filler);
+    ASSERT_EQ(load_be<std::uint32_t>(held.bytes().data()), 77);
+  }
 }
 
 }  // namespace

@@ -1,7 +1,5 @@
 #include "worlds/rig/freight.hpp"
 
-#include <cstring>
-
 #include "wire/classify.hpp"
 
 namespace corvane::rig {
@@ -43,21 +41,13 @@ physics::Frame Freight::receive(physics::FramePool& pool, Bytes outline, physics
 }
 
 bool Freight::send(Cables& cables, PortId port, const physics::Frame& frame, TrueTime arrival, TrueTime now) const {
-  if (!frame.docket()) {
-    if (frame.bytes().empty()) return now - arrival >= stale_;
-    cables.send(port, frame.bytes(), arrival);
+  if (frame.docket() && plan_.trunks[port] != 0) {
+    cables.send_docket(port, frame.outline().first(physics::kOutlineBytes), frame.docket(), arrival);
     return true;
   }
-  const Bytes outline = frame.outline().first(physics::kOutlineBytes);
-  if (plan_.trunks[port] != 0) {
-    cables.send_docket(port, outline, frame.docket(), arrival);
-    return true;
-  }
-  // The stack is in the cache, and the rest of the frame's own buffer is not.
-  wire::FrameBuffer whole;
-  std::memcpy(whole.data(), outline.data(), physics::kOutlineBytes);
-  if (!depot_.redeem(frame.docket(), {whole.data(), frame.size()})) return now - arrival >= stale_;
-  cables.send(port, {whole.data(), frame.size()}, arrival);
+  const Bytes whole = frame.bytes();
+  if (whole.empty()) return now - arrival >= stale_;
+  cables.send(port, whole, arrival);
   return true;
 }
 

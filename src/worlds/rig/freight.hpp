@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "physics/frame.hpp"
+#include "physics/frame_pool.hpp"
 #include "worlds/rig/cables.hpp"
 #include "worlds/rig/depot.hpp"
 #include "worlds/rig/shared_memory.hpp"

@@ -106,7 +106,7 @@ template <class Job>
 void VirtualPlant::for_each_share(Job job) {
   if (shares_.size() == 1) return job(shares_[0]);
   workers_.run([&](unsigned thread) {
-    physics::LateReleases releases;
+    physics::LateCounts counts;
     job(shares_[thread]);
   });
 }
