@@ -36,6 +36,12 @@ class Merge {
   template <class Play>
   void offer(PacketNumber packet, Leg leg, Duration margin, Play&& hand_over);
 
+  /// For the next packet, and for the other leg's copy of the last.
+  void prefetch() const {
+    __builtin_prefetch(&slots_[static_cast<std::size_t>(newest_ & mask_)]);
+    __builtin_prefetch(&slots_[static_cast<std::size_t>((newest_ + 2) & mask_)]);
+  }
+
   /// A copy that is too far ahead to place.
   void stray(Leg leg) { ++stats_.legs[leg].strays; }
 

@@ -54,6 +54,7 @@ class Playout {
   bool retired() const { return retired_; }
 
   void offer(const Copy& copy);
+  void prefetch_slots() const { merge_.prefetch(); }
   void stray(Leg leg) { merge_.stray(leg); }
 
   /// Reports the gaps whose deadlines are at or before `time`.

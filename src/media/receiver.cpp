@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "base/prefetch.hpp"
+
 namespace corvane::media {
 namespace {
 
 constexpr Duration kSweepInterval = 40ms;
 constexpr Duration kStatsInterval = 1s;
+constexpr Duration kPrefetchInterval = 700us;
 static_assert(kSettleAfter + kSweepInterval < kGapNotice);
 
 constexpr std::uint64_t key_of(Leg leg, wire::Endpoint group) {
@@ -56,6 +59,20 @@ void Receiver::set_clock(const Timeline& clock, LocalTime now) {
   next_stats_ = now_ + kStatsInterval;
   for (const auto& subscription : subscriptions_) {
     for (Playout& playout : subscription->playouts) playout.hold_until(whole_millisecond(sample_at(now_) + 1));
+  }
+}
+
+// Nearly every route has a packet each millisecond, and by then the cache has lost it. A packet would wait for its
+// subscription, then its playout and then its slot. Here each of those waits is shared by all the routes.
+void Receiver::prefetch_routes() {
+  next_prefetch_ = now_ + kPrefetchInterval;
+  prefetch(memberships_.data(), memberships_.size() * sizeof(Membership));
+  for (const auto& subscription : subscriptions_) prefetch(subscription.get(), sizeof(Subscription) - sizeof(Stream));
+  for (const auto& subscription : subscriptions_) {
+    prefetch(subscription->playouts.data(), subscription->playouts.size() * sizeof(Playout));
+  }
+  for (const auto& subscription : subscriptions_) {
+    for (const Playout& playout : subscription->playouts) playout.prefetch_slots();
   }
 }
 

@@ -43,6 +43,7 @@ class Receiver {
   void move_to(LocalTime now) {
     local_now_ = now;
     now_ = clock_->show_time(now);
+    if (now_ >= next_prefetch_) prefetch_routes();
   }
 
   enum class Verdict : std::uint8_t { taken, malformed, unwanted };
@@ -64,6 +65,7 @@ class Receiver {
   };
 
   Verdict on_foreign(Leg leg, const wire::Datagram& datagram, LocalTime arrived);
+  void prefetch_routes();
   ShowTime show_time_of(LocalTime arrived) const;
   void offer(Subscription& subscription, Leg leg, PacketNumber packet, Bytes content, LocalTime arrived);
   Subscription& subscribe(const Stream& stream);
@@ -82,6 +84,7 @@ class Receiver {
   std::optional<Timeline> clock_;
   LocalTime local_now_;
   ShowTime now_;
+  ShowTime next_prefetch_;
   std::vector<Membership> memberships_;  ///< sorted
   std::vector<std::unique_ptr<Subscription>> subscriptions_;
   std::vector<SampleTime> silent_from_;  ///< for each output: when the routes that it has lost stop firing
