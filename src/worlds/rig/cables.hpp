@@ -9,6 +9,7 @@
 #include "base/ids.hpp"
 #include "evidence/true_time.hpp"
 #include "physics/docket.hpp"
+#include "worlds/rig/forecast.hpp"
 
 namespace corvane::rig {
 
@@ -47,6 +48,9 @@ class Cables {
   /// Hands over what has come, in the order in which each cable was given it. True when it stopped short of all, as it
   /// does after a stall: a backlog that is taken a little at a time needs no more memory, and stays in the cache.
   virtual bool receive(FrameSink& sink) = 0;
+
+  /// Names the memory that every turn touches.
+  virtual void foresee(Forecast&, bool /*sends*/) const {}
 
   /// Since the last call.
   virtual CableTotals take_totals() = 0;

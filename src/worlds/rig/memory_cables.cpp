@@ -10,6 +10,9 @@ constexpr std::size_t kSipBytes = 12 << 10;
 /// A docket takes a buffer of the pool like any frame, so it counts as one of the usual length.
 constexpr std::size_t kDocketWeight = 512;
 
+/// Of a host's rings. Most of a switch's are idle in any one turn.
+constexpr std::size_t kForeseenBytes = 512;
+
 }  // namespace
 
 MemoryCables::MemoryCables(const std::vector<RingPair>& ports) {
@@ -24,6 +27,15 @@ Ring MemoryCables::attach(int descriptor) {
   const SharedMemory& memory = memories_.emplace_back(SharedMemory::map(Descriptor(descriptor)).value());
   memory.touch();
   return Ring(memory.bytes());
+}
+
+void MemoryCables::foresee(Forecast& forecast, bool sends) const {
+  const bool host = in_.size() <= kLegs.size();
+  forecast.will_read(this, sizeof *this);
+  forecast.will_read(in_.data());
+  for (const Inlet& inlet : in_) inlet.ring.foresee_reading(forecast, host ? kForeseenBytes : 0);
+  if (!sends) return;
+  for (const Ring& ring : out_) ring.foresee_writing(forecast, host ? kForeseenBytes : 0);
 }
 
 bool MemoryCables::receive(FrameSink& sink) {

@@ -31,6 +31,7 @@ class MemoryCables final : public Cables {
   std::optional<TrueTime> send_stamped(PortId, Bytes) override { return std::nullopt; }  // no kernel sees a ring
   void flush(TrueTime /*next_turn*/) override {}
   bool receive(FrameSink& sink) override;
+  void foresee(Forecast& forecast, bool sends) const override;
 
   /// No stranger can reach a ring, and it counts its own losses.
   CableTotals take_totals() override { return {}; }

@@ -14,6 +14,7 @@
 #include "worlds/native/wall_socket.hpp"
 #include "worlds/rig/file_disk.hpp"
 #include "worlds/rig/forget.hpp"
+#include "worlds/rig/huge_heap.hpp"
 #include "worlds/rig/record_ring.hpp"
 #include "worlds/rig/roaming.hpp"
 #include "worlds/rig/sieve.hpp"
@@ -29,6 +30,7 @@ namespace {
 constexpr Duration kStandbyPoll = 10ms;
 constexpr Duration kLateTurn = 5ms;
 constexpr Duration kSlice = 1ms;
+constexpr std::size_t kFramesOfABusyNode = 1200;
 
 worlds::DiskFate fate_of_disk(const Briefing& briefing, const physics::PowerUp& power_up) {
   return {power_up.disk, physics::draws(briefing.options.seed, physics::Draw::disk, briefing.node, power_up.life)};
@@ -60,6 +62,7 @@ class Life final : physics::Surroundings, FrameSink {
       : briefing_(briefing),
         office_(office),
         plays_in_place_(show.nodes[briefing.node].role == show::Role::device),
+        only_listens_(Settings::only_listens(show, briefing.node)),
         clock_(start.epoch, &correction),
         due_(start.power_up.at),
         sieve_(*this, start.power_up.at, show.latency + kStaleMedia),
@@ -84,12 +87,28 @@ class Life final : physics::Surroundings, FrameSink {
   }
 
   void live() {
+    const Forecast forecast = foresee_turns();
     take_seat();
-    while (obey_cues()) take_turn();
+    while (obey_cues()) take_turn(forecast);
     chassis_.finish(clock_.now());
   }
 
  private:
+  Forecast foresee_turns() const {
+    Forecast forecast;
+    forecast.will_write(&vitals_);
+    cues_.foresee_reading(forecast, 0);
+    clock_.foresee(forecast);
+    forecast.will_run_code();
+    cables_->foresee(forecast, !only_listens_);
+    evidence_.foresee(forecast);
+    forecast.will_read(&briefing_.seat);
+    forecast.will_read(&briefing_.timetable);
+    forecast.will_read(briefing_.timetable.calls.data());
+    forecast.will_read(this, sizeof *this);
+    return forecast;
+  }
+
   /// Until now the process has had ordinary priority, so that a node which boots in mid-show holds nobody up.
   void take_seat() {
     if (!office_) touch_all_memory();
@@ -111,7 +130,7 @@ class Life final : physics::Surroundings, FrameSink {
     return !over;
   }
 
-  void take_turn() {
+  void take_turn(const Forecast& forecast) {
     now_ = clock_.now();
     roaming_.note_turn(due_, now_);
     const bool more = sieve_.receive(*cables_, clock_);
@@ -129,6 +148,7 @@ class Life final : physics::Surroundings, FrameSink {
     due_ = next;
     vitals_.asleep.store(true, std::memory_order_relaxed);
     clock_.sleep_until(next);
+    forecast.fetch();
     vitals_.asleep.store(false, std::memory_order_relaxed);
     running_since_.reset();
   }
@@ -189,6 +209,7 @@ class Life final : physics::Surroundings, FrameSink {
   const Briefing& briefing_;
   worlds::Office* office_;  ///< a controller's
   bool plays_in_place_;
+  bool only_listens_;
   std::optional<worlds::Door> door_;
   RigClock clock_;
   TrueTime due_;
@@ -225,6 +246,7 @@ Result<> run_node(Descriptor inherited, const worlds::OpenOffice& open_office) {
   prctl(PR_SET_NAME, "corvane");
   const Result<Umbilical> umbilical = Umbilical::attach(std::move(inherited));
   if (!umbilical) return tl::unexpected(umbilical.error());
+  move_heap_to_huge_pages(umbilical->briefing().frames < kFramesOfABusyNode ? 1 : 2);
   const Briefing briefing = umbilical->briefing();
   Result<show::Show> show = SharedMemory::map(Descriptor(briefing.show)).map([](const SharedMemory& memory) {
     return restore<show::Show>(memory.bytes());

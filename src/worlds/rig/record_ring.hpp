@@ -12,6 +12,7 @@ class RecordWriter final : public evidence::Sink {
   explicit RecordWriter(Ring ring) : ring_(ring) {}
 
   void write(const evidence::Record& record) override;
+  void foresee(Forecast& forecast) const { ring_.foresee_writing(forecast, 0); }
 
  private:
   Ring ring_;

@@ -1,11 +1,14 @@
 // True time in the rig: the host's monotonic clock, counted from the instant at which the run began.
 #pragma once
 
+#include <sys/syscall.h>
+
 #include <algorithm>
 #include <atomic>
 #include <ctime>
 
 #include "evidence/true_time.hpp"
+#include "worlds/rig/forecast.hpp"
 
 namespace corvane::rig {
 
@@ -19,9 +22,18 @@ inline HostTime host_now() {
 }
 
 /// A signal may end the sleep early.
-inline void sleep_until(HostTime time) {
+[[gnu::always_inline]] inline void sleep_until(HostTime time) {
   const timespec until{time.ns / 1'000'000'000, time.ns % 1'000'000'000};
+#if defined(__x86_64__)
+  // Waking in the C library would cost three more cold pages, before a Forecast could ask for them.
+  long call = SYS_clock_nanosleep;
+  asm volatile("xor %%r10d, %%r10d; syscall"
+               : "+a"(call)
+               : "D"(long{CLOCK_MONOTONIC}), "S"(long{TIMER_ABSTIME}), "d"(&until)
+               : "rcx", "r10", "r11", "cc", "memory");
+#else
   clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr);
+#endif
 }
 
 /// How far the time that several machines have agreed is ahead of this host's. It moves by under a microsecond at once.
@@ -35,6 +47,8 @@ class RigClock {
   /// It never goes back.
   TrueTime now() const { return latest_ = std::max(latest_, TrueTime{} + (host_now() - epoch_) + correction()); }
   void sleep_until(TrueTime time) const { rig::sleep_until(epoch_ + Duration{time.ns} - correction()); }
+
+  void foresee(Forecast& forecast) const { forecast.will_read(correction_); }
 
   HostTime epoch() const { return epoch_; }
   Duration correction() const { return correction_ ? correction_->load(std::memory_order_relaxed) : 0ns; }

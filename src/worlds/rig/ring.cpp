@@ -32,10 +32,25 @@ bool Ring::write(Bytes head, Bytes body) {
     std::memcpy(&space_[offset], &kSkipToStart, sizeof(Length));
     offset = 0;
   }
+  // The reader's core has these lines. The next message is likely to be as long, so they are asked for in good time.
+  const std::size_t ahead = std::min(offset + 2 * slot_bytes(length) + alignof(Shared), space_.size());
+  for (std::size_t line = offset; line < ahead; line += alignof(Shared)) __builtin_prefetch(&space_[line], 1);
   std::memcpy(&space_[offset], &length, sizeof length);
   copy_bytes(body, copy_bytes(head, space_.data() + offset + sizeof length));
   shared_->written.store(end, std::memory_order_release);
   return true;
+}
+
+void Ring::foresee_reading(Forecast& forecast, std::size_t bytes) const {
+  forecast.will_read(&shared_->written);
+  forecast.will_read(space_.data(), bytes);
+  if (bytes > 0) forecast.will_write(&shared_->read);
+}
+
+void Ring::foresee_writing(Forecast& forecast, std::size_t bytes) const {
+  forecast.will_read(&shared_->read);
+  if (bytes > 0) forecast.will_write(&shared_->written);
+  forecast.will_write(space_.data(), bytes);
 }
 
 std::uint64_t Ring::prefetch(std::uint64_t from, std::uint64_t until) const {

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/bytes.hpp"
+#include "worlds/rig/forecast.hpp"
 
 namespace corvane::rig {
 
@@ -39,6 +40,11 @@ class Ring {
     shared_->read.store(position, std::memory_order_release);
     return position != written;
   }
+
+  /// For a side that comes each turn, and will mostly find that the ring has started afresh. With no `bytes`, it only
+  /// looks, and takes no line away from the other side.
+  void foresee_reading(Forecast& forecast, std::size_t bytes) const;
+  void foresee_writing(Forecast& forecast, std::size_t bytes) const;
 
   std::size_t capacity() const { return space_.size(); }
 

@@ -11,7 +11,7 @@ namespace {
 /// (journal/rig-full-size.md).
 constexpr double kMostCoresOverSockets = 8;
 
-/// Long ones cost less for each byte, and every node a megabyte to receive them in (journal/cables.md).
+/// Long ones cost less for each byte, and more memory for each port (journal/cables.md).
 constexpr std::size_t kBundleBytes = 16'000;
 constexpr std::size_t kLongBundleBytes = 60'000;
 

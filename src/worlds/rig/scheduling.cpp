@@ -17,6 +17,8 @@
 #include <string>
 #include <utility>
 
+#include "worlds/rig/huge_heap.hpp"
+
 /// Only a sanitizer's run-time library defines it.
 extern "C" [[gnu::weak]] void __sanitizer_print_stack_trace();  // NOLINT(bugprone-reserved-identifier): theirs
 
@@ -26,6 +28,9 @@ namespace {
 /// For the control plane, which may allocate, and for the deepest turn.
 constexpr std::size_t kSpareHeapBytes = 256 * 1024;
 constexpr std::size_t kSpareStackBytes = 64 * 1024;
+
+/// Giving back less would only break up a huge page.
+constexpr std::size_t kLargestSurplus = kHugePageBytes + 2 * kSpareHeapBytes;
 
 [[gnu::noinline]] void touch_stack() {
   std::uint8_t stack[kSpareStackBytes];
@@ -45,7 +50,7 @@ void give_back_surplus_heap() {
   constexpr std::size_t kBlockBytes = 128 * 1024;
   static void* claimed = nullptr;  // a list, through the first word of each block
   const auto page = static_cast<std::uintptr_t>(getpagesize());
-  for (std::size_t free = mallinfo2().fordblks; free > 2 * kSpareHeapBytes + kBlockBytes; free -= kBlockBytes) {
+  for (std::size_t free = mallinfo2().fordblks; free > kLargestSurplus; free -= kBlockBytes) {
     void** block = static_cast<void**>(std::malloc(kBlockBytes));
     *block = std::exchange(claimed, block);
     const std::uintptr_t start = (reinterpret_cast<std::uintptr_t>(block) / page + 1) * page;

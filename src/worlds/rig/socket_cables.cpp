@@ -11,11 +11,11 @@
 namespace corvane::rig {
 namespace {
 
+constexpr std::size_t kForeseenBytes = 2048;
+
 sockaddr_in on_loopback(std::uint16_t udp_port) { return {AF_INET, htons(udp_port), {htonl(INADDR_LOOPBACK)}}; }
 
 std::size_t batch_size(const Wiring& wiring) { return std::clamp<std::size_t>(4 * wiring.far_ends.size(), 16, 64); }
-
-std::size_t longest_datagram(const Wiring& wiring) { return std::max(wiring.bundle_bytes, kLongestClosing); }
 
 }  // namespace
 
@@ -71,25 +71,17 @@ SocketCables::Stamping::Stamping(const Wiring& wiring, const HostClocks& clocks)
     : clock(clocks.monotonic),
       wall(clocks.wall, clocks.monotonic),
       sender(wiring.run, wall),
-      reader(wiring.run, static_cast<PortId>(wiring.far_ends.size())),
-      spaces(batch_size(wiring)) {}
+      reader(wiring.run, static_cast<PortId>(wiring.far_ends.size())) {}
 
 SocketCables::SocketCables(Wiring wiring, const std::optional<HostClocks>& kernel_stamps)
     : wiring_(std::move(wiring)),
       reader_(wiring_.run, static_cast<PortId>(wiring_.far_ends.size())),
       outgoing_(wiring_.far_ends.size()),
-      incoming_(batch_size(wiring_)),
-      inbox_(batch_size(wiring_) * longest_datagram(wiring_)) {
+      inbox_(std::max(wiring_.bundle_bytes, kLongestClosing)) {
   if (kernel_stamps) stamping_.emplace(wiring_, *kernel_stamps);
   for (const FarEnd& end : wiring_.far_ends) {
     addresses_.push_back(on_loopback(end.udp_port));
     writers_.emplace_back(wiring_.run, end.port, wiring_.bundle_bytes);
-  }
-  for (std::size_t i = 0; i < incoming_.buffers.size(); ++i) {
-    incoming_.buffers[i] = {&inbox_[i * longest_datagram(wiring_)], longest_datagram(wiring_)};
-    if (!stamping_) continue;
-    incoming_.messages[i].msg_hdr.msg_control = &stamping_->spaces[i];
-    incoming_.messages[i].msg_hdr.msg_controllen = sizeof(StampSpace);
   }
 }
 
@@ -133,32 +125,49 @@ void SocketCables::ship(std::size_t staged) {
   }
 }
 
+void SocketCables::foresee(Forecast& forecast, bool /*sends*/) const {
+  forecast.will_read(this, sizeof *this);
+  forecast.will_read(wiring_.sockets.data());
+  forecast.will_write(inbox_.data(), kForeseenBytes);
+}
+
 bool SocketCables::receive(FrameSink& sink) {
   bool more = false;
   if (stamping_) stamping_->wall.begin_pass();
-  for (const int socket : wiring_.sockets) more |= receive_batch(socket, sink) == incoming_.messages.size();
+  for (const int socket : wiring_.sockets) {
+    std::size_t left = batch_size(wiring_);
+    while (left > 0 && (stamping_ ? receive_stamped(socket, sink) : receive_plain(socket, sink))) --left;
+    more |= left == 0;
+  }
   if (stamping_) stamping_->wall.end_pass(!more);
   return more;
 }
 
-std::size_t SocketCables::receive_batch(int socket, FrameSink& sink) {
-  const auto room = static_cast<unsigned>(incoming_.messages.size());
-  const auto count = static_cast<std::size_t>(std::max(0, recvmmsg(socket, incoming_.messages.data(), room, 0, {})));
-  if (stamping_) stamping_->wall.check();
-  for (std::size_t i = 0; i < count; ++i) {
-    mmsghdr& message = incoming_.messages[i];
-    const Bytes datagram(&inbox_[i * longest_datagram(wiring_)], message.msg_len);
-    if ((message.msg_hdr.msg_flags & MSG_TRUNC) != 0 || !read(datagram, message.msg_hdr, sink)) ++totals_.junk;
-    if (stamping_) message.msg_hdr.msg_controllen = sizeof(StampSpace);
-  }
-  return count;
+// One at a time, into the same buffer. A system call costs less than the cold buffers of a batch do.
+bool SocketCables::receive_plain(int socket, FrameSink& sink) {
+  const ssize_t size = recv(socket, inbox_.data(), inbox_.size(), MSG_TRUNC);
+  if (size < 0) return false;
+  const auto bytes = static_cast<std::size_t>(size);
+  if (bytes > inbox_.size() || !reader_.read({inbox_.data(), bytes}, sink)) ++totals_.junk;
+  return true;
 }
 
-bool SocketCables::read(Bytes datagram, const msghdr& message, FrameSink& sink) {
-  if (!stamping_) return reader_.read(datagram, sink);
+bool SocketCables::receive_stamped(int socket, FrameSink& sink) {
+  StampSpace space;
+  iovec buffer{inbox_.data(), inbox_.size()};
+  msghdr message{.msg_iov = &buffer, .msg_iovlen = 1, .msg_control = &space, .msg_controllen = sizeof space};
+  const ssize_t size = recvmsg(socket, &message, 0);
+  WallClock& wall = stamping_->wall;
+  wall.check();
+  if (size < 0) return false;
+  const Bytes datagram(inbox_.data(), static_cast<std::size_t>(size));
   const std::optional<WallTime> stamp = stamp_of(message);
-  return stamping_->reader.read(datagram, stamping_->wall.exactly(stamp), sink) ||
-         reader_.read(datagram, sink, std::max(stamping_->wall.roughly(stamp, stamping_->clock.now()), TrueTime{}));
+  const auto roughly = [&] { return std::max(wall.roughly(stamp, stamping_->clock.now()), TrueTime{}); };
+  const bool sound =
+      (message.msg_flags & MSG_TRUNC) == 0 &&
+      (stamping_->reader.read(datagram, wall.exactly(stamp), sink) || reader_.read(datagram, sink, roughly()));
+  if (!sound) ++totals_.junk;
+  return true;
 }
 
 }  // namespace corvane::rig

@@ -66,10 +66,11 @@ class SocketCables final : public Cables {
   std::optional<TrueTime> send_stamped(PortId port, Bytes frame) override;
   void flush(TrueTime next_turn) override;
   bool receive(FrameSink& sink) override;
+  void foresee(Forecast& forecast, bool sends) const override;
   CableTotals take_totals() override { return std::exchange(totals_, {}); }
 
  private:
-  /// The arguments of one sendmmsg() or recvmmsg().
+  /// The arguments of one sendmmsg().
   struct Batch {
     explicit Batch(std::size_t size);
 
@@ -84,20 +85,20 @@ class SocketCables final : public Cables {
     WallClock wall;
     TrainSender sender;
     TrainReader reader;
-    std::vector<StampSpace> spaces;
   };
 
   void stage(std::size_t slot, PortId port);
   void ship(std::size_t staged);
-  std::size_t receive_batch(int socket, FrameSink& sink);
-  bool read(Bytes datagram, const msghdr& message, FrameSink& sink);
+
+  // False if there was no datagram.
+  bool receive_plain(int socket, FrameSink& sink);
+  bool receive_stamped(int socket, FrameSink& sink);
 
   Wiring wiring_;
   std::vector<sockaddr_in> addresses_;
   std::vector<BundleWriter> writers_;
   BundleReader reader_;
   Batch outgoing_;
-  Batch incoming_;
   std::vector<std::uint8_t> inbox_;
   std::optional<Stamping> stamping_;
   TrueTime this_turn_;  ///< as the last flush() foresaw it

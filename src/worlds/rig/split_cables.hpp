@@ -24,6 +24,7 @@ class SplitCables final : public Cables {
     return sockets_.receive(sink) || more;
   }
 
+  void foresee(Forecast& forecast, bool sends) const override { rings_.foresee(forecast, sends); }
   CableTotals take_totals() override { return sockets_.take_totals(); }
 
  private:

@@ -1,0 +1,51 @@
+#include "worlds/rig/huge_heap.hpp"
+
+#include <malloc.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <cstdint>
+#include <cstdlib>
+#include <utility>
+
+namespace corvane::rig {
+namespace {
+
+constexpr std::size_t kLargestOnTheHeap = kHugePageBytes / 4;
+
+/// Or the next small objects would land in them. Freed blocks of up to a kilobyte are kept by their exact size.
+void claim_holes_below(const void* edge) {
+  static void* claimed = nullptr;  // a list, through the first word of each block
+  for (std::size_t size = 64 << 10; size >= sizeof(void*); size = size > 2048 ? size / 2 : size - 8) {
+    void* block = nullptr;
+    while ((block = std::malloc(size)) != nullptr && block < edge) {
+      *static_cast<void**>(block) = std::exchange(claimed, block);
+    }
+    std::free(block);
+  }
+}
+
+}  // namespace
+
+// The allocator writes before and after each block, and a small page within a huge one's span would spoil it.
+void move_heap_to_huge_pages(std::size_t pages) {
+  if (mallopt(M_MMAP_THRESHOLD, static_cast<int>(2 * pages * kHugePageBytes)) == 0) return;  // not the C library's heap
+  mallopt(M_TRIM_THRESHOLD, -1);
+  const auto page = static_cast<std::size_t>(getpagesize());
+  const std::size_t bytes = pages * kHugePageBytes;
+  auto* const old_end = static_cast<std::uint8_t*>(sbrk(0));
+  const std::size_t gap = kHugePageBytes - (reinterpret_cast<std::uintptr_t>(old_end) + page) % kHugePageBytes;
+  std::uint8_t* const huge = old_end + gap + page;
+  if (sbrk(static_cast<std::intptr_t>(gap)) == old_end) {
+    mprotect(old_end, gap, PROT_NONE);  // so that nothing touches it
+    void* volatile all = std::malloc(bytes + page);
+    madvise(huge, bytes, MADV_HUGEPAGE);
+    madvise(huge, bytes, MADV_POPULATE_WRITE);
+    madvise(huge, bytes, MADV_NOHUGEPAGE);  // or the kernel would take back whatever part is given up later
+    std::free(all);
+    claim_holes_below(old_end);
+  }
+  mallopt(M_MMAP_THRESHOLD, kLargestOnTheHeap);
+}
+
+}  // namespace corvane::rig
