@@ -182,7 +182,8 @@ def test_a_straggler_with_no_excuse(forged):
 
 def test_a_straggler_that_had_no_show_time_when_asked_but_had_it_long_before_the_sample(tmp_path):
     scenario = """duration = "9s"
-        event = [{ at = "7s", do = "swap-route", node = "bar-amp", stream = "fills", together = true }]"""
+        event = [{ at = "0s", for = "3s", do = "cut", node = "bar-amp", traffic = "timing" },
+                 { at = "7s", do = "swap-route", node = "bar-amp", stream = "fills", together = true }]"""
     forged = Forgery(rehearse(tmp_path, CLUB, scenario, "--sim"), tmp_path)
     request = forged.find("controller", "request")[0]
     request[6] = ahead = 5_200_000_000
