@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 #include <sys/un.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -27,6 +28,7 @@ int with_name(const PlantAddress& plant, const Descriptor& socket, int (*call)(i
               static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + 1 + size));
 }
 
+/// A call with a time limit is interrupted when its process is paused and resumed, so each must be made again.
 void set_patience(const Descriptor& socket, timeval patience) {
   for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO}) {
     setsockopt(socket.number(), SOL_SOCKET, option, &patience, sizeof patience);
@@ -43,7 +45,7 @@ bool is_trusted(const Descriptor& connection) {
 /// A message ends where its side of the connection does.
 void send_message(const Descriptor& socket, std::string_view text) {
   while (!text.empty()) {
-    const ssize_t sent = send(socket.number(), text.data(), text.size(), MSG_NOSIGNAL);
+    const ssize_t sent = TEMP_FAILURE_RETRY(send(socket.number(), text.data(), text.size(), MSG_NOSIGNAL));
     if (sent < 0) break;
     text.remove_prefix(static_cast<std::size_t>(sent));
   }
@@ -53,7 +55,7 @@ void send_message(const Descriptor& socket, std::string_view text) {
 std::optional<std::string> receive_message(const Descriptor& socket, std::size_t longest) {
   std::string text;
   for (std::array<char, 16 * 1024> chunk; text.size() <= longest;) {
-    const ssize_t size = recv(socket.number(), chunk.data(), chunk.size(), 0);
+    const ssize_t size = TEMP_FAILURE_RETRY(recv(socket.number(), chunk.data(), chunk.size(), 0));
     if (size == 0 && !text.empty()) return text;
     if (size <= 0) break;
     text.append(chunk.data(), static_cast<std::size_t>(size));
