@@ -54,9 +54,24 @@ at the machine's door when **over half of the cores were each withheld for over 
   task, so our own load cannot pass for a stall, and one stalled core excuses nothing.
 - Every missed deadline of the run must be explained, and every violation must be a plain gap. One wrong, repeated or
   unreported packet fails the test, as does any other promise.
-- Where the old test gave the plant 100 ms of a running machine, the new one gives it the same, and only 50 around a pause.
 - What was excused is printed at the end of the tests.
 - [test_host.py](../tests/blackbox/test_host.py) stops a plant with and without the witness, and demands a failure for the
-  second. It also demands that five stops of 45 ms in half a second cost nothing, which the old tests tried only by luck.
+  second. It also demands that five stops of 45 ms and two of 75 cost nothing, which the old tests tried only by luck.
 
-The tests with real peers on the native world compare recordings, and have no such allowance. A long pause can still fail them.
+## What a second reader found
+
+The first version was **laxer** in two places, and the reader showed both on a running club.
+
+- The old tests were wrong only for pauses of 85 ms or more. Between 51 and 85 they rightly demanded no gap, and the rule now
+  excused a plant that was slow to catch up. A rule of 75 ms would not do: the witness undercounts a pause that comes in
+  slivers, and Stenholt needs 25 to 35 ms of its own. So the stops of 75 ms above were added, on both kinds of cable.
+- A running plant's counters date only the last gap, so one pause hid an earlier lateness of ours. Each test that reads them
+  now also ends by judging the evidence, or is back as it was.
+
+Hogs at every priority on every core, and 8 GiB of page churn, excused nothing. The failures at the top of this page had no
+witness, so that pauses caused them is inferred, and one, of full-size Stenholt, was probably ours.
+
+Stopping the whole suite for 120 ms every 11 s, witness and all, tried the rule on every test. It also found a real fault:
+a command that was paused while it waited for the plant gave up, where it should have asked again.
+
+The tests of the native world, of the console and of the guide have no such allowance. A long pause can still fail them.

@@ -1,8 +1,8 @@
 """When the machine itself stood still, by the word of a witness that is no part of the product.
 
 A virtual machine may be stopped for longer than the latency, and nothing plays through that. So a test lets a packet
-be missed in one case: of the 100 ms before its deadline, most cores were withheld for over half. The plant is then held
-to 50 ms of running, where it is otherwise allowed all 100. Each such case is printed at the end (journal/stopped-machine.md).
+be missed in one case: of the 100 ms before its deadline, most cores were withheld for over half. Each such case is
+printed at the end. test_host.py holds the plant to the shorter pauses that this would excuse (journal/stopped-machine.md).
 """
 
 import os

@@ -57,7 +57,10 @@ class Plant:
         return next((route for route in self.status()["routes"] if route["receiver"] == receiver), None)
 
     def harmed(self, receiver=None):
-        """The routes that have had a gap, unless the machine made every one."""
+        """The routes that have had a gap, unless the machine could have made them all.
+
+        Counters do not date each gap, so a test that asks this must also end with `assert_holds` on the evidence.
+        """
         status = self.status()
         routes = [route for route in status["routes"] if route["gaps"] and receiver in (None, route["receiver"])]
         return [route for route in routes if not HOST.made_all_gaps(route, status["running_s"])]

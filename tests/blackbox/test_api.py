@@ -9,7 +9,7 @@ import contract
 import pytest
 from live import eventually
 from patching import add, patchable, playing, remove
-from product import corvane
+from product import Run, corvane
 
 pytestmark = pytest.mark.realtime
 
@@ -19,8 +19,10 @@ WEDGES = ["wedge-1", "wedge-2", "wedge-3"]
 
 @pytest.fixture(scope="module")
 def room(tmp_path_factory):
-    with patchable(tmp_path_factory.mktemp("room")) as both:
-        yield both
+    folder = tmp_path_factory.mktemp("room")
+    with patchable(folder, "--out", folder / "out") as (plant, api):
+        yield plant, api
+        Run(folder / "out", *plant.interrupt(), "").assert_holds("play", "gaps")
 
 
 @pytest.fixture

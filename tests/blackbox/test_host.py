@@ -23,22 +23,28 @@ def stop(plant, seconds, *others):
         os.kill(other, signal.SIGCONT)
 
 
-def night_with(folder, meddle):
-    with running("rehearse", CLUB, as_file('duration = "6s"', folder / "night.toml"), "--out", folder / "out") as plant:
+def night_with(folder, meddle, *options):
+    night = as_file('duration = "6s"', folder / "night.toml")
+    with running("rehearse", CLUB, night, "--out", folder / "out", *options) as plant:
         eventually(plant.is_playing)
         meddle(plant)
         return Run(folder / "out", *plant.wait(), "")
 
 
-def test_the_plant_catches_up_after_each_of_a_run_of_short_stops(tmp_path):
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="catching up this fast needs 4 cores")
+@pytest.mark.parametrize("cables", ["sockets", "memory"])
+def test_a_stop_that_the_latency_has_room_for_costs_nothing(tmp_path, cables):
+    """The witness runs on, so these are not excused, as the machine's own stops of this length would be."""
+
     def stutter(plant):
-        for _ in range(5):
-            stop(plant, 0.045)
-            time.sleep(0.055)
+        for stopped, then in [(0.045, 0.055)] * 5 + [(0.075, 0.3)] * 2:
+            stop(plant, stopped)
+            time.sleep(then)
 
-    night_with(tmp_path, stutter).assert_holds("play", "gaps")
+    night_with(tmp_path, stutter, "--cables", cables).assert_holds("play", "gaps")
 
 
+@pytest.mark.skipif(not os.path.exists("/proc/self/schedstat"), reason="the witness needs the kernel's schedstat")
 def test_a_stop_is_the_machines_only_if_the_witness_stood_still_too(tmp_path, monkeypatch):
     def stop_twice(plant):
         stop(plant, 0.15, HOST.witness.pid)

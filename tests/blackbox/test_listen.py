@@ -1,4 +1,4 @@
-"""Judges what the speakers really fired, from the --listen files alone: no evidence, no checker, no product code."""
+"""Judges what the speakers really fired, from the --listen files. The report is asked only when the machine stood still."""
 
 import struct
 import wave

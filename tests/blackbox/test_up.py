@@ -26,7 +26,7 @@ def test_a_cut_on_one_leg_shows_on_that_leg_and_makes_no_gap(plant):
     assert plant.fault("cut", "link=wedge-1.red", "traffic=media", "for=300ms")["targets"] == 1
     eventually(lambda: plant.route_to("wedge-1")["red"]["lost"] > 200)
     route = plant.route_to("wedge-1")
-    assert route["blue"]["lost"] <= route["gaps"] and not plant.harmed("wedge-1")
+    assert route["blue"]["lost"] == 0 and route["gaps"] == 0
 
 
 def test_a_cut_on_both_legs_shows_as_a_gap_with_its_cause(plant):
