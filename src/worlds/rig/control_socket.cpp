@@ -35,11 +35,21 @@ void set_patience(const Descriptor& socket, timeval patience) {
   }
 }
 
-bool is_trusted(const Descriptor& connection) {
+std::optional<uid_t> user_behind(const Descriptor& connection) {
   ucred peer{};
   socklen_t size = sizeof peer;
-  return getsockopt(connection.number(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
-         (peer.uid == geteuid() || peer.uid == 0);
+  if (getsockopt(connection.number(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return std::nullopt;
+  return peer.uid;
+}
+
+bool is_trusted(const Descriptor& connection) {
+  const std::optional<uid_t> user = user_behind(connection);
+  return user == geteuid() || user == uid_t{0};
+}
+
+bool is_another_users(const PlantAddress& plant) {
+  const Descriptor knock(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  return with_name(plant, knock, connect) == 0 && user_behind(knock) != geteuid();
 }
 
 /// A message ends where its side of the connection does.
@@ -105,12 +115,16 @@ std::vector<PlantAddress> running_plants() {
   for (std::string line; std::getline(sockets, line);) {
     if (std::regex_search(line, match, listener)) plants.push_back({std::stoi(match[1]), match[2] != "up", match[3]});
   }
+  if (geteuid() != 0) std::erase_if(plants, is_another_users);
   std::ranges::sort(plants, {}, &PlantAddress::launcher);
   return plants;
 }
 
 Result<PlantAddress> choose_plant(std::vector<PlantAddress> plants, const std::string& wanted) {
-  if (plants.empty()) return fail("no plant is running on this machine. Start one with `corvane up SHOW`");
+  if (plants.empty()) {
+    return fail("no plant is running on this machine{}. Start one with `corvane up SHOW`",
+                geteuid() == 0 ? "" : " as this user");
+  }
   const std::string all = list(plants);
   std::erase_if(plants, [&](const PlantAddress& plant) {
     return !wanted.empty() && wanted != plant.show && wanted != std::to_string(plant.launcher);

@@ -37,6 +37,7 @@ class ControlSocket {
   std::jthread thread_;
 };
 
+/// Those that would answer this user.
 std::vector<PlantAddress> running_plants();
 
 /// `wanted` is a show's name or a launcher's process id. Without it there must be only one that could be meant.

@@ -29,6 +29,16 @@ TEST(ControlSocket, NobodyIsAnsweredByAnotherUsersPlant) {
   EXPECT_THAT(answer.error().message, HasSubstr("another user's"));
 }
 
+TEST(ControlSocket, AnOrdinaryUserIsOfferedOnlyTheirOwnPlants) {
+  const auto nothing = [](const std::string&) { return ""; };
+  const auto roots = ControlSocket::open({getpid(), false, "root's"}, nothing);
+  if (geteuid() != 0 || seteuid(1003) != 0) GTEST_SKIP() << "only root can be two users";
+  const auto own = ControlSocket::open({getpid(), true, "my own"}, nothing);
+  const Result<PlantAddress> chosen = choose_plant(running_plants(), std::to_string(getpid()));
+  ASSERT_EQ(seteuid(0), 0);
+  EXPECT_EQ(chosen.value().show, "my own");
+}
+
 TEST(ControlSocket, TwoPlantsMustBeToldApart) {
   const std::vector<PlantAddress> plants{{10, false, "club"}, {11, false, "arena"}};
   EXPECT_THAT(choose_plant(plants, "").error().message, HasSubstr("--plant 11"));
