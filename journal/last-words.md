@@ -52,6 +52,7 @@ is always slow would let none through.
 We first thought that a new leader could not do the same, since it does not know who was armed. But it can ask. It keeps the tables of an
 overdue scene back until each receiver obeys it, so that no paused leader can arm one meanwhile, or for 150 ms if one is away. Those that
 lack the cue get one new sample. If that is all of them, the scene has simply moved; otherwise they are named late, but are together.
+Our first version also brought a later scene *forward* to its new sample, past three that the receiver was armed for. Seed 8100522 of the swarm found it.
 To have late receivers round up to a common quarter of a second needs no asking, but splits them whenever their tables straddle one. Not built.
 
 ## A swap whose stream is slow to come

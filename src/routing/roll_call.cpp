@@ -79,7 +79,10 @@ void RollCall::regroup(Leader leader, ShowTime time, Duration lead) {
 
   for (const auto& [order, tickets] : scenes) {
     Ticket anew = tickets.begin()->second;
-    anew.at = whole_millisecond_after(time += lead);
+    // Never sooner than it was, or it would pass the scenes that a receiver is armed for.
+    anew.at = whole_millisecond_after(time + lead);
+    for (const auto& [device, ticket] : tickets) anew.at = std::max(anew.at, ticket.at);
+    time = media::time_of(*anew.at);
     std::vector<std::size_t> devices;
     for (const auto& [device, ticket] : tickets) {
       Ledger& ledger = stations_[device].ledger;

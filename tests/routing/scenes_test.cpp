@@ -90,6 +90,19 @@ TEST_F(InheritedScenes, TheyKeepTheirOrderAndComeBeforeANewOne) {
   EXPECT_EQ(playing(1), Feeds{stereo(2, 7)});
 }
 
+TEST_F(InheritedScenes, OneThatIsStillAheadIsNotBroughtBeforeThoseThatARackIsArmedFor) {
+  for (int mix = 4; mix < 8; ++mix) ask(Patch{{add(0, 2, mix)}, true}, 20ms);
+  model.node(0).cut = {true, true};
+  const Reply recall = ask(RecallScene{"encore"}, 20ms);
+  model.controller().power_off();
+  model.run_for(200ms);
+  model.node(0).cut = {};
+  model.controller().power_on();
+  EXPECT_EQ(outcome_after(2s, recall), Outcome::acknowledged);
+  EXPECT_EQ(model.node(0).last_switch, recall.at);
+  EXPECT_EQ(playing(0), Feeds{stereo(2, 1)});
+}
+
 TEST_F(Scenes, AStoreThatIsAlwaysSlowStillLetsARecallThrough) {
   model.store().slowness = 900ms;
   EXPECT_EQ(ask(RecallScene{"encore"}, 10s).outcome, Outcome::acknowledged);
