@@ -89,8 +89,9 @@ class Claim {
   void judge_switch(std::int64_t stamp) const {
     if (request_.settled.at(rack_.node).late) {
       const bool knew_no_time = contains(rack_.without_time, (step_.may + kStartUp).ns);
-      if (!knew_no_time &&
-          !intersects(rack_.intent.out_of_touch(), between(request_.accepted - kSettled, request_.closed))) {
+      const bool store_failed = intersects(hearing_.history.store_outages(), wait());
+      if (!knew_no_time && !store_failed &&
+          !intersects(out_of_reach(hearing_, rack_.node), between(request_.accepted - kSettled, request_.closed))) {
         complain("it missed the scene's sample, though nothing kept the controller from it");
       }
       return;

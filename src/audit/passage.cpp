@@ -47,8 +47,12 @@ Spans blocked(const Hearing& hearing, const std::vector<show::Hop>& path, wire::
 }
 
 Spans out_of_touch(const Hearing& hearing, NodeId device) {
+  return out_of_reach(hearing, device) + prolonged(hearing.history.store_outages(), kTakeOver);
+}
+
+Spans out_of_reach(const Hearing& hearing, NodeId device) {
   const std::vector<NodeId> controllers = controllers_of(hearing.show);
-  Spans apart = prolonged(hearing.history.store_outages(), kTakeOver);
+  Spans apart;
   // It is not known which of several leads, so trouble with any one counts until another has had time to take over.
   Spans with_all(Span{-kForever, kForever});
   for (const NodeId controller : controllers) {

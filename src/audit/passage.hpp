@@ -12,6 +12,9 @@ Spans blocked(const Hearing& hearing, const std::vector<show::Hop>& path, wire::
 /// When any fault might have kept a controller and `device` from talking, on both networks.
 Spans out_of_touch(const Hearing& hearing, NodeId device);
 
+/// The same, but for outages of the store.
+Spans out_of_reach(const Hearing& hearing, NodeId device);
+
 std::vector<NodeId> controllers_of(const show::Show& show);
 
 /// When the store came back old or empty. Several controllers share one that is on none of their disks.

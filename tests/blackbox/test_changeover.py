@@ -203,7 +203,8 @@ def etcd_was_down(tmp_path, at, disk="kept"):
 def test_a_straggler_is_excused_by_a_declared_outage_of_etcd_only_at_that_time(forged, tmp_path):
     forged.find("controller", "settled", 9, 10)[0][4] = 1
     forged.check(*etcd_was_down(tmp_path, 8.5)).assert_holds(*ROUTE_PROMISES)
-    assert "missed the scene's sample" in forged.check(*etcd_was_down(tmp_path, 12)).stdout
+    for at in (7, 12):
+        assert "missed the scene's sample" in forged.check(*etcd_was_down(tmp_path, at)).stdout
 
 
 def test_a_change_of_mind_is_excused_only_if_etcd_lost_its_disks_in_between(forged, tmp_path):
