@@ -31,7 +31,6 @@ def night_with(folder, meddle, *options):
         return Run(folder / "out", *plant.wait(), "")
 
 
-@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="catching up this fast needs 4 cores")
 @pytest.mark.parametrize("cables", ["sockets", "memory"])
 def test_a_stop_that_the_latency_has_room_for_costs_nothing(tmp_path, cables):
     """The witness runs on, so these are not excused, as the machine's own stops of this length would be."""

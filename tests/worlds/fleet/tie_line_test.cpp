@@ -184,7 +184,7 @@ TEST(TieLine, RecoversFromAStallWithLittleBandwidthToSpare) {
     path.stalled = {Way::direct};
     path.carry(300ms);
     path.stalled.clear();
-    path.carry(12s);
+    path.carry(spare < 1.5 ? 3s : 1s);
     const std::uint64_t detoured = path.log().detoured;
     path.carry(100ms);
     EXPECT_EQ(path.log().detoured, detoured) << spare;
