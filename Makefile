@@ -27,8 +27,10 @@ packages:
 $(BUILD)/build.ninja: | packages
 	cmake -S . -B $(BUILD) -G Ninja
 
+# Left by sudo, CMake's list of the files would be root's, and would stop the user's next `make deb` or `make test`.
 install: corvane
 	DESTDIR="$(DESTDIR)" cmake --install $(BUILD) --prefix "$(PREFIX)" --strip
+	@rm -f $(BUILD)/install_manifest.txt
 
 deb: corvane
 	cd $(BUILD) && cpack
