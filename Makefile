@@ -84,7 +84,7 @@ sanitized = CORVANE=$(abspath $(BUILD))-$(1)/corvane tools/sanitize out/sanitize
 sanitize: $(BUILD)-address/build.ninja $(BUILD)-thread/build.ninja
 	cmake --build $(BUILD)-address -j $(JOBS)
 	$(call sanitized,address) ctest --test-dir $(BUILD)-address -j $(JOBS) --output-on-failure
-	$(call sanitized,address) $(PYTHON) -m pytest -m 'not realtime and not soak' \
+	$(call sanitized,address) $(PYTHON) -m pytest -m 'not realtime and not soak' -n $(JOBS) \
 	  $(call blackbox_files,bad_input plan pcap check listen api_access)
 	cmake --build $(BUILD)-thread -j $(JOBS) --target corvane $(patsubst %,%_test,physics worlds api store plant)
 	$(call sanitized,thread) ctest --test-dir $(BUILD)-thread -j $(JOBS) --output-on-failure \
