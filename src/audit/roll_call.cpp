@@ -113,10 +113,25 @@ Span RollCall::span_of(const show::MachineFault& fault, show::MachineId of,
                  std::min(std::ranges::min(silences, {}, &evidence::Silence::until).until, until + kOutsideDating));
 }
 
+// Each node meets its disk at its first power-up once the machine is back, which the scenario may put off.
+void RollCall::add_lost_disks(const show::MachineFault& fault, History& history) const {
+  for (NodeId node = 0; node < placement().size(); ++node) {
+    if (!hits(fault, placement()[node])) continue;
+    const TrueTime died = start_of(span_of(fault, placement()[node]));
+    const auto back = std::ranges::find_if(
+        stays_, [&](const Stay& stay) { return stay.log.machine == placement()[node] && stay.log.joined > died; });
+    if (back == stays_.end()) continue;
+    const std::vector<Span>& lives = history.node(node).lives;
+    const auto life = std::ranges::lower_bound(lives, back->log.joined, {}, start_of);
+    if (life != lives.end()) history.note_disk(node, {.disk = fault.disk}, start_of(*life));
+  }
+}
+
 void RollCall::add_fault(const show::MachineFault& fault, const show::Show& show, History& history) const {
   for (NodeId node = 0; node < placement().size() && fault.kind == Kind::pause; ++node) {
     if (hits(fault, placement()[node])) history.add_outside(node, show::Freeze{}, span_of(fault, placement()[node]));
   }
+  if (fault.disk != show::DiskState::kept) add_lost_disks(fault, history);
   // A frame is stamped by the time that it bears, so a slow path between machines never reaches a clock.
   const show::TrafficSet untimed{static_cast<std::uint8_t>(~show::TrafficSet::only(wire::Traffic::timing).bits)};
   const Span as_recorded = between(TrueTime{} + fault.at, fault.length ? TrueTime{} + fault.at + *fault.length : end_);

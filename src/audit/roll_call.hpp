@@ -44,6 +44,7 @@ class RollCall {
   Span span_of(const show::MachineFault& fault, show::MachineId of, std::optional<show::MachineId> heard_by = {}) const;
   void add_conducted(const Stay& stay, History& history, Report& report) const;
   void add_loss(const Stay& stay, History& history, Report& report) const;
+  void add_lost_disks(const show::MachineFault& fault, History& history) const;
   void add_fault(const show::MachineFault& fault, const show::Show& show, History& history) const;
 
   const std::string& name_of(const Stay& stay) const { return stay.log.machines[stay.log.machine]; }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "show/fault.hpp"
 
 namespace corvane::show {
 
@@ -41,6 +42,7 @@ struct MachineFault {
   std::optional<Duration> length;
   std::vector<MachineId> machines;  ///< for a partition, one of its two sides
   Duration delay{};                 ///< of all that they send
+  DiskState disk{};                 ///< on which they come back from a power-off
 };
 
 }  // namespace corvane::show

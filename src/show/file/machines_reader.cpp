@@ -72,6 +72,7 @@ MachineFault read_machine_fault(Table& block, std::span<const std::string> names
   }
   // A machine that comes back says so itself, in a folder of its own.
   if (fault.kind != MachineFault::Kind::power_off) block.read("for", fault.length, 1ns, kLongestRun);
+  if (fault.kind == MachineFault::Kind::power_off) fault.disk = read_disk(block);
   if (fault.kind == MachineFault::Kind::delay) fault.delay = block.need("by").duration(0s, 1h);
   block.find("note");
   return fault;

@@ -5,7 +5,6 @@ import json
 import os
 import pathlib
 import random
-import re
 import shutil
 import sys
 import time
@@ -100,21 +99,11 @@ def crew(asked):
     (asked.night / "clients.json").write_text(json.dumps(record))
 
 
-def for_corvane_check(run, record):
-    """It cannot be told that a machine lost its disks, so it is told so of each node that powered up on one."""
-    text = re.sub(r"(?m)^disk = .*\n", "", record)
-    for n, life in ((n, life) for n, lives in run.lives.items() for life in lives):
-        if life.disk == life.share.disk != "kept" and life is next(e for e in run.lives[n] if e.share is life.share):
-            text += f'[[event]]\nat = "{life.on}ns"\ndo = "power-on"\nnode = "{run.name(n)}"\ndisk = "{life.disk}"\n'
-    return text
-
-
 def judge(asked):
     """Needs every machine's folder, the crew's clients.json and faults.toml together in the night's folder."""
-    run, told = claims.judge(asked.night, Plant(asked.show, asked.night / "crew")), asked.night / "told.toml"
-    told.write_text(for_corvane_check(run, (asked.night / "faults.toml").read_text()))
+    run = claims.judge(asked.night, Plant(asked.show, asked.night / "crew"))
     lives = [share.folder for share in run.shares]
-    done = corvane("check", *lives, "--faults", told)
+    done = corvane("check", *lives, "--faults", asked.night / "faults.toml")
     assert done.returncode in (0, 1), done.stderr
     for impostor in asked.night.glob("machines/*/impostor"):
         run.figures["impostors"] += 1
