@@ -43,6 +43,10 @@ void Excuses::forget_before(TrueTime limit) {
   forget_in(captured_, limit);
 }
 
+void Excuses::forget_paths_to(NodeId receiver) {
+  std::erase_if(paths_, [&](const auto& entry) { return entry.first.second == receiver; });
+}
+
 Spans Excuses::excused(const Delivery& delivery) {
   if (media::is_foreign(delivery.stream)) return Spans(delivery.packets);
   const Paths& paths = paths_of(delivery);

@@ -33,6 +33,9 @@ class Excuses {
   void hear(const Testimony& testimony);
   void forget_before(TrueTime limit);
 
+  /// When more has been learnt of its joins.
+  void forget_paths_to(NodeId receiver);
+
   /// The packets of `delivery` that faults took, that its sender had no show time to send, or that its receiver was
   /// right to mute. All of a foreign stream's, because no witness saw any of them sent.
   Spans excused(const Delivery& delivery);

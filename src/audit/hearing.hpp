@@ -63,7 +63,7 @@ struct Hearing {
   std::vector<ClockTrack> clocks;
   std::vector<Spans> without_time;              ///< when each device had good reason neither to send nor to play
   std::vector<Spans> may_mute;                  ///< when one that is set to mute said unlocked
-  std::vector<std::vector<Join>> joins_of_all;  ///< by receiver, when it had all its streams to join
+  std::vector<std::vector<Join>> joins_of_all;  ///< by receiver: when it had all its streams to join, lives first
   std::map<std::pair<StreamId, NodeId>, std::vector<Join>> joins;
   std::map<StreamId, media::Format> foreign;  ///< as their receivers described them
 };

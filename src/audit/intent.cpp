@@ -22,18 +22,35 @@ Intent::Intent(Hearing& hearing, NodeId receiver) : hearing_(hearing), receiver_
   }
   stages_[TrueTime{-kForever}] = table.patch;
   out_of_touch_ = audit::out_of_touch(hearing, receiver);
-  for (const Span life : hearing.history.node(receiver).lives) {
-    // Without a controller it joins its streams only when it has show time, and has waited for one in vain.
-    const TrueTime met = first_clear(out_of_touch_, start_of(life), 1ns);
-    hearing.joins_of_all[receiver].push_back(
-        {between(start_of(life), std::min(met, start_of(life) + kLockLimit) + kTableWait)});
-  }
+  for (const Span life : hearing.history.node(receiver).lives)
+    hearing.joins_of_all[receiver].push_back({first_joins(life, start_of(life) + kLockLimit)});
   list_requests();
   if (steps_.empty()) return;
   list_losses();
   std::ranges::stable_sort(steps_, {}, &Step::may);
   allow_either_order();
   work_out_stages(std::move(table));
+}
+
+// Without a controller it joins its streams only when it has show time, and has waited for one in vain.
+Span Intent::first_joins(Span life, TrueTime has_time) const {
+  const TrueTime met = first_clear(out_of_touch_, start_of(life), 1ns);
+  return between(start_of(life), std::min(met, has_time) + kTableWait);
+}
+
+bool Intent::put_off_joins() {
+  const std::vector<Span>& lives = hearing_.history.node(receiver_).lives;
+  bool changed = false;
+  for (std::size_t life = 0; life < lives.size() && !hearing_.without_time[receiver_].empty(); ++life) {
+    const Spans waited = hearing_.without_time[receiver_] & lives[life];
+    if (waited.empty()) continue;
+    Span& asked = hearing_.joins_of_all[receiver_][life].asked;
+    const Span later = first_joins(lives[life], end_of(hull(waited)));
+    if (later.upper() <= asked.upper()) continue;
+    asked = later;
+    changed = true;
+  }
+  return changed;
 }
 
 void Intent::list_requests() {

@@ -41,7 +41,11 @@ class Intent {
   const Spans& behind() const { return behind_; }
   const Spans& out_of_touch() const { return out_of_touch_; }
 
+  /// For one that has had good reason to wait longer than usual for show time. True if that makes its joins later.
+  bool put_off_joins();
+
  private:
+  Span first_joins(Span life, TrueTime has_time) const;
   struct Share {
     Patchwork patch;
     bool certain = true;  ///< that the scene has this receiver in it

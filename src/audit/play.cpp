@@ -114,6 +114,9 @@ void PlayJudge::note_remnant(const Testimony& testimony, const evidence::RouteSt
 }
 
 void PlayJudge::judge(TrueTime until, TrueTime heard) {
+  for (auto& [node, rack] : racks_) {
+    if (rack.intent.put_off_joins()) books_.excuses.forget_paths_to(node);
+  }
   for (auto entry = ledgers_.begin(); entry != ledgers_.end();) {
     auto& [key, ledger] = *entry;
     ledger.judge(until, heard);

@@ -159,6 +159,25 @@ TEST(Changeover, AJoinThatLossHindersIsExcusedHoweverLongAfterAPowerUpInThatLoss
   EXPECT_TRUE(run.holds({Promise::play, Promise::gaps}));
 }
 
+TEST(Changeover, AJoinThatACutHindersIsExcusedHoweverLongItsReceiverWaitedForShowTime) {
+  const Rehearsal run(R"(
+    grandmaster = [{ name = "gm", switch = "core" }]
+    controller = [{ name = "controller", switch = "core" }]
+    switch = [{ name = "core" }, { name = "stage", uplink = "core" }]
+    device = [{ name = "box", kind = "stage-box", switch = "stage" },
+              { name = "amp-{1..3}", kind = "amplifier", switch = "core", outputs = 4 }]
+    stream = [{ name = "mics", from = "box" }]
+    route = [{ stream = "mics", to = "amp-1" }])",
+                      R"(
+    duration = "26s"
+    event = [{ at = "3s", do = "power-off", role = "controller" },
+             { at = "4s", for = "13s", do = "cut", node = "amp-1", traffic = "timing" },
+             { at = "4s", for = "1s", do = "power-off", node = "amp-1" },
+             { at = "16.9s", for = "5s", do = "cut", link = "stage-*.up", traffic = "control" }])");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps}));
+  EXPECT_GT(run.report().media.gaps_true, 3000);
+}
+
 TEST(Changeover, ARetryThatTheStoreHadLostIsToldTheSampleOnWhichItTrulySwitched) {
   const Rehearsal run(kShow, R"(
     duration = "8s"
