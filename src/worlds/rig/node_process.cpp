@@ -44,21 +44,33 @@ std::unique_ptr<platform::Disk> mount_disk(const show::Show& show, const Briefin
   return std::make_unique<FileDisk>(briefing.options.disks / (node.name + ".disk"), fate.state, fate.random);
 }
 
-std::unique_ptr<Cables> plug_in(const Briefing& briefing, const RigClock& clock) {
+std::unique_ptr<Cables> plug_in(const Briefing& briefing, const std::optional<HostClocks>& kernel_stamps) {
   const bool rings = !briefing.rings.empty();
-  if (briefing.options.stamps == physics::Stamps::kernel) {
-    const HostClocks clocks = HostClocks::of(clock);
-    if (rings) return std::make_unique<SplitCables>(briefing.rings, briefing.wiring, clocks);
-    return std::make_unique<SocketCables>(briefing.wiring, clocks);
+  if (kernel_stamps) {
+    if (rings) return std::make_unique<SplitCables>(briefing.rings, briefing.wiring, *kernel_stamps);
+    return std::make_unique<SocketCables>(briefing.wiring, *kernel_stamps);
   }
   if (rings) return std::make_unique<MemoryCables>(briefing.rings);
   return std::make_unique<SocketCables>(briefing.wiring);
 }
 
+/// The bulk of a node's memory, touched while it stands by. When a whole machine powers up at once, that takes half a
+/// second.
+struct Kit {
+  Kit(const show::Show& show, const Briefing& briefing) : frames(briefing.frames) {
+    if (briefing.options.stamps != physics::Stamps::kernel) cables = plug_in(briefing, std::nullopt);
+    if (briefing.freight) freight.emplace(*briefing.freight, show.latency + kStaleMedia);
+  }
+
+  std::unique_ptr<Cables> cables;  ///< those with kernel stamps must wait for the epoch
+  std::optional<Freight> freight;
+  physics::FramePool frames;
+};
+
 class Life final : physics::Surroundings, FrameSink {
  public:
   Life(const show::Show& show, const physics::Sources& sources, const Briefing& briefing, const Umbilical& umbilical,
-       const Start& start, const Correction& correction, worlds::Office* office)
+       Kit& kit, const Start& start, const Correction& correction, worlds::Office* office)
       : briefing_(briefing),
         office_(office),
         plays_in_place_(show.nodes[briefing.node].role == show::Role::device),
@@ -71,13 +83,13 @@ class Life final : physics::Surroundings, FrameSink {
         cues_(umbilical.cues()),
         taps_(umbilical.taps()),
         evidence_(umbilical.evidence()),
-        cables_(plug_in(briefing, clock_)),
-        frames_(briefing.frames),
+        cables_(kit.cables ? std::move(kit.cables) : plug_in(briefing, HostClocks::of(clock_))),
+        freight_(kit.freight),
+        frames_(kit.frames),
         disk_(mount_disk(show, briefing, start.power_up)),
         chassis_(show, sources, worlds::chassis_spec(show, briefing.options, briefing.node, start.power_up), *this,
                  evidence_, frames_) {
     chassis_.ports().reserve(briefing.frames / chassis_.ports().count());
-    if (briefing.freight) freight_.emplace(*briefing.freight, show.latency + kStaleMedia);
     const show::Node& node = show.nodes[briefing.node];
     routing::Desk* desk = nullptr;
     chassis_.seat(node.role == show::Role::wall_socket
@@ -223,8 +235,8 @@ class Life final : physics::Surroundings, FrameSink {
   Ring taps_;
   RecordWriter evidence_;
   std::unique_ptr<Cables> cables_;
-  std::optional<Freight> freight_;
-  physics::FramePool frames_;
+  std::optional<Freight>& freight_;
+  physics::FramePool& frames_;
   std::unique_ptr<platform::Disk> disk_;
   physics::Chassis chassis_;
 };
@@ -258,6 +270,7 @@ Result<> run_node(Descriptor inherited, const worlds::OpenOffice& open_office) {
   if (!correction) return tl::unexpected(correction.error());
 
   umbilical->touch();
+  Kit kit(*show, briefing);
   const std::optional<Start> start = stand_by(*umbilical);
   if (!start) return {};
   Result<std::unique_ptr<worlds::Office>> office = nullptr;
@@ -267,7 +280,7 @@ Result<> run_node(Descriptor inherited, const worlds::OpenOffice& open_office) {
   if (!office) return tl::unexpected(office.error());
   *show = worlds::allowing_for(briefing.options.stamps, std::move(*show));
   const auto& corrected = *reinterpret_cast<const Correction*>(correction->bytes().data());
-  Life life(*show, *sources, briefing, *umbilical, *start, corrected, office->get());
+  Life life(*show, *sources, briefing, *umbilical, kit, *start, corrected, office->get());
   if (!*office) forget_plant(*show);
   life.live();
   return {};
