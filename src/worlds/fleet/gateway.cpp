@@ -140,11 +140,6 @@ bool Gateway::is_for_here(const Letter& letter) const {
 // Each in turn, so that they share the load and one that cannot help costs only a moment.
 std::optional<MachineId> Gateway::next_go_between(MachineId far) {
   const MachineTime now = own_time(rig::host_now());
-  const auto with = [&](Peer::Pace pace) {
-    return std::ranges::count(peers_, pace, [&](const Peer& it) { return it.pace(now); });
-  };
-  // When most paths stall at once the trouble is here, and a detour would only add to it.
-  if (with(Peer::Pace::stalled) > std::max<std::ptrdiff_t>(1, with(Peer::Pace::sound))) return std::nullopt;
   for (std::size_t tries = 0; tries < peers_.size(); ++tries) {
     const Peer& peer = peers_[++go_betweens_ % peers_.size()];
     if (peer.id() != far && peer.is_prompt(now)) return peer.id();

@@ -1,6 +1,12 @@
 #include "worlds/fleet/peer.hpp"
 
 namespace corvane::fleet {
+namespace {
+
+/// A machine whose round trip has grown by this much has troubles of its own, and is spared those of others.
+constexpr Duration kSluggish = 15ms;
+
+}  // namespace
 
 Peer::Peer(show::MachineId id, const TieLineSpec& out, const TieLineSpec& in, RigTime& time, Services services)
     : time_(time),
@@ -31,10 +37,11 @@ void Peer::hear(const Letter& letter, MachineTime arrived, std::uint64_t run) {
   if (kind == Kind::note) hear_note(letter.content, arrived, run);
   if (!in_this_run_) return;
   const Way way = letter.to.care_of ? Way::detour : Way::direct;
-  asked_through_ = letter.to.care_of;
   if (kind == Kind::piece) receiver_.hear_piece(letter.content, time_.at(arrived), way);
   if (kind == Kind::tally) receiver_.hear_tally(letter.content, time_.at(arrived), way);
-  if (kind == Kind::want || kind == Kind::plea) sender_.hear_want(letter.content, time_.at(now_), way);
+  if (kind != Kind::want && kind != Kind::plea) return;
+  if (way == Way::detour) asked_through_ = letter.to.care_of;
+  sender_.hear_want(letter.content, time_.at(now_), way);
 }
 
 void Peer::post(Bytes content, std::optional<show::MachineId> care_of) {
@@ -42,12 +49,7 @@ void Peer::post(Bytes content, std::optional<show::MachineId> care_of) {
 }
 
 bool Peer::is_prompt(MachineTime now) const {
-  return in_this_run_ && now - note_came_ < kBetweenNotes * 3 / 2 && pace(now) != Pace::stalled;
-}
-
-Peer::Pace Peer::pace(MachineTime now) const {
-  if (!packer_ || !note(now)) return Pace::unknown;
-  return receiver_.is_stalled(time_.at(now)) ? Pace::stalled : Pace::sound;
+  return in_this_run_ && !sluggish_ && now - note_came_ < kBetweenNotes * 3 / 2 && !receiver_.is_stalled(time_.at(now));
 }
 
 void Peer::hear_note(Bytes content, MachineTime arrived, std::uint64_t run) {
@@ -63,6 +65,8 @@ void Peer::hear_note(Bytes content, MachineTime arrived, std::uint64_t run) {
   if (note.echo == MachineTime{} || note.echo > arrived) return;
 
   const Duration round_trip = arrived - note.echo;
+  quickest_ = std::min(quickest_, round_trip);
+  sluggish_ = round_trip > quickest_ + kSluggish;
   if (round_trip >= kSilence) return;  // A path that was never any quicker must not pass for a sound one.
   if (in_this_run_ || (run == 0 && note.run != 0))
     time_.hear(id(), {arrived, note.rig_time + round_trip / 2, round_trip});

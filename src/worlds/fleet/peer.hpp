@@ -41,10 +41,6 @@ class Peer {
   /// Whether its notes are coming when they should, so that it may serve for a detour.
   bool is_prompt(MachineTime now) const;
 
-  /// Of those to which cables cross, and which were heard a moment ago.
-  enum class Pace { unknown, sound, stalled };
-  Pace pace(MachineTime now) const;
-
   /// Takes in the present disagreement.
   void compare_time(MachineTime now);
   evidence::PathLog log(MachineTime now) const;
@@ -61,13 +57,15 @@ class Peer {
   TieReceiver receiver_;
   std::optional<Packer> packer_;  ///< only where cables cross
   Life life_ = 0;
-  std::optional<show::MachineId> asked_through_;  ///< in the want that is being answered
+  std::optional<show::MachineId> asked_through_;  ///< in the latest want that took a detour
   std::uint64_t next_counter_ = 0;                ///< a letter with less may be a replay
   std::set<Life> past_lives_;
   std::optional<Note> note_;
   MachineTime note_came_;
   std::optional<MachineTime> heard_;
   MachineTime now_;
+  Duration quickest_ = 1h;  ///< of the round trips
+  bool sluggish_ = false;
   bool in_this_run_ = false;
   evidence::PathLog log_;
 };

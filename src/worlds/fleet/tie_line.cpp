@@ -16,20 +16,18 @@ constexpr Duration kFirstWaitForARepeat = 12ms;
 /// A tunnel over TCP stops for 200 ms or more when it loses a segment, and only between those two machines.
 constexpr Duration kBetweenTallies = 10ms;
 constexpr Duration kStall = 20ms;
-constexpr Duration kLongestStall = 100ms;  ///< that a show with latency to spare sits out
 constexpr Duration kBetweenPleas = 4ms;
 
-/// A path that stalls again as soon as it is used is too narrow for now, and is left alone for longer each time.
-constexpr Duration kRelapse = 500ms;
-constexpr Duration kFirstRest = 500ms;
-constexpr Duration kLongestRest = 8s;
+/// That a show with latency to spare sits out. Clocks and joins cannot wait much longer, whatever the latency.
+constexpr Duration kLongestStall = 60ms;
 
 /// Against the line's own pace. A whole backlog at once would overflow the path that brings it. And a piece that is
 /// asked for again may only be slow, so later asks are what could flood a machine with copies.
 constexpr double kPaceOfFirstAsks = 3;
 constexpr double kPaceOfLaterAsks = 0.2;
 
-/// A detour round a path that was only full brings a second copy, which fills it more. So much of that is borne.
+/// To ask for what a full path still holds brings a second copy, which fills the machine more. So much of that is
+/// borne.
 constexpr double kPaceOfWaste = 0.03;
 constexpr Duration kWasteSavedFor = 5s;
 
@@ -43,6 +41,8 @@ constexpr double kTurnsPerSecond = 1000;
 double pieces_per_second(const TieLineSpec& spec) {
   return spec.bytes_per_second / static_cast<double>(spec.piece_bytes()) + kTurnsPerSecond;
 }
+
+Duration borne(const TieLineSpec& spec) { return std::clamp(spec.patience / 10, kStall, kLongestStall); }
 
 /// Twice the planned load, for routes that are added later and for catching up.
 std::size_t bytes_in_flight(const TieLineSpec& spec) {
@@ -79,9 +79,9 @@ void TieSender::send(Bytes parcel, TrueTime now) {
     kept_[next_ % kept_.size()] = {next_, stored_, size, now, now};
     ++next_;
     stored_ += size;
-    if (holds_until_ > now) continue;
-    post_(out.written(), Way::direct);
-    spoke_ = now;
+    const Way way = diverts_until_ > now ? Way::detour : Way::direct;
+    post_(out.written(), way);
+    if (way == Way::direct) spoke_ = now;
   }
 }
 
@@ -94,25 +94,16 @@ void TieSender::hear_want(Bytes content, TrueTime now, Way way) {
     piece.next_repeat = now + kFirstWaitForARepeat / 2;
     post_(Bytes(store_).subspan(piece.position % store_.size(), piece.size), way);
   }
-  if (way == Way::direct) {
-    holds_until_.reset();
-  } else if (static_cast<Kind>(content[0]) == Kind::plea) {
-    holds_until_ = now + kStall;
-    send_tally(now, way);
-  }
+  if (way == Way::detour && static_cast<Kind>(content[0]) == Kind::plea) diverts_until_ = now + kStall;
 }
 
 void TieSender::tend(TrueTime now) {
   if (spec_.bytes_per_second == 0 || abs(now - spoke_) < kBetweenTallies) return;
   spoke_ = now;
-  send_tally(now, Way::direct);
-}
-
-void TieSender::send_tally(TrueTime now, Way way) {
   std::array<std::uint8_t, 17> content{};
   ByteWriter out(content);
   out(Kind::tally, next_, now);
-  post_(out.written(), way);
+  post_(out.written(), Way::direct);
 }
 
 // ---- Receiving
@@ -170,8 +161,7 @@ void TieReceiver::note_pace(TrueTime sent, TrueTime arrived, Way way) {
 
 // Whether it is silent or only behind, the newest thing that it has brought is old.
 bool TieReceiver::is_stalled(TrueTime now) const {
-  const Duration borne = std::clamp(spec_.patience / 10, kStall, kLongestStall);
-  return spec_.bytes_per_second > 0 && latest_direct_ && now - *latest_direct_ > *quickest_ + borne;
+  return spec_.bytes_per_second > 0 && latest_direct_ && now - *latest_direct_ > *quickest_ + borne(spec_);
 }
 
 bool TieReceiver::is_news(std::uint64_t number, TrueTime now, Way way) {
@@ -188,12 +178,12 @@ void TieReceiver::hear_count(std::uint64_t pieces, TrueTime now, Way way) {
   const bool in_silence = quiet >= kSilence;
   const std::uint64_t missing = pieces - *next_;
   const std::uint64_t remembered = std::min<std::uint64_t>(missing, holes_.capacity() - holes_.size());
-  const bool kept_back = way == Way::detour || (pleaded_ && now - *pleaded_ < 3 * kStall);
-  if (in_silence || !kept_back) (in_silence ? totals_.unheard : totals_.lost) += missing;
+  const bool overtaken = way == Way::detour || (pleaded_ && now - *pleaded_ < 3 * kStall);
+  if (in_silence || !overtaken) (in_silence ? totals_.unheard : totals_.lost) += missing;
   if (!in_silence) totals_.unrepaired += missing - remembered;
   for (std::uint64_t number = pieces - remembered; number < pieces; ++number) {
     const double share = static_cast<double>(pieces - 1 - number) / static_cast<double>(missing);
-    holes_.push_back({number, now - from_seconds(seconds(quiet) * share), in_silence});
+    holes_.push_back({number, now - from_seconds(seconds(quiet) * share), in_silence, overtaken});
   }
   next_ = pieces;
 }
@@ -219,35 +209,30 @@ void TieReceiver::tend(TrueTime now) {
   later_asks_.earn(now - tended_);
   waste_.earn(now - tended_);
   tended_ = now;
-  is_stalled(now) ? rest_path(now) : void(was_stalled_ = false);
   ask(Way::direct, now);
   ask(Way::detour, now);
 }
 
-void TieReceiver::rest_path(TrueTime now) {
-  if (!std::exchange(was_stalled_, true) && rests_until_ < now) {
-    const bool relapse = rests_until_ > now - kRelapse;
-    rest_ = relapse ? std::clamp(4 * rest_, kFirstRest, kLongestRest) : 0ns;
-    rests_until_ = now + rest_;
-  }
-  rests_until_ = std::max(*rests_until_, now);
+// One that was only overtaken is given time to come, and much more once copies have become a burden.
+bool TieReceiver::is_due(const Hole& hole, TrueTime now) const {
+  const bool choked = waste_.left <= 0;
+  if (hole.asks == 0) return !hole.overtaken || now - hole.missed >= (choked ? spec_.patience / 3 : borne(spec_));
+  // By the path at its best: a stall inflates any mean just when repeats are wanted.
+  const Duration again =
+      4 * quickest_.value_or(0ns) + std::min(hole.asks * kFirstWaitForARepeat, spec_.patience / kMostRepeats);
+  return now - hole.asked >= (choked ? spec_.patience / 3 : again);
 }
 
-// The want may be what is lost, so every other one takes a detour. In a stall all do, and an empty one gets a tally.
+// The want may be what is lost, so every other one takes a detour. In a stall all do.
 void TieReceiver::ask(Way way, TrueTime now) {
-  const bool choked = waste_.left <= 0;
-  const bool stalled = rests_until_ >= now && !choked;
+  const bool stalled = is_stalled(now);
   const bool pleads = stalled && way == Way::detour;
   ByteWriter out(want_);
   out(pleads ? Kind::plea : Kind::want);
   for (Hole& hole : holes_) {
     if (out.written().size() + 8 > want_.size()) break;
     const Way its_way = stalled || hole.asks % 2 == 1 ? Way::detour : Way::direct;
-    // By the path at its best: a stall inflates any mean just when repeats are wanted.
-    const Duration again =
-        4 * quickest_.value_or(0ns) + std::min(hole.asks * kFirstWaitForARepeat, spec_.patience / kMostRepeats);
-    if (its_way != way || (hole.asks > 0 && now - hole.asked < (choked ? spec_.patience / 3 : again))) continue;
-    if (!(hole.asks == 0 ? first_asks_ : later_asks_).spend()) continue;
+    if (its_way != way || !is_due(hole, now) || !(hole.asks == 0 ? first_asks_ : later_asks_).spend()) continue;
     hole.asked = now;
     ++hole.asks;
     out(hole.number);
@@ -269,8 +254,6 @@ void TieReceiver::restart() {
   give_up_before(TrueTime::never());
   next_.reset();
   latest_direct_.reset();
-  rests_until_.reset();
-  was_stalled_ = false;
   for (Partial& partial : partials_) partial.first.reset();
 }
 

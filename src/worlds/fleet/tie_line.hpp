@@ -1,5 +1,5 @@
 // Carries parcels one way over a path that loses datagrams, and stalls. What is lost is asked for again while it could
-// still play, what is held up is fetched by way of a third machine, and no parcel waits for another.
+// still play, a path that is behind is relieved by way of other machines, and no parcel waits for another.
 //
 //   piece:  kind (1)  number (8)  place in its parcel (1)  pieces in the parcel (1)  sent (8)  bytes
 //   want:   kind (1)  number (8)...
@@ -54,8 +54,8 @@ class TieSender {
 
   void send(Bytes parcel, TrueTime now);
 
-  /// It answers by the way that the want came. While pleas come, it keeps new pieces off the stalled path until they
-  /// are asked for: sending all by both ways would keep a machine choked that had once fallen behind.
+  /// It answers by the way that the want came. While pleas come, new pieces go that way too, and only that way: to send
+  /// them by both would keep a machine choked that had once fallen behind.
   void hear_want(Bytes content, TrueTime now, Way way);
 
   /// Sends a tally when it has been idle, so that silence means a stall.
@@ -72,12 +72,10 @@ class TieSender {
     TrueTime next_repeat;
   };
 
-  void send_tally(TrueTime now, Way way);
-
   TieLineSpec spec_;
   Dispatch post_;
   TrueTime spoke_;
-  std::optional<TrueTime> holds_until_;
+  std::optional<TrueTime> diverts_until_;
   std::vector<std::uint8_t> store_;
   std::vector<Kept> kept_;
   std::uint64_t stored_ = 0;
@@ -110,6 +108,7 @@ class TieReceiver {
     std::uint64_t number;
     TrueTime missed;  ///< about when it should have come
     bool in_silence;
+    bool overtaken;  ///< by one that went another way, so that it may yet come
     bool filled = false;
     int asks = 0;
     TrueTime asked;
@@ -134,7 +133,7 @@ class TieReceiver {
 
   bool is_news(std::uint64_t number, TrueTime now, Way way);
   void note_pace(TrueTime sent, TrueTime arrived, Way way);
-  void rest_path(TrueTime now);
+  bool is_due(const Hole& hole, TrueTime now) const;
   void ask(Way way, TrueTime now);
   void give_up_before(TrueTime limit);
   void assemble(std::uint64_t first, std::size_t place, std::size_t pieces, Bytes bytes);
@@ -148,9 +147,6 @@ class TieReceiver {
   std::optional<Duration> quickest_;
   TrueTime tended_;
   std::optional<TrueTime> pleaded_;
-  bool was_stalled_ = false;
-  std::optional<TrueTime> rests_until_;  ///< the direct path: until then, all is fetched by detours
-  Duration rest_{};
   Allowance first_asks_;
   Allowance later_asks_;
   Allowance waste_;

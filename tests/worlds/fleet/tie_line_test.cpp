@@ -32,6 +32,7 @@ struct Path {
   Dispatch into(Queue& queue) {
     return [this, &queue](Bytes content, Way way) {
       EXPECT_LE(content.size(), kSpec.content_bytes);
+      pieces_posted += static_cast<Kind>(content[0]) == Kind::piece;
       if (random.chance(loss)) return;
       for (int copies = 1 + random.chance(loss > 0 ? 0.1 : 0); copies > 0; --copies)
         queue.emplace_back(Buffer(content.begin(), content.end()), way);
@@ -97,6 +98,7 @@ struct Path {
   std::size_t most_direct_each_ms = 1000;  ///< datagrams
   double room = 0;
   std::size_t turns = 0;
+  std::uint64_t pieces_posted = 0;  ///< repeats included
   std::array<Queue, 2> waiting;
   std::multiset<Buffer> sent, delivered;
   TieSender sender{kSpec, into(out)};
@@ -173,7 +175,7 @@ TEST(TieLine, RepeatsNothingWhenTheDetourIsNoQuicker) {
   path.stalled.clear();
   path.carry(50ms);
   EXPECT_TRUE(path.delivered == path.sent);
-  EXPECT_EQ(path.log().detoured, 0);
+  EXPECT_EQ(path.pieces_posted, path.sender.pieces_sent());
 }
 
 TEST(TieLine, RecoversFromAStallWithLittleBandwidthToSpare) {
