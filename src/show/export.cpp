@@ -136,6 +136,7 @@ std::string to_toml(const Show& show) {
   out.put("ptp_domain", show.timing.domain);
   out.put("uncalibrated", show.timing.uncalibrated);
   if (show.surveyed) out.put("surveyed", show.surveyed);
+  if (show.timing.grace > 0s) out.put("grace", show.timing.grace);
   out.put("drift_ppb", show.timing.drift_ppb);
   for (NodeId node = 0; node < show.nodes.size(); ++node) list_node(out, show, node);
   for (const Link& link : show.links) list_link(out, link);

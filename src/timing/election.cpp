@@ -44,7 +44,7 @@ Election::Election(const Settings& settings, const Holdover& holdover, LocalTime
 }
 
 void Election::decide(const std::optional<Source>& best, LocalTime now) {
-  if (leading_ && estimate_ && !is_stock()) claim_.reign.backed = now - estimate_->confirmed_at <= kLockWarrant;
+  if (leading_ && estimate_ && !is_stock()) claim_.reign.backed = now - estimate_->confirmed_at <= graced(kLockWarrant);
   if (!estimate_ || only_guesses() || claim_.reign.office == Office::grandmaster) had_grandmaster_at_ = now;
   proposal_heard_ = best && !best->neighbour->claim().reign.has_time();
   if (best && accepts(*best)) {
@@ -84,7 +84,8 @@ bool Election::should_succeed(LocalTime now) const {
   if (settings_.role != ClockRole::candidate || !estimate_ || only_guesses()) return false;
   const bool adopted = has_adopted(*estimate_);
   // Handovers in quick succession would pile up what each inherits, and keep the plant out of lock.
-  const bool clearing = claim_.reign.held && estimate_->uncertainty.inherited > 0 && tenure(now) < kHoldoverWarrant;
+  const bool clearing =
+      claim_.reign.held && estimate_->uncertainty.inherited > 0 && tenure(now) < graced(kHoldoverWarrant);
   if (adopted && !clearing && now - takeover_ordered_at_ < kPatientOrder) {
     // Just after a measurement, when what it inherits is at its best.
     if (estimate_->uncertainty.as_of > takeover_ordered_at_ || now - takeover_ordered_at_ > kApprenticeship)
@@ -102,14 +103,14 @@ bool Election::only_guesses() const { return !clock_set_ && estimate_ && estimat
 
 /// How long after the last pulse this clock takes the lead, if it ever does. Grandmasters get the first chance.
 std::optional<Duration> Election::patience() const {
-  if (settings_.role == ClockRole::candidate) return estimate_ ? kLeaderTimeout : Duration{};
+  if (settings_.role == ClockRole::candidate) return estimate_ ? graced(kLeaderTimeout) : Duration{};
   if (!estimate_ || settings_.role == ClockRole::listener) return std::nullopt;
   if (proposal_heard_) return kLease;  // sooner than kListening, or a second show time would be founded
-  return settings_.role == ClockRole::boundary ? 6 * kInterval : 8 * kInterval;
+  return graced(settings_.role == ClockRole::boundary ? 6 * kInterval : 8 * kInterval);
 }
 
 LocalTime Election::next_decision() const {
-  if (source_) return source_->estimate.heard_at + kLeaderTimeout;
+  if (source_) return source_->estimate.heard_at + graced(kLeaderTimeout);
   return !leading_ && patience() ? leader_heard_at_ + *patience() : LocalTime::never();
 }
 
@@ -153,9 +154,9 @@ Estimate Election::better_of(const Estimate& kept, const Estimate& offered, Loca
 
 void Election::enter(const Reign& reign, LocalTime now) {
   if (reign.id != last_reign_.id) keep_former(now);
-  const bool lapsed = now - leader_heard_at_ >= kLeaderTimeout;
+  const bool lapsed = now - leader_heard_at_ >= graced(kLeaderTimeout);
   if (reign.id != last_reign_.id && estimate_ && lapsed) {
-    deposed_ = {last_reign_.id, estimate_->timeline.show_time(now), now + 2 * kLease};
+    deposed_ = {last_reign_.id, estimate_->timeline.show_time(now), now + 2 * graced(kLease)};
   }
   if (reign.id != last_reign_.id || reign.office != last_reign_.office || (lapsed && !reign.has_time())) since_ = now;
   last_reign_ = reign;
@@ -163,8 +164,8 @@ void Election::enter(const Reign& reign, LocalTime now) {
 
 void Election::keep_former(LocalTime now) {
   if (!estimate_ || !had_grandmaster()) return;
-  const double drift_ppb = settings_.profile.drift_ppb;
-  if (!former_ || estimate_->bound(now, drift_ppb) < former_->bound(now, drift_ppb)) former_ = estimate_;
+  if (!former_ || estimate_->bound(now, settings_.profile) < former_->bound(now, settings_.profile))
+    former_ = estimate_;
 }
 
 void Election::stand_by() {
@@ -192,7 +193,7 @@ void Election::lead(LocalTime now) {
     claim_.reign.provisional = last_reign_.provisional;
     // After an acting leader nobody is locked, and a lock taken before the votes are in might not last until then.
     if (!had_grandmaster()) estimate_->uncertainty.inherited = std::max(estimate_->uncertainty.inherited, kLockedNs);
-    mandate_.emplace(*estimate_, settings_.profile.drift_ppb);
+    mandate_.emplace(*estimate_, settings_.profile.drift_ppb, settings_.profile.grace);
   }
   enter(claim_.reign, now);
   pulse(now);
@@ -204,7 +205,7 @@ void Election::found(LocalTime now) {
                .confirmed_at = now - kLongAgo};
   claim_.reign.office = Office::grandmaster;
   claim_.reign.provisional = !is_stock();
-  mandate_.emplace(*estimate_, settings_.profile.drift_ppb);
+  mandate_.emplace(*estimate_, settings_.profile.drift_ppb, settings_.profile.grace);
   enter(claim_.reign, now);
   pulse(now);
 }
@@ -218,7 +219,7 @@ void Election::pulse(LocalTime now) {
   claim_.estimate = *estimate_;
 
   claim_.reign.held = mandate_->held(now);
-  claim_.reign.backed = now - estimate_->confirmed_at <= kLockWarrant;
+  claim_.reign.backed = now - estimate_->confirmed_at <= graced(kLockWarrant);
 }
 
 void Election::confirm(LocalTime sent, LocalTime now) {
@@ -245,7 +246,7 @@ void Election::wake(LocalTime now) {
 
 ClockIdentity Election::grandmaster(LocalTime now) const {
   // While one path gives way to another, the leader is still the leader.
-  if (claim_.reign.office == Office::vacant && now - leader_heard_at_ >= kLeaderTimeout) return 0;
+  if (claim_.reign.office == Office::vacant && now - leader_heard_at_ >= graced(kLeaderTimeout)) return 0;
   const Office office = last_reign_.office;
   const bool elected = office == Office::grandmaster ||
                        (office == Office::proposed && tenure(now) >= (is_stock() ? kStockListening : kListening));

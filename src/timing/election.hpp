@@ -65,6 +65,7 @@ class Election {
   LocalTime extra_pulse() const { return mandate_ ? mandate_->clears_at() : LocalTime::never(); }
 
  private:
+  Duration graced(Duration limit) const { return limit + settings_.profile.grace; }
   bool accepts(const Source& source) const;
   bool should_succeed(LocalTime now) const;
   bool only_guesses() const;

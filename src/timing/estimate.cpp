@@ -25,15 +25,15 @@ double Uncertainty::distance_at(LocalTime time, double drift_ppb) const {
   return distance(time - as_of) + drift(time - as_of, drift_ppb);
 }
 
-double Estimate::rival_margin(LocalTime time) const {
+double Estimate::rival_margin(LocalTime time, Duration grace) const {
   // A successor drops what it inherited early only when that is within kAdoptedNs, and so may its own successor.
-  if (time - confirmed_at > kHoldoverWarrant) return kUnknownNs;
-  return time - confirmed_at > kLockWarrant ? 2 * kAdoptedNs : 0;
+  if (time - confirmed_at > kHoldoverWarrant + grace) return kUnknownNs;
+  return time - confirmed_at > kLockWarrant + grace ? 2 * kAdoptedNs : 0;
 }
 
-double Estimate::bound(LocalTime time, double drift_ppb) const {
-  return uncertainty.distance_at(time, drift_ppb) + uncertainty.inherited + uncertainty.dispute + uncertainty.surprise +
-         rival_margin(time);
+double Estimate::bound(LocalTime time, const Profile& profile) const {
+  return uncertainty.distance_at(time, profile.drift_ppb) + uncertainty.inherited + uncertainty.dispute +
+         uncertainty.surprise + rival_margin(time, profile.grace);
 }
 
 double Estimate::bound_from_leader(LocalTime time, double drift_ppb) const {

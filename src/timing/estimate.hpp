@@ -3,6 +3,7 @@
 
 #include "base/timeline.hpp"
 #include "timing/limits.hpp"
+#include "timing/settings.hpp"
 
 namespace corvane::timing {
 
@@ -35,10 +36,10 @@ struct Estimate {
   LocalTime confirmed_at;  ///< when it sent the latest that most voters answered
 
   /// How far another leader, elected since, may have moved show time away from ours.
-  double rival_margin(LocalTime time) const;
+  double rival_margin(LocalTime time, Duration grace) const;
 
   /// From show time.
-  double bound(LocalTime time, double drift_ppb) const;
+  double bound(LocalTime time, const Profile& profile) const;
 
   /// From the time that the leader serves, however far that may be from its predecessor's.
   double bound_from_leader(LocalTime time, double drift_ppb) const;

@@ -24,6 +24,9 @@ inline constexpr Duration kLease = 500ms;
 inline constexpr Duration kLockWarrant = 750ms;
 inline constexpr Duration kHoldoverWarrant = 2500ms;
 
+/// A show may lengthen all five by one grace. With more, an election or an admission could take over its 2 s.
+inline constexpr Duration kLongestGrace = 750ms;
+
 /// The widest bounds that locked and holdover allow: half of 1 µs, and half a sample.
 inline constexpr double kLockedNs = 500;
 inline constexpr double kHoldoverNs = 10'400;

@@ -4,7 +4,8 @@
 
 namespace corvane::timing {
 
-Mandate::Mandate(const Estimate& inherited, double drift_ppb) : estimate_(inherited), drift_ppb_(drift_ppb) {
+Mandate::Mandate(const Estimate& inherited, double drift_ppb, Duration grace)
+    : estimate_(inherited), drift_ppb_(drift_ppb), grace_(grace) {
   Uncertainty& error = estimate_.uncertainty;
   error.inherited = std::min(error.inherited + error.doubt + error.dispute + error.surprise, kUnknownNs);
   error.doubt = error.dispute = error.surprise = error.reach = 0;
@@ -12,23 +13,23 @@ Mandate::Mandate(const Estimate& inherited, double drift_ppb) : estimate_(inheri
 }
 
 void Mandate::confirm(LocalTime sent, LocalTime now) {
-  if (now >= sent + kLease) return;
+  if (now >= sent + kLease + grace_) return;
   if (!held(now)) {
     // Any rival's last confirmed pulse is at least a lease old, and its followers' warrants run from that.
     Uncertainty& error = estimate_.uncertainty;
-    const double margin = estimate_.rival_margin(now);
+    const double margin = estimate_.rival_margin(now, grace_);
     const bool close = margin < kUnknownNs && error.inherited + error.distance_at(now, drift_ppb_) <= kAdoptedNs;
     clears_at_ = now + (close ? kLockWarrant : kHoldoverWarrant) - kLease;
     takes_pledges_ &= close;
     error.inherited = std::min(error.inherited + margin, kUnknownNs);
   }
   estimate_.confirmed_at = std::max(estimate_.confirmed_at, sent);
-  held_until_ = std::max(held_until_.value_or(sent), sent + kLease);
+  held_until_ = std::max(held_until_.value_or(sent), sent + kLease + grace_);
 }
 
 bool Mandate::acclaim(LocalTime sent, LocalTime now) {
   // The pledges must outlast any rival's warrant.
-  if (!takes_pledges_ || !held(now) || sent + kLease < clears_at_) return false;
+  if (!takes_pledges_ || !held(now) || sent + kLease + grace_ < clears_at_) return false;
   clears_at_ = now;
   return true;
 }

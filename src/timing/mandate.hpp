@@ -14,7 +14,7 @@ namespace corvane::timing {
 class Mandate {
  public:
   /// Continues `inherited`, which is all that this clock knew of show time as it took office.
-  Mandate(const Estimate& inherited, double drift_ppb);
+  Mandate(const Estimate& inherited, double drift_ppb, Duration grace = {});
 
   /// Most voters have answered the pulse sent at `sent`.
   void confirm(LocalTime sent, LocalTime now);
@@ -33,6 +33,7 @@ class Mandate {
  private:
   Estimate estimate_;
   double drift_ppb_;
+  Duration grace_;
   bool takes_pledges_ = false;  ///< all its pulses so far have told of an inherited error
   std::optional<LocalTime> held_until_;
   LocalTime clears_at_ = LocalTime::never();

@@ -9,6 +9,7 @@ namespace corvane::timing {
 Neighbour::Neighbour(const Settings& settings, PortId port)
     : own_identity_(settings.identity),
       port_(port),
+      grace_(settings.profile.grace),
       link_(settings, settings.ports[port]),
       ballot_{.voters = VoterSet(settings.voters)} {}
 
@@ -91,7 +92,7 @@ std::uint16_t Neighbour::cost(LocalTime now) const {
 
 bool Neighbour::answers(LocalTime now) const {
   const std::optional<LocalTime> exchange = link_.last_exchange();
-  return speaks(now) && exchange && now - *exchange < kLinkTimeout + patience_;
+  return speaks(now) && exchange && now - *exchange < kLinkTimeout + grace_ + patience_;
 }
 
 std::optional<Estimate> Neighbour::offer(LocalTime now) const {
@@ -108,7 +109,7 @@ std::optional<Estimate> Neighbour::offer(LocalTime now) const {
   if (reading < kEarliestNs || reading > kLatestNs) return std::nullopt;
   // A leader that is heard but hears nothing dies with the link, and not a further timeout later.
   estimate.heard_at = std::min(estimate.heard_at, *link_.last_exchange() + kLinkTimeout - kLeaderTimeout);
-  if (now - estimate.heard_at >= kLeaderTimeout) return std::nullopt;
+  if (now - estimate.heard_at >= kLeaderTimeout + grace_) return std::nullopt;
   return estimate;
 }
 

@@ -29,7 +29,7 @@ class Neighbour {
   void lose_carrier();
 
   /// Whether it is heard at all, which a one-way link allows.
-  bool speaks(LocalTime now) const { return spoke_at_ && now - *spoke_at_ < kLeaderTimeout + patience_; }
+  bool speaks(LocalTime now) const { return spoke_at_ && now - *spoke_at_ < kLeaderTimeout + grace_ + patience_; }
 
   /// Whether it is heard and hears us.
   bool answers(LocalTime now) const;
@@ -57,6 +57,7 @@ class Neighbour {
 
   ClockIdentity own_identity_;
   PortId port_;
+  Duration grace_;
   PortIdentity identity_;
   Life life_ = 0;
   std::array<Life, 2> earlier_lives_{};

@@ -13,7 +13,7 @@ constexpr Duration kSecondThoughts = 3 * kInterval;
 
 Poll::Poll(const Settings& settings, LocalTime boot)
     : settings_(settings),
-      lease_(boot),
+      lease_(boot, settings.profile.grace),
       pledged_until_(lease_.free_at()),
       ballot_{.voters = VoterSet(settings.voters)} {}
 
@@ -60,7 +60,7 @@ Poll::Result Poll::count(const Claim& claim, std::span<const Port> ports, LocalT
   abstaining_ = false;
   if (settings_.voters == 0) return {.confirmed = now};
   Result result;
-  for (Duration age = kLease - 1ms; age > Duration{}; age -= kInterval) {
+  for (Duration age = kLease + settings_.profile.grace - 1ms; age > Duration{}; age -= kInterval) {
     collect(claim, ports, Pulse{now.ns} - age, now);
     const std::uint16_t voters = ballot_.voters.size();
     result.support = std::max(result.support, voters);

@@ -35,7 +35,8 @@ double shortest_to(Neighbour* neighbour) {
 
 }  // namespace
 
-Port::Port(const Settings& settings, PortId id, Voice& voice) : settings_(settings), id_(id), voice_(voice) {
+Port::Port(const Settings& settings, PortId id, Voice& voice)
+    : settings_(settings), id_(id), voice_(voice), requester_(settings.profile.grace) {
   neighbours_.push_back(std::make_unique<Neighbour>(settings, id));
 }
 

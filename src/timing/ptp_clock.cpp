@@ -95,7 +95,7 @@ void PtpClock::take(const News& news, LocalTime at) {
 }
 
 PtpClock::Turn PtpClock::run(LocalTime now) {
-  if (now - std::exchange(ran_at_, now) > kLeaderTimeout) election_.wake(now);
+  if (now - std::exchange(ran_at_, now) > kLeaderTimeout + settings_.profile.grace) election_.wake(now);
   if (now < std::min(due_, count_at_) && !undecided_ && synced_.empty()) return {std::min(due_, count_at_)};
 
   const bool judged = std::exchange(undecided_, false) || now >= due_;

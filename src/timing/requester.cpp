@@ -5,6 +5,10 @@
 
 namespace corvane::timing {
 
+// A request and its answer may each be held up.
+Requester::Requester(Duration grace)
+    : grace_(grace), syncs_(4 + static_cast<std::size_t>(2 * grace / kInterval)), requests_(syncs_.size()) {}
+
 bool Requester::sync_arrived(std::uint16_t sequence, LocalTime arrived, Duration correction) {
   Sync& sync = sync_slot(sequence);
   if (sync.arrived) return false;
@@ -23,7 +27,7 @@ bool Requester::sync_left(std::uint16_t sequence, PeerTime left) {
 /// In order of arrival and not by sequence, or a replayed Sync could keep taking the place of a live one.
 Requester::Sync& Requester::sync_slot(std::uint16_t sequence) {
   const auto found = std::ranges::find(syncs_, sequence, &Sync::sequence);
-  return found != syncs_.end() ? *found : syncs_[next_slot_++ % kInFlight] = {.sequence = sequence};
+  return found != syncs_.end() ? *found : syncs_[next_slot_++ % syncs_.size()] = {.sequence = sequence};
 }
 
 bool Requester::complete(const Sync& sync) {
@@ -34,21 +38,21 @@ bool Requester::complete(const Sync& sync) {
 }
 
 std::optional<std::uint16_t> Requester::request(LocalTime now) {
-  if (!latest_ || now - *latest_->arrived > kInterval) return std::nullopt;
+  if (!latest_ || now - *latest_->arrived > kInterval + grace_) return std::nullopt;
   const std::uint16_t sequence = next_sequence_++;
-  requests_[sequence % kInFlight] = {.sequence = sequence, .sync = latest_};
+  requests_[sequence % requests_.size()] = {.sequence = sequence, .sync = latest_};
   return sequence;
 }
 
 std::optional<Exchange> Requester::request_left(std::uint16_t sequence, LocalTime left) {
-  Request& request = requests_[sequence % kInFlight];
+  Request& request = requests_[sequence % requests_.size()];
   if (request.sequence != sequence || request.left) return std::nullopt;
   request.left = left;
   return complete(request);
 }
 
 std::optional<Exchange> Requester::request_arrived(std::uint16_t sequence, PeerTime arrived) {
-  Request& request = requests_[sequence % kInFlight];
+  Request& request = requests_[sequence % requests_.size()];
   if (request.sequence != sequence || request.arrived) return std::nullopt;
   request.arrived = arrived;
   return complete(request);
@@ -61,8 +65,8 @@ std::optional<Exchange> Requester::complete(Request& request) {
 }
 
 void Requester::reset() {
-  syncs_ = {};
-  requests_ = {};
+  std::ranges::fill(syncs_, Sync{});
+  std::ranges::fill(requests_, Request{});
   latest_.reset();
 }
 

@@ -1,9 +1,9 @@
 // The follower's side of the delay request-response mechanism: it matches up the four stamps (IEEE 1588 11.3).
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "timing/link.hpp"
 
@@ -12,6 +12,8 @@ namespace corvane::timing {
 /// The parts may come in any order, twice, or never. The first copy of each counts.
 class Requester {
  public:
+  explicit Requester(Duration grace);
+
   /// Each is true when it completes a Sync, so that a Delay_Req should follow.
   bool sync_arrived(std::uint16_t sequence, LocalTime arrived, Duration correction);
   bool sync_left(std::uint16_t sequence, PeerTime left);
@@ -44,9 +46,9 @@ class Requester {
   bool complete(const Sync& sync);
   static std::optional<Exchange> complete(Request& request);
 
-  static constexpr std::size_t kInFlight = 4;
-  std::array<Sync, kInFlight> syncs_{};
-  std::array<Request, kInFlight> requests_{};
+  Duration grace_;
+  std::vector<Sync> syncs_;
+  std::vector<Request> requests_;
   std::optional<Sync> latest_;
   std::size_t next_slot_ = 0;
   std::uint16_t next_sequence_ = 0;

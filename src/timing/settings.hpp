@@ -44,6 +44,7 @@ struct Profile {
   Duration uncalibrated = 10ns;  ///< the most fixed asymmetry that is left on any one link
   double wander_ppb = 1;         ///< the random walk of an oscillator's rate that the servo expects, for each √s
   double drift_ppb = 500;        ///< the fastest that heat can move two oscillators' rates apart, for each second
+  Duration grace{};              ///< added to each timeout, lease and warrant, where messages may be held up
 };
 
 /// The longest round trip to another clock that the show's cables account for.

@@ -48,7 +48,7 @@ bool Lease::vote(ReignId reign, Pulse pulse, LocalTime now) {
   if (reign != reign_ || pulse > pulse_) {
     reign_ = reign;
     pulse_ = pulse;
-    free_at_ = now + kHeld;
+    free_at_ = now + held_;
   }
   return true;
 }

@@ -48,7 +48,7 @@ struct Ballot {
 class Lease {
  public:
   /// It may have voted just before it lost power.
-  explicit Lease(LocalTime boot) : free_at_(boot + kHeld) {}
+  explicit Lease(LocalTime boot, Duration grace = {}) : held_(kHeld + grace), free_at_(boot + held_) {}
 
   /// Whether the voter may answer this pulse. If so, it is bound by having done so.
   bool vote(ReignId reign, Pulse pulse, LocalTime now);
@@ -59,6 +59,7 @@ class Lease {
   /// The leader measures the lease on another oscillator.
   static constexpr Duration kHeld = kLease + 1ms;
 
+  Duration held_;
   ReignId reign_ = 0;
   Pulse pulse_;
   LocalTime free_at_;

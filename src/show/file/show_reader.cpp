@@ -5,6 +5,7 @@
 #include "show/narrow.hpp"
 #include "show/traffic.hpp"
 #include "show/units.hpp"
+#include "timing/limits.hpp"
 
 namespace corvane::show::file {
 namespace {
@@ -69,6 +70,7 @@ void read_settings(Table& top, Show& show) {
   top.read("delay_filter", show.timing.filter, kFilterWords);
   top.read("ptp_domain", show.timing.domain, 0, 127);
   top.read("uncalibrated", show.timing.uncalibrated, 0s, 1ms);
+  top.read("grace", show.timing.grace, 0s, timing::kLongestGrace);
   top.read("surveyed", show.surveyed);
   top.read("drift_ppb", show.timing.drift_ppb, 0, 100'000);
 }
@@ -76,6 +78,7 @@ void read_settings(Table& top, Show& show) {
 Show read_show(Table& top, const LoadOptions& options) {
   Draft draft;
   read_settings(top, draft.show);
+  draft.show.timing.grace = options.grace.value_or(draft.show.timing.grace);
   draft.show.latency = options.latency.value_or(draft.show.latency);
   Part own(top);
   std::vector<Table> site_blocks = top.blocks("site");

@@ -49,6 +49,18 @@ TEST(Takeover, ContinuesShowTimeInPhaseAndRateWithoutCostingALock) {
   for (const std::string& node : kAmplifiers) EXPECT_TRUE(stayed(run, node, LockState::locked, 5s, 16s)) << node;
 }
 
+TEST(Takeover, WaitsOutTheShowsGraceAndStillTakesUnderTwoSeconds) {
+  const Rehearsal run("grace = \"750ms\"" + kTwoRooms, R"(
+    duration = "20s"
+    event = [{ at = "8s", for = "400ms", do = "cut", node = "gm-main" },
+             { at = "10s", for = "1s", do = "cut", node = "gm-main" },
+             { at = "14s", do = "power-off", node = "gm-main" }])");
+  EXPECT_TRUE(run.holds({election, audit::Promise::time, status, play}));
+  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 6s, 10s));
+  EXPECT_THAT(leaders(run, "far-1", 5s, 14s), ElementsAre(identity(run, "gm-main")));
+  EXPECT_LT(run.report().clocks.election, 1300ms);
+}
+
 TEST(Takeover, IsNotUndoneByABetterGrandmasterThatReturnsWithTheWrongTime) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "20s"
