@@ -17,10 +17,18 @@ constexpr Duration kBetweenSyncs = 500ms;
 /// The gateway stands between many cables' two ends, so it turns no more often than it must.
 constexpr Duration kShortestTick = 250us;
 
+/// A node can then wait its turn. Pinned and in real time, it would hold up the tunnel when a host is short of cores.
+constexpr Duration kLatencyToSpare = 200ms;
+
 }  // namespace
 
 // Real-time nodes would starve a tunnel or a driver that runs at ordinary priority.
 rig::Seating seat_machine(const show::Show& show, const Berth& berth, std::span<const rig::Core> cores) {
+  if (show.latency >= kLatencyToSpare) {
+    rig::Seating seating = rig::seat_anywhere(show, cores);
+    seating.gateway = {seating.backstage, rig::Priority::gateway};
+    return seating;
+  }
   const show::MachineLoad load = machine_loads(show, berth.machines, berth.placement)[berth.here];
   const auto needed = static_cast<std::size_t>(std::ceil(1.5 * (load.cores - load.crossing_cores)));
   const auto wanted = static_cast<std::size_t>(std::ceil(2 * load.crossing_cores));
