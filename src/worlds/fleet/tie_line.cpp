@@ -24,12 +24,17 @@ constexpr Duration kLongestStall = 60ms;
 /// Against the line's own pace. A whole backlog at once would overflow the path that brings it. And a piece that is
 /// asked for again may only be slow, so later asks are what could flood a machine with copies.
 constexpr double kPaceOfFirstAsks = 3;
-constexpr double kPaceOfLaterAsks = 0.2;
+constexpr double kPaceOfLaterAsks = 0.6;
 
 /// To ask for what a full path still holds brings a second copy, which fills the machine more. So much of that is
 /// borne.
 constexpr double kPaceOfWaste = 0.03;
 constexpr Duration kWasteSavedFor = 5s;
+
+/// A narrow path with a short queue is never behind, and loses instead. Beyond this share it is left to rest.
+constexpr double kPaceOfLosses = 0.1;
+constexpr Duration kLossesSavedFor = 200ms;
+constexpr Duration kRest = 500ms;
 
 constexpr std::size_t kSpareStoreBytes = 256 << 10;
 
@@ -115,6 +120,7 @@ TieReceiver::TieReceiver(const TieLineSpec& spec, Post deliver, Dispatch ask)
       first_asks_{kPaceOfFirstAsks * pieces_per_second(spec), 8ms},
       later_asks_{kPaceOfLaterAsks * pieces_per_second(spec), 200ms},
       waste_{kPaceOfWaste * pieces_per_second(spec), kWasteSavedFor},
+      losses_{kPaceOfLosses * pieces_per_second(spec), kLossesSavedFor},
       want_(spec.content_bytes) {
   holes_.reserve(pieces_in_flight(spec));
   if (spec.parcel_bytes() > spec.piece_bytes()) {
@@ -122,6 +128,7 @@ TieReceiver::TieReceiver(const TieLineSpec& spec, Post deliver, Dispatch ask)
                      {.bytes = std::vector<std::uint8_t>(spec.parcel_bytes())});
   }
   waste_.earn(kWasteSavedFor);
+  losses_.earn(kLossesSavedFor);
   delays_.add(1min, 0);
 }
 
@@ -180,6 +187,7 @@ void TieReceiver::hear_count(std::uint64_t pieces, TrueTime now, Way way) {
   const std::uint64_t remembered = std::min<std::uint64_t>(missing, holes_.capacity() - holes_.size());
   const bool overtaken = way == Way::detour || (pleaded_ && now - *pleaded_ < 3 * kStall);
   if (in_silence || !overtaken) (in_silence ? totals_.unheard : totals_.lost) += missing;
+  if (!in_silence && !overtaken && !losses_.spend(static_cast<double>(missing))) rests_until_ = now + kRest;
   if (!in_silence) totals_.unrepaired += missing - remembered;
   for (std::uint64_t number = pieces - remembered; number < pieces; ++number) {
     const double share = static_cast<double>(pieces - 1 - number) / static_cast<double>(missing);
@@ -208,6 +216,7 @@ void TieReceiver::tend(TrueTime now) {
   first_asks_.earn(now - tended_);
   later_asks_.earn(now - tended_);
   waste_.earn(now - tended_);
+  losses_.earn(now - tended_);
   tended_ = now;
   ask(Way::direct, now);
   ask(Way::detour, now);
@@ -225,7 +234,7 @@ bool TieReceiver::is_due(const Hole& hole, TrueTime now) const {
 
 // The want may be what is lost, so every other one takes a detour. In a stall all do.
 void TieReceiver::ask(Way way, TrueTime now) {
-  const bool stalled = is_stalled(now);
+  const bool stalled = is_stalled(now) || rests_until_ > now;
   const bool pleads = stalled && way == Way::detour;
   ByteWriter out(want_);
   out(pleads ? Kind::plea : Kind::want);
@@ -254,6 +263,7 @@ void TieReceiver::restart() {
   give_up_before(TrueTime::never());
   next_.reset();
   latest_direct_.reset();
+  rests_until_.reset();
   for (Partial& partial : partials_) partial.first.reset();
 }
 

@@ -122,7 +122,7 @@ class TieReceiver {
     double most() const { return pace * seconds(saved_for); }
     void earn(Duration elapsed) { left = std::min(left + pace * std::max(0.0, seconds(elapsed)), most()); }
     void owe() { left = std::max(left - 1, -most() / 4); }
-    bool spend() { return left >= 1 && (--left, true); }
+    bool spend(double pieces = 1) { return left >= pieces && (left -= pieces, true); }
   };
   struct Partial {
     std::optional<std::uint64_t> first;
@@ -147,9 +147,11 @@ class TieReceiver {
   std::optional<Duration> quickest_;
   TrueTime tended_;
   std::optional<TrueTime> pleaded_;
+  std::optional<TrueTime> rests_until_;  ///< the direct path, which has lost too much
   Allowance first_asks_;
   Allowance later_asks_;
   Allowance waste_;
+  Allowance losses_;
   std::vector<Hole> holes_;  ///< in order
   std::vector<Partial> partials_;
   std::vector<std::uint8_t> want_;

@@ -60,6 +60,7 @@ struct Path {
       through.push_back(std::move(way.front()));
       way.pop_front();
     }
+    if (waiting[0].size() > longest_queue) waiting[0].resize(longest_queue);
     return through;
   }
 
@@ -96,6 +97,7 @@ struct Path {
   std::set<Way> stalled;
   double bytes_each_ms = 1e9;
   std::size_t most_direct_each_ms = 1000;  ///< datagrams
+  std::size_t longest_queue = ~0U;         ///< on the direct path, which drops the rest
   double room = 0;
   std::size_t turns = 0;
   std::uint64_t pieces_posted = 0;  ///< repeats included
@@ -199,6 +201,16 @@ TEST(TieLine, KeepsToDetoursWhileThePathIsTooNarrow) {
   Path path(0);
   path.most_direct_each_ms = 3;  // half of what it needs
   path.carry(10s);
+  path.pass(200ms);
+  EXPECT_TRUE(path.delivered == path.sent);
+  EXPECT_LT(path.log().delay_max, 60ms);
+}
+
+TEST(TieLine, KeepsToDetoursWhileThePathDropsWhatItHasNoRoomFor) {
+  Path path(0);
+  path.most_direct_each_ms = 2;
+  path.longest_queue = 10;
+  path.carry(5s);
   path.pass(200ms);
   EXPECT_TRUE(path.delivered == path.sent);
   EXPECT_LT(path.log().delay_max, 60ms);
