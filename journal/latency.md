@@ -57,7 +57,7 @@ pairs of runs at 100 ms, they needed 92 ms against 80, 184 against 45, and 102 a
 more. There many cores crawl at once, and a spare one is no better off than the rest. Across machines they broke the test
 of a paused machine six times in six, probably by crowding the gateway. Nor can they move the node whose turn the stall
 interrupted, and at 40% load that is a large share of stalls, so the worst packet of a night would not improve.
-They are off unless asked for (`--understudies`), and refused with `--machines`.
+They are off unless asked for (`--cover understudies`).
 
 ## What stands between us and 4 ms
 
@@ -70,7 +70,7 @@ They are off unless asked for (`--understudies`), and refused with `--machines`.
 
 These short runs promised too much. Over whole bad nights the club held 7 ms, but Stenholt broke 30 ms three times in three:
 twice while the host stalled for 50 ms, and once when a console fell 39 ms behind with the watcher at 5. Consoles are the
-first to fall behind in nearly every failed run, and are where to look next.
+first to fall behind in nearly every failed run. [rig-tail.md](rig-tail.md) found why.
 
 ## Recommending a latency
 

@@ -13,7 +13,7 @@ void declare_rig(CLI::App& options, rig::Settings& settings) {
     options
         .add_option_function<int>(
             name, [&tick](int us) { tick = us * 1us; }, help)
-        ->check(CLI::Range(50, 4000))
+        ->check(CLI::Range(50, 8000))
         ->group(kGroup);
   };
   options
@@ -34,8 +34,15 @@ void declare_rig(CLI::App& options, rig::Settings& settings) {
           "Nodes wake at every tick, or in a relay as packets reach them, as they do under 50 ms of latency")
       ->check(CLI::IsMember({"ticks", "relay"}))
       ->group(kGroup);
-  options.add_flag("--understudies", settings.understudies, "Spare cores stand in for a stalled one")
-      ->excludes("--machines")
+  static const std::map<std::string, rig::Cover> kCovers{{"none", rig::Cover::none},
+                                                         {"roaming", rig::Cover::roaming},
+                                                         {"understudies", rig::Cover::understudies},
+                                                         {"usher", rig::Cover::usher}};
+  options
+      .add_option_function<std::string>(
+          "--cover", [&](const std::string& kind) { settings.cover = kCovers.at(kind); },
+          "What moves nodes off a core that the host has slowed: the usher, or roaming with --machines")
+      ->check(CLI::IsMember(kCovers))
       ->group(kGroup);
   options.add_flag("!--no-dockets", settings.dockets, "Over rings, copy the whole of every frame at every switch")
       ->group(kGroup);

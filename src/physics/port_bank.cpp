@@ -131,6 +131,10 @@ void PortBank::set_carrier(const SetCarrier& order) {
   carrier_news_.push_back(order);
 }
 
+void PortBank::allow_for_stall(TrueTime until) {
+  for (Transmitter& output : outputs_) output.allow_for_stall(until);
+}
+
 void PortBank::begin_fault(const BeginLinkFault& order, Random random) {
   const TrueTime now = backplane_.witness.now();
   outputs_[order.port].begin_fault(order, random, now);

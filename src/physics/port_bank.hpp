@@ -60,6 +60,7 @@ class PortBank final : public platform::Ports, public DiscardCounter {
   TrueTime next_transmission() const { return earliest(next_out_); }
 
   void set_carrier(const SetCarrier& order);
+  void allow_for_stall(TrueTime until);
   void begin_fault(const BeginLinkFault& order, Random random);
   void end_fault(evidence::FaultId id);
 

@@ -70,12 +70,17 @@ TrueTime Transmitter::transmit(TrueTime horizon) {
   }
 }
 
+bool Transmitter::goes_round(const Offer& offer) const {
+  if (offer.at < played_to_ - kMissedItsMoment) return true;
+  return offer.at < lenient_until_ && floods_.empty() && wire::stored_size(offer.frame.size()) > queue_.room();
+}
+
 void Transmitter::admit(Offer&& offer) {
   const std::size_t size = offer.frame.size();
   if (!carrier_) {
     ++no_carrier_;
     cable_.record(offer.frame, evidence::Harm::dropped);
-  } else if (offer.at < played_to_ - kMissedItsMoment) {
+  } else if (goes_round(offer)) {
     queue_.count_sent(size);
     leave(std::move(offer), offer.at);
   } else if (queue_.send_if_idle(size, offer.at)) {

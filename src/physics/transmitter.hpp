@@ -41,6 +41,10 @@ class alignas(64) Transmitter {
   /// Sends off every frame that starts to leave by `horizon`, and returns when there will next be work to do.
   TrueTime transmit(TrueTime horizon);
 
+  /// A real-time world's host has stalled. What the senders then catch up on comes in bursts that the modelled plant
+  /// never made, so until `until` a frame that finds the buffer full goes round it, unless a flood is what filled it.
+  void allow_for_stall(TrueTime until) { lenient_until_ = std::max(lenient_until_, until); }
+
   void set_carrier(bool up);
   void begin_fault(const BeginLinkFault& order, Random random, TrueTime now);
   void end_fault(evidence::FaultId id);
@@ -74,6 +78,7 @@ class alignas(64) Transmitter {
     return frame.traffic() == wire::Traffic::timing && !timing_priority_ ? wire::Traffic::other : frame.traffic();
   }
   void send_unhindered(TrueTime horizon);
+  bool goes_round(const Offer& offer) const;
   void admit(Offer&& offer);
   void enqueue(Offer&& offer, std::size_t size, wire::Traffic traffic);
   void pour_flood();
@@ -94,6 +99,7 @@ class alignas(64) Transmitter {
   std::uint64_t bits_per_second_;
   std::uint64_t no_carrier_ = 0;
   std::vector<Flood> floods_;
+  TrueTime lenient_until_;
 
   // By class, with the junk of that class and of all more urgent ones. Junk of a lower class excuses nothing: keeping
   // it out of the way is what the priorities are for.

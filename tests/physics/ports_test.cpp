@@ -68,6 +68,23 @@ TEST_F(Ports, AFullBufferDropsAndBlamesNoFault) {
   EXPECT_EQ(carried_.size() + harmed(evidence::Harm::overflowed), 1000);
 }
 
+TEST_F(Ports, JustAfterAHostsStallAFullBufferDropsNothingUnlessItIsFlooded) {
+  const auto overflows_in_a_burst = [&] {
+    const auto before = harmed(evidence::Harm::overflowed) + harmed(evidence::Harm::flooded_out);
+    for (int packet = 0; packet < 1000; ++packet) send(packet);
+    run_for(20ms);
+    return harmed(evidence::Harm::overflowed) + harmed(evidence::Harm::flooded_out) > before;
+  };
+  chassis_->ports().allow_for_stall(now_ + 10ms);
+  EXPECT_FALSE(overflows_in_a_burst());
+  EXPECT_EQ(carried_.size(), 1000);
+  EXPECT_TRUE(overflows_in_a_burst());
+
+  chassis_->ports().allow_for_stall(now_ + 10ms);
+  inflict(show::Flood{.load = 2}, show::TrafficSet::only(Traffic::audio));
+  EXPECT_TRUE(overflows_in_a_burst());
+}
+
 TEST_F(Ports, LosingCarrierEmptiesTheQueueAndTheNodeHearsOfEvenTheShortestLoss) {
   for (int packet = 0; packet < 10; ++packet) send(packet);
   run_for(kFrameTime / 2);

@@ -19,6 +19,7 @@ struct Briefing {
   std::vector<RingPair> rings;  ///< used instead, if there are any
   std::optional<FreightPlan> freight;
   Seat seat;
+  bool roams = false;
   Timetable timetable;
   std::size_t frames = 0;  ///< to make room for
   bool witnessed = false;  ///< its store waits for its evidence, on a machine that may lose its power

@@ -18,6 +18,9 @@ constexpr Duration kSwitchHolds = 20ms;
 constexpr Duration kSenderHolds = 150ms;
 constexpr std::size_t kSpareFrames = 128;
 
+/// After a stall it takes a gulp from its uplink while the last still waits for a slow port.
+constexpr std::size_t kSpareFramesForASwitch = 1024;
+
 constexpr double kRecordBytes = 64;
 
 /// Routes that the crew add later, faults and control traffic are not in the show's loads.
@@ -58,7 +61,7 @@ Demand demand_of(show::Role role, const Traffic& traffic) {
   return {
       .cores = show::busy_cores(role, packets),
       .packets_per_second = packets,
-      .frames = kSpareFrames + static_cast<std::size_t>(frames),
+      .frames = (is_switch ? kSpareFramesForASwitch : kSpareFrames) + static_cast<std::size_t>(frames),
       .backlog_bytes =
           kSpareBacklogBytes + static_cast<std::size_t>(traffic.in.bits_per_second / 8 * seconds(kNodeStall)),
       .evidence_bytes = kSpareEvidenceBytes + static_cast<std::size_t>(records * kRecordBytes * seconds(kScribeStall)),

@@ -12,7 +12,9 @@ constexpr Duration kBetweenProgress = 250ms;
 
 /// Reading a process's memory is slow, so it is put off when the scenario is about to need this thread.
 constexpr Duration kTimeToWeigh = 100ms;
-constexpr Duration kBetweenWeighings = 5s;
+
+/// A round of a big plant takes a second of processor time, and memory is level once every node has booted.
+Duration start_of_weighing(std::int64_t round) { return round * std::min<Duration>(round * 5s, 20s); }
 
 /// A host's stalls make a few turns late. This many means that the cores cannot keep up.
 constexpr double kOverloadedShare = 0.05;
@@ -67,6 +69,7 @@ Result<evidence::Measurements> Launcher::run(bool rehearsal) {
   set_priority(Priority::conductor);
   conduct();
   understudies_.reset();
+  usher_.reset();
   errands_.close();
   const TrueTime ended = clock_.now();
   evidence::Measurements measured = measure(ended);
@@ -110,7 +113,7 @@ bool Launcher::show_progress(TrueTime now) {
 
 void Launcher::weigh_next_process() {
   const std::size_t processes = plant_.nodes().size() + 1;
-  if (clock_.now() < TrueTime{} + kBetweenWeighings * (weighed_ / processes)) return;
+  if (clock_.now() < TrueTime{} + start_of_weighing(static_cast<std::int64_t>(weighed_ / processes))) return;
   const auto slot = static_cast<NodeId>(weighed_++ % processes);
   memory_.read(slot, slot < plant_.nodes().size() ? plant_.process_of(plant_.nodes()[slot]) : getpid());
 }

@@ -15,6 +15,7 @@
 #include "worlds/rig/stall_watch.hpp"
 #include "worlds/rig/understudies.hpp"
 #include "worlds/rig/usage.hpp"
+#include "worlds/rig/usher.hpp"
 
 namespace corvane::rig {
 
@@ -25,6 +26,7 @@ class Launcher {
            ProcessPlant& plant, worlds::Recorder* recorder, worlds::Intercom* intercom, fleet::Fleet* fleet,
            std::span<const Core> cores);
 
+  void call_usher(const Seating& seating) { usher_.emplace(plant_, seating, stalls_, show_.latency); }
   void call_understudies(const Seating& seating) { understudies_.emplace(plant_, seating, stalls_); }
 
   /// Until the scenario ends or on_progress says so. No node's process is left afterwards.
@@ -54,6 +56,7 @@ class Launcher {
   Scribes scribes_;
   StallWatch stalls_;
   std::optional<Understudies> understudies_;
+  std::optional<Usher> usher_;
   MemoryGauge memory_;
   Unrecorded unrecorded_;
   evidence::Sink& evidence_;

@@ -1,5 +1,7 @@
 #include "worlds/rig/memory_cables.hpp"
 
+#include "wire/classify.hpp"
+
 namespace corvane::rig {
 namespace {
 
@@ -13,29 +15,50 @@ constexpr std::size_t kDocketWeight = 512;
 /// Of a host's rings. Most of a switch's are idle in any one turn.
 constexpr std::size_t kForeseenBytes = 512;
 
+/// A shorter ring is emptied in a turn or two.
+constexpr std::size_t kShortestRingWithALane = 1 << 20;
+constexpr std::size_t kLaneBytes = 32 << 10;
+
 }  // namespace
 
 MemoryCables::MemoryCables(const std::vector<RingPair>& ports) {
   for (const RingPair& port : ports) {
     out_.push_back(attach(port.out));
-    const Ring in = attach(port.in);
-    in_.push_back({in, std::min(in.capacity() / 16, port.sips ? kSipBytes : kGulpBytes)});
+    const Lanes in = attach(port.in);
+    in_.push_back({in, std::min(in.main.capacity() / 16, port.sips ? kSipBytes : kGulpBytes)});
   }
 }
 
-Ring MemoryCables::attach(int descriptor) {
+// The main ring comes first, because that is where the launcher looks for what was lost.
+MemoryCables::Lanes MemoryCables::lanes_in(MutableBytes memory) {
+  if (memory.size() < kShortestRingWithALane) return {Ring(memory)};
+  const std::size_t lane = Ring::footprint(kLaneBytes);
+  return {Ring(memory.first(memory.size() - lane)), Ring(memory.last(lane))};
+}
+
+MemoryCables::Lanes MemoryCables::attach(int descriptor) {
   const SharedMemory& memory = memories_.emplace_back(SharedMemory::map(Descriptor(descriptor)).value());
   memory.touch();
-  return Ring(memory.bytes());
+  return lanes_in(memory.bytes());
+}
+
+void MemoryCables::send(PortId port, Bytes frame, TrueTime arrival) {
+  Lanes& lanes = out_[port];
+  const Waybill waybill{arrival};
+  const bool timing = lanes.timing && wire::classify(frame) == wire::Traffic::timing;
+  if (!timing || !lanes.timing->write(bytes_of(waybill), frame)) lanes.main.write(bytes_of(waybill), frame);
 }
 
 void MemoryCables::foresee(Forecast& forecast, bool sends) const {
   const bool host = in_.size() <= kLegs.size();
   forecast.will_read(this, sizeof *this);
   forecast.will_read(in_.data());
-  for (const Inlet& inlet : in_) inlet.ring.foresee_reading(forecast, host ? kForeseenBytes : 0);
+  for (const Inlet& inlet : in_) {
+    inlet.lanes.main.foresee_reading(forecast, host ? kForeseenBytes : 0);
+    if (inlet.lanes.timing) inlet.lanes.timing->foresee_reading(forecast, 0);
+  }
   if (!sends) return;
-  for (const Ring& ring : out_) ring.foresee_writing(forecast, host ? kForeseenBytes : 0);
+  for (const Lanes& lanes : out_) lanes.main.foresee_writing(forecast, host ? kForeseenBytes : 0);
 }
 
 bool MemoryCables::receive(FrameSink& sink) {
@@ -47,10 +70,12 @@ bool MemoryCables::receive(FrameSink& sink) {
       taken += docket ? kDocketWeight : message.size();
       docket ? sink.arrive_by_docket(port, message, docket, arrival) : sink.arrive(port, message, arrival);
     };
+    Lanes& lanes = in_[port].lanes;
+    if (lanes.timing) lanes.timing->read(hand_over);
     const std::size_t batch = in_[port].batch_bytes;
     bool left = false;
     do {
-      left = in_[port].ring.read(hand_over, std::min(batch, kSipBytes));
+      left = lanes.main.read(hand_over, std::min(batch, kSipBytes));
     } while (left && taken + kSipBytes <= batch);
     more |= left;
   }

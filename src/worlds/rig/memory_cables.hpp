@@ -24,9 +24,9 @@ class MemoryCables final : public Cables {
   /// `ports` is by PortId.
   explicit MemoryCables(const std::vector<RingPair>& ports);
 
-  void send(PortId port, Bytes frame, TrueTime arrival) override { send_docket(port, frame, {}, arrival); }
+  void send(PortId port, Bytes frame, TrueTime arrival) override;
   void send_docket(PortId port, Bytes outline, physics::Docket docket, TrueTime arrival) override {
-    out_[port].write(bytes_of(Waybill{arrival, docket}), outline);
+    out_[port].main.write(bytes_of(Waybill{arrival, docket}), outline);
   }
   std::optional<TrueTime> send_stamped(PortId, Bytes) override { return std::nullopt; }  // no kernel sees a ring
   void flush(TrueTime /*next_turn*/) override {}
@@ -42,15 +42,23 @@ class MemoryCables final : public Cables {
     TrueTime arrival;
     physics::Docket docket;
   };
+
+  /// One direction of one cable. Where a backlog can be long, PTP has a lane of its own, as it has a queue of its own
+  /// in a real card. A node that falls behind with its media then keeps its grandmaster.
+  struct Lanes {
+    Ring main;
+    std::optional<Ring> timing;
+  };
   struct Inlet {
-    Ring ring;
+    Lanes lanes;
     std::size_t batch_bytes;
   };
 
-  Ring attach(int descriptor);
+  static Lanes lanes_in(MutableBytes memory);
+  Lanes attach(int descriptor);
 
   std::vector<SharedMemory> memories_;
-  std::vector<Ring> out_;
+  std::vector<Lanes> out_;
   std::vector<Inlet> in_;
 };
 

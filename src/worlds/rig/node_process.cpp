@@ -29,8 +29,13 @@ namespace {
 
 constexpr Duration kStandbyPoll = 10ms;
 constexpr Duration kLateTurn = 5ms;
-constexpr Duration kSlice = 1ms;
 constexpr std::size_t kFramesOfABusyNode = 1200;
+
+/// Senders clear a backlog in a third of the time that it took to build.
+constexpr Duration kLongestCatchUp = 100ms;
+
+/// With less, a busy node's share of a slow core is smaller than its load, and it never catches up.
+constexpr Duration kSlice = 3ms;
 
 worlds::DiskFate fate_of_disk(const Briefing& briefing, const physics::PowerUp& power_up) {
   return {power_up.disk, physics::draws(briefing.options.seed, physics::Draw::disk, briefing.node, power_up.life)};
@@ -128,6 +133,8 @@ class Life final : physics::Surroundings, FrameSink {
     sleep_lightly();
     const Seat& seat = briefing_.seat;
     vitals_.real_time = keep_to(seat.cores) && seat.priority != Priority::ordinary && set_priority(seat.priority);
+    vitals_.due = clock_.now();
+    vitals_.waiting = false;
     vitals_.process = getpid();
   }
 
@@ -144,7 +151,9 @@ class Life final : physics::Surroundings, FrameSink {
 
   void take_turn(const Forecast& forecast) {
     now_ = clock_.now();
-    roaming_.note_turn(due_, now_);
+    vitals_.ran.store(now_, std::memory_order_relaxed);
+    if (now_ - due_ > kLateTurn) chassis_.ports().allow_for_stall(now_ + std::min(now_ - due_, kLongestCatchUp));
+    if (briefing_.roams) roaming_.note_turn(due_, now_);
     const bool more = sieve_.receive(*cables_, clock_);
     now_ = clock_.now();
     const TrueTime next = next_call();
@@ -158,11 +167,11 @@ class Life final : physics::Surroundings, FrameSink {
     if (more) return share_core();
     note_vitals();
     due_ = next;
-    vitals_.asleep.store(true, std::memory_order_relaxed);
-    clock_.sleep_until(next);
-    forecast.fetch();
-    vitals_.asleep.store(false, std::memory_order_relaxed);
-    running_since_.reset();
+    vitals_.due.store(next, std::memory_order_relaxed);
+    leave_core([&] {
+      clock_.sleep_until(next);
+      forecast.fetch();
+    });
   }
 
   TrueTime next_call() const {
@@ -173,9 +182,14 @@ class Life final : physics::Surroundings, FrameSink {
   /// At real-time priority, nothing else would let its neighbours run while it clears a backlog.
   void share_core() {
     if (!running_since_) running_since_ = now_;
-    if (clock_.now() - *running_since_ < kSlice) return;
+    if (clock_.now() - *running_since_ >= kSlice) leave_core(std::this_thread::yield);
+  }
+
+  [[gnu::always_inline]] void leave_core(const auto& wait) {
+    vitals_.waiting.store(true, std::memory_order_relaxed);
+    wait();
+    vitals_.waiting.store(false, std::memory_order_relaxed);
     running_since_.reset();
-    std::this_thread::yield();
   }
 
   void note_vitals() {

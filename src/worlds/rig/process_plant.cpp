@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "worlds/rig/roaming.hpp"
 #include "worlds/rig/snapshot.hpp"
 #include "worlds/rig/split_cables.hpp"
 
@@ -60,17 +61,19 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
   const std::vector<Timetable> timetables = timetables_of(show, settings);
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
     if (!settings.runs_here(id)) continue;
-    const Briefing briefing{.node = id,
-                            .show = plant->snapshot_.descriptor(),
-                            .correction = plant->correction_.descriptor(),
-                            .options = options,
-                            .wiring = plant->panel_.wiring_of(show, id),
-                            .rings = plant->panel_.rings_of(id),
-                            .freight = plant->panel_.freight_of(id),
-                            .seat = seating.seats[id],
-                            .timetable = timetables[id],
-                            .frames = demands[id].frames,
-                            .witnessed = settings.berth && !options.out.empty()};
+    const Briefing briefing{
+        .node = id,
+        .show = plant->snapshot_.descriptor(),
+        .correction = plant->correction_.descriptor(),
+        .options = options,
+        .wiring = plant->panel_.wiring_of(show, id),
+        .rings = plant->panel_.rings_of(id),
+        .freight = plant->panel_.freight_of(id),
+        .seat = seating.seats[id],
+        .roams = settings.cover == Cover::roaming && demands[id].packets_per_second >= Roaming::kFewestPackets,
+        .timetable = timetables[id],
+        .frames = demands[id].frames,
+        .witnessed = settings.berth && !options.out.empty()};
     Result<Umbilical> umbilical = umbilical_for(show, briefing, demands[id]);
     if (!umbilical) return tl::unexpected(umbilical.error());
     std::vector<int> inherited = briefing.wiring.sockets;

@@ -12,6 +12,9 @@ namespace corvane::rig {
 /// real-time task to an idle core at once if it may, but that is too costly to allow all the time.
 class Roaming {
  public:
+  /// A node with fewer packets a second than this clears any backlog in one turn.
+  static constexpr double kFewestPackets = 30'000;
+
   static constexpr Duration kBehind = 5ms;
   static constexpr Duration kPunctualFor = 100ms;
 

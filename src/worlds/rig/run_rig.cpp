@@ -18,14 +18,20 @@ constexpr std::size_t kLongBundleBytes = 60'000;
 /// The switches of a small plant finish a turn over rings in this long, so its relay need not wait for more.
 constexpr Duration kShortRelayStep = 125us;
 
+/// Most of a big plant's turns are its amplifiers', and half as many save a fifth of its cores (journal/rig-tail.md).
+constexpr Duration kSlowListenerTick = 2ms;
+constexpr Duration kLeastLatencyForSlowListeners = 12ms;
+
 rig::Settings with_choices_made(rig::Settings settings, const show::Show& show, physics::Stamps stamps) {
   const bool big = settings.berth || show::census_of(show).busy_cores() > kMostCoresOverSockets;
   const bool hurried = !settings.berth && !rig::Settings::is_relaxed(show);
   const bool rings = big || (hurried && stamps == physics::Stamps::phy);
   if (!settings.cables) settings.cables = rings ? rig::CableKind::memory : rig::CableKind::sockets;
   if (!settings.schedule) settings.schedule = hurried ? rig::Schedule::relay : rig::Schedule::ticks;
+  if (!settings.cover) settings.cover = settings.berth ? rig::Cover::roaming : rig::Cover::usher;
   const bool quick = !big && settings.cables == rig::CableKind::memory && settings.schedule == rig::Schedule::relay;
   if (!settings.switch_tick && quick) settings.switch_tick = kShortRelayStep;
+  if (big && show.latency >= kLeastLatencyForSlowListeners) settings.listener_tick = kSlowListenerTick;
   const bool long_bundles = big && settings.cables == rig::CableKind::sockets;
   if (!settings.bundle_bytes) settings.bundle_bytes = long_bundles ? kLongBundleBytes : kBundleBytes;
   return settings;
@@ -60,7 +66,8 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenari
   rig::keep_to(seating.backstage);
   rig::Launcher launcher(show, scenario, options, **plant, recorder->get(), settings.intercom, others->get(),
                          seating.stage());
-  if (chosen.understudies) launcher.call_understudies(seating);
+  if (chosen.cover == rig::Cover::understudies) launcher.call_understudies(seating);
+  if (chosen.cover == rig::Cover::usher) launcher.call_usher(seating);
   Result<evidence::Measurements> measured = launcher.run(settings.rehearsal);
   rig::keep_to(cores);
   if (!measured) return tl::unexpected(measured.error());

@@ -9,7 +9,15 @@ namespace corvane::rig {
 using Core = int;
 
 /// SCHED_FIFO priorities. A switch comes before the hosts that wait for it.
-enum class Priority : int { ordinary = 0, conductor = 5, host = 10, network_switch = 20, gateway = 30, watcher = 99 };
+enum class Priority : int {
+  ordinary = 0,
+  conductor = 5,
+  host = 10,
+  network_switch = 20,
+  gateway = 30,
+  usher = 40,
+  watcher = 99
+};
 
 /// The affinity mask that this thread inherited. The rig never leaves it.
 std::vector<Core> allowed_cores();

@@ -16,21 +16,18 @@ constexpr std::size_t kFewestCoresToDivide = 4;
 /// Enough to catch up quickly after a stall. Every core beyond that is one more that the host can take away.
 constexpr double kMostCoresForEachBusyCore = 4;
 
-/// What a node costs, measured on the slower of two kinds of machine (journal/rig-full-size.md, journal/cables.md).
+/// What a node costs, measured on the slower of two kinds of machine (journal/rig-tail.md).
 /// Sockets cost hosts and switches alike half as much again as rings, which moves no seat.
 struct Costs {
   double turn_s;
   double packet_s;
 };
 constexpr Costs kHostCosts{30e-6, 0.65e-6};
-constexpr Costs kSwitchCosts{25e-6, 0.4e-6};
-constexpr Costs kSwitchCostsWithDockets{25e-6, 0.2e-6};
+constexpr Costs kSwitchCosts{45e-6, 0.4e-6};
+constexpr Costs kSwitchCostsWithDockets{45e-6, 0.22e-6};
 
 /// A stall leaves a backlog of packets but not of turns, so a core must have room for its packets twice over.
 constexpr double kCatchUpSpeed = 2;
-
-/// A node with fewer packets a second than this clears any backlog in one turn.
-constexpr double kFewestPacketsToRoam = 30'000;
 
 /// Nodes that share a set of cores.
 struct Section {
@@ -83,15 +80,16 @@ void seat_section(Section section, std::span<const Core> cores, std::span<const 
     const auto lightest = std::ranges::min_element(loads);
     *lightest += demands[node].cores;
     seating.seats[node].cores = {cores[static_cast<std::size_t>(lightest - loads.begin())]};
-    if (cores.size() > 1 && demands[node].packets_per_second >= kFewestPacketsToRoam)
-      seating.seats[node].refuge.assign(cores.begin(), cores.end());
+    seating.seats[node].load = demands[node].cores;
+    if (cores.size() > 1) seating.seats[node].refuge.assign(cores.begin(), cores.end());
   }
 }
 
-void give_priorities(const show::Show& show, Seating& seating) {
+/// `switches` come first only where they share cores with hosts by plan. A guest on their core would starve.
+void give_priorities(const show::Show& show, Priority switches, Seating& seating) {
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     const bool is_switch = show.nodes[node].role == show::Role::network_switch;
-    seating.seats[node].priority = is_switch ? Priority::network_switch : Priority::host;
+    seating.seats[node].priority = is_switch ? switches : Priority::host;
     // It has no deadline, and a big scene keeps it busy for longer than a device beside it could wait.
     if (show.nodes[node].role == show::Role::controller) seating.seats[node] = {seating.backstage};
   }
@@ -122,11 +120,12 @@ Seating seat_nodes(const show::Show& show, std::span<const Core> cores, const Se
     cores = cores.subspan(kept);
   }
   const std::vector<Demand> demands = demands_in_a_backlog(show, settings);
+  const bool apart = cores.size() >= kFewestCoresToDivide;
   for (const Section& section : sections_of(show, demands, cores.size())) {
     seat_section(section, cores.first(section.cores), demands, seating);
     cores = cores.subspan(section.cores);
   }
-  give_priorities(show, seating);
+  give_priorities(show, apart ? Priority::host : Priority::network_switch, seating);
   return seating;
 }
 
@@ -137,7 +136,7 @@ Seating seat_together(const show::Show& show, std::span<const NodeId> nodes, std
   for (const NodeId node : nodes) all.demand += demands[node].cores;
   if (all.demand > static_cast<double>(cores.size())) return seating;
   seat_section(all, cores, demands, seating);
-  give_priorities(show, seating);
+  give_priorities(show, Priority::network_switch, seating);
   return seating;
 }
 

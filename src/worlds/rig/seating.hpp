@@ -14,6 +14,7 @@ struct Seat {
   std::vector<Core> cores;
   Priority priority = Priority::ordinary;  ///< real time only on one core: unpinned, it costs five times the CPU
   std::vector<Core> refuge;                ///< where it may go while it is behind
+  double load = 0;                         ///< in cores, as planned
 };
 
 struct Seating {

@@ -24,12 +24,16 @@ enum class CableKind { sockets, memory };
 /// Every node wakes at each tick of its own, or only as a packet reaches it (timetable.hpp).
 enum class Schedule { ticks, relay };
 
+/// What is done for the nodes of a core that the host has slowed or stopped (journal/rig-tail.md).
+enum class Cover { none, roaming, understudies, usher };
+
 struct Settings {
   std::optional<CableKind> cables;   ///< else run_rig() chooses
   std::optional<Schedule> schedule;  ///< likewise
-  bool understudies = false;
+  std::optional<Cover> cover;        ///< likewise
   std::optional<Duration> switch_tick;
   std::optional<Duration> host_tick;
+  std::optional<Duration> listener_tick;    ///< in a relay, for devices that only listen
   bool dockets = true;                      ///< over rings, for media between switches
   std::optional<std::size_t> bundle_bytes;  ///< the longest datagram on a cable, else run_rig() chooses
   bool rehearsal = true;                    ///< `status` and `fault` prefer a plant that is not one

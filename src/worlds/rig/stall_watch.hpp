@@ -19,8 +19,11 @@ class StallWatch {
 
   Duration worst() const { return worst_.load(); }
 
-  /// When the watcher of `core` is next due. It lies in the past while that core is stalled.
-  TrueTime next_wake_on(Core core) const { return posts_.at(core).due.load(std::memory_order_relaxed); }
+  /// When the watcher of `core` is next due. It lies in the past while that core is stalled. Never, if it has none.
+  TrueTime next_wake_on(Core core) const {
+    const auto post = posts_.find(core);
+    return post == posts_.end() ? TrueTime::never() : post->second.due.load(std::memory_order_relaxed);
+  }
 
  private:
   struct alignas(64) Post {

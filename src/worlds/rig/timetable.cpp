@@ -59,7 +59,8 @@ std::vector<Timetable> timetables_of(const show::Show& show, const Settings& set
       timetables.push_back({.period = settings.tick_of(show, node)});
       continue;
     }
-    const Duration period = settings.host_tick.value_or(kPacketTime);
+    const bool listens = settings.listener_tick && Settings::only_listens(show, node);
+    const Duration period = settings.host_tick.value_or(listens ? *settings.listener_tick : kPacketTime);
     std::set<Duration> calls;
     for (const int step : steps_of(show, node, tiers)) calls.insert(step * settings.switch_tick_of(show) % period);
     timetables.push_back({period, {calls.begin(), calls.end()}, true});

@@ -32,8 +32,10 @@ struct TappedFrame {
 struct Vitals {
   std::atomic<bool> standing_by;
   std::atomic<bool> real_time;  ///< the host granted its seat's priority
-  std::atomic<bool> asleep;     ///< between turns, even if the next is overdue
+  std::atomic<bool> waiting;    ///< for its next turn, even if that is overdue, or for its neighbours
   std::atomic<int> process;     ///< its id, from when it takes its seat until its power goes
+  std::atomic<TrueTime> due;    ///< of the turn that it has not finished
+  std::atomic<TrueTime> ran;    ///< when it last began any work
   std::atomic<std::uint64_t> junk;
   std::atomic<std::uint64_t> unsent;
   std::atomic<std::uint64_t> turns;

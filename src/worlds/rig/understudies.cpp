@@ -65,7 +65,7 @@ Understudies::Part* Understudies::claim_silent_part(TrueTime now) {
 void Understudies::Part::call_over(Core spare) {
   for (std::size_t n = away; n < nodes.size(); ++n) {
     const int process = nodes[n]->process;
-    if (process == 0 || !nodes[n]->asleep || !keep_to({&spare, 1}, process)) continue;
+    if (process == 0 || !nodes[n]->waiting || !keep_to({&spare, 1}, process)) continue;
     rouse(process);
     std::swap(nodes[n], nodes[away++]);
   }

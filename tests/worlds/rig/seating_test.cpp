@@ -70,8 +70,9 @@ TEST(Seating, DocketsLeaveMoreCoresForTheHosts) {
   const auto last_hosts_core = [&](bool dockets) {
     const Seating seating = seat_nodes(show, cores, {.cables = CableKind::memory, .dockets = dockets});
     Core last = 0;
-    for (const Seat& seat : seating.seats)
-      last = seat.priority == Priority::host ? std::max(last, seat.cores[0]) : last;
+    for (NodeId node = 0; node < show.nodes.size(); ++node) {
+      if (show.nodes[node].role == show::Role::device) last = std::max(last, seating.seats[node].cores[0]);
+    }
     return last;
   };
   EXPECT_GT(last_hosts_core(true), last_hosts_core(false));

@@ -1,0 +1,54 @@
+#include "worlds/rig/usher.hpp"
+
+#include <algorithm>
+
+namespace corvane::rig {
+namespace {
+
+/// A move costs a node its cache, so it is not made for a hiccup. But a sender that waits for longer than its longest
+/// burst falls further behind at every turn.
+Duration patience_at(Duration latency) { return std::clamp<Duration>(latency / 8, 2ms, 5ms); }
+
+constexpr int kReviewsInPatience = 2;
+
+/// A watcher that is this late is on a core that has stopped.
+constexpr Duration kSilence = 1ms;
+
+}  // namespace
+
+Usher::Usher(const ProcessPlant& plant, const Seating& seating, const StallWatch& stalls, Duration latency)
+    : stalls_(stalls), patience_(patience_at(latency)) {
+  const std::vector<Core> stage = seating.stage();
+  std::vector<Seat> seats;
+  for (const NodeId node : plant.nodes()) {
+    if (seating.seats[node].priority == Priority::ordinary) continue;
+    seats.push_back(seating.seats[node]);
+    seats.back().refuge = stage;
+    nodes_.push_back(&plant.umbilical(node).vitals());
+  }
+  if (seats.empty() || stage.size() < 2) return;
+  thread_ = std::jthread([this, seats, clock = plant.clock()](const std::stop_token& stop) {
+    attend(stop, Reseating(seats, patience_), clock);
+  });
+}
+
+void Usher::attend(const std::stop_token& stop, Reseating reseating, RigClock clock) const {
+  if (!set_priority(Priority::usher)) return;
+  wake_promptly();
+  std::vector<Sighting> sightings(nodes_.size());
+  TrueTime now;
+  const std::function answers = [&](Core core) { return now - kSilence < stalls_.next_wake_on(core); };
+  while (!stop.stop_requested()) {
+    clock.sleep_until(clock.now() + patience_ / kReviewsInPatience);
+    now = clock.now();
+    std::ranges::transform(nodes_, sightings.begin(), [](const Vitals* node) {
+      return Sighting{node->process, node->due, node->ran, node->waiting};
+    });
+    for (const Reseating::Move& move : reseating.review(now, sightings, answers)) {
+      const int process = sightings[move.seat].process;
+      if (keep_to({&move.to, 1}, process) && move.overdue) rouse(process);
+    }
+  }
+}
+
+}  // namespace corvane::rig

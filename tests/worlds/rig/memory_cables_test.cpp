@@ -1,0 +1,50 @@
+// A cable made of rings, whose far end has fallen behind.
+#include "worlds/rig/memory_cables.hpp"
+
+#include <gtest/gtest.h>
+
+#include "arrivals.hpp"
+#include "wire/classify.hpp"
+
+namespace corvane::rig {
+namespace {
+
+Buffer frame_of(wire::Traffic traffic) {
+  Buffer frame(200);
+  frame[12] = wire::kEtherTypeIpv4 >> 8;
+  frame[15] = static_cast<std::uint8_t>(wire::dscp_of(traffic) << 2);
+  return frame;
+}
+
+struct BusyCable : testing::Test {
+  static RingPair end(const SharedMemory& out, const SharedMemory& in) {
+    return {dup(out.descriptor()), dup(in.descriptor()), true};
+  }
+  void send(int frames, wire::Traffic traffic) {
+    for (int sent = 0; sent < frames; ++sent) near.send(0, frame_of(traffic), {});
+  }
+
+  SharedMemory down = SharedMemory::create(Ring::footprint(2 << 20)).value();
+  SharedMemory up = SharedMemory::create(Ring::footprint(4096)).value();
+  MemoryCables near{{end(down, up)}};
+  MemoryCables far{{end(up, down)}};
+  Arrivals arrivals;
+};
+
+TEST_F(BusyCable, TimingNeitherWaitsBehindMediaNorIsLostWithIt) {
+  send(20'000, wire::Traffic::audio);
+  ASSERT_GT(Ring(down.bytes()).lost(), 0u);
+  send(1, wire::Traffic::timing);
+  EXPECT_TRUE(far.receive(arrivals));
+  EXPECT_EQ(arrivals.all.front().frame, frame_of(wire::Traffic::timing));
+}
+
+TEST_F(BusyCable, WhatDoesNotFitTheTimingLaneGoesWithTheMedia) {
+  send(2'000, wire::Traffic::timing);
+  while (far.receive(arrivals)) {
+  }
+  EXPECT_EQ(arrivals.all.size(), 2'000u);
+}
+
+}  // namespace
+}  // namespace corvane::rig
