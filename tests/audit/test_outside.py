@@ -1,15 +1,17 @@
 """The outside audit: a short part in the sim, proof that its checker can fail, and the long parts."""
 import shutil
+import types
 
 import pytest
 from outside import simulated
 from outside.clocks import judge_clocks
 from outside.history import from_the_door
 from outside.listen import judge_listen
+from outside.mischief import FIRST_STORMY_SEED
 from outside.nights import audit
 from outside.patch import judge_patch
 from outside.run import NEVER, LinkFault, Run
-from outside.sound import judge_sound
+from outside.sound import Stint, judge_picture_routes, judge_sound
 
 SEED = 2
 
@@ -85,6 +87,15 @@ def test_the_checker_finds_a_swap_that_did_not_wait_for_its_stream(night):
     assert run.violations["swap"]
 
 
+@pytest.mark.parametrize("second_begins, lawful", [(19_200, True), (9_600, False)])
+def test_the_checker_lets_two_frame_rates_share_a_display_for_one_frame_only(night, second_begins, lawful):
+    run = Run(night[0])
+    life = run.lives[run.place["bar-amp"]][0]
+    life.stints = [Stint(0, 1, 0, 0, 0, 0, 19_200), Stint(0, 1, 1, 0, 0, second_begins, 48_000)]
+    judge_picture_routes(run, 0, life, types.SimpleNamespace(frame=[1920, 960].__getitem__))
+    assert lawful != bool(run.violations)
+
+
 @pytest.mark.soak
 def test_stenholt_keeps_every_promise_at_full_size(tmp_path):
     assert not audit([("sim", "stenholt", 1)], tmp_path)
@@ -92,7 +103,8 @@ def test_stenholt_keeps_every_promise_at_full_size(tmp_path):
 
 @pytest.mark.soak
 def test_many_random_nights_keep_every_promise(tmp_path):
-    assert not audit([("sim", show, seed) for show in ("club", "hall") for seed in range(1, 101)], tmp_path)
+    seeds = *range(1, 101), *range(FIRST_STORMY_SEED, FIRST_STORMY_SEED + 10)
+    assert not audit([("sim", show, seed) for show in ("club", "hall") for seed in seeds], tmp_path)
 
 
 @pytest.mark.soak

@@ -3,7 +3,8 @@ import collections
 import json
 
 from .clocks import LOCKED, judge_clocks, ticks
-from .history import Request, effects
+from .crew import FINAL
+from .history import Request, effects, from_the_door, key_of
 from .listen import judge_listen
 from .manners import judge_last_words
 from .patch import judge_patch
@@ -29,13 +30,12 @@ def as_request(run, entry, zero, restarted):
     deed = {"PUT": "save-routes", "DELETE": "delete"}.get(entry["method"], posted)
     edits = [as_edit(run, edit) for edit in body.get("edits", body.get("routes", []))]
     request = Request(body["id"], deed, entry["asked"] - zero, (path + [None])[2], edits)
-    for t, reply in entry["replies"][:1]:
+    # Its client may have run out of time to ask again. The roll call's word then binds, unless a restart came first.
+    rolled = [entry["roll"]] if not restarted and "roll" in entry and entry["roll"][1]["outcome"] in FINAL else []
+    for t, reply in (entry["replies"] + rolled)[:1]:
         request.answered, request.outcome = t - zero, reply["outcome"]
         request.order, request.stamp = reply["order"], reply["at_sample"]
         request.late = {run.place[each["receiver"]]: each["late"] for each in reply["receivers"]}
-    if not restarted and not entry["replies"] and entry.get("roll", [0, "pending"])[1] not in ("pending", "forgotten"):
-        # It completed by itself, but its client ran out of time to ask again. So it promises nothing.
-        request.outcome, request.answered = "superseded", entry["roll"][0] - zero
     if request.outcome == "refused" and any(reply["outcome"] != "refused" for _, reply in entry["replies"]):
         # Sent again, it was a new request. judge_last_words asks whether the store had the right to forget it.
         request.outcome, request.answered = "superseded", entry["replies"][-1][0] - zero
@@ -102,17 +102,32 @@ def last_words(run, entries, zero):
     """What each client was told. A word dates from when a door first gave it, since its client may ask for it late."""
     given = collections.defaultdict(list)
     for life in (life for n in run.role("controller") for life in run.lives[n]):
-        for t, _, order, outcome, *_ in life.said["reply"]:
-            given[order, outcome] += [t + zero] * (order != 0)
+        for t, key, order, outcome, *_ in life.said["reply"]:
+            given[key, order, outcome] += [t + zero] * (order != 0)
     for entry in entries:
         words = [(t, reply["outcome"]) for t, reply in entry["replies"]]
         for told, reply in entry["replies"][:1]:
-            sooner = [t for t in given[reply["order"], reply["outcome"]] if entry["asked"] < t]
-            words[0] = min([told] + sooner), reply["outcome"]
+            same = given[key_of(entry["body"]["id"]), reply["order"], reply["outcome"]]
+            words[0] = min([told] + [t for t in same if entry["asked"] < t]), reply["outcome"]
         # A refusal that no other moment could have granted need not be kept.
-        if words and "roll" in entry and (words[0][1], entry["roll"][1]) != ("refused", "forgotten"):
-            words.append(entry["roll"])
+        if words and "roll" in entry and (words[0][1], entry["roll"][1]["outcome"]) != ("refused", "forgotten"):
+            words.append((entry["roll"][0], entry["roll"][1]["outcome"]))
         yield entry["body"]["id"], [(t - zero, outcome) for t, outcome in words]
+
+
+def judge_the_door(run, requests):
+    """`corvane check` knows only the door's record. It must hold what clients sent, and nothing that nobody sent."""
+    recorded = {int(request.name): request for request in from_the_door(run)}
+    for request in requests:
+        seen = recorded.pop(key_of(request.name), None)
+        if request.order and not seen:
+            run.breaks("evidence", f"{request.name} was accepted, and no door has a record of it")
+        elif seen and seen.edits and request.deed == "patch":
+            run.figures["requests_compared"] += 1
+            if list(effects(seen.edits)) != list(effects(request.edits)):
+                run.breaks("evidence", f"{request.name} asked for {request.edits}, and the door has {seen.edits}")
+    for request in recorded.values():
+        run.breaks("evidence", f"a door has a request at {request.asked / S:.3f} s that no client sent")
 
 
 def judge_trespasses(run, replies):
@@ -129,6 +144,7 @@ def judge(folder, plant):
                         store_losses=[t - zero for t in record["store_losses"]],
                         store_outages=[(begin - zero, end - zero) for begin, end in record["store_outages"]])
     judge_last_words(run, patch, dict(last_words(run, record["requests"], zero)))
+    judge_the_door(run, requests)
     judge_trespasses(run, record["trespasses"])
     judge_listen(run, plant)
     judge_statuses(run, clocks, record["statuses"])

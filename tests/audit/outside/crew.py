@@ -75,7 +75,7 @@ class Client:
             for url in self.urls:
                 reply = exchange(url, "GET", f"/requests/{entry['body']['id']}") or {}
                 if "outcome" in reply and reply["outcome"] != "unavailable" or "request" in reply.get("error", ""):
-                    entry["roll"] = (time.time_ns(), reply.get("outcome", "forgotten"))
+                    entry["roll"] = (time.time_ns(), {"outcome": "forgotten", **reply})
                     break
 
     def save(self, scene):

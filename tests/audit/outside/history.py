@@ -1,10 +1,13 @@
 """Requests as a client saw them, and what each writes to which output."""
 import collections
+import ctypes
 import dataclasses
 
 from .run import NEVER
 
 SILENCE = "silence"
+XXH64 = ctypes.CFUNCTYPE(ctypes.c_uint64, ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64)(
+    ("XXH64", ctypes.CDLL("libxxhash.so.0")))
 
 
 @dataclasses.dataclass
@@ -23,6 +26,11 @@ class Request:
 
     def promised(self):
         return self.outcome in ("acknowledged", "unprotected")
+
+
+def key_of(name):
+    """What the evidence calls a request."""
+    return XXH64(name.encode(), len(name.encode()), 0)
 
 
 def effects(edits):

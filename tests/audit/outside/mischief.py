@@ -1,6 +1,7 @@
 """Seeded schedules of faults and edits, in the words of docs/scenarios.md."""
 
 FIRST_ROUGH_SEED = 1000  # From here on, a night has disasters too.
+FIRST_STORMY_SEED = 100_000  # From here on, it has weather too.
 
 
 def node_fault(rng, name, disks=("kept",)):
@@ -49,11 +50,30 @@ def draw_disaster(rng, plant):
     return {**fault, **target}
 
 
+def draw_weather(rng, plant):
+    """Trouble that creeps or comes and goes: skew that drifts past the latency, queues one way, flaps and heat."""
+    uplinks = [s["name"] for s in plant.show["switch"] if "uplink" in s]
+    host = {"node": rng.choice(plant.busy + plant.names("grandmaster")), "network": rng.choice(["red", "blue"])}
+    link = rng.choice([host, {"node": rng.choice(uplinks)}, {"role": "uplink", "network": host["network"]}])
+    flap = {"down": rng.choice(["20ms", "400ms"]), "up": rng.choice(["100ms", "1500ms"])}
+    return rng.choice([
+        {"do": "delay", "by": rng.choice(["1900us", "5ms", "150ms"]), "ramp": "2s", "traffic": "media", **link},
+        {"do": "delay", "by": "50us", "ramp": "3s", "direction": rng.choice(["up", "down"]), **link},
+        {"do": "jitter", "by": rng.choice(["30us", "600us", "6ms"]), **link},
+        {"do": "flap", **flap, "carrier_down": rng.random() < 0.5, **link},
+        {"do": "loss", "pattern": {"red": "x.", "blue": ".x"}[host["network"]], "traffic": "media", **link},
+        {"do": "flood", "traffic": "audio", "load": 0.8, "direction": "down", **host},
+        {"do": "heat", "ppm": rng.choice([-3, 3]), "node": rng.choice([host["node"], rng.choice(uplinks)])},
+    ])
+
+
 def draw_faults(rng, plant, begin, end, seed):
     """(second, event) pairs, overlapping, all healed by `end`. Some nights are thick with them, and some have lulls."""
     at, gap, held = begin, rng.choice([0.7, 1.5, 3]), {}
     while (at := at + rng.expovariate(1 / gap)) < end - 0.2:
         fault = (draw_disaster if seed >= FIRST_ROUGH_SEED and rng.random() < 0.25 else draw_fault)(rng, plant)
+        if seed >= FIRST_STORMY_SEED and rng.random() < 0.6:
+            fault = draw_weather(rng, plant)
         lasts = min(rng.choice([0.05, 0.3, 1, 3, 6, 14]) * rng.uniform(0.7, 1.3), end - at)
         target = fault.get("node", "leader")
         if fault["do"] in ("freeze", "power-off"):

@@ -105,6 +105,18 @@ def judge_frame_rates(run, n, life, blocks, excuses):
                 run.breaks("play", f"{run.name(n)}:{output + 1} at {life.when(stamp) / S:.3f} s shows two streams")
 
 
+def judge_picture_routes(run, n, life, excuses):
+    """Single pictures could still alternate, so two routes may share a display for the longer frame at most."""
+    shown = collections.defaultdict(list)
+    for s in life.stints:
+        if frame := math.ceil(excuses.frame(s.stream)):
+            shown[s.output].append((s.begin + frame + s.delay, s.end + frame + s.delay, frame))
+    for output, spans in shown.items():
+        for (_, end, frame), (begin, other_end, other) in itertools.combinations(sorted(spans), 2):
+            if min(end, other_end) - begin > max(frame, other):
+                run.breaks("play", f"{run.name(n)}:{output + 1} has two routes at {life.when(begin) / S:.3f} s")
+
+
 def last_reportable(run, n, life):
     """The last deadline whose gap a receiver had time to report."""
     end = life.seen
@@ -153,6 +165,7 @@ def judge_sound(run):
             life.stints = [stint for stint in life.begun if stint.end > stint.begin]
             judge_blocks(run, n, life, life.stints, blocks, excuses)
             judge_frame_rates(run, n, life, blocks, excuses)
+            judge_picture_routes(run, n, life, excuses)
             by_route = collections.defaultdict(list)
             for block in blocks:
                 by_route[block[0], block[2]].append(block)
