@@ -61,7 +61,7 @@ void PortBank::transmit(PortRange ports, TrueTime horizon) {
 
 std::optional<wire::Frame> PortBank::open(Bytes frame) const {
   const bool checked = receiving_ != nullptr && receiving_->is(frame) && receiving_->fan_out.frame().is_plain_udp();
-  if (checked) return wire::open_plain_udp(frame);
+  if (checked || wire::is_plain_udp(frame)) return wire::open_plain_udp(frame);
   return wire::parse_frame(frame);
 }
 

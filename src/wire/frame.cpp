@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 
 #include "base/assert.hpp"
 #include "wire/arp.hpp"
 #include "wire/checksum.hpp"
+#include "wire/classify.hpp"
 
 namespace corvane::wire {
 namespace {
@@ -55,6 +57,13 @@ std::uint16_t udp_checksum(const Datagram& datagram, Bytes segment) {
 
 /// No checksum covers the Ethernet header. A guest's may hold anything, but one bit away from ours is damage.
 bool one_bit_apart(std::uint64_t found, std::uint64_t expected) { return std::has_single_bit(found ^ expected); }
+
+/// Of one without options. Its words add up to all ones, which is to say a multiple of 0xffff (RFC 1071).
+bool is_sound_ip_header(const std::uint8_t* header) {
+  std::array<std::uint32_t, kIpHeaderSize / 4> words;
+  std::memcpy(words.data(), header, kIpHeaderSize);
+  return (std::uint64_t{words[0]} + words[1] + words[2] + words[3] + words[4]) % 0xffff == 0;
+}
 
 bool open_udp(Datagram& datagram) {
   const Bytes segment = datagram.payload;
@@ -118,10 +127,20 @@ std::optional<Frame> parse_frame(Bytes frame) {
   return parsed;
 }
 
-[[gnu::flatten]] bool is_plain_udp(Bytes bytes) {
-  Frame frame;
-  return open_ethernet(bytes, frame) && frame.content == Content::udp &&
-         frame.datagram.payload.size() + kUdpFrameOverhead == bytes.size();
+// Every frame meets this, so it has one path and nothing to fill in. A test holds it to what parse_frame() says.
+bool is_plain_udp(Bytes bytes) {
+  if (bytes.size() > kMaxFrameSize) return false;
+  const std::optional<Datagram> datagram = peek_udp(bytes);
+  if (!datagram) return false;
+  const std::uint8_t* ip = &bytes[kEthernetHeaderSize];
+  const Bytes segment = bytes.subspan(kEthernetHeaderSize + kIpHeaderSize);
+  const Mac source{load_be<std::uint64_t, 6>(&bytes[6])};
+  return !source.is_group() && !one_bit_apart(source.bits, mac_of(datagram->source.address).bits) &&
+         !one_bit_apart(load_be<std::uint64_t, 6>(&bytes[0]), mac_of(datagram->destination.address).bits) &&
+         load_be<std::uint16_t>(ip + 2) == kIpHeaderSize + segment.size() &&
+         (load_be<std::uint16_t>(ip + 6) & kFragmentBits) == 0 && is_sound_ip_header(ip) &&
+         load_be<std::uint16_t>(&segment[4]) == segment.size() &&
+         (load_be<std::uint16_t>(&segment[6]) == 0 || udp_checksum(*datagram, segment) == 0);
 }
 
 Bytes build_udp_frame(MutableBytes buffer, const Datagram& datagram) {

@@ -36,6 +36,27 @@ std::uint16_t textbook_checksum(Bytes bytes) {
   return static_cast<std::uint16_t>(~sum);
 }
 
+TEST(Frame, IsPlainUdpExactlyWhenParsingFindsItSo) {
+  Random random(3);
+  int plain = 0;
+  for (int trial = 0; trial < 200'000; ++trial) {
+    Buffer frame = udp_frame(random.chance(0.5) ? kGroup : kSender, noise(random.below(100), random));
+    frame[random.below(kUdpFrameOverhead)] ^= static_cast<std::uint8_t>(1 << random.below(8));
+    if (random.chance(0.5)) store_be<std::uint16_t>(&frame[40], 0);  // UDP's checksum may be left out
+    if (random.chance(0.5)) {
+      store_be<std::uint16_t>(&frame[24], 0);
+      store_be(&frame[24], internet_checksum(Bytes(frame).subspan(kEthernetHeaderSize, 20)));
+    }
+    if (random.chance(0.2)) frame.resize(random.below(frame.size() + 4));
+    const std::optional<Frame> parsed = parse_frame(frame);
+    const bool expected = parsed && parsed->content == Content::udp &&
+                          parsed->datagram.payload.size() + kUdpFrameOverhead == frame.size();
+    ASSERT_EQ(is_plain_udp(frame), expected) << trial;
+    plain += expected;
+  }
+  EXPECT_GT(plain, 10'000);
+}
+
 TEST(Checksum, AgreesWithTheTextbookAtEveryLength) {
   Random random(1);
   for (std::size_t size = 0; size <= kMaxFrameSize; ++size) {
