@@ -47,6 +47,7 @@ void Multicast::on_carrier(PortId port, bool up, LocalTime now) {
 
 void Multicast::on_membership(PortId port, wire::Membership membership, bool wanted) {
   Entry& entry = entries_.try_emplace(membership.key(), Entry{membership}).first->second;
+  if (membership.any_source()) any_source_ |= bit_of(membership.group);
   const auto place = std::ranges::lower_bound(entry.members, port);
   CORVANE_ASSERT(wanted != (place != entry.members.end() && *place == port));
   if (wanted) {
@@ -73,7 +74,9 @@ void Multicast::ask_trunks(const Entry& entry) {
 }
 
 void Multicast::sweep() {
+  any_source_ = 0;
   for (auto& [key, entry] : entries_) {
+    if (entry.membership.any_source()) any_source_ |= bit_of(entry.membership.group);
     if (std::exchange(entry.flowing, false) || !entry.upstream) continue;
     entry.upstream.reset();
     ask_trunks(entry);

@@ -56,6 +56,8 @@ class Multicast final : private Querier::Listener {
     return found == entries_.end() ? nullptr : &found->second;
   }
 
+  static std::uint64_t bit_of(wire::Ipv4 group) { return std::uint64_t{1} << group.bits % 64; }
+
   void on_membership(PortId port, wire::Membership membership, bool wanted) override;
   void found_upstream(Entry& entry, PortId port);
   void ask_trunks(const Entry& entry);
@@ -65,6 +67,7 @@ class Multicast final : private Querier::Listener {
   std::vector<Port> ports_;
   std::vector<PortId> trunks_;
   boost::unordered_flat_map<std::uint64_t, Entry> entries_;
+  std::uint64_t any_source_ = 0;  ///< a bit of each group that anyone has joined so. It spares most packets a search
   LocalTime sweep_due_ = kAtOnce;
   LocalTime due_ = kAtOnce;
 };
@@ -83,6 +86,7 @@ bool Multicast::forward(PortId ingress, wire::Membership packet, Send&& send) {
       sent = true;
     }
   }
+  if ((any_source_ & bit_of(packet.group)) == 0) return sent;
   if (const Entry* any = find({packet.group, {}})) {
     for (const PortId port : any->members) {
       if (port == ingress || (exact != nullptr && std::ranges::binary_search(exact->members, port))) continue;
