@@ -55,10 +55,6 @@ add_layer(alarms)
 add_layer(evidence PkgConfig::deflate)
 add_layer(physics PNG::PNG)
 add_layer(worlds Threads::Threads spdlog::spdlog PkgConfig::jack PkgConfig::samplerate)
-if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
-  # Without it, a prefetch for writing fetches a shared copy, and the write must ask again.
-  set_property(SOURCE src/worlds/rig/node_process.cpp src/worlds/rig/ring.cpp PROPERTY COMPILE_OPTIONS -mprfchw)
-endif()
 add_layer(audit)
 # GCC 12 sees a dangling pointer in its own std::set::swap, wherever an intersection of two Spans is inlined.
 target_compile_options(corvane_audit PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-dangling-pointer>)

@@ -14,4 +14,19 @@ inline constexpr std::size_t kCacheLineBytes = 64;
   if (bytes > 0) __builtin_prefetch(first + bytes - 1);
 }
 
+/// Takes the line from any other core that has it. The compiler's built-in would ask only for a shared copy.
+[[gnu::always_inline]] inline void prefetch_to_write(const void* line) {
+#if defined(__x86_64__)
+  asm volatile("prefetchw %a0" : : "p"(line));
+#else
+  __builtin_prefetch(line, 1);
+#endif
+}
+
+/// A write that misses holds up every write behind it, and every read of what those wrote.
+[[gnu::always_inline]] inline void prefetch_to_write(const void* from, std::size_t bytes) {
+  const auto* first = static_cast<const std::uint8_t*>(from);
+  for (std::size_t at = 0; at < bytes; at += kCacheLineBytes) prefetch_to_write(first + at);
+}
+
 }  // namespace corvane

@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "base/prefetch.hpp"
+
 namespace corvane::physics {
 
 LateCounts::~LateCounts() {
@@ -16,7 +18,7 @@ void LateCounts::count(Slab& slab, std::uint32_t change) {
   Owed& owed = present_->owed_[reinterpret_cast<std::uintptr_t>(&slab) / alignof(Slab) % kPlaces];
   if (owed.slab != &slab) {
     std::exchange(owed, {&slab}).pay();
-    __builtin_prefetch(&slab.holders, 1);
+    prefetch_to_write(&slab.holders);
   }
   owed.change += change;
 }

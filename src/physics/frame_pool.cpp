@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/assert.hpp"
+#include "base/prefetch.hpp"
 #include "wire/classify.hpp"
 
 namespace corvane::physics {
@@ -30,6 +31,7 @@ FramePool::FramePool(std::size_t reserve, bool crosses_threads)
   void* at = &filling.slab->room[filling.used];
   filling.used += static_cast<std::uint32_t>((sizeof(FrameLabel) + stored + kLine - 1) / kLine * kLine);
   ++filling.made;
+  prefetch_to_write(at, std::min(2 * stored + kLine, Slab::kRoom + offsetof(Slab, room) - into_slab));
   return *new (at)
       FrameLabel{.size = static_cast<std::uint16_t>(size), .crosses_threads = crosses_threads_, .into_slab = into_slab};
 }
@@ -80,7 +82,7 @@ void FramePool::change_slab(Filling& filling) {
 Slab& FramePool::take_latest() {
   if (shelf_->free == nullptr) grow(slabs_.size());
   Slab& slab = *std::exchange(shelf_->free, shelf_->free->next_free);
-  __builtin_prefetch(shelf_->free, 1);
+  prefetch_to_write(shelf_->free);
   return slab;
 }
 

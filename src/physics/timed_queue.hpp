@@ -47,8 +47,8 @@ class TimedQueue {
   std::size_t capacity() const { return static_cast<std::size_t>(end_ - slots_.get()); }
 
   [[gnu::noinline]] Item* open_gap(TrueTime at) {
-    Item* place = std::ranges::upper_bound(head_, tail_ - 1, at, {}, &Item::at);
-    std::move_backward(place, tail_ - 1, tail_);
+    Item* place = tail_ - 1;
+    for (; place != head_ && at < place[-1].at; --place) std::construct_at(place, std::move(place[-1]));
     return place;
   }
 

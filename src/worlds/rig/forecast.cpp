@@ -6,7 +6,6 @@
 #include <cstring>
 #include <ctime>
 
-#include "base/prefetch.hpp"
 #include "physics/cable.hpp"
 #include "wire/frame.hpp"
 

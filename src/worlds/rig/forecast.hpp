@@ -4,6 +4,8 @@
 #include <boost/container/static_vector.hpp>
 #include <cstddef>
 
+#include "base/prefetch.hpp"
+
 namespace corvane::rig {
 
 /// Thirty processes share a core, so each wakes to find nothing of its own in the caches. A turn that came on each page
@@ -19,7 +21,7 @@ class Forecast {
 
   [[gnu::always_inline]] void fetch() const {
     for (const void* line : read_) __builtin_prefetch(line);
-    for (const void* line : written_) __builtin_prefetch(line, 1);
+    for (const void* line : written_) prefetch_to_write(line);
   }
 
  private:

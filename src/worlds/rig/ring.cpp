@@ -33,8 +33,7 @@ bool Ring::write(Bytes head, Bytes body) {
     offset = 0;
   }
   // The reader's core has these lines. The next message is likely to be as long, so they are asked for in good time.
-  const std::size_t ahead = std::min(offset + 2 * slot_bytes(length) + alignof(Shared), space_.size());
-  for (std::size_t line = offset; line < ahead; line += alignof(Shared)) __builtin_prefetch(&space_[line], 1);
+  prefetch_to_write(&space_[offset], std::min(2 * slot_bytes(length) + kCacheLineBytes, space_.size() - offset));
   std::memcpy(&space_[offset], &length, sizeof length);
   copy_bytes(body, copy_bytes(head, space_.data() + offset + sizeof length));
   shared_->written.store(end, std::memory_order_release);
