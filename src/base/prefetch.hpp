@@ -1,8 +1,11 @@
 // Asks for memory ahead of its use, so that many cache lines are on their way at once.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
+
+#include "base/bytes.hpp"
 
 namespace corvane {
 
@@ -27,6 +30,14 @@ inline constexpr std::size_t kCacheLineBytes = 64;
 [[gnu::always_inline]] inline void prefetch_to_write(const void* from, std::size_t bytes) {
   const auto* first = static_cast<const std::uint8_t*>(from);
   for (std::size_t at = 0; at < bytes; at += kCacheLineBytes) prefetch_to_write(first + at);
+}
+
+/// For a buffer that is filled from its start, before `bytes` are written at `at`. Each line is asked for once.
+[[gnu::always_inline]] inline void prefetch_to_append(MutableBytes buffer, std::size_t at, std::size_t bytes) {
+  constexpr std::size_t kAhead = 1024;
+  const std::size_t from = at < kCacheLineBytes ? 0 : at + kAhead;
+  const std::size_t until = std::min(at + bytes + kAhead, buffer.size());
+  if (from < until) prefetch_to_write(&buffer[from], until - from);
 }
 
 }  // namespace corvane

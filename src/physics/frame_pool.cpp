@@ -29,9 +29,9 @@ FramePool::FramePool(std::size_t reserve, bool crosses_threads)
   if (filling.used + sizeof(FrameLabel) + size > Slab::kRoom) change_slab(filling);
   const auto into_slab = static_cast<std::uint16_t>(offsetof(Slab, room) + filling.used);
   void* at = &filling.slab->room[filling.used];
+  prefetch_to_append(filling.slab->room, filling.used, sizeof(FrameLabel) + stored);
   filling.used += static_cast<std::uint32_t>((sizeof(FrameLabel) + stored + kLine - 1) / kLine * kLine);
   ++filling.made;
-  prefetch_to_write(at, std::min(2 * stored + kLine, Slab::kRoom + offsetof(Slab, room) - into_slab));
   return *new (at)
       FrameLabel{.size = static_cast<std::uint16_t>(size), .crosses_threads = crosses_threads_, .into_slab = into_slab};
 }

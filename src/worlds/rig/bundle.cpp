@@ -20,13 +20,12 @@ std::size_t BundleWriter::add_piece(Bytes frame, std::size_t offset, TrueTime ar
   CORVANE_ASSERT(frame.size() <= wire::kMaxFrameSize);
   const std::size_t size = std::min(frame.size() - offset, buffer_.size() - used_ - kPieceHeaderBytes);
   std::uint8_t* piece = &buffer_[used_];
-  const std::size_t end = used_ + kPieceHeaderBytes + size;
-  prefetch_to_write(piece, std::min(end + size, buffer_.size()) - used_);  // the next is likely to be as long
+  prefetch_to_append(buffer_, used_, kPieceHeaderBytes + size);
   store_be(piece, arrival.ns);
   store_be(piece + 8, static_cast<std::uint16_t>(frame.size()));
   store_be(piece + 10, static_cast<std::uint16_t>(offset));
   std::memcpy(piece + kPieceHeaderBytes, &frame[offset], size);
-  used_ = end;
+  used_ += kPieceHeaderBytes + size;
   return size;
 }
 

@@ -10,9 +10,6 @@ namespace corvane::rig {
 using physics::Docket;
 using physics::kOutlineBytes;
 
-/// A bay was last used most of a second ago, so it is in no cache.
-constexpr std::size_t kWrittenNextBytes = 1024;
-
 Depot::Depot(MutableBytes memory, Bays own, Duration keep)
     : space_(memory.first(memory.size() / footprint(1) * kBayBytes)),
       labels_(reinterpret_cast<Label*>(memory.data() + space_.size()), space_.size() / kBayBytes),
@@ -27,7 +24,7 @@ Docket Depot::leave(Bytes frame, TrueTime now) {
   const Bytes body = frame.subspan(kOutlineBytes);
   if (used_ + body.size() > kBayBytes && !open_next_bay(now)) return {};
   const std::size_t at = bay_ * kBayBytes + used_;
-  prefetch_to_write(&space_[at], std::min(body.size() + kWrittenNextBytes, kBayBytes - used_));
+  prefetch_to_append(space_.subspan(bay_ * kBayBytes, kBayBytes), used_, body.size());
   std::memcpy(&space_[at], body.data(), body.size());
   used_ += (body.size() + kLineBytes - 1) / kLineBytes * kLineBytes;
   labels_[bay_].kept_until = now + keep_;

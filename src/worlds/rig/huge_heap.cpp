@@ -13,6 +13,12 @@ namespace {
 
 constexpr std::size_t kLargestOnTheHeap = kHugePageBytes / 4;
 
+void make_huge(void* from, std::size_t bytes) {
+  madvise(from, bytes, MADV_HUGEPAGE);
+  madvise(from, bytes, MADV_POPULATE_WRITE);
+  madvise(from, bytes, MADV_NOHUGEPAGE);  // or the kernel would take back whatever part is given up later
+}
+
 /// Or the next small objects would land in them. Freed blocks of up to a kilobyte are kept by their exact size.
 void claim_holes_below(const void* edge) {
   static void* claimed = nullptr;  // a list, through the first word of each block
@@ -29,7 +35,7 @@ void claim_holes_below(const void* edge) {
 
 // The allocator writes before and after each block, and a small page within a huge one's span would spoil it.
 void move_heap_to_huge_pages(std::size_t pages) {
-  if (mallopt(M_MMAP_THRESHOLD, static_cast<int>(2 * pages * kHugePageBytes)) == 0) return;  // not the C library's heap
+  mallopt(M_MMAP_THRESHOLD, static_cast<int>(2 * pages * kHugePageBytes));
   mallopt(M_TRIM_THRESHOLD, -1);
   const auto page = static_cast<std::size_t>(getpagesize());
   const std::size_t bytes = pages * kHugePageBytes;
@@ -38,12 +44,11 @@ void move_heap_to_huge_pages(std::size_t pages) {
   std::uint8_t* const huge = old_end + gap + page;
   if (sbrk(static_cast<std::intptr_t>(gap)) == old_end) {
     mprotect(old_end, gap, PROT_NONE);  // so that nothing touches it
-    void* volatile all = std::malloc(bytes + page);
-    madvise(huge, bytes, MADV_HUGEPAGE);
-    madvise(huge, bytes, MADV_POPULATE_WRITE);
-    madvise(huge, bytes, MADV_NOHUGEPAGE);  // or the kernel would take back whatever part is given up later
+    void* const all = std::malloc(bytes + page);
+    const bool in_place = all > old_end && all < huge;  // as only the C library's own allocator would put it
+    if (in_place) make_huge(huge, bytes);
     std::free(all);
-    claim_holes_below(old_end);
+    if (in_place) claim_holes_below(old_end);
   }
   mallopt(M_MMAP_THRESHOLD, kLargestOnTheHeap);
 }
