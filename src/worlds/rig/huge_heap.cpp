@@ -11,12 +11,16 @@
 namespace corvane::rig {
 namespace {
 
+constexpr std::size_t kHugePageBytes = 2 << 20;
 constexpr std::size_t kLargestOnTheHeap = kHugePageBytes / 4;
+
+std::size_t made_huge = 0;
 
 void make_huge(void* from, std::size_t bytes) {
   madvise(from, bytes, MADV_HUGEPAGE);
   madvise(from, bytes, MADV_POPULATE_WRITE);
   madvise(from, bytes, MADV_NOHUGEPAGE);  // or the kernel would take back whatever part is given up later
+  made_huge += bytes;
 }
 
 /// Or the next small objects would land in them. Freed blocks of up to a kilobyte are kept by their exact size.
@@ -37,6 +41,7 @@ void claim_holes_below(const void* edge) {
 void move_heap_to_huge_pages(std::size_t pages) {
   mallopt(M_MMAP_THRESHOLD, static_cast<int>(2 * pages * kHugePageBytes));
   mallopt(M_TRIM_THRESHOLD, -1);
+  mallopt(M_TOP_PAD, 0);
   const auto page = static_cast<std::size_t>(getpagesize());
   const std::size_t bytes = pages * kHugePageBytes;
   auto* const old_end = static_cast<std::uint8_t*>(sbrk(0));
@@ -52,5 +57,7 @@ void move_heap_to_huge_pages(std::size_t pages) {
   }
   mallopt(M_MMAP_THRESHOLD, kLargestOnTheHeap);
 }
+
+std::size_t huge_heap_bytes() { return made_huge; }
 
 }  // namespace corvane::rig

@@ -29,6 +29,8 @@ namespace {
 
 constexpr Duration kStandbyPoll = 10ms;
 constexpr Duration kLateTurn = 5ms;
+
+/// One that holds this many frames has routes or ports enough for a second huge page.
 constexpr std::size_t kFramesOfABusyNode = 1200;
 
 /// Senders clear a backlog in a third of the time that it took to build.

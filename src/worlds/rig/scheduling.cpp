@@ -29,9 +29,6 @@ namespace {
 constexpr std::size_t kSpareHeapBytes = 256 * 1024;
 constexpr std::size_t kSpareStackBytes = 64 * 1024;
 
-/// Giving back less would only break up a huge page.
-constexpr std::size_t kLargestSurplus = kHugePageBytes + 2 * kSpareHeapBytes;
-
 [[gnu::noinline]] void touch_stack() {
   std::uint8_t stack[kSpareStackBytes];
   explicit_bzero(stack, sizeof stack);
@@ -50,7 +47,8 @@ void give_back_surplus_heap() {
   constexpr std::size_t kBlockBytes = 128 * 1024;
   static void* claimed = nullptr;  // a list, through the first word of each block
   const auto page = static_cast<std::uintptr_t>(getpagesize());
-  for (std::size_t free = mallinfo2().fordblks; free > kLargestSurplus; free -= kBlockBytes) {
+  const std::size_t kept = huge_heap_bytes() + 2 * kSpareHeapBytes + kBlockBytes;  // or a huge page would be broken up
+  for (std::size_t free = mallinfo2().fordblks; free > kept; free -= kBlockBytes) {
     void** block = static_cast<void**>(std::malloc(kBlockBytes));
     *block = std::exchange(claimed, block);
     const std::uintptr_t start = (reinterpret_cast<std::uintptr_t>(block) / page + 1) * page;
