@@ -21,6 +21,9 @@ constexpr Duration kLeastPatience = 100ms;
 /// A flood must not keep this machine's own frames from leaving.
 constexpr int kMostDatagramsInATurn = 1024;
 
+/// On a crowded host a turn can take tens of milliseconds, and one gulp is less than a trunk brings in ten.
+constexpr int kMostGulpsInATurn = 32;
+
 constexpr PortId kNoPort = 0xffff;
 
 }  // namespace
@@ -100,7 +103,7 @@ bool Gateway::take_turn() {
   if (epoch_) {
     correction_ = time_.at(now) - TrueTime{} - (host - *epoch_);
     cables_->flush(time_.at(now) + 2 * tick_);
-    more |= cables_->receive(*this);
+    more |= empty_cables();
   }
   for (Peer& peer : peers_) peer.flush(now);
 
@@ -112,6 +115,13 @@ bool Gateway::take_turn() {
   }
   if (now >= letterbox_due_ && !more) use_letterbox(now);
   return more;
+}
+
+bool Gateway::empty_cables() {
+  for (int gulps = 0; gulps < kMostGulpsInATurn; ++gulps) {
+    if (!cables_->receive(*this)) return false;
+  }
+  return true;
 }
 
 bool Gateway::receive() {

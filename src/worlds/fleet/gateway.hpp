@@ -49,6 +49,7 @@ class Gateway final : rig::FrameSink {
 
   void work(const std::stop_token& stop, const rig::Seat& seat);
   bool take_turn();
+  bool empty_cables();
   bool receive();
   bool is_for_here(const Letter& letter) const;
   std::optional<MachineId> next_go_between(MachineId far);
