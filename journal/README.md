@@ -64,7 +64,8 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | | What was decided |
 |---|---|
 | [machines](machines.md) | One gateway on each, one colour to each, and no master of rig time. Every run on real ones. |
-| [detours](detours.md) | A stalled path's frames are fetched by way of a third machine. |
+| [detours](detours.md) | A stalled or narrow path's frames are sent round by other machines. |
+| [crowded-hosts](crowded-hosts.md) | Nodes give way to the tunnel, and clocks may be given a grace. |
 | [scale](scale.md) | Ten sites needed neither spines nor summed status. Four other things were wrong. |
 
 ## Judging

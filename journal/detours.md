@@ -46,3 +46,26 @@ answers by the same way. The third machine passes the datagram on as it is.
 A path that is only *full* looks like one that has stalled, and fetching what it holds fills the machine more. In the
 model of `tests/worlds/fleet/tie_line_test.cpp`, attempt 3 recovered with 50% of bandwidth to spare, and run 27's did
 not. Attempts 4 and 5 recover with 15%. That test was failing when run 27 began, and we should have waited for it.
+
+## Sending round, instead of fetching
+
+Attempt 5 had a trap. A line that had used up its 3% took *no* detour, so all its load went back to the path that could
+not carry it. Run 38 shows that: paths a second behind that lost up to 17,000 datagrams, beside idle ones.
+
+| | Rule | Result |
+|---|---|---|
+| 6 | While pleas come, the sender sends new pieces by their way, and only by it. That makes no copies, so it needs no ration, no rests and no rule about most paths. Only what was overtaken is asked for, after a wait. A go-between whose own round trip has grown is passed over. | Held where paths were late (39, 42 to 44). |
+| 7 | A path that loses a tenth of the line's pace also rests, for 0.5 s at a time. Later asks may take 60% of the pace. | Chosen. |
+
+**We had assumed that a narrow path is a late one.** One with a short queue is always prompt, and drops. Runs 45 to 47 are
+one hard night on the same 8 machines, at 2 s: a pair capped at two fifths of its load for 30 s, one machine 400 ms late for 3 s,
+and then capped at two thirds of its load for 2 s.
+
+| Attempt | Avoidable gaps | Lost for good |
+|---|---|---|
+| 5 | 1,045,301 | 56,511 |
+| 6 | 308,152 | 47,249 |
+| 7 | 11,377 | 94 |
+
+What is left begins with the 400 ms. Its pieces are asked for while still on their way, the line then asks only each third of the
+latency, and a piece that was really lost gets too few tries. That is not mended.
