@@ -50,6 +50,11 @@ excess enters the bound. The delays are back, with those from power-up that had 
 On a plain link the same is a choice, `surveyed`. By default it would keep a plant out of lock for a fibre whose length
 nobody wrote down, or for a delay both ways, and `status` allows neither.
 
+The outside audit has since met that limit (F23), and we weighed the default again. A delay of 50 µs one way came while both
+ends of a link were off. Behind it lay an island that had lost its majority, and so had no time of its own to compare. It locked
+25 µs out. To those clocks the night was the same as one with 25 µs both ways, in which they must lock, so no rule keeps both `time`
+and `status` there. With `surveyed` the night holds, and the guide now tells crews to measure their cables and set it.
+
 ## Lock through a takeover, on kernel stamps
 
 All 25 of club's devices passed through holdover for 0.3 s. At its widest the bound was about 690 ns: 345 of drift, 275 of
