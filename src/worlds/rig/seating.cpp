@@ -17,13 +17,13 @@ constexpr std::size_t kFewestCoresToDivide = 4;
 constexpr double kMostCoresForEachBusyCore = 4;
 
 /// What a node costs, measured on the slower of two kinds of machine (journal/rig-tail.md).
-/// Sockets cost hosts and switches alike half as much again as rings, which moves no seat.
+/// Over sockets a switch copies every byte four times, and costs what a host does (journal/cold-turns.md).
 struct Costs {
   double turn_s;
   double packet_s;
 };
 constexpr Costs kHostCosts{30e-6, 0.65e-6};
-constexpr Costs kSwitchCosts{45e-6, 0.4e-6};
+constexpr Costs kSwitchCosts{45e-6, 0.65e-6};
 constexpr Costs kSwitchCostsWithDockets{45e-6, 0.22e-6};
 
 /// A stall leaves a backlog of packets but not of turns, so a core must have room for its packets twice over.
