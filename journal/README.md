@@ -55,6 +55,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [simulator](simulator.md) | Windows that go up and down the tree, and no queue of events. |
 | [rig-full-size](rig-full-size.md) | A big plant gets rings in shared memory, and not sockets. |
 | [cables](cables.md) | Media crosses the rig's trunks as headers and a docket. |
+| [cold-turns](cold-turns.md) | Frames lie side by side in slabs, and a waking node asks for all its memory at once. |
 | [latency](latency.md) | Under 50 ms nodes wake in a relay. Understudies were built, and are off. |
 | [rig-stalls](rig-stalls.md) | A stall costs time and not frames. Which stalls are the host's, and which ours. |
 | [stopped-machine](stopped-machine.md) | Real-time tests keep their latency, and ask an outside witness whether the machine was running. |

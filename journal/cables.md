@@ -81,6 +81,8 @@ The machine's noise is larger than these gains, so the red switches had the chan
 
 The wrong guess was that the pool's linked list made each miss wait for the last. The profile pointed at that very load.
 
+[cold-turns.md](cold-turns.md) took up the pool and huge pages again, with a better way to measure them.
+
 ## Link-time optimisation
 
 `-DCORVANE_WHOLE_PROGRAM=ON` optimises the media path as one, and its link takes 5 s.
