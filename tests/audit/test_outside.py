@@ -4,8 +4,9 @@ import types
 
 import pytest
 from outside import simulated
+from outside.claims import judge_the_door
 from outside.clocks import judge_clocks
-from outside.history import from_the_door
+from outside.history import Request, from_the_door
 from outside.listen import judge_listen
 from outside.mischief import FIRST_STORMY_SEED
 from outside.nights import audit
@@ -85,6 +86,12 @@ def test_the_checker_finds_a_swap_that_did_not_wait_for_its_stream(night):
         stint.first_heard = NEVER
     judge_patch(run, clocks, excuses, from_the_door(run))
     assert run.violations["swap"]
+
+
+def test_the_checker_finds_a_door_whose_record_is_not_what_clients_sent(night):
+    run = Run(night[0])
+    judge_the_door(run, [Request("cue-1", "patch", 0, order=1)])
+    assert all(any(words in found for found in run.violations["evidence"]) for words in ("no door", "no client"))
 
 
 @pytest.mark.parametrize("second_begins, lawful", [(19_200, True), (9_600, False)])
