@@ -1,6 +1,7 @@
 """Which packets the injected faults took, and which only an allowance of docs/promises.md covers."""
 import collections
 import fractions
+import itertools
 import math
 
 import numpy as np
@@ -98,6 +99,20 @@ class Excuses:
                 if f.touches(traffic) and f.direction in ("-", direction)
                 and max(f.begin, life.seen) < min(f.end, life.off)]
 
+    def unplugged(self, k):
+        """When a cable had no carrier. A flap begins by going down."""
+        for f in (f for f in self.run.link_faults[k] if f.unplugs()):
+            down, up = f.settings[:2] if f.kind == "flap" else (NEVER, 0)
+            yield from ((t, min(t + down, f.end)) for t in range(f.begin, min(f.end, self.run.duration), down + up))
+
+    def flooded(self, k, direction, traffic):
+        """When floods, in this class or a higher one, together filled a link."""
+        floods = [f for f in self.run.link_faults[k]
+                  if f.kind == "flood" and f.traffic <= traffic and f.direction in ("-", direction)]
+        for begin, end in itertools.pairwise(sorted(t for f in floods for t in (f.begin, f.end))):
+            if sum(float(f.settings[0]) for f in floods if f.begin <= begin < f.end) >= 1:
+                yield begin, end
+
     def on_leg(self, stream, receiver, leg, packets, times, asked):
         run, traffic = self.run, VIDEO if self.frame(stream) else AUDIO
         hops, switches = run.path(run.streams[stream]["sender"], receiver, leg)
@@ -105,9 +120,8 @@ class Excuses:
         taken, delay = np.zeros(len(packets), bool), np.zeros(len(packets))
         dark = [span for n in switches for span in run.outages(n)]
         for k, direction in hops:
-            dark += [(f.begin, f.end) for f in run.link_faults[k] if f.unplugs()
-                     or (f.kind == "flood" and f.traffic <= traffic)
-                     or (f.kind == "partition" and f.direction == direction)]
+            dark += [(f.begin, f.end) for f in run.link_faults[k] if f.kind == "partition" and f.direction == direction]
+            dark += [*self.unplugged(k), *self.flooded(k, direction, traffic)]
             dark += self.unrecorded(k, direction, traffic)
             for first, last, harm, by in self.harms[k, direction, stream]:
                 hit = slice(*np.searchsorted(packets, [first, last + 1]))
