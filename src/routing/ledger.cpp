@@ -60,7 +60,7 @@ bool Ledger::load(Bytes stored) {
   return true;
 }
 
-void Ledger::adopt(Table table) {
+void Ledger::adopt(const Table& table) {
   hold(plant_.refit(table, device_).value_or(table));
   touch();
   for (Awaited& awaited : record_.awaited) {

@@ -39,7 +39,7 @@ class Ledger {
   std::size_t load(const Contents& store);
 
   /// Takes the device's table, which is newer.
-  void adopt(Table table);
+  void adopt(const Table& table);
 
   /// Takes pages of the device's archive.
   void adopt(const std::vector<Page>& pages);

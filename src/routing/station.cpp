@@ -52,7 +52,7 @@ bool Station::hear(Handover&& handover) {
   if (!handover.pages.empty()) fetched_ = std::max(fetched_, handover.pages.back().number + 1);
   // The table comes last, so that a store which has it has its pages too.
   if (!device_is_ahead() || fetched_ < status->pages) return true;
-  ledger.adopt(std::move(handover.table));
+  ledger.adopt(handover.table);
   news_ = true;
   confirming_ = ledger.touch();
   return true;
