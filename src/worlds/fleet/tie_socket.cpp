@@ -9,6 +9,7 @@ namespace corvane::fleet {
 namespace {
 
 constexpr int kBufferBytes = 32 << 20;
+constexpr int kLargestBuffer = 512 << 20;
 
 Result<sockaddr_in> address_of(const show::Machine& machine) {
   const addrinfo wanted{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
@@ -21,6 +22,12 @@ Result<sockaddr_in> address_of(const show::Machine& machine) {
   freeaddrinfo(found);
   address.sin_port = htons(machine.port);
   return address;
+}
+
+/// All that could still play. A gateway that is behind would only fall further behind by asking for it again.
+int inbox_bytes(const show::Machine& machine, Duration latency) {
+  const double bytes = static_cast<double>(machine.bits_per_second) / 8 * seconds(latency);
+  return static_cast<int>(std::clamp<double>(bytes, kBufferBytes, kLargestBuffer));
 }
 
 bool set(const Descriptor& socket, int option, int value) {
@@ -39,7 +46,7 @@ Duration age_of(msghdr& message) {
 
 }  // namespace
 
-Result<TieSocket> TieSocket::open(const Berth& berth) {
+Result<TieSocket> TieSocket::open(const Berth& berth, Duration latency) {
   TieSocket made;
   for (const show::Machine& machine : berth.machines.list) {
     const Result<sockaddr_in> address = address_of(machine);
@@ -55,7 +62,8 @@ Result<TieSocket> TieSocket::open(const Berth& berth) {
   if (!made.socket_ || bind(made.socket_.number(), reinterpret_cast<const sockaddr*>(&own), sizeof own) != 0) {
     return refused(fmt::format("listen for the other machines on UDP port {}", berth.machine().port));
   }
-  if (!set(made.socket_, SO_RCVBUFFORCE, kBufferBytes)) set(made.socket_, SO_RCVBUF, kBufferBytes);
+  const int inbox = inbox_bytes(berth.machine(), latency);
+  if (!set(made.socket_, SO_RCVBUFFORCE, inbox)) set(made.socket_, SO_RCVBUF, inbox);
   if (!set(made.socket_, SO_SNDBUFFORCE, kBufferBytes)) set(made.socket_, SO_SNDBUF, kBufferBytes);
   set(made.socket_, SO_TIMESTAMPNS, 1);
   return made;

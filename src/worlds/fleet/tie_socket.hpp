@@ -21,7 +21,7 @@ class TieSocket {
   };
 
   /// Looks every machine's address up, once.
-  static Result<TieSocket> open(const Berth& berth);
+  static Result<TieSocket> open(const Berth& berth, Duration latency);
 
   /// One that the host refuses is lost like any other, and counted as such by its recipient.
   void send(MachineId to, Bytes datagram) const;

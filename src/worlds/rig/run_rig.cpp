@@ -50,7 +50,8 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenari
 
   // A bad WAV file is reported once from here, rather than by every node.
   if (const auto sources = physics::Sources::load(show); !sources) return tl::unexpected(sources.error());
-  Result<fleet::TieSocket> socket = settings.berth ? fleet::TieSocket::open(*settings.berth) : fleet::TieSocket();
+  Result<fleet::TieSocket> socket =
+      settings.berth ? fleet::TieSocket::open(*settings.berth, show.latency) : fleet::TieSocket();
   if (!socket) return tl::unexpected(socket.error());
   const auto recorder = options.out.empty() ? nullptr : Recorder::open("rig", show, scenario, options);
   if (!recorder) return tl::unexpected(recorder.error());
