@@ -5,7 +5,7 @@ blamed the paths. [machines.md](machines.md) has the runs that are named here.
 
 ## What was happening
 
-Run 38's report showed one inbound path a second late at some 25 machines, each beside others that were sound, with
+Run 38's report showed one inbound path a second late at 20 machines, each beside others that were sound, with
 thousands of datagrams lost on it. That is [the detours' story](detours.md#sending-round-instead-of-fetching). With
 that mended, 600 devices on 8 machines still failed two runs of three (39 to 41), so we logged each machine once a second.
 
@@ -28,7 +28,7 @@ Each was pinned to one of six cores, in real time. Two runs of 16 s for each opt
 |---|---|---|---|
 | pinned to 6 cores, real time | 7.1% | 1.4 | 129 ms, with 12% stolen |
 | pinned to 3 or 4, real time | 3.3% | 1.2 | 34 ms, with 26% |
-| **anywhere, ordinary; the gateway in real time** | 2.8% | 1.3 | 14 ms, with 24% |
+| **anywhere, ordinary; the gateway in real time** | 3.0% | 1.3 | 14 ms, with 24% |
 | the gateway ordinary too | 2.8% | 1.5 | 24 ms, with 46% |
 
 The last column is one episode each, so it only points. We took the third, from 200 ms of latency up. The second is
