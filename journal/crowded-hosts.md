@@ -59,7 +59,19 @@ So it is off unless asked for.
 It read all that had come from the other machines, but at most 256 KiB from each cable, which is 7 ms of a trunk. It needs
 only a quarter of a core, so we had never thought of it. With half of its time stolen its turns grow longer than that,
 and its cables overflow however idle the machine is. Runs 43, 48, 49, 50 and 53 lost 0.1 to 0.9 million frames so. The
-other network hid that in all but 53. That reading rests on those warnings and on the code: we did not time the turns. It now empties them.
+other network hid that in all but 53. That reading rests on those warnings and on the code: we did not time the turns. It now empties them,
+and the worst in runs 56 to 67 was 1,568 frames.
+
+## What is left
+
+Run 56 failed at the busiest machine of one site, which lost 50 to 60% of its time for 13 s or more. Its tunnel kept up, and every line
+into it lost pieces at once, the lightest too. So we think that its gateway fell behind and overflowed its socket of 32 MiB, which was a
+quarter of the latency, and then had to ask for it all again.
+
+The socket now holds a whole latency. With one launcher let run for 4 ms in each 30, for 3 s, the old socket dropped 1,877
+datagrams and the new none (runs 68, 69). Neither had a gap, so that shows less than we wanted, and both broke `election` and `status`, being a
+second behind. **A gateway that gets less than the quarter of a core that it needs still breaks the show.** A thread for each direction, and
+reading timing before media, are the next things to build.
 
 ## Half a second to power up
 
@@ -69,5 +81,5 @@ machine has since taken 27 to 119 ms.
 
 ## Wrong guesses
 
-- That two machines' regular pauses, one after the other, made run 35's 210 ms. A watcher on each of 32 machines saw none over 85 ms.
+- That two machines' regular pauses, one after the other, made run 35's 210 ms. Watchers on every machine saw none over 92 ms.
 - That late joins were to blame at 6,000. They have not recurred, but what failed at 600 needed none.

@@ -76,6 +76,28 @@ worst one-way delay of a datagram.
 | 36 | 1,800 devices | 24 | 1 s | held | 0 | 11.5 / 298 ms | 320 ms |
 | 37 | 600 devices | 8 | 1 s | held | 0 | 11.0 / 189 ms | 432 ms |
 | 38 | 6,000 devices | 80 | 1 s | **play, gaps, election and status broken** | 31 million | 14.9 ms / over | 1.6 s |
+| 39 | 600 devices, detours that send | 8 | 2 s | held | 0 | 10.1 / 125 ms | 122 ms |
+| 40 | the same, at slower turns | 8 | 2 s | **play broken** | 5,265 | 17.0 ms / over | 2.1 s |
+| 41 | the same again | 8 | 2 s | **election and status broken** | 0 | 16.1 / 982 ms | 1.1 s |
+| 42 | Stenholt, outside faults | 8 | 200 ms | held | 0 | 10.2 ms | |
+| 43, 44 | Stenholt, bad-night and outside faults, nodes unpinned | 8 | 200 ms | held; held | 0 | 10.2 / 142 ms; 9.7 ms | 238 ms |
+| 45 | 600 devices, paths capped and delayed on purpose, run 38's tie lines | 8 | 2 s | **play, election and status broken** | 1,045,301 | 10.0 ms / over | 2.4 s |
+| 46, 47 | the same, with grace, and detours 6 and 7 | 8 | 2 s | **play broken** in both | 308,152; 11,377 | 10.1, 10.6 ms / over | 2.3 s |
+| 48 | 6,000 devices | 80 | 2 s | held | 0 | 10.5 / 351 ms | 504 ms |
+| 49 | the same, seed 2 | 80 | 2 s | **status broken** | 0 | 10.5 / 1,016 ms | 2.1 s |
+| 50, 51 | 1,800 and 600 devices | 24, 8 | 2 s | held | 0 | 9.8 / 295; 8.8 / 66 ms | 367; 52 ms |
+| 52, 53, 54 | Stenholt, outside faults | 8 each | 200 ms | held; **play broken**; held | 0; 16,244; 0 | 9.2 to 9.6 ms | 53: one gateway's cables overflowed |
+| 55 | Stenholt, bad-night | 8 | 200 ms | held | 0 | 9.4 / 125 ms | 92 ms |
+| 56 | 6,000 devices, seed 3, gateways that empty their cables | 80 | 2 s | **play, election and status broken** | 176,255 | 10.4 ms / over | 1.9 s |
+| 57 | the same, seed 4 | 80 | 2 s | held | 0 | 9.8 / 155 ms | 167 ms |
+| 58, 59 | 1,800 devices | 24 each | 2 s | held | 0 | 9.6 / 127 ms | 147 ms |
+| 60 to 63 | 600 devices | 8 each | 2 s | held | 0 | 9.4 / 141 ms | 265 ms |
+| 64, 65, 66 | Stenholt, outside faults | 8 each | 200 ms | held | 0 | 9.0 to 9.3 ms | |
+| 67 | Stenholt, bad-night | 8 | 200 ms | held | 0 | 9.6 / 131 ms | 139 ms |
+| 68, 69 | 600 devices, one launcher starved on purpose, before and after its socket grew | 8 | 2 s | **election and status broken** in both | 0 | 8.8 / 1,060; 8.7 / 963 ms | 1.3 s |
+
+From run 46 on, all at 2 s had 750 ms of grace. Runs 48 to 55 are of one build, and 56 to 68 of the next. Eight short runs that
+compared seatings, and two for profiles, were not judged. [crowded-hosts.md](crowded-hosts.md) explains these.
 
 Runs 33 to 38 are of one build. In the outside faults the worst latency, about 280 ms, is always that of packets which
 the pause or the partition had held, and which outputs with a delay of their own could still play.
@@ -117,15 +139,13 @@ elections took 393 ms, and `keep` held for 135 acknowledged changes that met a r
 - **Full cables** are, at their fullest, those to cameras and to a grandmaster, and the controller's. We think that the first are the flood of
   reports at a cold start, before a switch has learned those ports.
 - **On 80 machines nearly all joined 0.6 to 1.8 s after the start** (runs 20 and 38), which would prolong that flood. The gateway
-  touched its rings only once the start was agreed, inside a countdown of 1.5 s. It now does so first. **That has not run on real machines.**
+  touched its rings only once the start was agreed, inside a countdown of 1.5 s. It now does so first, and none was late in runs 48, 49, 56 or 57.
 
 ## Not understood
 
-- **Why 6,000 devices held in run 14 and in none of four since.** In runs 26, 27 and 38 the host stole over 9% of the time
-  of about 9, 25 and 20 machines, and up to 34%. We did not record that for run 14, and have not run the two builds side by side, so
-  the detours may be partly to blame. In run 27 they were. The probe, at a third of the busiest machine's load, saw no such stall.
-- In run 35 everything into one machine was about 210 ms late for a moment. At that second run 33, on other machines,
-  had its worst moment too, which points at the hosts. No probe has shown a stall that long of a whole machine.
+- In runs 26, 27 and 38 the host stole over 9% of the time of about 9, 25 and 20 machines. We did not record that for run 14, which held.
+  The detours of that time did [make things worse](detours.md#sending-round-instead-of-fetching), but how the blame divides is not known.
+- In run 35 everything into one machine was about 210 ms late for a moment. That fits a [crowded host](crowded-hosts.md), but nothing was logged then.
 - In run 38 the cold start took 29 s, and 150 routes began so late that their silence went unreported, which broke `gaps`.
   Two requests were not acknowledged. We looked at one of those receivers: its route began 1.2 s late, on choked paths.
 - Run 12 counted 277 datagrams without the key, and no other run any.
