@@ -149,3 +149,6 @@ elections took 393 ms, and `keep` held for 135 acknowledged changes that met a r
 - In run 38 the cold start took 29 s, and 150 routes began so late that their silence went unreported, which broke `gaps`.
   Two requests were not acknowledged. We looked at one of those receivers: its route began 1.2 s late, on choked paths.
 - Run 12 counted 277 datagrams without the key, and no other run any.
+- On one host at a load average over 50, three of the seven tests of `test_machines.py` once broke `play`. One met a stall of 257 ms. One had 6 packets
+  5 ms late at a paused machine's thaw, while 5,000 pieces went round. One, with `kernel` stamps, needed 248 ms with no stall seen. The last two were then run three times each with
+  and without the gateway's last fix, and one run of each build failed: one in a stall of 90 ms, the other at the host's regular pause.
