@@ -13,6 +13,8 @@ from product import CLUB, as_file
 
 pytestmark = pytest.mark.realtime
 
+on_time = pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="three machines need 4 cores to play on time")
+
 
 @pytest.fixture(scope="module")
 def bereaved(tmp_path_factory):
@@ -39,6 +41,7 @@ def bereaved(tmp_path_factory):
         return fleet
 
 
+@on_time
 def test_the_club_plays_on_when_the_grandmasters_machine_is_killed(bereaved):
     run = bereaved.check("--faults", bereaved.faults)
     run.assert_holds("play", "gaps", "time", "align", "election", "slew", "status")
@@ -67,6 +70,7 @@ def test_a_missing_machine_fails_the_run(bereaved):
     assert run.code == 1 and "ash: its folder is missing" in run.stdout
 
 
+@on_time
 def test_a_paused_machine_and_one_that_returns_keep_every_promise(tmp_path):
     scenario = """
     duration = "30s"
@@ -129,6 +133,7 @@ def test_the_crew_patches_on_when_each_controllers_machine_is_killed_in_turn(tmp
     assert any(25 < at < 32 for at in acknowledged_by("controller-a")), "with the second machine dead"
 
 
+@on_time
 def test_with_kernel_stamps_media_flows_and_no_lock_is_false(tmp_path):
     with Fleet(tmp_path, 'duration = "15s"', "--timestamps", "kernel", loss=0) as fleet:
         fleet.start()

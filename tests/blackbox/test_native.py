@@ -119,7 +119,8 @@ def test_a_device_holds_hundreds_of_source_specific_joins(hall):
 
     amp.await_line("output 401: played", times=3)
     assert re.search(r"output 401: played [1-9]\d{2,}", amp.log.read_text())
-    joined = [line for line in hall.run("bridge", "mdb").stdout.splitlines() if "port amp-" in line and " src " in line]
+    memberships = hall.run("/usr/sbin/bridge", "mdb", check=True).stdout
+    joined = [line for line in memberships.splitlines() if "port amp-" in line and " src " in line]
     assert len(joined) == 2 * 401
 
 

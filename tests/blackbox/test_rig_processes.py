@@ -68,6 +68,7 @@ def without_privileges():
     return ("setpriv", "--bounding-set=-all", "--inh-caps=-all") if os.geteuid() == 0 else ()
 
 
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="two clubs at once need 4 cores")
 def test_two_runs_at_once_do_not_collide_and_junk_does_no_harm(tmp_path):
     with rehearsal(tmp_path / "a") as first, rehearsal(tmp_path / "b", under=without_privileges()) as second:
         unsure = corvane("status", "--plant", "Club")
