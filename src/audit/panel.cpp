@@ -4,6 +4,26 @@
 #include "evidence/condenser.hpp"
 
 namespace corvane::audit {
+namespace {
+
+/// Samples of a picture, or a packet whose time would not fit in 64 bits.
+bool names_no_packet(const evidence::Fact& fact, const Hearing& hearing) {
+  constexpr media::SampleTime kLast = media::sample_at(ShowTime{} + 24h * 365 * 97);
+  if (const auto* played = std::get_if<evidence::Played>(&fact); played && hearing.knows(played->stream)) {
+    return media::Cadence(hearing.format_of(played->stream)).is_video();
+  }
+  return std::visit(
+      [&](const auto& it) {
+        if constexpr (requires { it.stream + it.first + it.packets; }) {
+          return hearing.knows(it.stream) &&
+                 (it.first < 0 || it.first > media::Cadence(hearing.format_of(it.stream)).first_from(kLast));
+        }
+        return false;
+      },
+      fact);
+}
+
+}  // namespace
 
 // A packet is handed over within the latency, and its run is written within kLongestRun of that.
 Duration Panel::lead() const { return hearing_.show.latency + evidence::kLongestRun + 2s; }
@@ -11,6 +31,10 @@ Duration Panel::lead() const { return hearing_.show.latency + evidence::kLongest
 void Panel::hear(NodeId node, const evidence::Record& record) {
   const std::optional<std::size_t> life = continuity_.hear(node, record);
   if (!life) return;
+  if (names_no_packet(record.fact, hearing_)) {
+    hearing_.report.evidence.add({record.at, hearing_.name(node), "names a packet that there cannot be"});
+    return;
+  }
   const Testimony testimony{node, *life, record.at, record.fact};
   if (const auto* clock = testimony.as<evidence::ClockReading>()) {
     hearing_.clocks[node].add({record.at, Duration{clock->reading.ns - record.at.ns}, *life});

@@ -31,32 +31,11 @@ void PlayJudge::hear_patch(const Testimony& testimony) {
   }
 }
 
-/// Samples of a picture, or a packet whose time would not fit in 64 bits.
-static bool names_no_packet(const evidence::Fact& fact, const Hearing& hearing) {
-  constexpr media::SampleTime kLast = media::sample_at(ShowTime{} + 24h * 365 * 97);
-  if (const auto* played = std::get_if<evidence::Played>(&fact); played && hearing.knows(played->stream)) {
-    return media::Cadence(hearing.format_of(played->stream)).is_video();
-  }
-  return std::visit(
-      [&](const auto& it) {
-        if constexpr (requires { it.stream + it.first + it.packets; }) {
-          return hearing.knows(it.stream) &&
-                 (it.first < 0 || it.first > media::Cadence(hearing.format_of(it.stream)).first_from(kLast));
-        }
-        return false;
-      },
-      fact);
-}
-
 void PlayJudge::hear(const Testimony& testimony) {
   const auto with_ledger = [&](const auto& fact, auto act) {
     if (Ledger* ledger = ledger_of(testimony, fact.output, fact.stream)) act(*ledger);
   };
   const TrueTime at = testimony.at;
-  if (names_no_packet(testimony.fact, hearing_)) {
-    hearing_.report.evidence.add({at, hearing_.name(testimony.node), "names a packet that there cannot be"});
-    return;
-  }
   hear_patch(testimony);
   std::visit(
       Overloaded{
