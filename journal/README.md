@@ -59,6 +59,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [latency](latency.md) | Under 50 ms nodes wake in a relay. Understudies were built, and are off. |
 | [rig-stalls](rig-stalls.md) | A stall costs time and not frames. Which stalls are the host's, and which ours. |
 | [stopped-machine](stopped-machine.md) | Real-time tests keep their latency, and ask an outside witness whether the machine was running. |
+| [first-run](first-run.md) | All but the real-time tests run side by side. What a clean machine with two cores showed. |
 
 ## Many machines
 
