@@ -19,6 +19,9 @@ Duration start_of_weighing(std::int64_t round) { return round * std::min<Duratio
 /// A host's stalls make a few turns late. This many means that the cores cannot keep up.
 constexpr double kOverloadedShare = 0.05;
 
+/// In less, one freeze or one pause of the host would pass for a habit.
+constexpr double kShortestRunToJudgeS = 10;
+
 std::vector<std::string> overload_warnings(const show::Show& show, const ProcessPlant& plant) {
   const auto late_share = [&](NodeId node) {
     const Vitals& vitals = plant.umbilical(node).vitals();
@@ -29,6 +32,13 @@ std::vector<std::string> overload_warnings(const show::Show& show, const Process
   if (worst != plant.nodes().end() && late_share(*worst) > kOverloadedShare) {
     warnings.push_back(fmt::format("overloaded: {} was over 5 ms late for {:.0f}% of its turns",
                                    show.nodes[*worst].name, 100 * late_share(*worst)));
+  }
+  const auto lenient = [&](NodeId node) { return plant.umbilical(node).vitals().lenient.load(); };
+  const auto laxest = std::ranges::max_element(plant.nodes(), {}, lenient);
+  const double run_s = std::max(seconds(plant.clock().now() - TrueTime{}), kShortestRunToJudgeS);
+  if (laxest != plant.nodes().end() && seconds(lenient(*laxest)) > kOverloadedShare * run_s) {
+    warnings.push_back(fmt::format("{} was so often late that its buffers went untested for up to {:.0f}% of the run",
+                                   show.nodes[*laxest].name, 100 * std::min(1.0, seconds(lenient(*laxest)) / run_s)));
   }
   if (plant.datagrams_lost() > 0) {
     warnings.push_back(fmt::format("overloaded: {} datagrams or frames found their cable full, most on the way to {}",

@@ -154,7 +154,7 @@ class Life final : physics::Surroundings, FrameSink {
   void take_turn(const Forecast& forecast) {
     now_ = clock_.now();
     vitals_.ran.store(now_, std::memory_order_relaxed);
-    if (now_ - due_ > kLateTurn) chassis_.ports().allow_for_stall(now_ + std::min(now_ - due_, kLongestCatchUp));
+    if (now_ - due_ > kLateTurn) allow_for_stall(std::min(now_ - due_, kLongestCatchUp));
     if (briefing_.roams) roaming_.note_turn(due_, now_);
     const bool more = sieve_.receive(*cables_, clock_);
     now_ = clock_.now();
@@ -174,6 +174,11 @@ class Life final : physics::Surroundings, FrameSink {
       clock_.sleep_until(next);
       forecast.fetch();
     });
+  }
+
+  void allow_for_stall(Duration spell) {
+    chassis_.ports().allow_for_stall(now_ + spell);
+    vitals_.lenient = vitals_.lenient.load() + spell;
   }
 
   TrueTime next_call() const {

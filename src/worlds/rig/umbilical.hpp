@@ -40,6 +40,7 @@ struct Vitals {
   std::atomic<std::uint64_t> unsent;
   std::atomic<std::uint64_t> turns;
   std::atomic<std::uint64_t> late_turns;   ///< that had not caught up 5 ms after they were due
+  std::atomic<Duration> lenient;           ///< for how long, after late turns, its full queues have dropped nothing
   std::atomic<std::uint64_t> syncs_asked;  ///< of its evidence, by a WitnessedStore
   std::atomic<std::uint64_t> syncs_done;
 };
