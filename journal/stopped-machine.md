@@ -50,8 +50,8 @@ Latency, scenarios, seeds and `corvane check` are as they were: such a run still
 benchmarks count it so. Only the tests' reading of it has changed ([host.py](../tests/blackbox/host.py)). A missed packet is laid
 at the machine's door when **over half of the cores were each withheld for over 50 of the 100 ms before its deadline**.
 
-- The [witness](../tests/witness/witness.cpp) is a program of its own. It leaves out any time that it waited behind another
-  task, so our own load cannot pass for a stall, and one stalled core excuses nothing.
+- The [witness](../tests/witness/witness.cpp) is a program of its own. It outranks every node, so our own load cannot pass
+  for a stall, and one stalled core excuses nothing. Where that priority is refused, it leaves out the time that it was queued.
 - Every missed deadline of the run must be explained, and every violation must be a plain gap. One wrong, repeated or
   unreported packet fails the test, as does any other promise.
 - What was excused is printed at the end of the tests.
@@ -73,5 +73,14 @@ witness, so that pauses caused them is inferred, and one, of full-size Stenholt,
 
 Stopping the whole suite for 120 ms every 11 s, witness and all, tried the rule on every test. It also found a real fault:
 a command that was paused while it waited for the plant gave up, where it should have asked again.
+
+## The witness was nearly blind
+
+All of those trials stopped the plant by signal. The first real pauses that broke a run, five of them, were **not excused**.
+The witness had left out all the time that the kernel counted as queueing, to be sure of not counting our load. Through one
+pause a real-time sleeper on each core was 110 to 123 ms late, and the witness saw 13 to 51 ms of it. A second such sleeper,
+alone at the next pause, had 10 to 71 of its 115 ms counted as queueing: the host often stops a core between the alarm and the
+sleeper's turn. The kernel's `steal` time showed nothing at all, so that is no witness either. At top priority the sleeper now
+counts all of its lateness. An ordinary user's still sees only a part, and so these tests can fail for one on such a machine.
 
 The tests of the native world, of the console and of the guide have no such allowance. A long pause can still fail them.

@@ -1,7 +1,8 @@
 // Says when the machine itself stood still, for the real-time tests. It shares no code with the product.
 //
 // A sleeper on each core prints a line whenever its alarm rang late: the core, and the Unix times in nanoseconds from
-// which and until which. Time spent waiting behind another task is left out, so no load of ours can pass for a stall.
+// which and until which. No load of ours can pass for a stall: the sleeper outranks every node, or else leaves out the
+// time that it was queued.
 // It ends when its standard input does.
 
 #include <fcntl.h>
@@ -13,6 +14,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <thread>
+#include <utility>
 #include <vector>
 
 namespace {
@@ -39,21 +41,28 @@ void sit_on(int core) {
   CPU_ZERO(&one);
   CPU_SET(core, &one);
   sched_setaffinity(0, sizeof one, &one);
-  // Where this is refused the sleeper is queued more often, and so sees fewer stalls, never more.
-  const sched_param top{sched_get_priority_max(SCHED_FIFO)};
-  sched_setscheduler(0, SCHED_FIFO, &top);
 }
 
+bool take_top_priority() {
+  const sched_param top{sched_get_priority_max(SCHED_FIFO)};
+  return sched_setscheduler(0, SCHED_FIFO, &top) == 0;
+}
+
+// A host often stops a core between the alarm and the sleeper's turn, which the kernel counts as queueing. So without
+// priority the sleeper sees only part of a stall.
 void watch(const std::stop_token& stop, int core) {
   sit_on(core);
+  const bool outranks_all = take_top_priority();
   const int schedstat = open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC);
-  while (!stop.stop_requested()) {
-    const nanoseconds queued = time_queued(schedstat);
-    const auto due = std::chrono::steady_clock::now() + kPeriod;
-    const nanoseconds from = (std::chrono::system_clock::now() + kPeriod).time_since_epoch();
+  const auto queued_so_far = [&] { return outranks_all ? 0ns : time_queued(schedstat); };
+  nanoseconds queued = queued_so_far();
+  for (auto woke = std::chrono::steady_clock::now(); !stop.stop_requested();) {
+    const auto due = woke + kPeriod;
     std::this_thread::sleep_until(due);
-    const nanoseconds late = std::chrono::steady_clock::now() - due;
-    const nanoseconds withheld = late - (time_queued(schedstat) - queued);
+    woke = std::chrono::steady_clock::now();
+    const nanoseconds from = (std::chrono::system_clock::now() - (woke - due)).time_since_epoch();
+    const nanoseconds before = std::exchange(queued, queued_so_far());
+    const nanoseconds withheld = woke - due - (queued - before);
     if (withheld > kWorthNoting) dprintf(STDOUT_FILENO, "%d %ld %ld\n", core, from.count(), (from + withheld).count());
   }
   close(schedstat);
