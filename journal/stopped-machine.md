@@ -83,4 +83,7 @@ alone at the next pause, had 10 to 71 of its 115 ms counted as queueing: the hos
 sleeper's turn. The kernel's `steal` time showed nothing at all, so that is no witness either. At top priority the sleeper now
 counts all of its lateness. An ordinary user's still sees only a part, and so these tests can fail for one on such a machine.
 
+Full-size Stenholt was then started so as to meet a real pause. The middle core lost 96 ms in 100, the plant needed 132 ms and
+missed 52,443 packets, `corvane check` said that `play` was broken, and the witness accounted for every one.
+
 The tests of the native world, of the console and of the guide have no such allowance. A long pause can still fail them.

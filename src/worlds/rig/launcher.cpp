@@ -37,8 +37,8 @@ std::vector<std::string> overload_warnings(const show::Show& show, const Process
   const auto laxest = std::ranges::max_element(plant.nodes(), {}, lenient);
   const double run_s = std::max(seconds(plant.clock().now() - TrueTime{}), kShortestRunToJudgeS);
   if (laxest != plant.nodes().end() && seconds(lenient(*laxest)) > kOverloadedShare * run_s) {
-    warnings.push_back(fmt::format("{} was so often late that its buffers went untested for up to {:.0f}% of the run",
-                                   show.nodes[*laxest].name, 100 * std::min(1.0, seconds(lenient(*laxest)) / run_s)));
+    warnings.push_back(fmt::format("{} was so often late that its buffers went untested for {:.0f}% of the run",
+                                   show.nodes[*laxest].name, 100 * seconds(lenient(*laxest)) / run_s));
   }
   if (plant.datagrams_lost() > 0) {
     warnings.push_back(fmt::format("overloaded: {} datagrams or frames found their cable full, most on the way to {}",

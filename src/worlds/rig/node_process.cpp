@@ -178,7 +178,9 @@ class Life final : physics::Surroundings, FrameSink {
 
   void allow_for_stall(Duration spell) {
     chassis_.ports().allow_for_stall(now_ + spell);
-    vitals_.lenient = vitals_.lenient.load() + spell;
+    const TrueTime counted = std::max(now_, lenient_until_);
+    lenient_until_ = std::max(counted, now_ + spell);
+    vitals_.lenient = vitals_.lenient.load() + (lenient_until_ - counted);
   }
 
   TrueTime next_call() const {
@@ -246,6 +248,7 @@ class Life final : physics::Surroundings, FrameSink {
   std::optional<worlds::Door> door_;
   RigClock clock_;
   TrueTime due_;
+  TrueTime lenient_until_;
   TrueTime now_;
   std::optional<TrueTime> running_since_;
   Sieve sieve_;
