@@ -20,7 +20,7 @@ inline constexpr std::size_t kCacheLineBytes = 64;
 /// Takes the line from any other core that has it. The compiler's built-in would ask only for a shared copy.
 [[gnu::always_inline]] inline void prefetch_to_write(const void* line) {
 #if defined(__x86_64__)
-  asm volatile("prefetchw %a0" : : "p"(line));
+  asm volatile("prefetchw (%0)" : : "r"(line));
 #else
   __builtin_prefetch(line, 1);
 #endif
