@@ -50,8 +50,8 @@ Latency, scenarios, seeds and `corvane check` are as they were: such a run still
 benchmarks count it so. Only the tests' reading of it has changed ([host.py](../tests/blackbox/host.py)). A missed packet is laid
 at the machine's door when **over half of the cores were each withheld for over 50 of the 100 ms before its deadline**.
 
-- The [witness](../tests/witness/witness.cpp) is a program of its own. It outranks every node, so our own load cannot pass
-  for a stall, and one stalled core excuses nothing. Where that priority is refused, it leaves out the time that it was queued.
+- The [witness](../tests/witness/witness.cpp) is a program of its own. It outranks every node, and knows when the kernel
+  ran an ordinary task instead. So our own load cannot pass for a stall, and one stalled core excuses nothing. Where that priority is refused, it leaves out the time that it was queued.
 - Every missed deadline of the run must be explained, and every violation must be a plain gap. One wrong, repeated or
   unreported packet fails the test, as does any other promise.
 - What was excused is printed at the end of the tests.
@@ -81,7 +81,8 @@ The witness had left out all the time that the kernel counted as queueing, to be
 pause a real-time sleeper on each core was 110 to 123 ms late, and the witness saw 13 to 51 ms of it. A second such sleeper,
 alone at the next pause, had 10 to 71 of its 115 ms counted as queueing: the host often stops a core between the alarm and the
 sleeper's turn. The kernel's `steal` time showed nothing at all, so that is no witness either. At top priority the sleeper now
-counts all of its lateness. An ordinary user's still sees only a part, and so these tests can fail for one on such a machine.
+counts all of its lateness, but for one case that a reader showed: the kernel lends a full core to ordinary tasks for 50 ms a
+second, ahead of every priority, and that passed for a stall. So a second, ordinary sleeper notes when the core ran. An ordinary user's still sees only a part, and so these tests can fail for one on such a machine.
 
 Full-size Stenholt was then started so as to meet a real pause. The middle core lost 96 ms in 100, the plant needed 132 ms and
 missed 52,443 packets, `corvane check` said that `play` was broken, and the witness accounted for every one.
