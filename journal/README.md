@@ -58,6 +58,8 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [cold-turns](cold-turns.md) | Frames lie side by side in slabs, and a waking node asks for all its memory at once. |
 | [latency](latency.md) | Under 50 ms nodes wake in a relay. Understudies were built, and are off. |
 | [rig-stalls](rig-stalls.md) | A stall costs time and not frames. Which stalls are the host's, and which ours. |
+| [rig-tail](rig-tail.md) | A host slows single cores, so an usher moves the nodes that are kept waiting. |
+| [earlier-benchmarks](earlier-benchmarks.md) | The baseline's runs, and others that later work overtook. |
 | [stopped-machine](stopped-machine.md) | Real-time tests keep their latency, and ask an outside witness whether the machine was running. |
 | [first-run](first-run.md) | All but the real-time tests run side by side. What a clean machine with two cores showed. |
 

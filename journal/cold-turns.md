@@ -70,7 +70,7 @@ four threads was the same byte for byte.
 All of these runs of Stenholt broke `play`, as it did before. The two marked "all five" also broke `gaps`, and some routes did
 not start. Their halves came from commits with different route code, which is the likely cause: no run of a single build did that.
 
-## Sockets still do not hold
+## Sockets on a busy Xeon
 
 `bench/festival --scenario tests/blackbox/short-night.toml --cables sockets`, at 100 ms, with other work beside it:
 
@@ -79,6 +79,8 @@ not start. Their halves came from commits with different route code, which is th
 | the five | 32 | 2266335393 | **`play`, `rejoin`** | 9.0 / 118 / 189 | 24.3 | 18.4 |
 | all, with the usher | 24 | 143423656 | **`play`, `rejoin`** | 12.2 / 145 / 185 | 9.2 | 16.2 |
 | and more seats for switches | 24 | 3098674559 | **`play`** | 10.6 / 120 / 154 | 50.4 | 15.5 |
+
+On an EPYC machine to itself they then held four times in four ([docs/benchmarks.md](../docs/benchmarks.md)).
 
 In a profile the switches' cores were 80% full and the hosts' nearer 60%, so a switch's packet over sockets is now reckoned
 at 0.65 µs and not 0.4. One run does not prove that. The last two first broke 1.4 s in, as media began, which has not been traced.

@@ -97,7 +97,7 @@ that junk was copied across the cables. It never was: it was only queued, but on
 | **junk waits as counted runs** | chosen, and the only one built: a test shows that every real frame leaves or drops as it did before |
 
 The cost is now by the burst, and bursts under 1 µs apart are joined, which clock-wars' are not. On the Xeon a core switch
-took 36 to 74% of a core under the flood, and 24 to 55% without. The one clock-wars that has held at full size is in docs/benchmarks.md.
+took 36 to 74% of a core under the flood, and 24 to 55% without. Clock-wars at full size is in docs/benchmarks.md.
 
 ## A slower machine
 

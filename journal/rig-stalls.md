@@ -57,7 +57,7 @@ behind. Seed 3959247677 of bad-night broke `play` and `rejoin` that way (109 ms,
 | 13 / 8 / 8, switches free to move within their eight | 42%, 14 to 66% | 32.3 ms | 13.3 |
 
 We took a share between the first two, pinned. Controllers and dying nodes now keep off the real-time cores, a backlog is taken
-in smaller batches, and a small plant sits on four cores however many there are. Seven runs then held (docs/benchmarks.md),
+in smaller batches, and a small plant sits on four cores however many there are. Seven runs then held ([earlier-benchmarks.md](earlier-benchmarks.md)),
 which does not prove that a slower day would. Ordinary priority was not compared.
 
 ## The pause every two minutes
@@ -92,7 +92,7 @@ machine, was in the privileged run (209 ms), and is unexplained.
 
 ## A host that withholds its cores
 
-Six of the baseline's ten runs broke (docs/benchmarks.md). The first did so at 51.8 s of clock-wars, while the grandmaster's
+Six of the baseline's ten runs broke ([earlier-benchmarks.md](earlier-benchmarks.md)). The first did so at 51.8 s of clock-wars, while the grandmaster's
 cables flap, with a host stall of 45 ms. The guess was a storm of election traffic. The same flap by itself, with every
 process's time sampled each 150 ms, showed none, and the next clock-wars held. A stall is likely, but nothing recorded one.
 
@@ -106,5 +106,5 @@ So the other nine ran beside a sampler of the kernel's `steal` time. Its worst s
 Where both were printed, the seconds with most late packets were those with most stolen. No seating plays through that, but two things are ours:
 
 - **Consoles lost their grandmaster too.** Their timing messages wait in the same ring as the media, and are lost with it when it fills.
-  A real card has a queue for each class. That is the likely reason, and it has not been tried.
+  A real card has a queue for each class. That is the likely reason, and [rig-tail.md](rig-tail.md#a-lane-for-timing) later gave them one.
 - **`host_stall_ms` understates such a host.** It said 48 ms of a run in which the machine lost most of its time for seconds.

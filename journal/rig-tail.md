@@ -75,7 +75,7 @@ Two runs with 29 such pauses each then overflowed nothing.
 
 Consoles that fell behind lost their grandmaster too, since PTP waited in the ring behind the media and was dropped with
 it. Rings of 1 MiB or more now give PTP 32 KiB of its own, read first. Keeping room in the one ring would have stopped
-the loss but not the wait. A unit test shows the lane; no full-size run has fallen far enough behind since to need it.
+the loss but not the wait. A unit test shows the lane; in the two runs that have fallen far behind since, `election` held.
 
 ## Fewer turns
 
@@ -86,3 +86,13 @@ An amplifier's cost is nearly all in waking. Stenholt at 30 ms on the EPYC, in a
 | 1 ms, 1 ms | 27 s of the short night | 2.9 / 10.0 / 15.0 | 3.8 | 11.9 |
 | 2 ms, 2 ms | the same | 4.5 / 10.5 / 14.5 | 10.3 | 9.0 |
 | **1 ms, 2 ms** | bad-night, on another such machine | 3.2 / 11.3 / 26.9 | 6.1 | 10.5 |
+
+## What is left
+
+[docs/benchmarks.md](../docs/benchmarks.md) has the runs that followed. Stenholt held 20 ms three times in three, and sockets held four
+times in four. At 100 ms two runs in ten broke, while the host withheld more time than it gave. They needed two or three times
+the worst stall. Senders may be part of that, since they still catch up only 8 ms at a turn. Calling one back sooner while it is behind
+has not been tried.
+
+The baseline held 30 ms twice in three on the same machine, with as short a tail. So on a calm EPYC the usher is not what
+gained; the evidence for it is the Xeon's, and the stolen time above.
