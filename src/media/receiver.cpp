@@ -220,6 +220,14 @@ SampleTime Receiver::patch(std::span<const Route> routes, SampleTime from) {
   return last_patch_;
 }
 
+void Receiver::begin_regardless(const Route& route) {
+  for (const auto& subscription : subscriptions_) {
+    for (Playout& playout : subscription->playouts) {
+      if (!playout.begun() && playout.asked() == route) playout.begin(playout.earliest());
+    }
+  }
+}
+
 bool Receiver::patched() const { return !retiring_ && now_ >= time_of(last_patch_); }
 
 SampleTime Receiver::earliest_patch(std::span<const Route> routes, SampleTime from) const {

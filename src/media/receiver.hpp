@@ -29,6 +29,9 @@ class Receiver {
   /// A route whose stream was not prepared begins with the first packet to arrive. Before show time, `from` is ignored.
   SampleTime patch(std::span<const Route> routes, SampleTime from = {});
 
+  /// Begins a waiting route on the stamp that it was patched for, even without its stream, so that any wait is a gap.
+  void begin_regardless(const Route& route);
+
   /// Whether the last patch has taken hold: its stamp has come, and the routes that it removed have handed over their
   /// last samples and left their groups. Those samples still sound for the latency and the output's delay.
   bool patched() const;

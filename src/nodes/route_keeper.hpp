@@ -33,6 +33,7 @@ class RouteKeeper final : private routing::Playout {
   media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) override {
     return receiver_.patch(routes, from);
   }
+  void begin_regardless(const media::Route& route) override { receiver_.begin_regardless(route); }
   bool patched() const override { return receiver_.patched(); }
   std::optional<LocalTime> last_arrival(StreamId stream, Leg leg) const override {
     return receiver_.last_arrival(stream, leg);

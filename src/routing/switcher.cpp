@@ -142,6 +142,15 @@ void Switcher::patch(media::SampleTime from, LocalTime now) {
   last_.from = playout_.patch(patched_, from);
   prepare({});
   joining_since_.reset();
+  keep_to_cues(from);
+}
+
+/// The crew expects sound from a scene's very sample, so silence from then on is a gap.
+void Switcher::keep_to_cues(media::SampleTime from) {
+  for (const media::Route& route : patched_) {
+    const auto cued = [&](const Cue& cue) { return cue.at == from && cue.change.touches(feed_of(route).outputs); };
+    if (std::ranges::any_of(table_->cues, cued)) playout_.begin_regardless(route);
+  }
 }
 
 void Switcher::take_hold(LocalTime now) {

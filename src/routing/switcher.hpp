@@ -19,6 +19,7 @@ class Playout {
 
   virtual void prepare(std::span<const media::Route> routes) = 0;
   virtual media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) = 0;
+  virtual void begin_regardless(const media::Route& route) = 0;
   virtual bool patched() const = 0;
   virtual std::optional<LocalTime> last_arrival(StreamId stream, Leg leg) const = 0;
 };
@@ -63,6 +64,7 @@ class Switcher {
   Feeds must_wait(const Feeds& target, media::SampleTime from, LocalTime now) const;
   std::vector<media::Route> routes_keeping(Feeds target, const Feeds& deferred) const;
   void patch(media::SampleTime from, LocalTime now);
+  void keep_to_cues(media::SampleTime from);
   void take_hold(LocalTime now);
   LocalTime prove(LocalTime now);
   bool arriving(StreamId stream, Leg leg, LocalTime now) const;

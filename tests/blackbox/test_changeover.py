@@ -50,6 +50,18 @@ def test_edits_made_by_hand_during_a_rehearsal_are_judged(tmp_path):
     assert "3 of 3 requests" in output, output
 
 
+def test_a_scene_on_a_silent_output_reports_even_a_short_wait_for_its_stream(tmp_path):
+    scenario = """duration = "9s"
+        event = [{ at = "7s", for = "300ms", do = "freeze", node = "box-*" },
+                 { at = "7s", do = "add-route", node = "wedge-2", output = 2, stream = "bass", together = true }]"""
+    run = rehearse(tmp_path, CLUB, scenario, "--sim", "--latency-ms", 3.5)
+    run.assert_holds("play", "gaps", "ack")
+    evidence = Forgery(run, tmp_path)
+    sample = evidence.find("controller", "reply")[-1][6]
+    first_packets = [gap[4] for gap in evidence.find("wedge-2", "gap") if gap[2] == 1]
+    assert first_packets[:1] == [sample // 48]
+
+
 # ---- Planted violations
 
 SCENARIO = """

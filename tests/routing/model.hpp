@@ -119,6 +119,7 @@ struct Model::Node final : private Outlet, private Playout {
   void commit(Transaction transaction) override;
   void prepare(std::span<const media::Route> routes) override;
   media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) override;
+  void begin_regardless(const media::Route&) override {}
   bool patched() const override;
   std::optional<LocalTime> last_arrival(StreamId stream, Leg leg) const override;
 
