@@ -44,7 +44,8 @@ def is_test_signal(big_endian, stream, channels):
     steps = np.arange(4096 + 48 * channels, dtype=np.uint64) * np.uint64(0x9E3779B97F4A7C15)
     levels = (_split_mix(steps + np.uint64(seed)).view(np.int64) >> 43 for seed in (1, 2))
     first, second = (np.lib.stride_tricks.sliding_window_view(table & 0xFFFFFF, 48 * channels) for table in levels)
-    octets = np.frombuffer(big_endian, np.uint8).reshape(-1, 48 * channels, 3)
+    whole_packets = len(big_endian) - len(big_endian) % (48 * channels * 3)  # a recorder may be stopped in mid-write
+    octets = np.frombuffer(big_endian, np.uint8, whole_packets).reshape(-1, 48 * channels, 3)
     heard = np.pad(octets, ((0, 0), (0, 0), (1, 0))).view(">u4")[..., 0]
 
     tai_ms = int(time.time() + 37) * 1000
