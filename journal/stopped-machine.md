@@ -87,4 +87,9 @@ second, ahead of every priority, and that passed for a stall. So a second, ordin
 Full-size Stenholt was then started so as to meet a real pause. The middle core lost 96 ms in 100, the plant needed 132 ms and
 missed 52,443 packets, `corvane check` said that `play` was broken, and the witness accounted for every one.
 
+**The witness is a load too.** Its wakes take about 2% of each core. A native sender of 64 channels in 125 µs packets spends 63 to 74%
+of a core here, nearly all in the kernel's delivery to its listeners, and beside the witness it fell behind: two such tests failed in one `make test` of two.
+Alone, one of them failed three times in three with the witness and none in four without. Those tests excuse nothing, so it no longer runs beside them.
+That sender's small margin is still ours to widen.
+
 The tests of the native world, of the console and of the guide have no such allowance. A long pause can still fail them.

@@ -14,8 +14,10 @@ from product import CORVANE  # noqa: E402
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_setup(item):
     witness = Path(CORVANE).with_name("witness")
-    if item.get_closest_marker("realtime") and witness.exists():
+    if item.get_closest_marker("realtime") and not item.get_closest_marker("unwitnessed") and witness.exists():
         HOST.watch(witness)
+    else:
+        HOST.close()
 
 
 def pytest_terminal_summary(terminalreporter):

@@ -33,6 +33,7 @@ class Host:
         if self.witness:
             self.witness.communicate()
             self.log.close()
+            self.witness = None
 
     def hopeless(self, since, until):
         """For the deadline at each millisecond between two Unix times, whether the machine left too little time for it."""

@@ -11,7 +11,7 @@ from guests import API, Plant, sdp_by_hand
 from product import as_file
 from sound import assert_unbroken, write_noise
 
-pytestmark = pytest.mark.realtime
+pytestmark = [pytest.mark.realtime, pytest.mark.unwitnessed]
 
 FFMPEG = ("ffmpeg", "-nostdin", "-loglevel", "warning", "-y")
 FROM_SDP = ("-protocol_whitelist", "file,udp,rtp", "-buffer_size", "4000000", "-i")

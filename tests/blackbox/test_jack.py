@@ -9,6 +9,8 @@ from namespaces import open_hall
 from product import CORVANE, as_file
 from sound import read_sound
 
+pytestmark = pytest.mark.unwitnessed
+
 SHOW = """
 name = "Sound cards"
 latency = "100ms"

@@ -10,6 +10,8 @@ from guests import API, GEAR, HOSTS
 from product import CORVANE, as_file
 from sound import assert_unbroken, read_sound, write_noise
 
+pytestmark = pytest.mark.unwitnessed
+
 SHOW = GEAR.replace("outputs = 8", "outputs = 2") + """
 stream = [{ name = "music", from = "box", wav = "music.wav" }]
 route = [{ stream = "music", to = "box" }]
