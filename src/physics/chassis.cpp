@@ -97,6 +97,7 @@ void Chassis::settle(TrueTime now) {
   if (now > witness_.now()) clock_.move_to(now);
   clock_.write_reading();
   ports_.write_counters();
+  ports_.abandon_queues();
 }
 
 void Chassis::finish(TrueTime now) {

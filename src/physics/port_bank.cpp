@@ -135,6 +135,10 @@ void PortBank::allow_for_stall(TrueTime until) {
   for (Transmitter& output : outputs_) output.allow_for_stall(until);
 }
 
+void PortBank::abandon_queues() {
+  for (Transmitter& output : outputs_) output.abandon_queue();
+}
+
 void PortBank::begin_fault(const BeginLinkFault& order, Random random) {
   const TrueTime now = backplane_.witness.now();
   outputs_[order.port].begin_fault(order, random, now);

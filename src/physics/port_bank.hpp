@@ -63,6 +63,7 @@ class PortBank final : public platform::Ports, public DiscardCounter {
   void allow_for_stall(TrueTime until);
   void begin_fault(const BeginLinkFault& order, Random random);
   void end_fault(evidence::FaultId id);
+  void abandon_queues();
 
   void count_discard(PortId port, platform::Discard why) override;
   void write_counters();

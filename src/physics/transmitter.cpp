@@ -123,6 +123,13 @@ void Transmitter::set_carrier(bool up) {
   if (!up) queue_.flush([this](Offer&& lost) { cable_.record(lost.frame, evidence::Harm::dropped); });
 }
 
+void Transmitter::abandon_queue() {
+  queue_.flush([this](Offer&& lost) {
+    if (junk_sent_[rank_of(lost.frame.traffic())] > lost.at)
+      cable_.record(lost.frame, evidence::Harm::delayed, queue_.free_at() - lost.at);
+  });
+}
+
 // ---- Floods
 
 void Transmitter::begin_fault(const BeginLinkFault& order, Random random, TrueTime now) {

@@ -49,6 +49,9 @@ class alignas(64) Transmitter {
   void begin_fault(const BeginLinkFault& order, Random random, TrueTime now);
   void end_fault(evidence::FaultId id);
 
+  /// The end. A flood's delay is recorded as a frame leaves, and those that still wait never will.
+  void abandon_queue();
+
   bool carrier() const { return carrier_; }
   void count_into(evidence::PortCounters& counters) const;
 

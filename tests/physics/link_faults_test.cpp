@@ -135,5 +135,28 @@ TEST_F(LinkFault, AFloodOfAudiosOwnClassDelaysAndDropsItAndTakesTheBlame) {
   EXPECT_GE(harmed(Harm::delayed), carried_.size() - 1);
 }
 
+TEST_F(LinkFault, WhatAFloodStillHoldsAtAPowerCutIsRecordedAsDelayedByAsLongAsItWaited) {
+  inflict(show::Flood{.load = 0.8}, show::TrafficSet::only(Traffic::audio));
+  inflict(show::Flood{.load = 0.8}, show::TrafficSet::only(Traffic::audio));
+  run_for(4ms);
+  stream(2);
+  ASSERT_TRUE(carried_.empty() && harms_.empty());
+  chassis_->settle(now_);
+  ASSERT_EQ(harmed(Harm::delayed), 2);
+  std::ranges::sort(harms_, {}, &evidence::Harmed::delay);
+  EXPECT_LT(abs(harms_[0].delay - 1ms), 20us);
+  EXPECT_LT(abs(harms_[1].delay - 2ms), 20us);
+}
+
+TEST_F(LinkFault, OurOwnBacklogAtAPowerCutIsNotPutDownToAFloodOfTheLowestClass) {
+  inflict(show::Flood{.load = 2});
+  run_for(1ms);
+  for (int packet = 0; packet < 300; ++packet) send(packet);
+  run_for(2ms);
+  ASSERT_LT(carried_.size(), 300);
+  chassis_->settle(now_);
+  EXPECT_TRUE(harms_.empty());
+}
+
 }  // namespace
 }  // namespace corvane::physics
