@@ -74,6 +74,16 @@ History read_history(const Folders& runs, Report& report) {
   return history;
 }
 
+/// A node had nothing to record while it was frozen, which is known only once every fault has been read.
+void weigh_lost_evidence(const History& history, LostMachine& lost) {
+  for (const NodeId id : lost.nodes) {
+    const NodeHistory& node = history.node(id);
+    const auto last = node.unwitnessed.find(lost.at.ns - 1);
+    if (last == node.unwitnessed.end()) continue;
+    lost.evidence = std::max(lost.evidence, Duration(count(Spans(*last) - node.frozen)));
+  }
+}
+
 /// Damage to these files is reported when they are read for their other records.
 void read_requests(const Dossier& dossier, Hearing& hearing) {
   std::vector<evidence::Record> records;
@@ -132,6 +142,7 @@ Result<Report> check(const Folders& runs, const std::filesystem::path& outside_f
     const Result<> added = add_outside_faults(outside_faults, report.manifest, hearing.history);
     if (!added) return tl::unexpected(added.error());
   }
+  for (LostMachine& lost : report.fleet.lost) weigh_lost_evidence(hearing.history, lost);
   read_requests(dossier, hearing);
   hear_nodes(dossier, hearing);
   return report;

@@ -191,7 +191,6 @@ void RollCall::add_loss(const Stay& stay, History& history, Report& report) cons
     evidence::FileReader file(evidence::node_file(stay.folder, show.nodes[node]));
     const TrueTime kept = std::clamp(file.stop_at_last_seal().value_or(born), born, stay.until);
     history.note_unwitnessed(node, between(kept, stay.until), show);
-    lost.evidence = std::max(lost.evidence, stay.until - kept);
   }
 }
 
