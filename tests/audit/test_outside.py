@@ -11,7 +11,7 @@ from outside.listen import judge_listen
 from outside.mischief import FIRST_STORMY_SEED
 from outside.nights import audit
 from outside.patch import judge_patch
-from outside.run import NEVER, LinkFault, Run
+from outside.run import MS, NEVER, LinkFault, Run
 from outside.sound import Stint, judge_picture_routes, judge_sound
 
 SEED = 2
@@ -101,6 +101,43 @@ def test_the_checker_lets_two_frame_rates_share_a_display_for_one_frame_only(nig
     life.stints = [Stint(0, 1, 0, 0, 0, 0, 19_200), Stint(0, 1, 1, 0, 0, second_begins, 48_000)]
     judge_picture_routes(run, 0, life, types.SimpleNamespace(frame=[1920, 960].__getitem__))
     assert lawful != bool(run.violations)
+
+
+def fault(kind, begin_ms, end_ms):
+    return LinkFault(begin_ms * MS, end_ms * MS, "-", 255, kind, [0])
+
+
+def complaints_of(run, promise, name):
+    judge_clocks(run)
+    return [what for what in run.violations[promise] if what.startswith(name)]
+
+
+@pytest.mark.parametrize("what_goes", ["grandmasters", "cables"])
+@pytest.mark.parametrize("gone_at_ms, lawful", [(43_200, True), (43_000, False)])
+def test_a_device_that_thaws_has_2_s_from_when_its_source_went_and_no_more(night, what_goes, gone_at_ms, lawful):
+    run = Run(night[0])
+    amp = run.place["bar-amp"]
+    run.freezes[amp].append(fault("freeze", 40_000, 45_000))
+    for master in run.role("grandmaster") * (what_goes == "grandmasters"):
+        run.freezes[master].append(fault("freeze", gone_at_ms, 45_100))
+    for link in run.nodes[amp]["ports"] * (what_goes == "cables"):
+        run.link_faults[link].append(fault("cut", gone_at_ms, 45_100))
+    assert lawful != bool(complaints_of(run, "status", "bar-amp says locked"))
+
+
+@pytest.mark.parametrize("jitter_until_ms, flap_until_ms, lawful",
+                         [(47_880, 49_000, True), (47_870, 49_000, False), (48_100, 45_900, False)])
+def test_a_lost_lock_is_put_down_to_a_return_unless_both_networks_were_failing_it(night, jitter_until_ms,
+                                                                                  flap_until_ms, lawful):
+    run = Run(night[0])
+    amp = run.place["stage-array"]
+    for link in run.nodes[run.place["wedge-1"]]["ports"]:
+        run.link_faults[link].append(fault("cut", 44_000, 45_000))
+    run.link_faults[run.climb(amp, 0)[0]].append(fault("jitter", 47_600, jitter_until_ms))
+    run.link_faults[run.climb(amp, 1)[1]].append(fault("flap", 45_500, flap_until_ms))
+    statuses = run.lives[amp][-1].said["status"]
+    statuses[:] = [r for r in statuses if r[0] < 48_000 * MS] + [[48_000 * MS, "holdover", *statuses[-1][2:]]]
+    assert lawful != bool(complaints_of(run, "rejoin", "stage-array loses its lock from 48.000"))
 
 
 @pytest.mark.soak

@@ -5,6 +5,7 @@ from .run import AUDIO, FIRST_IDENTITY, MS, S, TIMING
 
 STATES = {"unlocked": 1, "holdover": 2, "locked": 3}
 UNLOCKED, LOCKED = STATES["unlocked"], STATES["locked"]
+PULSE = 125 * MS
 
 
 def ticks(begin, end):
@@ -83,6 +84,30 @@ class Clocks:
             quiet[ticks(t - MS + 1, t + MS)] = False
         return lasted(quiet)
 
+    def has_source(self, n):
+        """When a grandmaster's messages can come to a device, whether or not it is running to take them."""
+        run, source = self.run, np.zeros(self.offset.shape[1], bool)
+        for k in run.nodes[n]["ports"]:
+            switch = self.possible[run.links[k]["upper"]["node"]]
+            offered = np.any([self.running[g] & (self.possible[g] == switch) for g in run.role("grandmaster")], axis=0)
+            source |= offered & ~self.under([k], lambda f: f.severs(TIMING))
+        return source
+
+    def harried(self, n):
+        """When timing comes and goes, or comes late, on both of a device's own ways to the core at once.
+
+        A way is no better until the next pulse has come down it."""
+        ways = (self.run.climb(n, leg) for leg in (0, 1))
+        return np.all([self.under(way, lambda f: f.touches(TIMING) and not f.severs(TIMING), PULSE) for way in ways],
+                      axis=0)
+
+    def under(self, links, counts, lingers=0):
+        """When a fault that counts lies on any of these links."""
+        faulted = np.zeros(self.offset.shape[1], bool)
+        for fault in (f for k in links for f in self.run.link_faults[k] if counts(f)):
+            faulted[ticks(fault.begin, fault.end + lingers)] = True
+        return faulted
+
     def slewing(self):
         """Milliseconds that the widest error of the last 10 s takes to slew away, at 460 ppm."""
         width = spread(self.offset, self.read & self.running)[::100]
@@ -151,8 +176,7 @@ def judge_status(c):
     followed = {g: c.running[g] & (2 * (c.sound[voters] == c.sound[g]).sum(axis=0) > len(voters)) for g in masters}
     for n in c.devices:
         locked = c.state[n] == LOCKED
-        source = np.any([c.running[g] & (c.possible[g] == c.possible[n]) for g in masters], axis=0)
-        c.forbid("status", locked & (lasted(~source) > 2000), f"{run.name(n)} says locked without a source")
+        c.forbid("status", locked & (lasted(~c.has_source(n)) > 2000), f"{run.name(n)} says locked without a source")
         sound = lasted(np.any([followed[g] & (c.sound[g] == c.sound[n]) for g in masters], axis=0))
         overdue = np.minimum(sound, np.maximum(calm, lasted(~locked))) > 10_000 + slewing
         c.forbid("status", overdue & ~locked, f"{run.name(n)} has a sound path and no lock")
@@ -180,7 +204,7 @@ def judge_rejoin(c):
     for n in c.devices:
         most = has_most & (c.sound[n] == largest)
         led = np.any([(c.leader[g] == g) & (c.sound[g] == c.sound[n]) for g in run.role("grandmaster")], axis=0)
-        lost = np.roll(locked[n], 1) & ~locked[n] & (c.state[n] > 0)
+        lost = np.roll(locked[n], 1) & ~locked[n] & (c.state[n] > 0) & ~c.harried(n)
         c.forbid("rejoin", lost & returned & (calm > 2000) & (lasted(most & led) > 2000),
                  f"{run.name(n)} loses its lock")
 
