@@ -114,3 +114,38 @@ Seeds 400,001 to 410,000 then failed twice, and exceeded one bound in 2.14 milli
   led with a time 0.2 s out, to which the plant would have slewed for minutes. A clock now forgets such a guess.
 - **401165 is not explained.** A device that had rebooted amid changing delays on both legs claimed holdover within
   1.7 µs, and was 2.5 µs out. No promise broke.
+
+## Three last alarms
+
+The [outside audit](../docs/audit.md) left these as probably false. Each was traced before anything was changed.
+
+**A packet in a flooded switch that lost power (F25).** Red delayed it by 3.8 ms. On blue the packets around it waited 4.25 ms
+behind two floods, and it had waited 3 ms when the power went. A flood's delay was recorded as a frame left, and this one never did.
+
+| Option | Excuses |
+|---|---|
+| add up floods, and excuse the stretch once they fill the link, as the outside checker does | every packet on that link for those seconds. It would still miss a lighter flood in long bursts |
+| record the whole queue as dropped | our own backlog too |
+| **record what a flood still holds as delayed, by as long as it has waited** | that packet, by the rule that there was |
+
+A kill in the rig can write nothing. The latency before it is excused, which at 100 ms outlasts any queue; at 4 ms the alarm could return.
+
+**Locked just after a thaw (F26).** The two devices said locked for at most 0.55 s after their source went, and the promise gives 2.
+The outside checker had counted their own freezes as time without a source. It now asks whether a grandmaster's messages
+could come to the device, running or not. One that thaws 2.1 s after its source went, and says locked, is still caught.
+
+**A lock lost 8.7 s after another device's return (F26).** Its own red cable had 6 ms of jitter, and blue's uplinks flapped.
+Our first test of the cause was to run the night without the return, and the lock held. That proved nothing, since any change
+moves every later draw of noise. So each form of the night ran on 40 seeds:
+
+| The night | Lost that lock |
+|---|---|
+| as it was | 3 |
+| with no return | 3 |
+| with no jitter | 0 |
+| with no flap | 0 |
+
+The counts are small, but the lock goes as often without the return, and never without both faults. The first guess at a correction was to count each edge of a flap as a fault, which
+would have excused every device for as long as any uplink flapped. Now a lost lock is excused only while both of that device's own
+ways to the core lose or delay timing. That was first written to end with the fault, and the night still failed, 3 µs after the jitter
+ended. So it lasts for one pulse more, 125 ms, which is how long a fresh Sync can take to come. A fault on one network excuses nothing.
