@@ -21,6 +21,9 @@ class CardBridge {
   /// One period, which began at `now`.
   void exchange(ShowTime now, std::size_t frames, std::span<const float* const> in, std::span<float* const> out);
 
+  /// The card has missed a period. If it lost time by that, it is back in step within half a second. From any thread.
+  void note_xrun() { xrun_ = true; }
+
   SoundRing& input(std::size_t channel) { return inputs_[channel].ring; }
   SoundRing& output(std::size_t channel) { return outputs_[channel].ring; }
 
@@ -54,6 +57,7 @@ class CardBridge {
   std::deque<Channel> outputs_;
   DriftLoop loop_;
   std::size_t period_ = 0;
+  std::atomic<bool> xrun_ = false;
   std::atomic<std::int64_t> horizon_ = 0;
   std::atomic<double> drift_ppm_ = 0;
   std::atomic<std::uint64_t> jumps_ = 0;

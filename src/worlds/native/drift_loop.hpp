@@ -3,6 +3,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
+#include <utility>
 
 #include "base/time.hpp"
 
@@ -16,6 +18,19 @@ class DriftLoop {
   void restart(ShowTime now) {
     origin_ = now;
     position_ = earliest_ = smoothed_ = age_ = watched_ = 0;
+  }
+
+  /// The card may have lost time. Pacing would take a thousand times as long to make that up, out of step all the
+  /// while.
+  void doubt() {
+    doubting_ = true;
+    watched_ = -kStumble;
+  }
+
+  /// Where the card's next frame really is, once a doubt has proved right.
+  std::optional<ShowTime> take_slip() {
+    const std::optional<double> slip = std::exchange(slip_, {});
+    return slip ? std::optional(origin_ + from_seconds(position_ + *slip)) : std::nullopt;
   }
 
   /// Of the card's next frame behind `now`, in seconds.
@@ -42,14 +57,22 @@ class DriftLoop {
 
  private:
   void watch(double lag, double span) {
-    least_ = watched_ == 0 ? lag : std::min(least_, lag);
+    least_ = watched_ <= 0 ? lag : std::min(least_, lag);
     watched_ += span;
     if (watched_ < kWindow) return;
-    earliest_ = least_;
     watched_ = 0;
+    if (std::exchange(doubting_, false) && std::abs(least_ - smoothed_) > kLeastSlip) {
+      slip_ = least_;
+    } else {
+      earliest_ = least_;
+    }
   }
 
   static constexpr double kWindow = 0.2;
+  static constexpr double kLeastSlip = 40e-6;  // two samples
+
+  /// A server hurries its first period after an xrun, which would pass for the earliest.
+  static constexpr double kStumble = 0.05;
 
   // In radians a second: at first, and once it has settled.
   static constexpr double kQuick = 1;
@@ -66,6 +89,8 @@ class DriftLoop {
   double smoothed_ = 0;
   double drift_ = 0;
   double age_ = 0;
+  bool doubting_ = false;
+  std::optional<double> slip_;
 };
 
 }  // namespace corvane::native

@@ -35,7 +35,12 @@ Result<std::unique_ptr<JackPorts>> JackPorts::open(const show::Show& show, NodeI
     static_cast<JackPorts*>(self)->process(frames);
     return 0;
   };
+  const auto xrun = [](void* bridge) {
+    static_cast<CardBridge*>(bridge)->note_xrun();
+    return 0;
+  };
   jack_set_process_callback(client, process, ports.get());
+  jack_set_xrun_callback(client, xrun, &*ports->bridge_);
   jack_on_shutdown(
       client, [](void* self) { static_cast<JackPorts*>(self)->server_left_ = true; }, ports.get());
   if (jack_activate(client) != 0) return fail("--jack: the server would not start the client \"{}\"", name);
@@ -127,7 +132,7 @@ void JackPorts::report() {
   if (const std::uint64_t missed = std::exchange(missed_, 0))
     spdlog::warn("JACK was late with {} samples, which were sent as silence", missed);
   if (const std::uint64_t jumps = bridge_->jumps(); std::exchange(jumps_told_, jumps) != jumps) {
-    spdlog::warn("the sound card lost a period or more, and has jumped back into step");
+    spdlog::warn("the sound card lost time, and has jumped back into step");
   }
 }
 

@@ -45,6 +45,9 @@ struct Card {
     return worst;
   }
 
+  /// How far the card has read beyond the start of its last period.
+  double samples_ahead() const { return static_cast<double>(bridge.horizon() - carried); }
+
   double turn() const { return 2 * std::numbers::pi * kPitch / rate; }
 
   double rate;
@@ -73,6 +76,29 @@ TEST(ACardThatStalls, JumpsBackIntoStepOnceAndSaysSo) {
   card.run(200ms);
   EXPECT_LT(card.worst_click(card.run(2s)), 1e-4);
   EXPECT_EQ(card.bridge.jumps(), 1);
+}
+
+TEST(ACardThatLosesLessThanAPeriod, IsBackInStepWithinHalfASecond) {
+  for (const Duration lost : {1ms, 4ms}) {
+    Card card(48'000, 20);
+    card.run(20s);
+    const double before = card.samples_ahead();
+    card.lost = lost;
+    card.bridge.note_xrun();
+    card.run(500ms);
+    EXPECT_NEAR(card.samples_ahead(), before, 16) << "it takes samples in chunks of 16, so this is all that shows";
+    EXPECT_LT(card.worst_click(card.run(5s)), 1e-4);
+    EXPECT_NEAR(card.bridge.drift_ppm(), 20, 10);
+    EXPECT_EQ(card.bridge.jumps(), 1);
+  }
+}
+
+TEST(AnXrunThatLostNoTime, IsNotHeard) {
+  Card card(48'000, 20);
+  card.run(20s);
+  card.bridge.note_xrun();
+  EXPECT_LT(card.worst_click(card.run(2s)), 1e-4);
+  EXPECT_EQ(card.bridge.jumps(), 0);
 }
 
 TEST(ASampleThatCameLate, IsNotHeardALapLater) {
