@@ -1,32 +1,38 @@
 // Says when the machine itself stood still, for the real-time tests. It shares no code with the product.
 //
-// A sleeper on each core prints a line whenever its alarm rang late: the core, and the Unix times in nanoseconds from
-// which and until which. No load of ours can pass for a stall: the sleeper outranks every node, or else leaves out the
-// time that it was queued, and a core on which an ordinary task ran was not standing still.
-// It ends when its standard input does.
+// Sleepers on each core note whenever their alarm rang late, and a line is printed for each time: the core, and the
+// Unix times in nanoseconds from which and until which. No load of ours can pass for a stall: a sleeper outranks every
+// node, or else leaves out the time that it was queued, and a core on which the other sleeper ran was not standing
+// still. It ends when its standard input does.
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <boost/lockfree/spsc_queue.hpp>
 #include <chrono>
 #include <cstdio>
 #include <cstdlib>
+#include <deque>
 #include <thread>
 #include <utility>
-#include <vector>
 
 namespace {
 
 using namespace std::chrono_literals;
 using std::chrono::nanoseconds;
-using Instant = std::chrono::steady_clock::time_point;
+using std::chrono::steady_clock;
+using Instant = steady_clock::time_point;
 
-constexpr nanoseconds kPeriod = 2ms;
+/// A stall goes unseen until the next alarm, and a long one comes in pieces. So after a piece the alarms come quickly.
+constexpr nanoseconds kCalmPeriod = 4ms;
+constexpr nanoseconds kAlertPeriod = 200us;
 constexpr nanoseconds kWorthNoting = 1ms;
+constexpr int kPrintEveryMs = 20;
 
 /// For how long this thread has been ready to run while another ran, by the kernel's own count.
 nanoseconds time_queued(int schedstat) {
@@ -51,46 +57,73 @@ bool take_top_priority() {
   return sched_setscheduler(0, SCHED_FIFO, &top) == 0;
 }
 
-// The kernel lends a full core to ordinary tasks for 50 ms a second, ahead of every priority. This one runs then.
-void note_ordinary_turns(const std::stop_token& stop, std::atomic<Instant>* ran) {
-  while (!stop.stop_requested()) {
-    std::this_thread::sleep_for(kPeriod);
-    *ran = std::chrono::steady_clock::now();
-  }
-}
+/// One core's two sleepers. The second has no priority, because the kernel lends a full core to ordinary tasks for
+/// 50 ms a second, ahead of the first.
+class Post {
+ public:
+  explicit Post(int core) : core_(core) {}
 
-// A host often stops a core between the alarm and the sleeper's turn, which the kernel counts as queueing. So without
-// priority the sleeper sees only part of a stall.
-void watch(const std::stop_token& stop, int core) {
-  sit_on(core);
-  std::atomic<Instant> ordinary_ran;
-  const std::jthread ordinary(note_ordinary_turns, &ordinary_ran);
-  const bool outranks_all = take_top_priority();
-  const int schedstat = open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC);
-  const auto queued_so_far = [&] { return outranks_all ? 0ns : time_queued(schedstat); };
-  nanoseconds queued = queued_so_far();
-  for (auto woke = std::chrono::steady_clock::now(); !stop.stop_requested();) {
-    const Instant alarm = woke + kPeriod;
-    std::this_thread::sleep_until(alarm);
-    const Instant due = outranks_all ? std::max(alarm, ordinary_ran.load()) : alarm;
-    woke = std::chrono::steady_clock::now();
-    const nanoseconds from = (std::chrono::system_clock::now() - (woke - due)).time_since_epoch();
-    const nanoseconds before = std::exchange(queued, queued_so_far());
-    const nanoseconds withheld = woke - due - (queued - before);
-    if (withheld > kWorthNoting) dprintf(STDOUT_FILENO, "%d %ld %ld\n", core, from.count(), (from + withheld).count());
+  void print(nanoseconds unix_ahead) {
+    const auto in_unix = [&](Instant at) { return (at.time_since_epoch() + unix_ahead).count(); };
+    for (Stalls& stalls : stalls_) {
+      stalls.consume_all([&](Stall it) { std::printf("%d %ld %ld\n", core_, in_unix(it.from), in_unix(it.until)); });
+    }
   }
-  close(schedstat);
-}
+
+ private:
+  struct Stall {
+    Instant from;
+    Instant until;
+  };
+
+  /// A sleeper must not print. It would wait for the file behind all the others, and sleep through the next stall.
+  using Stalls = boost::lockfree::spsc_queue<Stall, boost::lockfree::capacity<1024>>;
+
+  // A host often stops a core between the alarm and the sleeper's turn, which the kernel counts as queueing. So without
+  // priority a sleeper sees only part of a stall.
+  void watch(const std::stop_token& stop, bool first, Stalls& stalls) {
+    sit_on(core_);
+    const bool outranks_all = first && take_top_priority();
+    const int schedstat = open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC);
+    const auto queued_so_far = [&] { return outranks_all ? 0ns : time_queued(schedstat); };
+    nanoseconds queued = queued_so_far();
+    for (Instant woke = steady_clock::now(); !stop.stop_requested();) {
+      const nanoseconds period = woke < alert_until_.load() ? kAlertPeriod : kCalmPeriod;
+      const Instant alarm = woke - woke.time_since_epoch() % period + period;  // so that both share one interrupt
+      latest_alarm_ = alarm;
+      std::this_thread::sleep_until(alarm);
+      const Instant due = std::max(alarm, latest_alarm_.load());
+      woke = steady_clock::now();
+      const nanoseconds before = std::exchange(queued, queued_so_far());
+      const nanoseconds withheld = woke - due - (queued - before);
+      if (withheld <= kWorthNoting) continue;
+      stalls.push({due, due + withheld});
+      alert_until_ = woke + kCalmPeriod;
+    }
+    close(schedstat);
+  }
+
+  int core_;
+  std::atomic<Instant> latest_alarm_;  ///< of whichever sleeper ran last
+  std::atomic<Instant> alert_until_;
+  std::array<Stalls, 2> stalls_;
+  std::jthread first_{[this](const std::stop_token& stop) { watch(stop, true, stalls_[0]); }};
+  std::jthread second_{[this](const std::stop_token& stop) { watch(stop, false, stalls_[1]); }};
+};
 
 }  // namespace
 
 int main() {
+  const nanoseconds unix_ahead =
+      std::chrono::system_clock::now().time_since_epoch() - steady_clock::now().time_since_epoch();
   cpu_set_t allowed;
   sched_getaffinity(0, sizeof allowed, &allowed);
-  std::vector<std::jthread> sleepers;
+  std::deque<Post> posts;
   for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &allowed)) sleepers.emplace_back(watch, core);
+    if (CPU_ISSET(core, &allowed)) posts.emplace_back(core);
   }
-  while (std::getchar() != EOF) {
+  for (pollfd input{.fd = STDIN_FILENO}; poll(&input, 1, kPrintEveryMs) <= 0;) {
+    for (Post& post : posts) post.print(unix_ahead);
+    std::fflush(stdout);
   }
 }
