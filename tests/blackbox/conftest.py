@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-pytest.register_assert_rewrite("product", "patching", "contract")
+pytest.register_assert_rewrite("product", "patching", "contract", "sound")
 
 from host import HOST  # noqa: E402
 from namespaces import open_hall  # noqa: E402
@@ -14,7 +14,7 @@ from product import CORVANE  # noqa: E402
 @pytest.hookimpl(tryfirst=True)
 def pytest_runtest_setup(item):
     witness = Path(CORVANE).with_name("witness")
-    if item.get_closest_marker("realtime") and not item.get_closest_marker("unwitnessed") and witness.exists():
+    if item.get_closest_marker("realtime") and witness.exists():
         HOST.watch(witness)
     else:
         HOST.close()

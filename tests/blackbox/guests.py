@@ -4,7 +4,6 @@ import json
 import time
 
 from product import CORVANE, as_file
-from sound import read_sound
 
 # Addresses follow the order of the nodes, after the two switches.
 HOSTS = {"gm": 3, "control": 4, "box": 5, "amp": 6}
@@ -34,7 +33,7 @@ def sdp_by_hand(media, rtpmap, *groups, more=""):
 
 class Plant:
     def __init__(self, hall, stream=MUSIC):
-        self.hall, self.folder = hall, hall.folder
+        self.hall, self.folder, self.began = hall, hall.folder, time.time()
         self.show = as_file(GEAR + f'stream = [{{ from = "box", {stream} }}]', hall.folder / "show.toml")
         self.machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
         self.guest = self.add_guest("guest", 99)
@@ -48,7 +47,7 @@ class Plant:
         self.machines["gm"].start_node("grandmaster", self.show)
         store = ("--store", self.folder / "control.db", "--api", API)
         self.controller = self.machines["control"].start_node("controller", self.show, *store)
-        self.machines["box"].start_node("device", self.show)
+        self.box = self.machines["box"].start_node("device", self.show)
         self.start_amp()
 
     def start_amp(self):
@@ -74,9 +73,9 @@ class Plant:
         return listed
 
     def heard(self):
-        """Stops the amplifier."""
+        """Stops the amplifier, and returns its WAV."""
         self.amp.interrupt()
-        return read_sound(self.folder / "amp.wav")
+        return self.folder / "amp.wav"
 
     def shown(self, display):
         return [file.read_bytes() for file in sorted((self.folder / "amp").glob(f"display{display}-*.uyvp"))]

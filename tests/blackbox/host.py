@@ -16,17 +16,22 @@ import numpy as np
 LATENCY_MS = 100
 ENOUGH_MS = 50
 
+# A test that stops the plant itself demands more, and the machine may lengthen that stop.
+ENOUGH_BESIDE_OUR_OWN_MS = 15
+
 
 class Host:
     def __init__(self):
         self.witness = None
+        self.cores = sorted(os.sched_getaffinity(0))
         self.blamed = []
+        self.own_stops = []
 
     def watch(self, program):
         """Until this is called, nothing is laid at the machine's door."""
         if not self.witness:
             self.log = tempfile.NamedTemporaryFile("a", prefix="witness-")
-            self.cores = len(os.sched_getaffinity(0))
+            self.cores = sorted(os.sched_getaffinity(0))
             self.witness = subprocess.Popen([program], stdin=subprocess.PIPE, stdout=self.log)
 
     def close(self):
@@ -35,27 +40,48 @@ class Host:
             self.log.close()
             self.witness = None
 
-    def hopeless(self, since, until):
-        """For the deadline at each millisecond between two Unix times, whether the machine left too little time for it."""
+    def withheld_ms(self, since, until, besides=()):
+        """A row for each core: at each millisecond between two Unix times, how much of the 100 before it was withheld."""
         first, length = int(since * 1000) - LATENCY_MS, round((until - since) * 1000) + LATENCY_MS
-        if not self.witness:
-            return np.zeros(length - LATENCY_MS, bool)
-        withheld = {}
-        for line in Path(self.log.name).read_text().split("\n")[:-1]:
+        marks = np.zeros((len(self.cores), length), np.int8)
+        for line in Path(self.log.name).read_text().split("\n")[:-1] if self.witness else ():
             core, *span = map(int, line.split())
             start, end = (max(0, round(ns / 1e6) - first) for ns in span)
-            withheld.setdefault(core, np.zeros(length, np.int8))[start:end] = 1
-        starved = np.zeros(length - LATENCY_MS, int)
-        for marks in withheld.values():
-            total = np.cumsum(marks)
-            starved += total[LATENCY_MS:] - total[:-LATENCY_MS] > LATENCY_MS - ENOUGH_MS
-        return starved > self.cores / 2
+            marks[self.cores.index(core), start:end] = 1
+        for span in besides:
+            start, end = (max(0, round(unix * 1000) - first) for unix in span)
+            marks[:, start:end] = 1
+        total = np.cumsum(marks, axis=1, dtype=np.int32)
+        return total[:, LATENCY_MS:] - total[:, :-LATENCY_MS]
+
+    def hopeless(self, since, until, bearable_ms=LATENCY_MS - ENOUGH_MS):
+        """For the deadline at each millisecond between two Unix times, whether the machine left too little time for it."""
+        starved = self.withheld_ms(since, until) > bearable_ms
+        if self.own_stops:
+            starved |= self.withheld_ms(since, until, self.own_stops) > LATENCY_MS - ENOUGH_BESIDE_OUR_OWN_MS
+        return starved.sum(axis=0) > len(self.cores) / 2
+
+    def hopeless_at(self, deadlines):
+        """The same for some Unix times, in any order."""
+        since = np.floor(deadlines.min())
+        return self.hopeless(since, deadlines.max() + 1)[((deadlines - since) * 1000).astype(int)]
+
+    def testimony(self, deadlines):
+        """For a failure's message: what the witness saw before the worst explained of these Unix times."""
+        since = np.floor(deadlines.min())
+        seen = self.withheld_ms(since, deadlines.max() + 1)[:, ((deadlines - since) * 1000).astype(int)]
+        least = np.median(seen, axis=0).argmin()
+        return f"of the 100 ms before {deadlines.flat[least]:.3f}, the host withheld from each core: {seen[:, least].tolist()}"
 
     def unexplained(self, report):
         """Those stretches of a run's missed deadlines that the machine does not account for in full."""
         began = report["began_unix_s"]
         spans = report["missed_deadlines_s"]
         return [span for span in spans if not self.hopeless(began + span[0], began + span[1]).all()]
+
+    def account_of(self, report):
+        spans = self.unexplained(report) if report["world"] == "rig" else []
+        return "".join(self.testimony(report["began_unix_s"] + np.arange(*span, 0.001)) + "\n" for span in spans[:5])
 
     def broke(self, report):
         """Whether the machine, and nothing else, broke whatever is broken in this report."""

@@ -48,9 +48,13 @@ class Run:
 
     def assert_holds(self, *exercised):
         """No promise broke, and none of `exercised` went untested. host.py has the one exception."""
-        assert self.code == 0 or self.machine_stood_still(), self.stdout + self.stderr
+        assert self.code == 0 or self.machine_stood_still(), self.account()
         assert all(self.report["promises"][name] != "untested" for name in exercised), self.stdout
         assert self.code == 1 or "broken" not in self.report["promises"].values(), self.stdout
+
+    def account(self):
+        judged = (self.out / "report.json").exists()
+        return self.stderr + self.stdout + (HOST.account_of(self.report) if judged else "")
 
     def machine_stood_still(self):
         return self.code == 1 and (self.out / "report.json").exists() and HOST.broke(self.report)

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from live import Plant, eventually
-from product import CORVANE, REPOSITORY, corvane
+from product import CORVANE, REPOSITORY, Run, corvane
 
 DOCUMENTS = [REPOSITORY / "README.md", REPOSITORY / "CONTRIBUTING.md", *sorted((REPOSITORY / "docs").glob("*.md"))]
 BLOCK = re.compile(r"^```(\w*)\n(.*?)^```", re.M | re.S)
@@ -103,8 +103,11 @@ class Reader:
             self.environment["CORVANE_PLANT"] = str(self.show.launcher.pid)
             eventually(lambda: expected.match(self.printed.read_text()))
         elif command == "^C":
-            self.show.interrupt()
-            assert expected.fullmatch(self.printed.read_text()), self.printed.read_text()
+            code, _ = self.show.interrupt()
+            night = Run(self.folder / "friday", code, self.printed.read_text(), "")
+            if not expected.fullmatch(night.stdout):
+                assert night.machine_stood_still(), night.account()
+                assert night.report["gaps_reported"] == night.report["gaps_true"] == night.report["avoidable_gaps"]
         elif command.startswith(LOOKS):
             eventually(lambda: expected.fullmatch(run()))
         else:

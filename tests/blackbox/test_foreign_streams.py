@@ -9,9 +9,9 @@ import numpy as np
 import pytest
 from guests import API, Plant, sdp_by_hand
 from product import as_file
-from sound import assert_unbroken, write_noise
+from sound import assert_played_unbroken, assert_recorded_unbroken, read_sound, write_noise
 
-pytestmark = [pytest.mark.realtime, pytest.mark.unwitnessed]
+pytestmark = pytest.mark.realtime
 
 FFMPEG = ("ffmpeg", "-nostdin", "-loglevel", "warning", "-y")
 FROM_SDP = ("-protocol_whitelist", "file,udp,rtp", "-buffer_size", "4000000", "-i")
@@ -85,7 +85,8 @@ def test_ffmpeg_plays_our_audio_bit_exact_from_our_sdp_and_finds_it_by_sap(hall,
     recorders |= {leg: record(leg, *FROM_SDP, sdp, "-map", f"0:{index}") for index, leg in enumerate(("red", "blue"))}
     for name, program in recorders.items():
         await_end(program)
-        assert_unbroken(np.fromfile(hall.folder / name, np.uint8).reshape(-1, channels, 3), noise, seconds=1.99)
+        recorded = np.fromfile(hall.folder / name, np.uint8).reshape(-1, channels, 3)
+        assert_recorded_unbroken(recorded, noise, seconds=1.99, began=plant.began)
 
 
 @narrow_and_wide
@@ -98,7 +99,7 @@ def test_gstreamer_plays_our_audio_bit_exact_from_our_sdp_also_when_it_loses_red
     await_recording(program, file, second)
     hall.ip("link set dev gstreamer-red down")
     big_endian = await_recording(program, file, 3 * second)
-    assert_unbroken(big_endian.reshape(-1, channels, 3)[..., ::-1], noise, seconds=3)
+    assert_recorded_unbroken(big_endian.reshape(-1, channels, 3)[..., ::-1], noise, seconds=3, began=plant.began)
 
 
 def test_we_play_ffmpegs_and_gstreamers_audio_bit_exact_and_the_routes_outlive_a_power_cut(hall):
@@ -137,7 +138,7 @@ def test_we_play_ffmpegs_and_gstreamers_audio_bit_exact_and_the_routes_outlive_a
     def assert_all_were_heard(seconds):
         heard = plant.heard()
         for pair, noise in enumerate((deep, shallow, deep, shallow)):
-            assert_unbroken(heard[:, 2 * pair : 2 * pair + 2], noise, seconds)
+            assert_played_unbroken(heard, noise, seconds, channels=slice(2 * pair, 2 * pair + 2))
 
     assert_all_were_heard(seconds=2.5)
     plant.controller.process.kill()
@@ -154,9 +155,11 @@ ear, mouth = socket.socket(2, 2), socket.socket(2, 2)
 ear.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
 ear.bind(("239.1.0.1", 5004))
 ear.setsockopt(0, socket.IP_ADD_MEMBERSHIP, socket.inet_aton("239.1.0.1") + bytes(4))
-held = b""
+held, previous = b"", 0
 while packet := ear.recv(1500):
-    stamp = int.from_bytes(packet[4:8], "big") - len(held) // 4 + 4_000_000_007
+    first = int.from_bytes(packet[4:8], "big")
+    held, previous = held if first == (previous + 48) % 2**32 else b"", first
+    stamp = first - len(held) // 4 + 4_000_000_007
     held += b"".join(packet[at : at + 2] for at in range(12, len(packet), 3))
     if len(held) >= 4 * 77:
         mouth.sendto(struct.pack("!BBHII", 128, 96, 0, stamp % 2**32, 1) + held[: 4 * 77], ("239.69.0.1", 6000))
@@ -180,8 +183,11 @@ def test_a_foreign_stream_on_our_clock_plays_on_the_very_sample_that_ours_does(h
         assert text in plant.machines["control"].run(sys.executable, "-c", FETCH, f"http://{API}{path}").stdout
 
     heard = plant.heard()
-    assert_unbroken(heard[:, 2:4], noise, seconds=2)
-    assert (heard[-96_000:, 2:4] == heard[-96_000:, 0:2]).all()
+    for pair in (slice(0, 2), slice(2, 4)):
+        assert_played_unbroken(heard, noise, seconds=2, channels=pair)
+    ours, relayed = np.split(read_sound(heard)[-96_000:, :4], 2, axis=1)
+    both_sound = ours.any(axis=(1, 2)) & relayed.any(axis=(1, 2))
+    assert both_sound.any() and (ours == relayed)[both_sound].all()
 
 
 def test_ffmpeg_and_gstreamer_show_the_same_pixels_as_our_own_display(hall):
@@ -280,4 +286,4 @@ def test_a_bad_sdp_or_sap_gets_a_clear_error_and_changes_nothing(hall):
     assert "239.1.0.1" in plant.ask("stream", "sdp", "music").stdout
     assert plant.ask("log").stdout == before
     time.sleep(1)
-    assert_unbroken(plant.heard()[:, :2], noise, seconds=1)
+    assert_played_unbroken(plant.heard(), noise, seconds=1, channels=slice(2))

@@ -2,53 +2,69 @@
 
 import os
 import signal
+import sys
 import time
 
+import numpy as np
 import pytest
+from guests import Plant
 from host import HOST
 from live import eventually, running
 from product import CLUB, Run, as_file
+from sound import assert_played_unbroken, assert_recorded_unbroken, write_noise
 
 pytestmark = pytest.mark.realtime
+needs_witness = pytest.mark.skipif(not os.path.exists("/proc/self/schedstat"), reason="the witness needs schedstat")
+
+# Writes the samples of the box's stream on red, as a peer would.
+RECORD = """
+import socket, sys
+ear = socket.socket(2, 2)
+ear.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+ear.bind(("239.1.0.1", 5004))
+ear.setsockopt(0, socket.IP_ADD_MEMBERSHIP, socket.inet_aton("239.1.0.1") + bytes(4))
+with open(sys.argv[1], "wb", buffering=0) as file:
+    while file.write(ear.recv(1500)[12:]):
+        pass
+"""
 
 
-def stop(plant, seconds, *others):
-    """The whole plant, and other processes for a little longer."""
-    for other in others:
-        os.kill(other, signal.SIGSTOP)
-    os.killpg(plant.launcher.pid, signal.SIGSTOP)
+def stop(seconds, *processes):
+    """In this order, and woken in the opposite one. A negative number is a whole group."""
+    for process in processes:
+        os.kill(process, signal.SIGSTOP)
     time.sleep(seconds)
-    os.killpg(plant.launcher.pid, signal.SIGCONT)
-    for other in others:
-        os.kill(other, signal.SIGCONT)
+    for process in reversed(processes):
+        os.kill(process, signal.SIGCONT)
+
+
+def stutter(*processes):
+    """The witness runs on, so these are not excused, as the machine's own stops of this length would be."""
+    for stopped, then in [(0.045, 0.055)] * 5 + [(0.075, 0.3)] * 2:
+        HOST.own_stops.append((time.time(), time.time() + stopped))
+        stop(stopped, *processes)
+        time.sleep(then)
 
 
 def night_with(folder, meddle, *options):
     night = as_file('duration = "6s"', folder / "night.toml")
     with running("rehearse", CLUB, night, "--out", folder / "out", *options) as plant:
         eventually(plant.is_playing)
-        meddle(plant)
+        meddle(-plant.launcher.pid)
         return Run(folder / "out", *plant.wait(), "")
 
 
 @pytest.mark.parametrize("cables", ["sockets", "memory"])
 def test_a_stop_that_the_latency_has_room_for_costs_nothing(tmp_path, cables):
-    """The witness runs on, so these are not excused, as the machine's own stops of this length would be."""
-
-    def stutter(plant):
-        for stopped, then in [(0.045, 0.055)] * 5 + [(0.075, 0.3)] * 2:
-            stop(plant, stopped)
-            time.sleep(then)
-
     night_with(tmp_path, stutter, "--cables", cables).assert_holds("play", "gaps")
 
 
-@pytest.mark.skipif(not os.path.exists("/proc/self/schedstat"), reason="the witness needs the kernel's schedstat")
+@needs_witness
 def test_a_stop_is_the_machines_only_if_the_witness_stood_still_too(tmp_path, monkeypatch):
     def stop_twice(plant):
-        stop(plant, 0.15, HOST.witness.pid)
+        stop(0.15, HOST.witness.pid, plant)
         time.sleep(0.5)
-        stop(plant, 0.15)
+        stop(0.15, plant)
 
     monkeypatch.setattr(HOST, "blamed", [])
     run = night_with(tmp_path, stop_twice)
@@ -63,3 +79,43 @@ def test_a_stop_is_the_machines_only_if_the_witness_stood_still_too(tmp_path, mo
     assert HOST.broke(report)
     report["violations"]["play"]["count"] += 1
     assert not HOST.broke(report), "a wrong or repeated packet is never the machine's doing"
+
+
+def native_night_with(hall, meddle):
+    """Returns two checks: of what the amplifier played, and of what a peer recorded."""
+    noise = write_noise(hall.folder / "music.wav")
+    plant = Plant(hall)
+    plant.start()
+    recorder = plant.guest.start(sys.executable, "-c", RECORD, hall.folder / "recorded")
+    plant.patch("music", "amp:1", outcome="acknowledged")
+    time.sleep(0.5)
+    meddle(plant.box.process.pid, plant.amp.process.pid)
+    time.sleep(0.5)
+    recorder.process.terminate()
+    played = plant.heard()
+    recorded = np.fromfile(hall.folder / "recorded", np.uint8).reshape(-1, 2, 3)[..., ::-1]
+    return (
+        lambda: assert_played_unbroken(played, noise, seconds=1, channels=slice(2)),
+        lambda: assert_recorded_unbroken(recorded, noise, seconds=1, began=plant.began),
+    )
+
+
+def test_a_stop_that_the_latency_has_room_for_costs_native_devices_nothing(hall):
+    for check in native_night_with(hall, stutter):
+        check()
+
+
+@needs_witness
+def test_native_devices_may_lose_sound_only_in_a_stop_that_the_witness_shared(hall, monkeypatch):
+    def stop_twice(*devices):
+        stop(0.15, HOST.witness.pid, *devices)
+        time.sleep(0.4)
+        stop(0.15, *devices)
+
+    monkeypatch.setattr(HOST, "blamed", [])
+    played, recorded = native_night_with(hall, stop_twice)
+    with pytest.raises(AssertionError, match="samples differ"):
+        played()
+    with pytest.raises(AssertionError, match="breaks off"):
+        recorded()
+    assert "never sent" in HOST.blamed[0], "the first stop was excused"

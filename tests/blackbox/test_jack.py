@@ -5,11 +5,10 @@ import time
 
 import numpy as np
 import pytest
+from host import HOST
 from namespaces import open_hall
 from product import CORVANE, as_file
-from sound import read_sound
-
-pytestmark = pytest.mark.unwitnessed
+from sound import RATE, firing_times, read_sound
 
 SHOW = """
 name = "Sound cards"
@@ -24,7 +23,7 @@ stream = [{ name = "tone", from = "box" }]
 route = [{ stream = "tone", to = "amp" }]
 """
 HOSTS = {"gm": 3, "box": 4, "amp": 5}
-RATE = 48_000
+TENTH = RATE // 10
 
 # What jack_simple_client plays on its two ports.
 PITCHES = (240, 720)
@@ -53,14 +52,37 @@ def read_channels(file):
     return (np.pad(read_sound(file), ((0, 0), (0, 0), (1, 0))).view("<i4")[..., 0] / 2**31).T
 
 
-def worst_click(tone, pitch):
+def worst_click(pieces, pitch):
     """The furthest that a sample is from where the two before it point. A dropped sample gives up to 0.006 at 240 Hz."""
-    return np.abs(tone[2:] - 2 * np.cos(2 * np.pi * pitch / RATE) * tone[1:-1] + tone[:-2]).max()
+    return max(np.abs(tone[2:] - 2 * np.cos(2 * np.pi * pitch / RATE) * tone[1:-1] + tone[:-2]).max() for tone in pieces)
 
 
-def sharpness_ppm(tone, pitch):
-    tenths = (tone * np.exp(-2j * np.pi * pitch / RATE * np.arange(len(tone)))).reshape(-1, RATE // 10).sum(axis=1)
-    return np.polyfit(np.arange(len(tenths)) / 10, np.unwrap(np.angle(tenths)), 1)[0] / (2 * np.pi * pitch) * 1e6
+def sharpness_ppm(pieces, pitch):
+    """One slope through the phase of them all."""
+    seconds, phases = [], []
+    for tone in pieces:
+        tenths = (tone * np.exp(-2j * np.pi * pitch / RATE * np.arange(len(tone)))).reshape(-1, TENTH).sum(axis=1)
+        seconds.extend((np.arange(len(tenths)) - (len(tenths) - 1) / 2) / 10)
+        phases.extend(np.unwrap(np.angle(tenths)))
+    return np.polyfit(seconds, phases, 1)[0] / (2 * np.pi * pitch) * 1e6
+
+
+def stalls_of_the_card(jackd, since):
+    """The Unix times at which the machine stopped the dummy card, whose time, unlike a real one's, then stands still.
+
+    That takes a period of 43 ms, most of which the witness must have seen. Without an xrun it must have seen 75 ms.
+    """
+    stalled = HOST.hopeless(since, time.time(), bearable_ms=32 if "XRun" in jackd.log.read_text() else 75)
+    return since + np.flatnonzero(stalled) / 1000
+
+
+def between(stalls, tone, began):
+    """The pieces of a tone that no stall touched. A device has half a second to get back into step."""
+    tenths = began + np.arange(len(tone) // TENTH) / 10
+    touched = np.array([((stalls - 0.4 < at) & (at < stalls + 0.5)).any() for at in tenths])
+    cuts = np.flatnonzero(np.diff(touched)) + 1
+    assert touched.mean() < 0.4, "this machine stops too often to be judged"
+    return np.split(tone, cuts * TENTH)[int(touched[0]) :: 2]
 
 
 @pytest.mark.realtime
@@ -72,12 +94,14 @@ def test_a_tone_passes_from_jack_over_red_and_blue_to_jack_without_a_click(hall,
     box = machines["box"].start_node("device", show, "--jack", "--error-ppm", "-20")
     amp = machines["amp"].start_node("device", show, "--jack", "--verbose", "--listen", hall.folder)
     hall.start("jack_simple_client", "sine")
+    began = time.time()
     amp.await_line("plays tone")
     for channel in (1, 2):
         assert hall.run("jack_connect", f"sine:output{channel}", f"box:tone_{channel}").returncode == 0
     time.sleep(4)
 
     recording = ("-f", hall.folder / "out.wav", "-d", 12, "-b", 24, "-B", 1 << 20)
+    recorded_from = time.time()
     recorder = hall.start("jack_rec", *recording, "amp:output_1", "amp:output_2")
     for leg in ("red", "blue"):
         time.sleep(3)
@@ -88,14 +112,21 @@ def test_a_tone_passes_from_jack_over_red_and_blue_to_jack_without_a_click(hall,
     for device in (amp, box):
         device.interrupt()
 
-    logs = box.log.read_text() + amp.log.read_text() + jackd.log.read_text()
-    assert re.search(r"gaps 0, lost on red \d{3,}, lost on blue \d{3,}", logs), "each leg carried it alone for a while"
+    told = (box.log.read_text() + amp.log.read_text() + jackd.log.read_text()).splitlines()
+    logs = "\n".join(line for line in told if " clock " not in line)
+    stalls = stalls_of_the_card(jackd, began)
+    if len(stalls):
+        HOST.blame("the tone, for a second")
+    gaps = re.search(r"gaps (\d+), lost on red \d{3,}, lost on blue \d{3,}", logs)
+    assert gaps and int(gaps[1]) <= len(stalls), "each leg carried it alone for a while\n" + logs
+    carried_from = firing_times(hall.folder / "amp.wav")[-11 * RATE]
     for out, carried, pitch in zip(read_channels(hall.folder / "out.wav"), read_channels(hall.folder / "amp.wav"), PITCHES):
-        out = out[RATE // 2 : 11 * RATE + RATE // 2]  # the recorder begins before its ports are connected
-        flat = -sharpness_ppm(carried[-11 * RATE :], pitch)
+        # The recorder begins before its ports are connected.
+        out = between(stalls, out[RATE // 2 : 11 * RATE + RATE // 2], recorded_from + 0.5)
+        flat = -sharpness_ppm(between(stalls, carried[-11 * RATE :], carried_from), pitch)
         click, sharp = worst_click(out, pitch), sharpness_ppm(out, pitch)
         print(f"{pitch} Hz: worst click {click:.1e}; {flat:.1f} ppm flat in show time, and {sharp:.1f} sharp after it")
-        assert out.std() == pytest.approx(LEVEL / np.sqrt(2), rel=0.01), logs
+        assert np.concatenate(out).std() == pytest.approx(LEVEL / np.sqrt(2), rel=0.01), logs
         assert click < 1e-4, logs
         assert flat == pytest.approx(20, abs=10), "each second of the card's fills more samples of show time\n" + logs
         assert sharp == pytest.approx(0, abs=10), logs

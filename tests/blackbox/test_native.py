@@ -8,9 +8,7 @@ import time
 import pytest
 from guests import API, GEAR, HOSTS
 from product import CORVANE, as_file
-from sound import assert_unbroken, read_sound, write_noise
-
-pytestmark = pytest.mark.unwitnessed
+from sound import assert_played_unbroken, write_noise
 
 SHOW = GEAR.replace("outputs = 8", "outputs = 2") + """
 stream = [{ name = "music", from = "box", wav = "music.wav" }]
@@ -68,7 +66,7 @@ def test_a_route_patched_live_plays_bit_exact_while_red_and_then_blue_is_pulled(
 
     for name, device in (("amp", amp), ("box", box)):
         device.interrupt()
-        assert_unbroken(read_sound(hall.folder / f"{name}.wav"), noise, seconds=10)
+        assert_played_unbroken(hall.folder / f"{name}.wav", noise, seconds=10)
 
 
 @pytest.mark.realtime
@@ -87,7 +85,7 @@ def test_an_interface_that_is_removed_and_plugged_in_again_carries_the_show_alon
     time.sleep(2)
 
     amp.interrupt()
-    assert_unbroken(read_sound(hall.folder / "amp.wav"), noise, seconds=5)
+    assert_played_unbroken(hall.folder / "amp.wav", noise, seconds=5)
 
 
 @pytest.mark.realtime
@@ -100,7 +98,7 @@ def test_a_flood_of_junk_on_red_costs_no_sample(hall):
     time.sleep(4)
 
     amp.interrupt()
-    assert_unbroken(read_sound(hall.folder / "amp.wav"), noise, seconds=3)
+    assert_played_unbroken(hall.folder / "amp.wav", noise, seconds=3)
     assert int(re.findall(r"red: in .* malformed (\d+)", amp.log.read_text())[-1]) > 1_000
 
 
@@ -139,7 +137,7 @@ def test_a_device_that_may_not_have_a_packet_ring_plays_from_sockets(hall):
     box.await_line("plays music")
     time.sleep(1.5)
     box.interrupt()
-    assert_unbroken(read_sound(hall.folder / "box.wav"), noise, seconds=1)
+    assert_played_unbroken(hall.folder / "box.wav", noise, seconds=1)
 
 
 def test_a_wrong_interface_or_role_is_refused_with_its_fix(hall):

@@ -1,10 +1,13 @@
 """Outside gear, which here is the kernel's own IP stack, joins a running rig through a socket in the wall."""
 
+import itertools
 import json
 import sys
 import time
 
+import numpy as np
 import pytest
+from host import HOST
 from namespaces import open_hall
 from product import CORVANE, as_file
 
@@ -22,9 +25,9 @@ stream = [{ name = ["music", "private"], from = "box" }]
 route = [{ stream = "music", to = "amp" }]
 """
 
-# Joins a group with a stock socket, and prints the first 1,000 datagrams' RTP sequence numbers.
+# Joins a group with a stock socket, and prints the first 1,000 datagrams' RTP sequence numbers, and when each came.
 LISTEN = """
-import socket, sys
+import socket, sys, time
 group, own, source = sys.argv[1:]
 ear = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
 ear.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
@@ -32,7 +35,7 @@ ear.bind((group, 5004))
 ear.settimeout(30)
 IP_ADD_SOURCE_MEMBERSHIP = 39
 ear.setsockopt(socket.IPPROTO_IP, IP_ADD_SOURCE_MEMBERSHIP, b"".join(map(socket.inet_aton, (group, own, source))))
-print([int.from_bytes(ear.recv(1500)[2:4], "big") for _ in range(1000)])
+print([[int.from_bytes(ear.recv(1500)[2:4], "big"), time.time()] for _ in range(1000)])
 """
 
 SPEAK = """
@@ -50,8 +53,11 @@ BOX = 8  # the last byte of its addresses: it follows six switches and the grand
 def assert_hears_every_packet(machine, group, own, source):
     done = machine.run(sys.executable, "-c", LISTEN, group, own, source)
     assert done.returncode == 0, done.stderr
-    numbers = json.loads(done.stdout)
-    assert numbers == [(numbers[0] + n) % 65_536 for n in range(1000)]
+    for (before, _), (number, came) in itertools.pairwise(json.loads(done.stdout)):
+        # A sender skips only what is past its deadline, so those deadlines have just gone by.
+        if skipped := (number - before - 1) % 65_536:
+            assert HOST.hopeless_at(came - np.arange(skipped) / 1000).all(), f"{number} followed {before}"
+            HOST.blame(f"{skipped} packets that were never sent")
 
 
 def frames_in(machine, interface):
