@@ -43,8 +43,8 @@ Duration CardBridge::slack(std::size_t frames) const {
 void CardBridge::exchange(ShowTime now, std::size_t frames, std::span<const float* const> in,
                           std::span<float* const> out) {
   if (const std::optional<ShowTime> slipped_to = loop_.take_slip()) restart(*slipped_to, frames);
-  if (xrun_.exchange(false)) loop_.doubt();
   if (frames != period_ || std::abs(loop_.lag(now)) > seconds(slack(frames) - kFilterSlack / 2)) restart(now, frames);
+  if (xrun_.exchange(false)) loop_.doubt();  // after any restart, which would cut its wait short
   const double ratio = loop_.pace(now, static_cast<double>(frames) / card_rate_) * media::kSampleRate / card_rate_;
   drift_ppm_ = loop_.drift_ppm();
 

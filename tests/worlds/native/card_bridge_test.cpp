@@ -93,6 +93,17 @@ TEST(ACardThatLosesLessThanAPeriod, IsBackInStepWithinHalfASecond) {
   }
 }
 
+TEST(ACardThatStalls, IsNotPacedByThePeriodThatItsServerThenHurries) {
+  Card card(48'000, 20);
+  card.run(20s);
+  card.lost = 100ms;
+  card.bridge.note_xrun();
+  card.run(1ms);
+  card.lost += 500us;
+  card.run(1500ms);
+  EXPECT_NEAR(card.bridge.drift_ppm(), 20, 10);
+}
+
 TEST(AnXrunThatLostNoTime, IsNotHeard) {
   Card card(48'000, 20);
   card.run(20s);
