@@ -8,6 +8,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sched.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -57,7 +58,7 @@ bool take_top_priority() {
   return sched_setscheduler(0, SCHED_FIFO, &top) == 0;
 }
 
-/// One core's two sleepers. The second has no priority, because the kernel lends a full core to ordinary tasks for
+/// One core's two sleepers. The second is an ordinary task, because the kernel lends a full core to ordinary tasks for
 /// 50 ms a second, ahead of the first.
 class Post {
  public:
@@ -84,6 +85,7 @@ class Post {
   void watch(const std::stop_token& stop, bool first, Stalls& stalls) {
     sit_on(core_);
     const bool outranks_all = first && take_top_priority();
+    setpriority(PRIO_PROCESS, gettid(), PRIO_MIN);  // or a crowd of ordinary tasks could use up all of those 50 ms
     const int schedstat = open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC);
     const auto queued_so_far = [&] { return outranks_all ? 0ns : time_queued(schedstat); };
     nanoseconds queued = queued_so_far();
