@@ -64,16 +64,18 @@ def assert_recorded_unbroken(heard, noise, seconds, began):
     heard = _from_first_sound(heard)
     length = len(heard)
     wrong, place = _differences(heard, noise)
+    # A place in the loop tells the time of its capture, but not the lap. One first lap must explain every skip.
+    first, last = (int((unix - LOOP_BEGAN_UNIX_S) * RATE // len(noise)) for unix in (began, time.time()))
+    laps = [LOOP_BEGAN_UNIX_S + lap * len(noise) / RATE for lap in range(first - 1, last + 1)]
     while wrong.any():
         heard, left_off = heard[wrong.argmax() :], place + wrong.argmax()
         complaint = f"it breaks off {len(heard) / RATE:.3f} s before its end"
-        wrong, place = _differences(heard, noise)
+        wrong, resumed = _differences(heard, noise)
         assert not wrong[0], complaint
-        # A place in the loop tells the time of its capture, but not the lap.
-        skipped = left_off + np.arange((place - left_off) % len(noise))
-        first, last = (int((unix - LOOP_BEGAN_UNIX_S) * RATE // len(noise)) for unix in (began, time.time()))
-        laps = [LOOP_BEGAN_UNIX_S + (lap * len(noise) + skipped) / RATE for lap in range(first - 1, last + 1)]
-        assert any(HOST.hopeless_at(captured + LATENCY_MS / 1000).all() for captured in laps), complaint
+        place = left_off + (resumed - left_off) % len(noise)
+        skipped = np.arange(left_off, place)
+        laps = [lap for lap in laps if HOST.hopeless_at(lap + skipped / RATE + LATENCY_MS / 1000).all()]
+        assert laps, complaint
         HOST.blame(f"{len(skipped)} samples that were never sent")
         length += len(skipped)
     assert length >= seconds * RATE

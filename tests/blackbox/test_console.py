@@ -191,7 +191,7 @@ def test_a_cut_blue_uplink_is_one_alarm_that_names_it_within_two_seconds(plant, 
     while time.monotonic() < began + 5:
         alarms, verdict = page.texts(".alarm"), page.texts("#verdict")
         if len(alarms) != 1 or verdict != ["Unprotected"]:
-            assert HOST.hopeless(time.time() - 10, time.time()).any(), f"{verdict}: {alarms}"
+            assert verdict != ["Protected"] and HOST.hopeless(time.time() - 10, time.time()).any(), f"{verdict}: {alarms}"
             assert len([alarm for alarm in alarms if "Gaps" not in alarm]) == 1 and not plant.harmed(), alarms
     page.shows(".alarm", "Only red now carries 4 routes")
     page.shows("#verdict", "Protected")

@@ -50,13 +50,14 @@ for count in range(60_000):
 BOX = 8  # the last byte of its addresses: it follows six switches and the grandmaster
 
 
-def assert_hears_every_packet(machine, group, own, source):
+def assert_hears_every_packet(machine, group, own, source, sender_is_ours=True):
     done = machine.run(sys.executable, "-c", LISTEN, group, own, source)
     assert done.returncode == 0, done.stderr
     for (before, _), (number, came) in itertools.pairwise(json.loads(done.stdout)):
-        # A sender skips only what is past its deadline, so those deadlines have just gone by.
+        # Ours skips only what is past its deadline, so those deadlines have just gone by. A guest skips nothing.
         if skipped := (number - before - 1) % 65_536:
-            assert HOST.hopeless_at(came - np.arange(skipped) / 1000).all(), f"{number} followed {before}"
+            deadlines = came - np.arange(skipped) / 1000
+            assert sender_is_ours and HOST.hopeless_at(deadlines).all(), f"{number} followed {before}"
             HOST.blame(f"{skipped} packets that were never sent")
 
 
@@ -95,4 +96,4 @@ def test_a_guests_stream_crosses_the_plant_to_a_guest_on_a_tap(hall):
         pytest.skip("this user may not make a tap")
     hall.ip("address add 10.1.0.201/16 dev tap-red", "link set dev tap-red up")
     hall.add_machine("guest", 200).start(sys.executable, "-c", SPEAK, "239.69.0.1", "10.1.0.200")
-    assert_hears_every_packet(hall, "239.69.0.1", "10.1.0.201", "10.1.0.200")
+    assert_hears_every_packet(hall, "239.69.0.1", "10.1.0.201", "10.1.0.200", sender_is_ours=False)
