@@ -81,7 +81,7 @@ design plays through a pause longer than its latency. The last two rows are ours
 **So on that machine a real-time test at 100 ms fails about once in eight minutes.** No test's latency was raised. The
 kernel-stamp night and the changeover, which take over a minute each, moved unchanged to `make soak`, and exposure to this
 pause was one reason. [stopped-machine.md](stopped-machine.md) says how the tests have since come to tell such a pause from
-our own lateness.
+our own lateness. The machine may not in fact stop: see [below](#the-pause-is-a-spell-of-dear-timers).
 
 ## Two runs on the same four cores
 
@@ -108,3 +108,55 @@ Where both were printed, the seconds with most late packets were those with most
 - **Consoles lost their grandmaster too.** Their timing messages wait in the same ring as the media, and are lost with it when it fills.
   A real card has a queue for each class. That is the likely reason, and [rig-tail.md](rig-tail.md#a-lane-for-timing) later gave them one.
 - **`host_stall_ms` understates such a host.** It said 48 ms of a run in which the machine lost most of its time for seconds.
+
+## The pause is a spell of dear timers
+
+The outside audit's real-time nights missed packets while `host_stall_ms` was only 8 to 57 ([F7](../docs/audit.md)). We suspected a
+disk, a restart or the usher. So 28 `live` and `restore` nights ran on five EPYC virtual machines of 4 and 8 cores, each beside
+the witness and a `perf` trace of every context switch, with a kernel stack every 2 ms. Fifteen had seeds that had failed before, and all of those held.
+
+| The night met | Nights | Worst latency needed, ms | Broke `play` |
+|---|---|---|---|
+| the pause | 12 | 13, 36, 60, 64, 76, 81, 96, 96, **107, 107, 113, 115** | 4, by 142, 96, 534 and 624 packets |
+| no pause, and the driver's copy of etcd's disks | 8 | 16, 17, 17, 31, 31, 34, 42, 60 | 0 |
+| neither | 8 | 11 to 21 | 0 |
+
+Every missed deadline fell in the pause, which these machines have too: each at its own phase, every 120 s to within 0.1.
+No other promise broke. We read the traces of four pauses and of the two worst copies. The driver's `cp` held a core for
+up to 50 ms at a time, inside a kernel that does not preempt, and the witness counted that as the host's doing.
+
+**Our guess that the machine stops was wrong, at least on these.** In a pause the trace kept its samples, and they lay where a sleeper arms its timer.
+With no plant running, two machines did this much of their usual work, for the 50 to 70 ms that it lasted:
+
+| A thread that | Got done |
+|---|---|
+| reads the clock | 83 to 93% |
+| makes a plain system call | 75 to 97% |
+| sleeps for 200 µs | 14 to 23% |
+| executes CPUID, which leaves the guest | **0.7 to 1.4%**: 270 to 540 µs each, where it had been 4 |
+
+Arming a timer leaves the guest too, and so do its interrupt and a halt. A thread with a short period then finds its next alarm
+already due, and never gives up its core. The watcher, at top priority, is served first, so `host_stall_ms` sees little of it.
+`build/bench/exit_cost 130` repeats the first row and the last.
+The Xeon was probed only on busy cores, beside two witnesses. In one pause those rows were 66 to 85% and about 1%.
+In three others neither thread ran at all, and we cannot say whether the host or the witnesses had the cores.
+
+**The measuring made those nights worse**, since the witness and the trace both arm timers. So pairs of calm clubs ran through the same
+pause, untraced, on four cores each of one machine, for 124 s (the second row's first pair, for 14). Each figure is the worst latency needed in ms, with the unchanged twin's after the stroke:
+
+| One of the two had | Pairs | Cores, against its twin's |
+|---|---|---|
+| the witness beside it, in the form that wakes every 200 µs after a stall | **102**/57, **104**/31, 80/66, 51/17 | |
+| a watcher and nodes that wake only on a grid of 4 ms after a late wake | 22/44, 48/92, 23/21, 23/26, 16/26 | the same |
+| such a watcher alone | 16/16, 17/13, 20/30, 17/20, 21/30, 16/21, 15/17 | the same |
+| nodes that spin and yield, for 24 ms after a watcher woke 300 µs late | 13/84, 31/46, 23/26, 14/20, 13/21 | 1.6 to 2.6 times |
+
+The twins show F7's mark with nothing beside them: 84 ms needed at a `host_stall_ms` of 7, 66 at 8, and 92 at 18. None of the
+twenty-one missed a packet, nor did twelve more runs that had no such twin (13 to 37 ms). So the host begins it, **the rig's many timers make it worse, and the witness can cause the miss that it excuses**.
+
+The nodes were left as they are. A coarser turn bunches the frames at a switch, and at Stenholt's size a late wake is common.
+Spinning did best, but set itself off in calm times too, and would starve ordinary tasks. Neither was tried beyond a calm club.
+The next step is spinning with a truer trigger, which is the time that arming a timer takes.
+
+Not shown: that the audit's earlier failures were such spells, for they had no trace. The one whose evidence was kept had no fault within 2 s, and looks the same.
+Nor do we know what the host does every 120 s.

@@ -93,3 +93,8 @@ Alone, one of them failed three times in three with the witness and none in four
 That sender's small margin is still ours to widen.
 
 The tests of the native world, of the console and of the guide have no such allowance. A long pause can still fail them.
+
+## It may not stop at all
+
+Later [traces](rig-stalls.md#the-pause-is-a-spell-of-dear-timers) on EPYC machines showed that the cores run on through such a pause, and that timers become dear.
+So a plant might be built to ride it out, and a witness that wakes often makes it worse: in four pairs of clubs, the one beside it needed 14 to 73 ms more.
