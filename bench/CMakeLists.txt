@@ -16,3 +16,6 @@ target_link_libraries(node_cost PRIVATE corvane_worlds)
 
 add_executable(feeder feeder.cpp)
 target_link_libraries(feeder PRIVATE corvane_worlds)
+
+add_executable(exit_cost exit_cost.cpp)
+target_link_libraries(exit_cost PRIVATE corvane_worlds)
