@@ -1,9 +1,9 @@
 // Says when the machine itself stood still, for the real-time tests. It shares no code with the product.
 //
-// Sleepers on each core note whenever their alarm rang late, and a line is printed for each time: the core, and the
-// Unix times in nanoseconds from which and until which. No load of ours can pass for a stall: a sleeper outranks every
-// node, or else leaves out the time that it was queued, and a core on which the other sleeper ran was not standing
-// still. It ends when its standard input does.
+// Sleepers on each core note whenever their alarm rang late, or the host made the core crawl, and a line is printed for
+// each time: the core, and the Unix times in nanoseconds from which and until which. No load of ours can pass for a
+// stall: a sleeper outranks every node, or else leaves out the time that it was queued, and a core on which the other
+// sleeper ran was not standing still. It ends when its standard input does.
 
 #include <fcntl.h>
 #include <poll.h>
@@ -29,10 +29,14 @@ using std::chrono::nanoseconds;
 using std::chrono::steady_clock;
 using Instant = steady_clock::time_point;
 
-/// A stall goes unseen until the next alarm, and a long one comes in pieces. So after a piece the alarms come quickly.
-constexpr nanoseconds kCalmPeriod = 4ms;
-constexpr nanoseconds kAlertPeriod = 200us;
+constexpr nanoseconds kPeriod = 4ms;
 constexpr nanoseconds kWorthNoting = 1ms;
+
+/// A virtual core calls on its host about four times to sleep and wake, which takes a few microseconds each. At this
+/// price nothing can wake for each packet, and a sleeper that did not rest would keep the core to itself.
+constexpr nanoseconds kDearCall = 250us;
+constexpr nanoseconds kRestWhileDear = 8ms;
+
 constexpr int kPrintEveryMs = 20;
 
 /// For how long this thread has been ready to run while another ran, by the kernel's own count.
@@ -44,6 +48,20 @@ nanoseconds time_queued(int schedstat) {
     std::_Exit(1);
   }
   return nanoseconds{queued};
+}
+
+/// The least of two tries, so that no interruption can pass for it. The kernel has no part in this instruction.
+bool calls_on_host_are_dear() {
+#if defined(__x86_64__)
+  const auto is_dear = [] {
+    const Instant before = steady_clock::now();
+    asm volatile("xor %%eax, %%eax; cpuid" : : : "rax", "rbx", "rcx", "rdx", "cc", "memory");
+    return steady_clock::now() - before > kDearCall;
+  };
+  return is_dear() && is_dear();  // NOLINT(misc-redundant-expression)
+#else
+  return false;
+#endif
 }
 
 void sit_on(int core) {
@@ -90,24 +108,25 @@ class Post {
     const auto queued_so_far = [&] { return outranks_all ? 0ns : time_queued(schedstat); };
     nanoseconds queued = queued_so_far();
     for (Instant woke = steady_clock::now(); !stop.stop_requested();) {
-      const nanoseconds period = woke < alert_until_.load() ? kAlertPeriod : kCalmPeriod;
-      const Instant alarm = woke - woke.time_since_epoch() % period + period;  // so that both share one interrupt
+      const Instant rested = steady_clock::now() + (crawling_ ? kRestWhileDear : 0ns);
+      const Instant alarm = rested - rested.time_since_epoch() % kPeriod + kPeriod;  // so that both share an interrupt
       latest_alarm_ = alarm;
       std::this_thread::sleep_until(alarm);
       const Instant due = std::max(alarm, latest_alarm_.load());
-      woke = steady_clock::now();
+      const Instant last_woke = std::exchange(woke, steady_clock::now());
       const nanoseconds before = std::exchange(queued, queued_so_far());
       const nanoseconds withheld = woke - due - (queued - before);
-      if (withheld <= kWorthNoting) continue;
-      stalls.push({due, due + withheld});
-      alert_until_ = woke + kCalmPeriod;
+      if (withheld > kWorthNoting) stalls.push({due, due + withheld});
+      if (!first) continue;
+      crawling_ = woke - alarm > kDearCall && calls_on_host_are_dear();
+      if (crawling_) stalls.push({last_woke, woke});
     }
     close(schedstat);
   }
 
   int core_;
   std::atomic<Instant> latest_alarm_;  ///< of whichever sleeper ran last
-  std::atomic<Instant> alert_until_;
+  std::atomic<bool> crawling_ = false;
   std::array<Stalls, 2> stalls_;
   std::jthread first_{[this](const std::stop_token& stop) { watch(stop, true, stalls_[0]); }};
   std::jthread second_{[this](const std::stop_token& stop) { watch(stop, false, stalls_[1]); }};
