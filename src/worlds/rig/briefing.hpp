@@ -12,8 +12,8 @@ namespace corvane::rig {
 
 struct Briefing {
   NodeId node = 0;
-  int show = -1;        ///< the descriptor of shared memory with a snapshot of the show
-  int correction = -1;  ///< and of that with the Correction
+  int show = -1;     ///< the descriptor of shared memory with a snapshot of the show
+  int commons = -1;  ///< and of that with the Commons
   worlds::RunOptions options;
   Wiring wiring;
   std::vector<RingPair> rings;  ///< used instead, if there are any

@@ -61,7 +61,7 @@ Launcher::Launcher(const show::Show& show, const show::Scenario& scenario, const
       clock_(plant.clock()),
       board_(show.nodes.size()),
       scribes_(show, options, plant, recorder, board_, fleet != nullptr),
-      stalls_(cores, clock_),
+      stalls_(cores, clock_, plant.commons().vigil),
       memory_(show.nodes.size() + 1),
       evidence_(recorder != nullptr ? recorder->conductor() : unrecorded_),
       share_(fleet ? std::make_unique<fleet::Share>(show, fleet->berth(), plant, evidence_, intercom) : nullptr),

@@ -12,6 +12,7 @@
 #include "worlds/assemble.hpp"
 #include "worlds/door.hpp"
 #include "worlds/native/wall_socket.hpp"
+#include "worlds/rig/commons.hpp"
 #include "worlds/rig/file_disk.hpp"
 #include "worlds/rig/forget.hpp"
 #include "worlds/rig/huge_heap.hpp"
@@ -77,12 +78,13 @@ struct Kit {
 class Life final : physics::Surroundings, FrameSink {
  public:
   Life(const show::Show& show, const physics::Sources& sources, const Briefing& briefing, const Umbilical& umbilical,
-       Kit& kit, const Start& start, const Correction& correction, worlds::Office* office)
+       Kit& kit, const Start& start, const Commons& commons, worlds::Office* office)
       : briefing_(briefing),
         office_(office),
         plays_in_place_(show.nodes[briefing.node].role == show::Role::device),
         only_listens_(Settings::only_listens(show, briefing.node)),
-        clock_(start.epoch, &correction),
+        clock_(start.epoch, &commons.correction),
+        vigil_(commons.vigil),
         due_(start.power_up.at),
         sieve_(*this, start.power_up.at, show.latency + kStaleMedia),
         vitals_(umbilical.vitals()),
@@ -170,10 +172,21 @@ class Life final : physics::Surroundings, FrameSink {
     note_vitals();
     due_ = next;
     vitals_.due.store(next, std::memory_order_relaxed);
+    if (vigil_.is_kept(now_) && vitals_.real_time) return leave_core([&] { wait_awake(next); });
     leave_core([&] {
       clock_.sleep_until(next);
       forecast.fetch();
     });
+  }
+
+  /// It yields only to its equals, so meanwhile a switch is the equal of the hosts on its core.
+  void wait_awake(TrueTime until) const {
+    const bool outranks = briefing_.seat.priority != Priority::host;
+    if (outranks) set_priority(Priority::host);
+    do {
+      std::this_thread::yield();
+    } while (clock_.now() < until);
+    if (outranks) set_priority(briefing_.seat.priority);
   }
 
   void allow_for_stall(Duration spell) {
@@ -247,6 +260,7 @@ class Life final : physics::Surroundings, FrameSink {
   bool only_listens_;
   std::optional<worlds::Door> door_;
   RigClock clock_;
+  const Vigil& vigil_;
   TrueTime due_;
   TrueTime lenient_until_;
   TrueTime now_;
@@ -290,8 +304,8 @@ Result<> run_node(Descriptor inherited, const worlds::OpenOffice& open_office) {
   if (!show) return tl::unexpected(show.error());
   const Result<physics::Sources> sources = physics::Sources::load(*show);
   if (!sources) return tl::unexpected(sources.error());
-  const Result<SharedMemory> correction = SharedMemory::map(Descriptor(briefing.correction));
-  if (!correction) return tl::unexpected(correction.error());
+  const Result<SharedMemory> commons = SharedMemory::map(Descriptor(briefing.commons));
+  if (!commons) return tl::unexpected(commons.error());
 
   umbilical->touch();
   Kit kit(*show, briefing);
@@ -303,8 +317,8 @@ Result<> run_node(Descriptor inherited, const worlds::OpenOffice& open_office) {
   }
   if (!office) return tl::unexpected(office.error());
   *show = worlds::allowing_for(briefing.options.stamps, std::move(*show));
-  const auto& corrected = *reinterpret_cast<const Correction*>(correction->bytes().data());
-  Life life(*show, *sources, briefing, *umbilical, kit, *start, corrected, office->get());
+  const auto& shared = *reinterpret_cast<const Commons*>(commons->bytes().data());
+  Life life(*show, *sources, briefing, *umbilical, kit, *start, shared, office->get());
   if (!*office) forget_plant(*show);
   life.live();
   return {};

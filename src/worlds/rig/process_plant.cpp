@@ -48,15 +48,16 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
   const std::vector<Demand> demands = demands_of(show);
   Result<SharedMemory> snapshot = SharedMemory::holding(snapshot_of(show));
   if (!snapshot) return tl::unexpected(snapshot.error());
-  Result<SharedMemory> correction = SharedMemory::create(sizeof(Correction));
-  if (!correction) return tl::unexpected(correction.error());
+  Result<SharedMemory> commons = SharedMemory::create(sizeof(Commons));
+  if (!commons) return tl::unexpected(commons.error());
   Result<PatchPanel> panel = PatchPanel::open(show, demands, settings);
   if (!panel) return tl::unexpected(panel.error());
   const Result<> stamping = options.stamps == physics::Stamps::kernel ? panel->stamp_arrivals() : Result<>{};
   if (!stamping) return tl::unexpected(stamping.error());
 
   std::unique_ptr<ProcessPlant> plant(
-      new ProcessPlant(show, std::move(*snapshot), std::move(*correction), std::move(*panel)));
+      new ProcessPlant(show, std::move(*snapshot), std::move(*commons), std::move(*panel)));
+  if (settings.vigil) plant->commons().vigil.allow();
   plant->controllers_ = settings.controllers;
   const std::vector<Timetable> timetables = timetables_of(show, settings);
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
@@ -64,7 +65,7 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
     const Briefing briefing{
         .node = id,
         .show = plant->snapshot_.descriptor(),
-        .correction = plant->correction_.descriptor(),
+        .commons = plant->commons_.descriptor(),
         .options = options,
         .wiring = plant->panel_.wiring_of(show, id),
         .rings = plant->panel_.rings_of(id),
@@ -79,7 +80,7 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
     std::vector<int> inherited = briefing.wiring.sockets;
     for (const RingPair& port : briefing.rings) inherited.insert(inherited.end(), {port.out, port.in});
     if (briefing.freight) inherited.push_back(briefing.freight->depot);
-    inherited.insert(inherited.end(), {briefing.show, briefing.correction, umbilical->descriptor()});
+    inherited.insert(inherited.end(), {briefing.show, briefing.commons, umbilical->descriptor()});
     plant->here_.push_back(id);
     plant->nodes_.emplace(id, Node{std::move(*umbilical), std::move(inherited)});
     if (const Result<> started = plant->start(id); !started) return tl::unexpected(started.error());

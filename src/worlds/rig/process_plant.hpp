@@ -8,6 +8,7 @@
 
 #include "worlds/conductor.hpp"
 #include "worlds/rig/child.hpp"
+#include "worlds/rig/commons.hpp"
 #include "worlds/rig/patch_panel.hpp"
 #include "worlds/rig/settings.hpp"
 #include "worlds/rig/umbilical.hpp"
@@ -37,13 +38,14 @@ class ProcessPlant final : public worlds::Plant {
 
   // Where several machines share the show.
   void count_from(HostTime epoch) { epoch_ = epoch; }
-  Correction& correction() const { return *reinterpret_cast<Correction*>(correction_.bytes().data()); }
+  Correction& correction() const { return commons().correction; }
   std::unique_ptr<Cables> plug_in_gateway(const std::optional<HostClocks>& kernel_stamps) const;
 
   /// Those that run on this machine. Nothing here may be asked of any other.
   const std::vector<NodeId>& nodes() const { return here_; }
 
   RigClock clock() const { return RigClock(epoch_, &correction()); }
+  Commons& commons() const { return *reinterpret_cast<Commons*>(commons_.bytes().data()); }
   const Umbilical& umbilical(NodeId node) const { return nodes_.at(node).umbilical; }
 
   const std::map<NodeId, ControllerPost>& controllers() const { return controllers_; }
@@ -75,8 +77,8 @@ class ProcessPlant final : public worlds::Plant {
     std::uint64_t lost = 0;
   };
 
-  ProcessPlant(const show::Show& show, SharedMemory snapshot, SharedMemory correction, PatchPanel panel)
-      : show_(show), snapshot_(std::move(snapshot)), correction_(std::move(correction)), panel_(std::move(panel)) {}
+  ProcessPlant(const show::Show& show, SharedMemory snapshot, SharedMemory commons, PatchPanel panel)
+      : show_(show), snapshot_(std::move(snapshot)), commons_(std::move(commons)), panel_(std::move(panel)) {}
 
   Result<> start(NodeId node);
   Result<> await_standby();
@@ -88,7 +90,7 @@ class ProcessPlant final : public worlds::Plant {
 
   const show::Show& show_;
   SharedMemory snapshot_;
-  SharedMemory correction_;
+  SharedMemory commons_;
   PatchPanel panel_;
   std::map<NodeId, ControllerPost> controllers_;
   std::vector<NodeId> here_;

@@ -36,6 +36,7 @@ struct Settings {
   std::optional<Duration> listener_tick;    ///< in a relay, for devices that only listen
   bool dockets = true;                      ///< over rings, for media between switches
   std::optional<std::size_t> bundle_bytes;  ///< the longest datagram on a cable, else run_rig() chooses
+  bool vigil = false;                       ///< see vigil.hpp
   bool rehearsal = true;                    ///< `status` and `fault` prefer a plant that is not one
   std::map<NodeId, ControllerPost> controllers;
   worlds::Intercom* intercom = nullptr;  ///< to them, for the crew's events

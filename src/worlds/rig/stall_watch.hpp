@@ -10,12 +10,13 @@
 #include "base/time.hpp"
 #include "worlds/rig/rig_clock.hpp"
 #include "worlds/rig/scheduling.hpp"
+#include "worlds/rig/vigil.hpp"
 
 namespace corvane::rig {
 
 class StallWatch {
  public:
-  StallWatch(std::span<const Core> cores, RigClock clock);
+  StallWatch(std::span<const Core> cores, RigClock clock, Vigil& vigil);
 
   Duration worst() const { return worst_.load(); }
 
@@ -32,6 +33,7 @@ class StallWatch {
 
   void watch(const std::stop_token& stop, Core core, RigClock clock);
 
+  Vigil& vigil_;
   std::atomic<Duration> worst_{};
   std::map<Core, Post> posts_;
   std::vector<std::jthread> watchers_;

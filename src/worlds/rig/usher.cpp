@@ -17,7 +17,7 @@ constexpr Duration kSilence = 1ms;
 }  // namespace
 
 Usher::Usher(const ProcessPlant& plant, const Seating& seating, const StallWatch& stalls, Duration latency)
-    : stalls_(stalls), patience_(patience_at(latency)) {
+    : stalls_(stalls), vigil_(plant.commons().vigil), patience_(patience_at(latency)) {
   const std::vector<Core> stage = seating.stage();
   std::vector<Seat> seats;
   for (const NodeId node : plant.nodes()) {
@@ -39,8 +39,9 @@ void Usher::attend(const std::stop_token& stop, Reseating reseating, RigClock cl
   TrueTime now;
   const std::function answers = [&](Core core) { return now - kSilence < stalls_.next_wake_on(core); };
   while (!stop.stop_requested()) {
-    clock.sleep_until(clock.now() + patience_ / kReviewsInPatience);
+    clock.sleep_until(clock.now() + (vigil_.is_kept(now) ? Vigil::kRest : patience_ / kReviewsInPatience));
     now = clock.now();
+    if (vigil_.is_kept(now)) continue;  // no core is better than another, and a move calls on the host too
     std::ranges::transform(nodes_, sightings.begin(), [](const Vitals* node) {
       return Sighting{node->process, node->due, node->ran, node->waiting};
     });
