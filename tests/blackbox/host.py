@@ -1,8 +1,9 @@
 """When the machine itself stood still, by the word of a witness that is no part of the product.
 
 A virtual machine may be stopped for longer than the latency, and nothing plays through that. So a test lets a packet
-be missed in one case: of the 100 ms before its deadline, most cores were withheld for over half. Each such case is
-printed at the end. test_host.py holds the plant to the shorter pauses that this would excuse (journal/stopped-machine.md).
+be missed in one case: of the 100 ms before its deadline, most cores were withheld or made to crawl for over half. Each
+such case is printed at the end. test_host.py holds the plant to the shorter pauses that this would excuse
+(journal/stopped-machine.md).
 """
 
 import os
@@ -15,6 +16,7 @@ import numpy as np
 
 LATENCY_MS = 100
 ENOUGH_MS = 50
+WITNESSES_OF_A_CRAWL = 2
 
 # A test that stops the plant itself demands more, and the machine may lengthen that stop.
 ENOUGH_BESIDE_OUR_OWN_MS = 15
@@ -43,14 +45,16 @@ class Host:
     def withheld_ms(self, since, until, besides=()):
         """A row for each core: at each millisecond between two Unix times, how much of the 100 before it was withheld."""
         first, length = int(since * 1000) - LATENCY_MS, round((until - since) * 1000) + LATENCY_MS
-        marks = np.zeros((len(self.cores), length), np.int8)
+        late, crawling = np.zeros((2, len(self.cores), length), bool)
         for line in Path(self.log.name).read_text().split("\n")[:-1] if self.witness else ():
-            core, *span = map(int, line.split())
+            core, *span, crawled = map(int, line.split())
             start, end = (max(0, round(ns / 1e6) - first) for ns in span)
-            marks[self.cores.index(core), start:end] = 1
+            (crawling if crawled else late)[self.cores.index(core), start:end] = True
+        # A crawl is the host's state, and falls hardest on the busiest cores. An idle one feels it only now and then.
+        marks = late | crawling | (crawling.sum(axis=0) >= WITNESSES_OF_A_CRAWL)
         for span in besides:
             start, end = (max(0, round(unix * 1000) - first) for unix in span)
-            marks[:, start:end] = 1
+            marks[:, start:end] = True
         total = np.cumsum(marks, axis=1, dtype=np.int32)
         return total[:, LATENCY_MS:] - total[:, :-LATENCY_MS]
 

@@ -1,9 +1,9 @@
 // Says when the machine itself stood still, for the real-time tests. It shares no code with the product.
 //
 // Sleepers on each core note whenever their alarm rang late, or the host made the core crawl, and a line is printed for
-// each time: the core, and the Unix times in nanoseconds from which and until which. No load of ours can pass for a
-// stall: a sleeper outranks every node, or else leaves out the time that it was queued, and a core on which the other
-// sleeper ran was not standing still. It ends when its standard input does.
+// each time: the core, the Unix times in nanoseconds from which and until which, and 1 for a crawl. No load of ours can
+// pass for a stall: a sleeper outranks every node, or else leaves out the time that it was queued, and a core on which
+// the other sleeper ran was not standing still. It ends when its standard input does.
 
 #include <fcntl.h>
 #include <poll.h>
@@ -85,7 +85,9 @@ class Post {
   void print(nanoseconds unix_ahead) {
     const auto in_unix = [&](Instant at) { return (at.time_since_epoch() + unix_ahead).count(); };
     for (Stalls& stalls : stalls_) {
-      stalls.consume_all([&](Stall it) { std::printf("%d %ld %ld\n", core_, in_unix(it.from), in_unix(it.until)); });
+      stalls.consume_all([&](Stall it) {
+        std::printf("%d %ld %ld %d\n", core_, in_unix(it.from), in_unix(it.until), int{it.crawled});
+      });
     }
   }
 
@@ -93,6 +95,7 @@ class Post {
   struct Stall {
     Instant from;
     Instant until;
+    bool crawled = false;
   };
 
   /// A sleeper must not print. It would wait for the file behind all the others, and sleep through the next stall.
@@ -119,7 +122,7 @@ class Post {
       if (withheld > kWorthNoting) stalls.push({due, due + withheld});
       if (!first) continue;
       crawling_ = woke - alarm > kDearCall && calls_on_host_are_dear();
-      if (crawling_) stalls.push({last_woke, woke});
+      if (crawling_) stalls.push({last_woke, woke, true});
     }
     close(schedstat);
   }
