@@ -150,3 +150,26 @@ tests passed, and 139 of 144 in real time. Four runs missed packets at 100 ms:
 | Stenholt's short night: 3,482 packets | 110 | 14 |
 
 The first three look like the host's stalls. The last may be ours.
+
+## An hour
+
+This is from before the usher and the lane for timing.
+`bench/hour --latency-ms 200` at `fc6bf1d`, seed 961765165: the whole of Stenholt, with faults, 17,860 requests and a recall
+each minute. It had 20 cores of the Xeon machine, where `plan` asks for 24, and compilers and tests kept the other 12 busy.
+
+| Most in each quarter, MiB | Memory | The controller's | Devices' disks | Store | Show log | Evidence |
+|---|---|---|---|---|---|---|
+| 1 | 6,996 | 47 | 6.8 | 2.1 | 48 | 106 |
+| 2 | 7,003 | 49 | 17.1 | 3.9 | 64 | 208 |
+| 3 | 7,024 | 50 | 23.6 | 4.1 | 64 | 306 |
+| 4 | 7,043 | 51 | 18.9 | 4.3 | 64 | 403 |
+
+Memory rose by 1% from the first minute, and was level for the last ten. The devices' disks fill and are rewritten, and the show log
+reached its cap. The store's log filled at 30 minutes, after which the store still crept up by 0.3 MiB. `check` read the
+406 MiB of evidence in 111 s and 184 MiB; it keeps about 3 KiB for each request.
+
+**`play` broke, with 2,723,042 avoidable gaps in 6.5 billion packets**, all reported. Gaps came in 30 of the 60 minutes, most of them in
+minutes 1, 12, 48 and 55, and the consoles and recorders had the most when we looked. The host stalled for up to 382 ms, and 231,147 frames
+found a ring full. **`election` broke twice**, each time at one device and over a minute after any fault. The other eight promises held.
+
+An earlier hour, narrow and on eight real machines, broke three promises and left 2.3 GiB, before evidence was packed.

@@ -154,9 +154,24 @@ pause, untraced, on four cores each of one machine, for 124 s (the second row's 
 The twins show F7's mark with nothing beside them: 84 ms needed at a `host_stall_ms` of 7, 66 at 8, and 92 at 18. None of the
 twenty-one missed a packet, nor did twelve more runs that had no such twin (13 to 37 ms). So the host begins it, **the rig's many timers make it worse, and the witness can cause the miss that it excuses**.
 
-The nodes were left as they are. A coarser turn bunches the frames at a switch, and at Stenholt's size a late wake is common.
-Spinning did best, but set itself off in calm times too, and would starve ordinary tasks. Neither was tried beyond a calm club.
-The next step is spinning with a truer trigger, which is the time that arming a timer takes.
+A coarser turn bunches the frames at a switch, and at Stenholt's size a late wake is common. Spinning did best, but set itself off
+in calm times too, and would starve ordinary tasks.
 
 Not shown: that the audit's earlier failures were such spells, for they had no trace. The one whose evidence was kept had no fault within 2 s, and looks the same.
 Nor do we know what the host does every 120 s.
+
+## Staying awake
+
+So `--vigil` spins on a truer trigger: a watcher that wakes late times two calls on the host, and if both are dear the nodes wait for their
+turns awake and the watchers rest, for 300 ms at most. Seven calm clubs ran side by side on the Xeon, through three spells:
+
+| Worst latency needed, ms | First spell | Second | Third |
+|---|---|---|---|
+| as it was | 66, 67, 66 | **108**, 100, **118** | 80, 79, 80 |
+| `--vigil` | 64, 66, 69 | **102**, 71, **109** | 76, 77, 80 |
+| turns on a grid of 8 ms | 76 | **144** | **102** |
+
+We had expected the EPYC's gain, and there is next to none. A call costs 1 to 16 ms there and not 0.4, so the kernel's own tick of 4 ms
+probably takes most of a spinning core too. The grid is worse, since each hop waits for it. **The vigil stays off by default**: it is not
+shown to help here, it makes `host_stall_ms` read lower still, and between machines it would starve the tunnels.
+[benchmarks.md](../docs/benchmarks.md) has it on the EPYC.

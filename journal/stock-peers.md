@@ -49,3 +49,18 @@ minute, which is 18 ms against 7 ms of slack.
 A second reader later undid all three of those concessions: the link goes down again, nothing is skipped, and the pitch
 must be within 10 ppm. On quiet cores it passed four times in four, at 18.7 to 24.2 ppm, with no change to the loop. So the
 stalls were probably a busy machine's, and not the link's.
+
+### After an xrun
+
+Those stalls hid a fault. A card that loses less than a period was paced back into step at 1,000 ppm, so that **its output was
+up to 43 ms out for up to 43 s**, and said nothing. The test showed it as a pitch of 68 ppm, and we took that for the machine's doing.
+
+| Option | Verdict |
+|---|---|
+| Jump whenever the lag passes a millisecond | No. A busy server's late periods would click. |
+| Jump at once, at the server's word of an xrun | No. That period is late itself, and an xrun may lose no time. |
+| **At that word, hold the pace, measure for 200 ms, and jump by the least lag if it is over two samples** | Chosen. |
+
+At first it was still 1.5 ms out, and the pitch 63 to 430 ppm: the dummy server hurries its first period after an xrun, which passed for
+the earliest. Those 50 ms are now left out. With the whole test stopped for 60 to 130 ms, once or twice in each run, eight runs
+of eight then read 19.7 to 25.8 ppm. Xruns that keep coming less than a quarter of a second apart leave the pace held for as long.

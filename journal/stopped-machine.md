@@ -87,14 +87,49 @@ second, ahead of every priority, and that passed for a stall. So a second, ordin
 Full-size Stenholt was then started so as to meet a real pause. The middle core lost 96 ms in 100, the plant needed 132 ms and
 missed 52,443 packets, `corvane check` said that `play` was broken, and the witness accounted for every one.
 
-**The witness is a load too.** Its wakes take about 2% of each core. A native sender of 64 channels in 125 µs packets spends 63 to 74%
-of a core here, nearly all in the kernel's delivery to its listeners, and beside the witness it fell behind: two such tests failed in one `make test` of two.
-Alone, one of them failed three times in three with the witness and none in four without. Those tests excuse nothing, so it no longer runs beside them.
-That sender's small margin is still ours to widen.
+**The witness is a load too.** Its wakes then took about 2% of each core. A native sender of 64 channels in 125 µs packets spends 63 to 74%
+of a core here, nearly all in the kernel's delivery to its listeners, and beside the witness it fell behind: three times in three, and none in four without.
+The witness now wakes a quarter as often. That sender's small margin is still ours to widen.
 
-The tests of the native world, of the console and of the guide have no such allowance. A long pause can still fail them.
+## It does not stop: it crawls
 
-## It may not stop at all
+A later `make test` failed twice over. JACK's tone clicked in a pause, for which it had no allowance. And the club needed 140 ms in one
+that the witness did not account for. Its log was gone, so a failure now prints what it saw on each core.
 
-Later [traces](rig-stalls.md#the-pause-is-a-spell-of-dear-timers) on EPYC machines showed that the cores run on through such a pause, and that timers become dear.
-So a plant might be built to ride it out, and a witness that wakes often makes it worse: in four pairs of clubs, the one beside it needed 14 to 73 ms more.
+Our first guess was that its sleepers had waited for their file through half of the pause. Stopping it in pieces did not show that: it saw 85 to 99%.
+[Traces](rig-stalls.md#the-pause-is-a-spell-of-dear-timers) then showed that the pause is a spell in which every call on the host is dear.
+A core suffers as often as it arms a timer. With a sleeper of 5 ms on each of some cores of the Xeon, through five spells:
+
+| Beside it, at top priority | That sleeper's worst lateness, ms |
+|---|---|
+| nothing | 13, 22, 17, 27, 29 |
+| a thread that wakes every 10 ms | 26, 37 |
+| every 4 or 5 ms | 57, 77 |
+| every 2 ms, as the first witness did | 32 |
+| every millisecond, as the rig's own watcher does | 22, 87, 51 |
+| every 200 µs after a stall | 88, 74, 76 |
+
+So a plant's four busy cores can stand still while the 28 idle ones feel little, and "most cores" then fails. That is the likely cause
+of the unexplained run, though nothing recorded it.
+
+| A witness that | Saw | Verdict |
+|---|---|---|
+| wakes every 200 µs after a stall | nearly all of each spell, on every core | No. It saw so much because it caused it: clubs beside it needed 102, 104, 80 and 51 ms, and their twins 57, 31, 66 and 17. |
+| times a call on the host after a late wake, and rests if that is dear | 17 to 87 ms of one spell, from core to core | No. It is gentle, but an idle core meets a dear call only now and then. |
+| **the same, where a crawl that two cores find at once counts for all** | 79 ms or more before every deadline that four clubs missed | Chosen. Nothing in the guest can make that instruction slow, so our load cannot pass for it. |
+
+The limits are as they were: over 50 ms of the 100, and stops of 45 and 75 ms must cost nothing. But **the excuse is now known to cover a spell
+that a plant with fewer timers might play through**. [Two such plants](rig-stalls.md#staying-awake) were built, and on this machine neither did.
+
+## The other tests
+
+| Test | A stop may cost | Must still hold |
+|---|---|---|
+| a native device's WAV | silence, at samples whose deadlines the witness accounts for | every other sample, in its place; 75 ms stops cost nothing |
+| a peer's recording of our stream, or a guest's | the packets that our sender skipped as too late | the same. A place in the noise dates a skip to within a lap of one second |
+| JACK's tone | the 0.8 s around a stop that the witness saw | no click elsewhere, and the pitch within 10 ppm over all the rest. It [found a fault](stock-peers.md#after-an-xrun) |
+| the guide, the console's one alarm | a report or an alarm of gaps | nothing else is broken or shown |
+| test_host.py's own stops | a deadline for which they and the machine's together took over 85 ms | a real pause met one in our first trial |
+
+Stopping the suite for 130 ms every few seconds tried each. A long pause can still fail the comparison of the peers' pictures, the first
+two tests of `up`, and a foreign stream that is first heard just after it. Together they are open to it for about five seconds of a run.
