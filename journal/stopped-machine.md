@@ -116,10 +116,12 @@ of the unexplained run, though nothing recorded it.
 |---|---|---|
 | wakes every 200 µs after a stall | nearly all of each spell, on every core | No. It saw so much because it caused it: clubs beside it needed 102, 104, 80 and 51 ms, and their twins 57, 31, 66 and 17. |
 | times a call on the host after a late wake, and rests if that is dear | 17 to 87 ms of one spell, from core to core | No. It is gentle, but an idle core meets a dear call only now and then. |
-| **the same, where a crawl that two cores find at once counts for all** | 79 ms or more before every deadline that four clubs missed | Chosen. Nothing in the guest can make that instruction slow, so our load cannot pass for it. |
+| **the same, where a crawl that two cores find at once counts for all** | 79 ms or more before every deadline that four clubs missed | Chosen, and then narrowed. Nothing in the guest can make that instruction slow, so our load cannot pass for it. |
 
-The limits are as they were: over 50 ms of the 100, and stops of 45 and 75 ms must cost nothing. But **the excuse is now known to cover a spell
-that a plant with fewer timers might play through**. [Two such plants](rig-stalls.md#staying-awake) were built, and on this machine neither did.
+A reader found that **laxer**: it made excusable a spell of 75 ms that six clubs had just played through, and no test can imitate a crawl as
+it can a stop. So a crawl now counts only where it took over 75 ms of some 100, which is more than the stops that must cost nothing, and
+lasted 300 ms at most. Of three spells that leaves one, in which two clubs of three missed packets, and so did two of three that
+[armed no timers](rig-stalls.md#staying-awake). A better plant than either may yet exist.
 
 ## The other tests
 

@@ -1,9 +1,9 @@
 """When the machine itself stood still, by the word of a witness that is no part of the product.
 
 A virtual machine may be stopped for longer than the latency, and nothing plays through that. So a test lets a packet
-be missed in one case: of the 100 ms before its deadline, most cores were withheld or made to crawl for over half. Each
-such case is printed at the end. test_host.py holds the plant to the shorter pauses that this would excuse
-(journal/stopped-machine.md).
+be missed in one case: of the 100 ms before its deadline, most cores were withheld for over half. test_host.py holds the
+plant to the shorter pauses that this would excuse. A host may also make its cores crawl, which no test can imitate, so
+that counts only where it outlasts those pauses. Each case is printed at the end (journal/stopped-machine.md).
 """
 
 import os
@@ -16,6 +16,8 @@ import numpy as np
 
 LATENCY_MS = 100
 ENOUGH_MS = 50
+LONGEST_STOP_TO_SURVIVE_MS = 75
+LONGEST_CRAWL_MS = 300
 WITNESSES_OF_A_CRAWL = 2
 
 # A test that stops the plant itself demands more, and the machine may lengthen that stop.
@@ -42,28 +44,43 @@ class Host:
             self.log.close()
             self.witness = None
 
-    def withheld_ms(self, since, until, besides=()):
+    def withheld_ms(self, since, until, crawls=False, besides=()):
         """A row for each core: at each millisecond between two Unix times, how much of the 100 before it was withheld."""
         first, length = int(since * 1000) - LATENCY_MS, round((until - since) * 1000) + LATENCY_MS
-        late, crawling = np.zeros((2, len(self.cores), length), bool)
+        marks, crawling = np.zeros((2, len(self.cores), length), bool)
         for line in Path(self.log.name).read_text().split("\n")[:-1] if self.witness else ():
             core, *span, crawled = map(int, line.split())
             start, end = (max(0, round(ns / 1e6) - first) for ns in span)
-            (crawling if crawled else late)[self.cores.index(core), start:end] = True
-        # A crawl is the host's state, and falls hardest on the busiest cores. An idle one feels it only now and then.
-        marks = late | crawling | (crawling.sum(axis=0) >= WITNESSES_OF_A_CRAWL)
+            (crawling if crawled else marks)[self.cores.index(core), start:end] = True
+        if crawls:
+            # A crawl is the host's state, and falls hardest on the busiest cores. An idle one feels it now and then.
+            marks |= crawling | (crawling.sum(axis=0) >= WITNESSES_OF_A_CRAWL)
         for span in besides:
             start, end = (max(0, round(unix * 1000) - first) for unix in span)
             marks[:, start:end] = True
         total = np.cumsum(marks, axis=1, dtype=np.int32)
         return total[:, LATENCY_MS:] - total[:, :-LATENCY_MS]
 
-    def hopeless(self, since, until, bearable_ms=LATENCY_MS - ENOUGH_MS):
+    def most_cores_lost_ms(self, since, until, **counting):
+        """The same in one row: what over half of the cores lost at least."""
+        return np.sort(self.withheld_ms(since, until, **counting), axis=0)[(len(self.cores) - 1) // 2]
+
+    def hopeless(self, since, until):
         """For the deadline at each millisecond between two Unix times, whether the machine left too little time for it."""
-        starved = self.withheld_ms(since, until) > bearable_ms
+        hopeless = self.most_cores_lost_ms(since, until) > LATENCY_MS - ENOUGH_MS
+        hopeless |= self.in_a_long_crawl(since, len(hopeless))
         if self.own_stops:
-            starved |= self.withheld_ms(since, until, self.own_stops) > LATENCY_MS - ENOUGH_BESIDE_OUR_OWN_MS
-        return starved.sum(axis=0) > len(self.cores) / 2
+            together = self.most_cores_lost_ms(since, until, crawls=True, besides=self.own_stops)
+            hopeless |= together > LATENCY_MS - ENOUGH_BESIDE_OUR_OWN_MS
+        return hopeless
+
+    def in_a_long_crawl(self, since, length):
+        """Only one that outlasts the stops which test_host.py demands be survived, and that ends."""
+        lost = self.most_cores_lost_ms(since - 1, since + length / 1000 + 1, crawls=True)
+        starved = lost > LATENCY_MS - ENOUGH_MS
+        for start, end in np.flatnonzero(np.diff(starved, prepend=False, append=False)).reshape(-1, 2):
+            starved[start:end] = lost[start:end].max() > LONGEST_STOP_TO_SURVIVE_MS and end - start <= LONGEST_CRAWL_MS
+        return starved[1000 : 1000 + length]
 
     def hopeless_at(self, deadlines):
         """The same for some Unix times, in any order."""
@@ -73,9 +90,9 @@ class Host:
     def testimony(self, deadlines):
         """For a failure's message: what the witness saw before the worst explained of these Unix times."""
         since = np.floor(deadlines.min())
-        seen = self.withheld_ms(since, deadlines.max() + 1)[:, ((deadlines - since) * 1000).astype(int)]
+        seen = self.withheld_ms(since, deadlines.max() + 1, crawls=True)[:, ((deadlines - since) * 1000).astype(int)]
         least = np.median(seen, axis=0).argmin()
-        return f"of the 100 ms before {deadlines.flat[least]:.3f}, the host withheld from each core: {seen[:, least].tolist()}"
+        return f"of the 100 ms before {deadlines.flat[least]:.3f}, each core stood or crawled for: {seen[:, least].tolist()}"
 
     def unexplained(self, report):
         """Those stretches of a run's missed deadlines that the machine does not account for in full."""

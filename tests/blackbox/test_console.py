@@ -70,6 +70,11 @@ def wedge(plant):
     return {(output, stream) for _, output, stream in playing(plant, "wedge")}
 
 
+def has_only_the_machines_gaps(plant, since):
+    gaps = any(route["gaps"] for route in plant.status()["routes"])
+    return gaps and HOST.hopeless(since, time.time()).any() and not plant.harmed()
+
+
 def test_a_route_is_patched_by_keyboard_acknowledged_delayed_and_undone(plant, page, url):
     page.choose_crosspoint("keys", "wedge")
     page.find(".matrix").send_keys(Keys.ENTER)
@@ -191,14 +196,13 @@ def test_a_cut_blue_uplink_is_one_alarm_that_names_it_within_two_seconds(plant, 
     while time.monotonic() < began + 5:
         alarms, verdict = page.texts(".alarm"), page.texts("#verdict")
         if len(alarms) != 1 or verdict != ["Unprotected"]:
-            assert verdict != ["Protected"] and HOST.hopeless(time.time() - 10, time.time()).any(), f"{verdict}: {alarms}"
-            assert len([alarm for alarm in alarms if "Gaps" not in alarm]) == 1 and not plant.harmed(), alarms
+            assert verdict != ["Protected"] and has_only_the_machines_gaps(plant, since - 2), f"{verdict}: {alarms}"
+            assert len([alarm for alarm in alarms if "Gaps" not in alarm]) == 1, alarms
     page.shows(".alarm", "Only red now carries 4 routes")
     page.shows("#verdict", "Protected")
     page.go("overview")
-    if "Gaps" in page.until(lambda: "".join(page.texts("#last-alarm"))) and HOST.hopeless(since, time.time()).any():
-        assert not plant.harmed()
-    else:
+    last = page.until(lambda: "".join(page.texts("#last-alarm")))
+    if not ("Gaps" in last and has_only_the_machines_gaps(plant, since - 2)):
         page.shows("#last-alarm", "Cable field-blue.up is cut")
 
 

@@ -4,11 +4,12 @@ import os
 import signal
 import sys
 import time
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from guests import Plant
-from host import HOST
+from host import HOST, LONGEST_STOP_TO_SURVIVE_MS, Host
 from live import eventually, running
 from product import CLUB, Run, as_file
 from sound import assert_played_unbroken, assert_recorded_unbroken, write_noise
@@ -40,7 +41,7 @@ def stop(seconds, *processes):
 
 def stutter(*processes):
     """The witness runs on, so these are not excused, as the machine's own stops of this length would be."""
-    for stopped, then in [(0.045, 0.055)] * 5 + [(0.075, 0.3)] * 2:
+    for stopped, then in [(0.045, 0.055)] * 5 + [(LONGEST_STOP_TO_SURVIVE_MS / 1000, 0.3)] * 2:
         HOST.own_stops.append((time.time(), time.time() + stopped))
         stop(stopped, *processes)
         time.sleep(then)
@@ -119,3 +120,15 @@ def test_native_devices_may_lose_sound_only_in_a_stop_that_the_witness_shared(ha
     with pytest.raises(AssertionError, match="breaks off"):
         recorded()
     assert "never sent" in HOST.blamed[0], "the first stop was excused"
+
+
+@pytest.mark.parametrize(
+    "cores, crawl_ms, excused", [(2, 90, True), (32, 75, False), (1, 90, False), (32, 1000, False)], ids=str
+)
+def test_a_crawl_excuses_only_if_two_cores_find_it_and_it_outlasts_those_stops_and_ends(tmp_path, cores, crawl_ms, excused):
+    began_ms = 1_800_000_000_000
+    lines = (f"{core} {began_ms}000000 {began_ms + crawl_ms}000000 1\n" for core in range(cores))
+    host = Host()
+    host.cores, host.witness = list(range(32)), True
+    host.log = SimpleNamespace(name=as_file("".join(lines), tmp_path / "log"))
+    assert host.hopeless(began_ms / 1000, began_ms / 1000 + 2).any() == excused

@@ -5,7 +5,7 @@ import time
 
 import numpy as np
 import pytest
-from host import HOST
+from host import HOST, LONGEST_STOP_TO_SURVIVE_MS
 from namespaces import open_hall
 from product import CORVANE, as_file
 from sound import RATE, firing_times, read_sound
@@ -72,8 +72,8 @@ def stalls_of_the_card(jackd, since):
 
     That takes a period of 43 ms, most of which the witness must have seen. Without an xrun it must have seen 75 ms.
     """
-    stalled = HOST.hopeless(since, time.time(), bearable_ms=32 if "XRun" in jackd.log.read_text() else 75)
-    return since + np.flatnonzero(stalled) / 1000
+    bearable_ms = 32 if "XRun" in jackd.log.read_text() else LONGEST_STOP_TO_SURVIVE_MS
+    return since + np.flatnonzero(HOST.most_cores_lost_ms(since, time.time(), crawls=True) > bearable_ms) / 1000
 
 
 def between(stalls, tone, began):

@@ -1,9 +1,10 @@
 // Says when the machine itself stood still, for the real-time tests. It shares no code with the product.
 //
 // Sleepers on each core note whenever their alarm rang late, or the host made the core crawl, and a line is printed for
-// each time: the core, the Unix times in nanoseconds from which and until which, and 1 for a crawl. No load of ours can
+// each time: the core, the Unix times in nanoseconds from which and until which, and 1 for a crawl. No node's load can
 // pass for a stall: a sleeper outranks every node, or else leaves out the time that it was queued, and a core on which
-// the other sleeper ran was not standing still. It ends when its standard input does.
+// the other sleeper ran was not standing still. The rig's watcher is its equal, and can delay it in a crawl.
+// It ends when its standard input does.
 
 #include <fcntl.h>
 #include <poll.h>
