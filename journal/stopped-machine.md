@@ -119,8 +119,8 @@ of the unexplained run, though nothing recorded it.
 | **the same, where a crawl that two cores find at once counts for all** | 79 ms or more before every deadline that four clubs missed | Chosen, and then narrowed. Nothing in the guest can make that instruction slow, so our load cannot pass for it. |
 
 A reader found that **laxer**: it made excusable a spell of 75 ms that six clubs had just played through, and no test can imitate a crawl as
-it can a stop. So a crawl now counts only where it took over 75 ms of some 100, which is more than the stops that must cost nothing, and
-lasted 300 ms at most. Of three spells that leaves one, in which two clubs of three missed packets, and so did two of three that
+it can a stop. A second found the first narrowing too wide as well. A crawl now excuses a deadline only if it took over 75 ms of the 100 before,
+which is more than the stops that must cost nothing; if most cores met it themselves in that time; and if it ended within about 300 ms. Of three spells that leaves one, in which two clubs of three missed packets, and so did two of three that
 [armed no timers](rig-stalls.md#staying-awake). A better plant than either may yet exist.
 
 ## The other tests
@@ -130,8 +130,9 @@ lasted 300 ms at most. Of three spells that leaves one, in which two clubs of th
 | a native device's WAV | silence, at samples whose deadlines the witness accounts for | every other sample, in its place; 75 ms stops cost nothing |
 | a peer's recording of our stream, or a guest's | the packets that our sender skipped as too late | the same. A place in the noise dates a skip to within a lap of one second |
 | JACK's tone | the 0.8 s around a stop that the witness saw | no click elsewhere, and the pitch within 10 ppm over all the rest. It [found a fault](stock-peers.md#after-an-xrun) |
-| the guide, the console's one alarm | a report or an alarm of gaps | nothing else is broken or shown |
+| the guide | gaps in the night's report | nothing else is broken |
 | test_host.py's own stops | a deadline for which they and the machine's together took over 85 ms | a real pause met one in our first trial |
 
 Stopping the suite for 130 ms every few seconds tried each. A long pause can still fail the comparison of the peers' pictures, the first
-two tests of `up`, and a foreign stream that is first heard just after it. Together they are open to it for about five seconds of a run.
+two tests of `up`, a foreign stream that is first heard just after it, and the console's test of a single alarm, whose allowance was laxer and
+was taken out again. Together they are open to it for about fifteen seconds of a run.

@@ -24,6 +24,11 @@ WITNESSES_OF_A_CRAWL = 2
 ENOUGH_BESIDE_OUR_OWN_MS = 15
 
 
+def in_each_latency(marks):
+    total = np.cumsum(marks, axis=1, dtype=np.int32)
+    return total[:, LATENCY_MS:] - total[:, :-LATENCY_MS]
+
+
 class Host:
     def __init__(self):
         self.witness = None
@@ -52,14 +57,14 @@ class Host:
             core, *span, crawled = map(int, line.split())
             start, end = (max(0, round(ns / 1e6) - first) for ns in span)
             (crawling if crawled else marks)[self.cores.index(core), start:end] = True
-        if crawls:
-            # A crawl is the host's state, and falls hardest on the busiest cores. An idle one feels it now and then.
-            marks |= crawling | (crawling.sum(axis=0) >= WITNESSES_OF_A_CRAWL)
         for span in besides:
             start, end = (max(0, round(unix * 1000) - first) for unix in span)
             marks[:, start:end] = True
-        total = np.cumsum(marks, axis=1, dtype=np.int32)
-        return total[:, LATENCY_MS:] - total[:, :-LATENCY_MS]
+        if not crawls:
+            return in_each_latency(marks)
+        # An idle core meets a crawl only now and then. So one that met it at all is taken to have had the whole of it.
+        whole = marks | (crawling.sum(axis=0) >= WITNESSES_OF_A_CRAWL)
+        return np.where(in_each_latency(crawling) > 0, in_each_latency(whole), in_each_latency(marks))
 
     def most_cores_lost_ms(self, since, until, **counting):
         """The same in one row: what over half of the cores lost at least."""
@@ -70,16 +75,16 @@ class Host:
         hopeless = self.most_cores_lost_ms(since, until) > LATENCY_MS - ENOUGH_MS
         hopeless |= self.in_a_long_crawl(since, len(hopeless))
         if self.own_stops:
-            together = self.most_cores_lost_ms(since, until, crawls=True, besides=self.own_stops)
+            together = self.most_cores_lost_ms(since, until, besides=self.own_stops)
             hopeless |= together > LATENCY_MS - ENOUGH_BESIDE_OUR_OWN_MS
         return hopeless
 
     def in_a_long_crawl(self, since, length):
         """Only one that outlasts the stops which test_host.py demands be survived, and that ends."""
         lost = self.most_cores_lost_ms(since - 1, since + length / 1000 + 1, crawls=True)
-        starved = lost > LATENCY_MS - ENOUGH_MS
+        starved = lost > LONGEST_STOP_TO_SURVIVE_MS
         for start, end in np.flatnonzero(np.diff(starved, prepend=False, append=False)).reshape(-1, 2):
-            starved[start:end] = lost[start:end].max() > LONGEST_STOP_TO_SURVIVE_MS and end - start <= LONGEST_CRAWL_MS
+            starved[start:end] = end - start <= LONGEST_CRAWL_MS
         return starved[1000 : 1000 + length]
 
     def hopeless_at(self, deadlines):

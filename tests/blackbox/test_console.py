@@ -4,7 +4,6 @@ import time
 
 import pytest
 from browser import Keys, chromium
-from host import HOST
 from live import eventually, running
 from patching import Api, add, playing
 from product import as_file, corvane
@@ -68,11 +67,6 @@ def page(house, url):
 
 def wedge(plant):
     return {(output, stream) for _, output, stream in playing(plant, "wedge")}
-
-
-def has_only_the_machines_gaps(plant, since):
-    gaps = any(route["gaps"] for route in plant.status()["routes"])
-    return gaps and HOST.hopeless(since, time.time()).any() and not plant.harmed()
 
 
 def test_a_route_is_patched_by_keyboard_acknowledged_delayed_and_undone(plant, page, url):
@@ -187,23 +181,18 @@ def test_a_device_named_with_html_does_no_harm(page, url, tmp_path):
 def test_a_cut_blue_uplink_is_one_alarm_that_names_it_within_two_seconds(plant, page):
     page.go("alarms")
     page.shows("#verdict", "Protected")
-    began, since = time.monotonic(), time.time()
+    began = time.monotonic()
     plant.fault("cut", "link=field-blue.up", "for=5s")
     page.shows(".alarm h3", "Cable field-blue.up is cut")
     took = time.monotonic() - began
     print(f"named after {took:.2f} s")
     assert took < 2
     while time.monotonic() < began + 5:
-        alarms, verdict = page.texts(".alarm"), page.texts("#verdict")
-        if len(alarms) != 1 or verdict != ["Unprotected"]:
-            assert verdict != ["Protected"] and has_only_the_machines_gaps(plant, since - 2), f"{verdict}: {alarms}"
-            assert len([alarm for alarm in alarms if "Gaps" not in alarm]) == 1, alarms
+        assert len(page.texts(".alarm")) == 1 and page.texts("#verdict") == ["Unprotected"]
     page.shows(".alarm", "Only red now carries 4 routes")
     page.shows("#verdict", "Protected")
     page.go("overview")
-    last = page.until(lambda: "".join(page.texts("#last-alarm")))
-    if not ("Gaps" in last and has_only_the_machines_gaps(plant, since - 2)):
-        page.shows("#last-alarm", "Cable field-blue.up is cut")
+    page.shows("#last-alarm", "Cable field-blue.up is cut")
 
 
 def test_a_dead_sender_is_told_apart_from_the_receivers_that_it_silences(plant, page):

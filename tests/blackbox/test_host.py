@@ -123,9 +123,9 @@ def test_native_devices_may_lose_sound_only_in_a_stop_that_the_witness_shared(ha
 
 
 @pytest.mark.parametrize(
-    "cores, crawl_ms, excused", [(2, 90, True), (32, 75, False), (1, 90, False), (32, 1000, False)], ids=str
+    "cores, crawl_ms, excused", [(17, 90, True), (16, 90, False), (32, 75, False), (32, 1000, False)], ids=str
 )
-def test_a_crawl_excuses_only_if_two_cores_find_it_and_it_outlasts_those_stops_and_ends(tmp_path, cores, crawl_ms, excused):
+def test_a_crawl_excuses_only_if_most_cores_find_it_and_it_outlasts_those_stops_and_ends(tmp_path, cores, crawl_ms, excused):
     began_ms = 1_800_000_000_000
     lines = (f"{core} {began_ms}000000 {began_ms + crawl_ms}000000 1\n" for core in range(cores))
     host = Host()

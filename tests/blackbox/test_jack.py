@@ -70,10 +70,13 @@ def sharpness_ppm(pieces, pitch):
 def stalls_of_the_card(jackd, since):
     """The Unix times at which the machine stopped the dummy card, whose time, unlike a real one's, then stands still.
 
-    That takes a period of 43 ms, most of which the witness must have seen. Without an xrun it must have seen 75 ms.
+    That takes its core for a period of 43 ms, most of which the witness must have seen. Without an xrun, it takes 75.
     """
     bearable_ms = 32 if "XRun" in jackd.log.read_text() else LONGEST_STOP_TO_SURVIVE_MS
-    return since + np.flatnonzero(HOST.most_cores_lost_ms(since, time.time(), crawls=True) > bearable_ms) / 1000
+    now = time.time()
+    one_stood = HOST.withheld_ms(since, now).max(axis=0) > bearable_ms
+    most_suffered = HOST.most_cores_lost_ms(since, now, crawls=True) > bearable_ms
+    return since + np.flatnonzero(one_stood & most_suffered) / 1000
 
 
 def between(stalls, tone, began):
