@@ -120,7 +120,7 @@ of the unexplained run, though nothing recorded it.
 
 A reader found that **laxer**: it made excusable a spell of 75 ms that six clubs had just played through, and no test can imitate a crawl as
 it can a stop. A second found the first narrowing too wide as well. A crawl now excuses a deadline only if it took over 75 ms of the 100 before,
-which is more than the stops that must cost nothing; if most cores met it themselves in that time; and if it ended within about 300 ms. Of three spells that leaves one, in which two clubs of three missed packets, and so did two of three that
+which is more than the stops that must cost nothing; if most cores met it themselves in that time; and if it ended within about 300 ms. Of three spells that should leave one (its log was not kept), in which two clubs of three missed packets, and so did two of three that
 [armed no timers](rig-stalls.md#staying-awake). A better plant than either may yet exist.
 
 ## The other tests
@@ -129,7 +129,7 @@ which is more than the stops that must cost nothing; if most cores met it themse
 |---|---|---|
 | a native device's WAV | silence, at samples whose deadlines the witness accounts for | every other sample, in its place; 75 ms stops cost nothing |
 | a peer's recording of our stream, or a guest's | the packets that our sender skipped as too late | the same. A place in the noise dates a skip to within a lap of one second |
-| JACK's tone | the 0.8 s around a stop that the witness saw | no click elsewhere, and the pitch within 10 ppm over all the rest. It [found a fault](stock-peers.md#after-an-xrun) |
+| JACK's tone | the second around a stop that the witness saw, of 33 ms if the server tells of an xrun just then, or else of 76 | no click elsewhere, and the pitch within 10 ppm over all the rest. It [found a fault](stock-peers.md#after-an-xrun) |
 | the guide | gaps in the night's report | nothing else is broken |
 | test_host.py's own stops | a deadline for which they and the machine's together took over 85 ms | a real pause met one in our first trial |
 

@@ -1,6 +1,8 @@
 """Sound in and out through JACK's dummy backend, whose periods keep to the machine's clock."""
 
+import contextlib
 import re
+import threading
 import time
 
 import numpy as np
@@ -48,6 +50,22 @@ def jackd(hall):
     return server
 
 
+@contextlib.contextmanager
+def dating(program, text):
+    """Yields a list that grows by the Unix time at which `program` prints each such line."""
+    times, over = [], threading.Event()
+
+    def follow():
+        while not over.wait(0.05):
+            times.extend([time.time()] * (program.log.read_text().count(text) - len(times)))
+
+    threading.Thread(target=follow, daemon=True).start()
+    try:
+        yield times
+    finally:
+        over.set()
+
+
 def read_channels(file):
     return (np.pad(read_sound(file), ((0, 0), (0, 0), (1, 0))).view("<i4")[..., 0] / 2**31).T
 
@@ -67,16 +85,16 @@ def sharpness_ppm(pieces, pitch):
     return np.polyfit(seconds, phases, 1)[0] / (2 * np.pi * pitch) * 1e6
 
 
-def stalls_of_the_card(jackd, since):
+def stalls_of_the_card(xruns, since):
     """The Unix times at which the machine stopped the dummy card, whose time, unlike a real one's, then stands still.
 
-    That takes its core for a period of 43 ms, most of which the witness must have seen. Without an xrun, it takes 75.
+    An xrun takes its core for a period of 43 ms, most of which the witness must have seen. Without one, it takes 75.
     """
-    bearable_ms = 32 if "XRun" in jackd.log.read_text() else LONGEST_STOP_TO_SURVIVE_MS
     now = time.time()
-    one_stood = HOST.withheld_ms(since, now).max(axis=0) > bearable_ms
-    most_suffered = HOST.most_cores_lost_ms(since, now, crawls=True) > bearable_ms
-    return since + np.flatnonzero(one_stood & most_suffered) / 1000
+    lost = np.minimum(HOST.withheld_ms(since, now).max(axis=0), HOST.most_cores_lost_ms(since, now, crawls=True))
+    times = since + np.arange(len(lost)) / 1000
+    at_an_xrun = (np.abs(times[:, None] - np.array(xruns)) < 0.25).any(axis=1)
+    return times[lost > np.where(at_an_xrun, 32, LONGEST_STOP_TO_SURVIVE_MS)]
 
 
 def between(stalls, tone, began):
@@ -98,6 +116,7 @@ def test_a_tone_passes_from_jack_over_red_and_blue_to_jack_without_a_click(hall,
     amp = machines["amp"].start_node("device", show, "--jack", "--verbose", "--listen", hall.folder)
     hall.start("jack_simple_client", "sine")
     began = time.time()
+    xruns, gaps = (hall.cleanup.enter_context(dating(*line)) for line in ((jackd, "XRun"), (amp, "gap: ")))
     amp.await_line("plays tone")
     for channel in (1, 2):
         assert hall.run("jack_connect", f"sine:output{channel}", f"box:tone_{channel}").returncode == 0
@@ -115,13 +134,14 @@ def test_a_tone_passes_from_jack_over_red_and_blue_to_jack_without_a_click(hall,
     for device in (amp, box):
         device.interrupt()
 
-    told = (box.log.read_text() + amp.log.read_text() + jackd.log.read_text()).splitlines()
-    logs = "\n".join(line for line in told if " clock " not in line)
-    stalls = stalls_of_the_card(jackd, began)
+    lines = (box.log.read_text() + amp.log.read_text() + jackd.log.read_text()).splitlines()
+    logs = "\n".join(line for line in lines if " clock " not in line)
+    stalls = stalls_of_the_card(xruns, began)
     if len(stalls):
         HOST.blame("the tone, for a second")
-    gaps = re.search(r"gaps (\d+), lost on red \d{3,}, lost on blue \d{3,}", logs)
-    assert gaps and int(gaps[1]) <= len(stalls), "each leg carried it alone for a while\n" + logs
+    alone = re.search(r"gaps (\d+), lost on red \d{3,}, lost on blue \d{3,}", logs)
+    assert alone and (alone[1] == "0" or gaps), "each leg carried it alone for a while\n" + logs
+    assert all(((stalls < told) & (told < stalls + 1.6)).any() for told in gaps), "gaps are told each second\n" + logs
     carried_from = firing_times(hall.folder / "amp.wav")[-11 * RATE]
     for out, carried, pitch in zip(read_channels(hall.folder / "out.wav"), read_channels(hall.folder / "amp.wav"), PITCHES):
         # The recorder begins before its ports are connected.
