@@ -140,7 +140,7 @@ def test_a_tone_passes_from_jack_over_red_and_blue_to_jack_without_a_click(hall,
     if len(stalls):
         HOST.blame("the tone, for a second")
     alone = re.search(r"gaps (\d+), lost on red \d{3,}, lost on blue \d{3,}", logs)
-    assert alone and (alone[1] == "0" or gaps), "each leg carried it alone for a while\n" + logs
+    assert alone and int(alone[1]) <= (len(stalls) if gaps else 0), "each leg carried it alone for a while\n" + logs
     assert all(((stalls < told) & (told < stalls + 1.6)).any() for told in gaps), "gaps are told each second\n" + logs
     carried_from = firing_times(hall.folder / "amp.wav")[-11 * RATE]
     for out, carried, pitch in zip(read_channels(hall.folder / "out.wav"), read_channels(hall.folder / "amp.wav"), PITCHES):
