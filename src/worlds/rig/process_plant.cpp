@@ -128,7 +128,9 @@ Result<> ProcessPlant::await_standby() {
 }
 
 void ProcessPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
-  if (std::exchange(nodes_.at(node).has_lived, true)) {
+  const bool stands_by = nodes_.at(node).child && !nodes_.at(node).dismissed;
+  nodes_.at(node).dark = false;
+  if (!stands_by) {
     if (const Result<> started = start(node); !started) return report(node, started.error().message);
   }
   nodes_.at(node).powered_at = power_up.at;
@@ -138,6 +140,7 @@ void ProcessPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
 
 void ProcessPlant::power_off(NodeId id) {
   Node& node = nodes_.at(id);
+  if (std::exchange(node.dark, true)) return;
   reap(id);  // A crash must not pass for this kill.
   node.umbilical.vitals().process = 0;
   if (node.child) node.child->kill();
@@ -148,10 +151,19 @@ void ProcessPlant::power_off(NodeId id) {
 
 void ProcessPlant::set_frozen(NodeId id, bool frozen) {
   Node& node = nodes_.at(id);
-  if (!node.child) return;
+  if (!node.child || node.dark) return;
   frozen ? node.child->freeze() : node.child->thaw();
   count_losses(id);
   node.listening_from = frozen ? std::nullopt : std::optional(clock().now() + kCatchUp);
+}
+
+void ProcessPlant::order(NodeId node, const physics::Order& order) {
+  if (!nodes_.at(node).dark) cue(node, order);
+}
+
+pid_t ProcessPlant::process_of(NodeId id) const {
+  const Node& node = nodes_.at(id);
+  return node.child && !node.dark ? node.child->id() : 0;
 }
 
 void ProcessPlant::cue(NodeId node, const Cue& cue) {
@@ -167,6 +179,10 @@ void ProcessPlant::tend() {
   for (std::size_t i = 0; i < std::min(kTendedAtOnce, nodes_.size()); ++i) {
     const NodeId id = here_[tended_++ % here_.size()];
     reap(id);
+    // A process takes 10 ms of a core to start, and a whole zone may get its power back at once.
+    if (const Node& node = nodes_.at(id); node.dark && node.dismissed && !node.child) {
+      if (const Result<> started = start(id); !started) report(id, started.error().message);
+    }
     pass_cues(nodes_.at(id));
     count_losses(id);
   }

@@ -28,9 +28,10 @@ class ProcessPlant final : public worlds::Plant {
   void power_on(NodeId node, const physics::PowerUp& power_up) override;
   void power_off(NodeId node) override;
   void set_frozen(NodeId node, bool frozen) override;
-  void order(NodeId node, const physics::Order& order) override { cue(node, order); }
+  void order(NodeId node, const physics::Order& order) override;
 
-  /// To be called often: notices the processes that have ended, and passes on cues that had found no room.
+  /// To be called often: notices the processes that have ended, starts those of the next lives, and passes on cues that
+  /// had found no room.
   void tend();
 
   /// Tells every node that the run is over, and waits for them to end.
@@ -52,7 +53,7 @@ class ProcessPlant final : public worlds::Plant {
 
   /// Zero when it has none.
   TrueTime powered_at(NodeId node) const { return nodes_.at(node).powered_at; }
-  pid_t process_of(NodeId node) const { return nodes_.at(node).child ? nodes_.at(node).child->id() : 0; }
+  pid_t process_of(NodeId node) const;
 
   std::vector<std::uint16_t> udp_ports_of(NodeId node) const { return panel_.udp_ports_of(node); }
 
@@ -68,7 +69,7 @@ class ProcessPlant final : public worlds::Plant {
     Umbilical umbilical;
     std::vector<int> inherited;
     std::optional<Child> child;
-    bool has_lived = false;
+    bool dark = false;  ///< between two lives, when any process that is not dismissed stands by for the next
     bool dismissed = false;
     std::deque<Cue> waiting;
     TrueTime powered_at;
