@@ -79,6 +79,18 @@ The audit's F21. A switch on a machine that had just returned took its first tur
 while a hundred processes touched their rings at once. They now do that as they stand by. The slowest node of a returning
 machine has since taken 27 to 119 ms.
 
+That mended only a node's first life, and the audit's F29 found the rest. A later life's process was started when its power came back,
+which takes 10 ms of one of the few cores kept for such work, so the last of a zone's 103 began after 1.17 s. More of those cores would
+come out of the stage, and only divide the wait. Instead the next process is now started as soon as the last has died, and stands by as the
+first did. With all of Stenholt's amplifiers off for 4 s, in one run of each:
+
+| | The last one's first record | Power to playing |
+|---|---|---|
+| started at power-up | 2.41 s | 2.61 s |
+| standing by | 0.29 s | 0.53 s |
+
+An outage that is too short to start them all in still leaves some of that wait.
+
 ## Wrong guesses
 
 - That two machines' regular pauses, one after the other, made run 35's 210 ms. Watchers on every machine saw none over 92 ms.

@@ -123,6 +123,9 @@ it can a stop. A second found the first narrowing too wide as well. A crawl now 
 which is more than the stops that must cost nothing; if most cores met it themselves in that time; and if it ended within about 300 ms. Of three spells that should leave one (its log was not kept), in which two clubs of three missed packets, and so did two of three that
 [armed no timers](rig-stalls.md#staying-awake). A better plant than either may yet exist.
 
+**So the full-size test can still fail in a spell**, and did in the first `make test` after this: Stenholt needed 173 ms, and its last
+misses had only 61 to 65 ms of crawl before them. It is slow to catch up, and the test was left as it is.
+
 ## The other tests
 
 | Test | A stop may cost | Must still hold |
