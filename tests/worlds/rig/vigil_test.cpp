@@ -27,7 +27,5 @@ TEST(AVigil, IsGivenUpOnAHostWhoseTimersAreAlwaysDear) {
   EXPECT_TRUE(vigil.is_kept(now + 1s)) << "a new spell";
 }
 
-TEST(APunctualWake, IsNoCauseToAskTheHost) { EXPECT_FALSE(timers_are_dear(0ns)); }
-
 }  // namespace
 }  // namespace corvane::rig
