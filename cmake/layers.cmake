@@ -2,10 +2,26 @@
 
 add_custom_target(layering COMMENT "Checking the layering of src/")
 
+# Compiles each .proto file of a layer. src/LAYER/NAME.proto gives the header "LAYER/NAME.pb.h".
+function(add_schemas name)
+  file(GLOB_RECURSE schemas CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src src/${name}/*.proto)
+  set(generated ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${generated})
+  foreach(schema IN LISTS schemas)
+    string(REGEX REPLACE "\\.proto$" "" stem ${generated}/${schema})
+    add_custom_command(OUTPUT ${stem}.pb.cc ${stem}.pb.h VERBATIM DEPENDS src/${schema}
+      COMMAND ${PROTOC} --proto_path=${PROJECT_SOURCE_DIR}/src --cpp_out=${generated} ${schema})
+    target_sources(corvane_${name} PRIVATE ${stem}.pb.cc)
+    target_include_directories(corvane_${name} SYSTEM PRIVATE ${generated})
+    set_source_files_properties(${stem}.pb.cc PROPERTIES COMPILE_OPTIONS -w)
+  endforeach()
+endfunction()
+
 function(add_layer name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${name}/*.cpp)
   if(sources)
     add_library(corvane_${name} STATIC ${sources})
+    add_schemas(${name})
     set(scope PUBLIC)
   else()
     add_library(corvane_${name} INTERFACE)

@@ -43,6 +43,7 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived) {
   const auto device = positions_.find(delivery.from);
   if (!delivery.authentic || device == positions_.end()) return false;
   heard_ = arrived;
+  term_->note_pieces(device->second, delivery.lacks_pieces);
   if (!delivery.message) return true;
 
   if (auto* status = std::get_if<Status>(&*delivery.message)) {

@@ -11,7 +11,7 @@
 namespace corvane::routing {
 namespace {
 
-constexpr std::uint32_t kMagic = 0x43'56'52'01;  // "CVR", and the protocol's version
+constexpr std::uint32_t kMagic = 0x43'56'52'02;  // "CVR", and the protocol's version
 constexpr std::size_t kHeaderSize = 24;
 constexpr std::size_t kTagSize = crypto_verify_16_BYTES;
 constexpr std::size_t kPieceSize = wire::kMaxDatagramPayload - kHeaderSize - kTagSize;
@@ -60,7 +60,7 @@ Courier::Courier(NodeId self, const Key& key, Outlet& outlet) : self_(self), key
 
 std::size_t Courier::send(NodeId to, const Message& message) {
   encoded_.clear();
-  Encoder(encoded_).put(message);
+  encode(message, encoded_);
   const std::size_t count = (encoded_.size() + kPieceSize - 1) / kPieceSize;
   CORVANE_ASSERT(count <= 0xffff);
 
@@ -88,10 +88,10 @@ Courier::Delivery Courier::receive(Bytes datagram) {
   if (crypto_verify_16(tag.data(), body.data() + body.size()) != 0) return {};
 
   const Bytes piece = body.subspan(kHeaderSize);
-  return {true, header.from, header.count == 1 ? decode<Message>(piece) : assemble(header, piece)};
+  return header.count == 1 ? Delivery{true, header.from, decode<Message>(piece)} : assemble(header, piece);
 }
 
-std::optional<Message> Courier::assemble(const Header& header, Bytes piece) {
+Courier::Delivery Courier::assemble(const Header& header, Bytes piece) {
   std::vector<Assembly>& open = assemblies_[header.from];
   if (const auto found = std::ranges::find(open, header.digest, &Assembly::digest); found != open.end()) {
     std::rotate(found, found + 1, open.end());
@@ -101,11 +101,12 @@ std::optional<Message> Courier::assemble(const Header& header, Bytes piece) {
   }
   auto& pieces = open.back().pieces;
   const bool is_new = pieces.try_emplace(header.index, piece.begin(), piece.end()).second;
-  if (pieces.size() < header.count || (!is_new && header.index + 1 < header.count)) return std::nullopt;
+  if (pieces.size() < header.count) return {.authentic = true, .from = header.from, .lacks_pieces = true};
+  if (!is_new && header.index + 1 < header.count) return {true, header.from};
 
   Blob whole;
   for (const auto& [index, each] : pieces) whole.insert(whole.end(), each.begin(), each.end());
-  return decode<Message>(whole);
+  return {true, header.from, decode<Message>(whole)};
 }
 
 }  // namespace corvane::routing

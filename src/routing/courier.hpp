@@ -29,6 +29,7 @@ class Courier {
     bool authentic = false;
     NodeId from = 0;
     std::optional<Message> message;  ///< if this datagram completed one
+    bool lacks_pieces = false;       ///< its message is not whole yet
   };
 
   /// The pieces of a message add up over both legs, and over repeats of it. Once whole, it is delivered again
@@ -42,7 +43,7 @@ class Courier {
     std::map<std::uint16_t, Blob> pieces;
   };
 
-  std::optional<Message> assemble(const Header& header, Bytes piece);
+  Delivery assemble(const Header& header, Bytes piece);
 
   NodeId self_;
   Key key_;

@@ -33,6 +33,13 @@ struct Awaited {
 /// It is saved whole, so that an operation is in the queue or in the table, and never in both.
 class Ledger {
  public:
+  struct Record {
+    Table table;
+    std::vector<Operation> queued;
+    std::vector<Awaited> awaited;
+    std::uint64_t fingerprint = 0;  ///< of the plant that gives the two lists their meaning
+  };
+
   Ledger(const Plant& plant, const Plant::Device& device, std::uint64_t fingerprint);
 
   /// Returns how many of its records were damaged. Each counts as missing.
@@ -91,13 +98,6 @@ class Ledger {
   Streams streams(std::optional<ShowTime> time) const;
 
  private:
-  struct Record {
-    Table table;
-    std::vector<Operation> queued;
-    std::vector<Awaited> awaited;
-    std::uint64_t fingerprint = 0;  ///< of the plant that gives the two lists their meaning
-  };
-
   struct Snapshot {
     Table table;
     TableId id;

@@ -57,7 +57,7 @@ std::optional<Table> Plant::refit(const Table& table, const Device& device) cons
 
 std::uint64_t Plant::fingerprint() const {
   Blob bytes;
-  for (const Stream& each : streams) Encoder(bytes).put(each.source);
+  for (const Stream& each : streams) encode(each.source, bytes);
   return digest_of(bytes);
 }
 

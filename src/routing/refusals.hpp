@@ -15,6 +15,13 @@ class Refusals {
  public:
   static constexpr std::string_view kPrefix = "refused/";
 
+  struct Entry {
+    std::uint64_t number = 0;
+    RequestKey request = 0;
+    std::uint64_t digest = 0;
+    Reply reply;
+  };
+
   /// In the order of their keys. False if the record is damaged.
   bool load(Bytes stored);
 
@@ -30,13 +37,6 @@ class Refusals {
   std::vector<Reply> end_save();
 
  private:
-  struct Entry {
-    std::uint64_t number = 0;
-    RequestKey request = 0;
-    std::uint64_t digest = 0;
-    Reply reply;
-  };
-
   std::deque<Entry> entries_;
   std::uint64_t last_ = 0;  ///< these three are numbers of entries
   std::uint64_t saving_ = 0;

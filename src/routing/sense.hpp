@@ -1,4 +1,4 @@
-// Whether a value that has been decoded is one that a node could have written. The Decoder asks of every field.
+// Whether a value that has been decoded is one that a node could have written. decode() asks of every field.
 #pragma once
 
 #include "routing/messages.hpp"

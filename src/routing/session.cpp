@@ -74,7 +74,7 @@ LocalTime Session::due(const Wish& wish, LocalTime now) const {
                        !wish.offered_pages && !wish.wants_table && !wish.wants_news;
   if (content && !prompted_) return LocalTime::never();
   if (wished_ != wish) return now;
-  return sent_at_ + (prompted_ ? kFirstRepeat : backoff_);
+  return sent_at_ + (prompted_ || lacks_pieces_ ? kFirstRepeat : backoff_);
 }
 
 Directive Session::direct(const Wish& wish, LocalTime now) {
@@ -83,7 +83,7 @@ Directive Session::direct(const Wish& wish, LocalTime now) {
   backoff_ = repeat ? std::min(2 * backoff_, kSlowestRepeat) : kFirstRepeat;
   wished_ = wish;
   sent_at_ = now;
-  prompted_ = false;
+  prompted_ = lacks_pieces_ = false;
   return {.leader = wish.leader,
           .count = count_,
           .device = status_ ? status_->device : 0,

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <optional>
+#include <utility>
 
 #include "routing/messages.hpp"
 
@@ -20,6 +21,9 @@ class Session {
   explicit Session(Life controller) : controller_(controller) {}
 
   News hear(Leg leg, Status&& status, LocalTime arrived);
+
+  /// While a long answer lacks pieces, a directive is repeated without backing off. True if that has changed.
+  bool note_pieces(bool lacking) { return std::exchange(lacks_pieces_, lacking) != lacking; }
 
   /// The latest that it believes.
   const std::optional<Status>& status() const { return status_; }
@@ -79,6 +83,7 @@ class Session {
   std::uint64_t count_at_binding_ = 0;  ///< only a later life than the one believed can echo more than this
   std::optional<Wish> wished_;          ///< in the last directive, unless the next must differ anyway
   bool prompted_ = false;
+  bool lacks_pieces_ = false;
   LocalTime sent_at_;
   Duration backoff_{};
 };

@@ -11,19 +11,24 @@
 
 namespace corvane::routing {
 
-/// Raise it when a stored struct changes.
-inline constexpr std::uint8_t kStoredFormat = 2;
+/// Adding a field does not raise this. Formats 1 and 2 were positional, and are refused.
+inline constexpr std::uint8_t kStoredFormat = 3;
 
 inline std::uint64_t digest_of(Bytes bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
-template <class T>
-Blob to_stored(const T& value) {
-  Blob bytes{kStoredFormat};
-  Encoder(bytes).put(value);
+/// Puts the format number before encoded fields, and the checksum after them.
+inline Blob wrap_stored(Bytes fields) {
+  Blob bytes(1 + fields.size(), kStoredFormat);
+  copy_bytes(fields, bytes.data() + 1);
   const std::uint64_t checksum = digest_of(bytes);
   bytes.resize(bytes.size() + sizeof checksum);
   store_be(&*(bytes.end() - sizeof checksum), checksum);
   return bytes;
+}
+
+template <class T>
+Blob to_stored(const T& value) {
+  return wrap_stored(encode(value));
 }
 
 /// Empty if it is damaged.
@@ -43,10 +48,15 @@ inline Result<> check_format(Bytes bytes) {
 }
 
 /// Empty if it is damaged, or of another format.
+inline std::optional<Bytes> unwrap_stored(Bytes bytes) {
+  if (format_of(bytes) != kStoredFormat) return std::nullopt;
+  return bytes.subspan(1, bytes.size() - 1 - sizeof(std::uint64_t));
+}
+
 template <class T>
 std::optional<T> from_stored(Bytes bytes) {
-  if (format_of(bytes) != kStoredFormat) return std::nullopt;
-  return decode<T>(bytes.subspan(1, bytes.size() - 1 - sizeof(std::uint64_t)));
+  const std::optional<Bytes> fields = unwrap_stored(bytes);
+  return fields ? decode<T>(*fields) : std::nullopt;
 }
 
 }  // namespace corvane::routing

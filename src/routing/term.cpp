@@ -110,6 +110,10 @@ void Term::hear(std::size_t device, Handover&& handover) {
   save_at_ = retry_at_;
 }
 
+void Term::note_pieces(std::size_t device, bool lacking) {
+  if (stations_[device].session.note_pieces(lacking)) stirred_.insert(device);
+}
+
 Duration Term::scene_lead() const { return kSceneLead + 2 * commit_took_; }
 
 Reply Term::submit(const Request& request, LocalTime now) {

@@ -27,6 +27,7 @@ class Term {
 
   void hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived);
   void hear(std::size_t device, Handover&& handover);
+  void note_pieces(std::size_t device, bool lacking);
   void on_committed(LocalTime now);
   void on_failed(std::string why, LocalTime now);
   LocalTime run(LocalTime now);

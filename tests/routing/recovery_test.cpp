@@ -68,7 +68,7 @@ TEST_F(Recovery, AStoreOfAnotherFormatIsNamedAndLeftAsItIs) {
   for (auto& [key, value] : other) value = corvane::test::in_format(1, value);
   reboot_with(model.controller(), other);
   model.run_for(1s);
-  EXPECT_THAT(ask(add(0, 6, 3)).reason, HasSubstr("is in stored format 1, and this corvane reads only format 2"));
+  EXPECT_THAT(ask(add(0, 6, 3)).reason, HasSubstr("is in stored format 1, and this corvane reads only format 3"));
   EXPECT_EQ(model.store().contents, other);
 }
 

@@ -7,8 +7,9 @@
 #include <set>
 
 #include "base/seeds.hpp"
-#include "routing/codec.hpp"
+#include "routing/ledger.hpp"
 #include "routing/model.hpp"
+#include "routing/stored.hpp"
 
 namespace corvane::routing::test {
 namespace {
@@ -17,11 +18,10 @@ constexpr NodeId kRacks = 2;
 constexpr media::OutputId kOutputs = 3;
 constexpr int kSilence = -1;
 
-/// Both kinds of disk begin their record with the table.
 Table table_in(const Contents& contents, const std::string& key) {
-  Table table;
-  if (contents.contains(key)) Decoder(Bytes(contents.at(key)).subspan(1)).get(table);
-  return table;
+  if (!contents.contains(key)) return {};
+  if (key == "table") return from_stored<Table>(contents.at(key)).value();
+  return from_stored<Ledger::Record>(contents.at(key)).value().table;
 }
 
 int value_on(const Feeds& feeds, media::OutputId output) {

@@ -1,0 +1,105 @@
+// Pairs each struct that is sent or stored with its message in schema.proto. docs/formats.md says how to add a field.
+#include "routing/history.hpp"
+#include "routing/ledger.hpp"
+#include "routing/messages.hpp"
+#include "routing/proto_mapping.hpp"
+#include "routing/refusals.hpp"
+#include "routing/schema.pb.h"
+
+namespace corvane::routing {
+
+// ---- Streams
+
+CORVANE_FIELDS(wire::Endpoint, address, port);
+CORVANE_FIELDS(media::AudioFormat, channels, samples_per_packet);
+CORVANE_FIELDS(media::VideoFormat, width, height, rate_numerator, rate_denominator, pacing);
+CORVANE_CHOICES(media::Format, audio, video);
+CORVANE_FIELDS(media::Flow, source, group);
+CORVANE_FIELDS(media::Dialect, payload_type, bits, clock_offset);
+CORVANE_FIELDS(media::Stream, id, format, flows, dialect);
+CORVANE_FIELDS(Source, name, stream);
+
+// ---- Tables
+
+CORVANE_FIELDS(Span, first, count);
+CORVANE_FIELDS(Feed, outputs, stream, first_channel, delay_samples);
+CORVANE_FIELDS(Change, cleared, added);
+CORVANE_FIELDS(Cue, at, scheduled, request, change);
+CORVANE_FIELDS(Share, scene, feeds);
+CORVANE_FIELDS(TableId, version, hash);
+CORVANE_FIELDS(Table, receiver, version, parent, feeds, cues, shares, sources, recent);
+CORVANE_FIELDS(Page, number, requests);
+
+// ---- Telemetry
+
+CORVANE_FIELDS(timing::ClockStatus, state, reason, bound, grandmaster, source, steps_removed);
+CORVANE_FIELDS(media::LegStats, received, lost, late, duplicates, strays);
+CORVANE_FIELDS(media::RouteStats, output, stream, legs, played, gaps, damaged_frames, skew, margin, mean_skew);
+CORVANE_FIELDS(media::Gap, output, stream, first, packets, cause);
+CORVANE_FIELDS(media::Thumbnail, width, height, pixels);
+CORVANE_FIELDS(media::Reading, output, peaks, picture);
+CORVANE_FIELDS(Health, clock, carrier, routes);
+CORVANE_FIELDS(CarrierChanged, leg, up);
+CORVANE_FIELDS(IncidentsLost, count);
+CORVANE_CHOICES(decltype(Incident::what), powered_up, clock, carrier, gap, lost);
+CORVANE_FIELDS(Incident, at, what);
+CORVANE_FIELDS(PortReport, carrier, answered, bits_in, bits_out);
+
+// ---- Control messages
+
+CORVANE_FIELDS(Leader, epoch, life);
+CORVANE_FIELDS(Challenge, life, count);
+CORVANE_FIELDS(Directive, leader, count, device, table, wants_table, current, incidents_taken, pages, wants_pages);
+CORVANE_FIELDS(Switch, serial, version, cues_until, from, deferred);
+CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one);
+CORVANE_FIELDS(Status, echo, device, sequence, leader, time, table, synced, disk_trouble, confirmed, pages, switches,
+               playing, health, first_incident, incidents);
+CORVANE_FIELDS(Handover, controller, device, table, pages);
+CORVANE_FIELDS(Bulletin, life, sequence, clock, calendar_error, ports, readings);
+CORVANE_CHOICES(Message, directive, status, handover, bulletin, glance);
+
+// ---- Requests
+
+CORVANE_FIELDS(Edit, verb, receiver, output, stream, first_channel, channels, delay_samples, foreign);
+CORVANE_FIELDS(Patch, edits, together);
+CORVANE_FIELDS(SaveScene, name, receivers, routes);
+CORVANE_FIELDS(RecallScene, name);
+CORVANE_FIELDS(DeleteScene, name);
+CORVANE_CHOICES(Action, patch, save_scene, recall_scene, delete_scene);
+CORVANE_FIELDS(Request, id, who, action, at, emergency);
+CORVANE_FIELDS(Progress, receiver, outcome, reason, version, from, late);
+CORVANE_FIELDS(Reply, id, outcome, refusal, reason, order, at, receivers);
+
+// ---- The controller's store
+
+CORVANE_FIELDS(Step, verb, feed);
+CORVANE_FIELDS(Steps, list);
+CORVANE_FIELDS(SaveShare, scene, feeds);
+CORVANE_FIELDS(Ticket, request, part, at, scheduled, emergency);
+CORVANE_CHOICES(decltype(Operation::deed), steps, save_share, recall_scene, delete_scene);
+CORVANE_FIELDS(Operation, deed, ticket, admitted, inherited, foreign);
+CORVANE_FIELDS(Awaited, ticket, change, version, settled, held_until, verdict, reason, revision);
+CORVANE_FIELDS(Ledger::Record, table, queued, awaited, fingerprint);
+CORVANE_FIELDS(History::Entry, reply, time, who, what, digest);
+CORVANE_FIELDS(Refusals::Entry, number, request, digest, reply);
+
+// These decide what is played. A build that skipped part of one would play something else, and report success.
+template <>
+inline constexpr bool mapping::kMustUnderstand<Table> = true;
+template <>
+inline constexpr bool mapping::kMustUnderstand<Operation> = true;
+
+// ---- What is sent, stored or digested as a whole
+
+CORVANE_CODEC(Message, proto::Message);
+CORVANE_CODEC(Table, proto::Table);
+CORVANE_CODEC(Page, proto::Page);
+CORVANE_CODEC(Source, proto::Source);
+CORVANE_CODEC(Request, proto::Request);
+CORVANE_CODEC(Ledger::Record, proto::LedgerRecord);
+CORVANE_CODEC(History::Entry, proto::LogEntry);
+CORVANE_CODEC(Refusals::Entry, proto::RefusalEntry);
+CORVANE_CODEC(std::uint64_t, proto::Number);
+CORVANE_CODEC(std::string, proto::Text);
+
+}  // namespace corvane::routing
