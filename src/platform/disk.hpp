@@ -14,6 +14,7 @@ namespace corvane::platform {
 /// On a shared store it comes each time that this controller becomes the leader, and never to a standby.
 struct DiskOpened {
   Contents contents;
+  std::string damage{};  ///< for people: what was found damaged, and repaired or skipped. Usually empty
 };
 
 /// The commit is synced, and nobody else had the disk at some instant after commit() was called.

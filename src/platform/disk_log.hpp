@@ -1,4 +1,5 @@
-// How a device's disk is laid out: a log of checksummed transactions, so that a torn write loses only itself.
+// How a device's disk is laid out: a log of checksummed transactions, each written twice. A torn write loses only
+// itself, and damage to one copy loses nothing.
 #pragma once
 
 #include <cstddef>
@@ -10,18 +11,24 @@
 
 namespace corvane::platform {
 
+/// One copy is enough in a store that replicates what it is given.
+enum class Copies : std::uint8_t { one, two };
+
 /// The bytes to append.
-Blob log_record(const Transaction& transaction);
+Blob log_record(const Transaction& transaction, Copies copies = Copies::two);
 
 struct Replayed {
   Contents contents;
-  std::vector<std::size_t> ends{0};  ///< zero, then where each sound record ends. Cut at any, it is an older log
+  std::vector<std::size_t> ends{0};  ///< zero, then where each readable record ends. Cut at any, it is an older log
+  std::size_t repaired = 0;          ///< records that were read from their one good copy
+  std::size_t lost = 0;              ///< damaged stretches that had no good copy, and were skipped
+  Result<> format;                   ///< an error if another build wrote the log, which must then be left as it is
+
+  /// For people. Empty if there was no damage.
+  std::string damage() const;
 };
 
-/// An error if another build wrote it, in a form that replay_log() would take for damage.
-Result<> check_log_format(Bytes log);
-
-/// Reads up to the first record that is torn or damaged.
+/// Skips damaged bytes and goes on with the next good record. Whatever follows the last one is a torn write.
 Replayed replay_log(Bytes log);
 
 /// A log holds no more than twice what it says, and some `slack`.

@@ -36,11 +36,9 @@ Result<Contents> EtcdLog::read() {
     piece_after[log.size()] =
         whole_number<std::uint64_t>(bytes_in(piece, "key").substr(prefix_.size())).value_or(0) + 1;
   }
-  if (const Result<> readable = platform::check_log_format(log); !readable) {
-    return fail("etcd's {}: {}", prefix_, readable.error().message);
-  }
   // A leader that fell between two pieces left a torn record, which the next write replaces.
   platform::Replayed replayed = platform::replay_log(log);
+  if (!replayed.format) return fail("etcd's {}: {}", prefix_, replayed.format.error().message);
   size_ = replayed.ends.back();
   compacted_size_ = replayed.ends.size() > 1 ? replayed.ends[1] : 0;
   next_piece_ = piece_after[size_];
@@ -49,7 +47,7 @@ Result<Contents> EtcdLog::read() {
 
 platform::DiskEvent EtcdLog::commit(const Transaction& transaction) {
   if (transaction.empty()) return write(Json::array());
-  platform::DiskEvent outcome = append(platform::log_record(transaction));
+  platform::DiskEvent outcome = append(platform::log_record(transaction, platform::Copies::one));
   if (is_committed(outcome)) corvane::apply(transaction, contents_);
   return outcome;
 }
@@ -57,7 +55,7 @@ platform::DiskEvent EtcdLog::commit(const Transaction& transaction) {
 bool EtcdLog::tidy() {
   if (!platform::wants_compacting(size_, compacted_size_)) return true;
   const std::string first = key_of(next_piece_);
-  const Blob record = platform::log_record({contents_.begin(), contents_.end()});
+  const Blob record = platform::log_record({contents_.begin(), contents_.end()}, platform::Copies::one);
   platform::DiskEvent outcome = append(record);
   if (is_committed(outcome)) outcome = write(Json::array({drop(prefix_, first)}));
   if (is_committed(outcome)) size_ = record.size();

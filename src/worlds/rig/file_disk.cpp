@@ -9,7 +9,7 @@
 namespace corvane::rig {
 namespace {
 
-/// Some sixty versions of a rack's table. A festival has 600 such files.
+/// Some thirty versions of a rack's table. A festival has 600 such files.
 constexpr std::size_t kSlack = 64 * 1024;
 
 Result<Blob> read_all(const Descriptor& file) {
@@ -43,10 +43,10 @@ Result<> sync_folder_of(const std::filesystem::path& path) {
 
 FileDisk::FileDisk(const std::filesystem::path& path, show::DiskState state, Random random)
     : path_(std::filesystem::absolute(path)) {
-  Result<Contents> contents = open(state, random);
-  const Result<> started = contents.and_then([this](const Contents&) { return start_thread(); });
+  Result<platform::DiskOpened> opened = open(state, random);
+  const Result<> started = opened.and_then([this](const auto&) { return start_thread(); });
   if (started) {
-    answer_ = platform::DiskOpened{std::move(*contents)};
+    answer_ = std::move(*opened);
   } else {
     answer_ = platform::DiskFailed{path_.filename().string() + ": " + started.error().message};
   }
@@ -75,20 +75,28 @@ FileDisk::~FileDisk() {
   if (thread_) pthread_join(*thread_, nullptr);
 }
 
-Result<Contents> FileDisk::open(show::DiskState state, Random random) {
-  std::error_code shown_by_open;
-  std::filesystem::create_directories(path_.parent_path(), shown_by_open);
+Result<platform::DiskOpened> FileDisk::open(show::DiskState state, Random random) {
+  std::error_code ignored;
+  std::filesystem::create_directories(path_.parent_path(), ignored);
   file_ = Descriptor(::open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
   if (!file_) return refused("open it");
   const Result<Blob> log = read_all(file_);
   if (!log) return tl::unexpected(log.error());
-  if (const Result<> readable = platform::check_log_format(*log); !readable) return tl::unexpected(readable.error());
+  const platform::Replayed found = platform::replay_log(*log);
+  if (!found.format) return tl::unexpected(found.format.error());
+  if (found.lost > 0 || (found.ends.back() == 0 && !log->empty())) {
+    std::filesystem::copy_file(path_, path_.string() + ".damaged", std::filesystem::copy_options::overwrite_existing,
+                               ignored);
+  }
 
-  size_ = physics::surviving_bytes(state, platform::replay_log(*log).ends, random);
+  size_ = physics::surviving_bytes(state, found.ends, random);
   if (size_ < log->size() && ftruncate(file_.number(), static_cast<off_t>(size_)) != 0) return refused("cut it short");
   // What a killed process wrote may be only in the kernel's cache, and is about to be reported as synced.
   if (!log->empty() && fdatasync(file_.number()) != 0) return refused("sync it");
-  return platform::replay_log(Bytes(*log).first(size_)).contents;
+  platform::Replayed kept = platform::replay_log(Bytes(*log).first(size_));
+  std::string damage = kept.damage();
+  if (!damage.empty() && !compact()) damage += ", and the file could not be rewritten";
+  return platform::DiskOpened{std::move(kept.contents), std::move(damage)};
 }
 
 void FileDisk::commit(Transaction transaction, LocalTime) {
@@ -122,9 +130,11 @@ void FileDisk::serve() {
 Result<> FileDisk::append(const Blob& record) {
   // Failing to compact costs only room.
   if (platform::wants_compacting(size_, compacted_size_, kSlack) && !compact()) compacted_size_ = size_;
+  // A copy that a failed write left beyond this record would be replayed after it.
+  if (write_failed_ && ftruncate(file_.number(), static_cast<off_t>(size_)) != 0) return refused("cut it short");
   Result<> done = write_synced(file_, record, size_);
   if (done && name_is_new_) done = sync_folder_of(path_);
-  // After a failure, the next record overwrites this one.
+  write_failed_ = !done;
   if (!done) return done;
   size_ += record.size();
   name_is_new_ = false;

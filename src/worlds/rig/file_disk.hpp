@@ -30,7 +30,7 @@ class FileDisk final : public platform::Disk {
   /// Says which thread may touch the other members.
   enum class Turn : std::uint32_t { idle, writing, answered, closing };
 
-  Result<Contents> open(show::DiskState state, Random random);
+  Result<platform::DiskOpened> open(show::DiskState state, Random random);
   Result<> start_thread();
   void serve();
   Result<> append(const Blob& record);
@@ -40,6 +40,7 @@ class FileDisk final : public platform::Disk {
   Descriptor file_;
   std::size_t size_ = 0;  ///< of the sound records
   std::size_t compacted_size_ = 0;
+  bool write_failed_ = false;
   bool name_is_new_ = true;  ///< its folder has not been synced since
   Transaction transaction_;
   platform::DiskEvent answer_;

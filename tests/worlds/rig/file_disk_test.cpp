@@ -35,6 +35,16 @@ class RealDisk : public testing::Test {
     return contents.empty() ? 0 : contents.at("value").at(0);
   }
 
+  Blob read() const {
+    std::ifstream file(path);
+    return {std::istreambuf_iterator<char>(file), {}};
+  }
+
+  void write(const Blob& bytes) const {
+    create_directories(path.parent_path());
+    std::ofstream(path).write(reinterpret_cast<const char*>(bytes.data()), std::ssize(bytes));
+  }
+
   evidence::Scratch folder;
   std::filesystem::path path = folder.path() / "disks" / "rack.disk";
   DiskEvent last;
@@ -58,14 +68,48 @@ TEST_F(RealDisk, AWriteTornAtAnyByteLosesOnlyItself) {
   EXPECT_EQ(session({}), 2);
 }
 
+TEST_F(RealDisk, AFlippedBitLosesNothingWhereverItIs) {
+  session({1, 2, 3}, show::DiskState::kept, 1);
+  const Blob sound = read();
+  for (std::size_t at = 0; at < sound.size(); ++at) {
+    Blob damaged = sound;
+    damaged[at] ^= 1 << at % 8;
+    write(damaged);
+    ASSERT_EQ(session({}), 3) << "byte " << at;
+  }
+}
+
+TEST_F(RealDisk, DamageIsReportedAndRepairedSoThatTheNextFlipLosesNothingEither) {
+  session({1, 2});
+  for (const std::size_t from_the_end : {20u, 90u}) {
+    Blob damaged = read();
+    damaged[damaged.size() - from_the_end] ^= 1;
+    write(damaged);
+    FileDisk disk(path);
+    EXPECT_EQ(std::get<DiskOpened>(await(disk)).damage, "1 damaged record(s) were restored from their second copy");
+  }
+  EXPECT_EQ(session({}), 2);
+}
+
+TEST_F(RealDisk, RecordsAfterALostSectorAreKeptAndSoIsTheDamagedFile) {
+  session({1, 2, 3, 4, 5, 6, 7, 8});
+  Blob damaged = read();
+  std::fill_n(damaged.begin(), 512, 0);
+  write(damaged);
+  FileDisk disk(path);
+  const auto opened = std::get<DiskOpened>(await(disk));
+  EXPECT_EQ(opened.contents.at("value").at(0), 8);
+  EXPECT_THAT(opened.damage, testing::HasSubstr("could not be read"));
+  EXPECT_EQ(std::filesystem::file_size(path.string() + ".damaged"), damaged.size());
+}
+
 TEST_F(RealDisk, OneOfAnotherFormatIsNamedAndLeftAsItIs) {
-  session({});
-  Blob log = log_record({{"value", Blob{7}}});
+  Blob log = log_record({{"value", Blob{7}}}, Copies::one);
   std::ranges::copy(test::in_format(1, {log.begin() + 4, log.end()}), log.begin() + 4);
-  std::ofstream(path).write(reinterpret_cast<const char*>(log.data()), std::ssize(log));
+  write(log);
   FileDisk disk(path, show::DiskState::kept);
   EXPECT_THAT(std::get<DiskFailed>(await(disk)).why, testing::StartsWith("rack.disk: it is in stored format 1"));
-  EXPECT_EQ(file_size(path), log.size());
+  EXPECT_EQ(read(), log);
 }
 
 TEST_F(RealDisk, StaysSmallHoweverOftenItIsWritten) {
