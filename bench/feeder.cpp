@@ -1,6 +1,6 @@
 // Sends stereo streams of the test signal as raw frames, for bench/receivers. Real senders would take thirty cores.
 //
-//   feeder LEG INTERFACE SENDER FIRST END     the last three are a node's and the streams' places in the show
+//   feeder LEG INTERFACE SHOW FIRST END     the last two are positions in the show's list of streams
 //
 // Blue is 2 ms behind red, and each is silent for 20 ms of each second, in turn. It prints each new worst lateness.
 #include <fmt/format.h>
@@ -11,7 +11,7 @@
 #include "base/assert.hpp"
 #include "media/packetiser.hpp"
 #include "physics/test_signal.hpp"
-#include "show/addresses.hpp"
+#include "show/load.hpp"
 #include "wire/frame.hpp"
 #include "worlds/native/system.hpp"
 
@@ -63,11 +63,11 @@ class Cable {
 
 int main(int count, char** words) {
   if (count != 6) return 2;
-  const auto sender = static_cast<NodeId>(std::stoi(words[3]));
+  const Result<show::Show> show = show::load_show(words[3]);
+  if (!show) return 2;
   std::vector<media::Stream> streams;
   for (StreamId id = std::stoi(words[4]); id < std::stoul(words[5]); ++id) {
-    streams.push_back(
-        {id, media::AudioFormat{}, {show::flow_of(id, sender, Leg::red), show::flow_of(id, sender, Leg::blue)}});
+    streams.push_back(show->streams.at(id).media);
   }
   const Leg leg = words[1] == name(Leg::red) ? Leg::red : Leg::blue;
   Cable cable(words[2], leg, streams);

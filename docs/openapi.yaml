@@ -560,5 +560,5 @@ components:
         stream: *maybe
         first_packet: { type: integer }
         packets: *count
-        cause: { enum: [lost, late, overrun, muted] }
+        cause: { enum: [lost, late, overrun, muted, wrong-stream] }
         count: *count

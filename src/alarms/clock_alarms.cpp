@@ -5,7 +5,7 @@
 #include <map>
 
 #include "alarms/findings.hpp"
-#include "show/addresses.hpp"
+#include "show/identity.hpp"
 
 namespace corvane::alarms {
 namespace {
@@ -155,7 +155,7 @@ std::optional<NodeId> find_grandmaster(const show::Show& show, const Hearsay& he
   }
   const auto most = std::ranges::max_element(followers, {}, [](const auto& each) { return each.second; });
   for (const NodeId node : grandmasters_of(show)) {
-    if (most != followers.end() && most->first == show::identity_of(node)) return node;
+    if (most != followers.end() && most->first == show::identity_of(show.nodes[node])) return node;
   }
   return std::nullopt;
 }

@@ -2,7 +2,7 @@
 
 #include "api/service.hpp"
 #include "media/description.hpp"
-#include "show/addresses.hpp"
+#include "show/identity.hpp"
 #include "show/names.hpp"
 #include "wire/address_text.hpp"
 
@@ -92,7 +92,7 @@ void get_sdp(Service& service, const Call& call) {
 std::string sdp_of(const show::Show& show, const Desk& desk, StreamId stream) {
   const show::Stream& own = show.streams[stream];
   const auto first = std::ranges::find(show.nodes, show::Role::grandmaster, &show::Node::role);
-  timing::ClockIdentity grandmaster = show::identity_of(static_cast<NodeId>(first - show.nodes.begin()));
+  timing::ClockIdentity grandmaster = show::identity_of(*first);
   for (const routing::ListedDevice& device : desk.devices()) {
     if (device.node != own.sender || !device.health || device.health->clock.grandmaster == 0) continue;
     grandmaster = device.health->clock.grandmaster;

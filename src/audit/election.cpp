@@ -2,7 +2,7 @@
 
 #include "audit/limits.hpp"
 #include "audit/words.hpp"
-#include "show/addresses.hpp"
+#include "evidence/clock_number.hpp"
 
 namespace corvane::audit {
 
@@ -98,7 +98,7 @@ std::optional<ElectionJudge::Dispute> ElectionJudge::find_dispute(const Moment& 
     for (NodeId node = 0; alone && node < hearing_.node_count(); ++node) {
       const Claim& claim = moment.claims[node];
       if (sound[node] != sound[leader] || !claim.speaks || !claim.has_time) continue;
-      if (claim.grandmaster != show::identity_of(leader))
+      if (claim.grandmaster != evidence::clock_number(leader))
         return Dispute{node, "did not follow " + hearing_.name(leader)};
     }
   }

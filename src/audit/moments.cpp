@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "audit/limits.hpp"
-#include "show/addresses.hpp"
+#include "evidence/clock_number.hpp"
 
 namespace corvane::audit {
 namespace {
@@ -26,7 +26,7 @@ std::optional<Duration> course_of(const ClockTrack& clock, TrueTime at) {
 }  // namespace
 
 bool Moment::leads(NodeId node) const {
-  return claims[node].speaks && claims[node].has_time && claims[node].grandmaster == show::identity_of(node);
+  return claims[node].speaks && claims[node].has_time && claims[node].grandmaster == evidence::clock_number(node);
 }
 
 TrueTime Moment::settled_at(NodeId node) const { return std::max(calm_since, slewed_by[node]) + kSettling; }
@@ -120,7 +120,7 @@ Claim Moments::claim_after(const Saying& saying) const {
 // may still be slewing onto the time that it serves, and then show time is the course that it arrives on.
 void Moments::compare_bound(const Saying& saying) {
   if (!saying.status || saying.status->state == timing::LockState::unlocked || !hearing_.is_device(saying.node)) return;
-  const timing::ClockIdentity leader = saying.status->grandmaster - show::identity_of(0);
+  const timing::ClockIdentity leader = saying.status->grandmaster - evidence::clock_number(0);
   if (leader >= claims_.size() || claims_[leader].grandmaster != saying.status->grandmaster) return;
   const auto own = hearing_.clocks[saying.node].offset_at(saying.at);
   const auto leaders = hearing_.clocks[leader].offset_at(saying.at);

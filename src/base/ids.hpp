@@ -13,6 +13,9 @@ using NodeId = std::uint32_t;
 using LinkId = std::uint32_t;
 using StreamId = std::uint32_t;
 
+/// The lasting identity of a show, a node or a stream. Unlike a position, it means the same in every file and version.
+using Uid = std::uint32_t;
+
 /// A network port of one node. On everything but a switch, port 0 is red and port 1 is blue.
 using PortId = std::uint16_t;
 

@@ -83,7 +83,7 @@ constexpr auto words(timing::Reason)     { return std::array{"in-step", "no-show
                                                              "bound-too-wide", "slewing", "no-grandmaster",
                                                              "legs-disagree"}; }
 constexpr auto words(platform::Button)   { return std::array{"take-over", "found"}; }
-constexpr auto words(media::GapCause)    { return std::array{"lost", "late", "overrun", "muted"}; }
+constexpr auto words(media::GapCause)    { return std::array{"lost", "late", "overrun", "muted", "wrong-stream"}; }
 constexpr auto words(Deed)               { return std::array{"patch", "save-live", "save-routes", "recall", "delete"}; }
 constexpr auto words(routing::Verb)      { return std::array{"add", "remove", "swap", "delay"}; }
 constexpr auto words(routing::Outcome)   { return std::array{"pending", "acknowledged", "unprotected", "superseded",

@@ -36,7 +36,7 @@ Result<> check_flow(const Flow& flow) {
 }  // namespace
 
 wire::Sdp describe(std::string name, const Stream& stream, const wire::SdpPtpClock& clock) {
-  wire::Sdp sdp{.name = std::move(name), .origin = stream.flows.red.source, .session = stream.id + 1};
+  wire::Sdp sdp{.name = std::move(name), .origin = stream.flows.red.source, .session = stream.uid};
   std::visit(Overloaded{[&](const AudioFormat& audio) {
                           sdp.media = {wire::SdpAudio{24, audio.channels, audio.samples_per_packet}, kAudioPayloadType};
                         },
@@ -96,7 +96,8 @@ bool shares_a_group(const Stream& foreign, const Stream& own) {
 
 bool tells_of(const Stream& foreign, const Stream& own) {
   const auto is = [](const Flow& said, const Flow& flow) {
-    return said.group == flow.group && (said.source == flow.source || said.source == wire::Ipv4{});
+    return said.group == flow.group &&
+           (said.source == flow.source || said.source == wire::Ipv4{} || flow.source == wire::Ipv4{});
   };
   return foreign.format.index() == own.format.index() && std::ranges::all_of(kLegs, [&](Leg leg) {
            const Flow& said = foreign.flows[leg];

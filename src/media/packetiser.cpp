@@ -1,13 +1,27 @@
 #include "media/packetiser.hpp"
 
 #include "base/assert.hpp"
+#include "base/overloaded.hpp"
 #include "wire/raw_video.hpp"
 #include "wire/rtp.hpp"
 
 namespace corvane::media {
 namespace {
 
-constexpr std::uint32_t kFirstSsrc = 0xc0'00'00'01;
+std::uint32_t ssrc_of(const Stream& stream) {
+  using Numbers = std::array<std::uint32_t, 4>;
+  const Numbers numbers =
+      std::visit(Overloaded{[](const AudioFormat& audio) {
+                              return Numbers{audio.channels, audio.samples_per_packet};
+                            },
+                            [](const VideoFormat& video) {
+                              return Numbers{video.width, video.height, video.rate_numerator, video.rate_denominator};
+                            }},
+                 stream.format);
+  std::uint32_t digest = stream.sender;
+  for (const std::uint32_t number : numbers) digest = (digest ^ number) * 0x0100'0193;  // FNV-1a's prime
+  return digest ^ stream.uid;
+}
 
 }  // namespace
 
@@ -20,7 +34,7 @@ AudioFormat audio_format(std::uint16_t channels) {
   return format;
 }
 
-Packetiser::Packetiser(const Stream& stream) : cadence_(stream.format), ssrc_(kFirstSsrc + stream.id) {
+Packetiser::Packetiser(const Stream& stream) : cadence_(stream.format), ssrc_(ssrc_of(stream)) {
   if (const auto* audio = std::get_if<AudioFormat>(&stream.format)) {
     audio_bytes_ = kSampleBytes * audio->channels * audio->samples_per_packet;
   } else {
@@ -54,12 +68,12 @@ std::optional<Packetiser::Opened> Packetiser::open(Bytes packet) const {
   if (!rtp) return std::nullopt;
   if (!raster_) {
     if (rtp->payload.size() != audio_bytes_) return std::nullopt;
-    return Opened{{rtp->header.timestamp}, rtp->payload};
+    return Opened{{rtp->header.timestamp}, rtp->payload, rtp->header.ssrc};
   }
   const auto video = wire::parse_raw_video(rtp->payload);
   const auto position = video ? raster_->position_of(video->segments) : std::nullopt;
   if (!position) return std::nullopt;
-  return Opened{{rtp->header.timestamp, static_cast<std::uint16_t>(*position)}, video->pixels};
+  return Opened{{rtp->header.timestamp, static_cast<std::uint16_t>(*position)}, video->pixels, rtp->header.ssrc};
 }
 
 }  // namespace corvane::media

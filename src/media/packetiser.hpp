@@ -26,6 +26,9 @@ class Packetiser {
 
   const Cadence& cadence() const { return cadence_; }
 
+  /// A digest of the stream's uid, sender and format, so that a node which missed an edit of any of them is not played.
+  std::uint32_t ssrc() const { return ssrc_; }
+
   /// The UDP payload of the stream's largest packet.
   std::size_t largest_packet() const;
 
@@ -40,6 +43,7 @@ class Packetiser {
   struct Opened {
     Place place;
     Bytes content;
+    std::uint32_t ssrc = 0;
   };
 
   /// Nothing unless `packet` is RTP of this stream's shape. Sequence numbers and the SSRC play no part.

@@ -91,6 +91,7 @@ void Playout::settle_before(PacketNumber end) {
     if (!gap) continue;
     gap->output = route_.output;
     gap->stream = route_.stream.id;
+    if (gap->cause == GapCause::lost && gap->first <= wrong_until_) gap->cause = GapCause::wrong_stream;
     actions_->gap(*gap);
     if (cadence_.is_video()) {
       const std::int64_t first_frame = std::max(gap->first / cadence_.packets_per_frame(), last_damaged_frame_ + 1);

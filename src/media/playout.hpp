@@ -33,6 +33,7 @@ class Playout {
 
   const Route& asked() const { return asked_; }
   const Route& route() const { return route_; }
+  Duration latency() const { return latency_; }
   bool begun() const { return begun_; }
   bool stopped() const { return until_.has_value(); }
 
@@ -56,6 +57,8 @@ class Playout {
   void offer(const Copy& copy);
   void prefetch_slots() const { merge_.prefetch(); }
   void stray(Leg leg) { merge_.stray(leg); }
+  /// A packet of another stream has just come in place of this one's, which is the cause of any gap at that time.
+  void note_wrong_stream(ShowTime now) { wrong_until_ = cadence_.first_from(sample_at(now)); }
 
   /// Reports the gaps whose deadlines are at or before `time`.
   void settle(ShowTime time);
@@ -79,6 +82,7 @@ class Playout {
   Duration latency_;
   ReceiverActions* actions_;
   Merge merge_;
+  PacketNumber wrong_until_ = std::numeric_limits<PacketNumber>::min();
   std::int64_t last_damaged_frame_ = -1;
   std::uint64_t damaged_frames_ = 0;
 };

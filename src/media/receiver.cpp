@@ -1,8 +1,10 @@
 #include "media/receiver.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/prefetch.hpp"
+#include "wire/rtp.hpp"
 
 namespace corvane::media {
 namespace {
@@ -10,6 +12,8 @@ namespace {
 constexpr Duration kSweepInterval = 40ms;
 constexpr Duration kStatsInterval = 1s;
 constexpr Duration kPrefetchInterval = 700us;
+/// A stream keeps its sender's address until that has been silent for this long, so two senders are never mixed.
+constexpr Duration kSenderTimeout = 100ms;
 static_assert(kSettleAfter + kSweepInterval < kGapNotice);
 
 constexpr std::uint64_t key_of(Leg leg, wire::Endpoint group) {
@@ -22,26 +26,11 @@ constexpr SampleTime whole_millisecond(SampleTime sample) {
   return {(sample.n + kSamples - 1) / kSamples * kSamples};
 }
 
-bool among(std::span<const Route> routes, const Route& route) { return std::ranges::count(routes, route) > 0; }
-
 Route part_of(Route route, std::ptrdiff_t skipped, std::ptrdiff_t channels) {
   route.first_channel = static_cast<std::uint16_t>(route.first_channel + skipped);
   route.output = static_cast<OutputId>(route.output + skipped);
   route.channels = static_cast<std::uint16_t>(channels);
   return route;
-}
-
-bool plays(const Subscription& subscription, const Route& route) {
-  return std::ranges::any_of(subscription.playouts,
-                             [&](const Playout& playout) { return !playout.stopped() && playout.asked() == route; });
-}
-
-bool is_changed_by(const Subscription& subscription, std::span<const Route> routes) {
-  const auto added = [&](const Route& route) {
-    return route.stream == subscription.stream && !plays(subscription, route);
-  };
-  const auto removed = [&](const Playout& playout) { return !playout.stopped() && !among(routes, playout.asked()); };
-  return std::ranges::any_of(routes, added) || std::ranges::any_of(subscription.playouts, removed);
 }
 
 }  // namespace
@@ -76,43 +65,56 @@ void Receiver::prefetch_routes() {
   }
 }
 
+// Several subscriptions share a group while a route changes to another format, or to a corrected SDP.
 Receiver::Verdict Receiver::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
-  Subscription* subscription = subscription_for(leg, datagram);
-  if (!subscription) return Verdict::unwanted;
-  if (subscription->recutter) [[unlikely]]
-    return on_foreign(leg, datagram, arrived);
-  const auto opened = subscription->packetiser.open(datagram.payload);
-  if (!opened) return Verdict::malformed;
+  const std::uint64_t key = key_of(leg, datagram.destination);
+  Verdict verdict = Verdict::unwanted;
+  for (auto found = first_membership(key); found != memberships_.end() && found->key == key; ++found) {
+    if (!found->takes(datagram)) continue;
+    Subscription& subscription = *found->subscription;
+    verdict = std::min(verdict, subscription.recutter ? take_foreign(subscription, leg, datagram, arrived)
+                                                      : take(subscription, leg, datagram, arrived));
+  }
+  return verdict;
+}
+
+[[gnu::always_inline]] inline Receiver::Verdict Receiver::take(Subscription& subscription, Leg leg,
+                                                               const wire::Datagram& datagram, LocalTime arrived) {
+  const auto opened = subscription.packetiser.open(datagram.payload);
+  const bool is_rival = datagram.source.address != subscription.sender[leg] && subscription.last_arrival[leg] &&
+                        arrived - *subscription.last_arrival[leg] < kSenderTimeout;
+  if (!opened || opened->ssrc != subscription.packetiser.ssrc() || is_rival) [[unlikely]] {
+    refuse(subscription, datagram.payload, arrived);
+    return opened ? Verdict::unwanted : Verdict::malformed;
+  }
+  subscription.sender[leg] = datagram.source.address;
   if (!clock_) {
-    subscription->last_arrival[leg] = arrived;
+    subscription.last_arrival[leg] = arrived;
     return Verdict::taken;
   }
-
-  const auto packet = subscription->packetiser.cadence().packet_at(opened->place, now_);
+  const auto packet = subscription.packetiser.cadence().packet_at(opened->place, now_);
   if (!packet) return Verdict::malformed;
-  offer(*subscription, leg, *packet, opened->content, arrived);
+  offer(subscription, leg, *packet, opened->content, arrived);
   return Verdict::taken;
 }
 
-// Two descriptions of one foreign stream share its group, as when a route is swapped to a corrected SDP.
-Receiver::Verdict Receiver::on_foreign(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
-  Verdict verdict = Verdict::malformed;
-  const std::uint64_t key = key_of(leg, datagram.destination);
-  auto found = std::ranges::lower_bound(memberships_, key, {}, &Membership::key);
-  for (; found != memberships_.end() && found->key == key; ++found) {
-    Subscription* subscription = found->subscription;
-    Recutter* recutter = subscription->recutter.get();
-    if (!recutter || !found->takes(datagram) || !recutter->is_sound(datagram.payload)) continue;
-    verdict = Verdict::taken;
-    if (!clock_) {
-      subscription->last_arrival[leg] = arrived;
-      continue;
-    }
-    for (const auto& [packet, content] : recutter->take(leg, datagram.payload, show_time_of(arrived))) {
-      offer(*subscription, leg, packet, content, arrived);
-    }
+void Receiver::refuse(Subscription& subscription, Bytes packet, LocalTime arrived) const {
+  if (!wire::parse_rtp(packet)) return;
+  subscription.last_refusal = arrived;
+  for (Playout& playout : subscription.playouts) playout.note_wrong_stream(now_);
+}
+
+Receiver::Verdict Receiver::take_foreign(Subscription& subscription, Leg leg, const wire::Datagram& datagram,
+                                         LocalTime arrived) {
+  if (!subscription.recutter->is_sound(datagram.payload)) return Verdict::malformed;
+  if (!clock_) {
+    subscription.last_arrival[leg] = arrived;
+    return Verdict::taken;
   }
-  return verdict;
+  for (const auto& [packet, content] : subscription.recutter->take(leg, datagram.payload, show_time_of(arrived))) {
+    offer(subscription, leg, packet, content, arrived);
+  }
+  return Verdict::taken;
 }
 
 // A stamp's noise can put an arrival after the turn that it caused.
@@ -137,24 +139,29 @@ inline ShowTime Receiver::show_time_of(LocalTime arrived) const {
   for (Playout& playout : subscription.playouts) playout.offer(copy);
 }
 
-Subscription* Receiver::subscription_for(Leg leg, const wire::Datagram& datagram) const {
-  const std::uint64_t key = key_of(leg, datagram.destination);
+std::vector<Receiver::Membership>::const_iterator Receiver::first_membership(std::uint64_t key) const {
   // A console's streams come in no order that a branch could learn, so this search has none. It may end one short.
   auto found = memberships_.begin();
   for (auto left = std::ssize(memberships_); left > 1; left -= left / 2)
     found += (found[left / 2].key < key) * (left / 2);
-  if (found != memberships_.end() && found->key < key) ++found;
-  for (; found != memberships_.end() && found->key == key; ++found) {
-    if (found->takes(datagram)) return found->subscription;
-  }
-  return nullptr;
+  return found != memberships_.end() && found->key < key ? found + 1 : found;
+}
+
+/// The newest, while two descriptions of the stream are joined.
+const Subscription* Receiver::subscription_to(StreamId stream) const {
+  const auto found = std::find_if(subscriptions_.rbegin(), subscriptions_.rend(),
+                                  [&](const auto& subscription) { return subscription->stream.id == stream; });
+  return found == subscriptions_.rend() ? nullptr : found->get();
 }
 
 std::optional<LocalTime> Receiver::last_arrival(StreamId stream, Leg leg) const {
-  for (const auto& subscription : subscriptions_) {
-    if (subscription->stream.id == stream) return subscription->last_arrival[leg];
-  }
-  return std::nullopt;
+  const Subscription* subscription = subscription_to(stream);
+  return subscription ? subscription->last_arrival[leg] : std::nullopt;
+}
+
+std::optional<LocalTime> Receiver::last_refusal(StreamId stream) const {
+  const Subscription* subscription = subscription_to(stream);
+  return subscription ? subscription->last_refusal : std::nullopt;
 }
 
 // ---- Reports
@@ -220,6 +227,28 @@ SampleTime Receiver::patch(std::span<const Route> routes, SampleTime from) {
   return last_patch_;
 }
 
+void Receiver::set_latency(Duration latency) {
+  if (std::exchange(latency_, latency) == latency) return;
+  std::vector<Route> routes;
+  for (const auto& subscription : subscriptions_) {
+    if (subscription->recutter) subscription->recutter = std::make_unique<Recutter>(subscription->stream, latency);
+    for (const Playout& playout : subscription->playouts) {
+      if (!playout.stopped()) routes.push_back(playout.asked());
+    }
+  }
+  patch(routes);
+}
+
+void Receiver::leave_all() {
+  for (const auto& subscription : std::exchange(subscriptions_, {})) {
+    for (Playout& playout : subscription->playouts) {
+      if (playout.begun() && !playout.stopped()) playout.stop(sample_at(now_));
+    }
+    actions_.leave(subscription->stream);
+  }
+  index_memberships();
+}
+
 void Receiver::begin_regardless(const Route& route) {
   for (const auto& subscription : subscriptions_) {
     for (Playout& playout : subscription->playouts) {
@@ -229,6 +258,24 @@ void Receiver::begin_regardless(const Route& route) {
 }
 
 bool Receiver::patched() const { return !retiring_ && now_ >= time_of(last_patch_); }
+
+bool Receiver::is_among(std::span<const Route> routes, const Playout& playout) const {
+  return playout.latency() == latency_ && std::ranges::count(routes, playout.asked()) > 0;
+}
+
+bool Receiver::plays(const Subscription& subscription, const Route& route) const {
+  return std::ranges::any_of(subscription.playouts, [&](const Playout& playout) {
+    return !playout.stopped() && is_among({&route, 1}, playout);
+  });
+}
+
+bool Receiver::is_changed_by(const Subscription& subscription, std::span<const Route> routes) const {
+  const auto added = [&](const Route& route) {
+    return route.stream == subscription.stream && !plays(subscription, route);
+  };
+  const auto removed = [&](const Playout& playout) { return !playout.stopped() && !is_among(routes, playout); };
+  return std::ranges::any_of(routes, added) || std::ranges::any_of(subscription.playouts, removed);
+}
 
 SampleTime Receiver::earliest_patch(std::span<const Route> routes, SampleTime from) const {
   SampleTime earliest = sample_at(now_) + 1;
@@ -245,14 +292,14 @@ void Receiver::remove_all_but(std::span<const Route> routes, SampleTime from) {
   for (const auto& subscription : subscriptions_) {
     // A route that still waits for its stream is owed until `from`, and its first packets may be on their way.
     for (Playout& playout : subscription->playouts) {
-      if (!clock_ || playout.begun() || among(routes, playout.asked())) continue;
+      if (!clock_ || playout.begun() || is_among(routes, playout)) continue;
       if (playout.earliest() < from) stop_waiting(playout);
     }
     std::erase_if(subscription->playouts,
-                  [&](const Playout& playout) { return !playout.begun() && !among(routes, playout.asked()); });
+                  [&](const Playout& playout) { return !playout.begun() && !is_among(routes, playout); });
     for (Playout& playout : subscription->playouts) {
       const Route& route = playout.route();
-      if (playout.stopped() || among(routes, playout.asked())) continue;
+      if (playout.stopped() || is_among(routes, playout)) continue;
       std::ranges::fill(std::span(silent_from_).subspan(route.output, route.channels), playout.stop(from));
       retiring_ = true;
     }

@@ -29,6 +29,12 @@ class Receiver {
   /// A route whose stream was not prepared begins with the first packet to arrive. Before show time, `from` is ignored.
   SampleTime patch(std::span<const Route> routes, SampleTime from = {});
 
+  /// Moves every route to another latency, from the first stamp that is possible.
+  void set_latency(Duration latency);
+
+  /// Stops every route at once, and leaves every group.
+  void leave_all();
+
   /// Begins a waiting route on the stamp that it was patched for, even without its stream, so that any wait is a gap.
   void begin_regardless(const Route& route);
 
@@ -38,6 +44,8 @@ class Receiver {
 
   /// When a packet of `stream` last arrived on `leg`, sound and in time.
   std::optional<LocalTime> last_arrival(StreamId stream, Leg leg) const;
+  /// When a packet to the group of `stream` last proved to be of another stream, format or sender.
+  std::optional<LocalTime> last_refusal(StreamId stream) const;
 
   /// Tells the time of this turn. Until the first call there is no show time, and nothing plays.
   void set_clock(const Timeline& clock, LocalTime now);
@@ -67,14 +75,20 @@ class Receiver {
     }
   };
 
-  Verdict on_foreign(Leg leg, const wire::Datagram& datagram, LocalTime arrived);
+  Verdict take(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived);
+  Verdict take_foreign(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived);
+  void refuse(Subscription& subscription, Bytes packet, LocalTime arrived) const;
   void prefetch_routes();
   ShowTime show_time_of(LocalTime arrived) const;
   void offer(Subscription& subscription, Leg leg, PacketNumber packet, Bytes content, LocalTime arrived);
   Subscription& subscribe(const Stream& stream);
-  Subscription* subscription_for(Leg leg, const wire::Datagram& datagram) const;
+  std::vector<Membership>::const_iterator first_membership(std::uint64_t key) const;
+  const Subscription* subscription_to(StreamId stream) const;
   void index_memberships();
   void leave_unused();
+  bool is_among(std::span<const Route> routes, const Playout& playout) const;
+  bool plays(const Subscription& subscription, const Route& route) const;
+  bool is_changed_by(const Subscription& subscription, std::span<const Route> routes) const;
   SampleTime earliest_patch(std::span<const Route> routes, SampleTime from) const;
   void remove_all_but(std::span<const Route> routes, SampleTime from);
   void add(const Route& route, SampleTime from);

@@ -31,10 +31,11 @@ struct Route {
 using PacketNumber = std::int64_t;
 
 enum class GapCause : std::uint8_t {
-  lost,     ///< no copy had come by the deadline
-  late,     ///< a copy came, but after the deadline
-  overrun,  ///< a copy came in time, but this device handed it over late
-  muted,    ///< a copy came in time, but this device was unlocked and is set to mute
+  lost,          ///< no copy had come by the deadline
+  late,          ///< a copy came, but after the deadline
+  overrun,       ///< a copy came in time, but this device handed it over late
+  muted,         ///< a copy came in time, but this device was unlocked and is set to mute
+  wrong_stream,  ///< packets came to the stream's group, but of another stream, format or sender
 };
 
 /// A running receiver reports each gap within this long of its deadline. It waits a little, to tell late from lost.

@@ -65,6 +65,8 @@ struct Stream {
   Format format;
   PerLeg<Flow> flows;
   std::optional<Dialect> dialect{};  ///< of a foreign stream
+  Uid uid = 0;                       ///< of one of the show's own streams
+  Uid sender = 0;                    ///< and of the device that sends it
 
   bool has_two_legs() const { return flows.red.exists() && flows.blue.exists() && flows.red != flows.blue; }
   bool operator==(const Stream&) const = default;

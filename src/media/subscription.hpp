@@ -21,8 +21,10 @@ struct Subscription {
   Packetiser packetiser;
   std::vector<Playout> playouts;
   PerLeg<std::optional<LocalTime>> last_arrival;
+  PerLeg<wire::Ipv4> sender;           ///< of the last packet that was taken
   std::optional<PacketNumber> newest;  ///< content is not kept, so no route can begin or end at or before this
   bool prepared = false;
+  std::optional<LocalTime> last_refusal;  ///< of a packet that proved to be of another stream, format or sender
   Stream stream;
 };
 

@@ -53,8 +53,9 @@ void Cable::record(const Frame& frame, evidence::Harm harm, Duration delay) {
   const auto datagram = wire::peek_udp(frame.outline());
   if (!frame.is_media() || !datagram) return;
   for (const Leg leg : kLegs) {
-    const StreamId stream = datagram->destination.address.bits - show::flow_of(0, 0, leg).group.address.bits;
-    if (stream >= backplane_.sources.count()) continue;
+    const auto known = backplane_.sources.stream_in(show::number_of(datagram->destination.address, leg));
+    if (!known) continue;
+    const StreamId stream = *known;
     if (const auto packet = media::Packetiser({stream, backplane_.sources.format(stream)}).open(datagram->payload)) {
       backplane_.witness.write(evidence::Harmed{port_, harm, stream, packet->place.timestamp,
                                                 static_cast<std::uint16_t>(packet->place.position), delay});

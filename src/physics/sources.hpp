@@ -1,12 +1,14 @@
 // What every stream of a show carries.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <vector>
 
 #include "base/result.hpp"
 #include "media/cadence.hpp"
 #include "physics/source.hpp"
+#include "show/addresses.hpp"
 #include "show/show.hpp"
 
 namespace corvane::physics {
@@ -20,6 +22,12 @@ class Sources {
   std::size_t count() const { return kind_of_.size(); }
   const media::Format& format(StreamId stream) const { return kind(stream).format; }
   const media::Cadence& cadence(StreamId stream) const { return kind(stream).cadence; }
+
+  /// The stream whose groups have that number, if any.
+  std::optional<StreamId> stream_in(show::GroupNumber group) const {
+    const auto found = by_group_.find(group);
+    return found == by_group_.end() ? std::nullopt : std::optional(found->second);
+  }
 
   void render(StreamId stream, media::PacketNumber packet, media::SampleTime stamp, MutableBytes content) const {
     kind(stream).source->render(stream, packet, stamp, content);
@@ -39,6 +47,7 @@ class Sources {
 
   std::vector<Kind> kinds_;
   std::vector<std::uint32_t> kind_of_;  ///< by StreamId
+  boost::unordered_flat_map<show::GroupNumber, StreamId> by_group_;
 };
 
 }  // namespace corvane::physics

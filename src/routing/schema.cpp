@@ -16,7 +16,7 @@ CORVANE_FIELDS(media::VideoFormat, width, height, rate_numerator, rate_denominat
 CORVANE_CHOICES(media::Format, audio, video);
 CORVANE_FIELDS(media::Flow, source, group);
 CORVANE_FIELDS(media::Dialect, payload_type, bits, clock_offset);
-CORVANE_FIELDS(media::Stream, id, format, flows, dialect);
+CORVANE_FIELDS(media::Stream, id, format, flows, dialect, uid, sender);
 CORVANE_FIELDS(Source, name, stream);
 
 // ---- Tables

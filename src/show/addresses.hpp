@@ -1,23 +1,28 @@
-// The addresses that follow from a node's or a stream's place in the show.
+// The addresses of nodes and streams.
 #pragma once
 
 #include "base/ids.hpp"
 #include "media/stream.hpp"
-#include "timing/status.hpp"
 #include "wire/datagram.hpp"
 
 namespace corvane::show {
 
-/// 10.1.0.1 and up on red, 10.2.0.1 and up on blue.
+/// What a modelled plant gives its nodes' interfaces: 10.1.0.1 and up on red, 10.2.0.1 and up on blue.
 constexpr wire::Ipv4 address_of(NodeId node, Leg leg) {
   return {wire::Ipv4::of(10, leg == Leg::red ? 1 : 2, 0, 1).bits + node};
 }
 
-/// 239.1.0.1 and up on red, 239.2.0.1 and up on blue.
-constexpr media::Flow flow_of(StreamId stream, NodeId sender, Leg leg) {
-  return {address_of(sender, leg), {{wire::Ipv4::of(239, leg == Leg::red ? 1 : 2, 0, 1).bits + stream}, 5004}};
+/// Numbers a stream's two groups, from 239.1.0.1 on red and from 239.2.0.1 on blue.
+using GroupNumber = std::uint32_t;
+inline constexpr GroupNumber kGroups = 0xfffe;
+
+constexpr media::Flow flow_of(GroupNumber group, NodeId sender, Leg leg) {
+  return {address_of(sender, leg), {{wire::Ipv4::of(239, leg == Leg::red ? 1 : 2, 0, 1).bits + group}, 5004}};
 }
 
-constexpr timing::ClockIdentity identity_of(NodeId node) { return 0x02'00'00'ff'fe'00'00'01 + node; }
+/// kGroups or more, if `group` is not one that a show uses on that leg.
+constexpr GroupNumber number_of(wire::Ipv4 group, Leg leg) {
+  return group.bits - flow_of(0, 0, leg).group.address.bits;
+}
 
 }  // namespace corvane::show

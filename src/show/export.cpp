@@ -6,9 +6,12 @@
 #include <sstream>
 
 #include "media/description.hpp"
+#include "show/identity.hpp"
+#include "show/revise.hpp"
 #include "show/tree.hpp"
 #include "show/units.hpp"
 #include "show/words.hpp"
+#include "wire/address_text.hpp"
 
 namespace corvane::show {
 namespace {
@@ -32,6 +35,13 @@ class Listing {
                                     toml::format_flags::allow_unicode_strings);
     }
     text_ << '\n';
+  }
+
+  /// `id` is left out where the names give it.
+  void put_identity(const std::string& name, const std::string& was, Uid uid, Uid scope) {
+    put("name", name);
+    if (!was.empty()) put("was", was);
+    if (uid != uid_from(was.empty() ? name : was, scope)) text_ << fmt::format("id = {:#010x}\n", uid);
   }
 
   void put_lines(std::string_view key, std::string lines) {
@@ -59,7 +69,7 @@ void list_cabling(Listing& out, const Show& show, NodeId id) {
 void list_node(Listing& out, const Show& show, NodeId id) {
   const Node& node = show.nodes[id];
   out.block(word_for(node.role, kRoleWords));
-  out.put("name", node.name);
+  out.put_identity(node.name, node.was, node.uid, show.uid);
   if (node.role == Role::device) out.put("kind", word_for(node.kind, kKindWords));
   if (!node.zone.empty()) out.put("zone", node.zone);
   list_cabling(out, show, id);
@@ -94,7 +104,8 @@ void list_link(Listing& out, const Link& link) {
 
 void list_stream(Listing& out, const Show& show, const Stream& stream) {
   out.block("stream");
-  out.put("name", stream.name);
+  out.put_identity(stream.name, stream.was, stream.media.uid, show.uid);
+  if (!has_natural_group(stream)) out.put("group", wire::dotted(stream.media.flows.red.group.address));
   out.put("from", show.nodes[stream.sender].name);
   if (const auto* audio = std::get_if<media::AudioFormat>(&stream.media.format)) {
     out.put("channels", audio->channels);
@@ -122,9 +133,10 @@ void list_route(Listing& out, const Show& show, const Route& route, const std::s
 
 }  // namespace
 
-std::string to_toml(const Show& show) {
+std::string to_toml(const Show& revised) {
+  const Show show = without_removed(revised);
   Listing out;
-  out.put("name", show.name);
+  out.put_identity(show.name, show.was, show.uid, 0);
   if (!show.key.empty()) out.put("key", show.key);
   out.put("start", show.start);
   out.put("latency", show.latency);

@@ -21,6 +21,7 @@ struct LoadOptions {
   std::optional<std::size_t> sites;  ///< from --sites: only the first so many
   bool narrow = false;               ///< from --narrow: see narrow.hpp
   std::optional<Duration> grace;     ///< from --grace-ms
+  bool any_address = false;          ///< for real interfaces: see Show::any_address
 };
 
 Result<Show> load_show(const std::filesystem::path& file, const LoadOptions& options = {});

@@ -43,6 +43,9 @@ struct Node {
   timing::SwitchKind ptp = timing::SwitchKind::boundary;
   bool timing_priority = true;  ///< of a switch. Without it, PTP waits in the lowest class
   bool refuse_clock = false;    ///< of a wall socket: its switch serves time there, and takes none
+  Uid uid = 0;
+  std::string was;       ///< the name before its last rename, if any
+  bool removed = false;  ///< by an edit of the show. It keeps its position and its uid, so that nothing else gets them
 
   bool forwards_ptp() const { return ptp != timing::SwitchKind::boundary; }
   bool votes() const { return role == Role::device && voter; }
@@ -69,6 +72,7 @@ struct Link {
   Duration asymmetry{};                     ///< how much longer down takes than up
   Duration calibration{};                   ///< how much of that the clocks have been told
   bool tunnelled = false;  ///< its stamps are taken either side of a real path between machines, of unknown asymmetry
+  bool removed = false;
 
   const LinkEnd& from(Direction direction) const { return direction == Direction::down ? upper : lower; }
   const LinkEnd& to(Direction direction) const { return direction == Direction::down ? lower : upper; }
@@ -79,6 +83,8 @@ struct Stream {
   NodeId sender = 0;
   media::Stream media;
   std::filesystem::path wav;  ///< looped; empty for the test signal
+  std::string was;
+  bool removed = false;
 };
 
 struct Route {
@@ -106,6 +112,9 @@ struct Show {
   std::vector<Stream> streams;
   std::vector<Route> routes;
   std::vector<ForeignRoute> foreign_routes;
+  Uid uid = 0;
+  std::string was;
+  bool any_address = false;  ///< each node has whatever address its interface has, and not address_of() its position
 
   std::vector<Route> all_routes() const {
     std::vector<Route> all = routes;

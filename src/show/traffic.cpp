@@ -54,6 +54,7 @@ std::vector<LinkLoad> link_loads(const Show& show, std::span<const Route> routes
   std::vector<LinkLoad> loads(show.links.size());
   std::vector<const Stream*> last_counted(2 * show.links.size());
   for (const Stream& stream : show.streams) {
+    if (stream.removed) continue;
     const Load load = load_of(stream.media);
     const auto count = [&](Hop hop) {
       const Stream*& last = last_counted[2 * hop.link + static_cast<std::size_t>(hop.direction)];

@@ -18,7 +18,7 @@ std::vector<LinkId> links_to_root(const Show& show, NodeId node, Leg network) {
 
 template <class Named>
 std::optional<std::uint32_t> position_of(const std::vector<Named>& list, std::string_view name) {
-  const auto found = std::ranges::find(list, name, &Named::name);
+  const auto found = std::ranges::find_if(list, [&](const Named& each) { return each.name == name && !each.removed; });
   if (found == list.end()) return std::nullopt;
   return static_cast<std::uint32_t>(found - list.begin());
 }
@@ -29,7 +29,8 @@ std::optional<LinkId> uplink_of(const Show& show, NodeId node, Leg network) {
   const Node& below = show.nodes[node];
   if (below.role != Role::network_switch) return below.ports[port_of(network)];
   if (below.network != network || below.ports.empty()) return std::nullopt;
-  if (show.links[below.ports.front()].lower.node != node) return std::nullopt;
+  const Link& first = show.links[below.ports.front()];
+  if (first.lower.node != node || (first.removed && !below.removed)) return std::nullopt;
   return below.ports.front();
 }
 

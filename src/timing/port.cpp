@@ -129,6 +129,8 @@ bool Port::decide_state(LocalTime now) {
 /// Figures 27 and 28: by leader first, then by topology.
 bool Port::precedes(const Claim& one, ClockIdentity one_clock, const Claim& other, ClockIdentity other_clock) const {
   if (one.reign.id != other.reign.id) return outranks(one.reign, other.reign, settings_.profile.election);
+  const Tie tie = settings_.ports[id_].tie;
+  if (one.cost == other.cost && tie != Tie::by_identity) return tie == Tie::follow;
   return std::pair(one.cost, one_clock) < std::pair(other.cost, other_clock);
 }
 

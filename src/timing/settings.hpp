@@ -53,6 +53,10 @@ struct Cabling {
   Duration round_trip{};
 };
 
+/// Which end of a link serves when neither has the better claim. Between switches it is the one nearer the root, so
+/// that a cold plant measures its links in the direction in which time will come.
+enum class Tie : std::uint8_t { by_identity, serve, follow };
+
 struct PortSettings {
   /// How much longer a frame is known to take on its way in than on its way out.
   Duration calibration{};
@@ -63,6 +67,7 @@ struct PortSettings {
 
   /// To the clocks whose first round trip cannot be taken on trust.
   std::vector<Cabling> cabling;
+  Tie tie = Tie::by_identity;
 };
 
 /// As many as one datagram can name, beside the longest path trace.

@@ -4,8 +4,8 @@
 #include <tuple>
 
 #include "base/overloaded.hpp"
+#include "evidence/clock_number.hpp"
 #include "physics/draws.hpp"
-#include "show/addresses.hpp"
 #include "worlds/door.hpp"
 
 namespace corvane::worlds {
@@ -77,7 +77,7 @@ std::vector<Following> Conductor::followings() const {
   for (NodeId node = 0; node < nodes_.size(); ++node) {
     if (show_.nodes[node].role != show::Role::grandmaster) continue;
     const auto follows = [&](const NodeState& state) {
-      return state.power && state.freezes.empty() && state.status.grandmaster == show::identity_of(node);
+      return state.power && state.freezes.empty() && state.status.grandmaster == evidence::clock_number(node);
     };
     all.push_back({node, static_cast<std::uint32_t>(std::ranges::count_if(nodes_, follows)), follows(nodes_[node])});
   }

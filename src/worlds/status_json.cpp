@@ -2,14 +2,17 @@
 
 #include <fmt/core.h>
 
-#include "show/addresses.hpp"
+#include "evidence/clock_number.hpp"
+#include "show/identity.hpp"
 
 namespace corvane::worlds {
 namespace {
 
 Json grandmaster_named(const show::Show& show, timing::ClockIdentity identity) {
   if (identity == 0) return nullptr;
-  const timing::ClockIdentity node = identity - show::identity_of(0);
+  // A controller hears the identity itself, and the rig's launcher reads it in the evidence.
+  timing::ClockIdentity node = identity - evidence::clock_number(0);
+  if (node >= show.nodes.size()) node = show::node_with_clock(show, identity).value_or(show.nodes.size());
   return node < show.nodes.size() ? show.nodes[node].name : fmt::format("{:016x}", identity);
 }
 

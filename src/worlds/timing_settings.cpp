@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "routing/courier.hpp"
-#include "show/addresses.hpp"
+#include "show/identity.hpp"
 
 namespace corvane::worlds {
 namespace {
@@ -41,7 +41,7 @@ void explore(const show::Show& show, NodeId node, LinkId came_by, int depth, Dur
   round_trip += declared_round_trip(show.links[came_by]) + show.timing.uncalibrated;
   if (!show.nodes[node].forwards_ptp()) {
     // Two clocks with a switch between them may first meet in mid-show, under a delay that came long before.
-    if (depth > 1 || show.surveyed) port.cabling.push_back({show::identity_of(node), round_trip});
+    if (depth > 1 || show.surveyed) port.cabling.push_back({show::identity_of(show.nodes[node]), round_trip});
     return;
   }
   port.switches_between = std::max(port.switches_between, depth);
@@ -56,6 +56,10 @@ timing::PortSettings port_settings(const show::Show& show, NodeId node, LinkId l
   explore(show, far_end(show.links[link], node), link, 1, 0ns, port);
   // Through a switch, the two ends have different cables. A transparent one corrects for both itself.
   if (port.switches_between == 0) port.calibration = inward_calibration(show.links[link], node);
+  const NodeId lower = show.links[link].lower.node;
+  if (port.switches_between == 0 && show.nodes[lower].role == show::Role::network_switch) {
+    port.tie = lower == node ? timing::Tie::follow : timing::Tie::serve;
+  }
   return port;
 }
 
@@ -63,7 +67,7 @@ timing::PortSettings port_settings(const show::Show& show, NodeId node, LinkId l
 
 timing::Settings timing_settings(const show::Show& show, NodeId node) {
   const show::Node& self = show.nodes[node];
-  timing::Settings settings{.identity = show::identity_of(node),
+  timing::Settings settings{.identity = show::identity_of(show.nodes[node]),
                             .role = clock_role(self.role),
                             .priority1 = self.priority1,
                             .priority2 = self.priority2,

@@ -20,7 +20,7 @@ device = [
   { name = "amp", kind = "amplifier", switch = "core", outputs = 8 },
 ]
 """
-MUSIC = 'name = "music", wav = "music.wav"'
+MUSIC = 'name = "music", group = "239.1.0.1", wav = "music.wav"'
 
 
 def sdp_by_hand(media, rtpmap, *groups, more=""):

@@ -13,7 +13,7 @@ from product import CORVANE, as_file, corvane, rehearse
 
 SHOW = GEAR + """
 wall = [{ name = "guest", switch = "core" }]
-stream = [{ name = "music", from = "box" }]
+stream = [{ name = "music", from = "box", group = "239.1.0.1" }]
 
 [[route]]
 stream = "music"

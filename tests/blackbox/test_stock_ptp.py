@@ -27,16 +27,16 @@ key = "so that all our PTP is signed"
 latency = "100ms"
 election = "{election}"
 ptp_domain = {domain}
-switch = [{{ name = "core" }}]
-grandmaster = [{{ name = "gm", switch = "core" }}]
-device = [{{ name = "amp", kind = "amplifier", switch = "core", outputs = 2 }}]
+switch = [{{ name = "core-red", network = "red", id = 1 }}, {{ name = "core-blue", network = "blue" }}]
+grandmaster = [{{ name = "gm", id = 3, switch = "core-*" }}]
+device = [{{ name = "amp", kind = "amplifier", switch = "core-*", outputs = 2 }}]
 """
 WALLS = """wall = [
-  { name = ["ptp4l", "ptpd", "welcome"], switch = "core" },
-  { name = "refused", switch = "core", refuse_clock = true },
+  { name = ["ptp4l", "ptpd", "welcome"], switch = "core-*" },
+  { name = "refused", switch = "core-*", refuse_clock = true },
 ]"""
 GM, AMP = 3, 4  # the last bytes of their addresses
-OURS, LOWER, HIGHER = "020000fffe000003", "010000fffe000001", "030000fffe000001"
+OURS, LOWER, HIGHER = "020200fffe000003", "010000fffe000001", "030000fffe000001"
 TAI_MINUS_UTC = 37
 
 # Each field of IEEE 1588's comparison, in its order, with values better and worse than our grandmaster's.
@@ -146,7 +146,7 @@ def test_both_choose_it_through_our_boundary_clock_whatever_a_guest_claims(halls
 
     for plant, ptp4l, ptpd in plants:
         await_followers(ptp4l, ptpd, OURS)
-        assert re.search(r"parentPortIdentity +020000.fffe.000001-", ptp4l.ask("PARENT_DATA_SET")), "the red switch"
+        assert re.search(r"parentPortIdentity +020100.fffe.000001-", ptp4l.ask("PARENT_DATA_SET")), "the red switch"
         assert np.median(ptp4l_offsets(ptp4l)) == pytest.approx(np.median(ptpd_offsets(ptpd)), abs=5e-3)
     for plant, _, _ in plants:
         plant.end_the_night(plant.log.with_name("out"))

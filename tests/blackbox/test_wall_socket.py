@@ -21,7 +21,7 @@ device = [
   { name = "amp", kind = "amplifier", switch = "core", outputs = 2 },
 ]
 wall = [{ name = ["guest", "tap"], switch = ["foyer", "stage"] }]
-stream = [{ name = ["music", "private"], from = "box" }]
+stream = [{ name = "music", from = "box" }, { name = "private", from = "box", group = "239.1.0.2" }]
 route = [{ stream = "music", to = "amp" }]
 """
 

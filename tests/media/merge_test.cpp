@@ -120,13 +120,12 @@ TEST(Merge, ResumesOnTheFirstPacketAfterAnOutageOfAnyLength) {
   }
 }
 
-TEST(Merge, ASenderMayRestartWithNewSequenceNumbersAndANewSource) {
+TEST(Merge, ASenderMayRestartWithNewSequenceNumbers) {
   ReceiverBench bench;
   bench.arrive_on_both(0, 10);
   for (std::int64_t n = 30; n < 40; ++n) {
     auto bytes = ReceiverBench::bytes_of(bench.route.stream, bench.origin + n);
     store_be(&bytes[2], static_cast<std::uint16_t>(bench.origin + n - 30));
-    store_be<std::uint32_t>(&bytes[8], 0xfeed);
     bench.deliver(bench.sent(n), Leg::red, bench.route.stream, bytes);
   }
   bench.finish(40);
@@ -187,6 +186,40 @@ TEST(Merge, AMalformedCopyLeavesItsSlotToTheOtherLeg) {
   bench.finish(1);
   EXPECT_THAT(bench.verdicts, testing::Contains(Receiver::Verdict::malformed));
   EXPECT_THAT(bench.played(), ElementsAre(0));
+}
+
+TEST(Merge, PlaysNothingOfAnotherStreamSenderOrFormatAndSaysWhy) {
+  const Stream right = stream_of(0);
+  std::vector<Stream> wrong(3, right);
+  wrong[0].uid += 1;
+  wrong[1].sender += 1;
+  wrong[2].format = AudioFormat{4, 24};  // packets of the same size
+  for (const Stream& stream : wrong) {
+    ReceiverBench bench;
+    const std::int64_t to_a_packet = 48 / std::get<AudioFormat>(stream.format).samples_per_packet;
+    for (std::int64_t n = 0; n < 10; ++n) {
+      bench.deliver(bench.sent(n), Leg::red, right, ReceiverBench::bytes_of(stream, (bench.origin + n) * to_a_packet));
+    }
+    bench.finish(10);
+    EXPECT_THAT(bench.played(), IsEmpty());
+    EXPECT_THAT(bench.missed(), ElementsAre(Missed{0, 10, GapCause::wrong_stream}));
+  }
+}
+
+TEST(Merge, AStreamFromAnyAddressKeepsItsSenderUntilThatFallsSilent) {
+  ReceiverBench bench;
+  const Stream first = bench.route.stream;
+  Stream second = first;
+  second.flows.red.source.bits += 1;
+  bench.route.stream.flows.red.source = {};
+  bench.receiver.patch({&bench.route, 1}, bench.cadence.stamp(bench.origin));
+  for (std::int64_t n = 0; n < 200; ++n) {
+    const auto bytes = ReceiverBench::bytes_of(first, bench.origin + n);
+    if (n < 10) bench.deliver(bench.sent(n) + kTransit, Leg::red, first, bytes);
+    if (n > 0) bench.deliver(bench.sent(n), Leg::red, second, bytes);
+  }
+  bench.finish(200);
+  EXPECT_THAT(bench.missed(), ElementsAre(Missed{10, 100, GapCause::wrong_stream}));
 }
 
 TEST(Merge, IgnoresAnotherSenderOnTheSameGroup) {

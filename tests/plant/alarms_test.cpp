@@ -3,7 +3,7 @@
 
 #include "alarms/monitor.hpp"
 #include "plant/rehearsal.hpp"
-#include "show/addresses.hpp"
+#include "show/identity.hpp"
 #include "show/tree.hpp"
 
 namespace corvane::test {
@@ -119,7 +119,7 @@ TEST(Alarms, AnUnlockedReceiverFailsTheShowAtOnceThoughItsAlarmWaitsToBeSure) {
     survey.notices.push_back({node, {0s, 0s}});
     routing::Bulletin& bulletin = survey.notices.back().bulletin;
     bulletin.clock = {.state = timing::LockState::locked,
-                      .grandmaster = show::identity_of(*find_node(show, "gm-main"))};
+                      .grandmaster = show::identity_of(show.nodes[*find_node(show, "gm-main")])};
     bulletin.ports.assign(show.nodes[node].ports.size(), {true, true});
   }
   alarms::Monitor monitor(show, *find_node(show, "controller"));

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/overloaded.hpp"
-#include "show/addresses.hpp"
+#include "evidence/clock_number.hpp"
 #include "show/load.hpp"
 #include "show/tree.hpp"
 
@@ -34,7 +34,7 @@ class ConductorTest : public testing::Test, private Plant, private evidence::Sin
   }
 
   void follow(const char* node, const char* leader) {
-    conductor_.observe(*find_node(show_, node), {.grandmaster = show::identity_of(*find_node(show_, leader))});
+    conductor_.observe(*find_node(show_, node), {.grandmaster = evidence::clock_number(*find_node(show_, leader))});
   }
 
   show::Show show_ = show::parse_show(R"(

@@ -2,6 +2,8 @@
 
 #include <cctype>
 
+#include "show/identity.hpp"
+
 namespace corvane::show::file {
 namespace {
 
@@ -9,6 +11,21 @@ namespace {
 bool is_plain(std::string_view name) {
   const auto plain = [](unsigned char letter) { return std::isalnum(letter) || letter == '-' || letter == '_'; };
   return !name.empty() && name.size() <= kLongestName && name.front() != '-' && std::ranges::all_of(name, plain);
+}
+
+std::vector<std::string> names_in(const Value& given, Table& block) {
+  std::vector<std::string> names = given.names();
+  if (const auto count = block.find("count")) {
+    const std::int64_t each = count->integer(1, static_cast<std::int64_t>(kMostNames / names.size()));
+    for (const std::string& stem : std::exchange(names, {})) {
+      for (std::int64_t n = 1; n <= each; ++n) names.push_back(fmt::format("{}-{}", stem, n));
+    }
+  }
+  for (const std::string& name : names) {
+    if (is_plain(name)) continue;
+    given.reject("\"{}\" cannot be a name; use up to {} letters, digits, - and _", name, kLongestName);
+  }
+  return names;
 }
 
 }  // namespace
@@ -45,20 +62,25 @@ std::vector<std::uint32_t> Directory::select(const Value& names) const {
   return ids;
 }
 
-std::vector<std::string> names_defined(Table& block) {
-  const Value given = block.need("name");
-  std::vector<std::string> names = given.names();
-  if (const auto count = block.find("count")) {
-    const std::int64_t each = count->integer(1, static_cast<std::int64_t>(kMostNames / names.size()));
-    for (const std::string& stem : std::exchange(names, {})) {
-      for (std::int64_t n = 1; n <= each; ++n) names.push_back(fmt::format("{}-{}", stem, n));
-    }
-  }
-  for (const std::string& name : names) {
-    if (is_plain(name)) continue;
-    given.reject("\"{}\" cannot be a name; use up to {} letters, digits, - and _", name, kLongestName);
+std::vector<std::string> names_defined(Table& block) { return names_in(block.need("name"), block); }
+
+std::vector<std::string> former_names(Table& block, std::size_t count) {
+  const auto given = block.find("was");
+  if (!given) return std::vector<std::string>(count);
+  std::vector<std::string> names = names_in(*given, block);
+  if (names.size() != count) {
+    given->reject("`was` gives {} names, and `name` gives {}; give the renamed ones a block of their own", names.size(),
+                  count);
   }
   return names;
+}
+
+Uid read_uid(Table& block, std::unordered_set<Uid>& taken) {
+  const auto given = block.find("id");
+  if (!given) return 0;
+  const auto uid = static_cast<Uid>(given->integer(kLeastUid, kGreatestUid));
+  if (!taken.insert(uid).second) given->reject("something else has this id; leave `id` out, and it gets a new one");
+  return uid;
 }
 
 }  // namespace corvane::show::file

@@ -4,8 +4,10 @@
 #include <cstdint>
 #include <string>
 #include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
+#include "base/ids.hpp"
 #include "show/file/table.hpp"
 
 namespace corvane::show::file {
@@ -47,6 +49,12 @@ class Directory {
 
 /// The names that a block defines, from its `name` and `count`.
 std::vector<std::string> names_defined(Table& block);
+
+/// From its `was`, what each of the `count` things that a block defines used to be called. Empty names without one.
+std::vector<std::string> former_names(Table& block, std::size_t count);
+
+/// From its `id`, or zero. It must be none of `taken`, to which it is added.
+Uid read_uid(Table& block, std::unordered_set<Uid>& taken);
 
 /// Shares `members` out over `over` in order and as evenly as can be, and gives the one that falls to `member`.
 template <class T>

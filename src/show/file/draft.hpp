@@ -15,6 +15,8 @@ struct Draft {
   Show show;
   Directory devices{"device"};
   Directory streams{"stream"};
+  std::unordered_set<Uid> node_uids;  ///< that the file gives
+  std::unordered_set<Uid> stream_uids;
   std::vector<Place> link_places;  ///< by LinkId: where its settings were last touched
 };
 

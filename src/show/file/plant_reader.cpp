@@ -70,6 +70,7 @@ class PlantReader {
   void read_block(const Part& part, Role role, Table& block) {
     const bool is_switch = role == Role::network_switch;
     const std::vector<std::string> names = names_defined(block);
+    const std::vector<std::string> former = former_names(block, names.size());
     std::optional<Leg> only;
     if (is_switch) block.read("network", only, kLegWords);
     std::vector<std::string> zones{""};
@@ -89,6 +90,8 @@ class PlantReader {
     for (std::size_t member = 0; member < names.size(); ++member) {
       Defaults settings = read_member(part, role, block, member);
       settings.node.name = names[member];
+      settings.node.was = former[member];
+      if (groups.size() == 1 || !is_switch) settings.node.uid = read_uid(block, draft_.node_uids);
       settings.node.zone = dealt(zones, member, names.size());
       is_switch ? add_switches(settings, groups, block) : add_host(settings, groups, block);
     }
@@ -111,6 +114,7 @@ class PlantReader {
       Node node = settings.node;
       node.network = group.network;
       if (groups.size() > 1) node.name += fmt::format("-{}", name(group.network));
+      if (groups.size() > 1 && !node.was.empty()) node.was += fmt::format("-{}", name(group.network));
       if (node.name.size() > kLongestName)
         place.reject("\"{}\" is too long; use up to {} letters", node.name, kLongestName);
       const NodeId id = add_node(node, place);

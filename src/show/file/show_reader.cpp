@@ -2,6 +2,7 @@
 #include "show/budget.hpp"
 #include "show/file/draft.hpp"
 #include "show/file/sites.hpp"
+#include "show/identity.hpp"
 #include "show/narrow.hpp"
 #include "show/traffic.hpp"
 #include "show/units.hpp"
@@ -59,6 +60,8 @@ void check_loads(const Draft& draft) {
 void read_settings(Table& top, Show& show) {
   show.name = std::filesystem::path(top.file).stem();
   top.read("name", show.name);
+  top.read("was", show.was);
+  top.read("id", show.uid, kLeastUid, kGreatestUid);
   top.read("key", show.key);
   const auto start = top.find("start");
   show.start = start ? ShowTime{start->date().count()} : kDefaultStart;
@@ -93,6 +96,8 @@ Show read_show(Table& top, const LoadOptions& options) {
     read_streams(part.streams, draft);
     std::ranges::move(part.routes, std::back_inserter(routes));
   }
+  draft.show.any_address = options.any_address;
+  assign_identities(draft.show);
   read_routes(routes, draft);
   if (options.narrow) narrow(draft.show);
 

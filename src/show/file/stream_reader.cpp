@@ -6,6 +6,7 @@
 #include "media/packetiser.hpp"
 #include "show/addresses.hpp"
 #include "show/file/draft.hpp"
+#include "wire/address_text.hpp"
 
 namespace corvane::show::file {
 namespace {
@@ -91,15 +92,25 @@ media::VideoFormat read_video(Table& block, const Value& picture) {
   return format;
 }
 
+/// The red one, from which the blue one follows. A group that is taken gives way to another, as one from a uid does.
+void read_group(Table& block, Stream& stream) {
+  const auto given = block.find("group");
+  if (!given) return;
+  const std::optional<wire::Ipv4> group = wire::parse_ipv4(given->text());
+  if (!group || number_of(*group, Leg::red) >= kGroups) given->expected("a group from 239.1.0.1 to 239.1.255.254");
+  stream.media.flows.red.group.address = *group;
+}
+
 }  // namespace
 
 void read_streams(std::span<Table> blocks, Draft& draft) {
   for (Table& block : blocks) {
     const std::vector<std::string> names = names_defined(block);
+    const std::vector<std::string> former = former_names(block, names.size());
     const std::vector<NodeId> senders = draft.devices.select(block.need("from"));
     for (std::size_t member = 0; member < names.size(); ++member) {
       block.speak_for(member);
-      Stream stream{.name = names[member], .sender = dealt(senders, member, names.size())};
+      Stream stream{.name = names[member], .sender = dealt(senders, member, names.size()), .was = former[member]};
       stream.media.id = static_cast<StreamId>(draft.show.streams.size());
       if (stream.media.id == kMostNames) block.reject("a show can have {} streams at most; split it", kMostNames);
       if (const auto picture = block.find("picture")) {
@@ -107,7 +118,8 @@ void read_streams(std::span<Table> blocks, Draft& draft) {
       } else {
         stream.media.format = read_audio(block, stream);
       }
-      for (const Leg leg : kLegs) stream.media.flows[leg] = flow_of(stream.media.id, stream.sender, leg);
+      stream.media.uid = read_uid(block, draft.stream_uids);
+      read_group(block, stream);
       draft.streams.add(stream.name, stream.media.id, block);
       draft.show.streams.push_back(std::move(stream));
     }

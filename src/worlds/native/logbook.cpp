@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/overloaded.hpp"
+#include "evidence/clock_number.hpp"
 #include "evidence/forms.hpp"
-#include "show/addresses.hpp"
 #include "worlds/native/crystal.hpp"
 
 namespace corvane::native {
@@ -27,7 +27,7 @@ bool is_converging(timing::Reason reason) {
 }
 
 std::string grandmaster_name(const show::Show& show, timing::ClockIdentity identity) {
-  const timing::ClockIdentity node = identity - show::identity_of(0);
+  const timing::ClockIdentity node = identity - evidence::clock_number(0);
   if (node < show.nodes.size()) return show.nodes[node].name;
   return identity == 0 ? "none" : fmt::format("{:016x}", identity);
 }

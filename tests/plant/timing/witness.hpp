@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
+#include "evidence/clock_number.hpp"
 #include "plant/rehearsal.hpp"
-#include "show/addresses.hpp"
 #include "show/tree.hpp"
 
 namespace corvane::test {
@@ -38,7 +38,7 @@ inline show::Show silenced(show::Show show) {
 }
 
 inline timing::ClockIdentity identity(const Rehearsal& run, const std::string& node) {
-  return show::identity_of(show::find_node(run.show(), node).value());
+  return evidence::clock_number(show::find_node(run.show(), node).value());
 }
 
 /// Every status that was in force at some time from `from` to `until`.

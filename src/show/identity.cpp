@@ -1,0 +1,89 @@
+#include "show/identity.hpp"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <tuple>
+#include <unordered_set>
+
+#include "base/assert.hpp"
+#include "show/addresses.hpp"
+
+namespace corvane::show {
+namespace {
+
+Uid& uid_of(Node& node) { return node.uid; }
+Uid& uid_of(Stream& stream) { return stream.media.uid; }
+
+/// Where two want one uid, the renamed thing had the name first. Otherwise the alphabet decides, and never the list.
+template <class Thing>
+void assign_uids(std::vector<Thing>& things, Uid show) {
+  std::unordered_set<Uid> taken;
+  std::vector<Thing*> lacking;
+  for (Thing& thing : things) {
+    taken.insert(uid_of(thing));
+    if (uid_of(thing) == 0) lacking.push_back(&thing);
+  }
+  std::ranges::sort(lacking, {},
+                    [](const Thing* thing) { return std::tuple(thing->was.empty(), std::string_view(thing->name)); });
+  for (Thing* thing : lacking) {
+    Uid& uid = uid_of(*thing) = uid_from(thing->was.empty() ? thing->name : thing->was, show);
+    for (Uid attempt = 1; !taken.insert(uid).second; ++attempt) uid = uid_from(thing->name, show + attempt);
+  }
+}
+
+GroupNumber group_of(const Stream& stream) { return number_of(stream.media.flows.red.group.address, Leg::red); }
+
+void set_flows(Stream& stream, GroupNumber group, const Show& show) {
+  stream.media.sender = show.nodes[stream.sender].uid;
+  for (const Leg leg : kLegs) {
+    stream.media.flows[leg] = flow_of(group, stream.sender, leg);
+    if (show.any_address) stream.media.flows[leg].source = {};
+  }
+}
+
+/// Those that can have their natural group go first, so that one collision moves only one stream.
+void assign_groups(Show& show) {
+  CORVANE_ASSERT(show.streams.size() <= kGroups);
+  std::vector<bool> taken(kGroups);
+  std::vector<Stream*> lacking;
+  const auto take = [&](Stream& stream, GroupNumber group) {
+    if (group >= kGroups || taken[group]) return false;
+    taken[group] = true;
+    set_flows(stream, group, show);
+    return true;
+  };
+  for (Stream& stream : show.streams) {
+    if (!take(stream, group_of(stream))) lacking.push_back(&stream);
+  }
+  std::ranges::sort(lacking, {}, [](const Stream* stream) { return stream->media.uid; });
+  for (GroupNumber step = 0; !lacking.empty(); ++step) {
+    std::erase_if(lacking,
+                  [&](Stream* stream) { return take(*stream, (stream->media.uid % kGroups + step) % kGroups); });
+  }
+}
+
+}  // namespace
+
+Uid uid_from(std::string_view name, Uid scope) {
+  const std::uint64_t digest = XXH3_64bits_withSeed(name.data(), name.size(), scope);
+  return kLeastUid + static_cast<Uid>(digest % kGreatestUid);
+}
+
+void assign_identities(Show& show) {
+  if (show.uid == 0) show.uid = uid_from(show.was.empty() ? show.name : show.was, 0);
+  assign_uids(show.nodes, show.uid);
+  assign_uids(show.streams, show.uid);
+  assign_groups(show);
+  for (Route& route : show.routes) route.media.stream = show.streams[route.media.stream.id].media;
+}
+
+bool has_natural_group(const Stream& stream) { return group_of(stream) == stream.media.uid % kGroups; }
+
+std::optional<NodeId> node_with_clock(const Show& show, timing::ClockIdentity clock) {
+  const auto found = std::ranges::find(show.nodes, clock, [](const Node& node) { return identity_of(node); });
+  if (found == show.nodes.end()) return std::nullopt;
+  return static_cast<NodeId>(found - show.nodes.begin());
+}
+
+}  // namespace corvane::show

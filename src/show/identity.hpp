@@ -1,0 +1,36 @@
+// Gives shows, nodes and streams their lasting identity: uids, multicast groups and clock identities.
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "show/show.hpp"
+#include "timing/status.hpp"
+
+namespace corvane::show {
+
+/// Zero means none, and the greatest number means every node.
+inline constexpr Uid kLeastUid = 1;
+inline constexpr Uid kGreatestUid = 0xffff'fffe;
+
+/// The uid that a name gives. `scope` is the show's uid, or zero for the show's own name.
+Uid uid_from(std::string_view name, Uid scope);
+
+/// Gives a uid to the show and to each node and stream that has none, and groups to each stream that has none.
+/// They follow from `was`, or else from the name, so two files agree on them whatever their order. Only when one is
+/// taken does another follow instead. Then it describes each route's stream afresh.
+void assign_identities(Show& show);
+
+/// Whether the stream has the groups that its uid gives when none is taken.
+bool has_natural_group(const Stream& stream);
+
+/// The BMCA breaks a tie between neighbours by identity. A switch's is the lower, so it serves a host and not the
+/// reverse.
+constexpr timing::ClockIdentity identity_of(const Node& node) {
+  const std::uint64_t rank = node.role == Role::network_switch ? 1 : node.role == Role::grandmaster ? 2 : 3;
+  return 0x02'00'00'ff'fe'00'00'00 | rank << 48 | std::uint64_t{node.uid >> 24} << 40 | (node.uid & 0xff'ffff);
+}
+
+std::optional<NodeId> node_with_clock(const Show& show, timing::ClockIdentity clock);
+
+}  // namespace corvane::show
