@@ -24,10 +24,15 @@ struct Phrases {
 Phrases phrases_for(Reason reason) {
   switch (reason) {
     case Reason::no_show_time:
-      return {"No show time yet",
-              "They send and play nothing until a grandmaster that most voters reach gives them time."};
+      return {"No show time yet", "They send and play nothing until a grandmaster gives them time."};
+    case Reason::provisional_time:
+      return {"Provisional time",
+              "They play in step, but cannot lock without most of the voters. Switch on the missing voters. "
+              "If those are off and will stay off, run `corvane order declare-off`."};
     case Reason::no_majority:
-      return {"Clocks on an island", "Their leader does not reach most of the voters."};
+      return {"Clocks on an island",
+              "Their leader does not reach most of the voters. If you are sure that the missing voters have no "
+              "power, run `corvane order declare-off`."};
     case Reason::slewing:
       return {"Wrong time", "They know show time, and are slewing towards it at 0.5 ms a second."};
     case Reason::legs_disagree:
@@ -87,7 +92,7 @@ void find_adrift(const Scene& scene, std::vector<Alarm>& alarms) {
                Severity::unprotected,
                "No grandmaster leads",
                "",
-               "Bring one back. At load-in, one founds show time once most of the voters are up.",
+               "Bring one back.",
                {},
                {},
                alarm.nodes};

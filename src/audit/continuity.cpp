@@ -17,7 +17,8 @@ std::optional<std::size_t> ContinuityJudge::hear(NodeId node, const evidence::Re
   witness.spoke = record.at;
   witness.ended = std::holds_alternative<evidence::End>(record.fact);
   const auto* status = std::get_if<timing::ClockStatus>(&record.fact);
-  const bool claims_time = status != nullptr && status->reason != timing::Reason::no_show_time;
+  const bool claims_time = status != nullptr && status->reason != timing::Reason::no_show_time &&
+                           status->reason != timing::Reason::provisional_time;
   if (std::holds_alternative<evidence::ClockReading>(record.fact) || (claims_time && !witness.clock_known)) {
     witness.clock_known = record.at;
   }

@@ -108,7 +108,10 @@ bool History::begin(TrueTime at, const evidence::NodeFaultBegan& began) {
     if (has_power) lives.back() = {lives.back().lower(), at.ns};
     return has_power;
   }
-  if (std::holds_alternative<show::Press>(began.fault)) orders_.emplace(at, began.node);
+  if (const auto* press = std::get_if<show::Press>(&began.fault)) {
+    orders_.emplace(at, began.node);
+    if (press->button == platform::Button::declare_off) declarations_.emplace(at, began.node);
+  }
   return open_.emplace(began.id, evidence::Record{at, began}).second;
 }
 

@@ -87,8 +87,11 @@ class History {
   /// When anything began or ended, power-ups included.
   const std::set<TrueTime>& events() const { return events_; }
 
-  /// When an operator ordered a handover or a founding, and of which node.
+  /// When an operator gave an order, and to which node.
   const std::multimap<TrueTime, NodeId>& orders() const { return orders_; }
+
+  /// Those of the orders that declared the missing voters off.
+  const std::multimap<TrueTime, NodeId>& declarations() const { return declarations_; }
   const std::vector<HeatEpisode>& heats() const { return heats_; }
 
  private:
@@ -101,6 +104,7 @@ class History {
   std::map<evidence::FaultId, evidence::Record> open_;
   std::set<TrueTime> events_;
   std::multimap<TrueTime, NodeId> orders_;
+  std::multimap<TrueTime, NodeId> declarations_;
   std::vector<HeatEpisode> heats_;
   Spans store_outages_;
   std::vector<TrueTime> lost_stores_;

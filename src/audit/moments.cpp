@@ -34,6 +34,7 @@ TrueTime Moment::settled_at(NodeId node) const { return std::max(calm_since, sle
 Moments::Moments(Hearing& hearing)
     : hearing_(hearing),
       reach_(hearing.show, hearing.history),
+      declarations_(hearing.show, hearing.history),
       claims_(hearing.node_count()),
       slewed_by_(hearing.node_count()) {
   for (NodeId node = 0; node < hearing.node_count(); ++node) {
@@ -60,7 +61,8 @@ std::optional<Moment> Moments::next(TrueTime limit) {
 
   const bool reach_changed = reach_.next_change() <= now_;
   if (reach_changed) change_reach();
-  TrueTime until = std::min(limit, reach_.next_change());
+  if (reach_changed || declarations_.next_change() <= now_) declarations_.update(reach_, now_);
+  TrueTime until = std::min({limit, reach_.next_change(), declarations_.next_change()});
   for (; !sayings_.empty() && sayings_.front().at < until; sayings_.pop_front()) {
     const Saying& saying = sayings_.front();
     const Claim claim = claim_after(saying);
@@ -71,7 +73,8 @@ std::optional<Moment> Moments::next(TrueTime limit) {
     claims_[saying.node] = claim;
     compare_bound(saying);
   }
-  return Moment{std::exchange(now_, until), until, reach_, claims_, reach_changed, calm_since_, slewed_by_};
+  return Moment{
+      std::exchange(now_, until), until, reach_, declarations_, claims_, reach_changed, calm_since_, slewed_by_};
 }
 
 void Moments::change_reach() {
@@ -89,7 +92,9 @@ void Moments::allow_for_slewing() {
   std::vector<std::optional<std::pair<Duration, Duration>>> extremes(claims_.size());
   for (NodeId node = 0; node < claims_.size(); ++node) {
     const auto life = hearing_.history.node(node).life_at(now_);
-    const auto offset = claims_[node].has_time ? hearing_.clocks[node].offset_near(now_, *life) : std::nullopt;
+    const auto offset = claims_[node].has_time && !claims_[node].provisional
+                            ? hearing_.clocks[node].offset_near(now_, *life)
+                            : std::nullopt;
     if (!offset) continue;
     auto& part = extremes[reach_.possible()[node]];
     part =
@@ -111,6 +116,7 @@ Claim Moments::claim_after(const Saying& saying) const {
     claim.state = saying.status->state;
     claim.has_time =
         saying.status->reason != timing::Reason::no_show_time || claim.state != timing::LockState::unlocked;
+    claim.provisional = saying.status->reason == timing::Reason::provisional_time;
     claim.grandmaster = saying.status->grandmaster;
   }
   return claim;

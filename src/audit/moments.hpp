@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "audit/declarations.hpp"
 #include "audit/hearing.hpp"
 #include "audit/reach.hpp"
 
@@ -14,6 +15,7 @@ namespace corvane::audit {
 struct Claim {
   bool speaks = false;
   bool has_time = false;
+  bool provisional = false;  ///< its time is, so its clock is not set
   timing::LockState state = timing::LockState::unlocked;
   timing::ClockIdentity grandmaster = 0;
 
@@ -25,6 +27,7 @@ struct Moment {
   TrueTime from;
   TrueTime until;
   const Reach& reach;
+  const Declarations& declarations;
   const std::vector<Claim>& claims;
   bool reach_changed = false;  ///< at `from`
   TrueTime calm_since;         ///< the last fault on timing, or the end of one
@@ -61,6 +64,7 @@ class Moments {
 
   Hearing& hearing_;
   Reach reach_;
+  Declarations declarations_;
   std::vector<Claim> claims_;
   std::vector<TrueTime> slewed_by_;
   std::vector<TrueTime> next_thaw_;

@@ -10,6 +10,7 @@ namespace corvane::audit {
 void StatusJudge::judge(const Moment& moment) {
   const std::vector<bool> sound = parts_that_must_lock(moment, moment.reach.sound());
   const std::vector<bool> usable = parts_that_must_lock(moment, moment.reach.usable());
+  const std::vector<bool> served = parts_with_a_source(moment, moment.reach.sound());
 
   // A handover is an election, and has as long. It does not start the 10 s again.
   if (moment.reach_changed && moment.reach.was_ordered()) handed_over_by_ = moment.from + kElectionLimit;
@@ -31,7 +32,7 @@ void StatusJudge::judge(const Moment& moment) {
 
     judge_admission(moment, node);
     judge_lock(moment, node, due);
-    excuse_start(moment, node, due);
+    excuse_start(moment, node, std::min(due, judge_start(moment, node, served[moment.reach.sound()[node]])));
     if (hearing_.show.nodes[node].mute_when_unlocked && claim.state == timing::LockState::unlocked) {
       hearing_.may_mute[node] += between(moment.from, moment.until);
     }
@@ -41,26 +42,26 @@ void StatusJudge::judge(const Moment& moment) {
   hearing_.report.clocks.all_locked_at_end = all_locked && followed.size() == 1;
 }
 
-// By part. One whose leader lies beyond a faulty path cannot lock, although it holds a grandmaster of its own.
-std::vector<bool> StatusJudge::parts_that_must_lock(const Moment& moment, const Parts& parts) const {
+// By part. One whose leader lies beyond a faulty path has no source, although it holds a grandmaster of its own.
+std::vector<bool> StatusJudge::parts_with_a_source(const Moment& moment, const Parts& parts) const {
   const Parts& possible = moment.reach.possible();
-  std::vector<std::size_t> voters(parts.size());
   std::vector<bool> led(parts.size());
   std::vector<bool> possibly_led(parts.size());
   std::vector<NodeId> grandmasters;
-  std::size_t all_voters = 0;
   for (NodeId node = 0; node < parts.size(); ++node) {
-    all_voters += hearing_.show.nodes[node].votes();
-    if (!moment.reach.is_awake(node)) continue;
-    voters[parts[node]] += hearing_.show.nodes[node].votes();
-    if (!hearing_.is_grandmaster(node)) continue;
+    if (!moment.reach.is_awake(node) || !hearing_.is_grandmaster(node)) continue;
     grandmasters.push_back(node);
     if (moment.leads(node)) led[parts[node]] = possibly_led[possible[node]] = true;
   }
-  std::vector<bool> must(parts.size());
-  for (const NodeId node : grandmasters) {
-    must[parts[node]] = 2 * voters[parts[node]] > all_voters && (led[parts[node]] || !possibly_led[possible[node]]);
-  }
+  std::vector<bool> served(parts.size());
+  for (const NodeId node : grandmasters) served[parts[node]] = led[parts[node]] || !possibly_led[possible[node]];
+  return served;
+}
+
+std::vector<bool> StatusJudge::parts_that_must_lock(const Moment& moment, const Parts& parts) const {
+  std::vector<bool> must = parts_with_a_source(moment, parts);
+  const std::vector<bool> quorums = moment.declarations.quorums(moment.reach, parts);
+  for (NodeId part = 0; part < parts.size(); ++part) must[part] = must[part] && quorums[part];
   return must;
 }
 
@@ -96,11 +97,24 @@ void StatusJudge::judge_lock(const Moment& moment, NodeId node, TrueTime due) {
   }
 }
 
+// Returns when the device must have a time to play by.
+TrueTime StatusJudge::judge_start(const Moment& moment, NodeId node, bool served) {
+  Device& device = devices_[node];
+  if (!served) device.unserved = moment.until;
+  const TrueTime due = device.unserved + kLockLimit;
+  if (device.silent(moment.until > due && !moment.claims[node].has_time)) {
+    hearing_.report[Promise::status].add({std::max(due, moment.from), hearing_.name(node),
+                                          "had no time to play by, after 10 s with a sound path to a grandmaster"});
+  }
+  return moment.claims[node].provisional ? TrueTime::never() : due;
+}
+
 void StatusJudge::excuse_start(const Moment& moment, NodeId node, TrueTime due) {
   Device& device = devices_[node];
   // A freeze stops the start-up's clock, as it stops the device.
   const bool starting = moment.from < device.had_no_time + kStartUp;
-  const bool waiting = !moment.claims[node].has_time || (starting && !moment.reach.is_awake(node));
+  const bool waiting =
+      !moment.claims[node].has_time || moment.claims[node].provisional || (starting && !moment.reach.is_awake(node));
   if (waiting && moment.from < due) device.had_no_time = std::min(moment.until, due);
   hearing_.without_time[node] += between(moment.from, std::min(moment.until, device.had_no_time + kStartUp));
 }

@@ -1,4 +1,5 @@
-// Judges `status`: a device without a source says so within 2 s, and one with a sound path is locked within 10 s.
+// Judges `status`: a device without a source says so within 2 s, and one with a sound path to a grandmaster has a
+// time to play by within 10 s. If that grandmaster has a quorum, the device is locked by then too.
 #pragma once
 
 #include <optional>
@@ -27,15 +28,19 @@ class StatusJudge {
     TrueTime had_source;
     TrueTime locked_or_unable;
     TrueTime had_no_time;
+    TrueTime unserved;  ///< when it last had no sound path to a grandmaster, with or without a quorum
     std::optional<TrueTime> first_lock;
     bool could_lock = false;
     Onset boasting;
     Onset idling;
+    Onset silent;
   };
 
+  std::vector<bool> parts_with_a_source(const Moment& moment, const Parts& parts) const;
   std::vector<bool> parts_that_must_lock(const Moment& moment, const Parts& parts) const;
   void judge_admission(const Moment& moment, NodeId node);
   void judge_lock(const Moment& moment, NodeId node, TrueTime due);
+  TrueTime judge_start(const Moment& moment, NodeId node, bool served);
   void excuse_start(const Moment& moment, NodeId node, TrueTime due);
 
   Hearing& hearing_;

@@ -16,7 +16,7 @@ void TimeJudge::judge(const Moment& moment) {
         std::min({moment.until, next == events.end() ? moment.until : *next, settled ? moment.until : settles});
 
     const auto widest = measure(moment, from, until, settled);
-    if (apart_(widest && widest->distance > kMostSpread)) {
+    if (apart_(widest && widest->distance > kMostSpread && !moment.declarations.is_false())) {
       hearing_.report[Promise::time].add({widest->at, hearing_.name(widest->ahead),
                                           fmt::format("was {} ahead of {}, and both said locked",
                                                       in_words(widest->distance), hearing_.name(widest->behind))});

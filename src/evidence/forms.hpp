@@ -81,8 +81,8 @@ constexpr auto words(Harm)               { return std::array{"dropped", "corrupt
 constexpr auto words(timing::LockState)  { return std::array{"unlocked", "holdover", "locked"}; }
 constexpr auto words(timing::Reason)     { return std::array{"in-step", "no-show-time", "no-source", "no-majority",
                                                              "bound-too-wide", "slewing", "no-grandmaster",
-                                                             "legs-disagree"}; }
-constexpr auto words(platform::Button)   { return std::array{"take-over", "found"}; }
+                                                             "legs-disagree", "provisional-time"}; }
+constexpr auto words(platform::Button)   { return std::array{"take-over", "found", "declare-off"}; }
 constexpr auto words(media::GapCause)    { return std::array{"lost", "late", "overrun", "muted", "wrong-stream"}; }
 constexpr auto words(Deed)               { return std::array{"patch", "save-live", "save-routes", "recall", "delete"}; }
 constexpr auto words(routing::Verb)      { return std::array{"add", "remove", "swap", "delay"}; }

@@ -42,6 +42,7 @@ LocalTime Timekeeper::run() {
   const std::optional<platform::Button> pressed = panel_ ? panel_->take() : std::nullopt;
   if (pressed == platform::Button::take_over) protocol_.order_takeover(now);
   if (pressed == platform::Button::found) protocol_.order_founding(now);
+  if (pressed == platform::Button::declare_off) protocol_.declare_missing_voters_off(now);
   const timing::PtpClock::Turn turn = protocol_.run(now);
   if (turn.steered) clock_.steer(*protocol_.timeline());
   if (turn.judged) report(now);

@@ -35,6 +35,9 @@ class Timekeeper : private timing::Transmitter {
   /// What the clock runs along, as of the last run(). Empty until the node has show time: it may not send or play.
   const std::optional<Timeline>& timeline() const { return protocol_.timeline(); }
 
+  /// See PtpClock::best_time().
+  const std::optional<Timeline>& best_time() const { return protocol_.best_time(); }
+
   /// As of the last run(), so call that before marking any output in the same turn.
   const timing::ClockStatus& status() const { return protocol_.status(); }
 

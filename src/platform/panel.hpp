@@ -8,8 +8,9 @@
 namespace corvane::platform {
 
 enum class Button : std::uint8_t {
-  take_over,  ///< a grandmaster that follows is to lead
-  found,      ///< a grandmaster is to found show time without waiting for most of the voters
+  take_over,    ///< a grandmaster that follows is to lead
+  found,        ///< a grandmaster is to set the clocks by its provisional time, without a quorum
+  declare_off,  ///< the voters that this clock cannot reach have no power, and are not to count
 };
 
 class Panel {

@@ -74,7 +74,7 @@ bool makes_sense(timing::Reason reason) {
   using enum timing::Reason;
   switch (reason) {
     case in_step: case no_show_time: case no_source: case no_majority: case bound_too_wide: case slewing:
-    case no_grandmaster: case legs_disagree: return true;
+    case no_grandmaster: case legs_disagree: case provisional_time: return true;
   }
   return false;
 }

@@ -88,8 +88,8 @@ void list_node(Listing& out, const Show& show, NodeId id) {
     out.put("outputs", node.outputs);
     out.put("delay_samples", node.delay_samples);
     out.put("mute_when_unlocked", node.mute_when_unlocked);
-    out.put("voter", node.voter);
   }
+  if (keeps_time(node.role)) out.put("voter", node.voter);
 }
 
 void list_link(Listing& out, const Link& link) {

@@ -13,6 +13,7 @@
 #include "show/machines.hpp"
 #include "show/scenario.hpp"
 #include "show/show.hpp"
+#include "show/voters.hpp"
 
 namespace corvane::show {
 
@@ -22,6 +23,7 @@ struct LoadOptions {
   bool narrow = false;               ///< from --narrow: see narrow.hpp
   std::optional<Duration> grace;     ///< from --grace-ms
   bool any_address = false;          ///< for real interfaces: see Show::any_address
+  std::optional<Voters> voters;      ///< from --voters
 };
 
 Result<Show> load_show(const std::filesystem::path& file, const LoadOptions& options = {});

@@ -32,6 +32,9 @@ std::vector<std::string> warnings_of(const Plan& plan) {
     warnings.emplace_back("a guest who knows the show's name can patch it; set `key` to `openssl rand -hex 32`");
   }
   if (plan.census.grandmasters < 2) warnings.emplace_back("there is no backup clock; add a second [[grandmaster]]");
+  const auto votes = [](const Node& node) { return node.role == Role::network_switch && node.votes(); };
+  if (std::ranges::any_of(show.nodes, votes))
+    warnings.emplace_back("a switch is a voter, and on real gear it will never vote; take away its `voter = true`");
   return warnings;
 }
 
@@ -58,10 +61,21 @@ Json json_of_links(const Plan& plan) {
   return links;
 }
 
+Json json_of_lock_losses(const Plan& plan) {
+  Json losses = Json::array();
+  for (const auto& [failure, loss] : plan.lock_losses)
+    losses.push_back({{"failure", failure}, {"devices_unlocked", loss.unlocked}, {"devices_connected", loss.powered}});
+  return losses;
+}
+
 }  // namespace
 
 Plan::Plan(const Show& planned)
     : show(planned), census(census_of(show)), budget(latency_budget(show)), loads(link_loads(show, show.routes)) {
+  for (const Node& node : show.nodes) {
+    if (node.votes()) voters.push_back(node.name);
+  }
+  lock_losses = failures_that_cost_the_lock(show);
   warnings = warnings_of(*this);
 }
 
@@ -92,6 +106,8 @@ std::string to_json(const Plan& plan) {
                        {"needed", milliseconds(plan.budget.needed())}}},
                      {"cores_busy", census.busy_cores()},
                      {"cores_needed", census.cores_needed()},
+                     {"voters", plan.voters},
+                     {"lock_losses", json_of_lock_losses(plan)},
                      {"warnings", plan.warnings},
                      {"links", json_of_links(plan)}};
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";

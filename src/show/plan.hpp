@@ -7,6 +7,7 @@
 #include "show/budget.hpp"
 #include "show/census.hpp"
 #include "show/traffic.hpp"
+#include "show/voters.hpp"
 
 namespace corvane::show {
 
@@ -17,7 +18,9 @@ struct Plan {
   const Show& show;
   Census census;
   Budget budget;
-  std::vector<LinkLoad> loads;        ///< by LinkId
+  std::vector<LinkLoad> loads;  ///< by LinkId
+  std::vector<std::string> voters;
+  std::vector<AssessedFailure> lock_losses;
   std::vector<std::string> warnings;  ///< what is legal, but likely to be heard
 
   /// Of the link's rate, in its busier direction.

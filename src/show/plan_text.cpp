@@ -1,8 +1,9 @@
 // A plan as a page for people.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <map>
+#include <span>
 
 #include "show/plan.hpp"
 #include "show/units.hpp"
@@ -112,10 +113,28 @@ std::string budget_table(const Plan& plan) {
   return text;
 }
 
+std::string lock_table(const Plan& plan) {
+  constexpr std::size_t kMostNames = 9;
+  constexpr std::size_t kMostRows = 16;
+  std::string text = "Lock\n";
+  if (plan.show.timing.election == timing::ElectionKind::show) {
+    text += fmt::format("  needs a grandmaster and {} of {} voters", plan.voters.size() / 2 + 1, plan.voters.size());
+    text += plan.voters.size() > kMostNames ? "\n" : fmt::format(": {}\n", fmt::join(plan.voters, ", "));
+  }
+  text += fmt::format("  {:<56} {}\n", "a failure that costs it", "devices that lose it, of those still on");
+  const std::size_t rows = std::min(plan.lock_losses.size(), kMostRows);
+  for (const auto& [failure, loss] : std::span(plan.lock_losses).first(rows))
+    text += fmt::format("  {:<56} {:>4} of {}\n", failure, loss.unlocked, loss.powered);
+  if (rows < plan.lock_losses.size())
+    text += fmt::format("  and {} that are no worse (--json lists every one)\n", plan.lock_losses.size() - rows);
+  return text;
+}
+
 }  // namespace
 
 std::string to_text(const Plan& plan, bool every_link) {
-  std::string text = fmt::format("{}\n{}\n{}\n", summary(plan), link_table(plan, every_link), budget_table(plan));
+  std::string text = fmt::format("{}\n{}\n{}\n{}\n", summary(plan), link_table(plan, every_link), budget_table(plan),
+                                 lock_table(plan));
   text += fmt::format("Machine, to rehearse in real time\n  {} processes keep about {:.1f} cores busy: allow {}\n",
                       plan.census.processes(), plan.census.busy_cores(), plan.census.cores_needed());
   for (const std::string& warning : plan.warnings) text += fmt::format("\nWarning: {}\n", warning);

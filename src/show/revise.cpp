@@ -67,6 +67,7 @@ void revise_nodes(const Show& file, const Positions& positions, std::vector<Node
       next.was = old.name == next.name ? old.was : old.name;
       next.ports = old.ports;
       next.voter = old.voter;
+      next.seat = old.seat;
       old = std::move(next);
       continue;
     }

@@ -39,7 +39,9 @@ struct Node {
   std::uint16_t outputs = 0;
   std::int32_t delay_samples = 0;  ///< for routes that name no delay of their own
   bool mute_when_unlocked = false;
-  bool voter = true;  ///< of a device
+  std::optional<bool> voter_in_file;  ///< overrules choose_voters()
+  bool voter = false;
+  std::uint16_t seat = 0;  ///< of a voter: its place in a ballot, which it keeps for life
   timing::SwitchKind ptp = timing::SwitchKind::boundary;
   bool timing_priority = true;  ///< of a switch. Without it, PTP waits in the lowest class
   bool refuse_clock = false;    ///< of a wall socket: its switch serves time there, and takes none
@@ -48,7 +50,7 @@ struct Node {
   bool removed = false;  ///< by an edit of the show. It keeps its position and its uid, so that nothing else gets them
 
   bool forwards_ptp() const { return ptp != timing::SwitchKind::boundary; }
-  bool votes() const { return role == Role::device && voter; }
+  bool votes() const { return voter; }
 };
 
 /// Along a link: away from the root of its network's tree, or towards it.

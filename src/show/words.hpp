@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "show/show.hpp"
+#include "show/voters.hpp"
 
 namespace corvane::show {
 
@@ -24,6 +25,8 @@ inline constexpr Word<Leg> kLegWords[] = {{"red", Leg::red}, {"blue", Leg::blue}
 
 inline constexpr Word<timing::ElectionKind> kElectionWords[] = {{"show", timing::ElectionKind::show},
                                                                 {"stock", timing::ElectionKind::stock}};
+
+inline constexpr Word<Voters> kVotersWords[] = {{"few", Voters::few}, {"devices", Voters::devices}};
 
 inline constexpr Word<timing::ServoKind> kServoWords[] = {{"kalman", timing::ServoKind::kalman},
                                                           {"pi", timing::ServoKind::pi}};

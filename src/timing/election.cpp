@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/assert.hpp"
+
 namespace corvane::timing {
 namespace {
 
@@ -46,7 +48,8 @@ Election::Election(const Settings& settings, const Holdover& holdover, LocalTime
 void Election::decide(const std::optional<Source>& best, LocalTime now) {
   if (leading_ && estimate_ && !is_stock()) claim_.reign.backed = now - estimate_->confirmed_at <= graced(kLockWarrant);
   if (!estimate_ || only_guesses() || claim_.reign.office == Office::grandmaster) had_grandmaster_at_ = now;
-  proposal_heard_ = best && !best->neighbour->claim().reign.has_time();
+  proposal_heard_ =
+      best && (!best->neighbour->claim().reign.has_time() || would_demote(best->neighbour->claim().reign));
   if (best && accepts(*best)) {
     follow(*best, now);
     if (!should_succeed(now)) return;
@@ -60,8 +63,7 @@ void Election::decide(const std::optional<Source>& best, LocalTime now) {
   }
   if (leading_ && !estimate_ && grandmaster(now) != 0 && (now - founding_ordered_at_ < kPatientOrder || is_stock()))
     found(now);
-  if (leading_ && now - founding_ordered_at_ < kPatientOrder)
-    last_reign_.provisional = claim_.reign.provisional = false;
+  if (leading_ && now - founding_ordered_at_ < kPatientOrder) end_provisional();
 }
 
 bool Election::accepts(const Source& source) const {
@@ -73,11 +75,17 @@ bool Election::accepts(const Source& source) const {
         offered.has_quorum(settings_.voters) == ours_has_quorum ? preferred : !ours_has_quorum;
     return !estimate_ && (settings_.role != ClockRole::candidate || better_than_ours);
   }
+  if (would_demote(offered)) return false;
   if (leading_) return outranks(offered, claim_.reign, settings_.profile.election);
-  if (is_stock()) return true;
+  if (is_stock() || provisional()) return true;
   // A stale leader is refused. If no better one comes, this clock will lead, and the stale one will learn from it.
   return !estimate_ || offered.backed || offered.id == last_reign_.id || !patience() ||
          offered.seniority + kSenioritySlack >= seniority_;
+}
+
+/// A clock that holds a confirmed time never leaves it for a provisional one.
+bool Election::would_demote(const Reign& offered) const {
+  return offered.provisional && estimate_ && !provisional() && offered.id != last_reign_.id;
 }
 
 bool Election::should_succeed(LocalTime now) const {
@@ -104,7 +112,7 @@ bool Election::only_guesses() const { return !clock_set_ && estimate_ && estimat
 /// How long after the last pulse this clock takes the lead, if it ever does. Grandmasters get the first chance.
 std::optional<Duration> Election::patience() const {
   if (settings_.role == ClockRole::candidate) return estimate_ ? graced(kLeaderTimeout) : Duration{};
-  if (!estimate_ || settings_.role == ClockRole::listener) return std::nullopt;
+  if (!estimate_) return std::nullopt;
   if (proposal_heard_) return kLease;  // sooner than kListening, or a second show time would be founded
   return graced(settings_.role == ClockRole::boundary ? 6 * kInterval : 8 * kInterval);
 }
@@ -117,6 +125,7 @@ LocalTime Election::next_decision() const {
 void Election::follow(const Source& source, LocalTime now) {
   const Claim& upstream = source.neighbour->claim();
   const bool same_time = estimate_ && upstream.reign.id == last_reign_.id;
+  const bool confirmed = same_time && !provisional();  // a slower path may not know that yet
   enter(upstream.reign, now);
   leading_ = false;
   mandate_.reset();
@@ -124,6 +133,7 @@ void Election::follow(const Source& source, LocalTime now) {
   leader_heard_at_ = std::max(leader_heard_at_, source.estimate.heard_at);
 
   claim_ = upstream;
+  if (confirmed) end_provisional();
   claim_.estimate = same_time ? better_of(*estimate_, source.estimate, now) : source.estimate;
   claim_.steps_removed += 1;
   claim_.cost = source.cost + relay_cost();
@@ -184,7 +194,10 @@ void Election::lead(LocalTime now) {
   leading_ = true;
   takeover_ordered_at_ = now - kLongAgo;
   claim_.cost = 0;
-  claim_.reign = {.id = random_.next() | 1, .office = Office::proposed, .leader = own_dataset()};
+  claim_.reign = {.id = random_.next() | 1,
+                  .office = Office::proposed,
+                  .voter_list = settings_.voter_list,
+                  .leader = own_dataset()};
   if (estimate_) {
     // The whole plant will follow, so it leads with the course that its clock has kept, not with a poor path's guess.
     estimate_ = holdover_.better_than(*estimate_, now).value_or(*estimate_);
@@ -193,7 +206,11 @@ void Election::lead(LocalTime now) {
     claim_.reign.provisional = last_reign_.provisional;
     // After an acting leader nobody is locked, and a lock taken before the votes are in might not last until then.
     if (!had_grandmaster()) estimate_->uncertainty.inherited = std::max(estimate_->uncertainty.inherited, kLockedNs);
-    mandate_.emplace(*estimate_, settings_.profile.drift_ppb, settings_.profile.grace);
+    std::optional<LocalTime> rivals_end;
+    if (last_reign_.rivals_end != ShowTime{})
+      rivals_end =
+          now + std::clamp<Duration>(last_reign_.rivals_end - estimate_->timeline.show_time(now), 0s, kHoldoverWarrant);
+    mandate_.emplace(*estimate_, settings_.profile.drift_ppb, settings_.profile.grace, rivals_end);
   }
   enter(claim_.reign, now);
   pulse(now);
@@ -218,15 +235,29 @@ void Election::pulse(LocalTime now) {
   if (is_stock()) estimate_ = Estimate{estimate_->timeline, {.as_of = now, .linked_at = now}, now, now};
   claim_.estimate = *estimate_;
 
+  if (estimate_->uncertainty.inherited == 0) end_provisional();
+  const std::optional<LocalTime> rivals_end = mandate_->rivals_end();
+  claim_.reign.rivals_end = rivals_end ? estimate_->timeline.show_time(*rivals_end) : ShowTime{};
   claim_.reign.held = mandate_->held(now);
   claim_.reign.backed = now - estimate_->confirmed_at <= graced(kLockWarrant);
 }
 
+// A time is founded only for a device to play by. Grandmasters that come up before their trunks would otherwise found
+// one among themselves, and with their quorum force it on a plant that has been playing.
+//
+// The time is confirmed as soon as every voter holds it. A voter that is missing may be alive, with an older time. So a
+// mere quorum confirms it only with the first lock, in pulse(), and until then the older time would win.
+void Election::take_votes(const Poll::Result& votes, LocalTime now) {
+  claim_.reign.support = votes.support;
+  if (!estimate_ && grandmaster(now) != 0 && (votes.has_device || !settings_.has_devices)) found(now);
+  if (!estimate_ || !votes.confirmed) return;
+  if (provisional() && *votes.confirmed < since_) return;  // those votes were for the proposal
+  if (votes.unanimous && *votes.unanimous >= since_) end_provisional();
+  confirm(*votes.confirmed, now);
+  if (votes.unanimous && settings_.all_devices_vote && mandate_->acclaim(*votes.unanimous, now)) pulse(now);
+}
+
 void Election::confirm(LocalTime sent, LocalTime now) {
-  if (grandmaster(now) == 0 && !estimate_) return;
-  if (!estimate_) found(now);
-  if (claim_.reign.provisional && sent < since_) return;  // those votes were for the proposal
-  last_reign_.provisional = claim_.reign.provisional = false;
   const bool held = mandate_->held(now);
   mandate_->confirm(sent, now);
   if (!mandate_->held(now)) return;
@@ -234,8 +265,13 @@ void Election::confirm(LocalTime sent, LocalTime now) {
   if (!held) pulse(now);
 }
 
-void Election::acclaim(LocalTime sent, LocalTime now) {
-  if (mandate_ && mandate_->acclaim(sent, now)) pulse(now);
+void Election::check_invariants() const {
+  CORVANE_ASSERT(!leading_ || !source_);
+  CORVANE_ASSERT(mandate_.has_value() == (leading_ && estimate_));
+  CORVANE_ASSERT((claim_.reign.office == Office::vacant) == (!leading_ && !source_));
+  CORVANE_ASSERT(!claim_.reign.has_time() || estimate_);
+  CORVANE_ASSERT(!leading_ || settings_.role == ClockRole::candidate || claim_.reign.office == Office::acting);
+  CORVANE_ASSERT(!clock_set_ || (estimate_ && !provisional()));
 }
 
 void Election::wake(LocalTime now) {
@@ -259,9 +295,6 @@ Dataset Election::own_dataset() const {
 }
 
 /// Time goes through a host only when switches alone cannot bring it.
-std::uint16_t Election::relay_cost() const {
-  if (settings_.role == ClockRole::listener) return kHighestCost;
-  return settings_.role == ClockRole::boundary ? 0 : kHostCost;
-}
+std::uint16_t Election::relay_cost() const { return settings_.role == ClockRole::boundary ? 0 : kHostCost; }
 
 }  // namespace corvane::timing

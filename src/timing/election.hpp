@@ -6,6 +6,7 @@
 #include "base/random.hpp"
 #include "timing/holdover.hpp"
 #include "timing/mandate.hpp"
+#include "timing/poll.hpp"
 #include "timing/selection.hpp"
 
 namespace corvane::timing {
@@ -18,11 +19,9 @@ class Election {
   /// Given the best that any neighbour offers.
   void decide(const std::optional<Source>& best, LocalTime now);
 
-  /// While leading: sends a pulse, and takes the answers to the one sent at `sent`.
+  /// While leading: sends a pulse, and takes the answers to earlier ones.
   void pulse(LocalTime now);
-  void confirm(LocalTime sent, LocalTime now);
-  void acclaim(LocalTime sent, LocalTime now);
-  void set_support(std::uint16_t voters) { claim_.reign.support = voters; }
+  void take_votes(const Poll::Result& votes, LocalTime now);
 
   void note_clock_set() { clock_set_ = true; }
 
@@ -54,11 +53,14 @@ class Election {
   /// Whether it was a grandmaster's, and not an acting leader's.
   bool had_grandmaster() const { return last_reign_.office == Office::grandmaster; }
 
-  /// A founding that most voters never hear of may be followed by another, so no clock is set by it yet.
+  /// True while no quorum has confirmed estimate(). Devices play by such a time, but no clock is set by it.
   bool provisional() const { return last_reign_.provisional; }
 
   /// For how long it has followed or led the present reign.
   Duration tenure(LocalTime now) const { return now - since_; }
+
+  /// Aborts if the state contradicts itself.
+  void check_invariants() const;
 
   /// When decide() and pulse() are next needed, if nothing is heard.
   LocalTime next_decision() const;
@@ -67,6 +69,7 @@ class Election {
  private:
   Duration graced(Duration limit) const { return limit + settings_.profile.grace; }
   bool accepts(const Source& source) const;
+  bool would_demote(const Reign& offered) const;
   bool should_succeed(LocalTime now) const;
   bool only_guesses() const;
   std::optional<Duration> patience() const;
@@ -77,6 +80,8 @@ class Election {
   void stand_by();
   void lead(LocalTime now);
   void found(LocalTime now);
+  void confirm(LocalTime sent, LocalTime now);
+  void end_provisional() { last_reign_.provisional = claim_.reign.provisional = false; }
   Dataset own_dataset() const;
   std::uint16_t relay_cost() const;
   bool is_stock() const { return settings_.profile.election == ElectionKind::stock; }

@@ -8,7 +8,7 @@ namespace {
 using wire::ptp::TlvType;
 
 /// A locally administered organizationId, "CV", and then our subtypes.
-enum class Tag : std::uint64_t { reading = 0x024356'000001, claim, echo, ballot };
+enum class Tag : std::uint64_t { reading = 0x024356'000001, claim, echo, ballot, declaration };
 constexpr std::size_t kTagSize = 6;
 
 void reading_fields(auto& field, auto& reading) {
@@ -16,8 +16,8 @@ void reading_fields(auto& field, auto& reading) {
 }
 
 void claim_fields(auto& field, auto& claim) {
-  auto& [id, office, backed, held, provisional, seniority, support, leader] = claim.reign;
-  field(id, office, backed, held, provisional, seniority, support);
+  auto& [id, office, backed, held, provisional, seniority, rivals_end, support, voter_list, leader] = claim.reign;
+  field(id, office, backed, held, provisional, seniority, rivals_end, support, voter_list);
   field(leader.priority1, leader.clock_class, leader.accuracy, leader.variance, leader.priority2, leader.identity);
   field(claim.pulse, claim.steps_removed, claim.cost);
   auto& [timeline, error, heard_at, confirmed_at] = claim.estimate;
@@ -43,7 +43,8 @@ bool is_sane(const Claim& claim) {
   const auto& [timeline, error, heard_at, confirmed_at] = claim.estimate;
   return claim.reign.office <= Office::grandmaster && std::abs(timeline.rate) < 0.01 &&
          in_range(claim.pulse, timeline.anchor, heard_at, confirmed_at, error.as_of, error.linked_at) &&
-         in_range(ShowTime{timeline.reading.ns / 2}, ShowTime{claim.reign.seniority.ns / 2}) &&
+         in_range(ShowTime{timeline.reading.ns / 2}, ShowTime{claim.reign.seniority.ns / 2},
+                  ShowTime{claim.reign.rivals_end.ns / 2}) &&
          are_sizes(error.inherited, error.surprise, error.doubt, error.dispute, error.offset_variance,
                    error.rate_variance, error.reach);
 }
@@ -63,9 +64,15 @@ bool parse_ours(Tag tag, ByteReader& in, Extensions& into) {
     }
     case Tag::ballot: {
       BallotView& ballot = into.ballot.emplace();
-      in(ballot.reign, ballot.pulse, ballot.overdue, ballot.first);
+      in(ballot.reign, ballot.pulse, ballot.has_device, ballot.first);
       ballot.bits = in.rest();
-      return in_range(ballot.pulse);
+      return ballot.bits.empty() || in_range(ballot.pulse);
+    }
+    case Tag::declaration: {
+      DeclarationView& declaration = into.declaration.emplace();
+      in(declaration.serial, declaration.first);
+      declaration.bits = in.rest();
+      return true;
     }
   }
   return true;
@@ -105,10 +112,18 @@ void write(ByteWriter& out, const Echo& echo) {
 }
 
 void write(ByteWriter& out, const Ballot& ballot) {
-  if (ballot.voters.bits().empty()) return;
+  if (ballot.voters.bits().empty() && !ballot.has_device) return;
   write_ours(out, Tag::ballot, [&] {
-    out(ballot.reign, ballot.pulse, ballot.overdue, static_cast<std::uint16_t>(ballot.voters.first()));
+    out(ballot.reign, ballot.pulse, ballot.has_device, static_cast<std::uint16_t>(ballot.voters.first()));
     out.append(ballot.voters.bits());
+  });
+}
+
+void write(ByteWriter& out, const Declaration& declaration) {
+  if (declaration.serial == 0) return;
+  write_ours(out, Tag::declaration, [&] {
+    out(declaration.serial, static_cast<std::uint16_t>(declaration.on.first()));
+    out.append(declaration.on.bits());
   });
 }
 

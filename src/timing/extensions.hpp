@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "timing/claim.hpp"
+#include "timing/electorate.hpp"
 #include "timing/link.hpp"
 #include "timing/votes.hpp"
 
@@ -28,7 +29,13 @@ struct Echo {
 struct BallotView {
   ReignId reign = 0;
   Pulse pulse;
-  bool overdue = false;
+  bool has_device = false;
+  std::uint16_t first = 0;
+  Bytes bits;
+};
+
+struct DeclarationView {
+  std::uint32_t serial = 0;
   std::uint16_t first = 0;
   Bytes bits;
 };
@@ -39,6 +46,7 @@ struct Extensions {
   std::optional<Claim> claim;
   std::optional<Echo> echo;
   std::optional<BallotView> ballot;
+  std::optional<DeclarationView> declaration;
   Bytes path_trace;
 };
 
@@ -49,6 +57,7 @@ void write(ByteWriter& out, const Reading& reading);
 void write(ByteWriter& out, const Claim& claim);
 void write(ByteWriter& out, const Echo& echo);
 void write(ByteWriter& out, const Ballot& ballot);
+void write(ByteWriter& out, const Declaration& declaration);
 void write(ByteWriter& out, const PathTrace& path);
 
 }  // namespace corvane::timing

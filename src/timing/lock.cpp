@@ -50,6 +50,7 @@ Lock judge_lock(const Election& election, const std::optional<Timeline>& clock, 
                 const Profile& profile, LocalTime now) {
   ClockStatus status{.grandmaster = election.grandmaster(now), .steps_removed = election.claim().steps_removed};
   if (election.source()) status.source = election.source()->neighbour->port();
+  if (!clock && standing.has_time) status.reason = Reason::provisional_time;
   if (!clock) return {status, now + kFarSight};
 
   const Estimate& estimate = *election.estimate();

@@ -14,7 +14,8 @@ namespace corvane::timing {
 class Mandate {
  public:
   /// Continues `inherited`, which is all that this clock knew of show time as it took office.
-  Mandate(const Estimate& inherited, double drift_ppb, Duration grace = {});
+  /// `rivals_end` is the predecessor's, if that one was still waiting to vouch for a newly founded time.
+  Mandate(const Estimate& inherited, double drift_ppb, Duration grace = {}, std::optional<LocalTime> rivals_end = {});
 
   /// Most voters have answered the pulse sent at `sent`.
   void confirm(LocalTime sent, LocalTime now);
@@ -30,11 +31,15 @@ class Mandate {
   /// When the inherited error will be dropped, if the votes hold.
   LocalTime clears_at() const { return clears_at_; }
 
+  /// While a large inherited error is carried: when the last holdover under any other time runs out.
+  std::optional<LocalTime> rivals_end() const { return rivals_end_; }
+
  private:
   Estimate estimate_;
   double drift_ppb_;
   Duration grace_;
   bool takes_pledges_ = false;  ///< all its pulses so far have told of an inherited error
+  std::optional<LocalTime> rivals_end_;
   std::optional<LocalTime> held_until_;
   LocalTime clears_at_ = LocalTime::never();
 };

@@ -53,7 +53,7 @@ void Neighbour::hear(const wire::ptp::Message& message, const Extensions& said) 
   ballot_.open(said.ballot ? said.ballot->reign : 0);
   if (!said.ballot) return;
   ballot_.pulse = said.ballot->pulse;
-  ballot_.overdue = said.ballot->overdue;
+  ballot_.has_device = said.ballot->has_device;
   ballot_.voters.merge(said.ballot->first, said.ballot->bits);
 }
 

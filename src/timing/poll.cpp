@@ -1,12 +1,15 @@
 #include "timing/poll.hpp"
 
+#include <utility>
+
 namespace corvane::timing {
 namespace {
 
 /// A ballot is as old as its oldest vote, so a neighbour that has missed more than two pulses is left out.
 constexpr Duration kStraggler = 2 * kInterval + 30ms;
 
-/// As a plant is joined up again, a proposal may come a moment before news of the show time that is running.
+/// As a plant is joined up again, a proposal or a provisional time may come a moment before news of the show time that
+/// is running.
 constexpr Duration kSecondThoughts = 3 * kInterval;
 
 }  // namespace
@@ -15,6 +18,7 @@ Poll::Poll(const Settings& settings, LocalTime boot)
     : settings_(settings),
       lease_(boot, settings.profile.grace),
       pledged_until_(lease_.free_at()),
+      leader_heard_at_(boot - kLongAgo),
       ballot_{.voters = VoterSet(settings.voters)} {}
 
 void Poll::vote(const Claim& claim, LocalTime now) {
@@ -36,38 +40,38 @@ void Poll::collect(const Claim& claim, std::span<const Port> ports, Pulse since,
   ballot_.open(claim.reign.id);
   waiting_ = false;
   if (claim.reign.office == Office::vacant || settings_.profile.election == ElectionKind::stock) return;
-  if (settings_.voter && !claim.reign.has_time()) {
-    vigil_.note_proposal(now);
-    ballot_.overdue = vigil_.is_over(now);
-  }
-  if (settings_.voter && !abstaining_) vote(claim, now);
+  ballot_.has_device = settings_.role == ClockRole::device && !claim.reign.has_time() && !abstaining_;
+  if (settings_.voter && !abstaining_ && claim.reign.voter_list == settings_.voter_list) vote(claim, now);
   for (const Port& port : ports) {
     if (!port.serving()) continue;
     for (const auto& neighbour : port.neighbours()) ballot_.count(neighbour->ballot(), since);
   }
 }
 
-bool Poll::gather(const Claim& claim, Duration tenure, std::span<const Port> ports, LocalTime now) {
-  abstaining_ = !claim.reign.has_time() && tenure < kSecondThoughts;
+bool Poll::gather(const Claim& claim, std::span<const Port> ports, LocalTime now) {
+  if (claim.reign.office != Office::vacant && now - std::exchange(leader_heard_at_, now) > kLeaderTimeout)
+    joined_at_ = now;
+  abstaining_ = (!claim.reign.has_time() || claim.reign.provisional) && now - joined_at_ < kSecondThoughts;
   collect(claim, ports, claim.pulse - kStraggler, now);
   const std::uint16_t voters = ballot_.voters.size();
+  if (ballot_.has_device && (ballot_.reign != sent_.reign || !sent_.has_device)) return true;
   return voters > 0 && (ballot_.reign != sent_.reign || ballot_.pulse > sent_.pulse || voters > sent_.voters);
 }
 
-void Poll::note_sent() { sent_ = {ballot_.reign, ballot_.pulse, ballot_.voters.size()}; }
+void Poll::note_sent() { sent_ = {ballot_.reign, ballot_.pulse, ballot_.voters.size(), ballot_.has_device}; }
 
-Poll::Result Poll::count(const Claim& claim, std::span<const Port> ports, LocalTime now) {
+Poll::Result Poll::count(const Claim& claim, std::uint16_t electorate, std::span<const Port> ports, LocalTime now) {
   abstaining_ = false;
-  if (settings_.voters == 0) return {.confirmed = now};
+  if (settings_.voters == 0) return {.confirmed = now, .unanimous = now, .has_device = true};
   Result result;
   for (Duration age = kLease + settings_.profile.grace - 1ms; age > Duration{}; age -= kInterval) {
     collect(claim, ports, Pulse{now.ns} - age, now);
     const std::uint16_t voters = ballot_.voters.size();
     result.support = std::max(result.support, voters);
-    if (2 * voters <= settings_.voters || ballot_.pulse > claim.pulse) break;
-    const bool unanimous = voters == settings_.voters;
-    if (claim.reign.has_time() || unanimous || ballot_.overdue) result.confirmed = LocalTime{ballot_.pulse.ns};
-    if (unanimous && settings_.all_devices_vote) result.acclaimed = result.confirmed;
+    result.has_device |= ballot_.has_device;
+    if (2 * voters <= electorate || ballot_.pulse > claim.pulse) break;
+    result.confirmed = LocalTime{ballot_.pulse.ns};
+    if (voters == settings_.voters) result.unanimous = result.confirmed;
   }
   ballot_.open(0);
   return result;

@@ -5,7 +5,6 @@
 #include <span>
 
 #include "timing/port.hpp"
-#include "timing/vigil.hpp"
 
 namespace corvane::timing {
 
@@ -13,9 +12,8 @@ class Poll {
  public:
   Poll(const Settings& settings, LocalTime boot);
 
-  /// A follower's ballot for the reign in `claim`, which it has followed for `tenure`.
-  /// True when it says more than the last one that was sent.
-  bool gather(const Claim& claim, Duration tenure, std::span<const Port> ports, LocalTime now);
+  /// A follower's ballot for the reign in `claim`. True when it says more than the last one that was sent.
+  bool gather(const Claim& claim, std::span<const Port> ports, LocalTime now);
   const Ballot& ballot() const { return ballot_; }
   void note_sent();
 
@@ -29,11 +27,12 @@ class Poll {
   struct Result {
     std::uint16_t support = 0;
     std::optional<LocalTime> confirmed;  ///< when the latest pulse that most voters answered was sent
-    std::optional<LocalTime> acclaimed;  ///< and the latest that every device did
+    std::optional<LocalTime> unanimous;  ///< and the latest that every voter did
+    bool has_device = false;
   };
 
-  /// A leader's count. A proposal needs every voter, until the vigil is over.
-  Result count(const Claim& claim, std::span<const Port> ports, LocalTime now);
+  /// A leader's count, among `electorate` voters.
+  Result count(const Claim& claim, std::uint16_t electorate, std::span<const Port> ports, LocalTime now);
 
  private:
   void vote(const Claim& claim, LocalTime now);
@@ -41,9 +40,10 @@ class Poll {
 
   const Settings& settings_;
   Lease lease_;
-  Vigil vigil_;
   ReignId pledged_to_ = 0;
   LocalTime pledged_until_;
+  LocalTime leader_heard_at_;
+  LocalTime joined_at_;  ///< when it began to hear a leader, after a time of hearing none
   bool abstaining_ = false;
   bool waiting_ = false;
   Ballot ballot_;
@@ -52,6 +52,7 @@ class Poll {
     ReignId reign = 0;
     Pulse pulse;
     std::uint16_t voters = 0;
+    bool has_device = false;
   };
   Summary sent_;
 };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/assert.hpp"
+
 namespace corvane::timing {
 namespace {
 
@@ -12,6 +14,17 @@ constexpr std::size_t kMostNeighbours = kMostVoters;
 
 /// Beyond a second, a correctionField is a fault or an attack, not time spent in a switch.
 constexpr Duration kLongestCorrection = 1s;
+
+/// With more clocks than this behind one port, a message from each at once would hold up the sound on a slow link.
+constexpr std::size_t kCrowd = 8;
+
+/// Devices that share a segment lose their master together. They take turns to serve, in the order in which they would
+/// yield to one another, so the first to speak silences the rest. Grandmasters and switches go before them all.
+Duration qualification_of(const Settings& settings, const PortSettings& port) {
+  if (settings.role != ClockRole::device || port.switches_between == 0) return {};
+  const auto ahead = std::ranges::count_if(port.cabling, [&](const Cabling& to) { return to.to < settings.identity; });
+  return 2ms + ahead * std::min<Duration>(500us, 2 * kInterval / std::max<std::int64_t>(std::ssize(port.cabling), 1));
+}
 
 PeerTime peer_time(const ptp::Message& message, const Extensions& said) {
   return said.reading ? said.reading->oscillator : PeerTime{message.timestamp.ns};
@@ -36,12 +49,17 @@ double shortest_to(Neighbour* neighbour) {
 }  // namespace
 
 Port::Port(const Settings& settings, PortId id, Voice& voice)
-    : settings_(settings), id_(id), voice_(voice), requester_(settings.profile.grace) {
+    : settings_(settings),
+      id_(id),
+      voice_(voice),
+      crowded_(settings.ports[id].cabling.size() > kCrowd),
+      qualification_(qualification_of(settings, settings.ports[id])),
+      requester_(settings.profile.grace) {
   neighbours_.push_back(std::make_unique<Neighbour>(settings, id));
 }
 
 News Port::receive(const ptp::Message& message, const Extensions& said, wire::Ipv4 from, LocalTime arrived) {
-  if (!carrier_ || std::chrono::abs(message.corrected_by()) > kLongestCorrection) return {};
+  if (state_ == PortState::disabled || std::chrono::abs(message.corrected_by()) > kLongestCorrection) return {};
   const bool ours = said.reading && said.claim;
   const bool announce = message.type == ptp::Type::announce;
   const bool stock = announce && !ours && settings_.profile.election == ElectionKind::stock;
@@ -108,7 +126,8 @@ News Port::finish(const std::optional<Exchange>& exchange) {
 }
 
 void Port::set_carrier(bool up) {
-  carrier_ = up;
+  if (!up) follow(nullptr);
+  dispatch(up ? PortEvent::link_up : PortEvent::link_down);
   if (up) return;
   for (const auto& neighbour : neighbours_) neighbour->lose_carrier();
 }
@@ -121,9 +140,18 @@ bool Port::decide_state(LocalTime now) {
     const ClockIdentity rival_clock = best ? best->identity().clock : settings_.identity;
     if (precedes(neighbour->claim(), neighbour->identity().clock, rival, rival_clock)) best = neighbour.get();
   }
-  if (best == master_) return false;
-  follow(best);
-  return true;
+  const std::pair before(state_, master_);
+  if (best != master_) follow(best);
+  dispatch(best ? PortEvent::recommend_slave : PortEvent::recommend_master);
+  if (state_ == PortState::pre_master) qualifies_at_ = std::min(qualifies_at_, now + qualification_);
+  if (now >= qualifies_at_) dispatch(PortEvent::qualified);
+  return before != std::pair(state_, master_);
+}
+
+void Port::dispatch(PortEvent event) {
+  state_ = next_state(state_, event);
+  if (state_ != PortState::pre_master) qualifies_at_ = LocalTime::never();
+  CORVANE_ASSERT((state_ == PortState::slave) == (master_ != nullptr));
 }
 
 /// Figures 27 and 28: by leader first, then by topology.
@@ -142,7 +170,6 @@ void Port::follow(Neighbour* master) {
 }
 
 void Port::pulse(LocalTime now) {
-  if (!carrier_) return;
   if (serving()) {
     speak(now);
     voice_.sync(id_, syncs_++);
@@ -152,16 +179,25 @@ void Port::pulse(LocalTime now) {
 }
 
 void Port::speak(LocalTime now) {
-  if (!carrier_) return;
-  spoke_at_ = now;
-  if (serving()) return voice_.announce(id_, announces_++, now);
-  voice_.signal(id_, signals_++, now);
+  if (serving()) {
+    spoke_at_ = announced_at_ = now;
+    voice_.announce(id_, announces_++, now);
+  } else if (state_ == PortState::slave && may_signal(now)) {
+    spoke_at_ = now;
+    voice_.signal(id_, signals_++, now);
+  }
+}
+
+/// In a crowd, news waits for the next Delay_Req, unless it is a vote or other clocks may still be following this one.
+bool Port::may_signal(LocalTime now) const {
+  return !crowded_ || !voice_.ballot().voters.bits().empty() ||
+         (announced_at_ && now - *announced_at_ < kLeaderTimeout);
 }
 
 void Port::request_delay(LocalTime now) {
   // ST 2059-2 allows 128 Syncs a second, and each exchange would become a pulse through the whole plant.
   if (master_ && master_->is_stock() && requested_at_ && now - *requested_at_ < kInterval * 3 / 4) return;
-  const std::optional<std::uint16_t> sequence = carrier_ && master_ ? requester_.request(now) : std::nullopt;
+  const std::optional<std::uint16_t> sequence = master_ ? requester_.request(now) : std::nullopt;
   if (!sequence) return;
   spoke_at_ = requested_at_ = now;
   voice_.delay_req(id_, *sequence, now, echo_, shortest_to(master_));
@@ -178,7 +214,10 @@ Neighbour& Port::admit(PortIdentity identity) {
     place = neighbours_.emplace_back(std::make_unique<Neighbour>(settings_, id_)).get();
   }
   if (!place) place = std::ranges::min_element(neighbours_, {}, &Neighbour::last_seen)->get();
-  if (place == master_) follow(nullptr);
+  if (place == master_) {
+    follow(nullptr);
+    dispatch(PortEvent::recommend_master);
+  }
   place->become(identity);
   return *place;
 }

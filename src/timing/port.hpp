@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "timing/neighbour.hpp"
+#include "timing/port_state.hpp"
 #include "timing/requester.hpp"
 #include "timing/voice.hpp"
 
@@ -30,9 +31,13 @@ class Port {
   News departed(Ticket ticket, LocalTime at);
   void set_carrier(bool up);
 
-  /// MASTER, or else SLAVE or PASSIVE, which are alike here. True when that changed.
+  /// The state decision. True when the state or the master changed.
   bool decide_state(LocalTime now);
-  bool serving() const { return master_ == nullptr && settings_.role != ClockRole::listener; }
+  PortState state() const { return state_; }
+  bool serving() const { return state_ == PortState::master; }
+
+  /// When decide_state() is next needed, to leave PRE_MASTER.
+  LocalTime qualifies_at() const { return qualifies_at_; }
 
   /// This port's part in a pulse.
   void pulse(LocalTime now);
@@ -52,18 +57,24 @@ class Port {
   News measure(const wire::ptp::Message& message, const Extensions& said, LocalTime arrived);
   News finish(const std::optional<Exchange>& exchange);
   void follow(Neighbour* master);
+  void dispatch(PortEvent event);
+  bool may_signal(LocalTime now) const;
 
   const Settings& settings_;
   PortId id_;
   Voice& voice_;
-  bool carrier_ = false;
+  bool crowded_;            ///< many clocks hear each message that this port sends
+  Duration qualification_;  ///< how long the port stays in PRE_MASTER
+  PortState state_ = PortState::disabled;
+  LocalTime qualifies_at_ = LocalTime::never();
   std::vector<std::unique_ptr<Neighbour>> neighbours_;  ///< one, unless the port leads to a switch that forwards PTP
 
-  Neighbour* master_ = nullptr;
+  Neighbour* master_ = nullptr;  ///< in SLAVE, and only then
   Life master_life_ = 0;
   Requester requester_;
   std::optional<Echo> echo_;
   std::optional<LocalTime> spoke_at_;
+  std::optional<LocalTime> announced_at_;
   std::optional<LocalTime> requested_at_;
   std::uint16_t announces_ = 0;
   std::uint16_t syncs_ = 0;

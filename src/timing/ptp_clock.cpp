@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/assert.hpp"
 #include "timing/signature.hpp"
 
 namespace corvane::timing {
@@ -33,8 +34,10 @@ PtpClock::PtpClock(Settings settings, LocalTime boot, ShowTime calendar, std::ui
     : settings_(std::move(settings)),
       holdover_(settings_.profile.drift_ppb),
       election_(settings_, holdover_, boot, calendar, Random(entropy).fork(settings_.identity)),
+      electorate_(settings_),
       poll_(settings_, boot),
-      voice_(settings_, Random(entropy).next() | 1, {election_.claim(), election_.path(), poll_.ballot()}, transmitter),
+      voice_(settings_, Random(entropy).next() | 1,
+             {election_.claim(), election_.path(), poll_.ballot(), electorate_.declaration()}, transmitter),
       selection_(settings_),
       pulse_at_(boot),
       due_(boot),
@@ -54,7 +57,12 @@ bool PtpClock::on_message(PortId port, const wire::Datagram& datagram, LocalTime
   // All the show's identities share their first five bytes. A stock clock cannot sign, and is heard only as one.
   const bool poses_as_ours = said.reading || said.claim || said.echo || sender >> 24 == settings_.identity >> 24;
   if (settings_.key && poses_as_ours && !is_signed(datagram.payload, *settings_.key)) return false;
-  take(ports_[port].receive(*message, said, datagram.source.address, arrived), arrived);
+  const News news = ports_[port].receive(*message, said, datagram.source.address, arrived);
+  if (const auto& declared = said.declaration; declared && news.claim) {
+    undecided_ |= declared->serial > electorate_.declaration().serial;
+    electorate_.hear(declared->serial, declared->first, declared->bits, arrived);
+  }
+  take(news, arrived);
   return true;
 }
 
@@ -74,6 +82,11 @@ void PtpClock::order_takeover(LocalTime now) {
 
 void PtpClock::order_founding(LocalTime now) {
   election_.order_founding(now);
+  undecided_ = true;
+}
+
+void PtpClock::declare_missing_voters_off(LocalTime now) {
+  electorate_.declare(now);
   undecided_ = true;
 }
 
@@ -108,14 +121,17 @@ PtpClock::Turn PtpClock::run(LocalTime now) {
   if (!judged && !changed) return {std::min(due_, count_at_)};
 
   const bool steered = steer(now);
-  const Standing standing{cut_off(now), poll_.is_pledged_against(election_.reign(), now)};
+  const Standing standing{cut_off(now), poll_.is_pledged_against(election_.reign(), now), best_time_.has_value()};
   lock_ = judge_lock(election_, steering_.timeline(), standing, settings_.profile, now);
   due_ = std::min({pulse_at_, election_.next_decision(), election_.extra_pulse(), poll_.next_vote(),
                    steering_.arrives_at(), lock_.good_until});
+  for (const Port& port : ports_) due_ = std::min(due_, port.qualifies_at());
+  check_invariants();
   return {std::min(due_, count_at_), steered, true};
 }
 
 void PtpClock::decide(LocalTime now) {
+  electorate_.update(now);
   election_.decide(selection_.choose(ports_, election_.deposed(), now), now);
   for (Port& port : ports_) {
     if (!port.decide_state(now)) continue;
@@ -142,13 +158,10 @@ void PtpClock::count_votes(LocalTime now) {
   const bool counting = now >= count_at_ || now >= poll_.next_vote();
   if (counting) count_at_ = LocalTime::never();
   if (!election_.leading()) {
-    ballot_grew_ = poll_.gather(election_.claim(), election_.tenure(now), ports_, now) && counting;
+    ballot_grew_ = poll_.gather(election_.claim(), ports_, now) && counting;
     return;
   }
-  const Poll::Result result = poll_.count(election_.claim(), ports_, now);
-  election_.set_support(result.support);
-  if (result.confirmed) election_.confirm(*result.confirmed, now);
-  if (result.acclaimed) election_.acclaim(*result.acclaimed, now);
+  election_.take_votes(poll_.count(election_.claim(), electorate_.size(), ports_, now), now);
 }
 
 void PtpClock::talk(bool pulse, LocalTime now) {
@@ -169,13 +182,15 @@ void PtpClock::talk(bool pulse, LocalTime now) {
 
 bool PtpClock::steer(LocalTime now) {
   const std::optional<Estimate>& estimate = election_.estimate();
-  if (!estimate || (!timeline() && election_.provisional())) return false;
-  const std::optional<Source>& source = election_.source();
-  if (!timeline() && !election_.leading() && !time_to_set(*estimate, now)) return false;
-  election_.note_clock_set();
+  if (!estimate) return false;
+  const bool usable = timeline() || election_.leading() || time_to_set(*estimate, now);
+  if (!usable && !best_time_) return false;
   Estimate target = *estimate;
-  if (source) target.timeline.reading += source->second_opinion;
-  return steering_.steer(holdover_.course(target, now), now);
+  if (election_.source()) target.timeline.reading += election_.source()->second_opinion;
+  best_time_ = holdover_.course(target, now);
+  if (!usable || election_.provisional()) return false;
+  election_.note_clock_set();
+  return steering_.steer(*best_time_, now);
 }
 
 /// The clock is set only once. So it waits for a better estimate for as long as it could take to slew this one's error.
@@ -202,10 +217,20 @@ PtpClock::Gist PtpClock::gist() const {
           .office = claim.reign.office,
           .backed = claim.reign.backed,
           .held = claim.reign.held,
+          .provisional = claim.reign.provisional,
           .inherits = error.inherited > 0,
           .disputed = error.dispute > 0,
           .parent = election_.source() ? election_.source()->neighbour->identity().clock : 0,
-          .cost = claim.cost};
+          .cost = claim.cost,
+          .declaration = electorate_.declaration().serial};
+}
+
+void PtpClock::check_invariants() const {
+  election_.check_invariants();
+  CORVANE_ASSERT(!timeline() || best_time_);
+  CORVANE_ASSERT(status().state == LockState::unlocked || timeline());
+  if (status().state != LockState::locked) return;
+  CORVANE_ASSERT(nanoseconds(status().bound) <= kLockedNs && election_.had_grandmaster());
 }
 
 }  // namespace corvane::timing

@@ -22,9 +22,12 @@ class PtpClock {
   void on_departure(PortId port, Ticket ticket, LocalTime departed);
   void on_carrier(PortId port, bool up);
 
-  /// An operator's orders to a grandmaster: to take the lead, and to found show time without waiting for the voters.
+  /// An operator's orders to a grandmaster: to take the lead, and to confirm a provisional time without a quorum.
   void order_takeover(LocalTime now);
   void order_founding(LocalTime now);
+
+  /// An operator's word, to any clock, that the voters which it cannot reach have no power.
+  void declare_missing_voters_off(LocalTime now);
 
   struct Turn {
     LocalTime next;        ///< when it next needs one
@@ -32,6 +35,10 @@ class PtpClock {
     bool judged = false;   ///< status() may have changed
   };
   Turn run(LocalTime now);
+
+  /// The best estimate of show time, which the clock is steered towards. It jumps when the leader's time does. Empty
+  /// until the node may play. A provisional time is here while timeline() is still empty.
+  const std::optional<Timeline>& best_time() const { return best_time_; }
 
   const std::optional<Timeline>& timeline() const { return steering_.timeline(); }
   const ClockStatus& status() const { return lock_.status; }
@@ -46,10 +53,12 @@ class PtpClock {
     Office office = Office::vacant;
     bool backed = false;
     bool held = false;
+    bool provisional = false;
     bool inherits = false;
     bool disputed = false;
     ClockIdentity parent = 0;
     std::uint16_t cost = 0;
+    std::uint32_t declaration = 0;
 
     bool operator==(const Gist&) const = default;
   };
@@ -63,14 +72,17 @@ class PtpClock {
   bool time_to_set(const Estimate& estimate, LocalTime now) const;
   bool cut_off(LocalTime now) const;
   Gist gist() const;
+  void check_invariants() const;
 
   Settings settings_;
   Holdover holdover_;
   Election election_;
+  Electorate electorate_;
   Poll poll_;
   Voice voice_;
   std::vector<Port> ports_;
   Selection selection_;
+  std::optional<Timeline> best_time_;
   Steering steering_;
   Lock lock_;
 

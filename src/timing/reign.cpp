@@ -12,7 +12,7 @@ bool outranks(const Reign& one, const Reign& other, ElectionKind election) {
     const auto standing = [](const Reign& reign) {
       // Proposals are compared by dataset alone, so that the preferred grandmaster founds the show.
       const int support = reign.has_time() ? reign.support : 0;
-      return std::tuple(reign.backed, reign.seniority, reign.office, support);
+      return std::tuple(reign.has_time() && !reign.provisional, reign.backed, reign.seniority, reign.office, support);
     };
     if (standing(one) != standing(other)) return standing(one) > standing(other);
   }

@@ -16,7 +16,7 @@ using ReignId = std::uint64_t;
 
 enum class Office : std::uint8_t {
   vacant,       ///< no leader is heard
-  proposed,     ///< a grandmaster without show time asks for the votes to found it
+  proposed,     ///< a grandmaster without show time listens for one, before it founds its own
   acting,       ///< a switch or a device continues show time for want of a grandmaster
   grandmaster,  ///< a grandmaster founded show time, or continues it
 };
@@ -24,11 +24,13 @@ enum class Office : std::uint8_t {
 struct Reign {
   ReignId id = 0;
   Office office = Office::vacant;
-  bool backed = false;        ///< most voters answered it, or the reign that it continues, within kLockWarrant
-  bool held = false;          ///< their leases are its own, and have not run out
-  bool provisional = false;   ///< its time is newly founded, and most voters have yet to show that they hold it
-  ShowTime seniority;         ///< when they last answered
-  std::uint16_t support = 0;  ///< how many answer it now
+  bool backed = false;           ///< most voters answered it, or the reign that it continues, within kLockWarrant
+  bool held = false;             ///< their leases are its own, and have not run out
+  bool provisional = false;      ///< no quorum has confirmed its time yet, so that time sets no clock
+  ShowTime seniority;            ///< when they last answered
+  ShowTime rivals_end;           ///< of a new time: when no clock can still vouch for an older one. Zero if unknown
+  std::uint16_t support = 0;     ///< how many answer it now
+  std::uint32_t voter_list = 0;  ///< the leader's. Only a voter that has the same list votes for it
   Dataset leader;
 
   bool has_time() const { return office >= Office::acting; }

@@ -12,7 +12,6 @@
 namespace corvane::timing {
 
 enum class ClockRole : std::uint8_t {
-  listener,   ///< a controller: it only ever follows
   device,     ///< it passes time from one network to the other when nothing else can
   boundary,   ///< a switch: it follows on one port and serves the others
   candidate,  ///< a grandmaster, leading or standing by
@@ -71,7 +70,10 @@ struct PortSettings {
 };
 
 /// As many as one datagram can name, beside the longest path trace.
-inline constexpr std::uint16_t kMostVoters = 6400;
+inline constexpr std::uint16_t kMostVoters = 6000;
+
+/// A declaration that voters are off names the rest, in the same datagram as a ballot.
+inline constexpr std::uint16_t kMostVotersToDeclare = 2900;
 
 using Key = std::array<std::uint8_t, 32>;
 
@@ -84,6 +86,8 @@ struct Settings {
 
   std::optional<std::uint16_t> voter;  ///< this clock's place among the voters
   std::uint16_t voters = 0;            ///< how many the show has
+  std::uint32_t voter_list = 0;        ///< a digest of who has which place. Another file may list other voters
+  bool has_devices = false;
   bool all_devices_vote = false;
 
   Duration stamp_noise = 20ns;  ///< a timestamp is wrong by up to this much, either way

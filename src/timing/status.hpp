@@ -21,13 +21,14 @@ enum class LockState : std::uint8_t {
 /// Why a clock is in its state.
 enum class Reason : std::uint8_t {
   in_step,
-  no_show_time,    ///< it has had none since power-up, so it sends and plays nothing
-  no_source,       ///< it hears no leader
-  no_majority,     ///< most voters do not reach its leader: this is an island
-  bound_too_wide,  ///< its path is too uncertain, or a new leader is waiting for old claims to run out
-  slewing,         ///< it knows show time, and its clock is on the way there
-  no_grandmaster,  ///< a switch or a device keeps the plant in step until one comes back
-  legs_disagree,   ///< two paths give different times, and nothing says which is right
+  no_show_time,      ///< it has had none since power-up, so it sends and plays nothing
+  no_source,         ///< it hears no leader
+  no_majority,       ///< most voters do not reach its leader: this is an island
+  bound_too_wide,    ///< its path is too uncertain, or a new leader is waiting for old claims to run out
+  slewing,           ///< it knows show time, and its clock is on the way there
+  no_grandmaster,    ///< a switch or a device keeps the plant in step until one comes back
+  legs_disagree,     ///< two paths give different times, and nothing says which is right
+  provisional_time,  ///< it plays by a time that no quorum has confirmed yet, and its clock is not set
 };
 
 struct ClockStatus {

@@ -82,6 +82,7 @@ void Voice::write_stance(ByteWriter& out, LocalTime now, double shortest) const 
   write(out, stance_.path);
   write(out, Reading{life_, {now.ns}, shortest});
   write(out, stance_.claim);
+  write(out, stance_.declaration);
 }
 
 void Voice::send(ByteWriter& out, const ptp::Message& message, wire::Ipv4 to) {

@@ -25,6 +25,7 @@ struct Stance {
   const Claim& claim;
   const PathTrace& path;
   const Ballot& ballot;
+  const Declaration& declaration;
 };
 
 class Voice {
@@ -34,6 +35,7 @@ class Voice {
 
   Life life() const { return life_; }
   const Claim& claim() const { return stance_.claim; }
+  const Ballot& ballot() const { return stance_.ballot; }
 
   void announce(PortId port, std::uint16_t sequence, LocalTime now);
   void sync(PortId port, std::uint16_t sequence);

@@ -33,13 +33,14 @@ void Ballot::open(ReignId id) {
   reign = id;
   pulse = Pulse::never();
   voters.clear();
-  overdue = false;
+  has_device = false;
 }
 
 void Ballot::count(const Ballot& other, Pulse since) {
-  if (other.reign != reign || other.pulse < since || other.voters.bits().empty()) return;
+  if (other.reign != reign || other.pulse < since) return;
+  has_device |= other.has_device;
+  if (other.voters.bits().empty()) return;
   voters.merge(other.voters);
-  overdue |= other.overdue;
   pulse = std::min(pulse, other.pulse);
 }
 

@@ -36,7 +36,7 @@ struct Ballot {
   ReignId reign = 0;
   Pulse pulse;
   VoterSet voters;
-  bool overdue = false;  ///< one of them has waited long enough for the missing voters
+  bool has_device = false;  ///< a device follows the reign, voter or not. Told only to a reign that has no time yet
 
   void open(ReignId id);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/random.hpp"
 #include "routing/courier.hpp"
 #include "show/identity.hpp"
 
@@ -17,8 +18,7 @@ constexpr double kKernelWanderPpb = 12;
 
 timing::ClockRole clock_role(show::Role role) {
   if (role == show::Role::grandmaster) return timing::ClockRole::candidate;
-  if (role == show::Role::network_switch) return timing::ClockRole::boundary;
-  return role == show::Role::device ? timing::ClockRole::device : timing::ClockRole::listener;
+  return role == show::Role::network_switch ? timing::ClockRole::boundary : timing::ClockRole::device;
 }
 
 NodeId far_end(const show::Link& link, NodeId node) {
@@ -75,12 +75,15 @@ timing::Settings timing_settings(const show::Show& show, NodeId node) {
                             .profile = show.timing};
   if (!show.key.empty()) settings.key = routing::key_from("time " + show.key);
   for (const LinkId link : self.ports) settings.ports.push_back(port_settings(show, node, link));
-  for (NodeId id = 0; id < show.nodes.size(); ++id) {
-    if (!show.nodes[id].votes()) continue;
-    if (id == node) settings.voter = settings.voters;
-    ++settings.voters;
+  if (self.votes()) settings.voter = self.seat;
+  settings.all_devices_vote = true;
+  for (const show::Node& other : show.nodes) {
+    settings.voters += other.votes();
+    if (other.votes()) settings.voter_list += Random(show::identity_of(other)).fork(other.seat).next();
+    if (other.role != show::Role::device || other.removed) continue;
+    settings.has_devices = true;
+    settings.all_devices_vote &= other.votes();
   }
-  settings.all_devices_vote = settings.voters == std::ranges::count(show.nodes, show::Role::device, &show::Node::role);
   return settings;
 }
 

@@ -11,6 +11,9 @@ from host import HOST
 REPOSITORY = Path(__file__).resolve().parents[2]
 CORVANE = os.environ.get("CORVANE", str(REPOSITORY / "build" / "corvane"))
 
+# Most tests choose their faults for a quorum of all devices. A test of the usual voters passes `--voters few`.
+os.environ["CORVANE_VOTERS"] = "devices"
+
 CLUB = REPOSITORY / "shows" / "club.toml"
 TEN_SITES = REPOSITORY / "shows" / "ten-sites.toml"
 HEADLINER = REPOSITORY / "scenarios" / "headliner.toml"

@@ -95,6 +95,7 @@ void thin_out(std::vector<Tape::Turn>& turns) {
       return arrival && is_media(arrival->frame) && turn.now < kept_from;
     });
   }
+  turns.front().spoke = true;  // The first turn is kept, as it says when the node booted.
   std::erase_if(turns, [](const Tape::Turn& turn) { return turn.events.empty() && !turn.spoke; });
 }
 

@@ -23,9 +23,10 @@ T must(Result<T> result) {
 
 }  // namespace
 
-show::Show load_show(const std::string& text_or_path, std::optional<Duration> latency) {
-  if (text_or_path.ends_with(".toml")) return must(show::load_show(kRepository / text_or_path, {latency}));
-  return must(show::parse_show(text_or_path, kRepository / "shows" / "in-the-test.toml", {latency}));
+show::Show load_show(const std::string& text_or_path, std::optional<Duration> latency, show::Voters voters) {
+  const show::LoadOptions options{.latency = latency, .voters = voters};
+  if (text_or_path.ends_with(".toml")) return must(show::load_show(kRepository / text_or_path, options));
+  return must(show::parse_show(text_or_path, kRepository / "shows" / "in-the-test.toml", options));
 }
 
 show::Scenario load_scenario(const std::string& text_or_path, const show::Show& show) {

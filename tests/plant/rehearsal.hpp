@@ -11,12 +11,15 @@
 #include "evidence/records.hpp"
 #include "evidence/scratch.hpp"
 #include "show/scenario.hpp"
+#include "show/voters.hpp"
 #include "worlds/run.hpp"
 
 namespace corvane::test {
 
 /// These take the text of a file, or its path in the repository, such as "shows/club.toml". They throw on bad input.
-show::Show load_show(const std::string& text_or_path, std::optional<Duration> latency = 3500us);
+/// Every device votes unless a test asks otherwise: most tests choose their faults for that quorum.
+show::Show load_show(const std::string& text_or_path, std::optional<Duration> latency = 3500us,
+                     show::Voters voters = show::Voters::devices);
 show::Scenario load_scenario(const std::string& text_or_path, const show::Show& show);
 
 /// The evidence lasts as long as this does.

@@ -10,7 +10,7 @@ class Draft {
   explicit Draft(Dice dice) : dice_(dice), switches_{draw_switches(), draw_switches()} {}
 
   std::string write() {
-    text_ = "name = \"swarm\"\nlatency = \"4ms\"\n";
+    text_ = "name = \"swarm\"\nlatency = \"4ms\"\nvoters = \"devices\"\n";
     if (dice_.harsh_chance(0.4)) text_ += fmt::format("stamp_noise = \"{}ns\"\n", dice_.one_of<int>({0, 4, 8, 30}));
     if (dice_.harsh() && dice_.fork(1).chance(0.3)) text_ += "surveyed = true\n";
     for (const Leg leg : kLegs) tree(leg);

@@ -75,10 +75,10 @@ TEST(Pledge, BindsAVoterFromPowerUpAndAfterAVoteForALeaderThatInherits) {
   const Settings settings{.voter = 0, .voters = 1};
   Poll poll(settings, at(0s));
   EXPECT_TRUE(poll.is_pledged_against(1, at(400ms)));
-  poll.gather({.reign = {.id = 1, .office = Office::grandmaster}}, 1s, {}, at(1s));
+  poll.gather({.reign = {.id = 1, .office = Office::grandmaster}}, {}, at(1s));
   EXPECT_FALSE(poll.is_pledged_against(2, at(1s)));
   const Claim heir{.reign = {.id = 2, .office = Office::grandmaster}, .estimate = {.uncertainty = {.inherited = 30}}};
-  poll.gather(heir, 1s, {}, at(2s));
+  poll.gather(heir, {}, at(2s));
   EXPECT_FALSE(poll.is_pledged_against(2, at(2s)));
   EXPECT_TRUE(poll.is_pledged_against(1, at(2s + kLease)));
   EXPECT_FALSE(poll.is_pledged_against(1, at(2600ms)));

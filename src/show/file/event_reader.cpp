@@ -151,6 +151,7 @@ constexpr Word<Verb> kVerbs[] = {
     {"heat", read_heat},
     {"take-over", read_press<platform::Button::take_over>},
     {"found", read_press<platform::Button::found>},
+    {"declare-off", read_press<platform::Button::declare_off>},
     {"add-route", read_one_verb<routing::Verb::add>},
     {"remove-route", read_one_verb<routing::Verb::remove>},
     {"swap-route", read_one_verb<routing::Verb::swap>},

@@ -12,6 +12,7 @@ void read_node_keys(Table& table, Node& node) {
     table.read("ptp", node.ptp, kPtpWords);
     table.read("timing_priority", node.timing_priority);
   }
+  if (keeps_time(node.role)) table.read("voter", node.voter_in_file);
   if (node.role == Role::wall_socket) table.read("refuse_clock", node.refuse_clock);
   if (node.role == Role::grandmaster) {
     table.read("priority1", node.priority1, 0, 255);
@@ -20,7 +21,6 @@ void read_node_keys(Table& table, Node& node) {
   if (node.role == Role::device) {
     table.read("outputs", node.outputs, 0, kMostOutputs);
     table.read("mute_when_unlocked", node.mute_when_unlocked);
-    table.read("voter", node.voter);
     read_delay_keys(table, node.delay_samples);
   }
 }

@@ -6,6 +6,7 @@
 #include "show/narrow.hpp"
 #include "show/traffic.hpp"
 #include "show/units.hpp"
+#include "show/words.hpp"
 #include "timing/limits.hpp"
 
 namespace corvane::show::file {
@@ -33,9 +34,13 @@ void check_latency(Table& top, const Show& show, bool from_option) {
 }
 
 void check_voters(Table& top, const Show& show) {
+  for (const Node& node : show.nodes) {
+    if (node.voter && node.forwards_ptp())
+      top.reject("\"{}\" is not a boundary clock, so it cannot vote; take away its `voter = true`", node.name);
+  }
   const auto voters = std::ranges::count_if(show.nodes, &Node::votes);
   if (voters <= timing::kMostVoters) return;
-  top.reject("{} devices vote, and a ballot holds {}; set `voter = false` on the rest", voters, timing::kMostVoters);
+  top.reject("{} nodes vote, and a ballot holds {}; set `voter = false` on the rest", voters, timing::kMostVoters);
 }
 
 void check_loads(const Draft& draft) {
@@ -83,6 +88,8 @@ Show read_show(Table& top, const LoadOptions& options) {
   read_settings(top, draft.show);
   draft.show.timing.grace = options.grace.value_or(draft.show.timing.grace);
   draft.show.latency = options.latency.value_or(draft.show.latency);
+  Voters voters = Voters::few;
+  top.read("voters", voters, kVotersWords);
   Part own(top);
   std::vector<Table> site_blocks = top.blocks("site");
   top.finish();  // before the parts, so that a mistyped heading is not reported as the names that it left undefined
@@ -104,6 +111,7 @@ Show read_show(Table& top, const LoadOptions& options) {
   if (std::ranges::count(draft.show.nodes, Role::grandmaster, &Node::role) == 0) {
     top.reject("the show has no clock; add a [[grandmaster]]");
   }
+  choose_voters(draft.show, options.voters.value_or(voters));
   check_voters(top, draft.show);
   check_latency(top, draft.show, options.latency.has_value());
   check_loads(draft);

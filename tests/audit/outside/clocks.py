@@ -171,7 +171,7 @@ def judge_election(c):
 
 def judge_status(c):
     run, masters, slewing = c.run, c.run.role("grandmaster"), c.slewing()
-    voters = [n for n in c.devices if run.nodes[n]["voter"]]
+    voters = [n for n, node in enumerate(run.nodes) if node["voter"]]
     calm = c.calm(lambda n: run.nodes[n]["role"] in ("switch", "grandmaster"))
     followed = {g: c.running[g] & (2 * (c.sound[voters] == c.sound[g]).sum(axis=0) > len(voters)) for g in masters}
     for n in c.devices:

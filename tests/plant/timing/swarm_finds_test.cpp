@@ -47,11 +47,11 @@ TEST(TheSwarmFound, OneSurvivorOfAPowerCutStopsASecondFounding) {
   EXPECT_TRUE(run.report().clocks.all_locked_at_end);
 }
 
-TEST(TheSwarmFound, ASurvivorThatIsCutOffIsWaitedForAndItsTimeGoesOn) {
+TEST(TheSwarmFound, ASurvivorThatIsBackBeforeTheFirstLockKeepsItsTime) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "18s"
     event = [
-      { at = "6s", for = "7s", do = "cut", node = "far-2" },
+      { at = "6s", for = "3s", do = "cut", node = "far-2" },
       { at = "6s", for = "1s", do = "power-off", node = "*", except = "far-2", clock_error = "-20ms" },
     ])");
   EXPECT_TRUE(run.holds({play}));
@@ -59,7 +59,7 @@ TEST(TheSwarmFound, ASurvivorThatIsCutOffIsWaitedForAndItsTimeGoesOn) {
   EXPECT_TRUE(run.report().clocks.all_locked_at_end);
 }
 
-TEST(TheSwarmFound, TheWaitForAMissingVoterEndsInTimeToLockThoughTheProposerChanges) {
+TEST(TheSwarmFound, AMissingVoterDoesNotDelayTheLockThoughTheLeaderChanges) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "12s"
     event = [
@@ -68,11 +68,11 @@ TEST(TheSwarmFound, TheWaitForAMissingVoterEndsInTimeToLockThoughTheProposerChan
       { at = "4.5s", do = "power-off", node = "gm-backup" },
     ])");
   EXPECT_TRUE(run.holds({status}));
-  EXPECT_EQ(status_at(run, "near-2", 6s).reason, Reason::no_show_time);
-  EXPECT_TRUE(stayed(run, "near-2", LockState::locked, 9500ms, 12s));
+  EXPECT_EQ(status_at(run, "near-2", 3500ms).state, LockState::locked);
+  EXPECT_TRUE(stayed(run, "near-2", LockState::locked, 6s, 12s));
 }
 
-TEST(TheSwarmFound, TimeSpentWithoutAMajorityCountsTowardsTheWaitForAMissingVoter) {
+TEST(TheSwarmFound, AMajorityThatComesLateLocksSoonAfter) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "10s"
     event = [

@@ -16,7 +16,7 @@ TEST(Founding, FallsToThePreferredGrandmasterWhicheverBootsFirst) {
   }
 }
 
-TEST(Founding, WaitsForMostVotersUnlessTheOperatorOrdersIt) {
+TEST(Founding, SetsNoClockWithoutMostVotersUnlessTheOperatorOrdersIt) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "16s"
     event = [
@@ -24,7 +24,9 @@ TEST(Founding, WaitsForMostVotersUnlessTheOperatorOrdersIt) {
       { at = "6s", do = "found", node = "gm-main" },
     ])");
   EXPECT_TRUE(run.holds());
-  EXPECT_EQ(status_at(run, "near-2", 5900ms).reason, Reason::no_show_time);
+  for (const ClockStatus& said : statuses(run, "near-2", 2s, 5900ms)) EXPECT_EQ(said.reason, Reason::provisional_time);
+  for (const char* node : {"gm-main", "gm-backup", "near-1", "near-2"})
+    EXPECT_GE(run.facts<evidence::ClockReading>(node).at(0).when, TrueTime{} + 6s) << node;
   EXPECT_EQ(status_at(run, "near-2", 8s).reason, Reason::no_majority);
   EXPECT_LT(spread(run, {"near-1", "near-2"}, 9s), 100ns);
   EXPECT_TRUE(run.report().clocks.all_locked_at_end);
@@ -32,7 +34,8 @@ TEST(Founding, WaitsForMostVotersUnlessTheOperatorOrdersIt) {
 
 TEST(Founding, NeedsOnlyTheVotersThatTheShowNames) {
   show::Show show = load_show(kTwoRooms);
-  for (show::Node& node : show.nodes) node.voter = node.name == "near-1";
+  for (show::Node& node : show.nodes) node.voter_in_file = node.name == "near-1";
+  show::choose_voters(show, show::Voters::devices);
   const Rehearsal run(show, R"(
     duration = "5s"
     event = [{ at = "0s", do = "power-off", node = ["near-3", "far-{1..2}"] }])");

@@ -1,0 +1,83 @@
+#include "audit/declarations.hpp"
+
+#include <algorithm>
+
+namespace corvane::audit {
+namespace {
+
+/// For news to cross a sound part, and for a lock that rested on older news to run out.
+constexpr Duration kSpreading = 2s;
+
+}  // namespace
+
+Declarations::Declarations(const show::Show& show, const History& history) : pending_(history.declarations()) {
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (show.nodes[node].role == show::Role::grandmaster) grandmasters_.push_back(node);
+    if (show.nodes[node].votes()) voters_.push_back({node});
+  }
+}
+
+void Declarations::update(const Reach& reach, TrueTime now) {
+  for (; !pending_.empty() && pending_.begin()->first <= now; pending_.erase(pending_.begin())) {
+    const NodeId node = pending_.begin()->second;
+    if (!reach.has_power(node)) continue;
+    informed_.assign(reach.sound().size(), false);
+    informed_[node] = true;
+    parts_.clear();
+    for (Voter& voter : voters_)
+      voter = {.node = voter.node, .counts = false, .known = false, .hidden = voter.hidden, .since = now};
+  }
+  if (informed_.empty()) return;
+  next_change_ = TrueTime::never();
+  for (Voter& voter : voters_) follow(voter, reach, now);
+  spread(reach, now);
+}
+
+void Declarations::follow(Voter& voter, const Reach& reach, TrueTime now) {
+  const bool powered = reach.has_power(voter.node);
+  const bool joined = reach.is_awake(voter.node) && std::ranges::all_of(grandmasters_, [&](NodeId grandmaster) {
+                        return !reach.has_power(grandmaster) || reach.sound()[grandmaster] == reach.sound()[voter.node];
+                      });
+  const bool settling = joined || !powered;
+  if (settling != voter.settling || powered != voter.powered) voter.since = now;
+  voter.settling = settling;
+  voter.powered = powered;
+  voter.counts |= powered;
+  voter.hidden |= !settling && !voter.known;
+  if (!settling) return;
+  if (now < voter.since + kSpreading) {
+    next_change_ = std::min(next_change_, voter.since + kSpreading);
+    return;
+  }
+  voter.hidden = false;
+  voter.known |= powered;
+}
+
+void Declarations::spread(const Reach& reach, TrueTime now) {
+  if (parts_ != reach.sound()) parts_since_ = now;
+  parts_ = reach.sound();
+  for (NodeId node = 0; node < parts_.size(); ++node) informed_[node] = informed_[node] && reach.has_power(node);
+  if (now < parts_since_ + kSpreading) {
+    next_change_ = std::min(next_change_, parts_since_ + kSpreading);
+    return;
+  }
+  for (NodeId node = 0; node < parts_.size(); ++node)
+    informed_[parts_[node]] = informed_[parts_[node]] || informed_[node];
+  for (NodeId node = 0; node < parts_.size(); ++node) informed_[node] = informed_[parts_[node]];
+}
+
+std::vector<bool> Declarations::quorums(const Reach& reach, const Parts& parts) const {
+  std::vector<std::size_t> present(parts.size());
+  for (const Voter& voter : voters_) present[parts[voter.node]] += reach.is_awake(voter.node);
+  const auto counting = static_cast<std::size_t>(std::ranges::count(voters_, true, &Voter::counts));
+  std::vector<bool> quorums(parts.size());
+  for (NodeId node = 0; node < parts.size(); ++node) {
+    const bool informed = !informed_.empty() && informed_[node];
+    if (2 * present[parts[node]] > (informed ? counting : voters_.size())) quorums[parts[node]] = true;
+  }
+  return quorums;
+}
+
+bool Declarations::is_false() const { return std::ranges::any_of(voters_, &Voter::hidden); }
+
+}  // namespace corvane::audit

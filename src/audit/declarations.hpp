@@ -1,0 +1,48 @@
+// Follows an operator's declarations that the missing voters are off: which voters still count, and whether it is true.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "audit/reach.hpp"
+
+namespace corvane::audit {
+
+class Declarations {
+ public:
+  Declarations(const show::Show& show, const History& history);
+
+  /// Call at every change of `reach`, and at next_change().
+  void update(const Reach& reach, TrueTime now);
+  TrueTime next_change() const { return next_change_; }
+
+  /// By part: whether it holds most of the voters that count there.
+  std::vector<bool> quorums(const Reach& reach, const Parts& parts) const;
+
+  /// True while a voter that may have been declared off has power, and some grandmaster cannot know that.
+  bool is_false() const;
+
+ private:
+  struct Voter {
+    NodeId node = 0;
+    bool counts = true;     ///< it has had power since the declaration
+    bool known = true;      ///< every grandmaster has had time to hear that it is on
+    bool hidden = false;    ///< it had power while it was not known and could not be heard
+    bool settling = false;  ///< it is off, or joined to every grandmaster
+    bool powered = false;
+    TrueTime since;  ///< when `settling` or `powered` last changed
+  };
+
+  void follow(Voter& voter, const Reach& reach, TrueTime now);
+  void spread(const Reach& reach, TrueTime now);
+
+  std::multimap<TrueTime, NodeId> pending_;
+  std::vector<NodeId> grandmasters_;
+  std::vector<Voter> voters_;
+  std::vector<bool> informed_;  ///< by node: it has certainly heard the latest declaration. Empty before the first
+  Parts parts_;                 ///< the sound ones, as they have been since `parts_since_`
+  TrueTime parts_since_;
+  TrueTime next_change_ = TrueTime::never();
+};
+
+}  // namespace corvane::audit

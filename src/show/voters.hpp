@@ -1,0 +1,43 @@
+// Which nodes vote in the clocks' election, and which failures would leave devices without a quorum.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "show/show.hpp"
+
+namespace corvane::show {
+
+/// Who votes, where the show file does not say so node by node.
+enum class Voters : std::uint8_t {
+  few,      ///< the grandmasters, and one or two devices as witnesses
+  devices,  ///< every device, and no grandmaster
+};
+
+/// Sets `voter` and `seat` on every node. The result does not depend on the order of the show's lists.
+void choose_voters(Show& show, Voters rule);
+
+/// Something that can go wrong, with all else working.
+struct Failure {
+  std::string name;
+  std::vector<NodeId> nodes;  ///< lose their power
+  std::vector<LinkId> links;  ///< are cut
+};
+
+struct LockLoss {
+  std::size_t powered = 0;   ///< devices that still have power and a working cable
+  std::size_t unlocked = 0;  ///< those of them that do not reach a grandmaster and most of the voters
+};
+
+LockLoss lock_loss(const Show& show, const Failure& failure);
+
+struct AssessedFailure {
+  std::string name;
+  LockLoss loss;
+};
+
+/// Tries the loss of each voter, grandmaster, network, zone, switch pair and trunk pair, and the likely combinations.
+/// Returns the failures that cost a device its lock, worst first.
+std::vector<AssessedFailure> failures_that_cost_the_lock(const Show& show);
+
+}  // namespace corvane::show
