@@ -1,0 +1,65 @@
+#include "show/diff.hpp"
+
+#include <gmock/gmock.h>
+
+#include "show/load.hpp"
+#include "show/revise.hpp"
+
+namespace corvane::show {
+namespace {
+
+using testing::ElementsAre;
+using Replacements = std::vector<std::pair<std::string_view, std::string_view>>;
+
+constexpr std::string_view kShow = R"(
+name = "Gig"
+switch = [{ name = "core" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+device = [{ name = "desk", kind = "console", switch = "core" },
+          { name = "amp", kind = "amplifier", switch = "core", outputs = 4 }]
+stream = [{ name = "mix", from = "desk" }, { name = "click", from = "desk", channels = 1 }]
+route = [{ stream = "mix", to = "amp" }]
+)";
+
+std::vector<std::string> after_replacing(const Replacements& replacements) {
+  std::string text(kShow);
+  for (const auto& [old, with] : replacements) text.replace(text.find(old), old.size(), with);
+  const Show current = parse_show(kShow).value();
+  std::vector<std::string> lines;
+  for (const Difference& each : differences(current, revise(current, parse_show(text).value()).value())) {
+    lines.push_back(fmt::format("{} {} {}: {}", name(each.change), each.kind, each.name, each.detail));
+  }
+  return lines;
+}
+
+TEST(Diff, TheOrderOfBlocksIsNoChange) {
+  EXPECT_THAT(after_replacing({{R"({ name = "mix", from = "desk" }, )", ""},
+                               {"channels = 1 }", R"(channels = 1 }, { name = "mix", from = "desk" })"}}),
+              ElementsAre());
+}
+
+TEST(Diff, ARenameShowsOnceThoughOtherBlocksNameIt) {
+  EXPECT_THAT(after_replacing({{R"(name = "desk")", R"(name = "foh", was = "desk")"},
+                               {R"(from = "desk")", R"(from = "foh")"},
+                               {R"(from = "desk")", R"(from = "foh")"}}),
+              ElementsAre("rename device foh: was desk"));
+}
+
+TEST(Diff, ANewNameWithoutWasIsARemovalAndAnAddition) {
+  EXPECT_THAT(
+      after_replacing({{R"(name = "mix")", R"(name = "main")"}, {R"(stream = "mix")", R"(stream = "main")"}}),
+      ElementsAre("remove stream mix: 2 channels from desk", "remove route amp: mix channels 1-2 on outputs 1-2",
+                  "add stream main: 2 channels from desk", "add route amp: main channels 1-2 on outputs 1-2"));
+}
+
+TEST(Diff, AChangedKeyIsGivenWithItsOldAndNewValues) {
+  EXPECT_THAT(after_replacing({{"outputs = 4", "outputs = 8, link = { length_m = 25 }"},
+                               {"channels = 1", "channels = 2"},
+                               {"name = \"Gig\"", "name = \"Gig\"\nlatency = \"5ms\""}}),
+              ElementsAre("change show Gig: latency from 4ms to 5ms", "change device amp: outputs from 4 to 8",
+                          "change link amp.red: length_m from 10 to 25", "change link amp.blue: length_m from 10 to 25",
+                          "change stream click: channels from 1 to 2"));
+}
+
+}  // namespace
+}  // namespace corvane::show
