@@ -53,7 +53,7 @@ void send_and_receive(benchmark::State& state, media::Format format) {
   for (auto _ : state) {
     rack.now = packetiser.cadence().send_time(packet);
     const auto blank = packetiser.begin(packet, buffer);
-    rack.converters.capture(0, packet++, blank.content);
+    rack.converters.capture(route.stream, packet++, blank.content);
     rack.receiver.set_clock({}, {rack.now.ns});
     for (const Leg leg : kLegs) {
       const media::Flow& flow = route.stream.flows[leg];

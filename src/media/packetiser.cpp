@@ -6,7 +6,6 @@
 #include "wire/rtp.hpp"
 
 namespace corvane::media {
-namespace {
 
 std::uint32_t ssrc_of(const Stream& stream) {
   using Numbers = std::array<std::uint32_t, 4>;
@@ -22,8 +21,6 @@ std::uint32_t ssrc_of(const Stream& stream) {
   for (const std::uint32_t number : numbers) digest = (digest ^ number) * 0x0100'0193;  // FNV-1a's prime
   return digest ^ stream.uid;
 }
-
-}  // namespace
 
 AudioFormat audio_format(std::uint16_t channels) {
   constexpr int kMostSamplesInPacket = 8 * 48;

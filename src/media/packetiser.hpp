@@ -19,6 +19,9 @@ inline constexpr std::uint8_t kAudioPayloadType = 97;
 /// The longest packets that hold `channels`: 1 ms up to 8 channels, and 125 µs at 64.
 AudioFormat audio_format(std::uint16_t channels);
 
+/// A digest of the stream's uid, sender and format, so that a node which missed an edit of any of them is not played.
+std::uint32_t ssrc_of(const Stream& stream);
+
 /// Everything in a packet follows from its number, so both legs carry the same bytes and a restart leaves no trace.
 class Packetiser {
  public:
@@ -26,7 +29,6 @@ class Packetiser {
 
   const Cadence& cadence() const { return cadence_; }
 
-  /// A digest of the stream's uid, sender and format, so that a node which missed an edit of any of them is not played.
   std::uint32_t ssrc() const { return ssrc_; }
 
   /// The UDP payload of the stream's largest packet.

@@ -129,7 +129,7 @@ ShowTime Device::send_due(media::Sender& sender, ShowTime now) {
 
   while (const auto packet = sender.due(now)) {
     const media::Packetiser::Blank blank = sender.packetiser().begin(*packet, buffer);
-    if (!platform_.converters.capture(stream.id, *packet, blank.content)) break;
+    if (!platform_.converters.capture(stream, *packet, blank.content)) break;
     for (const Leg leg : kLegs) {
       const wire::Endpoint group = stream.flows[leg].group;
       network_.send(leg, {{.port = group.port}, group, dscp, blank.packet}, platform::kNoStamp);

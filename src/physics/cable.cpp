@@ -1,8 +1,8 @@
 #include "physics/cable.hpp"
 
 #include "media/packetiser.hpp"
-#include "show/addresses.hpp"
 #include "wire/classify.hpp"
+#include "wire/rtp.hpp"
 
 namespace corvane::physics {
 namespace {
@@ -52,14 +52,12 @@ void Cable::release(TrueTime horizon) {
 void Cable::record(const Frame& frame, evidence::Harm harm, Duration delay) {
   const auto datagram = wire::peek_udp(frame.outline());
   if (!frame.is_media() || !datagram) return;
-  for (const Leg leg : kLegs) {
-    const auto known = backplane_.sources.stream_in(show::number_of(datagram->destination.address, leg));
-    if (!known) continue;
-    const StreamId stream = *known;
-    if (const auto packet = media::Packetiser({stream, backplane_.sources.format(stream)}).open(datagram->payload)) {
-      backplane_.witness.write(evidence::Harmed{port_, harm, stream, packet->place.timestamp,
-                                                static_cast<std::uint16_t>(packet->place.position), delay});
-    }
+  const auto rtp = wire::parse_rtp(datagram->payload);
+  const StreamId stream = rtp ? backplane_.sources.numbers().of(rtp->header.ssrc) : media::kForeignBit;
+  if (media::is_foreign(stream)) return;
+  if (const auto packet = media::Packetiser({stream, backplane_.sources.format(stream)}).open(datagram->payload)) {
+    backplane_.witness.write(evidence::Harmed{port_, harm, stream, packet->place.timestamp,
+                                              static_cast<std::uint16_t>(packet->place.position), delay});
   }
 }
 

@@ -26,7 +26,7 @@ Chassis::Chassis(const show::Show& show, const Sources& sources, const ChassisSp
       clock_(oscillator_, witness_, show.start + spec.power_up.calendar_error),
       ports_(backplane_, spec.node, spec.pcap_ports, oscillator_, draws_for(spec, Draw::stamp_noise)),
       converters_(sources, *this, witness_, spec.listen),
-      testimony_(show, witness_, ports_),
+      testimony_(show, sources.numbers(), witness_, ports_),
       platform_{clock_, converters_, testimony_, world.disk(), draws_for(spec, Draw::entropy).next()},
       wake_(spec.power_up.at),
       counters_due_(spec.power_up.at + 1s) {

@@ -6,6 +6,7 @@
 
 #include "base/assert.hpp"
 #include "media/packetiser.hpp"
+#include "physics/test_signal.hpp"
 
 namespace corvane::physics {
 namespace {
@@ -16,11 +17,12 @@ using media::kSampleBytes;
 /// An input overwrites what its node has not collected within this long.
 constexpr Duration kCaptureBuffer = 2s;
 
-evidence::Played played(const media::Block& block, const media::AudioFormat& format, Outcome outcome, ShowTime now) {
+evidence::Played played(const media::Block& block, StreamId stream, const media::AudioFormat& format, Outcome outcome,
+                        ShowTime now) {
   const media::Route& route = block.route;
   return {.output = route.output,
           .channels = route.channels,
-          .stream = route.stream.id,
+          .stream = stream,
           .first_channel = route.first_channel,
           .outcome = outcome,
           .unlocked = block.unlocked,
@@ -31,9 +33,9 @@ evidence::Played played(const media::Block& block, const media::AudioFormat& for
           .ready = now - media::time_of(block.stamp)};
 }
 
-evidence::Shown shown(const media::Block& block, Outcome outcome) {
+evidence::Shown shown(const media::Block& block, StreamId stream, Outcome outcome) {
   return {.output = block.route.output,
-          .stream = block.route.stream.id,
+          .stream = stream,
           .outcome = outcome,
           .unlocked = block.unlocked,
           .first = block.packet,
@@ -41,42 +43,58 @@ evidence::Shown shown(const media::Block& block, Outcome outcome) {
           .fire = block.fire};
 }
 
+/// For a stream that an edit added and that none of this node's files has: the test signal, or a black picture.
+void render_unlisted(StreamId stream, const media::Format& format, media::SampleTime stamp, MutableBytes content) {
+  if (const auto* audio = std::get_if<media::AudioFormat>(&format)) {
+    return TestSignal(audio->channels).render(stream, 0, stamp, content);
+  }
+  constexpr std::array<std::uint8_t, media::kGroupBytes> kBlack{0x80, 0x04, 0x08, 0x00, 0x40};
+  for (std::size_t at = 0; at < content.size(); ++at) content[at] = kBlack[at % kBlack.size()];
+}
+
 }  // namespace
 
-bool Converters::capture(StreamId stream, media::PacketNumber packet, MutableBytes content) {
-  const media::Cadence& cadence = sources_.cadence(stream);
+bool Converters::capture(const media::Stream& sent, media::PacketNumber packet, MutableBytes content) {
+  const StreamId stream = sources_.numbers().of(sent);
+  const media::Cadence cadence = media::is_foreign(stream) ? media::Cadence(sent.format) : sources_.cadence(stream);
   const WordClock::Tick now = clock_.tick();
   const Duration age = now.reading - cadence.send_time(packet);
   if (age < 0ns || age > kCaptureBuffer) return false;
 
+  if (media::is_foreign(stream)) {
+    render_unlisted(stream, sent.format, cadence.stamp(packet), content);
+    return true;
+  }
   sources_.render(stream, packet, cadence.stamp(packet), content);
   evidence_.write({now.at, evidence::Captured{stream, packet}});
   return true;
 }
 
 bool Converters::play(const media::Block& block) {
-  const bool foreign = media::is_foreign(block.route.stream.id);
-  const Outcome content = foreign ? Outcome::foreign : is_intact(block) ? Outcome::intact : Outcome::wrong;
+  const StreamId stream = sources_.numbers().of(block.route.stream);
+  const Outcome content = media::is_foreign(stream)  ? Outcome::foreign
+                          : is_intact(block, stream) ? Outcome::intact
+                                                     : Outcome::wrong;
   const WordClock::Tick now = clock_.tick();
   const bool in_time = now.reading < media::time_of(block.fire);
   const Outcome outcome = in_time ? content : Outcome::late;
 
   if (const auto* audio = std::get_if<media::AudioFormat>(&block.route.stream.format)) {
-    evidence_.write({now.at, played(block, *audio, outcome, now.reading)});
+    evidence_.write({now.at, played(block, stream, *audio, outcome, now.reading)});
     if (tapped_ && in_time) tap_audio(block, *audio, now.at);
   } else {
-    evidence_.write({now.at, shown(block, outcome)});
+    evidence_.write({now.at, shown(block, stream, outcome)});
     if (tapped_ && in_time) tap_video(block, std::get<media::VideoFormat>(block.route.stream.format), now.at);
   }
   return in_time;
 }
 
-bool Converters::is_intact(const media::Block& block) const {
+bool Converters::is_intact(const media::Block& block, StreamId stream) const {
   std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
   CORVANE_ASSERT(block.content.size() <= buffer.size());
   for (std::size_t at = 0; at < block.content.size(); at += 64) __builtin_prefetch(&block.content[at]);
   const MutableBytes expected = MutableBytes(buffer).first(block.content.size());
-  sources_.render(block.route.stream.id, block.packet, block.stamp, expected);
+  sources_.render(stream, block.packet, block.stamp, expected);
   return std::equal(expected.begin(), expected.end(), block.content.begin());
 }
 

@@ -28,11 +28,11 @@ class Converters final : public platform::Converters {
   Converters(const Sources& sources, WordClock& clock, evidence::Sink& evidence, bool tapped = false)
       : sources_(sources), clock_(clock), evidence_(evidence), tapped_(tapped) {}
 
-  bool capture(StreamId stream, media::PacketNumber packet, MutableBytes content) override;
+  bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) override;
   bool play(const media::Block& block) override;
 
  private:
-  bool is_intact(const media::Block& block) const;
+  bool is_intact(const media::Block& block, StreamId stream) const;
   void tap_audio(const media::Block& block, const media::AudioFormat& format, TrueTime at);
   void tap_video(const media::Block& block, const media::VideoFormat& format, TrueTime at);
 

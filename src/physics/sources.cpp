@@ -25,9 +25,8 @@ Result<std::shared_ptr<const Source>> source_of(const show::Stream& stream, medi
 }  // namespace
 
 Result<Sources> Sources::load(const show::Show& show) {
-  Sources sources;
+  Sources sources(show);
   for (const show::Stream& stream : show.streams) {
-    sources.by_group_[show::number_of(stream.media.flows.red.group.address, Leg::red)] = stream.media.id;
     const media::Format& format = stream.media.format;
     const auto alike = std::ranges::find_if(
         sources.kinds_, [&](const Kind& kind) { return kind.format == format && kind.wav == stream.wav; });

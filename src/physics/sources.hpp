@@ -1,14 +1,13 @@
 // What every stream of a show carries.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
 #include <vector>
 
 #include "base/result.hpp"
+#include "evidence/stream_numbers.hpp"
 #include "media/cadence.hpp"
 #include "physics/source.hpp"
-#include "show/addresses.hpp"
 #include "show/show.hpp"
 
 namespace corvane::physics {
@@ -23,17 +22,15 @@ class Sources {
   const media::Format& format(StreamId stream) const { return kind(stream).format; }
   const media::Cadence& cadence(StreamId stream) const { return kind(stream).cadence; }
 
-  /// The stream whose groups have that number, if any.
-  std::optional<StreamId> stream_in(show::GroupNumber group) const {
-    const auto found = by_group_.find(group);
-    return found == by_group_.end() ? std::nullopt : std::optional(found->second);
-  }
+  const evidence::StreamNumbers& numbers() const { return numbers_; }
 
   void render(StreamId stream, media::PacketNumber packet, media::SampleTime stamp, MutableBytes content) const {
     kind(stream).source->render(stream, packet, stamp, content);
   }
 
  private:
+  explicit Sources(const show::Show& show) : numbers_(show) {}
+
   /// Streams that differ only in their ids share one. Any stream may be routed to any node, so each process of the rig
   /// must know them all, and this keeps that to a few bytes for each.
   struct Kind {
@@ -47,7 +44,7 @@ class Sources {
 
   std::vector<Kind> kinds_;
   std::vector<std::uint32_t> kind_of_;  ///< by StreamId
-  boost::unordered_flat_map<show::GroupNumber, StreamId> by_group_;
+  evidence::StreamNumbers numbers_;
 };
 
 }  // namespace corvane::physics

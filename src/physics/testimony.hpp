@@ -1,7 +1,10 @@
 // Writes down what a node says about itself, dated in true time, for the checker to hold it to.
 #pragma once
 
+#include <map>
+
 #include "evidence/clock_number.hpp"
+#include "evidence/stream_numbers.hpp"
 #include "physics/discard_counter.hpp"
 #include "physics/witness.hpp"
 #include "platform/reporter.hpp"
@@ -11,8 +14,8 @@ namespace corvane::physics {
 
 class Testimony final : public platform::Reporter {
  public:
-  Testimony(const show::Show& show, Witness& witness, DiscardCounter& ports)
-      : show_(show), witness_(witness), ports_(ports) {}
+  Testimony(const show::Show& show, const evidence::StreamNumbers& streams, Witness& witness, DiscardCounter& ports)
+      : show_(show), streams_(streams), witness_(witness), ports_(ports) {}
 
   void clock_status(const timing::ClockStatus& status) override {
     timing::ClockStatus numbered = status;
@@ -20,16 +23,18 @@ class Testimony final : public platform::Reporter {
     witness_.write(numbered);
   }
   void route_started(const media::Route& route, media::SampleTime from) override {
-    if (media::is_foreign(route.stream.id)) describe(route.stream);
-    witness_.write(evidence::RouteStarted{route.output, route.channels, route.stream.id, route.first_channel,
-                                          route.delay_samples, from});
+    const StreamId stream = streams_.of(route.stream);
+    if (stream != stream_on(route.output, route.stream.id)) started_[{route.output, route.stream.id}] = stream;
+    if (media::is_foreign(stream)) describe(stream, route.stream.format);
+    witness_.write(
+        evidence::RouteStarted{route.output, route.channels, stream, route.first_channel, route.delay_samples, from});
   }
   void route_stopped(media::OutputId output, media::SampleTime from) override {
     witness_.write(evidence::RouteStopped{output, from});
   }
   void table_status(const routing::TableStatus& status) override { witness_.write(status); }
-  void gap(const media::Gap& gap) override { witness_.write(gap); }
-  void route_stats(const media::RouteStats& stats) override { witness_.write(stats); }
+  void gap(const media::Gap& gap) override { write_numbered(gap); }
+  void route_stats(const media::RouteStats& stats) override { write_numbered(stats); }
   void discarded(PortId port, platform::Discard why) override { ports_.count_discard(port, why); }
 
  private:
@@ -39,13 +44,25 @@ class Testimony final : public platform::Reporter {
     return last_number_ = node ? evidence::clock_number(*node) : clock;
   }
 
-  void describe(const media::Stream& stream) {
-    const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
-    witness_.write(audio ? evidence::Described{stream.id, audio->samples_per_packet}
-                         : evidence::Described{stream.id, 0, std::get<media::VideoFormat>(stream.format)});
+  StreamId stream_on(media::OutputId output, StreamId nodes_own) const {
+    const auto found = started_.find({output, nodes_own});
+    return found == started_.end() ? nodes_own : found->second;
+  }
+
+  void write_numbered(auto report) {
+    report.stream = stream_on(report.output, report.stream);
+    witness_.write(report);
+  }
+
+  void describe(StreamId stream, const media::Format& format) {
+    const auto* audio = std::get_if<media::AudioFormat>(&format);
+    witness_.write(audio ? evidence::Described{stream, audio->samples_per_packet}
+                         : evidence::Described{stream, 0, std::get<media::VideoFormat>(format)});
   }
 
   const show::Show& show_;
+  const evidence::StreamNumbers& streams_;
+  std::map<std::pair<media::OutputId, StreamId>, StreamId> started_;  ///< where the node's number is not the manifest's
   Witness& witness_;
   DiscardCounter& ports_;
   timing::ClockIdentity last_clock_ = 0;

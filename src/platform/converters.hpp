@@ -13,7 +13,7 @@ class Converters {
   virtual ~Converters() = default;
 
   /// Fills in a packet's samples or pixels. False when they are not all captured yet, or have been overwritten.
-  virtual bool capture(StreamId stream, media::PacketNumber packet, MutableBytes content) = 0;
+  virtual bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) = 0;
 
   /// Writes into the outputs' ring, in any order. False when the block's time has come already: it is not played.
   virtual bool play(const media::Block& block) = 0;

@@ -57,7 +57,7 @@ void Stand::steer(const Timeline& timeline) {
   timeline_ = timeline;
 }
 
-bool Stand::capture(StreamId, media::PacketNumber, MutableBytes content) {
+bool Stand::capture(const media::Stream&, media::PacketNumber, MutableBytes content) {
   std::ranges::fill(content, 0);
   return false;
 }

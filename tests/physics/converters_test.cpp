@@ -19,21 +19,23 @@ using Content = std::vector<std::uint8_t>;
 constexpr ShowTime kStart{1'800'000'000'000'000'000};
 constexpr Duration kLatency = 4ms;
 
+media::Stream stream_of(StreamId id, const media::Format& format) { return {.id = id, .format = format, .uid = id}; }
+
 show::Show show_of(const media::Format& format, const std::filesystem::path& wav = {}) {
-  return {.start = kStart, .streams = {{"first", 0, {0, format}, wav}, {"second", 0, {1, format}}}};
+  return {.start = kStart, .streams = {{"first", 0, stream_of(0, format), wav}, {"second", 0, stream_of(1, format)}}};
 }
 
 /// A device's converters, with two streams of one format. Packets are counted from the show's start.
 class Rack : private WordClock, private evidence::Sink {
  public:
   explicit Rack(const media::Format& format, const std::filesystem::path& wav = {})
-      : route_{.stream = {0, format}}, sources_(Sources::load(show_of(format, wav)).value()) {}
+      : route_{.stream = stream_of(0, format)}, sources_(Sources::load(show_of(format, wav)).value()) {}
 
   std::optional<Content> capture(StreamId stream, std::int64_t n, Duration after_ready = {}) {
     Content buffer(wire::kMaxDatagramPayload);
     const MutableBytes content = media::Packetiser(route_.stream).begin(packet(n), buffer).content;
     now_ = cadence().send_time(packet(n)) + after_ready;
-    if (!converters_.capture(stream, packet(n), content)) return std::nullopt;
+    if (!converters_.capture(stream_of(stream, route_.stream.format), packet(n), content)) return std::nullopt;
     return Content(content.begin(), content.end());
   }
 

@@ -22,7 +22,7 @@ class Saboteur final : public platform::Converters {
   Saboteur(platform::Converters& real, Deeds deeds, ShowTime strike)
       : real_(real), deeds_(std::move(deeds)), strike_(media::sample_at(strike)) {}
 
-  bool capture(StreamId stream, media::PacketNumber packet, MutableBytes content) override {
+  bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) override {
     return !(deeds_.skip_capture && packet == strike_.n / 48) && real_.capture(stream, packet, content);
   }
 

@@ -52,8 +52,9 @@ Result<std::unique_ptr<JackPorts>> JackPorts::open(const show::Show& show, NodeI
 Result<> JackPorts::register_ports(const show::Show& show, NodeId node) {
   for (const show::Stream& stream : show.streams) {
     const auto* format = std::get_if<media::AudioFormat>(&stream.media.format);
+    if (!stream.wav.empty()) files_.insert(stream.media.uid);
     if (stream.sender != node || !format || !stream.wav.empty()) continue;
-    feeds_[stream.media.id] = {inputs_.size(), *format};
+    feeds_[stream.media.uid] = {inputs_.size(), *format};
     for (int channel = 1; channel <= format->channels; ++channel) {
       if (Result<> added = add_port(fmt::format("{}_{}", stream.name, channel), JackPortIsInput); !added) return added;
     }
@@ -94,9 +95,11 @@ void JackPorts::set_time(physics::WordClock::Tick tick) {
   if (tick.reading != ShowTime{}) show_ahead_ = Duration{tick.reading.ns - tick.at.ns};
 }
 
-void JackPorts::capture(StreamId stream, media::PacketNumber packet, MutableBytes content) {
-  const auto found = feeds_.find(stream);
-  if (found == feeds_.end()) return;
+void JackPorts::capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) {
+  const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
+  if (!audio || files_.contains(stream.uid)) return;
+  const auto found = feeds_.find(stream.uid);
+  if (found == feeds_.end() || found->second.format != *audio) return void(std::ranges::fill(content, 0));
   const auto& [first_input, format] = found->second;
   const media::SampleTime stamp{packet * format.samples_per_packet};
   for (std::size_t index = 0; index < content.size() / kSampleBytes; ++index) {

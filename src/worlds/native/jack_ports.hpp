@@ -4,6 +4,7 @@
 #include <jack/jack.h>
 
 #include <map>
+#include <set>
 
 #include "base/result.hpp"
 #include "media/block.hpp"
@@ -21,8 +22,8 @@ class JackPorts {
   /// The ports are silent until the device's clock has been set.
   void set_time(physics::WordClock::Tick tick);
 
-  /// Leaves `content` as it is when the stream has no ports. Safe in real time.
-  void capture(StreamId stream, media::PacketNumber packet, MutableBytes content);
+  /// Leaves a picture or a file as it is. A stream that was added after the start is silent. Safe in real time.
+  void capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content);
 
   /// False when the server has taken the block's first sample already. Safe in real time.
   bool play(const media::Block& block);
@@ -40,7 +41,8 @@ class JackPorts {
   Result<> add_port(const std::string& name, JackPortFlags direction);
   void process(jack_nframes_t frames);
 
-  std::map<StreamId, Feed> feeds_;
+  std::map<Uid, Feed> feeds_;
+  std::set<Uid> files_;
   std::vector<jack_port_t*> inputs_;
   std::vector<jack_port_t*> outputs_;
   std::vector<const float*> input_buffers_;
@@ -62,7 +64,7 @@ class JackConverters final : public platform::Converters {
  public:
   JackConverters(platform::Converters& rest, JackPorts* ports) : rest_(rest), ports_(ports) {}
 
-  bool capture(StreamId stream, media::PacketNumber packet, MutableBytes content) override {
+  bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) override {
     if (!rest_.capture(stream, packet, content)) return false;
     if (ports_) ports_->capture(stream, packet, content);
     return true;

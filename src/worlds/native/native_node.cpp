@@ -48,7 +48,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
         clock_(Crystal(options.error_ppm), from_seconds(options.error_seconds), witness_),
         converters_(sources, clock_, witness_, options.listen.has_value()),
         through_jack_(converters_, jack),
-        testimony_(show, witness_, *this),
+        testimony_(show, sources.numbers(), witness_, *this),
         disk_(mount_disk(options)),
         platform_{clock_, through_jack_, testimony_, office ? office->store() : *disk_, entropy()},
         host_(worlds::assemble_host(show, node, platform_, *this, worlds::Guests::possible, &desk_)) {}

@@ -1,0 +1,30 @@
+// How evidence numbers a stream: by its place in the manifest, whatever place it has in the show that a node runs.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "media/packetiser.hpp"
+#include "show/show.hpp"
+
+namespace corvane::evidence {
+
+class StreamNumbers {
+ public:
+  explicit StreamNumbers(const show::Show& hardware) {
+    for (const show::Stream& stream : hardware.streams) by_ssrc_[media::ssrc_of(stream.media)] = stream.media.id;
+  }
+
+  /// A stream that the manifest lacks, because an edit that nobody foresaw has added it, counts as foreign.
+  StreamId of(std::uint32_t ssrc) const {
+    const auto found = by_ssrc_.find(ssrc);
+    return found == by_ssrc_.end() ? ssrc | media::kForeignBit : found->second;
+  }
+  StreamId of(const media::Stream& stream) const {
+    return media::is_foreign(stream.id) ? stream.id : of(media::ssrc_of(stream));
+  }
+
+ private:
+  boost::unordered_flat_map<std::uint32_t, StreamId> by_ssrc_;
+};
+
+}  // namespace corvane::evidence
