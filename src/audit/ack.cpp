@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "audit/absences.hpp"
 #include "audit/limits.hpp"
 #include "audit/outages.hpp"
 #include "audit/passage.hpp"
@@ -131,16 +132,24 @@ void judge_change_of_mind(Hearing& hearing, const Request& request) {
 
 }  // namespace
 
-void judge_acknowledgements(Hearing& hearing, const Rack& rack) {
+bool had_to_be_kept(const Hearing& hearing, NodeId receiver, TrueTime since, TrueTime at) {
   std::vector<NodeId> holders = controllers_of(hearing.show);
-  holders.push_back(rack.node);
+  holders.push_back(receiver);
+  const auto restarted = [&](NodeId node) {
+    return hearing.history.node(node).life_at(since) != hearing.history.node(node).life_at(at);
+  };
+  const auto came_between = [&](const Request* apply) { return since < apply->accepted && apply->accepted <= at; };
+  return std::ranges::any_of(holders, restarted) || std::ranges::any_of(hearing.requests.applies(), came_between);
+}
+
+void judge_acknowledgements(Hearing& hearing, const Rack& rack) {
   for (const Step& step : rack.intent.steps()) {
     if (step.touched.empty() || !step.request->is_acknowledged()) continue;
     hearing.report[Promise::ack].exercised = true;
-    Claim(hearing, rack, step).judge();
-    const bool outlives = std::ranges::any_of(holders, [&](NodeId node) {
-      return hearing.history.node(node).life_at(step.must) != hearing.history.node(node).life_at(hearing.history.end());
-    });
+    // An apply does not wait for a device that it adds or removes.
+    if (!step.request->is_apply() || is_in_both_shows(hearing, *step.request, rack.node))
+      Claim(hearing, rack, step).judge();
+    const bool outlives = had_to_be_kept(hearing, rack.node, step.must, hearing.history.end());
     hearing.report[Promise::keep].exercised |= outlives;
     hearing.report.routes.outlived += outlives;
   }

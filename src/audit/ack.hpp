@@ -5,6 +5,9 @@
 
 namespace corvane::audit {
 
+/// Whether a change acknowledged at `since` has had to outlive a restart, or an edit of the show, by `at`.
+bool had_to_be_kept(const Hearing& hearing, NodeId receiver, TrueTime since, TrueTime at);
+
 /// Once all has been heard. It also notes whether `ack` and `keep` were exercised. PatchJudge sees to the time after.
 void judge_acknowledgements(Hearing& hearing, const Rack& rack);
 

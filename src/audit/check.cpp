@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "audit/absences.hpp"
 #include "audit/outside_faults.hpp"
 #include "audit/panel.hpp"
 #include "audit/passage.hpp"
@@ -91,6 +92,7 @@ void read_requests(const Dossier& dossier, Hearing& hearing) {
     for (evidence::FileReader& file : files) {
       while (const auto record = file.next_before(TrueTime::never())) {
         if (Requests::concerns(*record)) records.push_back(*record);
+        if (ShowVersions::concerns(*record)) hearing.versions.hear(*record);
       }
     }
   };
@@ -144,6 +146,7 @@ Result<Report> check(const Folders& runs, const std::filesystem::path& outside_f
   }
   for (LostMachine& lost : report.fleet.lost) weigh_lost_evidence(hearing.history, lost);
   read_requests(dossier, hearing);
+  work_out_absences(hearing);
   hear_nodes(dossier, hearing);
   return report;
 }

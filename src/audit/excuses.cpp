@@ -83,6 +83,7 @@ const Excuses::Paths& Excuses::paths_of(const Delivery& delivery) {
     paths.legs[leg].outages = outages_of(hearing_, paths.legs[leg].hops, traffic, joins);
   }
   paths.end_outages = outages_of(hearing_, sender) + outages_of(hearing_, delivery.receiver);
+  if (hearing_.not_in_show.contains(delivery.stream)) paths.end_outages += hearing_.not_in_show.at(delivery.stream);
   return paths;
 }
 

@@ -10,6 +10,7 @@
 #include "audit/history.hpp"
 #include "audit/report.hpp"
 #include "audit/requests.hpp"
+#include "audit/show_versions.hpp"
 
 namespace corvane::audit {
 
@@ -60,6 +61,8 @@ struct Hearing {
   const show::Show& show;
   History history;
   Requests requests{report};
+  ShowVersions versions{report};
+  std::map<StreamId, Spans> not_in_show;  ///< when a stream's sender may be running a show that does not have it
   std::vector<ClockTrack> clocks;
   std::vector<Spans> without_time;              ///< when each device had good reason neither to send nor to play
   std::vector<Spans> may_mute;                  ///< when one that is set to mute said unlocked

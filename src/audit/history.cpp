@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "audit/limits.hpp"
+#include "audit/show_versions.hpp"
 #include "base/overloaded.hpp"
 
 namespace corvane::audit {
@@ -80,7 +81,7 @@ Spans NodeHistory::off() const {
 }
 
 bool History::add(const evidence::Record& record) {
-  if (std::holds_alternative<evidence::End>(record.fact)) return true;
+  if (std::holds_alternative<evidence::End>(record.fact) || ShowVersions::concerns(record)) return true;
   events_.insert(record.at);
   return std::visit(Overloaded{[&](const evidence::LinkFaultBegan& began) {
                                  return began.link < links_.size() && open_.emplace(began.id, record).second;

@@ -45,6 +45,7 @@ struct NodeHistory {
   std::vector<Span> lives;  ///< with power, in order. One that was never killed lasts for ever
   Spans frozen;
   std::vector<TrueTime> lost_disks;  ///< when it came back with an old or an empty one
+  Spans not_in_show;                 ///< when the show that it, or the controller, may be running does not have it
   Spans unwitnessed;                 ///< the last moments of a life, whose records died with its machine
 
   /// Until when a life's records go.
@@ -66,6 +67,8 @@ class History {
   void note_disk(NodeId node, const show::PowerOn& how, TrueTime at) {
     if (how.disk != show::DiskState::kept) nodes_[node].lost_disks.push_back(at);
   }
+
+  void note_not_in_show(NodeId node, const Spans& times) { nodes_[node].not_in_show += times; }
 
   /// A store outside the plant was down.
   void add_store_outage(Span span, show::DiskState disk) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "audit/absences.hpp"
 #include "audit/limits.hpp"
 #include "audit/passage.hpp"
 
@@ -57,6 +58,11 @@ void Intent::list_requests() {
   std::set<evidence::NameKey> scenes;  // that it has ever been in
   for (const Request& request : hearing_.requests.all()) {
     const evidence::Requested& head = request.head;
+    if (request.is_apply()) {
+      if (!request.was_refused())
+        steps_.push_back({&request, request.accepted, surely_applied(hearing_, request, receiver_)});
+      continue;
+    }
     const bool saves = head.deed == Deed::save_live || head.deed == Deed::save_routes;
     const bool named = request.edits.contains(receiver_) || request.included.contains(receiver_) ||
                        (head.deed == Deed::save_live && request.included.empty());
@@ -161,8 +167,10 @@ void Intent::take(Step& step, Table& table, TrueTime now) {
     table += changed;
     return;
   }
-  if (!std::exchange(step.judged, true))
+  if (!std::exchange(step.judged, true)) {
     std::tie(step.touched, step.before, step.after) = std::tie(touched, table.patch, changed.patch);
+    if (step.request->head.deed == Deed::apply) judge_removals(*step.request, table);
+  }
   table = std::move(changed);
 }
 
@@ -178,6 +186,7 @@ Spans Intent::enact(const Request& request, Table& table, TrueTime now) const {
   };
   const evidence::Requested& head = request.head;
   if (head.deed == Deed::patch) return edited(table.patch);
+  if (request.is_apply()) return apply_show(request, table);
 
   const auto share = table.scenes.find(head.scene);
   if (head.deed == Deed::recall) {
@@ -198,6 +207,23 @@ Spans Intent::enact(const Request& request, Table& table, TrueTime now) const {
   return {};
 }
 
+Spans Intent::apply_show(const Request& request, Table& table) const {
+  const ShowChange change = change_made_by(hearing_, request, receiver_);
+  for (auto& [scene, share] : table.scenes) change.refit(share.patch);
+  return change.apply_to(table.patch);
+}
+
+void Intent::judge_removals(const Request& request, const Table& table) const {
+  const ShowChange change = change_made_by(hearing_, request, receiver_);
+  const bool from_scene = std::ranges::any_of(table.scenes, [&](const auto& scene) {
+    return scene.second.certain && change.removes_unasked(scene.second.patch);
+  });
+  if (!from_scene && !change.removes_unasked(table.patch)) return;
+  hearing_.report[Promise::keep].add(
+      {request.closed, hearing_.name(receiver_),
+       fmt::format("lost a route to request {}, which was not told to remove any", request.reply.order)});
+}
+
 void Intent::note_joins(const Step& step, const Patchwork& before, const Patchwork& after) {
   const Request& request = *step.request;
   const TrueTime until = std::min(request.closed, first_clear(out_of_touch_, step.may, kCatchingUp));
@@ -214,6 +240,14 @@ Patchwork Intent::during(TrueTime from, TrueTime until) const {
   auto stage = std::prev(stages_.upper_bound(from));
   Patchwork all = stage->second;
   while (++stage != stages_.end() && stage->first <= until) all += stage->second;
+  return all;
+}
+
+Patchwork Intent::stale_at(TrueTime at) const {
+  Patchwork all = during({}, at);
+  for (const auto& [when, boot] : hearing_.versions.boots_of(receiver_)) {
+    if (when <= at && boot.kind == evidence::BootKind::file) all += hearing_.versions.at(boot.key).patch_of(receiver_);
+  }
   return all;
 }
 

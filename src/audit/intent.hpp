@@ -37,6 +37,9 @@ class Intent {
   /// Whatever was allowed at any time from `from` up to the latest stage that begins by `until`.
   Patchwork during(TrueTime from, TrueTime until) const;
 
+  /// What it may play at `at` if its disk is old or empty: all that it has had, or the routes of a file it booted with.
+  Patchwork stale_at(TrueTime at) const;
+
   /// When it had a disk that was old or empty, and may not have caught up yet.
   const Spans& behind() const { return behind_; }
   const Spans& out_of_touch() const { return out_of_touch_; }
@@ -63,6 +66,8 @@ class Intent {
   void work_out_stages(Table table);
   void take(Step& step, Table& table, TrueTime now);
   Spans enact(const Request& request, Table& table, TrueTime now) const;
+  Spans apply_show(const Request& request, Table& table) const;
+  void judge_removals(const Request& request, const Table& table) const;
   void note_joins(const Step& step, const Patchwork& before, const Patchwork& after);
   Spans catching_up(const std::vector<TrueTime>& losses) const;
 

@@ -93,7 +93,7 @@ class Ordeal {
 Spans outages_of(const Hearing& hearing, NodeId node) {
   const NodeHistory& history = hearing.history.node(node);
   const Duration lag = order_lag(hearing.report.manifest);
-  return prolonged(history.off(), lag) + prolonged(history.frozen, lag + kBacklog);
+  return prolonged(history.off(), lag) + prolonged(history.frozen, lag + kBacklog) + history.not_in_show;
 }
 
 Spans outages_of(const Hearing& hearing, const std::vector<show::Hop>& path, wire::Traffic traffic,

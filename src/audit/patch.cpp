@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "audit/ack.hpp"
 #include "audit/limits.hpp"
 #include "audit/outages.hpp"
 #include "audit/passage.hpp"
@@ -13,15 +14,6 @@ namespace {
 /// Every audio stream begins a packet on a whole millisecond, so no packet lies in two pieces.
 constexpr std::int64_t kGrid = media::samples_in(1ms);
 
-/// Whether a promise made at `since` has had to outlive a restart by `at`.
-bool restarted(const Hearing& hearing, NodeId receiver, TrueTime since, TrueTime at) {
-  std::vector<NodeId> holders = controllers_of(hearing.show);
-  holders.push_back(receiver);
-  return std::ranges::any_of(holders, [&](NodeId node) {
-    return hearing.history.node(node).life_at(since) != hearing.history.node(node).life_at(at);
-  });
-}
-
 }  // namespace
 
 PatchJudge::PatchJudge(Ledger::Books& books, Rack& rack, std::size_t life)
@@ -30,6 +22,8 @@ PatchJudge::PatchJudge(Ledger::Books& books, Rack& rack, std::size_t life)
   judged_until_ = start_of(span);
   last_stamp_ = std::min(hearing_.history.node(rack.node).witnessed_until(life), hearing_.history.end()) -
                 hearing_.show.latency - order_lag(hearing_.report.manifest);
+  const evidence::BootsWith boot = hearing_.versions.boot_at(rack.node, start_of(span));
+  if (boot.kind == evidence::BootKind::other_show) other_show_ = hearing_.versions.at(boot.key).patch_of(rack.node);
 }
 
 // ---- Hearing
@@ -83,8 +77,10 @@ void PatchJudge::judge(TrueTime until) {
     }
     const Span time = between(judged_until_, end);
     const Span stamps{next_.value_or(stamp_at(judged_until_)), stamp_at(end)};
-    if (const Patchwork& stage = std::prev(next)->second; contains(excused, time)) {
-      judge({time, stamps, rack_.intent.during({}, judged_until_)});
+    if (other_show_) {
+      judge_running({time, stamps, *other_show_});
+    } else if (const Patchwork& stage = std::prev(next)->second; contains(excused, time)) {
+      judge({time, stamps, rack_.intent.stale_at(judged_until_)});
     } else if (&stage != calm_) {
       calm_ = judge({time, stamps, stage}) ? &stage : nullptr;
     }
@@ -220,7 +216,7 @@ void PatchJudge::close() {
       if (step.must <= complaint.from + 1ms && intersects(step.touched, feed.outputs())) promised = step.must;
     }
     if (!promised) continue;
-    blame(restarted(hearing_, rack_.node, *promised, complaint.from) ? Promise::keep : Promise::ack, feed,
+    blame(had_to_be_kept(hearing_, rack_.node, *promised, complaint.from) ? Promise::keep : Promise::ack, feed,
           complaint.from,
           fmt::format("{}, after the acknowledgement at {:.3f} s", text, seconds(*promised - TrueTime{})));
   }

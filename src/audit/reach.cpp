@@ -28,6 +28,10 @@ Reach::Reach(const show::Show& show, const History& history)
     if (!show::keeps_time(show.nodes[node].role)) continue;
     for (const Span life : history.node(node).lives) plan(nodes_[node].power, life, node);
     for (const Span freeze : history.node(node).frozen) plan(nodes_[node].frozen, freeze, node);
+    // Nothing is promised to a node that is not in the show, and its vote is not counted on.
+    for (const Span absence : history.node(node).not_in_show - history.node(node).off()) {
+      for (const LinkId link : show.nodes[node].ports) plan(ways_[link][0].unsound, absence, node);
+    }
   }
   for (LinkId link = 0; link < ways_.size(); ++link) {
     ways_[link][0].unsound = is_built_unsound(show, show.links[link]);

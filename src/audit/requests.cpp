@@ -63,6 +63,7 @@ void Requests::hear_all(std::vector<evidence::Record> records) {
   std::map<evidence::NameKey, TrueTime> first;
   for (Request& request : all_) {
     request.first_asked = first.try_emplace(request.head.request, request.accepted).first->second;
+    if (request.is_apply() && !request.was_refused()) applies_.push_back(&request);
   }
 }
 

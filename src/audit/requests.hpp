@@ -24,6 +24,8 @@ struct Request {
   evidence::Replied reply;              ///< that one, or else its first
   std::map<NodeId, evidence::Settled> settled;
 
+  bool is_apply() const { return head.deed == evidence::Deed::apply || head.deed == evidence::Deed::apply_removing; }
+  bool was_refused() const { return reply.order == 0 || reply.outcome == routing::Outcome::refused; }
   bool is_acknowledged() const { return reply.outcome == routing::Outcome::acknowledged; }
 };
 
@@ -39,6 +41,9 @@ class Requests {
 
   /// In the order accepted, with those that were turned away.
   const std::deque<Request>& all() const { return all_; }
+
+  /// Those of them that may have changed the show.
+  const std::vector<const Request*>& applies() const { return applies_; }
   const std::vector<std::pair<TrueTime, evidence::Told>>& told() const { return told_; }
 
  private:
@@ -48,6 +53,7 @@ class Requests {
 
   Report& report_;
   std::deque<Request> all_;
+  std::vector<const Request*> applies_;
   std::vector<std::pair<TrueTime, evidence::Told>> told_;
   std::map<std::pair<evidence::NameKey, std::uint64_t>, Request*> by_order_;
   Request asked_;                ///< at the door, and not answered yet

@@ -37,7 +37,8 @@ void StatusJudge::judge(const Moment& moment) {
       hearing_.may_mute[node] += between(moment.from, moment.until);
     }
     if (claim.locked()) followed.insert(claim.grandmaster);
-    all_locked &= claim.locked() || !moment.reach.is_awake(node);
+    all_locked &= claim.locked() || !moment.reach.is_awake(node) ||
+                  contains(hearing_.history.node(node).not_in_show, moment.from.ns);
   }
   hearing_.report.clocks.all_locked_at_end = all_locked && followed.size() == 1;
 }

@@ -51,6 +51,11 @@ inline auto form(Edited& r)              { return Form("edit", r.verb, r.receive
 inline auto form(Included& r)            { return Form("include", r.receiver); }
 inline auto form(Replied& r)             { return Form("reply", r.request, r.order, r.outcome, r.refusal, r.stamp); }
 inline auto form(Settled& r)             { return Form("settled", r.receiver, r.outcome, r.late); }
+inline auto form(ShowNode& r)            { return Form("show-node", r.show, r.node, r.name, r.outputs); }
+inline auto form(ShowStream& r)          { return Form("show-stream", r.show, r.stream, r.original); }
+inline auto form(ShowRoute& r)           { return Form("show-route", r.show, r.receiver, r.output, r.channels, r.stream,
+                                                       r.first_channel, r.delay_samples); }
+inline auto form(BootsWith& r)           { return Form("boots-with", r.node, r.kind, r.key); }
 inline auto form(Told& r)                { return Form("told", r.request, r.outcome, r.took); }
 inline auto form(LinkFaultBegan& r)      { return Form("link-fault", r.id, r.link, r.fault.direction, r.fault.traffic.bits,
                                                        r.fault.impairment); }
@@ -84,13 +89,15 @@ constexpr auto words(timing::Reason)     { return std::array{"in-step", "no-show
                                                              "legs-disagree", "provisional-time"}; }
 constexpr auto words(platform::Button)   { return std::array{"take-over", "found", "declare-off"}; }
 constexpr auto words(media::GapCause)    { return std::array{"lost", "late", "overrun", "muted", "wrong-stream"}; }
-constexpr auto words(Deed)               { return std::array{"patch", "save-live", "save-routes", "recall", "delete"}; }
+constexpr auto words(Deed)               { return std::array{"patch", "save-live", "save-routes", "recall", "delete",
+                                                             "apply", "apply-removing"}; }
+constexpr auto words(BootKind)           { return std::array{"file", "other-show", "spare"}; }
 constexpr auto words(routing::Verb)      { return std::array{"add", "remove", "swap", "delay"}; }
 constexpr auto words(routing::Outcome)   { return std::array{"pending", "acknowledged", "unprotected", "superseded",
                                                              "refused", "unavailable"}; }
 constexpr auto words(routing::Refusal)   { return std::array{"-", "invalid", "unknown-name", "overload", "id-reused"}; }
 constexpr auto words(show::Direction)    { return std::array{"down", "up"}; }
-constexpr auto words(show::DiskState)    { return std::array{"kept", "empty", "older"}; }
+constexpr auto words(show::DiskState)    { return std::array{"kept", "empty", "older", "foreign"}; }
 // clang-format on
 
 }  // namespace corvane::evidence

@@ -136,13 +136,14 @@ struct RouteStopped {
 /// The XXH64 of a request's id, or of a scene's name.
 using NameKey = std::uint64_t;
 
-enum class Deed : std::uint8_t { patch, save_live, save_routes, recall, forget };
+/// An `apply_removing` was told that it may remove routes.
+enum class Deed : std::uint8_t { patch, save_live, save_routes, recall, forget, apply, apply_removing };
 
 /// Its Edited and Included records follow it, and then its first Replied.
 struct Requested {
   NameKey request = 0;
   Deed deed = Deed::patch;
-  NameKey scene = 0;
+  NameKey scene = 0;  ///< of an apply, its show
   bool emergency = false;
   std::optional<Duration> ahead;  ///< of the show time that it asks for, if it does
 };
@@ -177,7 +178,49 @@ struct Settled {
   bool late = false;
 };
 
+// ---- What one version of the show contains. Written before the first apply or power-up that names it
+
+/// A digest of a version's records, or this for the show that the run starts with.
+inline constexpr NameKey kFirstShow = 0;
+
+struct ShowNode {
+  NameKey show = 0;
+  NodeId node = 0;
+  NameKey name = 0;
+  std::uint16_t outputs = 0;
+};
+
+struct ShowStream {
+  NameKey show = 0;
+  StreamId stream = 0;
+  StreamId original = 0;  ///< the same stream, with the sender and the format that it had first
+};
+
+/// One of the file's own routes.
+struct ShowRoute {
+  NameKey show = 0;
+  NodeId receiver = 0;
+  media::OutputId output = 0;
+  std::uint16_t channels = 0;
+  StreamId stream = 0;
+  std::uint16_t first_channel = 0;
+  std::int32_t delay_samples = 0;
+};
+
 // ---- Done by the conductor
+
+enum class BootKind : std::uint8_t {
+  file,        ///< another file of this show
+  other_show,  ///< a file of another show
+  spare,       ///< no file: it is a new box on the node's cables
+};
+
+/// Comes before a power-up at which the node is not given the first show's file.
+struct BootsWith {
+  NodeId node = 0;
+  BootKind kind = BootKind::file;
+  NameKey key = 0;  ///< the file's show, or the spare's name
+};
 
 /// The last word that the scenario's crew had on a request.
 struct Told {
@@ -219,10 +262,11 @@ struct Sealed {
   std::uint64_t lines = 0;
 };
 
-using Fact = std::variant<Boot, End, ClockReading, Captured, Played, Shown, Tapped, Harmed, PortCounters,
-                          timing::ClockStatus, media::Gap, media::RouteStats, RouteStarted, RouteStopped,
-                          routing::TableStatus, LinkFaultBegan, NodeFaultBegan, FaultEnded, Requested, Edited, Included,
-                          Replied, Settled, Told, ReadyTally, Described, Sealed>;
+using Fact =
+    std::variant<Boot, End, ClockReading, Captured, Played, Shown, Tapped, Harmed, PortCounters, timing::ClockStatus,
+                 media::Gap, media::RouteStats, RouteStarted, RouteStopped, routing::TableStatus, LinkFaultBegan,
+                 NodeFaultBegan, FaultEnded, Requested, Edited, Included, Replied, Settled, Told, ReadyTally, Described,
+                 ShowNode, ShowStream, ShowRoute, BootsWith, Sealed>;
 
 struct Record {
   TrueTime at;

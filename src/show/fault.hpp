@@ -87,7 +87,8 @@ struct LinkFault {
   TrafficSet traffic;
 };
 
-enum class DiskState : std::uint8_t { kept, empty, older };
+/// A `foreign` disk has served another show.
+enum class DiskState : std::uint8_t { kept, empty, older, foreign };
 
 struct PowerOff {};
 

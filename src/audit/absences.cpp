@@ -1,0 +1,133 @@
+#include "audit/absences.hpp"
+
+#include <algorithm>
+
+#include "audit/limits.hpp"
+#include "audit/passage.hpp"
+
+namespace corvane::audit {
+namespace {
+
+using evidence::BootKind;
+using evidence::NameKey;
+
+/// When a node may be running each version.
+using VersionTimes = std::map<NameKey, Spans>;
+
+NameKey version_before(const Hearing& hearing, const Request& apply) {
+  NameKey before = evidence::kFirstShow;
+  for (const Request* earlier : hearing.requests.applies()) {
+    if (earlier->head.request == apply.head.request) break;
+    before = earlier->head.scene;
+  }
+  return before;
+}
+
+/// A store that is old or empty has its show back once it has heard every node that could be keeping a copy.
+Spans store_behind(const Hearing& hearing) {
+  Spans times;
+  for (const TrueTime loss : store_losses(hearing)) {
+    for (const auto& [node, member] : hearing.versions.at(evidence::kFirstShow).nodes) {
+      if (hearing.is_device(node)) times += between(loss, first_clear(out_of_touch(hearing, node), loss, kCatchingUp));
+    }
+  }
+  return times;
+}
+
+/// A version lasts from its apply until the node surely has a later one.
+VersionTimes times_by_applies(const Hearing& hearing, NodeId node) {
+  VersionTimes running;
+  TrueTime replaced = TrueTime::never();
+  const std::vector<const Request*>& applies = hearing.requests.applies();
+  for (auto apply = applies.rbegin(); apply != applies.rend(); ++apply) {
+    running[(*apply)->head.scene] += between((*apply)->accepted, replaced);
+    replaced = std::min(replaced, surely_applied(hearing, **apply, node));
+  }
+  running[evidence::kFirstShow] += between({}, replaced);
+  return running;
+}
+
+/// With a new, old or empty disk, a node may run any earlier version, or its file, until it has caught up.
+void add_times_by_boots(const Hearing& hearing, NodeId node, const Spans& store_is_behind, VersionTimes& running) {
+  const NodeHistory& history = hearing.history.node(node);
+  std::vector<TrueTime> losses = history.lost_disks;
+  if (!history.lives.empty()) losses.push_back(start_of(history.lives.front()));
+  const Spans apart = out_of_touch(hearing, node) + store_is_behind;
+  for (const TrueTime loss : losses) {
+    const Span behind = between(loss, first_clear(apart, loss, kCatchingUp));
+    for (auto& [version, times] : running) {
+      if (!times.empty() && first(times) <= behind.upper()) times += behind;
+    }
+    for (const auto& [at, boot] : hearing.versions.boots_of(node)) {
+      if (boot.kind == BootKind::file && at < end_of(behind)) running[boot.key] += behind;
+    }
+  }
+}
+
+Spans times_without(const Hearing& hearing, const VersionTimes& running, auto has) {
+  Spans times;
+  for (const auto& [version, spans] : running) {
+    if (!has(hearing.versions.at(version))) times += spans;
+  }
+  return times;
+}
+
+/// A spare is in the show only while the show calls the node by the spare's name.
+Spans absences_of(const Hearing& hearing, NodeId node, const VersionTimes& running) {
+  Spans times = times_without(hearing, running, [&](const ShowVersion& it) { return it.nodes.contains(node); });
+  for (const Span life : hearing.history.node(node).lives) {
+    const evidence::BootsWith boot = hearing.versions.boot_at(node, start_of(life));
+    if (boot.kind != BootKind::spare) continue;
+    times += life & times_without(hearing, running, [&](const ShowVersion& it) {
+               return it.nodes.contains(node) && it.nodes.at(node).name == boot.key;
+             });
+  }
+  return times;
+}
+
+/// Another show may write over the disk, so the next life counts as having lost it.
+void note_lives_in_other_shows(Hearing& hearing, NodeId node) {
+  const std::vector<Span>& lives = hearing.history.node(node).lives;
+  for (std::size_t life = 0; life < lives.size(); ++life) {
+    if (hearing.versions.boot_at(node, start_of(lives[life])).kind != BootKind::other_show) continue;
+    hearing.history.note_not_in_show(node, Spans(lives[life]));
+    if (life + 1 < lives.size()) hearing.history.note_disk(node, {show::DiskState::foreign}, start_of(lives[life + 1]));
+  }
+}
+
+}  // namespace
+
+TrueTime surely_applied(const Hearing& hearing, const Request& apply, NodeId node) {
+  if (!apply.is_acknowledged() && apply.reply.outcome != routing::Outcome::unprotected) return TrueTime::never();
+  if (apply.settled.contains(node)) return apply.closed + 1ms;
+  return std::max(apply.closed, first_clear(out_of_touch(hearing, node), apply.accepted, kCatchingUp));
+}
+
+ShowChange change_made_by(const Hearing& hearing, const Request& apply, NodeId receiver) {
+  return {hearing.show, hearing.versions, version_before(hearing, apply), apply.head.scene, receiver};
+}
+
+bool is_in_both_shows(const Hearing& hearing, const Request& apply, NodeId node) {
+  return hearing.versions.at(version_before(hearing, apply)).nodes.contains(node) &&
+         hearing.versions.at(apply.head.scene).nodes.contains(node);
+}
+
+// The lab's switches are built with every cable and are never told of an apply, so they are never absent.
+void work_out_absences(Hearing& hearing) {
+  if (hearing.versions.empty()) return;
+  for (NodeId node = 0; node < hearing.node_count(); ++node) note_lives_in_other_shows(hearing, node);
+  const Spans store_is_behind = store_behind(hearing);
+  std::map<NodeId, VersionTimes> running;
+  for (NodeId node = 0; node < hearing.node_count(); ++node) {
+    if (!hearing.is_device(node) && !hearing.is_grandmaster(node)) continue;
+    running[node] = times_by_applies(hearing, node);
+    add_times_by_boots(hearing, node, store_is_behind, running[node]);
+  }
+  for (const show::Stream& stream : hearing.show.streams) {
+    const auto has_it = [&](const ShowVersion& version) { return hearing.versions.has(version, stream.media.id); };
+    hearing.not_in_show[stream.media.id] = times_without(hearing, running[stream.sender], has_it);
+  }
+  for (const auto& [node, times] : running) hearing.history.note_not_in_show(node, absences_of(hearing, node, times));
+}
+
+}  // namespace corvane::audit

@@ -1,0 +1,18 @@
+// When a node or a stream may be missing from the running show: before an apply adds it, or after one removes it.
+#pragma once
+
+#include "audit/hearing.hpp"
+
+namespace corvane::audit {
+
+/// When `node` must have taken `apply` in: at its acknowledgement, if that waited for the node, or else once the node
+/// has been in touch with the controller. Never, if it was not acknowledged.
+TrueTime surely_applied(const Hearing& hearing, const Request& apply, NodeId node);
+
+ShowChange change_made_by(const Hearing& hearing, const Request& apply, NodeId receiver);
+bool is_in_both_shows(const Hearing& hearing, const Request& apply, NodeId node);
+
+/// Fills in `not_in_show` for nodes and for streams, once the requests and the versions have been heard.
+void work_out_absences(Hearing& hearing);
+
+}  // namespace corvane::audit

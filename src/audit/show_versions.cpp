@@ -1,0 +1,141 @@
+#include "audit/show_versions.hpp"
+
+#include <algorithm>
+
+#include "base/overloaded.hpp"
+
+namespace corvane::audit {
+namespace {
+
+template <class Map>
+const typename Map::mapped_type& at_or_empty(const Map& map, const typename Map::key_type& key) {
+  static const typename Map::mapped_type kEmpty;
+  const auto found = map.find(key);
+  return found == map.end() ? kEmpty : found->second;
+}
+
+/// Zero for pictures.
+int channels_of(const show::Stream& stream) {
+  const auto* audio = std::get_if<media::AudioFormat>(&stream.media.format);
+  return audio ? audio->channels : 0;
+}
+
+}  // namespace
+
+Patchwork ShowVersion::patch_of(NodeId receiver) const {
+  Patchwork patch;
+  for (const Feed& feed : at_or_empty(routes, receiver)) patch.put(feed);
+  return patch;
+}
+
+bool ShowVersions::concerns(const evidence::Record& record) {
+  using namespace evidence;
+  const Fact& fact = record.fact;
+  return holds_alternative<ShowNode>(fact) || holds_alternative<ShowStream>(fact) ||
+         holds_alternative<ShowRoute>(fact) || holds_alternative<BootsWith>(fact);
+}
+
+void ShowVersions::hear(const evidence::Record& record) {
+  const show::Show& hardware = report_.manifest.show;
+  const auto is_node = [&](NodeId node) { return node < hardware.nodes.size(); };
+  const auto is_stream = [&](StreamId stream) { return stream < hardware.streams.size() || media::is_foreign(stream); };
+  const bool sound = std::visit(Overloaded{[&](const evidence::ShowNode& it) {
+                                             if (is_node(it.node)) versions_[it.show].nodes[it.node] = it;
+                                             return is_node(it.node);
+                                           },
+                                           [&](const evidence::ShowStream& it) {
+                                             if (!is_stream(it.stream) || !is_stream(it.original)) return false;
+                                             versions_[it.show].streams[it.original] = it.stream;
+                                             originals_[it.stream] = it.original;
+                                             return true;
+                                           },
+                                           [&](const evidence::ShowRoute& it) {
+                                             if (!is_node(it.receiver) || !is_stream(it.stream)) return false;
+                                             versions_[it.show].routes[it.receiver].insert(Feed::of(it, it.stream));
+                                             return true;
+                                           },
+                                           [&](const evidence::BootsWith& it) {
+                                             if (is_node(it.node)) boots_[it.node][record.at] = it;
+                                             return is_node(it.node);
+                                           },
+                                           [](const auto&) { return true; }},
+                                record.fact);
+  if (!sound) report_.evidence.add({record.at, "a version of the show", "names something that there cannot be"});
+}
+
+const ShowVersion& ShowVersions::at(evidence::NameKey show) const { return at_or_empty(versions_, show); }
+
+bool ShowVersions::has(const ShowVersion& version, StreamId stream) const {
+  const auto found = version.streams.find(original_of(stream));
+  return found != version.streams.end() && found->second == stream;
+}
+
+const std::map<TrueTime, evidence::BootsWith>& ShowVersions::boots_of(NodeId node) const {
+  return at_or_empty(boots_, node);
+}
+
+evidence::BootsWith ShowVersions::boot_at(NodeId node, TrueTime power_up) const {
+  return at_or_empty(boots_of(node), power_up);
+}
+
+// ---- An apply
+
+ShowChange::ShowChange(const show::Show& hardware, const ShowVersions& versions, evidence::NameKey from,
+                       evidence::NameKey to, NodeId receiver)
+    : hardware_(hardware),
+      versions_(versions),
+      to_(versions.at(to)),
+      outputs_(at_or_empty(to_.nodes, receiver).outputs),
+      added_(at_or_empty(to_.routes, receiver)) {
+  for (const Feed& feed : at_or_empty(versions.at(from).routes, receiver)) {
+    const std::optional<Feed> kept = followed(feed);
+    if (!kept || added_.erase(*kept) == 0) dropped_.insert(feed);
+  }
+}
+
+std::optional<Feed> ShowChange::followed(Feed feed) const {
+  if (feed.end > outputs_) return std::nullopt;
+  if (!versions_.lists(feed.stream)) return feed;
+  const auto successor = to_.streams.find(versions_.original_of(feed.stream));
+  if (successor == to_.streams.end()) return std::nullopt;
+  if (successor->second == feed.stream) return feed;
+  if (media::is_foreign(feed.stream) || media::is_foreign(successor->second)) return std::nullopt;
+  const int before = channels_of(hardware_.streams[feed.stream]);
+  const int after = channels_of(hardware_.streams[successor->second]);
+  if (before == 0 ? after != 0 : feed.end + feed.shift > after) return std::nullopt;
+  feed.stream = successor->second;
+  return feed;
+}
+
+void ShowChange::refit(Patchwork& patch) const {
+  for (const Feed& feed : std::exchange(patch.feeds, {})) {
+    if (const std::optional<Feed> kept = followed(feed)) {
+      patch.feeds.insert(*kept);
+    } else {
+      patch.silent += feed.outputs();
+    }
+  }
+}
+
+Spans ShowChange::apply_to(Patchwork& patch) const {
+  const std::set<Feed> before = patch.feeds;
+  for (const Feed& feed : dropped_) {
+    if (patch.feeds.erase(feed) > 0) patch.silent += feed.outputs();
+  }
+  refit(patch);
+  for (const Feed& feed : added_) patch.put(feed);
+
+  std::vector<Feed> changed;
+  std::ranges::set_symmetric_difference(before, patch.feeds, std::back_inserter(changed));
+  Spans touched;
+  for (const Feed& feed : changed) touched += feed.outputs();
+  return touched;
+}
+
+bool ShowChange::removes_unasked(const Patchwork& patch) const {
+  return std::ranges::any_of(patch.feeds, [&](const Feed& feed) {
+    return !followed(feed) && !dropped_.contains(feed) && patch.is_certain(feed);
+  });
+}
+
+}  // namespace corvane::audit
