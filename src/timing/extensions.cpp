@@ -66,7 +66,7 @@ bool parse_ours(Tag tag, ByteReader& in, Extensions& into) {
       BallotView& ballot = into.ballot.emplace();
       in(ballot.reign, ballot.pulse, ballot.has_device, ballot.first);
       ballot.bits = in.rest();
-      return ballot.bits.empty() || in_range(ballot.pulse);
+      return in_range(ballot.pulse);
     }
     case Tag::declaration: {
       DeclarationView& declaration = into.declaration.emplace();
@@ -114,7 +114,8 @@ void write(ByteWriter& out, const Echo& echo) {
 void write(ByteWriter& out, const Ballot& ballot) {
   if (ballot.voters.bits().empty() && !ballot.has_device) return;
   write_ours(out, Tag::ballot, [&] {
-    out(ballot.reign, ballot.pulse, ballot.has_device, static_cast<std::uint16_t>(ballot.voters.first()));
+    const Pulse pulse = ballot.voters.bits().empty() ? Pulse{} : ballot.pulse;
+    out(ballot.reign, pulse, ballot.has_device, static_cast<std::uint16_t>(ballot.voters.first()));
     out.append(ballot.voters.bits());
   });
 }

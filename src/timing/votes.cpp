@@ -37,9 +37,9 @@ void Ballot::open(ReignId id) {
 }
 
 void Ballot::count(const Ballot& other, Pulse since) {
-  if (other.reign != reign || other.pulse < since) return;
+  if (other.reign != reign) return;
   has_device |= other.has_device;
-  if (other.voters.bits().empty()) return;
+  if (other.pulse < since || other.voters.size() == 0) return;
   voters.merge(other.voters);
   pulse = std::min(pulse, other.pulse);
 }
