@@ -115,6 +115,10 @@ class Bench final : physics::Surroundings, evidence::Sink {
     chassis_.turn(now_, now_ + 1ms);
   }
 
+  routing::KeyStore& keys() override {
+    static routing::KeyStore none;
+    return none;
+  }
   platform::Disk& disk() override {
     static platform::AbsentDisk none;
     return none;

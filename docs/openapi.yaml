@@ -153,9 +153,16 @@ paths:
             application/json:
               schema: { type: object, required: [entries], properties: { entries: { type: array } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/keys:
+    get:
+      summary: How far a change of keys has come. No key is ever served or accepted here
+      x-needs: viewer
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Keys" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/export:
     get:
-      summary: The show with its live patch, as a show file. Only an operator's has the show's key
+      summary: The show with its live patch, as a show file
       x-needs: viewer
       parameters:
         - name: unconfirmed
@@ -401,6 +408,15 @@ components:
         leader: { type: [string, "null"], description: The API of another controller that leads }
         trouble: { type: [string, "null"], description: With the store }
         warning: &maybe { type: [string, "null"] }
+    Keys:
+      type: object
+      required: [newest, in_use, oldest_accepted, waiting_for, trouble]
+      properties:
+        newest: { type: integer, description: The newest generation in this controller's key file. 0 if it has none }
+        in_use: { type: integer, description: Lower than that until every running controller has the newest }
+        oldest_accepted: { type: integer, description: Equal to in_use once the old keys are retired }
+        waiting_for: { type: array, items: *text, description: Nodes that lack the newest keys or still hold retired ones }
+        trouble: { type: [string, "null"], description: With the key file }
     Clock:
       type: [object, "null"]
       properties:

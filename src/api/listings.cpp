@@ -24,6 +24,20 @@ void get_controller(Service& service, const Call& call) {
                     [&service, call](const routing::Leadership& now) { call.answer(service.describe(now)); });
 }
 
+void get_keys(Service& service, const Call& call) {
+  service.ask_leader(
+      call, [](Desk& desk) { return desk.keys(); },
+      [&service, call](const routing::KeyProgress& keys) {
+        Json waiting_for = Json::array();
+        for (const NodeId node : keys.waiting_for) waiting_for.push_back(service.show.nodes[node].name);
+        call.answer({{"newest", keys.newest},
+                     {"in_use", keys.in_use},
+                     {"oldest_accepted", keys.oldest_accepted},
+                     {"waiting_for", std::move(waiting_for)},
+                     {"trouble", keys.trouble.empty() ? Json() : Json(keys.trouble)}});
+      });
+}
+
 void get_show(Service& service, const Call& call) { call.answer(view_of(service.show)); }
 
 void get_status(Service& service, const Call& call) {
@@ -106,7 +120,6 @@ void get_export(Service& service, const Call& call) {
     show::Show live = service.show;
     live.routes.clear();
     live.foreign_routes.clear();
-    if (call.caller.role != Role::operator_) live.key.clear();
     std::string doubts;
     for (const routing::ListedDevice& device : devices) {
       for (const routing::ListedRoute& route : device.routes) {
@@ -134,6 +147,7 @@ void serve_listings(Service& service) {
     service.router.add({"GET", path, Role::viewer, [&service, get](const Call& call, auto) { get(service, call); }});
   };
   add("/api/v1/controller", get_controller);
+  add("/api/v1/keys", get_keys);
   add("/api/v1/show", get_show);
   add("/api/v1/status", get_status);
   add("/api/v1/routes", get_routes);

@@ -20,7 +20,8 @@ CLI::Option* BerthArguments::declare(CLI::App& options) {
   return file->type_name("FILE")->group(kGroup)->needs(name);
 }
 
-Result<std::optional<fleet::Berth>> BerthArguments::find(const show::Show& show, const std::string& scenario,
+Result<std::optional<fleet::Berth>> BerthArguments::find(const show::Show& show, const routing::Keyring& keys,
+                                                         const std::string& scenario,
                                                          const std::string& options) const {
   if (machines.empty()) return std::nullopt;
   const Result<show::Machines> all = show::load_machines(machines);
@@ -32,8 +33,8 @@ Result<std::optional<fleet::Berth>> BerthArguments::find(const show::Show& show,
   }
   const Result<show::Placement> placement = place(show, *all);
   if (!placement) return fail("{}: {}", machines, placement.error().message);
-  if (show.key.empty()) {
-    fmt::print(stderr, "corvane: warning: the show has no `key`, so anyone who knows its name can join its cables\n");
+  if (!keys.is_secret()) {
+    fmt::print(stderr, "corvane: warning: with no --key, anyone who knows the show's name can join its cables\n");
   }
 
   show::Show portable = show;
@@ -42,7 +43,10 @@ Result<std::optional<fleet::Berth>> BerthArguments::find(const show::Show& show,
   alike << options << fmt::format(" {} {}\n", all->mtu, fmt::join(*placement, " "));
   alike << to_toml(portable) << std::ifstream(scenario).rdbuf();
   return fleet::Berth{*all, *placement, static_cast<show::MachineId>(own - all->list.begin()),
-                      XXH3_64bits(alike.view().data(), alike.view().size())};
+                      XXH3_64bits(alike.view().data(), alike.view().size()),
+                      keys.is_secret()
+                          ? fmt::format("{:02x}", fmt::join(routing::derive_key(keys.oldest().secret, "machines"), ""))
+                          : ""};
 }
 
 Exit hand_over(const fleet::Berth& berth, const std::filesystem::path& out, const std::vector<std::string>& failures) {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "cli/command.hpp"
+#include "routing/keyring.hpp"
 #include "worlds/fleet/berth.hpp"
 
 namespace corvane::cli {
@@ -16,8 +17,8 @@ struct BerthArguments {
   CLI::Option* declare(CLI::App& options);
 
   /// Nothing for a show on one machine. Every machine must have the same show, `scenario` file and `options`.
-  Result<std::optional<fleet::Berth>> find(const show::Show& show, const std::string& scenario,
-                                           const std::string& options) const;
+  Result<std::optional<fleet::Berth>> find(const show::Show& show, const routing::Keyring& keys,
+                                           const std::string& scenario, const std::string& options) const;
 };
 
 /// For a machine that has ended its share, and cannot judge the run by itself.

@@ -12,7 +12,12 @@ constexpr std::string_view kFirstSteps = R"(
   corvane up shows/club.toml               run a show, and print its console's address
   corvane status --watch                   in another terminal: is it safe?
   corvane route add talkback wedge-1:2     patch it
-  corvane fault cut link=field-red.up      break it
+  corvane key new show.key
+corvane key box show.key bar-amp gm-main     bar-amp.key and gm-main.key
+corvane key change show.key                  in mid-show, if the controllers were started with this file
+corvane key retire show.key
+corvane key status
+corvane fault cut link=field-red.up      break it
   corvane route add --help                 every command has examples)";
 
 /// A command shows the lines that begin with its own words. The names are those of shows/club.toml.
@@ -53,9 +58,9 @@ corvane fault cut link=field-red.up for=5s
 corvane fault loss role=uplink network=blue share=0.01 for=5s
 corvane fault power-off role=grandmaster for=20s
 corvane fault edit-routes edits=20
-corvane device bar-amp --show shows/club.toml --red eth0 --blue eth1 --disk routes --jack
+corvane device bar-amp --show shows/club.toml --red eth0 --blue eth1 --key bar-amp.key --disk routes --jack
 corvane grandmaster gm-main --show shows/club.toml --red eth0 --blue eth1
-corvane controller controller --show shows/club.toml --red eth0 --blue eth1 --store routes.db)";
+corvane controller controller --show shows/club.toml --red eth0 --blue eth1 --key show.key --store routes.db)";
 
 constexpr std::string_view kStandIn = "Only the rig runs this stand-in. Example:\n  corvane up shows/club.toml";
 constexpr std::string_view kVerdicts = "Exit codes: 0 no promise broke, 1 one did, 2 bad input.";

@@ -10,6 +10,7 @@
 #include "show/names.hpp"
 #include "show/tree.hpp"
 #include "show/words.hpp"
+#include "worlds/key_file.hpp"
 #include "worlds/native/native_node.hpp"
 
 namespace corvane::cli {
@@ -36,6 +37,28 @@ Result<NodeId> find_node(const show::Show& show, const std::string& name, const 
   return *node;
 }
 
+/// A box that is given the show's keys uses only its own.
+Result<> load_keys(const std::string& name, bool is_controller, native::Options& options) {
+  if (options.key_file.empty()) {
+    spdlog::warn("it has no --key, so anyone on these networks can patch the show, or set its time");
+  } else if (const Result<routing::Keyring> read = worlds::read_key_file(options.key_file); read) {
+    options.keys = *read;
+  } else {
+    return fail("--key: {}", read.error().message);
+  }
+  if (is_controller && !options.keys.box.empty()) {
+    return fail("--key: {} has the keys of {}; a controller needs the show's", options.key_file.string(),
+                options.keys.box);
+  }
+  if (is_controller || !options.keys.box.empty()) return {};
+  if (options.keys.is_secret()) {
+    spdlog::warn("{} can command every device; give this box its own, from `corvane key box`",
+                 options.key_file.string());
+  }
+  options.keys = options.keys.for_box(name);
+  return {};
+}
+
 Result<Exit> run_native(const std::string& name, const Arguments& arguments) {
   if (arguments.show.empty()) {
     return fail("say where {} is to run: --show FILE --red INTERFACE --blue INTERFACE, or else `corvane up SHOW`",
@@ -49,12 +72,11 @@ Result<Exit> run_native(const std::string& name, const Arguments& arguments) {
   spdlog::set_pattern("%T.%e %^%l%$ " + name + ": %v");
   if (arguments.log_json) spdlog::set_formatter(std::make_unique<JsonLines>(name));
   spdlog::set_level(arguments.verbose ? spdlog::level::debug : spdlog::level::info);
-  if (show->key.empty())
-    spdlog::warn("the show has no `key`, so anyone on these networks can patch it, or set its time");
+  native::Options options = arguments.options;
+  const Result<> keyed = load_keys(name, arguments.command == "controller", options);
+  if (!keyed) return tl::unexpected(keyed.error());
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = 1; });
-  return native::run_node(*show, *node, arguments.options, [] { return interrupted != 0; }).map([] {
-    return Exit::ok;
-  });
+  return native::run_node(*show, *node, options, [] { return interrupted != 0; }).map([] { return Exit::ok; });
 }
 
 }  // namespace
@@ -67,6 +89,10 @@ NativeAction declare_native(CLI::App& options, worlds::OpenOffice open_office) {
   auto* red = options.add_option("--red", world.interfaces.red, "The interface on the red network");
   auto* blue = options.add_option("--blue", world.interfaces.blue, "The interface on the blue network");
   options.add_option("--show", arguments->show, "The show that it belongs to")->needs(red, blue);
+  options.add_option("--key", world.key_file, "Its key file, from `corvane key`")->type_name("FILE");
+  if (arguments->command == "grandmaster") {
+    options.add_option("--disk", world.disk, "A file for what the controllers send it");
+  }
   if (arguments->command == "device") {
     options.add_option("--listen", world.listen, "A folder for NAME.wav, with all that its outputs play");
     options.add_flag("--jack", world.jack, "Give it JACK ports, for its streams and its outputs");

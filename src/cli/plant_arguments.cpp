@@ -3,6 +3,7 @@
 #include "cli/show_options.hpp"
 #include "show/names.hpp"
 #include "show/tree.hpp"
+#include "worlds/key_file.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -79,6 +80,7 @@ CLI::Option* PlantArguments::declare(CLI::App& options) {
       ->needs(folder);
   options.add_option("--disks", disks, "Keep the nodes' disks there, so that routes and scenes outlive the run")
       ->type_name("DIR");
+  options.add_option("--key", key_file, "The show's key file. Each box is given only its own keys")->type_name("FILE");
   office.declare(options, false);
   berth.declare(options);
   declare_rig(options, rig);
@@ -87,9 +89,19 @@ CLI::Option* PlantArguments::declare(CLI::App& options) {
 
 Result<show::Show> PlantArguments::load_show() const { return show::load_show(show, reading); }
 
+Result<routing::Keyring> PlantArguments::load_keys() const {
+  if (key_file.empty()) return routing::Keyring::none();
+  Result<routing::Keyring> keys = worlds::read_key_file(key_file);
+  if (!keys) return fail("--key: {}", keys.error().message);
+  if (!keys->box.empty()) return fail("--key: {} has the keys of {}; give the show's", key_file, keys->box);
+  return keys;
+}
+
 Result<rig::Settings> PlantArguments::rig_settings(show::Show& loaded, const std::string& scenario) const {
   const std::string alike = fmt::format("{} {}", seed, timestamps);
-  return berth.find(loaded, scenario, alike).map([&](std::optional<fleet::Berth> found) {
+  const Result<routing::Keyring> keys = load_keys();
+  if (!keys) return tl::unexpected(keys.error());
+  return berth.find(loaded, *keys, scenario, alike).map([&](std::optional<fleet::Berth> found) {
     for (show::Link& link : loaded.links) {
       link.tunnelled =
           found && timestamps == "kernel" && found->placement[link.upper.node] != found->placement[link.lower.node];
@@ -101,7 +113,10 @@ Result<rig::Settings> PlantArguments::rig_settings(show::Show& loaded, const std
 }
 
 Result<worlds::RunOptions> PlantArguments::run_options(const show::Show& loaded) const {
-  worlds::RunOptions options{.out = out, .seed = seed};
+  const Result<routing::Keyring> keys = load_keys();
+  if (!keys) return tl::unexpected(keys.error());
+  worlds::RunOptions options{.out = out, .seed = seed, .keys = *keys};
+  if (!key_file.empty()) options.key_file = std::filesystem::absolute(key_file);
   if (timestamps == "kernel") options.stamps = physics::Stamps::kernel;
   for (const std::string& name : listen) {
     const std::optional<NodeId> node = show::find_node(loaded, name);

@@ -22,6 +22,7 @@ struct PlantArguments {
   std::vector<std::string> listen;
   std::vector<std::string> pcap;
   std::string disks;
+  std::string key_file;
   OfficeArguments office;
   BerthArguments berth;
   rig::Settings rig;
@@ -33,6 +34,7 @@ struct PlantArguments {
   /// empty.
   Result<rig::Settings> rig_settings(show::Show& loaded, const std::string& scenario = "") const;
 
+  Result<routing::Keyring> load_keys() const;
   Result<show::Show> load_show() const;
   Result<worlds::RunOptions> run_options(const show::Show& loaded) const;
 };

@@ -30,7 +30,7 @@ Result<worlds::RunOutcome> play(const Arguments& arguments, const show::Show& sh
   const auto room = ControlRoom::open(arguments, show, options, settings);
   if (!room) return tl::unexpected(room.error());
   for (const auto& [node, post] : settings.controllers) fmt::print(stderr, "Watch it at {}\n", post.api);
-  return worlds::run_rig(show, scenario, options, settings);
+  return worlds::run_rig(show, scenario, worlds::with_keys_for(scenario, options), settings);
 }
 
 Result<Exit> rehearse(const Arguments& arguments) {

@@ -8,6 +8,7 @@
 #include "cli/command.hpp"
 #include "cli/fault.hpp"
 #include "cli/help.hpp"
+#include "cli/key.hpp"
 #include "cli/log.hpp"
 #include "cli/node.hpp"
 #include "cli/plan.hpp"
@@ -31,6 +32,7 @@ const std::vector<Command> kCommands = {
     {"stream", "List streams, ours and those announced, and print their SDP", declare_stream},
     {"scene", "Save, recall, list and delete scenes", declare_scene},
     {"log", "Show who changed what", declare_log},
+    {"key", "Make and change keys", declare_key},
     {"fault", "Break something in a running plant", declare_fault},
     {"device", "Run one device, on real interfaces", declare_node},
     {"switch", "Run one switch of a rig", declare_node},

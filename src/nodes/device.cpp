@@ -27,7 +27,7 @@ Device::Device(const DeviceConfig& config, const platform::Platform& platform, p
   if (config.keeper) {
     keeper_.emplace(*config.keeper, platform, network, receiver_);
     const routing::AgentSettings& agent = config.keeper->routing;
-    herald_.emplace(HeraldConfig{agent.node, agent.key, config.keeper->controllers}, 2, platform, keeper_->outlet());
+    herald_.emplace(HeraldConfig{agent.node, config.keeper->controllers}, 2, platform, keeper_->outlet());
   } else {
     receiver_.patch(config.routes);
   }

@@ -14,7 +14,7 @@ constexpr Duration kWarmUp = 400ms;
 }  // namespace
 
 Herald::Herald(const HeraldConfig& config, PortId ports, const platform::Platform& platform, routing::Outlet& outlet)
-    : clock_(platform.clock), courier_(config.node, config.key, outlet), dark_since_(ports, clock_.now()) {
+    : clock_(platform.clock), keys_(platform.keys), courier_(config.node, outlet), dark_since_(ports, clock_.now()) {
   for (const auto& [controller, addresses] : config.controllers) controllers_.push_back(controller);
   Random random(~platform.entropy);
   bulletin().life = random.next() | 1;
@@ -46,6 +46,9 @@ bool Herald::look(const Timekeeper& timekeeper) {
 
 void Herald::send(Duration interval) {
   ++bulletin().sequence;
+  routing::KeyState& keys = bulletin().keys;
+  keys = {keys_.ring().oldest().number, keys_.ring().newest().number, keys.saved};
+  if (keys_.is_saved()) keys.saved = keys.newest;
   for (const NodeId controller : controllers_) courier_.send(controller, message_);
   send_at_ = clock_.now() + interval;
   look_at_ = clock_.now() + std::min(interval, kLookInterval);

@@ -12,7 +12,6 @@ namespace corvane::nodes {
 
 struct HeraldConfig {
   NodeId node = 0;
-  routing::Key key{};
   Peers controllers;
 };
 
@@ -21,6 +20,9 @@ class Herald {
   Herald(const HeraldConfig& config, PortId ports, const platform::Platform& platform, routing::Outlet& outlet);
 
   void on_carrier(PortId port, bool up);
+
+  /// For a node that is sent nothing by the controllers but its keys. False if the datagram is not authentic.
+  bool on_datagram(Bytes datagram) { return courier_.receive(datagram).authentic; }
 
   /// Whether a bulletin should go now. It looks at the ports in the turns that PTP takes anyway, so it needs few more.
   bool has_news(const Timekeeper& timekeeper) { return clock_.now() >= look_at_ && look(timekeeper); }
@@ -37,6 +39,7 @@ class Herald {
   bool look(const Timekeeper& timekeeper);
 
   platform::Clock& clock_;
+  routing::KeyStore& keys_;
   std::vector<NodeId> controllers_;
   routing::Courier courier_;
   routing::Message message_ = routing::Bulletin{};

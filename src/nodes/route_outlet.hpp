@@ -16,7 +16,11 @@ using Peers = std::map<NodeId, PerLeg<wire::Ipv4>>;
 class RouteOutlet final : public routing::Outlet {
  public:
   RouteOutlet(Peers peers, const platform::Platform& platform, platform::Network& network)
-      : peers_(std::move(peers)), clock_(platform.clock), disk_(platform.disk), network_(network) {
+      : peers_(std::move(peers)),
+        clock_(platform.clock),
+        disk_(platform.disk),
+        keys_(platform.keys),
+        network_(network) {
     network.listen(routing::kUdpPort);
   }
 
@@ -34,6 +38,8 @@ class RouteOutlet final : public routing::Outlet {
     disk_.commit(std::move(transaction), clock_.now());
     poll_due_ = disk_.next_poll(clock_.now());
   }
+
+  routing::KeyStore& keys() override { return keys_; }
 
   /// Tells `end` what the disk has done.
   template <class End>
@@ -54,6 +60,7 @@ class RouteOutlet final : public routing::Outlet {
   Peers peers_;
   platform::Clock& clock_;
   platform::Disk& disk_;
+  routing::KeyStore& keys_;
   platform::Network& network_;
   LocalTime poll_due_;
 };

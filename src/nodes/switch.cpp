@@ -40,6 +40,7 @@ Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, p
       audio_lifetime_(config.audio_lifetime),
       clock_(platform.clock),
       reporter_(platform.reporter),
+      keys_(platform.keys),
       ports_(ports),
       kinds_(config.ports),
       serving_only_(config.serving_only),
@@ -77,7 +78,15 @@ void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
     return reporter_.discarded(port, Discard::unwanted);
   }
   if (is_snooped(frame->datagram.destination.address)) return forward_multicast(port, *frame, bytes);
+  if (frame->datagram.destination.address == address_) return on_own_datagram(port, *frame);
   forward_by_station(port, *frame, bytes);
+}
+
+void Switch::on_own_datagram(PortId port, const wire::Frame& frame) {
+  stations_.learn(frame.source, port);
+  if (!RouteOutlet::wants(frame.datagram) || !herald_.on_datagram(frame.datagram.payload)) {
+    reporter_.discarded(port, Discard::unwanted);
+  }
 }
 
 // This is the only place where the switch treats PTP unlike other traffic.

@@ -44,6 +44,7 @@ class Switch final : public platform::Node,
 
  private:
   void on_timing(PortId port, const wire::Frame& frame, Bytes bytes, LocalTime arrived);
+  void on_own_datagram(PortId port, const wire::Frame& frame);
   void on_igmp(PortId port, const wire::Frame& frame);
   void forward_multicast(PortId ingress, const wire::Frame& frame, Bytes bytes);
   void forward_by_station(PortId ingress, const wire::Frame& frame, Bytes bytes);
@@ -53,6 +54,7 @@ class Switch final : public platform::Node,
   void send_igmp(PortId port, wire::Ipv4 destination, Bytes message) override;
   void send(Leg leg, NodeId to, Bytes datagram) override;
   void commit(Transaction) override {}
+  routing::KeyStore& keys() override { return keys_; }
   void pass_on(PortId port, Bytes frame);
   bool is_taken(PortId port) const { return kinds_[port] == fabric::PortKind::host && stations_.any_on(port); }
   void gauge_ports();
@@ -61,6 +63,7 @@ class Switch final : public platform::Node,
   Duration audio_lifetime_;
   platform::Clock& clock_;
   platform::Reporter& reporter_;
+  routing::KeyStore& keys_;
   platform::Ports& ports_;
   std::vector<fabric::PortKind> kinds_;
   std::vector<PortId> serving_only_;

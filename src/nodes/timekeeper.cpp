@@ -24,8 +24,21 @@ Timekeeper::Timekeeper(const timing::Settings& settings, const platform::Platfor
     : clock_(platform.clock),
       reporter_(platform.reporter),
       panel_(platform.panel),
+      keys_(platform.keys),
       ports_(ports),
-      protocol_(settings, clock_.now(), clock_.calendar(), platform.entropy, *this) {}
+      protocol_(settings, clock_.now(), clock_.calendar(), platform.entropy, *this) {
+  take_keys();
+}
+
+void Timekeeper::take_keys() {
+  static_assert(routing::Keyring::kMostInABox <= timing::kMostKeys);
+  keys_taken_ = keys_.revision();
+  std::vector<timing::Key> keys;
+  for (const routing::KeyGeneration& each : keys_.ring().generations) {
+    if (keys_.ring().is_secret()) keys.push_back(each.plant);
+  }
+  protocol_.set_keys(std::move(keys));
+}
 
 void Timekeeper::on_datagram(PortId port, const wire::Datagram& datagram, LocalTime arrived) {
   if (!protocol_.on_message(port, datagram, arrived)) reporter_.discarded(port, platform::Discard::malformed);
@@ -38,6 +51,7 @@ void Timekeeper::on_departure(PortId port, platform::StampTag tag, LocalTime dep
 void Timekeeper::on_carrier(PortId port, bool up) { protocol_.on_carrier(port, up); }
 
 LocalTime Timekeeper::run() {
+  if (keys_taken_ != keys_.revision()) take_keys();
   const LocalTime now = clock_.now();
   const std::optional<platform::Button> pressed = panel_ ? panel_->take() : std::nullopt;
   if (pressed == platform::Button::take_over) protocol_.order_takeover(now);

@@ -46,10 +46,13 @@ class Timekeeper : private timing::Transmitter {
  private:
   void transmit(PortId port, const wire::Datagram& datagram, timing::Ticket ticket) override;
   void report(LocalTime now);
+  void take_keys();
 
   platform::Clock& clock_;
   platform::Reporter& reporter_;
   platform::Panel* panel_;
+  const routing::KeyStore& keys_;
+  std::uint32_t keys_taken_ = 0;
   TimingPorts& ports_;
   timing::PtpClock protocol_;
   timing::ClockStatus reported_;

@@ -27,7 +27,8 @@ Chassis::Chassis(const show::Show& show, const Sources& sources, const ChassisSp
       ports_(backplane_, spec.node, spec.pcap_ports, oscillator_, draws_for(spec, Draw::stamp_noise)),
       converters_(sources, *this, witness_, spec.listen),
       testimony_(show, sources.numbers(), witness_, ports_),
-      platform_{clock_, converters_, testimony_, world.disk(), draws_for(spec, Draw::entropy).next()},
+      platform_{clock_, converters_, testimony_, world.disk(), world.keys(), draws_for(spec, Draw::entropy).next()},
+      keys_given_(world.keys().ring().newest().number),
       wake_(spec.power_up.at),
       counters_due_(spec.power_up.at + 1s) {
   platform_.panel = &panel_;
@@ -45,6 +46,7 @@ void Chassis::obey(const Order& order, TrueTime now) {
                    panel_.press(press.button);
                    wake_ = std::min(wake_, now);
                  },
+                 [&](const EditKeys& edit) { edit_keys(edit); },
                  [&](const BeginHeat& heat) { oscillator_.begin_heat(heat); },
                  [&](const EndFault& fault) {
                    ports_.end_fault(fault.id);
@@ -52,6 +54,20 @@ void Chassis::obey(const Order& order, TrueTime now) {
                  },
              },
              order);
+}
+
+/// Each new key follows from the last, so that controllers agree on it in any process and on any machine.
+void Chassis::edit_keys(const EditKeys& edit) {
+  routing::Keyring ring = platform_.keys.ring();
+  if (!ring.is_secret()) return;
+  while (ring.newest().number < keys_given_ + edit.changes) {
+    const routing::Key secret = routing::derive_key(ring.newest().secret, "next");
+    ring.generations.push_back(routing::KeyGeneration::of_show(ring.newest().number + 1, secret));
+  }
+  for (routing::KeyGeneration& each : ring.generations) {
+    each.retired |= edit.retired > 0 && each.number < keys_given_ + edit.retired;
+  }
+  platform_.keys.replace(std::move(ring));
 }
 
 TrueTime Chassis::turn(TrueTime now, TrueTime horizon) {

@@ -86,6 +86,7 @@ class Chassis final : private WordClock {
  private:
   Tick tick() override;
   void run_node();
+  void edit_keys(const EditKeys& edit);
 
   ChassisSpec spec_;
   Witness witness_;
@@ -97,6 +98,7 @@ class Chassis final : private WordClock {
   Testimony testimony_;
   platform::Panel panel_;
   platform::Platform platform_;
+  routing::Generation keys_given_;
   LocalTime wanted_;  ///< by the node
   TrueTime wake_;     ///< the same instant
   TrueTime counters_due_;

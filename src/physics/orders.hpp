@@ -42,7 +42,13 @@ struct EndFault {
   evidence::FaultId id = 0;
 };
 
-using Order = std::variant<SetCarrier, BeginLinkFault, BeginHeat, EndFault, show::Press>;
+/// All that the crew has done to a controller's key file since the run began.
+struct EditKeys {
+  std::uint32_t changes = 0;
+  std::uint32_t retired = 0;  ///< how many of those changes had been made when the older keys were last retired
+};
+
+using Order = std::variant<SetCarrier, BeginLinkFault, BeginHeat, EndFault, show::Press, EditKeys>;
 
 static_assert(std::is_trivially_copyable_v<Order> && std::is_trivially_copyable_v<PowerUp>,
               "these cross between processes as bytes");

@@ -6,6 +6,7 @@
 #include "evidence/records.hpp"
 #include "physics/frame.hpp"
 #include "platform/disk.hpp"
+#include "routing/keyring.hpp"
 
 namespace corvane::physics {
 
@@ -30,6 +31,7 @@ class Surroundings {
 
   /// Asked once, at power-up.
   virtual platform::Disk& disk() = 0;
+  virtual routing::KeyStore& keys() = 0;
 
   virtual void carry(PortId port, Departure&& departure) = 0;
 

@@ -8,6 +8,7 @@
 #include "platform/disk.hpp"
 #include "platform/panel.hpp"
 #include "platform/reporter.hpp"
+#include "routing/keyring.hpp"
 
 namespace corvane::platform {
 
@@ -16,6 +17,7 @@ struct Platform {
   Converters& converters;
   Reporter& reporter;
   Disk& disk;
+  routing::KeyStore& keys;
   std::uint64_t entropy;  ///< different at each power-up
   Panel* panel = nullptr;
 };

@@ -20,7 +20,7 @@ Agent::Agent(const AgentSettings& settings, std::uint64_t entropy, Outlet& outle
     : controllers_(settings.controllers),
       random_(entropy),
       outlet_(outlet),
-      courier_(settings.node, settings.key, outlet),
+      courier_(settings.node, outlet),
       switcher_(playout),
       logbook_(settings.outputs),
       archive_(settings.first_table.receiver) {

@@ -15,7 +15,6 @@ namespace corvane::routing {
 
 struct AgentSettings {
   NodeId node = 0;
-  Key key{};
   std::vector<NodeId> controllers;
   std::uint16_t outputs = 0;
   Table first_table;  ///< the show file's, for a disk that has none

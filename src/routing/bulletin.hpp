@@ -8,6 +8,7 @@
 #include "base/ids.hpp"
 #include "base/time.hpp"
 #include "media/meter.hpp"
+#include "routing/keyring.hpp"
 #include "timing/status.hpp"
 
 namespace corvane::routing {
@@ -21,6 +22,21 @@ struct PortReport {
   std::uint64_t bits_out = 0;
 };
 
+/// Which generations of keys a node has.
+struct KeyState {
+  Generation oldest = 0;
+  Generation newest = 0;
+  Generation saved = 0;  ///< the newest that it would still have after a power cut
+};
+
+/// Why a control datagram was dropped.
+enum class Drop : std::uint8_t {
+  other_protocol,  ///< its header is of another version
+  other_show,
+  wrong_key,
+  not_understood,  ///< it is authentic, but needs a later build or makes no sense
+};
+
 /// Sent on both legs, twice a second and on a change. Nothing acknowledges it, and no route depends on it.
 struct Bulletin {
   std::uint64_t life = 0;
@@ -29,6 +45,7 @@ struct Bulletin {
   std::optional<Duration> calendar_error;  ///< of a grandmaster: its time of day, less show time
   std::vector<PortReport> ports;
   std::vector<media::Reading> readings;  ///< only for a while after a Glance
+  KeyState keys{};
 };
 
 /// From a controller to a device: somebody is looking at its meters.

@@ -22,18 +22,22 @@ Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outle
       random_(entropy),
       outlet_(outlet),
       now_(std::move(now)),
-      courier_(settings.node, settings.key, outlet),
+      courier_(settings.node, outlet),
+      key_server_(outlet.keys(), courier_, now_()),
       directory_(red_groups_of(plant_)),
       colleagues_(std::move(settings.colleagues)),
       greeting_{.life = Random(~entropy).next() | 1},
       greet_at_(now_()) {
   for (std::size_t i = 0; i < plant_.devices.size(); ++i) positions_[plant_.devices[i].node] = i;
+  key_server_.set_members(settings.members);
+  key_server_.run(now_());
 }
 
 Controller::~Controller() = default;
 
 bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived) {
   Courier::Delivery delivery = courier_.receive(datagram);
+  if (!delivery.authentic || key_server_.hear(leg, delivery, arrived) != KeyServer::Standing::member) return false;
   if (auto* bulletin = delivery.message ? std::get_if<Bulletin>(&*delivery.message) : nullptr) {
     Noticeboard& board = std::ranges::count(colleagues_, delivery.from) > 0 ? staff_board_ : noticeboard_;
     board.pin(delivery.from, leg, std::move(*bulletin), arrived);
@@ -41,7 +45,7 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived) {
   }
   if (!term_) return true;
   const auto device = positions_.find(delivery.from);
-  if (!delivery.authentic || device == positions_.end()) return false;
+  if (device == positions_.end()) return false;
   heard_ = arrived;
   term_->note_pieces(device->second, delivery.lacks_pieces);
   if (!delivery.message) return true;
@@ -60,7 +64,7 @@ void Controller::on_opened(const Contents& contents) {
     if (const Result<> readable = check_format(value); !readable) return on_failed(readable.error().message);
   }
   heard_ = now_();
-  term_ = std::make_unique<Term>(plant_, random_.next() | 1, contents, courier_, outlet_, events_, now_());
+  term_ = std::make_unique<Term>(plant_, random_.next() | 1, contents, key_server_, outlet_, events_, now_());
 }
 
 void Controller::on_committed() { term_->on_committed(now_()); }
@@ -76,6 +80,7 @@ void Controller::on_fenced() {
 }
 
 LocalTime Controller::run() {
+  key_server_.run(now_());
   const LocalTime next = term_ ? term_->run(now_()) : LocalTime::never();
   if (const Leadership present = leadership(); present != announced_) events_.push_back(announced_ = present);
   for (const Event& event : std::exchange(events_, {})) {
@@ -89,7 +94,9 @@ LocalTime Controller::greet_colleagues() {
   if (colleagues_.empty()) return LocalTime::never();
   if (now_() < greet_at_) return greet_at_;
   ++greeting_.sequence;
-  for (const NodeId colleague : colleagues_) courier_.send(colleague, greeting_);
+  const Keyring& ring = outlet_.keys().ring();
+  greeting_.keys = {ring.oldest().number, ring.newest().number, ring.newest().number};
+  for (const NodeId colleague : colleagues_) key_server_.send(colleague, greeting_);
   return greet_at_ = now_() + kBulletinInterval;
 }
 
@@ -138,7 +145,7 @@ std::vector<LogEntry> Controller::log(std::uint64_t after, std::size_t most) con
 }
 
 void Controller::glance(NodeId device) {
-  if (positions_.contains(device)) courier_.send(device, Glance{});
+  if (positions_.contains(device)) key_server_.send(device, Glance{});
 }
 
 void Controller::keep_memo(const std::string& name, std::optional<std::string> text) {

@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "base/random.hpp"
-#include "routing/courier.hpp"
 #include "routing/desk.hpp"
+#include "routing/key_server.hpp"
 #include "routing/noticeboard.hpp"
 #include "routing/plant.hpp"
 
@@ -19,9 +19,9 @@ class Term;
 
 struct ControllerSettings {
   NodeId node = 0;
-  Key key{};
   Plant plant;
   std::vector<NodeId> colleagues{};  ///< the show's other controllers
+  KeyServer::Members members{};      ///< every other node that sends control messages
 };
 
 /// A turn is any number of on_*() and Desk calls, then run().
@@ -60,6 +60,7 @@ class Controller final : public Desk {
   bool has_saved_memo(const std::string& name) const override;
   std::map<std::string, std::string> memos() const override;
   Leadership leadership() const override;
+  KeyProgress keys() const override { return key_server_.progress(); }
   std::optional<ShowTime> show_time() const override;
   void subscribe(std::function<void(const Event&)> listener) override;
 
@@ -72,6 +73,7 @@ class Controller final : public Desk {
   Outlet& outlet_;
   std::function<LocalTime()> now_;
   Courier courier_;
+  KeyServer key_server_;
   Noticeboard noticeboard_;
   Directory directory_;
 

@@ -11,8 +11,9 @@
 namespace corvane::routing {
 namespace {
 
-constexpr std::uint32_t kMagic = 0x43'56'52'02;  // "CVR", and the protocol's version
-constexpr std::size_t kHeaderSize = 24;
+/// "CVR", and the version of the header. Adding a field to a message does not change it.
+constexpr std::uint32_t kMagic = 0x43'56'52'02;
+constexpr std::size_t kHeaderSize = 36;
 constexpr std::size_t kTagSize = crypto_verify_16_BYTES;
 constexpr std::size_t kPieceSize = wire::kMaxDatagramPayload - kHeaderSize - kTagSize;
 constexpr std::size_t kMostAssemblies = 4;
@@ -22,91 +23,153 @@ void write_tag(Bytes bytes, const Key& key, std::uint8_t* tag) {
   crypto_generichash(tag, kTagSize, bytes.data(), bytes.size(), key.data(), key.size());
 }
 
+bool has_tag(Bytes datagram, const Key& key) {
+  std::array<std::uint8_t, kTagSize> tag;
+  write_tag(datagram.first(datagram.size() - kTagSize), key, tag.data());
+  return crypto_verify_16(tag.data(), datagram.last(kTagSize).data()) == 0;
+}
+
 }  // namespace
 
 struct Courier::Header {
   NodeId from = 0;
   NodeId to = 0;
+  std::uint32_t show = 0;
+  Signer signer;
   std::uint64_t digest = 0;  ///< of the whole message
   std::uint16_t index = 0;
   std::uint16_t count = 0;
 
   static Header read(const std::uint8_t* at) {
-    return {load_be<NodeId>(at + 4), load_be<NodeId>(at + 8), load_be<std::uint64_t>(at + 12),
-            load_be<std::uint16_t>(at + 20), load_be<std::uint16_t>(at + 22)};
+    return {load_be<NodeId>(at + 4),         load_be<NodeId>(at + 8),
+            load_be<std::uint32_t>(at + 12), {load_be<Holder>(at + 16), load_be<Generation>(at + 20)},
+            load_be<std::uint64_t>(at + 24), load_be<std::uint16_t>(at + 32),
+            load_be<std::uint16_t>(at + 34)};
   }
 
   void write(std::uint8_t* at) const {
     store_be(at, kMagic);
     store_be(at + 4, from);
     store_be(at + 8, to);
-    store_be(at + 12, digest);
-    store_be(at + 20, index);
-    store_be(at + 22, count);
+    store_be(at + 12, show);
+    store_be(at + 16, signer.holder);
+    store_be(at + 20, signer.generation);
+    store_be(at + 24, digest);
+    store_be(at + 32, index);
+    store_be(at + 34, count);
   }
 };
 
-Key key_from(std::string_view show_key) {
-  CORVANE_ASSERT(sodium_init() >= 0);
-  const Blob text = encode(std::string(show_key));
-  Key key;
-  crypto_generichash(key.data(), key.size(), text.data(), text.size(), nullptr, 0);
-  return key;
-}
-
-Courier::Courier(NodeId self, const Key& key, Outlet& outlet) : self_(self), key_(key), outlet_(outlet) {
+Courier::Courier(NodeId self, Outlet& outlet, std::uint32_t show) : self_(self), show_(show), outlet_(outlet) {
   encoded_.reserve(4 * kPieceSize);
 }
 
+std::optional<Key> Courier::key_for(const Header& header) const {
+  const Keyring& ring = outlet_.keys().ring();
+  if (header.to != kEveryone) return ring.key_of(header.signer.holder, header.signer.generation);
+  const KeyGeneration* generation = ring.find(header.signer.generation);
+  return generation ? std::optional(derive_key(generation->plant, "everyone")) : std::nullopt;
+}
+
 std::size_t Courier::send(NodeId to, const Message& message) {
+  const Keyring& ring = outlet_.keys().ring();
+  return send(to, message, {holder_of(ring.box), ring.newest().number});
+}
+
+std::size_t Courier::send(NodeId to, const Message& message, Signer signer, std::optional<Leg> only) {
   encoded_.clear();
   encode(message, encoded_);
   const std::size_t count = (encoded_.size() + kPieceSize - 1) / kPieceSize;
   CORVANE_ASSERT(count <= 0xffff);
 
-  Header header{self_, to, digest_of(encoded_), 0, static_cast<std::uint16_t>(count)};
+  Header header{self_, to, show_, signer, digest_of(encoded_), 0, static_cast<std::uint16_t>(count)};
+  const std::optional<Key> key = key_for(header);
+  if (!key) return 0;
   for (Bytes rest = encoded_; !rest.empty(); ++header.index) {
     const Bytes piece = rest.first(std::min(rest.size(), kPieceSize));
     rest = rest.subspan(piece.size());
     std::array<std::uint8_t, wire::kMaxDatagramPayload> datagram;
     header.write(datagram.data());
-    std::uint8_t* tag = std::ranges::copy(piece, datagram.data() + kHeaderSize).out;
-    write_tag({datagram.data(), tag}, key_, tag);
-    for (const Leg leg : kLegs) outlet_.send(leg, to, {datagram.data(), tag + kTagSize});
+    std::uint8_t* tag = copy_bytes(piece, datagram.data() + kHeaderSize);
+    write_tag({datagram.data(), tag}, *key, tag);
+    for (const Leg leg : kLegs) {
+      if (leg == only.value_or(leg)) outlet_.send(leg, to, {datagram.data(), tag + kTagSize});
+    }
   }
   return encoded_.size() + count * (kHeaderSize + kTagSize);
 }
 
 Courier::Delivery Courier::receive(Bytes datagram) {
-  if (datagram.size() <= kHeaderSize + kTagSize || load_be<std::uint32_t>(datagram.data()) != kMagic) return {};
-  const Bytes body = datagram.first(datagram.size() - kTagSize);
-  const Header header = Header::read(body.data());
-  if (header.to != self_ || header.index >= header.count) return {};
+  if (datagram.size() < sizeof kMagic || load_be<std::uint32_t, 3>(datagram.data()) != kMagic >> 8) return {};
+  if (load_be<std::uint32_t>(datagram.data()) != kMagic) return {.dropped = Drop::other_protocol};
+  if (datagram.size() <= kHeaderSize + kTagSize) return {};
+  const Header header = Header::read(datagram.data());
+  if ((header.to != self_ && header.to != kEveryone) || header.index >= header.count) return {};
 
-  std::array<std::uint8_t, kTagSize> tag;
-  write_tag(body, key_, tag.data());
-  if (crypto_verify_16(tag.data(), body.data() + body.size()) != 0) return {};
+  Delivery delivery{.from = header.from, .signer = header.signer};
+  if (header.show != show_ && header.show != 0 && show_ != 0) {
+    delivery.dropped = Drop::other_show;
+    return delivery;
+  }
+  if (const std::optional<Key> key = key_for(header); !key || !has_tag(datagram, *key)) {
+    delivery.dropped = Drop::wrong_key;
+    return delivery;
+  }
+  // What is said to all is signed with a key that every box has, so it must never count as a piece of a command.
+  if (header.to == kEveryone && header.count != 1) return {};
 
-  const Bytes piece = body.subspan(kHeaderSize);
-  return header.count == 1 ? Delivery{true, header.from, decode<Message>(piece)} : assemble(header, piece);
+  delivery.authentic = true;
+  const Bytes piece = datagram.subspan(kHeaderSize, datagram.size() - kHeaderSize - kTagSize);
+  if (header.count == 1) {
+    open(header, piece, delivery);
+  } else if (const std::optional<Blob> whole = assemble(header, piece, delivery)) {
+    open(header, *whole, delivery);
+  }
+  return delivery;
 }
 
-Courier::Delivery Courier::assemble(const Header& header, Bytes piece) {
-  std::vector<Assembly>& open = assemblies_[header.from];
-  if (const auto found = std::ranges::find(open, header.digest, &Assembly::digest); found != open.end()) {
-    std::rotate(found, found + 1, open.end());
+std::optional<Blob> Courier::assemble(const Header& header, Bytes piece, Delivery& delivery) {
+  std::vector<Assembly>& unfinished = assemblies_[{header.signer.holder, header.from}];
+  if (const auto found = std::ranges::find(unfinished, header.digest, &Assembly::digest); found != unfinished.end()) {
+    std::rotate(found, found + 1, unfinished.end());
   } else {
-    if (open.size() == kMostAssemblies) open.erase(open.begin());
-    open.push_back({header.digest});
+    if (unfinished.size() == kMostAssemblies) unfinished.erase(unfinished.begin());
+    unfinished.push_back({header.digest});
   }
-  auto& pieces = open.back().pieces;
+  auto& pieces = unfinished.back().pieces;
   const bool is_new = pieces.try_emplace(header.index, piece.begin(), piece.end()).second;
-  if (pieces.size() < header.count) return {.authentic = true, .from = header.from, .lacks_pieces = true};
-  if (!is_new && header.index + 1 < header.count) return {true, header.from};
+  delivery.lacks_pieces = pieces.size() < header.count;
+  if (delivery.lacks_pieces || (!is_new && header.index + 1 < header.count)) return std::nullopt;
 
   Blob whole;
   for (const auto& [index, each] : pieces) whole.insert(whole.end(), each.begin(), each.end());
-  return {true, header.from, decode<Message>(whole)};
+  return whole;
+}
+
+void Courier::open(const Header& header, Bytes encoded, Delivery& delivery) {
+  delivery.message = decode<Message>(encoded);
+  if (header.to == kEveryone && !(delivery.message && is_for_everyone(*delivery.message))) {
+    delivery = {};
+  } else if (!delivery.message) {
+    delivery.dropped = Drop::not_understood;
+  } else if (const auto* update = std::get_if<KeyUpdate>(&*delivery.message)) {
+    apply(*update, *key_for(header));
+    delivery.message.reset();
+  }
+}
+
+/// Generations only ever rise, so a recorded update changes nothing.
+void Courier::apply(const KeyUpdate& update, const Key& key) {
+  Keyring ring = outlet_.keys().ring();
+  if (ring.box.empty()) return;
+  const std::optional<Blob> fields = decrypt(update.encrypted, key);
+  const std::optional<KeyGeneration> offered = fields ? decode<KeyGeneration>(*fields) : std::nullopt;
+  if (offered && offered->number > ring.newest().number && ring.is_secret()) ring.generations.push_back(*offered);
+  while (ring.generations.size() > Keyring::kMostInABox ||
+         (ring.generations.size() > 1 && ring.oldest().number < update.oldest)) {
+    ring.generations.erase(ring.generations.begin());
+  }
+  if (ring != outlet_.keys().ring()) outlet_.keys().replace(std::move(ring));
 }
 
 }  // namespace corvane::routing

@@ -1,35 +1,46 @@
-// Carries messages of any size in datagrams, each authenticated with the show's key.
+// Carries messages of any size in datagrams, each authenticated with the key between one box and the controllers.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <map>
 #include <optional>
-#include <string_view>
 #include <vector>
 
+#include "routing/keyring.hpp"
 #include "routing/messages.hpp"
 #include "routing/outlet.hpp"
 
 namespace corvane::routing {
 
-using Key = std::array<std::uint8_t, 32>;
-
-Key key_from(std::string_view show_key);
-
-/// It knows nothing of freshness: the messages themselves defeat replay.
+/// It knows nothing of freshness: the messages themselves defeat replay. In a box it also applies each KeyUpdate.
 class Courier {
  public:
-  Courier(NodeId self, const Key& key, Outlet& outlet);
+  /// The recipient of what a controller says to all. Any box could forge such a message, so it must command nothing.
+  static constexpr NodeId kEveryone = 0xffff'ffff;
 
-  /// On both legs. Returns the bytes sent on each. It allocates only for a message larger than any before.
+  /// `show` is zero in a box that has not been told its show. The keys are the outlet's.
+  Courier(NodeId self, Outlet& outlet, std::uint32_t show = 0);
+
+  /// The key that signs a datagram.
+  struct Signer {
+    Holder holder = kControllers;
+    Generation generation = 0;
+  };
+
+  /// On both legs, or `only` on one. Returns the bytes sent on each. It allocates only for a message larger than any
+  /// before. Nothing is sent with a key that this node lacks.
+  std::size_t send(NodeId to, const Message& message, Signer signer, std::optional<Leg> only = {});
+
+  /// From a box, with its newest key.
   std::size_t send(NodeId to, const Message& message);
 
   struct Delivery {
     bool authentic = false;
-    NodeId from = 0;
+    NodeId from = 0;                 ///< as claimed. A controller must check that `signer` may speak for it
     std::optional<Message> message;  ///< if this datagram completed one
     bool lacks_pieces = false;       ///< its message is not whole yet
+    Signer signer{};
+    std::optional<Drop> dropped{};  ///< why a control datagram, or its whole message, was dropped
   };
 
   /// The pieces of a message add up over both legs, and over repeats of it. Once whole, it is delivered again
@@ -43,13 +54,17 @@ class Courier {
     std::map<std::uint16_t, Blob> pieces;
   };
 
-  Delivery assemble(const Header& header, Bytes piece);
+  std::optional<Key> key_for(const Header& header) const;
+  std::optional<Blob> assemble(const Header& header, Bytes piece, Delivery& delivery);
+  void open(const Header& header, Bytes encoded, Delivery& delivery);
+  void apply(const KeyUpdate& update, const Key& key);
 
   NodeId self_;
-  Key key_;
+  std::uint32_t show_;
   Outlet& outlet_;
   Blob encoded_;
-  std::map<NodeId, std::vector<Assembly>> assemblies_;  ///< the one that grew last comes last
+  /// By signer and sender, so that no box can add a piece to another's message. The one that grew last comes last.
+  std::map<std::pair<Holder, NodeId>, std::vector<Assembly>> assemblies_;
 };
 
 }  // namespace corvane::routing

@@ -75,6 +75,15 @@ struct Leadership {
   bool operator==(const Leadership&) const = default;
 };
 
+/// How far a change of keys has come.
+struct KeyProgress {
+  Generation newest = 0;            ///< in this controller's key file
+  Generation in_use = 0;            ///< lower than that until the other controllers' files have it too
+  Generation oldest_accepted = 0;   ///< rises once every node has saved `in_use`, or when the file retires a generation
+  std::vector<NodeId> waiting_for;  ///< nodes that have not saved the newest, or have not dropped the retired
+  std::string trouble;              ///< with the key file, for people
+};
+
 /// A receiver's table has a new version in the store.
 struct TableChanged {
   NodeId node = 0;
@@ -126,6 +135,7 @@ class Desk {
   virtual std::map<std::string, std::string> memos() const = 0;
 
   virtual Leadership leadership() const = 0;
+  virtual KeyProgress keys() const = 0;
 
   /// As the devices tell it, so a little behind. Empty until one has.
   virtual std::optional<ShowTime> show_time() const = 0;

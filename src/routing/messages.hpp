@@ -99,6 +99,15 @@ struct Handover {
   std::vector<Page> pages{};
 };
 
-using Message = std::variant<Directive, Status, Handover, Bulletin, Glance>;
+/// From a controller, to a box whose keys are out of date.
+struct KeyUpdate {
+  Blob encrypted;         ///< the KeyGeneration in use, under the key that signs this message
+  Generation oldest = 0;  ///< the box is to drop the generations before this one
+};
+
+using Message = std::variant<Directive, Status, Handover, Bulletin, Glance, KeyUpdate>;
+
+/// Whether it may be sent to Courier::kEveryone, and so be forged by any box of the plant.
+inline bool is_for_everyone(const Message& message) { return std::holds_alternative<Glance>(message); }
 
 }  // namespace corvane::routing

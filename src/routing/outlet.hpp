@@ -6,6 +6,7 @@
 #include "base/bytes.hpp"
 #include "base/ids.hpp"
 #include "base/key_value.hpp"
+#include "routing/keyring.hpp"
 
 namespace corvane::routing {
 
@@ -19,6 +20,8 @@ class Outlet {
 
   /// One at a time. The answer comes in a later call, never within this one.
   virtual void commit(Transaction transaction) = 0;
+
+  virtual KeyStore& keys() = 0;
 };
 
 }  // namespace corvane::routing

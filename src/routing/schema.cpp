@@ -45,6 +45,12 @@ CORVANE_CHOICES(decltype(Incident::what), powered_up, clock, carrier, gap, lost)
 CORVANE_FIELDS(Incident, at, what);
 CORVANE_FIELDS(PortReport, carrier, answered, bits_in, bits_out);
 
+// ---- Keys
+
+CORVANE_FIELDS(KeyGeneration, number, secret, plant, retired);
+CORVANE_FIELDS(Keyring, box, generations);
+CORVANE_FIELDS(KeyState, oldest, newest, saved);
+
 // ---- Control messages
 
 CORVANE_FIELDS(Leader, epoch, life);
@@ -55,8 +61,9 @@ CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one);
 CORVANE_FIELDS(Status, echo, device, sequence, leader, time, table, synced, disk_trouble, confirmed, pages, switches,
                playing, health, first_incident, incidents);
 CORVANE_FIELDS(Handover, controller, device, table, pages);
-CORVANE_FIELDS(Bulletin, life, sequence, clock, calendar_error, ports, readings);
-CORVANE_CHOICES(Message, directive, status, handover, bulletin, glance);
+CORVANE_FIELDS(Bulletin, life, sequence, clock, calendar_error, ports, readings, keys);
+CORVANE_FIELDS(KeyUpdate, encrypted, oldest);
+CORVANE_CHOICES(Message, directive, status, handover, bulletin, glance, key_update);
 
 // ---- Requests
 
@@ -99,6 +106,8 @@ CORVANE_CODEC(Request, proto::Request);
 CORVANE_CODEC(Ledger::Record, proto::LedgerRecord);
 CORVANE_CODEC(History::Entry, proto::LogEntry);
 CORVANE_CODEC(Refusals::Entry, proto::RefusalEntry);
+CORVANE_CODEC(KeyGeneration, proto::KeyGeneration);
+CORVANE_CODEC(Keyring, proto::Keyring);
 CORVANE_CODEC(std::uint64_t, proto::Number);
 CORVANE_CODEC(std::string, proto::Text);
 

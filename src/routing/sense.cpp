@@ -123,6 +123,8 @@ bool makes_sense(const Table& table) {
          std::ranges::all_of(table.cues, described, [](const Cue& cue) { return cue.change.added; });
 }
 
+bool makes_sense(const Keyring& ring) { return !ring.generations.empty(); }
+
 bool makes_sense(const Page& page) { return !page.requests.empty() && page.number < 1ull << 40; }
 
 }  // namespace corvane::routing

@@ -32,5 +32,6 @@ bool makes_sense(const Feed& feed);
 bool makes_sense(const Change& change);
 bool makes_sense(const Table& table);
 bool makes_sense(const Page& page);
+bool makes_sense(const Keyring& ring);
 
 }  // namespace corvane::routing

@@ -28,10 +28,10 @@ std::uint64_t digest_of_request(Request request) {
 
 }  // namespace
 
-Term::Term(const Plant& plant, Life life, const Contents& store, Courier& courier, Outlet& outlet,
+Term::Term(const Plant& plant, Life life, const Contents& store, KeyServer& sender, Outlet& outlet,
            std::vector<Event>& events, LocalTime now)
     : plant_(plant),
-      courier_(courier),
+      sender_(sender),
       outlet_(outlet),
       events_(events),
       admission_(plant),
@@ -314,7 +314,7 @@ LocalTime Term::send(LocalTime now) {
     if (wish.offered) directive.table = station.ledger.saved_table();
     if (wish.offered_pages) directive.pages = station.ledger.archive().pages(*wish.offered_pages, wish.pages_end);
     line_free_ +=
-        kByteTime * static_cast<std::int64_t>(courier_.send(plant_.devices[device].node, std::move(directive)));
+        kByteTime * static_cast<std::int64_t>(sender_.send(plant_.devices[device].node, std::move(directive)));
     in_outbox_[device] = false;
     schedule(device, std::min(scheduled_[device], station.session.due(wish, now)));
   }

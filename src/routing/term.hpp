@@ -7,9 +7,9 @@
 #include <utility>
 #include <vector>
 
-#include "routing/courier.hpp"
 #include "routing/history.hpp"
 #include "routing/intake.hpp"
+#include "routing/key_server.hpp"
 #include "routing/memos.hpp"
 #include "routing/pencil.hpp"
 #include "routing/refusals.hpp"
@@ -22,7 +22,7 @@ namespace corvane::routing {
 /// Devices are positions in Plant::devices. Nothing reaches one before the store has it.
 class Term {
  public:
-  Term(const Plant& plant, Life life, const Contents& store, Courier& courier, Outlet& outlet,
+  Term(const Plant& plant, Life life, const Contents& store, KeyServer& sender, Outlet& outlet,
        std::vector<Event>& events, LocalTime now);
 
   void hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived);
@@ -59,7 +59,7 @@ class Term {
   LocalTime send(LocalTime now);
 
   const Plant& plant_;
-  Courier& courier_;
+  KeyServer& sender_;
   Outlet& outlet_;
   std::vector<Event>& events_;
   std::vector<Station> stations_;

@@ -137,7 +137,6 @@ std::string to_toml(const Show& revised) {
   const Show show = without_removed(revised);
   Listing out;
   out.put_identity(show.name, show.was, show.uid, 0);
-  if (!show.key.empty()) out.put("key", show.key);
   out.put("start", show.start);
   out.put("latency", show.latency);
   out.put("skew_window", show.skew_window);

@@ -28,8 +28,8 @@ std::vector<std::string> warnings_of(const Plan& plan) {
         fmt::format("link \"{}\" may overflow when its streams send at once; raise its `buffer` to {}KiB",
                     show.links[id].name, largest / 1024 + 1));
   }
-  if (show.key.empty() && std::ranges::count(show.nodes, Role::wall_socket, &Node::role) > 0) {
-    warnings.emplace_back("a guest who knows the show's name can patch it; set `key` to `openssl rand -hex 32`");
+  if (std::ranges::count(show.nodes, Role::wall_socket, &Node::role) > 0) {
+    warnings.emplace_back("a guest at a wall socket can patch a plant that has no keys; run it with --key");
   }
   if (plan.census.grandmasters < 2) warnings.emplace_back("there is no backup clock; add a second [[grandmaster]]");
   const auto votes = [](const Node& node) { return node.role == Role::network_switch && node.votes(); };

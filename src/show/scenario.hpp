@@ -24,8 +24,13 @@ struct NodeEvent {
   PowerOn power_back;  ///< how the same nodes return, when a power-off has a length
 };
 
+/// The crew edits every controller's key file, as `corvane key change` and `corvane key retire` do.
+struct KeyEvent {
+  bool retire = false;  ///< the older generations; else it adds one
+};
+
 /// A new kind of event needs an alternative here, a verb in event_reader.cpp and a case in the conductor.
-using Action = std::variant<LinkEvent, NodeEvent, CrewEvent>;
+using Action = std::variant<LinkEvent, NodeEvent, CrewEvent, KeyEvent>;
 
 struct Event {
   Duration at{};                   ///< from the start of the run

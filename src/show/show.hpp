@@ -102,7 +102,6 @@ struct ForeignRoute {
 
 struct Show {
   std::string name;
-  std::string key;              ///< the secret that authenticates control messages. If it is empty, the name serves
   ShowTime start;               ///< what a correct calendar reads when the run begins
   Duration latency = 4ms;       ///< from capture to playout, on every output
   Duration skew_window = 2ms;   ///< between the legs, that the latency must hold

@@ -56,7 +56,7 @@ bool PtpClock::on_message(PortId port, const wire::Datagram& datagram, LocalTime
   if (message->domain != settings_.profile.domain || sender == settings_.identity || sender == 0) return true;
   // All the show's identities share their first five bytes. A stock clock cannot sign, and is heard only as one.
   const bool poses_as_ours = said.reading || said.claim || said.echo || sender >> 24 == settings_.identity >> 24;
-  if (settings_.key && poses_as_ours && !is_signed(datagram.payload, *settings_.key)) return false;
+  if (!voice_.keys().empty() && poses_as_ours && !is_signed(datagram.payload, voice_.keys())) return false;
   const News news = ports_[port].receive(*message, said, datagram.source.address, arrived);
   if (const auto& declared = said.declaration; declared && news.claim) {
     undecided_ |= declared->serial > electorate_.declaration().serial;

@@ -22,6 +22,9 @@ class PtpClock {
   void on_departure(PortId port, Ticket ticket, LocalTime departed);
   void on_carrier(PortId port, bool up);
 
+  /// With keys, it signs what it sends, and takes nothing unsigned for a clock of the show's.
+  void set_keys(std::vector<Key> keys) { voice_.set_keys(std::move(keys)); }
+
   /// An operator's orders to a grandmaster: to take the lead, and to confirm a provisional time without a quorum.
   void order_takeover(LocalTime now);
   void order_founding(LocalTime now);

@@ -75,8 +75,6 @@ inline constexpr std::uint16_t kMostVoters = 6000;
 /// A declaration that voters are off names the rest, in the same datagram as a ballot.
 inline constexpr std::uint16_t kMostVotersToDeclare = 2900;
 
-using Key = std::array<std::uint8_t, 32>;
-
 struct Settings {
   ClockIdentity identity = 0;
   ClockRole role = ClockRole::device;
@@ -92,7 +90,6 @@ struct Settings {
 
   Duration stamp_noise = 20ns;  ///< a timestamp is wrong by up to this much, either way
   Profile profile;
-  std::optional<Key> key;  ///< with one, it signs what it sends, and takes nothing unsigned for a clock of the show's
 };
 
 }  // namespace corvane::timing

@@ -14,9 +14,9 @@ constexpr std::size_t kCorrectionEnd = 16;
 
 using Signature = std::array<std::uint8_t, crypto_verify_16_BYTES>;
 
-/// Keyed BLAKE2b, of all that comes before the signature itself.
-Signature signature_of(Bytes message, const Key& key) {
-  const Bytes tail = message.first(message.size() - sizeof(Signature)).subspan(kCorrectionEnd);
+/// Keyed BLAKE2b, of all that comes before the signatures themselves.
+Signature signature_of(Bytes message, std::size_t signatures, const Key& key) {
+  const Bytes tail = message.first(message.size() - signatures * sizeof(Signature)).subspan(kCorrectionEnd);
   Signature signature;
   crypto_generichash_state state;
   crypto_generichash_init(&state, key.data(), key.size(), signature.size());
@@ -26,24 +26,41 @@ Signature signature_of(Bytes message, const Key& key) {
   return signature;
 }
 
+/// How many signatures the message ends with, by the length and the tag of its last TLV.
+std::size_t count_signatures(Bytes message) {
+  for (std::size_t count = 1; count <= kMostKeys; ++count) {
+    const std::size_t length = 6 + count * sizeof(Signature);
+    if (message.size() < kCorrectionEnd + 2 + length) break;
+    if (load_be<std::uint64_t>(message.last(2 + length).data()) == (length << 48 | kSignatureTag)) return count;
+  }
+  return 0;
+}
+
 }  // namespace
 
-Bytes sign(ByteWriter& message, const Key& key) {
+Bytes sign(ByteWriter& message, std::span<const Key> keys) {
   // linuxptp 3 refuses a Sync whose length takes in a TLV. So there it trails the message, in the same datagram.
   const bool trails = wire::ptp::finish(message)[0] == static_cast<std::uint8_t>(wire::ptp::Type::sync);
   MutableBytes room;
   wire::ptp::write_tlv(message, wire::ptp::TlvType::organization_extension, [&] {
     message.sized<6>(kSignatureTag);
-    room = message.take(sizeof(Signature));
+    room = message.take(keys.size() * sizeof(Signature));
   });
   if (!trails) wire::ptp::finish(message);
-  copy_bytes(signature_of(message.written(), key), room.data());
+  std::uint8_t* next = room.data();
+  for (const Key& key : keys) next = copy_bytes(signature_of(message.written(), keys.size(), key), next);
   return message.written();
 }
 
-bool is_signed(Bytes message, const Key& key) {
-  return message.size() >= kCorrectionEnd + sizeof(Signature) &&
-         crypto_verify_16(signature_of(message, key).data(), message.last(sizeof(Signature)).data()) == 0;
+bool is_signed(Bytes message, std::span<const Key> keys) {
+  const std::size_t count = count_signatures(message);
+  for (const Key& key : keys.first(count > 0 ? keys.size() : 0)) {
+    const Signature expected = signature_of(message, count, key);
+    for (std::size_t from_end = 1; from_end <= count; ++from_end) {
+      if (crypto_verify_16(expected.data(), message.last(from_end * sizeof(Signature)).data()) == 0) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace corvane::timing

@@ -45,7 +45,7 @@ class TransparentClock {
     std::optional<Duration> residence;
     bool reported = false;
     wire::Datagram waiting;  ///< the report, if it has come before the departure's stamp
-    std::array<std::uint8_t, 128> bytes{};
+    std::array<std::uint8_t, 160> bytes{};
   };
 
   struct Port {

@@ -1,7 +1,5 @@
 #include "timing/voice.hpp"
 
-#include "timing/signature.hpp"
-
 namespace corvane::timing {
 
 namespace ptp = wire::ptp;
@@ -86,7 +84,7 @@ void Voice::write_stance(ByteWriter& out, LocalTime now, double shortest) const 
 }
 
 void Voice::send(ByteWriter& out, const ptp::Message& message, wire::Ipv4 to) {
-  const Bytes payload = settings_.key ? sign(out, *settings_.key) : ptp::finish(out);
+  const Bytes payload = keys_.empty() ? ptp::finish(out) : sign(out, keys_);
   const std::uint16_t udp_port = ptp::is_event(message.type) ? ptp::kEventPort : ptp::kGeneralPort;
   transmitter_.transmit(message.source.number - 1,
                         {{{}, udp_port}, {to, udp_port}, wire::dscp_of(wire::Traffic::timing), payload},

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <array>
+#include <vector>
 
 #include "timing/extensions.hpp"
+#include "timing/signature.hpp"
 
 namespace corvane::timing {
 
@@ -37,6 +39,10 @@ class Voice {
   const Claim& claim() const { return stance_.claim; }
   const Ballot& ballot() const { return stance_.ballot; }
 
+  /// With no keys, nothing is signed.
+  void set_keys(std::vector<Key> keys) { keys_ = std::move(keys); }
+  std::span<const Key> keys() const { return keys_; }
+
   void announce(PortId port, std::uint16_t sequence, LocalTime now);
   void sync(PortId port, std::uint16_t sequence);
   void follow_up(PortId port, std::uint16_t sequence, LocalTime departed);
@@ -57,6 +63,7 @@ class Voice {
   Life life_;
   Stance stance_;
   Transmitter& transmitter_;
+  std::vector<Key> keys_;
   std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer_{};
 };
 

@@ -108,6 +108,7 @@ std::size_t Conductor::perform(const show::Event& event) {
                           return nodes.size();
                         },
                         [&](const show::CrewEvent& action) { return call_crew(action, situation); },
+                        [&](show::KeyEvent action) { return edit_keys(action); },
                     },
                     event.action);
 }
@@ -120,6 +121,18 @@ std::size_t Conductor::call_crew(const show::CrewEvent& event, const show::Situa
   for (routing::Request& request : requests) intercom_->send(std::move(request), now_);
   answers_due_ = now_;
   return requests.size();
+}
+
+std::size_t Conductor::edit_keys(show::KeyEvent event) {
+  key_edits_.changes += !event.retire;
+  if (event.retire) key_edits_.retired = key_edits_.changes;
+  std::size_t controllers = 0;
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    if (show_.nodes[node].role != show::Role::controller) continue;
+    if (has_power(node)) plant_.order(node, key_edits_);
+    ++controllers;
+  }
+  return controllers;
 }
 
 void Conductor::hear_answers() {
@@ -218,6 +231,7 @@ void Conductor::power_on(NodeId node, const show::PowerOn& how) {
   const Duration error = own_calendar_error(show_.nodes[node], physics::draws(seed_, Draw::calendar, node, life));
   state.status = {};
   plant_.power_on(node, {now_, life, error + how.clock_error, how.disk});
+  if (key_edits_.changes > 0 && show_.nodes[node].role == show::Role::controller) plant_.order(node, key_edits_);
   for (const auto& [id, order] : state.faults) plant_.order(node, order);
   for (const LinkId link : show_.nodes[node].ports) update_carrier(link);
 }

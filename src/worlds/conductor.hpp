@@ -99,6 +99,7 @@ class Conductor {
   void begin(LinkId link, const show::LinkFault& fault, std::optional<Duration> length);
   void begin(NodeId node, const show::NodeEvent& event, std::optional<Duration> length);
   std::size_t call_crew(const show::CrewEvent& event, const show::Situation& situation);
+  std::size_t edit_keys(show::KeyEvent event);
   void hear_answers();
   void power_on(NodeId node, const show::PowerOn& how);
   void power_off(NodeId node);
@@ -120,6 +121,7 @@ class Conductor {
   Intercom* intercom_;
   const Company* company_ = nullptr;
   Crew crew_;
+  physics::EditKeys key_edits_;
   TrueTime answers_due_ = TrueTime::never();
   std::multimap<TrueTime, Job> agenda_;
   std::vector<NodeState> nodes_;

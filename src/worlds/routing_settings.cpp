@@ -16,7 +16,18 @@ nodes::Peers peers_in(const show::Show& show, show::Role role) {
   return peers;
 }
 
-routing::Key key_of(const show::Show& show) { return routing::key_from(show.key.empty() ? show.name : show.key); }
+routing::KeyServer::Members members_of(const show::Show& show) {
+  routing::KeyServer::Members members;
+  for (NodeId id = 0; id < show.nodes.size(); ++id) {
+    const show::Node& node = show.nodes[id];
+    if (node.role == show::Role::wall_socket || node.removed) continue;
+    const bool controls = node.role == show::Role::controller;
+    members[id] = {{controls ? routing::kControllers : routing::holder_of(node.name)},
+                   node.role == show::Role::network_switch};
+    if (!controls && !node.was.empty()) members[id].holders.push_back(routing::holder_of(node.was));
+  }
+  return members;
+}
 
 routing::Plant::Device device_of(const show::Show& show, NodeId node) {
   const show::Node& facts = show.nodes[node];
@@ -54,19 +65,23 @@ routing::Plant routing_plant(const show::Show& show) {
 }
 
 nodes::ControllerConfig controller_config(const show::Show& show, NodeId node) {
-  nodes::ControllerConfig config{{node, key_of(show), routing_plant(show)}, peers_in(show, show::Role::controller)};
+  nodes::ControllerConfig config{{node, routing_plant(show)}, peers_in(show, show::Role::controller)};
   config.peers.erase(node);
   for (const auto& [colleague, addresses] : config.peers) config.routing.colleagues.push_back(colleague);
-  config.peers.merge(peers_in(show, show::Role::device));
+  for (const show::Role role : {show::Role::device, show::Role::grandmaster, show::Role::network_switch}) {
+    config.peers.merge(peers_in(show, role));
+  }
+  config.routing.members = members_of(show);
+  config.routing.members.erase(node);
   return config;
 }
 
 nodes::HeraldConfig herald_config(const show::Show& show, NodeId node) {
-  return {node, key_of(show), peers_in(show, show::Role::controller)};
+  return {node, peers_in(show, show::Role::controller)};
 }
 
 std::optional<nodes::RouteKeeperConfig> route_keeper_config(const show::Show& show, NodeId node) {
-  nodes::RouteKeeperConfig config{{.node = node, .key = key_of(show), .outputs = show.nodes[node].outputs},
+  nodes::RouteKeeperConfig config{{.node = node, .outputs = show.nodes[node].outputs},
                                   peers_in(show, show::Role::controller)};
   if (config.controllers.empty()) return std::nullopt;
   for (const auto& [controller, addresses] : config.controllers) config.routing.controllers.push_back(controller);

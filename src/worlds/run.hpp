@@ -9,6 +9,7 @@
 
 #include "evidence/manifest.hpp"
 #include "physics/chassis.hpp"
+#include "show/scenario.hpp"
 #include "show/show.hpp"
 #include "worlds/assemble.hpp"
 
@@ -33,6 +34,9 @@ struct RunOptions {
   unsigned threads = 0;   ///< of the sim; zero lets it choose. The evidence does not depend on it
   Duration window = 1ms;  ///< of the sim: the longest that a frame waits to leave the node that made it
 
+  routing::Keyring keys = routing::Keyring::none();  ///< the show's. Each box is given only its own
+  std::filesystem::path key_file;                    ///< where they came from, which the rig's controllers watch
+
   /// Called a few times in each second of wall time. Returning false ends the run early, and in good order.
   std::function<bool(const Progress&)> on_progress;
 
@@ -42,6 +46,12 @@ struct RunOptions {
 
 /// What a run cost. The verdict comes from the evidence.
 using RunOutcome = evidence::Measurements;
+
+/// A scenario that changes keys needs some. If it was given none, they are made from the seed, and are no secret.
+RunOptions with_keys_for(const show::Scenario& scenario, RunOptions options);
+
+/// What a node finds in its key file.
+routing::Keyring keys_given_to(const show::Node& node, const routing::Keyring& show_keys);
 
 physics::ChassisSpec chassis_spec(const show::Show& show, const RunOptions& options, NodeId node,
                                   const physics::PowerUp& power_up);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/random.hpp"
-#include "routing/courier.hpp"
 #include "show/identity.hpp"
 
 namespace corvane::worlds {
@@ -73,7 +72,6 @@ timing::Settings timing_settings(const show::Show& show, NodeId node) {
                             .priority2 = self.priority2,
                             .stamp_noise = show.stamp_noise,
                             .profile = show.timing};
-  if (!show.key.empty()) settings.key = routing::key_from("time " + show.key);
   for (const LinkId link : self.ports) settings.ports.push_back(port_settings(show, node, link));
   if (self.votes()) settings.voter = self.seat;
   settings.all_devices_vote = true;

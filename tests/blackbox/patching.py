@@ -8,12 +8,11 @@ from urllib.parse import urlsplit
 
 import contract
 from live import eventually, running
-from product import as_file
+from product import as_file, key_file
 
 # `main` plays on the array throughout. The wedges are there to be patched, and `thin` is behind a slow cable.
 SHOW = """
 name = "Rehearsal room"
-key = "a secret of the show"
 switch = [{ name = "core" }]
 grandmaster = [{ name = "gm", switch = "core" }]
 controller = [{ name = CONTROLLERS, switch = "core" }]
@@ -131,7 +130,7 @@ def playing(plant, receiver=None):
 @contextlib.contextmanager
 def patchable(folder, *options, under=(), **api_options):
     """Yields the show, up and settled, and its API."""
-    with running("up", show_file(folder), "--disks", folder / "disks", *options, under=under) as plant:
+    with running("up", show_file(folder), "--disks", folder / "disks", "--key", key_file(folder), *options, under=under) as plant:
         api = apis_of(plant, **api_options)["control"]
         eventually(api.is_settled)
         yield plant, api

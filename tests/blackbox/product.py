@@ -38,6 +38,13 @@ def as_file(text_or_path, file):
     return file
 
 
+def key_file(folder):
+    """The show's keys, made on first use."""
+    file = folder / "show.key"
+    assert file.exists() or corvane("key", "new", file).returncode == 0
+    return file
+
+
 @dataclass
 class Run:
     out: Path

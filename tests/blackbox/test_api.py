@@ -51,7 +51,7 @@ def test_the_openapi_file_describes_every_endpoint_and_each_answers_as_it_says(a
         assert api.send("GET", path).status == 200
     for path in ("/health", "/topology", "/telemetry", "/history", "/devices/array", "/devices/array/meters"):
         assert api.send("GET", path).status == 200
-    for path in ("/streams", "/streams/keys/sdp"):
+    for path in ("/streams", "/streams/keys/sdp", "/keys"):
         assert api.send("GET", path).status == 200
     assert api.send("POST", "/faults", {"event": ["heat", "node=thin", "ppm=0.001"]}).status == 200
     next(api.events())

@@ -54,8 +54,8 @@ def test_over_tls_only_an_operators_token_patches_and_only_a_viewers_looks(tmp_p
                 if endpoint["method"] != "GET":
                     assert viewer.send(endpoint["method"], endpoint["path"].removeprefix("/api/v1")).status == 403
         assert viewer.get("/log")["entries"] == []
-        assert b"a secret" in operator.send("GET", "/export").body
-        assert b"a secret" not in viewer.send("GET", "/export").body
+        secret = (tmp_path / "show.key").read_bytes().split()[-1]
+        assert secret not in operator.send("GET", "/export").body + operator.send("GET", "/keys").body
 
         def route_add(*more):
             return plant.ask("route", "add", "vocal", "wedge-1", "--wait", "0", "--who", "a liar", *more)

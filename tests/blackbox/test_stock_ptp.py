@@ -7,7 +7,7 @@ import time
 import numpy as np
 import pytest
 from namespaces import open_hall
-from product import CORVANE, as_file
+from product import CORVANE, as_file, key_file
 from stock_clocks import (
     PROFILES,
     await_that,
@@ -23,7 +23,6 @@ pytestmark = pytest.mark.realtime
 
 SHOW = """
 name = "Among strangers"
-key = "so that all our PTP is signed"
 latency = "100ms"
 election = "{election}"
 ptp_domain = {domain}
@@ -65,6 +64,7 @@ def halls(tmp_path):
             hall = stack.enter_context(open_hall(tmp_path / name))
             text = SHOW.format(election=election, domain=PROFILES[profile]["domainNumber"])
             hall.show = as_file(text + extra, hall.folder / "show.toml")
+            hall.signed = ("--key", key_file(hall.folder))  # so that all our PTP is signed
             if not extra:
                 hall.add_bridges()
             return hall
@@ -116,8 +116,8 @@ def test_ptp4l_and_ptpd_choose_our_grandmaster_and_read_its_time(halls):
     plants = {}
     for profile in PROFILES:
         hall = halls(profile, profile, "show")
-        gm = hall.add_machine("gm", GM).start_node("grandmaster", hall.show, "--verbose", "--error-seconds", "-0.25")
-        hall.add_machine("amp", AMP).start_node("device", hall.show)
+        gm = hall.add_machine("gm", GM).start_node("grandmaster", hall.show, *hall.signed, "--verbose", "--error-seconds", "-0.25")
+        hall.add_machine("amp", AMP).start_node("device", hall.show, *hall.signed)
         plants[profile] = gm, *start_followers(hall, profile)
     comparisons = watch_the_machines_clock(5)
 
@@ -131,7 +131,7 @@ def test_ptp4l_and_ptpd_choose_our_grandmaster_and_read_its_time(halls):
 
 
 def start_rig(hall):
-    plant = hall.start(CORVANE, "up", hall.show, "--out", hall.folder / "out")
+    plant = hall.start(CORVANE, "up", hall.show, *hall.signed, "--out", hall.folder / "out")
     plant.await_line("is up")
     return plant
 
@@ -180,7 +180,7 @@ def test_we_follow_ptp4l_from_a_clock_that_starts_a_second_and_20_ppm_off(halls)
         hall = halls(profile, profile, "stock")
         start_ptp4l(hall.add_machine("ptp4l", 200), profile, clockIdentity=dotted(HIGHER))
         wrong = ("--error-seconds", "1", "--error-ppm", "20", "--verbose")
-        amps[profile] = hall.add_machine("amp", AMP).start_node("device", hall.show, *wrong)
+        amps[profile] = hall.add_machine("amp", AMP).start_node("device", hall.show, *hall.signed, *wrong)
     for amp in amps.values():
         amp.await_line("clock read")
     time.sleep(2)
@@ -209,7 +209,7 @@ def test_a_stock_election_against_ptp4l_is_decided_by_each_field_in_turn(halls):
         hall = halls(name, "st2059-2", "stock")
         identity = dataset.pop("clockIdentity")
         ptp4l = start_ptp4l(hall.add_machine("ptp4l", 200), "st2059-2", clockIdentity=dotted(identity), **dataset)
-        gm = hall.add_machine("gm", GM).start_node("grandmaster", hall.show)
+        gm = hall.add_machine("gm", GM).start_node("grandmaster", hall.show, *hall.signed)
         running.append((name, ptp4l, gm, OURS if winner == "gm" else identity))
 
     for _, ptp4l, gm, expected in running:

@@ -8,17 +8,17 @@
 
 namespace corvane::fuzz {
 
-const routing::Key& show_key() {
-  static const routing::Key key = routing::key_from(recording().show.name);
-  return key;
-}
-
 Blob signed_with_the_key(Bytes datagram) {
+  constexpr std::size_t kHeaderSize = 36;
   constexpr std::size_t kTagSize = 16;
   Blob forged = blob_of(datagram);
-  if (forged.size() <= kTagSize) return forged;
+  if (forged.size() <= kHeaderSize + kTagSize) return forged;
+  const routing::Keyring ring = routing::Keyring::none();
+  const routing::Key key = load_be<NodeId>(&forged[8]) == routing::Courier::kEveryone
+                               ? routing::derive_key(ring.newest().plant, "everyone")
+                               : *ring.key_of(load_be<routing::Holder>(&forged[16]), 0);
   const std::size_t body = forged.size() - kTagSize;
-  crypto_generichash(&forged[body], kTagSize, forged.data(), body, show_key().data(), show_key().size());
+  crypto_generichash(&forged[body], kTagSize, forged.data(), body, key.data(), key.size());
   return forged;
 }
 

@@ -7,7 +7,6 @@
 namespace corvane::fuzz {
 
 /// Of the recorded show.
-const routing::Key& show_key();
 
 /// A control message, with the tag that it should have.
 Blob signed_with_the_key(Bytes datagram);

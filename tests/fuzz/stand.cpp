@@ -2,15 +2,17 @@
 
 #include "base/overloaded.hpp"
 #include "worlds/assemble.hpp"
+#include "worlds/run.hpp"
 
 namespace corvane::fuzz {
 
 Stand::Stand(std::string_view node, Contents disk)
     : tape_(recording().tapes[recording().node(node)]),
       ports_(static_cast<PortId>(recording().show.nodes[recording().node(node)].ports.size())),
+      keys_(worlds::keys_given_to(recording().show.nodes[recording().node(node)], routing::Keyring::none())),
       now_(tape_.turns.front().now),
       disk_news_(platform::DiskOpened{std::move(disk)}) {
-  const platform::Platform platform{*this, *this, *this, *this, tape_.entropy};
+  const platform::Platform platform{*this, *this, *this, *this, keys_, tape_.entropy};
   node_ = worlds::assemble_node(recording().show, recording().node(node), platform, *this, &desk_);
 }
 

@@ -61,6 +61,7 @@ class Stand final : platform::Clock, platform::Converters, platform::Reporter, p
   const Tape& tape_;
   PortId ports_;
   std::size_t played_ = 0;
+  routing::KeyStore keys_;
   LocalTime now_;
   std::optional<Timeline> timeline_;
   timing::ClockStatus clock_status_;

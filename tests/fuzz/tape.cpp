@@ -43,8 +43,8 @@ class TapeDeck final : public platform::Node, platform::Ports, platform::Disk {
       : real_(real), ports_(ports), tape_(tape) {
     tape.entropy = real.entropy;
     tape.calendar = Duration{real.clock.calendar().ns - real.clock.now().ns};
-    node_ = worlds::assemble_node(show, node, {real.clock, real.converters, real.reporter, *this, real.entropy}, *this,
-                                  desk);
+    node_ = worlds::assemble_node(
+        show, node, {real.clock, real.converters, real.reporter, *this, real.keys, real.entropy}, *this, desk);
   }
 
   void on_frame(PortId port, Bytes frame, LocalTime arrived) override {

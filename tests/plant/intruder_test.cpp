@@ -1,8 +1,6 @@
 // Hostile junk on one network costs no gap, no wrong sample, no lock and no acknowledgement.
 #include "plant/intruder.hpp"
 
-#include <fmt/format.h>
-
 #include "plant/rehearsal.hpp"
 
 namespace corvane::test {
@@ -11,16 +9,15 @@ namespace {
 using audit::Promise;
 
 constexpr auto kHall = R"(
-  key = "{}"
-  switch = [{{ name = "core" }}, {{ name = "field", uplink = "core" }}, {{ name = "foyer", uplink = "field" }}]
-  grandmaster = [{{ name = "gm-{{1..2}}", switch = "core" }}]
-  controller = [{{ name = "controller", switch = "core" }}]
-  wall = [{{ name = "wall", switch = "field" }}]
-  device = [{{ name = "desk", kind = "console", switch = "core" }},
-            {{ name = "spare", kind = "amplifier", switch = "field" }},
-            {{ name = "amp-{{1..6}}", kind = "amplifier", switch = ["core", "field", "foyer"], outputs = 4 }}]
-  stream = [{{ name = "mix-{{1..12}}", from = "desk" }}]
-  route = [{{ stream = "mix-1", to = ["amp-*", "spare"] }}])";
+  switch = [{ name = "core" }, { name = "field", uplink = "core" }, { name = "foyer", uplink = "field" }]
+  grandmaster = [{ name = "gm-{1..2}", switch = "core" }]
+  controller = [{ name = "controller", switch = "core" }]
+  wall = [{ name = "wall", switch = "field" }]
+  device = [{ name = "desk", kind = "console", switch = "core" },
+            { name = "spare", kind = "amplifier", switch = "field" },
+            { name = "amp-{1..6}", kind = "amplifier", switch = ["core", "field", "foyer"], outputs = 4 }]
+  stream = [{ name = "mix-{1..12}", from = "desk" }]
+  route = [{ stream = "mix-1", to = ["amp-*", "spare"] }])";
 
 constexpr auto kEdits = R"(
   duration = "9s"
@@ -35,15 +32,16 @@ void PrintTo(const Raid& raid, std::ostream* out) { *out << raid.name; }
 
 class Intrusion : public testing::TestWithParam<Raid> {
  protected:
-  void expect_no_harm_from(const std::string& place, const std::string& key) {
+  void expect_no_harm_from(const std::string& place, bool has_keys) {
     worlds::RunOptions options;
+    if (has_keys) options.keys = {"", {routing::KeyGeneration::of_show(1, routing::derive_key({}, "a secret"))}};
     options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& platform,
                            platform::Ports& ports, routing::Desk** desk) -> std::unique_ptr<platform::Node> {
       auto rightful = worlds::assemble_node(show, node, platform, ports, desk);
       if (show.nodes[node].name != place) return rightful;
       return std::make_unique<Intruder>(show, node, GetParam().attacks, 4s, platform, ports, std::move(rightful));
     };
-    const Rehearsal run(load_show(fmt::format(kHall, key)), kEdits, options);
+    const Rehearsal run(load_show(kHall), kEdits, options);
     EXPECT_TRUE(run.holds({Promise::play, Promise::time, Promise::status, Promise::ack}));
     EXPECT_EQ(run.report().media.gaps_true, 0);
 
@@ -56,9 +54,9 @@ class Intrusion : public testing::TestWithParam<Raid> {
   }
 };
 
-TEST_P(Intrusion, FromAWallSocketDoesNoHarmEvenToAShowWithoutAKey) { expect_no_harm_from("wall", ""); }
+TEST_P(Intrusion, FromAWallSocketDoesNoHarmEvenToAShowWithoutAKey) { expect_no_harm_from("wall", false); }
 
-TEST_P(Intrusion, FromADevicesOwnCableDoesNoHarm) { expect_no_harm_from("spare", "a secret of the show"); }
+TEST_P(Intrusion, FromADevicesOwnCableDoesNoHarm) { expect_no_harm_from("spare", true); }
 
 INSTANTIATE_TEST_SUITE_P(By, Intrusion,
                          testing::Values(Raid{"Media", {Attack::media}}, Raid{"Time", {Attack::time}},

@@ -54,7 +54,7 @@ audit::Report rehearse_with(const std::string& device, const Saboteur::Deeds& de
                          routing::Desk** desk) {
     if (show.nodes[node].name != device) return worlds::assemble_node(show, node, real, ports, desk);
     tampered.emplace(platform::Platform{real.clock, saboteur.emplace(real.converters, deeds, show.start + 6s),
-                                        real.reporter, real.disk, real.entropy});
+                                        real.reporter, real.disk, real.keys, real.entropy});
     return worlds::assemble_node(show, node, *tampered, ports);
   };
   return Rehearsal(load_show("shows/club.toml"), "duration = '8s'", options).report();

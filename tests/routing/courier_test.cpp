@@ -8,15 +8,17 @@ namespace {
 struct Cables final : Outlet {
   void send(Leg, NodeId, Bytes datagram) override { sent.emplace_back(datagram.begin(), datagram.end()); }
   void commit(Transaction) override {}
+  KeyStore& keys() override { return key_store; }
 
+  KeyStore key_store{Keyring::none().for_box("box")};
   std::vector<Blob> sent;  ///< each piece on red, then on blue
 };
 
 // A removal is acknowledged only when one report has come by each network.
 TEST(Courier, ALongMessageArrivesOnceByEachLegThoughItsPiecesAlternate) {
   Cables cables;
-  Courier sender(1, key_from("show"), cables);
-  Courier receiver(2, key_from("show"), cables);
+  Courier sender(1, cables);
+  Courier receiver(2, cables);
   sender.send(2, Handover{.table = {.receiver = std::string(2000, 'x')}});
 
   std::vector<bool> whole;

@@ -11,6 +11,15 @@ constexpr Duration kTimeToLock = 100ms;
 
 }  // namespace
 
+Keyring show_keys(std::initializer_list<std::string_view> secrets) {
+  Keyring ring;
+  for (const std::string_view secret : secrets) {
+    const auto number = static_cast<Generation>(ring.generations.size() + 1);
+    ring.generations.push_back(KeyGeneration::of_show(number, derive_key({}, secret)));
+  }
+  return ring;
+}
+
 Plant small_plant(std::size_t racks, std::uint16_t outputs) {
   Plant plant;
   for (NodeId node = 0; node <= racks; ++node) {
@@ -55,7 +64,10 @@ void Model::carry(Datagram datagram) {
 }
 
 Model::Node::Node(Model& model, NodeId its_id, Storage* shared)
-    : id(its_id), disk(shared ? *shared : own_disk), model_(model) {}
+    : id(its_id),
+      disk(shared ? *shared : own_disk),
+      key_store(shared ? show_keys() : show_keys().for_box(model.plant_.devices[id].name)),
+      model_(model) {}
 
 void Model::Node::power_on() {
   powered_at_ = model_.elapsed_;
@@ -63,12 +75,14 @@ void Model::Node::power_on() {
   const Plant& plant = model_.plant_;
   if (id < plant.devices.size()) {
     const Plant::Device& device = plant.devices[id];
-    agent.emplace(AgentSettings{id, key_from(show_key), model_.controllers_, device.outputs,
+    agent.emplace(AgentSettings{id, model_.controllers_, device.outputs,
                                 first_table(device.name, device.feeds, plant.source_of())},
                   model_.random_.next(), static_cast<Outlet&>(*this), static_cast<Playout&>(*this));
     return;
   }
-  desk.emplace(ControllerSettings{id, key_from(show_key), plant}, model_.random_.next(), static_cast<Outlet&>(*this),
+  KeyServer::Members members;
+  for (const Plant::Device& device : plant.devices) members[device.node] = {{holder_of(device.name)}};
+  desk.emplace(ControllerSettings{id, plant, {}, members}, model_.random_.next(), static_cast<Outlet&>(*this),
                [this] { return now(); });
   desk->subscribe([this](const Event& event) {
     if (const auto* reply = std::get_if<Reply>(&event)) model_.replies_[reply->id] = *reply;

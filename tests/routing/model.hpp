@@ -18,6 +18,9 @@ namespace corvane::routing::test {
 /// 10 Mb/s each. All hang from one switch on each network. Every rack starts with mix-0 on its first two outputs.
 Plant small_plant(std::size_t racks, std::uint16_t outputs = 8);
 
+/// The keys of a show, one generation for each secret.
+Keyring show_keys(std::initializer_list<std::string_view> secrets = {"secret"});
+
 /// What outlives the power.
 struct Storage {
   Contents contents;
@@ -102,7 +105,7 @@ struct Model::Node final : private Outlet, private Playout {
   Storage& disk;
   PerLeg<bool> cut;
   bool frozen = false;
-  std::string show_key = "secret";
+  KeyStore key_store;
   std::size_t rejected = 0;
   media::SampleTime last_switch;
   bool has_played = false;  ///< in this life, if only silence
@@ -117,6 +120,7 @@ struct Model::Node final : private Outlet, private Playout {
 
   void send(Leg leg, NodeId to, Bytes datagram) override;
   void commit(Transaction transaction) override;
+  KeyStore& keys() override { return key_store; }
   void prepare(std::span<const media::Route> routes) override;
   media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) override;
   void begin_regardless(const media::Route&) override {}

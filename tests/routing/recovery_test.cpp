@@ -200,7 +200,7 @@ TEST_F(Recovery, StoredRoutesFollowTheirStreamsIntoAnEditedShowFile) {
 }
 
 TEST_F(Recovery, AControllerWithAnotherKeyIsNotHeard) {
-  model.controller().show_key = "guess";
+  model.controller().key_store.replace(show_keys({"guess"}));
   model.controller().reboot();
   model.run_for(100ms);
   EXPECT_EQ(ask(add(0, 4, 7)).outcome, Outcome::pending);

@@ -8,27 +8,42 @@
 namespace corvane::timing {
 namespace {
 
-constexpr Key kKey{1, 2, 3};
+constexpr std::array<Key, 1> kKey{Key{1, 2, 3}};
 
-TEST(Signature, CoversEveryByteOfTheLongestMessageButItsCorrection) {
+void write_longest_message(ByteWriter& out) {
   PathTrace path;
   while (!path.full()) path.append(7);
   Ballot ballot{.voters = VoterSet(kMostVoters)};
   for (const std::uint16_t voter : {0, kMostVoters - 1}) ballot.voters.insert(voter);
 
-  std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
-  ByteWriter out(buffer);
   wire::ptp::begin(out, {.type = wire::ptp::Type::delay_req});
   write(out, path);
   write(out, Reading{});
   write(out, Claim{});
   write(out, ballot);
   write(out, Echo{});
+}
+
+TEST(Signature, AMessageSignedWithSeveralKeysIsAcceptedByWhoeverHasOne) {
+  const std::array<Key, kMostKeys> keys{Key{1}, Key{2}, Key{3}};
+  std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
+  ByteWriter out(buffer);
+  write_longest_message(out);
+  const Bytes message = sign(out, keys);
+  EXPECT_TRUE(wire::ptp::parse(message));
+  for (const Key& key : keys) EXPECT_TRUE(is_signed(message, std::array{Key{4}, key}));
+  EXPECT_FALSE(is_signed(message, std::array{Key{4}, Key{5}}));
+}
+
+TEST(Signature, CoversEveryByteOfTheLongestMessageButItsCorrection) {
+  std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
+  ByteWriter out(buffer);
+  write_longest_message(out);
   sign(out, kKey);
 
   const MutableBytes message = out.written();
   EXPECT_TRUE(wire::ptp::parse(message) && is_signed(message, kKey));
-  EXPECT_FALSE(is_signed(message, {}));
+  EXPECT_FALSE(is_signed(message, std::array<Key, 1>{}));
   for (std::size_t at = 0; at < message.size(); ++at) {
     message[at] ^= 1;
     EXPECT_EQ(is_signed(message, kKey), at >= 8 && at < 16) << at;

@@ -131,6 +131,12 @@ Action read_one_verb(Table& table, const Show& show) {
 
 Action read_any_verb(Table& table, const Show& show) { return read_edits(table, show, std::nullopt); }
 
+template <bool kRetire>
+Action read_keys(Table& table, const Show&) {
+  if (const auto length = table.find("for")) length->reject("a change of keys is not undone; remove `for`");
+  return KeyEvent{kRetire};
+}
+
 // ---- Every verb, with the reader of its own keys
 
 using Verb = Action (*)(Table&, const Show&);
@@ -159,6 +165,8 @@ constexpr Word<Verb> kVerbs[] = {
     {"edit-routes", read_any_verb},
     {"save-scene", read_save_scene},
     {"recall-scene", read_recall_scene},
+    {"change-keys", read_keys<false>},
+    {"retire-keys", read_keys<true>},
 };
 
 /// A role that nobody plays is no mistake, because the standard scenarios must run on any show. Names are.

@@ -67,7 +67,10 @@ void read_settings(Table& top, Show& show) {
   top.read("name", show.name);
   top.read("was", show.was);
   top.read("id", show.uid, kLeastUid, kGreatestUid);
-  top.read("key", show.key);
+  if (const auto key = top.find("key")) {
+    key->reject(
+        "keys do not belong in the show file; remove this line, run `corvane key new FILE`, and give --key FILE");
+  }
   const auto start = top.find("start");
   show.start = start ? ShowTime{start->date().count()} : kDefaultStart;
   top.read("latency", show.latency, 0s, kLongestLatency);

@@ -14,6 +14,7 @@ struct Berth {
   show::Placement placement;
   MachineId here = 0;
   std::uint64_t fingerprint = 0;  ///< of the files and options that every machine must have alike
+  std::string secret{};  ///< authenticates the datagrams between machines. If it is empty, the show's name serves
 
   const show::Machine& machine() const { return machines.list[here]; }
   bool holds(NodeId node) const { return placement[node] == here; }

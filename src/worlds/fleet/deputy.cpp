@@ -12,7 +12,13 @@ constexpr Duration kBetweenComparisons = 200ms;
 constexpr Duration kLongestBriefing = 2s;
 
 const show::Target& target_of(const show::Event& event) {
-  return std::visit([](const auto& action) -> const show::Target& { return action.target; }, event.action);
+  static const show::Target whole_plant;
+  return std::visit(
+      [](const auto& action) -> const show::Target& {
+        if constexpr (requires { action.target; }) return action.target;
+        return whole_plant;
+      },
+      event.action);
 }
 
 bool needs_grandmaster(const show::Event& event) {

@@ -38,7 +38,7 @@ Gateway::Gateway(const show::Show& show, const Berth& berth, TieSocket socket, P
       tick_(tick),
       crossings_(crossings_of(show, berth)),
       port_of_link_(show.links.size(), kNoPort),
-      seal_(show.key.empty() ? show.name : show.key, berth.here),
+      seal_(berth.secret.empty() ? show.name : berth.secret, berth.here),
       time_(berth.machines.list.size()),
       losses_(seal_.life()) {
   for (PortId port = 0; port < crossings_.size(); ++port) port_of_link_[crossings_[port].link] = port;

@@ -9,6 +9,7 @@
 #include "platform/absent_disk.hpp"
 #include "show/addresses.hpp"
 #include "worlds/assemble.hpp"
+#include "worlds/key_file.hpp"
 #include "worlds/native/jack_ports.hpp"
 #include "worlds/native/kernel_leg.hpp"
 #include "worlds/native/logbook.hpp"
@@ -36,6 +37,15 @@ std::unique_ptr<platform::Disk> mount_disk(const Options& options) {
   return std::make_unique<platform::AbsentDisk>("it was started without --disk");
 }
 
+std::unique_ptr<routing::KeyStore> mount_keys(const Options& options) {
+  if (!options.keys.box.empty()) {
+    return worlds::keep_box_keys(options.disk ? std::optional(options.disk->string() + ".keys") : std::nullopt,
+                                 options.keys);
+  }
+  if (options.key_file.empty()) return std::make_unique<routing::KeyStore>();
+  return worlds::watch_key_file(options.key_file, options.keys);
+}
+
 class Life final : platform::Network, physics::DiscardCounter, Turn {
  public:
   Life(const show::Show& show, NodeId node, const physics::Sources& sources, PerLeg<KernelLeg>& legs,
@@ -50,7 +60,8 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
         through_jack_(converters_, jack),
         testimony_(show, sources.numbers(), witness_, *this),
         disk_(mount_disk(options)),
-        platform_{clock_, through_jack_, testimony_, office ? office->store() : *disk_, entropy()},
+        keys_(mount_keys(options)),
+        platform_{clock_, through_jack_, testimony_, office ? office->store() : *disk_, *keys_, entropy()},
         host_(worlds::assemble_host(show, node, platform_, *this, worlds::Guests::possible, &desk_)) {}
 
   /// What the kernel refuses in the first turn is an error. Later, the show goes on without it.
@@ -162,6 +173,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
   JackConverters through_jack_;
   physics::Testimony testimony_;
   std::unique_ptr<platform::Disk> disk_;
+  std::unique_ptr<routing::KeyStore> keys_;
   platform::Platform platform_;
   std::unique_ptr<Inbox> inbox_ = std::make_unique<Inbox>();
   std::vector<pollfd> watched_;

@@ -7,15 +7,18 @@
 #include <string>
 
 #include "base/result.hpp"
+#include "routing/keyring.hpp"
 #include "worlds/office.hpp"
 
 namespace corvane::native {
 
 struct Options {
   PerLeg<std::string> interfaces;
-  std::optional<std::filesystem::path> listen;  ///< the folder for what the outputs play
-  std::optional<std::filesystem::path> disk;    ///< the file for its routes
-  bool jack = false;                            ///< sound comes from and goes to JACK ports
+  std::optional<std::filesystem::path> listen;       ///< the folder for what the outputs play
+  std::optional<std::filesystem::path> disk;         ///< the file for its routes
+  std::filesystem::path key_file;                    ///< where `keys` came from, if anywhere
+  routing::Keyring keys = routing::Keyring::none();  ///< a controller's are the show's, and any other node's its own
+  bool jack = false;                                 ///< sound comes from and goes to JACK ports
   bool sockets = false;            ///< media comes through UDP sockets, even where a packet ring is permitted
   double error_ppm = 0;            ///< added to the crystal's own
   double error_seconds = 0;        ///< added to the calendar

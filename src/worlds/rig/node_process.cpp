@@ -11,6 +11,7 @@
 #include "platform/absent_disk.hpp"
 #include "worlds/assemble.hpp"
 #include "worlds/door.hpp"
+#include "worlds/key_file.hpp"
 #include "worlds/native/wall_socket.hpp"
 #include "worlds/rig/commons.hpp"
 #include "worlds/rig/file_disk.hpp"
@@ -50,6 +51,16 @@ std::unique_ptr<platform::Disk> mount_disk(const show::Show& show, const Briefin
   if (node.outputs == 0) return std::make_unique<platform::AbsentDisk>();
   const worlds::DiskFate fate = fate_of_disk(briefing, power_up);
   return std::make_unique<FileDisk>(briefing.options.disks / (node.name + ".disk"), fate.state, fate.random);
+}
+
+std::unique_ptr<routing::KeyStore> mount_keys(const show::Node& node, const worlds::RunOptions& options,
+                                              const physics::PowerUp& power_up) {
+  routing::Keyring given = worlds::keys_given_to(node, options.keys);
+  if (!given.box.empty()) {
+    return worlds::keep_box_keys(options.disks / (node.name + ".keys"), given, power_up.disk != show::DiskState::kept);
+  }
+  if (options.key_file.empty()) return std::make_unique<routing::KeyStore>(given);
+  return worlds::watch_key_file(options.key_file, given);
 }
 
 std::unique_ptr<Cables> plug_in(const Briefing& briefing, const std::optional<HostClocks>& kernel_stamps) {
@@ -96,6 +107,7 @@ class Life final : physics::Surroundings, FrameSink {
         freight_(kit.freight),
         frames_(kit.frames),
         disk_(mount_disk(show, briefing, start.power_up)),
+        keys_(mount_keys(show.nodes[briefing.node], briefing.options, start.power_up)),
         chassis_(show, sources, worlds::chassis_spec(show, briefing.options, briefing.node, start.power_up), *this,
                  evidence_, frames_) {
     chassis_.ports().reserve(briefing.frames / chassis_.ports().count());
@@ -230,6 +242,7 @@ class Life final : physics::Surroundings, FrameSink {
     chassis_.receive(port, freight_->receive(frames_, outline, docket), arrival);
   }
 
+  routing::KeyStore& keys() override { return *keys_; }
   platform::Disk& disk() override {
     if (witnessed_) return *witnessed_;
     return office_ ? office_->store() : *disk_;
@@ -276,6 +289,7 @@ class Life final : physics::Surroundings, FrameSink {
   std::optional<Freight>& freight_;
   physics::FramePool& frames_;
   std::unique_ptr<platform::Disk> disk_;
+  std::unique_ptr<routing::KeyStore> keys_;
   physics::Chassis chassis_;
 };
 

@@ -71,7 +71,7 @@ Result<RunOutcome> simulate(const show::Show& show, const show::Scenario& scenar
   const auto recorder = Recorder::open("sim", show, scenario, options);
   if (!recorder) return tl::unexpected(recorder.error());
 
-  const TrueTime ended = play(show, *sources, scenario, options, **recorder);
+  const TrueTime ended = play(show, *sources, scenario, with_keys_for(scenario, options), **recorder);
 
   const Usage after = usage_now();
   RunOutcome outcome{.duration = ended - TrueTime{},

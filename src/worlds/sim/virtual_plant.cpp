@@ -190,6 +190,8 @@ void VirtualPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
   berth.mounted.emplace(medium(node), power_up.disk,
                         physics::draws(options_.seed, physics::Draw::disk, node, power_up.life),
                         [this] { return now_; });
+  const routing::Keyring given = keys_given_to(show_.nodes[node], options_.keys);
+  if (!berth.key_store || given.box.empty() || power_up.disk != show::DiskState::kept) berth.key_store.emplace(given);
   physics::Chassis& chassis =
       berth.chassis.emplace(show_, sources_, chassis_spec(show_, options_, node, power_up), berth, berth, berth.frames);
   chassis.ports().offer_from(now_, now_);

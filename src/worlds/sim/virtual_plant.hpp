@@ -58,6 +58,7 @@ class VirtualPlant final : public Plant {
     Berth(VirtualPlant& owner, NodeId id);
 
     platform::Disk& disk() override { return *mounted; }
+    routing::KeyStore& keys() override { return *key_store; }
     void carry(PortId port, physics::Departure&& departure) override;
     TrueTime fresh_time(TrueTime turn_began) override { return turn_began; }
     void tap(PortId port, TrueTime arrives, Bytes frame) override { plant.recorder_.tap(node, port, arrives, frame); }
@@ -73,6 +74,7 @@ class VirtualPlant final : public Plant {
     physics::FramePool frames;
     physics::Medium medium;
     std::optional<physics::ModelledDisk> mounted;
+    std::optional<routing::KeyStore> key_store;
     std::optional<physics::Chassis> chassis;
     std::optional<Door> door;
   };

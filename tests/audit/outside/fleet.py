@@ -54,7 +54,7 @@ def play(asked):
     change_disks(disks, asked.disk)
     words = [plant.file, files / "scenario.toml", "--machines", asked.machines, "--machine", asked.machine,
              "--seed", asked.seed, "--latency-ms", asked.latency_ms, "--out", out, "--disks", disks,
-             "--api", f"{asked.listen}:{PORT}", "--tokens", files / "tokens"]
+             "--api", f"{asked.listen}:{PORT}", "--tokens", files / "tokens", "--key", files / "show.key"]
     words += [word for name in plant.busy for word in ("--listen", name)]
     os.execv(CORVANE, [CORVANE, "rehearse", *map(str, words)])
 

@@ -1,6 +1,7 @@
 """A show, rewritten so that every sample names its stream, its channel and its place."""
 import os
 import pathlib
+import hashlib
 import re
 import subprocess
 import tomllib
@@ -45,7 +46,10 @@ class Plant:
                 self.marks[stream["name"]], self.audio[stream["name"]] = mark, (stream["from"], channels)
                 blocks[i] = re.sub(r"(?m)^(wav|channels) = .*\n", "", block) + f'wav = "{stream["name"]}.wav"\n'
                 mark += channels
-        self.file.write_text((f'key = "{key}"\n' if key else "") + "".join(blocks))
+        self.file.write_text("".join(blocks))
+        if key:
+            (folder / "show.key").touch(0o600)
+            (folder / "show.key").write_text(hashlib.sha256(key.encode()).hexdigest())
 
     def streams_to_mark(self):
         """All the audio; or if a sample has too few bits for that, what we listen to and every tenth of the rest."""

@@ -15,20 +15,24 @@ namespace {
 struct Tray final : routing::Outlet {
   void send(Leg, NodeId, Bytes datagram) override { datagrams.push_back(blob_of(datagram)); }
   void commit(Transaction) override {}
+  routing::KeyStore& keys() override { return key_store; }
 
+  routing::KeyStore key_store;
   Inputs datagrams;
 };
 
 void feed_control(Bytes input) {
   Tray tray;
+  Tray stranger;
+  stranger.key_store.replace({"", {routing::KeyGeneration::of_show(0, {1})}});
   const NodeId self = input.size() >= 12 ? load_be<NodeId>(&input[8]) : 0;
-  routing::Courier courier(self, show_key(), tray);
+  routing::Courier courier(self, tray);
   for (const Blob& datagram : pieces_of(input)) {
-    CORVANE_ASSERT(!routing::Courier(self, {}, tray).receive(datagram).authentic);
+    CORVANE_ASSERT(!routing::Courier(self, stranger).receive(datagram).authentic);
     const std::optional<routing::Message> message = courier.receive(signed_with_the_key(datagram)).message;
     if (!message) continue;
-    routing::Courier echo(self, show_key(), tray);
-    echo.send(self, *message);
+    routing::Courier echo(0, tray);
+    echo.send(0, *message, {});
     std::optional<routing::Message> again;
     for (const Blob& piece : std::exchange(tray.datagrams, {})) again = echo.receive(piece).message;
     CORVANE_ASSERT(again && routing::encode(*again) == routing::encode(*message));

@@ -1,0 +1,10 @@
+// `corvane key`: makes and changes a show's keys, and says how far a change has come.
+#pragma once
+
+#include "cli/command.hpp"
+
+namespace corvane::cli {
+
+Action declare_key(CLI::App& options);
+
+}  // namespace corvane::cli

@@ -1,0 +1,123 @@
+#include "routing/key_server.hpp"
+
+#include <algorithm>
+
+#include "routing/codec.hpp"
+
+namespace corvane::routing {
+namespace {
+
+constexpr Duration kReviewInterval = 250ms;
+
+/// Another controller that has missed three bulletins does not hold up a change.
+constexpr Duration kSilence = 3 * kBulletinInterval + 100ms;
+
+/// A node keeps its old keys for this long beside the new, so that its neighbours have time to get the new ones too.
+constexpr Duration kOverlap = 6 * kBulletinInterval;
+
+}  // namespace
+
+KeyServer::KeyServer(KeyStore& keys, Courier& courier, LocalTime now)
+    : keys_(keys), courier_(courier), in_use_(keys.ring().oldest().number), started_(now), review_at_(now) {}
+
+void KeyServer::set_members(const Members& members) {
+  std::erase_if(peers_, [&](const auto& peer) { return !members.contains(peer.first); });
+  for (const auto& [node, member] : members) {
+    Peer& peer = peers_[node];
+    if (!peer.heard || std::ranges::count(member.holders, peer.signer.holder) == 0) {
+      peer = {.signer = {member.holders.front()}};
+    }
+    peer.member = member;
+  }
+}
+
+KeyServer::Standing KeyServer::hear(Leg leg, const Courier::Delivery& delivery, LocalTime now) {
+  const auto found = peers_.find(delivery.from);
+  if (found == peers_.end() || std::ranges::count(found->second.member.holders, delivery.signer.holder) == 0) {
+    return Standing::stranger;
+  }
+  Peer& peer = found->second;
+  peer.signer = delivery.signer;
+  peer.leg = leg;
+  peer.heard = now;
+  const Bulletin* bulletin = delivery.message ? std::get_if<Bulletin>(&*delivery.message) : nullptr;
+  if (bulletin && bulletin->keys.newest != peer.reported.newest) peer.newest_since = now;
+  if (bulletin) peer.reported = bulletin->keys;
+
+  if (peer.signer.generation > in_use_) use(peer.signer.generation);
+  const bool may_drop = bulletin && peer.reported.newest >= oldest_accepted_ && now - peer.newest_since >= kOverlap;
+  if (peer.signer.generation < in_use_) {
+    update(delivery.from, peer, 0);
+  } else if (may_drop && peer.reported.oldest < oldest_accepted_) {
+    update(delivery.from, peer, oldest_accepted_);
+  }
+  return peer.signer.generation < oldest_accepted_ ? Standing::retired : Standing::member;
+}
+
+void KeyServer::update(NodeId node, const Peer& peer, Generation oldest) {
+  const Keyring& ring = keys_.ring();
+  const std::optional<Key> present = ring.key_of(peer.signer.holder, peer.signer.generation);
+  const std::optional<Key> next = ring.key_of(peer.signer.holder, in_use_);
+  if (peer.member.is_controller() || !present || !next) return;
+  const Blob offer = encode(KeyGeneration{in_use_, *next, ring.find(in_use_)->plant});
+  courier_.send(node, KeyUpdate{encrypt(offer, *present), oldest}, peer.signer, peer.leg);
+}
+
+std::size_t KeyServer::send(NodeId to, const Message& message) {
+  if (to != Courier::kEveryone) return courier_.send(to, message, {peers_.at(to).signer.holder, in_use_});
+  // A box from the shelf must find the controllers before it can be given a newer key.
+  std::size_t sent = 0;
+  for (const KeyGeneration& each : keys_.ring().generations) {
+    sent += courier_.send(to, message, {kControllers, each.number});
+  }
+  return sent;
+}
+
+void KeyServer::use(Generation generation) {
+  in_use_ = generation;
+  for (const auto& [node, peer] : peers_) {
+    if (peer.heard && peer.signer.generation < in_use_) update(node, peer, 0);
+  }
+}
+
+/// A standby that lacked the generation in use could not take over.
+Generation KeyServer::common_to_controllers(LocalTime now) const {
+  Generation common = keys_.ring().newest().number;
+  for (const auto& [node, peer] : peers_) {
+    if (!peer.member.is_controller() || now - peer.heard.value_or(started_) > kSilence) continue;
+    common = std::min(common, peer.reported.newest);
+  }
+  return common;
+}
+
+void KeyServer::run(LocalTime now) {
+  if (now < review_at_) return;
+  review_at_ = now + kReviewInterval;
+  trouble_ = keys_.reload();
+  const Keyring& ring = keys_.ring();
+  if (!ring.find(in_use_)) {
+    oldest_accepted_ = 0;
+    use(ring.newest().number);
+  }
+  if (const Generation common = common_to_controllers(now); common > in_use_ && ring.find(common)) use(common);
+
+  const bool all_have_it = std::ranges::all_of(peers_, [&](const auto& each) {
+    const Peer& peer = each.second;
+    return peer.member.is_controller() || !is_waited_for(peer) || peer.reported.saved >= in_use_;
+  });
+  const auto first_kept = std::ranges::find(ring.generations, false, &KeyGeneration::retired);
+  const Generation in_file = first_kept == ring.generations.end() ? in_use_ : std::min(first_kept->number, in_use_);
+  oldest_accepted_ = std::max(oldest_accepted_, all_have_it ? in_use_ : in_file);
+}
+
+KeyProgress KeyServer::progress() const {
+  KeyProgress progress{keys_.ring().newest().number, in_use_, oldest_accepted_, {}, trouble_};
+  for (const auto& [node, peer] : peers_) {
+    const bool lacks = peer.reported.saved < progress.newest;
+    const bool keeps_retired = !peer.member.is_controller() && peer.reported.oldest < oldest_accepted_;
+    if (is_waited_for(peer) && (lacks || keeps_retired)) progress.waiting_for.push_back(node);
+  }
+  return progress;
+}
+
+}  // namespace corvane::routing

@@ -1,0 +1,70 @@
+// The controller's part in keys: which box may speak for which node, and moving the plant to a new generation.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "routing/courier.hpp"
+#include "routing/desk.hpp"
+
+namespace corvane::routing {
+
+/// Nothing here is stored: it all follows from the key file and from the nodes' bulletins. Standbys serve keys too.
+class KeyServer {
+ public:
+  struct Member {
+    std::vector<Holder> holders;  ///< the boxes that may speak for it, the likeliest first
+    bool is_optional = false;     ///< a switch may be somebody else's, so it is waited for only once it has been heard
+
+    bool is_controller() const { return holders.front() == kControllers; }
+  };
+  using Members = std::map<NodeId, Member>;
+
+  KeyServer(KeyStore& keys, Courier& courier, LocalTime now);
+
+  /// Every other node of the show.
+  void set_members(const Members& members);
+
+  enum class Standing : std::uint8_t {
+    member,    ///< the signer may speak for the node that it names
+    retired,   ///< the same, but with a retired key. It has been sent the new one
+    stranger,  ///< the box has a key of this show, but fills no such place in it
+  };
+
+  /// Call it for every authentic delivery, before acting on it. It sends the box whatever keys it lacks.
+  Standing hear(Leg leg, const Courier::Delivery& delivery, LocalTime now);
+
+  /// To a member, with the key of the box that last spoke for it; or to everyone. Returns the bytes sent on each leg.
+  std::size_t send(NodeId to, const Message& message);
+
+  void run(LocalTime now);
+  KeyProgress progress() const;
+
+ private:
+  struct Peer {
+    Member member;
+    Courier::Signer signer;  ///< of its last datagram
+    Leg leg = Leg::red;
+    std::optional<LocalTime> heard{};
+    KeyState reported{};
+    LocalTime newest_since{};  ///< when it first reported its newest generation
+  };
+
+  void use(Generation generation);
+  Generation common_to_controllers(LocalTime now) const;
+  void update(NodeId node, const Peer& peer, Generation oldest);
+  static bool is_waited_for(const Peer& peer) { return peer.heard || !peer.member.is_optional; }
+
+  KeyStore& keys_;
+  Courier& courier_;
+  std::map<NodeId, Peer> peers_;
+  Generation in_use_;
+  Generation oldest_accepted_ = 0;
+  LocalTime started_;
+  LocalTime review_at_;
+  std::string trouble_;
+};
+
+}  // namespace corvane::routing

@@ -1,0 +1,29 @@
+// Key files: text of mode 600, with one line for each generation of a show's keys or of one box's.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "base/result.hpp"
+#include "routing/keyring.hpp"
+
+namespace corvane::worlds {
+
+/// Refuses a file that other users can read or write, and a key that is too short or plainly not random.
+Result<routing::Keyring> read_key_file(const std::filesystem::path& file);
+
+/// Replaces the file in one step, and syncs it.
+Result<> write_key_file(const std::filesystem::path& file, const routing::Keyring& ring);
+
+routing::Key random_key();
+
+/// A controller's keys, which follow `file` as it is edited. A file that has gone bad leaves them as they were.
+std::unique_ptr<routing::KeyStore> watch_key_file(std::filesystem::path file, routing::Keyring read);
+
+/// A box's keys. Those that controllers send it are kept in `file`, encrypted with the keys that it was `given`, so
+/// giving it another key file discards them. Without a file they last until the node stops.
+std::unique_ptr<routing::KeyStore> keep_box_keys(const std::optional<std::filesystem::path>& file,
+                                                 routing::Keyring given, bool erased = false);
+
+}  // namespace corvane::worlds

@@ -1,0 +1,70 @@
+"""Key files: how they are made, which are refused, and a change of keys in a running plant."""
+
+import json
+import stat
+
+import pytest
+from live import eventually
+from patching import add, patchable, show_file
+from product import QUIET, as_file, corvane, key_file, rehearse
+
+GOOD = "8c1f5e0b7a9d4e63b2f0a7c5d913e84f6b20c7d1a5e9384f0d6b72c1e8a94f35"
+
+REFUSED = {
+    "open to others": (GOOD, 0o644, "chmod 600"),
+    "short": (GOOD[:32], 0o600, "64 hexadecimal digits"),
+    "a phrase": ("a secret of the show", 0o600, "not a key"),
+    "one byte over and over": ("ab" * 32, 0o600, "too weak"),
+    "counting": (bytes(range(32)).hex(), 0o600, "too weak"),
+    "text in hex": (b"The quick brown fox jumps over a".hex(), 0o600, "too weak"),
+    "changed to itself": (f"show 1 {GOOD}\nshow 2 {GOOD}", 0o600, "used twice"),
+    "empty": ("# nothing\n", 0o600, "no key in it"),
+}
+
+
+@pytest.mark.parametrize("case", REFUSED)
+def test_a_weak_or_exposed_key_is_refused(tmp_path, case):
+    text, mode, words = REFUSED[case]
+    as_file(text, tmp_path / "bad.key").chmod(mode)
+    run = rehearse(tmp_path, show_file(tmp_path), QUIET, "--sim", "--key", tmp_path / "bad.key")
+    assert run.code == 2 and words in run.stderr and GOOD[:32] not in run.stderr
+
+
+def test_a_key_in_the_show_file_is_refused_with_the_way_out(tmp_path):
+    done = corvane("plan", as_file('key = "secret"\n' + show_file(tmp_path).read_text(), tmp_path / "old.toml"))
+    assert done.returncode == 2 and "corvane key new" in done.stderr
+
+
+def test_a_boxs_key_file_is_private_and_holds_nothing_that_a_controller_could_use(tmp_path):
+    show = key_file(tmp_path)
+    before = show.read_text()
+    assert corvane("key", "new", show).returncode == 2
+    assert corvane("key", "box", show, "show", "--out", tmp_path).returncode == 2
+    assert corvane("key", "box", show, "array", "--out", tmp_path).returncode == 0
+    box = tmp_path / "array.key"
+    assert show.read_text() == before and before.split()[-1] not in box.read_text()
+    assert {stat.S_IMODE(file.stat().st_mode) for file in (show, box)} == {0o600}
+    done = corvane("controller", "control", "--show", show_file(tmp_path), "--red", "lo", "--blue", "lo", "--key", box)
+    assert done.returncode == 2 and "a controller needs the show's" in done.stderr
+
+
+def test_a_node_without_a_key_warns(tmp_path):
+    done = corvane("device", "array", "--show", show_file(tmp_path), "--red", "absent0", "--blue", "absent1")
+    assert "it has no --key" in done.stdout + done.stderr
+
+
+@pytest.mark.realtime
+def test_a_running_plant_follows_its_key_file_and_each_node_keeps_the_new_key_through_a_power_cut(tmp_path):
+    with patchable(tmp_path) as (plant, api):
+        plant.fault("power-off", "node=wedge-3")
+        assert corvane("key", "change", key_file(tmp_path)).returncode == 0
+        eventually(lambda: api.get("/keys")["waiting_for"] == ["wedge-3"] and api.get("/keys")["in_use"] == 2)
+        assert "Generation 1 is still accepted" in plant.ask("key", "status").stdout
+        plant.fault("power-on", "node=wedge-3")
+        eventually(lambda: api.get("/keys")["oldest_accepted"] == 2 and not api.get("/keys")["waiting_for"])
+
+        assert corvane("key", "retire", "--forget", key_file(tmp_path)).returncode == 0
+        for node in ("control", "wedge-3", "gm", "core-red"):
+            plant.fault("power-off", f"node={node}", "for=200ms")
+        eventually(lambda: json.loads(plant.ask("key", "status", "--json").stdout).get("waiting_for") == [])
+        assert api.patch(add("keys", "wedge-3"), wait_ms=14000).status == 200

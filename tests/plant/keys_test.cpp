@@ -1,0 +1,131 @@
+// Keys are changed in mid-show with no gap and no lost lock, and an old key is then of no use.
+#include <gmock/gmock.h>
+
+#include "plant/rehearsal.hpp"
+
+namespace corvane::test {
+namespace {
+
+using audit::Promise;
+
+constexpr auto kHall = R"(
+  switch = [{ name = "core" }, { name = "field", uplink = "core" }, { name = "foyer", uplink = "field" }]
+  grandmaster = [{ name = "gm-{1..2}", switch = "core" }]
+  controller = [{ name = "controller-{1..2}", switch = "core" }]
+  device = [{ name = "desk", kind = "console", switch = "core" },
+            { name = "amp-{1..6}", kind = "amplifier", switch = ["core", "field", "foyer"], outputs = 4 }]
+  stream = [{ name = "mix-{1..4}", from = "desk" }]
+  route = [{ stream = "mix-1", to = "amp-*" }])";
+
+using Generations = std::vector<routing::Generation>;
+
+class KeyChange : public testing::Test {
+ protected:
+  /// Notes the generations that its node holds at each turn.
+  class Observer final : public platform::Node {
+   public:
+    Observer(std::unique_ptr<platform::Node> node, const routing::KeyStore& keys, Generations& held)
+        : node_(std::move(node)), keys_(keys), held_(held) {}
+
+    void on_frame(PortId port, Bytes frame, LocalTime at) override { node_->on_frame(port, frame, at); }
+    void on_departure(PortId port, platform::StampTag tag, LocalTime at) override {
+      node_->on_departure(port, tag, at);
+    }
+    void on_carrier(PortId port, bool up) override { node_->on_carrier(port, up); }
+    LocalTime run() override {
+      held_.clear();
+      for (const routing::KeyGeneration& each : keys_.ring().generations) held_.push_back(each.number);
+      return node_->run();
+    }
+
+   private:
+    std::unique_ptr<platform::Node> node_;
+    const routing::KeyStore& keys_;
+    Generations& held_;
+  };
+
+  void rehearse(const std::string& scenario) {
+    worlds::RunOptions options;
+    options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& platform, auto&&... rest) {
+      auto real = worlds::assemble_node(show, node, platform, rest...);
+      if (show.nodes[node].role == show::Role::controller) return real;
+      return decltype(real)(new Observer(std::move(real), platform.keys, held[show.nodes[node].name]));
+    };
+    run.emplace(load_show(kHall), scenario, options);
+    EXPECT_TRUE(run->holds({Promise::play, Promise::time, Promise::status}));
+  }
+
+  void expect_undisturbed(std::initializer_list<const char*> names) {
+    for (const char* name : names) {
+      EXPECT_THAT(run->facts<media::Gap>(name), testing::IsEmpty()) << name;
+      for (const auto& status : run->facts<timing::ClockStatus>(name)) {
+        ASSERT_TRUE(status.when < TrueTime{} + 4s || status.state == timing::LockState::locked) << name;
+      }
+    }
+  }
+
+  void expect_all_hold(const Generations& generations) {
+    for (const auto& [name, its] : held) EXPECT_EQ(its, generations) << name;
+  }
+
+  timing::LockState last_state_of(const char* name) { return run->facts<timing::ClockStatus>(name).back().state; }
+
+  std::map<std::string, Generations> held;
+  std::optional<Rehearsal> run;
+};
+
+TEST_F(KeyChange, CostsNoGapNoLockAndNoAcknowledgement) {
+  rehearse(R"(
+    duration = "12s"
+    event = [{ at = "5s", do = "change-keys" }, { at = "5.6s", do = "change-keys" },
+             { at = "4.5s", every = "100ms", until = "10s", do = "edit-routes", node = "amp-*", edits = 1 }])");
+  expect_undisturbed({"desk", "amp-1", "amp-2", "amp-3", "amp-4", "amp-5", "amp-6"});
+  expect_all_hold({3});
+  EXPECT_TRUE(run->holds({Promise::ack}));
+  EXPECT_LT(run->report().route_ack.value().max, 100ms);
+}
+
+TEST_F(KeyChange, ANodeThatWasAwayLocksOnItsOldKeyEvenWithNoController) {
+  rehearse(R"(
+    duration = "16s"
+    event = [{ at = "4s", do = "power-off", node = ["amp-6", "gm-2"], for = "8s" }, { at = "5s", do = "change-keys" },
+             { at = "11s", do = "power-off", node = "controller-*" }])");
+  expect_undisturbed({"amp-1", "amp-3"});
+  EXPECT_EQ(last_state_of("amp-6"), timing::LockState::locked);
+  EXPECT_EQ(held["amp-6"], Generations{1});
+  EXPECT_EQ(held["amp-3"], (Generations{1, 2}));
+}
+
+TEST_F(KeyChange, CompletesWhenTheAbsentReturnThoughTheControllersWereRestarted) {
+  rehearse(R"(
+    duration = "15s"
+    event = [{ at = "4s", do = "power-off", node = ["amp-6", "foyer-red"], for = "5s" },
+             { at = "5s", do = "change-keys" },
+             { at = "5.2s", do = "power-off", node = "controller-*", for = "1s", disk = "empty" },
+             { at = "4s", do = "loss", role = "uplink", traffic = "control", share = 0.3, for = "6s" }])");
+  expect_undisturbed({"amp-1", "amp-2", "amp-3"});
+  expect_all_hold({2});
+}
+
+TEST_F(KeyChange, AfterRetirementANodeThatWasAwayOrLostItsDiskFetchesTheNewKey) {
+  rehearse(R"(
+    duration = "18s"
+    event = [{ at = "4s", do = "power-off", node = "amp-6", for = "8s" },
+             { at = "5s", do = "change-keys" }, { at = "5s", do = "retire-keys" },
+             { at = "10s", do = "power-off", node = "amp-5", for = "1s", disk = "empty" }])");
+  expect_undisturbed({"amp-1", "amp-2", "amp-3"});
+  expect_all_hold({2});
+  for (const char* name : {"amp-5", "amp-6"}) EXPECT_EQ(last_state_of(name), timing::LockState::locked);
+}
+
+TEST_F(KeyChange, NodesThatTheControllersCouldNotReachKeepTheirLockWhileTheyCatchUp) {
+  rehearse(R"(
+    duration = "16s"
+    event = [{ at = "4s", do = "cut", link = "field-*.up", traffic = "control", for = "6s" },
+             { at = "5s", do = "change-keys" }])");
+  expect_undisturbed({"amp-1", "amp-2", "amp-3"});
+  expect_all_hold({2});
+}
+
+}  // namespace
+}  // namespace corvane::test
