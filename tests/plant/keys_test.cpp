@@ -10,7 +10,7 @@ using audit::Promise;
 
 constexpr auto kHall = R"(
   switch = [{ name = "core" }, { name = "field", uplink = "core" }, { name = "foyer", uplink = "field" }]
-  grandmaster = [{ name = "gm-{1..2}", switch = "core" }]
+  grandmaster = [{ name = "gm-1", switch = "core", priority1 = 1 }, { name = "gm-2", switch = "core" }]
   controller = [{ name = "controller-{1..2}", switch = "core" }]
   device = [{ name = "desk", kind = "console", switch = "core" },
             { name = "amp-{1..6}", kind = "amplifier", switch = ["core", "field", "foyer"], outputs = 4 }]
