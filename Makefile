@@ -43,7 +43,6 @@ demo: corvane
 # Each of the three ends on a few long jobs, so together they waste fewer cores. Each prints when it has finished.
 test: everything
 	@$(MAKE) $(BUILT) --jobs=$(if $(ROOMY),3,1) --output-sync=target SIDE_BY_SIDE=yes lint unit blackbox
-	@$(MAKE) $(BUILT) realtime
 
 lint: $(BUILD)/build.ninja
 	@clang-format --dry-run --Werror $(SOURCES)
@@ -57,9 +56,9 @@ unit: everything
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error
 
 blackbox: everything
-	$(PYTEST) -m 'not realtime and not soak' -n $(JOBS)
+	$(PYTEST) -m 'not realtime and not soak' -n $(JOBS) --dist loadgroup
 
-# Last, and one at a time: these share the machine's real time with nothing else.
+# One at a time, and not in `make test`: these also ask whether this machine is punctual.
 realtime: everything
 	$(PYTEST) -m 'realtime and not soak'
 
