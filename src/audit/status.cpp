@@ -11,8 +11,10 @@ void StatusJudge::judge(const Moment& moment) {
   const std::vector<bool> sound = parts_that_must_lock(moment, moment.reach.sound());
   const std::vector<bool> usable = parts_that_must_lock(moment, moment.reach.usable());
 
-  // A handover is an election, and has as long. It does not start the 10 s again.
-  if (moment.reach_changed && moment.reach.was_ordered()) handed_over_by_ = moment.from + kElectionLimit;
+  // Without every device's pledge, a handover may cost a lock for as long as an election. It does not restart the 10 s.
+  if (moment.reach_changed && moment.reach.was_ordered() && !every_device_can_pledge(moment, sound)) {
+    handed_over_by_ = moment.from + kElectionLimit;
+  }
 
   std::set<timing::ClockIdentity> followed;
   bool all_locked = true;
@@ -39,6 +41,14 @@ void StatusJudge::judge(const Moment& moment) {
     all_locked &= claim.locked() || !moment.reach.is_awake(node);
   }
   hearing_.report.clocks.all_locked_at_end = all_locked && followed.size() == 1;
+}
+
+bool StatusJudge::every_device_can_pledge(const Moment& moment, const std::vector<bool>& must_lock) const {
+  for (NodeId node = 0; node < devices_.size(); ++node) {
+    const bool reached = moment.reach.is_awake(node) && must_lock[moment.reach.sound()[node]];
+    if (hearing_.is_device(node) && !(reached && hearing_.show.nodes[node].votes())) return false;
+  }
+  return true;
 }
 
 // By part. One whose leader lies beyond a faulty path cannot lock, although it holds a grandmaster of its own.

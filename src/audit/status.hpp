@@ -34,6 +34,7 @@ class StatusJudge {
   };
 
   std::vector<bool> parts_that_must_lock(const Moment& moment, const Parts& parts) const;
+  bool every_device_can_pledge(const Moment& moment, const std::vector<bool>& must_lock) const;
   void judge_admission(const Moment& moment, NodeId node);
   void judge_lock(const Moment& moment, NodeId node, TrueTime due);
   void excuse_start(const Moment& moment, NodeId node, TrueTime due);

@@ -86,7 +86,9 @@ bool Election::should_succeed(LocalTime now) const {
   // Handovers in quick succession would pile up what each inherits, and keep the plant out of lock.
   const bool clearing =
       claim_.reign.held && estimate_->uncertainty.inherited > 0 && tenure(now) < graced(kHoldoverWarrant);
-  if (adopted && !clearing && now - takeover_ordered_at_ < kPatientOrder) {
+  // Voters are pledged to a new leader until a lease after it has cleared, and would not say locked under another.
+  const bool pledged = claim_.reign.held && tenure(now) < graced(kLockWarrant) + graced(kLease) + kInterval;
+  if (adopted && !clearing && !pledged && now - takeover_ordered_at_ < kPatientOrder) {
     // Just after a measurement, when what it inherits is at its best.
     if (estimate_->uncertainty.as_of > takeover_ordered_at_ || now - takeover_ordered_at_ > kApprenticeship)
       return true;

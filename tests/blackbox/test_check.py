@@ -250,8 +250,16 @@ def test_a_lock_dropped_in_calm(forged):
     assert_names(forged, status="camera: was not locked")
 
 
-def test_a_handover_excuses_a_lost_lock_for_2_s_and_no_more(tmp_path):
+def test_a_handover_excuses_no_lost_lock_where_every_device_votes(tmp_path):
     scenario = 'duration = "20s"\nevent = [{ at = "15s", do = "take-over", node = "gm-backup" }]'
+    forged = Forgery(rehearse(tmp_path, CLUB, scenario, "--sim"), tmp_path)
+    forged.say("camera", 15, 16, "holdover")
+    assert_names(forged, status="camera: was not locked")
+
+
+def test_a_handover_excuses_a_lost_lock_for_2_s_and_no_more(tmp_path):
+    scenario = """duration = "20s"
+    event = [{ at = "3s", do = "power-off", node = "bar-amp" }, { at = "15s", do = "take-over", node = "gm-backup" }]"""
     forged = Forgery(rehearse(tmp_path, CLUB, scenario, "--sim"), tmp_path)
     forged.say("camera", 16, 19, "holdover")
     assert_names(forged, status="camera: was not locked")

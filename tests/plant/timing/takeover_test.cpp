@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "plant/timing/witness.hpp"
+#include "timing/limits.hpp"
 
 namespace corvane::test {
 namespace {
@@ -100,7 +101,7 @@ TEST(Takeover, CanBeOrderedByTheOperator) {
     duration = "20s"
     event = [{ at = "15s", do = "take-over", node = "gm-backup" }])");
   EXPECT_TRUE(run.holds({play}));
-  EXPECT_EQ(status_at(run, "gm-main", 15200ms).grandmaster, identity(run, "gm-backup"));
+  EXPECT_EQ(status_at(run, "gm-main", 15s + timing::kInterval + 5ms).grandmaster, identity(run, "gm-backup"));
   EXPECT_LT(bump(run, "near-2", 15s, 18s), 100ns);
   EXPECT_TRUE(stayed(run, "near-2", LockState::locked, 5s, 20s));
 }
@@ -110,6 +111,9 @@ TEST(Takeover, OrderedAgainAndAgainDoesNotKeepADeepPlantOutOfLock) {
     duration = "30s"
     event = [{ at = "15s", do = "take-over", role = "backup", pick = 1, every = "700ms", times = 12 }])");
   EXPECT_TRUE(run.holds({audit::Promise::time, audit::Promise::status}));
+  for (const char* node : {"amp-01-01", "amp-10-01"})
+    EXPECT_TRUE(stayed(run, node, LockState::locked, 5s, 30s)) << node;
+  EXPECT_GT(leaders(run, "amp-01-01", 15s, 30s).size(), 5);
 }
 
 TEST(WithoutAnyGrandmaster, ThePlantStaysInStepSaysHowAndTeachesTheOneThatReturns) {
@@ -135,7 +139,7 @@ TEST(StockElection, GivesTheLeadBackToTheBestDatasetAndNeedsNoVotes) {
       { at = "6s", for = "3s", do = "power-off", node = "gm-main" },
     ])");
   const timing::ClockIdentity main = identity(run, "gm-main");
-  EXPECT_THAT(leaders(run, "near-2", 4s, 16s), ElementsAre(main, identity(run, "gm-backup"), main));
+  EXPECT_THAT(leaders(run, "near-2", 2s, 16s), ElementsAre(main, identity(run, "gm-backup"), main));
   EXPECT_EQ(status_at(run, "near-2", 15s).state, LockState::locked);
 }
 
