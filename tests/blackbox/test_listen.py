@@ -75,12 +75,12 @@ def lag_ns(first, second, at):
     return np.interp(start + shift, second.marks, second.true_ns) - piece_ns
 
 
-def wrong_samples(speaker, file=RIFF):
+def wrong_samples(speaker, file=RIFF, at_least_s=10):
     """Compares all that was fired, from the first sound on, with the looped file. Returns the samples that differ."""
     loop = read_wav(file)
     first = np.argmax(speaker.samples.any(axis=1))
     fired = speaker.samples[first:, : loop.shape[1]]
-    assert len(fired) > 5 * RATE
+    assert len(fired) > at_least_s * RATE
     expected = loop[(best_shift(fired[: len(loop)], loop) + np.arange(len(fired))) % len(loop)]
     seconds = np.interp(first + np.arange(len(fired)), speaker.marks, speaker.true_ns) / 1e9
     return fired[(fired != expected).any(axis=1) & (fired.any(axis=1) | ~speaker.may_be_silent(seconds))]
@@ -144,7 +144,7 @@ def test_a_64_channel_feed_stays_sample_aligned_and_a_screen_saves_a_new_picture
     run = rehearse(tmp_path, FEED, EACH_LEG_LOSES_HALF, *world, "--listen", "desk", "--listen", "screen")
     run.assert_holds("play")
 
-    assert len(wrong_samples(Speaker(run, "desk"), tmp_path / "feed.wav")) == 0
+    assert len(wrong_samples(Speaker(run, "desk"), tmp_path / "feed.wav", at_least_s=5)) == 0
     pictures = [path.read_bytes() for path in (run.out / "listen" / "screen").glob("*.png")]
     assert len(set(pictures)) >= 5
     assert all(picture[1:4] == b"PNG" and struct.unpack(">II", picture[16:24]) == (256, 144) for picture in pictures)

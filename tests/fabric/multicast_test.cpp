@@ -105,6 +105,21 @@ TEST_F(Membership, WhatChangedDuringACutIsLearnedWithinHalfASecondOfItsEnd) {
   EXPECT_THAT(tree.send(kBox, stream(0)), ElementsAre(kCore, kStage, kFoyer, kBar));
 }
 
+TEST_F(Membership, ReplayedLeavesAndTheirOldAnswersCostNoPacket) {
+  std::vector<IgmpTree::Message> recording;
+  tree.cable = [&](const auto& message) { return recording.push_back(message), Delays{IgmpTree::kHop}; };
+  start_playing();
+  tree.set(kAmp, stream(0), false);
+  play_for(1s);
+  start_playing();
+
+  tree.cable = [](const auto&) { return Delays{}; };  // so that nobody can ask for the stream again
+  for (auto message = recording.rbegin(); message != recording.rend(); ++message) tree.inject(*message), play_for(2ms);
+  for (const auto& message : recording) tree.inject(message), play_for(2ms);
+  play_for(5s);
+  EXPECT_EQ(missed, 0);
+}
+
 /// Once with challenges, and once with only the timers of RFC 3376, which is the comparison in journal/multicast.md.
 class Replay : public Membership, public testing::WithParamInterface<std::tuple<bool, double>> {};
 
@@ -175,12 +190,11 @@ TEST_F(Membership, AGuestsLeaveTakesEffectOnceItsQueriesGoUnanswered) {
   EXPECT_THAT(tree.send(kBox, stream(0)), ElementsAre(kStage));
 }
 
-/// Loses a share of all messages, delays the rest by up to 5 ms, and replays a third of them up to 2 s later.
+/// Loses a share of all messages, delays the rest by up to 5 ms, and replays a third, lost or not, up to 2 s later.
 auto hostile_cable(Random& random, double loss) {
   return [&random, loss](const auto&) {
     Delays delays;
-    if (random.chance(loss)) return delays;
-    delays.push_back(Duration{random.below(5'000'000)});
+    if (random.chance(1 - loss)) delays.push_back(Duration{random.below(5'000'000)});
     if (random.chance(0.3)) delays.push_back(Duration{random.below(2'000'000'000)});
     return delays;
   };
