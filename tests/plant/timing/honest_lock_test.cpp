@@ -35,6 +35,33 @@ TEST(AnIsland, PlaysOnInStepWithItselfUnlockedAndThenSlewsBackIn) {
   EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 48s, 62s));
 }
 
+TEST(AnIsland, MarksEveryBlockThatItPlaysUnlockedAndNoOther) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "20s"
+    event = [{ at = "6s", for = "8s", do = "cut", link = "far-*.up", traffic = "timing" }])");
+  ASSERT_TRUE(stayed(run, "far-1", LockState::unlocked, 9s, 14s));
+  std::map<bool, std::int64_t> samples;
+  for (const auto& played : run.facts<evidence::Played>("far-1")) {
+    const Duration middle = media::time_of(played.fire + played.samples / 2) - run.show().start;
+    EXPECT_EQ(played.unlocked, status_at(run, "far-1", middle).state == LockState::unlocked) << seconds(middle) << " s";
+    samples[played.unlocked] += played.samples;
+  }
+  EXPECT_GT(samples[true], 5 * media::kSampleRate);
+  EXPECT_GT(samples[false], 5 * media::kSampleRate);
+}
+
+TEST(AnIsland, WithExactlyHalfOfTheVotersHasNoMajority) {
+  show::Show show = load_show(kTwoRooms);
+  for (show::Node& node : show.nodes) node.voter = node.role == show::Role::device && node.name != "near-3";
+  const Rehearsal run(show, R"(
+    duration = "16s"
+    event = [{ at = "6s", do = "cut", link = "far-*.up", traffic = "timing" }])");
+  for (const std::string node : {"near-2", "far-1"}) {
+    EXPECT_EQ(status_at(run, node, 5s).state, LockState::locked) << node;
+    for (const ClockStatus& said : statuses(run, node, 8s, 16s)) EXPECT_NE(said.state, LockState::locked) << node;
+  }
+}
+
 TEST(AnIsland, ThatKeepsTheGrandmasterButNotTheVotersLosesItsLockToTheOtherSide) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "30s"
