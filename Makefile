@@ -10,7 +10,7 @@ ROOMY = $(shell [ $(JOBS) -ge 8 ] && echo yes)
 BUILT = --no-print-directory --assume-old=everything
 SOURCES = $(shell find src tests $(wildcard bench) -name '*.[ch]pp')
 
-.PHONY: corvane everything packages install deb demo test lint tidy unit blackbox realtime soak audit fuzz sanitize format clean
+.PHONY: corvane everything packages install deb demo test lint tidy unit blackbox realtime soak defects audit fuzz sanitize format clean
 ifndef SIDE_BY_SIDE
 .NOTPARALLEL:
 endif
@@ -62,6 +62,10 @@ blackbox: everything
 realtime: everything
 	$(PYTEST) -m 'realtime and not soak'
 
+# Each planted defect must fail its test, in a copy of the tree.
+defects: | packages
+	$(PYTHON) tools/plant-defects --folder $(BUILD)-defects --jobs $(JOBS)
+
 soak: everything
 	$(PYTEST) -m soak
 
@@ -96,4 +100,4 @@ format: packages
 	clang-format -i $(SOURCES)
 
 clean:
-	rm -rf $(BUILD) $(BUILD)-address $(BUILD)-thread out
+	rm -rf $(BUILD) $(BUILD)-address $(BUILD)-thread $(BUILD)-defects out
