@@ -37,6 +37,7 @@ Election::Election(const Settings& settings, const Holdover& holdover, LocalTime
       since_(boot),
       had_grandmaster_at_(boot),
       leader_heard_at_(boot),
+      inherited_heard_at_(boot - kLongAgo),
       takeover_ordered_at_(boot - kLongAgo),
       founding_ordered_at_(boot - kLongAgo) {
   claim_.estimate.timeline = calendar_;
@@ -84,11 +85,10 @@ bool Election::should_succeed(LocalTime now) const {
   if (settings_.role != ClockRole::candidate || !estimate_ || only_guesses()) return false;
   const bool adopted = has_adopted(*estimate_);
   // Handovers in quick succession would pile up what each inherits, and keep the plant out of lock.
-  const bool clearing =
-      claim_.reign.held && estimate_->uncertainty.inherited > 0 && tenure(now) < graced(kHoldoverWarrant);
-  // Voters are pledged to a new leader until a lease after it has cleared, and would not say locked under another.
-  const bool pledged = claim_.reign.held && tenure(now) < graced(kLockWarrant) + graced(kLease) + kInterval;
-  if (adopted && !clearing && !pledged && now - takeover_ordered_at_ < kPatientOrder) {
+  // Voters also stay pledged to the leader for a lease after that has gone, and cannot say locked under another.
+  const Duration time_to_clear = graced(claim_.reign.held ? kHoldoverWarrant : kLease + 2 * kInterval);
+  const bool clearing = now - inherited_heard_at_ < graced(kLease) + kInterval && tenure(now) < time_to_clear;
+  if (adopted && !clearing && now - takeover_ordered_at_ < kPatientOrder) {
     // Just after a measurement, when what it inherits is at its best.
     if (estimate_->uncertainty.as_of > takeover_ordered_at_ || now - takeover_ordered_at_ > kApprenticeship)
       return true;
@@ -134,6 +134,7 @@ void Election::follow(const Source& source, LocalTime now) {
   if (!upstream.reign.has_time()) return;
 
   estimate_ = claim_.estimate;
+  if (estimate_->uncertainty.inherited > 0) inherited_heard_at_ = now;
   // A clock behind a bad path must not pass its poor copy off as the plant's time.
   seniority_ = upstream.reign.seniority - (has_adopted(*estimate_) ? Duration{} : 2 * kSenioritySlack);
 }

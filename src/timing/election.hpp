@@ -102,6 +102,7 @@ class Election {
   LocalTime since_;
   LocalTime had_grandmaster_at_;
   LocalTime leader_heard_at_;
+  LocalTime inherited_heard_at_;  ///< when the leader last said that it carries an inherited error
   LocalTime takeover_ordered_at_;
   LocalTime founding_ordered_at_;
 };
