@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "base/random.hpp"
+#include "base/synced_folder.hpp"
+#include "evidence/scratch.hpp"
 #include "store/etcd.hpp"
 #include "store/local_etcd.hpp"
 #include "store/sqlite.hpp"
@@ -58,6 +60,19 @@ TEST_F(Stores, SqliteKeepsEveryCommitAcrossCheckpointsAndRestarts) {
     const auto store = open_sqlite(file);
     ASSERT_TRUE(await<DiskOpened>(*store).contents == expected);
     for (int n = 0; n < 3; ++n) commit(*store, scene(random, 600, 4000), expected);
+  }
+}
+
+TEST_F(Stores, SqliteLosesNothingInAPowerCutJustAfterAnyCommit) {
+  test::SyncedFolder synced;
+  const auto store = open_sqlite(file);
+  await<DiskOpened>(*store);
+  for (int n = 0; n < 10; ++n) {
+    synced.watch();
+    commit(*store, scene(random, 20, 4000), expected);
+    const evidence::Scratch after;
+    synced.copy_to(after.path());
+    ASSERT_TRUE(await<DiskOpened>(*open_sqlite(after.path() / file.filename())).contents == expected) << n;
   }
 }
 

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/synced_folder.hpp"
 #include "evidence/scratch.hpp"
 #include "platform/disk_log.hpp"
 #include "routing/other_format.hpp"
@@ -45,6 +46,23 @@ TEST_F(RealDisk, ComesBackKeptOlderOrEmpty) {
   EXPECT_EQ(session({}), 2);
   EXPECT_EQ(session({}, show::DiskState::older), 1);
   EXPECT_EQ(session({}, show::DiskState::empty), 0);
+}
+
+TEST_F(RealDisk, APowerCutJustAfterAnyCommitLosesNothing) {
+  test::SyncedFolder synced;
+  FileDisk disk(path);
+  await(disk);
+  for (std::uint8_t version = 1; version <= 40; ++version) {  // enough for the file to be compacted and renamed
+    const Blob value(10'000, version);
+    synced.watch();
+    disk.commit({{"value", value}}, {});
+    ASSERT_TRUE(std::holds_alternative<DiskCommitted>(await(disk)));
+
+    const evidence::Scratch after;
+    synced.copy_to(after.path());
+    FileDisk survivor(after.path() / path.filename());
+    ASSERT_TRUE(std::get<DiskOpened>(await(survivor)).contents["value"] == value) << "lost version " << int{version};
+  }
 }
 
 TEST_F(RealDisk, AWriteTornAtAnyByteLosesOnlyItself) {
