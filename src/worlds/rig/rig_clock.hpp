@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cstdlib>
 #include <ctime>
 
 #include "evidence/true_time.hpp"
@@ -21,19 +22,24 @@ inline HostTime host_now() {
   return {now.tv_sec * 1'000'000'000 + now.tv_nsec};
 }
 
+/// A preloaded library, such as the tests' fake clock, sees only the calls that go through the C library.
+inline const bool kLibraryIsPreloaded = std::getenv("LD_PRELOAD") != nullptr;
+
 /// A signal may end the sleep early.
 [[gnu::always_inline]] inline void sleep_until(HostTime time) {
   const timespec until{time.ns / 1'000'000'000, time.ns % 1'000'000'000};
 #if defined(__x86_64__)
   // Waking in the C library would cost three more cold pages, before a Forecast could ask for them.
-  long call = SYS_clock_nanosleep;
-  asm volatile("xor %%r10d, %%r10d; syscall"
-               : "+a"(call)
-               : "D"(long{CLOCK_MONOTONIC}), "S"(long{TIMER_ABSTIME}), "d"(&until)
-               : "rcx", "r10", "r11", "cc", "memory");
-#else
-  clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr);
+  if (!kLibraryIsPreloaded) {
+    long call = SYS_clock_nanosleep;
+    asm volatile("xor %%r10d, %%r10d; syscall"
+                 : "+a"(call)
+                 : "D"(long{CLOCK_MONOTONIC}), "S"(long{TIMER_ABSTIME}), "d"(&until)
+                 : "rcx", "r10", "r11", "cc", "memory");
+    return;
+  }
 #endif
+  clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr);
 }
 
 /// How far the time that several machines have agreed is ahead of this host's. It moves by under a microsecond at once.
