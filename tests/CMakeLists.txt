@@ -38,6 +38,18 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64 AND NOT CORVANE_SANITIZER)
   set_target_properties(turn_probe PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 endif()
 
+# Puts whole programs on a fake clock, to check their deadlines on any host. blackbox/pace.py runs it.
+add_executable(fake_clock fake_clock/driver.cpp)
+add_library(fake_clock_preload MODULE fake_clock/preload.cpp)
+target_compile_options(fake_clock_preload PRIVATE -fno-exceptions) # JACK cancels threads inside its noexcept calls
+foreach(target fake_clock fake_clock_preload)
+  target_include_directories(${target} PRIVATE .)
+  target_compile_options(${target} PRIVATE -fno-sanitize=all -U_FORTIFY_SOURCE)
+  target_link_options(${target} PRIVATE -fno-sanitize=all)
+  set_target_properties(${target} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}
+                                             LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+endforeach()
+
 # The fuzz targets. Every build replays their corpus, and the instrumented one also makes the fuzzer.
 file(GLOB_RECURSE fuzz_sources CONFIGURE_DEPENDS fuzz/*.cpp)
 list(FILTER fuzz_sources EXCLUDE REGEX "(libfuzzer|_test)\\.cpp$")
