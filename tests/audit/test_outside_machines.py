@@ -1,17 +1,17 @@
 """The outside audit's night on several machines, tried out on one host; and proof that its checker misses no death."""
 import datetime
-import os
 import pathlib
-import signal
 import subprocess
 import sys
-import time
 
 import pytest
 from outside.run import Run
 from outside.sound import judge_sound
 
-pytestmark = [pytest.mark.soak, pytest.mark.realtime]
+sys.path.append(str(pathlib.Path(__file__).parents[1] / "blackbox"))
+from pace import TETHER, open_pace, paces  # noqa: E402
+
+pytestmark = pytest.mark.soak
 
 # a has the controller. c has the crew, so it is left in peace.
 MACHINES = "mtu = 60000\n" + "".join(
@@ -20,54 +20,56 @@ MACHINES = "mtu = 60000\n" + "".join(
 
 
 class Fleet:
-    def __init__(self, night):
-        self.night, self.launchers = night, {}
+    def __init__(self, night, pace):
+        self.night, self.pace, self.launchers = night, pace, {}
         (night / "machines.toml").write_text(MACHINES)
 
     def part(self, part, machine, *words):
         words = [part, "club", 1, self.night, "--seconds", 90, "--latency-ms", 300, "--machine", machine, *words,
                  "--machines", self.night / "machines.toml", "--listen", "127.0.0.1", "--controller", "127.0.0.1"]
-        return subprocess.Popen([sys.executable, "-m", "outside.fleet", *map(str, words)],
+        prefix = () if part == "judge" else self.pace.prefix
+        return subprocess.Popen([*TETHER, *prefix, sys.executable, "-m", "outside.fleet", *map(str, words)],
                                 cwd=pathlib.Path(__file__).parent)
 
     def record(self, deed, machine, detail):
-        now = datetime.datetime.now(datetime.UTC).isoformat(timespec="milliseconds")
+        now = datetime.datetime.fromtimestamp(self.pace.time(), datetime.UTC).isoformat(timespec="milliseconds")
         with open(self.night / "faults.toml", "a") as file:
             file.write(f'[[event]]\nat = {now}\ndo = "{deed}"\nmachine = "{machine}"\n{detail}\n')
 
     def restart(self, machine, disk):
         """While it is away, an impostor asks for its place."""
-        self.record("power-off", machine, f'disk = "{disk}"')
-        self.launchers[machine].kill()
+        with self.pace.held():
+            self.record("power-off", machine, f'disk = "{disk}"')
+            self.launchers[machine].kill()
         impostor = self.part("play", machine, "--impostor")
-        time.sleep(3)
+        self.pace.sleep(3)
         impostor.kill()
         self.launchers[machine] = self.part("play", machine, "--disk", disk)
 
     def pause(self, machine):
-        self.record("pause", machine, 'for = "3s"')
-        launcher = self.launchers[machine].pid
-        os.kill(launcher, signal.SIGSTOP)
-        nodes = subprocess.run(["ps", "-o", "pid=,state=", "--ppid", str(launcher)], capture_output=True, text=True)
-        awake = [int(line.split()[0]) for line in nodes.stdout.splitlines() if "T" not in line]
-        for pid in awake:
-            os.kill(pid, signal.SIGSTOP)
-        time.sleep(3)
-        for pid in (*awake, launcher):
-            os.kill(pid, signal.SIGCONT)
+        with self.pace.held():
+            self.record("pause", machine, 'for = "3s"')
+            self.pace.stop(3, self.launchers[machine].pid)
+
+
+# The fake clock checks the content too. The audit's night has a length of its own, which a patient wait cannot stretch.
+@pytest.fixture(scope="module", params=paces("deadlines", "realtime", group="outside-machines"))
+def pace(request, tmp_path_factory):
+    with open_pace(request.param, tmp_path_factory.mktemp("pace")) as opened:
+        yield opened
 
 
 @pytest.fixture(scope="module")
-def fleet(tmp_path_factory):
-    fleet = Fleet(tmp_path_factory.mktemp("fleet"))
+def fleet(tmp_path_factory, pace):
+    fleet = Fleet(tmp_path_factory.mktemp("fleet"), pace)
     try:
         fleet.launchers.update({name: fleet.part("play", name) for name in "abcd"}, crew=fleet.part("crew", "c"))
         for wait, fault, *words in [(16, fleet.restart, "a", "kept"), (9, fleet.pause, "b"),
                                     (5, fleet.restart, "b", "empty"), (9, fleet.restart, "a", "older")]:
-            time.sleep(wait)
+            pace.sleep(wait)
             fault(*words)
         for process in fleet.launchers.values():
-            process.wait(90)
+            process.wait(pace.timeout(90))
     finally:
         for process in fleet.launchers.values():
             process.kill()

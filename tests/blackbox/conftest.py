@@ -8,6 +8,7 @@ pytest.register_assert_rewrite("product", "patching", "contract", "sound")
 
 from host import HOST  # noqa: E402
 from namespaces import open_hall  # noqa: E402
+from pace import open_pace  # noqa: E402
 from product import CORVANE  # noqa: E402
 
 
@@ -28,7 +29,14 @@ def pytest_terminal_summary(terminalreporter):
 
 
 @pytest.fixture
-def hall(tmp_path):
-    with open_hall(tmp_path) as opened:
+def pace(request, tmp_path):
+    """`content`, unless the test asks for others."""
+    with open_pace(getattr(request, "param", "content"), tmp_path) as opened:
+        yield opened
+
+
+@pytest.fixture
+def hall(tmp_path, pace):
+    with open_hall(tmp_path, pace) as opened:
         opened.add_bridges()
         yield opened

@@ -1,22 +1,19 @@
 """Several "machines" on this host: each is the one command, with its own port, clock and folder."""
 
-import contextlib
 import json
+import os
 import signal
-import socket
 import subprocess
 import time
 
-from live import LATENCY, Plant, eventually
+from live import Plant
+from pace import TETHER
 from product import CLUB, CORVANE, Run, as_file, corvane
 
 
-def free_ports(count):
-    with contextlib.ExitStack() as stack:
-        held = [stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for _ in range(count)]
-        for each in held:
-            each.bind(("127.0.0.1", 0))
-        return [each.getsockname()[1] for each in held]
+def own_loopback_address():
+    """No other test has it, so its ports are free, and stay free while a machine is dead."""
+    return "127." + ".".join(map(str, (os.getpid() + (1 << 23)).to_bytes(3, "big")))
 
 
 class Fleet:
@@ -24,17 +21,17 @@ class Fleet:
 
     NAMES = ("ash", "beech", "cedar")
 
-    def __init__(self, folder, scenario, *options, loss=0.01, show=CLUB):
-        self.show = show
+    def __init__(self, folder, pace, scenario, *options, loss=0.01, show=CLUB):
+        self.show, self.pace = show, pace
         self.folder, self.options, self.launchers, self.outs = folder, options, {}, []
         self.scenario = as_file(scenario, folder / "scenario.toml")
-        self.ports = free_ports(3)
+        self.host, self.ports = own_loopback_address(), [7400, 7401, 7402]
         self.file = as_file(
             f"""
             mtu = 1500
             [[machine]]
             name = {list(self.NAMES)}
-            host = "127.0.0.1"
+            host = "{self.host}"
             port = {self.ports}
             cores = 2
             clock_offset = ["0s", "3h", "-1234567us"]
@@ -60,8 +57,9 @@ class Fleet:
     def start(self, *names, options=()):
         for name in names or self.NAMES:
             self.outs.append(self.folder / f"{name}-{len(self.outs)}")
-            command = [CORVANE, "rehearse", self.show, self.scenario, "--machines", self.file, "--machine", name]
-            command += ["--out", self.outs[-1], "--disks", self.folder / name, *LATENCY, *self.options, *options]
+            command = [*TETHER, *self.pace.prefix, CORVANE, "rehearse", self.show, self.scenario]
+            command += ["--machines", self.file, "--machine", name, "--out", self.outs[-1], "--disks", self.folder / name]
+            command += ["--latency-ms", self.pace.latency_ms, *self.options, *options]
             self.launchers[name] = subprocess.Popen(
                 list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, start_new_session=True
             )
@@ -72,23 +70,29 @@ class Fleet:
     def wait_until(self, seconds):
         """Of rig time."""
         log = self.outs[0] / "evidence" / "machine.json"
-        eventually(log.exists)
-        time.sleep(max(0, json.loads(log.read_text())["began_unix"] / 1e9 + seconds - time.time()))
+        self.pace.wait_for(log.exists, 20)
+        self.pace.sleep(json.loads(log.read_text())["began_unix"] / 1e9 + seconds - self.pace.time())
 
     def record(self, do, name, length=None):
-        now = time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(at := time.time())) + f".{int(at % 1 * 1000):03}Z"
+        now = time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(at := self.pace.time())) + f".{int(at % 1 * 1000):03}Z"
         with self.faults.open("a") as file:
             file.write(f'[[event]]\nat = {now}\ndo = "{do}"\nmachine = "{name}"\n')
             file.write(f'for = "{length}s"\n' if length else "")
 
     def cut_power(self, name):
-        self.record("power-off", name)
-        self.launchers[name].send_signal(signal.SIGKILL)
-        self.launchers.pop(name).communicate()
+        with self.pace.held():
+            self.record("power-off", name)
+            self.launchers[name].send_signal(signal.SIGKILL)
+            self.launchers.pop(name).communicate()
+
+    def pause(self, name, seconds):
+        with self.pace.held():
+            self.record("pause", name, seconds)
+            self.pace.stop(seconds, self.launchers[name].pid)
 
     def finish(self):
         for launcher in self.launchers.values():
-            output, _ = launcher.communicate(timeout=120)
+            output, _ = launcher.communicate(timeout=self.pace.timeout(120))
             assert launcher.returncode == 0, output
 
     def check(self, *options, outs=None):

@@ -1,9 +1,9 @@
 """A native plant with a guest's machine beside it, and the sound that they pass to each other."""
 
 import json
-import time
 
 from product import CORVANE, as_file
+from sound import await_playout, read_sound
 
 # Addresses follow the order of the nodes, after the two switches.
 HOSTS = {"gm": 3, "control": 4, "box": 5, "amp": 6}
@@ -33,8 +33,8 @@ def sdp_by_hand(media, rtpmap, *groups, more=""):
 
 class Plant:
     def __init__(self, hall, stream=MUSIC):
-        self.hall, self.folder, self.began = hall, hall.folder, time.time()
-        self.show = as_file(GEAR + f'stream = [{{ from = "box", {stream} }}]', hall.folder / "show.toml")
+        self.hall, self.folder, self.pace = hall, hall.folder, hall.pace
+        self.show = as_file(self.pace.show(GEAR) + f'stream = [{{ from = "box", {stream} }}]', hall.folder / "show.toml")
         self.machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
         self.guest = self.add_guest("guest", 99)
 
@@ -49,6 +49,7 @@ class Plant:
         self.controller = self.machines["control"].start_node("controller", self.show, *store)
         self.box = self.machines["box"].start_node("device", self.show)
         self.start_amp()
+        self.controller.await_that(lambda: self.ask("route", "list").returncode == 0)
 
     def start_amp(self):
         keeping = ("--listen", self.folder, "--disk", self.folder / "amp.disk")
@@ -59,23 +60,23 @@ class Plant:
         return self.machines["control"].run(CORVANE, *command, "--controller", API)
 
     def patch(self, *arguments, outcome="unprotected"):
-        done = self.ask("route", "add", *arguments, "--wait", "30", "--json")
+        done = self.ask("route", "add", *arguments, "--wait", self.pace.limit(30), "--json")
         assert json.loads(done.stdout).get("outcome") == outcome, done.stdout + done.stderr
 
     def save_sdp(self, stream, *options):
         return as_file(self.ask("stream", "sdp", stream, *options).stdout, self.folder / f"{stream}{''.join(options)}.sdp")
 
     def await_streams(self, ready):
-        deadline = time.monotonic() + 30
-        while not ready(listed := json.loads(self.ask("stream", "list", "--json").stdout)):
-            assert time.monotonic() < deadline, listed
-            time.sleep(0.1)
-        return listed
+        def listing():
+            return json.loads(self.ask("stream", "list", "--json").stdout)
+
+        return self.pace.wait_for(lambda: ready(listed := listing()) and listed, 30, listing)
 
     def heard(self):
-        """Stops the amplifier, and returns its WAV."""
+        """Stops the amplifier, and returns its sound."""
+        await_playout(self.pace, self.folder / "amp.wav")
         self.amp.interrupt()
-        return self.folder / "amp.wav"
+        return read_sound(self.folder / "amp.wav")
 
     def shown(self, display):
         return [file.read_bytes() for file in sorted((self.folder / "amp").glob(f"display{display}-*.uyvp"))]

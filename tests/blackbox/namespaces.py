@@ -3,41 +3,46 @@
 import contextlib
 import signal
 import subprocess
-import time
 
 import pytest
+from pace import CONTENT, TETHER
 from product import CORVANE, Run
 
 LEGS = ("red", "blue")
 UNSHARE = ("unshare", "--user", "--map-root-user", "--net")
 
-# Whatever becomes of the test, nothing that it started outlives it.
-TETHER = ("setpriv", "--pdeathsig", "KILL")
-
 
 class Program:
     """Runs in the background, with all that it prints kept in a file."""
 
-    def __init__(self, command, log):
-        self.log = log
+    def __init__(self, command, log, pace):
+        self.log, self.pace = log, pace
         with log.open("w") as output:
             self.process = subprocess.Popen(command, stdout=output, stderr=subprocess.STDOUT)
 
+    def await_that(self, holds, seconds=30):
+        def holds_while_running():
+            ended = self.process.poll() is not None
+            assert (answer := holds()) or not ended, self.log.read_text()
+            return answer
+
+        return self.pace.wait_for(holds_while_running, seconds, self.log.read_text)
+
     def await_line(self, text, times=1, seconds=30):
-        deadline = time.monotonic() + seconds
-        while self.log.read_text().count(text) < times:
-            assert self.process.poll() is None and time.monotonic() < deadline, f"no {text!r}:\n{self.log.read_text()}"
-            time.sleep(0.05)
+        self.await_that(lambda: self.log.read_text().count(text) >= times, seconds)
+
+    def wait(self, seconds=30):
+        return self.process.wait(timeout=self.pace.timeout(seconds))
 
     def interrupt(self):
         self.process.send_signal(signal.SIGINT)
-        assert self.process.wait(timeout=30) == 0, self.log.read_text()
+        assert self.wait() == 0, self.log.read_text()
 
     def end_the_night(self, out):
         """For `corvane up --out`: no promise may have broken."""
         self.process.send_signal(signal.SIGINT)
-        run = Run(out, self.process.wait(timeout=30), self.log.read_text(), "")
-        run.assert_holds()
+        run = Run(out, self.wait(), self.log.read_text(), "")
+        self.pace.assert_holds(run)
         return run
 
 
@@ -53,16 +58,19 @@ class Machine:
         self.ip("link set lo up")
 
     def run(self, *command, **options):
-        return subprocess.run([*self.enter, *map(str, command)], capture_output=True, text=True, timeout=60, **options)
+        command = [*self.enter, *self.hall.pace.prefix, *map(str, command)]
+        return subprocess.run(command, capture_output=True, text=True, timeout=self.hall.pace.timeout(60), **options)
 
     def ip(self, *lines):
         done = self.run("ip", "-batch", "-", input="\n".join(lines))
         assert done.returncode == 0, done.stderr
 
-    def start(self, *command):
+    def start(self, *command, keeps_time=True):
+        """A program that never sleeps must not keep time, since the fake clock would wait for it for ever."""
         self.hall.programs += 1
         log = self.hall.folder / f"{self.name}-{self.hall.programs}.log"
-        program = Program([*self.enter, *map(str, command)], log)
+        prefix = self.hall.pace.prefix if keeps_time else ()
+        program = Program([*self.enter, *prefix, *map(str, command)], log, self.hall.pace)
         self.hall.cleanup.callback(lambda: (program.process.kill(), program.process.wait()))
         return program
 
@@ -74,8 +82,8 @@ class Machine:
 class Hall(Machine):
     """The namespace that holds the near end of every machine's cables, each named MACHINE-LEG."""
 
-    def __init__(self, folder, cleanup, own_mounts):
-        self.folder, self.cleanup, self.programs = folder, cleanup, 0
+    def __init__(self, folder, cleanup, pace, own_mounts):
+        self.folder, self.cleanup, self.pace, self.programs = folder, cleanup, pace, 0
         self.bridged = False
         mounts = ("--mount",) if own_mounts else ()
         self.spaces = ("--user", "--net", *mounts)
@@ -106,9 +114,9 @@ class Hall(Machine):
 
 
 @contextlib.contextmanager
-def open_hall(folder, own_mounts=False):
+def open_hall(folder, pace=CONTENT, own_mounts=False):
     probe = subprocess.run([*UNSHARE, "ip", "link", "add", "type", "veth"], capture_output=True, text=True)
     if probe.returncode != 0:
         pytest.skip(f"this machine gives no network namespaces: {probe.stderr.strip()}")
     with contextlib.ExitStack() as cleanup:
-        yield Hall(folder, cleanup, own_mounts)
+        yield Hall(folder, cleanup, pace, own_mounts)

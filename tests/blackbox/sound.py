@@ -4,13 +4,9 @@ import time
 import wave
 
 import numpy as np
-from host import HOST, LATENCY_MS
 
 RATE = 48_000
 TAI_AHEAD_S = 37
-
-# A stream's WAV loops as if from the show's `start`, which by default is 2027-01-15T08:00:00 TAI.
-LOOP_BEGAN_UNIX_S = 1_800_000_000 - TAI_AHEAD_S
 
 
 def read_sound(file):
@@ -28,57 +24,38 @@ def write_noise(file, channels=2, width=3, frames=48_013):
     return np.pad(noise, ((0, 0), (0, 0), (3 - width, 0)))
 
 
-def firing_times(listened):
-    """The Unix time of each frame in a native device's WAV."""
-    frames, crystal_ns = np.loadtxt(listened.with_suffix(".csv"), delimiter=",", skiprows=1).T
-    unix_ahead = time.time() - time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
-    return np.interp(np.arange(frames[-1] + 48), frames, crystal_ns) / 1e9 + unix_ahead
+def read_so_far(file):
+    """Like read_sound(), for a WAV that is still being written, and whose header does not yet give its length."""
+    header, _, rest = file.read_bytes().partition(b"data") if file.exists() else (b"", b"", b"")
+    channels = int.from_bytes(header[22:24], "little") or 1
+    return np.frombuffer(rest[4:], np.uint8, len(rest[4:]) // (3 * channels) * 3 * channels).reshape(-1, channels, 3)
 
 
-def _from_first_sound(heard):
-    heard = heard.reshape(len(heard), -1)
-    return heard[heard.any(axis=1).argmax() :]
+def from_first_sound(heard):
+    sounds = heard.any(axis=(1, 2))
+    return heard[sounds.argmax() :] if sounds.any() else heard[:0]
 
 
-def _differences(heard, noise):
-    """From the loop, entered where `heard` begins, and that place."""
-    noise = noise.reshape(len(noise), -1)
-    place = (noise == heard[0]).all(axis=1).argmax()
-    return (heard != noise[(place + np.arange(len(heard))) % len(noise)]).any(axis=1), place
+def await_sound(pace, listened, seconds=0, channels=slice(None)):
+    """A content test waits until a device has played for this long. The others rely on their script's timing."""
+    pace.settle(0, lambda: len(from_first_sound(read_so_far(listened)[:, channels])) > seconds * RATE)
 
 
-def assert_played_unbroken(listened, noise, seconds, channels=slice(None)):
-    """From its first sound to its very end, a device's WAV is `noise` on a loop. host.py has the one excuse for silence."""
-    heard = _from_first_sound(read_sound(listened)[:, channels])
+def await_playout(pace, listened):
+    """A content test waits until the device has played all that was sent before this call."""
+    # The WAV is written up to 250 ms after it plays.
+    frames = len(read_so_far(listened)) + (pace.latency_ms + 250) * RATE // 1000
+    pace.settle(0, lambda: len(read_so_far(listened)) >= frames)
+
+
+def assert_unbroken(heard, noise, seconds):
+    """From its first sound to its very end, it is `noise` on a loop."""
+    heard = from_first_sound(heard)
     assert len(heard) >= seconds * RATE
-    wrong, _ = _differences(heard, noise)
-    if wrong.any():
-        deadlines = firing_times(listened)[-len(heard) :][wrong]
-        complaint = f"{wrong.sum()} samples differ, from {wrong.argmax() / RATE:.3f} s on; {HOST.testimony(deadlines)}"
-        assert not heard[wrong].any() and HOST.hopeless_at(deadlines).all(), complaint
-        HOST.blame(f"{wrong.sum()} samples at {listened.stem}")
-
-
-def assert_recorded_unbroken(heard, noise, seconds, began):
-    """The same for a peer's recording of our stream, made since the Unix time `began`, which skips what was not sent."""
-    heard = _from_first_sound(heard)
-    length = len(heard)
-    wrong, place = _differences(heard, noise)
-    # A place in the loop tells the time of its capture, but not the lap. One first lap must explain every skip.
-    first, last = (int((unix - LOOP_BEGAN_UNIX_S) * RATE // len(noise)) for unix in (began, time.time()))
-    laps = [LOOP_BEGAN_UNIX_S + lap * len(noise) / RATE for lap in range(first - 1, last + 1)]
-    while wrong.any():
-        heard, left_off = heard[wrong.argmax() :], place + wrong.argmax()
-        complaint = f"it breaks off {len(heard) / RATE:.3f} s before its end"
-        wrong, resumed = _differences(heard, noise)
-        assert not wrong[0], complaint
-        place = left_off + (resumed - left_off) % len(noise)
-        skipped = np.arange(left_off, place)
-        laps = [lap for lap in laps if HOST.hopeless_at(lap + skipped / RATE + LATENCY_MS / 1000).all()]
-        assert laps, complaint
-        HOST.blame(f"{len(skipped)} samples that were never sent")
-        length += len(skipped)
-    assert length >= seconds * RATE
+    heard, noise = heard.reshape(len(heard), -1), noise.reshape(len(noise), -1)
+    start = (noise == heard[0]).all(axis=1).argmax()
+    wrong = (heard != noise[(start + np.arange(len(heard))) % len(noise)]).any(axis=1)
+    assert not wrong.any(), f"{wrong.sum()} samples differ, from {wrong.argmax() / RATE:.3f} s on"
 
 
 def _split_mix(states):

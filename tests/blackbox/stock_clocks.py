@@ -1,7 +1,6 @@
 """Other people's PTP daemons, run so that they cannot touch the machine's clock."""
 
 import re
-import time
 
 # Each is also told to adjust nothing, and its namespace has no say over the clock either.
 POWERLESS = ("setpriv", "--bounding-set=-sys_time", "--inh-caps=-sys_time")
@@ -15,6 +14,8 @@ PROFILES = {
 
 def start_ptp4l(machine, profile, **settings):
     settings = {**PROFILES[profile], "summary_interval": -7, "freq_est_interval": 0, "tx_timestamp_timeout": 100, **settings}
+    if not machine.hall.pace.strict:  # A stall must not pass for a faulty card.
+        settings |= {"tx_timestamp_timeout": 10_000, "fault_reset_interval": "ASAP"}
     settings |= {"free_running": 1, "time_stamping": "software", "uds_address": machine.name}
     file = machine.hall.folder / f"{machine.name}.cfg"
     file.write_text("[global]\n" + "".join(f"{key} {value}\n" for key, value in settings.items()))
@@ -59,7 +60,4 @@ def ptpd_offsets(ptpd):
 
 
 def await_that(holds, *programs, seconds=30):
-    deadline = time.monotonic() + seconds
-    while not holds():
-        assert time.monotonic() < deadline, "\n".join(program.log.read_text()[-2000:] for program in programs)
-        time.sleep(0.1)
+    programs[0].pace.wait_for(holds, seconds, lambda: "\n".join(program.log.read_text()[-2000:] for program in programs))

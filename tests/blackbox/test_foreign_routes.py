@@ -3,12 +3,12 @@
 import json
 import re
 import sys
-import time
 
 import pytest
 from forgery import Forgery
 from guests import API, GEAR, sdp_by_hand
 from namespaces import open_hall
+from pace import open_pace, paces
 from product import CORVANE, as_file, corvane, rehearse
 
 SHOW = GEAR + """
@@ -25,12 +25,12 @@ PICTURES = "a=fmtp:96 sampling=YCbCr-4:2:2; width=64; height=36; depth=8; exactf
 
 # It leaves out ten packets in each thousand, from both legs.
 SPEAK = """
-import socket, struct, time
+import itertools, socket, struct, time
 mouth, began = socket.socket(2, 2), time.monotonic()
-for n in range(60_000):
+for n in itertools.count():
     time.sleep(max(0, began + n / 1000 - time.monotonic()))
     for group in ("239.69.0.1", "239.2.69.1") if n % 1000 < 990 else ():
-        mouth.sendto(struct.pack("!BBHII", 128, 96, n, 48 * n, 1) + bytes(192), (group, 5004))
+        mouth.sendto(struct.pack("!BBHII", 128, 96, n % 65_536, 48 * n, 1) + bytes(192), (group, 5004))
 """
 
 
@@ -38,12 +38,12 @@ def foreign_route(name, sdp):
     return f'[[route]]\nstream = "{name}"\nto = "amp"\nsdp = """\n{sdp}"""\n'
 
 
-@pytest.fixture(scope="module")
-def night(tmp_path_factory):
+@pytest.fixture(scope="module", params=paces(group="foreign-routes"))
+def night(request, tmp_path_factory):
     """A rig whose crew patches four foreign streams, of which one is really sent. Returns the run, and its export."""
     folder = tmp_path_factory.mktemp("night")
-    with open_hall(folder) as hall:
-        plant = hall.start(CORVANE, "up", as_file(SHOW, folder / "show.toml"), "--out", folder / "out", "--api", API)
+    with open_pace(request.param, folder) as pace, open_hall(folder, pace) as hall:
+        plant = hall.start(CORVANE, "up", as_file(pace.show(SHOW), folder / "show.toml"), "--out", folder / "out", "--api", API)
         plant.await_line("is up")
         guest = hall.add_machine("guest", 99)
         guest.ip("route add 224.0.0.0/4 dev red", "route add 239.2.0.0/16 dev blue")
@@ -55,25 +55,25 @@ def night(tmp_path_factory):
         def patch(verb, name, output, sdp, *more):
             return route(verb, name, output, "--sdp", as_file(sdp, folder / "guest.sdp"), *more)
 
-        for done in (patch("add", "dj", "amp:3", TWINS, "--delay", "480", "--wait", "30"), patch("swap", "dj", "amp:1", TWINS)):
+        wait = () if pace.strict else ("--wait", pace.limit(30))
+        added = patch("add", "dj", "amp:3", TWINS, "--delay", "480", "--wait", pace.limit(30))
+        for done in (added, patch("swap", "dj", "amp:1", TWINS, *wait)):
             assert done.returncode == 0, done.stdout + done.stderr
         patch("add", "absent", "amp:5", sdp_by_hand("audio", "L24/48000/1", "239.69.0.2", more=ON_OUR_CLOCK), "--wait", "0")
         patch("add", "film", "amp:8", sdp_by_hand("video", "raw/90000", "239.69.0.3", more=PICTURES), "--wait", "0")
-        time.sleep(3)
-        assert route("swap", "music", "amp:1").returncode == 0
+        pace.sleep(3)
+        assert route("swap", "music", "amp:1", *wait).returncode == 0
         exported, listed = route("export").stdout, json.loads(route("list", "--json").stdout)["routes"]
-        time.sleep(1)
+        pace.sleep(0.9 + pace.latency_ms / 1000)
         return plant.end_the_night(folder / "out"), exported, listed
 
 
-@pytest.mark.realtime
 def test_a_run_with_foreign_streams_holds_and_their_gaps_are_all_reported(night):
     run = night[0]
-    run.assert_holds("play", "gaps", "ack")
-    assert run.report["gaps_true"] == run.report["gaps_reported"] > 0 == run.own_gaps
+    assert all(run.report["promises"][name] == "held" for name in ("play", "gaps", "ack")), run.stdout
+    assert run.report["gaps_true"] == run.report["gaps_reported"] > 0 == run.report["avoidable_gaps"]
 
 
-@pytest.mark.realtime
 @pytest.mark.parametrize("promise", ["gaps", "play"])
 def test_a_foreign_gap_that_is_kept_quiet_or_a_foreign_block_that_fires_late_is_caught(night, tmp_path, promise):
     forgery = Forgery(night[0], tmp_path)
@@ -84,7 +84,6 @@ def test_a_foreign_gap_that_is_kept_quiet_or_a_foreign_block_that_fires_late_is_
     assert forgery.check().report["promises"][promise] == "broken"
 
 
-@pytest.mark.realtime
 def test_an_exported_show_has_the_very_same_foreign_routes(night, tmp_path):
     run, exported, listed = night
     assert [route["stream"] for route in listed] == ["music", "dj", "absent", "film"]

@@ -1,17 +1,19 @@
-"""Sound and pictures to and from Debian's ffmpeg and GStreamer, over two snooping Linux bridges."""
+"""Sound and pictures to and from Debian's ffmpeg and GStreamer, over two snooping Linux bridges.
+
+A peer's socket holds under half a second of 64 channels, and a sender with a clock of its own may not run over 200 ms
+ahead of where it was first heard. So on the real clock no latency keeps a stall from most of these tests.
+"""
 
 import json
 import subprocess
 import sys
-import time
 
 import numpy as np
 import pytest
 from guests import API, Plant, sdp_by_hand
+from pace import at_every_pace, at_real_limits
 from product import as_file
-from sound import assert_played_unbroken, assert_recorded_unbroken, read_sound, write_noise
-
-pytestmark = pytest.mark.realtime
+from sound import assert_unbroken, write_noise
 
 FFMPEG = ("ffmpeg", "-nostdin", "-loglevel", "warning", "-y")
 FROM_SDP = ("-protocol_whitelist", "file,udp,rtp", "-buffer_size", "4000000", "-i")
@@ -33,14 +35,11 @@ def plugins_are_scanned():
 
 
 def await_end(program):
-    assert program.process.wait(timeout=60) == 0, program.log.read_text()
+    assert program.wait(60) == 0, program.log.read_text()
 
 
-def await_sdp(file):
-    deadline = time.monotonic() + 30
-    while not (file.exists() and "a=rtpmap" in file.read_text()):
-        assert time.monotonic() < deadline, "ffmpeg wrote no SDP"
-        time.sleep(0.1)
+def await_sdp(pace, file):
+    pace.wait_for(lambda: file.exists() and "a=rtpmap" in file.read_text(), 30, lambda: "ffmpeg wrote no SDP")
     return file
 
 
@@ -56,10 +55,7 @@ def start_gstreamer(plant, sdp, depayloader, file):
 
 
 def await_recording(program, file, size):
-    deadline = time.monotonic() + 60
-    while not (file.exists() and file.stat().st_size >= size):
-        assert program.process.poll() is None and time.monotonic() < deadline, program.log.read_text()
-        time.sleep(0.1)
+    program.await_that(lambda: file.exists() and file.stat().st_size >= size, 60)
     return np.fromfile(file, np.uint8, size)
 
 
@@ -70,6 +66,7 @@ def pack(planar):
     return groups.astype(">u8").view(np.uint8).reshape(-1, 8)[:, 3:].tobytes()
 
 
+@at_real_limits
 @narrow_and_wide
 def test_ffmpeg_plays_our_audio_bit_exact_from_our_sdp_and_finds_it_by_sap(hall, channels):
     noise = write_noise(hall.folder / "music.wav", channels)
@@ -86,9 +83,10 @@ def test_ffmpeg_plays_our_audio_bit_exact_from_our_sdp_and_finds_it_by_sap(hall,
     for name, program in recorders.items():
         await_end(program)
         recorded = np.fromfile(hall.folder / name, np.uint8).reshape(-1, channels, 3)
-        assert_recorded_unbroken(recorded, noise, seconds=1.99, began=plant.began)
+        assert_unbroken(recorded, noise, seconds=1.99)
 
 
+@at_real_limits
 @narrow_and_wide
 def test_gstreamer_plays_our_audio_bit_exact_from_our_sdp_also_when_it_loses_red(hall, channels):
     noise = write_noise(hall.folder / "music.wav", channels)
@@ -99,9 +97,10 @@ def test_gstreamer_plays_our_audio_bit_exact_from_our_sdp_also_when_it_loses_red
     await_recording(program, file, second)
     hall.ip("link set dev gstreamer-red down")
     big_endian = await_recording(program, file, 3 * second)
-    assert_recorded_unbroken(big_endian.reshape(-1, channels, 3)[..., ::-1], noise, seconds=3, began=plant.began)
+    assert_unbroken(big_endian.reshape(-1, channels, 3)[..., ::-1], noise, seconds=3)
 
 
+@at_real_limits
 def test_we_play_ffmpegs_and_gstreamers_audio_bit_exact_and_the_routes_outlive_a_power_cut(hall):
     write_noise(hall.folder / "music.wav")
     deep = write_noise(hall.folder / "24.wav", frames=40 * 48_000)
@@ -128,9 +127,9 @@ def test_we_play_ffmpegs_and_gstreamers_audio_bit_exact_and_the_routes_outlive_a
     plant.await_streams(lambda listed: any(stream["name"] == "dj" for stream in listed["streams"]))
     plant.patch("twins", "amp:5", "--sdp", twins, outcome="acknowledged")
     plant.patch("lone", "amp:7", "--sdp", lone)
-    plant.patch("laptop", "amp:1", "--sdp", await_sdp(written))
+    plant.patch("laptop", "amp:1", "--sdp", await_sdp(hall.pace, written))
     plant.patch("dj", "amp:3", "--sap")
-    time.sleep(3)
+    hall.pace.sleep(3)
     routes = json.loads(plant.ask("route", "list", "--json").stdout)["routes"]
     assert [route["standing"] for route in routes] == ["unprotected", "unprotected", "acknowledged", "unprotected"]
     assert all("has its own clock" in route["reason"] for route in routes)
@@ -138,13 +137,13 @@ def test_we_play_ffmpegs_and_gstreamers_audio_bit_exact_and_the_routes_outlive_a
     def assert_all_were_heard(seconds):
         heard = plant.heard()
         for pair, noise in enumerate((deep, shallow, deep, shallow)):
-            assert_played_unbroken(heard, noise, seconds, channels=slice(2 * pair, 2 * pair + 2))
+            assert_unbroken(heard[:, 2 * pair : 2 * pair + 2], noise, seconds)
 
     assert_all_were_heard(seconds=2.5)
     plant.controller.process.kill()
     plant.start_amp()
     plant.amp.await_line("plays a foreign stream", times=4)
-    time.sleep(1.5)
+    hall.pace.sleep(1.5)
     assert_all_were_heard(seconds=1)
 
 
@@ -155,11 +154,9 @@ ear, mouth = socket.socket(2, 2), socket.socket(2, 2)
 ear.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
 ear.bind(("239.1.0.1", 5004))
 ear.setsockopt(0, socket.IP_ADD_MEMBERSHIP, socket.inet_aton("239.1.0.1") + bytes(4))
-held, previous = b"", 0
+held = b""
 while packet := ear.recv(1500):
-    first = int.from_bytes(packet[4:8], "big")
-    held, previous = held if first == (previous + 48) % 2**32 else b"", first
-    stamp = first - len(held) // 4 + 4_000_000_007
+    stamp = int.from_bytes(packet[4:8], "big") - len(held) // 4 + 4_000_000_007
     held += b"".join(packet[at : at + 2] for at in range(12, len(packet), 3))
     if len(held) >= 4 * 77:
         mouth.sendto(struct.pack("!BBHII", 128, 96, 0, stamp % 2**32, 1) + held[: 4 * 77], ("239.69.0.1", 6000))
@@ -169,6 +166,7 @@ while packet := ear.recv(1500):
 FETCH = "import sys, urllib.request; print(urllib.request.urlopen(sys.argv[1]).read().decode())"
 
 
+@at_every_pace
 def test_a_foreign_stream_on_our_clock_plays_on_the_very_sample_that_ours_does(hall):
     noise = write_noise(hall.folder / "music.wav", width=2)
     plant = Plant(hall)
@@ -178,18 +176,18 @@ def test_a_foreign_stream_on_our_clock_plays_on_the_very_sample_that_ours_does(h
     sdp = sdp_by_hand("audio", "L16/48000/2", "239.69.0.1", more=more + "a=mediaclk:direct=4000000007\n")
     plant.patch("music", "amp:1", outcome="acknowledged")
     plant.patch("relayed", "amp:3", "--sdp", as_file(sdp.replace("5004", "6000"), hall.folder / "relay.sdp"))
-    time.sleep(2.5)
+    hall.pace.sleep(2.5)
     for path, text in [("/metrics", "a foreign stream"), ("/api/v1/devices/amp", "relayed has only one leg")]:
-        assert text in plant.machines["control"].run(sys.executable, "-c", FETCH, f"http://{API}{path}").stdout
+        fetch = (sys.executable, "-c", FETCH, f"http://{API}{path}")
+        hall.pace.wait_for(lambda: text in plant.machines["control"].run(*fetch).stdout, 0, lambda: text)
 
     heard = plant.heard()
     for pair in (slice(0, 2), slice(2, 4)):
-        assert_played_unbroken(heard, noise, seconds=2, channels=pair)
-    ours, relayed = np.split(read_sound(heard)[-96_000:, :4], 2, axis=1)
-    both_sound = ours.any(axis=(1, 2)) & relayed.any(axis=(1, 2))
-    assert both_sound.any() and (ours == relayed)[both_sound].all()
+        assert_unbroken(heard[:, pair], noise, seconds=2)
+    assert (heard[-96_000:, 2:4] == heard[-96_000:, 0:2]).all()
 
 
+@at_real_limits
 def test_ffmpeg_and_gstreamer_show_the_same_pixels_as_our_own_display(hall):
     plant = Plant(hall, f'name = "view", picture = "{WIDTH}x{HEIGHT}", rate = 25')
     plant.start()
@@ -200,7 +198,7 @@ def test_ffmpeg_and_gstreamer_show_the_same_pixels_as_our_own_display(hall):
     file = hall.folder / "gst"
     shown = await_recording(start_gstreamer(plant, sdp, "rtpvrawdepay", file), file, 75 * PICTURE_BYTES)
     await_end(ffmpeg)
-    time.sleep(0.5)
+    hall.pace.sleep(0.5)
     plant.amp.interrupt()
 
     # Every picture differs, and our display keeps one in 25. The first that a peer joins may be only part of one.
@@ -215,6 +213,7 @@ def test_ffmpeg_and_gstreamer_show_the_same_pixels_as_our_own_display(hall):
     assert len(overlap) >= 25 and overlap == late[: len(overlap)], "and so are the pictures in between"
 
 
+@at_real_limits
 def test_we_show_the_same_pixels_as_ffmpeg_and_gstreamer_send(hall):
     write_noise(hall.folder / "music.wav")
     planar = np.random.default_rng().integers(4, 1020, (7, 2 * WIDTH * HEIGHT), dtype="<u2")
@@ -238,11 +237,11 @@ def test_we_show_the_same_pixels_as_ffmpeg_and_gstreamer_send(hall):
     by_hand = as_file(sdp_by_hand("video", "raw/90000", "239.69.1.3", more=fmtp), hall.folder / "gst.sdp")
     plant.patch("gst", "amp:3", "--sdp", by_hand)
     for display, file in enumerate(("planar", "uyvy"), 1):
-        written = await_sdp(hall.folder / f"{file}.sdp")
+        written = await_sdp(hall.pace, hall.folder / f"{file}.sdp")
         # This ffmpeg does not say its frame rate.
         written.write_text(written.read_text() + "a=framerate:25\n")
         plant.patch(file, f"amp:{display}", "--sdp", written)
-    time.sleep(4.5)
+    hall.pace.sleep(4.5)
     plant.amp.interrupt()
 
     for display, bits in ((1, 10), (2, 8), (3, 10)):
@@ -259,6 +258,7 @@ for packet in [os.urandom(random.randrange(99)) for _ in range(200)] + [good.rep
 """
 
 
+@at_every_pace
 def test_a_bad_sdp_or_sap_gets_a_clear_error_and_changes_nothing(hall):
     noise = write_noise(hall.folder / "music.wav")
     plant = Plant(hall)
@@ -285,5 +285,5 @@ def test_a_bad_sdp_or_sap_gets_a_clear_error_and_changes_nothing(hall):
     }
     assert "239.1.0.1" in plant.ask("stream", "sdp", "music").stdout
     assert plant.ask("log").stdout == before
-    time.sleep(1)
-    assert_played_unbroken(plant.heard(), noise, seconds=1, channels=slice(2))
+    hall.pace.sleep(1)
+    assert_unbroken(plant.heard()[:, :2], noise, seconds=1)

@@ -1,16 +1,13 @@
 """Sound in and out through JACK's dummy backend, whose periods keep to the machine's clock."""
 
-import contextlib
 import re
-import threading
-import time
 
 import numpy as np
 import pytest
-from host import HOST, LONGEST_STOP_TO_SURVIVE_MS
 from namespaces import open_hall
+from pace import at_real_limits
 from product import CORVANE, as_file
-from sound import RATE, firing_times, read_sound
+from sound import RATE, read_so_far, read_sound
 
 SHOW = """
 name = "Sound cards"
@@ -33,9 +30,9 @@ LEVEL = 0.2
 
 
 @pytest.fixture
-def hall(tmp_path, monkeypatch):
+def hall(tmp_path, pace, monkeypatch):
     monkeypatch.setenv("JACK_NO_START_SERVER", "1")
-    with open_hall(tmp_path, own_mounts=True) as opened:
+    with open_hall(tmp_path, pace, own_mounts=True) as opened:
         # JACK keeps its servers here. So the test meets no other, and leaves nothing behind.
         if (mounted := opened.run("mount", "-t", "tmpfs", "jack", "/dev/shm")).returncode != 0:
             pytest.skip(f"this machine gives no private /dev/shm: {mounted.stderr.strip()}")
@@ -45,114 +42,108 @@ def hall(tmp_path, monkeypatch):
 
 @pytest.fixture
 def jackd(hall):
-    server = hall.start("jackd", "--sync", "--timeout", "2000", "-d", "dummy", "--rate", RATE, "--period", "2048")
-    assert hall.run("jack_wait", "--wait", "--timeout", "20").returncode == 0, server.log.read_text()
+    timeout_ms = hall.pace.timeout(2) * 1000
+    server = hall.start("jackd", "--sync", "--timeout", timeout_ms, "-d", "dummy", "--rate", RATE, "--period", "2048")
+    assert hall.run("jack_wait", "--wait", "--timeout", hall.pace.timeout(20)).returncode == 0, server.log.read_text()
     return server
 
 
-@contextlib.contextmanager
-def dating(program, text):
-    """Yields a list that grows by the Unix time at which `program` prints each such line."""
-    times, over = [], threading.Event()
-
-    def follow():
-        while not over.wait(0.05):
-            times.extend([time.time()] * (program.log.read_text().count(text) - len(times)))
-
-    threading.Thread(target=follow, daemon=True).start()
-    try:
-        yield times
-    finally:
-        over.set()
+def levels(sound):
+    """A row for each channel."""
+    return (np.pad(sound, ((0, 0), (0, 0), (1, 0))).view("<i4")[..., 0] / 2**31).T
 
 
-def read_channels(file):
-    return (np.pad(read_sound(file), ((0, 0), (0, 0), (1, 0))).view("<i4")[..., 0] / 2**31).T
-
-
-def worst_click(pieces, pitch):
+def worst_click(tone, pitch):
     """The furthest that a sample is from where the two before it point. A dropped sample gives up to 0.006 at 240 Hz."""
-    return max(np.abs(tone[2:] - 2 * np.cos(2 * np.pi * pitch / RATE) * tone[1:-1] + tone[:-2]).max() for tone in pieces)
+    return np.abs(tone[2:] - 2 * np.cos(2 * np.pi * pitch / RATE) * tone[1:-1] + tone[:-2]).max()
 
 
-def sharpness_ppm(pieces, pitch):
-    """One slope through the phase of them all."""
-    seconds, phases = [], []
-    for tone in pieces:
-        tenths = (tone * np.exp(-2j * np.pi * pitch / RATE * np.arange(len(tone)))).reshape(-1, TENTH).sum(axis=1)
-        seconds.extend((np.arange(len(tenths)) - (len(tenths) - 1) / 2) / 10)
-        phases.extend(np.unwrap(np.angle(tenths)))
-    return np.polyfit(seconds, phases, 1)[0] / (2 * np.pi * pitch) * 1e6
+def sharpness_ppm(tone, pitch):
+    tenths = (tone * np.exp(-2j * np.pi * pitch / RATE * np.arange(len(tone)))).reshape(-1, TENTH).sum(axis=1)
+    return np.polyfit(np.arange(len(tenths)) / 10, np.unwrap(np.angle(tenths)), 1)[0] / (2 * np.pi * pitch) * 1e6
 
 
-def stalls_of_the_card(xruns, since):
-    """The Unix times at which the machine stopped the dummy card, whose time, unlike a real one's, then stands still.
-
-    An xrun takes its core for a period of 43 ms, most of which the witness must have seen. Without one, it takes 75.
-    """
-    now = time.time()
-    lost = np.minimum(HOST.withheld_ms(since, now).max(axis=0), HOST.most_cores_lost_ms(since, now, crawls=True))
-    times = since + np.arange(len(lost)) / 1000
-    at_an_xrun = (np.abs(times[:, None] - np.array(xruns)) < 0.25).any(axis=1)
-    return times[lost > np.where(at_an_xrun, 32, LONGEST_STOP_TO_SURVIVE_MS)]
+def is_clean(tone, pitch):
+    return tone.std() == pytest.approx(LEVEL / np.sqrt(2), rel=0.01) and worst_click(tone, pitch) < 1e-4
 
 
-def between(stalls, tone, began):
-    """The pieces of a tone that no stall touched. A device has half a second to get back into step."""
-    tenths = began + np.arange(len(tone) // TENTH) / 10
-    touched = np.array([((stalls - 0.4 < at) & (at < stalls + 0.5)).any() for at in tenths])
-    cuts = np.flatnonzero(np.diff(touched)) + 1
-    assert touched.mean() < 0.4, "this machine stops too often to be judged"
-    return np.split(tone, cuts * TENTH)[int(touched[0]) :: 2]
-
-
-@pytest.mark.realtime
-def test_a_tone_passes_from_jack_over_red_and_blue_to_jack_without_a_click(hall, jackd):
-    show = as_file(SHOW, hall.folder / "show.toml")
+def start_tone(hall):
+    """From JACK into the box, and from the amplifier into JACK. Returns the two."""
+    show = as_file(hall.pace.show(SHOW), hall.folder / "show.toml")
     machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
     # Show time, and so each device's clock, runs 20 ppm faster than the card.
     machines["gm"].start_node("grandmaster", show, "--error-ppm", "20")
     box = machines["box"].start_node("device", show, "--jack", "--error-ppm", "-20")
     amp = machines["amp"].start_node("device", show, "--jack", "--verbose", "--listen", hall.folder)
-    hall.start("jack_simple_client", "sine")
-    began = time.time()
-    xruns, gaps = (hall.cleanup.enter_context(dating(*line)) for line in ((jackd, "XRun"), (amp, "gap: ")))
+    sine = hall.start("jack_simple_client", "sine")
     amp.await_line("plays tone")
+    box.await_line("JACK has")
     for channel in (1, 2):
-        assert hall.run("jack_connect", f"sine:output{channel}", f"box:tone_{channel}").returncode == 0
-    time.sleep(4)
+        sine.await_that(lambda: hall.run("jack_connect", f"sine:output{channel}", f"box:tone_{channel}").returncode == 0, 0)
+    return box, amp
 
-    recording = ("-f", hall.folder / "out.wav", "-d", 12, "-b", 24, "-B", 1 << 20)
-    recorded_from = time.time()
-    recorder = hall.start("jack_rec", *recording, "amp:output_1", "amp:output_2")
+
+def record(hall, seconds):
+    options = ("-f", hall.folder / "out.wav", "-d", seconds, "-b", 24, "-B", 1 << 20)
+    return hall.start("jack_rec", *options, "amp:output_1", "amp:output_2")
+
+
+BOTH_LEGS_CARRIED_IT_ALONE = r"gaps 0, lost on red \d{3,}, lost on blue \d{3,}"
+
+
+@at_real_limits
+def test_a_tone_passes_from_jack_over_red_and_blue_to_jack_without_a_click(hall, jackd):
+    box, amp = start_tone(hall)
+    hall.pace.sleep(4)
+
+    recorder = record(hall, 12)
     for leg in ("red", "blue"):
-        time.sleep(3)
+        hall.pace.sleep(3)
         hall.ip(f"link set dev amp-{leg} down")
-        time.sleep(1)
+        hall.pace.sleep(1)
         hall.ip(f"link set dev amp-{leg} up")
-    assert recorder.process.wait(timeout=30) == 0
+    assert recorder.wait() == 0
     for device in (amp, box):
         device.interrupt()
 
-    lines = (box.log.read_text() + amp.log.read_text() + jackd.log.read_text()).splitlines()
-    logs = "\n".join(line for line in lines if " clock " not in line)
-    stalls = stalls_of_the_card(xruns, began)
-    if len(stalls):
-        HOST.blame("the tone, for a second")
-    alone = re.search(r"gaps (\d+), lost on red \d{3,}, lost on blue \d{3,}", logs)
-    assert alone and int(alone[1]) <= (len(stalls) if gaps else 0), "each leg carried it alone for a while\n" + logs
-    assert all(((stalls < told) & (told < stalls + 1.6)).any() for told in gaps), "gaps are told each second\n" + logs
-    carried_from = firing_times(hall.folder / "amp.wav")[-11 * RATE]
-    for out, carried, pitch in zip(read_channels(hall.folder / "out.wav"), read_channels(hall.folder / "amp.wav"), PITCHES):
-        # The recorder begins before its ports are connected.
-        out = between(stalls, out[RATE // 2 : 11 * RATE + RATE // 2], recorded_from + 0.5)
-        flat = -sharpness_ppm(between(stalls, carried[-11 * RATE :], carried_from), pitch)
+    logs = box.log.read_text() + amp.log.read_text() + jackd.log.read_text()
+    assert re.search(BOTH_LEGS_CARRIED_IT_ALONE, logs) and "gap: " not in logs, logs
+    outs, carrieds = (levels(read_sound(hall.folder / name)) for name in ("out.wav", "amp.wav"))
+    for out, carried, pitch in zip(outs, carrieds, PITCHES, strict=True):
+        out = out[RATE // 2 : 11 * RATE + RATE // 2]  # the recorder begins before its ports are connected
+        flat = -sharpness_ppm(carried[-11 * RATE :], pitch)
         click, sharp = worst_click(out, pitch), sharpness_ppm(out, pitch)
         print(f"{pitch} Hz: worst click {click:.1e}; {flat:.1f} ppm flat in show time, and {sharp:.1f} sharp after it")
-        assert np.concatenate(out).std() == pytest.approx(LEVEL / np.sqrt(2), rel=0.01), logs
-        assert click < 1e-4, logs
+        assert is_clean(out, pitch), logs
         assert flat == pytest.approx(20, abs=10), "each second of the card's fills more samples of show time\n" + logs
         assert sharp == pytest.approx(0, abs=10), logs
+
+
+def test_a_tone_passes_from_jack_to_jack_over_each_leg_alone(hall, jackd):
+    """The dummy card loses the time for which its host stalls, and no buffer can hide that. So only the test above can
+    forbid every click. This one asks for clean sound on each leg alone, and that no packet is lost on the way."""
+    box, amp = start_tone(hall)
+    recorder = record(hall, 3600)
+
+    def await_clean_sound():
+        sent_from_now = len(read_so_far(hall.folder / "out.wav")) + (hall.pace.latency_ms + 500) * RATE // 1000
+
+        def has_come():
+            sound = read_so_far(hall.folder / "out.wav")[sent_from_now:][-RATE // 2 :]
+            return len(sound) == RATE // 2 and all(map(is_clean, levels(sound), PITCHES))
+
+        recorder.await_that(has_come)
+
+    await_clean_sound()
+    for leg in ("red", "blue"):
+        hall.ip(f"link set dev amp-{leg} down")
+        await_clean_sound()
+        hall.ip(f"link set dev amp-{leg} up")
+        await_clean_sound()
+    amp.await_that(lambda: re.search(BOTH_LEGS_CARRIED_IT_ALONE, amp.log.read_text()))
+    for device in (amp, box):
+        device.interrupt()
+    assert "gap: " not in amp.log.read_text()
 
 
 def test_a_device_with_no_server_or_too_long_a_period_is_refused_with_the_fix(hall, request):

@@ -1,23 +1,20 @@
-"""The club spread over three machines, in real time."""
+"""The club spread over three machines.
+
+The rings between a gateway and its nodes hold far less than the longest latency, so on the real clock a stall costs sound.
+"""
 
 import os
-import signal
 import socket
-import time
 
 import pytest
 from etcd_cluster import Cluster
 from fleet import Fleet
-from live import eventually
+from pace import at_paces, at_real_limits, open_pace, paces
 from product import CLUB, as_file
 
-pytestmark = pytest.mark.realtime
 
-on_time = pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="three machines need 4 cores to play on time")
-
-
-@pytest.fixture(scope="module")
-def bereaved(tmp_path_factory):
+@pytest.fixture(scope="module", params=paces("deadlines", "realtime", group="bereaved"))
+def bereaved(request, tmp_path_factory):
     """A night on which the scenario kills one grandmaster, and the machine of the next is killed from outside."""
     scenario = """
     duration = "26s"
@@ -27,26 +24,26 @@ def bereaved(tmp_path_factory):
       { at = "10s", for = "2s", do = "power-off", role = "grandmaster" },
     ]
     """
-    with Fleet(tmp_path_factory.mktemp("fleet"), scenario) as fleet:
+    folder = tmp_path_factory.mktemp("fleet")
+    with open_pace(request.param, folder) as pace, Fleet(folder, pace, scenario) as fleet:
         fleet.victim = fleet.holder_of("gm-backup")
         fleet.start()
         fleet.wait_until(5)
         with socket.socket(type=socket.SOCK_DGRAM) as stranger:
             for port in fleet.ports:
                 for size in range(1, 200):
-                    stranger.sendto(os.urandom(size), ("127.0.0.1", port))
+                    stranger.sendto(os.urandom(size), (fleet.host, port))
         fleet.wait_until(19)
         fleet.cut_power(fleet.victim)
         fleet.finish()
         return fleet
 
 
-@on_time
 def test_the_club_plays_on_when_the_grandmasters_machine_is_killed(bereaved):
     run = bereaved.check("--faults", bereaved.faults)
     run.assert_holds("play", "gaps", "time", "align", "election", "slew", "status")
     assert run.report["machines"] == 3 and run.report["all_locked_at_end"]
-    assert run.own_gaps == 0 and run.report["gaps_true"] == run.report["gaps_reported"] > 0
+    assert run.report["avoidable_gaps"] == 0 and run.report["gaps_true"] == run.report["gaps_reported"] > 0
     (lost,) = run.report["between_machines"]["machines_lost"]
     assert lost["machine"] == bereaved.victim and "gm-backup" in lost["nodes"] and "gm-backup" in run.stdout
 
@@ -70,8 +67,8 @@ def test_a_missing_machine_fails_the_run(bereaved):
     assert run.code == 1 and "ash: its folder is missing" in run.stdout
 
 
-@on_time
-def test_a_paused_machine_and_one_that_returns_keep_every_promise(tmp_path):
+@at_real_limits
+def test_a_paused_machine_and_one_that_returns_keep_every_promise(tmp_path, pace):
     scenario = """
     duration = "30s"
     event = [
@@ -80,7 +77,7 @@ def test_a_paused_machine_and_one_that_returns_keep_every_promise(tmp_path):
       { at = "26s", every = "200ms", until = "28s", do = "edit-routes", edits = 2 },
     ]
     """
-    with Fleet(tmp_path, scenario) as fleet:
+    with Fleet(tmp_path, pace, scenario) as fleet:
         office = fleet.holder_of("controller")
         other = next(name for name in fleet.NAMES if name != office)
         fleet.start()
@@ -90,10 +87,7 @@ def test_a_paused_machine_and_one_that_returns_keep_every_promise(tmp_path):
         assert fleet.plant(other).fault("power-off", "node=wedge-*", "for=4s")["targets"] == 4
         fleet.start(office)
         fleet.wait_until(22)
-        fleet.record("pause", other, 1.5)
-        os.killpg(fleet.launchers[other].pid, signal.SIGSTOP)
-        time.sleep(1.5)
-        os.killpg(fleet.launchers[other].pid, signal.SIGCONT)
+        fleet.pause(other, 1.5)
         fleet.finish()
         run = fleet.check("--faults", fleet.faults)
     run.assert_holds("play", "gaps", "time", "align", "slew", "status", "ack", "keep")
@@ -102,14 +96,15 @@ def test_a_paused_machine_and_one_that_returns_keep_every_promise(tmp_path):
 
 
 @pytest.mark.soak
-def test_the_crew_patches_on_when_each_controllers_machine_is_killed_in_turn(tmp_path):
+@at_paces("realtime")
+def test_the_crew_patches_on_when_each_controllers_machine_is_killed_in_turn(tmp_path, pace):
     scenario = """
     duration = "36s"
     event = [{ at = "6s", every = "250ms", until = "33s", do = "edit-routes", edits = 1 }]
     """
     (tmp_path / "audio").symlink_to(CLUB.with_name("audio"))
     show = as_file(CLUB.read_text().replace('name = "controller"', 'name = "controller-{a,b}"'), tmp_path / "show.toml")
-    with Cluster(tmp_path) as etcd, Fleet(tmp_path, scenario, "--store", etcd.url, show=show) as fleet:
+    with Cluster(tmp_path) as etcd, Fleet(tmp_path, pace, scenario, "--store", etcd.url, show=show) as fleet:
         etcd.leader()
         first, second = fleet.holder_of("controller-a"), fleet.holder_of("controller-b")
         fleet.start()
@@ -133,19 +128,32 @@ def test_the_crew_patches_on_when_each_controllers_machine_is_killed_in_turn(tmp
     assert any(25 < at < 32 for at in acknowledged_by("controller-a")), "with the second machine dead"
 
 
-@on_time
-def test_with_kernel_stamps_media_flows_and_no_lock_is_false(tmp_path):
-    with Fleet(tmp_path, 'duration = "15s"', "--timestamps", "kernel", loss=0) as fleet:
+@at_real_limits
+def test_with_kernel_stamps_media_flows_and_no_lock_is_false(tmp_path, pace):
+    with Fleet(tmp_path, pace, 'duration = "15s"', "--timestamps", "kernel", loss=0) as fleet:
         fleet.start()
         fleet.finish()
         run = fleet.check()
     run.assert_holds("play", "gaps")
-    assert run.own_gaps == 0 and run.report["locked_share"] < 0.5
+    assert run.report["avoidable_gaps"] == 0 and run.report["locked_share"] < 0.5
 
 
-def test_a_machine_with_other_options_is_named_and_not_let_in(tmp_path):
-    with Fleet(tmp_path, 'duration = "5s"') as fleet:
+def test_the_real_kernels_stamps_give_no_false_lock_and_no_wrong_packet_however_the_host_stalls(tmp_path, pace):
+    """The fake clock's stamps have no noise, so this is the one part of the test above that it cannot stand in for."""
+    with Fleet(tmp_path, pace, 'duration = "15s"', "--timestamps", "kernel", loss=0) as fleet:
+        fleet.start()
+        fleet.finish()
+        run = fleet.check()
+    violations = run.report["violations"]
+    assert not violations.keys() & {"gaps", "time", "align", "slew"}, run.stdout
+    assert "play" not in violations or violations["play"]["count"] == violations["play"]["for_gaps"], run.stdout
+    assert run.report["promises"]["play"] != "untested" and run.report["locked_share"] < 0.5
+
+
+@at_real_limits
+def test_a_machine_with_other_options_is_named_and_not_let_in(tmp_path, pace):
+    with Fleet(tmp_path, pace, 'duration = "5s"') as fleet:
         fleet.start("ash", "beech")
         fleet.start("cedar", options=("--seed", 2))
         said = fleet.launchers["ash"].stdout
-        eventually(lambda: "waiting for cedar (which was given other files or options" in said.readline(), 30)
+        pace.wait_for(lambda: "waiting for cedar (which was given other files or options" in said.readline(), 30)

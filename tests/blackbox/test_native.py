@@ -3,12 +3,12 @@
 import ast
 import re
 import sys
-import time
 
 import pytest
 from guests import API, GEAR, HOSTS
+from pace import at_every_pace, at_paces
 from product import CORVANE, as_file
-from sound import assert_played_unbroken, write_noise
+from sound import assert_unbroken, await_playout, await_sound, read_sound, write_noise
 
 SHOW = GEAR.replace("outputs = 8", "outputs = 2") + """
 stream = [{ name = "music", from = "box", wav = "music.wav" }]
@@ -33,6 +33,17 @@ print({(int.from_bytes(ip[22:24], "big"), ip[1] >> 2) for ip in (ear.recv(99) fo
 """
 
 
+def write_show(hall, text=SHOW):
+    """Returns the show's file, and the noise that is its music."""
+    return as_file(hall.pace.show(text), hall.folder / "show.toml"), write_noise(hall.folder / "music.wav")
+
+
+def stop_and_listen(hall, device, name):
+    await_playout(hall.pace, hall.folder / f"{name}.wav")
+    device.interrupt()
+    return read_sound(hall.folder / f"{name}.wav")
+
+
 def start_plant(hall, show):
     """The box plays its own stream from the start, and the amplifier is patched to it live."""
     machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
@@ -42,69 +53,102 @@ def start_plant(hall, show):
     keeping = ("--listen", hall.folder, "--disk", hall.folder / "amp.disk")
     amp = machines["amp"].start_node("device", show, "--error-ppm", "-20", "--verbose", *keeping)
 
-    patched = machines["control"].run(CORVANE, "route", "add", "music", "amp", "--controller", API, "--wait", "30")
+    wait = ("--wait", hall.pace.limit(30))
+    patched = machines["control"].run(CORVANE, "route", "add", "music", "amp", "--controller", API, *wait)
     assert patched.returncode == 0 and "acknowledged" in patched.stdout, patched.stdout + patched.stderr
+    amp.await_line("plays music")
+    for name in ("amp", "box"):
+        await_sound(hall.pace, hall.folder / f"{name}.wav")
     return machines, box, amp
 
 
-@pytest.mark.realtime
+@at_every_pace
 def test_a_route_patched_live_plays_bit_exact_while_red_and_then_blue_is_pulled(hall):
-    noise = write_noise(hall.folder / "music.wav")
-    machines, box, amp = start_plant(hall, as_file(SHOW, hall.folder / "show.toml"))
-    amp.await_line("plays music")
+    show, noise = write_show(hall)
+    machines, box, amp = start_plant(hall, show)
     marks = ast.literal_eval(machines["amp"].run(sys.executable, "-c", MARKS).stdout)
     assert {mark for mark in marks if mark[0] in (319, 320, 5004)} == {(319, 46), (320, 46), (5004, 34)}
-    time.sleep(2)
+    hall.pace.sleep(2)
 
     for leg in ("red", "blue"):
         hall.ip(*(f"link set dev {name}-{leg} down" for name in HOSTS))
         amp.await_line(f"{leg} is down")
-        time.sleep(3)
+        hall.pace.sleep(3)
         hall.ip(*(f"link set dev {name}-{leg} up" for name in HOSTS))
         amp.await_line(f"{leg} is up", times=2)
-        time.sleep(2)
+        hall.pace.sleep(2)
 
     for name, device in (("amp", amp), ("box", box)):
-        device.interrupt()
-        assert_played_unbroken(hall.folder / f"{name}.wav", noise, seconds=10)
+        assert_unbroken(stop_and_listen(hall, device, name), noise, seconds=10)
 
 
-@pytest.mark.realtime
+@at_every_pace
 def test_an_interface_that_is_removed_and_plugged_in_again_carries_the_show_alone(hall):
-    noise = write_noise(hall.folder / "music.wav")
-    machines, box, amp = start_plant(hall, as_file(SHOW, hall.folder / "show.toml"))
-    amp.await_line("plays music")
-    time.sleep(2)
+    show, noise = write_show(hall)
+    machines, box, amp = start_plant(hall, show)
+    hall.pace.sleep(2)
+
+    def joined():
+        return re.search("port amp-red .* src ", hall.run("/usr/sbin/bridge", "mdb").stdout)
 
     hall.ip("link delete amp-red", "link delete box-red")
-    time.sleep(1)
+    hall.pace.settle(1, lambda: all("red is down" in device.log.read_text() for device in (amp, box)))
     for name in ("amp", "box"):
         hall.plug_in(machines[name], "red")
-    time.sleep(2)
+    hall.pace.settle(2, lambda: all(device.log.read_text().count("red is up") >= 2 for device in (amp, box)) and joined())
     hall.ip("link delete blue")
-    time.sleep(2)
+    hall.pace.sleep(2)
 
-    amp.interrupt()
-    assert_played_unbroken(hall.folder / "amp.wav", noise, seconds=5)
+    assert_unbroken(stop_and_listen(hall, amp, "amp"), noise, seconds=5)
 
 
-@pytest.mark.realtime
+@at_every_pace
 def test_a_flood_of_junk_on_red_costs_no_sample(hall):
-    noise = write_noise(hall.folder / "music.wav")
-    machines, box, amp = start_plant(hall, as_file(SHOW, hall.folder / "show.toml"))
-    amp.await_line("plays music")
+    show, noise = write_show(hall)
+    machines, box, amp = start_plant(hall, show)
     vandal = hall.add_machine("vandal", 99)
-    vandal.start(sys.executable, "-c", JUNK, vandal.addresses["red"], machines["amp"].addresses["red"])
-    time.sleep(4)
+    vandal.start(sys.executable, "-c", JUNK, vandal.addresses["red"], machines["amp"].addresses["red"], keeps_time=False)
 
-    amp.interrupt()
-    assert_played_unbroken(hall.folder / "amp.wav", noise, seconds=3)
-    assert int(re.findall(r"red: in .* malformed (\d+)", amp.log.read_text())[-1]) > 1_000
+    def malformed():
+        return int(re.findall(r"red: in .* malformed (\d+)", amp.log.read_text())[-1])
+
+    hall.pace.settle(4, lambda: malformed() > 1_000)
+
+    assert_unbroken(stop_and_listen(hall, amp, "amp"), noise, seconds=3)
+    assert malformed() > 1_000
 
 
-@pytest.mark.realtime
+def stutter(pace, *devices):
+    with pace.held():
+        for stopped, then in [(0.045, 0.055)] * 5 + [(0.075, 0.3)] * 2:
+            pace.stop(stopped, *(device.process.pid for device in devices))
+            pace.sleep(then)
+
+
+@at_every_pace
+def test_a_stop_that_the_latency_has_room_for_costs_no_sample(hall):
+    show, noise = write_show(hall)
+    _, box, amp = start_plant(hall, show)
+    hall.pace.sleep(0.5)
+    stutter(hall.pace, box, amp)
+    hall.pace.sleep(0.5)
+    assert_unbroken(stop_and_listen(hall, amp, "amp"), noise, seconds=1)
+
+
+@at_paces("deadlines")
+@pytest.mark.parametrize("late", ["box", "amp"])
+def test_the_fake_clock_does_not_hide_a_device_that_is_late_once(hall, late):
+    show, noise = write_show(hall)
+    _, box, amp = start_plant(hall, show)
+    hall.pace.sleep(0.5)
+    hall.pace.stop(0.105, {"box": box, "amp": amp}[late].process.pid)
+    hall.pace.sleep(0.5)
+    with pytest.raises(AssertionError, match="samples differ"):
+        assert_unbroken(stop_and_listen(hall, amp, "amp"), noise, seconds=0.5)
+
+
+@at_every_pace
 def test_a_device_holds_hundreds_of_source_specific_joins(hall):
-    write_noise(hall.folder / "music.wav")
     # Their sender is never started: what is tested is the joins. The one that is heard comes last.
     crowded = (
         SHOW.replace("outputs = 2 },\n]", 'outputs = 402 },\n  { name = "ghost", kind = "console", switch = "core" },\n]')
@@ -112,22 +156,27 @@ def test_a_device_holds_hundreds_of_source_specific_joins(hall):
         .replace("route = [", 'route = [{ stream = ["mic-*", "music"], to = "amp" }, ')
     )
     machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
-    show = as_file(crowded, hall.folder / "show.toml")
+    show, _ = write_show(hall, crowded)
     machines["gm"].start_node("grandmaster", show)
     machines["box"].start_node("device", show)
     amp = machines["amp"].start_node("device", show, "--verbose")
 
+    def has_played():
+        return re.search(r"output 401: played [1-9]\d{2,}", amp.log.read_text())
+
+    def joins():
+        memberships = hall.run("/usr/sbin/bridge", "mdb", check=True).stdout
+        return sum("port amp-" in line and " src " in line for line in memberships.splitlines())
+
     amp.await_line("output 401: played", times=3)
-    assert re.search(r"output 401: played [1-9]\d{2,}", amp.log.read_text())
-    memberships = hall.run("/usr/sbin/bridge", "mdb", check=True).stdout
-    joined = [line for line in memberships.splitlines() if "port amp-" in line and " src " in line]
-    assert len(joined) == 2 * 401
+    hall.pace.settle(0, lambda: has_played() and joins() == 2 * 401)
+    assert has_played()
+    assert joins() == 2 * 401
 
 
-@pytest.mark.realtime
+@at_every_pace
 def test_a_device_that_may_not_have_a_packet_ring_plays_from_sockets(hall):
-    noise = write_noise(hall.folder / "music.wav")
-    show = as_file(SHOW, hall.folder / "show.toml")
+    show, noise = write_show(hall)
     machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
     machines["gm"].start_node("grandmaster", show)
     machines["amp"].start_node("device", show)
@@ -135,14 +184,13 @@ def test_a_device_that_may_not_have_a_packet_ring_plays_from_sockets(hall):
     box = machines["box"].start("setpriv", "--bounding-set=-net_raw", "--inh-caps=-net_raw", CORVANE, *node)
     box.await_line("media comes through sockets")
     box.await_line("plays music")
-    time.sleep(1.5)
-    box.interrupt()
-    assert_played_unbroken(hall.folder / "box.wav", noise, seconds=1)
+    hall.pace.sleep(1.5)
+    await_sound(hall.pace, hall.folder / "box.wav")
+    assert_unbroken(stop_and_listen(hall, box, "box"), noise, seconds=1)
 
 
 def test_a_wrong_interface_or_role_is_refused_with_its_fix(hall):
-    write_noise(hall.folder / "music.wav")
-    show = as_file(SHOW, hall.folder / "show.toml")
+    show, _ = write_show(hall)
     machine = hall.add_machine("amp", HOSTS["box"])
     for role, red, fix in [
         ("device", "eth7", 'there is no interface "eth7"'),

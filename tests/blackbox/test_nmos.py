@@ -1,14 +1,10 @@
 """NMOS is another way to the same routes. What plays is judged by the receivers' own evidence."""
 
-import sys
-
-import nmos
 import pytest
 from live import eventually
-from namespaces import open_hall
 from nmos import CONNECTION, NODE, NOW, Client, Registry
-from patching import Api, add, patchable, playing, remove, show_file
-from product import CORVANE, as_file
+from patching import Api, add, patchable, playing, remove
+from product import as_file
 
 pytestmark = pytest.mark.realtime
 
@@ -222,13 +218,3 @@ def test_when_a_registry_fails_the_next_is_told_and_is_kept_up_to_date(room, reg
     client.patch("wedge-1:8", client.connection_to("vocal"))
     receiver = client.resource("receivers", "wedge-1:8")
     eventually(lambda: registries[1].resources.get(receiver["id"], {}).get("data") == receiver)
-
-
-def test_mdns_finds_the_best_registry_that_suits(tmp_path):
-    with open_hall(tmp_path) as hall:
-        hall.ip("link set lo multicast on")
-        registries = hall.start(sys.executable, nmos.__file__)
-        plant = hall.start(CORVANE, "up", show_file(tmp_path), "--nmos", "mdns:lo")
-        registries.process.wait(timeout=30)
-        plant.interrupt()
-        assert "it chose the better one" in registries.log.read_text()

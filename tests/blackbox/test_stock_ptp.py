@@ -2,11 +2,11 @@
 
 import contextlib
 import re
-import time
 
 import numpy as np
 import pytest
 from namespaces import open_hall
+from pace import at_every_pace, at_paces
 from product import CORVANE, as_file
 from stock_clocks import (
     PROFILES,
@@ -19,7 +19,8 @@ from stock_clocks import (
     start_ptpd,
 )
 
-pytestmark = pytest.mark.realtime
+# The fake clock does not reach the timers of ptp4l and ptpd, so it is of use only where they need not hear from us.
+on_the_real_clock = at_paces("content", "realtime")
 
 SHOW = """
 name = "Among strangers"
@@ -56,15 +57,15 @@ def dotted(identity):
 
 
 @pytest.fixture
-def halls(tmp_path):
+def halls(tmp_path, pace):
     """Opens a hall for each case, so that they can all run at once. Each has its show in `show`."""
     with contextlib.ExitStack() as stack:
 
         def open_one(name, profile, election, extra=""):
             (tmp_path / name).mkdir()
-            hall = stack.enter_context(open_hall(tmp_path / name))
+            hall = stack.enter_context(open_hall(tmp_path / name, pace))
             text = SHOW.format(election=election, domain=PROFILES[profile]["domainNumber"])
-            hall.show = as_file(text + extra, hall.folder / "show.toml")
+            hall.show = as_file(pace.show(text) + extra, hall.folder / "show.toml")
             if not extra:
                 hall.add_bridges()
             return hall
@@ -77,19 +78,11 @@ def our_choice(node):
     return {"gm": OURS}.get(chosen[-1], chosen[-1]) if chosen else None
 
 
-def compare_clocks():
-    """The machine's crystal, and how far its time of day is ahead of that, in nanoseconds."""
-    clocks = (time.CLOCK_MONOTONIC_RAW, time.CLOCK_REALTIME, time.CLOCK_MONOTONIC_RAW)
-    reads = [[time.clock_gettime_ns(clock) for clock in clocks] for _ in range(20)]
-    before, day, after = min(reads, key=lambda read: read[2] - read[0])
-    return before, day - (before + after) // 2
-
-
-def watch_the_machines_clock(seconds):
+def watch_the_machines_clock(pace, seconds):
     comparisons = []
     for _ in range(seconds * 10):
-        comparisons.append(compare_clocks())
-        time.sleep(0.1)
+        comparisons.append(pace.compare_clocks())
+        pace.sleep(0.1)
     return np.array(comparisons)
 
 
@@ -102,6 +95,11 @@ def true_errors(node, comparisons):
     return (read - at - ahead[0] - np.interp(at, crystal, ahead - ahead[0])) / 1e9
 
 
+def is_close(node):
+    """Whether the node's clock has come within 50 µs, which takes longer on a busy host."""
+    return np.abs(true_errors(node, watch_the_machines_clock(node.pace, 4))).max() < 50e-6
+
+
 def start_followers(hall, profile):
     ptp4l = start_ptp4l(hall.add_machine("ptp4l", 200), profile, slaveOnly=1)
     return ptp4l, start_ptpd(hall.add_machine("ptpd", 201), profile)
@@ -112,14 +110,17 @@ def await_followers(ptp4l, ptpd, grandmaster):
     await_that(lambda: ptpd_choice(ptpd) == grandmaster and len(ptpd_offsets(ptpd)) >= 16, ptpd)
 
 
-def test_ptp4l_and_ptpd_choose_our_grandmaster_and_read_its_time(halls):
+@on_the_real_clock
+def test_ptp4l_and_ptpd_choose_our_grandmaster_and_read_its_time(halls, pace):
     plants = {}
     for profile in PROFILES:
         hall = halls(profile, profile, "show")
         gm = hall.add_machine("gm", GM).start_node("grandmaster", hall.show, "--verbose", "--error-seconds", "-0.25")
         hall.add_machine("amp", AMP).start_node("device", hall.show)
         plants[profile] = gm, *start_followers(hall, profile)
-    comparisons = watch_the_machines_clock(5)
+    for gm, _, _ in plants.values():
+        pace.settle(0, lambda: "clock read" in gm.log.read_text())
+    comparisons = watch_the_machines_clock(pace, 5)
 
     for profile, (gm, ptp4l, ptpd) in plants.items():
         await_followers(ptp4l, ptpd, OURS)
@@ -136,6 +137,7 @@ def start_rig(hall):
     return plant
 
 
+@on_the_real_clock
 def test_both_choose_it_through_our_boundary_clock_whatever_a_guest_claims(halls):
     plants = []
     for profile in PROFILES:
@@ -146,12 +148,14 @@ def test_both_choose_it_through_our_boundary_clock_whatever_a_guest_claims(halls
 
     for plant, ptp4l, ptpd in plants:
         await_followers(ptp4l, ptpd, OURS)
-        assert re.search(r"parentPortIdentity +020000.fffe.000001-", ptp4l.ask("PARENT_DATA_SET")), "the red switch"
+        red_switch = r"parentPortIdentity +020000.fffe.000001-"
+        await_that(lambda: re.search(red_switch, ptp4l.ask("PARENT_DATA_SET")), ptp4l, seconds=0)
         assert np.median(ptp4l_offsets(ptp4l)) == pytest.approx(np.median(ptpd_offsets(ptpd)), abs=5e-3)
     for plant, _, _ in plants:
         plant.end_the_night(plant.log.with_name("out"))
 
 
+@on_the_real_clock
 def test_in_a_stock_election_a_guest_leads_unless_its_socket_refuses_its_clock(halls):
     hall = halls("rig", "st2059-2", "stock", WALLS)
     start_rig(hall)
@@ -160,7 +164,7 @@ def test_in_a_stock_election_a_guest_leads_unless_its_socket_refuses_its_clock(h
     best = start_ptp4l(refused, "st2059-2", priority1=0, clockIdentity=dotted(LOWER))
     best.await_line("assuming the grand master role")
     await_that(lambda: len(ptp4l_offsets(witness)) >= 3, witness)
-    assert ptp4l_choice(witness) == OURS
+    await_that(lambda: ptp4l_choice(witness) == OURS, witness, seconds=0)
 
     start_ptp4l(hall.add_machine("welcome", 202), "st2059-2", priority1=1, clockIdentity=dotted(HIGHER))
     await_that(lambda: ptp4l_choice(witness) == HIGHER, witness)
@@ -174,7 +178,8 @@ def test_in_a_stock_election_a_guest_leads_unless_its_socket_refuses_its_clock(h
     await_that(lambda: ptp4l_choice(served) == HIGHER and ptp4l_offsets(served), served)
 
 
-def test_we_follow_ptp4l_from_a_clock_that_starts_a_second_and_20_ppm_off(halls):
+@at_every_pace
+def test_we_follow_ptp4l_from_a_clock_that_starts_a_second_and_20_ppm_off(halls, pace):
     amps = {}
     for profile in PROFILES:
         hall = halls(profile, profile, "stock")
@@ -183,8 +188,10 @@ def test_we_follow_ptp4l_from_a_clock_that_starts_a_second_and_20_ppm_off(halls)
         amps[profile] = hall.add_machine("amp", AMP).start_node("device", hall.show, *wrong)
     for amp in amps.values():
         amp.await_line("clock read")
-    time.sleep(2)
-    comparisons = watch_the_machines_clock(5)
+    for amp in amps.values():
+        pace.settle(0, lambda: our_choice(amp) == HIGHER and is_close(amp))
+    pace.sleep(2)
+    comparisons = watch_the_machines_clock(pace, 5)
 
     for profile, amp in amps.items():
         errors = true_errors(amp, comparisons) * 1e6
@@ -203,7 +210,8 @@ def contests():
                 yield f"{field}-{winner}", {key: values[pick] for (key, values), pick in zip(FIELDS.items(), picks)}, winner
 
 
-def test_a_stock_election_against_ptp4l_is_decided_by_each_field_in_turn(halls):
+@on_the_real_clock
+def test_a_stock_election_against_ptp4l_is_decided_by_each_field_in_turn(halls, pace):
     running = []
     for name, dataset, winner in contests():
         hall = halls(name, "st2059-2", "stock")
@@ -214,6 +222,6 @@ def test_a_stock_election_against_ptp4l_is_decided_by_each_field_in_turn(halls):
 
     for _, ptp4l, gm, expected in running:
         await_that(lambda: our_choice(gm) == expected, ptp4l, gm)
-    time.sleep(4)  # longer than either listens before it leads
+    pace.sleep(4)  # longer than either listens before it leads
     for name, ptp4l, gm, expected in running:
-        assert ptp4l_choice(ptp4l) == our_choice(gm) == expected, name
+        pace.wait_for(lambda: ptp4l_choice(ptp4l) == our_choice(gm) == expected, 0, lambda: name)
