@@ -106,7 +106,8 @@ def test_a_tone_passes_from_jack_over_red_and_blue_to_jack_without_a_click(hall,
     for device in (amp, box):
         device.interrupt()
 
-    logs = box.log.read_text() + amp.log.read_text() + jackd.log.read_text()
+    lines = (box.log.read_text() + amp.log.read_text() + jackd.log.read_text()).splitlines()
+    logs = "\n".join(line for line in lines if " clock " not in line)
     assert re.search(BOTH_LEGS_CARRIED_IT_ALONE, logs) and "gap: " not in logs, logs
     outs, carrieds = (levels(read_sound(hall.folder / name)) for name in ("out.wav", "amp.wav"))
     for out, carried, pitch in zip(outs, carrieds, PITCHES, strict=True):

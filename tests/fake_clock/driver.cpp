@@ -49,8 +49,9 @@ class Driver {
         while (is_anyone_busy()) sleep_real(kMillisecond / 2);
         check_due = clock_.now + kBetweenFullChecks;
       }
-      keep_to_real_pace();
-      advance_to(clock_.now + kTick);
+      const Nanoseconds next = next_alarm();
+      keep_to_real_pace(next - clock_.now);
+      advance_to(next);
     }
   }
 
@@ -102,10 +103,18 @@ class Driver {
     return false;
   }
 
+  Nanoseconds next_alarm() const {
+    Nanoseconds next = round_up(clock_.now + 1, kTick);
+    for (const Sleeper& sleeper : sleepers()) {
+      if (sleeper.state == State::asleep) next = std::min(next, sleeper.until.load());
+    }
+    return std::max(next, clock_.now.load());
+  }
+
   /// The kernel's own timers and the test's script keep real time, so the fake clock must not outrun them.
-  void keep_to_real_pace() {
+  void keep_to_real_pace(Nanoseconds step) {
     const Nanoseconds real = read_real(CLOCK_MONOTONIC);
-    real_due_ = std::max(real_due_ + kTick, real - kLongestCatchUp);
+    real_due_ = std::max(real_due_ + step, real - kLongestCatchUp);
     if (real_due_ > real) sleep_real(real_due_ - real);
   }
 

@@ -23,6 +23,9 @@ constexpr int kCores = 4;
 /// Gateways, which alone ask for SO_TIMESTAMPNS, discard a round trip that their clocks' errors have made negative.
 constexpr Nanoseconds kDelayBetweenMachines = 50'000;
 
+/// A longer sleep ends on its microsecond, as it must for the periods of JACK's dummy card.
+constexpr Nanoseconds kShortestExactSleep = 25 * kMillisecond;
+
 SharedClock& shared() {
   static SharedClock& clock = SharedClock::map(std::getenv("FAKE_CLOCK"));
   return clock;
@@ -53,7 +56,7 @@ void sleep_until(Nanoseconds time) {
     self.process = own_index;
     self.thread = gettid();
   }
-  self.until = time;
+  self.until = round_up(time, time - clock.now < kShortestExactSleep ? kTick : 1000);
   if (self.state.exchange(State::asleep) == State::awake && --clock.awake <= 0) wake(clock.awake);
   while (self.state == State::asleep) wait_while(self.state, State::asleep, kSecond);
 }
@@ -62,7 +65,7 @@ void sleep_until(Nanoseconds time) {
 bool poll_until(Nanoseconds deadline, const auto& is_ready) {
   for (Nanoseconds now = shared().now; !is_ready(); now = shared().now) {
     if (now >= deadline) return false;
-    sleep_until(now + kTick);
+    sleep_until(now + 1);
   }
   return true;
 }

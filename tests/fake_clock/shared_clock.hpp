@@ -22,10 +22,10 @@ using Nanoseconds = std::int64_t;
 inline constexpr Nanoseconds kMillisecond = 1'000'000;
 inline constexpr Nanoseconds kSecond = 1000 * kMillisecond;
 
-/// The clock advances by this much at a time, so a sleep may end this much late. Finer ticks would be slow on a busy
-/// host.
+/// A short sleep ends at a multiple of this, so that many end together. Finer ticks would be slow on a busy host.
 inline constexpr Nanoseconds kTick = kMillisecond;
 
+inline Nanoseconds round_up(Nanoseconds time, Nanoseconds unit) { return (time + unit - 1) / unit * unit; }
 inline Nanoseconds from_timespec(const timespec& time) { return time.tv_sec * kSecond + time.tv_nsec; }
 inline timespec to_timespec(Nanoseconds time) { return {time / kSecond, time % kSecond}; }
 
