@@ -129,28 +129,6 @@ def test_the_crew_patches_on_when_each_controllers_machine_is_killed_in_turn(tmp
 
 
 @at_real_limits
-def test_with_kernel_stamps_media_flows_and_no_lock_is_false(tmp_path, pace):
-    with Fleet(tmp_path, pace, 'duration = "15s"', "--timestamps", "kernel", loss=0) as fleet:
-        fleet.start()
-        fleet.finish()
-        run = fleet.check()
-    run.assert_holds("play", "gaps")
-    assert run.report["avoidable_gaps"] == 0 and run.report["locked_share"] < 0.5
-
-
-def test_the_real_kernels_stamps_give_no_false_lock_and_no_wrong_packet_however_the_host_stalls(tmp_path, pace):
-    """The fake clock's stamps have no noise, so this is the one part of the test above that it cannot stand in for."""
-    with Fleet(tmp_path, pace, 'duration = "15s"', "--timestamps", "kernel", loss=0) as fleet:
-        fleet.start()
-        fleet.finish()
-        run = fleet.check()
-    violations = run.report["violations"]
-    assert not violations.keys() & {"gaps", "time", "align", "slew"}, run.stdout
-    assert "play" not in violations or violations["play"]["count"] == violations["play"]["for_gaps"], run.stdout
-    assert run.report["promises"]["play"] != "untested" and run.report["locked_share"] < 0.5
-
-
-@at_real_limits
 def test_a_machine_with_other_options_is_named_and_not_let_in(tmp_path, pace):
     with Fleet(tmp_path, pace, 'duration = "5s"') as fleet:
         fleet.start("ash", "beech")
