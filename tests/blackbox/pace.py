@@ -192,5 +192,5 @@ def at_paces(*names):
 
 at_every_pace = at_paces()
 
-# For tests in which a stall would overflow a buffer that cannot be made longer. The fake clock checks their content too.
+# For tests that no latency can shield from a stall on the real clock. The fake clock checks their content too.
 at_real_limits = at_paces("deadlines", "realtime")

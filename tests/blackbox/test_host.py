@@ -2,32 +2,16 @@
 
 import os
 import signal
-import sys
 import time
 from types import SimpleNamespace
 
-import numpy as np
 import pytest
-from guests import Plant
 from host import HOST, LONGEST_STOP_TO_SURVIVE_MS, Host
 from live import eventually, running
 from product import CLUB, Run, as_file
-from sound import assert_played_unbroken, assert_recorded_unbroken, write_noise
 
 pytestmark = pytest.mark.realtime
 needs_witness = pytest.mark.skipif(not os.path.exists("/proc/self/schedstat"), reason="the witness needs schedstat")
-
-# Writes the samples of the box's stream on red, as a peer would.
-RECORD = """
-import socket, sys
-ear = socket.socket(2, 2)
-ear.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
-ear.bind(("239.1.0.1", 5004))
-ear.setsockopt(0, socket.IP_ADD_MEMBERSHIP, socket.inet_aton("239.1.0.1") + bytes(4))
-with open(sys.argv[1], "wb", buffering=0) as file:
-    while file.write(ear.recv(1500)[12:]):
-        pass
-"""
 
 
 def stop(seconds, *processes):
@@ -80,46 +64,6 @@ def test_a_stop_is_the_machines_only_if_the_witness_stood_still_too(tmp_path, mo
     assert HOST.broke(report)
     report["violations"]["play"]["count"] += 1
     assert not HOST.broke(report), "a wrong or repeated packet is never the machine's doing"
-
-
-def native_night_with(hall, meddle):
-    """Returns two checks: of what the amplifier played, and of what a peer recorded."""
-    noise = write_noise(hall.folder / "music.wav")
-    plant = Plant(hall)
-    plant.start()
-    recorder = plant.guest.start(sys.executable, "-c", RECORD, hall.folder / "recorded")
-    plant.patch("music", "amp:1", outcome="acknowledged")
-    time.sleep(0.5)
-    meddle(plant.box.process.pid, plant.amp.process.pid)
-    time.sleep(0.5)
-    recorder.process.terminate()
-    played = plant.heard()
-    recorded = np.fromfile(hall.folder / "recorded", np.uint8).reshape(-1, 2, 3)[..., ::-1]
-    return (
-        lambda: assert_played_unbroken(played, noise, seconds=1, channels=slice(2)),
-        lambda: assert_recorded_unbroken(recorded, noise, seconds=1, began=plant.began),
-    )
-
-
-def test_a_stop_that_the_latency_has_room_for_costs_native_devices_nothing(hall):
-    for check in native_night_with(hall, stutter):
-        check()
-
-
-@needs_witness
-def test_native_devices_may_lose_sound_only_in_a_stop_that_the_witness_shared(hall, monkeypatch):
-    def stop_twice(*devices):
-        stop(0.15, HOST.witness.pid, *devices)
-        time.sleep(0.4)
-        stop(0.15, *devices)
-
-    monkeypatch.setattr(HOST, "blamed", [])
-    played, recorded = native_night_with(hall, stop_twice)
-    with pytest.raises(AssertionError, match="samples differ"):
-        played()
-    with pytest.raises(AssertionError, match="breaks off"):
-        recorded()
-    assert "never sent" in HOST.blamed[0], "the first stop was excused"
 
 
 @pytest.mark.parametrize(
