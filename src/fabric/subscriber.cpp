@@ -10,7 +10,7 @@ void Subscriber::set(wire::Membership membership, bool wanted) {
   const bool changed = wanted ? wanted_.insert(membership).second : wanted_.erase(membership) != 0;
   // A stream's first packet withdraws it from the other trunks, and a packet must not allocate.
   const std::size_t most_changes = wanted_.size() + changes_.size();
-  if (wanted && changes_.capacity() < most_changes) changes_.reserve(most_changes * 3 / 2);
+  if (wanted && changed && changes_.capacity() < most_changes) changes_.reserve(most_changes * 3 / 2);
   if (!changed || !carrier_) return;
   changes_[membership] = {};
   changes_due_ = kAtOnce;
