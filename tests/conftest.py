@@ -1,0 +1,16 @@
+"""Starts the longest tests first, so that `make test` does not end on one core."""
+
+from pathlib import Path
+
+import pytest
+
+LONGEST = [line for line in Path(__file__).with_name("longest.txt").read_text().splitlines() if not line.startswith("#")]
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    def rank(item):
+        return next((place for place, words in enumerate(LONGEST) if words in item.nodeid), len(LONGEST))
+
+    if hasattr(config, "workerinput"):  # one at a time, the order gains nothing
+        items.sort(key=rank)
