@@ -2,6 +2,8 @@
 
 #include <boost/container_hash/hash.hpp>
 
+#include "worlds/office.hpp"
+
 namespace corvane::api {
 namespace {
 
@@ -49,7 +51,7 @@ Lookout::Lookout(const show::Show& show, NodeId home, http::Server& server, Hatc
   look();
 }
 
-Duration Lookout::now() { return std::chrono::steady_clock::now().time_since_epoch(); }
+Duration Lookout::now() { return worlds::office_time(); }
 
 std::optional<ShowTime> Lookout::show_time_at(Duration when) const {
   return origin_ ? std::optional(*origin_ + when) : std::nullopt;

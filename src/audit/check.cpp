@@ -145,6 +145,8 @@ Result<Report> check(const Folders& runs, const std::filesystem::path& outside_f
   for (LostMachine& lost : report.fleet.lost) weigh_lost_evidence(hearing.history, lost);
   read_requests(dossier, hearing);
   hear_nodes(dossier, hearing);
+  // Turns take no time in lockstep, so these would flatter.
+  if (report.manifest.world == "lockstep") report.media.latency_needed = report.route_ack = std::nullopt;
   return report;
 }
 

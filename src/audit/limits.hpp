@@ -93,6 +93,9 @@ inline constexpr Duration kOutsideDating = 2s;
 inline constexpr Duration kRaggedEnd = 100ms;
 
 /// From the conductor's record of an order to its effect. Real processes take a moment; simulated ones take none.
-inline Duration order_lag(const evidence::Manifest& manifest) { return manifest.world == "sim" ? 0ms : 50ms; }
+inline Duration order_lag(const evidence::Manifest& manifest) {
+  if (manifest.world == "lockstep") return 1ms;  // the longest step
+  return manifest.world == "sim" ? 0ms : 50ms;
+}
 
 }  // namespace corvane::audit

@@ -36,10 +36,11 @@ std::string_view why_untested(Promise promise) {
 
 std::string headline(const Report& report) {
   const evidence::Manifest& run = report.manifest;
-  return fmt::format("{}{}{}: {:g} s in the {} with {} stamps, seed {}, {}, latency {}", run.show.name,
+  return fmt::format("{}{}{}: {:g} s in {} with {} stamps, seed {}, {}, latency {}", run.show.name,
                      run.scenario.empty() ? "" : " with ", run.scenario,
-                     run.measured ? std::round(seconds(run.measured->duration) * 10) / 10 : 0, run.world,
-                     run.timestamps, run.seed, counted(run.show.routes.size(), "route"), in_words(run.show.latency));
+                     run.measured ? std::round(seconds(run.measured->duration) * 10) / 10 : 0,
+                     run.world == "lockstep" ? run.world : "the " + run.world, run.timestamps, run.seed,
+                     counted(run.show.routes.size(), "route"), in_words(run.show.latency));
 }
 
 std::string_view meaning(Promise promise) {
@@ -98,6 +99,9 @@ std::vector<std::string> details(const Finding& finding) {
 
 std::vector<std::pair<std::string, std::string>> other_figures(const Report& report) {
   std::vector<std::pair<std::string, std::string>> figures;
+  if (report.manifest.world == "lockstep") {
+    figures.emplace_back("Lockstep", "time waited for the slowest process, so this run says nothing about speed");
+  }
   if (const auto& needed = report.media.latency_needed) {
     figures.emplace_back("Latency needed",
                          fmt::format("{} typically, {} for 99.99%, {} at worst", in_words(needed->p50),

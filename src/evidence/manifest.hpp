@@ -28,7 +28,7 @@ struct Measurements {
 };
 
 struct Manifest {
-  std::string world = "sim";       ///< sim, rig or native
+  std::string world = "sim";       ///< sim, rig, lockstep or native
   std::string timestamps = "phy";  ///< phy or kernel
   std::string scenario;
   std::uint64_t seed = 0;

@@ -40,6 +40,22 @@ bool has_switch_below(const Show& show, NodeId node) {
   });
 }
 
+std::size_t depth_of(const Show& show, NodeId network_switch) {
+  const std::optional<LinkId> uplink = uplink_of(show, network_switch, show.nodes[network_switch].network);
+  return uplink ? 1 + depth_of(show, show.links[*uplink].upper.node) : 0;
+}
+
+std::vector<std::vector<NodeId>> tiers_of(const Show& show) {
+  std::vector<std::vector<NodeId>> tiers;
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (show.nodes[node].role != Role::network_switch) continue;
+    const std::size_t depth = depth_of(show, node);
+    tiers.resize(std::max(tiers.size(), depth + 1));
+    tiers[depth].push_back(node);
+  }
+  return tiers;
+}
+
 std::vector<Hop> path_between(const Show& show, NodeId from, NodeId to, Leg network) {
   CORVANE_ASSERT(from < show.nodes.size() && to < show.nodes.size());
   std::vector<LinkId> climb = links_to_root(show, from, network);

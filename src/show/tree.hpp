@@ -23,6 +23,12 @@ std::optional<LinkId> uplink_of(const Show& show, NodeId node, Leg network);
 /// Whether any switch hangs from this one.
 bool has_switch_below(const Show& show, NodeId node);
 
+/// How many switches lie between a switch and the root of its network, the root included.
+std::size_t depth_of(const Show& show, NodeId network_switch);
+
+/// The switches of both networks, by their depth.
+std::vector<std::vector<NodeId>> tiers_of(const Show& show);
+
 /// Up to the first switch that the two share, then down. Both must be on `network`.
 /// A device hears its own streams through its switch.
 std::vector<Hop> path_between(const Show& show, NodeId from, NodeId to, Leg network);

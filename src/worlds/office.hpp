@@ -1,12 +1,14 @@
 // What a controller has besides its cables in the real-time worlds: a store, and a front door for the crew.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <memory>
 
 #include "base/random.hpp"
 #include "base/result.hpp"
+#include "evidence/true_time.hpp"
 #include "platform/disk.hpp"
 #include "routing/desk.hpp"
 #include "show/fault.hpp"
@@ -36,6 +38,10 @@ struct DiskFate {
   show::DiskState state = show::DiskState::kept;
   Random random{0};
 };
+
+/// The monotonic clock of this process's API and alarms. It is the host's, until lockstep replaces it with rig time.
+Duration office_time();
+void take_office_time_from(const std::atomic<TrueTime>& rig_time);
 
 using OpenOffice = std::function<Result<std::unique_ptr<Office>>(const show::Show&, NodeId, DiskFate)>;
 

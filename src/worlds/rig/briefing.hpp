@@ -21,8 +21,9 @@ struct Briefing {
   Seat seat;
   bool roams = false;
   Timetable timetable;
-  std::size_t frames = 0;  ///< to make room for
-  bool witnessed = false;  ///< its store waits for its evidence, on a machine that may lose its power
+  std::optional<Duration> lockstep;  ///< the length of a step. The timetable is then unused
+  std::size_t frames = 0;            ///< to make room for
+  bool witnessed = false;            ///< its store waits for its evidence, on a machine that may lose its power
 };
 
 }  // namespace corvane::rig

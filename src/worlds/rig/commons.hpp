@@ -1,14 +1,18 @@
 // What the launcher tells all of a machine's nodes at once. Each reads it at every turn, so it is one cache line.
 #pragma once
 
+#include "worlds/rig/lockstep.hpp"
 #include "worlds/rig/rig_clock.hpp"
 #include "worlds/rig/vigil.hpp"
 
 namespace corvane::rig {
 
-struct Commons {
+struct alignas(64) Commons {
   Correction correction;
   Vigil vigil;
 };
+
+/// The barrier follows the Commons in their shared memory.
+inline Lockstep lockstep_in(MutableBytes commons) { return Lockstep(commons.subspan(sizeof(Commons))); }
 
 }  // namespace corvane::rig

@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kRound = 10ms;
 constexpr Duration kBetweenProgress = 250ms;
 
+/// In lockstep, so that no ring of evidence overflows, and the conductor knows who leads.
+constexpr Duration kOldestUncopiedEvidence = 100ms;
+
 /// Reading a process's memory is slow, so it is put off when the scenario is about to need this thread.
 constexpr Duration kTimeToWeigh = 100ms;
 
@@ -61,12 +64,13 @@ Launcher::Launcher(const show::Show& show, const show::Scenario& scenario, const
       clock_(plant.clock()),
       board_(show.nodes.size()),
       scribes_(show, options, plant, recorder, board_, fleet != nullptr),
-      stalls_(cores, clock_, plant.commons().vigil),
+      stalls_(plant.lockstep() ? cores.first(0) : cores, clock_, plant.commons().vigil),
       memory_(show.nodes.size() + 1),
       evidence_(recorder != nullptr ? recorder->conductor() : unrecorded_),
       share_(fleet ? std::make_unique<fleet::Share>(show, fleet->berth(), plant, evidence_, intercom) : nullptr),
       conductor_(share_ ? worlds::Conductor(show, scenario, options.seed, *share_, *share_, share_.get())
                         : worlds::Conductor(show, scenario, options.seed, plant, evidence_, intercom)) {
+  if (plant.lockstep()) stepper_.emplace(plant, lockstep_step(show));
   if (fleet) deputy_.emplace(show, scenario, fleet->berth(), fleet->gateway(), *share_, conductor_);
 }
 
@@ -76,7 +80,7 @@ Result<evidence::Measurements> Launcher::run(bool rehearsal) {
   });
   if (!control) return tl::unexpected(control.error());
 
-  set_priority(Priority::conductor);
+  if (!stepper_) set_priority(Priority::conductor);
   conduct();
   understudies_.reset();
   usher_.reset();
@@ -88,7 +92,7 @@ Result<evidence::Measurements> Launcher::run(bool rehearsal) {
   set_priority(Priority::ordinary);
 
   scribes_.finish();
-  measured.cores = seconds(cpu_time_used()) / seconds(measured.duration);
+  if (!stepper_) measured.cores = seconds(cpu_time_used()) / seconds(measured.duration);
   measured.failures = plant_.failures();
   std::ranges::copy(scribes_.failures(), std::back_inserter(measured.failures));
   return measured;
@@ -104,8 +108,14 @@ void Launcher::conduct() {
     const TrueTime due = advance();
     plant_.tend();
     if (due - now > kTimeToWeigh) weigh_next_process();
-    clock_.sleep_until(std::min({due, end, next_tick(now, kRound)}));
+    wait_until(std::min({due, end, next_tick(now, kRound)}));
   }
+}
+
+void Launcher::wait_until(TrueTime time) {
+  if (!stepper_) return clock_.sleep_until(time);
+  stepper_->run_until(time);
+  scribes_.await_copied(time - kOldestUncopiedEvidence);
 }
 
 TrueTime Launcher::advance() {
@@ -154,8 +164,8 @@ Json Launcher::inject(const std::vector<std::string>& words) {
 evidence::Measurements Launcher::measure(TrueTime ended) const {
   evidence::Measurements measured{.duration = ended - TrueTime{},
                                   .processes = static_cast<std::uint32_t>(plant_.nodes().size()),
-                                  .memory_mib = memory_.peak_mib(),
-                                  .host_stall = stalls_.worst()};
+                                  .memory_mib = memory_.peak_mib()};
+  if (!stepper_) measured.host_stall = stalls_.worst();
   measured.datagrams_lost = plant_.datagrams_lost();
   measured.failures = plant_.failures();
   measured.warnings = overload_warnings(show_, plant_);

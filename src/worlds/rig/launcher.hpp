@@ -13,6 +13,7 @@
 #include "worlds/rig/process_plant.hpp"
 #include "worlds/rig/scribes.hpp"
 #include "worlds/rig/stall_watch.hpp"
+#include "worlds/rig/stepper.hpp"
 #include "worlds/rig/understudies.hpp"
 #include "worlds/rig/usage.hpp"
 #include "worlds/rig/usher.hpp"
@@ -39,6 +40,7 @@ class Launcher {
 
   void conduct();
   TrueTime advance();
+  void wait_until(TrueTime time);
   bool show_progress(TrueTime now);
   void weigh_next_process();
   std::string answer(const std::string& request);
@@ -54,6 +56,7 @@ class Launcher {
   RigClock clock_;
   Board board_;
   Scribes scribes_;
+  std::optional<Stepper> stepper_;
   StallWatch stalls_;
   std::optional<Understudies> understudies_;
   std::optional<Usher> usher_;

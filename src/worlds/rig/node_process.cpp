@@ -52,24 +52,28 @@ std::unique_ptr<platform::Disk> mount_disk(const show::Show& show, const Briefin
   return std::make_unique<FileDisk>(briefing.options.disks / (node.name + ".disk"), fate.state, fate.random);
 }
 
-std::unique_ptr<Cables> plug_in(const Briefing& briefing, const std::optional<HostClocks>& kernel_stamps) {
+std::unique_ptr<Cables> plug_in(const Briefing& briefing, const std::optional<HostClocks>& kernel_stamps,
+                                const std::optional<Lockstep>& lockstep = {}) {
   const bool rings = !briefing.rings.empty();
   if (kernel_stamps) {
     if (rings) return std::make_unique<SplitCables>(briefing.rings, briefing.wiring, *kernel_stamps);
     return std::make_unique<SocketCables>(briefing.wiring, *kernel_stamps);
   }
   if (rings) return std::make_unique<MemoryCables>(briefing.rings);
+  if (lockstep) return std::make_unique<SocketCables>(briefing.wiring, *lockstep, briefing.node);
   return std::make_unique<SocketCables>(briefing.wiring);
 }
 
 /// The bulk of a node's memory, touched while it stands by. When a whole machine powers up at once, that takes half a
 /// second.
 struct Kit {
-  Kit(const show::Show& show, const Briefing& briefing) : frames(briefing.frames) {
-    if (briefing.options.stamps != physics::Stamps::kernel) cables = plug_in(briefing, std::nullopt);
+  Kit(const show::Show& show, const Briefing& briefing, MutableBytes commons) : frames(briefing.frames) {
+    if (briefing.lockstep) lockstep = lockstep_in(commons);
+    if (briefing.options.stamps != physics::Stamps::kernel) cables = plug_in(briefing, std::nullopt, lockstep);
     if (briefing.freight) freight.emplace(*briefing.freight, show.latency + kStaleMedia);
   }
 
+  std::optional<Lockstep> lockstep;
   std::unique_ptr<Cables> cables;  ///< those with kernel stamps must wait for the epoch
   std::optional<Freight> freight;
   physics::FramePool frames;
@@ -83,7 +87,8 @@ class Life final : physics::Surroundings, FrameSink {
         office_(office),
         plays_in_place_(show.nodes[briefing.node].role == show::Role::device),
         only_listens_(Settings::only_listens(show, briefing.node)),
-        clock_(start.epoch, &commons.correction),
+        lockstep_(kit.lockstep),
+        clock_(lockstep_ ? RigClock(*lockstep_) : RigClock(start.epoch, &commons.correction)),
         vigil_(commons.vigil),
         due_(start.power_up.at),
         sieve_(*this, start.power_up.at, show.latency + kStaleMedia),
@@ -110,6 +115,7 @@ class Life final : physics::Surroundings, FrameSink {
   void live() {
     const Forecast forecast = foresee_turns();
     take_seat();
+    if (lockstep_) lockstep_->await_turn(briefing_.node, due_);
     while (obey_cues()) take_turn(forecast);
     chassis_.finish(clock_.now());
   }
@@ -161,15 +167,16 @@ class Life final : physics::Surroundings, FrameSink {
     const bool more = sieve_.receive(*cables_, clock_);
     now_ = clock_.now();
     const TrueTime next = next_call();
-    chassis_.turn(now_, next);
+    TrueTime wanted = chassis_.turn(now_, next);
     if (office_) {
       office_->attend(*door_);
-      chassis_.turn(now_, next);
+      wanted = chassis_.turn(now_, next);
     }
     if (witnessed_) witnessed_->ask_for_sync();
     cables_->flush(next);
     if (more) return share_core();
     note_vitals();
+    if (lockstep_) return await_step(wanted);
     due_ = next;
     vitals_.due.store(next, std::memory_order_relaxed);
     if (vigil_.is_kept(now_) && vitals_.real_time) return leave_core([&] { wait_awake(next); });
@@ -177,6 +184,11 @@ class Life final : physics::Surroundings, FrameSink {
       clock_.sleep_until(next);
       forecast.fetch();
     });
+  }
+
+  void await_step(TrueTime wanted) {
+    lockstep_->await_turn(briefing_.node, wanted);
+    due_ = std::min(wanted, clock_.now());
   }
 
   /// It yields only to its equals, so meanwhile a switch is the equal of the hosts on its core.
@@ -197,12 +209,14 @@ class Life final : physics::Surroundings, FrameSink {
   }
 
   TrueTime next_call() const {
+    if (lockstep_) return now_ + *briefing_.lockstep;
     const Timetable& timetable = briefing_.timetable;
     return timetable.next_call(now_, timetable.keeps_show_time ? chassis_.next_beat(timetable.period) : TrueTime{});
   }
 
   /// At real-time priority, nothing else would let its neighbours run while it clears a backlog.
   void share_core() {
+    if (lockstep_) return std::this_thread::yield();
     if (!running_since_) running_since_ = now_;
     if (clock_.now() - *running_since_ >= kSlice) leave_core(std::this_thread::yield);
   }
@@ -236,6 +250,7 @@ class Life final : physics::Surroundings, FrameSink {
   }
 
   void carry(PortId port, physics::Departure&& departure) override {
+    if (lockstep_) lockstep_->request_turn(briefing_.wiring.far_ends[port].node, departure.arrives);
     if (freight_ && departure.frame.is_media()) {
       if (!freight_->send(*cables_, port, departure.frame, departure.arrives, now_)) vitals_.unsent += 1;
       return;
@@ -259,6 +274,7 @@ class Life final : physics::Surroundings, FrameSink {
   bool plays_in_place_;
   bool only_listens_;
   std::optional<worlds::Door> door_;
+  std::optional<Lockstep> lockstep_;
   RigClock clock_;
   const Vigil& vigil_;
   TrueTime due_;
@@ -308,7 +324,8 @@ Result<> run_node(Descriptor inherited, const worlds::OpenOffice& open_office) {
   if (!commons) return tl::unexpected(commons.error());
 
   umbilical->touch();
-  Kit kit(*show, briefing);
+  Kit kit(*show, briefing, commons->bytes());
+  if (kit.lockstep) worlds::take_office_time_from(kit.lockstep->time());
   const std::optional<Start> start = stand_by(*umbilical);
   if (!start) return {};
   Result<std::unique_ptr<worlds::Office>> office = nullptr;

@@ -65,6 +65,7 @@ Json plant_status(const show::Show& show, const worlds::Conductor& conductor, co
   const std::optional<NodeId> grandmaster = conductor.progress(TrueTime{} + so_far.duration).grandmaster;
   return {{"show", show.name},
           {"plant", getpid()},
+          {"lockstep", plant.lockstep().has_value()},
           {"running_s", seconds(so_far.duration)},
           {"latency_ms", milliseconds(show.latency)},
           {"grandmaster", grandmaster ? Json(show.nodes[*grandmaster].name) : Json()},

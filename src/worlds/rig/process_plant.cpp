@@ -7,13 +7,14 @@
 #include "worlds/rig/roaming.hpp"
 #include "worlds/rig/snapshot.hpp"
 #include "worlds/rig/split_cables.hpp"
+#include "worlds/rig/stepper.hpp"
 
 namespace corvane::rig {
 namespace {
 
 constexpr Duration kPoll = 5ms;
 constexpr Duration kLongestStart = 120s;
-constexpr Duration kLongestFinish = 10s;
+constexpr Duration kLongestFinish = 60s;
 
 /// For a node to empty the sockets that filled while it was dead or frozen.
 constexpr Duration kCatchUp = 1s;
@@ -48,7 +49,7 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
   const std::vector<Demand> demands = demands_of(show);
   Result<SharedMemory> snapshot = SharedMemory::holding(snapshot_of(show));
   if (!snapshot) return tl::unexpected(snapshot.error());
-  Result<SharedMemory> commons = SharedMemory::create(sizeof(Commons));
+  Result<SharedMemory> commons = SharedMemory::create(sizeof(Commons) + Lockstep::footprint(show.nodes.size()));
   if (!commons) return tl::unexpected(commons.error());
   Result<PatchPanel> panel = PatchPanel::open(show, demands, settings);
   if (!panel) return tl::unexpected(panel.error());
@@ -58,6 +59,7 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
   std::unique_ptr<ProcessPlant> plant(
       new ProcessPlant(show, std::move(*snapshot), std::move(*commons), std::move(*panel)));
   if (settings.vigil) plant->commons().vigil.allow();
+  if (settings.lockstep) plant->lockstep_ = lockstep_in(plant->commons_.bytes());
   plant->controllers_ = settings.controllers;
   const std::vector<Timetable> timetables = timetables_of(show, settings);
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
@@ -73,6 +75,7 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
         .seat = seating.seats[id],
         .roams = settings.cover == Cover::roaming && demands[id].packets_per_second >= Roaming::kFewestPackets,
         .timetable = timetables[id],
+        .lockstep = settings.lockstep ? std::optional(lockstep_step(show)) : std::nullopt,
         .frames = demands[id].frames,
         .witnessed = settings.berth && !options.out.empty()};
     Result<Umbilical> umbilical = umbilical_for(show, briefing, demands[id]);
@@ -135,6 +138,7 @@ void ProcessPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
   }
   nodes_.at(node).powered_at = power_up.at;
   nodes_.at(node).listening_from = power_up.at + kCatchUp;
+  if (lockstep_) lockstep_->expect_boot(node);
   cue(node, Start{epoch_, power_up});
 }
 
@@ -168,24 +172,33 @@ pid_t ProcessPlant::process_of(NodeId id) const {
 
 void ProcessPlant::cue(NodeId node, const Cue& cue) {
   nodes_.at(node).waiting.push_back(cue);
-  pass_cues(nodes_.at(node));
+  pass_cues(node);
 }
 
-void ProcessPlant::pass_cues(Node& node) {
+void ProcessPlant::pass_cues(NodeId id) {
+  Node& node = nodes_.at(id);
+  if (lockstep_ && !node.waiting.empty()) lockstep_->request_turn(id, {});
   while (!node.waiting.empty() && node.umbilical.cues().write(bytes_of(node.waiting.front()))) node.waiting.pop_front();
 }
 
 void ProcessPlant::tend() {
-  for (std::size_t i = 0; i < std::min(kTendedAtOnce, nodes_.size()); ++i) {
-    const NodeId id = here_[tended_++ % here_.size()];
-    reap(id);
-    // A process takes 10 ms of a core to start, and a whole zone may get its power back at once.
-    if (const Node& node = nodes_.at(id); node.dark && node.dismissed && !node.child) {
-      if (const Result<> started = start(id); !started) report(id, started.error().message);
-    }
-    pass_cues(nodes_.at(id));
-    count_losses(id);
+  for (std::size_t i = 0; i < std::min(kTendedAtOnce, nodes_.size()); ++i) attend(here_[tended_++ % here_.size()]);
+}
+
+void ProcessPlant::attend(NodeId id) {
+  reap(id);
+  // A process takes 10 ms of a core to start, and a whole zone may get its power back at once.
+  if (const Node& node = nodes_.at(id); node.dark && node.dismissed && !node.child) {
+    if (const Result<> started = start(id); !started) report(id, started.error().message);
   }
+  pass_cues(id);
+  count_losses(id);
+}
+
+void ProcessPlant::kill_hung(NodeId id) {
+  report(id, "its process hung, and was killed");
+  nodes_.at(id).child.reset();
+  nodes_.at(id).listening_from.reset();
 }
 
 void ProcessPlant::reap(NodeId id) {
@@ -220,12 +233,14 @@ std::string ProcessPlant::most_overrun() const {
 
 void ProcessPlant::finish() {
   for (const NodeId id : here_) cue(id, Finish{});
+  if (lockstep_) lockstep_->start_turns(here_);
   const HostTime deadline = host_now() + kLongestFinish;
   for (const NodeId id : here_) {
     Node& node = nodes_.at(id);
     node.dismissed = true;  // A crash from now on leaves its evidence without an end, which fails the run.
     for (reap(id); node.child && host_now() < deadline; reap(id)) {
-      pass_cues(node);
+      pass_cues(id);
+      if (lockstep_ && !lockstep_->is_in_turn(id)) lockstep_->start_turns({&id, 1});
       sleep_until(host_now() + kPoll);
     }
     if (node.child) report(id, "its process would not end, and was killed");

@@ -34,6 +34,12 @@ class ProcessPlant final : public worlds::Plant {
   /// had found no room.
   void tend();
 
+  /// The same for one node.
+  void attend(NodeId node);
+
+  /// For a node that will not finish its turn in lockstep. It fails the run.
+  void kill_hung(NodeId node);
+
   /// Tells every node that the run is over, and waits for them to end.
   void finish();
 
@@ -45,7 +51,8 @@ class ProcessPlant final : public worlds::Plant {
   /// Those that run on this machine. Nothing here may be asked of any other.
   const std::vector<NodeId>& nodes() const { return here_; }
 
-  RigClock clock() const { return RigClock(epoch_, &correction()); }
+  RigClock clock() const { return lockstep_ ? RigClock(*lockstep_) : RigClock(epoch_, &correction()); }
+  const std::optional<Lockstep>& lockstep() const { return lockstep_; }
   Commons& commons() const { return *reinterpret_cast<Commons*>(commons_.bytes().data()); }
   const Umbilical& umbilical(NodeId node) const { return nodes_.at(node).umbilical; }
 
@@ -54,6 +61,9 @@ class ProcessPlant final : public worlds::Plant {
   /// Zero when it has none.
   TrueTime powered_at(NodeId node) const { return nodes_.at(node).powered_at; }
   pid_t process_of(NodeId node) const;
+
+  /// The node has a process and power, and is not frozen.
+  bool is_running(NodeId node) const { return nodes_.at(node).listening_from.has_value(); }
 
   std::vector<std::uint16_t> udp_ports_of(NodeId node) const { return panel_.udp_ports_of(node); }
 
@@ -84,7 +94,7 @@ class ProcessPlant final : public worlds::Plant {
   Result<> start(NodeId node);
   Result<> await_standby();
   void cue(NodeId node, const Cue& cue);
-  void pass_cues(Node& node);
+  void pass_cues(NodeId node);
   void reap(NodeId node);
   void count_losses(NodeId node);
   void report(NodeId node, std::string_view what);
@@ -92,6 +102,7 @@ class ProcessPlant final : public worlds::Plant {
   const show::Show& show_;
   SharedMemory snapshot_;
   SharedMemory commons_;
+  std::optional<Lockstep> lockstep_;
   PatchPanel panel_;
   std::map<NodeId, ControllerPost> controllers_;
   std::vector<NodeId> here_;

@@ -10,6 +10,7 @@
 
 #include "evidence/true_time.hpp"
 #include "worlds/rig/forecast.hpp"
+#include "worlds/rig/lockstep.hpp"
 
 namespace corvane::rig {
 
@@ -50,8 +51,14 @@ class RigClock {
  public:
   explicit RigClock(HostTime epoch, const Correction* correction = nullptr) : epoch_(epoch), correction_(correction) {}
 
+  /// In lockstep, true time is whatever the launcher last set, and nobody sleeps by this clock.
+  explicit RigClock(const Lockstep& lockstep) : stepped_(&lockstep.time()) {}
+
   /// It never goes back.
-  TrueTime now() const { return latest_ = std::max(latest_, TrueTime{} + (host_now() - epoch_) + correction()); }
+  TrueTime now() const {
+    if (stepped_) return stepped_->load(std::memory_order_relaxed);
+    return latest_ = std::max(latest_, TrueTime{} + (host_now() - epoch_) + correction());
+  }
   void sleep_until(TrueTime time) const { rig::sleep_until(epoch_ + Duration{time.ns} - correction()); }
 
   void foresee(Forecast& forecast) const { forecast.will_read(correction_); }
@@ -61,7 +68,8 @@ class RigClock {
 
  private:
   HostTime epoch_;
-  const Correction* correction_;
+  const Correction* correction_ = nullptr;
+  const std::atomic<TrueTime>* stepped_ = nullptr;
   mutable TrueTime latest_{-TrueTime::never().ns};
 };
 

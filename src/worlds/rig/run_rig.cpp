@@ -24,10 +24,11 @@ constexpr Duration kLeastLatencyForSlowListeners = 12ms;
 
 rig::Settings with_choices_made(rig::Settings settings, const show::Show& show, physics::Stamps stamps) {
   const bool big = settings.berth || show::census_of(show).busy_cores() > kMostCoresOverSockets;
-  const bool hurried = !settings.berth && !rig::Settings::is_relaxed(show);
+  const bool hurried = !settings.berth && !settings.lockstep && !rig::Settings::is_relaxed(show);
   const bool rings = big || (hurried && stamps == physics::Stamps::phy);
   if (!settings.cables) settings.cables = rings ? rig::CableKind::memory : rig::CableKind::sockets;
   if (!settings.schedule) settings.schedule = hurried ? rig::Schedule::relay : rig::Schedule::ticks;
+  if (settings.lockstep) settings.cover = rig::Cover::none;
   if (!settings.cover) settings.cover = settings.berth ? rig::Cover::roaming : rig::Cover::usher;
   const bool quick = !big && settings.cables == rig::CableKind::memory && settings.schedule == rig::Schedule::relay;
   if (!settings.switch_tick && quick) settings.switch_tick = kShortRelayStep;
@@ -37,6 +38,12 @@ rig::Settings with_choices_made(rig::Settings settings, const show::Show& show, 
   return settings;
 }
 
+rig::Seating seating_for(const show::Show& show, const rig::Settings& settings, std::span<const rig::Core> cores) {
+  if (settings.berth) return seat_machine(show, *settings.berth, cores);
+  const bool pinned = !settings.lockstep && rig::may_run_in_real_time();
+  return pinned ? rig::seat_nodes(show, cores, settings) : rig::seat_anywhere(show, cores);
+}
+
 }  // namespace
 
 Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenario, const RunOptions& options,
@@ -44,7 +51,7 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenari
   const rig::Settings chosen = with_choices_made(settings, show, options.stamps);
   const rig::HostTime began = rig::host_now();
   const std::vector<rig::Core> cores = rig::allowed_cores();
-  const std::optional<std::string> warning = settings.berth ? std::nullopt : rig::too_small(show);
+  const std::optional<std::string> warning = settings.berth || settings.lockstep ? std::nullopt : rig::too_small(show);
   if (warning) fmt::print(stderr, "corvane: warning: {}\n", *warning);
   rig::raise_descriptor_limit();
 
@@ -53,11 +60,10 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenari
   Result<fleet::TieSocket> socket =
       settings.berth ? fleet::TieSocket::open(*settings.berth, show.latency) : fleet::TieSocket();
   if (!socket) return tl::unexpected(socket.error());
-  const auto recorder = options.out.empty() ? nullptr : Recorder::open("rig", show, scenario, options);
+  const auto recorder =
+      options.out.empty() ? nullptr : Recorder::open(settings.lockstep ? "lockstep" : "rig", show, scenario, options);
   if (!recorder) return tl::unexpected(recorder.error());
-  const rig::Seating seating = settings.berth                ? seat_machine(show, *settings.berth, cores)
-                               : rig::may_run_in_real_time() ? rig::seat_nodes(show, cores, chosen)
-                                                             : rig::seat_anywhere(show, cores);
+  const rig::Seating seating = seating_for(show, chosen, cores);
   const Result<std::unique_ptr<rig::ProcessPlant>> plant = rig::ProcessPlant::launch(show, options, chosen, seating);
   if (!plant) return tl::unexpected(plant.error());
   const auto others =
@@ -79,7 +85,7 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenari
   }
   measured->wall = rig::host_now() - began;
   const Duration true_now = (*plant)->clock().now() - TrueTime{};
-  measured->began_unix = std::chrono::system_clock::now().time_since_epoch() - true_now;
+  if (!settings.lockstep) measured->began_unix = std::chrono::system_clock::now().time_since_epoch() - true_now;
   Result<> written = *recorder ? (*recorder)->finish(*measured) : Result<>{};
   if (written && *others) written = (*others)->close_log();
   return written.map([&] { return *measured; });

@@ -55,13 +55,21 @@ Scribes::Scribes(const show::Show& show, const worlds::RunOptions& options, cons
 
 template <class Round>
 void Scribes::hire(Duration every, Round round) {
-  threads_.emplace_back([every, round](const std::stop_token& stop) mutable {
+  threads_.emplace_back([=, this, &copied = copied_.emplace_back()](const std::stop_token& stop) mutable {
     while (!stop.stop_requested()) {
+      const TrueTime began = plant_.lockstep() ? plant_.clock().now() : TrueTime::never();
       round();
+      copied = began;
       sleep_until(next_tick(host_now(), every));
     }
     round();
   });
+}
+
+void Scribes::await_copied(TrueTime time) const {
+  for (const std::atomic<TrueTime>& copied : copied_) {
+    while (copied.load() < time) sleep_until(host_now() + kQuickRound);
+  }
 }
 
 // It says little, and neither what it was asked nor what it has acknowledged may go unrecorded.

@@ -1,6 +1,7 @@
 // The launcher's threads that empty the nodes' rings into files, so that no node ever waits for a disk.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <string>
 #include <thread>
@@ -20,6 +21,9 @@ class Scribes {
   Scribes(const show::Show& show, const worlds::RunOptions& options, const ProcessPlant& plant,
           worlds::Recorder* recorder, Board& board, bool seal_often);
 
+  /// Blocks until all that the nodes recorded before `time` has been copied. For lockstep, where rig time can wait.
+  void await_copied(TrueTime time) const;
+
   /// Writes the last of everything, once the nodes have ended.
   void finish() { threads_.clear(); }
 
@@ -37,6 +41,7 @@ class Scribes {
   const ProcessPlant& plant_;
   worlds::Recorder* recorder_;
   Board& board_;
+  std::deque<std::atomic<TrueTime>> copied_;  ///< for each thread, when its last whole round began
   std::vector<std::jthread> threads_;
 };
 

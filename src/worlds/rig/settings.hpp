@@ -28,6 +28,7 @@ enum class Schedule { ticks, relay };
 enum class Cover { none, roaming, understudies, usher };
 
 struct Settings {
+  bool lockstep = false;             ///< rig time waits for the slowest node (lockstep.hpp)
   std::optional<CableKind> cables;   ///< else run_rig() chooses
   std::optional<Schedule> schedule;  ///< likewise
   std::optional<Cover> cover;        ///< likewise

@@ -17,6 +17,13 @@ sockaddr_in on_loopback(std::uint16_t udp_port) { return {AF_INET, htons(udp_por
 
 std::size_t batch_size(const Wiring& wiring) { return std::clamp<std::size_t>(4 * wiring.far_ends.size(), 16, 64); }
 
+std::uint32_t datagrams_dropped(int socket) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof memory;
+  getsockopt(socket, SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  return memory[SK_MEMINFO_DROPS];
+}
+
 }  // namespace
 
 Result<CableSocket> CableSocket::open(std::size_t backlog_bytes) {
@@ -53,14 +60,9 @@ std::size_t CableSocket::backlog_bytes() const {
   return static_cast<std::size_t>(bytes) / 2;
 }
 
-std::uint32_t CableSocket::overflowed() const {
-  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
-  socklen_t size = sizeof memory;
-  getsockopt(descriptor(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
-  return memory[SK_MEMINFO_DROPS];
-}
+std::uint32_t CableSocket::overflowed() const { return datagrams_dropped(descriptor()); }
 
-SocketCables::Batch::Batch(std::size_t size) : buffers(size), messages(size) {
+SocketCables::Batch::Batch(std::size_t size) : buffers(size), messages(size), receivers(size) {
   for (std::size_t i = 0; i < size; ++i) {
     messages[i].msg_hdr.msg_iov = &buffers[i];
     messages[i].msg_hdr.msg_iovlen = 1;
@@ -83,6 +85,11 @@ SocketCables::SocketCables(Wiring wiring, const std::optional<HostClocks>& kerne
     addresses_.push_back(on_loopback(end.udp_port));
     writers_.emplace_back(wiring_.run, end.port, wiring_.bundle_bytes);
   }
+}
+
+SocketCables::SocketCables(Wiring wiring, Lockstep lockstep, NodeId node) : SocketCables(std::move(wiring)) {
+  lockstep_ = lockstep;
+  incoming_ = &lockstep.datagrams(node);
 }
 
 void SocketCables::send(PortId port, Bytes frame, TrueTime arrival) {
@@ -115,12 +122,14 @@ void SocketCables::stage(std::size_t slot, PortId port) {
   outgoing_.buffers[slot] = {const_cast<std::uint8_t*>(bundle.data()), bundle.size()};
   outgoing_.messages[slot].msg_hdr.msg_name = &addresses_[port];
   outgoing_.messages[slot].msg_hdr.msg_namelen = sizeof(sockaddr_in);
+  outgoing_.receivers[slot] = wiring_.far_ends[port].node;
 }
 
 void SocketCables::ship(std::size_t staged) {
   for (std::size_t done = 0; done < staged;) {
     const int sent = sendmmsg(wiring_.sockets[0], &outgoing_.messages[done], static_cast<unsigned>(staged - done), 0);
     if (sent <= 0) ++totals_.unsent;
+    for (int i = 0; lockstep_ && i < sent; ++i) ++lockstep_->datagrams(outgoing_.receivers[done + i]).sent;
     done += static_cast<std::size_t>(std::max(sent, 1));
   }
 }
@@ -138,9 +147,17 @@ bool SocketCables::receive(FrameSink& sink) {
     std::size_t left = batch_size(wiring_);
     while (left > 0 && (stamping_ ? receive_stamped(socket, sink) : receive_plain(socket, sink))) --left;
     more |= left == 0;
+    if (incoming_) incoming_->read += batch_size(wiring_) - left;
   }
   if (stamping_) stamping_->wall.end_pass(!more);
-  return more;
+  return more || (incoming_ && awaits_datagrams());
+}
+
+bool SocketCables::awaits_datagrams() {
+  if (incoming_->read + overflowed_ >= incoming_->sent) return false;
+  overflowed_ = 0;
+  for (const int socket : wiring_.sockets) overflowed_ += datagrams_dropped(socket);
+  return incoming_->read + overflowed_ < incoming_->sent;
 }
 
 // One at a time, into the same buffer. A system call costs less than the cold buffers of a batch do.

@@ -9,6 +9,7 @@
 #include "worlds/descriptor.hpp"
 #include "worlds/rig/bundle.hpp"
 #include "worlds/rig/cables.hpp"
+#include "worlds/rig/lockstep.hpp"
 #include "worlds/rig/train.hpp"
 
 namespace corvane::rig {
@@ -39,6 +40,7 @@ struct FarEnd {
   std::uint16_t udp_port = 0;
   PortId port = 0;
   Duration tick = 1ns;  ///< it looks at its socket only this often
+  NodeId node = 0;
 };
 
 struct Wiring {
@@ -62,6 +64,9 @@ class SocketCables final : public Cables {
  public:
   explicit SocketCables(Wiring wiring, const std::optional<HostClocks>& kernel_stamps = {});
 
+  /// In lockstep: receive() then says that there is more until `node` has read or lost all that was sent to it.
+  SocketCables(Wiring wiring, Lockstep lockstep, NodeId node);
+
   void send(PortId port, Bytes frame, TrueTime arrival) override;
   std::optional<TrueTime> send_stamped(PortId port, Bytes frame) override;
   void flush(TrueTime next_turn) override;
@@ -76,6 +81,7 @@ class SocketCables final : public Cables {
 
     std::vector<iovec> buffers;
     std::vector<mmsghdr> messages;
+    std::vector<NodeId> receivers;
   };
 
   struct Stamping {
@@ -90,6 +96,8 @@ class SocketCables final : public Cables {
   void stage(std::size_t slot, PortId port);
   void ship(std::size_t staged);
 
+  bool awaits_datagrams();
+
   // False if there was no datagram.
   bool receive_plain(int socket, FrameSink& sink);
   bool receive_stamped(int socket, FrameSink& sink);
@@ -103,6 +111,9 @@ class SocketCables final : public Cables {
   std::optional<Stamping> stamping_;
   TrueTime this_turn_;  ///< as the last flush() foresaw it
   CableTotals totals_;
+  std::optional<Lockstep> lockstep_;
+  DatagramCount* incoming_ = nullptr;  ///< in lockstep
+  std::uint64_t overflowed_ = 0;       ///< as last asked of the kernel
 };
 
 }  // namespace corvane::rig

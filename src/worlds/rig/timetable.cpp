@@ -17,24 +17,10 @@ constexpr Duration kGrain = 20us;
 /// A sender that woke a nanosecond before its packet was whole would keep it for a period.
 constexpr Duration kWhole = 2us;
 
-int switches_above(const show::Show& show, NodeId node) {
-  const std::optional<LinkId> uplink = uplink_of(show, node, show.nodes[node].network);
-  return uplink ? 1 + switches_above(show, show.links[*uplink].upper.node) : 0;
-}
-
-int tiers_of(const show::Show& show) {
-  int tiers = 0;
-  for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    if (show.nodes[node].role != show::Role::network_switch) continue;
-    tiers = std::max(tiers, 1 + switches_above(show, node));
-  }
-  return tiers;
-}
-
 /// The steps of a packet's way at which `node` has it: 0 at its sender, `tiers` at the root, twice that at the end.
 std::vector<int> steps_of(const show::Show& show, NodeId node, int tiers) {
   if (show.nodes[node].role == show::Role::network_switch) {
-    const int depth = switches_above(show, node);
+    const auto depth = static_cast<int>(depth_of(show, node));
     return {tiers - depth, tiers + depth};
   }
   if (show.nodes[node].outputs == 0) return {0};
@@ -52,7 +38,7 @@ TrueTime Timetable::next_call(TrueTime now, TrueTime beat) const {
 }
 
 std::vector<Timetable> timetables_of(const show::Show& show, const Settings& settings) {
-  const int tiers = tiers_of(show);
+  const auto tiers = static_cast<int>(tiers_of(show).size());
   std::vector<Timetable> timetables;
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     if (settings.schedule != Schedule::relay) {

@@ -22,11 +22,6 @@ struct Party {
   double packets = 0;
 };
 
-std::size_t depth_of(const show::Show& show, NodeId node) {
-  const std::optional<LinkId> uplink = show::uplink_of(show, node, show.nodes[node].network);
-  return uplink ? 1 + depth_of(show, show.links[*uplink].upper.node) : 0;
-}
-
 std::vector<double> packets_of(const show::Show& show) {
   std::vector<double> packets(show.nodes.size(), kVisit);
   const std::vector<show::LinkLoad> loads = show::link_loads(show, show.routes);
@@ -79,17 +74,6 @@ void deal(std::vector<Party> parties, unsigned threads, std::vector<unsigned>& h
 }
 
 }  // namespace
-
-std::vector<std::vector<NodeId>> tiers_of(const show::Show& show) {
-  std::vector<std::vector<NodeId>> tiers;
-  for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    if (show.nodes[node].role != show::Role::network_switch) continue;
-    const std::size_t depth = depth_of(show, node);
-    tiers.resize(std::max(tiers.size(), depth + 1));
-    tiers[depth].push_back(node);
-  }
-  return tiers;
-}
 
 std::vector<unsigned> homes_of(const show::Show& show, unsigned threads) {
   std::vector<unsigned> homes(show.nodes.size());

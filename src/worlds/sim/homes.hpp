@@ -11,7 +11,4 @@ namespace corvane::worlds::sim {
 /// The rest are dealt out so that each thread has an equal share of every tier's packets.
 std::vector<unsigned> homes_of(const show::Show& show, unsigned threads);
 
-/// The switches of both networks by their distance from the root.
-std::vector<std::vector<NodeId>> tiers_of(const show::Show& show);
-
 }  // namespace corvane::worlds::sim

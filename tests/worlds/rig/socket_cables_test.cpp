@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "worlds/rig/arrivals.hpp"
+#include "worlds/rig/shared_memory.hpp"
 
 namespace corvane::rig {
 namespace {
@@ -51,6 +52,22 @@ TEST_F(SocketCablesTest, AStrangersDatagramsAreCountedAndDropped) {
   far.receive(arrivals);
   EXPECT_TRUE(arrivals.all.empty());
   EXPECT_EQ(far.take_totals().junk, 1u);
+}
+
+TEST_F(SocketCablesTest, InLockstepThereIsMoreUntilEveryDatagramSentHasBeenReadOrLost) {
+  const SharedMemory memory = SharedMemory::create(Lockstep::footprint(2)).value();
+  const Lockstep lockstep(memory.bytes());
+  SocketCables near({kRun, 9000, {near_socket.descriptor()}, {{far_socket.udp_port(), 0, 1ns, 1}}}, lockstep, 0);
+  SocketCables counted({kRun, 9000, {far_socket.descriptor()}, {{near_socket.udp_port(), 0}}}, lockstep, 1);
+  for (const Arrival& frame : random_frames(0, 2000, 3)) near.send(0, frame.frame, frame.at);
+  near.flush(TrueTime{} + 1ms);
+  while (counted.receive(arrivals)) {
+  }
+  EXPECT_GT(far_socket.overflowed(), 0u);
+  EXPECT_EQ(lockstep.datagrams(1).sent, lockstep.datagrams(1).read + far_socket.overflowed());
+
+  ++lockstep.datagrams(1).sent;  // and still on its way through the kernel
+  EXPECT_TRUE(counted.receive(arrivals));
 }
 
 TEST_F(SocketCablesTest, WhatAFullSocketLosesIsCounted) {
