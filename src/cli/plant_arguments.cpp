@@ -82,12 +82,29 @@ CLI::Option* PlantArguments::declare(CLI::App& options) {
   office.declare(options, false);
   berth.declare(options);
   declare_rig(options, rig);
+  CLI::Option* lockstep =
+      options.add_flag("--lockstep", rig.lockstep,
+                       "Time waits for the slowest process: the same verdict on any machine, and no speed figures");
+  for (const char* other : {"--machines", "--schedule", "--cover", "--vigil", "--switch-tick-us", "--host-tick-us"}) {
+    lockstep->excludes(other);
+  }
   return folder;
 }
 
-Result<show::Show> PlantArguments::load_show() const { return show::load_show(show, reading); }
+Result<show::Show> PlantArguments::load_show() const {
+  show::LoadOptions how = reading;
+  how.wall_clock_rehearsal = !sim && !rig.lockstep;
+  return show::load_show(show, how);
+}
 
 Result<rig::Settings> PlantArguments::rig_settings(show::Show& loaded, const std::string& scenario) const {
+  if (rig.lockstep && timestamps == "kernel") {
+    return fail("--lockstep cannot hold back the kernel's clock; leave out either it or --timestamps kernel");
+  }
+  const auto wall = std::ranges::find(loaded.nodes, show::Role::wall_socket, &show::Node::role);
+  if (rig.lockstep && wall != loaded.nodes.end()) {
+    return fail("--lockstep cannot hold back the outside gear at wall socket {}; leave it out", wall->name);
+  }
   const std::string alike = fmt::format("{} {}", seed, timestamps);
   return berth.find(loaded, scenario, alike).map([&](std::optional<fleet::Berth> found) {
     for (show::Link& link : loaded.links) {

@@ -18,6 +18,7 @@ struct PlantArguments {
   std::string out;
   std::uint64_t seed = 1;
   show::LoadOptions reading;
+  bool sim = false;
   std::string timestamps = "phy";
   std::vector<std::string> listen;
   std::vector<std::string> pcap;

@@ -15,7 +15,6 @@ namespace {
 
 struct Arguments : PlantArguments {
   std::string scenario;
-  bool sim = false;
   unsigned threads = 0;
   int window_us = 1000;
 };
@@ -66,7 +65,7 @@ Action declare_rehearse(CLI::App& options) {
   arguments->declare(options)->required();
   options.add_option("SCENARIO", arguments->scenario, "The scenario's file")->required();
   CLI::Option* sim = options.add_flag("--sim", arguments->sim, "In virtual time and one process, instead of the rig");
-  sim->excludes("--machines");
+  sim->excludes("--machines")->excludes("--lockstep");
   options.add_option("--threads", arguments->threads, "For the sim, which otherwise chooses; no result depends on it")
       ->check(CLI::Range(1, 64))
       ->needs(sim);

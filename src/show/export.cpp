@@ -128,6 +128,7 @@ std::string to_toml(const Show& show) {
   if (!show.key.empty()) out.put("key", show.key);
   out.put("start", show.start);
   out.put("latency", show.latency);
+  if (show.rehearsal_latency) out.put("rehearsal_latency", *show.rehearsal_latency);
   out.put("skew_window", show.skew_window);
   out.put("stamp_noise", show.stamp_noise);
   out.put("election", word_for(show.timing.election, kElectionWords));

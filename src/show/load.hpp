@@ -17,10 +17,11 @@
 namespace corvane::show {
 
 struct LoadOptions {
-  std::optional<Duration> latency;   ///< from --latency-ms; checked like the file's own, which it replaces
-  std::optional<std::size_t> sites;  ///< from --sites: only the first so many
-  bool narrow = false;               ///< from --narrow: see narrow.hpp
-  std::optional<Duration> grace;     ///< from --grace-ms
+  std::optional<Duration> latency;    ///< from --latency-ms; checked like the file's own, which it replaces
+  std::optional<std::size_t> sites;   ///< from --sites: only the first so many
+  bool narrow = false;                ///< from --narrow: see narrow.hpp
+  bool wall_clock_rehearsal = false;  ///< the show's `rehearsal_latency` then replaces its `latency`
+  std::optional<Duration> grace;      ///< from --grace-ms
 };
 
 Result<Show> load_show(const std::filesystem::path& file, const LoadOptions& options = {});

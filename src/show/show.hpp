@@ -94,12 +94,13 @@ struct ForeignRoute {
 
 struct Show {
   std::string name;
-  std::string key;              ///< the secret that authenticates control messages. If it is empty, the name serves
-  ShowTime start;               ///< what a correct calendar reads when the run begins
-  Duration latency = 4ms;       ///< from capture to playout, on every output
-  Duration skew_window = 2ms;   ///< between the legs, that the latency must hold
-  Duration stamp_noise = 20ns;  ///< a phy stamp is wrong by up to this much, either way
-  bool surveyed = false;        ///< no cable is longer than it is declared to be
+  std::string key;         ///< the secret that authenticates control messages. If it is empty, the name serves
+  ShowTime start;          ///< what a correct calendar reads when the run begins
+  Duration latency = 4ms;  ///< from capture to playout, on every output
+  std::optional<Duration> rehearsal_latency;  ///< a looser one, for the rig on the wall clock of a shared machine
+  Duration skew_window = 2ms;                 ///< between the legs, that the latency must hold
+  Duration stamp_noise = 20ns;                ///< a phy stamp is wrong by up to this much, either way
+  bool surveyed = false;                      ///< no cable is longer than it is declared to be
   timing::Profile timing;
   std::vector<Node> nodes;
   std::vector<Link> links;

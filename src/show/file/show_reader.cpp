@@ -63,6 +63,8 @@ void read_settings(Table& top, Show& show) {
   const auto start = top.find("start");
   show.start = start ? ShowTime{start->date().count()} : kDefaultStart;
   top.read("latency", show.latency, 0s, kLongestLatency);
+  if (top.find("rehearsal_latency"))
+    top.read("rehearsal_latency", show.rehearsal_latency.emplace(), show.latency, kLongestLatency);
   top.read("skew_window", show.skew_window, 0s, 500ms);
   top.read("stamp_noise", show.stamp_noise, 0s, 100us);
   top.read("election", show.timing.election, kElectionWords);
@@ -79,6 +81,7 @@ Show read_show(Table& top, const LoadOptions& options) {
   Draft draft;
   read_settings(top, draft.show);
   draft.show.timing.grace = options.grace.value_or(draft.show.timing.grace);
+  if (options.wall_clock_rehearsal) draft.show.latency = draft.show.rehearsal_latency.value_or(draft.show.latency);
   draft.show.latency = options.latency.value_or(draft.show.latency);
   Part own(top);
   std::vector<Table> site_blocks = top.blocks("site");
