@@ -35,10 +35,11 @@ install: corvane
 deb: corvane
 	cd $(BUILD) && cpack
 
-LATENCY_MS ?= 100
 demo: corvane
-	$(BUILD)/corvane rehearse shows/club.toml scenarios/quiet.toml --latency-ms $(LATENCY_MS) --out out/quiet
-	$(BUILD)/corvane rehearse shows/club.toml scenarios/bad-night.toml --latency-ms $(LATENCY_MS) --out out/bad-night
+	@echo "A bad night at the club, in lockstep at 4 ms: time waits for the slowest process, so any machine gives this verdict."
+	$(BUILD)/corvane rehearse shows/club.toml scenarios/bad-night.toml --lockstep --out out/bad-night
+	@echo; echo "That was in lockstep, which says nothing about speed. Now, what this machine needs on the wall clock:"
+	$(BUILD)/corvane plan shows/club.toml --measure --for 30
 
 # Each of the three ends on a few long jobs, so together they waste fewer cores. Each prints when it has finished.
 test: everything
@@ -60,14 +61,15 @@ blackbox: everything
 
 # One at a time, and not in `make test`: these also ask whether this machine is punctual.
 realtime: everything
-	$(PYTEST) -m 'realtime and not soak'
+	WALL_CLOCK=1 $(PYTEST) -m 'realtime and not soak'
 
 # Each planted defect must fail its test, in a copy of the tree.
 defects: | packages
 	$(PYTHON) tools/plant-defects --folder $(BUILD)-defects --jobs $(JOBS)
 
 soak: everything
-	$(PYTEST) -m soak
+	$(PYTEST) -m 'soak and not realtime'
+	WALL_CLOCK=1 $(PYTEST) -m 'soak and realtime'
 
 audit: corvane
 	cd tests/audit && CORVANE=$(abspath $(BUILD))/corvane $(PYTHON) -m outside all

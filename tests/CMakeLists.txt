@@ -28,10 +28,6 @@ target_include_directories(swarm PRIVATE .)
 target_link_libraries(swarm PRIVATE corvane_audit CLI11::CLI11)
 set_target_properties(swarm PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
-# Tells the real-time tests when the machine itself stood still. blackbox/host.py runs it.
-add_executable(witness witness/witness.cpp)
-set_target_properties(witness PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
-
 # Records what the media threads of real nodes call. blackbox/test_turn_work.py preloads it.
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64 AND NOT CORVANE_SANITIZER)
   add_library(turn_probe MODULE probe/turn_probe.cpp)

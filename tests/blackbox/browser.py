@@ -2,8 +2,8 @@
 
 import contextlib
 import os
-import time
 
+from live import eventually
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
@@ -22,11 +22,7 @@ class Page:
         return self.run("return [...document.querySelectorAll(arguments[0])].map((e) => e.textContent)", selector)
 
     def until(self, probe, seconds=20):
-        deadline = time.monotonic() + seconds
-        while not (answer := probe()):
-            assert time.monotonic() < deadline, f"after {seconds} s:\n" + self.run("return document.body.innerText")
-            time.sleep(0.02)
-        return answer
+        return eventually(probe, seconds, every=0.02, explain=lambda: self.run("return document.body.innerText"))
 
     def shows(self, selector, text="", seconds=20):
         self.until(lambda: any(text in each for each in self.texts(selector)), seconds)

@@ -1,31 +1,19 @@
-"""What all the tests share: a hall of machines, the witness of the host, and detail for assertions that fail elsewhere."""
-
-from pathlib import Path
+"""What all the tests share: a hall of machines, the wall clock for `make realtime`, and detail for assertions that fail elsewhere."""
 
 import pytest
 
 pytest.register_assert_rewrite("product", "patching", "contract", "sound")
 
-from host import HOST  # noqa: E402
+from live import WALL_CLOCK  # noqa: E402
 from namespaces import open_hall  # noqa: E402
 from pace import open_pace  # noqa: E402
-from product import CORVANE  # noqa: E402
 
 
 @pytest.hookimpl(tryfirst=True)
-def pytest_runtest_setup(item):
-    witness = Path(CORVANE).with_name("witness")
-    if item.get_closest_marker("realtime") and witness.exists():
-        HOST.watch(witness)
-    else:
-        HOST.close()
-
-
-def pytest_terminal_summary(terminalreporter):
-    HOST.close()
-    if HOST.blamed:
-        terminalreporter.section("missed while the whole machine stood still", yellow=True)
-        terminalreporter.write_line("\n".join(HOST.blamed))
+def pytest_collection_modifyitems(items):
+    for item in items:
+        if WALL_CLOCK and item.get_closest_marker("rig"):
+            item.add_marker(pytest.mark.realtime)
 
 
 @pytest.fixture

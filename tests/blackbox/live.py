@@ -8,19 +8,60 @@ import subprocess
 import time
 from pathlib import Path
 
-from host import HOST, LATENCY_MS
+import pytest
 from product import CORVANE, corvane
 
-# Declared beforehand for every real-time test, because they share a noisy machine. The sim tests exact timing.
-LATENCY = ("--latency-ms", str(LATENCY_MS))
+# A test marked `rig` runs in lockstep at the plant's own latency, and under `make realtime` on the wall clock.
+WALL_CLOCK = bool(os.environ.get("WALL_CLOCK"))
+ON_THE_WALL_CLOCK = ("--latency-ms", "100")
+IN_LOCKSTEP = ("--lockstep", "--latency-ms", "4")
+RIG = ON_THE_WALL_CLOCK if WALL_CLOCK else IN_LOCKSTEP
+
+# For waits that rig time cannot measure, because no plant is running.
+PATIENCE_S = 120
+
+plants = []  # that are running, the newest last
 
 
-def eventually(probe, seconds=20):
-    """The first true answer of `probe`."""
-    deadline = time.monotonic() + seconds
+def rig_module(name):
+    """The marks of a module whose tests share one plant, and so must run in order in one worker."""
+    return [pytest.mark.rig, pytest.mark.xdist_group(name)]
+
+
+def now():
+    """In the seconds of the newest plant, which in lockstep pass no faster than real ones. None if it has ended."""
+    if WALL_CLOCK:
+        return time.monotonic()
+    done = plants[-1].ask("status", "--json") if plants else None
+    return json.loads(done.stdout)["running_s"] if done and done.returncode == 0 else None
+
+
+class Deadline:
+    def __init__(self, seconds):
+        self.seconds, self.began, self.began_really = seconds, now(), time.monotonic()
+
+    def has_passed(self):
+        real = time.monotonic() - self.began_really
+        if real < self.seconds:
+            return False
+        present = now()
+        return real > PATIENCE_S if None in (present, self.began) else present - self.began >= self.seconds
+
+
+def sleep(seconds):
+    """In the plant's time."""
+    deadline = Deadline(seconds)
+    while not deadline.has_passed():
+        time.sleep(0.02)
+
+
+def eventually(probe, seconds=20, every=0.1, explain=lambda: ""):
+    """The first true answer of `probe`, which is due within `seconds` of the plant's time."""
+    deadline, overdue = Deadline(seconds), False
     while not (answer := probe()):
-        assert time.monotonic() < deadline, f"still false after {seconds} s"
-        time.sleep(0.1)
+        assert not overdue, f"still false after {seconds} s\n{explain()}"
+        time.sleep(every)
+        overdue = deadline.has_passed()
     return answer
 
 
@@ -57,13 +98,8 @@ class Plant:
         return next((route for route in self.status()["routes"] if route["receiver"] == receiver), None)
 
     def harmed(self, receiver=None):
-        """The routes that have had a gap, unless the machine could have made them all.
-
-        Counters do not date each gap, so a test that asks this must also end with `assert_holds` on the evidence.
-        """
-        status = self.status()
-        routes = [route for route in status["routes"] if route["gaps"] and receiver in (None, route["receiver"])]
-        return [route for route in routes if not HOST.made_all_gaps(route, status["running_s"])]
+        """The routes that have had a gap. A replaced route's counters are gone, so end with `assert_holds` too."""
+        return [route for route in self.status()["routes"] if route["gaps"] and receiver in (None, route["receiver"])]
 
     def processes(self):
         return [node["process"] for node in self.status()["nodes"] if node["process"]]
@@ -80,14 +116,14 @@ class Plant:
 
     def wait(self):
         """Returns the exit code and all that it printed."""
-        output, _ = self.launcher.communicate(timeout=300)
+        output, _ = self.launcher.communicate(timeout=3600)
         return self.launcher.returncode, output
 
 
 @contextlib.contextmanager
-def running(*arguments, under=()):
+def running(*arguments, under=(), rig=RIG):
     """Starts `corvane up` or `corvane rehearse`, and yields it once every node has power. `under` is a command to wrap it in."""
-    command = [*under, CORVANE, *map(str, arguments), *LATENCY]
+    command = [*under, CORVANE, *map(str, arguments), *rig]
     launcher = subprocess.Popen(
         command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, start_new_session=True
     )
@@ -95,8 +131,10 @@ def running(*arguments, under=()):
     try:
         eventually(lambda: launcher.poll() is not None or plant.ask("status").returncode == 0)
         assert launcher.poll() is None, plant.wait()
+        plants.append(plant)
         eventually(lambda: all(node["power"] == "on" for node in plant.status()["nodes"]))
         yield plant
     finally:
+        plants[:] = [each for each in plants if each is not plant]
         launcher.kill()
         launcher.communicate()

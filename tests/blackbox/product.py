@@ -6,12 +6,11 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
-from host import HOST
-
 REPOSITORY = Path(__file__).resolve().parents[2]
 CORVANE = os.environ.get("CORVANE", str(REPOSITORY / "build" / "corvane"))
 
 CLUB = REPOSITORY / "shows" / "club.toml"
+CLUB_TEXT = CLUB.read_text().replace('"audio/', f'"{CLUB.parent}/audio/')  # for a copy in another folder
 TEN_SITES = REPOSITORY / "shows" / "ten-sites.toml"
 HEADLINER = REPOSITORY / "scenarios" / "headliner.toml"
 QUIET = REPOSITORY / "scenarios" / "quiet.toml"
@@ -21,7 +20,7 @@ BAD_NIGHT = REPOSITORY / "scenarios" / "bad-night.toml"
 PLANT_PROMISES = ("play", "gaps", "time", "align", "election", "slew", "status", "rejoin")
 
 
-def corvane(*arguments, timeout=900):
+def corvane(*arguments, timeout=3600):
     """Runs the binary to its end, whatever its exit code."""
     return subprocess.run([CORVANE, *map(str, arguments)], capture_output=True, text=True, timeout=timeout)
 
@@ -47,25 +46,13 @@ class Run:
         return json.loads((self.out / "report.json").read_text())
 
     def assert_holds(self, *exercised):
-        """No promise broke, and none of `exercised` went untested. host.py has the one exception."""
-        assert self.code == 0 or self.machine_stood_still(), self.account()
+        """No promise broke, and none of `exercised` went untested."""
+        assert self.code == 0, self.stderr + self.stdout
         assert all(self.report["promises"][name] != "untested" for name in exercised), self.stdout
-        assert self.code == 1 or "broken" not in self.report["promises"].values(), self.stdout
-
-    def account(self):
-        judged = (self.out / "report.json").exists()
-        return self.stderr + self.stdout + (HOST.account_of(self.report) if judged else "")
-
-    def machine_stood_still(self):
-        return self.code == 1 and (self.out / "report.json").exists() and HOST.broke(self.report)
-
-    @property
-    def own_gaps(self):
-        """The avoidable gaps, unless the machine made every one."""
-        return 0 if self.machine_stood_still() else self.report["avoidable_gaps"]
+        assert "broken" not in self.report["promises"].values(), self.stdout
 
 
-def rehearse(folder, show, scenario, *options, timeout=900):
+def rehearse(folder, show, scenario, *options, timeout=3600):
     """`show` and `scenario` are Paths or TOML text. The run's files go to `folder`/out."""
     out = folder / "out"
     files = as_file(show, folder / "show.toml"), as_file(scenario, folder / "scenario.toml")

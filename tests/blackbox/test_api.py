@@ -7,11 +7,11 @@ import socket
 
 import contract
 import pytest
-from live import eventually
+from live import eventually, rig_module
 from patching import add, patchable, playing, remove
 from product import Run, corvane
 
-pytestmark = pytest.mark.realtime
+pytestmark = rig_module("api")
 
 MAIN = {("array", 1, "main")}
 WEDGES = ["wedge-1", "wedge-2", "wedge-3"]

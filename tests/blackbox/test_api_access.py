@@ -36,7 +36,7 @@ def test_two_controllers_are_refused_a_store_that_they_cannot_share(tmp_path):
     assert done.returncode == 2 and "must share an etcd" in done.stderr
 
 
-@pytest.mark.realtime
+@pytest.mark.rig
 def test_over_tls_only_an_operators_token_patches_and_only_a_viewers_looks(tmp_path):
     certificate, key = tmp_path / "cert.pem", tmp_path / "key.pem"
     make = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=controller -addext subjectAltName=IP:127.0.0.1"

@@ -2,7 +2,7 @@
 
 import pytest
 from forgery import SECOND, Forgery, stamp_at
-from live import LATENCY, eventually, running
+from live import RIG, eventually, running
 from product import CLUB, REPOSITORY, Run, rehearse
 from test_check import assert_names
 
@@ -12,7 +12,7 @@ ROUTE_PROMISES = ("ack", "keep", "play", "gaps")
 
 def assert_nothing_was_lost(run):
     run.assert_holds(*ROUTE_PROMISES)
-    assert run.own_gaps == 0
+    assert run.report["avoidable_gaps"] == 0
     assert run.report["requests"] > 600 and run.report["requests_pending"] == 0
     assert run.report["requests_acknowledged"] > 0.8 * run.report["requests"]
 
@@ -24,10 +24,9 @@ def test_the_club_changes_over_in_the_sim(tmp_path, seed, latency_ms):
     assert run.report["route_ack_ms"]["p50"] < 50
 
 
-@pytest.mark.realtime
-@pytest.mark.soak
+@pytest.mark.rig
 def test_the_club_changes_over_in_the_rig(tmp_path):
-    assert_nothing_was_lost(rehearse(tmp_path, CLUB, CHANGEOVER, *LATENCY))
+    assert_nothing_was_lost(rehearse(tmp_path, CLUB, CHANGEOVER, *RIG))
 
 
 @pytest.mark.soak
@@ -35,7 +34,7 @@ def test_the_festival_changes_over_in_the_sim(tmp_path):
     assert_nothing_was_lost(rehearse(tmp_path, CLUB.with_name("stenholt.toml"), CHANGEOVER, "--sim", timeout=3600))
 
 
-@pytest.mark.realtime
+@pytest.mark.rig
 def test_edits_made_by_hand_during_a_rehearsal_are_judged(tmp_path):
     scenario = tmp_path / "idle.toml"
     scenario.write_text('duration = "15s"')

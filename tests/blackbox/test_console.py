@@ -1,14 +1,12 @@
 """The console in real Chromium, against one rig that stays up. What it says is checked against the rig's own truth."""
 
-import time
-
 import pytest
 from browser import Keys, chromium
-from live import eventually, running
+from live import eventually, now, rig_module, running
 from patching import Api, add, playing
 from product import as_file, corvane
 
-pytestmark = pytest.mark.realtime
+pytestmark = rig_module("console")
 
 SHOW = """
 name = "Front of house"
@@ -181,13 +179,13 @@ def test_a_device_named_with_html_does_no_harm(page, url, tmp_path):
 def test_a_cut_blue_uplink_is_one_alarm_that_names_it_within_two_seconds(plant, page):
     page.go("alarms")
     page.shows("#verdict", "Protected")
-    began = time.monotonic()
+    began = now()
     plant.fault("cut", "link=field-blue.up", "for=5s")
     page.shows(".alarm h3", "Cable field-blue.up is cut")
-    took = time.monotonic() - began
+    took = now() - began
     print(f"named after {took:.2f} s")
     assert took < 2
-    while time.monotonic() < began + 5:
+    while now() < began + 5:
         assert len(page.texts(".alarm")) == 1 and page.texts("#verdict") == ["Unprotected"]
     page.shows(".alarm", "Only red now carries 4 routes")
     page.shows("#verdict", "Protected")

@@ -5,7 +5,7 @@ from browser import chromium
 from live import eventually, running
 from patching import apis_of, playing, show_file
 
-pytestmark = pytest.mark.realtime
+pytestmark = pytest.mark.rig
 
 CONTROLLERS = ("control-a", "control-b")
 TOKEN = "anna-0123456789abcdef"

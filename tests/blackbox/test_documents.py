@@ -9,8 +9,8 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from live import Plant, eventually
-from product import CORVANE, REPOSITORY, Run, corvane
+from live import WALL_CLOCK, Plant, eventually, plants
+from product import CORVANE, REPOSITORY, corvane
 
 DOCUMENTS = [REPOSITORY / "README.md", REPOSITORY / "CONTRIBUTING.md", *sorted((REPOSITORY / "docs").glob("*.md"))]
 BLOCK = re.compile(r"^```(\w*)\n(.*?)^```", re.M | re.S)
@@ -99,22 +99,21 @@ class Reader:
     def enter(self, command, shown):
         expected, run = pattern_of(shown), lambda: self.start(command, subprocess.PIPE).communicate(timeout=60)[0]
         if command.startswith("corvane up"):
+            command = command.replace(" --lockstep", "") if WALL_CLOCK else command
             self.show = Plant(self.start(command, self.printed.open("w")))
+            plants.append(self.show)
             self.environment["CORVANE_PLANT"] = str(self.show.launcher.pid)
             eventually(lambda: expected.match(self.printed.read_text()))
         elif command == "^C":
-            code, _ = self.show.interrupt()
-            night = Run(self.folder / "friday", code, self.printed.read_text(), "")
-            if not expected.fullmatch(night.stdout):
-                assert night.machine_stood_still(), night.account()
-                assert night.report["gaps_reported"] == night.report["gaps_true"] == night.report["avoidable_gaps"]
+            self.show.interrupt()
+            assert expected.fullmatch(self.printed.read_text()), self.printed.read_text()
         elif command.startswith(LOOKS):
             eventually(lambda: expected.fullmatch(run()))
         else:
             assert expected.fullmatch(said := run()), f"$ {command}\n{said}"
 
 
-@pytest.mark.realtime
+@pytest.mark.rig
 def test_the_guide_goes_as_it_says_from_an_empty_file_to_the_nights_report(tmp_path):
     reader = Reader(tmp_path)
     try:
@@ -125,5 +124,6 @@ def test_the_guide_goes_as_it_says_from_an_empty_file_to_the_nights_report(tmp_p
                 reader.enter(*step.split("\n", 1))
     finally:
         if reader.show:
+            plants.remove(reader.show)
             reader.show.launcher.send_signal(signal.SIGKILL)
     assert (tmp_path / "rehearsal" / "report.html").exists() and (tmp_path / "friday" / "report.html").exists()

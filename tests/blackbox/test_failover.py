@@ -9,11 +9,11 @@ import time
 
 import pytest
 from etcd_cluster import NAMES, Cluster
-from live import eventually, running
+from live import eventually, rig_module, running, sleep
 from patching import add, apis_of, playing, show_file
 from product import Run, corvane
 
-pytestmark = pytest.mark.realtime
+pytestmark = rig_module("failover")
 
 CONTROLLERS = ("control-a", "control-b")
 PROMISED_S = 5
@@ -123,9 +123,9 @@ def test_edits_resume_within_5_s_none_is_lost_and_the_audio_never_notices(venue,
     try:
         time.sleep(0.5)
         mend = venue.inflict(fault, victim)
-        time.sleep(FAULT_S)
+        sleep(FAULT_S)
         mend()
-        time.sleep(1.5)
+        sleep(1.5)
     finally:
         for editor in editors:
             editor.stopping = True
@@ -165,14 +165,14 @@ def test_a_paused_old_leader_cannot_overwrite_a_newer_change_even_with_a_write_o
     def proposals():
         return int(venue.etcd.call(NAMES[0], "maintenance/status", {})["raftIndex"])
 
-    time.sleep(0.5)  # The last outcomes are saved a little late.
+    sleep(0.5)  # The last outcomes are saved a little late.
     venue.etcd.delays = is_a_write_of_the_old
     assert venue.apis[old].patch(add("keys", "array", 5), id="stale", wait_ms=0).status == 202
     eventually(lambda: caught)
     venue.plant.fault("freeze", f"node={old}", "for=6s")
     eventually(venue.apis[new].is_settled)
     venue.apis[new].acknowledged(add("vocal", "array", 5))
-    time.sleep(0.5)
+    sleep(0.5)
 
     before, proposed = stored(), proposals()
     venue.etcd.delays = lambda parties, data: False

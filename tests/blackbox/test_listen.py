@@ -1,10 +1,11 @@
-"""Judges what the speakers really fired, from the --listen files. The report is asked only when the machine stood still."""
+"""Judges what the speakers really fired, from the --listen files."""
 
 import struct
 import wave
 
 import numpy as np
 import pytest
+from live import RIG
 from product import BAD_NIGHT, CLUB, REPOSITORY, rehearse
 
 RATE = 48_000
@@ -12,7 +13,7 @@ SAMPLE_NS = 1e9 / RATE
 RIFF = REPOSITORY / "shows" / "audio" / "riff.wav"
 WORLDS = [
     pytest.param(["--sim", "--latency-ms", 3.5], id="sim"),
-    pytest.param([], id="rig", marks=pytest.mark.realtime),
+    pytest.param(RIG, id="rig", marks=pytest.mark.rig),
 ]
 
 # The arrays hear the show over different networks, one of them 2 ms late, and then lose their grandmaster.
@@ -36,16 +37,9 @@ def read_wav(path):
 
 
 class Speaker:
-    def __init__(self, run, name, delay=0):
-        self.delay = delay
+    def __init__(self, run, name):
         self.samples = read_wav(run.out / "listen" / f"{name}.wav")
-        self.missed = run.report["missed_deadlines_s"]
         self.marks, self.true_ns = np.loadtxt(run.out / "listen" / f"{name}.csv", delimiter=",", skiprows=1).T
-
-    def may_be_silent(self, seconds, slack=0.002):
-        """At which of these true times. None is, unless the machine stood still, for which see host.py."""
-        inside = [(start + self.delay - slack < seconds) & (seconds < end + self.delay + slack) for start, end in self.missed]
-        return np.any([np.zeros_like(seconds, bool), *inside], axis=0)
 
     def window(self, second, length):
         """The samples from a true time on, and the true time at which the first of them fired."""
@@ -82,15 +76,14 @@ def wrong_samples(speaker, file=RIFF, at_least_s=10):
     fired = speaker.samples[first:, : loop.shape[1]]
     assert len(fired) > at_least_s * RATE
     expected = loop[(best_shift(fired[: len(loop)], loop) + np.arange(len(fired))) % len(loop)]
-    seconds = np.interp(first + np.arange(len(fired)), speaker.marks, speaker.true_ns) / 1e9
-    return fired[(fired != expected).any(axis=1) & (fired.any(axis=1) | ~speaker.may_be_silent(seconds))]
+    return fired[(fired != expected).any(axis=1)]
 
 
 def listen(folder, scenario, *options):
-    delays = {"stage-array": 0, "field-array": 0, "field-delay": 0.262}
-    run = rehearse(folder, CLUB, scenario, *options, *(word for name in delays for word in ("--listen", name)))
+    names = "stage-array", "field-array", "field-delay"
+    run = rehearse(folder, CLUB, scenario, *options, *(word for name in names for word in ("--listen", name)))
     run.assert_holds("play", "align")
-    return [Speaker(run, name, delay) for name, delay in delays.items()]
+    return [Speaker(run, name) for name in names]
 
 
 @pytest.mark.parametrize("world", WORLDS)
@@ -98,7 +91,6 @@ def test_arrays_two_kilometres_apart_fire_the_file_bit_exact_and_within_one_samp
     stage, field, tower = listen(tmp_path, ROUGH, *world)
 
     seconds = np.arange(6, 15.2, 0.25)
-    seconds = seconds[~stage.may_be_silent(seconds + 0.05, slack=0.052)]
     worst = max(abs(lag_ns(stage, field, at)) for at in seconds)
     print(f"the arrays are at most {worst:.0f} ns apart")
     assert worst < SAMPLE_NS

@@ -3,15 +3,14 @@
 import json
 import re
 import subprocess
-import time
 import urllib.request
 
 import pytest
-from live import eventually
+from live import eventually, rig_module, sleep
 from patching import patchable
 from product import CORVANE, REPOSITORY, corvane
 
-realtime = pytest.mark.realtime
+pytestmark = rig_module("monitoring")
 
 
 @pytest.fixture(scope="module")
@@ -34,7 +33,6 @@ def test_promtool_accepts_the_example_alert_rules():
     promtool("check", "rules", REPOSITORY / "deploy" / "alerts.yml")
 
 
-@realtime
 def test_the_metrics_pass_promtool_name_a_cut_cable_and_have_all_that_the_rules_use(room):
     plant, api = room
 
@@ -51,13 +49,12 @@ def test_the_metrics_pass_promtool_name_a_cut_cable_and_have_all_that_the_rules_
     assert all(f"# TYPE {name} " in metrics for name in re.findall(r"corvane_\w+", rules))
 
 
-@realtime
 def test_the_show_log_keeps_its_past_and_gets_what_happened_while_the_controller_was_off(room, folder):
     plant, api = room
     before = api.get("/show-log")["entries"]
     plant.fault("power-off", "node=control")
     plant.fault("cut", "node=array", "for=300ms")
-    time.sleep(1.5)
+    sleep(1.5)
     plant.fault("power-on", "node=control")
     eventually(api.is_settled)
 
@@ -69,7 +66,6 @@ def test_the_show_log_keeps_its_past_and_gets_what_happened_while_the_controller
     assert on_disk[: len(before)] == before
 
 
-@realtime
 def test_status_gives_the_verdict_and_the_alarms_of_a_rig_or_of_any_controller(room):
     plant, api = room
     plant.fault("cut", "link=array.red", "for=4s")
@@ -78,7 +74,6 @@ def test_status_gives_the_verdict_and_the_alarms_of_a_rig_or_of_any_controller(r
     assert "1 unprotected" in said and "Cable array.red is cut. Only blue now carries 1 route to array." in said
 
 
-@realtime
 def test_status_can_be_watched(room):
     command = [CORVANE, "status", "--watch", "--plant", str(room[0].launcher.pid)]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as watcher:

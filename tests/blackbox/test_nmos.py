@@ -1,12 +1,12 @@
 """NMOS is another way to the same routes. What plays is judged by the receivers' own evidence."""
 
 import pytest
-from live import eventually
+from live import eventually, rig_module
 from nmos import CONNECTION, NODE, NOW, Client, Registry
 from patching import Api, add, patchable, playing, remove
 from product import as_file
 
-pytestmark = pytest.mark.realtime
+pytestmark = rig_module("nmos")
 
 OPERATOR, VIEWER = "0123456789abcdef-operator", "0123456789abcdef-viewer"
 FOREIGN = """v=0

@@ -3,6 +3,7 @@
 import subprocess
 
 import pytest
+from live import RIG, rig_module
 from product import CLUB, rehearse
 
 # A sender that also receives, and a trunk, on each network.
@@ -19,9 +20,9 @@ def tshark(capture, where, *fields):
     return [tuple(line.split("\t")) for line in text.splitlines()]
 
 
-@pytest.fixture(scope="module", params=["sim", pytest.param("rig", marks=pytest.mark.realtime)])
+@pytest.fixture(scope="module", params=[pytest.param("sim", marks=pytest.mark.xdist_group("pcap-sim")), pytest.param("rig", marks=rig_module("pcap"))])
 def captures(request, tmp_path_factory):
-    options = ["--sim"] if request.param == "sim" else ["--latency-ms", "100"]
+    options = ["--sim"] if request.param == "sim" else list(RIG)
     options += [word for link in LINKS for word in ("--pcap", link)]
     run = rehearse(tmp_path_factory.mktemp("pcap"), CLUB, 'duration = "8s"', *options)
     run.assert_holds("play")

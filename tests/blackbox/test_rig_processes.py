@@ -4,18 +4,19 @@ import os
 import random
 import signal
 import socket
+import time
 
 import pytest
-from live import eventually, process_state, running
-from product import CLUB, Run, as_file, corvane
+from live import ON_THE_WALL_CLOCK, WALL_CLOCK, eventually, process_state, running
+from product import CLUB, CLUB_TEXT, Run, as_file, corvane
 
-pytestmark = pytest.mark.realtime
+pytestmark = pytest.mark.rig
 
 SHORT = 'duration = "12s"'
 
 
-def rehearsal(folder, under=()):
-    return running("rehearse", CLUB, as_file(SHORT, folder / "short.toml"), "--out", folder / "out", under=under)
+def rehearsal(folder, under=(), show=CLUB):
+    return running("rehearse", show, as_file(SHORT, folder / "short.toml"), "--out", folder / "out", under=under)
 
 
 def with_one_frozen(plant):
@@ -68,10 +69,12 @@ def without_privileges():
     return ("setpriv", "--bounding-set=-all", "--inh-caps=-all") if os.geteuid() == 0 else ()
 
 
-@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="two clubs at once need 4 cores")
+@pytest.mark.skipif(WALL_CLOCK and len(os.sched_getaffinity(0)) < 4, reason="in real time, two clubs at once need 4 cores")
 def test_two_runs_at_once_do_not_collide_and_junk_does_no_harm(tmp_path):
-    with rehearsal(tmp_path / "a") as first, rehearsal(tmp_path / "b", under=without_privileges()) as second:
-        unsure = corvane("status", "--plant", "Club")
+    name = f"Club {os.getpid()}"  # which no other test's plant has
+    show = as_file(CLUB_TEXT.replace('"Club"', f'"{name}"'), tmp_path / "club.toml")
+    with rehearsal(tmp_path / "a", show=show) as first, rehearsal(tmp_path / "b", without_privileges(), show) as second:
+        unsure = corvane("status", "--plant", name)
         assert unsure.returncode == 2 and f"--plant {second.launcher.pid}" in unsure.stderr
 
         eventually(first.is_playing)
@@ -81,4 +84,18 @@ def test_two_runs_at_once_do_not_collide_and_junk_does_no_harm(tmp_path):
         runs = [Run(tmp_path / name / "out", *plant.wait(), "") for name, plant in zip("ab", (first, second))]
     for run in runs:
         run.assert_holds("play")
-        assert run.report["gaps_true"] == run.report["avoidable_gaps"] and run.own_gaps == 0
+        assert run.report["gaps_true"] == 0
+
+
+@pytest.mark.realtime
+@pytest.mark.parametrize("cables", ["sockets", "memory"])
+def test_on_the_wall_clock_a_stop_that_the_latency_has_room_for_costs_nothing(tmp_path, cables):
+    night = as_file('duration = "6s"', tmp_path / "night.toml")
+    with running("rehearse", CLUB, night, "--out", tmp_path / "out", "--cables", cables, rig=ON_THE_WALL_CLOCK) as plant:
+        eventually(plant.is_playing)
+        for stopped, then in [(0.045, 0.055)] * 5 + [(0.075, 0.3)] * 2:
+            os.killpg(plant.launcher.pid, signal.SIGSTOP)
+            time.sleep(stopped)
+            os.killpg(plant.launcher.pid, signal.SIGCONT)
+            time.sleep(then)
+        Run(tmp_path / "out", *plant.wait(), "").assert_holds("play", "gaps")

@@ -8,10 +8,10 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from live import eventually, process_state
+from live import eventually, process_state, rig_module
 from patching import add, patchable, playing, remove
 
-pytestmark = pytest.mark.realtime
+pytestmark = rig_module("store")
 
 
 @pytest.fixture(scope="module")

@@ -3,10 +3,10 @@
 import re
 
 import pytest
-from live import eventually, process_state, running
+from live import eventually, process_state, rig_module, running
 from product import CLUB, corvane
 
-pytestmark = pytest.mark.realtime
+pytestmark = rig_module("up")
 
 
 @pytest.fixture(scope="module")
