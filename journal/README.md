@@ -60,6 +60,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [rig-stalls](rig-stalls.md) | A stall costs time and not frames. Which stalls are the host's, and which ours. |
 | [rig-tail](rig-tail.md) | A host slows single cores, so an usher moves the nodes that are kept waiting. |
 | [earlier-benchmarks](earlier-benchmarks.md) | The baseline's runs, and others that later work overtook. |
+| [lockstep](lockstep.md) | Rig time waits for the slowest process, so that tests give one answer on any machine. |
 | [stopped-machine](stopped-machine.md) | Real-time tests keep their latency, and ask an outside witness whether the machine was running. |
 | [first-run](first-run.md) | All but the real-time tests run side by side. What a clean machine with two cores showed. |
 
