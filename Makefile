@@ -10,7 +10,7 @@ ROOMY = $(shell [ $(JOBS) -ge 8 ] && echo yes)
 BUILT = --no-print-directory --assume-old=everything
 SOURCES = $(shell find src tests $(wildcard bench) -name '*.[ch]pp')
 
-.PHONY: corvane everything packages install deb demo test lint tidy unit blackbox realtime soak audit fuzz sanitize format clean
+.PHONY: corvane everything packages install deb demo test lint tidy unit blackbox realtime soak defects audit fuzz sanitize format clean
 ifndef SIDE_BY_SIDE
 .NOTPARALLEL:
 endif
@@ -35,15 +35,15 @@ install: corvane
 deb: corvane
 	cd $(BUILD) && cpack
 
-LATENCY_MS ?= 100
 demo: corvane
-	$(BUILD)/corvane rehearse shows/club.toml scenarios/quiet.toml --latency-ms $(LATENCY_MS) --out out/quiet
-	$(BUILD)/corvane rehearse shows/club.toml scenarios/bad-night.toml --latency-ms $(LATENCY_MS) --out out/bad-night
+	@echo "A bad night at the club, in lockstep at 4 ms: time waits for the slowest process, so any machine gives this verdict."
+	$(BUILD)/corvane rehearse shows/club.toml scenarios/bad-night.toml --lockstep --out out/bad-night
+	@echo; echo "That was in lockstep, which says nothing about speed. Now, what this machine needs on the wall clock:"
+	$(BUILD)/corvane plan shows/club.toml --measure --for 30
 
 # Each of the three ends on a few long jobs, so together they waste fewer cores. Each prints when it has finished.
 test: everything
 	@$(MAKE) $(BUILT) --jobs=$(if $(ROOMY),3,1) --output-sync=target SIDE_BY_SIDE=yes lint unit blackbox
-	@$(MAKE) $(BUILT) realtime
 
 lint: $(BUILD)/build.ninja
 	@clang-format --dry-run --Werror $(SOURCES)
@@ -57,14 +57,19 @@ unit: everything
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error
 
 blackbox: everything
-	$(PYTEST) -m 'not realtime and not soak' -n $(JOBS)
+	$(PYTEST) -m 'not realtime and not soak' -n $(JOBS) --dist loadgroup
 
-# Last, and one at a time: these share the machine's real time with nothing else.
+# One at a time, and not in `make test`: these also ask whether this machine is punctual.
 realtime: everything
-	$(PYTEST) -m 'realtime and not soak'
+	WALL_CLOCK=1 $(PYTEST) -m 'realtime and not soak'
+
+# Each planted defect must fail its test, in a copy of the tree.
+defects: | packages
+	$(PYTHON) tools/plant-defects --folder $(BUILD)-defects --jobs $(JOBS)
 
 soak: everything
-	$(PYTEST) -m soak
+	$(PYTEST) -m 'soak and not realtime'
+	WALL_CLOCK=1 $(PYTEST) -m 'soak and realtime'
 
 audit: corvane
 	cd tests/audit && CORVANE=$(abspath $(BUILD))/corvane $(PYTHON) -m outside all
@@ -89,12 +94,12 @@ sanitize: $(BUILD)-address/build.ninja $(BUILD)-thread/build.ninja
 	cmake --build $(BUILD)-thread -j $(JOBS) --target corvane $(patsubst %,%_test,physics worlds api store plant)
 	$(call sanitized,thread) ctest --test-dir $(BUILD)-thread -j $(JOBS) --output-on-failure \
 	  -R '^(physics|worlds|api|store)\.|^plant\..*[Tt]hread'
-	$(call sanitized,thread) $(PYTHON) -m pytest -m 'not soak' $(call blackbox_files,jack api nmos up monitoring)
+	$(call sanitized,thread) $(PYTHON) -m pytest -m 'not soak' -k 'not deadlines' $(call blackbox_files,jack api nmos up monitoring)
 	@echo "A fleet cannot keep its deadlines under ThreadSanitizer, so only the sanitizer's verdict counts here."
-	$(call sanitized,thread) sh -c '$(PYTHON) -m pytest -q --tb=no $(call blackbox_files,machines) -k plays_on_when; true'
+	$(call sanitized,thread) sh -c '$(PYTHON) -m pytest -q --tb=no $(call blackbox_files,machines) -k "plays_on_when and realtime"; true'
 
 format: packages
 	clang-format -i $(SOURCES)
 
 clean:
-	rm -rf $(BUILD) $(BUILD)-address $(BUILD)-thread out
+	rm -rf $(BUILD) $(BUILD)-address $(BUILD)-thread $(BUILD)-defects out

@@ -28,9 +28,23 @@ target_include_directories(swarm PRIVATE .)
 target_link_libraries(swarm PRIVATE corvane_audit CLI11::CLI11)
 set_target_properties(swarm PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
-# Tells the real-time tests when the machine itself stood still. blackbox/host.py runs it.
-add_executable(witness witness/witness.cpp)
-set_target_properties(witness PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+# Records what the media threads of real nodes call. blackbox/test_turn_work.py preloads it.
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64 AND NOT CORVANE_SANITIZER)
+  add_library(turn_probe MODULE probe/turn_probe.cpp)
+  set_target_properties(turn_probe PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+endif()
+
+# Puts whole programs on a fake clock, to check their deadlines on any host. blackbox/pace.py runs it.
+add_executable(fake_clock fake_clock/driver.cpp)
+add_library(fake_clock_preload MODULE fake_clock/preload.cpp)
+target_compile_options(fake_clock_preload PRIVATE -fno-exceptions) # JACK cancels threads inside its noexcept calls
+foreach(target fake_clock fake_clock_preload)
+  target_include_directories(${target} PRIVATE .)
+  target_compile_options(${target} PRIVATE -fno-sanitize=all -U_FORTIFY_SOURCE)
+  target_link_options(${target} PRIVATE -fno-sanitize=all)
+  set_target_properties(${target} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}
+                                             LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+endforeach()
 
 # The fuzz targets. Every build replays their corpus, and the instrumented one also makes the fuzzer.
 file(GLOB_RECURSE fuzz_sources CONFIGURE_DEPENDS fuzz/*.cpp)

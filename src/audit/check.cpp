@@ -148,6 +148,8 @@ Result<Report> check(const Folders& runs, const std::filesystem::path& outside_f
   read_requests(dossier, hearing);
   work_out_absences(hearing);
   hear_nodes(dossier, hearing);
+  // Turns take no time in lockstep, so these would flatter.
+  if (report.manifest.world == "lockstep") report.media.latency_needed = report.route_ack = std::nullopt;
   return report;
 }
 

@@ -5,10 +5,12 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cstdlib>
 #include <ctime>
 
 #include "evidence/true_time.hpp"
 #include "worlds/rig/forecast.hpp"
+#include "worlds/rig/lockstep.hpp"
 
 namespace corvane::rig {
 
@@ -21,19 +23,24 @@ inline HostTime host_now() {
   return {now.tv_sec * 1'000'000'000 + now.tv_nsec};
 }
 
+/// A preloaded library, such as the tests' fake clock, sees only the calls that go through the C library.
+inline const bool kLibraryIsPreloaded = std::getenv("LD_PRELOAD") != nullptr;
+
 /// A signal may end the sleep early.
 [[gnu::always_inline]] inline void sleep_until(HostTime time) {
   const timespec until{time.ns / 1'000'000'000, time.ns % 1'000'000'000};
 #if defined(__x86_64__)
   // Waking in the C library would cost three more cold pages, before a Forecast could ask for them.
-  long call = SYS_clock_nanosleep;
-  asm volatile("xor %%r10d, %%r10d; syscall"
-               : "+a"(call)
-               : "D"(long{CLOCK_MONOTONIC}), "S"(long{TIMER_ABSTIME}), "d"(&until)
-               : "rcx", "r10", "r11", "cc", "memory");
-#else
-  clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr);
+  if (!kLibraryIsPreloaded) {
+    long call = SYS_clock_nanosleep;
+    asm volatile("xor %%r10d, %%r10d; syscall"
+                 : "+a"(call)
+                 : "D"(long{CLOCK_MONOTONIC}), "S"(long{TIMER_ABSTIME}), "d"(&until)
+                 : "rcx", "r10", "r11", "cc", "memory");
+    return;
+  }
 #endif
+  clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr);
 }
 
 /// How far the time that several machines have agreed is ahead of this host's. It moves by under a microsecond at once.
@@ -44,8 +51,14 @@ class RigClock {
  public:
   explicit RigClock(HostTime epoch, const Correction* correction = nullptr) : epoch_(epoch), correction_(correction) {}
 
+  /// In lockstep, true time is whatever the launcher last set, and nobody sleeps by this clock.
+  explicit RigClock(const Lockstep& lockstep) : stepped_(&lockstep.time()) {}
+
   /// It never goes back.
-  TrueTime now() const { return latest_ = std::max(latest_, TrueTime{} + (host_now() - epoch_) + correction()); }
+  TrueTime now() const {
+    if (stepped_) return stepped_->load(std::memory_order_relaxed);
+    return latest_ = std::max(latest_, TrueTime{} + (host_now() - epoch_) + correction());
+  }
   void sleep_until(TrueTime time) const { rig::sleep_until(epoch_ + Duration{time.ns} - correction()); }
 
   void foresee(Forecast& forecast) const { forecast.will_read(correction_); }
@@ -55,7 +68,8 @@ class RigClock {
 
  private:
   HostTime epoch_;
-  const Correction* correction_;
+  const Correction* correction_ = nullptr;
+  const std::atomic<TrueTime>* stepped_ = nullptr;
   mutable TrueTime latest_{-TrueTime::never().ns};
 };
 
