@@ -15,7 +15,11 @@ namespace corvane::physics {
 class Testimony final : public platform::Reporter {
  public:
   Testimony(const show::Show& show, const evidence::StreamNumbers& streams, Witness& witness, DiscardCounter& ports)
-      : show_(show), streams_(streams), witness_(witness), ports_(ports) {}
+      : streams_(streams), witness_(witness), ports_(ports) {
+    for (NodeId node = 0; node < show.nodes.size(); ++node) {
+      if (show.nodes[node].role == show::Role::grandmaster) grandmasters_[identity_of(show.nodes[node])] = node;
+    }
+  }
 
   void clock_status(const timing::ClockStatus& status) override {
     timing::ClockStatus numbered = status;
@@ -38,10 +42,9 @@ class Testimony final : public platform::Reporter {
   void discarded(PortId port, platform::Discard why) override { ports_.count_discard(port, why); }
 
  private:
-  timing::ClockIdentity number_of(timing::ClockIdentity clock) {
-    if (std::exchange(last_clock_, clock) == clock) return last_number_;
-    const std::optional<NodeId> node = show::node_with_clock(show_, clock);
-    return last_number_ = node ? evidence::clock_number(*node) : clock;
+  timing::ClockIdentity number_of(timing::ClockIdentity clock) const {
+    const auto found = grandmasters_.find(clock);
+    return found == grandmasters_.end() ? clock : evidence::clock_number(found->second);
   }
 
   StreamId stream_on(media::OutputId output, StreamId nodes_own) const {
@@ -60,13 +63,11 @@ class Testimony final : public platform::Reporter {
                          : evidence::Described{stream, 0, std::get<media::VideoFormat>(format)});
   }
 
-  const show::Show& show_;
+  std::map<timing::ClockIdentity, NodeId> grandmasters_;  ///< a copy, because a process of the rig frees its show
   const evidence::StreamNumbers& streams_;
   std::map<std::pair<media::OutputId, StreamId>, StreamId> started_;  ///< where the node's number is not the manifest's
   Witness& witness_;
   DiscardCounter& ports_;
-  timing::ClockIdentity last_clock_ = 0;
-  timing::ClockIdentity last_number_ = 0;
 };
 
 }  // namespace corvane::physics
