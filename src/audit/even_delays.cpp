@@ -46,6 +46,9 @@ Spans unwitnessed_by(const show::Show& show, const History& history, NodeId node
       if (outruns_drift(show, heat) || intersects(moving, comes)) spans += moving;
     }
   }
+  for (const auto& [noisy, bad, span] : history.bad_stamps()) {
+    if (noisy == node) spans += bad.share <= kRareBadStamps ? span & comes : span;
+  }
   return spans;
 }
 

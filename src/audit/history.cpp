@@ -125,6 +125,8 @@ void History::finish(const evidence::Record& began, TrueTime at) {
   if (std::holds_alternative<show::Freeze>(on_node.fault)) nodes_[on_node.node].frozen += between(began.at, at);
   if (const auto* heat = std::get_if<show::Heat>(&on_node.fault))
     heats_.push_back({on_node.node, *heat, between(began.at, at)});
+  if (const auto* bad = std::get_if<show::BadStamps>(&on_node.fault))
+    bad_stamps_.push_back({on_node.node, *bad, between(began.at, at)});
 }
 
 void History::close(TrueTime at) {

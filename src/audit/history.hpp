@@ -38,6 +38,12 @@ struct HeatEpisode {
   Span span;
 };
 
+struct BadStampsEpisode {
+  NodeId node = 0;
+  show::BadStamps bad;
+  Span span;
+};
+
 /// Whether it is faster than the show declares that heat can be.
 bool outruns_drift(const show::Show& show, const show::Heat& heat);
 
@@ -96,6 +102,7 @@ class History {
   /// Those of the orders that declared the missing voters off.
   const std::multimap<TrueTime, NodeId>& declarations() const { return declarations_; }
   const std::vector<HeatEpisode>& heats() const { return heats_; }
+  const std::vector<BadStampsEpisode>& bad_stamps() const { return bad_stamps_; }
 
  private:
   bool begin(TrueTime at, const evidence::NodeFaultBegan& began);
@@ -109,6 +116,7 @@ class History {
   std::multimap<TrueTime, NodeId> orders_;
   std::multimap<TrueTime, NodeId> declarations_;
   std::vector<HeatEpisode> heats_;
+  std::vector<BadStampsEpisode> bad_stamps_;
   Spans store_outages_;
   std::vector<TrueTime> lost_stores_;
   TrueTime end_;

@@ -66,6 +66,9 @@ inline constexpr Duration kGapReport = media::kGapNotice + 10ms;
 inline constexpr double kLightLoss = 0.1;
 inline constexpr double kHeavyLoss = 0.5;
 
+/// Timing must lock through this share of bad stamps.
+inline constexpr double kRareBadStamps = 0.001;
+
 /// A link whose uncalibrated asymmetry is more than this is not a sound path.
 inline constexpr Duration kSoundAsymmetry = 200ns;
 

@@ -40,6 +40,7 @@ Reach::Reach(const show::Show& show, const History& history)
       for (const Direction direction : {Direction::down, Direction::up}) plan(link, direction, episode, even);
     }
   }
+  for (const BadStampsEpisode& episode : history.bad_stamps()) plan(episode);
   for (const auto& [at, node] : history.orders()) changes_.push_back({at, &orders_, +1, node});
   // A heat that is faster than the show declares parts nothing, but the plant must settle after each of its bends.
   for (const auto& [node, heat, span] : history.heats()) {
@@ -69,6 +70,17 @@ void Reach::plan(LinkId link, Direction direction, const LinkEpisode& episode, S
     plan(way.dead, cut, node);
     if (episode.touches(direction, wire::Traffic::audio)) plan(way.dead_to_audio_too, cut, node);
   }
+}
+
+// Like light loss, a few bad stamps may cost a lock for a moment, but not for long.
+void Reach::plan(const BadStampsEpisode& episode) {
+  const auto& [node, bad, span] = episode;
+  const bool light = bad.share <= kRareBadStamps;
+  for (const LinkId link : show_.nodes[node].ports) {
+    Way& way = ways_[link][index_of(show_.links[link].upper.node == node ? Direction::down : Direction::up)];
+    plan(light ? way.lossy : way.unsound, span, node);
+  }
+  plan(fitful_, span, node);
 }
 
 void Reach::plan(int& counter, Span span, NodeId node) {

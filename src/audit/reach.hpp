@@ -72,6 +72,7 @@ class Reach {
   };
 
   void plan(LinkId link, show::Direction direction, const LinkEpisode& episode, Span even);
+  void plan(const BadStampsEpisode& episode);
   void plan(int& counter, Span span, NodeId node);
   Parts parts_joined_by(bool (*passes)(const Way& down, const Way& up)) const;
   void spread_from_grandmasters();

@@ -78,6 +78,7 @@ inline auto form(show::PowerOff&)        { return Form("power-off"); }
 inline auto form(show::PowerOn& r)       { return Form("power-on", r.disk, r.clock_error); }
 inline auto form(show::Freeze&)          { return Form("freeze"); }
 inline auto form(show::Heat& r)          { return Form("heat", r.ppm, r.ramp); }
+inline auto form(show::BadStamps& r)     { return Form("bad-stamps", r.most, r.share); }
 inline auto form(show::Press& r)         { return Form("press", r.button); }
 
 // The words of each enumeration, in its order. A value beyond them is written as its number.

@@ -48,6 +48,7 @@ void Chassis::obey(const Order& order, TrueTime now) {
                  },
                  [&](const EditKeys& edit) { edit_keys(edit); },
                  [&](const BeginHeat& heat) { oscillator_.begin_heat(heat); },
+                 [&](const BeginBadStamps& fault) { ports_.begin_bad_stamps(fault); },
                  [&](const EndFault& fault) {
                    ports_.end_fault(fault.id);
                    oscillator_.end_heat(fault.id, now);

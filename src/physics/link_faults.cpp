@@ -4,6 +4,7 @@
 
 #include "base/overloaded.hpp"
 #include "wire/classify.hpp"
+#include "wire/ptp.hpp"
 
 namespace corvane::physics {
 namespace {
@@ -15,6 +16,14 @@ std::optional<std::uint16_t> rtp_sequence(const Frame& frame) {
   const auto datagram = wire::peek_udp(frame.outline());
   if (!frame.is_media() || !datagram || datagram->payload.size() < 4) return {};
   return load_be<std::uint16_t>(&datagram->payload[2]);
+}
+
+bool covers(show::TrafficSet traffic, const Frame& frame) {
+  if (!traffic.has(frame.traffic())) return false;
+  if (traffic != show::TrafficSet::timing_except_announce()) return true;
+  const auto datagram = wire::peek_udp(frame.bytes());
+  const auto message = datagram ? wire::ptp::parse(datagram->payload) : std::nullopt;
+  return !message || message->type != wire::ptp::Type::announce;
 }
 
 Duration ramped(const show::Delay& delay, Duration age) {
@@ -31,7 +40,7 @@ void LinkFaults::end(evidence::FaultId id) {
 Fate LinkFaults::judge(const Frame& frame, TrueTime leaves) {
   Fate fate;
   for (Fault& fault : faults_) {
-    if (fault.order.traffic.has(frame.traffic())) fault.act(frame, std::max(0ns, leaves - fault.order.since), fate);
+    if (covers(fault.order.traffic, frame)) fault.act(frame, std::max(0ns, leaves - fault.order.since), fate);
   }
   if (fate.echoes.empty() || fate.dropped) return fate;
   if (!echo_limit_) echo_limit_ = std::make_unique<EchoLimit>();

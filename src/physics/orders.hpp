@@ -37,7 +37,12 @@ struct BeginHeat {
   show::Heat heat;
 };
 
-/// Ends a heat, or a link fault on every port that has it.
+struct BeginBadStamps {
+  evidence::FaultId id = 0;
+  show::BadStamps bad;
+};
+
+/// Ends a fault of the node's own, or a link fault on every port that has it.
 struct EndFault {
   evidence::FaultId id = 0;
 };
@@ -48,7 +53,7 @@ struct EditKeys {
   std::uint32_t retired = 0;  ///< how many of those changes had been made when the older keys were last retired
 };
 
-using Order = std::variant<SetCarrier, BeginLinkFault, BeginHeat, EndFault, show::Press, EditKeys>;
+using Order = std::variant<SetCarrier, BeginLinkFault, BeginHeat, EndFault, show::Press, EditKeys, BeginBadStamps>;
 
 static_assert(std::is_trivially_copyable_v<Order> && std::is_trivially_copyable_v<PowerUp>,
               "these cross between processes as bytes");

@@ -35,6 +35,7 @@ PortBank::PortBank(const Backplane& backplane, NodeId node, std::span<const Port
   }
   carrier_news_.reserve(2 * links.size());
   stamps_.reserve(4 * links.size());
+  bad_stamps_.reserve(4);
 }
 
 void PortBank::reserve(std::size_t frames) {
@@ -115,10 +116,13 @@ void PortBank::deliver_news(platform::Node& node, TrueTime now) {
 }
 
 LocalTime PortBank::stamp(TrueTime at) {
-  const LocalTime exact = oscillator_.read(at);
-  if (backplane_.stamps != Stamps::phy) return exact;
-  const std::int64_t most = backplane_.show.stamp_noise.count();
-  const std::int64_t noisy = exact.ns - most + static_cast<std::int64_t>(stamp_noise_.below(2 * most + 1));
+  const auto up_to = [this](Duration most) { return Duration{stamp_noise_.below(2 * most.count() + 1)} - most; };
+  LocalTime reading = oscillator_.read(at);
+  for (const auto& [id, bad] : bad_stamps_) {
+    if (stamp_noise_.chance(bad.share)) reading += up_to(bad.most);
+  }
+  if (backplane_.stamps != Stamps::phy) return reading;
+  const std::int64_t noisy = (reading + up_to(backplane_.show.stamp_noise)).ns;
   return {noisy - noisy % kStampTickNs};
 }
 
@@ -147,6 +151,7 @@ void PortBank::begin_fault(const BeginLinkFault& order, Random random) {
 
 void PortBank::end_fault(evidence::FaultId id) {
   for (Transmitter& output : outputs_) output.end_fault(id);
+  std::erase_if(bad_stamps_, [id](const BeginBadStamps& order) { return order.id == id; });
 }
 
 void PortBank::count_discard(PortId port, platform::Discard why) {

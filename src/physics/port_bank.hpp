@@ -62,6 +62,7 @@ class PortBank final : public platform::Ports, public DiscardCounter {
   void set_carrier(const SetCarrier& order);
   void allow_for_stall(TrueTime until);
   void begin_fault(const BeginLinkFault& order, Random random);
+  void begin_bad_stamps(const BeginBadStamps& order) { bad_stamps_.push_back(order); }
   void end_fault(evidence::FaultId id);
   void abandon_queues();
 
@@ -106,6 +107,7 @@ class PortBank final : public platform::Ports, public DiscardCounter {
   Tournament tournament_;
   Random stamp_noise_;
   KernelNoise kernel_noise_;
+  std::vector<BeginBadStamps> bad_stamps_;
   std::vector<Tally> tallies_;
 };
 

@@ -76,6 +76,10 @@ struct TrafficSet {
   static constexpr TrafficSet only(wire::Traffic traffic) {
     return {static_cast<std::uint8_t>(1 << static_cast<int>(traffic))};
   }
+  /// Timing, with a spare bit that says to leave Announces alone.
+  static constexpr TrafficSet timing_except_announce() {
+    return {static_cast<std::uint8_t>(only(wire::Traffic::timing).bits | 0x40)};
+  }
   constexpr bool has(wire::Traffic traffic) const { return (bits & only(traffic).bits) != 0; }
   bool operator==(const TrafficSet&) const = default;
 };
@@ -105,11 +109,23 @@ struct Heat {
   Duration ramp{};
 };
 
+/// Puts `share` of the node's PTP stamps out by a random amount of up to `most`, either way, on top of their noise.
+struct BadStamps {
+  Duration most{};
+  double share = 1;
+};
+
 /// No fault, but done to a node like one: an operator presses a button on its front panel.
 struct Press {
   platform::Button button{};
 };
 
-using NodeFault = std::variant<PowerOff, PowerOn, Freeze, Heat, Press>;
+using NodeFault = std::variant<PowerOff, PowerOn, Freeze, Heat, Press, BadStamps>;
+
+/// True of a fault that is in force until it is ended, as against a change of power or an order.
+constexpr bool lasts(const NodeFault& fault) {
+  return std::holds_alternative<Freeze>(fault) || std::holds_alternative<Heat>(fault) ||
+         std::holds_alternative<BadStamps>(fault);
+}
 
 }  // namespace corvane::show

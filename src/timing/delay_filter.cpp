@@ -2,56 +2,87 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
+#include <utility>
 
 namespace corvane::timing {
 namespace {
 
+/// So many round trips that agree, one after the other, prove a first shortest. It takes more to lower a settled one.
 constexpr int kProof = 3;
+constexpr int kLastingProof = 8;
 constexpr int kLongestAverage = 32;
 constexpr int kLuckyProof = 6;
 
 }  // namespace
 
 bool DelayFilter::add(double round_trip, double slack) {
-  if (kind_ != FilterKind::levels) return add_by_luck(round_trip, slack);
-  const double at_most = round_trip + slack + tolerance_;
-  const bool shorter = !least_ || at_most + tolerance_ < *least_;
-  least_ = std::min(least_.value_or(at_most), at_most);
-  if (shorter) proven_ = false;
-  if (slack > tolerance_ / 2) return shorter;
+  latest_[added_++ % latest_.size()] = round_trip + slack;
+  if (kind_ == FilterKind::levels && slack <= tolerance_ / 2) add_to_level(round_trip);
+  const bool moved = kind_ == FilterKind::levels ? add_by_levels() : add_by_luck(round_trip + slack);
+  return std::exchange(recalled_shorter_, false) || moved;
+}
 
+void DelayFilter::add_to_level(double round_trip) {
   if (std::abs(round_trip - level_) > tolerance_) count_ = 0;
   count_ = std::min(count_ + 1, kLongestAverage);
   level_ += (round_trip - level_) / count_;
-  if (count_ >= kProof) {
-    least_ = std::min(*least_, level_ + tolerance_ / std::sqrt(count_));
-    proven_ = proven_ || excess(level_) < tolerance_;
+}
+
+bool DelayFilter::add_by_levels() {
+  const double before = least();
+  if (!settled_) {
+    const double lately = shortest_lately() + tolerance_;
+    const bool proves = count_ >= kProof && level_ < lately + tolerance_ / 2;
+    const bool afresh = added_ <= kLastingProof || (proves && !proven_);
+    least_ = afresh ? lately : std::min(*least_, lately);
+    proven_ = proves || (proven_ && std::abs(*least_ - before) <= tolerance_);
+    settled_ = proven_ && added_ >= kLastingProof;
   }
-  return shorter;
+  if (count_ >= kLastingProof) least_ = std::min(*least_, level_ + tolerance_ / std::sqrt(count_));
+  return std::abs(*least_ - before) > tolerance_;
 }
 
 /// No two round trips need agree here, so a new shortest is news only when it beats the last by a long way.
-bool DelayFilter::add_by_luck(double round_trip, double slack) {
-  const double at_most = round_trip + slack + tolerance_;
-  const bool shorter = !least_ || (kind_ == FilterKind::lucky && at_most + kLuckyNs / 2 < *least_);
-  least_ = std::min(least_.value_or(at_most), at_most);
-  if (shorter) {
-    latest_.fill(round_trip);
+bool DelayFilter::add_by_luck(double round_trip) {
+  const double before = least();
+  const double lately = shortest_lately();
+  const bool supported = kind_ == FilterKind::none || round_trip + kLuckyNs / 4 >= lately;
+  const double at_most = (supported ? std::min(round_trip, lately) : lately) + tolerance_;
+  least_ = added_ <= 2 && !settled_ ? at_most : std::min(*least_, at_most);
+  const bool moved = kind_ == FilterKind::lucky && std::abs(*least_ - before) > kLuckyNs / 2;
+  if (moved) {
     proven_ = false;
     count_ = 0;
   }
-  latest_[added_++ % latest_.size()] = round_trip;
   if (!proven_ && excess(round_trip) <= kLuckyNs) proven_ = ++count_ >= kLuckyProof;
-  return shorter;
+  settled_ = proven_;
+  return moved;
 }
 
-double DelayFilter::lasting_excess() const { return excess(std::ranges::min(latest_)); }
+/// The shortest of the latest round trips, leaving out the few that bad stamps may have shortened.
+double DelayFilter::shortest_lately() const {
+  auto sorted = latest_;
+  const std::size_t count = std::min(added_, sorted.size());
+  const std::size_t left_out = std::min(count - 1, 1 + count / 16);
+  std::nth_element(sorted.begin(), sorted.begin() + left_out, sorted.begin() + count);
+  return sorted[left_out];
+}
+
+bool DelayFilter::is_outlier(double round_trip) const {
+  return kind_ != FilterKind::none && shortfall(round_trip) > (kind_ == FilterKind::lucky ? kLuckyNs / 4 : tolerance_);
+}
+
+double DelayFilter::lasting_excess() const {
+  return excess(std::ranges::min(std::span(latest_).first(std::min(added_, latest_.size()))));
+}
 
 void DelayFilter::recall(double shortest) {
-  least_ = std::min(least_.value_or(shortest), shortest);
-  proven_ = proven_ || *least_ + 2 * tolerance_ > shortest;
+  // A shorter round trip of our own is not yet known to be sound. If it is, it will lower this one again.
+  if (settled_ && shortest >= *least_) return;
+  recalled_shorter_ |= least_ && std::abs(*least_ - shortest) > 2 * tolerance_;
+  least_ = shortest;
+  proven_ = settled_ = true;
 }
-
-double DelayFilter::excess(double round_trip) const { return std::max(round_trip - least_.value_or(0), 0.0); }
 
 }  // namespace corvane::timing

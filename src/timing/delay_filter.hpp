@@ -1,6 +1,9 @@
 // Learns a link's shortest round trip. Anything longer may have been delayed in one direction more than in the other.
+//
+// A bad stamp can make a round trip look shorter than the cable, so no single exchange ever sets the shortest.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -15,37 +18,54 @@ inline constexpr double kLuckyNs = 800;
 class DelayFilter {
  public:
   /// A stamp is wrong by up to `stamp_error`, either way.
-  DelayFilter(double stamp_error, FilterKind kind) : kind_(kind), tolerance_(4 * stamp_error) {}
+  DelayFilter(double stamp_error, FilterKind kind) : kind_(kind) { set_stamp_error(stamp_error); }
 
   FilterKind kind() const { return kind_; }
+  void set_stamp_error(double stamp_error) { tolerance_ = 4 * stamp_error; }
 
   /// `slack` is how wrong the round trip may be for want of knowing the neighbour's rate.
-  /// True when it is far shorter than any before, so that those were all delayed.
+  /// True when the shortest has moved far, so that the earlier exchanges were misjudged.
   bool add(double round_trip, double slack);
 
-  /// The far end remembers the shortest round trip while this end is without power, and the reverse.
+  /// Takes the shortest round trip that the far end or the disk remembers.
   void recall(double shortest);
 
   /// Empty until a round trip has repeated, since a single one may have been delayed by anything.
   std::optional<double> shortest() const { return proven_ ? least_ : std::nullopt; }
 
-  /// Over the least that has been seen.
-  double excess(double round_trip) const;
+  /// The shortest, once so many exchanges support it that it will never rise again.
+  std::optional<double> settled() const { return settled_ ? least_ : std::nullopt; }
 
-  /// The same for the shortest of the last four seconds. Only `lucky` keeps it.
+  /// The best guess at the shortest, proven or not.
+  double least() const { return least_.value_or(0); }
+
+  double excess(double round_trip) const { return std::max(round_trip - least(), 0.0); }
+
+  /// How far a round trip is under the shortest, beyond what noise explains.
+  double shortfall(double round_trip) const { return std::max(least() - tolerance_ - round_trip, 0.0); }
+
+  /// True when only a bad stamp explains so short a round trip, unless it repeats.
+  bool is_outlier(double round_trip) const;
+
+  /// The excess of the shortest of the last four seconds.
   double lasting_excess() const;
 
   /// The most that the noise of four stamps can move a round trip.
   double tolerance() const { return tolerance_; }
 
  private:
-  bool add_by_luck(double round_trip, double slack);
+  void add_to_level(double round_trip);
+  bool add_by_levels();
+  bool add_by_luck(double round_trip);
+  double shortest_lately() const;
 
   FilterKind kind_;
-  double tolerance_;
+  double tolerance_ = 0;
   std::optional<double> least_;  ///< the true shortest is no more than this
   bool proven_ = false;
-  double level_ = 0;  ///< the average of the latest round trips that agree
+  bool settled_ = false;
+  bool recalled_shorter_ = false;  ///< since the last add()
+  double level_ = 0;               ///< the average of the latest round trips that agree
   int count_ = 0;
   std::array<double, 32> latest_{};
   std::size_t added_ = 0;

@@ -38,6 +38,12 @@ class Estimator {
   /// The next measurements may be shifted by `shift` ns for a known reason, which is not a change of rate.
   virtual void expect_shift(double shift) = 0;
 
+  /// The latest measurements had `ratio` times the variance that they claimed. What looked like heat in them was noise.
+  virtual void expect_noise(double /*ratio*/) {}
+
+  /// How far the latest measurements have kept to one side, in standard deviations, beyond what chance often does.
+  virtual double lag() const { return 0; }
+
   virtual const Fit& fit() const = 0;
 };
 

@@ -8,7 +8,7 @@ namespace {
 using wire::ptp::TlvType;
 
 /// A locally administered organizationId, "CV", and then our subtypes.
-enum class Tag : std::uint64_t { reading = 0x024356'000001, claim, echo, ballot, declaration };
+enum class Tag : std::uint64_t { reading = 0x024356'000001, claim, echo, ballot, declaration, answer };
 constexpr std::size_t kTagSize = 6;
 
 void reading_fields(auto& field, auto& reading) {
@@ -62,6 +62,10 @@ bool parse_ours(Tag tag, ByteReader& in, Extensions& into) {
       const Exchange& exchange = into.echo->exchange;
       return in_range(exchange.they_sent, exchange.we_received, exchange.we_sent, exchange.they_received);
     }
+    case Tag::answer:
+      into.answer.emplace();
+      in(into.answer->life, into.answer->asked_at);
+      return in_range(into.answer->asked_at);
     case Tag::ballot: {
       BallotView& ballot = into.ballot.emplace();
       in(ballot.reign, ballot.pulse, ballot.has_device, ballot.first);
@@ -109,6 +113,10 @@ void write(ByteWriter& out, const Claim& claim) {
 
 void write(ByteWriter& out, const Echo& echo) {
   write_ours(out, Tag::echo, [&] { echo_fields(out, echo); });
+}
+
+void write(ByteWriter& out, const Answer& answer) {
+  write_ours(out, Tag::answer, [&] { out(answer.life, answer.asked_at); });
 }
 
 void write(ByteWriter& out, const Ballot& ballot) {

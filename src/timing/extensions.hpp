@@ -26,6 +26,12 @@ struct Echo {
   Exchange exchange;  ///< as the master sees it
 };
 
+/// Repeats the Reading of the message that this one answers. No recording can, so it proves that the sender is live.
+struct Answer {
+  Life life = 0;
+  LocalTime asked_at;  ///< by the oscillator of the one addressed
+};
+
 struct BallotView {
   ReignId reign = 0;
   Pulse pulse;
@@ -45,6 +51,7 @@ struct Extensions {
   std::optional<Reading> reading;
   std::optional<Claim> claim;
   std::optional<Echo> echo;
+  std::optional<Answer> answer;
   std::optional<BallotView> ballot;
   std::optional<DeclarationView> declaration;
   Bytes path_trace;
@@ -56,6 +63,7 @@ bool parse_extensions(Bytes tlvs, Extensions& into);
 void write(ByteWriter& out, const Reading& reading);
 void write(ByteWriter& out, const Claim& claim);
 void write(ByteWriter& out, const Echo& echo);
+void write(ByteWriter& out, const Answer& answer);
 void write(ByteWriter& out, const Ballot& ballot);
 void write(ByteWriter& out, const Declaration& declaration);
 void write(ByteWriter& out, const PathTrace& path);

@@ -10,6 +10,7 @@ namespace {
 
 // Noise alone gives the trend a standard deviation of 0.38.
 constexpr double kTrendGain = 0.25;
+constexpr double kUsualTrend = 0.6;
 constexpr double kSuspectTrend = 1.1;
 constexpr double kCertainTrend = 2.0;
 constexpr double kCertainInnovation = 5;
@@ -35,6 +36,17 @@ void Kalman::add(const Measurement& measurement) {
   fit_.offset_variance *= measurement.variance / total;
   covariance_ *= measurement.variance / total;
 }
+
+void Kalman::expect_noise(double ratio) {
+  const double scale = std::min(ratio, kUnknownRateVariance / std::max(fit_.rate_variance, 1.0));
+  fit_.offset_variance *= ratio;
+  fit_.rate_variance *= scale;
+  covariance_ *= scale;
+  wander_ = calm_wander_;
+  trend_ = 0;
+}
+
+double Kalman::lag() const { return std::max(std::abs(trend_) - kUsualTrend, 0.0); }
 
 void Kalman::predict(LocalTime to) {
   const double t = seconds(to - fit_.at);

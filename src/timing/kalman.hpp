@@ -15,6 +15,8 @@ class Kalman final : public Estimator {
   void restart(const Measurement& first) override;
   void add(const Measurement& measurement) override;
   void expect_shift(double shift) override { fit_.offset_variance += shift * shift; }
+  void expect_noise(double ratio) override;
+  double lag() const override;
   const Fit& fit() const override { return fit_; }
 
  private:

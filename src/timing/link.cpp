@@ -10,6 +10,7 @@ namespace {
 /// Stamps come in ticks of 8 ns.
 constexpr double kTickError = 4;
 
+constexpr Duration kHeatLag = 270ms;
 constexpr int kDetourProof = 3;
 constexpr double kWildRatePpb = 1e7;
 
@@ -50,8 +51,11 @@ Guess guess_skew(double residual, double most_skew) {
 }  // namespace
 
 Link::Link(const Settings& settings, const PortSettings& port)
-    : stamp_error_(stamp_error(settings, port)),
-      variance_((port.switches_between + 1) * (square(nanoseconds(settings.stamp_noise)) + square(kTickError)) / 3),
+    : declared_error_(stamp_error(settings, port)),
+      declared_variance_((port.switches_between + 1) *
+                         (square(nanoseconds(settings.stamp_noise)) + square(kTickError)) / 3),
+      stamp_error_(declared_error_),
+      variance_(declared_variance_),
       calibration_(nanoseconds(port.calibration)),
       uncalibrated_((port.switches_between + 1) * nanoseconds(settings.profile.uncalibrated)),
       blind_(is_blind(settings.profile, port)),
@@ -59,13 +63,15 @@ Link::Link(const Settings& settings, const PortSettings& port)
       drift_ppb_(settings.profile.drift_ppb),
       wander_ppb_(settings.profile.wander_ppb),
       estimator_(make_estimator(settings.profile)),
+      noise_(declared_variance_, drift_ppb_),
       delay_(stamp_error_, settings.profile.filter) {}
 
 void Link::forget_everything(ClockIdentity neighbour) {
   const auto cabling = std::ranges::find(cabling_, neighbour, &Cabling::to);
   cabled_ = cabling == cabling_.end() ? std::nullopt : std::optional(nanoseconds(cabling->round_trip));
   forget_oscillator();
-  delay_ = DelayFilter(stamp_error_, delay_.kind());
+  noise_ = NoiseMeter(declared_variance_, drift_ppb_);
+  delay_ = DelayFilter(declared_error_, delay_.kind());
   reputation_ = {};
 }
 
@@ -77,11 +83,15 @@ void Link::add(const Exchange& exchange) {
   const Sample sample = sample_of(exchange);
   if (started_ && sample.at <= last_.at) return;
 
-  const bool shorter = delay_.add(sample.round_trip, sample.slack);
+  if (delay_.kind() == FilterKind::levels) learn_noise(sample);
+  const bool misjudged = delay_.add(sample.round_trip, sample.slack);
   const double excess = std::max(delay_.excess(sample.round_trip) - sample.slack, 0.0);
   const double alarming = delay_.tolerance() + (delay_.kind() == FilterKind::levels ? 0 : kAlarmingNs);
   reputation_.note_exchange(sample.at, delay_.shortest() && excess > alarming);
-  if (!started_ || shorter) {
+  if (delay_.is_outlier(sample.round_trip + sample.slack)) {
+    // With no sound exchange to go by, the truth is somewhere within all that this one is short.
+    if (!started_ || misjudged) start(sample, delay_.least() - sample.round_trip);
+  } else if (!started_ || misjudged) {
     start(sample, excess);
   } else if (delay_.kind() == FilterKind::lucky) {
     take_by_luck(sample, excess);
@@ -103,14 +113,40 @@ Link::Sample Link::sample_of(const Exchange& exchange) const {
   return {.at = exchange.we_received + between / 2,
           .offset = (inward + outward + calibration_) / 2,
           .round_trip = outward - inward - fit.rate * seconds(between),
-          .slack = 4 * std::sqrt(fit.rate_variance) * std::abs(seconds(between))};
+          .slack = 4 * std::sqrt(fit.rate_variance) * std::abs(seconds(between)),
+          .inward = {exchange.we_received, inward},
+          .outward = {exchange.we_sent, outward}};
+}
+
+void Link::learn_noise(const Sample& sample) {
+  noise_.add(sample.inward, sample.outward);
+  if (noise_.ratio() > 2 * ratio_told_) estimator_->expect_noise(noise_.ratio() / ratio_told_);
+  if (noise_.ratio() > 2 * ratio_told_ || noise_.ratio() < ratio_told_ / 3) ratio_told_ = noise_.ratio();
+  const double step = started_ ? std::min(std::abs(sample.round_trip - last_.round_trip), 8 * delay_.tolerance()) : 0;
+  scatter_ += (square(step) / 8 - scatter_) / 3;
+  const double louder = std::sqrt(noise_.ratio());
+  stamp_error_ = declared_error_ * louder;
+  variance_ = declared_variance_ * noise_.ratio();
+  delay_.set_stamp_error(stamp_error_);
+  // Heat moves an offset by the square of the time, until that stands out of the noise.
+  heat_lag_ = from_seconds(seconds(kHeatLag) * (std::sqrt(louder) - 1));
+}
+
+/// New noise takes a second or two to learn, and would pass for heat meanwhile. But heat does not scatter round trips.
+double Link::unlearned_variance() const { return scatter_ > 3 * variance_ && noise_.is_rising() ? scatter_ : 0; }
+
+/// What undeclared noise may have done to the model, by kicking it or by hiding heat from it, just now.
+double Link::hidden_by_noise() const {
+  const double undeclared = std::sqrt(variance_) - std::sqrt(declared_variance_);
+  return 2 * std::sqrt(unlearned_variance()) + 4 * estimator_->lag() * undeclared;
 }
 
 /// Until the rate is known, the slack can hide a delay. It puts the offset out by half of itself at the very most.
 double Link::variance_of(const Sample& sample) const {
-  if (!delay_.shortest() || sample.slack <= delay_.tolerance() / 2) return variance_;
+  const double variance = std::max(variance_, unlearned_variance());
+  if (!delay_.shortest() || sample.slack <= delay_.tolerance() / 2) return variance;
   const double hidden = std::min(delay_.excess(sample.round_trip + sample.slack), 2 * sample.slack);
-  return variance_ + square(hidden / 2 / 3);
+  return variance + square(hidden / 2 / 3);
 }
 
 void Link::start(const Sample& sample, double excess) {
@@ -129,7 +165,8 @@ void Link::take_direct(const Sample& sample, double excess) {
   if (detour_ && detour_->even) lately_ = 0;
   detour_.reset();
   lately_ += (excess - lately_) / 4;
-  const double beyond_noise = std::max(excess - delay_.tolerance() / 2, 0.0);
+  const double beyond_noise =
+      std::max(excess - delay_.tolerance() / 2, 0.0) + delay_.shortfall(sample.round_trip + sample.slack);
   measure(sample, 0, variance_of(sample) + square(beyond_noise / 2),
           std::max(lately_ - delay_.tolerance() / 4, 0.0) / 2);
 }
@@ -204,8 +241,13 @@ void Link::measure(const Sample& sample, double skew, double variance, double do
   const Fit& fit = estimator_->fit();
   const double expected = fit.offset_variance + fit.rate_variance * square(seconds(sample.at - fit.at)) + variance;
   // Heat beyond what the show declares is still seen, one sample late.
-  doubt_ = doubt;
   surprise_ = std::max(std::abs(residual(sample) - skew) - 5 * std::sqrt(expected), 0.0);
+  // Bad stamps can cancel in the round trip and add in the offset. A jump is admitted, and followed once it holds.
+  if (noise_.is_disturbed()) {
+    surprise_ *= 3;  // a rate that has jumped adds as much again before the next measurement, or more
+    return;
+  }
+  doubt_ = doubt;
   estimator_->add({sample.at, sample.offset - skew, variance});
   measured_at_ = sample.at;
   passage_ = Passage(sample.round_trip, skew, doubt);
@@ -224,14 +266,14 @@ double Link::error_at(LocalTime time) const {
   const Uncertainty own{.doubt = doubt_,
                         .offset_variance = fit.offset_variance + skew_variance_,
                         .rate_variance = fit.rate_variance,
-                        .as_of = measured_at_};
+                        .as_of = measured_at_ - heat_lag_};
   return own.distance_at(time, drift_ppb_);
 }
 
 /// How much even of the shortest round trip may be a delay that is all one way.
 double Link::unexplained(double round_trip) const {
   if (blind_) return round_trip;
-  return cabled_ ? std::max(round_trip - *cabled_ - delay_.tolerance(), 0.0) : 0;
+  return cabled_ ? std::max(round_trip - *cabled_ - 4 * declared_error_, 0.0) : 0;
 }
 
 LocalTime Link::to_local(PeerTime theirs) const {
@@ -256,15 +298,16 @@ Estimate Link::translate(const Estimate& theirs) const {
                    theirs.timeline.rate + fit.rate * 1e-9 * (1 + theirs.timeline.rate)};
   ours.heard_at = local(theirs.heard_at);
   ours.confirmed_at = local(theirs.confirmed_at);
-  const double one_way = std::max(last_.round_trip, 0.0) / 2;
-  const double in_the_shortest = delay_.shortest() ? unexplained(*delay_.shortest()) / 2 : one_way;
+  const double one_way = std::max(last_.round_trip, delay_.least() - delay_.tolerance()) / 2;
+  const double unproven = std::max(one_way, std::abs(delay_.least()) / 2);
+  const double in_the_shortest = delay_.shortest() ? unexplained(*delay_.shortest()) / 2 : unproven;
   ours.uncertainty.doubt += doubt_ + in_the_shortest + uncalibrated_ / 2;
-  ours.uncertainty.surprise += surprise_;
+  ours.uncertainty.surprise += surprise_ + hidden_by_noise();
   ours.uncertainty.offset_variance += fit.offset_variance + skew_variance_;
   ours.uncertainty.rate_variance += fit.rate_variance;
-  ours.uncertainty.reach += one_way + std::abs(residual(last_));
-  ours.uncertainty.as_of = std::min(local(theirs.uncertainty.as_of), measured_at_);
-  ours.uncertainty.linked_at = std::min(local(theirs.uncertainty.linked_at), measured_at_);
+  ours.uncertainty.reach += std::max(one_way, 0.0) + std::abs(residual(last_));
+  ours.uncertainty.as_of = std::min(local(theirs.uncertainty.as_of), measured_at_ - heat_lag_);
+  ours.uncertainty.linked_at = std::min(local(theirs.uncertainty.linked_at), measured_at_ - heat_lag_);
   return ours;
 }
 

@@ -11,6 +11,7 @@
 #include "timing/delay_filter.hpp"
 #include "timing/estimate.hpp"
 #include "timing/estimator.hpp"
+#include "timing/noise_meter.hpp"
 #include "timing/passage.hpp"
 #include "timing/reputation.hpp"
 
@@ -34,7 +35,10 @@ class Link {
   void add(const Exchange& exchange);
 
   /// The neighbour's oscillator has a new origin. What is known of the cable stays.
-  void forget_oscillator() { started_ = false; }
+  void forget_oscillator() {
+    started_ = false;
+    noise_.forget_origin();
+  }
 
   /// Another neighbour altogether.
   void forget_everything(ClockIdentity neighbour);
@@ -58,9 +62,14 @@ class Link {
     double offset = 0;  ///< from origin_, were the path symmetric
     double round_trip = 0;
     double slack = 0;  ///< of the round trip
+    NoiseMeter::Point inward;
+    NoiseMeter::Point outward;
   };
 
   Sample sample_of(const Exchange& exchange) const;
+  void learn_noise(const Sample& sample);
+  double unlearned_variance() const;
+  double hidden_by_noise() const;
   double variance_of(const Sample& sample) const;
   void start(const Sample& sample, double excess);
   void take_direct(const Sample& sample, double excess);
@@ -76,8 +85,13 @@ class Link {
   double unexplained(double round_trip) const;
   LocalTime to_local(PeerTime theirs) const;
 
-  double stamp_error_;
-  double variance_;  ///< of an offset, from the stamps alone
+  double declared_error_;     ///< of a stamp
+  double declared_variance_;  ///< of an offset, from the stamps alone
+  double stamp_error_;        ///< the same two, with the noise that has been learned
+  double variance_;
+  double scatter_ = 0;     ///< the variance of an offset, going by the last few round trips alone
+  double ratio_told_ = 1;  ///< the noise that the estimator was last told of
+  Duration heat_lag_{};    ///< how much longer heat can hide in that noise than in the declared one
   double calibration_;
   double uncalibrated_;
   bool blind_;  ///< even the shortest round trip may be all one way
@@ -86,6 +100,7 @@ class Link {
   double drift_ppb_;
   double wander_ppb_;
   std::unique_ptr<Estimator> estimator_;
+  NoiseMeter noise_;
   DelayFilter delay_;
   Reputation reputation_;
 

@@ -5,6 +5,12 @@
 #include <utility>
 
 namespace corvane::timing {
+namespace {
+
+/// A live clock sends a claim with every pulse, so this allows for heavy loss.
+constexpr Duration kLongestWithoutClaim = 2s;
+
+}  // namespace
 
 Neighbour::Neighbour(const Settings& settings, PortId port)
     : own_identity_(settings.identity),
@@ -15,26 +21,43 @@ Neighbour::Neighbour(const Settings& settings, PortId port)
 
 void Neighbour::become(PortIdentity identity) {
   identity_ = identity;
-  life_ = 0;
-  earlier_lives_ = {};
+  spoke_at_.reset();
   link_.forget_everything(identity.clock);
-  forget_life();
+  begin_life(0, {});
 }
 
-bool Neighbour::greet(Life life, LocalTime arrived) {
-  if (life != life_) {
-    if (std::ranges::find(earlier_lives_, life) != earlier_lives_.end() && speaks(arrived)) return false;
-    earlier_lives_ = {life_, earlier_lives_[0]};
-    life_ = life;
-    forget_life();
-  }
+void Neighbour::prove(Life life, LocalTime asked_at, LocalTime arrived) {
+  if (life != life_ && proven_ && asked_at <= life_since_) return;  // that life has ended since
+  if (life != life_) begin_life(life, arrived);
+  if (!std::exchange(proven_, true)) life_since_ = arrived;
+}
+
+void Neighbour::greet(const Extensions& said, LocalTime arrived) {
+  if (said.reading && said.reading->life != life_) begin_life(said.reading->life, arrived);
   seen_at_ = arrived;
-  // A stock clock that has turned follower goes on sending Delay_Req, but only an Announce renews its claim.
-  if (!stock_) spoke_at_ = arrived;
+  if (said.reading && said.claim && (!written_at_ || said.reading->oscillator > *written_at_)) {
+    spoke_at_ = claimed_at_ = arrived;
+  }
+  // Copies must not keep a dead neighbour alive. Nor must the Delay_Reqs of a stock clock that has turned follower.
+  if (!said.claim && written_at_ && arrived - claimed_at_ < kLongestWithoutClaim + grace_) spoke_at_ = arrived;
+}
+
+bool Neighbour::take_challenge(LocalTime now) {
+  if (challenged_at_ && now - *challenged_at_ < kInterval / 4) return false;
+  challenged_at_ = now;
   return true;
 }
 
-void Neighbour::forget_life() {
+bool Neighbour::is_recent(ShowTime estimate) const {
+  if (!written_at_) return true;
+  const ShowTime claimed = std::max(claim_.estimate.timeline.show_time({written_at_->ns}), ShowTime{});
+  return abs(estimate - claimed) < kLongestWithoutClaim + 2 * grace_;
+}
+
+void Neighbour::begin_life(Life life, LocalTime now) {
+  life_ = life;
+  life_since_ = now;
+  proven_ = false;
   link_.forget_oscillator();
   written_at_.reset();
   stock_ = looped_ = false;

@@ -1,7 +1,6 @@
 // Another clock at the far end of a port: the model of its oscillator, and the latest that it has said.
 #pragma once
 
-#include <array>
 #include <optional>
 
 #include "timing/extensions.hpp"
@@ -17,8 +16,20 @@ class Neighbour {
   /// Makes this the record of a clock that has not been heard before.
   void become(PortIdentity identity);
 
-  /// Notes a message. False when it is a replay from one of the neighbour's earlier lives.
-  bool greet(Life life, LocalTime arrived);
+  /// Whether the neighbour, in this life, has shown that it is live and not a recording.
+  bool is_proven(Life life) const { return proven_ && life == life_; }
+
+  /// Takes a message that repeats what our oscillator read at `asked_at`, which proves that `life` was live then.
+  void prove(Life life, LocalTime asked_at, LocalTime arrived);
+
+  /// Notes a message that is believed to be from the neighbour's present life.
+  void greet(const Extensions& said, LocalTime arrived);
+
+  /// True, and then not again for a while, when the neighbour may be asked for proof.
+  bool take_challenge(LocalTime now);
+
+  /// Whether a Sync that carries this estimate of its own departure is a recent one.
+  bool is_recent(ShowTime estimate) const;
 
   /// Takes the claim, path and ballot of one of our own clocks, unless they are older than the ones in hand.
   void hear(const wire::ptp::Message& message, const Extensions& said);
@@ -30,6 +41,11 @@ class Neighbour {
 
   /// Whether it is heard at all, which a one-way link allows.
   bool speaks(LocalTime now) const { return spoke_at_ && now - *spoke_at_ < kLeaderTimeout + grace_ + patience_; }
+
+  /// Whether it has missed no more than one pulse.
+  bool speaks_steadily(LocalTime now) const {
+    return spoke_at_ && now - *spoke_at_ < 2 * kInterval + grace_ + patience_;
+  }
 
   /// Whether it is heard and hears us.
   bool answers(LocalTime now) const;
@@ -52,7 +68,7 @@ class Neighbour {
   Link& link() { return link_; }
 
  private:
-  void forget_life();
+  void begin_life(Life life, LocalTime now);
   void take_path(Bytes path_trace);
 
   ClockIdentity own_identity_;
@@ -60,12 +76,15 @@ class Neighbour {
   Duration grace_;
   PortIdentity identity_;
   Life life_ = 0;
-  std::array<Life, 2> earlier_lives_{};
+  LocalTime life_since_;  ///< when we took it for the present one
+  bool proven_ = false;
+  std::optional<LocalTime> challenged_at_;
   Link link_;
 
   LocalTime seen_at_;
   std::optional<LocalTime> spoke_at_;
   std::optional<PeerTime> written_at_;  ///< of the claim
+  LocalTime claimed_at_;                ///< when a newer claim last came
   bool stock_ = false;
   Duration patience_{};  ///< for a stock clock with a slower profile
   Claim claim_;

@@ -26,6 +26,9 @@ Duration qualification_of(const Settings& settings, const PortSettings& port) {
   return 2ms + ahead * std::min<Duration>(500us, 2 * kInterval / std::max<std::int64_t>(std::ssize(port.cabling), 1));
 }
 
+/// Far longer than any round trip that is of use, and far shorter than sequence numbers take to come round.
+constexpr Duration kOldestAnswer = 3s;
+
 PeerTime peer_time(const ptp::Message& message, const Extensions& said) {
   return said.reading ? said.reading->oscillator : PeerTime{message.timestamp.ns};
 }
@@ -42,7 +45,7 @@ void recall(Neighbour& neighbour, const Extensions& said) {
 
 /// Noise can make a short cable's round trip come out below zero, which on the wire means "not known".
 double shortest_to(Neighbour* neighbour) {
-  const std::optional<double> shortest = neighbour ? neighbour->link().delay().shortest() : std::nullopt;
+  const std::optional<double> shortest = neighbour ? neighbour->link().delay().settled() : std::nullopt;
   return shortest ? std::max(*shortest, 1.0) : 0;
 }
 
@@ -67,10 +70,13 @@ News Port::receive(const ptp::Message& message, const Extensions& said, wire::Ip
   // Followers that share a port hear one another, and have no need to know one another.
   Neighbour* neighbour = find(message.source);
   if (!neighbour && (stock || (ours && (announce || serving())))) neighbour = &admit(message.source);
-  if (neighbour && !neighbour->greet(said.reading ? said.reading->life : neighbour->life(), arrived)) return {};
+  const bool believed = neighbour && believe(*neighbour, message, said, arrived);
 
-  if (message.type == ptp::Type::delay_req) answer(neighbour, message, said, from, arrived);
-  if (!neighbour) return {};
+  if (message.type == ptp::Type::delay_req) answer(neighbour, believed, message, said, from, arrived);
+  if (message.type == ptp::Type::signaling && message.target == own_identity() && said.reading && !said.answer) {
+    voice_.prove(id_, message, *said.reading, arrived);
+  }
+  if (!believed) return {};
   if (ours) neighbour->hear(message, said);
   if (stock) neighbour->hear_stock(message, said.path_trace, arrived);
   if (ours || stock) return {.from = neighbour, .claim = true};
@@ -80,13 +86,41 @@ News Port::receive(const ptp::Message& message, const Extensions& said, wire::Ip
   return neighbour == master_ ? measure(message, said, arrived) : News{};
 }
 
-void Port::answer(Neighbour* from, const ptp::Message& request, const Extensions& said, wire::Ipv4 address,
-                  LocalTime arrived) {
-  if (from && said.echo && said.echo->master == voice_.life()) {
+// A signature shows who wrote a message, but not when. So a clock, or a new life of one, displaces another that is
+// speaking only once it has repeated something recent of ours. Where nobody is speaking, nothing can be disturbed.
+bool Port::believe(Neighbour& from, const ptp::Message& message, const Extensions& said, LocalTime arrived) {
+  if (said.reading) {
+    const Life life = said.reading->life;
+    if (const auto asked_at = answers_ours(said, arrived)) from.prove(life, *asked_at, arrived);
+    const auto displaced = [&](const auto& other) {
+      return other.get() == &from ? life != from.life() && from.speaks(arrived) : other->speaks_steadily(arrived);
+    };
+    if (!from.is_proven(life) && std::ranges::any_of(neighbours_, displaced)) {
+      // A follower's next Delay_Req will prove it unasked.
+      const bool follower = message.type == ptp::Type::delay_req && serving();
+      if (!follower && from.take_challenge(arrived)) voice_.challenge(id_, signals_++, from.identity(), arrived);
+      return false;
+    }
+  }
+  from.greet(said, arrived);
+  return true;
+}
+
+/// What our oscillator read at the message that `said` repeats, if that was recent.
+std::optional<LocalTime> Port::answers_ours(const Extensions& said, LocalTime arrived) const {
+  const std::optional<Answer> answer = said.echo ? Answer{said.echo->master, said.echo->exchange.we_sent} : said.answer;
+  if (!answer || answer->life != voice_.life(id_)) return std::nullopt;
+  if (arrived - answer->asked_at > kOldestAnswer + 2 * settings_.profile.grace) return std::nullopt;
+  return answer->asked_at;
+}
+
+void Port::answer(Neighbour* from, bool believed, const ptp::Message& request, const Extensions& said,
+                  wire::Ipv4 address, LocalTime arrived) {
+  if (believed && said.echo && said.echo->master == voice_.life(id_)) {
     recall(*from, said);
     from->link().add(said.echo->exchange);
   }
-  if (serving()) voice_.delay_resp(id_, request, address, arrived, shortest_to(from));
+  if (serving()) voice_.delay_resp(id_, request, address, arrived, shortest_to(from), said.reading);
 }
 
 News Port::measure(const ptp::Message& message, const Extensions& said, LocalTime arrived) {
@@ -95,6 +129,7 @@ News Port::measure(const ptp::Message& message, const Extensions& said, LocalTim
   bool synced = false;
   switch (message.type) {
     case ptp::Type::sync:
+      if (!master_->is_recent(message.timestamp)) break;
       synced = requester_.sync_arrived(message.sequence, arrived, message.corrected_by());
       if ((message.flags & ptp::kTwoStep) == 0) synced = requester_.sync_left(message.sequence, stamp);
       break;
@@ -102,7 +137,7 @@ News Port::measure(const ptp::Message& message, const Extensions& said, LocalTim
       synced = requester_.sync_left(message.sequence, stamp + message.corrected_by());
       break;
     case ptp::Type::delay_resp:
-      if (message.target != PortIdentity{settings_.identity, static_cast<std::uint16_t>(id_ + 1)}) break;
+      if (message.target != own_identity() || (!master_->is_stock() && !answers_ours(said, arrived))) break;
       recall(*master_, said);
       return finish(requester_.request_arrived(message.sequence, stamp - message.corrected_by()));
     default:
@@ -172,7 +207,7 @@ void Port::follow(Neighbour* master) {
 void Port::pulse(LocalTime now) {
   if (serving()) {
     speak(now);
-    voice_.sync(id_, syncs_++);
+    voice_.sync(id_, syncs_++, now);
   } else if (!spoke_at_ || now - *spoke_at_ > kInterval * 3 / 2) {
     speak(now);  // no Sync has come to answer, perhaps because the other end thinks that we serve
   }

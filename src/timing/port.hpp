@@ -52,8 +52,11 @@ class Port {
   Neighbour* find(PortIdentity identity) const;
   Neighbour& admit(PortIdentity identity);
   bool precedes(const Claim& one, ClockIdentity one_clock, const Claim& other, ClockIdentity other_clock) const;
-  void answer(Neighbour* from, const wire::ptp::Message& request, const Extensions& said, wire::Ipv4 address,
-              LocalTime arrived);
+  PortIdentity own_identity() const { return {settings_.identity, static_cast<std::uint16_t>(id_ + 1)}; }
+  bool believe(Neighbour& from, const wire::ptp::Message& message, const Extensions& said, LocalTime arrived);
+  std::optional<LocalTime> answers_ours(const Extensions& said, LocalTime arrived) const;
+  void answer(Neighbour* from, bool believed, const wire::ptp::Message& request, const Extensions& said,
+              wire::Ipv4 address, LocalTime arrived);
   News measure(const wire::ptp::Message& message, const Extensions& said, LocalTime arrived);
   News finish(const std::optional<Exchange>& exchange);
   void follow(Neighbour* master);

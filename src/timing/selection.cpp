@@ -38,7 +38,8 @@ void Selection::gather(std::span<const Port> ports, const Deposed& deposed, Loca
       const std::optional<Estimate> estimate = neighbour->offer(now);
       const Reign& reign = neighbour->claim().reign;
       if (!estimate || deposed.bars(reign, now)) continue;
-      const double distance = estimate->uncertainty.distance_at(now, settings_.profile.drift_ppb);
+      const double distance =
+          estimate->uncertainty.distance_at(now, settings_.profile.drift_ppb) + estimate->uncertainty.surprise;
       offers_.push_back(
           {neighbour.get(), *estimate, distance, neighbour->cost(now), now - estimate->heard_at < kFresh});
     }

@@ -12,13 +12,14 @@ void Voice::announce(PortId port, std::uint16_t sequence, LocalTime now) {
   announce.grandmaster = claim().reign.leader;
   announce.steps_removed = claim().steps_removed;
   ByteWriter out = begin(announce);
-  write_stance(out, now, 0);
+  write_stance(out, port, now, 0);
   send(out, announce);
 }
 
-void Voice::sync(PortId port, std::uint16_t sequence) {
+void Voice::sync(PortId port, std::uint16_t sequence, LocalTime now) {
   ptp::Message sync = message(ptp::Type::sync, port, sequence);
   sync.flags = ptp::kTwoStep;
+  sync.timestamp = served(now);  // an estimate, as 9.5.9.4 allows, which tells a live Sync from a recording
   ByteWriter out = begin(sync);
   send(out, sync);
 }
@@ -27,7 +28,7 @@ void Voice::follow_up(PortId port, std::uint16_t sequence, LocalTime departed) {
   ptp::Message follow_up = message(ptp::Type::follow_up, port, sequence);
   follow_up.timestamp = served(departed);
   ByteWriter out = begin(follow_up);
-  write(out, Reading{life_, {departed.ns}});
+  write(out, Reading{life(port), {departed.ns}});
   send(out, follow_up);
 }
 
@@ -35,20 +36,22 @@ void Voice::delay_req(PortId port, std::uint16_t sequence, LocalTime now, const 
                       double shortest) {
   const ptp::Message request = message(ptp::Type::delay_req, port, sequence);
   ByteWriter out = begin(request);
-  write_stance(out, now, shortest);
+  write_stance(out, port, now, shortest);
   write(out, stance_.ballot);
   if (echo) write(out, *echo);
   send(out, request);
 }
 
-void Voice::delay_resp(PortId port, const ptp::Message& request, wire::Ipv4 to, LocalTime arrived, double shortest) {
+void Voice::delay_resp(PortId port, const ptp::Message& request, wire::Ipv4 to, LocalTime arrived, double shortest,
+                       const std::optional<Reading>& asked) {
   ptp::Message response = message(ptp::Type::delay_resp, port, request.sequence);
   response.flags = request.flags & ptp::kUnicast;
   response.correction = request.correction;
   response.timestamp = served(arrived);
   response.target = request.source;
   ByteWriter out = begin(response);
-  write(out, Reading{life_, {arrived.ns}, shortest});
+  write(out, Reading{life(port), {arrived.ns}, shortest});
+  if (asked) write(out, Answer{asked->life, {asked->oscillator.ns}});
   send(out, response, response.flags != 0 ? to : ptp::kGroup);
 }
 
@@ -56,9 +59,27 @@ void Voice::signal(PortId port, std::uint16_t sequence, LocalTime now) {
   ptp::Message signal = message(ptp::Type::signaling, port, sequence);
   signal.target = {~std::uint64_t{0}, 0xffff};
   ByteWriter out = begin(signal);
-  write_stance(out, now, 0);
+  write_stance(out, port, now, 0);
   write(out, stance_.ballot);
   send(out, signal);
+}
+
+void Voice::challenge(PortId port, std::uint16_t sequence, ptp::PortIdentity whom, LocalTime now) {
+  ptp::Message challenge = message(ptp::Type::signaling, port, sequence);
+  challenge.target = whom;
+  ByteWriter out = begin(challenge);
+  write(out, Reading{life(port), {now.ns}});
+  send(out, challenge);
+}
+
+void Voice::prove(PortId port, const ptp::Message& challenge, const Reading& asked, LocalTime now) {
+  ptp::Message proof = message(ptp::Type::signaling, port, challenge.sequence);
+  proof.target = challenge.source;
+  ByteWriter out = begin(proof);
+  write_stance(out, port, now, 0);
+  write(out, stance_.ballot);
+  write(out, Answer{asked.life, {asked.oscillator.ns}});
+  send(out, proof);
 }
 
 ptp::Message Voice::message(ptp::Type type, PortId port, std::uint16_t sequence) const {
@@ -76,9 +97,9 @@ ByteWriter Voice::begin(const ptp::Message& message) {
   return out;
 }
 
-void Voice::write_stance(ByteWriter& out, LocalTime now, double shortest) const {
+void Voice::write_stance(ByteWriter& out, PortId port, LocalTime now, double shortest) const {
   write(out, stance_.path);
-  write(out, Reading{life_, {now.ns}, shortest});
+  write(out, Reading{life(port), {now.ns}, shortest});
   write(out, stance_.claim);
   write(out, stance_.declaration);
 }

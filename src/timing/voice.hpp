@@ -35,7 +35,8 @@ class Voice {
   Voice(const Settings& settings, Life life, const Stance& stance, Transmitter& transmitter)
       : settings_(settings), life_(life), stance_(stance), transmitter_(transmitter) {}
 
-  Life life() const { return life_; }
+  /// Each port has its own, so that an answer to one cannot be replayed at another.
+  Life life(PortId port) const { return life_ + 2 * Life{port}; }
   const Claim& claim() const { return stance_.claim; }
   const Ballot& ballot() const { return stance_.ballot; }
 
@@ -44,18 +45,23 @@ class Voice {
   std::span<const Key> keys() const { return keys_; }
 
   void announce(PortId port, std::uint16_t sequence, LocalTime now);
-  void sync(PortId port, std::uint16_t sequence);
+  void sync(PortId port, std::uint16_t sequence, LocalTime now);
   void follow_up(PortId port, std::uint16_t sequence, LocalTime departed);
   void delay_req(PortId port, std::uint16_t sequence, LocalTime now, const std::optional<Echo>& echo, double shortest);
-  void delay_resp(PortId port, const wire::ptp::Message& request, wire::Ipv4 to, LocalTime arrived, double shortest);
+  void delay_resp(PortId port, const wire::ptp::Message& request, wire::Ipv4 to, LocalTime arrived, double shortest,
+                  const std::optional<Reading>& asked);
 
   /// A follower's claim and ballot, when they cannot wait for its next Delay_Req.
   void signal(PortId port, std::uint16_t sequence, LocalTime now);
 
+  /// Asks `whom` to prove that it is live, and the reply. A Signaling that is addressed to one port is one of these.
+  void challenge(PortId port, std::uint16_t sequence, wire::ptp::PortIdentity whom, LocalTime now);
+  void prove(PortId port, const wire::ptp::Message& challenge, const Reading& asked, LocalTime now);
+
  private:
   wire::ptp::Message message(wire::ptp::Type type, PortId port, std::uint16_t sequence) const;
   ByteWriter begin(const wire::ptp::Message& message);
-  void write_stance(ByteWriter& out, LocalTime now, double shortest) const;
+  void write_stance(ByteWriter& out, PortId port, LocalTime now, double shortest) const;
   void send(ByteWriter& out, const wire::ptp::Message& message, wire::Ipv4 to = wire::ptp::kGroup);
   ShowTime served(LocalTime time) const { return claim().estimate.timeline.show_time(time); }
 

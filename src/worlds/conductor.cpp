@@ -212,11 +212,11 @@ void Conductor::begin(NodeId node, const show::NodeEvent& event, std::optional<D
                  },
                  [&](const show::Heat& heat) {
                    const evidence::FaultId id = record(node, heat);
-                   impose(node, id, physics::BeginHeat{id, now_, heat});
-                   schedule(end_of(length), [this, node, id] {
-                     evidence_.write({now_, evidence::FaultEnded{id}});
-                     lift(node, id);
-                   });
+                   impose_for(length, node, id, physics::BeginHeat{id, now_, heat});
+                 },
+                 [&](const show::BadStamps& bad) {
+                   const evidence::FaultId id = record(node, bad);
+                   impose_for(length, node, id, physics::BeginBadStamps{id, bad});
                  },
              },
              event.fault);
@@ -268,6 +268,15 @@ evidence::FaultId Conductor::record(NodeId node, const show::NodeFault& fault) {
 void Conductor::impose(NodeId node, evidence::FaultId id, const physics::Order& order) {
   nodes_[node].faults.emplace(id, order);
   if (has_power(node)) plant_.order(node, order);
+}
+
+void Conductor::impose_for(std::optional<Duration> length, NodeId node, evidence::FaultId id,
+                           const physics::Order& order) {
+  impose(node, id, order);
+  schedule(end_of(length), [this, node, id] {
+    evidence_.write({now_, evidence::FaultEnded{id}});
+    lift(node, id);
+  });
 }
 
 void Conductor::lift(NodeId node, evidence::FaultId id) {

@@ -105,6 +105,7 @@ class Conductor {
   void power_off(NodeId node);
   void freeze(NodeId node, std::optional<Duration> length);
   void impose(NodeId node, evidence::FaultId id, const physics::Order& order);
+  void impose_for(std::optional<Duration> length, NodeId node, evidence::FaultId id, const physics::Order& order);
   void lift(NodeId node, evidence::FaultId id);
   void flap_carrier(LinkId link, show::Flap flap, TrueTime down_at, TrueTime until);
   void unplug(LinkId link, TrueTime until);

@@ -9,6 +9,7 @@ constexpr TrafficSet kMedia{TrafficSet::only(wire::Traffic::audio).bits | Traffi
 
 constexpr Word<TrafficSet> kTrafficWords[] = {{"all", TrafficSet{}},
                                               {"timing", TrafficSet::only(wire::Traffic::timing)},
+                                              {"timing-except-announce", TrafficSet::timing_except_announce()},
                                               {"control", TrafficSet::only(wire::Traffic::control)},
                                               {"media", kMedia},
                                               {"audio", TrafficSet::only(wire::Traffic::audio)},
@@ -116,6 +117,12 @@ Action read_heat(Table& table, const Show& show) {
   return NodeEvent{.fault = heat};
 }
 
+Action read_bad_stamps(Table& table, const Show&) {
+  BadStamps bad{table.need("by").duration(1ns, 10s)};
+  table.read("share", bad.share, 0, 1);
+  return NodeEvent{.fault = bad};
+}
+
 template <platform::Button kButton>
 Action read_press(Table& table, const Show&) {
   if (const auto length = table.find("for")) length->reject("an order is not undone; remove `for`");
@@ -155,6 +162,7 @@ constexpr Word<Verb> kVerbs[] = {
     {"power-on", read_power_on},
     {"freeze", read_freeze},
     {"heat", read_heat},
+    {"bad-stamps", read_bad_stamps},
     {"take-over", read_press<platform::Button::take_over>},
     {"found", read_press<platform::Button::found>},
     {"declare-off", read_press<platform::Button::declare_off>},

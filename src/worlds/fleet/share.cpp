@@ -84,10 +84,7 @@ void Share::keep_for_joining(const evidence::Fact& fact) {
   if (const auto* on_link = std::get_if<evidence::LinkFaultBegan>(&fact)) standing_.emplace(on_link->id, fact);
   if (const auto* ended = std::get_if<evidence::FaultEnded>(&fact)) standing_.erase(ended->id);
   const auto* on_node = std::get_if<evidence::NodeFaultBegan>(&fact);
-  if (on_node &&
-      (std::holds_alternative<show::Freeze>(on_node->fault) || std::holds_alternative<show::Heat>(on_node->fault))) {
-    standing_.emplace(on_node->id, fact);
-  }
+  if (on_node && show::lasts(on_node->fault)) standing_.emplace(on_node->id, fact);
 }
 
 // ---- The crew

@@ -1,0 +1,75 @@
+// Stamps that are worse than the show declares: a few that are far out, or all of them a little.
+#include <fmt/core.h>
+
+#include "plant/timing/witness.hpp"
+
+namespace corvane::test {
+namespace {
+
+using enum audit::Promise;
+
+/// Of the devices' time, after the cold start of a plant whose stamps are good.
+double locked_share(const Rehearsal& run) {
+  const audit::ClockFigures& clocks = run.report().clocks;
+  const auto devices = std::ranges::count(run.show().nodes, show::Role::device, &show::Node::role);
+  return seconds(clocks.locked) / seconds(clocks.awake - devices * 3s);
+}
+
+class BadStamps : public testing::TestWithParam<const char*> {};
+
+TEST_P(BadStamps, OnEveryNodeLeaveDevicesLockedNinetyNinePercentOfTheTime) {
+  const Rehearsal run(silenced(load_show("shows/club.toml")), fmt::format(R"(
+    duration = "120s"
+    event = [{{ at = "0s", do = "bad-stamps", node = "*", {} }}])",
+                                                                          GetParam()));
+  EXPECT_TRUE(run.holds({time, status}));
+  EXPECT_GE(locked_share(run), 0.99);
+  EXPECT_EQ(run.report().clocks.bounds_exceeded, 0);
+}
+
+TEST_P(BadStamps, ThatComeAndGoAmidHeatTakeNoClockBeyondItsBound) {
+  const Rehearsal run(silenced(load_show(kTwoRooms)), fmt::format(R"(
+    duration = "70s"
+    event = [
+      {{ at = "10s", for = "40s", do = "bad-stamps", node = "*", {} }},
+      {{ at = "20s", for = "15s", do = "heat", node = "far-1", ppm = 2 }},
+      {{ at = "20s", for = "15s", do = "heat", node = "gm-main", ppm = -2 }},
+    ])",
+                                                                  GetParam()));
+  EXPECT_TRUE(run.holds({time, status}));
+  EXPECT_EQ(run.report().clocks.bounds_exceeded, 0);
+  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 53s, 70s));
+}
+
+INSTANTIATE_TEST_SUITE_P(OfEachSize, BadStamps,
+                         testing::Values(R"(by = "100ns")", R"(by = "400ns", share = 0.001)",
+                                         R"(by = "20us", share = 0.001)", R"(by = "1s", share = 0.001)"));
+
+TEST(StampsThatAreUselessForAWhile, CostTheLockButLeaveNoFalseMemory) {
+  for (const char* keys : {R"(by = "5us")", R"(by = "50us", share = 0.2)", R"(by = "10ms", share = 0.05)"}) {
+    const Rehearsal run(silenced(load_show(kTwoRooms)), fmt::format(R"(
+      duration = "40s"
+      event = [{{ at = "6s", for = "20s", do = "bad-stamps", node = "far-*", {} }}])",
+                                                                    keys));
+    EXPECT_TRUE(run.holds({time, status})) << keys;
+    EXPECT_EQ(run.report().clocks.bounds_exceeded, 0) << keys;
+    EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 32s, 40s)) << keys;
+  }
+}
+
+// Found by the swarm. The first leg's delay was near the size at which an exchange counts as delayed.
+TEST(ASmallDelayOneWay, OnOneLegCostsNoLockBesideADelayBothWaysOnTheOther) {
+  for (int by = 140; by <= 260; by += 15) {
+    const Rehearsal run(silenced(load_show(kTwoRooms)), fmt::format(R"(
+      duration = "24s"
+      event = [
+        {{ at = "5.3s", do = "delay", link = "far-1.blue", traffic = "timing", by = "17us" }},
+        {{ at = "5.46s", do = "delay", link = "far-1.red", traffic = "timing", direction = "down", by = "{}ns" }},
+      ])",
+                                                                    by));
+    EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 8s, 24s)) << by;
+  }
+}
+
+}  // namespace
+}  // namespace corvane::test
