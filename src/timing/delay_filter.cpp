@@ -11,8 +11,10 @@ namespace {
 /// So many round trips that agree, one after the other, prove a first shortest. It takes more to lower a settled one.
 constexpr int kProof = 3;
 constexpr int kLastingProof = 8;
+constexpr int kNoisyProof = 24;  ///< where the spread is not the declared one, and must be estimated too
 constexpr int kLongestAverage = 32;
 constexpr int kLuckyProof = 6;
+constexpr double kDeviations = 4.5;
 
 }  // namespace
 
@@ -26,6 +28,8 @@ bool DelayFilter::add(double round_trip, double slack) {
 void DelayFilter::add_to_level(double round_trip) {
   if (std::abs(round_trip - level_) > tolerance_) count_ = 0;
   count_ = std::min(count_ + 1, kLongestAverage);
+  const double deviation = count_ == 1 ? 0 : round_trip - level_;
+  variance_ += (deviation * deviation - variance_) / count_;
   level_ += (round_trip - level_) / count_;
 }
 
@@ -39,7 +43,10 @@ bool DelayFilter::add_by_levels() {
     proven_ = proves || (proven_ && std::abs(*least_ - before) <= tolerance_);
     settled_ = proven_ && added_ >= kLastingProof;
   }
-  if (count_ >= kLastingProof) least_ = std::min(*least_, level_ + tolerance_ / std::sqrt(count_));
+  // The tolerance may have been wider when these round trips were taken to agree, so their own spread counts too.
+  const double margin = std::max(tolerance_, kDeviations * std::sqrt(variance_));
+  const int proof = margin > 1.5 * declared_tolerance_ ? kNoisyProof : kLastingProof;
+  if (count_ >= proof) least_ = std::min(*least_, level_ + margin / std::sqrt(count_));
   return std::abs(*least_ - before) > tolerance_;
 }
 

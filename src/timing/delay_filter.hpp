@@ -18,7 +18,8 @@ inline constexpr double kLuckyNs = 800;
 class DelayFilter {
  public:
   /// A stamp is wrong by up to `stamp_error`, either way.
-  DelayFilter(double stamp_error, FilterKind kind) : kind_(kind) { set_stamp_error(stamp_error); }
+  DelayFilter(double stamp_error, FilterKind kind)
+      : kind_(kind), declared_tolerance_(4 * stamp_error), tolerance_(declared_tolerance_) {}
 
   FilterKind kind() const { return kind_; }
   void set_stamp_error(double stamp_error) { tolerance_ = 4 * stamp_error; }
@@ -60,12 +61,14 @@ class DelayFilter {
   double shortest_lately() const;
 
   FilterKind kind_;
-  double tolerance_ = 0;
+  double declared_tolerance_;
+  double tolerance_;
   std::optional<double> least_;  ///< the true shortest is no more than this
   bool proven_ = false;
   bool settled_ = false;
   bool recalled_shorter_ = false;  ///< since the last add()
   double level_ = 0;               ///< the average of the latest round trips that agree
+  double variance_ = 0;            ///< of those round trips
   int count_ = 0;
   std::array<double, 32> latest_{};
   std::size_t added_ = 0;

@@ -55,7 +55,8 @@ bool PtpClock::on_message(PortId port, const wire::Datagram& datagram, LocalTime
   const ClockIdentity sender = message->source.clock;
   if (message->domain != settings_.profile.domain || sender == settings_.identity || sender == 0) return true;
   // All the show's identities share their first five bytes. A stock clock cannot sign, and is heard only as one.
-  const bool poses_as_ours = said.reading || said.claim || said.echo || said.answer || sender >> 24 == settings_.identity >> 24;
+  const bool poses_as_ours =
+      said.reading || said.claim || said.echo || said.answer || sender >> 24 == settings_.identity >> 24;
   if (!voice_.keys().empty() && poses_as_ours && !is_signed(datagram.payload, voice_.keys())) return false;
   const News news = ports_[port].receive(*message, said, datagram.source.address, arrived);
   if (const auto& declared = said.declaration; declared && news.claim) {

@@ -59,6 +59,7 @@ TEST_P(ARecording, OfFourEarlierPowerUpsCostsNoLockAndStopsNoRestart) {
   std::map<NodeId, std::deque<Recorded>> tapes;
   std::map<NodeId, int> lives;
   worlds::RunOptions options{.threads = 1};
+  options.keys = {"", {routing::KeyGeneration::of_show(1, routing::derive_key({}, "a secret"))}};
   options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& platform,
                          platform::Ports& ports, routing::Desk** desk) -> std::unique_ptr<platform::Node> {
     const auto playing = [life = ++lives[node], from = platform.clock.now() + 4s, &clock = platform.clock] {
@@ -67,7 +68,7 @@ TEST_P(ARecording, OfFourEarlierPowerUpsCostsNoLockAndStopsNoRestart) {
     return std::make_unique<Recorder>(worlds::assemble_node(show, node, platform, ports, desk), tapes[node], playing,
                                       GetParam());
   };
-  const Rehearsal run(silenced(load_show("key = \"a secret\"\n" + kTwoRooms)), R"(
+  const Rehearsal run(silenced(load_show(kTwoRooms)), R"(
     duration = "40s"
     event = [
       { at = "4s", every = "4s", times = 4, for = "100ms", do = "power-off", node = "*" },
