@@ -46,6 +46,8 @@ foreach(target fake_clock fake_clock_preload)
                                              LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 endforeach()
 
+add_subdirectory(older_build)
+
 # The fuzz targets. Every build replays their corpus, and the instrumented one also makes the fuzzer.
 file(GLOB_RECURSE fuzz_sources CONFIGURE_DEPENDS fuzz/*.cpp)
 list(FILTER fuzz_sources EXCLUDE REGEX "(libfuzzer|_test)\\.cpp$")

@@ -45,6 +45,10 @@ void declare_rig(CLI::App& options, rig::Settings& settings) {
           "What moves nodes off a core that the host has slowed: the usher, or roaming with --machines")
       ->check(CLI::IsMember(kCovers))
       ->group(kGroup);
+  options.add_option("--upgrade-to", settings.upgrade, "Another build, which each node runs once it is restarted")
+      ->type_name("PROGRAM")
+      ->check(CLI::ExistingFile)
+      ->group(kGroup);
   options.add_flag("--vigil", settings.vigil, "While a virtual machine's host makes timers dear, wait for turns awake")
       ->group(kGroup);
   options.add_flag("!--no-dockets", settings.dockets, "Over rings, copy the whole of every frame at every switch")

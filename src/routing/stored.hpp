@@ -43,7 +43,8 @@ inline std::optional<std::uint8_t> format_of(Bytes bytes) {
 inline Result<> check_format(Bytes bytes) {
   if (bytes.empty() || bytes.front() == kStoredFormat || !format_of(bytes)) return {};
   return fail(
-      "it is in stored format {}, and this corvane reads only format {}; run the build that wrote it, or move it aside",
+      "it is in stored format {}, and this corvane reads only format {}; it has been left as it is. "
+      "Export the routes with the build that wrote it, then move it aside",
       bytes.front(), kStoredFormat);
 }
 

@@ -121,9 +121,9 @@ class Plant:
 
 
 @contextlib.contextmanager
-def running(*arguments, under=(), rig=RIG):
+def running(*arguments, under=(), rig=RIG, program=CORVANE):
     """Starts `corvane up` or `corvane rehearse`, and yields it once every node has power. `under` is a command to wrap it in."""
-    command = [*under, CORVANE, *map(str, arguments), *rig]
+    command = [*under, program, *map(str, arguments), *rig]
     launcher = subprocess.Popen(
         command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, start_new_session=True
     )

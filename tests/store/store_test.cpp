@@ -3,6 +3,7 @@
 #include "base/random.hpp"
 #include "base/synced_folder.hpp"
 #include "evidence/scratch.hpp"
+#include "store/await.hpp"
 #include "store/etcd.hpp"
 #include "store/local_etcd.hpp"
 #include "store/sqlite.hpp"
@@ -15,18 +16,6 @@ using platform::DiskCommitted;
 using platform::DiskFailed;
 using platform::DiskOpened;
 using testing::HasSubstr;
-
-/// Skips events of other kinds.
-template <class Event>
-Event await(Store& store) {
-  for (int waited = 0; waited < 60'000; ++waited) {
-    while (std::optional<platform::DiskEvent> event = store.poll({})) {
-      if (auto* wanted = std::get_if<Event>(&*event)) return std::move(*wanted);
-    }
-    std::this_thread::sleep_for(1ms);
-  }
-  throw std::runtime_error("the store never said so");
-}
 
 void commit(Store& store, const Transaction& transaction, Contents& expected) {
   store.commit(transaction, {});

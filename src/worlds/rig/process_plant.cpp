@@ -88,6 +88,7 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
     plant->nodes_.emplace(id, Node{std::move(*umbilical), std::move(inherited)});
     if (const Result<> started = plant->start(id); !started) return tl::unexpected(started.error());
   }
+  plant->upgrade_ = settings.upgrade;
   return plant->await_standby().map([&] { return std::move(plant); });
 }
 
@@ -111,7 +112,8 @@ Result<> ProcessPlant::start(NodeId id) {
   std::vector<std::string> arguments{command_of(show_.nodes[id].role), show_.nodes[id].name, "--umbilical",
                                      std::to_string(node.umbilical.descriptor())};
   if (controllers_.contains(id)) std::ranges::copy(controllers_[id].arguments, std::back_inserter(arguments));
-  return Child::start(arguments, node.inherited, layout_of(show_.nodes[id].role)).map([&](Child&& child) {
+  const char* program = upgrade_.empty() ? nullptr : upgrade_.c_str();
+  return Child::start(arguments, node.inherited, layout_of(show_.nodes[id].role), program).map([&](Child&& child) {
     node.child.emplace(std::move(child));
   });
 }

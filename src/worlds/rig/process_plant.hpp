@@ -105,6 +105,7 @@ class ProcessPlant final : public worlds::Plant {
   std::optional<Lockstep> lockstep_;
   PatchPanel panel_;
   std::map<NodeId, ControllerPost> controllers_;
+  std::string upgrade_;
   std::vector<NodeId> here_;
   std::map<NodeId, Node> nodes_;
   HostTime epoch_;

@@ -39,6 +39,7 @@ struct Settings {
   std::optional<std::size_t> bundle_bytes;  ///< the longest datagram on a cable, else run_rig() chooses
   bool vigil = false;                       ///< see vigil.hpp
   bool rehearsal = true;                    ///< `status` and `fault` prefer a plant that is not one
+  std::string upgrade;                      ///< if given, the program that a node runs once it has been restarted
   std::map<NodeId, ControllerPost> controllers;
   worlds::Intercom* intercom = nullptr;  ///< to them, for the crew's events
   std::optional<fleet::Berth> berth;     ///< where several machines share the show

@@ -1,0 +1,68 @@
+"""A rolling upgrade of the club, from a build whose messages and records lack some fields (tests/older_build)."""
+
+import os
+import tomllib
+from pathlib import Path
+
+import pytest
+from forgery import SECOND, Forgery
+from live import eventually, running
+from patching import apis_of
+from product import CLUB, CORVANE, Run, as_file, corvane, key_file
+
+pytestmark = pytest.mark.rig
+
+OLDER = Path(CORVANE).with_name("corvane-older")
+FIRST_S, DARK_S, APART_S, LAST_S = 6, 0.2, 2, 8
+RESTART_S = 4  # from losing power until it plays again, at the very most
+
+
+def restarts():
+    """Every node, with the controller in the middle, so that each build's controller meets the other's devices."""
+    show = tomllib.loads(corvane("plan", CLUB, "--listed").stdout)
+    others = [node["name"] for role in ("switch", "device", "grandmaster") for node in show[role]]
+    order = others[::2] + [node["name"] for node in show["controller"]] + others[1::2]
+    return {name: FIRST_S + APART_S * position for position, name in enumerate(order)}
+
+
+def scenario(restarted_at, end):
+    events = [f'{{ at = "{at}s", do = "power-off", node = "{name}", for = "{DARK_S}s" }}' for name, at in restarted_at.items()]
+    events.append(f'{{ at = "{FIRST_S}s", every = "700ms", until = "{end - LAST_S}s", do = "edit-routes", edits = 1 }}')
+    return f'duration = "{end}s"\nevent = [{", ".join(events)}]'
+
+
+def programs(plant):
+    return {Path(os.readlink(f"/proc/{process}/exe")).name for process in plant.processes()}
+
+
+def load_towards_the_array(plant):
+    """Only the newer build has the field in which a switch reports this."""
+    metrics = apis_of(plant)["controller"].connect()
+    metrics.request("GET", "/metrics")
+    lines = metrics.getresponse().read().decode().splitlines()
+    return [float(line.split()[-1]) for line in lines if 'link="stage-array.red"' in line and 'direction="down"' in line]
+
+
+def test_upgrading_every_node_in_turn_costs_only_the_routes_of_the_device_that_is_restarting(tmp_path):
+    restarted_at = restarts()
+    end = max(restarted_at.values()) + LAST_S
+    night = as_file(scenario(restarted_at, end), tmp_path / "upgrade.toml")
+    options = "--out", tmp_path / "out", "--key", key_file(tmp_path), "--upgrade-to", CORVANE
+    with running("rehearse", CLUB, night, *options, program=OLDER) as plant:
+        assert programs(plant) == {OLDER.name}
+        assert eventually(lambda: load_towards_the_array(plant)) == [0]
+        eventually(lambda: plant.status()["running_s"] > end - LAST_S + 1, seconds=end, every=0.5)
+        assert programs(plant) == {Path(CORVANE).name}
+        assert load_towards_the_array(plant)[0] > 0
+        run = Run(tmp_path / "out", *plant.wait(), "")
+    run.assert_holds("play", "gaps", "time", "align", "slew", "status", "ack", "keep")
+    assert run.report["avoidable_gaps"] == 0 < run.report["gaps_true"] == run.report["gaps_reported"]
+
+    # A receiver reports nothing while it is off. So each gap that one does report must be its sender's restart.
+    evidence = Forgery(run, tmp_path)
+    nodes, streams = (evidence.manifest["show"][kind] for kind in ("nodes", "streams"))
+    assert {node["name"] for node in nodes} == set(restarted_at)
+    for node in nodes:
+        for at, _, _, stream, *_ in (record for record in evidence.records(node["name"]) if record[1] == "gap"):
+            ends = node["name"], nodes[streams[stream]["sender"]]["name"]
+            assert any(0 <= at / SECOND - restarted_at[name] <= RESTART_S for name in ends), (ends, at)
