@@ -14,7 +14,6 @@ pytestmark = pytest.mark.rig
 
 OLDER = Path(CORVANE).with_name("corvane-older")
 FIRST_S, DARK_S, APART_S, LAST_S = 6, 0.2, 2, 8
-RESTART_S = 4  # from losing power until it plays again, at the very most
 
 
 def restarts():
@@ -43,6 +42,15 @@ def load_towards_the_array(plant):
     return [float(line.split()[-1]) for line in lines if 'link="stage-array.red"' in line and 'direction="down"' in line]
 
 
+def span_of(gap, show):
+    """When the first and the last of its packets were captured, in seconds. For pictures, when it was recorded."""
+    at, _, _, stream, first, packets, *_ = gap
+    samples = show["streams"][stream]["format"].get("samples_per_packet")
+    if not samples:
+        return [at / SECOND]
+    return [packet * samples / 48000 - show["start"] / SECOND for packet in (first, first + packets)]
+
+
 def test_upgrading_every_node_in_turn_costs_only_the_routes_of_the_device_that_is_restarting(tmp_path):
     restarted_at = restarts()
     end = max(restarted_at.values()) + LAST_S
@@ -58,11 +66,12 @@ def test_upgrading_every_node_in_turn_costs_only_the_routes_of_the_device_that_i
     run.assert_holds("play", "gaps", "time", "align", "slew", "status", "ack", "keep")
     assert run.report["avoidable_gaps"] == 0 < run.report["gaps_true"] == run.report["gaps_reported"]
 
-    # A receiver reports nothing while it is off. So each gap that one does report must be its sender's restart.
+    # Each gap lies within the restart of one end of its route, before the next node's begins.
     evidence = Forgery(run, tmp_path)
-    nodes, streams = (evidence.manifest["show"][kind] for kind in ("nodes", "streams"))
-    assert {node["name"] for node in nodes} == set(restarted_at)
-    for node in nodes:
-        for at, _, _, stream, *_ in (record for record in evidence.records(node["name"]) if record[1] == "gap"):
-            ends = node["name"], nodes[streams[stream]["sender"]]["name"]
-            assert any(0 <= at / SECOND - restarted_at[name] <= RESTART_S for name in ends), (ends, at)
+    show = evidence.manifest["show"]
+    assert {node["name"] for node in show["nodes"]} == set(restarted_at)
+    for node in show["nodes"]:
+        for gap in (record for record in evidence.records(node["name"]) if record[1] == "gap"):
+            ends = node["name"], show["nodes"][show["streams"][gap[3]]["sender"]]["name"]
+            during = lambda name: all(-0.005 <= at - restarted_at[name] <= APART_S + 0.01 for at in span_of(gap, show))
+            assert any(map(during, ends)), (ends, gap)
