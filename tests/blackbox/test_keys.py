@@ -53,7 +53,7 @@ def test_a_node_without_a_key_warns(tmp_path):
     assert "it has no --key" in done.stdout + done.stderr
 
 
-@pytest.mark.realtime
+@pytest.mark.rig
 def test_a_running_plant_follows_its_key_file_and_each_node_keeps_the_new_key_through_a_power_cut(tmp_path):
     with patchable(tmp_path) as (plant, api):
         plant.fault("power-off", "node=wedge-3")

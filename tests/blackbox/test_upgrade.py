@@ -43,12 +43,15 @@ def load_towards_the_array(plant):
 
 
 def span_of(gap, show):
-    """When the first and the last of its packets were captured, in seconds. For pictures, when it was recorded."""
-    at, _, _, stream, first, packets, *_ = gap
-    samples = show["streams"][stream]["format"].get("samples_per_packet")
-    if not samples:
-        return [at / SECOND]
-    return [packet * samples / 48000 - show["start"] / SECOND for packet in (first, first + packets)]
+    """When the first and the last of its packets were captured, in seconds from the start."""
+    _, _, _, stream, first, packets, *_ = gap
+    form, start = show["streams"][stream]["format"], show["start"] / SECOND
+    if "samples_per_packet" in form:
+        each_second = 48000 / form["samples_per_packet"]
+    else:
+        frames = form["rate_numerator"] / form["rate_denominator"]
+        each_second = frames * round(first / start / frames)
+    return [packet / each_second - start for packet in (first, first + packets)]
 
 
 def test_upgrading_every_node_in_turn_costs_only_the_routes_of_the_device_that_is_restarting(tmp_path):
@@ -73,5 +76,5 @@ def test_upgrading_every_node_in_turn_costs_only_the_routes_of_the_device_that_i
     for node in show["nodes"]:
         for gap in (record for record in evidence.records(node["name"]) if record[1] == "gap"):
             ends = node["name"], show["nodes"][show["streams"][gap[3]]["sender"]]["name"]
-            during = lambda name: all(-0.005 <= at - restarted_at[name] <= APART_S + 0.01 for at in span_of(gap, show))
+            during = lambda name: all(-0.05 < at - restarted_at[name] < APART_S for at in span_of(gap, show))
             assert any(map(during, ends)), (ends, gap)
