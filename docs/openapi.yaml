@@ -217,6 +217,27 @@ paths:
       responses:
         "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Meters" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/orders:
+    post:
+      summary: Gives one clock an order, as `corvane order` does, and writes it in the show log
+      x-needs: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [order]
+              properties:
+                order: { type: string, description: "Such as declare-off, take-over or found" }
+                node: { type: string, description: "For declare-off and found, the leader if left out" }
+                port: { type: integer, minimum: 0, maximum: 1, description: For an order about one cable }
+                id: { type: string, description: "Sent again under the same id, it is obeyed only once" }
+                who: { type: string }
+      responses:
+        "200": { description: The clock took the order, content: &order { application/json: { schema: { $ref: "#/components/schemas/Order" } } } }
+        "202": { description: The clock did not confirm it within 2 s. Send it again, content: *order }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/faults:
     post:
       summary: Injects a fault, as `corvane fault` does. Outside the rig it answers 404
@@ -555,6 +576,14 @@ components:
               picture:
                 type: [object, "null"]
                 properties: { width: *count, height: *count, ycbcr: { type: string, description: "Base64; three bytes a pixel" } }
+    Order:
+      type: object
+      required: [id, outcome, reason, node]
+      properties:
+        id: { type: string }
+        outcome: { type: string, enum: [acknowledged, pending] }
+        reason: { type: string }
+        node: { type: string }
     Fault:
       type: object
       properties: { event: *text, at_s: *number, targets: *count }

@@ -21,14 +21,15 @@ Json read_request(std::string_view body) {
   return request;
 }
 
-http::Response pass_on(pid_t launcher, const Json& request) {
+Result<Json> pass_on(pid_t launcher, const Json& request) {
   const Result<std::string> text =
       rig::choose_plant(rig::running_plants(), std::to_string(launcher)).and_then([&](const auto& plant) {
         return rig::ask(plant, text_of(request));
       });
-  const Json reply = text ? Json::parse(*text, nullptr, false) : Json();
-  if (!reply.is_object()) return error_response(503, text ? "the rig's answer was cut short" : text.error().message);
-  return json_response(reply.contains("error") ? 422 : 200, reply);
+  if (!text) return tl::unexpected(text.error());
+  Json reply = Json::parse(*text, nullptr, false);
+  if (!reply.is_object()) return fail("the rig's answer was cut short");
+  return reply;
 }
 
 }  // namespace
@@ -37,19 +38,23 @@ void serve_rehearsal(Service& service) {
   // The launcher may take its time, and the server's thread waits for nobody.
   const auto errand = std::make_shared<std::future<void>>();
   const auto busy = std::make_shared<bool>(false);
-  service.router.add(
-      {"POST", "/api/v1/faults", Role::operator_, [=, &service](const Call& call, std::string_view body) {
-         if (!service.launcher)
-           return call.refuse(404, "faults can be rehearsed only in the rig, and this plant is real");
-         const Json request = read_request(body);
-         if (std::exchange(*busy, true)) return call.refuse(503, "the rig is busy with another fault; try again");
-         *errand = std::async(std::launch::async, [request, busy, call = call, &service]() mutable {
-           service.server->post([response = pass_on(*service.launcher, request), busy, call = std::move(call)] {
-             *busy = false;
-             call.responder->respond(response);
-           });
-         });
-       }});
+  service.ask_launcher = [=, &service](const Call& call, const Json& request, std::function<void(const Json&)> use) {
+    if (std::exchange(*busy, true)) return call.refuse(503, "the rig is busy with another fault; try again");
+    *errand = std::async(std::launch::async, [request, busy, call = call, use = std::move(use), &service]() mutable {
+      Result<Json> reply = pass_on(*service.launcher, request);
+      service.server->post([reply = std::move(reply), busy, call = std::move(call), use = std::move(use)] {
+        *busy = false;
+        if (!reply) return call.refuse(503, reply.error().message);
+        reply->contains("error") ? call.answer(*reply, 422) : use(*reply);
+      });
+    });
+  };
+  service.router.add({"POST", "/api/v1/faults", Role::operator_, [&service](const Call& call, std::string_view body) {
+                        if (!service.launcher)
+                          return call.refuse(404, "faults can be rehearsed only in the rig, and this plant is real");
+                        service.ask_launcher(call, read_request(body),
+                                             [call](const Json& reply) { call.answer(reply); });
+                      }});
 }
 
 }  // namespace corvane::api

@@ -1,5 +1,7 @@
 #include "api/request_reader.hpp"
 
+#include <fmt/format.h>
+
 #include <random>
 
 #include "media/description.hpp"
@@ -187,6 +189,22 @@ routing::Request read_deletion(const Call& call, std::string_view body) {
   return read_request(call, body, [&](Object&, routing::Request& request) {
     request.action = routing::DeleteScene{call.text("name")};
   });
+}
+
+OrderRequest read_order(const Call& call, std::string_view body) {
+  OrderRequest order;
+  const routing::Request request = read_request(call, body, [&](Object& object, routing::Request&) {
+    const std::string word = object.need("order", object.text("order"));
+    const auto* const found = std::ranges::find(platform::kButtonWords, word);
+    if (found == platform::kButtonWords.end())
+      object.reject("order", fmt::format("must be one of {}", fmt::join(platform::kButtonWords, ", ")));
+    order.button = static_cast<platform::Button>(found - platform::kButtonWords.begin());
+    order.node = object.text("node").value_or("");
+    order.port = static_cast<PortId>(object.number("port", 0, 1).value_or(0));
+  });
+  order.id = request.id.substr(0, routing::kLongestName);
+  order.who = request.who.substr(0, routing::kLongestName);
+  return order;
 }
 
 std::string fresh_request_id() {

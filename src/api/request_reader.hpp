@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/router.hpp"
+#include "platform/panel.hpp"
 #include "routing/request.hpp"
 
 namespace corvane::api {
@@ -14,6 +15,15 @@ routing::Request read_patch(const Call& call, std::string_view body);
 routing::Request read_save(const Call& call, std::string_view body);
 routing::Request read_recall(const Call& call, std::string_view body);
 routing::Request read_deletion(const Call& call, std::string_view body);
+
+struct OrderRequest {
+  std::string id;
+  std::string who;
+  platform::Button button{};
+  std::string node;  ///< empty for the grandmaster that leads
+  PortId port = 0;
+};
+OrderRequest read_order(const Call& call, std::string_view body);
 
 std::string fresh_request_id();
 

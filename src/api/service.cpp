@@ -40,6 +40,7 @@ Service::Service(const show::Show& plant, NodeId node, std::unique_ptr<http::Ser
   serve_metrics(*this);
   serve_show_log(*this, std::move(log));
   serve_rehearsal(*this);
+  serve_orders(*this);
   for (const EmbeddedFile& file : embedded_files()) router.add_file(file.path, file.name, file.content);
 }
 

@@ -38,6 +38,12 @@ class Service {
   /// A redirection, or if no leader is known an error that says why.
   void send_to_leader(const Call& call, const routing::Leadership& leadership) const;
 
+  /// Passes a request to the rig's launcher, and `use` its reply. An error is answered here.
+  std::function<void(const Call& call, const Json& request, std::function<void(const Json&)> use)> ask_launcher;
+
+  /// Adds the time to `entry`.
+  std::function<void(const Json& entry)> add_to_show_log;
+
   /// This controller, as it describes itself.
   Json describe(const routing::Leadership& leadership) const;
 
@@ -62,5 +68,6 @@ void serve_health(Service& service);
 void serve_metrics(Service& service);
 void serve_show_log(Service& service, ShowLog log);
 void serve_rehearsal(Service& service);
+void serve_orders(Service& service);
 
 }  // namespace corvane::api

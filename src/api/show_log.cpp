@@ -95,12 +95,13 @@ void ShowLog::remember(std::string line) {
 void serve_show_log(Service& service, ShowLog opened) {
   const auto log = std::make_shared<ShowLog>(std::move(opened));
   // A device's incident brings its own time, which is earlier if it had to wait for a controller.
-  const auto write = [&service, log](const auto& news) {
-    const Json details = entry_of(service, news);
-    if (details.is_null()) return;
+  service.add_to_show_log = [&service, log](const Json& details) {
     Json entry{{"time", json_of(service.lookout.show_time_at(Lookout::now()))}};
     entry.update(details);
     log->add(entry);
+  };
+  const auto write = [&service](const auto& news) {
+    if (const Json details = entry_of(service, news); !details.is_null()) service.add_to_show_log(details);
   };
   service.hatch.subscribe(write);
   service.lookout.subscribe(write);

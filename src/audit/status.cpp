@@ -48,7 +48,7 @@ void StatusJudge::judge(const Moment& moment) {
 bool StatusJudge::every_device_can_pledge(const Moment& moment, const std::vector<bool>& must_lock) const {
   for (NodeId node = 0; node < devices_.size(); ++node) {
     const bool reached = moment.reach.is_awake(node) && must_lock[moment.reach.sound()[node]];
-    if (hearing_.is_device(node) && !(reached && hearing_.show.nodes[node].votes())) return false;
+    if (hearing_.is_device(node) && !reached) return false;
   }
   return true;
 }

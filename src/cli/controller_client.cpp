@@ -30,10 +30,11 @@ void print_reply(const Json& reply, Duration took) {
   const std::string outcome = reply["outcome"];
   const std::string reason = reply["reason"];
   std::string line = outcome == "acknowledged" ? fmt::format("acknowledged in {} ms", took / 1ms) : outcome;
-  if (const std::size_t count = reply["receivers"].size(); count > 1) line += fmt::format(" at {} receivers", count);
-  if (reply["at"].is_string()) line += ", switching at " + reply["at"].get<std::string>().substr(11, 12);
+  if (const std::size_t count = reply.value("receivers", Json()).size(); count > 1)
+    line += fmt::format(" at {} receivers", count);
+  if (reply.value("at", Json()).is_string()) line += ", switching at " + reply["at"].get<std::string>().substr(11, 12);
   fmt::print("{}{}{}\n", line, reason.empty() ? "" : ": ", reason);
-  if (outcome == "pending") {
+  if (outcome == "pending" && reply.contains("receivers")) {
     fmt::print("It completes by itself. `corvane log` shows how it stands; --id {} waits for it again.\n",
                reply["id"].get<std::string>());
   }

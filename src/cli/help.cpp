@@ -53,6 +53,8 @@ corvane scene recall 'act one'               at the earliest safe sample
 corvane scene recall 'act one' --at +5s
 corvane scene list
 corvane scene delete 'act one'
+corvane order declare-off                    the missing voters have no power: lock without them
+corvane order take-over gm-backup
 corvane log --last 10
 corvane fault cut link=field-red.up for=5s
 corvane fault loss role=uplink network=blue share=0.01 for=5s
@@ -73,6 +75,9 @@ constexpr std::pair<std::string_view, std::string_view> kNotes[] = {
     {"corvane route ", "Outputs and channels count from 1."},
     {"corvane route ", kOutcomes},
     {"corvane scene ", kOutcomes},
+    {"corvane order ",
+     "Give declare-off only when you know that the missing voters have no power. If one is running beyond a cut, both "
+     "sides may say locked."},
     {"corvane fault ", "docs/scenarios.md lists every event and every way to choose its targets."}};
 
 std::string words_of(const CLI::App& command) {

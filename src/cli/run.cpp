@@ -11,6 +11,7 @@
 #include "cli/key.hpp"
 #include "cli/log.hpp"
 #include "cli/node.hpp"
+#include "cli/order.hpp"
 #include "cli/plan.hpp"
 #include "cli/rehearse.hpp"
 #include "cli/route.hpp"
@@ -31,6 +32,7 @@ const std::vector<Command> kCommands = {
     {"route", "Add, remove, swap, delay, list and export routes", declare_route},
     {"stream", "List streams, ours and those announced, and print their SDP", declare_stream},
     {"scene", "Save, recall, list and delete scenes", declare_scene},
+    {"order", "Give a clock an order, such as to count the missing voters as off", declare_order},
     {"log", "Show who changed what", declare_log},
     {"key", "Make and change keys", declare_key},
     {"fault", "Break something in a running plant", declare_fault},

@@ -88,7 +88,7 @@ constexpr auto words(timing::LockState)  { return std::array{"unlocked", "holdov
 constexpr auto words(timing::Reason)     { return std::array{"in-step", "no-show-time", "no-source", "no-majority",
                                                              "bound-too-wide", "slewing", "no-grandmaster",
                                                              "legs-disagree", "provisional-time"}; }
-constexpr auto words(platform::Button)   { return std::array{"take-over", "found", "declare-off"}; }
+constexpr auto words(platform::Button)   { return platform::kButtonWords; }
 constexpr auto words(media::GapCause)    { return std::array{"lost", "late", "overrun", "muted", "wrong-stream"}; }
 constexpr auto words(Deed)               { return std::array{"patch", "save-live", "save-routes", "recall", "delete",
                                                              "apply", "apply-removing"}; }

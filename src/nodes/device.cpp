@@ -64,6 +64,7 @@ void Device::on_carrier(Leg leg, bool up) {
 }
 
 LocalTime Device::run() {
+  if (const auto order = keeper_ ? keeper_->take_order() : std::nullopt) herald_->obey(*order, timekeeper_);
   LocalTime due = keep_time();
   due = std::min(due, run_media());
   if (announcer_) due = std::min(due, announce());

@@ -1,5 +1,7 @@
 #include "nodes/herald.hpp"
 
+#include <algorithm>
+
 #include "base/random.hpp"
 #include "timing/limits.hpp"
 
@@ -10,6 +12,9 @@ constexpr Duration kLookInterval = 100ms;
 
 /// Long enough for its links to have made a round trip, so that its first bulletin blames none of them.
 constexpr Duration kWarmUp = 400ms;
+
+/// An order that names an older bulletin than this has been held up, and its operator has stopped waiting.
+constexpr std::uint64_t kOldestOrder = 8;
 
 }  // namespace
 
@@ -27,6 +32,24 @@ Herald::Herald(const HeraldConfig& config, PortId ports, const platform::Platfor
 void Herald::on_carrier(PortId port, bool up) {
   bulletin().ports[port].carrier = up;
   if (!up) dark_since_[port] = clock_.now();
+}
+
+void Herald::obey(const routing::Order& order, Timekeeper& timekeeper) {
+  const bool fresh = order.life == bulletin().life && order.sequence > obeyed_after_ &&
+                     bulletin().sequence - order.sequence <= kOldestOrder;
+  const bool valid = order.button < platform::kButtonWords.size() && order.port < bulletin().ports.size();
+  if (!fresh || !valid || order.id == bulletin().last_order) return;
+  bulletin().last_order = order.id;
+  obeyed_after_ = bulletin().sequence;
+  look_at_ = send_at_ = clock_.now();
+  timekeeper.obey(static_cast<platform::Button>(order.button), order.port);
+}
+
+bool Herald::on_datagram(const wire::Datagram& datagram, Timekeeper& timekeeper) {
+  const routing::Courier::Delivery delivery = courier_.receive(datagram.payload);
+  const auto* order = delivery.authentic && delivery.message ? std::get_if<routing::Order>(&*delivery.message) : nullptr;
+  if (order && std::ranges::count(controllers_, delivery.from) > 0) obey(*order, timekeeper);
+  return delivery.authentic;
 }
 
 bool Herald::look(const Timekeeper& timekeeper) {

@@ -1,4 +1,4 @@
-// The part of a switch, a grandmaster or a device that sends the controllers its bulletins.
+// The part of a switch, a grandmaster or a device that sends the controllers its bulletins, and takes their orders.
 #pragma once
 
 #include <span>
@@ -21,8 +21,11 @@ class Herald {
 
   void on_carrier(PortId port, bool up);
 
-  /// For a node that is sent nothing by the controllers but its keys. False if the datagram is not authentic.
-  bool on_datagram(Bytes datagram) { return courier_.receive(datagram).authentic; }
+  /// Has `timekeeper` carry out an order, unless it is old or a repeat. The next bulletin confirms it.
+  void obey(const routing::Order& order, Timekeeper& timekeeper);
+
+  /// For a node to which controllers send nothing but keys and orders. False if the datagram is not authentic.
+  bool on_datagram(const wire::Datagram& datagram, Timekeeper& timekeeper);
 
   /// Whether a bulletin should go now. It looks at the ports in the turns that PTP takes anyway, so it needs few more.
   bool has_news(const Timekeeper& timekeeper) { return clock_.now() >= look_at_ && look(timekeeper); }
@@ -44,6 +47,7 @@ class Herald {
   routing::Courier courier_;
   routing::Message message_ = routing::Bulletin{};
   std::vector<LocalTime> dark_since_;
+  std::uint64_t obeyed_after_ = 0;  ///< the last bulletin that was sent before the last order
   LocalTime send_at_ = LocalTime::never();
   LocalTime look_at_ = LocalTime::never();
 };

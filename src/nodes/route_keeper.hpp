@@ -25,6 +25,7 @@ class RouteKeeper final : private routing::Playout {
   LocalTime run(const std::optional<Timeline>& clock, const timing::ClockStatus& status);
 
   bool take_glance() { return agent_.take_glance(); }
+  std::optional<routing::Order> take_order() { return agent_.take_order(); }
   routing::Outlet& outlet() { return outlet_; }
   routing::Logbook& logbook() { return agent_.logbook(); }
 

@@ -50,13 +50,21 @@ void Timekeeper::on_departure(PortId port, platform::StampTag tag, LocalTime dep
 
 void Timekeeper::on_carrier(PortId port, bool up) { protocol_.on_carrier(port, up); }
 
+void Timekeeper::obey(platform::Button button, PortId /*port*/) {
+  switch (button) {
+    case platform::Button::take_over:
+      return protocol_.order_takeover(clock_.now());
+    case platform::Button::found:
+      return protocol_.order_founding(clock_.now());
+    case platform::Button::declare_off:
+      return protocol_.declare_missing_voters_off(clock_.now());
+  }
+}
+
 LocalTime Timekeeper::run() {
   if (keys_taken_ != keys_.revision()) take_keys();
+  if (const auto pressed = panel_ ? panel_->take() : std::nullopt) obey(*pressed, 0);
   const LocalTime now = clock_.now();
-  const std::optional<platform::Button> pressed = panel_ ? panel_->take() : std::nullopt;
-  if (pressed == platform::Button::take_over) protocol_.order_takeover(now);
-  if (pressed == platform::Button::found) protocol_.order_founding(now);
-  if (pressed == platform::Button::declare_off) protocol_.declare_missing_voters_off(now);
   const timing::PtpClock::Turn turn = protocol_.run(now);
   if (turn.steered) clock_.steer(*protocol_.timeline());
   if (turn.judged) report(now);

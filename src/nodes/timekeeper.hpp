@@ -32,6 +32,9 @@ class Timekeeper : private timing::Transmitter {
   void on_carrier(PortId port, bool up);
   LocalTime run();
 
+  /// An operator's order, from the panel or from a controller. `port` is for an order about one cable.
+  void obey(platform::Button button, PortId port);
+
   /// What the clock runs along, as of the last run(). Empty until the node has show time: it may not send or play.
   const std::optional<Timeline>& timeline() const { return protocol_.timeline(); }
 

@@ -1,8 +1,10 @@
 // A node's front panel, where an operator gives the orders that must work when the network does not.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
+#include <string_view>
 #include <utility>
 
 namespace corvane::platform {
@@ -12,6 +14,11 @@ enum class Button : std::uint8_t {
   found,        ///< a grandmaster is to set the clocks by its provisional time, without a quorum
   declare_off,  ///< the voters that this clock cannot reach have no power, and are not to count
 };
+
+/// By Button: the word for each in scenarios, commands, the API and the evidence.
+inline constexpr std::array kButtonWords{"take-over", "found", "declare-off"};
+
+constexpr std::string_view name(Button button) { return kButtonWords[static_cast<std::size_t>(button)]; }
 
 class Panel {
  public:

@@ -73,6 +73,10 @@ bool Agent::on_datagram(Bytes datagram) {
   // To answer before it has read its disk would be to deny holding what may be the only current copy.
   if (!delivery.message || disk_ == Disk::opening) return true;
   if (std::holds_alternative<Glance>(*delivery.message)) return glanced_ = true;
+  if (const auto* order = std::get_if<Order>(&*delivery.message)) {
+    order_ = *order;
+    return true;
+  }
   auto* directive = std::get_if<Directive>(&*delivery.message);
   if (!directive) return false;
 

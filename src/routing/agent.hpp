@@ -40,6 +40,7 @@ class Agent {
 
   /// Whether a controller has asked for the meters since the last call.
   bool take_glance() { return std::exchange(glanced_, false); }
+  std::optional<Order> take_order() { return std::exchange(order_, std::nullopt); }
 
   Logbook& logbook() { return logbook_; }
 
@@ -66,6 +67,7 @@ class Agent {
   Switcher switcher_;
   Logbook logbook_;
   bool glanced_ = false;
+  std::optional<Order> order_;
 
   Table table_;
   Archive archive_;

@@ -46,10 +46,21 @@ struct Bulletin {
   std::vector<PortReport> ports;
   std::vector<media::Reading> readings;  ///< only for a while after a Glance
   KeyState keys{};
+  std::uint64_t last_order = 0;          ///< the id of the latest Order that the node obeyed
 };
 
 /// From a controller to a device: somebody is looking at its meters.
 struct Glance {};
+
+/// From a controller to a clock: an operator presses a button of its panel from afar. It names a recent bulletin, so a
+/// recording of it cannot be played again later.
+struct Order {
+  std::uint64_t id = 0;
+  std::uint8_t button = 0;  ///< a platform::Button
+  PortId port = 0;          ///< for a button that concerns one port
+  std::uint64_t life = 0;
+  std::uint64_t sequence = 0;
+};
 
 /// A node's latest bulletin, as a controller has it.
 struct Notice {

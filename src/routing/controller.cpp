@@ -148,6 +148,16 @@ void Controller::glance(NodeId device) {
   if (positions_.contains(device)) key_server_.send(device, Glance{});
 }
 
+bool Controller::order(NodeId node, Order order) {
+  for (const Notice& notice : notices(node)) {
+    if (notice.bulletin.last_order == order.id) return true;
+    order.life = notice.bulletin.life;
+    order.sequence = notice.bulletin.sequence;
+    key_server_.send(node, order);
+  }
+  return false;
+}
+
 void Controller::keep_memo(const std::string& name, std::optional<std::string> text) {
   if (term_) term_->keep_memo(name, std::move(text), now_());
 }

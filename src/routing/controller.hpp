@@ -56,6 +56,7 @@ class Controller final : public Desk {
   std::vector<Notice> notices(std::optional<NodeId> only) const override { return noticeboard_.list(only, now_()); }
   std::vector<Notice> colleagues() const override { return staff_board_.list(std::nullopt, now_()); }
   void glance(NodeId device) override;
+  bool order(NodeId node, Order order) override;
   void keep_memo(const std::string& name, std::optional<std::string> text) override;
   bool has_saved_memo(const std::string& name) const override;
   std::map<std::string, std::string> memos() const override;

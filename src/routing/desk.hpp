@@ -129,6 +129,9 @@ class Desk {
   /// Has a device put its meters' readings in its bulletins for the next few seconds.
   virtual void glance(NodeId device) = 0;
 
+  /// True if `node` has obeyed the order with that id. Otherwise sends it, to be asked again shortly.
+  virtual bool order(NodeId node, Order order) = 0;
+
   /// Has the store keep `text` for a client, or without one forget it. Give the controller a turn afterwards.
   virtual void keep_memo(const std::string& name, std::optional<std::string> text) = 0;
   virtual bool has_saved_memo(const std::string& name) const = 0;

@@ -61,9 +61,10 @@ CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one);
 CORVANE_FIELDS(Status, echo, device, sequence, leader, time, table, synced, disk_trouble, confirmed, pages, switches,
                playing, health, first_incident, incidents);
 CORVANE_FIELDS(Handover, controller, device, table, pages);
-CORVANE_FIELDS(Bulletin, life, sequence, clock, calendar_error, ports, readings, keys);
+CORVANE_FIELDS(Bulletin, life, sequence, clock, calendar_error, ports, readings, keys, last_order);
+CORVANE_FIELDS(Order, id, button, port, life, sequence);
 CORVANE_FIELDS(KeyUpdate, encrypted, oldest);
-CORVANE_CHOICES(Message, directive, status, handover, bulletin, glance, key_update);
+CORVANE_CHOICES(Message, directive, status, handover, bulletin, glance, key_update, order);
 
 // ---- Requests
 

@@ -27,6 +27,7 @@ class Door final : public routing::Desk {
   std::vector<routing::Notice> notices(std::optional<NodeId> only) const override { return desk_.notices(only); }
   std::vector<routing::Notice> colleagues() const override { return desk_.colleagues(); }
   void glance(NodeId device) override { desk_.glance(device); }
+  bool order(NodeId node, routing::Order order) override { return desk_.order(node, order); }
   void keep_memo(const std::string& name, std::optional<std::string> text) override {
     desk_.keep_memo(name, std::move(text));
   }

@@ -11,6 +11,7 @@ API = "127.0.0.1:8000"  # inside the controller's own namespace
 
 GEAR = """
 name = "Guests"
+voters = "devices"
 latency = "100ms"
 switch = [{ name = "core" }]
 grandmaster = [{ name = "gm", switch = "core" }]

@@ -22,6 +22,7 @@ function phraseOf(entry: Entry): [Tone, string] | undefined {
   if (kind === "cleared") return ["good", `Over: “${title}”`];
   if (kind === "grandmaster") return ["good", `Grandmaster ${name} leads`];
   if (kind === "controller" && entry.leading) return ["good", `${name} took charge of the patch`];
+  if (kind === "order") return ["warning", `${name} was given the order ${title}`];
   if (kind === "powered-up") return ["good", "Powered up"];
   if (kind === "gap") return ["failing", `Gaps (${gapCauses[entry.cause!]})`];
   if (kind === "clock") return [toneOfClock(clock), `Clock ${clock!.state === "holdover" ? "in " : ""}${clock!.state}`];

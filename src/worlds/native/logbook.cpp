@@ -87,8 +87,9 @@ void Logbook::tell(const evidence::Record& record) {
 }
 
 void Logbook::tell_clock(const timing::ClockStatus& status) {
-  const bool changed = !clock_ || clock_->state != status.state || clock_->grandmaster != status.grandmaster ||
-                       is_converging(clock_->reason) != is_converging(status.reason);
+  const bool changed =
+      !clock_ || clock_->state != status.state || clock_->grandmaster != status.grandmaster ||
+      (clock_->reason != status.reason && !(is_converging(clock_->reason) && is_converging(status.reason)));
   clock_ = status;
   const std::string bound =
       status.bound < 1s ? fmt::format(", within {:.1f} µs", seconds(status.bound) * 1e6) : std::string();

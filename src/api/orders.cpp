@@ -1,0 +1,80 @@
+// The endpoint that gives an operator's order to one clock, as if at its front panel.
+#include "api/request_reader.hpp"
+#include "api/service.hpp"
+#include "show/names.hpp"
+#include "show/tree.hpp"
+
+namespace corvane::api {
+namespace {
+
+constexpr Duration kBetweenTries = 100ms;
+constexpr int kTries = 20;
+
+struct Delivery {
+  Call call;
+  OrderRequest request;
+  NodeId node = 0;
+};
+
+void answer(const Delivery& delivery, bool obeyed) {
+  const OrderRequest& request = delivery.request;
+  delivery.call.answer({{"id", request.id},
+                        {"outcome", obeyed ? "acknowledged" : "pending"},
+                        {"reason", fmt::format("{} {} the order", request.node, obeyed ? "took" : "has not confirmed")},
+                        {"node", request.node}},
+                       obeyed ? 200 : 202);
+}
+
+void deliver(Service& service, const Delivery& delivery, int tries_left) {
+  const routing::Order order{.id = std::hash<std::string>()(delivery.request.id) | 1,
+                             .button = static_cast<std::uint8_t>(delivery.request.button),
+                             .port = delivery.request.port};
+  service.ask_leader(
+      delivery.call, [node = delivery.node, order](routing::Desk& desk) { return desk.order(node, order); },
+      [&service, delivery, tries_left](bool obeyed) {
+        if (obeyed || tries_left == 0) return answer(delivery, obeyed);
+        service.server->after(kBetweenTries, [=, &service] { deliver(service, delivery, tries_left - 1); });
+      });
+}
+
+/// In the rig the launcher presses the button, so that the order is in the evidence with the faults.
+void deliver_in_rig(Service& service, const Delivery& delivery) {
+  const Json event = Json::array({"fault", name(delivery.request.button), "node=" + delivery.request.node});
+  service.ask_launcher(delivery.call, event,
+                       [delivery](const Json& reply) { answer(delivery, reply["targets"] != 0); });
+}
+
+void post_order(Service& service, const Call& call, OrderRequest request) {
+  if (request.node.empty()) {
+    const std::optional<NodeId> leader = service.lookout.monitor().assessment().grandmaster;
+    if (request.button != platform::Button::declare_off && request.button != platform::Button::found)
+      throw BadRequest{"`node` in the body is missing"};
+    if (!leader) return call.refuse(409, "no grandmaster is known to lead; name the node that is to take the order");
+    request.node = service.show.nodes[*leader].name;
+  }
+  const std::optional<NodeId> node = show::find_node(service.show, request.node);
+  if (!node || !show::keeps_time(service.show.nodes[*node].role)) {
+    const std::string shortened = request.node.substr(0, routing::kLongestName);
+    return call.refuse(404, fmt::format("the show has no clock named \"{}\"; {}", shortened,
+                                        show::suggestion(shortened, show::names_of(service.show.nodes))));
+  }
+  if (!service.launcher && service.show.nodes[*node].role == show::Role::network_switch)
+    return call.refuse(422, "a real switch takes no orders from here; name a grandmaster or a device");
+  service.add_to_show_log({{"kind", "order"},
+                           {"id", request.id},
+                           {"who", request.who},
+                           {"title", name(request.button)},
+                           {"name", request.node}});
+  const Delivery delivery{call, std::move(request), *node};
+  service.launcher ? deliver_in_rig(service, delivery) : deliver(service, delivery, kTries);
+}
+
+}  // namespace
+
+void serve_orders(Service& service) {
+  service.router.add({"POST", "/api/v1/orders", Role::operator_, [&service](const Call& call, std::string_view body) {
+                        post_order(service, call, read_order(call, body));
+                      }});
+}
+
+}  // namespace corvane::api

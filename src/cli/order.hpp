@@ -1,0 +1,10 @@
+// `corvane order`: an operator's order to one clock, through the controller.
+#pragma once
+
+#include "cli/command.hpp"
+
+namespace corvane::cli {
+
+Action declare_order(CLI::App& options);
+
+}  // namespace corvane::cli
