@@ -200,6 +200,7 @@ void Election::lead(LocalTime now) {
   claim_.reign = {.id = random_.next() | 1,
                   .office = Office::proposed,
                   .voter_list = settings_.voter_list,
+                  .pledger_list = settings_.pledgers.list,
                   .leader = own_dataset()};
   if (estimate_) {
     // The whole plant will follow, so it leads with the course that its clock has kept, not with a poor path's guess.
@@ -257,7 +258,7 @@ void Election::take_votes(const Poll::Result& votes, LocalTime now) {
   if (provisional() && *votes.confirmed < since_) return;  // those votes were for the proposal
   if (votes.unanimous && *votes.unanimous >= since_) end_provisional();
   confirm(*votes.confirmed, now);
-  if (votes.unanimous && settings_.all_devices_vote && mandate_->acclaim(*votes.unanimous, now)) pulse(now);
+  if (votes.pledged && mandate_->acclaim(*votes.pledged, now)) pulse(now);
 }
 
 void Election::confirm(LocalTime sent, LocalTime now) {

@@ -16,8 +16,9 @@ void reading_fields(auto& field, auto& reading) {
 }
 
 void claim_fields(auto& field, auto& claim) {
-  auto& [id, office, backed, held, provisional, seniority, rivals_end, support, voter_list, leader] = claim.reign;
-  field(id, office, backed, held, provisional, seniority, rivals_end, support, voter_list);
+  auto& [id, office, backed, held, provisional, seniority, rivals_end, support, voter_list, pledger_list, leader] =
+      claim.reign;
+  field(id, office, backed, held, provisional, seniority, rivals_end, support, voter_list, pledger_list);
   field(leader.priority1, leader.clock_class, leader.accuracy, leader.variance, leader.priority2, leader.identity);
   field(claim.pulse, claim.steps_removed, claim.cost);
   auto& [timeline, error, heard_at, confirmed_at] = claim.estimate;

@@ -7,8 +7,9 @@ namespace corvane::timing {
 Mandate::Mandate(const Estimate& inherited, double drift_ppb, Duration grace, std::optional<LocalTime> rivals_end)
     : estimate_(inherited), drift_ppb_(drift_ppb), grace_(grace) {
   Uncertainty& error = estimate_.uncertainty;
-  if (error.inherited >= kUnknownNs && error.doubt + error.dispute + error.surprise <= kLockedNs)
-    rivals_end_ = rivals_end;
+  // At most four handovers fit in a holdover's warrant, and together they must stay within its rival margin.
+  const bool faithful = inherited.bound_from_leader(inherited.heard_at + kLockWarrant, drift_ppb) <= kAdoptedNs / 2;
+  if (error.inherited > kHoldoverNs && faithful) rivals_end_ = rivals_end;
   error.inherited = std::min(error.inherited + error.doubt + error.dispute + error.surprise, kUnknownNs);
   error.doubt = error.dispute = error.surprise = error.reach = 0;
   takes_pledges_ = error.inherited > 0;
@@ -20,11 +21,9 @@ void Mandate::confirm(LocalTime sent, LocalTime now) {
     // Any rival's last confirmed pulse is at least a lease old, and its followers' warrants run from that.
     Uncertainty& error = estimate_.uncertainty;
     const double margin = estimate_.rival_margin(now, grace_);
-    const double distance = error.distance_at(now, drift_ppb_);
-    const bool close = margin < kUnknownNs && error.inherited + distance <= kAdoptedNs;
+    const bool close = margin < kUnknownNs && error.inherited + error.distance_at(now, drift_ppb_) <= kAdoptedNs;
     // With no room for a rival since the last confirmed pulse, a wait that began before that pulse goes on.
-    const bool resumes = rivals_end_ && margin == 0 && distance + kLockedNs <= kAdoptedNs;
-    if (!resumes) rivals_end_ = close ? std::nullopt : std::optional(now + kHoldoverWarrant - kLease);
+    if (!rivals_end_ || margin > 0) rivals_end_ = close ? std::nullopt : std::optional(now + kHoldoverWarrant - kLease);
     clears_at_ = std::max(now + kLockWarrant - kLease, rivals_end_.value_or(now));
     takes_pledges_ &= close;
     error.inherited = std::min(error.inherited + margin, kUnknownNs);

@@ -17,7 +17,7 @@ Neighbour::Neighbour(const Settings& settings, PortId port)
       port_(port),
       grace_(settings.profile.grace),
       link_(settings, settings.ports[port]),
-      ballot_{.voters = VoterSet(settings.voters)} {}
+      ballot_{.voters = ballot_places(settings)} {}
 
 void Neighbour::become(PortIdentity identity) {
   identity_ = identity;

@@ -19,21 +19,28 @@ Poll::Poll(const Settings& settings, LocalTime boot)
       lease_(boot, settings.profile.grace),
       pledged_until_(lease_.free_at()),
       leader_heard_at_(boot - kLongAgo),
-      ballot_{.voters = VoterSet(settings.voters)} {}
+      ballot_{.voters = ballot_places(settings)} {}
 
 void Poll::vote(const Claim& claim, LocalTime now) {
-  waiting_ = !lease_.vote(claim.reign.id, claim.pulse, now);
-  if (waiting_) return;
-  ballot_.voters.insert(*settings_.voter);
+  const double inherited = claim.estimate.uncertainty.inherited;
+  const bool votes = settings_.voter && claim.reign.voter_list == settings_.voter_list;
+  const bool pledges = settings_.pledgers.own && claim.reign.pledger_list == settings_.pledgers.list && inherited > 0 &&
+                       inherited <= kAdoptedNs;
+  // A device that has nothing to say takes the lease too, so that it is as slow as the voters to leave a leader.
+  const bool free = lease_.vote(claim.reign.id, claim.pulse, now);
+  waiting_ = !free && (votes || pledges);
+  if (!free || (!votes && !pledges)) return;
   ballot_.pulse = claim.pulse;
-  if (claim.estimate.uncertainty.inherited == 0) return;
+  if (votes) ballot_.voters.insert(*settings_.voter);
+  if (!pledges) return;
+  ballot_.voters.insert(static_cast<std::uint16_t>(8 * pledges_at(settings_.voters) + *settings_.pledgers.own));
   pledged_to_ = claim.reign.id;
   pledged_until_ = lease_.free_at();
 }
 
 bool Poll::is_pledged_against(ReignId reign, LocalTime now) const {
-  const bool votes = settings_.voter && settings_.profile.election == ElectionKind::show;
-  return votes && reign != pledged_to_ && now < pledged_until_;
+  const bool pledges = settings_.pledgers.own && settings_.profile.election == ElectionKind::show;
+  return pledges && reign != pledged_to_ && now < pledged_until_;
 }
 
 void Poll::collect(const Claim& claim, std::span<const Port> ports, Pulse since, LocalTime now) {
@@ -41,7 +48,7 @@ void Poll::collect(const Claim& claim, std::span<const Port> ports, Pulse since,
   waiting_ = false;
   if (claim.reign.office == Office::vacant || settings_.profile.election == ElectionKind::stock) return;
   ballot_.has_device = settings_.role == ClockRole::device && !claim.reign.has_time() && !abstaining_;
-  if (settings_.voter && !abstaining_ && claim.reign.voter_list == settings_.voter_list) vote(claim, now);
+  if (!abstaining_) vote(claim, now);
   for (const Port& port : ports) {
     if (!port.serving()) continue;
     for (const auto& neighbour : port.neighbours()) ballot_.count(neighbour->ballot(), since);
@@ -66,12 +73,14 @@ Poll::Result Poll::count(const Claim& claim, std::uint16_t electorate, std::span
   Result result;
   for (Duration age = kLease + settings_.profile.grace - 1ms; age > Duration{}; age -= kInterval) {
     collect(claim, ports, Pulse{now.ns} - age, now);
-    const std::uint16_t voters = ballot_.voters.size();
+    const std::uint16_t voters = ballot_.voters.size_before(pledges_at(settings_.voters));
+    const int pledges = ballot_.voters.size() - voters;
     result.support = std::max(result.support, voters);
     result.has_device |= ballot_.has_device;
     if (2 * voters <= electorate || ballot_.pulse > claim.pulse) break;
     result.confirmed = LocalTime{ballot_.pulse.ns};
     if (voters == settings_.voters) result.unanimous = result.confirmed;
+    if (pledges > 0 && pledges == settings_.pledgers.count) result.pledged = result.confirmed;
   }
   ballot_.open(0);
   return result;

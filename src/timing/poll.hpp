@@ -20,14 +20,15 @@ class Poll {
   /// When a vote that is being held back by an earlier lease can be cast.
   LocalTime next_vote() const { return waiting_ ? lease_.free_at() : LocalTime::never(); }
 
-  /// A vote for a leader that still carries an inherited error is also a pledge: not to say locked under any other
-  /// while the lease lasts. A voter may have given one just before it lost power.
+  /// A device's answer to a leader that still carries a small inherited error is a pledge: not to say locked under any
+  /// other while the lease lasts. A device may have given one just before it lost power.
   bool is_pledged_against(ReignId reign, LocalTime now) const;
 
   struct Result {
     std::uint16_t support = 0;
     std::optional<LocalTime> confirmed;  ///< when the latest pulse that most voters answered was sent
     std::optional<LocalTime> unanimous;  ///< and the latest that every voter did
+    std::optional<LocalTime> pledged;    ///< and the latest that every device pledged to
     bool has_device = false;
   };
 

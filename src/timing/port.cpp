@@ -225,7 +225,7 @@ void Port::speak(LocalTime now) {
 
 /// In a crowd, news waits for the next Delay_Req, unless it is a vote or other clocks may still be following this one.
 bool Port::may_signal(LocalTime now) const {
-  return !crowded_ || !voice_.ballot().voters.bits().empty() ||
+  return !crowded_ || voice_.ballot().voters.size_before(pledges_at(settings_.voters)) > 0 ||
          (announced_at_ && now - *announced_at_ < kLeaderTimeout);
 }
 

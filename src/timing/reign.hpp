@@ -24,13 +24,14 @@ enum class Office : std::uint8_t {
 struct Reign {
   ReignId id = 0;
   Office office = Office::vacant;
-  bool backed = false;           ///< most voters answered it, or the reign that it continues, within kLockWarrant
-  bool held = false;             ///< their leases are its own, and have not run out
-  bool provisional = false;      ///< no quorum has confirmed its time yet, so that time sets no clock
-  ShowTime seniority;            ///< when they last answered
-  ShowTime rivals_end;           ///< of a new time: when no clock can still vouch for an older one. Zero if unknown
-  std::uint16_t support = 0;     ///< how many answer it now
-  std::uint32_t voter_list = 0;  ///< the leader's. Only a voter that has the same list votes for it
+  bool backed = false;             ///< most voters answered it, or the reign that it continues, within kLockWarrant
+  bool held = false;               ///< their leases are its own, and have not run out
+  bool provisional = false;        ///< no quorum has confirmed its time yet, so that time sets no clock
+  ShowTime seniority;              ///< when they last answered
+  ShowTime rivals_end;             ///< of a new time: when no clock can still vouch for an older one. Zero if unknown
+  std::uint16_t support = 0;       ///< how many answer it now
+  std::uint32_t voter_list = 0;    ///< the leader's. Only a voter that has the same list votes for it
+  std::uint32_t pledger_list = 0;  ///< the same for pledges
   Dataset leader;
 
   bool has_time() const { return office >= Office::acting; }

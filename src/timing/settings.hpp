@@ -75,6 +75,13 @@ inline constexpr std::uint16_t kMostVoters = 6000;
 /// A declaration that voters are off names the rest, in the same datagram as a ballot.
 inline constexpr std::uint16_t kMostVotersToDeclare = 2900;
 
+/// Every device pledges at a takeover, voter or not. The pledges follow the votes in a ballot, from a whole byte on.
+struct Pledgers {
+  std::optional<std::uint16_t> own;  ///< this clock's place among them
+  std::uint16_t count = 0;           ///< zero if a ballot has no room for them
+  std::uint32_t list = 0;            ///< a digest of who has which place
+};
+
 struct Settings {
   ClockIdentity identity = 0;
   ClockRole role = ClockRole::device;
@@ -86,7 +93,7 @@ struct Settings {
   std::uint16_t voters = 0;            ///< how many the show has
   std::uint32_t voter_list = 0;        ///< a digest of who has which place. Another file may list other voters
   bool has_devices = false;
-  bool all_devices_vote = false;
+  Pledgers pledgers;
 
   Duration stamp_noise = 20ns;  ///< a timestamp is wrong by up to this much, either way
   Profile profile;

@@ -23,9 +23,9 @@ void VoterSet::merge(std::size_t first, Bytes bits) {
   end_ = std::max(end_, end);
 }
 
-std::uint16_t VoterSet::size() const {
+std::uint16_t VoterSet::size_before(std::size_t end) const {
   int total = 0;
-  for (const std::uint8_t byte : bits()) total += byte == 0 ? 0 : std::popcount(byte);
+  for (std::size_t i = first_; i < std::min(end, end_); ++i) total += bits_[i] == 0 ? 0 : std::popcount(bits_[i]);
   return static_cast<std::uint16_t>(total);
 }
 

@@ -23,13 +23,24 @@ class VoterSet {
 
   std::size_t first() const { return first_; }
   Bytes bits() const { return Bytes(bits_).subspan(first_, end_ - first_); }
-  std::uint16_t size() const;
+  std::uint16_t size() const { return size_before(bits_.size()); }
+
+  /// How many are in the bytes before `end`.
+  std::uint16_t size_before(std::size_t end) const;
 
  private:
   std::vector<std::uint8_t> bits_;
   std::size_t first_ = 0;
   std::size_t end_ = 0;
 };
+
+/// Where the pledges begin in a ballot, in bytes.
+constexpr std::size_t pledges_at(std::uint16_t voters) { return (voters + 7u) / 8; }
+
+/// An empty set with room for a show's votes and pledges.
+inline VoterSet ballot_places(const Settings& settings) {
+  return VoterSet(static_cast<std::uint16_t>(8 * pledges_at(settings.voters) + settings.pledgers.count));
+}
 
 /// Each of `voters` has answered `pulse` of `reign`, or a later one. That stays true however late it is heard.
 struct Ballot {

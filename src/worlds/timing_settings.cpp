@@ -62,6 +62,23 @@ timing::PortSettings port_settings(const show::Show& show, NodeId node, LinkId l
   return port;
 }
 
+bool is_device(const show::Node& node) { return node.role == show::Role::device && !node.removed; }
+
+/// In the order of their identities, which every version of the show that has the same devices agrees on.
+timing::Pledgers pledgers_of(const show::Show& show, const show::Node& self, int voters) {
+  timing::Pledgers pledgers;
+  std::uint16_t ahead = 0;
+  for (const show::Node& other : show.nodes) {
+    if (!is_device(other)) continue;
+    ++pledgers.count;
+    pledgers.list += Random(show::identity_of(other)).next();
+    ahead += show::identity_of(other) < show::identity_of(self);
+  }
+  if (is_device(self)) pledgers.own = ahead;
+  // A ballot shares its datagram with a declaration, which has a bit for each voter.
+  return 2 * voters + pledgers.count <= 2 * timing::kMostVotersToDeclare ? pledgers : timing::Pledgers{};
+}
+
 }  // namespace
 
 timing::Settings timing_settings(const show::Show& show, NodeId node) {
@@ -74,14 +91,12 @@ timing::Settings timing_settings(const show::Show& show, NodeId node) {
                             .profile = show.timing};
   for (const LinkId link : self.ports) settings.ports.push_back(port_settings(show, node, link));
   if (self.votes()) settings.voter = self.seat;
-  settings.all_devices_vote = true;
   for (const show::Node& other : show.nodes) {
     settings.voters += other.votes();
     if (other.votes()) settings.voter_list += Random(show::identity_of(other)).fork(other.seat).next();
-    if (other.role != show::Role::device || other.removed) continue;
-    settings.has_devices = true;
-    settings.all_devices_vote &= other.votes();
+    settings.has_devices |= is_device(other);
   }
+  settings.pledgers = pledgers_of(show, self, settings.voters);
   return settings;
 }
 

@@ -72,7 +72,7 @@ TEST(Mandate, DropsOnlyASmallInheritedErrorWhenEveryDeviceHasPledged) {
 }
 
 TEST(Pledge, BindsAVoterFromPowerUpAndAfterAVoteForALeaderThatInherits) {
-  const Settings settings{.voter = 0, .voters = 1};
+  const Settings settings{.voter = 0, .voters = 1, .pledgers = {.own = 0, .count = 1}};
   Poll poll(settings, at(0s));
   EXPECT_TRUE(poll.is_pledged_against(1, at(400ms)));
   poll.gather({.reign = {.id = 1, .office = Office::grandmaster}}, {}, at(1s));
