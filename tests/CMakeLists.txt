@@ -65,4 +65,4 @@ if(CORVANE_SANITIZER STREQUAL address)
 endif()
 
 # No small plant that we tried shows this one, so it keeps its seed.
-add_test(NAME TheSwarmFound.AClockThatTakesTheLeadContinuesItsOwnCourse COMMAND swarm --first 4101977 --seeds 1)
+add_test(NAME TheSwarmFound.AClockThatTakesTheLeadContinuesItsOwnCourse COMMAND swarm --all-devices-vote --first 4101977 --seeds 1)

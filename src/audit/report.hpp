@@ -73,10 +73,11 @@ struct ClockFigures {
   Duration unexcused_unlocked{};  ///< summed over devices, as are the next two
   Duration locked{};
   Duration awake{};
-  std::uint64_t bounds_claimed = 0;   ///< statuses whose bound could be compared with the true error
-  std::uint64_t bounds_exceeded = 0;  ///< those that the true error exceeded
-  std::uint64_t returns = 0;          ///< of devices that had been cut from both networks
-  bool all_locked_at_end = false;     ///< every device that is awake, and to one grandmaster
+  std::uint64_t bounds_claimed = 0;           ///< statuses whose bound could be compared with the true error
+  std::uint64_t bounds_exceeded = 0;          ///< those that the true error exceeded
+  std::uint64_t returns = 0;                  ///< of devices that had been cut from both networks
+  bool all_locked_at_end = false;             ///< every device that is awake, and to one grandmaster
+  bool all_locked_or_slewing_at_end = false;  ///< the same, but for clocks that are still too far out to have arrived
 
   double locked_share() const { return awake > 0ns ? seconds(locked) / seconds(awake) : 0; }
 };

@@ -19,6 +19,7 @@ void StatusJudge::judge(const Moment& moment) {
 
   std::set<timing::ClockIdentity> followed;
   bool all_locked = true;
+  bool all_settled = true;
   for (NodeId node = 0; node < devices_.size(); ++node) {
     if (!hearing_.is_device(node)) continue;
     Device& device = devices_[node];
@@ -39,10 +40,13 @@ void StatusJudge::judge(const Moment& moment) {
       hearing_.may_mute[node] += between(moment.from, moment.until);
     }
     if (claim.locked()) followed.insert(claim.grandmaster);
-    all_locked &= claim.locked() || !moment.reach.is_awake(node) ||
-                  contains(hearing_.history.node(node).not_in_show, moment.from.ns);
+    const bool done = claim.locked() || !moment.reach.is_awake(node) ||
+                      contains(hearing_.history.node(node).not_in_show, moment.from.ns);
+    all_locked &= done;
+    all_settled &= done || moment.until < moment.slewed_by[node];
   }
   hearing_.report.clocks.all_locked_at_end = all_locked && followed.size() == 1;
+  hearing_.report.clocks.all_locked_or_slewing_at_end = all_settled && followed.size() <= 1;
 }
 
 bool StatusJudge::every_device_can_pledge(const Moment& moment, const std::vector<bool>& must_lock) const {

@@ -10,9 +10,9 @@ from product import CORVANE
 SWARM = Path(CORVANE).with_name("swarm")
 
 
-def assert_all_hold(first, seeds, *options):
+def assert_all_hold(first, seeds, *options, voters=("--all-devices-vote",)):
     jobs = len(os.sched_getaffinity(0))
-    command = [SWARM, f"--first={first}", f"--seeds={seeds}", f"--jobs={jobs}", *options]
+    command = [SWARM, f"--first={first}", f"--seeds={seeds}", f"--jobs={jobs}", *voters, *options]
     done = subprocess.run(command, capture_output=True, text=True)
     print(done.stdout)
     assert done.returncode == 0, done.stdout + done.stderr
@@ -21,6 +21,11 @@ def assert_all_hold(first, seeds, *options):
 @pytest.mark.parametrize("first, seeds", [(1, 200), pytest.param(100_001, 10_000, marks=pytest.mark.soak)])
 def test_no_seed_breaks_a_promise_and_all_lock_once_healed(first, seeds):
     assert_all_hold(first, seeds)
+
+
+@pytest.mark.parametrize("first, seeds", [(201, 200), pytest.param(200_001, 10_000, marks=pytest.mark.soak)])
+def test_nor_does_one_with_few_voters_or_with_part_of_the_plant_off(first, seeds):
+    assert_all_hold(first, seeds, voters=())
 
 
 def test_a_rack_that_is_repatched_as_it_boots_begins_no_route_before_its_join_can_bring_it():

@@ -26,10 +26,10 @@ class Tally {
  public:
   explicit Tally(std::string program) : program_(std::move(program)) {}
 
-  void add(std::uint64_t seed, const Result<audit::Report>& report) {
+  void add(std::uint64_t seed, Draws draws, const Result<audit::Report>& report) {
     const std::lock_guard lock(mutex_);
     ++trials_;
-    if (!report || !passed(*report)) {
+    if (!report || !passed(*report, draws)) {
       ++failures_;
       fmt::print("{} --replay {}    # {}\n", program_, seed, complaint(report));
       std::fflush(stdout);
@@ -38,6 +38,7 @@ class Tally {
     const audit::ClockFigures& clocks = report->clocks;
     sum_.spread = std::max(sum_.spread, clocks.spread);
     sum_.election = std::max(sum_.election, clocks.election);
+    slewing_ += !clocks.all_locked_at_end;
     requests_ += report->routes.requests;
     acknowledged_ += report->routes.acknowledged;
     sum_.locked += clocks.locked;
@@ -57,6 +58,7 @@ class Tally {
     fmt::print("the true error exceeded {} of {} bounds; devices were locked for {:.1f}% of their waking time\n",
                sum_.bounds_exceeded, sum_.bounds_claimed, 100 * seconds(sum_.locked) / seconds(sum_.awake));
     if (!exceeded_in_.empty()) fmt::print("a bound was exceeded in seeds{}\n", exceeded_in_);
+    fmt::print("{} nights ended with a clock that was not yet locked\n", slewing_);
     fmt::print("{} of {} requests were acknowledged\n", acknowledged_, requests_);
     return failures_ == 0 ? 0 : 1;
   }
@@ -66,6 +68,7 @@ class Tally {
   std::mutex mutex_;
   std::uint64_t trials_ = 0;
   std::uint64_t failures_ = 0;
+  std::uint64_t slewing_ = 0;
   std::uint64_t requests_ = 0;
   std::uint64_t acknowledged_ = 0;
   audit::ClockFigures sum_;
@@ -73,14 +76,15 @@ class Tally {
   std::map<audit::Promise, std::uint64_t> held_;
 };
 
-int sweep(const std::string& program, Temper temper, std::uint64_t first, std::uint64_t count, unsigned jobs) {
-  Tally tally(temper == Temper::harsh ? program + " --harsh" : program);
+int sweep(const std::string& program, Draws draws, std::uint64_t first, std::uint64_t count, unsigned jobs) {
+  Tally tally(program + (draws.temper == Temper::harsh ? " --harsh" : "") +
+              (draws.all_devices_vote ? " --all-devices-vote" : ""));
   std::atomic<std::uint64_t> next = first;
   std::vector<std::jthread> workers;
   while (workers.size() < jobs) {
     workers.emplace_back([&] {
       for (std::uint64_t seed = next++; seed < first + count; seed = next++) {
-        tally.add(seed, run_trial(seed, temper, evidence::Scratch().path()));
+        tally.add(seed, draws, run_trial(seed, draws, evidence::Scratch().path()));
       }
     });
   }
@@ -88,13 +92,13 @@ int sweep(const std::string& program, Temper temper, std::uint64_t first, std::u
   return tally.finish();
 }
 
-int replay(std::uint64_t seed, Temper temper, const std::filesystem::path& parent) {
+int replay(std::uint64_t seed, Draws draws, const std::filesystem::path& parent) {
   const std::filesystem::path folder = parent / fmt::format("swarm-{}", seed);
   std::filesystem::remove_all(folder);
   std::filesystem::create_directories(folder);
-  const Result<audit::Report> report = run_trial(seed, temper, folder);
+  const Result<audit::Report> report = run_trial(seed, draws, folder);
   if (report) fmt::print("{}", audit::as_table(*report));
-  const bool good = report && passed(*report);
+  const bool good = report && passed(*report, draws);
   fmt::print("{}\nThe show, the scenario and the evidence are in {}\n", good ? "Passed." : complaint(report),
              folder.string());
   return good ? 0 : 1;
@@ -109,6 +113,7 @@ int main(int count, char** arguments) {
   unsigned jobs = std::thread::hardware_concurrency();
   std::optional<std::uint64_t> replay;
   bool harsh = false;
+  corvane::swarm::Draws draws;
   std::filesystem::path out = "out";
   CLI::App options("Random plants under random faults, judged by the checker");
   options.add_option("--first", first, "The first seed");
@@ -117,8 +122,9 @@ int main(int count, char** arguments) {
   options.add_option("--replay", replay, "Run this seed alone, and keep its files");
   options.add_option("--out", out, "Where to keep them");
   options.add_flag("--harsh", harsh, "Deeper and odder plants, under more faults at once");
+  options.add_flag("--all-devices-vote", draws.all_devices_vote, "Draw no plant with few voters, and none partly off");
   CLI11_PARSE(options, count, arguments);
-  const auto temper = harsh ? corvane::swarm::Temper::harsh : corvane::swarm::Temper::usual;
-  return replay ? corvane::swarm::replay(*replay, temper, out)
-                : corvane::swarm::sweep(arguments[0], temper, first, seeds, jobs);
+  draws.temper = harsh ? corvane::swarm::Temper::harsh : corvane::swarm::Temper::usual;
+  return replay ? corvane::swarm::replay(*replay, draws, out)
+                : corvane::swarm::sweep(arguments[0], draws, first, seeds, jobs);
 }

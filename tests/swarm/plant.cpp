@@ -1,6 +1,7 @@
 #include "swarm/plant.hpp"
 
 #include "base/ids.hpp"
+#include "show/words.hpp"
 
 namespace corvane::swarm {
 namespace {
@@ -9,8 +10,9 @@ class Draft {
  public:
   explicit Draft(Dice dice) : dice_(dice), switches_{draw_switches(), draw_switches()} {}
 
-  std::string write() {
-    text_ = "name = \"swarm\"\nlatency = \"4ms\"\nvoters = \"devices\"\n";
+  std::string write(show::Voters voters) {
+    text_ = "name = \"swarm\"\nlatency = \"4ms\"\n";
+    text_ += fmt::format("voters = \"{}\"\n", word_for(voters, show::kVotersWords));
     if (dice_.harsh_chance(0.4)) text_ += fmt::format("stamp_noise = \"{}ns\"\n", dice_.one_of<int>({0, 4, 8, 30}));
     if (dice_.harsh() && dice_.fork(1).chance(0.3)) text_ += "surveyed = true\n";
     for (const Leg leg : kLegs) tree(leg);
@@ -81,6 +83,6 @@ class Draft {
 
 }  // namespace
 
-std::string random_plant(Dice dice) { return Draft(dice).write(); }
+std::string random_plant(Dice dice, show::Voters voters) { return Draft(dice).write(voters); }
 
 }  // namespace corvane::swarm

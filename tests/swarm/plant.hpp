@@ -3,11 +3,12 @@
 
 #include <string>
 
+#include "show/voters.hpp"
 #include "swarm/dice.hpp"
 
 namespace corvane::swarm {
 
 /// Red and blue are different trees, from flat to a chain, with one to three grandmasters anywhere in them.
-std::string random_plant(Dice dice);
+std::string random_plant(Dice dice, show::Voters voters);
 
 }  // namespace corvane::swarm

@@ -41,6 +41,31 @@ Duration add_storm(const show::Show& show, const std::vector<Mischief>& repertoi
   return end;
 }
 
+/// Part of the plant stays off for longer than the rest has to play and to lock in. Returns when it comes on.
+Duration add_partial_start(const show::Show& show, Dice dice, std::vector<Event>& events) {
+  Event off{.length = dice.span(11s, 20s), .keys = "do = \"power-off\"\nnode = ["};
+  const double share = dice.uniform(0.1, 0.7);
+  std::vector<NodeId> clocks_left;
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    const show::Role role = show.nodes[node].role;
+    if (dice.chance(role == show::Role::network_switch ? share / 3 : share)) {
+      off.keys += fmt::format("\"{}\", ", show.nodes[node].name);
+      off.rebooted.push_back(node);
+    } else if (role == show::Role::grandmaster || role == show::Role::device) {
+      clocks_left.push_back(node);
+    }
+  }
+  off.keys += "]\n";
+  if (off.rebooted.empty()) return {};
+  events.push_back(off);
+  // The storms may make the declaration false, by cutting off a voter that has power.
+  if (!clocks_left.empty() && dice.chance(0.5)) {
+    const std::string& name = show.nodes[dice.one_of(clocks_left)].name;
+    events.push_back({.at = dice.span(1s, 6s), .keys = fmt::format("do = \"declare-off\"\nnode = \"{}\"\n", name)});
+  }
+  return *off.length;
+}
+
 /// An asymmetry shows only as a change of round trip. Where neither end of the link can remember the round trip from
 /// before, no measurement can see it (docs/timing.md, "Limits"). The declared lengths stand in for that
 /// memory in a surveyed show, and on a transparent switch's links.
@@ -57,13 +82,14 @@ bool is_unseeable(const show::Show& show, const Event& delay, const std::vector<
 
 }  // namespace
 
-Schedule random_schedule(const show::Show& show, Dice dice) {
+Schedule random_schedule(const show::Show& show, Dice dice, std::optional<Dice> partial) {
   const std::vector<Mischief> repertoire = draw_repertoire(dice);
   std::vector<Event> events;
   Duration healed = dice.chance(0.15) ? 0s : kMeasured + dice.span(100ms, 4s);
   for (int storms = dice.between(1, 3); storms > 0; --storms) {
     healed = add_storm(show, repertoire, dice, healed, events) + dice.span(10ms, 3s);
   }
+  if (partial) healed = std::max(healed, add_partial_start(show, *partial, events));
 
   std::ranges::stable_sort(events, {}, &Event::at);
   std::string text = fmt::format("duration = {}\n",

@@ -19,14 +19,19 @@ std::filesystem::path saved(const std::filesystem::path& file, const std::string
 
 }  // namespace
 
-Result<audit::Report> run_trial(std::uint64_t seed, Temper temper, const std::filesystem::path& folder) {
+Result<audit::Report> run_trial(std::uint64_t seed, Draws draws, const std::filesystem::path& folder) {
   const Random random(seed);
+  const Temper temper = draws.temper;
+  Dice quorum(random.fork(20), temper);
+  const show::Voters voters = !draws.all_devices_vote && quorum.chance(0.6) ? show::Voters::few : show::Voters::devices;
+  const std::optional<Dice> partial =
+      !draws.all_devices_vote && quorum.chance(0.2) ? std::optional(quorum) : std::nullopt;
   const bool has_crew = random.fork(3).chance(0.5);
   const std::string plant =
-      random_plant(Dice(random.fork(1), temper)) + (has_crew ? more_to_patch(Dice(random.fork(4))) : "");
+      random_plant(Dice(random.fork(1), temper), voters) + (has_crew ? more_to_patch(Dice(random.fork(4))) : "");
   const auto show = show::load_show(saved(folder / "show.toml", plant));
   if (!show) return tl::unexpected(show.error());
-  Schedule schedule = random_schedule(*show, Dice(random.fork(2), temper));
+  Schedule schedule = random_schedule(*show, Dice(random.fork(2), temper), partial);
   if (has_crew) schedule.text += random_crew(schedule.healed, Dice(random.fork(5)));
   return show::load_scenario(saved(folder / "scenario.toml", schedule.text), *show)
       .and_then([&](const show::Scenario& scenario) {
@@ -35,8 +40,10 @@ Result<audit::Report> run_trial(std::uint64_t seed, Temper temper, const std::fi
       .and_then([&](const worlds::RunOutcome&) { return audit::check({folder}); });
 }
 
-bool passed(const audit::Report& report) {
-  return !report.any_broken() && report.clocks.all_locked_at_end && report.routes.pending == 0;
+bool passed(const audit::Report& report, Draws draws) {
+  const bool settled =
+      draws.all_devices_vote ? report.clocks.all_locked_at_end : report.clocks.all_locked_or_slewing_at_end;
+  return !report.any_broken() && settled && report.routes.pending == 0;
 }
 
 }  // namespace corvane::swarm

@@ -9,10 +9,18 @@
 
 namespace corvane::swarm {
 
+struct Draws {
+  Temper temper = Temper::usual;
+
+  /// Every device votes and the whole plant starts together, as in the seeds that tests name.
+  bool all_devices_vote = false;
+};
+
 /// Leaves show.toml, scenario.toml and the evidence in `folder`, which exists and is empty.
-Result<audit::Report> run_trial(std::uint64_t seed, Temper temper, const std::filesystem::path& folder);
+Result<audit::Report> run_trial(std::uint64_t seed, Draws draws, const std::filesystem::path& folder);
 
 /// No promise broke, and once healed every device locked to one grandmaster.
-bool passed(const audit::Report& report);
+/// With few voters a second time may be founded, hours from the first, so some clocks may still be slewing.
+bool passed(const audit::Report& report, Draws draws);
 
 }  // namespace corvane::swarm

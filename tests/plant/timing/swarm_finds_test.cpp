@@ -216,5 +216,25 @@ TEST(TheSwarmFound, AGoodClockIsNotSteeredByAPathThatMayHideMilliseconds) {
   EXPECT_LT(spread(run, kAmplifiers, 24s), 1us);
 }
 
+/// A whole night, kept as the swarm drew it.
+Rehearsal replayed(std::uint64_t seed) {
+  return {load_show(fmt::format("tests/cases/swarm/{}-show.toml", seed), 4ms),
+          fmt::format("tests/cases/swarm/{}-scenario.toml", seed), worlds::RunOptions{.seed = seed}};
+}
+
+TEST(TheSwarmFound, AColdStartThatLosesItsLeadersLocksInTime) { EXPECT_TRUE(replayed(40595861).holds({status})); }
+
+TEST(TheSwarmFound, JitterOnHalfOfAMixedPlantLeavesTheSoundPathsLocked) {
+  EXPECT_TRUE(replayed(880000546).holds({status}));
+}
+
+TEST(TheSwarmFound, ASuccessorGoesOnWithTheWaitForTheFirstLock) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "5s"
+    event = [{ at = "2.2s", do = "power-off", node = "gm-main" }])");
+  EXPECT_TRUE(run.holds({election}));
+  EXPECT_TRUE(stayed(run, "near-2", LockState::locked, 3300ms, 5s));
+}
+
 }  // namespace
 }  // namespace corvane::test

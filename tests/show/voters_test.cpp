@@ -1,0 +1,72 @@
+// Who votes when the show does not say, and what `plan` says that a failure would cost.
+#include "show/voters.hpp"
+
+#include <gmock/gmock.h>
+
+#include "show/load.hpp"
+#include "show/tree.hpp"
+
+namespace corvane::show {
+namespace {
+
+using testing::UnorderedElementsAre;
+
+Show plant(int grandmasters, std::string_view more = "") {
+  return parse_show(fmt::format(R"(
+    switch = [{{ name = "core" }}, {{ name = ["stage", "bar"], uplink = "core" }}]
+    grandmaster = [{{ name = "gm-{{1..{}}}", switch = "core" }}]
+    device = [{{ name = "bar-desk", kind = "console", switch = "bar" }},
+              {{ name = "amp-{{1..4}}", kind = "amplifier", switch = "stage" }},
+              {{ name = "desk", kind = "console", switch = "stage" {} }}])",
+                                grandmasters, more))
+      .value();
+}
+
+std::vector<std::string> voters_of(const Show& show) {
+  std::vector<std::string> names;
+  for (const Node& node : show.nodes) {
+    if (node.votes()) names.push_back(node.name);
+  }
+  return names;
+}
+
+std::vector<NodeId> nodes_where(const Show& show, auto passes) {
+  std::vector<NodeId> found;
+  for (NodeId id = 0; id < show.nodes.size(); ++id) {
+    if (passes(show.nodes[id])) found.push_back(id);
+  }
+  return found;
+}
+
+TEST(Voters, AreTheGrandmastersAndAConsoleAtTheCentreOfThePlant) {
+  EXPECT_THAT(voters_of(plant(2)), UnorderedElementsAre("gm-1", "gm-2", "desk"));
+  EXPECT_THAT(voters_of(plant(3)), UnorderedElementsAre("gm-1", "gm-2", "gm-3", "desk", "bar-desk"));
+}
+
+TEST(Voters, LeaveOutANodeThatTheFileRulesOut) {
+  EXPECT_THAT(voters_of(plant(2, ", voter = false")), UnorderedElementsAre("gm-1", "gm-2", "amp-1"));
+}
+
+TEST(Voters, HaveAQuorumWithoutAnyDeviceAndWithoutTheLeaderAndOneNetwork) {
+  for (int grandmasters = 1; grandmasters <= 6; ++grandmasters) {
+    const Show show = plant(grandmasters);
+    const auto witnesses = nodes_where(show, [](const Node& node) { return node.role == Role::device && node.voter; });
+    EXPECT_EQ(lock_loss(show, {.nodes = witnesses}).unlocked, 0) << grandmasters;
+    const auto dead =
+        nodes_where(show, [](const Node& node) { return node.name == "gm-1" || node.name.ends_with("red"); });
+    EXPECT_EQ(lock_loss(show, {.nodes = dead}).unlocked, grandmasters == 1 ? 6 : 0) << grandmasters;
+  }
+}
+
+TEST(Plan, NamesTheFailuresThatCostTheLockAndNoOthers) {
+  std::map<std::string, std::size_t> unlocked;
+  for (const auto& [name, loss] : failures_that_cost_the_lock(plant(2))) unlocked[name] = loss.unlocked;
+  EXPECT_EQ(unlocked["gm-1 and gm-2 fail"], 6);
+  EXPECT_EQ(unlocked["gm-2 fails while every voting device is off"], 5);
+  EXPECT_EQ(unlocked["both uplinks of bar are cut"], 1);
+  EXPECT_FALSE(unlocked.contains("gm-1 fails"));
+  EXPECT_FALSE(unlocked.contains("gm-1 and the red network fail"));
+}
+
+}  // namespace
+}  // namespace corvane::show
