@@ -17,7 +17,7 @@ class Grandmaster : public platform::Host {
 
   void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override {
     if (Timekeeper::wants(datagram)) timekeeper_.on_datagram(port_of(leg), datagram, arrived);
-    if (RouteOutlet::wants(datagram)) herald_.on_datagram(datagram, timekeeper_);
+    if (RouteOutlet::wants(datagram)) herald_.on_datagram(datagram, &timekeeper_);
   }
   void on_departure(Leg leg, platform::StampTag tag, LocalTime departed) override {
     timekeeper_.on_departure(port_of(leg), tag, departed);

@@ -45,10 +45,11 @@ void Herald::obey(const routing::Order& order, Timekeeper& timekeeper) {
   timekeeper.obey(static_cast<platform::Button>(order.button), order.port);
 }
 
-bool Herald::on_datagram(const wire::Datagram& datagram, Timekeeper& timekeeper) {
+bool Herald::on_datagram(const wire::Datagram& datagram, Timekeeper* timekeeper) {
   const routing::Courier::Delivery delivery = courier_.receive(datagram.payload);
-  const auto* order = delivery.authentic && delivery.message ? std::get_if<routing::Order>(&*delivery.message) : nullptr;
-  if (order && std::ranges::count(controllers_, delivery.from) > 0) obey(*order, timekeeper);
+  const auto* order =
+      delivery.authentic && delivery.message ? std::get_if<routing::Order>(&*delivery.message) : nullptr;
+  if (order && timekeeper && std::ranges::count(controllers_, delivery.from) > 0) obey(*order, *timekeeper);
   return delivery.authentic;
 }
 

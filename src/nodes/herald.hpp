@@ -25,7 +25,7 @@ class Herald {
   void obey(const routing::Order& order, Timekeeper& timekeeper);
 
   /// For a node to which controllers send nothing but keys and orders. False if the datagram is not authentic.
-  bool on_datagram(const wire::Datagram& datagram, Timekeeper& timekeeper);
+  bool on_datagram(const wire::Datagram& datagram, Timekeeper* timekeeper);
 
   /// Whether a bulletin should go now. It looks at the ports in the turns that PTP takes anyway, so it needs few more.
   bool has_news(const Timekeeper& timekeeper) { return clock_.now() >= look_at_ && look(timekeeper); }

@@ -84,7 +84,7 @@ void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
 
 void Switch::on_own_datagram(PortId port, const wire::Frame& frame) {
   stations_.learn(frame.source, port);
-  if (!RouteOutlet::wants(frame.datagram) || !herald_.on_datagram(frame.datagram.payload)) {
+  if (!RouteOutlet::wants(frame.datagram) || !herald_.on_datagram(frame.datagram, boundary_ ? &*boundary_ : nullptr)) {
     reporter_.discarded(port, Discard::unwanted);
   }
 }

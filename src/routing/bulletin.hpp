@@ -46,7 +46,7 @@ struct Bulletin {
   std::vector<PortReport> ports;
   std::vector<media::Reading> readings;  ///< only for a while after a Glance
   KeyState keys{};
-  std::uint64_t last_order = 0;          ///< the id of the latest Order that the node obeyed
+  std::uint64_t last_order = 0;  ///< the id of the latest Order that the node obeyed
 };
 
 /// From a controller to a device: somebody is looking at its meters.

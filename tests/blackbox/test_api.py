@@ -54,6 +54,7 @@ def test_the_openapi_file_describes_every_endpoint_and_each_answers_as_it_says(a
     for path in ("/streams", "/streams/keys/sdp", "/keys"):
         assert api.send("GET", path).status == 200
     assert api.send("POST", "/faults", {"event": ["heat", "node=thin", "ppm=0.001"]}).status == 200
+    assert api.send("POST", "/orders", {"order": "found"}).status == 200
     next(api.events())
     assert api.exercised >= set(contract.OPERATIONS)
 
