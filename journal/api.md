@@ -47,3 +47,22 @@ a timeout instead of turning to the other. So the launcher binds the port and ne
 
 A standby redirects. Forwarding would spare clients a step, but it needs trust between controllers, and a client must
 know several addresses anyway for the day when the one that it knows is dead.
+
+## Later: a viewer could hold up an operator
+
+Reads and changes shared one queue to the controller, and a request stayed in it after its client had gone. A viewer who flooded
+the log endpoint delayed a patch by a minute.
+
+A second queue to the controller would not have been enough. The costly part of a read is making its JSON, on the server's one thread, and
+some reads never reach the controller. So reads now wait before the router (`api/read_queue.hpp`). One is served at a time, callers take
+turns, and after each the queue rests for as long as the read took.
+
+`bench/flood`, with 3,000 entries in the log and 600 connections, one run each on a busy machine:
+
+| | Patches in 10 s | Median | Worst |
+|---|---|---|---|
+| one queue | 4 | 2.6 s | timed out at 15 s |
+| reads one at a time | 332 | 28 ms | 76 ms |
+
+Two holes were Beast's defaults. It buffers a chunk's header without limit. And it takes `Transfer-Encoding: chunked, x` to mean no body, so
+that the body was read as the next request. Both are refused now.

@@ -18,10 +18,14 @@ class Hatch {
   template <class Question, class Use>
   void ask(Question question, Use use) {
     const std::scoped_lock lock(mutex_);
+    ++asked_;
     waiting_.push_back([this, question = std::move(question), use = std::move(use)](routing::Desk& desk) mutable {
       server_.post([result = question(desk), use = std::move(use)]() mutable { use(std::move(result)); });
     });
   }
+
+  /// For the server's thread, which alone asks.
+  std::uint64_t questions_asked() const { return asked_; }
 
   /// Before the server starts. `listener` is called on the server's thread.
   void subscribe(std::function<void(const routing::Event&)> listener) { listeners_.push_back(std::move(listener)); }
@@ -38,6 +42,7 @@ class Hatch {
   std::mutex mutex_;
   std::deque<Errand> waiting_;
   std::vector<std::function<void(const routing::Event&)>> listeners_;
+  std::uint64_t asked_ = 0;
   bool subscribed_ = false;
 };
 

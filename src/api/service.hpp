@@ -5,6 +5,7 @@
 
 #include "api/hatch.hpp"
 #include "api/lookout.hpp"
+#include "api/read_queue.hpp"
 #include "api/router.hpp"
 #include "api/show_log.hpp"
 #include "worlds/office.hpp"
@@ -19,7 +20,7 @@ class Service {
   ~Service() { server->stop(); }
 
   /// Once every endpoint has been added.
-  void start() { server->start(router); }
+  void start() { server->start(reads_); }
 
   /// As Hatch::ask(), but a controller that does not lead sends the caller to the one that does.
   template <class Question, class Use>
@@ -55,6 +56,7 @@ class Service {
   std::optional<pid_t> launcher;  ///< the rig's, which can inject faults. Set it before start()
 
  private:
+  ReadQueue reads_{router, *server, hatch};
   std::string name_;
   std::function<worlds::StoreNotice()> notice_;
 };

@@ -203,6 +203,27 @@ def test_clients_that_stall_or_talk_nonsense_hold_up_nobody(api):
         api.acknowledged(add("vocal", "wedge-1"))
 
 
+def said_to(api, request):
+    """All that the server sends before it closes the connection."""
+    with socket.create_connection((api.address.hostname, api.address.port), 60) as client:
+        client.sendall(request)
+        return client.makefile("rb").read()
+
+
+@pytest.mark.parametrize("coding", ["chunked, x", "x", "gzip, chunked", "x\r\nTransfer-Encoding: chunked"])
+def test_a_request_cannot_be_smuggled_behind_a_transfer_coding(api, coding):
+    body = patch_of(add("vocal", "wedge-1"))
+    hidden = f"POST /api/v1/routes HTTP/1.1\r\nConnection: close\r\nContent-Length: {len(body)}\r\n\r\n{body}"
+    said = said_to(api, f"POST /api/v1/routes HTTP/1.1\r\nTransfer-Encoding: {coding}\r\n\r\n{hidden}".encode())
+    assert said.startswith(b"HTTP/1.1 400") and said.count(b"HTTP/1.1 ") == 1 and api.routes() == MAIN
+
+
+@pytest.mark.parametrize("start", [b"1;", b"0\r\nTrailer: "], ids=["header", "trailer"])
+def test_a_chunks_header_and_the_trailers_have_a_limit(api, start):
+    request = b"POST /api/v1/routes HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + start + b"x" * 1_000_000
+    assert said_to(api, request).startswith(b"HTTP/1.1 431")
+
+
 def test_the_route_that_nobody_touched_lost_nothing(plant):
     assert plant.route_to("array")["played"] > 0 and not plant.harmed("array")
 

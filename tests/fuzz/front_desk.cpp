@@ -50,10 +50,10 @@ void FrontDesk::tick() {
 
 std::optional<http::Response> FrontDesk::ask(http::Request request) {
   const auto client = std::make_shared<Client>();
-  if (std::optional<http::Response> refusal = loop_.site->screen(request)) {
+  if (std::optional<http::Response> refusal = service_.router.screen(request)) {
     client->respond(std::move(*refusal));
   } else {
-    loop_.site->handle(std::move(request), client);
+    service_.router.handle(std::move(request), client);
     settle();
   }
   return client->response;

@@ -24,12 +24,11 @@ class FrontDesk {
  private:
   struct Loop final : http::Server {
     http::Address address() const override { return {}; }
-    void start(http::Site& served) override { site = &served; }
+    void start(http::Site&) override {}
     void stop() override {}
     void post(std::function<void()> work) override { posted.push_back(std::move(work)); }
     void after(Duration, std::function<void()> work) override { timers.push_back(std::move(work)); }
 
-    http::Site* site = nullptr;
     std::deque<std::function<void()>> posted, timers;
   };
 

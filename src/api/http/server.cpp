@@ -11,6 +11,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr std::uint32_t kLongestHead = 16 << 10;
+constexpr std::size_t kMostUnparsed = 128 << 10;  ///< which bounds a chunk's header, and the trailers
 constexpr std::size_t kLongestIdleBody = 4 << 10;
 constexpr std::size_t kMostUnsent = 4 << 20;
 constexpr std::size_t kMostConnections = 512;
@@ -125,6 +126,8 @@ class Connection {
     co_await beast::http::async_read_header(wire_, buffer_, parser, asio::redirect_error(use_awaitable, error));
     if (error) co_return answer_to(error);
 
+    if (!has_plain_framing(parser))
+      co_return site_.error(400, "the only Transfer-Encoding here is HTTP/1.1's `chunked`");
     request = {parser.get().method_string(), parser.get().target(), fields_of(parser.get())};
     keep_alive_ = parser.keep_alive();
     if (std::optional<Response> refusal = site_.screen(request)) co_return refusal;
@@ -139,10 +142,20 @@ class Connection {
     co_return std::nullopt;
   }
 
+  /// RFC 9112, 6.1 and 6.3. Beast takes a request with any other coding to have no body, and would read that body as
+  /// the next request.
+  static bool has_plain_framing(const Parser& parser) {
+    const auto& head = parser.get();
+    const std::size_t codings = head.count(beast::http::field::transfer_encoding);
+    return codings == 0 || (codings == 1 && head.version() == 11 && parser.chunked() &&
+                            beast::iequals(head[beast::http::field::transfer_encoding], "chunked"));
+  }
+
   Response answer_to(const error_code& error) {
     using enum beast::http::error;
     if (error == body_limit) return site_.error(413, fmt::format("a body holds at most {} MiB", kLongestBody >> 20));
     if (error == header_limit) return site_.error(431, fmt::format("headers hold at most {} KiB", kLongestHead >> 10));
+    if (error == buffer_overflow) return site_.error(431, "a chunk's header or the trailers are too long");
     if (error == end_of_stream || error.category() != make_error_code(end_of_stream).category()) {
       throw system_error(error);
     }
@@ -187,7 +200,7 @@ class Connection {
 
   Wire wire_;
   Site& site_;
-  beast::flat_buffer buffer_;
+  beast::flat_buffer buffer_{kMostUnparsed};
   std::weak_ptr<Answer> awaited_;
   Claim claim_ = Claim::none;
   Clock::time_point claimed_at_ = Clock::now();

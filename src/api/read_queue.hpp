@@ -1,0 +1,41 @@
+// Serves GET requests one at a time, so that no number of them can delay a change, or another caller's reads.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "api/hatch.hpp"
+#include "api/router.hpp"
+
+namespace corvane::api {
+
+/// Every other method goes straight to the router. A change therefore waits behind one read at most, both on the
+/// server's thread and on the controller's. Callers take turns, and reads get half of the server's time at most.
+class ReadQueue final : public http::Site {
+ public:
+  /// For each caller. One more is refused with 429.
+  static constexpr std::size_t kMostWaiting = 128;
+
+  ReadQueue(Router& router, http::Server& server, Hatch& hatch) : router_(router), server_(server), hatch_(hatch) {}
+
+  std::optional<http::Response> screen(const http::Request& head) override { return router_.screen(head); }
+  void handle(http::Request request, std::shared_ptr<http::Responder> responder) override;
+  http::Response error(int status, std::string_view why) override { return router_.error(status, why); }
+
+ private:
+  struct Read {
+    http::Request request;
+    std::shared_ptr<http::Responder> responder;
+  };
+
+  void serve_next();
+
+  Router& router_;
+  http::Server& server_;
+  Hatch& hatch_;
+  std::map<std::string, std::deque<Read>> waiting_;  ///< by the caller's name
+  std::string last_served_;
+  bool serving_ = false;
+};
+
+}  // namespace corvane::api

@@ -1,0 +1,86 @@
+// However many reads a caller sends, they hold up no change, and no other caller for more than one of them.
+#include "api/read_queue.hpp"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "evidence/scratch.hpp"
+
+namespace corvane::api {
+namespace {
+
+struct ManualServer final : http::Server {
+  http::Address address() const override { return {}; }
+  void start(http::Site&) override {}
+  void stop() override {}
+  void post(std::function<void()> work) override { due.push_back(std::move(work)); }
+  void after(Duration, std::function<void()> work) override { due.push_back(std::move(work)); }
+
+  void run() {
+    for (; !due.empty(); due.pop_front()) due.front()();
+  }
+
+  std::deque<std::function<void()>> due;
+};
+
+struct Client final : http::Responder {
+  void respond(http::Response response) override { status = response.status; }
+  void begin_stream(http::Response) override {}
+  bool append(std::string_view) override { return true; }
+
+  int status = 0;
+};
+
+Access anna_and_ben() {
+  const evidence::Scratch folder;
+  std::ofstream(folder.path() / "tokens") << "operator anna anna-0123456789abcdef\nviewer ben ben-0123456789abcdef\n";
+  return Access::load(folder.path() / "tokens").value();
+}
+
+struct AFloodOfReads : testing::Test {
+  AFloodOfReads() {
+    const Handler note = [this](const Call& call, std::string_view) { served.push_back(call.caller.name); };
+    router.add({"GET", "/page", Role::viewer, note});
+    router.add({"POST", "/routes", Role::operator_, note});
+    router.add({"GET", "/log", Role::viewer, [this](const Call& call, std::string_view) {
+                  served.push_back(call.caller.name);
+                  hatch.ask([](routing::Desk& desk) { return desk.log(0, 1); }, [](const auto&) {});
+                }});
+  }
+
+  int send(const std::string& who, const char* method, const char* path) {
+    const auto client = std::make_shared<Client>();
+    reads.handle({method, path, {{"authorization", "Bearer " + who + "-0123456789abcdef"}}}, client);
+    return client->status;
+  }
+
+  ManualServer server;
+  Hatch hatch{server};
+  Router router{anna_and_ben()};
+  ReadQueue reads{router, server, hatch};
+  std::vector<std::string> served;
+};
+
+TEST_F(AFloodOfReads, PutsOnlyOneQuestionToTheControllerAheadOfAChange) {
+  for (int i = 0; i < 100; ++i) send("ben", "GET", "/log");
+  server.run();
+  send("anna", "POST", "/routes");
+  EXPECT_THAT(served, testing::ElementsAre("ben", "anna"));
+}
+
+TEST_F(AFloodOfReads, TakesTurnsWithAnotherCallersReads) {
+  for (int i = 0; i < 4; ++i) send("ben", "GET", "/page");
+  for (int i = 0; i < 2; ++i) send("anna", "GET", "/page");
+  server.run();
+  EXPECT_THAT(served, testing::ElementsAre("ben", "anna", "ben", "anna", "ben", "ben"));
+}
+
+TEST_F(AFloodOfReads, IsRefusedBeyondALimitThatIsOnlyItsCallers) {
+  for (std::size_t i = 0; i <= ReadQueue::kMostWaiting; ++i) ASSERT_EQ(send("ben", "GET", "/page"), 0);
+  EXPECT_EQ(send("ben", "GET", "/page"), 429);
+  EXPECT_EQ(send("anna", "GET", "/page"), 0);
+}
+
+}  // namespace
+}  // namespace corvane::api
