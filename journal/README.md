@@ -79,5 +79,6 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 |---|---|
 | [evidence](evidence.md) | Every packet is recorded, as text, with like packets joined in runs. |
 | [checker](checker.md) | A packet is excused by a record of harm on its own path, and seldom by a stretch of time. |
+| [counting-work](counting-work.md) | System calls, allocations and instructions of media turns are counted, never timed. Planted defects show that the tests catch them. |
 | [eased-limits](eased-limits.md) | Which limits of tests had been eased, which are restored, and the fault in handovers that this showed. |
 | [judging-routes](judging-routes.md) | Requests are recorded at the controller's door, and each output has a set of what it may play. |

@@ -4,6 +4,7 @@ import pytest
 from forgery import SECOND, Forgery, stamp_at
 from live import RIG, eventually, running
 from product import CLUB, REPOSITORY, Run, rehearse
+from turn_probe import clean_turns
 from test_check import assert_names
 
 CHANGEOVER = REPOSITORY / "scenarios" / "changeover.toml"
@@ -26,7 +27,8 @@ def test_the_club_changes_over_in_the_sim(tmp_path, seed, latency_ms):
 
 @pytest.mark.rig
 def test_the_club_changes_over_in_the_rig(tmp_path):
-    assert_nothing_was_lost(rehearse(tmp_path, CLUB, CHANGEOVER, *RIG))
+    with clean_turns(tmp_path):
+        assert_nothing_was_lost(rehearse(tmp_path, CLUB, CHANGEOVER, *RIG))
 
 
 @pytest.mark.soak

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 from live import RIG, WALL_CLOCK
 from product import BAD_NIGHT, CLUB, PLANT_PROMISES, REPOSITORY, rehearse
+from turn_probe import clean_turns
 
 pytestmark = pytest.mark.rig
 
@@ -22,7 +23,8 @@ def assert_only_faults_made_gaps(run):
 
 
 def test_the_club_survives_a_bad_night(tmp_path):
-    run = rehearse(tmp_path, CLUB, BAD_NIGHT, *RIG)
+    with clean_turns(tmp_path):
+        run = rehearse(tmp_path, CLUB, BAD_NIGHT, *RIG)
     run.assert_holds(*PLANT_PROMISES)
     assert_only_faults_made_gaps(run)
     assert run.report["processes"] > run.report["devices"] + run.report["switches"]
@@ -30,7 +32,8 @@ def test_the_club_survives_a_bad_night(tmp_path):
 
 @pytest.mark.parametrize("cables", ["sockets", "memory"])
 def test_every_link_and_node_event_is_done_and_survived(tmp_path, cables):
-    run = rehearse(tmp_path, CLUB, EVERY_EVENT, *RIG, "--cables", cables)
+    with clean_turns(tmp_path):
+        run = rehearse(tmp_path, CLUB, EVERY_EVENT, *RIG, "--cables", cables)
     run.assert_holds("play", "gaps", "time", "align", "slew", "status")
     assert_only_faults_made_gaps(run)
 

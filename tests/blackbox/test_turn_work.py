@@ -1,0 +1,90 @@
+"""A media turn does not block, allocate or grow costly, and a plant catches up after a stop.
+
+Lockstep hides all of these faults, since rig time waits for the slowest node. So these tests count, and never time.
+The long nights of test_rig_nights.py and test_changeover.py are checked for forbidden calls too.
+"""
+
+import time
+
+import pytest
+import turn_probe
+from guests import Plant
+from product import CLUB, rehearse
+from sound import write_noise
+
+pytestmark = pytest.mark.skipif(not turn_probe.LIBRARY.exists(), reason="the probe needs x86-64, and no sanitizer")
+each_cable = pytest.mark.parametrize("cables", ["sockets", "memory"])
+
+
+def test_no_turn_waits_for_the_disk_when_a_route_changes(tmp_path):
+    night = 'duration = "5s"\nevent = [{ at = "4s", do = "swap-route", node = "field-array", stream = "crowd" }]'
+    with turn_probe.clean_turns(tmp_path):
+        rehearse(tmp_path, CLUB, night, "--lockstep", "--latency-ms", 4).assert_holds("play", "ack")
+
+
+def test_no_turn_of_a_native_device_blocks_or_allocates(hall):
+    write_noise(hall.folder / "music.wav")
+    plant = Plant(hall)
+    with turn_probe.clean_turns(hall.folder, turn_probe.NATIVE):
+        plant.start()
+        plant.patch("music", "amp:1", outcome="acknowledged")
+        hall.ip("link set dev amp-red down", "link set dev box-red down")
+        time.sleep(1)
+        hall.ip("link set dev amp-red up", "link set dev box-red up")
+        plant.patch("music", "amp:3", outcome="acknowledged")
+        time.sleep(3)
+        plant.amp.interrupt()
+        plant.box.interrupt()
+
+
+SMALL_SHOW = """
+grandmaster = [{ name = "gm", switch = "core" }]
+switch = [{ name = "core" }]
+device = [{ name = ["box", "desk"], kind = ["stage-box", "console"], switch = "core" }]
+stream = [{ name = "feed-{1..8}", from = "box", channels = 2 }]
+route = [{ stream = "feed-*", to = "desk" }]
+"""
+CALM = 'duration = "4s"'
+
+# About twice what each node takes today. journal/counting-work.md has the figures.
+INSTRUCTIONS_FOR_A_PACKET = {"box": 7600, "core-red": 3400, "desk": 6600}
+
+
+def stops_from(seconds):
+    """Every node stops at once, for as long as a latency of 100 ms has room for."""
+    return f"""event = [
+      {{ at = "{seconds}s", for = "45ms", do = "freeze", node = "*", every = "100ms", times = 5 }},
+      {{ at = "{seconds + 0.5}s", for = "75ms", do = "freeze", node = "*", every = "375ms", times = 2 }},
+    ]"""
+
+
+def instructions_for_a_packet(folder, night, latency_ms, cables):
+    with turn_probe.counting_instructions(folder) as counts:
+        run = rehearse(folder, SMALL_SHOW, night, "--lockstep", "--latency-ms", latency_ms, "--cables", cables)
+    run.assert_holds("play")
+    costs = {node: counts[node] // run.report["packets_played"] for node in INSTRUCTIONS_FOR_A_PACKET}
+    print(f"instructions for a packet: {costs}")
+    return costs
+
+
+@each_cable
+def test_a_packet_costs_each_node_no_more_than_its_budget(tmp_path, cables):
+    for node, cost in instructions_for_a_packet(tmp_path, CALM, 4, cables).items():
+        assert cost < INSTRUCTIONS_FOR_A_PACKET[node], f"{node} is over its budget of instructions"
+
+
+@each_cable
+def test_a_backlog_costs_no_more_than_the_same_packets_on_time(tmp_path, cables):
+    calm = instructions_for_a_packet(tmp_path / "calm", CALM, 100, cables)
+    stopped = instructions_for_a_packet(tmp_path / "stopped", f"{CALM}\n{stops_from(2.8)}", 100, cables)
+    for node in calm:
+        assert stopped[node] < 1.05 * calm[node], f"catching up costs {node} extra"
+
+
+@each_cable
+def test_the_club_catches_up_after_a_stop_before_any_deadline(tmp_path, cables):
+    night = f'duration = "6s"\n{stops_from(4)}'
+    with turn_probe.clean_turns(tmp_path, turn_probe.RIG_WITHOUT_FAULTS):
+        run = rehearse(tmp_path, CLUB, night, "--lockstep", "--latency-ms", 100, "--cables", cables)
+    run.assert_holds("play", "gaps")
+    assert run.report["gaps_true"] == 0, "the checker excuses a freeze, and this test does not"

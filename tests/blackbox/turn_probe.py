@@ -1,0 +1,133 @@
+"""Counts what the media threads of real nodes do, with tests/probe/turn_probe.cpp."""
+
+import contextlib
+import os
+import re
+import struct
+import subprocess
+from dataclasses import dataclass, replace
+from pathlib import Path
+from unittest.mock import patch
+
+from live import WALL_CLOCK
+from product import CORVANE
+
+LIBRARY = Path(CORVANE).with_name("libturn_probe.so")
+SITE = struct.Struct("4Qq4q55Q")
+FUTEX_WAKE = 1
+
+
+@dataclass
+class Site:
+    """One place from which one process made one call."""
+
+    node: str
+    count: int
+    first: int  # serial numbers, among all the calls of the process
+    last: int
+    call: str  # the name of a system call, "allocate" or "read_clock"
+    arguments: tuple
+    stack: list  # "FUNCTION at FILE:LINE", innermost first, inlined functions included
+
+    def is_under(self, pattern):
+        return any(re.search(pattern, frame) for frame in self.stack)
+
+    def __str__(self):
+        return "\n    ".join([f"{self.node}: {self.call} {self.count} times, in", *self.stack])
+
+
+@dataclass
+class Rules:
+    """What the turns of one loop may do. Each pattern is matched against the frames of a call's stack."""
+
+    wait: str  # the one call that may block
+    calls: dict  # the system calls, and the innermost frame that may make each
+    may_allocate: str
+
+    def allow(self, site):
+        if site.call in ("allocate", "brk"):
+            return site.is_under(self.may_allocate) and not site.is_under(MEDIA)
+        is_wake = site.call == "futex" and site.arguments[1] & 0x7F == FUTEX_WAKE
+        return is_wake or self.is_listed(site)
+
+    def is_listed(self, site):
+        return site.call in self.calls and self.calls[site.call] in "".join(site.stack[:1])
+
+
+# Control runs on the media thread, and may allocate. Nothing that a media packet sets off may.
+CONTROL = r"src/(routing|timing|fabric|show)/|src/nodes/(herald|route_|announcer|timekeeper)"
+MEDIA = r"Receiver::(on_datagram|run)|Device::play|Switch::forward_multicast"
+
+# A modelled port's queue grows to hold a backlog. The frame pool may grow only for a long delay or a long freeze.
+QUEUES = r"src/physics/timed_queue"
+FAULT_MODELS = r"src/physics/(cable.cpp|link_faults|frame_pool)|Chassis::obey"
+
+RIG = Rules(
+    wait="futex",
+    calls={"futex": "rig/lockstep.cpp", "getsockopt": "rig/socket_cables.cpp", "sched_yield": "rig/node_process.cpp"},
+    may_allocate=f"{CONTROL}|{QUEUES}|{FAULT_MODELS}",
+)
+RIG_WITHOUT_FAULTS = replace(RIG, may_allocate=f"{CONTROL}|{QUEUES}")
+
+# A stream's first packet opens its socket.
+NATIVE = Rules(
+    wait="ppoll",
+    calls=dict.fromkeys("ppoll read_clock ioctl recvmmsg sendmsg socket bind getsockopt setsockopt".split(), "/native/"),
+    may_allocate=CONTROL + r"|KernelLeg::socket_for",
+)
+
+
+@contextlib.contextmanager
+def clean_turns(folder, rules=RIG):
+    """Fails if a node that starts meanwhile breaks `rules`, at any time between its first wait and its last.
+
+    On the wall clock it does nothing, since the probe would slow the nodes."""
+    if WALL_CLOCK or not LIBRARY.exists():
+        yield
+        return
+    records = folder / "calls"
+    records.mkdir()
+    with patch.dict(os.environ, LD_PRELOAD=str(LIBRARY), TURN_PROBE_FOLDER=str(records)):
+        yield
+    processes, forbidden = read_calls(records), {}
+    assert processes, "no node was probed"
+    for sites in processes:
+        waits = [site for site in sites if site.call == rules.wait and rules.is_listed(site)]
+        assert waits, f"{sites[0].node} was never seen to wait"
+        began, ended = min(site.first for site in waits), max(site.last for site in waits)
+        in_turns = [site for site in sites if site.last > began and site.first < ended]
+        forbidden |= {(site.call, *site.stack): site for site in in_turns if not rules.allow(site)}
+    assert not forbidden, "a turn broke the rules of turn_probe.py:\n" + "\n".join(map(str, forbidden.values()))
+
+
+@contextlib.contextmanager
+def counting_instructions(folder):
+    """Yields a dictionary that will hold, for each node that runs meanwhile, the instructions of its loop."""
+    records, counts = folder / "instructions", {}
+    records.mkdir(parents=True)
+    options = "--zero-before=*wake_promptly*"
+    with patch.dict(os.environ, LD_PRELOAD=str(LIBRARY), TURN_PROBE_CALLGRIND=str(records), VALGRIND_OPTS=options):
+        yield counts
+    counts |= {file.name: int(re.search(r"^totals: (\d+)", file.read_text(), re.M)[1]) for file in records.iterdir()}
+
+
+def read_calls(folder):
+    """A list of sites for each process."""
+    records = {file: [site for site in SITE.iter_unpack(file.read_bytes()) if site[1]] for file in folder.iterdir()}
+    frames = frames_at(sorted({address for sites in records.values() for site in sites for address in site[9:] if address}))
+    macros = subprocess.check_output(["cpp", "-dM", "-include", "sys/syscall.h", "/dev/null"], text=True)
+    names = {-1: "allocate", -2: "read_clock"} | {int(number): name for name, number in re.findall(r"__NR_(\w+) (\d+)", macros)}
+
+    def parse(file, site):
+        stack = [frame for address in site[9:] if address for frame in frames[address]]
+        return Site(file.stem, *site[1:4], names[site[4]], site[5:9], stack)
+
+    return [[parse(file, site) for site in sites] for file, sites in records.items()]
+
+
+def frames_at(return_addresses):
+    """The functions of src/ that hold each address."""
+    asked = "\n".join(hex(address - 1) for address in return_addresses)
+    answer = subprocess.check_output(["addr2line", "-afiC", "-e", CORVANE], input=asked, text=True)
+    blocks = [re.findall(r"(.*)\n(?:.*/)?(src/\S+)", block) for block in re.split(r"^0x.*", answer, flags=re.M)[1:]]
+    return {at: [f"{name[:120]} at {place}" for name, place in block] for at, block in zip(return_addresses, blocks)}
