@@ -28,7 +28,7 @@ class Fleet:
         words = [part, "club", 1, self.night, "--seconds", 90, "--latency-ms", 300, "--machine", machine, *words,
                  "--machines", self.night / "machines.toml", "--listen", "127.0.0.1", "--controller", "127.0.0.1"]
         prefix = () if part == "judge" else self.pace.prefix
-        return subprocess.Popen([*TETHER, *prefix, sys.executable, "-m", "outside.fleet", *map(str, words)],
+        return subprocess.Popen([*prefix, *TETHER, sys.executable, "-m", "outside.fleet", *map(str, words)],
                                 cwd=pathlib.Path(__file__).parent)
 
     def record(self, deed, machine, detail):

@@ -57,7 +57,7 @@ class Fleet:
     def start(self, *names, options=()):
         for name in names or self.NAMES:
             self.outs.append(self.folder / f"{name}-{len(self.outs)}")
-            command = [*TETHER, *self.pace.prefix, CORVANE, "rehearse", self.show, self.scenario]
+            command = [*self.pace.prefix, *TETHER, CORVANE, "rehearse", self.show, self.scenario]
             command += ["--machines", self.file, "--machine", name, "--out", self.outs[-1], "--disks", self.folder / name]
             command += ["--latency-ms", self.pace.latency_ms, *self.options, *options]
             self.launchers[name] = subprocess.Popen(

@@ -58,7 +58,7 @@ class Machine:
         self.ip("link set lo up")
 
     def run(self, *command, **options):
-        command = [*self.enter, *self.hall.pace.prefix, *map(str, command)]
+        command = [*self.hall.pace.prefix, *self.enter, *map(str, command)]
         return subprocess.run(command, capture_output=True, text=True, timeout=self.hall.pace.timeout(60), **options)
 
     def ip(self, *lines):
@@ -70,7 +70,7 @@ class Machine:
         self.hall.programs += 1
         log = self.hall.folder / f"{self.name}-{self.hall.programs}.log"
         prefix = self.hall.pace.prefix if keeps_time else ()
-        program = Program([*self.enter, *prefix, *map(str, command)], log, self.hall.pace)
+        program = Program([*prefix, *self.enter, *map(str, command)], log, self.hall.pace)
         self.hall.cleanup.callback(lambda: (program.process.kill(), program.process.wait()))
         return program
 

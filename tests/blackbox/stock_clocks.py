@@ -60,4 +60,5 @@ def ptpd_offsets(ptpd):
 
 
 def await_that(holds, *programs, seconds=30):
+    """With no `seconds`, it must hold at once. A content test waits in any case."""
     programs[0].pace.wait_for(holds, seconds, lambda: "\n".join(program.log.read_text()[-2000:] for program in programs))

@@ -12,7 +12,7 @@ SHORT_NIGHT = Path(__file__).with_name("short-night.toml")
 
 
 def night_on_one_machine(folder, pace, scenario):
-    command = [*TETHER, *pace.prefix, CORVANE, "rehearse", CLUB, scenario, "--timestamps", "kernel"]
+    command = [*pace.prefix, *TETHER, CORVANE, "rehearse", CLUB, scenario, "--timestamps", "kernel"]
     command += ["--latency-ms", str(pace.latency_ms), "--out", folder / "out"]
     done = subprocess.run(command, capture_output=True, text=True)
     return Run(folder / "out", done.returncode, done.stdout, done.stderr)

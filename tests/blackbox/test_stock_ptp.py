@@ -150,7 +150,7 @@ def test_both_choose_it_through_our_boundary_clock_whatever_a_guest_claims(halls
         await_followers(ptp4l, ptpd, OURS)
         red_switch = r"parentPortIdentity +020000.fffe.000001-"
         await_that(lambda: re.search(red_switch, ptp4l.ask("PARENT_DATA_SET")), ptp4l, seconds=0)
-        assert np.median(ptp4l_offsets(ptp4l)) == pytest.approx(np.median(ptpd_offsets(ptpd)), abs=5e-3)
+        await_that(lambda: abs(np.median(ptp4l_offsets(ptp4l)) - np.median(ptpd_offsets(ptpd))) <= 5e-3, ptp4l, ptpd, seconds=0)
     for plant, _, _ in plants:
         plant.end_the_night(plant.log.with_name("out"))
 

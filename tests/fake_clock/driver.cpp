@@ -37,6 +37,7 @@ class Driver {
   explicit Driver(SharedClock& clock) : clock_(clock) {
     const Nanoseconds now = read_real(CLOCK_REALTIME) / kTick * kTick;
     clock_.booted = now - read_real(CLOCK_MONOTONIC) / kTick * kTick;
+    clock_.processes[clock_.process_count++].id = getppid();  // so that a slow host does not delay the test's script
     advance_to(now);
   }
 

@@ -20,6 +20,10 @@ namespace {
 /// The program is told that it has this many, whatever the host has.
 constexpr int kCores = 4;
 
+/// A packet leaves this long before it arrives, as on real loopback. A path of no length would give an error bound of
+/// zero, and so let clocks lock across a tunnel.
+constexpr Nanoseconds kTimeInFlight = 2'000;
+
 /// Gateways, which alone ask for SO_TIMESTAMPNS, discard a round trip that their clocks' errors have made negative.
 constexpr Nanoseconds kDelayBetweenMachines = 50'000;
 
@@ -90,7 +94,8 @@ void translate_stamp(msghdr& message) {
     timespec stamp{};
     std::memcpy(&stamp, CMSG_DATA(part), sizeof stamp);
     if (stamp.tv_sec == 0) continue;
-    const Nanoseconds delay = part->cmsg_type == SO_TIMESTAMPNS ? kDelayBetweenMachines : 0;
+    Nanoseconds delay = part->cmsg_type == SO_TIMESTAMPNS ? kDelayBetweenMachines : 0;
+    if (message.msg_flags & MSG_ERRQUEUE) delay = -kTimeInFlight;
     stamp = to_timespec(std::min(fake_time_at(from_timespec(stamp)) + delay, shared().now.load()));
     std::memcpy(CMSG_DATA(part), &stamp, sizeof stamp);
   }
