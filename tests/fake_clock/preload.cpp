@@ -20,11 +20,7 @@ namespace {
 /// The program is told that it has this many, whatever the host has.
 constexpr int kCores = 4;
 
-/// A packet leaves this long before it arrives, as on real loopback. A path of no length would give an error bound of
-/// zero, and so let clocks lock across a tunnel.
-constexpr Nanoseconds kTimeInFlight = 2'000;
-
-/// Gateways, which alone ask for SO_TIMESTAMPNS, discard a round trip that their clocks' errors have made negative.
+/// Or a frame could cross two gateways in no time, as no real one can, and clocks would trust that path.
 constexpr Nanoseconds kDelayBetweenMachines = 50'000;
 
 /// A longer sleep ends on its microsecond, as it must for the periods of JACK's dummy card.
@@ -87,18 +83,30 @@ Nanoseconds fake_time_at(Nanoseconds real) {
   return step(low).fake;
 }
 
-void translate_stamp(msghdr& message) {
+/// Returns the packet's stamp, which is zero if it has none.
+Nanoseconds translate_stamp(msghdr& message) {
   for (cmsghdr* part = CMSG_FIRSTHDR(&message); part; part = CMSG_NXTHDR(&message, part)) {
     const bool is_stamp = part->cmsg_type == SO_TIMESTAMPING || part->cmsg_type == SO_TIMESTAMPNS;
     if (part->cmsg_level != SOL_SOCKET || !is_stamp) continue;
     timespec stamp{};
     std::memcpy(&stamp, CMSG_DATA(part), sizeof stamp);
     if (stamp.tv_sec == 0) continue;
-    Nanoseconds delay = part->cmsg_type == SO_TIMESTAMPNS ? kDelayBetweenMachines : 0;
-    if (message.msg_flags & MSG_ERRQUEUE) delay = -kTimeInFlight;
-    stamp = to_timespec(std::min(fake_time_at(from_timespec(stamp)) + delay, shared().now.load()));
+    const Nanoseconds delay = part->cmsg_type == SO_TIMESTAMPNS ? kDelayBetweenMachines : 0;
+    stamp = to_timespec(fake_time_at(from_timespec(stamp)) + delay);
     std::memcpy(CMSG_DATA(part), &stamp, sizeof stamp);
+    return from_timespec(stamp);
   }
+  return 0;
+}
+
+/// True if `socket` is a gateway's, which alone ask for SO_TIMESTAMPNS, and no datagram has reached it yet.
+bool nothing_has_arrived(int socket) {
+  int is_gateways = 0;
+  socklen_t size = sizeof is_gateways;
+  if (getsockopt(socket, SOL_SOCKET, SO_TIMESTAMPNS, &is_gateways, &size) != 0 || is_gateways == 0) return false;
+  alignas(cmsghdr) std::array<char, 64> control{};
+  msghdr next{.msg_control = control.data(), .msg_controllen = control.size()};
+  return syscall(SYS_recvmsg, socket, &next, MSG_PEEK) < 0 || translate_stamp(next) > shared().now;
 }
 
 }  // namespace
@@ -188,6 +196,10 @@ int sched_setaffinity(pid_t, std::size_t, const cpu_set_t*) noexcept { return 0;
 int sched_setscheduler(pid_t, int, const sched_param*) noexcept { return 0; }
 
 ssize_t recvmsg(int socket, msghdr* message, int flags) {
+  if (nothing_has_arrived(socket)) {
+    errno = EAGAIN;
+    return -1;
+  }
   const ssize_t size = syscall(SYS_recvmsg, socket, message, flags);
   if (size >= 0) translate_stamp(*message);
   return size;
