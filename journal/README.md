@@ -61,6 +61,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [rig-tail](rig-tail.md) | A host slows single cores, so an usher moves the nodes that are kept waiting. |
 | [earlier-benchmarks](earlier-benchmarks.md) | The baseline's runs, and others that later work overtook. |
 | [lockstep](lockstep.md) | Rig time waits for the slowest process, so that tests give one answer on any machine. |
+| [test-pairs](test-pairs.md) | What cannot be in lockstep runs once for content, and once at its real limits on a fake clock. |
 | [stopped-machine](stopped-machine.md) | Real-time tests keep their latency, and ask an outside witness whether the machine was running. |
 | [first-run](first-run.md) | All but the real-time tests run side by side. What a clean machine with two cores showed. |
 

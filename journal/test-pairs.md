@@ -83,8 +83,12 @@ under the conditions below. Two of them need two users, and say that they are sk
 
 We wrongly guessed that a datagram between machines could take no time. Gateways discard a round trip that 150 ppm of clock error
 has made negative, so one machine never joined. And with `kernel` stamps, a frame sometimes crossed both gateways within one tick. Clocks then agreed
-with each other within microseconds and said so, while the machines' rig times, by which they are judged, differed by 0.3 ms: `align` broke in three runs.
+with each other within microseconds and said so, while the machines' rig times, by which they are judged, differed by 0.3 ms: `align` broke in four runs.
 Stamping each departure 2 µs early did not cure that. Holding each datagram between machines for 50 µs, and so until the next tick, did.
+
+A wait with an absolute deadline, if the library does not replace it, ends at once, because the real clock is ahead. Python's
+`Event.wait()` then spun and held the clock for good, in one run. The waits that these programs import are now all replaced, but for
+`timerfd` and `sigtimedwait`. A new program may need another.
 
 ## How it was proved
 

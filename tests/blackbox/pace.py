@@ -125,7 +125,7 @@ class FakeClock(Pace):
         while (now := self.fields[self.NOW]) < nanoseconds:
             if now != last:
                 moved_at, last = time.monotonic(), now
-            assert self.driver.poll() is None and time.monotonic() < moved_at + PATIENCE_S, "the fake clock has stopped"
+            assert self.driver.poll() is None and time.monotonic() < moved_at + PATIENCE_S, "a program holds the fake clock"
             time.sleep(0.005)
 
     def time(self):

@@ -1,8 +1,12 @@
 // Preloaded into a program, this puts its clocks, its sleeps and its sockets' stamps on the fake clock whose file is
 // named by FAKE_CLOCK. Its sockets, disks, threads and signals stay real.
+//
+// A wait with an absolute deadline that is not replaced here ends at once, because the real clock is ahead. A program
+// that then waits again spins, and the fake clock stops for good. Each such call must be added here.
 #include <dlfcn.h>
 #include <poll.h>
 #include <pthread.h>
+#include <semaphore.h>
 #include <sys/socket.h>
 #include <sys/time.h>
 
@@ -175,6 +179,19 @@ int pthread_cond_clockwait(pthread_cond_t* condition, pthread_mutex_t* mutex, cl
   const Nanoseconds left = from_timespec(*until) + origin_of(clock) - shared().now;
   const timespec real_until = to_timespec(read_real(clock) + std::max(left, kMillisecond));
   return real(condition, mutex, clock, &real_until);
+}
+
+// Which clock a condition variable uses is private, but only the time of day is so large.
+int pthread_cond_timedwait(pthread_cond_t* condition, pthread_mutex_t* mutex, const timespec* until) {
+  return pthread_cond_clockwait(condition, mutex, until->tv_sec > 1'000'000'000 ? CLOCK_REALTIME : CLOCK_MONOTONIC,
+                                until);
+}
+
+// Python's timed waits.
+int sem_clockwait(sem_t* semaphore, clockid_t clock, const timespec* until) {
+  if (poll_until(from_timespec(*until) + origin_of(clock), [&] { return sem_trywait(semaphore) == 0; })) return 0;
+  errno = ETIMEDOUT;
+  return -1;
 }
 
 int kill(pid_t id, int signal) noexcept {
