@@ -50,7 +50,10 @@ be at most 5% over the calm night's.
 
 `make defects` plants each entry of `tests/defects.toml` in a copy of the tree. Its test must pass without the defect, and fail with it.
 
-Two were missed at first: a sync in the turn, and a turn that waits for its disk. We had named the night of every event as their test,
+A full run takes 10 minutes on six cores of a loaded machine. It caught 28 of 29. It missed the turn that waits for its disk, which an earlier run
+had caught: a quick write can end before the turn looks. That test now slows the disk by 200 ms, and caught the defect in three runs of three.
+
+Two were also missed at first: a sync in the turn, and a turn that waits for its disk. We had named the night of every event as their test,
 and no device writes its disk in that night. A short night with a route change now catches both.
 
 Three defects had passed every test, and have new ones: a tie counted as a majority, blocks never marked unlocked, and a device's disk

@@ -16,8 +16,9 @@ pytestmark = pytest.mark.skipif(not turn_probe.LIBRARY.exists(), reason="the pro
 each_cable = pytest.mark.parametrize("cables", ["sockets", "memory"])
 
 
-def test_no_turn_waits_for_the_disk_when_a_route_changes(tmp_path):
-    night = 'duration = "5s"\nevent = [{ at = "4s", do = "swap-route", node = "field-array", stream = "crowd" }]'
+def test_no_turn_waits_for_the_disk_when_a_route_changes(tmp_path, monkeypatch):
+    monkeypatch.setenv("TURN_PROBE_SLOW_DISK", "yes")
+    night = 'duration = "7s"\nevent = [{ at = "4s", do = "swap-route", node = "field-array", stream = "crowd" }]'
     with turn_probe.clean_turns(tmp_path):
         rehearse(tmp_path, CLUB, night, "--lockstep", "--latency-ms", 4).assert_holds("play", "ack")
 

@@ -200,6 +200,12 @@ int clock_gettime(clockid_t clock, timespec* now) {
   return real(clock, now);
 }
 
+/// A turn that waits for its disk makes no system call if the write has already ended, so a test may slow the disk.
+int fdatasync(int descriptor) {
+  if (sites && !recording && std::getenv("TURN_PROBE_SLOW_DISK")) usleep(200'000);
+  return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+}
+
 /// Refuses, so that a node does not move its heap to huge pages. Under valgrind that move would crash.
 void* sbrk(std::intptr_t bytes) { return bytes == 0 ? nullptr : MAP_FAILED; }
 
