@@ -1,8 +1,12 @@
 // Preloaded into a program, this puts its clocks, its sleeps and its sockets' stamps on the fake clock whose file is
 // named by FAKE_CLOCK. Its sockets, disks, threads and signals stay real.
+//
+// A wait with an absolute deadline that is not replaced here ends at once, because the real clock is ahead. A program
+// that then waits again spins, and the fake clock stops for good. Each such call must be added here.
 #include <dlfcn.h>
 #include <poll.h>
 #include <pthread.h>
+#include <semaphore.h>
 #include <sys/socket.h>
 #include <sys/time.h>
 
@@ -20,7 +24,7 @@ namespace {
 /// The program is told that it has this many, whatever the host has.
 constexpr int kCores = 4;
 
-/// Gateways, which alone ask for SO_TIMESTAMPNS, discard a round trip that their clocks' errors have made negative.
+/// Or a frame could cross two gateways in no time, as no real one can, and clocks would trust that path.
 constexpr Nanoseconds kDelayBetweenMachines = 50'000;
 
 /// A longer sleep ends on its microsecond, as it must for the periods of JACK's dummy card.
@@ -83,7 +87,8 @@ Nanoseconds fake_time_at(Nanoseconds real) {
   return step(low).fake;
 }
 
-void translate_stamp(msghdr& message) {
+/// Returns the packet's stamp, which is zero if it has none.
+Nanoseconds translate_stamp(msghdr& message) {
   for (cmsghdr* part = CMSG_FIRSTHDR(&message); part; part = CMSG_NXTHDR(&message, part)) {
     const bool is_stamp = part->cmsg_type == SO_TIMESTAMPING || part->cmsg_type == SO_TIMESTAMPNS;
     if (part->cmsg_level != SOL_SOCKET || !is_stamp) continue;
@@ -91,9 +96,21 @@ void translate_stamp(msghdr& message) {
     std::memcpy(&stamp, CMSG_DATA(part), sizeof stamp);
     if (stamp.tv_sec == 0) continue;
     const Nanoseconds delay = part->cmsg_type == SO_TIMESTAMPNS ? kDelayBetweenMachines : 0;
-    stamp = to_timespec(std::min(fake_time_at(from_timespec(stamp)) + delay, shared().now.load()));
+    stamp = to_timespec(fake_time_at(from_timespec(stamp)) + delay);
     std::memcpy(CMSG_DATA(part), &stamp, sizeof stamp);
+    return from_timespec(stamp);
   }
+  return 0;
+}
+
+/// True if `socket` is a gateway's, which alone ask for SO_TIMESTAMPNS, and no datagram has reached it yet.
+bool nothing_has_arrived(int socket) {
+  int is_gateways = 0;
+  socklen_t size = sizeof is_gateways;
+  if (getsockopt(socket, SOL_SOCKET, SO_TIMESTAMPNS, &is_gateways, &size) != 0 || is_gateways == 0) return false;
+  alignas(cmsghdr) std::array<char, 64> control{};
+  msghdr next{.msg_control = control.data(), .msg_controllen = control.size()};
+  return syscall(SYS_recvmsg, socket, &next, MSG_PEEK) < 0 || translate_stamp(next) > shared().now;
 }
 
 }  // namespace
@@ -164,6 +181,19 @@ int pthread_cond_clockwait(pthread_cond_t* condition, pthread_mutex_t* mutex, cl
   return real(condition, mutex, clock, &real_until);
 }
 
+// Which clock a condition variable uses is private, but only the time of day is so large.
+int pthread_cond_timedwait(pthread_cond_t* condition, pthread_mutex_t* mutex, const timespec* until) {
+  return pthread_cond_clockwait(condition, mutex, until->tv_sec > 1'000'000'000 ? CLOCK_REALTIME : CLOCK_MONOTONIC,
+                                until);
+}
+
+// Python's timed waits.
+int sem_clockwait(sem_t* semaphore, clockid_t clock, const timespec* until) {
+  if (poll_until(from_timespec(*until) + origin_of(clock), [&] { return sem_trywait(semaphore) == 0; })) return 0;
+  errno = ETIMEDOUT;
+  return -1;
+}
+
 int kill(pid_t id, int signal) noexcept {
   const auto result = static_cast<int>(syscall(SYS_kill, id, signal));
   if (signal != SIGSTOP && signal != SIGCONT) return result;
@@ -183,6 +213,10 @@ int sched_setaffinity(pid_t, std::size_t, const cpu_set_t*) noexcept { return 0;
 int sched_setscheduler(pid_t, int, const sched_param*) noexcept { return 0; }
 
 ssize_t recvmsg(int socket, msghdr* message, int flags) {
+  if (nothing_has_arrived(socket)) {
+    errno = EAGAIN;
+    return -1;
+  }
   const ssize_t size = syscall(SYS_recvmsg, socket, message, flags);
   if (size >= 0) translate_stamp(*message);
   return size;
