@@ -87,7 +87,7 @@ with each other within microseconds and said so, while the machines' rig times, 
 Stamping each departure 2 µs early did not cure that. Holding each datagram between machines for 50 µs, and so until the next tick, did.
 
 A wait with an absolute deadline, if the library does not replace it, ends at once, because the real clock is ahead. Python's
-`Event.wait()` then spun and held the clock for good, in one run. The waits that these programs import are now all replaced, but for
+`Event.wait()` then spun and held the clock for good, in two runs. The waits that these programs import are now all replaced, but for
 `timerfd` and `sigtimedwait`. A new program may need another.
 
 ## How it was proved
@@ -95,7 +95,16 @@ A wait with an absolute deadline, if the library does not replace it, ends at on
 *Hostile* means all of these at once: an ordinary user, two tests at a time on 2 cores beside 2 busy loops, and every process stopped
 for 300 ms every 2 to 5 s. The rest of the machine had a load of 40 to 100 meanwhile.
 
-RESULTS
+| Run | Result |
+|---|---|
+| All 62 unmarked tests, hostile, before the two mends above | the tunnel of no length failed two passes, and `Event.wait()` hung two |
+| The same after them | 60 passed, and 2 were skipped because that user may not make a tap. About 6 minutes in all |
+| The twins of `kernel` stamps between machines and of the paused machine, hostile, six times more | 12 of 12 passed |
+| All 62 as root, 8 at a time, at a load of 70 | passed in 82 s. The longest took 49 s |
+| The `soak` twins: the bad night on `kernel` stamps, and the outside audit | passed, though not tried hostile |
+| The 36 `realtime` tests that are not `soak`, once, at a load of 60 to 100 | all passed, in 291 s. The `soak` ones were not run |
+
+The stops were by signal, so the kernel ran on. The host had `net.core.rmem_max` at 4 MiB; Debian's 208 KiB was not tried.
 
 Each loop was made to sleep once ([defects.toml](../tests/defects.toml)), and its twin failed:
 
