@@ -19,6 +19,10 @@ constexpr Duration kStockListening = 2500ms;  // AES67 announces every two secon
 constexpr Duration kApprenticeship = 2 * kInterval;
 constexpr Duration kLongestApprenticeship = 8 * kInterval;
 
+/// When a leader's cables go dark, every path to it is withdrawn within milliseconds. A grandmaster that has had no
+/// path for this long does not wait for the leader's timeout as well.
+constexpr Duration kNoPath = 60ms;
+
 /// An operator's order waits this long for its moment, and then lapses.
 constexpr Duration kPatientOrder = 3s;
 
@@ -49,6 +53,7 @@ Election::Election(const Settings& settings, const Holdover& holdover, LocalTime
 void Election::decide(const std::optional<Source>& best, LocalTime now) {
   if (leading_ && estimate_ && !is_stock()) claim_.reign.backed = now - estimate_->confirmed_at <= graced(kLockWarrant);
   if (!estimate_ || only_guesses() || claim_.reign.office == Office::grandmaster) had_grandmaster_at_ = now;
+  path_lost_at_ = best ? std::nullopt : std::optional(path_lost_at_.value_or(now));
   proposal_heard_ =
       best && (!best->neighbour->claim().reign.has_time() || would_demote(best->neighbour->claim().reign));
   if (best && accepts(*best)) {
@@ -121,7 +126,9 @@ std::optional<Duration> Election::patience() const {
 
 LocalTime Election::next_decision() const {
   if (source_) return source_->estimate.heard_at + graced(kLeaderTimeout);
-  return !leading_ && patience() ? leader_heard_at_ + *patience() : LocalTime::never();
+  if (leading_ || !patience()) return LocalTime::never();
+  const LocalTime timeout = leader_heard_at_ + *patience();
+  return settings_.role == ClockRole::candidate && path_lost_at_ ? std::min(timeout, *path_lost_at_ + graced(kNoPath)) : timeout;
 }
 
 void Election::follow(const Source& source, LocalTime now) {
