@@ -128,7 +128,8 @@ LocalTime Election::next_decision() const {
   if (source_) return source_->estimate.heard_at + graced(kLeaderTimeout);
   if (leading_ || !patience()) return LocalTime::never();
   const LocalTime timeout = leader_heard_at_ + *patience();
-  return settings_.role == ClockRole::candidate && path_lost_at_ ? std::min(timeout, *path_lost_at_ + graced(kNoPath)) : timeout;
+  return settings_.role == ClockRole::candidate && path_lost_at_ ? std::min(timeout, *path_lost_at_ + graced(kNoPath))
+                                                                 : timeout;
 }
 
 void Election::follow(const Source& source, LocalTime now) {

@@ -107,7 +107,7 @@ class Election {
   LocalTime since_;
   LocalTime had_grandmaster_at_;
   LocalTime leader_heard_at_;
-  LocalTime inherited_heard_at_;  ///< when the leader last said that it carries an inherited error
+  LocalTime inherited_heard_at_;           ///< when the leader last said that it carries an inherited error
   std::optional<LocalTime> path_lost_at_;  ///< while no neighbour offers any leader
   LocalTime takeover_ordered_at_;
   LocalTime founding_ordered_at_;

@@ -65,6 +65,7 @@ Lock judge_lock(const Election& election, const std::optional<Timeline>& clock, 
   status.state = standing.cut_off ? LockState::unlocked : state_of(bound);
   if (!election.had_grandmaster() || standing.pledged_elsewhere)
     status.state = std::min(status.state, LockState::holdover);
+  if (standing.needs_quorum && estimate.rival_margin(until, profile.grace) > 0) status.state = LockState::unlocked;
   status.reason = reason_for(election, off_course(*clock, estimate, now), until, profile.grace);
   if (status.state == LockState::locked) status.reason = Reason::in_step;
   if (standing.cut_off) status.reason = Reason::no_source;

@@ -9,6 +9,7 @@ namespace corvane::timing {
 struct Standing {
   bool cut_off = false;            ///< no neighbour answers
   bool pledged_elsewhere = false;  ///< to another leader than the one that it follows
+  bool needs_quorum = false;       ///< it has pledged not to say holdover without one
   bool has_time = false;           ///< it may play, even if its clock is not set
 };
 

@@ -12,7 +12,7 @@ Mandate::Mandate(const Estimate& inherited, double drift_ppb, Duration grace, st
   if (error.inherited > kHoldoverNs && faithful) rivals_end_ = rivals_end;
   error.inherited = std::min(error.inherited + error.doubt + error.dispute + error.surprise, kUnknownNs);
   error.doubt = error.dispute = error.surprise = error.reach = 0;
-  takes_pledges_ = error.inherited > 0;
+  if (error.inherited > 0) pledges_ = error.inherited > kAdoptedNs ? Pledge::no_holdover : Pledge::no_lock;
 }
 
 void Mandate::confirm(LocalTime sent, LocalTime now) {
@@ -24,8 +24,9 @@ void Mandate::confirm(LocalTime sent, LocalTime now) {
     const bool close = margin < kUnknownNs && error.inherited + error.distance_at(now, drift_ppb_) <= kAdoptedNs;
     // With no room for a rival since the last confirmed pulse, a wait that began before that pulse goes on.
     if (!rivals_end_ || margin > 0) rivals_end_ = close ? std::nullopt : std::optional(now + kHoldoverWarrant - kLease);
-    clears_at_ = std::max(now + kLockWarrant - kLease, rivals_end_.value_or(now));
-    takes_pledges_ &= close;
+    rival_locks_end_ = now + kLockWarrant - kLease;
+    clears_at_ = std::max(rival_locks_end_, rivals_end_.value_or(now));
+    if (!close && pledges_ == Pledge::no_lock) pledges_.reset();
     error.inherited = std::min(error.inherited + margin, kUnknownNs);
   }
   estimate_.confirmed_at = std::max(estimate_.confirmed_at, sent);
@@ -33,17 +34,19 @@ void Mandate::confirm(LocalTime sent, LocalTime now) {
 }
 
 bool Mandate::acclaim(LocalTime sent, LocalTime now) {
+  if (!pledges_ || !held(now)) return false;
   // The pledges must outlast any rival's warrant.
-  if (!takes_pledges_ || !held(now) || sent + kLease + grace_ < clears_at_) return false;
-  clears_at_ = now;
-  return true;
+  const bool small = pledges_ == Pledge::no_lock;
+  if (sent + (small ? kLease : kHoldoverWarrant) + grace_ < clears_at_) return false;
+  clears_at_ = small ? now : std::max(now, rival_locks_end_);
+  return clears_at_ == now;
 }
 
 const Estimate& Mandate::pulse(LocalTime now) {
   if (!held(now) || now >= clears_at_) clears_at_ = LocalTime::never();
   if (held(now) && clears_at_ == LocalTime::never()) {
     estimate_.uncertainty = {.as_of = now};
-    takes_pledges_ = false;
+    pledges_.reset();
     rivals_end_.reset();
   }
   estimate_.uncertainty.linked_at = now;

@@ -11,6 +11,12 @@
 
 namespace corvane::timing {
 
+/// What a device promises by answering a leader that carries an inherited error.
+enum class Pledge : std::uint8_t {
+  no_lock,      ///< for a small error: not to say locked under another leader, for a lease
+  no_holdover,  ///< for a large one: nor to say holdover without a quorum, for a holdover's warrant
+};
+
 class Mandate {
  public:
   /// Continues `inherited`, which is all that this clock knew of show time as it took office.
@@ -38,7 +44,8 @@ class Mandate {
   Estimate estimate_;
   double drift_ppb_;
   Duration grace_;
-  bool takes_pledges_ = false;  ///< all its pulses so far have told of an inherited error
+  std::optional<Pledge> pledges_;  ///< what a device's answer to any of its pulses so far has promised
+  LocalTime rival_locks_end_;
   std::optional<LocalTime> rivals_end_;
   std::optional<LocalTime> held_until_;
   LocalTime clears_at_ = LocalTime::never();

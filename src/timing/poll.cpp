@@ -18,14 +18,14 @@ Poll::Poll(const Settings& settings, LocalTime boot)
     : settings_(settings),
       lease_(boot, settings.profile.grace),
       pledged_until_(lease_.free_at()),
+      no_holdover_until_(pledged_until_ + kHoldoverWarrant - kLease),
       leader_heard_at_(boot - kLongAgo),
       ballot_{.voters = ballot_places(settings)} {}
 
 void Poll::vote(const Claim& claim, LocalTime now) {
   const double inherited = claim.estimate.uncertainty.inherited;
   const bool votes = settings_.voter && claim.reign.voter_list == settings_.voter_list;
-  const bool pledges = settings_.pledgers.own && claim.reign.pledger_list == settings_.pledgers.list && inherited > 0 &&
-                       inherited <= kAdoptedNs;
+  const bool pledges = settings_.pledgers.own && claim.reign.pledger_list == settings_.pledgers.list && inherited > 0;
   // A device that has nothing to say takes the lease too, so that it is as slow as the voters to leave a leader.
   const bool free = lease_.vote(claim.reign.id, claim.pulse, now);
   waiting_ = !free && (votes || pledges);
@@ -36,11 +36,17 @@ void Poll::vote(const Claim& claim, LocalTime now) {
   ballot_.voters.insert(static_cast<std::uint16_t>(8 * pledges_at(settings_.voters) + *settings_.pledgers.own));
   pledged_to_ = claim.reign.id;
   pledged_until_ = lease_.free_at();
+  if (inherited > kAdoptedNs) no_holdover_until_ = pledged_until_ + kHoldoverWarrant - kLease;
 }
 
 bool Poll::is_pledged_against(ReignId reign, LocalTime now) const {
-  const bool pledges = settings_.pledgers.own && settings_.profile.election == ElectionKind::show;
-  return pledges && reign != pledged_to_ && now < pledged_until_;
+  return may_have_pledged() && reign != pledged_to_ && now < pledged_until_;
+}
+
+bool Poll::needs_quorum(LocalTime now) const { return may_have_pledged() && now < no_holdover_until_; }
+
+bool Poll::may_have_pledged() const {
+  return settings_.pledgers.own && settings_.profile.election == ElectionKind::show;
 }
 
 void Poll::collect(const Claim& claim, std::span<const Port> ports, Pulse since, LocalTime now) {
@@ -80,7 +86,8 @@ Poll::Result Poll::count(const Claim& claim, std::uint16_t electorate, std::span
     if (2 * voters <= electorate || ballot_.pulse > claim.pulse) break;
     result.confirmed = LocalTime{ballot_.pulse.ns};
     if (voters == settings_.voters) result.unanimous = result.confirmed;
-    if (pledges > 0 && pledges == settings_.pledgers.count) result.pledged = result.confirmed;
+    if (pledges > 0 && pledges == settings_.pledgers.count && claim.reign.pledger_list == settings_.pledgers.list)
+      result.pledged = result.confirmed;
   }
   ballot_.open(0);
   return result;

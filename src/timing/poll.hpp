@@ -20,9 +20,10 @@ class Poll {
   /// When a vote that is being held back by an earlier lease can be cast.
   LocalTime next_vote() const { return waiting_ ? lease_.free_at() : LocalTime::never(); }
 
-  /// A device's answer to a leader that still carries a small inherited error is a pledge: not to say locked under any
-  /// other while the lease lasts. A device may have given one just before it lost power.
+  /// What this device's pledges (see Pledge) forbid: to say locked under `reign`, and to say holdover without a quorum.
+  /// A device may have given either just before it lost power.
   bool is_pledged_against(ReignId reign, LocalTime now) const;
+  bool needs_quorum(LocalTime now) const;
 
   struct Result {
     std::uint16_t support = 0;
@@ -36,6 +37,7 @@ class Poll {
   Result count(const Claim& claim, std::uint16_t electorate, std::span<const Port> ports, LocalTime now);
 
  private:
+  bool may_have_pledged() const;
   void vote(const Claim& claim, LocalTime now);
   void collect(const Claim& claim, std::span<const Port> ports, Pulse since, LocalTime now);
 
@@ -43,6 +45,7 @@ class Poll {
   Lease lease_;
   ReignId pledged_to_ = 0;
   LocalTime pledged_until_;
+  LocalTime no_holdover_until_;
   LocalTime leader_heard_at_;
   LocalTime joined_at_;  ///< when it began to hear a leader, after a time of hearing none
   bool abstaining_ = false;

@@ -122,7 +122,8 @@ PtpClock::Turn PtpClock::run(LocalTime now) {
   if (!judged && !changed) return {std::min(due_, count_at_)};
 
   const bool steered = steer(now);
-  const Standing standing{cut_off(now), poll_.is_pledged_against(election_.reign(), now), best_time_.has_value()};
+  const Standing standing{cut_off(now), poll_.is_pledged_against(election_.reign(), now), poll_.needs_quorum(now),
+                          best_time_.has_value()};
   lock_ = judge_lock(election_, steering_.timeline(), standing, settings_.profile, now);
   due_ = std::min({pulse_at_, election_.next_decision(), election_.extra_pulse(), poll_.next_vote(),
                    steering_.arrives_at(), lock_.good_until});

@@ -1,6 +1,7 @@
 // Votes: short leases to one leader, which travel up as sets of voters so that none is counted twice.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -37,9 +38,10 @@ class VoterSet {
 /// Where the pledges begin in a ballot, in bytes.
 constexpr std::size_t pledges_at(std::uint16_t voters) { return (voters + 7u) / 8; }
 
-/// An empty set with room for a show's votes and pledges.
+/// An empty set with room for a show's votes, and for as many pledges as fit in a datagram beside a declaration.
 inline VoterSet ballot_places(const Settings& settings) {
-  return VoterSet(static_cast<std::uint16_t>(8 * pledges_at(settings.voters) + settings.pledgers.count));
+  return VoterSet(
+      static_cast<std::uint16_t>(std::max<int>(settings.voters, 2 * kMostVotersToDeclare + 8 - settings.voters)));
 }
 
 /// Each of `voters` has answered `pulse` of `reign`, or a later one. That stays true however late it is heard.

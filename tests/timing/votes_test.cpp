@@ -71,6 +71,24 @@ TEST(Mandate, DropsOnlyASmallInheritedErrorWhenEveryDeviceHasPledged) {
   }
 }
 
+TEST(Mandate, DropsALargeErrorOncePledgesCoverOldHoldoversAndOldLocksHaveRunOut) {
+  Mandate mandate({.uncertainty = {.doubt = 5000, .as_of = at(0s)}, .confirmed_at = at(0s)}, 500);
+  mandate.confirm(at(kLease), at(kLease));
+  mandate.acclaim(at(kLease), at(kLease));
+  EXPECT_EQ(mandate.clears_at(), at(kLockWarrant));
+}
+
+TEST(Pledge, ToALeaderWithALargeErrorForbidsAHoldoverWithoutAQuorum) {
+  const Settings settings{.voters = 1, .pledgers = {.own = 0, .count = 1}};
+  Poll poll(settings, at(0s));
+  EXPECT_TRUE(poll.needs_quorum(at(kHoldoverWarrant)));
+  const Claim founder{.reign = {.id = 2, .office = Office::grandmaster},
+                      .estimate = {.uncertainty = {.inherited = 1e9}}};
+  poll.gather(founder, {}, at(5s));
+  EXPECT_TRUE(poll.needs_quorum(at(5s + kHoldoverWarrant)));
+  EXPECT_FALSE(poll.needs_quorum(at(8s)));
+}
+
 TEST(Pledge, BindsAVoterFromPowerUpAndAfterAVoteForALeaderThatInherits) {
   const Settings settings{.voter = 0, .voters = 1, .pledgers = {.own = 0, .count = 1}};
   Poll poll(settings, at(0s));

@@ -56,6 +56,13 @@ TEST(FewVoters, LockAgainAfterLosingTheLeaderOneNetworkAndTheControllerTogether)
   }
 }
 
+TEST(FewVoters, LockAWholePlantWithinASecondAndAHalfOfPowerUp) {
+  for (const char* venue : {"shows/club.toml", "shows/towers.toml"}) {
+    const Rehearsal run(silenced(with_few_voters(venue)), R"(duration = "1.5s")");
+    EXPECT_TRUE(run.report().clocks.all_locked_at_end) << venue;
+  }
+}
+
 TEST(FewVoters, CostADeepPlantNoLockAtATakeover) {
   const Rehearsal run(silenced(with_few_voters("shows/towers.toml")), R"(
     duration = "8s"
@@ -66,7 +73,7 @@ TEST(FewVoters, CostADeepPlantNoLockAtATakeover) {
 TEST(FewVoters, CostTheClubNoLockAtATakeover) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     const Rehearsal run(silenced(with_few_voters("shows/club.toml")), "tests/cases/leader-dies.toml", {.seed = seed});
-    EXPECT_LT(run.report().clocks.election, 750ms);
+    EXPECT_LT(run.report().clocks.election, 200ms);
     EXPECT_LT(run.report().clocks.spread_settled, 50ns);
     EXPECT_TRUE(stayed(run, "field-array", LockState::locked, 4s, 40s)) << seed;
   }

@@ -231,7 +231,7 @@ TEST(TheSwarmFound, JitterOnHalfOfAMixedPlantLeavesTheSoundPathsLocked) {
 TEST(TheSwarmFound, ASuccessorGoesOnWithTheWaitForTheFirstLock) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "5s"
-    event = [{ at = "2.2s", do = "power-off", node = "gm-main" }])");
+    event = [{ at = "0s", do = "power-off", node = "far-2" }, { at = "2.2s", do = "power-off", node = "gm-main" }])");
   EXPECT_TRUE(run.holds({election}));
   EXPECT_TRUE(stayed(run, "near-2", LockState::locked, 3300ms, 5s));
 }
