@@ -70,6 +70,7 @@ void Neighbour::hear(const wire::ptp::Message& message, const Extensions& said) 
   if (written_at_ && said.reading->oscillator < *written_at_) return;
   written_at_ = said.reading->oscillator;
   const auto time = message.type == wire::ptp::Type::announce ? message.time_properties() : claim_.time;
+  if (!said.answer) serves_ = message.type == wire::ptp::Type::announce;
   claim_ = *said.claim;
   claim_.time = time;
   take_path(said.path_trace);

@@ -61,6 +61,7 @@ class Neighbour {
   Life life() const { return life_; }
   LocalTime last_seen() const { return seen_at_; }
   bool is_stock() const { return stock_; }
+  bool serves() const { return serves_; }  ///< its latest claim came in an Announce
   bool follows_us() const { return looped_; }
   const Claim& claim() const { return claim_; }
   const PathTrace& path() const { return path_; }
@@ -90,6 +91,7 @@ class Neighbour {
   Claim claim_;
   PathTrace path_;
   bool looped_ = false;
+  bool serves_ = false;
   Ballot ballot_;
 };
 

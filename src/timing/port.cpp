@@ -93,9 +93,12 @@ bool Port::believe(Neighbour& from, const ptp::Message& message, const Extension
     const Life life = said.reading->life;
     if (const auto asked_at = answers_ours(said, arrived)) from.prove(life, *asked_at, arrived);
     const auto displaced = [&](const auto& other) {
-      return other.get() == &from ? life != from.life() && from.speaks(arrived) : other->speaks_steadily(arrived);
+      return &*other == &from ? life != from.life() && from.speaks(arrived) : other->speaks_steadily(arrived);
     };
-    if (!from.is_proven(life) && std::ranges::any_of(neighbours_, displaced)) {
+    if (crowded_ && !serving()) {
+      // A crowd must not challenge a newcomer all at once. Its master does so, and stops serving if it is convinced.
+      if (!from.is_proven(life) && master_ && master_->serves() && displaced(master_)) return false;
+    } else if (!from.is_proven(life) && std::ranges::any_of(neighbours_, displaced)) {
       // A follower's next Delay_Req will prove it unasked.
       const bool follower = message.type == ptp::Type::delay_req && serving();
       if (!follower && from.take_challenge(arrived)) voice_.challenge(id_, signals_++, from.identity(), arrived);

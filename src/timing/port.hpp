@@ -33,7 +33,7 @@ class Port {
 
   /// The state decision. True when the state or the master changed.
   bool decide_state(LocalTime now);
-  PortState state() const { return state_; }
+  bool is_crowded() const { return crowded_; }
   bool serving() const { return state_ == PortState::master; }
 
   /// When decide_state() is next needed, to leave PRE_MASTER.

@@ -137,7 +137,8 @@ void PtpClock::decide(LocalTime now) {
   election_.decide(selection_.choose(ports_, election_.deposed(), now), now);
   for (Port& port : ports_) {
     if (!port.decide_state(now)) continue;
-    if (port.serving() && is_starving(port, now)) {
+    // A crowd has not measured its new master, and cannot follow it before a Sync.
+    if (port.serving() && (port.is_crowded() || is_starving(port, now))) {
       port.pulse(now);
     } else if (gist() == told_) {
       port.speak(now);

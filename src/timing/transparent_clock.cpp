@@ -1,5 +1,8 @@
 #include "timing/transparent_clock.hpp"
 
+#include <algorithm>
+#include <tuple>
+
 #include "base/random.hpp"
 #include "timing/limits.hpp"
 
@@ -9,6 +12,7 @@ namespace {
 namespace ptp = wire::ptp;
 
 constexpr std::size_t kPassages = 4096;
+constexpr std::size_t kBucket = 16;
 constexpr std::size_t kCorrectionAt = 8;
 
 /// Residence is timed on a free-running oscillator, which may be 40 ppm from the leader's. That is 120 ns of this.
@@ -87,10 +91,13 @@ void TransparentClock::send_report(Passage& passage) {
   transmitter_.transmit(onward ? passage.key.egress : passage.ingress, passage.waiting, 0);
 }
 
-std::size_t TransparentClock::slot_of(const Key& key) {
+/// The slot that holds `key`, or else the one that it would take.
+std::size_t TransparentClock::slot_of(const Key& key) const {
   const std::uint64_t rest = std::uint64_t{key.source.number} << 48 | std::uint64_t{key.sequence} << 32 |
                              std::uint64_t{key.egress} << 8 | static_cast<std::uint8_t>(key.type);
-  return Random(key.source.clock).fork(rest).next() % kPassages;
+  const auto first = passages_.begin() + Random(key.source.clock).fork(rest).next() % (kPassages / kBucket) * kBucket;
+  const auto age = [&](const Passage& each) { return std::tuple(each.key != key, each.ticket != 0, each.arrived); };
+  return std::ranges::min_element(first, first + kBucket, {}, age) - passages_.begin();
 }
 
 }  // namespace corvane::timing

@@ -45,7 +45,7 @@ class TransparentClock {
     std::optional<Duration> residence;
     bool reported = false;
     wire::Datagram waiting;  ///< the report, if it has come before the departure's stamp
-    std::array<std::uint8_t, 160> bytes{};
+    std::array<std::uint8_t, 224> bytes{};
   };
 
   struct Port {
@@ -57,11 +57,11 @@ class TransparentClock {
   void pass_event(const Key& key, PortId ingress, const wire::Datagram& datagram, LocalTime arrived);
   void take_report(const Key& key, const wire::Datagram& datagram);
   void send_report(Passage& passage);
-  static std::size_t slot_of(const Key& key);
+  std::size_t slot_of(const Key& key) const;
 
   std::vector<Port> ports_;
   Transmitter& transmitter_;
-  std::vector<Passage> passages_;  ///< by hash. A collision loses one exchange
+  std::vector<Passage> passages_;  ///< in buckets, by hash. A full bucket gives up its oldest
   std::uint32_t passed_ = 0;
 };
 
