@@ -12,6 +12,8 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [switch-kinds](switch-kinds.md) | Switches are boundary clocks by default. Transparent and unaware ones were built too. |
 | [election](election.md) | The running time outranks priorities, and only a leader with most devices' votes may vouch for lock. |
 | [founding](founding.md) | A plant with no time waits 6 s for missing voters. Also pledges, and cables of declared length. |
+| [few-voters](few-voters.md) | The grandmasters and a witness or two vote, and any part plays by a provisional time. It replaces that wait. Also a takeover in 0.1 s and a cold start in 1 s. |
+| [crowded-segments](crowded-segments.md) | Devices behind transparent switches take turns to serve. |
 | [even-delays](even-delays.md) | A delay both ways is told from an asymmetry by the oscillators' course. |
 | [kernel-stamps](kernel-stamps.md) | A microsecond from real stamps: the quickest of sixteen probes, in bursts of four. |
 
