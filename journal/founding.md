@@ -1,5 +1,7 @@
 # A second founding, and other things that the swarm left open
 
+The 6 s wait that this page chose has since been [removed](few-voters.md).
+
 ## The problem
 
 Seeds 712180 and 721682 broke `play`. Most of the plant lost power and founded a new time 0.6 s after it came back, while

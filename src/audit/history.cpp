@@ -74,6 +74,10 @@ TrueTime NodeHistory::witnessed_until(std::size_t life) const {
   return lost.empty() ? end_of(lives[life]) : start_of(*lost.begin());
 }
 
+bool NodeHistory::ever_runs() const {
+  return std::ranges::any_of(lives, [](Span life) { return !is_empty(life); });
+}
+
 Spans NodeHistory::off() const {
   Spans off(Span{-kForever, kForever});
   for (const Span life : lives) off -= life;

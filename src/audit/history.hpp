@@ -58,6 +58,7 @@ struct NodeHistory {
   TrueTime witnessed_until(std::size_t life) const;
   std::optional<std::size_t> life_at(TrueTime at) const;
   Spans off() const;
+  bool ever_runs() const;
 };
 
 class History {

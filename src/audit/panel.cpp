@@ -70,6 +70,7 @@ void Panel::finish() {
   std::optional<TrueTime> up = play_.all_playing();
   for (NodeId node = 0; node < hearing_.node_count() && up; ++node) {
     if (!hearing_.is_device(node) || !hearing_.versions.at_start(node)) continue;
+    if (!hearing_.history.node(node).ever_runs()) continue;
     const std::optional<TrueTime> locked = status_.first_lock(node);
     up = locked ? std::max(up, locked) : std::nullopt;
   }

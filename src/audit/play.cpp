@@ -157,6 +157,8 @@ void PlayJudge::finish() {
 std::optional<TrueTime> PlayJudge::all_playing() const {
   TrueTime last;
   for (const show::Route& route : hearing_.show.routes) {
+    const NodeId sender = hearing_.show.streams[route.media.stream.id].sender;
+    if (!hearing_.history.node(sender).ever_runs() || !hearing_.history.node(route.receiver).ever_runs()) continue;
     const auto first = first_played_.find({route.receiver, route.media.output});
     if (first == first_played_.end()) return std::nullopt;
     last = std::max(last, first->second);

@@ -114,6 +114,7 @@ TEST(ASoundcheck, OnOneStageIsPlayingAndLockedWithinFiveSeconds) {
   const Rehearsal run(show, scenario, {.threads = 2});
   EXPECT_TRUE(run.holds({play, time, align, status}));
   EXPECT_TRUE(run.report().clocks.all_locked_at_end);
+  EXPECT_LT(run.report().cold_start.value(), 5s);
   EXPECT_TRUE(stayed(run, "main-sub-01", LockState::locked, 4s, 6s));
 }
 
@@ -174,6 +175,18 @@ TEST(ADeclaration, ThatIsFalseIsTheOnlyExcuseForTwoLockedIslands) {
   for (const char* node : {"amp-01-01", "amp-10-01"}) EXPECT_EQ(status_at(run, node, 15s).state, LockState::locked);
   EXPECT_GT(run.report().clocks.spread, 2us);
   EXPECT_EQ(run.report().verdict(time), audit::Verdict::held);
+}
+
+// A stock election lets both islands lock, which gives the checker something to find.
+TEST(ADeclaration, ThatWasTrueExcusesNothingOnceTheVotersAreBack) {
+  show::Show show = silenced(with_few_voters("shows/towers.toml"));
+  show.timing.election = timing::ElectionKind::stock;
+  const Rehearsal run(show, R"(
+    duration = "20s"
+    event = [{ at = "0s", for = "6s", do = "power-off", node = "gm-backup" },
+             { at = "4s", do = "declare-off", node = "gm-main" },
+             { at = "10s", do = "cut", link = "tower-08-*.up" }, { at = "10s", do = "heat", node = "gm-backup", ppm = 1 }])");
+  EXPECT_EQ(run.report().verdict(time), audit::Verdict::broken);
 }
 
 }  // namespace
