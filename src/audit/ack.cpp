@@ -87,7 +87,13 @@ class Claim {
            !intersects(rack_.intent.behind(), around) && std::ranges::none_of(rack_.intent.steps(), meddles);
   }
 
-  void judge_switch(std::int64_t stamp) const {
+  /// A scene's sample is in show time, which means nothing while two times meet.
+  void judge_switch(std::int64_t show_stamp) const {
+    const SampleTrack& clock = hearing_.sample_clocks[rack_.node];
+    const std::int64_t stamp = show_stamp - media::samples_in(clock.renumbering_at(request_.closed));
+    const Span around = between(request_.accepted - kSettling, request_.closed);
+    const auto renumbered = [&](const SampleTrack& each) { return intersects(each.renumbered(), around); };
+    if (std::ranges::any_of(hearing_.sample_clocks, renumbered)) return;
     if (request_.settled.at(rack_.node).late) {
       const bool knew_no_time = contains(rack_.without_time, (step_.may + kStartUp).ns);
       const bool store_failed = intersects(hearing_.history.store_outages(), wait());

@@ -6,6 +6,9 @@
 namespace corvane::audit {
 
 void AlignJudge::hear(NodeId node, const evidence::Played& played, std::int64_t slip) {
+  // An output that slews by itself, and says so, is compared only with the others of its stream.
+  if (played.unlocked && played.displacement.lag != 0ns) return;
+  slip += media::samples_in(played.displacement.lag);
   const Span fired{media::time_of(played.fire).ns, media::time_of(played.fire + played.samples).ns};
   devices_[node].all[slip] += fired;
   if (!played.unlocked) devices_[node].unmarked[slip] += fired;
@@ -36,7 +39,7 @@ void AlignJudge::judge(const Moment& moment) {
   }
 
   for (NodeId node = 0; node < devices_.size(); ++node) {
-    const auto offset = hearing_.clocks[node].offset_at(moment.from);
+    const auto offset = hearing_.sample_clocks[node].count.offset_at(moment.from);
     if (!offset || moment.until - moment.from < 100ms) continue;  // not worth the work in a flurry of short moments
     for (Firing* firing : {&devices_[node].unmarked, &devices_[node].all}) {
       for (auto& [slip, fired] : *firing) forget_before(fired, (moment.from + *offset).ns);
@@ -62,12 +65,13 @@ std::vector<std::vector<NodeId>> AlignJudge::settled_islands(const Moment& momen
 
 void AlignJudge::add(NodeId node, Firing& firing, const Moment& moment) {
   if (firing.empty() || !moment.reach.has_power(node)) return;
-  const ClockTrack& clock = hearing_.clocks[node];
+  const ClockTrack& clock = hearing_.sample_clocks[node].count;
   const auto offset = clock.offset_at(moment.from);
   if (!offset) return;
   const Span now = between(moment.from + *offset, moment.until + *offset);
   for (const auto& [slip, fired] : firing) {
-    const Duration late = from_seconds(static_cast<double>(slip) / media::kSampleRate);
+    const Duration late =
+        from_seconds(static_cast<double>(slip) / media::kSampleRate) - moment.claims[node].renumbering;
     for (auto [span, last] = fired.equal_range(now); span != last; ++span) {
       spread_.add(node, clock, start_of(*span & now) - *offset, end_of(*span & now) - *offset, late);
     }

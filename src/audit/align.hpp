@@ -9,8 +9,8 @@
 
 namespace corvane::audit {
 
-/// A set delay is a count of show time's samples, so two outputs are out of line by the distance between their clocks
-/// as they fire, plus any samples by which a block was misplaced.
+/// A set delay is a count of show time's samples, so two outputs are out of line by the distance between their sample
+/// clocks as they fire, plus any samples by which a block was misplaced.
 class AlignJudge {
  public:
   explicit AlignJudge(Hearing& hearing) : hearing_(hearing), devices_(hearing.node_count()) {}

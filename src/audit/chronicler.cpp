@@ -103,7 +103,8 @@ void Chronicler::hear(const Testimony& testimony) {
 
 void Chronicler::note_gap(const Testimony& testimony, const media::Gap& gap) {
   const media::Cadence cadence(hearing_.format_of(gap.stream));
-  const Duration offset = hearing_.clocks[testimony.node].offset_near(testimony.at, testimony.life).value_or(0ns);
+  const Duration offset =
+      hearing_.sample_clocks[testimony.node].count.offset_near(testimony.at, testimony.life).value_or(0ns);
   const auto when = [&](media::PacketNumber packet) {
     return TrueTime{(media::time_of(cadence.stamp(packet)) - offset).ns};
   };

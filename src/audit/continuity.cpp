@@ -19,7 +19,10 @@ std::optional<std::size_t> ContinuityJudge::hear(NodeId node, const evidence::Re
   const auto* status = std::get_if<timing::ClockStatus>(&record.fact);
   const bool claims_time = status != nullptr && status->reason != timing::Reason::no_show_time &&
                            status->reason != timing::Reason::provisional_time;
-  if (std::holds_alternative<evidence::ClockReading>(record.fact) || (claims_time && !witness.clock_known)) {
+  const bool is_reading = std::holds_alternative<evidence::ClockReading>(record.fact) ||
+                          (std::holds_alternative<evidence::SampleClockReading>(record.fact) && !witness.has_clock);
+  witness.has_clock |= std::holds_alternative<evidence::ClockReading>(record.fact);
+  if (is_reading || (claims_time && !witness.clock_known)) {
     witness.clock_known = record.at;
   }
   return witness.life;

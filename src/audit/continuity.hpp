@@ -22,6 +22,7 @@ class ContinuityJudge {
     TrueTime spoke;
     std::optional<TrueTime> clock_known;  ///< since it claimed show time, or by its last reading
     bool ended = false;
+    bool has_clock = false;  ///< on a provisional time it has only a sample clock
     Onset stray;
   };
 

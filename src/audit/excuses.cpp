@@ -13,6 +13,14 @@ namespace {
 using Delays = boost::icl::interval_map<std::int64_t, std::int64_t, boost::icl::partial_absorber, std::less,
                                         boost::icl::inplace_plus, boost::icl::inter_section, Span>;
 
+/// How often two sample clocks are compared.
+constexpr Duration kLook = 20ms;
+
+bool is_shifted(const Hearing& hearing, const Delivery& delivery) {
+  return hearing.right_shift(delivery.stream, delivery.receiver, start_of(delivery.time)) != 0ns ||
+         hearing.right_shift(delivery.stream, delivery.receiver, end_of(delivery.time)) != 0ns;
+}
+
 void forget_in(auto& logs, TrueTime limit) {
   for (auto entry = logs.begin(); entry != logs.end();) {
     auto& log = entry->second;
@@ -56,15 +64,66 @@ Spans Excuses::excused(const Delivery& delivery) {
     taken[leg] = delivery.stamped_in(paths.legs[leg].outages, in_flight) + harmed_on(paths.legs[leg], delivery);
   }
   const NodeId sender = hearing_.show.streams[delivery.stream].sender;
-  const Spans unsendable = delivery.stamped_in(hearing_.without_time[sender]) - captured(delivery.stream);
+  const Spans unsendable = delivery.stamped_in(hearing_.without_time[sender]) - captured(delivery);
   const Spans muted = delivery.stamped_in(hearing_.may_mute[delivery.receiver], in_flight);
-  return (taken.red & taken.blue) + delivery.stamped_in(paths.end_outages, in_flight) + unsendable + muted;
+  const Spans all = (taken.red & taken.blue) + delivery.stamped_in(paths.end_outages, in_flight) + unsendable + muted;
+  if (!delivery.cadence.is_video() || !is_shifted(hearing_, delivery)) return all;
+  // A camera that has been renumbered keeps its own frames, and each counts as the receiver's next.
+  const std::int64_t frame = delivery.cadence.packets_per_frame();
+  return mapped(all, [&](Span span) { return Span{span.lower() - frame, span.upper() + frame}; }) & delivery.packets;
 }
 
-Spans Excuses::captured(StreamId stream) const {
+Spans Excuses::between_two_times(const Delivery& delivery) const {
+  if (media::is_foreign(delivery.stream)) return {};
+  const NodeId sender = hearing_.show.streams[delivery.stream].sender;
+  const SampleTrack& from = hearing_.sample_clocks[sender];
+  const SampleTrack& to = hearing_.sample_clocks[delivery.receiver];
+  const Span time = between(start_of(delivery.time) - kRealigning, end_of(delivery.time));
+  Spans apart = (from.renumbered() & time) + (to.renumbered() & time);
+  Spans agreed;
+  for (TrueTime at = start_of(time); at < end_of(time); at += kLook) {
+    const auto sent = from.show_offset_at(at);
+    const auto received = to.show_offset_at(at);
+    if (sent && received && abs(*sent - *received) > kTwoTimes) apart += between(at - kLook, at + kLook);
+  }
+  // A sender that has just begun on another time may have counted packets that fell due before it had any.
+  if (!apart.empty()) apart += hearing_.without_time[sender] & time;
+  apart = prolonged(apart, kRealigning);
+  for (const Span span : apart) {
+    for (TrueTime at = start_of(span); at < end_of(span); at += kLook) {
+      if (hearing_.meetings.agreed(sender, delivery.receiver, at)) agreed += between(at, at + kLook);
+    }
+  }
+  const Duration in_flight = media::time_of({delivery.cadence.playout_offset(hearing_.show.latency)}) - ShowTime{};
+  return delivery.stamped_in(apart - agreed + (hearing_.output_slewing[delivery.receiver] & time), in_flight);
+}
+
+bool Excuses::only_renumbering_near(const Delivery& delivery, TrueTime at) {
+  const NodeId sender = hearing_.show.streams[delivery.stream].sender;
+  const Span lately = between(at - kMeeting, at + kLongestPause);
+  if (!intersects(hearing_.sample_clocks[sender].renumbered(), lately) &&
+      !intersects(hearing_.sample_clocks[delivery.receiver].renumbered(), lately) &&
+      !intersects(hearing_.output_slewing[delivery.receiver], lately)) {
+    return false;
+  }
+  const Paths& paths = paths_of(delivery);
+  return std::ranges::any_of(kLegs, [&](Leg leg) {
+    const auto harms = [&](const show::Hop& hop) {
+      const show::LinkEnd& from = hearing_.show.links[hop.link].from(hop.direction);
+      return harmed_.contains({from.node, from.port, delivery.stream});
+    };
+    return !intersects(paths.legs[leg].outages, lately) && std::ranges::none_of(paths.legs[leg].hops, harms);
+  });
+}
+
+Spans Excuses::captured(const Delivery& delivery) const {
   Spans packets;
-  if (const auto log = captured_.find(stream); log != captured_.end()) {
-    for (const auto& [at, run] : log->second) packets += Span{run.first, run.first + run.packets};
+  if (const auto log = captured_.find(delivery.stream); log != captured_.end()) {
+    for (const auto& [at, run] : log->second) {
+      const std::int64_t first =
+          run.first + delivery.cadence.packets_in(hearing_.right_shift(delivery.stream, delivery.receiver, at));
+      packets += Span{first, first + run.packets};
+    }
   }
   return packets;
 }
@@ -87,8 +146,24 @@ const Excuses::Paths& Excuses::paths_of(const Delivery& delivery) {
   return paths;
 }
 
+/// A timestamp is show time. Where an end is renumbered within the delivery, it may be under the old stamps or the new.
+Spans Excuses::packets_named(const evidence::Harmed& harmed, const Delivery& delivery) const {
+  const media::Cadence& cadence = delivery.cadence;
+  const SampleTrack& sender = hearing_.sample_clocks[hearing_.show.streams[delivery.stream].sender];
+  Spans packets;
+  for (const TrueTime at : {start_of(delivery.time), start_of(delivery.time) + 1500ms, end_of(delivery.time)}) {
+    const Duration shift = hearing_.right_shift(delivery.stream, delivery.receiver, at);
+    const media::Place place = cadence.moved({harmed.rtp_timestamp, harmed.position}, -sender.renumbering_at(at));
+    if (const auto sent = cadence.packet_at(place, delivery.clock(start_of(delivery.time)) - shift)) {
+      const media::PacketNumber first = *sent + cadence.packets_in(shift);
+      packets += Span{first, first + harmed.packets} & delivery.packets;
+    }
+    if (sender.renumbered().empty() && hearing_.sample_clocks[delivery.receiver].renumbered().empty()) break;
+  }
+  return packets;
+}
+
 Spans Excuses::harmed_on(const Path& path, const Delivery& delivery) const {
-  const ShowTime near = delivery.clock(start_of(delivery.time));
   Spans taken;
   Delays delays;
   for (const show::Hop& hop : path.hops) {
@@ -96,13 +171,12 @@ Spans Excuses::harmed_on(const Path& path, const Delivery& delivery) const {
     const auto log = harmed_.find({from.node, from.port, delivery.stream});
     if (log == harmed_.end()) continue;
     for (const auto& [at, harmed] : log->second) {
-      const auto first = delivery.cadence.packet_at({harmed.rtp_timestamp, harmed.position}, near);
-      if (!first) continue;
-      const Span packets = Span{*first, *first + harmed.packets} & delivery.packets;
-      if (harmed.harm == evidence::Harm::delayed) {
-        delays += std::pair(packets, std::int64_t{harmed.delay.count()});
-      } else {
-        taken += packets;
+      for (const Span packets : packets_named(harmed, delivery)) {
+        if (harmed.harm == evidence::Harm::delayed) {
+          delays += std::pair(packets, std::int64_t{harmed.delay.count()});
+        } else {
+          taken += packets;
+        }
       }
     }
   }

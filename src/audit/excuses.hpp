@@ -20,7 +20,7 @@ struct Delivery {
   const media::Cadence& cadence;
   Span packets;
   Span time;                                ///< true, with room to spare on both sides of their stamps
-  std::function<ShowTime(TrueTime)> clock;  ///< the receiver's
+  std::function<ShowTime(TrueTime)> clock;  ///< the receiver's sample clock
 
   /// Those stamped within `times`, or so shortly before that they had not fallen due `in_flight` later.
   Spans stamped_in(const Spans& times, Duration in_flight = {}) const;
@@ -40,7 +40,14 @@ class Excuses {
   /// right to mute. All of a foreign stream's, because no witness saw any of them sent.
   Spans excused(const Delivery& delivery);
 
-  Spans captured(StreamId stream) const;
+  /// The packets of `delivery` that were sent while faults had its two ends on two times, or just after.
+  Spans between_two_times(const Delivery& delivery) const;
+
+  /// Whether an end was renumbered just before `at`, or an output was slewing, with one path free of harm.
+  bool only_renumbering_near(const Delivery& delivery, TrueTime at);
+
+  /// In the receiver's count.
+  Spans captured(const Delivery& delivery) const;
 
  private:
   template <class Kind>
@@ -56,6 +63,7 @@ class Excuses {
   };
 
   const Paths& paths_of(const Delivery& delivery);
+  Spans packets_named(const evidence::Harmed& harmed, const Delivery& delivery) const;
   Spans harmed_on(const Path& path, const Delivery& delivery) const;
 
   const Hearing& hearing_;

@@ -8,6 +8,7 @@
 
 #include "audit/clock_track.hpp"
 #include "audit/history.hpp"
+#include "audit/meetings.hpp"
 #include "audit/report.hpp"
 #include "audit/requests.hpp"
 #include "audit/show_versions.hpp"
@@ -40,6 +41,8 @@ struct Hearing {
         show(its_report.manifest.show),
         history(std::move(its_history)),
         clocks(show.nodes.size()),
+        sample_clocks(show.nodes.size()),
+        output_slewing(show.nodes.size()),
         without_time(show.nodes.size()),
         may_mute(show.nodes.size()),
         joins_of_all(show.nodes.size()) {}
@@ -55,6 +58,11 @@ struct Hearing {
     return foreign.contains(stream) ? foreign.at(stream) : media::Format{};
   }
 
+  /// What makes the receiver's count of the count of the stream's sender, if the two are to agree on show time.
+  Duration right_shift(StreamId stream, NodeId receiver, TrueTime at) const {
+    return sample_clocks[show.streams[stream].sender].renumbering_at(at) - sample_clocks[receiver].renumbering_at(at);
+  }
+
   NodeId node_count() const { return static_cast<NodeId>(show.nodes.size()); }
 
   Report& report;
@@ -64,6 +72,9 @@ struct Hearing {
   ShowVersions versions{report};
   std::map<StreamId, Spans> not_in_show;  ///< when a stream's sender may be running a show that does not have it
   std::vector<ClockTrack> clocks;
+  std::vector<SampleTrack> sample_clocks;
+  Meetings meetings;
+  std::vector<Spans> output_slewing;            ///< when one of each device's outputs was slewing by itself
   std::vector<Spans> without_time;              ///< when each device had good reason neither to send nor to play
   std::vector<Spans> may_mute;                  ///< when one that is set to mute said unlocked
   std::vector<std::vector<Join>> joins_of_all;  ///< by receiver: when it had all its streams to join, lives first

@@ -116,6 +116,7 @@ bool History::begin(TrueTime at, const evidence::NodeFaultBegan& began) {
   if (const auto* press = std::get_if<show::Press>(&began.fault)) {
     orders_.emplace(at, began.node);
     if (press->button == platform::Button::declare_off) declarations_.emplace(at, began.node);
+    if (press->button == platform::Button::set_clock) nodes_[began.node].clock_orders.push_back(at);
   }
   return open_.emplace(began.id, evidence::Record{at, began}).second;
 }

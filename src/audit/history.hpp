@@ -50,9 +50,10 @@ bool outruns_drift(const show::Show& show, const show::Heat& heat);
 struct NodeHistory {
   std::vector<Span> lives;  ///< with power, in order. One that was never killed lasts for ever
   Spans frozen;
-  std::vector<TrueTime> lost_disks;  ///< when it came back with an old or an empty one
-  Spans not_in_show;                 ///< when the show that it, or the controller, may be running does not have it
-  Spans unwitnessed;                 ///< the last moments of a life, whose records died with its machine
+  std::vector<TrueTime> lost_disks;    ///< when it came back with an old or an empty one
+  Spans not_in_show;                   ///< when the show that it, or the controller, may be running does not have it
+  std::vector<TrueTime> clock_orders;  ///< when an operator had its clock set again
+  Spans unwitnessed;                   ///< the last moments of a life, whose records died with its machine
 
   /// Until when a life's records go.
   TrueTime witnessed_until(std::size_t life) const;

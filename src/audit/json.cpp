@@ -63,6 +63,7 @@ Json figures(const Report& report, const evidence::Measurements& measured) {
           {"clock_spread_ns", in_ns(clocks.spread)},
           {"clock_spread_settled_ns", in_ns(clocks.spread_settled)},
           {"alignment_ns", in_ns(clocks.alignment)},
+          {"echo_s", in_s(clocks.echo)},
           {"largest_step_ns", in_ns(clocks.largest_step)},
           {"election_s", in_s(clocks.election)},
           {"cold_start_s", in_s(report.cold_start)},

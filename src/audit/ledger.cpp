@@ -33,6 +33,20 @@ void Ledger::start(const evidence::RouteStarted& started) {
   spells_.push_back({started, {unit_from(started.from), kForever}});
 }
 
+void Ledger::continue_from(Ledger& former, const evidence::RouteRenumbered& route) {
+  if (former.spells_.empty() || former.spells_.back().units.upper() != kForever) return;
+  evidence::RouteStarted started = former.spells_.back().route;
+  started.from = route.to;
+  start(started);
+  former.stop(route.from);
+  former.last_stamp_ =
+      std::min(former.last_stamp_,
+               former.time_of(former.packets_of(former.spells_.back().units).upper(), former.judged_until_) + 1s);
+  is_sequel_ = true;
+  deliveries_ = former.deliveries_;
+  unbroken_from_ = -kForever;
+}
+
 bool Ledger::has_played(const evidence::RouteStarted& route) const {
   if (!first_played_ || spells_.empty()) return false;
   const Feed whole = Feed::of(spells_.front().route, stream_);
@@ -49,6 +63,7 @@ void Ledger::stop(media::SampleTime from) {
 std::optional<std::int64_t> Ledger::play(TrueTime at, const evidence::Played& played) {
   const Span units{played.stamp.n, played.stamp.n + played.samples};
   if (played.singled_out) singled_out_.push_back({packets_of(units), played.ready});
+  if (played.ready > books_.hearing.show.latency + played.displacement.lag - kTwoTimes / 2) near_deadline_ += units;
   const Spell* spell = spell_of(units);
   if (spell && (spell->route.channels != played.channels || spell->route.first_channel != played.first_channel)) {
     complain(Promise::play, at, Spans(packets_of(units)), "played from the wrong channels");
@@ -136,12 +151,15 @@ void Ledger::judge(const Delivery& delivery) {
 
   complain(Promise::gaps, judged_until_, gaps_.settle(gaps, delivery.packets.upper()),
            "reported as a gap that did not happen");
+  if (!gaps.empty()) unbroken_from_ = last(gaps) + 1;
   forget_before(played_, units.upper());
+  forget_before(near_deadline_, units.lower());
   forget_before(late_, delivery.packets.upper());
 }
 
 void Ledger::judge_missing(const Delivery& delivery, const Spans& gaps) {
-  const Spans excused = books_.excuses.excused(delivery);
+  Spans excused = books_.excuses.excused(delivery);
+  if (!contains(excused, gaps)) excused += excused_by_two_times(delivery, gaps);
   const Spans avoidable = gaps - excused;
   MediaFigures& figures = books_.hearing.report.media;
   figures.gaps_true += count(gaps);
@@ -153,11 +171,31 @@ void Ledger::judge_missing(const Delivery& delivery, const Spans& gaps) {
   }
   if (avoidable.empty()) return;
 
-  const Spans captured = books_.excuses.captured(stream_);
+  const Spans captured = books_.excuses.captured(delivery);
   complain_of_gaps(avoidable & late_, "owed, but handed to the converter too late");
   complain_of_gaps(avoidable - late_ - captured, "owed, but never captured by the sender");
   complain_of_gaps((avoidable - late_) & captured, "owed, but not played");
   books_.rejoin.hear_gap(receiver_, time_of(first(avoidable), judged_until_), count(avoidable));
+}
+
+/// A stream that sounded throughout loses nothing to a renumbering, so the gap that ends such a run has no excuse.
+Spans Ledger::excused_by_two_times(const Delivery& delivery, const Spans& gaps) {
+  Spans excused = books_.excuses.between_two_times(delivery);
+  if (excused.empty() || cadence_.is_video()) return excused;
+  for (const Span gap : gaps) {
+    const TrueTime at = time_of(gap.lower(), judged_until_);
+    if (sounded_until(gap.lower(), gaps) && books_.excuses.only_renumbering_near(delivery, at)) excused -= gap;
+  }
+  return excused;
+}
+
+/// Whether the route had long played unbroken, and with time in hand, when it came to `packet`.
+bool Ledger::sounded_until(media::PacketNumber packet, const Spans& gaps) const {
+  const Span before{packet - cadence_.packets_in(kThroughout), packet};
+  const Span units{before.lower() * units_per_packet_, packet * units_per_packet_};
+  const bool routed = spell_of(units) != nullptr || (is_sequel_ && spells_.size() == 1);
+  return routed && before.lower() >= unbroken_from_ && !intersects(gaps, before) &&
+         !contains(near_deadline_, units.upper() - 1);
 }
 
 // Packets are judged a whole number of frames at a time, so none is counted twice.
@@ -252,7 +290,7 @@ Spans Ledger::packets_of(const Spans& units) const {
 }
 
 std::optional<Duration> Ledger::clock_offset(TrueTime at) const {
-  return books_.hearing.clocks[receiver_].offset_near(at, life_);
+  return books_.hearing.sample_clocks[receiver_].count.offset_near(at, life_);
 }
 
 TrueTime Ledger::time_of(media::PacketNumber packet, TrueTime near) const {

@@ -29,6 +29,10 @@ class Ledger {
   void start(const evidence::RouteStarted& started);
   void stop(media::SampleTime from);
 
+  /// Takes over a running route, whose `former` ledger keeps the stamps from before it was renumbered.
+  void continue_from(Ledger& former, const evidence::RouteRenumbered& route);
+  bool is_sequel() const { return is_sequel_; }
+
   /// Returns by how many samples the block was misplaced, unless it never fired.
   std::optional<std::int64_t> play(TrueTime at, const evidence::Played& played);
   void show(TrueTime at, const evidence::Shown& shown);
@@ -68,6 +72,8 @@ class Ledger {
   std::optional<std::int64_t> seam_in(Span units) const;
   void judge(const Delivery& delivery);
   void judge_missing(const Delivery& delivery, const Spans& gaps);
+  Spans excused_by_two_times(const Delivery& delivery, const Spans& gaps);
+  bool sounded_until(media::PacketNumber packet, const Spans& gaps) const;
   void count_damaged_frames(const Spans& gaps);
   void tally_latency(const Delivery& delivery, const Spans& excused, Spans avoidable);
   void await_reports(TrueTime heard);
@@ -103,6 +109,9 @@ class Ledger {
   bool life_heard_ = false;
   std::optional<TrueTime> first_played_;
   std::uint64_t deliveries_ = 0;
+  bool is_sequel_ = false;
+  media::PacketNumber unbroken_from_ = 0;  ///< after the last gap that has been judged
+  Spans near_deadline_;                    ///< the units that were played with hardly any time in hand
 };
 
 }  // namespace corvane::audit

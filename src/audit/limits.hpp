@@ -17,11 +17,30 @@ inline constexpr Duration kElectionLimit = 2s;
 inline constexpr Duration kAdmissionLimit = 2s;  ///< to say that the source is gone
 inline constexpr Duration kLockLimit = 10s;
 inline constexpr Duration kSettling = 10s;
+inline constexpr Duration kMeeting = 2s;  ///< for sound to be aligned, once a sound timing path joins two times
 
 // ---- Allowances
 
 /// 500 ppm, less the most by which two oscillators differ.
 inline constexpr double kSlewRate = 460e-6;
+
+/// A sender and a receiver that are further apart than this are on two times.
+inline constexpr Duration kTwoTimes = 250us;
+
+/// For a route to begin again on the right sample, once its two ends are on one time.
+inline constexpr Duration kRealigning = 1s;
+
+/// A route that has played unbroken for this long has sounded throughout, and a renumbering may cost it nothing.
+inline constexpr Duration kThroughout = 2500ms;
+
+/// An output that pauses for less than this has not stopped sounding, and may not move.
+inline constexpr Duration kShortestPause = 1ms;
+
+/// One that pauses for less than this has sounded on both sides of a fault, and may slew.
+inline constexpr Duration kLongestPause = 400ms;
+
+/// A route that has had power and a whole path for this long on end must have played.
+inline constexpr Duration kNeverPlayed = 3s;
 
 /// From first having show time to sending and playing.
 inline constexpr Duration kStartUp = 500ms;

@@ -51,6 +51,7 @@ void Moments::hear(const Testimony& testimony) {
     next_thaw_[testimony.node] = thaw_after(hearing_.history.node(testimony.node).frozen, testimony.at);
     say(std::nullopt);
   }
+  if (testimony.as<evidence::Renumbered>()) say(std::nullopt);
   if (testimony.as<evidence::Boot>()) say(timing::ClockStatus{});
   if (const auto* status = testimony.as<timing::ClockStatus>()) say(*status);
 }
@@ -61,6 +62,10 @@ std::optional<Moment> Moments::next(TrueTime limit) {
 
   const bool reach_changed = reach_.next_change() <= now_;
   if (reach_changed) change_reach();
+  if (now_ >= review_at_) {
+    review_at_ = TrueTime::never();
+    allow_for_slewing(true);
+  }
   if (reach_changed || declarations_.next_change() <= now_) declarations_.update(reach_, now_);
   TrueTime until = std::min({limit, reach_.next_change(), declarations_.next_change()});
   for (; !sayings_.empty() && sayings_.front().at < until; sayings_.pop_front()) {
@@ -84,11 +89,13 @@ void Moments::change_reach() {
     if (!reach_.has_power(node)) claims_[node] = {};
     if (!reach_.is_awake(node)) claims_[node].speaks = false;
   }
-  allow_for_slewing();
+  if (reach_.was_ordered()) review_at_ = now_ + 500ms;
+  allow_for_slewing(false);
+  hearing_.meetings.note(now_, reach_.sound(), hearing_.sample_clocks);
 }
 
 // The error is the widest between any two clocks of a part, since a device can lock no sooner than its source.
-void Moments::allow_for_slewing() {
+void Moments::allow_for_slewing(bool afresh) {
   std::vector<std::optional<std::pair<Duration, Duration>>> extremes(claims_.size());
   for (NodeId node = 0; node < claims_.size(); ++node) {
     const auto life = hearing_.history.node(node).life_at(now_);
@@ -102,6 +109,7 @@ void Moments::allow_for_slewing() {
   }
   for (NodeId node = 0; node < claims_.size(); ++node) {
     const auto& part = extremes[reach_.possible()[node]];
+    if (afresh) slewed_by_[node] = std::min(slewed_by_[node], now_);
     if (!part || part->second - part->first <= kMostSpread) continue;
     const double slewing = std::min(seconds(part->second - part->first) / kSlewRate, seconds(24h * 365));
     slewed_by_[node] = now_ + from_seconds(slewing);
@@ -112,6 +120,7 @@ Claim Moments::claim_after(const Saying& saying) const {
   if (!reach_.has_power(saying.node)) return {};
   Claim claim = claims_[saying.node];
   claim.speaks = reach_.is_awake(saying.node);
+  claim.renumbering = hearing_.sample_clocks[saying.node].renumbering_at(saying.at);
   if (saying.status) {
     claim.state = saying.status->state;
     claim.has_time =

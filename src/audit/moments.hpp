@@ -18,6 +18,7 @@ struct Claim {
   bool provisional = false;  ///< its time is, so its clock is not set
   timing::LockState state = timing::LockState::unlocked;
   timing::ClockIdentity grandmaster = 0;
+  Duration renumbering{};  ///< of its sample clock
 
   bool locked() const { return speaks && state == timing::LockState::locked; }
   bool operator==(const Claim&) const = default;
@@ -54,11 +55,11 @@ class Moments {
   struct Saying {
     TrueTime at;
     NodeId node = 0;
-    std::optional<timing::ClockStatus> status;  ///< else it is only the first sign of life after a thaw
+    std::optional<timing::ClockStatus> status;  ///< else it is a renumbering, or the first sign of life after a thaw
   };
 
   void change_reach();
-  void allow_for_slewing();
+  void allow_for_slewing(bool afresh);
   Claim claim_after(const Saying& saying) const;
   void compare_bound(const Saying& saying);
 
@@ -71,6 +72,7 @@ class Moments {
   std::deque<Saying> sayings_;
   bool sorted_ = true;
   TrueTime now_;
+  TrueTime review_at_ = TrueTime::never();  ///< an order may have set a clock again by then
   TrueTime calm_since_;
 };
 

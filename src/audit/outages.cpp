@@ -107,4 +107,14 @@ Spans outages_of(const Hearing& hearing, const std::vector<show::Hop>& path, wir
   return ordeal.outages(joins);
 }
 
+Spans faults_on(const Hearing& hearing, const std::vector<show::Hop>& path) {
+  Spans times;
+  for (const show::Hop& hop : path) {
+    const show::Link& link = hearing.show.links[hop.link];
+    times += outages_of(hearing, link.upper.node) + outages_of(hearing, link.lower.node);
+    for (const LinkEpisode& episode : hearing.history.link(hop.link)) times += episode.span;
+  }
+  return times;
+}
+
 }  // namespace corvane::audit

@@ -13,6 +13,9 @@ namespace corvane::audit {
 Spans outages_of(const Hearing& hearing, const std::vector<show::Hop>& path, wire::Traffic traffic,
                  const std::vector<Join>& joins = {});
 
+/// When any node of `path` was out, or any of its links had any fault at all.
+Spans faults_on(const Hearing& hearing, const std::vector<show::Hop>& path);
+
 /// When `node` was off or frozen, or working off the backlog of a freeze.
 Spans outages_of(const Hearing& hearing, NodeId node);
 

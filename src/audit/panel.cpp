@@ -39,6 +39,7 @@ void Panel::hear(NodeId node, const evidence::Record& record) {
   if (const auto* clock = testimony.as<evidence::ClockReading>()) {
     hearing_.clocks[node].add({record.at, Duration{clock->reading.ns - record.at.ns}, *life});
   }
+  hearing_.sample_clocks[node].hear(record.at, *life, record.fact);
   moments_.hear(testimony);
   slew_.hear(testimony);
   play_.hear(testimony);
@@ -59,6 +60,8 @@ void Panel::judge(TrueTime until) {
   play_.judge(last ? until : until - hearing_.show.latency - kLongestFrame, until + lead());
   const TrueTime stale = until - hearing_.show.latency - 3s;
   for (ClockTrack& clock : hearing_.clocks) clock.forget_before(stale);
+  for (SampleTrack& clock : hearing_.sample_clocks) clock.count.forget_before(stale - kMeeting);
+  hearing_.meetings.forget_before(stale - 2 * kMeeting);
   for (Spans& times : hearing_.without_time) forget_before(times, stale.ns);
   for (Spans& times : hearing_.may_mute) forget_before(times, stale.ns);
 }

@@ -84,7 +84,7 @@ void PatchJudge::judge(TrueTime until) {
     } else if (&stage != calm_) {
       calm_ = judge({time, stamps, stage}) ? &stage : nullptr;
     }
-    if (hearing_.clocks[rack_.node].offset_near(end, life_)) next_ = stamps.upper();
+    if (hearing_.sample_clocks[rack_.node].count.offset_near(end, life_)) next_ = stamps.upper();
     judged_until_ = end;
   }
   std::erase_if(spells_, [&](const Spell* spell) { return next_ && spell->until + fire_offset(spell->feed) < *next_; });
@@ -147,7 +147,8 @@ bool PatchJudge::judge_missing(const Piece& piece) {
 
 /// Without a route nothing counts an output's gaps. So even where faults excuse its silence, it must have one.
 void PatchJudge::judge_silence(const Piece& piece) {
-  const Spans starting = prolonged(without_table() + outages_of(hearing_, rack_.node) + stale(), kFirstPacket);
+  const Spans starting = prolonged(without_table() + outages_of(hearing_, rack_.node) + stale(), kFirstPacket) +
+                         hearing_.output_slewing[rack_.node];
   const Spans awaited = mapped(starting & between(start_of(piece.time) - 1s, end_of(piece.time) + 1s), [&](Span span) {
     return Span{stamp_at(start_of(span)), stamp_at(end_of(span))};
   });
@@ -186,7 +187,8 @@ Spans PatchJudge::unexcused(const Feed& feed, const Spans& stamps, const Piece& 
   const Span time = between(start_of(piece.time) - 1s, end_of(piece.time) + hearing_.show.latency + 2s);
   const Delivery delivery{rack_.node,    feed.stream, cadence,
                           hull(packets), time,        [&](TrueTime at) { return clock(at); }};
-  return packets - books_.excuses.excused(delivery) - delivery.stamped_in(without_table());
+  const Spans owed = packets - books_.excuses.excused(delivery) - delivery.stamped_in(without_table());
+  return owed.empty() ? owed : owed - books_.excuses.between_two_times(delivery);
 }
 
 /// When it had good reason to begin no route. It may wait for a controller only as long as none can answer.
@@ -233,7 +235,7 @@ void PatchJudge::blame(Promise promise, const Feed& feed, TrueTime at, std::stri
 /// Without a clock it can have played nothing, and any packets of the right number will do for those that it missed.
 ShowTime PatchJudge::clock(TrueTime at) const {
   return ShowTime{at.ns} +
-         hearing_.clocks[rack_.node].offset_near(at, life_).value_or(hearing_.show.start - ShowTime{});
+         hearing_.sample_clocks[rack_.node].count.offset_near(at, life_).value_or(hearing_.show.start - ShowTime{});
 }
 
 std::int64_t PatchJudge::stamp_at(TrueTime at) const { return media::sample_at(clock(at)).n / kGrid * kGrid; }

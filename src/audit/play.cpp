@@ -2,6 +2,7 @@
 
 #include "audit/ack.hpp"
 #include "audit/limits.hpp"
+#include "audit/outages.hpp"
 #include "base/overloaded.hpp"
 #include "routing/sense.hpp"
 
@@ -48,10 +49,18 @@ void PlayJudge::hear(const Testimony& testimony) {
           [&](const evidence::RouteStopped& stopped) { stop(testimony, stopped.output, stopped.from); },
           [&](const evidence::Played& played) {
             with_ledger(played, [&](Ledger& ledger) {
-              if (const auto slip = ledger.play(at, played)) align_.hear(testimony.node, played, *slip);
+              const std::optional<std::int64_t> slip = ledger.play(at, played);
+              if (slip) align_.hear(testimony.node, played, *slip);
+              if (slip) outputs_.hear(testimony, played, *slip);
             });
           },
-          [&](const evidence::Shown& shown) { with_ledger(shown, [&](Ledger& to) { to.show(at, shown); }); },
+          [&](const evidence::Shown& shown) {
+            with_ledger(shown, [&](Ledger& ledger) {
+              ledger.show(at, shown);
+              outputs_.hear(testimony, shown);
+            });
+          },
+          [&](const evidence::RouteRenumbered& route) { renumber(testimony, route); },
           [&](const media::Gap& gap) { with_ledger(gap, [&](Ledger& to) { to.report(at, gap); }); },
           [&](const media::RouteStats& stats) { with_ledger(stats, [&](Ledger& to) { to.count_deliveries(stats); }); },
           [&](const evidence::ReadyTally& tally) { books_.ready.add(tally.ready, tally.packets); },
@@ -83,6 +92,15 @@ void PlayJudge::stop(const Testimony& testimony, media::OutputId output, media::
   }
 }
 
+// Its stamps may go back, so what follows needs a ledger of its own.
+void PlayJudge::renumber(const Testimony& testimony, const evidence::RouteRenumbered& route) {
+  const Key key{testimony.node, testimony.life, route.output, route.stream};
+  auto former = ledgers_.extract(key);
+  if (!former) return;
+  ledger_of(testimony, route.output, route.stream)->continue_from(former.mapped(), route);
+  superseded_.emplace_back(key, std::move(former.mapped()));
+}
+
 void PlayJudge::note_remnant(const Testimony& testimony, const evidence::RouteStarted& started) {
   const Key key{testimony.node, testimony.life, started.output, started.stream};
   if (ledgers_.contains(key)) return;
@@ -103,6 +121,14 @@ void PlayJudge::judge(TrueTime until, TrueTime heard) {
     if (done) close(key, ledger);
     entry = done ? ledgers_.erase(entry) : std::next(entry);
   }
+  superseded_.remove_if([&](auto& entry) {
+    entry.second.judge(until, heard);
+    if (entry.second.is_done()) close(entry.first, entry.second);
+    return entry.second.is_done();
+  });
+  outputs_.judge(until);
+  echo_.judge(outputs_.log(), until);
+  outputs_.forget_before(until);
   for (auto entry = patches_.begin(); entry != patches_.end();) {
     PatchJudge& patch = entry->second;
     patch.judge(until);
@@ -121,6 +147,7 @@ void PlayJudge::close(const Key& key, Ledger& ledger) {
   ledger.close();
   const auto [node, life, output, stream] = key;
   const bool is_remnant = remnants_.erase(key) > 0;
+  if (ledger.is_sequel()) return;
   if (!ledger.first_played() || media::is_foreign(stream)) return;
   TrueTime& first = first_played_.try_emplace({node, output}, TrueTime::never()).first->second;
   first = std::min(first, *ledger.first_played());
@@ -146,12 +173,37 @@ void PlayJudge::close(const Key& key, Ledger& ledger) {
 
 void PlayJudge::finish() {
   for (auto& [key, ledger] : ledgers_) close(key, ledger);
+  for (auto& [key, ledger] : superseded_) close(key, ledger);
   for (auto& [key, patch] : patches_) patch.close();
+  judge_silent_routes();
   for (const auto& [node, rack] : racks_) judge_acknowledgements(hearing_, rack);
   judge_answers(hearing_);
   const evidence::Histogram& ready = books_.ready;
   if (ready.total() == 0) return;
   hearing_.report.media.latency_needed = {ready.at(0.5), ready.at(0.99), ready.at(0.9999), ready.at(1)};
+}
+
+/// However its silence is excused, a route that could have played and never did is no pass.
+void PlayJudge::judge_silent_routes() {
+  for (const show::Route& route : hearing_.show.routes) {
+    const StreamId stream = route.media.stream.id;
+    if (first_played_.contains({route.receiver, route.media.output})) continue;
+    if (hearing_.show.nodes[route.receiver].mute_when_unlocked) continue;
+    const Feed feed = Feed::of(route.media, stream);
+    TrueTime until = hearing_.history.end();
+    for (const auto& [from, stage] : racks_.at(route.receiver).intent.stages()) {
+      if (!stage.feeds.contains(feed) || !stage.is_certain(feed)) until = std::min(until, from);
+    }
+    for (const Leg leg : kLegs) {
+      const auto path = show::path_between(hearing_.show, hearing_.show.streams[stream].sender, route.receiver, leg);
+      const TrueTime due = first_clear(faults_on(hearing_, path), {}, kNeverPlayed);
+      if (due > until) continue;
+      const std::string who = fmt::format("{} output {} ({})", hearing_.name(route.receiver), route.media.output + 1,
+                                          hearing_.show.name_of(stream));
+      hearing_.report[Promise::play].add({due, who, "never played, though it had power at both ends and a whole path"});
+      break;
+    }
+  }
 }
 
 std::optional<TrueTime> PlayJudge::all_playing() const {

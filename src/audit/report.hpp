@@ -70,6 +70,7 @@ struct ClockFigures {
   std::optional<Duration> alignment;
   std::optional<Duration> largest_step;
   std::optional<Duration> election;
+  Duration echo{};                ///< for which any two outputs sounded one sample out of line
   Duration unexcused_unlocked{};  ///< summed over devices, as are the next two
   Duration locked{};
   Duration awake{};

@@ -38,32 +38,53 @@ bool puts_in_service(const Testimony& testimony) {
 }  // namespace
 
 void SlewJudge::hear(const Testimony& testimony) {
-  Clock& clock = clocks_[testimony.node];
-  if (const auto* reading = testimony.as<evidence::ClockReading>()) {
-    read(testimony.node, {testimony.at, Duration{reading->reading.ns - testimony.at.ns}});
-  } else if (testimony.as<evidence::Boot>()) {
-    clock = {};
-  } else if (puts_in_service(testimony)) {
-    clock.in_service = true;
+  Node& node = nodes_[testimony.node];
+  if (testimony.as<evidence::Boot>()) node = {.last_set = testimony.at};
+  node.in_service |= puts_in_service(testimony);
+
+  const std::optional<ShowTime> count = node.readings.take(testimony.fact);
+  const Duration sample_step = count ? read(testimony, node.sample_clock, *count) : 0ns;
+  const auto* clock = testimony.as<evidence::ClockReading>();
+  if (count && !clock) judge(testimony, node.sample_clock, sample_step, "sample clock");
+  if (!clock) return;
+
+  Duration step = read(testimony, node.clock, clock->reading);
+  if (step > kMostStep && may_be_set(testimony.node, testimony.at)) {
+    node.last_set = testimony.at;
+    node.clock.recent = {node.clock.recent.back()};
+    step = {};
   }
+  // While the clock drives the converters, no order lets it step.
+  judge(testimony, node.clock, std::max(step, sample_step), "clock");
 }
 
-void SlewJudge::read(NodeId node, const ClockPoint& point) {
-  Clock& clock = clocks_[node];
-  if (!clock.in_service) clock.recent.clear();
-  clock.recent.push_back(point);
-  if (clock.recent.size() < 2) return;
-
+/// Returns the largest step that the reading ends.
+Duration SlewJudge::read(const Testimony& testimony, Clock& clock, ShowTime reading) const {
+  if (!nodes_[testimony.node].in_service) clock.recent.clear();
+  clock.recent.push_back({testimony.at, Duration{reading.ns - testimony.at.ns}});
+  if (clock.recent.size() < 2) return {};
   const Duration step = largest_step(clock.recent);
-  while (clock.recent[1].at < point.at - kStepWindow) clock.recent.erase(clock.recent.begin());
+  while (clock.recent[1].at < testimony.at - kStepWindow) clock.recent.erase(clock.recent.begin());
+  return step;
+}
 
+void SlewJudge::judge(const Testimony& testimony, Clock& clock, Duration step, std::string_view name) {
+  if (clock.recent.size() < 2 && step == 0ns) return;
   Finding& finding = hearing_.report[Promise::slew];
   finding.exercised = true;
   note_worst(hearing_.report.clocks.largest_step, step);
   if (clock.stepping(step > kMostStep)) {
-    finding.add(
-        {point.at, hearing_.name(node), fmt::format("its clock moved {} within a millisecond", in_words(step))});
+    finding.add({testimony.at, hearing_.name(testimony.node),
+                 fmt::format("its {} moved {} within a millisecond", name, in_words(step))});
   }
+}
+
+/// Each order allows one step, soon after it.
+bool SlewJudge::may_be_set(NodeId node, TrueTime at) const {
+  const NodeHistory& history = hearing_.history.node(node);
+  return std::ranges::any_of(history.clock_orders, [&](TrueTime order) {
+    return order > nodes_[node].last_set && order <= at && at <= first_clear(history.frozen, order, kAdmissionLimit);
+  });
 }
 
 }  // namespace corvane::audit

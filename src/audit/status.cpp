@@ -121,15 +121,14 @@ TrueTime StatusJudge::judge_start(const Moment& moment, NodeId node, bool served
     hearing_.report[Promise::status].add({std::max(due, moment.from), hearing_.name(node),
                                           "had no time to play by, after 10 s with a sound path to a grandmaster"});
   }
-  return moment.claims[node].provisional ? TrueTime::never() : due;
+  return due;
 }
 
 void StatusJudge::excuse_start(const Moment& moment, NodeId node, TrueTime due) {
   Device& device = devices_[node];
   // A freeze stops the start-up's clock, as it stops the device.
   const bool starting = moment.from < device.had_no_time + kStartUp;
-  const bool waiting =
-      !moment.claims[node].has_time || moment.claims[node].provisional || (starting && !moment.reach.is_awake(node));
+  const bool waiting = !moment.claims[node].has_time || (starting && !moment.reach.is_awake(node));
   if (waiting && moment.from < due) device.had_no_time = std::min(moment.until, due);
   hearing_.without_time[node] += between(moment.from, std::min(moment.until, device.had_no_time + kStartUp));
 }

@@ -68,7 +68,7 @@ std::string measure(const Report& report, Promise promise) {
     case Promise::time:
       return worst("at worst", clocks.spread) + worst(", and when settled", clocks.spread_settled);
     case Promise::align:
-      return worst("at worst", clocks.alignment);
+      return worst("at worst", clocks.alignment) + (clocks.echo > 0ns ? "; echo for " + in_words(clocks.echo) : "");
     case Promise::election:
       return worst("at worst", clocks.election);
     case Promise::slew:

@@ -16,6 +16,8 @@ struct Timeline {
   ShowTime reading;  ///< at the anchor
   double rate = 0;   ///< show time gained for each unit of local time, less one: +1e-6 runs 1 ppm faster
 
+  bool operator==(const Timeline&) const = default;
+
   constexpr ShowTime show_time(LocalTime local) const {
     const Duration elapsed = local - anchor;
     return reading + elapsed + share_of(elapsed, rate);

@@ -29,7 +29,7 @@ bool extend(Played& run, const Played& next) {
   const bool alike = next.stream == run.stream && next.channels == run.channels &&
                      next.first_channel == run.first_channel && next.outcome == run.outcome &&
                      next.unlocked == run.unlocked && next.singled_out == run.singled_out &&
-                     (!run.singled_out || same_band(run.ready, next.ready));
+                     next.displacement == run.displacement && (!run.singled_out || same_band(run.ready, next.ready));
   if (!alike || next.stamp != run.stamp + run.samples || next.fire != run.fire + run.samples) return false;
   run.samples += next.samples;
   run.ready = std::max(run.ready, next.ready);
@@ -37,7 +37,8 @@ bool extend(Played& run, const Played& next) {
 }
 
 bool extend(Shown& run, const Shown& next) {
-  const bool alike = next.stream == run.stream && next.outcome == run.outcome && next.unlocked == run.unlocked;
+  const bool alike = next.stream == run.stream && next.outcome == run.outcome && next.unlocked == run.unlocked &&
+                     next.displacement == run.displacement;
   if (!alike || next.first != run.first + run.packets || next.fire - next.stamp != run.fire - run.stamp) return false;
   run.packets += next.packets;
   return true;
@@ -81,6 +82,17 @@ void Condenser::pass(const Fact& fact) {
 }
 
 void Condenser::take(const ClockReading& clock) { pass(ClockReading{clock.reading + std::max(passed_ - now_, 0ns)}); }
+
+void Condenser::take(const SampleClockReading& clock) {
+  pass(SampleClockReading{clock.count + std::max(passed_ - now_, 0ns)});
+}
+
+// The route's stamps may now go back, so what it did under the old ones must come first.
+void Condenser::take(const RouteRenumbered& route) {
+  close(grown_to(played_, route.output));
+  close(grown_to(gaps_, route.output));
+  pass(route);
+}
 
 template <class Kind>
 void Condenser::add(Run<Kind>& run, const Kind& next) {

@@ -40,6 +40,8 @@ class Condenser final : public Sink {
   };
 
   void take(const ClockReading& clock);
+  void take(const SampleClockReading& clock);
+  void take(const RouteRenumbered& route);
   void take(const Captured& captured);
   void take(const Played& played);
   void take(const Shown& shown);

@@ -22,11 +22,14 @@ struct Form {
 inline auto form(Boot&)                  { return Form("boot"); }
 inline auto form(End&)                   { return Form("end"); }
 inline auto form(ClockReading& r)        { return Form("clock", r.reading.ns); }
+inline auto form(SampleClockReading& r)  { return Form("sample-clock", r.count.ns); }
+inline auto form(Renumbered& r)          { return Form("renumbered", r.from.n, r.to.n); }
 inline auto form(Captured& r)            { return Form("captured", r.stream, r.first, r.packets); }
 inline auto form(Played& r)              { return Form("played", r.output, r.channels, r.stream, r.first_channel, r.outcome,
-                                                       r.unlocked, r.samples, r.stamp.n, r.fire.n, r.ready, r.singled_out); }
+                                                       r.unlocked, r.samples, r.stamp.n, r.fire.n, r.ready, r.singled_out,
+                                                       r.displacement); }
 inline auto form(Shown& r)               { return Form("shown", r.output, r.stream, r.outcome, r.unlocked, r.first,
-                                                       r.packets, r.stamp.n, r.fire.n); }
+                                                       r.packets, r.stamp.n, r.fire.n, r.displacement); }
 inline auto form(Tapped&)                { return Form("tapped"); }  // never written: it goes to listen/
 inline auto form(Harmed& r)              { return Form("harmed", r.port, r.harm, r.stream, r.rtp_timestamp, r.position,
                                                        r.packets, r.delay); }
@@ -44,6 +47,7 @@ inline auto form(Described& r)           { return Form("described", r.stream, r.
 inline auto form(RouteStarted& r)        { return Form("started", r.output, r.channels, r.stream, r.first_channel,
                                                        r.delay_samples, r.from.n); }
 inline auto form(RouteStopped& r)        { return Form("stopped", r.output, r.from.n); }
+inline auto form(RouteRenumbered& r)     { return Form("restamped", r.output, r.stream, r.from.n, r.to.n); }
 inline auto form(routing::TableStatus& r){ return Form("table", r.version, r.confirmed); }
 inline auto form(Requested& r)           { return Form("request", r.request, r.deed, r.scene, r.emergency, r.ahead); }
 inline auto form(Edited& r)              { return Form("edit", r.verb, r.receiver, r.output, r.channels, r.stream,

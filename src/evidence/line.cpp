@@ -58,6 +58,13 @@ class Printer {
     std::apply([&](auto&... fields) { (put(fields), ...); }, shape.fields);
   }
 
+  /// These two fields end a line, and are left out when both are zero.
+  void put(const media::Displacement& value) {
+    if (value == media::Displacement{}) return;
+    put(value.packets);
+    put(value.lag);
+  }
+
  private:
   void word(std::string_view text) {
     text_ += text;
@@ -80,6 +87,7 @@ class Parser {
   }
   bool get(bool& value) { return (value = take("1")) || take("0"); }
   bool get(Duration& value) { return get_as<Duration::rep>(value) && routing::makes_sense(value); }
+  bool get(media::Displacement& value) { return done() || (get(value.packets) && get(value.lag)); }
 
   template <Enumeration T>
   bool get(T& value) {
@@ -138,13 +146,21 @@ class Parser {
   std::string_view rest_;
 };
 
+bool is_possible(const media::Displacement& displacement) {
+  constexpr std::int64_t kMostPackets = std::int64_t{1} << 52;
+  return displacement.packets > -kMostPackets && displacement.packets < kMostPackets && abs(displacement.lag) < 1h;
+}
+
 /// Whether its times are small enough for the checker to reckon with.
 bool is_possible(const Record& record) {
   using routing::makes_sense;
   const auto possible = Overloaded{
       [](const ClockReading& it) { return makes_sense(it.reading); },
-      [](const Played& it) { return makes_sense(it.stamp) && makes_sense(it.fire); },
-      [](const Shown& it) { return makes_sense(it.stamp) && makes_sense(it.fire); },
+      [](const SampleClockReading& it) { return makes_sense(it.count); },
+      [](const Renumbered& it) { return makes_sense(it.from) && makes_sense(it.to); },
+      [](const RouteRenumbered& it) { return makes_sense(it.from) && makes_sense(it.to); },
+      [](const Played& it) { return makes_sense(it.stamp) && makes_sense(it.fire) && is_possible(it.displacement); },
+      [](const Shown& it) { return makes_sense(it.stamp) && makes_sense(it.fire) && is_possible(it.displacement); },
       [](const RouteStarted& it) { return makes_sense(it.from); },
       [](const RouteStopped& it) { return makes_sense(it.from); },
       [](const media::Gap& it) { return makes_sense(it); },

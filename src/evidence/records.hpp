@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "evidence/true_time.hpp"
+#include "media/block.hpp"
 #include "media/route.hpp"
 #include "routing/request.hpp"
 #include "routing/telemetry.hpp"
@@ -27,6 +28,18 @@ struct End {};
 /// A step is two readings at one instant.
 struct ClockReading {
   ShowTime reading;
+};
+
+/// The same for the sample clock, while it is steered by itself: one comes just before each ClockReading. Otherwise the
+/// converters run on the clock. Every stamp and packet in the node's records is in this count, which never jumps.
+struct SampleClockReading {
+  ShowTime count;
+};
+
+/// The sample that show time would have called `from` is now called `to`. No sample moves.
+struct Renumbered {
+  media::SampleTime from;
+  media::SampleTime to;
 };
 
 /// Packets whose content the sender took from its converter.
@@ -56,6 +69,7 @@ struct Played {
   media::SampleTime fire;
   Duration ready{};          ///< from the first sample's capture to the hand-over; of a run, the longest
   bool singled_out = false;  ///< set by the writer: `ready` is in no ReadyTally, as these packets may not be owed
+  media::Displacement displacement{};
 };
 
 /// Packets of pictures handed to a display. Each picture is shown `fire - stamp` after its own stamp.
@@ -68,6 +82,7 @@ struct Shown {
   std::uint32_t packets = 1;
   media::SampleTime stamp;  ///< of the first
   media::SampleTime fire;
+  media::Displacement displacement{};
 };
 
 /// A piece of what one output was given, from a device that is being listened to. It goes to listen/, not to evidence/.
@@ -78,6 +93,7 @@ struct Tapped {
   std::uint16_t height = 0;
   std::uint16_t size = 0;
   std::uint32_t offset = 0;  ///< of these bytes within the picture
+  std::int32_t lag_ns = 0;   ///< of audio's first sample, after `fire`
   std::array<std::uint8_t, 75> bytes{};
 };
 
@@ -129,6 +145,15 @@ struct RouteStarted {
 struct RouteStopped {
   media::OutputId output = 0;
   media::SampleTime from;
+};
+
+/// A route that sounded across two times goes on unbroken, and its sample that would have been stamped `from` is
+/// stamped `to`.
+struct RouteRenumbered {
+  media::OutputId output = 0;
+  StreamId stream = 0;
+  media::SampleTime from;
+  media::SampleTime to;
 };
 
 // ---- Seen at a controller's door
@@ -266,7 +291,7 @@ using Fact =
     std::variant<Boot, End, ClockReading, Captured, Played, Shown, Tapped, Harmed, PortCounters, timing::ClockStatus,
                  media::Gap, media::RouteStats, RouteStarted, RouteStopped, routing::TableStatus, LinkFaultBegan,
                  NodeFaultBegan, FaultEnded, Requested, Edited, Included, Replied, Settled, Told, ReadyTally, Described,
-                 ShowNode, ShowStream, ShowRoute, BootsWith, Sealed>;
+                 ShowNode, ShowStream, ShowRoute, BootsWith, SampleClockReading, Renumbered, RouteRenumbered, Sealed>;
 
 struct Record {
   TrueTime at;

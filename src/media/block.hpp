@@ -7,6 +7,15 @@
 
 namespace corvane::media {
 
+/// How a block lies apart from its stamp. All zero, unless its sender or its receiver has been renumbered.
+struct Displacement {
+  std::int64_t packets = 0;  ///< its packet's number in the receiver's count, less that in the sender's
+  Duration lag{};  ///< it fires this much later than its sample, which for sound then shrinks: see lag_after()
+
+  bool operator==(const Displacement&) const = default;
+};
+
+/// Packets and samples are in the count of the receiver's sample clock.
 struct Block {
   const Route& route;
   PacketNumber packet = 0;
@@ -14,6 +23,9 @@ struct Block {
   SampleTime fire;        ///< when it is to be heard or seen
   Bytes content;          ///< L24 with all the stream's channels, or pixel groups. Audio is cut at a route's ends
   bool unlocked = false;  ///< the output's mark
+  Displacement displacement{};
+
+  ShowTime fire_time() const { return time_of(fire) + displacement.lag; }
 };
 
 }  // namespace corvane::media

@@ -51,6 +51,17 @@ Place Cadence::place_of(PacketNumber packet) const {
           static_cast<std::uint16_t>(packet % packets_per_frame_)};
 }
 
+std::int64_t Cadence::packets_in(Duration span) const {
+  const __int128_t scaled = __int128_t{span / 1ms} * rate_numerator_;
+  const std::int64_t divisor = rate_denominator_ * 1000;
+  return static_cast<std::int64_t>(scaled / divisor + (scaled % divisor > 0)) * packets_per_frame_;
+}
+
+Duration Cadence::excess_over(Duration span) const {
+  const __int128_t frames = packets_in(span) / packets_per_frame_;
+  return Duration{static_cast<std::int64_t>(frames * rate_denominator_ * kNanosecondRate / rate_numerator_)} - span;
+}
+
 std::optional<PacketNumber> Cadence::picture_packet_at(Place place, ShowTime near) const {
   const std::int64_t tick = extend(place.timestamp, near.ns / kNanosecondRate * kVideoClockRate);
   if (tick < 0 || place.position >= packets_per_frame_) return std::nullopt;

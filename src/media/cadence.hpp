@@ -55,6 +55,17 @@ class Cadence {
 
   Place place_of(PacketNumber packet) const;
 
+  /// The same place with a timestamp that is later by `span`, a whole number of milliseconds.
+  Place moved(Place place, Duration span) const {
+    return {static_cast<std::uint32_t>(place.timestamp + span / 1ms * (is_video() ? 90 : 48)), place.position};
+  }
+
+  /// The packets of the fewest frames that last for `span`, a whole number of milliseconds. Audio fits exactly.
+  std::int64_t packets_in(Duration span) const;
+
+  /// By how much those frames last longer than `span`.
+  Duration excess_over(Duration span) const;
+
   /// The packet at `place` that lies nearest to `near`. Nothing if no packet of this stream has that place.
   std::optional<PacketNumber> packet_at(Place place, ShowTime near) const {
     if (is_video()) return picture_packet_at(place, near);

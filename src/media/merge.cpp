@@ -8,8 +8,18 @@ namespace corvane::media {
 Merge::Merge(std::size_t packets)
     : slots_(std::bit_ceil(packets)), mask_(static_cast<PacketNumber>(slots_.size()) - 1) {}
 
+void Merge::start_again(PacketNumber first) {
+  std::ranges::fill(slots_, Slot{});
+  newest_ = -1;
+  start(first);
+}
+
 bool Merge::has_all_before(PacketNumber end) const {
   if (unsettled_ < end && history_of(end - 1).in_time != (bit(Leg::red) | bit(Leg::blue))) return false;
+  return has_all_in_time_before(end);
+}
+
+bool Merge::has_all_in_time_before(PacketNumber end) const {
   for (PacketNumber packet = unsettled_; packet < end; ++packet) {
     if (!history_of(packet).in_time) return false;
   }

@@ -26,6 +26,9 @@ class Merge {
   /// Counts from `first` on.
   void start(PacketNumber first) { unsettled_ = first; }
 
+  /// The same, when the packets that it remembers have been renumbered. Settle those first.
+  void start_again(PacketNumber first);
+
   /// The first packet whose fate is still open.
   PacketNumber unsettled() const { return unsettled_; }
 
@@ -45,7 +48,10 @@ class Merge {
   /// A copy that is too far ahead to place.
   void stray(Leg leg) { ++stats_.legs[leg].strays; }
 
-  /// Whether every open packet before `end` has come in time, and the last on both legs, so that neither is behind.
+  /// Whether every open packet before `end` has come in time.
+  bool has_all_in_time_before(PacketNumber end) const;
+
+  /// The same, and the last on both legs, so that neither is behind.
   bool has_all_before(PacketNumber end) const;
 
   /// Settles packets before `end` until it has a whole gap to return. Its work is bounded by the ring, however long

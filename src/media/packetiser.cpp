@@ -7,6 +7,12 @@
 
 namespace corvane::media {
 
+namespace {
+
+constexpr std::chrono::milliseconds kLongestRenumbering = 24h * 365 * 97;
+
+}  // namespace
+
 std::uint32_t ssrc_of(const Stream& stream) {
   using Numbers = std::array<std::uint32_t, 4>;
   const Numbers numbers =
@@ -45,15 +51,16 @@ std::size_t Packetiser::largest_packet() const {
   return wire::kRtpHeaderSize + first.header_bytes() + first.pixel_bytes();
 }
 
-Packetiser::Blank Packetiser::begin(PacketNumber packet, MutableBytes buffer) const {
+Packetiser::Blank Packetiser::begin(PacketNumber packet, MutableBytes buffer, Duration renumbering) const {
   CORVANE_ASSERT(buffer.size() >= wire::kRtpHeaderSize + audio_bytes_);
-  const Place place = cadence_.place_of(packet);
-  const MutableBytes payload = wire::write_rtp({.marker = raster_ && place.position == raster_->packets() - 1,
-                                                .payload_type = raster_ ? kVideoPayloadType : kAudioPayloadType,
-                                                .sequence = static_cast<std::uint16_t>(packet),
-                                                .timestamp = place.timestamp,
-                                                .ssrc = ssrc_},
-                                               buffer);
+  const Place place = cadence_.moved(cadence_.place_of(packet), renumbering);
+  MutableBytes payload = wire::write_rtp({.marker = raster_ && place.position == raster_->packets() - 1,
+                                          .payload_type = raster_ ? kVideoPayloadType : kAudioPayloadType,
+                                          .sequence = static_cast<std::uint16_t>(packet),
+                                          .timestamp = place.timestamp,
+                                          .ssrc = ssrc_},
+                                         buffer);
+  if (renumbering != 0ns) payload = wire::write_renumbering(floor<std::chrono::milliseconds>(renumbering), buffer);
   const MutableBytes content = raster_ ? wire::write_raw_video(static_cast<std::uint16_t>(packet >> 16),
                                                                raster_->segments(place.position), payload)
                                        : payload.first(audio_bytes_);
@@ -63,14 +70,17 @@ Packetiser::Blank Packetiser::begin(PacketNumber packet, MutableBytes buffer) co
 std::optional<Packetiser::Opened> Packetiser::open(Bytes packet) const {
   const auto rtp = wire::parse_rtp(packet);
   if (!rtp) return std::nullopt;
+  const std::chrono::milliseconds renumbering = wire::renumbering_of(*rtp);
+  if (abs(renumbering) > kLongestRenumbering) return std::nullopt;
   if (!raster_) {
     if (rtp->payload.size() != audio_bytes_) return std::nullopt;
-    return Opened{{rtp->header.timestamp}, rtp->payload, rtp->header.ssrc};
+    return Opened{{rtp->header.timestamp}, rtp->payload, rtp->header.ssrc, renumbering};
   }
   const auto video = wire::parse_raw_video(rtp->payload);
   const auto position = video ? raster_->position_of(video->segments) : std::nullopt;
   if (!position) return std::nullopt;
-  return Opened{{rtp->header.timestamp, static_cast<std::uint16_t>(*position)}, video->pixels, rtp->header.ssrc};
+  return Opened{
+      {rtp->header.timestamp, static_cast<std::uint16_t>(*position)}, video->pixels, rtp->header.ssrc, renumbering};
 }
 
 }  // namespace corvane::media

@@ -39,13 +39,14 @@ class Packetiser {
     MutableBytes content;  ///< the end of `packet`, still to be filled with samples or pixels
   };
 
-  /// Writes the headers of `packet` into `buffer`.
-  Blank begin(PacketNumber packet, MutableBytes buffer) const;
+  /// Writes the headers of `packet` into `buffer`. Its timestamp is later by the sender's `renumbering`.
+  Blank begin(PacketNumber packet, MutableBytes buffer, Duration renumbering = {}) const;
 
   struct Opened {
     Place place;
     Bytes content;
     std::uint32_t ssrc = 0;
+    Duration renumbering{};  ///< of the sender, which the timestamp includes
   };
 
   /// Nothing unless `packet` is RTP of this stream's shape. Sequence numbers and the SSRC play no part.

@@ -10,6 +10,21 @@ namespace {
 /// A copy at least this long after its deadline is still counted as late on its leg; a later one may be a stray.
 constexpr Duration kLateMemory = 500ms;
 
+/// Two clocks that are further apart than this will be renumbered. What is less, the sample clock slews within 2 s.
+constexpr Duration kPlainlyEarly = 750us;
+
+/// The least silence between two positions of an output.
+constexpr Duration kRestartPause = 2ms;
+
+/// A route keeps its place for this long after it has begun, by when any that it replaced has ended.
+constexpr Duration kHandOver = 100ms;
+
+Duration longest_margin(const Stream& stream, Duration latency) {
+  const Cadence cadence(stream.format);
+  return cadence.is_video() || stream.dialect ? Duration::max()
+                                              : cadence.deadline(0, latency) - cadence.send_time(0) + kPlainlyEarly;
+}
+
 std::size_t ring_packets(const Cadence& cadence, Duration latency) {
   const double remembered = seconds(kMostEarly + latency + kLateMemory) * cadence.packets_per_second();
   // The newest frame's packets all bear its stamp, and a picture's deadline is one frame later.
@@ -20,7 +35,8 @@ std::size_t ring_packets(const Cadence& cadence, Duration latency) {
 
 Playout::Playout(const Route& asked, const Route& route, Duration latency, SampleTime not_before,
                  ReceiverActions& actions)
-    : earliest_(not_before),
+    : longest_margin_(longest_margin(route.stream, latency)),
+      earliest_(not_before),
       asked_(asked),
       route_(route),
       cadence_(route.stream.format),
@@ -40,7 +56,7 @@ SampleTime Playout::stop(SampleTime from) {
   until_ = std::max(from, from_);
   end_ = *until_ == from_ ? first_ : cadence_.first_from(*until_);
   actions_->route_stopped(route_.output, *until_);
-  return *until_ + fire_offset();
+  return *until_ + fire_offset() + alignment_.samples_behind(*until_);
 }
 
 ShowTime Playout::try_to_retire(ShowTime now) {
@@ -52,13 +68,61 @@ ShowTime Playout::try_to_retire(ShowTime now) {
   return ShowTime::never();
 }
 
-void Playout::offer(const Copy& copy) {
-  if (copy.packet < first_ && copy.margin > 0ns && may_begin_sooner()) begin(copy.stamp);
-  if (copy.packet < first_ || copy.packet >= end_) return;
+bool Playout::offer(const Copy& copy, ShowTime now) {
+  if (!alignment_.is_steady(copy.shift)) [[unlikely]]
+    return offer_while_astray(copy, now);
+  return merge(copy, now);
+}
+
+bool Playout::offer_while_astray(const Copy& copy, ShowTime now) {
+  const PacketNumber sent = copy.packet - cadence_.packets_in(copy.shift);
+  const Copy kept = Copy::place(cadence_, latency_, copy.leg, sent, alignment_.shift(), copy.arrived, copy.content);
+  const bool sounding = alignment_.is_sounding(now);
+  const bool changing = stopped() || kept.stamp < from_ + samples_in(kHandOver);
+  if (sounding && (kept.packet <= newest_ || kept.is_stray(now) || changing)) return merge(kept, now);
+
+  const bool playable = copy.margin > 0ns && !copy.is_stray(now);
+  const Alignment::Move move = alignment_.decide(copy.shift, playable, !cadence_.is_video(), now);
+  if (move == Alignment::Move::restart) restart(copy, kept, now);
+  if (move == Alignment::Move::slew && (merge_.has_all_in_time_before(kept.packet) || alignment_.is_overdue(now)))
+    slew(copy, kept);
+  return merge(sounding && alignment_.shift() != copy.shift ? kept : copy, now);
+}
+
+// Nothing may be played twice, nor land on what has yet to fire.
+void Playout::restart(const Copy& copy, const Copy& kept, ShowTime now) {
+  if (newest_ >= 0) {
+    const Duration lag = time_of({alignment_.samples_behind(cadence_.stamp(newest_))}) - ShowTime{};
+    resume_from_ = newest_ + 1 + cadence_.packets_in(lag + kRestartPause);
+  }
+  if (alignment_.is_sounding(now)) resume_from_ = std::max(resume_from_, newest_ + 1 + copy.packet - kept.packet);
+  alignment_.restart(copy.shift);
+}
+
+void Playout::slew(const Copy& copy, const Copy& kept) {
+  settle_before(kept.packet);
+  actions_->route_renumbered(route_, kept.stamp, copy.stamp);
+  alignment_.slew(copy.shift, copy.stamp);
+  earliest_ = from_ = copy.stamp;
+  resume_from_ = first_ = copy.packet;
+  newest_ = first_ - 1;
+  merge_.start_again(first_);
+}
+
+inline bool Playout::merge(const Copy& copy, ShowTime now) {
+  if (copy.is_stray(now) || (copy.margin > longest_margin_ && alignment_.holds_back_early_packet(now))) {
+    merge_.stray(copy.leg);
+    return false;
+  }
+  const bool in_time = copy.margin > 0ns;
+  if (copy.packet < resume_from_) return in_time;
+  if (copy.packet < first_ && in_time && may_begin_sooner()) begin(copy.stamp);
+  if (copy.packet < first_ || copy.packet >= end_) return in_time;
   if (merge_.room_for(copy.packet) > merge_.unsettled()) [[unlikely]] {
     settle_before(merge_.room_for(copy.packet));
   }
-  merge_.offer(copy.packet, copy.leg, copy.margin, [&] { return hand_over(copy); });
+  merge_.offer(copy.packet, copy.leg, copy.margin, [&] { return hand_over(copy, now); });
+  return in_time;
 }
 
 // The first packet to arrive need not be the first that was sent: the other leg may be bringing older ones.
@@ -66,7 +130,7 @@ bool Playout::may_begin_sooner() const {
   return !begun_ || (from_ > earliest_ && !stopped() && merge_.unsettled() == first_);
 }
 
-HandOver Playout::hand_over(const Copy& copy) {
+HandOver Playout::hand_over(const Copy& copy, ShowTime now) {
   SampleTime stamp = copy.stamp;
   Bytes content = copy.content;
   if (const auto* audio = std::get_if<AudioFormat>(&route_.stream.format)) {
@@ -77,7 +141,14 @@ HandOver Playout::hand_over(const Copy& copy) {
       stamp = from_;
     }
   }
-  return actions_->play({route_, copy.packet, stamp, stamp + fire_offset(), content});
+  Block block{route_, copy.packet, stamp, stamp + fire_offset(), content, alignment_.is_astray()};
+  if (copy.shift != 0ns || block.unlocked) [[unlikely]] {
+    block.displacement = {cadence_.packets_in(copy.shift),
+                          alignment_.lag(copy.stamp) - cadence_.excess_over(copy.shift)};
+  }
+  newest_ = std::max(newest_, copy.packet);
+  alignment_.note_sound(copy.stamp, now);
+  return actions_->play(block);
 }
 
 void Playout::settle(ShowTime time) {

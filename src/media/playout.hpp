@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "media/alignment.hpp"
 #include "media/cadence.hpp"
 #include "media/merge.hpp"
 #include "media/receiver_actions.hpp"
@@ -16,13 +17,27 @@ inline constexpr Duration kMostEarly = 250ms;
 /// How long after its deadline a packet is settled. A copy that comes within this makes its gap late and not lost.
 inline constexpr Duration kSettleAfter = 50ms;
 
-/// A sound packet that has been placed in its stream.
+/// A sound packet that has been placed in the receiver's count.
 struct Copy {
   Leg leg = Leg::red;
   PacketNumber packet = 0;
   SampleTime stamp;
   Duration margin{};  ///< from its arrival to its deadline
   Bytes content;
+  ShowTime arrived;
+  Duration shift{};  ///< that placed it: see Alignment
+
+  /// `packet` is in the sender's count.
+  static Copy place(const Cadence& cadence, Duration latency, Leg leg, PacketNumber packet, Duration shift,
+                    ShowTime arrived, Bytes content) {
+    if (shift != 0ns) [[unlikely]]
+      packet += cadence.packets_in(shift);
+    const SampleTime stamp = cadence.stamp(packet);
+    const Duration margin = time_of(stamp + cadence.playout_offset(latency)) - arrived;
+    return {leg, packet, stamp, shift == 0ns ? margin : margin - cadence.excess_over(shift), content, arrived, shift};
+  }
+
+  bool is_stray(ShowTime now) const { return time_of(stamp) > now + kMostEarly || content.empty(); }
 };
 
 class Playout {
@@ -54,23 +69,38 @@ class Playout {
   ShowTime try_to_retire(ShowTime now);
   bool retired() const { return retired_; }
 
-  void offer(const Copy& copy);
+  /// True if the copy came in time for this route.
+  bool offer(const Copy& copy, ShowTime now);
   void prefetch_slots() const { merge_.prefetch(); }
-  void stray(Leg leg) { merge_.stray(leg); }
+
   /// A packet of another stream has just come in place of this one's, which is the cause of any gap at that time.
   void note_wrong_stream(ShowTime now) { wrong_until_ = cadence_.first_from(sample_at(now)); }
+
+  const Alignment& alignment() const { return alignment_; }
+  void inherit(const Alignment& alignment) { alignment_ = alignment; }
+
+  /// The latest packet that it has handed over.
+  PacketNumber newest() const { return newest_; }
 
   /// Reports the gaps whose deadlines are at or before `time`.
   void settle(ShowTime time);
   void report_stats();
 
  private:
+  bool offer_while_astray(const Copy& copy, ShowTime now);
+  bool merge(const Copy& copy, ShowTime now);
+  void restart(const Copy& copy, const Copy& kept, ShowTime now);
+  void slew(const Copy& copy, const Copy& kept);
   bool may_begin_sooner() const;
-  HandOver hand_over(const Copy& copy);
+  HandOver hand_over(const Copy& copy, ShowTime now);
   void settle_before(PacketNumber end);
 
   PacketNumber first_ = std::numeric_limits<PacketNumber>::max();
   PacketNumber end_ = std::numeric_limits<PacketNumber>::max();
+  PacketNumber newest_ = -1;
+  PacketNumber resume_from_ = 0;  ///< after a restart
+  Duration longest_margin_;       ///< that a packet from a sender on the same time can have
+  Alignment alignment_;
   SampleTime earliest_;
   SampleTime from_;
   std::optional<SampleTime> until_;

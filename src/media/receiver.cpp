@@ -14,6 +14,7 @@ constexpr Duration kStatsInterval = 1s;
 constexpr Duration kPrefetchInterval = 700us;
 /// A stream keeps its sender's address until that has been silent for this long, so two senders are never mixed.
 constexpr Duration kSenderTimeout = 100ms;
+constexpr ShowTime kLastCount = ShowTime{} + 24h * 365 * 97;
 static_assert(kSettleAfter + kSweepInterval < kGapNotice);
 
 constexpr std::uint64_t key_of(Leg leg, wire::Endpoint group) {
@@ -33,14 +34,32 @@ Route part_of(Route route, std::ptrdiff_t skipped, std::ptrdiff_t channels) {
   return route;
 }
 
+/// Of the route that is sounding the same stream on some of `route`'s outputs, and is about to hand them over.
+std::optional<Alignment> alignment_before(const Subscription& subscription, const Route& route, ShowTime now) {
+  for (const Playout& playout : subscription.playouts) {
+    const Route& old = playout.route();
+    const bool overlaps = old.output < route.output + route.channels && route.output < old.output + old.channels;
+    if (overlaps && playout.stopped() && playout.alignment().is_sounding(now)) return playout.alignment();
+  }
+  return std::nullopt;
+}
+
+std::optional<Duration> shift_in_use(const Subscription& subscription, ShowTime now) {
+  for (const Playout& playout : subscription.playouts) {
+    if (playout.alignment().is_sounding(now)) return playout.alignment().shift();
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Receiver::Receiver(Duration latency, ReceiverActions& actions) : latency_(latency), actions_(actions) {}
 
 // ---- Packets
 
-void Receiver::set_clock(const Timeline& clock, LocalTime now) {
+void Receiver::set_clock(const Timeline& clock, LocalTime now, Duration renumbering) {
   const bool first = !clock_;
+  renumbering_ = renumbering;
   clock_ = clock;
   move_to(now);
   if (!first) return;
@@ -92,9 +111,13 @@ Receiver::Verdict Receiver::on_datagram(Leg leg, const wire::Datagram& datagram,
     subscription.last_arrival[leg] = arrived;
     return Verdict::taken;
   }
-  const auto packet = subscription.packetiser.cadence().packet_at(opened->place, now_);
+  const Cadence& cadence = subscription.packetiser.cadence();
+  const Duration shift = opened->renumbering - renumbering_;
+  const ShowTime at_sender = now_ - shift_in_use(subscription, now_).value_or(shift);
+  if (at_sender < ShowTime{} || at_sender > kLastCount) return Verdict::malformed;
+  const auto packet = cadence.packet_at(cadence.moved(opened->place, -opened->renumbering), at_sender);
   if (!packet) return Verdict::malformed;
-  offer(subscription, leg, *packet, opened->content, arrived);
+  offer(subscription, leg, *packet, shift, opened->content, arrived);
   return Verdict::taken;
 }
 
@@ -111,8 +134,11 @@ Receiver::Verdict Receiver::take_foreign(Subscription& subscription, Leg leg, co
     subscription.last_arrival[leg] = arrived;
     return Verdict::taken;
   }
-  for (const auto& [packet, content] : subscription.recutter->take(leg, datagram.payload, show_time_of(arrived))) {
-    offer(subscription, leg, packet, content, arrived);
+  // A foreign sender on show time says nothing of renumbering. One with its own clock is placed by our count.
+  const Duration shift = subscription.stream.dialect->clock_offset ? -renumbering_ : 0ns;
+  const ShowTime at_sender = show_time_of(arrived) - shift_in_use(subscription, now_).value_or(shift);
+  for (const auto& [packet, content] : subscription.recutter->take(leg, datagram.payload, at_sender)) {
+    offer(subscription, leg, packet, shift, content, arrived);
   }
   return Verdict::taken;
 }
@@ -123,20 +149,15 @@ inline ShowTime Receiver::show_time_of(LocalTime arrived) const {
 }
 
 [[gnu::always_inline]] inline void Receiver::offer(Subscription& subscription, Leg leg, PacketNumber packet,
-                                                   Bytes content, LocalTime arrived) {
-  const Cadence& cadence = subscription.packetiser.cadence();
-  const SampleTime stamp = cadence.stamp(packet);
-  if (time_of(stamp) > now_ + kMostEarly || content.empty()) {
-    for (Playout& playout : subscription.playouts) playout.stray(leg);
-    return;
-  }
-  const Copy copy{leg, packet, stamp, time_of(stamp + cadence.playout_offset(latency_)) - show_time_of(arrived),
-                  content};
-  if (copy.margin > 0ns) {
-    subscription.last_arrival[leg] = arrived;
-    subscription.newest = std::max(packet, subscription.newest.value_or(packet));
-  }
-  for (Playout& playout : subscription.playouts) playout.offer(copy);
+                                                   Duration shift, Bytes content, LocalTime arrived) {
+  const Copy copy =
+      Copy::place(subscription.packetiser.cadence(), latency_, leg, packet, shift, show_time_of(arrived), content);
+  bool in_time = copy.margin > 0ns && !copy.is_stray(now_);
+  if (in_time) subscription.newest = std::max(copy.packet, subscription.newest.value_or(copy.packet));
+  // An arrival is a route's proof, so it counts only if every route can play it.
+  in_time |= !subscription.playouts.empty();
+  for (Playout& playout : subscription.playouts) in_time &= playout.offer(copy, now_);
+  if (in_time) subscription.last_arrival[leg] = arrived;
 }
 
 std::vector<Receiver::Membership>::const_iterator Receiver::first_membership(std::uint64_t key) const {
@@ -282,7 +303,8 @@ SampleTime Receiver::earliest_patch(std::span<const Route> routes, SampleTime fr
   for (const auto& subscription : subscriptions_) {
     if (!subscription->newest || !is_changed_by(*subscription, routes)) continue;
     const Cadence& cadence = subscription->packetiser.cadence();
-    const PacketNumber newest = *subscription->newest;
+    PacketNumber newest = *subscription->newest;
+    for (const Playout& playout : subscription->playouts) newest = std::max(newest, playout.newest());
     earliest = std::max(earliest, cadence.is_video() ? cadence.stamp(newest) + 1 : cadence.stamp(newest + 1));
   }
   return std::max(from >= earliest ? from : whole_millisecond(earliest), last_patch_);
@@ -313,13 +335,17 @@ void Receiver::add(const Route& route, SampleTime from) {
   // Under a shorter delay, the first samples would land on the old route's last. Each output skips only its own.
   silent_from_.resize(std::max<std::size_t>(silent_from_.size(), route.output + route.channels));
   const std::span silences = std::span(silent_from_).subspan(route.output, route.channels);
-  const std::int64_t fire_offset = subscription.packetiser.cadence().playout_offset(latency_) + route.delay_samples;
+  // An output that goes on with the same stream keeps its place, even between two times.
+  const std::optional<Alignment> kept = alignment_before(subscription, route, now_);
+  const std::int64_t fire_offset = subscription.packetiser.cadence().playout_offset(latency_) + route.delay_samples +
+                                   (kept ? kept->samples_behind(from) : 0);
   const auto free_from = [&](SampleTime silent) { return std::max(from, silent - fire_offset); };
   for (auto first = silences.begin(), end = first; first != silences.end(); first = end) {
     end = std::find_if(first, silences.end(), [&](SampleTime each) { return free_from(each) != free_from(*first); });
     const Route part = part_of(route, first - silences.begin(), end - first);
     actions_.route_added(part);
     Playout& playout = subscription.playouts.emplace_back(route, part, latency_, free_from(*first), actions_);
+    if (kept) playout.inherit(*kept);
     // Where it takes over from another route, any wait for its stream is heard as a gap.
     if (subscription.newest || *std::max_element(first, end) > from) playout.begin(from);
   }

@@ -48,7 +48,8 @@ class Receiver {
   std::optional<LocalTime> last_refusal(StreamId stream) const;
 
   /// Tells the time of this turn. Until the first call there is no show time, and nothing plays.
-  void set_clock(const Timeline& clock, LocalTime now);
+  /// Every time and stamp here is in the count of this sample clock. Show time is later by its `renumbering`.
+  void set_clock(const Timeline& clock, LocalTime now, Duration renumbering = {});
 
   /// The same, when there is a clock and it has not been steered.
   void move_to(LocalTime now) {
@@ -80,7 +81,8 @@ class Receiver {
   void refuse(Subscription& subscription, Bytes packet, LocalTime arrived) const;
   void prefetch_routes();
   ShowTime show_time_of(LocalTime arrived) const;
-  void offer(Subscription& subscription, Leg leg, PacketNumber packet, Bytes content, LocalTime arrived);
+  void offer(Subscription& subscription, Leg leg, PacketNumber packet, Duration shift, Bytes content,
+             LocalTime arrived);
   Subscription& subscribe(const Stream& stream);
   std::vector<Membership>::const_iterator first_membership(std::uint64_t key) const;
   const Subscription* subscription_to(StreamId stream) const;
@@ -99,6 +101,7 @@ class Receiver {
   Duration latency_;
   ReceiverActions& actions_;
   std::optional<Timeline> clock_;
+  Duration renumbering_{};
   LocalTime local_now_;
   ShowTime now_;
   ShowTime next_prefetch_;

@@ -25,6 +25,10 @@ class ReceiverActions {
 
   virtual void route_started(const Route& route, SampleTime from) = 0;
   virtual void route_stopped(OutputId output, SampleTime from) = 0;
+
+  /// The route's samples go on unbroken, and the one that would have been stamped `from` is stamped `to`.
+  virtual void route_renumbered(const Route&, SampleTime /*from*/, SampleTime /*to*/) {}
+
   virtual void gap(const Gap& gap) = 0;
   virtual void route_stats(const RouteStats& stats) = 0;
 };

@@ -68,8 +68,8 @@ LocalTime Device::run() {
   LocalTime due = keep_time();
   due = std::min(due, run_media());
   if (announcer_) due = std::min(due, announce());
-  if (keeper_) due = std::min({due, keeper_->run(timekeeper_.timeline(), timekeeper_.status()), run_herald()});
-  at_ease_ = timekeeper_.timeline() && receiver_.patched();
+  if (keeper_) due = std::min({due, keeper_->run(timekeeper_.samples(), timekeeper_.status()), run_herald()});
+  at_ease_ = timekeeper_.samples().count() && receiver_.patched();
   return due;
 }
 
@@ -84,13 +84,14 @@ LocalTime Device::run_herald() {
 }
 
 LocalTime Device::announce() {
-  if (!timekeeper_.timeline()) return LocalTime::never();
+  const std::optional<Timeline> time = timekeeper_.samples().show_time();
+  if (!time) return LocalTime::never();
   const LocalTime now = platform_.clock.now();
-  return announcer_->run(now, timekeeper_.timeline()->show_time(now), timekeeper_.status().grandmaster);
+  return announcer_->run(now, time->show_time(now), timekeeper_.status().grandmaster);
 }
 
 LocalTime Device::run_media() {
-  const std::optional<Timeline>& clock = timekeeper_.timeline();
+  const std::optional<Timeline>& clock = timekeeper_.samples().count();
   if (!clock) return LocalTime::never();
 
   const LocalTime local_now = platform_.clock.now();
@@ -118,7 +119,8 @@ LocalTime Device::keep_time() {
   at_ease_ = false;
   time_due_ = timekeeper_.run();
   time_kept_ = platform_.clock.now();
-  if (timekeeper_.timeline()) receiver_.set_clock(*timekeeper_.timeline(), *time_kept_);
+  const timing::SampleClock& samples = timekeeper_.samples();
+  if (samples.count()) receiver_.set_clock(*samples.count(), *time_kept_, samples.renumbering());
   return time_due_;
 }
 
@@ -129,7 +131,8 @@ ShowTime Device::send_due(media::Sender& sender, ShowTime now) {
   std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
 
   while (const auto packet = sender.due(now)) {
-    const media::Packetiser::Blank blank = sender.packetiser().begin(*packet, buffer);
+    const media::Packetiser::Blank blank =
+        sender.packetiser().begin(*packet, buffer, timekeeper_.samples().renumbering());
     if (!platform_.converters.capture(stream, *packet, blank.content)) break;
     for (const Leg leg : kLegs) {
       const wire::Endpoint group = stream.flows[leg].group;
@@ -153,8 +156,9 @@ void Device::leave(const media::Stream& stream) {
 }
 
 media::HandOver Device::play(media::Block block) {
-  block.unlocked = timekeeper_.status().state == timing::LockState::unlocked;
-  if (block.unlocked && mute_when_unlocked_) return media::HandOver::muted;
+  const bool unlocked = timekeeper_.status().state == timing::LockState::unlocked;
+  if (unlocked && mute_when_unlocked_) return media::HandOver::muted;
+  block.unlocked |= unlocked || timekeeper_.samples().is_off_course(platform_.clock.now());
   if (!platform_.converters.play(block)) return media::HandOver::too_late;
   if (metered_until_) meter_.measure(block);
   return media::HandOver::played;
@@ -166,6 +170,10 @@ void Device::route_started(const media::Route& route, media::SampleTime from) {
 
 void Device::route_stopped(media::OutputId output, media::SampleTime from) {
   platform_.reporter.route_stopped(output, from);
+}
+
+void Device::route_renumbered(const media::Route& route, media::SampleTime from, media::SampleTime to) {
+  platform_.reporter.route_renumbered(route, from, to);
 }
 
 void Device::gap(const media::Gap& gap) {

@@ -51,6 +51,7 @@ class Device final : public platform::Host, private media::ReceiverActions {
   media::HandOver play(media::Block block) override;
   void route_started(const media::Route& route, media::SampleTime from) override;
   void route_stopped(media::OutputId output, media::SampleTime from) override;
+  void route_renumbered(const media::Route& route, media::SampleTime from, media::SampleTime to) override;
   void gap(const media::Gap& gap) override;
   void route_stats(const media::RouteStats& stats) override;
 

@@ -16,8 +16,11 @@ void RouteKeeper::on_datagram(Leg leg, const wire::Datagram& datagram) {
   if (!agent_.on_datagram(datagram.payload)) reporter_.discarded(port_of(leg), platform::Discard::malformed);
 }
 
-LocalTime RouteKeeper::run(const std::optional<Timeline>& clock, const timing::ClockStatus& status) {
+LocalTime RouteKeeper::run(const timing::SampleClock& samples, const timing::ClockStatus& status) {
   const LocalTime now = clock_.now();
+  const std::optional<Timeline> clock = samples.show_time();
+  if (const Duration by = samples.renumbering() - renumbering_; by != 0ns) agent_.renumber(by);
+  renumbering_ = samples.renumbering();
   if (clock) logbook().note_time(clock->show_time(now));
   logbook().note_clock(status);
   outlet_.poll_disk(agent_);

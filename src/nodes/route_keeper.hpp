@@ -6,6 +6,7 @@
 #include "media/receiver.hpp"
 #include "nodes/route_outlet.hpp"
 #include "routing/agent.hpp"
+#include "timing/sample_clock.hpp"
 
 namespace corvane::nodes {
 
@@ -22,7 +23,7 @@ class RouteKeeper final : private routing::Playout {
   void on_datagram(Leg leg, const wire::Datagram& datagram);
 
   /// After the receiver has been told the time of this turn.
-  LocalTime run(const std::optional<Timeline>& clock, const timing::ClockStatus& status);
+  LocalTime run(const timing::SampleClock& samples, const timing::ClockStatus& status);
 
   bool take_glance() { return agent_.take_glance(); }
   std::optional<routing::Order> take_order() { return agent_.take_order(); }
@@ -32,7 +33,8 @@ class RouteKeeper final : private routing::Playout {
  private:
   void prepare(std::span<const media::Route> routes) override { receiver_.prepare(routes); }
   media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) override {
-    return receiver_.patch(routes, from);
+    const std::int64_t renumbering = media::samples_in(renumbering_);
+    return receiver_.patch(routes, from - renumbering) + renumbering;
   }
   void begin_regardless(const media::Route& route) override { receiver_.begin_regardless(route); }
   bool patched() const override { return receiver_.patched(); }
@@ -45,6 +47,7 @@ class RouteKeeper final : private routing::Playout {
   media::Receiver& receiver_;
   RouteOutlet outlet_;
   routing::Agent agent_;
+  Duration renumbering_{};  ///< the agent works in show time, and the receiver in the sample clock's count
   std::optional<routing::TableStatus> reported_;
 };
 

@@ -58,6 +58,9 @@ void Timekeeper::obey(platform::Button button, PortId /*port*/) {
       return protocol_.order_founding(clock_.now());
     case platform::Button::declare_off:
       return protocol_.declare_missing_voters_off(clock_.now());
+    case platform::Button::set_clock:
+      if (timeline()) samples_.separate();
+      return protocol_.order_set_clock();
   }
 }
 
@@ -66,9 +69,18 @@ LocalTime Timekeeper::run() {
   if (const auto pressed = panel_ ? panel_->take() : std::nullopt) obey(*pressed, 0);
   const LocalTime now = clock_.now();
   const timing::PtpClock::Turn turn = protocol_.run(now);
-  if (turn.steered) clock_.steer(*protocol_.timeline());
+  if (turn.judged || now >= samples_.arrives_at()) steer(now, turn.steered);
   if (turn.judged) report(now);
-  return turn.next;
+  return std::min(turn.next, samples_.arrives_at());
+}
+
+// The sample clock leaves the clock before that is stepped, and returns to it only after.
+void Timekeeper::steer(LocalTime now, bool clock_changed) {
+  if (const std::optional<Timeline>& best = protocol_.best_time())
+    samples_.follow(protocol_.timeline(), {*best, protocol_.best_time_error()}, now);
+  if (samples_.is_separate()) clock_.steer_samples(samples_.count(), samples_.renumbering());
+  if (clock_changed) clock_.steer(*protocol_.timeline());
+  if (!samples_.is_separate()) clock_.steer_samples(std::nullopt, {});
 }
 
 void Timekeeper::report(LocalTime now) {

@@ -6,6 +6,7 @@
 #include "platform/network.hpp"
 #include "platform/platform.hpp"
 #include "timing/ptp_clock.hpp"
+#include "timing/sample_clock.hpp"
 #include "wire/datagram.hpp"
 
 namespace corvane::nodes {
@@ -35,11 +36,11 @@ class Timekeeper : private timing::Transmitter {
   /// An operator's order, from the panel or from a controller. `port` is for an order about one cable.
   void obey(platform::Button button, PortId port);
 
-  /// What the clock runs along, as of the last run(). Empty until the node has show time: it may not send or play.
+  /// What the clock runs along, as of the last run(). Empty until the clock has been set.
   const std::optional<Timeline>& timeline() const { return protocol_.timeline(); }
 
-  /// See PtpClock::best_time().
-  const std::optional<Timeline>& best_time() const { return protocol_.best_time(); }
+  /// What the converters run on, as of the last run().
+  const timing::SampleClock& samples() const { return samples_; }
 
   /// As of the last run(), so call that before marking any output in the same turn.
   const timing::ClockStatus& status() const { return protocol_.status(); }
@@ -48,6 +49,7 @@ class Timekeeper : private timing::Transmitter {
 
  private:
   void transmit(PortId port, const wire::Datagram& datagram, timing::Ticket ticket) override;
+  void steer(LocalTime now, bool clock_changed);
   void report(LocalTime now);
   void take_keys();
 
@@ -58,6 +60,7 @@ class Timekeeper : private timing::Transmitter {
   std::uint32_t keys_taken_ = 0;
   TimingPorts& ports_;
   timing::PtpClock protocol_;
+  timing::SampleClock samples_;
   timing::ClockStatus reported_;
   std::optional<LocalTime> reported_at_;
 };

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/assert.hpp"
+#include "media/fractional_delay.hpp"
 #include "media/packetiser.hpp"
 #include "physics/test_signal.hpp"
 
@@ -30,7 +31,8 @@ evidence::Played played(const media::Block& block, StreamId stream, const media:
                      static_cast<std::uint32_t>(format.channels * kSampleBytes),
           .stamp = block.stamp,
           .fire = block.fire,
-          .ready = now - media::time_of(block.stamp)};
+          .ready = now - media::time_of(block.stamp),
+          .displacement = block.displacement};
 }
 
 evidence::Shown shown(const media::Block& block, StreamId stream, Outcome outcome) {
@@ -40,7 +42,8 @@ evidence::Shown shown(const media::Block& block, StreamId stream, Outcome outcom
           .unlocked = block.unlocked,
           .first = block.packet,
           .stamp = block.stamp,
-          .fire = block.fire};
+          .fire = block.fire,
+          .displacement = block.displacement};
 }
 
 /// For a stream that an edit added and that none of this node's files has: the test signal, or a black picture.
@@ -76,7 +79,7 @@ bool Converters::play(const media::Block& block) {
                           : is_intact(block, stream) ? Outcome::intact
                                                      : Outcome::wrong;
   const WordClock::Tick now = clock_.tick();
-  const bool in_time = now.reading < media::time_of(block.fire);
+  const bool in_time = now.reading < block.fire_time();
   const Outcome outcome = in_time ? content : Outcome::late;
 
   if (const auto* audio = std::get_if<media::AudioFormat>(&block.route.stream.format)) {
@@ -94,7 +97,14 @@ bool Converters::is_intact(const media::Block& block, StreamId stream) const {
   CORVANE_ASSERT(block.content.size() <= buffer.size());
   for (std::size_t at = 0; at < block.content.size(); at += 64) __builtin_prefetch(&block.content[at]);
   const MutableBytes expected = MutableBytes(buffer).first(block.content.size());
-  sources_.render(stream, block.packet, block.stamp, expected);
+  media::PacketNumber sent = block.packet;
+  media::SampleTime captured = block.stamp;
+  if (block.displacement.packets != 0) [[unlikely]] {
+    const media::Cadence cadence(block.route.stream.format);
+    sent -= block.displacement.packets;
+    captured = cadence.stamp(sent) + (block.stamp - cadence.stamp(block.packet));
+  }
+  sources_.render(stream, sent, captured, expected);
   return std::equal(expected.begin(), expected.end(), block.content.begin());
 }
 
@@ -107,6 +117,8 @@ void Converters::tap_audio(const media::Block& block, const media::AudioFormat& 
       piece.size += kSampleBytes;
       from += stride;
       if (piece.size < piece.bytes.size() && from < block.content.size()) continue;
+      piece.lag_ns =
+          static_cast<std::int32_t>(media::lag_after(block.displacement.lag, piece.fire - block.fire).count());
       evidence_.write({at, piece});
       piece.fire = piece.fire + static_cast<std::int64_t>(std::exchange(piece.size, 0) / kSampleBytes);
     }
@@ -123,7 +135,8 @@ void Converters::tap_video(const media::Block& block, const media::VideoFormat& 
   // A packet's segments are next to each other in the picture.
   const wire::RowSegment first = media::Raster(format).segments(static_cast<int>(position)).list[0];
   const auto pixels_before = static_cast<std::uint32_t>(first.row * format.width + first.first_pixel);
-  evidence::Tapped piece{block.fire, block.route.output, format.width, format.height};
+  evidence::Tapped piece{block.fire + media::samples_in(block.displacement.lag), block.route.output, format.width,
+                         format.height};
   piece.offset = pixels_before / media::kGroupPixels * media::kGroupBytes;
   for (Bytes rest = block.content; !rest.empty(); rest = rest.subspan(piece.size), piece.offset += piece.size) {
     piece.size = static_cast<std::uint16_t>(std::min(rest.size(), piece.bytes.size()));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "evidence/sample_readings.hpp"
 #include "physics/picture_recorder.hpp"
 #include "physics/sound_recorder.hpp"
 
@@ -20,7 +21,7 @@ class Listener final : public evidence::Sink {
   void write(const evidence::Record& record) override {
     if (std::holds_alternative<evidence::Boot>(record.fact)) end_life();
     alive_at_ = record.at;
-    if (const auto* clock = std::get_if<evidence::ClockReading>(&record.fact)) advance(record.at, clock->reading);
+    if (const std::optional<ShowTime> reading = readings_.take(record.fact)) advance(record.at, *reading);
     if (const auto* piece = std::get_if<evidence::Tapped>(&record.fact)) {
       if (piece->width > 0) {
         pictures_.load(*piece);
@@ -54,6 +55,7 @@ class Listener final : public evidence::Sink {
   PictureRecorder pictures_;
   std::optional<ClockSpan> span_;  ///< between the last two readings
   TrueTime alive_at_;
+  evidence::SampleReadings readings_;
 };
 
 bool only_shows_pictures(const show::Show& show, NodeId device) {

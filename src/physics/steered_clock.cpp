@@ -8,14 +8,17 @@ constexpr Duration kReadingInterval = 250ms;
 }  // namespace
 
 void SteeredClock::steer(const Timeline& timeline) {
-  if (timeline_ && timeline_->show_time(now_) != timeline.show_time(now_)) write_reading();
-  timeline_ = timeline;
-  write_reading();
+  clocks_.steer(timeline, now_);
+  reading_due_ = turn() + kReadingInterval;
+}
+
+void SteeredClock::steer_samples(const std::optional<Timeline>& count, Duration renumbering) {
+  if (clocks_.steer_samples(count, renumbering, now_)) reading_due_ = turn() + kReadingInterval;
 }
 
 void SteeredClock::write_reading() {
-  if (!timeline_) return;
-  witness_.write(evidence::ClockReading{timeline_->show_time(now_)});
+  if (!is_set()) return;
+  clocks_.write_readings(now_);
   reading_due_ = turn() + kReadingInterval;
 }
 

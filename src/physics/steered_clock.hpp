@@ -1,8 +1,7 @@
 // A node's clock as hardware: it runs on whether or not the node does, and its readings go into the evidence.
 #pragma once
 
-#include <optional>
-
+#include "physics/clock_pair.hpp"
 #include "physics/oscillator.hpp"
 #include "physics/witness.hpp"
 #include "platform/clock.hpp"
@@ -13,11 +12,16 @@ class SteeredClock final : public platform::Clock {
  public:
   /// The calendar reads `calendar_origin` at true time zero.
   SteeredClock(Oscillator& oscillator, Witness& witness, ShowTime calendar_origin)
-      : oscillator_(oscillator), witness_(witness), calendar_origin_(calendar_origin), now_(oscillator.read(turn())) {}
+      : oscillator_(oscillator),
+        witness_(witness),
+        clocks_(witness),
+        calendar_origin_(calendar_origin),
+        now_(oscillator.read(turn())) {}
 
   LocalTime now() const override { return now_; }
   ShowTime calendar() const override { return calendar_origin_ + (turn() - TrueTime{}); }
   void steer(const Timeline& timeline) override;
+  void steer_samples(const std::optional<Timeline>& count, Duration renumbering) override;
 
   /// Begins a turn, and first writes the readings that fell due since the last, however long ago that was.
   void move_to(TrueTime now) {
@@ -28,15 +32,17 @@ class SteeredClock final : public platform::Clock {
   void write_reading();
   TrueTime reading_due() const { return reading_due_; }
 
-  // For the converters, which run on this clock. The last three need a clock that is set.
+  // For the converters, which run on the sample clock. The last three need a clock that is set.
   TrueTime turn() const { return witness_.now(); }
-  bool is_set() const { return timeline_.has_value(); }
-  ShowTime reading_at(TrueTime at) const { return timeline_->show_time(at == turn() ? now_ : oscillator_.read(at)); }
-  TrueTime when(ShowTime reading) const { return oscillator_.when(timeline_->local_time(reading)); }
+  bool is_set() const { return clocks_.samples().has_value(); }
+  ShowTime reading_at(TrueTime at) const {
+    return clocks_.samples()->show_time(at == turn() ? now_ : oscillator_.read(at));
+  }
+  TrueTime when(ShowTime reading) const { return oscillator_.when(clocks_.samples()->local_time(reading)); }
 
   /// When the clock will next read a whole multiple of `step`, from `from` on.
   TrueTime next_multiple(LocalTime from, Duration step) const {
-    const ShowTime reading = timeline_->show_time(from);
+    const ShowTime reading = clocks_.samples()->show_time(from);
     return when(reading + (step - Duration{reading.ns} % step));
   }
 
@@ -45,9 +51,9 @@ class SteeredClock final : public platform::Clock {
 
   Oscillator& oscillator_;
   Witness& witness_;
+  ClockPair clocks_;
   ShowTime calendar_origin_;
   LocalTime now_;
-  std::optional<Timeline> timeline_;
   TrueTime reading_due_ = TrueTime::never();
 };
 

@@ -36,6 +36,9 @@ class Testimony final : public platform::Reporter {
   void route_stopped(media::OutputId output, media::SampleTime from) override {
     witness_.write(evidence::RouteStopped{output, from});
   }
+  void route_renumbered(const media::Route& route, media::SampleTime from, media::SampleTime to) override {
+    witness_.write(evidence::RouteRenumbered{route.output, streams_.of(route.stream), from, to});
+  }
   void table_status(const routing::TableStatus& status) override { witness_.write(status); }
   void gap(const media::Gap& gap) override { write_numbered(gap); }
   void route_stats(const media::RouteStats& stats) override { write_numbered(stats); }

@@ -1,5 +1,7 @@
-// A node's oscillator, and the steerable clock that drives its converters.
+// A node's oscillator, its steerable clock, and the sample clock that drives its converters.
 #pragma once
+
+#include <optional>
 
 #include "base/timeline.hpp"
 
@@ -17,6 +19,10 @@ class Clock {
 
   /// Runs the clock along `timeline` from now() on. Unless that continues the last one, the clock steps.
   virtual void steer(const Timeline& timeline) = 0;
+
+  /// The same for the sample clock, which is the clock until it is given a `count` of its own, and again once it is
+  /// given none. Show time is its count plus `renumbering`.
+  virtual void steer_samples(const std::optional<Timeline>& count, Duration renumbering) = 0;
 };
 
 }  // namespace corvane::platform

@@ -1,4 +1,4 @@
-// Where media enters and leaves a device. Converters run on the steered clock, whether or not the node is awake.
+// Where media enters and leaves a device. Converters run on the sample clock, whether or not the node is awake.
 #pragma once
 
 #include "base/bytes.hpp"

@@ -28,6 +28,9 @@ class Reporter {
   /// The route on `output` plays nothing stamped `from` or later.
   virtual void route_stopped(media::OutputId output, media::SampleTime from) = 0;
 
+  /// The route's samples go on unbroken, and the one that would have been stamped `from` is stamped `to`.
+  virtual void route_renumbered(const media::Route&, media::SampleTime /*from*/, media::SampleTime /*to*/) {}
+
   /// When it first plays a table, and on every change. Never, in a show without a controller.
   virtual void table_status(const routing::TableStatus& status) = 0;
 

@@ -126,6 +126,11 @@ LocalTime Agent::run(LocalTime now, const std::optional<Timeline>& clock) {
   return next_run_;
 }
 
+void Agent::renumber(Duration by) {
+  switcher_.renumber(media::samples_in(by));
+  stirred_ = changed_ = true;
+}
+
 /// A stored table may be stale, so it plays unconfirmed only when no controller answers.
 LocalTime Agent::release(LocalTime now, bool has_time) {
   if (has_time && !patience_ends_) patience_ends_ = now + kPatience;

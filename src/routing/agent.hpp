@@ -38,6 +38,9 @@ class Agent {
 
   LocalTime run(LocalTime now, const std::optional<Timeline>& clock);
 
+  /// Show time has jumped by this much, as when two times meet.
+  void renumber(Duration by);
+
   /// Whether a controller has asked for the meters since the last call.
   bool take_glance() { return std::exchange(glanced_, false); }
   std::optional<Order> take_order() { return std::exchange(order_, std::nullopt); }

@@ -28,6 +28,26 @@ void Switcher::follow(const Table& table, bool stale) {
   table_ = table;
   table_is_new_ = true;
   joining_since_.reset();
+  fold_applied_cues();
+}
+
+void Switcher::renumber(std::int64_t samples) {
+  if (!table_ || last_.from == media::SampleTime{}) return;
+  last_.from = last_.from + samples;
+  if (samples > 0) return;
+  for (const Cue& cue : table_->cues) {
+    if (cue.at <= last_.cues_until) applied_.push_back(cue.request);
+  }
+  fold_applied_cues();
+  last_.cues_until = last_.cues_until + samples;
+}
+
+void Switcher::fold_applied_cues() {
+  const auto is_applied = [this](const Cue& cue) { return std::ranges::count(applied_, cue.request) > 0; };
+  for (const Cue& cue : table_->cues) {
+    if (is_applied(cue)) apply(cue.change, table_->feeds);
+  }
+  std::erase_if(table_->cues, is_applied);
 }
 
 LocalTime Switcher::run(LocalTime now, const std::optional<Timeline>& clock) {

@@ -36,6 +36,9 @@ class Switcher {
   /// Says when it next needs to run.
   LocalTime run(LocalTime now, const std::optional<Timeline>& clock);
 
+  /// Show time has jumped. A cue that is now past is applied late, and one that has been applied stays so.
+  void renumber(std::int64_t samples);
+
   /// Whether a switch has taken hold or a proof has come since the last call.
   bool take_news() { return std::exchange(news_, false); }
 
@@ -57,6 +60,7 @@ class Switcher {
     Serial born = 0;  ///< its stream may have arrived before, but it was not playing
   };
 
+  void fold_applied_cues();
   LocalTime advance(LocalTime now, const Timeline& clock, bool taking_hold);
   void join(const Feeds& target, LocalTime now);
   bool new_streams_arrive(const Feeds& target, LocalTime now);
@@ -74,7 +78,8 @@ class Switcher {
 
   Playout& playout_;
   std::optional<Table> table_;
-  bool table_is_new_ = false;  ///< no patch has been made from it
+  std::vector<RequestKey> applied_;  ///< cues that were applied before show time went back
+  bool table_is_new_ = false;        ///< no patch has been made from it
   bool keeps_old_ = false;
   std::optional<LocalTime> joining_since_;
   std::optional<LocalTime> one_leg_since_;

@@ -91,6 +91,17 @@ void PtpClock::declare_missing_voters_off(LocalTime now) {
   undecided_ = true;
 }
 
+void PtpClock::order_set_clock() {
+  if (timeline() && best_time_) steering_ = Steering(*best_time_);
+  set_again_ = timeline().has_value();
+  undecided_ = true;
+}
+
+Duration PtpClock::best_time_error() const {
+  const std::optional<Estimate>& estimate = election_.estimate();
+  return from_nanoseconds(estimate ? estimate->uncertainty.distance(kInterval) : kUnknownNs);
+}
+
 void PtpClock::take(const News& news, LocalTime at) {
   if (!news.from) return;
   const PortId port = news.from->port();
@@ -121,7 +132,8 @@ PtpClock::Turn PtpClock::run(LocalTime now) {
   talk(pulse, now);
   if (!judged && !changed) return {std::min(due_, count_at_)};
 
-  const bool steered = steer(now);
+  const bool steered = steer(now) || set_again_;
+  set_again_ = false;
   const Standing standing{cut_off(now), poll_.is_pledged_against(election_.reign(), now), poll_.needs_quorum(now),
                           best_time_.has_value()};
   lock_ = judge_lock(election_, steering_.timeline(), standing, settings_.profile, now);

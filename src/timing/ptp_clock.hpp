@@ -32,6 +32,9 @@ class PtpClock {
   /// An operator's word, to any clock, that the voters which it cannot reach have no power.
   void declare_missing_voters_off(LocalTime now);
 
+  /// An operator's order to any clock: to be set again, as at a restart, instead of slewing.
+  void order_set_clock();
+
   struct Turn {
     LocalTime next;        ///< when it next needs one
     bool steered = false;  ///< timeline() has changed
@@ -42,8 +45,10 @@ class PtpClock {
   /// The best estimate of show time, which the clock is steered towards. It jumps when the leader's time does. Empty
   /// until the node may play. A provisional time is here while timeline() is still empty.
   const std::optional<Timeline>& best_time() const { return best_time_; }
+  Duration best_time_error() const;
 
   const std::optional<Timeline>& timeline() const { return steering_.timeline(); }
+
   const ClockStatus& status() const { return lock_.status; }
 
   /// Whether a clock beyond `port` hears this one, and is heard.
@@ -85,14 +90,15 @@ class PtpClock {
   Voice voice_;
   std::vector<Port> ports_;
   Selection selection_;
-  std::optional<Timeline> best_time_;
   Steering steering_;
+  std::optional<Timeline> best_time_;
   Lock lock_;
 
   // What the next run() has to do.
   bool undecided_ = true;
   bool wave_arrived_ = false;
   bool ballot_grew_ = false;
+  bool set_again_ = false;
   std::vector<PortId> synced_;
   LocalTime count_at_ = LocalTime::never();
   LocalTime pulse_at_;

@@ -1,4 +1,4 @@
-// Brings the clock that drives the converters onto the estimate of show time: set once, and then only slewed.
+// Brings a clock onto the estimate of show time: set once, and then only slewed.
 #pragma once
 
 #include <optional>
@@ -9,6 +9,11 @@ namespace corvane::timing {
 
 class Steering {
  public:
+  Steering() = default;
+
+  /// A clock that is set already.
+  explicit Steering(const Timeline& timeline) : timeline_(timeline) {}
+
   /// Sets the clock if it has never been set, and otherwise changes its rate if that is due. True when it did either.
   bool steer(const Timeline& target, LocalTime now);
 

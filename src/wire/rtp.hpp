@@ -1,6 +1,7 @@
 // The RTP header (RFC 3550, 5.1).
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <optional>
 
@@ -23,6 +24,7 @@ struct RtpHeader {
 struct RtpPacket {
   RtpHeader header;
   Bytes payload;
+  Bytes extension;  ///< with its own four bytes of header, or empty
 };
 
 /// Steps over contributing sources, a header extension and padding, as ST 2110-10 requires of a receiver.
@@ -30,7 +32,8 @@ inline std::optional<RtpPacket> parse_rtp(Bytes packet) {
   constexpr std::uint8_t kPadded = 0x20, kExtended = 0x10, kSourceCount = 0x0f;
   if (packet.size() < kRtpHeaderSize || packet[0] >> 6 != 2) return std::nullopt;
 
-  std::size_t begin = kRtpHeaderSize + 4u * (packet[0] & kSourceCount);
+  const std::size_t extension = kRtpHeaderSize + 4u * (packet[0] & kSourceCount);
+  std::size_t begin = extension;
   if (packet[0] & kExtended) {
     if (packet.size() < begin + 4) return std::nullopt;
     begin += 4 + 4u * load_be<std::uint16_t>(&packet[begin + 2]);
@@ -47,7 +50,8 @@ inline std::optional<RtpPacket> parse_rtp(Bytes packet) {
                     .sequence = load_be<std::uint16_t>(&packet[2]),
                     .timestamp = load_be<std::uint32_t>(&packet[4]),
                     .ssrc = load_be<std::uint32_t>(&packet[8])},
-                   packet.subspan(begin, packet.size() - begin - padding)};
+                   packet.subspan(begin, packet.size() - begin - padding),
+                   packet.subspan(extension, begin - extension)};
 }
 
 /// Returns the rest of `packet`, where the payload goes. `packet` holds at least kRtpHeaderSize bytes.
@@ -58,6 +62,31 @@ inline MutableBytes write_rtp(const RtpHeader& header, MutableBytes packet) {
   store_be(&packet[4], header.timestamp);
   store_be(&packet[8], header.ssrc);
   return packet.subspan(kRtpHeaderSize);
+}
+
+// A sender that has been renumbered says by how much in every packet, in a header extension (RFC 8285, 4.2) with one
+// element: a signed count of milliseconds in seven bytes. Other people's receivers step over it.
+inline constexpr std::size_t kRenumberingSize = 12;
+inline constexpr std::uint32_t kRenumberingHeader = 0xbede'0002;
+inline constexpr std::uint8_t kRenumberingElement = 0x16;  // id 1, of seven bytes
+
+/// Extends the header that write_rtp() has put in `packet`, and returns where the payload now goes.
+inline MutableBytes write_renumbering(std::chrono::milliseconds by, MutableBytes packet) {
+  packet[0] |= 0x10;
+  store_be(&packet[kRtpHeaderSize], kRenumberingHeader);
+  store_be<std::int64_t>(&packet[kRtpHeaderSize + 4], by.count());
+  packet[kRtpHeaderSize + 4] = kRenumberingElement;
+  return packet.subspan(kRtpHeaderSize + kRenumberingSize);
+}
+
+/// Zero for a packet with no such extension.
+inline std::chrono::milliseconds renumbering_of(const RtpPacket& packet) {
+  const Bytes bytes = packet.extension;
+  if (bytes.size() != kRenumberingSize || load_be<std::uint32_t>(bytes.data()) != kRenumberingHeader ||
+      bytes[4] != kRenumberingElement) {
+    return {};
+  }
+  return std::chrono::milliseconds{static_cast<std::int64_t>(load_be<std::uint64_t>(&bytes[4]) << 8) >> 8};
 }
 
 }  // namespace corvane::wire

@@ -42,6 +42,7 @@ class Stand final : platform::Clock, platform::Converters, platform::Reporter, p
 
   ShowTime calendar() const override { return ShowTime{now_.ns} + tape_.calendar; }
   void steer(const Timeline& timeline) override;
+  void steer_samples(const std::optional<Timeline>&, Duration) override {}
   bool capture(const media::Stream&, media::PacketNumber, MutableBytes content) override;
   bool play(const media::Block& block) override;
   void send(PortId port, Bytes frame, platform::StampTag) override;

@@ -40,10 +40,10 @@ std::string more_to_patch(Dice dice) {
   return text;
 }
 
-std::string random_crew(Duration until, Dice dice) {
+std::string random_crew(Duration from, Duration until, Dice dice) {
   const double share_cut = dice.uniform(0, 0.4);
   std::string text;
-  for (Duration at = 1s + dice.span(1ms, 3s); at < until; at += dice.span(5ms, 3s)) {
+  for (Duration at = from + dice.span(1ms, 3s); at < until; at += dice.span(5ms, 3s)) {
     text += event(at, job(dice));
     const Duration cut = at + dice.span(500us, 300ms);
     const Duration length = dice.span(10ms, 4s);

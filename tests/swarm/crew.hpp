@@ -11,6 +11,6 @@ namespace corvane::swarm {
 std::string more_to_patch(Dice dice);
 
 /// To follow random_schedule()'s text. All of it is over by `until`.
-std::string random_crew(Duration until, Dice dice);
+std::string random_crew(Duration from, Duration until, Dice dice);
 
 }  // namespace corvane::swarm

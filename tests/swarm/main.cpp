@@ -41,6 +41,7 @@ class Tally {
     slewing_ += !clocks.all_locked_at_end;
     requests_ += report->routes.requests;
     acknowledged_ += report->routes.acknowledged;
+    sum_.echo += clocks.echo;
     sum_.locked += clocks.locked;
     sum_.awake += clocks.awake;
     sum_.bounds_claimed += clocks.bounds_claimed;
@@ -59,6 +60,7 @@ class Tally {
                sum_.bounds_exceeded, sum_.bounds_claimed, 100 * seconds(sum_.locked) / seconds(sum_.awake));
     if (!exceeded_in_.empty()) fmt::print("a bound was exceeded in seeds{}\n", exceeded_in_);
     fmt::print("{} nights ended with a clock that was not yet locked\n", slewing_);
+    fmt::print("outputs echoed for {:.1f} s in all\n", seconds(sum_.echo));
     fmt::print("{} of {} requests were acknowledged\n", acknowledged_, requests_);
     return failures_ == 0 ? 0 : 1;
   }
@@ -78,7 +80,9 @@ class Tally {
 
 int sweep(const std::string& program, Draws draws, std::uint64_t first, std::uint64_t count, unsigned jobs) {
   Tally tally(program + (draws.temper == Temper::harsh ? " --harsh" : "") +
-              (draws.all_devices_vote ? " --all-devices-vote" : ""));
+              (draws.all_devices_vote ? " --all-devices-vote" : "") +
+              (draws.meeting == Meeting::after_a_blackout ? " --meet blackout" : "") +
+              (draws.meeting == Meeting::after_an_hour_apart ? " --meet hour" : ""));
   std::atomic<std::uint64_t> next = first;
   std::vector<std::jthread> workers;
   while (workers.size() < jobs) {
@@ -123,7 +127,12 @@ int main(int count, char** arguments) {
   options.add_option("--out", out, "Where to keep them");
   options.add_flag("--harsh", harsh, "Deeper and odder plants, under more faults at once");
   options.add_flag("--all-devices-vote", draws.all_devices_vote, "Draw no plant with few voters, and none partly off");
+  std::string meet;
+  options.add_option("--meet", meet, "Two times meet in every night, after a blackout or an hour apart")
+      ->check(CLI::IsMember({"blackout", "hour"}));
   CLI11_PARSE(options, count, arguments);
+  using corvane::swarm::Meeting;
+  if (!meet.empty()) draws.meeting = meet == "hour" ? Meeting::after_an_hour_apart : Meeting::after_a_blackout;
   draws.temper = harsh ? corvane::swarm::Temper::harsh : corvane::swarm::Temper::usual;
   return replay ? corvane::swarm::replay(*replay, draws, out)
                 : corvane::swarm::sweep(arguments[0], draws, first, seeds, jobs);

@@ -10,9 +10,6 @@ namespace {
 /// By when every link has been measured, if nothing has hindered that.
 constexpr Duration kMeasured = 2s;
 
-/// The 10 s that a plant has to lock in, and a little to see that it stays so.
-constexpr Duration kCalm = 12s;
-
 /// Each trial leaves out some kinds of trouble altogether, which lets the others go further.
 std::vector<Mischief> draw_repertoire(Dice& dice) {
   const double share = dice.uniform(0.2, 1);
@@ -80,6 +77,11 @@ bool is_unseeable(const show::Show& show, const Event& delay, const std::vector<
   });
 }
 
+std::string text_of(const Event& event) {
+  const std::string length = event.length ? fmt::format("for = {}\n", quoted(*event.length)) : "";
+  return fmt::format("\n[[event]]\nat = {}\n{}{}", quoted(event.at), length, event.keys);
+}
+
 }  // namespace
 
 Schedule random_schedule(const show::Show& show, Dice dice, std::optional<Dice> partial) {
@@ -92,15 +94,20 @@ Schedule random_schedule(const show::Show& show, Dice dice, std::optional<Dice> 
   if (partial) healed = std::max(healed, add_partial_start(show, *partial, events));
 
   std::ranges::stable_sort(events, {}, &Event::at);
-  std::string text = fmt::format("duration = {}\n",
-                                 quoted(healed + kCalm + std::ranges::max(events, {}, &Event::aftermath).aftermath));
+  std::string text;
   for (const Event& event : events) {
-    if (is_unseeable(show, event, events)) continue;
-    text += fmt::format("\n[[event]]\nat = {}\n", quoted(event.at));
-    if (event.length) text += fmt::format("for = {}\n", quoted(*event.length));
-    text += event.keys;
+    if (!is_unseeable(show, event, events)) text += text_of(event);
   }
-  return {text, healed};
+  return {text, healed, healed + kCalm + std::ranges::max(events, {}, &Event::aftermath).aftermath};
+}
+
+Duration add_link_storm(const show::Show& show, Dice& dice, Duration start, std::string& text) {
+  std::vector<Event> events;
+  const Duration end = add_storm(show, draw_repertoire(dice), dice, start, events);
+  for (const Event& event : events) {
+    if (event.delayed.empty() && event.keys.find("power-off") == std::string::npos) text += text_of(event);
+  }
+  return end;
 }
 
 }  // namespace corvane::swarm

@@ -9,12 +9,20 @@
 
 namespace corvane::swarm {
 
+/// The 10 s that a plant has to lock in, and a little to see that it stays so.
+inline constexpr Duration kCalm = 12s;
+
 struct Schedule {
-  std::string text;
+  std::string text;   ///< its events
   Duration healed{};  ///< when the calm begins
+  Duration length{};
+  Duration met{};  ///< when two times can meet, on a night that has that
 };
 
 /// With `partial`, some of the plant has no power from the start, and the crew may declare its voters off.
 Schedule random_schedule(const show::Show& show, Dice dice, std::optional<Dice> partial);
+
+/// Adds a few faults that leave every clock running and every link measurable. Returns when the last ends.
+Duration add_link_storm(const show::Show& show, Dice& dice, Duration start, std::string& text);
 
 }  // namespace corvane::swarm

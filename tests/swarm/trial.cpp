@@ -27,13 +27,19 @@ Result<audit::Report> run_trial(std::uint64_t seed, Draws draws, const std::file
   const std::optional<Dice> partial =
       !draws.all_devices_vote && quorum.chance(0.2) ? std::optional(quorum) : std::nullopt;
   const bool has_crew = random.fork(3).chance(0.5);
-  const std::string plant =
-      random_plant(Dice(random.fork(1), temper), voters) + (has_crew ? more_to_patch(Dice(random.fork(4))) : "");
+  std::optional<Meeting> meeting = draws.meeting;
+  if (!meeting && !draws.all_devices_vote) meeting = draw_meeting(Dice(random.fork(40)));
+  const std::string plant = random_plant(Dice(random.fork(1), temper), voters) +
+                            (has_crew ? more_to_patch(Dice(random.fork(4))) : "") +
+                            (meeting ? more_to_align(Dice(random.fork(41))) : "");
   const auto show = show::load_show(saved(folder / "show.toml", plant));
   if (!show) return tl::unexpected(show.error());
   Schedule schedule = random_schedule(*show, Dice(random.fork(2), temper), partial);
-  if (has_crew) schedule.text += random_crew(schedule.healed, Dice(random.fork(5)));
-  return show::load_scenario(saved(folder / "scenario.toml", schedule.text), *show)
+  if (has_crew) schedule.text += random_crew(1s, schedule.healed, Dice(random.fork(5)));
+  if (meeting) schedule = with_meeting(*show, schedule, *meeting, Dice(random.fork(42), temper));
+  if (meeting && has_crew) schedule.text += random_crew(schedule.met - 4s, schedule.met + 2s, Dice(random.fork(43)));
+  const std::string night = fmt::format("duration = {}\n{}", quoted(schedule.length), schedule.text);
+  return show::load_scenario(saved(folder / "scenario.toml", night), *show)
       .and_then([&](const show::Scenario& scenario) {
         return worlds::simulate(*show, scenario, {.out = folder, .seed = seed, .threads = 1});
       })

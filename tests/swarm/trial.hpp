@@ -5,7 +5,7 @@
 
 #include "audit/report.hpp"
 #include "base/result.hpp"
-#include "swarm/dice.hpp"
+#include "swarm/meeting.hpp"
 
 namespace corvane::swarm {
 
@@ -14,6 +14,9 @@ struct Draws {
 
   /// Every device votes and the whole plant starts together, as in the seeds that tests name.
   bool all_devices_vote = false;
+
+  /// For every night. Otherwise the seed says whether two times meet, and they never do in the seeds that tests name.
+  std::optional<Meeting> meeting;
 };
 
 /// Leaves show.toml, scenario.toml and the evidence in `folder`, which exists and is empty.

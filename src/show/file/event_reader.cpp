@@ -163,6 +163,7 @@ constexpr Word<Verb> kVerbs[] = {
     {"freeze", read_freeze},
     {"heat", read_heat},
     {"bad-stamps", read_bad_stamps},
+    {"set-clock", read_press<platform::Button::set_clock>},
     {"take-over", read_press<platform::Button::take_over>},
     {"found", read_press<platform::Button::found>},
     {"declare-off", read_press<platform::Button::declare_off>},

@@ -116,12 +116,15 @@ bool JackPorts::play(const media::Block& block) {
   const media::Route& route = block.route;
   const auto* format = std::get_if<media::AudioFormat>(&route.stream.format);
   if (!format) return true;
+  const Duration lag = block.displacement.lag;
+  if (lag < 0ns && block.fire + media::samples_in(lag) < bridge_->horizon()) return false;
   if (block.fire < bridge_->horizon()) return false;
   for (std::size_t channel = 0; channel < route.channels && route.output + channel < outputs_.size(); ++channel) {
     SoundRing& ring = bridge_->output(route.output + channel);
+    const auto add = [&](media::SampleTime sample, std::int32_t level) { ring.add(sample, level); };
     media::SampleTime sample = block.fire;
     for (std::size_t at = (route.first_channel + channel) * kSampleBytes; at < block.content.size(); ++sample.n) {
-      ring.put(sample, load_be<std::uint32_t, kSampleBytes>(&block.content[at]));
+      media::spread(&block.content[at], sample, media::lag_after(lag, sample - block.fire), add);
       at += format->channels * kSampleBytes;
     }
   }

@@ -15,14 +15,17 @@ ShowTime SoftwareClock::calendar() const {
 }
 
 void SoftwareClock::steer(const Timeline& timeline) {
+  clocks_.steer(timeline, now());
   write_reading();
-  timeline_ = timeline;
-  write_reading();
+}
+
+void SoftwareClock::steer_samples(const std::optional<Timeline>& count, Duration renumbering) {
+  if (clocks_.steer_samples(count, renumbering, now())) write_reading();
 }
 
 physics::WordClock::Tick SoftwareClock::tick() {
   const TrueTime fresh = machine_now();
-  return {fresh, timeline_ ? timeline_->show_time(crystal_.read(fresh)) : ShowTime{}};
+  return {fresh, clocks_.samples() ? clocks_.samples()->show_time(crystal_.read(fresh)) : ShowTime{}};
 }
 
 void SoftwareClock::begin_turn() {
@@ -31,8 +34,8 @@ void SoftwareClock::begin_turn() {
 }
 
 void SoftwareClock::write_reading() {
-  if (!timeline_) return;
-  witness_.write(evidence::ClockReading{timeline_->show_time(now())});
+  if (!clocks_.samples()) return;
+  clocks_.write_readings(now());
   reading_due_ = witness_.now() + 250ms;
 }
 

@@ -1,8 +1,7 @@
 // A native node's steerable clock: a straight line over the crystal, kept in this process. No real clock is ever set.
 #pragma once
 
-#include <optional>
-
+#include "physics/clock_pair.hpp"
 #include "physics/converters.hpp"
 #include "physics/witness.hpp"
 #include "platform/clock.hpp"
@@ -13,11 +12,12 @@ namespace corvane::native {
 class SoftwareClock final : public platform::Clock, public physics::WordClock {
  public:
   SoftwareClock(Crystal crystal, Duration calendar_error, physics::Witness& witness)
-      : crystal_(crystal), calendar_error_(calendar_error), witness_(witness) {}
+      : crystal_(crystal), calendar_error_(calendar_error), witness_(witness), clocks_(witness) {}
 
   LocalTime now() const override { return crystal_.read(witness_.now()); }
   ShowTime calendar() const override;
   void steer(const Timeline& timeline) override;
+  void steer_samples(const std::optional<Timeline>& count, Duration renumbering) override;
   Tick tick() override;
 
   void begin_turn();
@@ -31,7 +31,7 @@ class SoftwareClock final : public platform::Clock, public physics::WordClock {
   Crystal crystal_;
   Duration calendar_error_;
   physics::Witness& witness_;
-  std::optional<Timeline> timeline_;
+  physics::ClockPair clocks_;
   TrueTime reading_due_ = TrueTime::never();
 };
 

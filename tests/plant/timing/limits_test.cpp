@@ -97,13 +97,13 @@ std::string second_founding(std::string_view error, std::string_view then = {}) 
                      error, then);
 }
 
-TEST(ASurvivorOfAnEarlierFounding, SaysThatItSlewsReportsEachGapAndEndsLocked) {
+TEST(ASurvivorOfAnEarlierFounding, SaysThatItSlewsPlaysMeanwhileAndEndsLocked) {
   const Rehearsal run(kTwoRooms, second_founding("-20ms"));
-  for (const audit::Promise promise : {gaps, time, align, slew, status}) {
+  for (const audit::Promise promise : {play, gaps, time, align, slew, status}) {
     EXPECT_EQ(run.report().verdict(promise), audit::Verdict::held) << name(promise);
   }
   EXPECT_EQ(status_at(run, "far-2", 22s).reason, Reason::slewing);
-  EXPECT_GT(run.report().media.avoidable_gaps, 0);
+  for (const auto& gap : run.facts<media::Gap>("far-2")) EXPECT_LT(gap.when, TrueTime{} + 20s);
   for (const auto& gap : run.facts<media::Gap>("far-1")) EXPECT_LT(gap.when, TrueTime{} + 18s);
   EXPECT_TRUE(run.report().clocks.all_locked_at_end);
 }

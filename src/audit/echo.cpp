@@ -1,0 +1,121 @@
+#include "audit/echo.hpp"
+
+#include "audit/limits.hpp"
+#include "audit/words.hpp"
+
+namespace corvane::audit {
+namespace {
+
+/// Whether a stream's outputs are ever apart is found exactly. When they are, is found to this.
+constexpr Duration kStep = 5ms;
+
+}  // namespace
+
+void EchoJudge::judge(const SoundLog& log, TrueTime until) {
+  if (until <= judged_until_) return;
+  const Span time = between(std::exchange(judged_until_, until), until);
+
+  // A sender that restarts begins a new count.
+  std::map<std::pair<StreamId, std::optional<std::size_t>>, std::vector<Entry>> sources;
+  for (const auto& [output, sounds] : log) {
+    for (const auto& [began, sound] : sounds) {
+      if (began >= until) break;
+      if (!intersects(sound.time, time)) continue;
+      std::optional<std::size_t> life;
+      if (!media::is_foreign(sound.stream))
+        life = hearing_.history.node(hearing_.show.streams[sound.stream].sender).life_at(began - hearing_.show.latency);
+      sources[{sound.stream, life}].push_back({output, &sound});
+    }
+  }
+  Spans echo;
+  for (auto& [source, entries] : sources) {
+    if (is_ever_apart(entries, time)) judge(source.first, entries, time, echo);
+  }
+  hearing_.report.clocks.echo += Duration(count(echo));
+}
+
+/// Nobody knows a foreign sender's count, so its stream is taken to be on show time.
+Duration EchoJudge::behind(const Entry& entry, TrueTime at) const {
+  const Sound& sound = *entry.sound;
+  if (!media::is_foreign(sound.stream)) return sound.behind();
+  return sound.lag + sound.slip - hearing_.sample_clocks[entry.output.first].renumbering_at(at);
+}
+
+bool EchoJudge::is_ever_apart(const std::vector<Entry>& entries, Span time) {
+  if (entries.front().output == entries.back().output) return false;
+  spread_.clear();
+  for (const Entry& entry : entries) {
+    const Span span = entry.sound->time & time;
+    spread_.add(entry.output.first, hearing_.sample_clocks[entry.output.first].count, start_of(span), end_of(span),
+                behind(entry, start_of(span)));
+  }
+  return spread_.widest(kMostMisalignment).has_value();
+}
+
+void EchoJudge::judge(StreamId stream, std::vector<Entry>& entries, Span time, Spans& echo) {
+  std::ranges::sort(entries, {}, [](const Entry& entry) { return entry.sound->time.lower(); });
+  auto next = entries.begin();
+  std::vector<Position> positions;
+  for (TrueTime at = start_of(time); at < end_of(time); at += kStep) {
+    for (; next != entries.end() && start_of(next->sound->time) <= at; ++next) positions.push_back({*next});
+    std::erase_if(positions, [&](Position& position) {
+      const auto offset = hearing_.sample_clocks[position.output.first].count.offset_at(at);
+      if (offset) position.ahead = *offset - behind(position, at);
+      return !offset || end_of(position.sound->time) <= at;
+    });
+    std::ranges::sort(positions, {}, &Position::ahead);
+    if (positions.empty() || positions.back().ahead - positions.front().ahead <= kMostMisalignment) {
+      apart_[stream](false);
+      continue;
+    }
+    echo += between(at, at + kStep) & time;
+    judge_pairs(positions, at, apart_[stream]);
+  }
+}
+
+/// `positions` are in order.
+void EchoJudge::judge_pairs(const std::vector<Position>& positions, TrueTime at, Onset& apart) {
+  // Only the hindmost of each part needs comparing with the rest of that part.
+  std::vector<const Position*> hindmost;
+  for (const Position& position : positions) {
+    const NodeId node = position.output.first;
+    if (may_slew(position, hearing_.meetings.met_at(node, node, at), at)) continue;
+    const auto other = std::ranges::find_if(
+        hindmost, [&](const Position* each) { return hearing_.meetings.agreed(node, each->output.first, at); });
+    if (other == hindmost.end()) {
+      hindmost.push_back(&position);
+    } else if (const Duration distance = position.ahead - (*other)->ahead; distance > kMostMisalignment) {
+      note_worst(hearing_.report.clocks.alignment, distance);
+      hearing_.report[Promise::align].exercised = true;
+      if (!apart(true)) return;
+      return hearing_.report[Promise::align].add(
+          {at, hearing_.name(node),
+           fmt::format("fired {} {} before {}, over 2 s after a sound timing path had joined them",
+                       hearing_.show.name_of(position.sound->stream), in_words(distance),
+                       hearing_.name((*other)->output.first))});
+    }
+  }
+  apart(false);
+}
+
+/// An output that is marked, and sounded before the two times met or plays a foreign stream, has the time to slew.
+bool EchoJudge::may_slew(const Position& position, TrueTime met, TrueTime at) {
+  const Sound& sound = *position.sound;
+  const NodeId node = position.output.first;
+  if (!sound.marked) return false;
+  Duration distance = abs(sound.lag);
+  if (!media::is_foreign(sound.stream)) {
+    const Duration right = hearing_.right_shift(sound.stream, node, at);
+    const NodeId sender = hearing_.show.streams[sound.stream].sender;
+    distance = abs(sound.shift + sound.lag - right);
+    // While its sender is still on the other time, the fault has not ended.
+    if (!hearing_.meetings.agreed(sender, node, at)) return distance > 0ns;
+    if (sound.unbroken_since > met + hearing_.show.latency) return false;
+  }
+  Allowance& allowance = allowances_[position.output];
+  if (distance > 0ns && std::exchange(allowance.met, met) != met)
+    allowance.until = at + kMeeting + from_seconds(std::min(seconds(distance) / kSlewRate, seconds(24h * 365)));
+  return distance > 0ns && at < allowance.until;
+}
+
+}  // namespace corvane::audit

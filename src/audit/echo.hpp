@@ -1,0 +1,48 @@
+// Measures `echo_s`, and judges `align` on any two outputs of one stream, whatever they say of themselves.
+#pragma once
+
+#include <vector>
+
+#include "audit/sound_log.hpp"
+#include "audit/spread.hpp"
+
+namespace corvane::audit {
+
+class EchoJudge {
+ public:
+  explicit EchoJudge(Hearing& hearing) : hearing_(hearing) {}
+
+  /// `log` must be whole up to `until`.
+  void judge(const SoundLog& log, TrueTime until);
+
+ private:
+  struct Entry {
+    OutputKey output;
+    const Sound* sound;
+  };
+
+  /// Which of its sender's samples an output is firing, as a distance from true time.
+  struct Position : Entry {
+    Duration ahead{};
+  };
+
+  /// Until when an output may go on slewing, since two times last met.
+  struct Allowance {
+    TrueTime met = TrueTime::never();
+    TrueTime until;
+  };
+
+  bool is_ever_apart(const std::vector<Entry>& entries, Span time);
+  void judge(StreamId stream, std::vector<Entry>& entries, Span time, Spans& echo);
+  void judge_pairs(const std::vector<Position>& positions, TrueTime at, Onset& apart);
+  bool may_slew(const Position& position, TrueTime met, TrueTime at);
+  Duration behind(const Entry& entry, TrueTime at) const;
+
+  Hearing& hearing_;
+  TrueTime judged_until_;
+  Spread spread_;
+  std::map<StreamId, Onset> apart_;
+  std::map<OutputKey, Allowance> allowances_;
+};
+
+}  // namespace corvane::audit

@@ -1,0 +1,32 @@
+// What each audio output sounded, and where in its sender's own samples that was, for the seconds being judged.
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "audit/hearing.hpp"
+
+namespace corvane::audit {
+
+/// Samples that an output sounded one after another.
+struct Sound {
+  StreamId stream = 0;
+  std::size_t life = 0;  ///< of the receiver
+  Span time;             ///< true: when they fired, less the output's set delay
+  Span captured;         ///< the same samples, in their sender's count
+  Duration shift{};      ///< the receiver's count, less the sender's
+  Duration lag{};        ///< by which they fired after their stamps said, while the output slewed
+  Duration slip{};       ///< by which they were misplaced besides
+  bool marked = false;
+  TrueTime unbroken_since;  ///< but for short pauses
+
+  /// The receiver's sample clock less this says which of the sender's samples is firing.
+  Duration behind() const { return shift + lag + slip; }
+};
+
+using OutputKey = std::pair<NodeId, media::OutputId>;
+
+/// Each output's sounds, by when they began.
+using SoundLog = std::map<OutputKey, std::multimap<TrueTime, Sound>>;
+
+}  // namespace corvane::audit

@@ -1,0 +1,78 @@
+// Where one route puts its sender's packets in the receiver's own count, and how that changes when two times meet.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "media/cadence.hpp"
+
+namespace corvane::media {
+
+/// A *shift* is what must be added to the sender's count to get the receiver's. The right one is the sender's
+/// renumbering less the receiver's. A silent output takes the right one at once. One that is sounding keeps its own,
+/// so nothing is heard when both ends are renumbered alike. If the right one then stays different, the output slews.
+class Alignment {
+ public:
+  enum class Move : std::uint8_t {
+    stay,     ///< it keeps its shift
+    restart,  ///< it is silent, or has only just begun: it takes the right shift after a pause
+    slew,     ///< it takes the right shift, with a lag that keeps the sound where it was and then shrinks
+  };
+
+  Duration shift() const { return shift_; }
+  bool is_sounding(ShowTime now) const { return now - last_sound_ < kSilence; }
+
+  /// Whether a packet with this right shift needs no thought.
+  bool is_steady(Duration right) const { return right == shift_ && !is_astray(); }
+
+  /// Whether the output is not where its stamps say.
+  bool is_astray() const { return wanted_ != shift_ || lag_ != 0ns; }
+
+  /// What to do about a packet that is newer than any played. `playable` says if it is in time under the right shift.
+  Move decide(Duration right, bool playable, bool can_slew, ShowTime now);
+
+  /// Whether a slew has been wanted for so long that it may wait no more for a good moment.
+  bool is_overdue(ShowTime now) const { return now - wanted_since_ > 3 * kAgreement; }
+
+  void restart(Duration right);
+
+  /// `from` is the stamp, under the right shift, of the first packet that is to have it.
+  void slew(Duration right, SampleTime from);
+
+  /// How much later than its sample the packet with this stamp fires.
+  Duration lag(SampleTime stamp) const;
+
+  /// Whole samples that cover any lag at `stamp`. None for an output that is early.
+  std::int64_t samples_behind(SampleTime stamp) const {
+    return samples_in(ceil<std::chrono::milliseconds>(std::max(lag(stamp), 0ns)));
+  }
+
+  /// Whether a silent output should leave a packet unplayed, because it came before it can have been captured. Its
+  /// sender is then on another time, and the clocks will soon agree. If they do not, late sound is better than none.
+  bool holds_back_early_packet(ShowTime now);
+
+  void note_sound(SampleTime stamp, ShowTime now) {
+    if (!is_sounding(now)) sounding_since_ = now;
+    last_sound_ = now;
+    if (lag_ != 0ns && lag(stamp) == 0ns) lag_ = {};
+  }
+
+ private:
+  /// Longer than the pause between two pictures.
+  static constexpr Duration kSilence = 150ms;
+
+  /// For the other end to be renumbered too, though it has missed two pulses.
+  static constexpr Duration kAgreement = 400ms;
+
+  Duration shift_{};
+  Duration wanted_{};  ///< the right shift, as the newest packet had it
+  Duration lag_{};     ///< at slewing_from_
+  ShowTime last_sound_;
+  ShowTime sounding_since_;
+  ShowTime wanted_since_;
+  SampleTime slewing_from_;
+  ShowTime early_since_;
+  ShowTime last_early_;
+};
+
+}  // namespace corvane::media

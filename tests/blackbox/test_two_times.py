@@ -1,0 +1,281 @@
+"""Two times meet, after a blackout or a split. Judged first by the recordings, and then the checker is made to fail."""
+
+import re
+import wave
+
+import numpy as np
+import pytest
+from forgery import SECOND, Forgery
+from live import RIG
+from product import REPOSITORY, rehearse
+
+RATE = 48_000
+SAMPLE_NS = 20_800
+CASES = REPOSITORY / "tests" / "cases"
+SIM = ("--sim", "--latency-ms", 4)
+WORLDS = [pytest.param(SIM, id="sim"), pytest.param(RIG, id="rig", marks=pytest.mark.rig)]
+
+# Both streams carry a ramp, so each recorded sample says which one it is.
+LOOP = 10 * RATE
+RAMP = np.arange(LOOP) + 1
+MAIN, CROWD = 0, 1  # far-amp-4's outputs
+LISTENED = "near-amp-1", "far-amp-1", "far-amp-4", "desk"
+
+
+def two_fields(folder, far_grandmaster=False, sound=RAMP):
+    with wave.open(str(folder / "sound.wav"), "wb") as file:
+        file.setparams((1, 3, RATE, LOOP, "NONE", ""))
+        file.writeframes(sound.astype("<i4").view(np.uint8).reshape(-1, 4)[:, :3].tobytes())
+    show = re.sub(r'(from = ".*"\n)', r'\1wav = "sound.wav"\n', (CASES / "two-fields.toml").read_text())
+    return show + far_grandmaster * '\n[[grandmaster]]\nname = "gm-far"\nswitch = "far"\npriority1 = 120\n'
+
+
+def play(folder, scenario, world=SIM, listened=LISTENED, **show):
+    listening = (word for name in listened for word in ("--listen", name))
+    run = rehearse(folder, two_fields(folder, **show), scenario, *world, "--voters", "few", *listening)
+    run.assert_holds("play", "gaps", "align", "slew", "status")
+    return run
+
+
+def heard(run, name, output, start, end):
+    """What an output fired between two true times: which sample of the ramp, or 0 for silence, and when in ns."""
+    marks, true_ns = np.loadtxt(run.out / "listen" / f"{name}.csv", delimiter=",", skiprows=1).T
+    first, last = (int(np.interp(second * SECOND, true_ns, marks)) for second in (start, end))
+    with wave.open(str(run.out / "listen" / f"{name}.wav")) as file:
+        file.setpos(first)
+        raw = np.frombuffer(file.readframes(last - first), np.uint8).reshape(-1, file.getnchannels(), 3)[:, output]
+    assert len(raw) > 0.99 * (end - start) * RATE
+    return raw.astype(int) @ [1, 1 << 8, 1 << 16], np.interp(np.arange(first, last), marks, true_ns)
+
+
+def assert_unbroken(samples):
+    assert samples.all() and (np.diff(samples) % LOOP == 1).all()
+
+
+def apart_ns(one, other):
+    """The furthest apart that two unbroken recordings of about the same time fired any one sample."""
+    ahead = (other[0][0] - one[0][0] + LOOP // 2) % LOOP - LOOP // 2
+    _, ours, theirs = np.intersect1d(np.arange(len(one[0])), np.arange(len(other[0])) + ahead, return_indices=True)
+    return np.abs(one[1][ours] - other[1][theirs]).max()
+
+
+def assert_aligned(run, start, end):
+    """Both fields play both streams, every sample of them, at the same instant."""
+    for pair in [("near-amp-1", 0), ("far-amp-1", 0)], [("desk", 0), ("far-amp-4", CROWD)]:
+        near, far = (heard(run, *output, start, end) for output in pair)
+        assert_unbroken(near[0])
+        assert_unbroken(far[0])
+        assert apart_ns(near, far) < SAMPLE_NS
+
+
+def blackout(error, *more, duration=16):
+    """All loses power but the far field, which is cut off until 9 s. The near field's calendars are out by `error`."""
+    return f"""
+        duration = "{duration}s"
+        event = [
+          {{ at = "5s", for = "1s", do = "power-off", zone = "near", clock_error = "{error}" }},
+          {{ at = "5s", for = "4s", do = "cut", link = "far-*.up" }},
+          {",".join(more)}
+        ]"""
+
+
+def records(run, node, word):
+    lines = (run.out / "evidence" / "nodes" / f"{node}.txt").read_text().splitlines()
+    return [fields for fields in map(str.split, lines) if fields[1] == word]
+
+
+# ---- The recordings
+
+
+@pytest.mark.parametrize("world", WORLDS)
+@pytest.mark.parametrize("error", ["37ms", "-1h"])
+def test_after_a_blackout_both_fields_are_aligned_in_2_s_and_the_far_microphone_loses_nothing(tmp_path, world, error):
+    run = play(tmp_path, blackout(error), world)
+    assert_aligned(run, 11, 15.5)
+    assert_unbroken(heard(run, "far-amp-4", CROWD, 4, 15.5)[0])
+    assert run.report["echo_s"] < 1
+    assert records(run, "far-amp-1", "status")[-1][2:4] == ["unlocked", "slewing"]
+
+
+@pytest.mark.parametrize("error", ["1h", "-37ms", "7ms", "-7ms", "2ms", "-2ms"])
+def test_so_it_is_whichever_time_is_ahead_and_by_however_little(tmp_path, error):
+    run = play(tmp_path, blackout(error))
+    assert_aligned(run, 11, 15.5)
+    assert_unbroken(heard(run, "far-amp-4", CROWD, 4, 15.5)[0])
+
+
+@pytest.mark.parametrize("world", WORLDS)
+def test_a_field_that_began_alone_on_a_calendar_an_hour_out_joins_without_a_break(tmp_path, world):
+    scenario = """
+        duration = "14s"
+        event = [
+          { at = "0s", for = "7s", do = "cut", link = "far-*.up" },
+          { at = "0s", for = "500ms", do = "power-off", node = "gm-far", clock_error = "1h" },
+        ]"""
+    run = play(tmp_path, scenario, world, far_grandmaster=True)
+    assert_aligned(run, 9, 13.5)
+    assert_unbroken(heard(run, "far-amp-4", CROWD, 4, 13.5)[0])
+    assert run.report["all_locked_at_end"]
+
+
+def drift(traffic):
+    """A long split, made short by a heat that no field could have. The far clocks gain 2 ms by the repair at 29 s."""
+    return f"""
+        duration = "38s"
+        event = [
+          {{ at = "4s", for = "25s", do = "cut", link = "far-*.up", traffic = "{traffic}" }},
+          {{ at = "7s", for = "20s", do = "heat", zone = "far", ppm = 100, ramp = "1s" }},
+        ]"""
+
+
+@pytest.mark.parametrize("world", WORLDS)
+def test_after_a_split_in_which_the_clocks_drifted_both_fields_are_aligned_in_2_s(tmp_path, world):
+    run = play(tmp_path, drift("all"), world)
+    assert_aligned(run, 31, 37.5)
+    assert_unbroken(heard(run, "far-amp-4", CROWD, 3, 37.5)[0])
+
+
+@pytest.fixture(scope="module")
+def sounded_across(tmp_path_factory):
+    return play(tmp_path_factory.mktemp("across"), drift("timing"))
+
+
+def test_an_output_that_slews_by_itself_plays_a_tone_without_a_click(tmp_path):
+    """A sample that was dropped or repeated would leave an error of 13% of the tone."""
+    turn, level = 2 * np.pi / 48, 1 << 21
+    run = play(tmp_path, drift("timing"), listened=["far-amp-4"], sound=level * (2 + np.sin(turn * np.arange(LOOP))))
+    tone = heard(run, "far-amp-4", MAIN, 28, 37.5)[0] / level - 2
+    assert records(run, "far-amp-4", "restamped")
+    assert np.abs(tone[2:] + tone[:-2] - 2 * np.cos(turn) * tone[1:-1]).max() < 0.002
+
+
+def test_an_output_that_sounded_across_the_split_slews_while_its_neighbour_stays(sounded_across):
+    assert_unbroken(heard(sounded_across, "far-amp-4", CROWD, 3, 37.5)[0])
+    assert_aligned(sounded_across, 35, 37.5)
+    assert sounded_across.report["gaps_true"] == 0 and sounded_across.report["echo_s"] > 20
+
+
+SET_CLOCKS = '{ at = "12s", do = "set-clock", zone = "far" }'
+
+
+@pytest.mark.parametrize("world", WORLDS)
+def test_an_operator_sets_the_far_off_clocks_again_and_no_output_moves(tmp_path, world):
+    run = play(tmp_path, blackout("1h", SET_CLOCKS), world)
+    assert_aligned(run, 11, 15.5)
+    assert run.report["all_locked_at_end"]
+
+
+@pytest.mark.parametrize("error", ["1h", "-1h"])
+def test_a_scene_switches_both_fields_on_one_sample_while_the_far_clocks_are_an_hour_out(tmp_path, error):
+    swap = '{ at = "12s", do = "swap-route", output = 1, node = ["near-amp-1", "far-amp-1"], stream = "crowd", together = true }'
+    run = play(tmp_path, blackout(error, swap))
+    assert run.report["requests_acknowledged"] == 1
+
+    def switched_ns(name):
+        samples, times = heard(run, name, 0, 11.5, 15.5)
+        [edge] = np.flatnonzero(np.diff(samples) % LOOP != 1)
+        return times[edge]
+
+    assert abs(switched_ns("near-amp-1") - switched_ns("far-amp-1")) < SAMPLE_NS
+
+
+@pytest.mark.soak
+@pytest.mark.parametrize(
+    "case, repair, change",
+    [
+        ("echo-after-a-blackout", 1830, ""),
+        ("echo-after-a-blackout", 1830, ', clock_error = "1h"'),
+        ("echo-after-a-blackout", 1830, ', clock_error = "-1h"'),
+        ("long-split", 1820, ""),
+    ],
+)
+def test_the_two_long_cases(tmp_path, case, repair, change):
+    run = play(tmp_path, (CASES / f"{case}.toml").read_text().replace('zone = "near"', 'zone = "near"' + change))
+    assert_aligned(run, repair + 2, repair + 79)
+    if case == "long-split":  # in the other, the far field's own switches are off
+        assert_unbroken(heard(run, "far-amp-4", CROWD, repair - 20, repair + 20)[0])
+    for recording in (run.out / "listen").glob("*.wav"):
+        recording.unlink()
+
+
+# ---- The checker can fail
+
+
+@pytest.fixture(scope="module")
+def honest(tmp_path_factory):
+    return play(tmp_path_factory.mktemp("honest"), blackout("-37ms", SET_CLOCKS, duration=20), listened=())
+
+
+@pytest.fixture
+def forged(honest, tmp_path):
+    return Forgery(honest, tmp_path)
+
+
+def assert_names(forged, **complaints):
+    run = forged.check()
+    assert set(run.report["violations"]) == set(complaints), run.stdout
+    assert all(re.search(words, run.stdout) for words in complaints.values()), run.stdout
+    return run
+
+
+def played(forged, node, output, start, end=10**6):
+    return [run for run in forged.find(node, "played", start, end) if run[2] == output]
+
+
+def test_a_marked_output_that_stays_out_of_line_breaks_align_and_is_counted_as_echo(honest, forged):
+    for reading in forged.find("far-amp-1", "sample-clock", 10):
+        reading[2] += round(min(reading[0] / SECOND - 10, 1) * 100_000)
+    for run in played(forged, "far-amp-1", MAIN, 10):
+        run[7] = 1
+    run = assert_names(forged, align=r"at 11\.0\d+ s, far-amp-1: fired main .* over 2 s after a sound timing path")
+    assert 9 < run.report["echo_s"] < 11 and honest.report["echo_s"] < 1
+
+
+def test_a_stream_that_sounded_throughout_may_lose_no_packet_to_a_renumbering(forged):
+    [[at, _, stamp, _]] = forged.find("far-amp-4", "renumbered")
+    lost = (stamp // 48 + 5) * 48
+    run = next(run for run in played(forged, "far-amp-4", CROWD, 0) if run[9] <= lost < run[9] + run[8])
+    before = lost - run[9]
+    forged.add("far-amp-4", *run[:8], run[8] - before - 48, lost + 48, run[10] + before + 48, *run[11:])
+    run[8] = before
+    forged.add("far-amp-4", at + SECOND // 10, "gap", CROWD, run[4], lost // 48, 1, "lost")
+    assert_names(forged, play=r"far-amp-4 output 2 \(crowd\): 1 packet owed")
+
+
+def test_a_route_that_is_still_silent_2_s_after_the_repair_breaks_play(forged):
+    for run in played(forged, "far-amp-1", MAIN, 9, 12.1):
+        forged.remove("far-amp-1", [run])
+        forged.add("far-amp-1", run[0], "gap", MAIN, run[4], run[9] // 48, run[8] // 48, "lost")
+    assert re.search(r"play +BROKEN(?s:.*)far-amp-1 output 1 \(main\): .* owed, but not played", forged.check().stdout)
+
+
+def test_an_output_that_jumps_while_it_sounds_breaks_slew_and_plays_samples_twice(forged):
+    for run in played(forged, "far-amp-1", MAIN, 15):
+        run[13] += 1
+    assert_names(forged, slew="moved 1.00 ms within a millisecond while it sounded", play="twice", align="far-amp-1")
+
+
+def test_a_sample_clock_that_steps_breaks_slew_though_the_clock_was_ordered_to(forged):
+    for reading in forged.find("far-amp-1", "sample-clock", 12)[1:]:
+        reading[2] += 2000
+    assert_names(forged, slew=r"far-amp-1: its sample clock moved 2\.\d+ µs")
+
+
+def test_a_clock_that_is_set_again_without_an_order_breaks_slew(forged):
+    forged.remove("conductor", [r for r in forged.find("conductor", "node-fault", 12) if r[-1] == "set-clock"])
+    assert_names(forged, slew=r"its clock moved [34]\d\.\d+ ms")
+
+
+def test_an_output_that_slews_too_fast_or_unmarked_is_named(sounded_across, tmp_path):
+    forged = Forgery(sounded_across, tmp_path)
+    slewing = [run for run in played(forged, "far-amp-1", MAIN, 30) if len(run) > 13 and run[14]]
+    slewing[100][14] += 1500
+    slewing[200][7] = 0
+    assert_names(forged, slew="far-amp-1 output 1 .* moved 1", play="played .* early")
+
+
+def test_a_night_on_which_nothing_played_is_no_pass(tmp_path):
+    scenario = 'duration = "5s"\nevent = [{ at = "0s", do = "power-off", node = "gm-*" }]'
+    run = rehearse(tmp_path, two_fields(tmp_path), scenario, *SIM)
+    assert run.code == 1 and run.report["promises"]["play"] == "broken"
+    assert "never played, though it had power at both ends and a whole path" in run.stdout
