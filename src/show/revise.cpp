@@ -173,6 +173,14 @@ Result<Show> revise(const Show& current, const Show& file) {
   if (std::max(next.streams.size(), next.nodes.size()) > kGroups) {
     return fail("a show can have {} streams and as many nodes in all its life; start a new show", kGroups);
   }
+  const auto still_votes = [](const Node& node) { return node.voter && !node.removed; };
+  if (std::ranges::any_of(next.nodes, &Node::voter) && std::ranges::none_of(next.nodes, still_votes)) {
+    const Node& voter = *std::ranges::find_if(next.nodes, &Node::voter);
+    return fail(
+        "this file removes every voter, so the plant could never lock again; keep \"{0}\", or write "
+        "was = \"{0}\" on the node that takes its place",
+        voter.name);
+  }
   move_routes(nodes, streams, next);
   return next;
 }

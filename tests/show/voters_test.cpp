@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "show/load.hpp"
-#include "show/tree.hpp"
+#include "show/revise.hpp"
 
 namespace corvane::show {
 namespace {
@@ -56,6 +56,16 @@ TEST(Voters, HaveAQuorumWithoutAnyDeviceAndWithoutTheLeaderAndOneNetwork) {
         nodes_where(show, [](const Node& node) { return node.name == "gm-1" || node.name.ends_with("red"); });
     EXPECT_EQ(lock_loss(show, {.nodes = dead}).unlocked, grandmasters == 1 ? 6 : 0) << grandmasters;
   }
+}
+
+TEST(Voters, StayTheSameThroughAnEditThatAddsGrandmasters) {
+  EXPECT_THAT(voters_of(revise(plant(2), plant(3)).value()), UnorderedElementsAre("gm-1", "gm-2", "desk"));
+}
+
+TEST(Voters, CannotAllBeRemovedByAnEdit) {
+  Show file = plant(1);
+  std::ranges::find(file.nodes, "gm-1", &Node::name)->name = "another";
+  EXPECT_THAT(revise(plant(1), file).error().message, testing::HasSubstr("removes every voter"));
 }
 
 TEST(Plan, NamesTheFailuresThatCostTheLockAndNoOthers) {
