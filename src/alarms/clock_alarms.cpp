@@ -53,6 +53,14 @@ std::vector<NodeId> grandmasters_of(const show::Show& show) {
   return nodes;
 }
 
+std::vector<NodeId> missing_voters(const Scene& scene) {
+  std::vector<NodeId> missing;
+  for (NodeId node = 0; node < scene.show.nodes.size(); ++node) {
+    if (scene.show.nodes[node].votes() && scene.hearsay.is_silent(node)) missing.push_back(node);
+  }
+  return missing;
+}
+
 /// Fills in what the clocks of `alarm.nodes` do to the show.
 void assess(const Scene& scene, Alarm& alarm) {
   std::vector<bool> unlocked(scene.show.nodes.size());
@@ -98,12 +106,28 @@ void find_adrift(const Scene& scene, std::vector<Alarm>& alarms) {
                alarm.nodes};
     }
     assess(scene, alarm);
+    const bool lacks_quorum = reason == Reason::provisional_time || reason == Reason::no_majority;
+    if (const auto missing = missing_voters(scene); lacks_quorum && !missing.empty())
+      alarm.effect += fmt::format(" Voters that are missing: {}.", some_names(scene.show, missing));
     alarms.push_back(std::move(alarm));
   }
 }
 
 bool is_lost_grandmaster(const Scene& scene, const Alarm& alarm) {
   return alarm.cause == Cause::node_lost && scene.show.nodes[alarm.nodes.front()].role == show::Role::grandmaster;
+}
+
+/// A witness that is switched off costs nothing until the leader fails, so the crew must hear of it before that.
+void find_bare_quorum(const Scene& scene, std::vector<Alarm>& alarms) {
+  const show::Node& leader = scene.show.nodes[*scene.grandmaster];
+  const std::vector<NodeId> missing = missing_voters(scene);
+  const auto voters = std::ranges::count_if(scene.show.nodes, &show::Node::votes);
+  if (!leader.votes() || voters - std::ssize(missing) != voters / 2 + 1) return;
+  if (scene.show.timing.election == timing::ElectionKind::stock) return;
+  alarms.push_back({"voters", Cause::no_backup, Severity::warning, "A backup grandmaster could not lock",
+                    fmt::format("If {} fails, too few voters are left.", leader.name),
+                    missing.empty() ? "Only the leader votes in this show."
+                                    : fmt::format("Switch on {}.", some_names(scene.show, missing))});
 }
 
 void find_reserve(const Scene& scene, std::vector<Alarm>& alarms) {
@@ -128,7 +152,8 @@ void find_reserve(const Scene& scene, std::vector<Alarm>& alarms) {
     alarm.effect = alarm.nodes.front() == scene.grandmaster ? "A successor is being elected." : state;
     told = true;
   }
-  if (told || !ready.empty()) return;
+  if (!ready.empty()) return find_bare_quorum(scene, alarms);
+  if (told) return;
   alarms.push_back({"", Cause::no_backup, Severity::warning, "No backup grandmaster", state,
                     "If it fails, the plant keeps in step with itself but cannot say locked."});
 }

@@ -250,6 +250,20 @@ TEST(Alarms, ALostGrandmastersAlarmNamesItsSuccessorAndSaysThatThereIsNoBackup) 
   EXPECT_EQ(night.alarm().effect, "gm-backup leads, with no backup grandmaster.");
 }
 
+TEST(Alarms, AWitnessThatIsOffIsAWarningThatTheBackupCouldNotLock) {
+  const Night night =
+      watch({"do = 'power-off', node = 'monitor-desk'"}, 6s, load_show("shows/club.toml", 4ms, show::Voters::few));
+  EXPECT_THAT(night.after(5s).alarms,
+              testing::Contains(testing::Field(&alarms::Alarm::advice, "Switch on monitor-desk.")));
+}
+
+TEST(Alarms, ClocksWithoutAQuorumNameTheMissingVoters) {
+  const Night night = watch({"do = 'power-off', node = ['monitor-desk', 'gm-backup']"}, 8s,
+                            load_show("shows/club.toml", 4ms, show::Voters::few));
+  EXPECT_THAT(night.after(7s).alarms, testing::Contains(testing::Field(
+                                          &alarms::Alarm::effect, HasSubstr("missing: gm-backup and monitor-desk"))));
+}
+
 TEST(Alarms, WithEveryGrandmasterGoneThatIsOneAlarmAndNotOneForEachClock) {
   EXPECT_THAT(watch({"do = 'power-off', role = 'candidate'"}, 9s).keys(),
               UnorderedElementsAre("node-lost gm-main", "node-lost gm-backup", "no-grandmaster"));
