@@ -50,6 +50,9 @@ class Audience {
                      return event("table", {{"receiver", show.nodes[table.node].name}, {"version", table.version}});
                    },
                    [&](const routing::DeviceIncident& incident) { return event("incident", view_of(show, incident)); },
+                   [](const routing::ShowChanged& changed) {
+                     return event("show", {{"version", changed.version}});
+                   },
                    [&](const routing::Leadership& now) { return event("controller", service_.describe(now)); }},
         news);
   }

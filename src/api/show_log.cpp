@@ -40,6 +40,9 @@ Json entry_of(const Service& service, const routing::Event& event) {
                                                    {"reason", reply.reason}});
                  },
                  [](const routing::TableChanged&) { return Json(); },
+                 [](const routing::ShowChanged& changed) {
+                   return entry_of("show", Json{{"version", changed.version}});
+                 },
                  [&](const routing::DeviceIncident& incident) { return view_of(service.show, incident); },
                  [&](const routing::Leadership& now) { return entry_of("controller", service.describe(now)); }},
       event);

@@ -37,7 +37,7 @@ Json view_of(const show::Show& show, const media::Gap& gap) {
 }  // namespace
 
 Json view_of(const routing::Reply& reply) {
-  constexpr const char* kRefusals[] = {"", "invalid", "unknown-name", "overload", "id-reused"};
+  constexpr const char* kRefusals[] = {"", "invalid", "unknown-name", "overload", "id-reused", "would-remove"};
   Json view{{"id", reply.id},
             {"outcome", name(reply.outcome)},
             {"reason", reply.reason},

@@ -5,6 +5,8 @@
 
 #include "api/request_reader.hpp"
 #include "base/overloaded.hpp"
+#include "show/document.hpp"
+#include "show/export.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -53,7 +55,12 @@ http::Request http_of(const routing::Request& request, const char* query) {
                    return to("PUT", scene(save));
                  },
                  [&](const routing::RecallScene& recall) { return to("POST", scene(recall) + "/recall"); },
-                 [&](const routing::DeleteScene& deletion) { return to("DELETE", scene(deletion)); }},
+                 [&](const routing::DeleteScene& deletion) { return to("DELETE", scene(deletion)); },
+                 [&](const routing::ApplyShow& apply) {
+                   const Result<show::Show> file = show::from_document(apply.file);
+                   body.update({{"file", file ? show::to_toml(*file) : ""}, {"may_remove", apply.may_remove}});
+                   return to("PUT", "show");
+                 }},
       request.action);
 }
 

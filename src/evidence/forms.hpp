@@ -100,7 +100,8 @@ constexpr auto words(BootKind)           { return std::array{"file", "other-show
 constexpr auto words(routing::Verb)      { return std::array{"add", "remove", "swap", "delay"}; }
 constexpr auto words(routing::Outcome)   { return std::array{"pending", "acknowledged", "unprotected", "superseded",
                                                              "refused", "unavailable"}; }
-constexpr auto words(routing::Refusal)   { return std::array{"-", "invalid", "unknown-name", "overload", "id-reused"}; }
+constexpr auto words(routing::Refusal)   { return std::array{"-", "invalid", "unknown-name", "overload", "id-reused",
+                                                                     "would-remove"}; }
 constexpr auto words(show::Direction)    { return std::array{"down", "up"}; }
 constexpr auto words(show::DiskState)    { return std::array{"kept", "empty", "older", "foreign"}; }
 // clang-format on

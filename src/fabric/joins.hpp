@@ -13,6 +13,8 @@ namespace corvane::fabric {
 
 class Joins {
  public:
+  static constexpr wire::Ipv4 kThisHost = wire::Ipv4::of(127, 0, 0, 1);
+
   void add(wire::Endpoint group, wire::Ipv4 source) { ++counts_[key(group, source)]; }
 
   /// True when that was the membership's last join, on any UDP port.
@@ -29,8 +31,10 @@ class Joins {
   bool cover(const wire::Datagram& datagram, wire::Ipv4 own_address) const {
     const Key exact = key(datagram.destination, datagram.source.address);
     if (covered_ == exact) return true;
-    if (!counts_.contains(exact))
-      return datagram.source.address != own_address && counts_.contains(key(datagram.destination, {}));
+    if (!counts_.contains(exact)) {
+      return counts_.contains(
+          key(datagram.destination, datagram.source.address == own_address ? kThisHost : wire::Ipv4{}));
+    }
     covered_ = exact;
     return true;
   }

@@ -13,6 +13,12 @@ class Sender {
  public:
   Sender(const Stream& stream, Duration latency) : stream_(stream), packetiser_(stream), latency_(latency) {}
 
+  /// For a description of the stream that has the same SSRC. It goes on with the next packet.
+  void reconfigure(const Stream& stream, Duration latency) {
+    stream_ = stream;
+    latency_ = latency;
+  }
+
   const Stream& stream() const { return stream_; }
   const Packetiser& packetiser() const { return packetiser_; }
 

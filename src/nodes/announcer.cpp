@@ -33,6 +33,7 @@ void Announcer::rewrite(ShowTime time) {
   packets_.clear();
   for (const auto& [name, stream] : streams_) {
     wire::Sdp sdp = media::describe(name, stream, {grandmaster_, ptp_domain_});
+    sdp.origin = network_.address(Leg::red);
     sdp.version = static_cast<std::uint64_t>(Duration{time.ns} / 1ms);
     // It must differ between this device's streams, and should between versions. Zero means that there is none.
     const auto hash = static_cast<std::uint16_t>((sdp.version + packets_.size()) % 0xffff + 1);

@@ -15,6 +15,8 @@ class Announcer {
   Announcer(std::vector<routing::Source> streams, std::uint8_t ptp_domain, platform::Network& network)
       : streams_(std::move(streams)), ptp_domain_(ptp_domain), network_(network) {}
 
+  const std::vector<routing::Source>& streams() const { return streams_; }
+
   /// Only while the device has show time, and so is sending. Says when it next needs to run.
   LocalTime run(LocalTime now, ShowTime time, timing::ClockIdentity grandmaster);
 

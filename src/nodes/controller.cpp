@@ -9,9 +9,12 @@ namespace corvane::nodes {
 Controller::Controller(ControllerConfig config, const platform::Platform& platform, platform::Network& network)
     : reporter_(platform.reporter),
       store_(platform.disk),
-      outlet_(std::move(config.peers), platform, network),
+      clock_(platform.clock),
+      addresses_(config.peers),
+      outlet_(addresses_, platform, network),
       controller_(std::move(config.routing), platform.entropy, outlet_,
                   [&clock = platform.clock] { return clock.now(); }) {
+  if (config.peers.empty()) outlet_.join_beacons();
   if (!config.discovers) return;
   for (const Leg leg : kLegs) {
     for (const wire::Endpoint group : {wire::kSapGroup, wire::kGlobalSapGroup}) network.join(leg, group, {});
@@ -20,10 +23,13 @@ Controller::Controller(ControllerConfig config, const platform::Platform& platfo
 
 void Controller::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
   const bool announces = datagram.destination.port == wire::kSapPort;
-  if (!announces && !RouteOutlet::wants(datagram))
+  if (!announces && datagram.destination.port != routing::kUdpPort) {
     return reporter_.discarded(port_of(leg), platform::Discard::unwanted);
-  if (announces ? controller_.on_announcement(datagram) : controller_.on_datagram(leg, datagram.payload, arrived))
-    return;
+  }
+  if (announces && controller_.on_announcement(datagram)) return;
+  if (!announces && controller_.on_datagram(leg, datagram.payload, arrived)) {
+    return addresses_.learn(routing::Courier::sender_of(datagram.payload), leg, datagram.source.address, clock_.now());
+  }
   reporter_.discarded(port_of(leg), platform::Discard::malformed);
 }
 

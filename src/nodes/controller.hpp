@@ -8,7 +8,7 @@ namespace corvane::nodes {
 
 struct ControllerConfig {
   routing::ControllerSettings routing;
-  Peers peers;             ///< the devices, and the other controllers
+  Peers peers;             ///< whose addresses are fixed. The others' are learned
   bool discovers = false;  ///< listens to SAP
 };
 
@@ -26,6 +26,8 @@ class Controller final : public platform::Host {
  private:
   platform::Reporter& reporter_;
   platform::Disk& store_;
+  platform::Clock& clock_;
+  AddressBook addresses_;
   RouteOutlet outlet_;
   routing::Controller controller_;
 };

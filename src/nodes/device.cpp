@@ -19,18 +19,55 @@ constexpr std::uint64_t kReadingsToAPicture = 4;
 Device::Device(const DeviceConfig& config, const platform::Platform& platform, platform::Network& network)
     : platform_(platform),
       network_(network),
-      mute_when_unlocked_(config.mute_when_unlocked),
+      uid_(config.uid),
       timekeeper_(config.timing, platform, network),
       receiver_(config.latency, *this) {
-  for (const media::Stream& stream : config.streams) senders_.emplace_back(stream, config.latency);
-  if (!config.announced.empty()) announcer_.emplace(config.announced, config.timing.profile.domain, network);
-  if (config.keeper) {
-    keeper_.emplace(*config.keeper, platform, network, receiver_);
-    const routing::AgentSettings& agent = config.keeper->routing;
-    herald_.emplace(HeraldConfig{agent.node, config.keeper->controllers}, 2, platform, keeper_->outlet());
-  } else {
+  reconfigure(config);
+}
+
+void Device::reconfigure(const DeviceConfig& config) {
+  at_ease_ = false;
+  if (time_kept_) keep_time();
+  mute_when_unlocked_ = config.mute_when_unlocked;
+  timekeeper_.reconfigure(config.timing);
+  receiver_.set_latency(config.latency);
+  set_senders(config);
+  if (!config.keeper) {
     receiver_.patch(config.routes);
+    return;
   }
+  const routing::AgentSettings& agent = config.keeper->routing;
+  if (keeper_) {
+    keeper_->reconfigure(*config.keeper);
+    herald_->set_controllers(agent.controllers);
+    return;
+  }
+  keeper_.emplace(*config.keeper, platform_, network_, receiver_);
+  herald_.emplace(HeraldConfig{agent.node, agent.show.uid, agent.controllers}, 2, platform_, keeper_->outlet());
+}
+
+void Device::set_senders(const DeviceConfig& config) {
+  std::vector<media::Sender> senders;
+  for (const media::Stream& stream : config.streams) {
+    const auto goes_on = std::ranges::find_if(senders_, [&](const media::Sender& sender) {
+      return sender.packetiser().ssrc() == media::Packetiser(stream).ssrc();
+    });
+    senders.push_back(goes_on == senders_.end() ? media::Sender(stream, config.latency) : *goes_on);
+    senders.back().reconfigure(stream, config.latency);
+  }
+  senders_ = std::move(senders);
+
+  if (config.announced.empty()) {
+    announcer_.reset();
+  } else if (!announcer_ || announcer_->streams() != config.announced) {
+    announcer_.emplace(config.announced, config.timing.profile.domain, network_);
+  }
+}
+
+/// A host hears its own stream only if it asks for it by source.
+wire::Ipv4 Device::source_of(const media::Stream& stream, Leg leg) const {
+  const wire::Ipv4 source = stream.flows[leg].source;
+  return source == wire::Ipv4{} && stream.sender == uid_ ? platform::kThisHost : source;
 }
 
 void Device::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
@@ -145,13 +182,13 @@ ShowTime Device::send_due(media::Sender& sender, ShowTime now) {
 
 void Device::join(const media::Stream& stream) {
   for (const Leg leg : kLegs) {
-    if (stream.flows[leg].exists()) network_.join(leg, stream.flows[leg].group, stream.flows[leg].source);
+    if (stream.flows[leg].exists()) network_.join(leg, stream.flows[leg].group, source_of(stream, leg));
   }
 }
 
 void Device::leave(const media::Stream& stream) {
   for (const Leg leg : kLegs) {
-    if (stream.flows[leg].exists()) network_.leave(leg, stream.flows[leg].group, stream.flows[leg].source);
+    if (stream.flows[leg].exists()) network_.leave(leg, stream.flows[leg].group, source_of(stream, leg));
   }
 }
 

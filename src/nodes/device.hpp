@@ -24,12 +24,19 @@ struct DeviceConfig {
   std::vector<media::Route> routes;    ///< that it plays from power-up, unless it has a keeper
   std::optional<RouteKeeperConfig> keeper;
   std::vector<routing::Source> announced;  ///< by SAP
+  Uid uid = 0;
 };
 
 /// Sends and plays nothing until it has show time.
 class Device final : public platform::Host, private media::ReceiverActions {
  public:
   Device(const DeviceConfig& config, const platform::Platform& platform, platform::Network& network);
+
+  /// Touches only what differs. Its uid is the same, and timing::can_change_live() is true.
+  void reconfigure(const DeviceConfig& config);
+
+  /// Silences its outputs and leaves its streams, before it is replaced on the same network.
+  void shut_down() { receiver_.leave_all(); }
 
   void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override;
   void on_departure(Leg leg, platform::StampTag tag, LocalTime departed) override;
@@ -38,6 +45,8 @@ class Device final : public platform::Host, private media::ReceiverActions {
   bool is_at_ease() const override { return at_ease_; }
 
  private:
+  void set_senders(const DeviceConfig& config);
+  wire::Ipv4 source_of(const media::Stream& stream, Leg leg) const;
   void begin_turn();
   LocalTime keep_time();
   LocalTime announce();
@@ -57,7 +66,8 @@ class Device final : public platform::Host, private media::ReceiverActions {
 
   platform::Platform platform_;
   platform::Network& network_;
-  bool mute_when_unlocked_;
+  Uid uid_;
+  bool mute_when_unlocked_ = false;
   bool at_ease_ = false;  ///< nothing but media has come since the last run(), and no route waits to retire
   LocalTime time_due_;    ///< when the timekeeper next needs a turn, if it hears nothing
   HostTimekeeper timekeeper_;

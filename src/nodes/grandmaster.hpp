@@ -8,12 +8,17 @@ namespace corvane::nodes {
 
 class Grandmaster : public platform::Host {
  public:
-  Grandmaster(const timing::Settings& settings, const HeraldConfig& herald, const platform::Platform& platform,
-              platform::Network& network)
+  Grandmaster(const timing::Settings& settings, const HeraldConfig& herald, const AddressBook& addresses,
+              const platform::Platform& platform, platform::Network& network)
       : clock_(platform.clock),
         timekeeper_(settings, platform, network),
-        outlet_(herald.controllers, platform, network),
+        outlet_(addresses, platform, network),
         herald_(herald, 2, platform, outlet_) {}
+
+  void reconfigure(const timing::Settings& settings, std::vector<Uid> controllers) {
+    timekeeper_.reconfigure(settings);
+    herald_.set_controllers(std::move(controllers));
+  }
 
   void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override {
     if (Timekeeper::wants(datagram)) timekeeper_.on_datagram(port_of(leg), datagram, arrived);

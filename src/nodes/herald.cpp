@@ -19,14 +19,21 @@ constexpr std::uint64_t kOldestOrder = 8;
 }  // namespace
 
 Herald::Herald(const HeraldConfig& config, PortId ports, const platform::Platform& platform, routing::Outlet& outlet)
-    : clock_(platform.clock), keys_(platform.keys), courier_(config.node, outlet), dark_since_(ports, clock_.now()) {
-  for (const auto& [controller, addresses] : config.controllers) controllers_.push_back(controller);
+    : clock_(platform.clock),
+      keys_(platform.keys),
+      courier_(config.node, outlet, config.show),
+      dark_since_(ports, clock_.now()) {
   Random random(~platform.entropy);
   bulletin().life = random.next() | 1;
   bulletin().ports.resize(ports);
-  if (controllers_.empty()) return;
   // A plant powers up all at once, and must not report all at once.
-  look_at_ = send_at_ = clock_.now() + kWarmUp + from_seconds(random.uniform() * seconds(routing::kBulletinInterval));
+  first_delay_ = kWarmUp + from_seconds(random.uniform() * seconds(routing::kBulletinInterval));
+  set_controllers(config.controllers);
+}
+
+void Herald::set_controllers(std::vector<Uid> controllers) {
+  if (controllers_.empty() && !controllers.empty()) look_at_ = send_at_ = clock_.now() + first_delay_;
+  controllers_ = std::move(controllers);
 }
 
 void Herald::on_carrier(PortId port, bool up) {
@@ -73,7 +80,7 @@ void Herald::send(Duration interval) {
   routing::KeyState& keys = bulletin().keys;
   keys = {keys_.ring().oldest().number, keys_.ring().newest().number, keys.saved};
   if (keys_.is_saved()) keys.saved = keys.newest;
-  for (const NodeId controller : controllers_) courier_.send(controller, message_);
+  for (const Uid controller : controllers_) courier_.send(controller, message_);
   send_at_ = clock_.now() + interval;
   look_at_ = clock_.now() + std::min(interval, kLookInterval);
 }

@@ -11,14 +11,16 @@
 namespace corvane::nodes {
 
 struct HeraldConfig {
-  NodeId node = 0;
-  Peers controllers;
+  Uid node = 0;
+  Uid show = 0;
+  std::vector<Uid> controllers;
 };
 
 class Herald {
  public:
   Herald(const HeraldConfig& config, PortId ports, const platform::Platform& platform, routing::Outlet& outlet);
 
+  void set_controllers(std::vector<Uid> controllers);
   void on_carrier(PortId port, bool up);
 
   /// Has `timekeeper` carry out an order, unless it is old or a repeat. The next bulletin confirms it.
@@ -43,7 +45,8 @@ class Herald {
 
   platform::Clock& clock_;
   routing::KeyStore& keys_;
-  std::vector<NodeId> controllers_;
+  Duration first_delay_{};
+  std::vector<Uid> controllers_;
   routing::Courier courier_;
   routing::Message message_ = routing::Bulletin{};
   std::vector<LocalTime> dark_since_;

@@ -82,12 +82,13 @@ void HostStack::send(Leg leg, const wire::Datagram& datagram, platform::StampTag
 void HostStack::join(Leg leg, wire::Endpoint group, wire::Ipv4 source) {
   stirred_ = true;
   interfaces_[leg].joins.add(group, source);
-  interfaces_[leg].subscriber.set({group.address, source}, true);
+  interfaces_[leg].subscriber.set(membership(leg, group, source), true);
 }
 
 void HostStack::leave(Leg leg, wire::Endpoint group, wire::Ipv4 source) {
   stirred_ = true;
-  if (interfaces_[leg].joins.remove(group, source)) interfaces_[leg].subscriber.set({group.address, source}, false);
+  if (interfaces_[leg].joins.remove(group, source))
+    interfaces_[leg].subscriber.set(membership(leg, group, source), false);
 }
 
 void HostStack::send_igmp(PortId port, wire::Ipv4 destination, Bytes message) {

@@ -27,6 +27,7 @@ class HostStack final : public platform::Node, public platform::Network, private
   LocalTime run() override;
   bool is_at_ease() const override { return !stirred_ && host_->is_at_ease(); }
 
+  wire::Ipv4 address(Leg leg) const override { return interfaces_[leg].address; }
   void send(Leg leg, const wire::Datagram& datagram, platform::StampTag tag) override;
   void join(Leg leg, wire::Endpoint group, wire::Ipv4 source) override;
   void leave(Leg leg, wire::Endpoint group, wire::Ipv4 source) override;
@@ -40,6 +41,9 @@ class HostStack final : public platform::Node, public platform::Network, private
   };
 
   bool accepts(const Interface& interface, const wire::Datagram& datagram) const;
+  wire::Membership membership(Leg leg, wire::Endpoint group, wire::Ipv4 source) const {
+    return {group.address, source == platform::kThisHost ? address(leg) : source};
+  }
   void on_igmp(Leg leg, Bytes payload);
   void on_arp(Leg leg, Bytes payload);
   void send_igmp(PortId port, wire::Ipv4 destination, Bytes message) override;

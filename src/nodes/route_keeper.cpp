@@ -9,7 +9,7 @@ RouteKeeper::RouteKeeper(const RouteKeeperConfig& config, const platform::Platfo
     : clock_(platform.clock),
       reporter_(platform.reporter),
       receiver_(receiver),
-      outlet_(config.controllers, platform, network),
+      outlet_(*config.controllers, platform, network),
       agent_(config.routing, platform.entropy, outlet_, *this) {}
 
 void RouteKeeper::on_datagram(Leg leg, const wire::Datagram& datagram) {

@@ -12,7 +12,7 @@ namespace corvane::nodes {
 
 struct RouteKeeperConfig {
   routing::AgentSettings routing;
-  Peers controllers;
+  const AddressBook* controllers = nullptr;
 };
 
 class RouteKeeper final : private routing::Playout {
@@ -20,6 +20,7 @@ class RouteKeeper final : private routing::Playout {
   RouteKeeper(const RouteKeeperConfig& config, const platform::Platform& platform, platform::Network& network,
               media::Receiver& receiver);
 
+  void reconfigure(const RouteKeeperConfig& config) { agent_.reconfigure(config.routing); }
   void on_datagram(Leg leg, const wire::Datagram& datagram);
 
   /// After the receiver has been told the time of this turn.
@@ -41,6 +42,7 @@ class RouteKeeper final : private routing::Playout {
   std::optional<LocalTime> last_arrival(StreamId stream, Leg leg) const override {
     return receiver_.last_arrival(stream, leg);
   }
+  std::optional<LocalTime> last_refusal(StreamId stream) const override { return receiver_.last_refusal(stream); }
 
   platform::Clock& clock_;
   platform::Reporter& reporter_;

@@ -1,26 +1,18 @@
 // Joins either end of the route protocol to a host's network and disk.
 #pragma once
 
-#include <map>
-
 #include "base/overloaded.hpp"
+#include "nodes/address_book.hpp"
 #include "platform/network.hpp"
 #include "platform/platform.hpp"
-#include "routing/outlet.hpp"
+#include "routing/courier.hpp"
 
 namespace corvane::nodes {
 
-/// Those at the other end of the protocol.
-using Peers = std::map<NodeId, PerLeg<wire::Ipv4>>;
-
 class RouteOutlet final : public routing::Outlet {
  public:
-  RouteOutlet(Peers peers, const platform::Platform& platform, platform::Network& network)
-      : peers_(std::move(peers)),
-        clock_(platform.clock),
-        disk_(platform.disk),
-        keys_(platform.keys),
-        network_(network) {
+  RouteOutlet(const AddressBook& peers, const platform::Platform& platform, platform::Network& network)
+      : peers_(peers), clock_(platform.clock), disk_(platform.disk), keys_(platform.keys), network_(network) {
     network.listen(routing::kUdpPort);
   }
 
@@ -28,8 +20,15 @@ class RouteOutlet final : public routing::Outlet {
     return datagram.destination.port == routing::kUdpPort && !datagram.destination.address.is_multicast();
   }
 
-  void send(Leg leg, NodeId to, Bytes datagram) override {
-    const wire::Endpoint peer{peers_.at(to)[leg], routing::kUdpPort};
+  void join_beacons() {
+    for (const Leg leg : kLegs) network_.join(leg, {routing::kBeaconGroup, routing::kUdpPort}, {});
+  }
+
+  /// Nothing is sent to a peer whose address is not known yet.
+  void send(Leg leg, Uid to, Bytes datagram) override {
+    const auto address = to == routing::Courier::kEveryone ? routing::kBeaconGroup : peers_.find(to, leg);
+    if (!address) return;
+    const wire::Endpoint peer{*address, routing::kUdpPort};
     network_.send(leg, {{.port = peer.port}, peer, wire::dscp_of(wire::Traffic::control), datagram},
                   platform::kNoStamp);
   }
@@ -57,7 +56,7 @@ class RouteOutlet final : public routing::Outlet {
   LocalTime poll_due() const { return poll_due_; }
 
  private:
-  Peers peers_;
+  const AddressBook& peers_;
   platform::Clock& clock_;
   platform::Disk& disk_;
   routing::KeyStore& keys_;

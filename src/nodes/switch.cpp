@@ -51,7 +51,7 @@ Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, p
       gauges_(config.ports.size()),
       gauged_at_(clock_.now()),
       network_(config.network),
-      controllers_(config.herald.controllers),
+      controllers_(config.controllers),
       herald_(config.herald, ports.count(), platform, *this) {
   CORVANE_ASSERT(config.ports.size() == ports.count());
   guards_.resize(ports.count());
@@ -168,7 +168,7 @@ void Switch::gauge_ports() {
   }
 }
 
-void Switch::send(Leg leg, NodeId to, Bytes datagram) {
+void Switch::send(Leg leg, Uid to, Bytes datagram) {
   if (leg != network_) return;
   const wire::Endpoint controller{controllers_.at(to)[leg], routing::kUdpPort};
   wire::FrameBuffer buffer;

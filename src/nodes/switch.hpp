@@ -25,6 +25,7 @@ struct SwitchConfig {
   std::vector<timing::Skew> skews;  ///< of a transparent clock's ports
   Leg network = Leg::red;
   HeraldConfig herald;  ///< only a boundary clock knows who answers on its ports, so only that sends bulletins
+  Peers controllers;
   std::vector<PortId> serving_only;       ///< where a guest may ask for the time, and not offer it
   std::vector<fabric::PortGuard> guards;  ///< by PortId. A port without one lets all in
 };
@@ -52,7 +53,7 @@ class Switch final : public platform::Node,
   void send_timing(PortId port, const wire::Datagram& datagram, platform::StampTag tag) override;
   void transmit(PortId port, const wire::Datagram& datagram, timing::Ticket ticket) override;
   void send_igmp(PortId port, wire::Ipv4 destination, Bytes message) override;
-  void send(Leg leg, NodeId to, Bytes datagram) override;
+  void send(Leg leg, Uid to, Bytes datagram) override;
   void commit(Transaction) override {}
   routing::KeyStore& keys() override { return keys_; }
   void pass_on(PortId port, Bytes frame);

@@ -31,6 +31,7 @@ class Timekeeper : private timing::Transmitter {
   void on_datagram(PortId port, const wire::Datagram& datagram, LocalTime arrived);
   void on_departure(PortId port, platform::StampTag tag, LocalTime departed);
   void on_carrier(PortId port, bool up);
+  void reconfigure(const timing::Settings& settings) { protocol_.reconfigure(settings); }
   LocalTime run();
 
   /// An operator's order, from the panel or from a controller. `port` is for an order about one cable.

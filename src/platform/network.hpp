@@ -3,15 +3,22 @@
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
+#include "fabric/joins.hpp"
 #include "platform/ports.hpp"
 #include "wire/datagram.hpp"
 
 namespace corvane::platform {
 
+/// As the source of a join: this host, whatever its address.
+inline constexpr wire::Ipv4 kThisHost = fabric::Joins::kThisHost;
+
 /// The level of a kernel's sockets, so that the same hosts can run on real interfaces.
 class Network {
  public:
   virtual ~Network() = default;
+
+  /// Zero while the interface has none.
+  virtual wire::Ipv4 address(Leg leg) const = 0;
 
   /// Never waits: a datagram that cannot leave is counted and dropped.
   virtual void send(Leg leg, const wire::Datagram& datagram, StampTag tag) = 0;

@@ -4,17 +4,22 @@
 
 namespace corvane::routing {
 
-Admission::Admission(const Plant& plant) : plant_(plant), claims_(plant.devices.size()), load_(2 * plant.links.size()) {
+void Admission::reset() {
+  claims_.assign(plant_.devices.size(), {});
+  load_.assign(2 * plant_.links.size(), 0);
+  takers_.clear();
   // A sender sends whether or not anybody listens.
-  for (const Plant::Stream& stream : plant.streams) {
+  for (const Plant::Stream& stream : plant_.streams) {
+    if (stream.removed) continue;
     for (const Leg leg : kLegs) {
-      count(2 * plant.devices[*stream.sender].to_root[leg].front() + 1, stream.source.stream.id, 1);
+      count(2 * plant_.devices[*stream.sender].to_root[leg].front() + 1, stream.source.stream.id, 1);
     }
   }
 }
 
 std::vector<Admission::Lane> Admission::path(StreamId stream, std::size_t receiver) const {
   std::vector<Lane> lanes;
+  if (plant_.stream(stream).removed || plant_.devices[receiver].removed) return lanes;
   for (const Leg leg : kLegs) {
     const auto& down = plant_.devices[receiver].to_root[leg];
     const std::optional<std::size_t> sender = plant_.stream(stream).sender;
@@ -65,6 +70,16 @@ Result<> Admission::admit(const std::map<std::size_t, Streams>& more) const {
       }
     }
   }
+  return check(loads);
+}
+
+Result<> Admission::check() const {
+  std::map<Lane, double> loads;
+  for (Lane lane = 0; lane < load_.size(); ++lane) loads.emplace_hint(loads.end(), lane, load_[lane]);
+  return check(loads);
+}
+
+Result<> Admission::check(const std::map<Lane, double>& loads) const {
   const auto share = [&](const auto& load) { return load.second / plant_.links[load.first / 2].bits_per_second; };
   const auto fullest = std::ranges::max_element(loads, {}, share);
   if (fullest == loads.end() || share(*fullest) <= 1) return {};

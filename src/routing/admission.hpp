@@ -16,7 +16,10 @@ using Streams = std::set<StreamId>;
 /// A stream crosses a link once, however many want it there. Devices are positions in Plant::devices.
 class Admission {
  public:
-  explicit Admission(const Plant& plant);
+  explicit Admission(const Plant& plant) : plant_(plant) { reset(); }
+
+  /// Forgets every claim, for a plant that has changed.
+  void reset();
 
   /// All that `device` takes or is about to, old and new alike: during a switch it has both.
   void claim(std::size_t device, const Streams& streams);
@@ -24,12 +27,16 @@ class Admission {
   /// Whether there is room for these devices to take these streams too. If not, it names the fullest link.
   Result<> admit(const std::map<std::size_t, Streams>& more) const;
 
+  /// Whether every link has room for what is claimed. If not, it names the fullest.
+  Result<> check() const;
+
  private:
   /// A link in one direction: twice its id, plus one for up.
   using Lane = std::uint32_t;
 
   static std::uint64_t crossing(Lane lane, StreamId stream) { return std::uint64_t{lane} << 32 | stream; }
   std::vector<Lane> path(StreamId stream, std::size_t receiver) const;
+  Result<> check(const std::map<Lane, double>& loads) const;
   void count(Lane lane, StreamId stream, int step);
 
   const Plant& plant_;

@@ -20,12 +20,22 @@ Agent::Agent(const AgentSettings& settings, std::uint64_t entropy, Outlet& outle
     : controllers_(settings.controllers),
       random_(entropy),
       outlet_(outlet),
-      courier_(settings.node, outlet),
+      courier_(settings.node, outlet, settings.show.uid),
       switcher_(playout),
       logbook_(settings.outputs),
       archive_(settings.first_table.receiver) {
   status().device = random_.next() | 1;
-  hold(settings.first_table);
+  reconfigure(settings);
+}
+
+void Agent::reconfigure(const AgentSettings& settings) {
+  controllers_ = settings.controllers;
+  // Once it is confirmed, every table comes from the controller.
+  if (table_.version == 0 && !status().confirmed && settings.first_table.id() != status().table)
+    hold(settings.first_table);
+  status().show = settings.show;
+  status().saved_show = settings.saved_show;
+  stirred_ = changed_ = true;
 }
 
 void Agent::hold(Table table) {
@@ -92,7 +102,7 @@ bool Agent::on_datagram(Bytes datagram) {
   return true;
 }
 
-void Agent::obey(NodeId controller, Directive&& directive) {
+void Agent::obey(Uid controller, Directive&& directive) {
   if (directive.leader != status().leader) last_count_ = 0;
   if (directive.count < last_count_) return;
   // The same directive again means that the answer was lost. Obeying it twice changes nothing.
@@ -193,7 +203,7 @@ LocalTime Agent::report(LocalTime now, const std::optional<Timeline>& clock) {
 
 /// Its leader, and until it is confirmed any other that may lead by now.
 void Agent::tell_controllers() {
-  for (const NodeId controller : controllers_) {
+  for (const Uid controller : controllers_) {
     const bool leads = status().leader.life != 0 && controller == leader_node_;
     if (leads) send_status(controller, {status().leader.life, last_count_});
     if (!leads && !status().confirmed) send_status(controller, {});
@@ -204,7 +214,7 @@ void Agent::tell_controllers() {
   }
 }
 
-void Agent::send_status(NodeId controller, Challenge echo) {
+void Agent::send_status(Uid controller, Challenge echo) {
   status().echo = echo;
   courier_.send(controller, status_);
 }

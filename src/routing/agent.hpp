@@ -14,10 +14,12 @@
 namespace corvane::routing {
 
 struct AgentSettings {
-  NodeId node = 0;
-  std::vector<NodeId> controllers;
+  Uid node = 0;
+  std::vector<Uid> controllers;
   std::uint16_t outputs = 0;
   Table first_table;  ///< the show file's, for a disk that has none
+  ShowId show{};
+  ShowVersion saved_show = 0;
 };
 
 /// A turn is any number of on_*() calls, then run(). A run() with nothing due is cheap.
@@ -27,6 +29,9 @@ class Agent {
   static constexpr Duration kPatience = 1s;
 
   Agent(const AgentSettings& settings, std::uint64_t entropy, Outlet& outlet, Playout& playout);
+
+  /// Its uid and its show are the same as before.
+  void reconfigure(const AgentSettings& settings);
 
   /// False if it is not from the show's controllers.
   bool on_datagram(Bytes datagram);
@@ -53,17 +58,17 @@ class Agent {
  private:
   enum class Disk : std::uint8_t { opening, broken, open };
 
-  void obey(NodeId controller, Directive&& directive);
+  void obey(Uid controller, Directive&& directive);
   void hold(Table table);
   LocalTime release(LocalTime now, bool has_time);
   void mark_table();
   LocalTime save(LocalTime now);
   LocalTime report(LocalTime now, const std::optional<Timeline>& clock);
   void tell_controllers();
-  void send_status(NodeId controller, Challenge echo);
+  void send_status(Uid controller, Challenge echo);
   Status& status() { return std::get<Status>(status_); }
 
-  std::vector<NodeId> controllers_;
+  std::vector<Uid> controllers_;
   Random random_;
   Outlet& outlet_;
   Courier courier_;
@@ -85,9 +90,9 @@ class Agent {
   std::optional<LocalTime> save_after_;
 
   Message status_{Status{}};  ///< kept up to date, and reused so that a report allocates nothing
-  NodeId leader_node_ = 0;
+  Uid leader_node_ = 0;
   std::uint64_t last_count_ = 0;
-  std::map<NodeId, Challenge> strangers_;  ///< who asked in this turn, without being obeyed
+  std::map<Uid, Challenge> strangers_;  ///< who asked in this turn, without being obeyed
   Challenge last_challenge_;
   bool changed_ = true;  ///< since the last status
   bool owes_status_ = false;

@@ -25,7 +25,7 @@ bool add_to(std::vector<RequestKey>& page, const std::vector<RequestKey>& reques
 
 }  // namespace
 
-Archive::Archive(std::string_view receiver) : prefix_(fmt::format("archive/{}/", receiver)) {}
+Archive::Archive(Uid receiver) : prefix_(fmt::format("archive/{:08x}/", receiver)) {}
 
 std::size_t Archive::load(const Contents& disk) {
   std::size_t damaged = 0;

@@ -28,7 +28,7 @@ class Archive {
   /// 4,096 requests in 40 KiB. Any more, and a busy receiver's share of the store would grow after the log is full.
   static constexpr std::size_t kMostPages = 64;
 
-  explicit Archive(std::string_view receiver);
+  explicit Archive(Uid receiver);
 
   /// Returns how many of its pages were damaged.
   std::size_t load(const Contents& disk);

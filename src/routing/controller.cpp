@@ -6,38 +6,74 @@
 #include "routing/term.hpp"
 
 namespace corvane::routing {
-namespace {
-
-std::vector<wire::Endpoint> red_groups_of(const Plant& plant) {
-  std::vector<wire::Endpoint> groups;
-  for (const Plant::Stream& own : plant.streams) groups.push_back(own.source.stream.flows.red.group);
-  return groups;
-}
-
-}  // namespace
 
 Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outlet& outlet,
                        std::function<LocalTime()> now)
-    : plant_(std::move(settings.plant)),
+    : uid_(settings.uid),
+      show_(std::move(settings.show)),
+      compiler_(std::move(settings.compiler)),
+      file_{show_.uid, kFirstShowVersion, show_.document},
+      file_name_(show_.name),
+      stored_(std::make_shared<const StoredShow>(StoredShow{show_.uid, 0, show_.document})),
       random_(entropy),
       outlet_(outlet),
       now_(std::move(now)),
-      courier_(settings.node, outlet),
+      courier_(uid_, outlet),
       key_server_(outlet.keys(), courier_, now_()),
-      directory_(red_groups_of(plant_)),
-      colleagues_(std::move(settings.colleagues)),
+      sends_beacons_(settings.sends_beacons),
       greeting_{.life = Random(~entropy).next() | 1},
       greet_at_(now_()) {
-  for (std::size_t i = 0; i < plant_.devices.size(); ++i) positions_[plant_.devices[i].node] = i;
-  key_server_.set_members(settings.members);
+  index_show();
   key_server_.run(now_());
 }
 
 Controller::~Controller() = default;
 
+void Controller::index_show() {
+  courier_.set_show(show_.uid);
+  positions_.clear();
+  for (std::size_t i = 0; i < show_.plant.devices.size(); ++i) positions_[show_.plant.devices[i].uid] = i;
+
+  nodes_.clear();
+  colleagues_.clear();
+  KeyServer::Members speakers;
+  for (const Member& member : show_.members) {
+    const bool controls = member.role == Member::Role::controller;
+    if (!member.removed) nodes_[member.uid] = member.node;
+    if (member.uid == uid_ || (controls && member.removed)) continue;
+    if (controls) colleagues_.push_back(member.uid);
+    KeyServer::Member& speaker = speakers[member.uid];
+    speaker.is_optional = member.removed || member.role == Member::Role::network_switch;
+    for (const std::string& name : member.names) speaker.holders.push_back(controls ? kControllers : holder_of(name));
+  }
+  key_server_.set_members(speakers);
+
+  std::vector<wire::Endpoint> groups;
+  for (const Plant::Stream& own : show_.plant.streams) groups.push_back(own.source.stream.flows.red.group);
+  directory_.set_own_groups(std::move(groups));
+}
+
+void Controller::follow_term() {
+  if (term_->show_server().stored() == stored_) return;
+  stored_ = term_->show_server().stored();
+  index_show();
+}
+
 bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived) {
   Courier::Delivery delivery = courier_.receive(datagram);
-  if (!delivery.authentic || key_server_.hear(leg, delivery, arrived) != KeyServer::Standing::member) return false;
+  if (!delivery.authentic) return false;
+  if (delivery.message && std::holds_alternative<Beacon>(*delivery.message)) {
+    return std::ranges::count(colleagues_, delivery.from) > 0;
+  }
+  // A box reports on its settings under its own name, since it may have no place in the show.
+  if (delivery.from == delivery.signer.holder && !nodes_.contains(delivery.from)) {
+    auto* report = delivery.message ? std::get_if<ShowReport>(&*delivery.message) : nullptr;
+    if (!report || !term_ || holder_of(report->box) != delivery.from) return true;
+    term_->hear(delivery.signer, std::move(*report), arrived);
+    follow_term();
+    return true;
+  }
+  if (key_server_.hear(leg, delivery, arrived) != KeyServer::Standing::member) return false;
   if (auto* bulletin = delivery.message ? std::get_if<Bulletin>(&*delivery.message) : nullptr) {
     Noticeboard& board = std::ranges::count(colleagues_, delivery.from) > 0 ? staff_board_ : noticeboard_;
     board.pin(delivery.from, leg, std::move(*bulletin), arrived);
@@ -63,8 +99,32 @@ void Controller::on_opened(const Contents& contents) {
   for (const auto& [key, value] : contents) {
     if (const Result<> readable = check_format(value); !readable) return on_failed(readable.error().message);
   }
+  const auto record = contents.find(ShowServer::kStoreKey);
+  std::optional<StoredShow> in_store =
+      record == contents.end() ? std::nullopt : from_stored<StoredShow>(record->second);
+  const bool is_in_store = in_store.has_value();
+  Result<StoredShow> stored = open_show(std::move(in_store));
+  if (!stored) return on_failed(stored.error().message);
+
+  if (stored->document != stored_->document) events_.emplace_back(ShowChanged{stored->version});
   heard_ = now_();
-  term_ = std::make_unique<Term>(plant_, random_.next() | 1, contents, key_server_, outlet_, events_, now_());
+  const Term::Context context{show_, compiler_, courier_, key_server_, outlet_, events_};
+  term_ = std::make_unique<Term>(context, std::move(*stored), is_in_store, random_.next() | 1, contents, now_());
+  follow_term();
+}
+
+/// The store outranks the file, which counts only when it is applied.
+Result<StoredShow> Controller::open_show(std::optional<StoredShow> stored) {
+  if (!stored) stored = file_;
+  if (stored->document == show_.document) return std::move(*stored);
+  Result<CompiledShow> compiled = compiler_.compile(stored->document);
+  if (!compiled) return tl::unexpected(compiled.error());
+  if (compiled->uid != file_.uid && compiled->name != file_name_) {
+    return fail("it holds the show \"{}\", and the controller's file is of \"{}\"; give each show a store of its own",
+                compiled->name, file_name_);
+  }
+  show_ = std::move(*compiled);
+  return std::move(*stored);
 }
 
 void Controller::on_committed() { term_->on_committed(now_()); }
@@ -86,22 +146,27 @@ LocalTime Controller::run() {
   for (const Event& event : std::exchange(events_, {})) {
     for (const auto& listener : listeners_) listener(event);
   }
-  return std::min(next, greet_colleagues());
+  return std::min(next, greet());
 }
 
 /// A standby has nothing else to send, and its link lights stay on if it hangs.
-LocalTime Controller::greet_colleagues() {
-  if (colleagues_.empty()) return LocalTime::never();
+LocalTime Controller::greet() {
+  if (colleagues_.empty() && !sends_beacons_) return LocalTime::never();
   if (now_() < greet_at_) return greet_at_;
   ++greeting_.sequence;
   const Keyring& ring = outlet_.keys().ring();
   greeting_.keys = {ring.oldest().number, ring.newest().number, ring.newest().number};
-  for (const NodeId colleague : colleagues_) key_server_.send(colleague, greeting_);
+  if (sends_beacons_) key_server_.send(Courier::kEveryone, Beacon{greeting_.life, greeting_.sequence});
+  for (const Uid colleague : colleagues_) key_server_.send(colleague, greeting_);
   return greet_at_ = now_() + kBulletinInterval;
 }
 
 Reply Controller::submit(const Request& request) {
-  if (term_) return term_->submit(request, now_());
+  if (term_) {
+    Reply reply = term_->submit(request, now_());
+    follow_term();
+    return reply;
+  }
   return {request.id,
           Outcome::unavailable,
           {},
@@ -112,10 +177,21 @@ std::optional<Reply> Controller::reply(std::string_view id) const {
   return term_ ? term_->reply(key_of(id), now_()) : std::nullopt;
 }
 
+Result<std::vector<Loss>> Controller::losses(const ApplyShow& apply) const {
+  if (!term_) return fail("this controller does not lead");
+  return term_->losses(apply, now_());
+}
+
+std::vector<Stranger> Controller::strangers() const {
+  return term_ ? term_->show_server().strangers(now_()) : std::vector<Stranger>{};
+}
+
 std::vector<ListedDevice> Controller::devices() const {
   std::vector<ListedDevice> listed;
   if (!term_) return listed;
-  for (const Station& station : term_->stations()) listed.push_back(station.list(now_()));
+  for (const Station& station : term_->stations()) {
+    if (!station.ledger.device().removed) listed.push_back(station.list(now_()));
+  }
   return listed;
 }
 
@@ -126,11 +202,12 @@ std::vector<ListedScene> Controller::scenes() const {
     const Table table = station.ledger.outlook({});
     for (const Share& share : table.shares) {
       ListedScene& scene = by_name.try_emplace(share.scene, ListedScene{share.scene}).first->second;
-      scene.receivers.push_back(table.receiver);
+      const std::string& receiver = station.ledger.device().name;
+      scene.receivers.push_back(receiver);
       for (const Feed& feed : share.feeds) {
-        const auto& [name, stream] = plant_.stream(feed.stream).source;
-        scene.routes.push_back({Verb::add, table.receiver, feed.outputs.first, name, feed.first_channel,
-                                feed.outputs.count, feed.delay_samples});
+        const auto& [name, stream] = show_.plant.stream(feed.stream).source;
+        scene.routes.push_back({Verb::add, receiver, feed.outputs.first, name, feed.first_channel, feed.outputs.count,
+                                feed.delay_samples});
         if (stream.dialect) scene.routes.back().foreign = stream;
       }
     }
@@ -144,8 +221,36 @@ std::vector<LogEntry> Controller::log(std::uint64_t after, std::size_t most) con
   return term_ ? term_->history().log(after, most) : std::vector<LogEntry>{};
 }
 
+const Member* Controller::member_at(NodeId node) const {
+  const auto found = std::ranges::lower_bound(show_.members, node, {}, &Member::node);
+  return found != show_.members.end() && found->node == node && !found->removed ? &*found : nullptr;
+}
+
+/// The boards know nodes by uid, and the desk by position.
+std::vector<Notice> Controller::placed(std::vector<Notice> notices) const {
+  std::erase_if(notices, [&](const Notice& notice) { return !nodes_.contains(notice.node); });
+  for (Notice& notice : notices) notice.node = nodes_.at(notice.node);
+  std::ranges::sort(notices, {}, &Notice::node);
+  return notices;
+}
+
+std::vector<Notice> Controller::notices(std::optional<NodeId> only) const {
+  if (!only) return placed(noticeboard_.list(std::nullopt, now_()));
+  const Member* member = member_at(*only);
+  return member ? placed(noticeboard_.list(member->uid, now_())) : std::vector<Notice>{};
+}
+
+KeyProgress Controller::keys() const {
+  KeyProgress progress = key_server_.progress();
+  std::erase_if(progress.waiting_for, [&](Uid uid) { return !nodes_.contains(uid); });
+  for (NodeId& node : progress.waiting_for) node = nodes_.at(node);
+  std::ranges::sort(progress.waiting_for);
+  return progress;
+}
+
 void Controller::glance(NodeId device) {
-  if (positions_.contains(device)) key_server_.send(device, Glance{});
+  const Member* member = member_at(device);
+  if (member && member->role == Member::Role::device) key_server_.send(member->uid, Glance{});
 }
 
 bool Controller::order(NodeId node, Order order) {
@@ -153,7 +258,7 @@ bool Controller::order(NodeId node, Order order) {
     if (notice.bulletin.last_order == order.id) return true;
     order.life = notice.bulletin.life;
     order.sequence = notice.bulletin.sequence;
-    key_server_.send(node, order);
+    key_server_.send(member_at(node)->uid, order);
   }
   return false;
 }

@@ -8,20 +8,20 @@
 #include <vector>
 
 #include "base/random.hpp"
+#include "routing/compiled_show.hpp"
 #include "routing/desk.hpp"
 #include "routing/key_server.hpp"
 #include "routing/noticeboard.hpp"
-#include "routing/plant.hpp"
 
 namespace corvane::routing {
 
 class Term;
 
 struct ControllerSettings {
-  NodeId node = 0;
-  Plant plant;
-  std::vector<NodeId> colleagues{};  ///< the show's other controllers
-  KeyServer::Members members{};      ///< every other node that sends control messages
+  Uid uid = 0;
+  CompiledShow show;  ///< from its file. It counts only until the store has one
+  ShowCompiler compiler;
+  bool sends_beacons = false;  ///< because addresses are not fixed
 };
 
 /// A turn is any number of on_*() and Desk calls, then run().
@@ -49,27 +49,41 @@ class Controller final : public Desk {
 
   Reply submit(const Request& request) override;
   std::optional<Reply> reply(std::string_view id) const override;
+  std::shared_ptr<const StoredShow> show() const override { return stored_; }
+  Result<std::vector<Loss>> losses(const ApplyShow& apply) const override;
+  std::vector<Stranger> strangers() const override;
   std::vector<ListedDevice> devices() const override;
   std::vector<ListedScene> scenes() const override;
   Discoveries discoveries() const override { return directory_.list(now_()); }
   std::vector<LogEntry> log(std::uint64_t after, std::size_t most) const override;
-  std::vector<Notice> notices(std::optional<NodeId> only) const override { return noticeboard_.list(only, now_()); }
-  std::vector<Notice> colleagues() const override { return staff_board_.list(std::nullopt, now_()); }
+  std::vector<Notice> notices(std::optional<NodeId> only) const override;
+  std::vector<Notice> colleagues() const override { return placed(staff_board_.list(std::nullopt, now_())); }
   void glance(NodeId device) override;
   bool order(NodeId node, Order order) override;
   void keep_memo(const std::string& name, std::optional<std::string> text) override;
   bool has_saved_memo(const std::string& name) const override;
   std::map<std::string, std::string> memos() const override;
   Leadership leadership() const override;
-  KeyProgress keys() const override { return key_server_.progress(); }
+  KeyProgress keys() const override;
   std::optional<ShowTime> show_time() const override;
   void subscribe(std::function<void(const Event&)> listener) override;
 
  private:
-  LocalTime greet_colleagues();
+  Result<StoredShow> open_show(std::optional<StoredShow> stored);
+  void follow_term();
+  void index_show();
+  const Member* member_at(NodeId node) const;
+  std::vector<Notice> placed(std::vector<Notice> notices) const;
+  LocalTime greet();
 
-  Plant plant_;
-  std::map<NodeId, std::size_t> positions_;
+  Uid uid_;
+  CompiledShow show_;
+  ShowCompiler compiler_;
+  StoredShow file_;
+  std::string file_name_;  ///< of the show
+  std::shared_ptr<const StoredShow> stored_;
+  std::map<Uid, std::size_t> positions_;  ///< in Plant::devices
+  std::map<Uid, NodeId> nodes_;           ///< that are not removed
   Random random_;
   Outlet& outlet_;
   std::function<LocalTime()> now_;
@@ -78,7 +92,8 @@ class Controller final : public Desk {
   Noticeboard noticeboard_;
   Directory directory_;
 
-  std::vector<NodeId> colleagues_;
+  bool sends_beacons_;
+  std::vector<Uid> colleagues_;
   Noticeboard staff_board_;
   Bulletin greeting_;
   LocalTime greet_at_;

@@ -32,8 +32,8 @@ bool has_tag(Bytes datagram, const Key& key) {
 }  // namespace
 
 struct Courier::Header {
-  NodeId from = 0;
-  NodeId to = 0;
+  Uid from = 0;
+  Uid to = 0;
   std::uint32_t show = 0;
   Signer signer;
   std::uint64_t digest = 0;  ///< of the whole message
@@ -41,9 +41,12 @@ struct Courier::Header {
   std::uint16_t count = 0;
 
   static Header read(const std::uint8_t* at) {
-    return {load_be<NodeId>(at + 4),         load_be<NodeId>(at + 8),
-            load_be<std::uint32_t>(at + 12), {load_be<Holder>(at + 16), load_be<Generation>(at + 20)},
-            load_be<std::uint64_t>(at + 24), load_be<std::uint16_t>(at + 32),
+    return {load_be<Uid>(at + 4),
+            load_be<Uid>(at + 8),
+            load_be<std::uint32_t>(at + 12),
+            {load_be<Holder>(at + 16), load_be<Generation>(at + 20)},
+            load_be<std::uint64_t>(at + 24),
+            load_be<std::uint16_t>(at + 32),
             load_be<std::uint16_t>(at + 34)};
   }
 
@@ -60,8 +63,16 @@ struct Courier::Header {
   }
 };
 
-Courier::Courier(NodeId self, Outlet& outlet, std::uint32_t show) : self_(self), show_(show), outlet_(outlet) {
+Courier::Courier(Uid self, Outlet& outlet, std::uint32_t show) : self_(self), show_(show), outlet_(outlet) {
   encoded_.reserve(4 * kPieceSize);
+}
+
+Uid Courier::sender_of(Bytes datagram) {
+  return datagram.size() < kHeaderSize ? 0 : Header::read(datagram.data()).from;
+}
+
+Uid Courier::recipient_of(Bytes datagram) {
+  return datagram.size() < kHeaderSize ? 0 : Header::read(datagram.data()).to;
 }
 
 std::optional<Key> Courier::key_for(const Header& header) const {
@@ -71,12 +82,12 @@ std::optional<Key> Courier::key_for(const Header& header) const {
   return generation ? std::optional(derive_key(generation->plant, "everyone")) : std::nullopt;
 }
 
-std::size_t Courier::send(NodeId to, const Message& message) {
+std::size_t Courier::send(Uid to, const Message& message) {
   const Keyring& ring = outlet_.keys().ring();
   return send(to, message, {holder_of(ring.box), ring.newest().number});
 }
 
-std::size_t Courier::send(NodeId to, const Message& message, Signer signer, std::optional<Leg> only) {
+std::size_t Courier::send(Uid to, const Message& message, Signer signer, std::optional<Leg> only) {
   encoded_.clear();
   encode(message, encoded_);
   const std::size_t count = (encoded_.size() + kPieceSize - 1) / kPieceSize;

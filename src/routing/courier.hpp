@@ -16,10 +16,16 @@ namespace corvane::routing {
 class Courier {
  public:
   /// The recipient of what a controller says to all. Any box could forge such a message, so it must command nothing.
-  static constexpr NodeId kEveryone = 0xffff'ffff;
+  static constexpr Uid kEveryone = 0xffff'ffff;
 
   /// `show` is zero in a box that has not been told its show. The keys are the outlet's.
-  Courier(NodeId self, Outlet& outlet, std::uint32_t show = 0);
+  Courier(Uid self, Outlet& outlet, std::uint32_t show = 0);
+
+  void set_show(Uid show) { show_ = show; }
+
+  /// What a datagram's header claims, unchecked. Zero if it has none.
+  static Uid sender_of(Bytes datagram);
+  static Uid recipient_of(Bytes datagram);
 
   /// The key that signs a datagram.
   struct Signer {
@@ -29,14 +35,14 @@ class Courier {
 
   /// On both legs, or `only` on one. Returns the bytes sent on each. It allocates only for a message larger than any
   /// before. Nothing is sent with a key that this node lacks.
-  std::size_t send(NodeId to, const Message& message, Signer signer, std::optional<Leg> only = {});
+  std::size_t send(Uid to, const Message& message, Signer signer, std::optional<Leg> only = {});
 
   /// From a box, with its newest key.
-  std::size_t send(NodeId to, const Message& message);
+  std::size_t send(Uid to, const Message& message);
 
   struct Delivery {
     bool authentic = false;
-    NodeId from = 0;                 ///< as claimed. A controller must check that `signer` may speak for it
+    Uid from = 0;                    ///< as claimed. A controller must check that `signer` may speak for it
     std::optional<Message> message;  ///< if this datagram completed one
     bool lacks_pieces = false;       ///< its message is not whole yet
     Signer signer{};
@@ -59,12 +65,12 @@ class Courier {
   void open(const Header& header, Bytes encoded, Delivery& delivery);
   void apply(const KeyUpdate& update, const Key& key);
 
-  NodeId self_;
+  Uid self_;
   std::uint32_t show_;
   Outlet& outlet_;
   Blob encoded_;
   /// By signer and sender, so that no box can add a piece to another's message. The one that grew last comes last.
-  std::map<std::pair<Holder, NodeId>, std::vector<Assembly>> assemblies_;
+  std::map<std::pair<Holder, Uid>, std::vector<Assembly>> assemblies_;
 };
 
 }  // namespace corvane::routing

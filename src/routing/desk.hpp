@@ -4,15 +4,18 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <variant>
 #include <vector>
 
+#include "base/result.hpp"
 #include "routing/bulletin.hpp"
 #include "routing/directory.hpp"
 #include "routing/request.hpp"
+#include "routing/show_messages.hpp"
 #include "routing/telemetry.hpp"
 
 namespace corvane::routing {
@@ -90,6 +93,18 @@ struct TableChanged {
   Version version = 0;
 };
 
+/// Desk::show() has changed, and with it perhaps every list.
+struct ShowChanged {
+  ShowVersion version = 0;
+};
+
+/// A box that has a key of the show, and no place in it.
+struct Stranger {
+  std::string name;
+  bool is_grandmaster = false;
+  Duration age{};  ///< since it was last heard
+};
+
 struct DeviceIncident {
   NodeId node = 0;
   Incident incident;
@@ -97,7 +112,7 @@ struct DeviceIncident {
 
 /// A Reply comes when a request is accepted, and when its last word is saved. What is refused at once makes none.
 /// When leadership is lost, pending requests get no more events here: retry them, by id, at the next leader.
-using Event = std::variant<Reply, TableChanged, DeviceIncident, Leadership>;
+using Event = std::variant<Reply, TableChanged, DeviceIncident, Leadership, ShowChanged>;
 
 /// Not for any thread but the controller's. Give the controller a turn after submit().
 class Desk {
@@ -109,6 +124,14 @@ class Desk {
 
   /// How a request stands now, with what it waits for. Empty if the log does not have it.
   virtual std::optional<Reply> reply(std::string_view id) const = 0;
+
+  /// The version of the show that the positions in every list here refer to. Never null.
+  virtual std::shared_ptr<const StoredShow> show() const = 0;
+
+  /// The routes for which an apply would be refused at this moment. It changes nothing.
+  virtual Result<std::vector<Loss>> losses(const ApplyShow& apply) const = 0;
+
+  virtual std::vector<Stranger> strangers() const = 0;
 
   /// Every device, in the show's order. These lists are empty unless this controller leads.
   virtual std::vector<ListedDevice> devices() const = 0;

@@ -11,6 +11,13 @@ constexpr std::size_t kRefusalsKept = 8;
 
 }  // namespace
 
+void Directory::set_own_groups(std::vector<wire::Endpoint> groups) {
+  own_groups_ = std::move(groups);
+  std::erase_if(entries_, [&](const auto& entry) {
+    return std::ranges::count(own_groups_, entry.second.sdp.paths.front().group) > 0;
+  });
+}
+
 bool Directory::hear(const wire::Datagram& datagram, LocalTime now) {
   const Result<> taken = take(datagram, now);
   if (taken) return true;

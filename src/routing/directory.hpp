@@ -35,7 +35,7 @@ class Directory {
   static constexpr Duration kLifetime = 300s;
 
   /// The show's own streams, by their red `groups`, are not news.
-  explicit Directory(std::vector<wire::Endpoint> groups) : own_groups_(std::move(groups)) {}
+  void set_own_groups(std::vector<wire::Endpoint> groups);
 
   /// False if it is refused, and then only the list of refusals changes.
   bool hear(const wire::Datagram& datagram, LocalTime now);

@@ -103,6 +103,17 @@ bool History::complete(const Ticket& ticket, Progress progress) {
   return true;
 }
 
+void History::rename(const std::map<std::string, std::string>& names) {
+  for (auto& [order, entry] : entries_) {
+    for (Progress& part : entry.reply.receivers) {
+      const auto renamed = part.outcome == Outcome::pending ? names.find(part.receiver) : names.end();
+      if (renamed == names.end()) continue;
+      part.receiver = renamed->second;
+      unsaved_.insert(order);
+    }
+  }
+}
+
 void History::postpone(RequestKey request, media::SampleTime at) {
   const auto order = orders_.find(request);
   if (order == orders_.end()) return;

@@ -37,6 +37,9 @@ class History {
   /// Records one receiver's outcome. True if that was the last, and the request now waits only for a commit.
   bool complete(const Ticket& ticket, Progress progress);
 
+  /// Gives the receivers that are still pending their new names, which `names` has under their old ones.
+  void rename(const std::map<std::string, std::string>& names);
+
   /// Gives a pending request another sample.
   void postpone(RequestKey request, media::SampleTime at);
 

@@ -55,12 +55,18 @@ std::string describe(const std::vector<Edit>& edits) {
 
 }  // namespace
 
+tl::expected<void, Rejection> check_names(const Request& request) {
+  if (is_name(request.id) && (request.who.empty() || is_name(request.who))) return {};
+  return reject(Refusal::invalid, "a request's id and its author have 1 to {} plain characters", kLongestName);
+}
+
 std::string describe(const Request& request) {
   const auto action = std::visit(Overloaded{
                                      [](const Patch& patch) { return describe(patch.edits); },
                                      [](const SaveScene& save) { return "save scene " + save.name; },
                                      [](const RecallScene& recall) { return "recall scene " + recall.name; },
                                      [](const DeleteScene& deletion) { return "delete scene " + deletion.name; },
+                                     [](const ApplyShow&) { return std::string("apply a show file"); },
                                  },
                                  request.action);
   return request.emergency ? "emergency: " + action : action;
@@ -68,8 +74,18 @@ std::string describe(const Request& request) {
 
 Intake::Intake(const Plant& plant, const std::vector<Station>& stations, const Admission& admission)
     : plant_(plant), stations_(stations), admission_(admission) {
-  for (std::size_t i = 0; i < plant.devices.size(); ++i) devices_[plant.devices[i].name] = i;
-  for (const Plant::Stream& stream : plant.streams) streams_[stream.source.name] = stream.source.stream.id;
+  index_names();
+}
+
+void Intake::index_names() {
+  devices_.clear();
+  streams_.clear();
+  for (std::size_t i = 0; i < plant_.devices.size(); ++i) {
+    if (!plant_.devices[i].removed) devices_[plant_.devices[i].name] = i;
+  }
+  for (const Plant::Stream& stream : plant_.streams) {
+    if (!stream.removed) streams_[stream.source.name] = stream.source.stream.id;
+  }
 }
 
 std::optional<std::size_t> Intake::device_named(std::string_view name) const {
@@ -95,7 +111,7 @@ Intake::Checked<StreamId> Intake::stream_of(const Edit& edit) const {
   }
   for (const Plant::Stream& own : plant_.streams) {
     const auto& [name, stream] = own.source;
-    if (!shares_a_group(*edit.foreign, stream)) continue;
+    if (own.removed || !shares_a_group(*edit.foreign, stream)) continue;
     if (tells_of(*edit.foreign, stream)) return stream.id;
     return reject(Refusal::invalid, "that group carries the show's own {}, which is not as described; send to another",
                   name);
@@ -260,14 +276,15 @@ Intake::Checked<void> Intake::vet(Operations& operations, std::optional<ShowTime
 
 tl::expected<Operations, Rejection> Intake::check(const Request& request, std::optional<ShowTime> time,
                                                   Duration lead) const {
-  if (!is_name(request.id) || (!request.who.empty() && !is_name(request.who))) {
-    return reject(Refusal::invalid, "a request's id and its author have 1 to {} plain characters", kLongestName);
-  }
+  if (const auto named = check_names(request); !named) return tl::unexpected(named.error());
   const RequestKey key = key_of(request.id);
   auto operations =
       std::visit(Overloaded{
                      [&](const Patch& patch) { return split(patch.edits); },
                      [&](const SaveScene& save) { return split(save); },
+                     [](const ApplyShow&) -> Checked<Operations> {
+                       return reject(Refusal::invalid, "this is not a change of route");
+                     },
                      [&](const auto& of_scene) { return split(of_scene.name, {of_scene}, key).map_error(for_now); },
                  },
                  request.action);

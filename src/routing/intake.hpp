@@ -16,11 +16,15 @@ struct Rejection {
   Refusal refusal = Refusal::invalid;  ///< none, if it is only unavailable for now
   std::string reason;
   bool for_ever = true;  ///< it does not fit the show, whatever the patch and the time
+  std::vector<Loss> losses{};
 };
 
 class Intake {
  public:
   Intake(const Plant& plant, const std::vector<Station>& stations, const Admission& admission);
+
+  /// Call it when the plant has changed.
+  void index_names();
 
   /// It changes nothing. `lead` is how far ahead the earliest safe sample is, for one receiver.
   tl::expected<Operations, Rejection> check(const Request& request, std::optional<ShowTime> time, Duration lead) const;
@@ -50,6 +54,9 @@ class Intake {
   std::map<std::string, std::size_t, std::less<>> devices_;
   std::map<std::string, StreamId, std::less<>> streams_;
 };
+
+/// Whether its id and its author are fit for the log.
+tl::expected<void, Rejection> check_names(const Request& request);
 
 /// One line for the log.
 std::string describe(const Request& request);

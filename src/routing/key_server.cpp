@@ -54,7 +54,7 @@ KeyServer::Standing KeyServer::hear(Leg leg, const Courier::Delivery& delivery, 
   return peer.signer.generation < oldest_accepted_ ? Standing::retired : Standing::member;
 }
 
-void KeyServer::update(NodeId node, const Peer& peer, Generation oldest) {
+void KeyServer::update(Uid node, const Peer& peer, Generation oldest) {
   const Keyring& ring = keys_.ring();
   const std::optional<Key> present = ring.key_of(peer.signer.holder, peer.signer.generation);
   const std::optional<Key> next = ring.key_of(peer.signer.holder, in_use_);
@@ -63,7 +63,7 @@ void KeyServer::update(NodeId node, const Peer& peer, Generation oldest) {
   courier_.send(node, KeyUpdate{encrypt(offer, *present), oldest}, peer.signer, peer.leg);
 }
 
-std::size_t KeyServer::send(NodeId to, const Message& message) {
+std::size_t KeyServer::send(Uid to, const Message& message) {
   if (to != Courier::kEveryone) return courier_.send(to, message, {peers_.at(to).signer.holder, in_use_});
   // A box from the shelf must find the controllers before it can be given a newer key.
   std::size_t sent = 0;

@@ -20,7 +20,7 @@ class KeyServer {
 
     bool is_controller() const { return holders.front() == kControllers; }
   };
-  using Members = std::map<NodeId, Member>;
+  using Members = std::map<Uid, Member>;
 
   KeyServer(KeyStore& keys, Courier& courier, LocalTime now);
 
@@ -37,7 +37,7 @@ class KeyServer {
   Standing hear(Leg leg, const Courier::Delivery& delivery, LocalTime now);
 
   /// To a member, with the key of the box that last spoke for it; or to everyone. Returns the bytes sent on each leg.
-  std::size_t send(NodeId to, const Message& message);
+  std::size_t send(Uid to, const Message& message);
 
   void run(LocalTime now);
   KeyProgress progress() const;
@@ -54,12 +54,12 @@ class KeyServer {
 
   void use(Generation generation);
   Generation common_to_controllers(LocalTime now) const;
-  void update(NodeId node, const Peer& peer, Generation oldest);
+  void update(Uid node, const Peer& peer, Generation oldest);
   static bool is_waited_for(const Peer& peer) { return peer.heard || !peer.member.is_optional; }
 
   KeyStore& keys_;
   Courier& courier_;
-  std::map<NodeId, Peer> peers_;
+  std::map<Uid, Peer> peers_;
   Generation in_use_;
   Generation oldest_accepted_ = 0;
   LocalTime started_;

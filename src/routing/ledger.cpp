@@ -1,5 +1,6 @@
 #include "routing/ledger.hpp"
 
+#include <fmt/format.h>
 #include <algorithm>
 
 #include "routing/stored.hpp"
@@ -12,7 +13,7 @@ constexpr Duration kHold = 150ms;
 
 constexpr char kOutOfDate[] = "the controller's store was out of date: check the patch, and edit again";
 
-std::string store_key(const Plant::Device& device) { return "table/" + device.name; }
+std::string store_key(const Plant::Device& device) { return fmt::format("table/{:08x}", device.uid); }
 
 bool is_cued(const Table& table, RequestKey request) {
   return std::ranges::count(table.cues, request, &Cue::request) > 0;
@@ -24,15 +25,50 @@ bool can_settle(const Awaited& awaited, const Table& table) {
 
 }  // namespace
 
-Ledger::Ledger(const Plant& plant, const Plant::Device& device, std::uint64_t fingerprint)
-    : plant_(plant), device_(device), record_{.fingerprint = fingerprint}, archive_(device.name) {
-  hold(first_table(device.name, device.feeds, plant.source_of()));
+Ledger::Ledger(const Plant& plant, const Plant::Device& device) : plant_(plant), device_(device), archive_(device.uid) {
+  hold(first_table(device.uid, device.feeds, plant.source_of()));
   saved_ = {record_.table, id_};
 }
 
 void Ledger::hold(Table table) {
   record_.table = std::move(table);
   id_ = record_.table.id();
+}
+
+void Ledger::hold_fitted(const Table& table) {
+  const auto outputs_in = [](Table whole) {
+    int outputs = 0;
+    whole.for_each_list([&](const Feeds& feeds) {
+      for (const Feed& feed : feeds) outputs += feed.outputs.count;
+    });
+    return outputs;
+  };
+  const std::optional<Table> fitted = plant_.refit(table, device_);
+  misfit_ |= fitted && outputs_in(*fitted) < outputs_in(table);
+  hold(fitted.value_or(table));
+}
+
+bool Ledger::follow_plant(bool kept_their_positions) {
+  const auto before = std::pair(id_, revision_);
+  hold_fitted(Table(record_.table));
+  if (device_.removed) abandon("it has been removed from the show");
+  if (!kept_their_positions) abandon(kOutOfDate);
+  if (std::pair(id_, revision_) == before) return false;
+  touch();
+  return true;
+}
+
+void Ledger::abandon(const std::string& reason) {
+  for (Awaited& awaited : record_.awaited) {
+    awaited.change = {};
+    if (awaited.verdict != Outcome::pending) continue;
+    awaited.verdict = Outcome::superseded;
+    awaited.reason = reason;
+    awaited.revision = touch();
+  }
+  for (const Operation& operation : std::exchange(record_.queued, {})) {
+    turn_away(operation.ticket, Outcome::superseded, reason);
+  }
 }
 
 std::size_t Ledger::load(const Contents& store) {
@@ -42,13 +78,19 @@ std::size_t Ledger::load(const Contents& store) {
 
 bool Ledger::load(Bytes stored) {
   std::optional<Record> found = from_stored<Record>(stored);
-  if (!found || found->table.receiver != device_.name) return false;
+  if (!found || found->table.receiver != device_.uid) return false;
   // Version zero belongs to the show file, which may have changed.
   if (found->table.version > 0) {
+    const Table first = record_.table;
+    hold_fitted(found->table);
+    // The show is stored with its tables, so the store has lost the show that this one fits. The device has both.
+    if (take_misfit()) {
+      hold(first);
+      return false;
+    }
     saved_ = {found->table, found->table.id()};
-    hold(plant_.refit(found->table, device_).value_or(found->table));
   }
-  if (found->fingerprint != record_.fingerprint) return true;
+  if (found->fingerprint != plant_.fingerprint(found->streams)) return true;
 
   record_.queued = std::move(found->queued);
   record_.awaited = std::move(found->awaited);
@@ -61,7 +103,7 @@ bool Ledger::load(Bytes stored) {
 }
 
 void Ledger::adopt(const Table& table) {
-  hold(plant_.refit(table, device_).value_or(table));
+  hold_fitted(table);
   touch();
   for (Awaited& awaited : record_.awaited) {
     awaited.revision = revision_;
@@ -220,6 +262,8 @@ void Ledger::retire(const std::function<bool(const Awaited&)>& done) { std::eras
 
 void Ledger::begin_save(Transaction& transaction) {
   saving_ = {record_.table, id_, revision_};
+  record_.streams = record_.queued.empty() && record_.awaited.empty() ? 0 : plant_.streams.size();
+  record_.fingerprint = plant_.fingerprint(record_.streams);
   transaction[store_key(device_)] = to_stored(record_);
   archive_.begin_save(transaction);
 }

@@ -37,16 +37,24 @@ class Ledger {
     Table table;
     std::vector<Operation> queued;
     std::vector<Awaited> awaited;
-    std::uint64_t fingerprint = 0;  ///< of the plant that gives the two lists their meaning
+    std::uint64_t fingerprint = 0;  ///< of the first so many `streams`, which give the two lists their meaning
+    std::uint64_t streams = 0;
   };
 
-  Ledger(const Plant& plant, const Plant::Device& device, std::uint64_t fingerprint);
+  Ledger(const Plant& plant, const Plant::Device& device);
 
   /// Returns how many of its records were damaged. Each counts as missing.
   std::size_t load(const Contents& store);
 
   /// Takes the device's table, which is newer.
   void adopt(const Table& table);
+
+  /// The plant has changed. Unless its streams `kept_their_positions`, whatever waits here has lost its meaning.
+  /// Returns whether there is anything to save.
+  bool follow_plant(bool kept_their_positions);
+
+  /// Whether a table has lost routes to a plant that it was not checked against, since the last call.
+  bool take_misfit() { return std::exchange(misfit_, false); }
 
   /// Takes pages of the device's archive.
   void adopt(const std::vector<Page>& pages);
@@ -107,6 +115,8 @@ class Ledger {
   bool load(Bytes stored);
   bool took(RequestKey request, const Table& table) const { return table.took(request) || archive_.has(request); }
   void hold(Table table);
+  void hold_fitted(const Table& table);
+  void abandon(const std::string& reason);
   void turn_away(const Ticket& ticket, Outcome verdict, std::string reason);
   void await_again(const Operation& operation, const Table& table, ShowTime device_time);
   bool would_overtake(const Change& change, const Table& table, ShowTime device_time, bool patient) const;
@@ -117,6 +127,7 @@ class Ledger {
   Archive archive_;
   TableId id_;
   Revision revision_ = 0;
+  bool misfit_ = false;
   Snapshot saving_;
   Snapshot saved_;
 };

@@ -10,6 +10,7 @@
 
 #include "routing/archive.hpp"
 #include "routing/bulletin.hpp"
+#include "routing/show_messages.hpp"
 #include "routing/table.hpp"
 #include "routing/telemetry.hpp"
 
@@ -64,6 +65,7 @@ struct Playing {
   PerLeg<bool> arriving;
   Serial proved_on_both = 0;  ///< the last switch after which its stream came on both legs at once
   Serial proved_on_one = 0;
+  bool wrong_stream = false;  ///< packets have lately come to its group, and proved to be something else
 };
 
 /// From a device: on every change, in answer to a directive, and once a second.
@@ -87,6 +89,9 @@ struct Status {
   std::uint64_t first_incident = 0;  ///< how many came before these, in this life
   std::vector<Incident> incidents;
 
+  ShowId show{};  ///< that its settings are from
+  ShowVersion saved_show = 0;
+
   /// It may need several datagrams. If nothing has changed it is sent again as it was, so that its pieces add up.
   bool is_large() const { return playing.size() > 16; }
 };
@@ -105,9 +110,10 @@ struct KeyUpdate {
   Generation oldest = 0;  ///< the box is to drop the generations before this one
 };
 
-using Message = std::variant<Directive, Status, Handover, Bulletin, Glance, KeyUpdate, Order>;
+using Message =
+    std::variant<Directive, Status, Handover, Bulletin, Glance, KeyUpdate, Order, ShowReport, ShowDirective, Beacon>;
 
 /// Whether it may be sent to Courier::kEveryone, and so be forged by any box of the plant.
-inline bool is_for_everyone(const Message& message) { return std::holds_alternative<Glance>(message); }
+inline bool is_for_everyone(const Message& message) { return std::holds_alternative<Beacon>(message); }
 
 }  // namespace corvane::routing

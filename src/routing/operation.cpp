@@ -60,6 +60,7 @@ bool is_relative(const Operation& operation) {
 Result<> check_fit(const Feed& feed, const Plant::Device& device, const Plant& plant) {
   const Plant::Stream& stream = plant.stream(feed.stream);
   const std::string& name = stream.source.name;
+  if (stream.removed) return fail("{} has been removed from the show", name);
   const auto* audio = std::get_if<media::AudioFormat>(&stream.source.stream.format);
   const int channels = audio ? audio->channels : 1;
 
@@ -87,6 +88,10 @@ Result<Change> resolve(const Operation& operation, const Table& table, const Pla
                               steps, ticket.scheduled ? table.feeds_at(*ticket.at) : table.feeds_soon(), device, plant);
                         },
                         [&](const SaveShare& save) -> Result<Change> {
+                          for (const Feed& feed : save.feeds.value_or(Feeds{})) {
+                            if (const Result<> fits = check_fit(feed, device, plant); !fits)
+                              return tl::unexpected(fits.error());
+                          }
                           if (table.shares.size() < kMostShares || table.share(save.scene)) return Change{};
                           return fail("{} is in {} scenes already: delete one", device.name, kMostShares);
                         },

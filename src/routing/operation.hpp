@@ -33,6 +33,7 @@ struct Ticket {
   std::optional<media::SampleTime> at;
   bool scheduled = false;
   bool emergency = false;
+  ShowVersion show = 0;  ///< of an apply: the receiver must have saved its settings of this version
 };
 
 struct Operation {

@@ -7,16 +7,20 @@
 #include "base/ids.hpp"
 #include "base/key_value.hpp"
 #include "routing/keyring.hpp"
+#include "wire/datagram.hpp"
 
 namespace corvane::routing {
 
 inline constexpr std::uint16_t kUdpPort = 5320;
 
+/// Link-local, so that every switch floods it without IGMP.
+inline constexpr wire::Ipv4 kBeaconGroup = wire::Ipv4::of(224, 0, 0, 200);
+
 class Outlet {
  public:
   virtual ~Outlet() = default;
 
-  virtual void send(Leg leg, NodeId to, Bytes datagram) = 0;
+  virtual void send(Leg leg, Uid to, Bytes datagram) = 0;
 
   /// One at a time. The answer comes in a later call, never within this one.
   virtual void commit(Transaction transaction) = 0;

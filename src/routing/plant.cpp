@@ -1,7 +1,10 @@
 #include "routing/plant.hpp"
 
 #include <algorithm>
+#include <unordered_map>
+#include <utility>
 
+#include "base/random.hpp"
 #include "media/packetiser.hpp"
 #include "routing/operation.hpp"
 #include "routing/stored.hpp"
@@ -26,39 +29,68 @@ void Plant::learn(const std::vector<Source>& sources) const {
   }
 }
 
+void Plant::follow(Plant next) {
+  std::unordered_map<Uid, std::size_t> positions;
+  for (std::size_t position = 0; position < devices.size(); ++position) {
+    Device& device = devices[position];
+    positions[device.uid] = position;
+    device = {.name = device.name, .uid = device.uid, .removed = true};
+  }
+  for (const Device& device : next.devices) {
+    const auto [entry, is_new] = positions.try_emplace(device.uid, devices.size());
+    (is_new ? devices.emplace_back() : devices[entry->second]) = device;
+  }
+  for (Stream& each : next.streams) each.sender = positions.at(next.devices[*each.sender].uid);
+  streams = std::move(next.streams);
+  links = std::move(next.links);
+  foreign.merge(next.foreign);
+}
+
+std::optional<Feed> Plant::part_that_fits(Feed feed, const media::Format& format, const Device& device) const {
+  const media::Format& present = stream(feed.stream).source.stream.format;
+  const auto* audio = std::get_if<media::AudioFormat>(&present);
+  const int room = std::min((audio ? audio->channels : 1) - feed.first_channel, device.outputs - feed.outputs.first);
+  if (room <= 0 || present.index() != format.index()) return std::nullopt;
+  feed.outputs.count = static_cast<std::uint16_t>(std::min<int>(feed.outputs.count, room));
+  return check_fit(feed, device, *this) ? std::optional(feed) : std::nullopt;
+}
+
 std::optional<Table> Plant::refit(const Table& table, const Device& device) const {
   learn(table.sources);
-  const auto successor_of = [&](const Source& old) -> std::optional<StreamId> {
-    const StreamId id = old.stream.id;
-    if (knows(id) && stream(id).source.name == old.name) return id;
-    const auto named = std::ranges::find(streams, old.name, [](const Stream& each) { return each.source.name; });
-    return named == streams.end() ? std::nullopt : std::optional(named->source.stream.id);
+  const auto successor_of = [&](const media::Stream& old) -> std::optional<StreamId> {
+    if (knows(old.id) && stream(old.id).source.stream.uid == old.uid) return old.id;
+    const auto found = std::ranges::find(streams, old.uid, [](const Stream& each) { return each.source.stream.uid; });
+    return found == streams.end() ? std::nullopt : std::optional(found->source.stream.id);
   };
+
   Table fitted = table;
   fitted.for_each_list([&](Feeds& feeds) {
-    Feeds kept;
-    for (Feed feed : feeds) {
-      const auto successor = successor_of(table.source(feed.stream));
+    for (Feed feed : std::exchange(feeds, {})) {
+      const media::Stream& old = table.source(feed.stream).stream;
+      const std::optional<StreamId> successor = successor_of(old);
       if (!successor) continue;
       feed.stream = *successor;
-      if (check_fit(feed, device, *this)) kept.push_back(feed);
+      if (const auto part = part_that_fits(feed, old.format, device)) feeds.push_back(*part);
     }
-    feeds = std::move(kept);
   });
+  if (device.outputs == 0) fitted.shares.clear();
   fitted.describe_sources(source_of());
+
   const TableId before = table.id();
   if (fitted.id() == before) return std::nullopt;
-
+  if (table.version == 0) return fitted;
   // One step only, so that it outranks its parent and nothing that was issued after its parent.
   fitted.parent = before;
   ++fitted.version;
   return fitted;
 }
 
-std::uint64_t Plant::fingerprint() const {
-  Blob bytes;
-  for (const Stream& each : streams) encode(each.source, bytes);
-  return digest_of(bytes);
+std::uint64_t Plant::fingerprint(std::size_t count) const {
+  std::uint64_t digest = 0;
+  for (std::size_t id = 0; id < std::min(count, streams.size()); ++id) {
+    digest = Random(digest).fork(streams[id].source.stream.uid).next();
+  }
+  return digest;
 }
 
 }  // namespace corvane::routing

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <string>
@@ -19,12 +20,15 @@ struct Plant {
     std::int32_t delay_samples = 0;  ///< for routes that name no delay of their own
     PerLeg<std::vector<LinkId>> to_root;
     Feeds feeds;  ///< the show file's
+    Uid uid = 0;
+    bool removed = false;  ///< and so it has no outputs and no links
   };
 
   struct Stream {
     Source source;
     std::optional<std::size_t> sender;  ///< in `devices`, unless it is foreign
     double bits_per_second = 0;
+    bool removed = false;
   };
 
   struct Link {
@@ -32,7 +36,7 @@ struct Plant {
     double bits_per_second = 0;  ///< that media may use, each way
   };
 
-  std::vector<Device> devices;
+  std::deque<Device> devices;   ///< each stays where it is in memory, for its Ledger
   std::vector<Stream> streams;  ///< by StreamId
   std::vector<Link> links;      ///< by LinkId
 
@@ -50,12 +54,18 @@ struct Plant {
     return [this](StreamId id) { return stream(id).source; };
   }
 
-  /// The successor of a table that was made under another show file: it follows streams by name, and drops the
-  /// routes that no longer fit. Empty if the table fits as it is.
+  /// Becomes `next`, but each device keeps its position. Those that `next` does not know are marked removed.
+  void follow(Plant next);
+
+  /// The first channels of a feed that was made for a stream of `format`, as far as they still fit. Empty if none do.
+  std::optional<Feed> part_that_fits(Feed feed, const media::Format& format, const Device& device) const;
+
+  /// The successor of a table that was made under another version of the show: it follows streams by uid, and drops
+  /// what no longer fits. Empty if the table fits as it is.
   std::optional<Table> refit(const Table& table, const Device& device) const;
 
-  /// Differs when a stream's id has come to mean something else.
-  std::uint64_t fingerprint() const;
+  /// Differs when one of the first `count` positions has come to mean another stream.
+  std::uint64_t fingerprint(std::size_t count) const;
 };
 
 /// Gives it its id.

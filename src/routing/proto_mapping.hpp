@@ -11,6 +11,7 @@
 #include <boost/preprocessor/variadic/size.hpp>
 #include <boost/preprocessor/variadic/to_seq.hpp>
 #include <concepts>
+#include <filesystem>
 #include <string>
 #include <utility>
 #include <variant>
@@ -153,6 +154,8 @@ template <class T, class Wire>
 void write(const T& value, Wire& wire) {
   if constexpr (Number<Wire>) {
     wire = to_wire<Wire>(value);
+  } else if constexpr (std::same_as<T, std::filesystem::path>) {
+    wire = value.native();
   } else if constexpr (std::same_as<Wire, std::string>) {
     wire.assign(reinterpret_cast<const char*>(value.data()), value.size());
   } else if constexpr (Repeated<Wire>) {

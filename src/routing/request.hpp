@@ -9,6 +9,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/key_value.hpp"
 #include "base/time.hpp"
 #include "media/route.hpp"
 #include "media/sample_time.hpp"
@@ -58,7 +59,32 @@ struct DeleteScene {
   std::string name;
 };
 
-using Action = std::variant<Patch, SaveScene, RecallScene, DeleteScene>;
+/// Zero is a file that no controller has stored, and one is a show's first stored version. After an apply it is the
+/// show time in microseconds, as a table's version is, so that the later of two histories wins.
+using ShowVersion = std::uint64_t;
+inline constexpr ShowVersion kFirstShowVersion = 1;
+
+/// Makes an edited show file the next version of the show.
+struct ApplyShow {
+  static constexpr std::string_view kEverything = "*";
+
+  Blob file;                              ///< from show::to_document()
+  ShowVersion base = 0;                   ///< unless zero, it is refused if the show is at another version
+  std::vector<std::string> may_remove{};  ///< streams and receivers, by their present names, whose routes may go
+};
+
+/// A route that an apply would remove.
+struct Loss {
+  std::string receiver;
+  media::OutputId output = 0;
+  std::uint16_t channels = 0;
+  std::string stream;
+  std::string scene;   ///< empty if it is live or armed
+  bool armed = false;  ///< it waits for its sample
+  std::string why;
+};
+
+using Action = std::variant<Patch, SaveScene, RecallScene, DeleteScene, ApplyShow>;
 
 inline constexpr std::size_t kLongestName = 64;  ///< of a request's id, of `who` and of a scene
 inline constexpr std::size_t kMostEdits = 50'000;
@@ -92,13 +118,16 @@ constexpr std::string_view name(Outcome outcome) {
   return kNames[static_cast<int>(outcome)];
 }
 
-enum class Refusal : std::uint8_t { none, invalid, unknown_name, overload, id_reused };
+enum class Refusal : std::uint8_t { none, invalid, unknown_name, overload, id_reused, would_remove };
 
 /// Orders one receiver's tables: a later one is greater. Zero is the show file's.
 using Version = std::uint64_t;
 
 /// How a request stands at one of its receivers.
 struct Progress {
+  /// In place of a receiver, for the part of an apply that is to store the show and hand it out.
+  static constexpr std::string_view kTheShow = "the show";
+
   std::string receiver;
   Outcome outcome = Outcome::pending;
   std::string reason;                     ///< what it waits for, or why it was not acknowledged
@@ -115,6 +144,7 @@ struct Reply {
   std::uint64_t order = 0;              ///< its place in the log. At each receiver, requests take effect in this order
   std::optional<media::SampleTime> at;  ///< the stamp at which its receivers switch together
   std::vector<Progress> receivers;
+  std::vector<Loss> losses{};  ///< of an apply that was refused for them
 };
 
 }  // namespace corvane::routing

@@ -2,25 +2,16 @@
 #include "routing/history.hpp"
 #include "routing/ledger.hpp"
 #include "routing/messages.hpp"
-#include "routing/proto_mapping.hpp"
 #include "routing/refusals.hpp"
 #include "routing/schema.pb.h"
+#include "routing/shared_schema.hpp"
+#include "routing/show_client.hpp"
 
 namespace corvane::routing {
 
-// ---- Streams
-
-CORVANE_FIELDS(wire::Endpoint, address, port);
-CORVANE_FIELDS(media::AudioFormat, channels, samples_per_packet);
-CORVANE_FIELDS(media::VideoFormat, width, height, rate_numerator, rate_denominator, pacing);
-CORVANE_CHOICES(media::Format, audio, video);
-CORVANE_FIELDS(media::Flow, source, group);
-CORVANE_FIELDS(media::Dialect, payload_type, bits, clock_offset);
-CORVANE_FIELDS(media::Stream, id, format, flows, dialect, uid, sender);
-CORVANE_FIELDS(Source, name, stream);
-
 // ---- Tables
 
+CORVANE_FIELDS(Source, name, stream);
 CORVANE_FIELDS(Span, first, count);
 CORVANE_FIELDS(Feed, outputs, stream, first_channel, delay_samples);
 CORVANE_FIELDS(Change, cleared, added);
@@ -51,20 +42,42 @@ CORVANE_FIELDS(KeyGeneration, number, secret, plant, retired);
 CORVANE_FIELDS(Keyring, box, generations);
 CORVANE_FIELDS(KeyState, oldest, newest, saved);
 
+// ---- The show
+
+CORVANE_FIELDS(timing::Cabling, to, round_trip);
+CORVANE_FIELDS(timing::PortSettings, calibration, switches_between, unaware_between, cabling, tie);
+CORVANE_FIELDS(timing::Pledgers, own, count, list);
+CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, ports, voter, voters, voter_list, has_devices,
+               pledgers, stamp_noise, profile);
+CORVANE_FIELDS(ShowId, uid, version, digest);
+CORVANE_FIELDS(StoredShow, uid, version, document, recent);
+CORVANE_FIELDS(Input, source, wav);
+CORVANE_FIELDS(NodeSettings, show, show_name, uid, name, has_controller, timing, latency, mute_when_unlocked, outputs,
+               inputs, first_table);
+CORVANE_FIELDS(CopyId, show, digest, size);
+CORVANE_FIELDS(CopyChunk, copy, offset, bytes);
+CORVANE_FIELDS(ShowReport, life, sequence, box, is_grandmaster, uid, show, saved, has_disk, answered, copy, receiving,
+               received, chunk);
+CORVANE_FIELDS(ShowDirective, life, show, settings, chunk, wants_chunk);
+CORVANE_FIELDS(Beacon, life, sequence);
+CORVANE_FIELDS(ShowClient::Record, box, settings);
+CORVANE_FIELDS(ShowClient::Copy, id, bytes);
+
 // ---- Control messages
 
 CORVANE_FIELDS(Leader, epoch, life);
 CORVANE_FIELDS(Challenge, life, count);
 CORVANE_FIELDS(Directive, leader, count, device, table, wants_table, current, incidents_taken, pages, wants_pages);
 CORVANE_FIELDS(Switch, serial, version, cues_until, from, deferred);
-CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one);
+CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one, wrong_stream);
 CORVANE_FIELDS(Status, echo, device, sequence, leader, time, table, synced, disk_trouble, confirmed, pages, switches,
-               playing, health, first_incident, incidents);
+               playing, health, first_incident, incidents, show, saved_show);
 CORVANE_FIELDS(Handover, controller, device, table, pages);
 CORVANE_FIELDS(Bulletin, life, sequence, clock, calendar_error, ports, readings, keys, last_order);
 CORVANE_FIELDS(Order, id, button, port, life, sequence);
 CORVANE_FIELDS(KeyUpdate, encrypted, oldest);
-CORVANE_CHOICES(Message, directive, status, handover, bulletin, glance, key_update, order);
+CORVANE_CHOICES(Message, directive, status, handover, bulletin, glance, key_update, order, show_report, show_directive,
+                beacon);
 
 // ---- Requests
 
@@ -73,21 +86,23 @@ CORVANE_FIELDS(Patch, edits, together);
 CORVANE_FIELDS(SaveScene, name, receivers, routes);
 CORVANE_FIELDS(RecallScene, name);
 CORVANE_FIELDS(DeleteScene, name);
-CORVANE_CHOICES(Action, patch, save_scene, recall_scene, delete_scene);
+CORVANE_FIELDS(ApplyShow, file, base, may_remove);
+CORVANE_CHOICES(Action, patch, save_scene, recall_scene, delete_scene, apply_show);
 CORVANE_FIELDS(Request, id, who, action, at, emergency);
 CORVANE_FIELDS(Progress, receiver, outcome, reason, version, from, late);
-CORVANE_FIELDS(Reply, id, outcome, refusal, reason, order, at, receivers);
+CORVANE_FIELDS(Loss, receiver, output, channels, stream, scene, armed, why);
+CORVANE_FIELDS(Reply, id, outcome, refusal, reason, order, at, receivers, losses);
 
 // ---- The controller's store
 
 CORVANE_FIELDS(Step, verb, feed);
 CORVANE_FIELDS(Steps, list);
 CORVANE_FIELDS(SaveShare, scene, feeds);
-CORVANE_FIELDS(Ticket, request, part, at, scheduled, emergency);
+CORVANE_FIELDS(Ticket, request, part, at, scheduled, emergency, show);
 CORVANE_CHOICES(decltype(Operation::deed), steps, save_share, recall_scene, delete_scene);
 CORVANE_FIELDS(Operation, deed, ticket, admitted, inherited, foreign);
 CORVANE_FIELDS(Awaited, ticket, change, version, settled, held_until, verdict, reason, revision);
-CORVANE_FIELDS(Ledger::Record, table, queued, awaited, fingerprint);
+CORVANE_FIELDS(Ledger::Record, table, queued, awaited, fingerprint, streams);
 CORVANE_FIELDS(History::Entry, reply, time, who, what, digest);
 CORVANE_FIELDS(Refusals::Entry, number, request, digest, reply);
 
@@ -107,6 +122,9 @@ CORVANE_CODEC(Request, proto::Request);
 CORVANE_CODEC(Ledger::Record, proto::LedgerRecord);
 CORVANE_CODEC(History::Entry, proto::LogEntry);
 CORVANE_CODEC(Refusals::Entry, proto::RefusalEntry);
+CORVANE_CODEC(StoredShow, proto::StoredShow);
+CORVANE_CODEC(ShowClient::Record, proto::SettingsRecord);
+CORVANE_CODEC(ShowClient::Copy, proto::CopyRecord);
 CORVANE_CODEC(KeyGeneration, proto::KeyGeneration);
 CORVANE_CODEC(Keyring, proto::Keyring);
 CORVANE_CODEC(std::uint64_t, proto::Number);

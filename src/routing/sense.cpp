@@ -125,6 +125,16 @@ bool makes_sense(const Table& table) {
 
 bool makes_sense(const Keyring& ring) { return !ring.generations.empty(); }
 
+bool makes_sense(Refusal refusal) { return refusal <= Refusal::would_remove; }
+
+bool makes_sense(const NodeSettings& settings) {
+  const timing::Settings& timing = settings.timing;
+  const auto is_own = [](const Input& input) { return !input.source.stream.dialect; };
+  return timing.ports.size() == kLegs.size() && timing.voters <= timing::kMostVoters &&
+         (!timing.voter || *timing.voter < timing.voters) && settings.latency >= 0s && settings.latency <= 1min &&
+         std::ranges::all_of(settings.inputs, is_own);
+}
+
 bool makes_sense(const Page& page) { return !page.requests.empty() && page.number < 1ull << 40; }
 
 }  // namespace corvane::routing

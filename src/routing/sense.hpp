@@ -2,6 +2,7 @@
 #pragma once
 
 #include "routing/messages.hpp"
+#include "routing/show_messages.hpp"
 
 namespace corvane::routing {
 
@@ -32,6 +33,8 @@ bool makes_sense(const Feed& feed);
 bool makes_sense(const Change& change);
 bool makes_sense(const Table& table);
 bool makes_sense(const Page& page);
+bool makes_sense(const NodeSettings& settings);
+bool makes_sense(Refusal refusal);
 bool makes_sense(const Keyring& ring);
 
 }  // namespace corvane::routing

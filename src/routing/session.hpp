@@ -32,6 +32,8 @@ class Session {
   bool reachable(Leg leg, LocalTime now) const;
   bool reachable(LocalTime now) const { return reachable(Leg::red, now) || reachable(Leg::blue, now); }
 
+  /// Whether it has sent something that wants an answer.
+  bool is_prompted() const { return prompted_; }
   Leg last_leg() const { return heard_.blue > heard_.red ? Leg::blue : Leg::red; }
 
   /// The last switch that the device has told of in a status that came over both legs.

@@ -10,6 +10,8 @@ constexpr char kCatchingUp[] = "the controller is catching up with its table";
 constexpr char kUnsaved[] = "the controller has not saved it yet";
 constexpr char kNoShowTime[] = "it has no show time yet";
 constexpr char kHasOneLeg[] = " has only one leg";
+constexpr char kWrongStream[] =
+    "'s group carries another stream or format; its sender may have missed an edit of the show";
 constexpr char kSwitching[] = "it is switching";
 
 std::string_view missing_legs(PerLeg<bool> arriving) {
@@ -47,7 +49,7 @@ Session::News Station::hear(Leg leg, Status&& status, LocalTime arrived) {
 bool Station::hear(Handover&& handover) {
   const auto& status = session.status();
   if (!status || handover.controller != controller_ || handover.device != status->device) return false;
-  if (reconciled() || handover.table.id() != status->table) return false;
+  if (reconciled() || has_later_show() || handover.table.id() != status->table) return false;
   ledger.adopt(handover.pages);
   if (!handover.pages.empty()) fetched_ = std::max(fetched_, handover.pages.back().number + 1);
   // The table comes last, so that a store which has it has its pages too.
@@ -60,7 +62,7 @@ bool Station::hear(Handover&& handover) {
 
 Session::Wish Station::wish(Leader leader) const {
   Session::Wish wish{.leader = leader};
-  if (!session.status()) return wish;
+  if (!session.status() || has_later_show()) return wish;
   if (!reconciled()) return {.leader = leader, .wants_table = true, .wants_pages = fetched_};
 
   const TableId theirs = session.status()->table;
@@ -68,12 +70,14 @@ Session::Wish Station::wish(Leader leader) const {
   if (theirs != saved && (theirs.version < saved.version || theirs.version == 0)) wish.offered = saved;
   wish.pages_end = ledger.archive().saved_end();
   if (session.status()->pages < wish.pages_end) wish.offered_pages = session.status()->pages;
-  if (ledger.saved(confirming_)) wish.current = saved;
+  // Its latency comes with its settings, so it plays nothing on the controller's word until it has them.
+  if (ledger.saved(confirming_) && session.status()->show == show_.id()) wish.current = saved;
   wish.wants_news = std::ranges::any_of(ledger.awaited(), [&](const Awaited& it) { return ledger.saved(it.revision); });
   return wish;
 }
 
 Streams Station::streams(LocalTime now) const {
+  if (ledger.device().removed) return {};
   Streams streams = ledger.streams(session.device_time(now));
   if (!session.status()) return streams;
   for (const Playing& playing : session.status()->playing) {
@@ -84,6 +88,7 @@ Streams Station::streams(LocalTime now) const {
 
 const char* Station::queue_waits_for(LocalTime now) const {
   if (!session.reachable(now)) return kUnreachable;
+  if (session.status() && has_later_show()) return "it has a later version of the show than the controller's store";
   if (!reconciled()) return kCatchingUp;
   if (!session.device_time(now)) return kNoShowTime;
   return ledger.awaited().empty() ? kUnsaved : "an earlier change is under way";
@@ -143,7 +148,7 @@ std::string Station::lacks(const Awaited& awaited, Progress& progress) const {
     return each.version >= awaited.version && !defers(each, awaited.change) &&
            (!awaited.ticket.at || each.cues_until >= *awaited.ticket.at || settled);
   });
-  const bool switches = !awaited.change.cleared.empty();
+  const bool switches = !awaited.change.cleared.empty() || awaited.ticket.show > 0;
   if (switches && made != status.switches.end()) {
     progress.from = made->from;
     progress.late = awaited.ticket.at && made->from != *awaited.ticket.at;
@@ -152,6 +157,7 @@ std::string Station::lacks(const Awaited& awaited, Progress& progress) const {
   if (status.synced < std::max(awaited.version, awaited.settled)) {
     return status.disk_trouble.empty() ? "it has not saved the change yet" : "it cannot save: " + status.disk_trouble;
   }
+  if (status.saved_show < awaited.ticket.show) return "it has not saved its new settings yet";
   if (!status.confirmed) return "its table has not been confirmed since it powered up";
   if (!switches) return awaited.settled > 0 ? "" : kUnsaved;
   if (!status.time) return kNoShowTime;
@@ -178,6 +184,9 @@ std::string Station::lacks_proof(const Awaited& awaited, const Switch& made) con
     const Source* one_legged = one_legged_in({playing.feed});
     const Serial proved = awaited.ticket.emergency || one_legged ? playing.proved_on_one : playing.proved_on_both;
     if (proved >= made.serial || !awaited.change.touches(playing.feed.outputs)) continue;
+    if (playing.wrong_stream && !playing.arriving.red && !playing.arriving.blue) {
+      return plant_.stream(playing.feed.stream).source.name + kWrongStream;
+    }
     if (one_legged) return fmt::format("waiting for {} to arrive", one_legged->name);
     return fmt::format("waiting for {} to arrive on {}", plant_.stream(playing.feed.stream).source.name,
                        missing_legs(playing.arriving));
@@ -221,7 +230,8 @@ ListedRoute Station::list(const Feed& feed, LocalTime now) const {
     return listed(Standing::unprotected, source.name + " has not been seen on both networks at once");
   }
   if (!playing->arriving.red && !playing->arriving.blue)
-    return listed(Standing::silent, source.name + " is arriving on neither network");
+    return listed(Standing::silent,
+                  source.name + (playing->wrong_stream ? kWrongStream : " is arriving on neither network"));
   return listed(Standing::unprotected,
                 fmt::format("{} is not arriving on {}", source.name, missing_legs(playing->arriving)));
 }

@@ -7,13 +7,14 @@
 #include "routing/desk.hpp"
 #include "routing/ledger.hpp"
 #include "routing/session.hpp"
+#include "routing/show_server.hpp"
 
 namespace corvane::routing {
 
 class Station {
  public:
-  Station(const Plant& plant, const Plant::Device& device, std::uint64_t fingerprint, Life controller)
-      : ledger(plant, device, fingerprint), session(controller), plant_(plant), controller_(controller) {}
+  Station(const Plant& plant, const Plant::Device& device, const ShowServer& show, Life controller)
+      : ledger(plant, device), session(controller), plant_(plant), show_(show), controller_(controller) {}
 
   Ledger ledger;
   Session session;
@@ -24,7 +25,7 @@ class Station {
   bool hear(Handover&& handover);
 
   /// The ledger is at least as new as the device's table and archive, by a status that is fresh for both their lives.
-  bool reconciled() const { return session.status() && !device_is_ahead() && !lacks_pages(); }
+  bool reconciled() const { return session.status() && !has_later_show() && !device_is_ahead() && !lacks_pages(); }
 
   Session::Wish wish(Leader leader) const;
 
@@ -47,6 +48,9 @@ class Station {
 
  private:
   bool device_is_ahead() const;
+  /// Its table may name streams that the store has not heard of, so nothing is done with that until the show is
+  /// fetched.
+  bool has_later_show() const { return show_.is_ahead(session.status()->show); }
   bool lacks_pages() const { return session.status()->pages > ledger.archive().end(); }
   const char* queue_waits_for(LocalTime now) const;
   const Source* one_legged_in(const Feeds& feeds) const;
@@ -56,6 +60,7 @@ class Station {
   ListedRoute list(const Feed& feed, LocalTime now) const;
 
   const Plant& plant_;
+  const ShowServer& show_;
   Life controller_;
   bool news_ = true;
   Serial last_switch_ = 0;

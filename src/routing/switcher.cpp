@@ -233,6 +233,8 @@ void Switcher::describe(Status& status, LocalTime now) const {
   for (const Watched& each : watched_) {
     Playing& playing = status.playing.emplace_back(each.playing);
     for (const Leg leg : kLegs) playing.arriving[leg] = arriving(playing.feed.stream, leg, now);
+    const std::optional<LocalTime> refused = playout_.last_refusal(playing.feed.stream);
+    playing.wrong_stream = refused && now - *refused <= kLately;
   }
 }
 

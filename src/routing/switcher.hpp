@@ -22,6 +22,7 @@ class Playout {
   virtual void begin_regardless(const media::Route& route) = 0;
   virtual bool patched() const = 0;
   virtual std::optional<LocalTime> last_arrival(StreamId stream, Leg leg) const = 0;
+  virtual std::optional<LocalTime> last_refusal(StreamId stream) const = 0;
 };
 
 /// A switch goes: join the new streams, see them arrive, patch at a stamp, see the patch take hold, prove each leg.

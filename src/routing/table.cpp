@@ -65,8 +65,8 @@ void Table::describe_sources(const SourceOf& source_of) {
   for (const StreamId stream : named) sources.push_back(source_of(stream));
 }
 
-Table first_table(std::string receiver, const Feeds& feeds, const SourceOf& source_of) {
-  Table table{.receiver = std::move(receiver)};
+Table first_table(Uid receiver, const Feeds& feeds, const SourceOf& source_of) {
+  Table table{.receiver = receiver};
   apply({{}, feeds}, table.feeds);
   table.describe_sources(source_of);
   return table;

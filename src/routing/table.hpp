@@ -63,7 +63,7 @@ struct TableId {
 struct Table {
   static constexpr std::size_t kMostRecent = 128;
 
-  std::string receiver;
+  Uid receiver = 0;
   /// Show time in microseconds when it was issued, or else its parent's plus one. A count would let a table from
   /// an abandoned history, on a disk that comes back, outrank a later one.
   Version version = 0;
@@ -97,6 +97,6 @@ struct Table {
 };
 
 /// Version zero: what the show file says.
-Table first_table(std::string receiver, const Feeds& feeds, const SourceOf& source_of);
+Table first_table(Uid receiver, const Feeds& feeds, const SourceOf& source_of);
 
 }  // namespace corvane::routing

@@ -28,23 +28,22 @@ std::uint64_t digest_of_request(Request request) {
 
 }  // namespace
 
-Term::Term(const Plant& plant, Life life, const Contents& store, KeyServer& sender, Outlet& outlet,
-           std::vector<Event>& events, LocalTime now)
-    : plant_(plant),
-      sender_(sender),
-      outlet_(outlet),
-      events_(events),
-      admission_(plant),
-      intake_(plant, stations_, admission_),
+Term::Term(const Context& context, StoredShow stored, bool is_in_store, Life life, const Contents& store, LocalTime now)
+    : show_(context.show),
+      compiler_(context.compiler),
+      plant_(show_.plant),
+      sender_(context.sender),
+      outlet_(context.outlet),
+      events_(context.events),
+      show_server_(show_, std::move(stored), is_in_store, context.courier, outlet_.keys(), now),
+      apply_due_(now),
+      admission_(plant_),
+      intake_(plant_, stations_, admission_),
       leader_{1, life},
-      scheduled_(plant.devices.size(), LocalTime::never()),
-      in_outbox_(plant.devices.size()),
       line_free_(now),
       save_at_(now),
       retry_at_(now) {
-  const std::uint64_t fingerprint = plant.fingerprint();
-  stations_.reserve(plant.devices.size());
-  for (const Plant::Device& device : plant.devices) stations_.emplace_back(plant, device, fingerprint, life);
+  add_stations();
   load(store);
   abandon_orphans();
   roll_call_.open();
@@ -52,11 +51,27 @@ Term::Term(const Plant& plant, Life life, const Contents& store, KeyServer& send
   for (std::size_t device = 0; device < stations_.size(); ++device) stirred_.insert(device);
 }
 
+void Term::add_stations() {
+  stations_.reserve(plant_.devices.size());
+  for (std::size_t device = stations_.size(); device < plant_.devices.size(); ++device) {
+    stations_.emplace_back(plant_, plant_.devices[device], show_server_, leader_.life);
+  }
+  scheduled_.resize(stations_.size(), LocalTime::never());
+  in_outbox_.resize(stations_.size());
+}
+
+Leadership Term::leadership() const {
+  std::string trouble = failure_.empty() ? show_server_.lag() : failure_;
+  return {true, leader_.epoch, trouble.empty() ? damage_ : std::move(trouble)};
+}
+
 void Term::load(const Contents& store) {
   std::size_t damaged = 0;
   for (const auto& [key, value] : store) {
     if (key == kEpochKey) {
       leader_.epoch = from_stored<std::uint64_t>(value).value_or(0) + 1;
+    } else if (key == ShowServer::kStoreKey) {
+      damaged += !format_of(value);
     } else if (key.starts_with(Memos::kPrefix)) {
       damaged += !memos_.load(key, value);
     } else if (key.starts_with(History::kPrefix)) {
@@ -78,6 +93,11 @@ void Term::abandon_orphans() {
     for (std::uint32_t part = 0; part < entry.reply.receivers.size(); ++part) {
       const Progress& progress = entry.reply.receivers[part];
       if (progress.outcome != Outcome::pending) continue;
+      const std::vector<RequestKey>& applied = show_server_.stored()->recent;
+      if (progress.receiver == Progress::kTheShow && !applied.empty() && applied.back() == request) {
+        applying_ = {request, part};
+        continue;
+      }
       const auto device = intake_.device_named(progress.receiver);
       if (device && stations_[*device].judge(request, {})) continue;
       history_.complete({request, part}, {progress.receiver, Outcome::superseded, "the store lost track of it"});
@@ -93,8 +113,9 @@ void Term::hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived)
 
   const Status& latest = *station.session.status();
   time_.hear(latest, arrived);
+  show_server_.note(latest.show, plant_.devices[device].name);
   for (Incident& incident : station.session.take_incidents()) {
-    events_.push_back(DeviceIncident{plant_.devices[device].node, incident});
+    if (!plant_.devices[device].removed) events_.push_back(DeviceIncident{plant_.devices[device].node, incident});
   }
   // Either another controller leads, or this store is old. The next commit shows which.
   const bool outranked = latest.leader.life != leader_.life && latest.leader.epoch >= epoch_wanted_;
@@ -105,6 +126,7 @@ void Term::hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived)
 
 void Term::hear(std::size_t device, Handover&& handover) {
   if (!stations_[device].hear(std::move(handover))) return;
+  note_misfit(stations_[device]);
   stirred_.insert(device);
   unsaved_.insert(device);
   save_at_ = retry_at_;
@@ -125,6 +147,7 @@ Reply Term::submit(const Request& request, LocalTime now) {
   }
   if (auto refusal = refusals_.find(key, digest)) return *refusal;
   if (!failure_.empty()) return {request.id, Outcome::unavailable, {}, "the controller cannot save: " + failure_};
+  if (std::holds_alternative<ApplyShow>(request.action)) return apply(request, digest, now);
 
   auto operations = intake_.check(request, roll_call_.is_open() ? std::nullopt : show_time(now), scene_lead());
   if (!operations) return reject(request, operations.error(), now);
@@ -134,19 +157,24 @@ Reply Term::submit(const Request& request, LocalTime now) {
   pencil_.add(operations->begin()->second.ticket, {devices.begin(), devices.end()});
   for (auto& [device, operation] : *operations) {
     accepted.receivers.push_back({plant_.devices[device].name});
-    stations_[device].ledger.enqueue(std::move(operation));
-    admission_.claim(device, stations_[device].streams(now));
-    stirred_.insert(device);
-    unsaved_.insert(device);
+    enqueue(device, std::move(operation), now);
   }
   save_at_ = now;
   history_.add({std::move(accepted), show_time(now), request.who, describe(request), digest});
   return std::get<Reply>(events_.emplace_back(*reply(key, now)));
 }
 
+void Term::enqueue(std::size_t device, Operation operation, LocalTime now) {
+  stations_[device].ledger.enqueue(std::move(operation));
+  admission_.claim(device, stations_[device].streams(now));
+  stirred_.insert(device);
+  unsaved_.insert(device);
+}
+
 Reply Term::reject(const Request& request, const Rejection& rejection, LocalTime now) {
   if (rejection.refusal == Refusal::none) return {request.id, Outcome::unavailable, {}, rejection.reason};
   Reply refusal{request.id, Outcome::refused, rejection.refusal, rejection.reason};
+  refusal.losses = rejection.losses;
   if (rejection.for_ever) return refusal;
   refusals_.add(refusal, digest_of_request(request));
   save_at_ = now;
@@ -166,7 +194,10 @@ void Term::explain_wait(Reply& reply, LocalTime now) const {
   const RequestKey request = key_of(reply.id);
   for (Progress& progress : reply.receivers) {
     if (progress.outcome != Outcome::pending) continue;
-    progress = stations_[*intake_.device_named(progress.receiver)].judge(request, now).value_or(progress);
+    if (progress.receiver == Progress::kTheShow) progress.reason = apply_waits_for(now);
+    if (const auto device = intake_.device_named(progress.receiver)) {
+      progress = stations_[*device].judge(request, now).value_or(progress);
+    }
     // Only attend() ends a wait, so that what is said here is never taken back.
     progress.outcome = Outcome::pending;
   }
@@ -185,10 +216,11 @@ LocalTime Term::run(LocalTime now) {
     schedule(agenda_.begin()->second, LocalTime::never());
   }
   for (const std::size_t device : std::exchange(stirred_, {})) attend(device, now);
+  const LocalTime next_apply = attend_apply(now);
   const LocalTime next_save = save(now);
   const LocalTime next_send = send(now);
-  return std::min(
-      {next_save, next_send, roll_call_.due(), agenda_.empty() ? LocalTime::never() : agenda_.begin()->first});
+  return std::min({next_apply, next_save, next_send, roll_call_.due(),
+                   agenda_.empty() ? LocalTime::never() : agenda_.begin()->first});
 }
 
 void Term::call_the_roll(LocalTime now) {
@@ -222,7 +254,9 @@ void Term::attend(std::size_t device, LocalTime now) {
   if (station.take_news()) admission_.claim(device, station.streams(now));
 
   LocalTime next = station.session.due(wish_for(device), now);
-  if (next <= now) {
+  if (station.ledger.device().removed && !station.session.reachable(now) && !station.session.is_prompted()) {
+    next = LocalTime::never();
+  } else if (next <= now) {
     if (!in_outbox_[device]) outbox_.push_back(device);
     in_outbox_[device] = true;
     next = LocalTime::never();
@@ -267,6 +301,7 @@ LocalTime Term::save(LocalTime now) {
   commit_ = {std::exchange(unsaved_, {}), epoch_wanted_, now};
   save_at_ = LocalTime::never();
   Transaction transaction{{kEpochKey, to_stored(epoch_wanted_)}};
+  show_server_.begin_save(transaction);
   memos_.begin_save(transaction);
   for (const std::size_t device : commit_->devices) stations_[device].ledger.begin_save(transaction);
   pencil_.begin_save();
@@ -288,9 +323,11 @@ void Term::on_committed(LocalTime now) {
     Ledger& ledger = stations_[device].ledger;
     const TableId before = ledger.saved_id();
     ledger.end_save();
-    if (ledger.saved_id() != before) events_.push_back(TableChanged{ledger.device().node, ledger.saved_id().version});
+    if (ledger.saved_id() != before && !ledger.device().removed)
+      events_.push_back(TableChanged{ledger.device().node, ledger.saved_id().version});
     stirred_.insert(device);
   }
+  show_server_.end_save(now);
   memos_.end_save();
   failure_.clear();
   if (std::exchange(leader_.epoch, done.epoch) == done.epoch) return;
@@ -306,6 +343,10 @@ void Term::on_failed(std::string why, LocalTime now) {
 
 LocalTime Term::send(LocalTime now) {
   line_free_ = std::max(line_free_, now);
+  // Settings go first, so that a sender has them by the time that its receivers look for its new stream.
+  while (show_server_.due() <= now && line_free_ < now + kLongestBurst) {
+    line_free_ += kByteTime * static_cast<std::int64_t>(show_server_.send_next(now));
+  }
   for (; !outbox_.empty() && line_free_ < now + kLongestBurst; outbox_.pop_front()) {
     const std::size_t device = outbox_.front();
     Station& station = stations_[device];
@@ -313,12 +354,11 @@ LocalTime Term::send(LocalTime now) {
     Directive directive = station.session.direct(wish, now);
     if (wish.offered) directive.table = station.ledger.saved_table();
     if (wish.offered_pages) directive.pages = station.ledger.archive().pages(*wish.offered_pages, wish.pages_end);
-    line_free_ +=
-        kByteTime * static_cast<std::int64_t>(sender_.send(plant_.devices[device].node, std::move(directive)));
+    line_free_ += kByteTime * static_cast<std::int64_t>(sender_.send(plant_.devices[device].uid, std::move(directive)));
     in_outbox_[device] = false;
     schedule(device, std::min(scheduled_[device], station.session.due(wish, now)));
   }
-  return outbox_.empty() ? LocalTime::never() : line_free_;
+  return outbox_.empty() ? std::max(show_server_.due(), line_free_) : line_free_;
 }
 
 }  // namespace corvane::routing

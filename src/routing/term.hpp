@@ -14,6 +14,7 @@
 #include "routing/pencil.hpp"
 #include "routing/refusals.hpp"
 #include "routing/roll_call.hpp"
+#include "routing/show_change.hpp"
 #include "routing/station.hpp"
 #include "routing/time_teller.hpp"
 
@@ -22,9 +23,20 @@ namespace corvane::routing {
 /// Devices are positions in Plant::devices. Nothing reaches one before the store has it.
 class Term {
  public:
-  Term(const Plant& plant, Life life, const Contents& store, KeyServer& sender, Outlet& outlet,
-       std::vector<Event>& events, LocalTime now);
+  /// What belongs to the controller, and outlives the term.
+  struct Context {
+    CompiledShow& show;
+    const ShowCompiler& compiler;
+    Courier& courier;
+    KeyServer& sender;
+    Outlet& outlet;
+    std::vector<Event>& events;
+  };
 
+  /// The context's show was compiled from `stored`. Unless `is_in_store`, that came from the controller's file.
+  Term(const Context& context, StoredShow stored, bool is_in_store, Life life, const Contents& store, LocalTime now);
+
+  void hear(Courier::Signer signer, ShowReport&& report, LocalTime arrived);
   void hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived);
   void hear(std::size_t device, Handover&& handover);
   void note_pieces(std::size_t device, bool lacking);
@@ -35,16 +47,21 @@ class Term {
   Reply submit(const Request& request, LocalTime now);
   std::optional<Reply> reply(RequestKey request, LocalTime now) const;
 
+  Result<std::vector<Loss>> losses(const ApplyShow& apply, LocalTime now) const;
+  const ShowServer& show_server() const { return show_server_; }
+
   void keep_memo(const std::string& name, std::optional<std::string> text, LocalTime now);
   const Memos& memos() const { return memos_; }
 
   const std::vector<Station>& stations() const { return stations_; }
   const History& history() const { return history_; }
-  Leadership leadership() const { return {true, leader_.epoch, failure_.empty() ? damage_ : failure_}; }
+  Leadership leadership() const;
   std::optional<ShowTime> show_time(LocalTime now) const { return time_.show_time(now); }
 
  private:
+  void add_stations();
   void load(const Contents& store);
+  void enqueue(std::size_t device, Operation operation, LocalTime now);
   void abandon_orphans();
   Duration scene_lead() const;
   void save_now(const std::set<std::size_t>& devices, LocalTime now);
@@ -58,10 +75,29 @@ class Term {
   LocalTime save(LocalTime now);
   LocalTime send(LocalTime now);
 
+  // In term_show.cpp.
+  struct Proposal {
+    CompiledShow next;
+    Operations operations;
+  };
+  tl::expected<void, Rejection> check_ready(const ApplyShow& apply, LocalTime now) const;
+  tl::expected<Proposal, Rejection> propose(const Request& request, LocalTime now) const;
+  Reply apply(const Request& request, std::uint64_t digest, LocalTime now);
+  void follow(CompiledShow next, StoredShow stored, LocalTime now);
+  void note_misfit(Station& station);
+  std::string apply_waits_for(LocalTime now) const;
+  LocalTime attend_apply(LocalTime now);
+  void end_apply(Ticket ticket, Outcome outcome, std::string reason, LocalTime now);
+
+  CompiledShow& show_;
+  const ShowCompiler& compiler_;
   const Plant& plant_;
   KeyServer& sender_;
   Outlet& outlet_;
   std::vector<Event>& events_;
+  ShowServer show_server_;
+  std::optional<Ticket> applying_;  ///< the apply that waits for the show to be stored and handed out
+  LocalTime apply_due_;
   std::vector<Station> stations_;
   Admission admission_;
   Intake intake_;

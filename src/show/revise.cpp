@@ -65,6 +65,8 @@ void revise_nodes(const Show& file, const Positions& positions, std::vector<Node
       Node& old = nodes[positions[each]];
       next.uid = old.uid;
       next.was = old.name == next.name ? old.was : old.name;
+      next.earlier_names = old.earlier_names;
+      if (next.was != old.was && !old.was.empty()) next.earlier_names.push_back(old.was);
       next.ports = old.ports;
       next.voter = old.voter;
       next.seat = old.seat;

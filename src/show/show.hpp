@@ -46,7 +46,8 @@ struct Node {
   bool timing_priority = true;  ///< of a switch. Without it, PTP waits in the lowest class
   bool refuse_clock = false;    ///< of a wall socket: its switch serves time there, and takes none
   Uid uid = 0;
-  std::string was;       ///< the name before its last rename, if any
+  std::string was;                         ///< the name before its last rename, if any
+  std::vector<std::string> earlier_names;  ///< before that. A box keeps the name that it was started with
   bool removed = false;  ///< by an edit of the show. It keeps its position and its uid, so that nothing else gets them
 
   bool forwards_ptp() const { return ptp != timing::SwitchKind::boundary; }

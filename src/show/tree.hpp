@@ -35,6 +35,8 @@ std::vector<Hop> path_between(const Show& show, NodeId from, NodeId to, Leg netw
 
 // These search the whole list, so they are for commands and tests rather than for loops.
 std::optional<NodeId> find_node(const Show& show, std::string_view name);
+/// The node that a box started under that name is: it may have been renamed since.
+std::optional<NodeId> find_box(const Show& show, std::string_view name);
 std::optional<LinkId> find_link(const Show& show, std::string_view name);
 std::optional<StreamId> find_stream(const Show& show, std::string_view name);
 

@@ -48,6 +48,12 @@ PtpClock::PtpClock(Settings settings, LocalTime boot, ShowTime calendar, std::ui
   for (PortId id = 0; id < settings_.ports.size(); ++id) ports_.emplace_back(settings_, id, voice_);
 }
 
+void PtpClock::reconfigure(const Settings& settings) {
+  CORVANE_ASSERT(can_change_live(settings_, settings));
+  // A copy reuses the ports' storage, to which their links refer.
+  settings_ = settings;
+}
+
 bool PtpClock::on_message(PortId port, const wire::Datagram& datagram, LocalTime arrived) {
   const std::optional<wire::ptp::Message> message = wire::ptp::parse(datagram.payload);
   Extensions said;

@@ -22,6 +22,9 @@ class PtpClock {
   void on_departure(PortId port, Ticket ticket, LocalTime departed);
   void on_carrier(PortId port, bool up);
 
+  /// Only with settings for which can_change_live() is true.
+  void reconfigure(const Settings& settings);
+
   /// With keys, it signs what it sends, and takes nothing unsigned for a clock of the show's.
   void set_keys(std::vector<Key> keys) { voice_.set_keys(std::move(keys)); }
 

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <tuple>
 #include <vector>
 
 #include "base/time.hpp"
@@ -98,5 +99,14 @@ struct Settings {
   Duration stamp_noise = 20ns;  ///< a timestamp is wrong by up to this much, either way
   Profile profile;
 };
+
+/// Whether a running clock can go from one to the other. If not, it must start again.
+inline bool can_change_live(const Settings& from, const Settings& to) {
+  const auto fixed = [](const Settings& it) {
+    return std::tuple(it.identity, it.role, it.ports.size(), it.voter, it.voters, it.voter_list, it.profile.election,
+                      it.profile.servo, it.profile.filter, it.profile.domain, it.profile.drift_ppb);
+  };
+  return fixed(from) == fixed(to);
+}
 
 }  // namespace corvane::timing

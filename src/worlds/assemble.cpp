@@ -3,32 +3,16 @@
 #include <algorithm>
 
 #include "base/assert.hpp"
-#include "nodes/device.hpp"
-#include "nodes/grandmaster.hpp"
 #include "nodes/host_stack.hpp"
+#include "nodes/managed_host.hpp"
 #include "nodes/switch.hpp"
 #include "show/addresses.hpp"
+#include "show/tree.hpp"
 #include "worlds/routing_settings.hpp"
 #include "worlds/timing_settings.hpp"
 
 namespace corvane::worlds {
 namespace {
-
-nodes::DeviceConfig device_config(const show::Show& show, NodeId node, Guests guests) {
-  nodes::DeviceConfig config{.timing = timing_settings(show, node),
-                             .latency = show.latency,
-                             .mute_when_unlocked = show.nodes[node].mute_when_unlocked,
-                             .keeper = route_keeper_config(show, node)};
-  for (const show::Stream& stream : show.streams) {
-    if (stream.sender != node) continue;
-    config.streams.push_back(stream.media);
-    if (guests == Guests::possible) config.announced.push_back({stream.name, stream.media});
-  }
-  for (const show::Route& route : show.all_routes()) {
-    if (route.receiver == node) config.routes.push_back(route.media);
-  }
-  return config;
-}
 
 fabric::PortKind kind_of_port_to(show::Role neighbour) {
   if (neighbour == show::Role::network_switch) return fabric::PortKind::trunk;
@@ -67,6 +51,7 @@ nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
         below.role == show::Role::wall_socket && show.timing.election == timing::ElectionKind::show;
     if (below.refuse_clock || unelectable) serving_only.push_back(show.links[link].upper.port);
   }
+  const nodes::Peers controllers = controllers_of(show);
   return {show::address_of(node, show.nodes[node].network),
           kinds,
           timing_settings(show, node),
@@ -74,40 +59,50 @@ nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
           show.nodes[node].ptp,
           transparent_skews(show, node),
           show.nodes[node].network,
-          herald_config(show, node),
+          {show.nodes[node].uid, show.uid, nodes::AddressBook(controllers).peers()},
+          controllers,
           serving_only,
           guards};
 }
 
 }  // namespace
 
-std::unique_ptr<platform::Host> assemble_host(const show::Show& show, NodeId node, const platform::Platform& platform,
+std::unique_ptr<platform::Host> assemble_host(const Boot& boot, const platform::Platform& platform,
                                               platform::Network& network, Guests guests, routing::Desk** desk) {
-  const show::Role role = show.nodes[node].role;
-  CORVANE_ASSERT(role != show::Role::network_switch);
-  if (role == show::Role::device)
-    return std::make_unique<nodes::Device>(device_config(show, node, guests), platform, network);
-  if (role == show::Role::controller) {
-    nodes::ControllerConfig config = controller_config(show, node);
+  if (boot.role == show::Role::controller) {
+    nodes::ControllerConfig config = controller_config(*boot.file, show::find_box(*boot.file, boot.name).value());
     config.discovers = guests == Guests::possible;
     auto controller = std::make_unique<nodes::Controller>(std::move(config), platform, network);
     if (desk) *desk = &controller->desk();
     return controller;
   }
-  return std::make_unique<nodes::Grandmaster>(timing_settings(show, node), herald_config(show, node), platform,
-                                              network);
+  nodes::ManagedHostConfig config{.show = {boot.name, boot.role == show::Role::grandmaster},
+                                  .announces = guests == Guests::possible,
+                                  .least_stamp_noise = boot.least_stamp_noise};
+  if (boot.file) {
+    const std::optional<NodeId> node = show::find_box(*boot.file, boot.name);
+    if (node && boot.file->nodes[*node].role == boot.role) config.show.from_file = node_settings(*boot.file, *node);
+    if (!boot.file->any_address) config.controllers = controllers_of(*boot.file);
+  }
+  return std::make_unique<nodes::ManagedHost>(std::move(config), platform, network);
 }
 
 std::unique_ptr<platform::Node> assemble_node(const show::Show& show, NodeId node, const platform::Platform& platform,
                                               platform::Ports& ports, routing::Desk** desk) {
-  if (show.nodes[node].role == show::Role::network_switch) {
-    return std::make_unique<nodes::Switch>(switch_config(show, node), platform, ports);
+  return boot_node(show, node, {show.nodes[node].name, show.nodes[node].role, &show}, platform, ports, desk);
+}
+
+std::unique_ptr<platform::Node> boot_node(const show::Show& plant, NodeId node, const Boot& boot,
+                                          const platform::Platform& platform, platform::Ports& ports,
+                                          routing::Desk** desk) {
+  if (plant.nodes[node].role == show::Role::network_switch) {
+    return std::make_unique<nodes::Switch>(switch_config(plant, node), platform, ports);
   }
-  if (show.nodes[node].role == show::Role::wall_socket) return std::make_unique<EmptySocket>();
+  if (plant.nodes[node].role == show::Role::wall_socket) return std::make_unique<EmptySocket>();
   const PerLeg<wire::Ipv4> addresses{show::address_of(node, Leg::red), show::address_of(node, Leg::blue)};
   auto stack = std::make_unique<nodes::HostStack>(addresses, platform, ports);
-  const bool has_socket = std::ranges::count(show.nodes, show::Role::wall_socket, &show::Node::role) > 0;
-  stack->attach(assemble_host(show, node, platform, *stack, has_socket ? Guests::possible : Guests::none, desk));
+  const bool has_socket = std::ranges::count(plant.nodes, show::Role::wall_socket, &show::Node::role) > 0;
+  stack->attach(assemble_host(boot, platform, *stack, has_socket ? Guests::possible : Guests::none, desk));
   return stack;
 }
 

@@ -14,13 +14,25 @@ namespace corvane::worlds {
 /// Whether other people's gear can be on the networks. SAP runs only if so.
 enum class Guests : std::uint8_t { none, possible };
 
-/// A device, a grandmaster or a controller, on any network. The references outlive it.
-/// A controller leaves its front door in `desk`.
-std::unique_ptr<platform::Host> assemble_host(const show::Show& show, NodeId node, const platform::Platform& platform,
+/// What a device, a grandmaster or a controller is started with.
+struct Boot {
+  std::string name;  ///< on the box, and in its key
+  show::Role role = show::Role::device;
+  const show::Show* file = nullptr;  ///< only a controller must have one. Without one, addresses are not fixed
+  Duration least_stamp_noise{};      ///< of its interfaces
+};
+
+/// On any network. The platform and the network outlive it. A controller leaves its front door in `desk`.
+std::unique_ptr<platform::Host> assemble_host(const Boot& boot, const platform::Platform& platform,
                                               platform::Network& network, Guests guests,
                                               routing::Desk** desk = nullptr);
 
-/// A switch, or else a host with its own IP stack. The references outlive it.
+/// A node of a modelled `plant`, started as `boot` says. Switches stand in for real ones, so they follow the plant.
+std::unique_ptr<platform::Node> boot_node(const show::Show& plant, NodeId node, const Boot& boot,
+                                          const platform::Platform& platform, platform::Ports& ports,
+                                          routing::Desk** desk = nullptr);
+
+/// The same, with the plant as its file.
 std::unique_ptr<platform::Node> assemble_node(const show::Show& show, NodeId node, const platform::Platform& platform,
                                               platform::Ports& ports, routing::Desk** desk = nullptr);
 

@@ -85,7 +85,8 @@ void Door::record(const routing::Request& request, bool accepted) const {
                           }
                         },
                         [&](const routing::RecallScene& recall) { write_head(Deed::recall, recall.name); },
-                        [&](const routing::DeleteScene& deletion) { write_head(Deed::forget, deletion.name); }},
+                        [&](const routing::DeleteScene& deletion) { write_head(Deed::forget, deletion.name); },
+                        [](const routing::ApplyShow&) {}},
              request.action);
 }
 

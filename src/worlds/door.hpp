@@ -18,6 +18,11 @@ class Door final : public routing::Desk {
   routing::Reply submit(const routing::Request& request) override;
   std::optional<routing::Reply> reply(std::string_view id) const override;
 
+  std::shared_ptr<const routing::StoredShow> show() const override { return desk_.show(); }
+  Result<std::vector<routing::Loss>> losses(const routing::ApplyShow& apply) const override {
+    return desk_.losses(apply);
+  }
+  std::vector<routing::Stranger> strangers() const override { return desk_.strangers(); }
   std::vector<routing::ListedDevice> devices() const override { return desk_.devices(); }
   std::vector<routing::ListedScene> scenes() const override { return desk_.scenes(); }
   routing::Discoveries discoveries() const override { return desk_.discoveries(); }

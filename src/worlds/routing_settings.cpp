@@ -1,37 +1,42 @@
 #include "worlds/routing_settings.hpp"
 
+#include <algorithm>
+#include <memory>
+#include <span>
+
 #include "show/addresses.hpp"
+#include "show/document.hpp"
+#include "show/revise.hpp"
 #include "show/traffic.hpp"
 #include "show/tree.hpp"
+#include "worlds/timing_settings.hpp"
 
 namespace corvane::worlds {
 namespace {
 
-nodes::Peers peers_in(const show::Show& show, show::Role role) {
-  nodes::Peers peers;
-  for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    if (show.nodes[node].role == role)
-      peers[node] = {show::address_of(node, Leg::red), show::address_of(node, Leg::blue)};
-  }
-  return peers;
-}
+using Role = routing::Member::Role;
 
-routing::KeyServer::Members members_of(const show::Show& show) {
-  routing::KeyServer::Members members;
+std::vector<routing::Member> members_of(const show::Show& show) {
+  std::vector<routing::Member> members;
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
     const show::Node& node = show.nodes[id];
-    if (node.role == show::Role::wall_socket || node.removed) continue;
-    const bool controls = node.role == show::Role::controller;
-    members[id] = {{controls ? routing::kControllers : routing::holder_of(node.name)},
-                   node.role == show::Role::network_switch};
-    if (!controls && !node.was.empty()) members[id].holders.push_back(routing::holder_of(node.was));
+    if (node.role == show::Role::wall_socket) continue;
+    routing::Member& member =
+        members.emplace_back(routing::Member{node.uid, id, Role::device, {node.name}, node.removed});
+    if (node.role == show::Role::grandmaster) member.role = Role::grandmaster;
+    if (node.role == show::Role::controller) member.role = Role::controller;
+    if (node.role == show::Role::network_switch) member.role = Role::network_switch;
+    if (!node.was.empty()) member.names.push_back(node.was);
+    member.names.insert(member.names.end(), node.earlier_names.begin(), node.earlier_names.end());
   }
   return members;
 }
 
 routing::Plant::Device device_of(const show::Show& show, NodeId node) {
   const show::Node& facts = show.nodes[node];
+  if (facts.removed) return {.node = node, .name = facts.name, .uid = facts.uid, .removed = true};
   routing::Plant::Device device{node, facts.name, facts.outputs, facts.delay_samples};
+  device.uid = facts.uid;
   for (const Leg leg : kLegs) {
     for (auto link = show::uplink_of(show, node, leg); link;
          link = show::uplink_of(show, show.links[*link].upper.node, leg)) {
@@ -41,12 +46,11 @@ routing::Plant::Device device_of(const show::Show& show, NodeId node) {
   return device;
 }
 
-}  // namespace
-
-routing::Plant routing_plant(const show::Show& show) {
+routing::Plant plant_of(const show::Show& show) {
   routing::Plant plant;
   std::vector<std::size_t> positions(show.nodes.size());
-  for (const auto& [node, addresses] : peers_in(show, show::Role::device)) {
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (show.nodes[node].role != show::Role::device) continue;
     positions[node] = plant.devices.size();
     plant.devices.push_back(device_of(show, node));
   }
@@ -54,8 +58,10 @@ routing::Plant routing_plant(const show::Show& show) {
     plant.devices[positions[route.receiver]].feeds.push_back(routing::feed_of(route.media));
   }
   for (const show::Stream& stream : show.streams) {
-    plant.streams.push_back(
-        {{stream.name, stream.media}, positions[stream.sender], show::load_of(stream.media).bits_per_second});
+    plant.streams.push_back({{stream.name, stream.media},
+                             positions[stream.sender],
+                             show::load_of(stream.media).bits_per_second,
+                             stream.removed});
   }
   for (const auto& [name, route] : show.foreign_routes) plant.learn({{name, route.media.stream}});
   for (const show::Link& link : show.links) {
@@ -64,38 +70,98 @@ routing::Plant routing_plant(const show::Show& show) {
   return plant;
 }
 
-nodes::ControllerConfig controller_config(const show::Show& show, NodeId node) {
-  nodes::ControllerConfig config{{node, routing_plant(show)}, peers_in(show, show::Role::controller)};
-  config.peers.erase(node);
-  for (const auto& [colleague, addresses] : config.peers) config.routing.colleagues.push_back(colleague);
-  for (const show::Role role : {show::Role::device, show::Role::grandmaster, show::Role::network_switch}) {
-    config.peers.merge(peers_in(show, role));
-  }
-  config.routing.members = members_of(show);
-  config.routing.members.erase(node);
-  return config;
-}
-
-nodes::HeraldConfig herald_config(const show::Show& show, NodeId node) {
-  return {node, peers_in(show, show::Role::controller)};
-}
-
-std::optional<nodes::RouteKeeperConfig> route_keeper_config(const show::Show& show, NodeId node) {
-  nodes::RouteKeeperConfig config{{.node = node, .outputs = show.nodes[node].outputs},
-                                  peers_in(show, show::Role::controller)};
-  if (config.controllers.empty()) return std::nullopt;
-  for (const auto& [controller, addresses] : config.controllers) config.routing.controllers.push_back(controller);
-
-  routing::Feeds feeds;
-  for (const show::Route& route : show.all_routes()) {
-    if (route.receiver == node) feeds.push_back(routing::feed_of(route.media));
-  }
-  config.routing.first_table = routing::first_table(show.nodes[node].name, feeds, [&](StreamId stream) {
-    for (const auto& [name, route] : show.foreign_routes) {
-      if (route.media.stream.id == stream) return routing::Source{name, route.media.stream};
+/// Gathers each node's streams and routes once, so that the settings of all the nodes cost one pass over them.
+class SettingsSource {
+ public:
+  explicit SettingsSource(const show::Show& show) : show_(show), sent_(show.nodes.size()), feeds_(show.nodes.size()) {
+    for (const show::Stream& stream : show.streams) {
+      if (!stream.removed) sent_[stream.sender].push_back(stream.media.id);
     }
-    return routing::Source{show.streams[stream].name, show.streams[stream].media};
+    for (const show::Route& route : show.routes) feeds_[route.receiver].push_back(routing::feed_of(route.media));
+    for (const auto& [name, route] : show.foreign_routes)
+      feeds_[route.receiver].push_back(routing::feed_of(route.media));
+  }
+
+  routing::NodeSettings of(NodeId id) const {
+    const show::Node& node = show_.nodes[id];
+    const auto controls = [](const show::Node& it) { return it.role == show::Role::controller; };
+    routing::NodeSettings settings{.show = {show_.uid},
+                                   .show_name = show_.name,
+                                   .uid = node.uid,
+                                   .name = node.name,
+                                   .has_controller = std::ranges::any_of(show_.nodes, controls),
+                                   .timing = timing_settings(show_, id),
+                                   .latency = show_.latency,
+                                   .mute_when_unlocked = node.mute_when_unlocked,
+                                   .outputs = node.outputs};
+    for (const StreamId stream : sent_[id]) settings.inputs.push_back({source_of(stream), show_.streams[stream].wav});
+    settings.first_table = routing::first_table(node.uid, feeds_[id], [this](StreamId it) { return source_of(it); });
+    return settings;
+  }
+
+ private:
+  routing::Source source_of(StreamId stream) const {
+    if (!media::is_foreign(stream)) return {show_.streams[stream].name, show_.streams[stream].media};
+    const auto foreign =
+        std::ranges::find(show_.foreign_routes, stream, [](auto& it) { return it.route.media.stream.id; });
+    return {foreign->name, foreign->route.media.stream};
+  }
+
+  const show::Show& show_;
+  std::vector<std::vector<StreamId>> sent_;
+  std::vector<routing::Feeds> feeds_;
+};
+
+routing::CompiledShow compile_with(show::Show given, Blob document) {
+  const auto show = std::make_shared<const show::Show>(std::move(given));
+  const auto source = std::make_shared<const SettingsSource>(*show);
+  return {show->uid,       show->name,        std::move(document),
+          plant_of(*show), members_of(*show), [show, source](NodeId node) { return source->of(node); }};
+}
+
+Result<routing::CompiledShow> compile_document(Bytes document) {
+  return show::from_document(document).map([&](show::Show&& show) {
+    return compile_with(std::move(show), {document.begin(), document.end()});
   });
+}
+
+Result<routing::CompiledShow> compile_revision(Bytes current_document, Bytes file_document) {
+  const Result<show::Show> current = show::from_document(current_document);
+  const Result<show::Show> file = show::from_document(file_document);
+  if (!current || !file) return tl::unexpected(current ? file.error() : current.error());
+  if (std::ranges::count(file->nodes, show::Role::controller, &show::Node::role) == 0) {
+    return fail("the file has no [[controller]], so nothing could ever change the show again");
+  }
+  return show::revise(*current, *file).map([](show::Show&& next) { return compile(std::move(next)); });
+}
+
+PerLeg<wire::Ipv4> addresses_of(NodeId node) {
+  return {show::address_of(node, Leg::red), show::address_of(node, Leg::blue)};
+}
+
+}  // namespace
+
+routing::CompiledShow compile(show::Show show) {
+  Blob document = show::to_document(show);
+  return compile_with(std::move(show), std::move(document));
+}
+
+routing::NodeSettings node_settings(const show::Show& show, NodeId node) { return SettingsSource(show).of(node); }
+
+nodes::Peers controllers_of(const show::Show& show) {
+  nodes::Peers peers;
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (show.nodes[node].role == show::Role::controller) peers[show.nodes[node].uid] = addresses_of(node);
+  }
+  return peers;
+}
+
+nodes::ControllerConfig controller_config(const show::Show& show, NodeId node) {
+  nodes::ControllerConfig config{
+      {show.nodes[node].uid, compile(show), {compile_document, compile_revision}, show.any_address}};
+  for (NodeId peer = 0; peer < show.nodes.size() && !show.any_address; ++peer) {
+    config.peers[show.nodes[peer].uid] = addresses_of(peer);
+  }
   return config;
 }
 

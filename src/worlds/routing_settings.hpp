@@ -1,21 +1,20 @@
-// What a show tells the two ends of the route protocol.
+// What a show tells a controller, and through it each device and grandmaster.
 #pragma once
 
-#include <optional>
-
 #include "nodes/controller.hpp"
-#include "nodes/herald.hpp"
-#include "nodes/route_keeper.hpp"
+#include "routing/compiled_show.hpp"
 #include "show/show.hpp"
 
 namespace corvane::worlds {
 
-routing::Plant routing_plant(const show::Show& show);
+routing::CompiledShow compile(show::Show show);
 
-nodes::HeraldConfig herald_config(const show::Show& show, NodeId node);
+/// As its own file gives them: at version zero.
+routing::NodeSettings node_settings(const show::Show& show, NodeId node);
+
+/// Where a modelled plant has its controllers.
+nodes::Peers controllers_of(const show::Show& show);
+
 nodes::ControllerConfig controller_config(const show::Show& show, NodeId node);
-
-/// Empty in a show without a controller, whose routes never change.
-std::optional<nodes::RouteKeeperConfig> route_keeper_config(const show::Show& show, NodeId node);
 
 }  // namespace corvane::worlds

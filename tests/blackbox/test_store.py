@@ -64,10 +64,11 @@ def test_a_command_waits_out_a_restart_and_takes_effect_once(room):
     assert [entry["id"] for entry in api.get("/log")["entries"]].count("patient") == 1
 
 
+WEDGE_1 = b"table/1d8e1523"  # its uid, which follows from its name and the show's
 DAMAGE = {
     "header": lambda data: [(0, 100)],
     "pages": lambda data: [(4096, len(data) - 4096)],
-    "one-table": lambda data: [(found.end() + 4, 4) for found in re.finditer(rb"table/wedge-1[\x01-\x09]", data)],
+    "one-table": lambda data: [(found.end() + 4, 4) for found in re.finditer(WEDGE_1 + rb"[\x01-\x09]", data)],
     "blindly": lambda data: [(start, 16) for start in range(4096 + 2000, len(data), 4096)],
 }
 

@@ -12,8 +12,7 @@ namespace {
 Table a_table() {
   const media::Stream stream{3, media::VideoFormat{}, {{{1}, {{2}, 5004}}, {{3}, {{4}, 5004}}}};
   const Feed feed{{1, 2}, 3, 4, -5};
-  return {"rack", 6, {5, 77}, {feed}, {{{8}, true, 9, {{{1, 2}}, {feed}}}}, {{"encore", {feed}}}, {{"mix", stream}},
-          {9}};
+  return {3, 6, {5, 77}, {feed}, {{{8}, true, 9, {{{1, 2}}, {feed}}}}, {{"encore", {feed}}}, {{"mix", stream}}, {9}};
 }
 
 Table a_playable_table() {

@@ -19,7 +19,7 @@ TEST(Courier, ALongMessageArrivesOnceByEachLegThoughItsPiecesAlternate) {
   Cables cables;
   Courier sender(1, cables);
   Courier receiver(2, cables);
-  sender.send(2, Handover{.table = {.receiver = std::string(2000, 'x')}});
+  sender.send(2, Handover{.table = {.shares = {{std::string(2000, 'x')}}}});
 
   std::vector<bool> whole;
   for (const Blob& datagram : cables.sent) whole.push_back(receiver.receive(datagram).message.has_value());

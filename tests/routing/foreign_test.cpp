@@ -77,7 +77,9 @@ class Discovery : public testing::Test {
     return found;
   }
 
-  Directory directory{{{Ipv4::of(239, 69, 0, 0), 5004}}};
+  Discovery() { directory.set_own_groups({{Ipv4::of(239, 69, 0, 0), 5004}}); }
+
+  Directory directory;
   LocalTime now;
 };
 

@@ -35,7 +35,7 @@ class Keys : public AtTheDesk {
   /// Tells rack 0 to fall silent, in every way that `ring` can sign. True if it does.
   bool can_command(const Keyring& ring) {
     const Status status = overheard();
-    const Table silence{.receiver = rack(0), .version = status.table.version + 1};
+    const Table silence{.receiver = 0, .version = status.table.version + 1};
     const Directive directive{{status.leader.epoch + 1, 1}, 1, status.device, silence, false, silence.id()};
     Forger forger(model, ring);
     Courier courier(model.controller().id, forger);

@@ -1,4 +1,5 @@
 #include "routing/model.hpp"
+#include "routing/stored.hpp"
 
 #include <fmt/core.h>
 
@@ -8,6 +9,9 @@ namespace {
 constexpr Duration kTick = 1ms;
 constexpr Duration kLease = 300ms;
 constexpr Duration kTimeToLock = 100ms;
+
+/// The model has no documents, so its show is always the first version of an empty one.
+const ShowId kShow{1, kFirstShowVersion, digest_of({})};
 
 }  // namespace
 
@@ -26,9 +30,11 @@ Plant small_plant(std::size_t racks, std::uint16_t outputs) {
     Plant::Device device{node, fmt::format("rack-{}", node), outputs, 0, {{2 * node}, {2 * node + 1}}, {{{0, 2}}}};
     if (node == racks) device = {node, "desk", 0, 0, device.to_root};
     for (const Leg leg : kLegs) plant.links.push_back({fmt::format("{}.{}", device.name, name(leg)), 1e9});
+    device.uid = node;
     plant.devices.push_back(device);
   }
-  for (StreamId id = 0; id < 8; ++id) plant.streams.push_back({{fmt::format("mix-{}", id), {id}}, racks, 10e6});
+  for (StreamId id = 0; id < 8; ++id)
+    plant.streams.push_back({{fmt::format("mix-{}", id), {.id = id, .uid = 100 + id}}, racks, 10e6});
   return plant;
 }
 
@@ -76,13 +82,14 @@ void Model::Node::power_on() {
   if (id < plant.devices.size()) {
     const Plant::Device& device = plant.devices[id];
     agent.emplace(AgentSettings{id, model_.controllers_, device.outputs,
-                                first_table(device.name, device.feeds, plant.source_of())},
+                                first_table(device.uid, device.feeds, plant.source_of()), kShow, kShow.version},
                   model_.random_.next(), static_cast<Outlet&>(*this), static_cast<Playout&>(*this));
     return;
   }
-  KeyServer::Members members;
-  for (const Plant::Device& device : plant.devices) members[device.node] = {{holder_of(device.name)}};
-  desk.emplace(ControllerSettings{id, plant, {}, members}, model_.random_.next(), static_cast<Outlet&>(*this),
+  CompiledShow show{.uid = kShow.uid, .plant = plant};
+  for (const Plant::Device& it : plant.devices)
+    show.members.push_back({it.uid, it.node, Member::Role::device, {it.name}});
+  desk.emplace(ControllerSettings{id, show}, model_.random_.next(), static_cast<Outlet&>(*this),
                [this] { return now(); });
   desk->subscribe([this](const Event& event) {
     if (const auto* reply = std::get_if<Reply>(&event)) model_.replies_[reply->id] = *reply;

@@ -126,6 +126,7 @@ struct Model::Node final : private Outlet, private Playout {
   void begin_regardless(const media::Route&) override {}
   bool patched() const override;
   std::optional<LocalTime> last_arrival(StreamId stream, Leg leg) const override;
+  std::optional<LocalTime> last_refusal(StreamId) const override { return std::nullopt; }
 
   Model& model_;
   Duration powered_at_{};

@@ -192,6 +192,7 @@ TEST_F(Recovery, ADiskFromAnAbandonedHistoryDoesNotCountAsHavingSavedThisOne) {
 
 TEST_F(Recovery, StoredRoutesFollowTheirStreamsIntoAnEditedShowFile) {
   std::swap(model.plant().streams[2].source.name, model.plant().streams[5].source.name);
+  std::swap(model.plant().streams[2].source.stream.uid, model.plant().streams[5].source.stream.uid);
   model.controller().reboot();
   model.node(0).reboot();
   model.run_for(500ms);

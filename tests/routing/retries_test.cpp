@@ -120,7 +120,7 @@ TEST_F(LateRetries, AreNotRefusedAsAWholeWhenOneRackTookTheFirstTry) {
 }
 
 TEST(Archive, KeepsOnlyItsNewestPagesInMemoryAndOnTheDisk) {
-  Archive archive("rack");
+  Archive archive(7);
   Table table;
   Contents disk;
   constexpr RequestKey kKept = Archive::kMostPages * Page::kLength;
@@ -133,7 +133,7 @@ TEST(Archive, KeepsOnlyItsNewestPagesInMemoryAndOnTheDisk) {
     archive.end_save();
   }
   EXPECT_EQ(disk.size(), Archive::kMostPages);
-  Archive loaded("rack");
+  Archive loaded(7);
   EXPECT_EQ(loaded.load(disk), 0);
   EXPECT_EQ(loaded.end(), archive.end());
   EXPECT_TRUE(loaded.has(kKept));

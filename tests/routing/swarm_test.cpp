@@ -81,7 +81,7 @@ class Swarm {
   static NodeId rack_of(const Edit& edit) { return static_cast<NodeId>(edit.receiver.back() - '0'); }
   static int value_of(const Edit& edit) { return edit.delay_samples.value_or(kSilence); }
   Table disk_of(NodeId rack) { return table_in(model_.node(rack).disk.contents, "table"); }
-  Table store_of(NodeId rack) { return table_in(model_.store().contents, fmt::format("table/rack-{}", rack)); }
+  Table store_of(NodeId rack) { return table_in(model_.store().contents, fmt::format("table/{:08x}", rack)); }
   Call& recent_call() {
     return calls_[calls_.size() - 1 - random_.below(std::min<std::size_t>(calls_.size() - 1, 30))];
   }

@@ -1,4 +1,5 @@
 #include "worlds/native/kernel_leg.hpp"
+#include "platform/network.hpp"
 
 #include <algorithm>
 
@@ -10,6 +11,11 @@ constexpr std::uint16_t kPtpEventPort = 319;
 
 /// About a tenth of a millisecond's work, so that a flood on one leg cannot keep the node from the other.
 constexpr std::size_t kRingBatch = 512;
+
+/// The kernel loops a host's own datagrams back to any member, and its address may change.
+wire::Membership membership(wire::Endpoint group, wire::Ipv4 source) {
+  return {group.address, source == platform::kThisHost ? wire::Ipv4{} : source};
+}
 
 }  // namespace
 
@@ -44,11 +50,11 @@ void KernelLeg::send(const wire::Datagram& datagram, platform::StampTag tag) {
 void KernelLeg::join(wire::Endpoint group, wire::Ipv4 source) {
   if (!PacketRing::takes(group) || ring_frames_ == 0) socket_for({group.port, {}});
   joins_.add(group, source);
-  note(memberships_.join({group.address, source}));
+  note(memberships_.join(membership(group, source)));
 }
 
 void KernelLeg::leave(wire::Endpoint group, wire::Ipv4 source) {
-  if (joins_.remove(group, source)) memberships_.leave({group.address, source});
+  if (joins_.remove(group, source)) memberships_.leave(membership(group, source));
 }
 
 void KernelLeg::listen(std::uint16_t udp_port) {

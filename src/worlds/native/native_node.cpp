@@ -62,7 +62,8 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
         disk_(mount_disk(options)),
         keys_(mount_keys(options)),
         platform_{clock_, through_jack_, testimony_, office ? office->store() : *disk_, *keys_, entropy()},
-        host_(worlds::assemble_host(show, node, platform_, *this, worlds::Guests::possible, &desk_)) {}
+        host_(worlds::assemble_host({show.nodes[node].name, show.nodes[node].role, &show, show.stamp_noise}, platform_,
+                                    *this, worlds::Guests::possible, &desk_)) {}
 
   /// What the kernel refuses in the first turn is an error. Later, the show goes on without it.
   Result<> live(const std::function<bool()>& stop) {
@@ -148,6 +149,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
     host_->on_departure(leg, tag, clock_.stamp(at));
   }
 
+  wire::Ipv4 address(Leg leg) const override { return legs_[leg].interface().address(); }
   void send(Leg leg, const wire::Datagram& datagram, platform::StampTag tag) override {
     legs_[leg].send(datagram, tag);
   }

@@ -1,0 +1,138 @@
+#include "nodes/managed_host.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace corvane::nodes {
+namespace {
+
+/// Any box of the plant can forge a beacon, and every report goes to every controller.
+constexpr std::size_t kMostControllers = 8;
+
+platform::Platform with_disk(const platform::Platform& platform, platform::Disk& disk) {
+  platform::Platform copy{platform.clock, platform.converters, platform.reporter,
+                          disk,           platform.keys,       platform.entropy};
+  copy.panel = platform.panel;
+  return copy;
+}
+
+}  // namespace
+
+ManagedHost::ManagedHost(ManagedHostConfig config, const platform::Platform& platform, platform::Network& network)
+    : network_(network),
+      is_grandmaster_(config.show.is_grandmaster),
+      announces_(config.announces),
+      least_stamp_noise_(config.least_stamp_noise),
+      disk_(platform.disk),
+      platform_(with_disk(platform, disk_.routes)),
+      addresses_(config.controllers.value_or(Peers{})),
+      outlet_(addresses_, with_disk(platform, disk_.settings), network),
+      client_(std::move(config.show), platform.entropy, outlet_) {
+  disk_.settings.mount("node/");
+  client_.set_controllers(addresses_.peers());
+  if (!config.controllers) outlet_.join_beacons();
+  if (client_.take_news()) follow(*client_.settings());
+}
+
+void ManagedHost::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
+  if (datagram.destination.port == routing::kUdpPort) [[unlikely]] {
+    const bool is_beacon = datagram.destination.address == routing::kBeaconGroup;
+    if (is_beacon || routing::Courier::recipient_of(datagram.payload) == client_.address()) {
+      stirred_ = true;
+      if (is_beacon ? on_beacon(leg, datagram, arrived) : client_.on_datagram(datagram.payload)) return;
+      return platform_.reporter.discarded(port_of(leg), platform::Discard::malformed);
+    }
+  }
+  if (device_) return device_->on_datagram(leg, datagram, arrived);
+  if (host_) host_->on_datagram(leg, datagram, arrived);
+}
+
+bool ManagedHost::on_beacon(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
+  const auto heard = client_.open_beacon(datagram.payload);
+  if (!heard) return false;
+  const auto& [controller, beacon] = *heard;
+  const bool is_new = !controller_lives_.contains(controller);
+  if (is_new && controller_lives_.size() == kMostControllers) return false;
+  addresses_.learn(controller, leg, datagram.source.address, std::min(arrived, platform_.clock.now()));
+  if (std::exchange(controller_lives_[controller], beacon.life) != beacon.life) client_.prompt(platform_.clock.now());
+  if (!is_new) return true;
+  client_.set_controllers(addresses_.peers());
+  if (running_) follow(*running_);
+  return true;
+}
+
+void ManagedHost::on_departure(Leg leg, platform::StampTag tag, LocalTime departed) {
+  if (host_) host_->on_departure(leg, tag, departed);
+}
+
+void ManagedHost::on_carrier(Leg leg, bool up) {
+  carrier_[leg] = up;
+  if (host_) host_->on_carrier(leg, up);
+}
+
+LocalTime ManagedHost::run() {
+  stirred_ = false;
+  const LocalTime now = platform_.clock.now();
+  disk_.poll(now);
+  outlet_.poll_disk(client_);
+  if (client_.take_news() && client_.settings()) follow(*client_.settings());
+  const LocalTime host_due = host_ ? host_->run() : LocalTime::never();
+  const LocalTime client_due = client_.run(now);
+  return std::min({host_due, client_due, disk_.next_poll(now)});
+}
+
+DeviceConfig ManagedHost::device_config(const routing::NodeSettings& settings) const {
+  DeviceConfig config{settings.timing, settings.latency, settings.mute_when_unlocked};
+  config.uid = settings.uid;
+  for (const routing::Input& input : settings.inputs) {
+    config.streams.push_back(input.source.stream);
+    if (announces_) config.announced.push_back(input.source);
+  }
+  const routing::Table& table = settings.first_table;
+  if (settings.has_controller) {
+    const routing::ShowVersion saved = client_.is_saved() ? settings.show.version : 0;
+    config.keeper = {{settings.uid, addresses_.peers(), settings.outputs, table, settings.show, saved}, &addresses_};
+  } else {
+    for (const routing::Feed& feed : table.feeds)
+      config.routes.push_back(route_of(feed, table.source(feed.stream).stream));
+  }
+  return config;
+}
+
+void ManagedHost::follow(routing::NodeSettings settings) {
+  settings.timing.stamp_noise = std::max(settings.timing.stamp_noise, least_stamp_noise_);
+  if (!running_ || running_->show != settings.show || running_->uid != settings.uid) {
+    platform_.reporter.settings_changed(settings);
+  }
+  const bool is_same_node = running_ && running_->show.uid == settings.show.uid && running_->uid == settings.uid &&
+                            running_->has_controller == settings.has_controller;
+  if (!is_same_node || !timing::can_change_live(running_->timing, settings.timing)) {
+    start(settings);
+  } else if (device_) {
+    device_->reconfigure(device_config(settings));
+  } else {
+    grandmaster_->reconfigure(settings.timing, addresses_.peers());
+  }
+  running_ = std::move(settings);
+}
+
+void ManagedHost::start(const routing::NodeSettings& settings) {
+  if (device_) device_->shut_down();
+  // The controllers must take it for a new power-up.
+  if (host_) platform_.entropy = Random(platform_.entropy).next();
+  // Each show and each place in it has its own routes on the disk, so a rack on loan neither brings nor loses any.
+  disk_.routes.mount(fmt::format("{:08x}/{:08x}/", settings.show.uid, settings.uid));
+  if (is_grandmaster_) {
+    const HeraldConfig herald{settings.uid, settings.show.uid, addresses_.peers()};
+    host_ =
+        (grandmaster_ = std::make_unique<Grandmaster>(settings.timing, herald, addresses_, platform_, network_)).get();
+  } else {
+    host_ = (device_ = std::make_unique<Device>(device_config(settings), platform_, network_)).get();
+  }
+  for (const Leg leg : kLegs) {
+    if (carrier_[leg]) host_->on_carrier(leg, true);
+  }
+}
+
+}  // namespace corvane::nodes

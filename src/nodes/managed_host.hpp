@@ -1,0 +1,58 @@
+// A device or a grandmaster that takes its settings from the controller, and changes them while it runs.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "nodes/device.hpp"
+#include "nodes/grandmaster.hpp"
+#include "nodes/shared_disk.hpp"
+#include "routing/show_client.hpp"
+
+namespace corvane::nodes {
+
+struct ManagedHostConfig {
+  routing::ShowClientSettings show;
+  std::optional<Peers> controllers;  ///< where addresses are fixed. Otherwise their beacons tell
+  bool announces = false;            ///< its streams, by SAP
+  Duration least_stamp_noise{};      ///< of this host's own interfaces, whatever the show says
+};
+
+/// Until it has settings it only asks for them.
+class ManagedHost final : public platform::Host {
+ public:
+  ManagedHost(ManagedHostConfig config, const platform::Platform& platform, platform::Network& network);
+
+  void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override;
+  void on_departure(Leg leg, platform::StampTag tag, LocalTime departed) override;
+  void on_carrier(Leg leg, bool up) override;
+  LocalTime run() override;
+  bool is_at_ease() const override { return !stirred_ && device_ && device_->is_at_ease(); }
+
+ private:
+  bool on_beacon(Leg leg, const wire::Datagram& datagram, LocalTime arrived);
+  void follow(routing::NodeSettings settings);
+  void start(const routing::NodeSettings& settings);
+  DeviceConfig device_config(const routing::NodeSettings& settings) const;
+
+  platform::Network& network_;
+  bool is_grandmaster_;
+  bool announces_;
+  Duration least_stamp_noise_;
+  SharedDisk disk_;
+  platform::Platform platform_;  ///< with the part of the disk that holds the routes
+  AddressBook addresses_;
+  std::map<Uid, std::uint64_t> controller_lives_;
+  RouteOutlet outlet_;
+  routing::ShowClient client_;
+
+  PerLeg<bool> carrier_;
+  bool stirred_ = true;
+  std::optional<routing::NodeSettings> running_;
+  std::unique_ptr<Device> device_;
+  std::unique_ptr<Grandmaster> grandmaster_;
+  platform::Host* host_ = nullptr;  ///< whichever of those it has
+};
+
+}  // namespace corvane::nodes

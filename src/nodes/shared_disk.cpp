@@ -1,0 +1,66 @@
+#include "nodes/shared_disk.hpp"
+
+#include <utility>
+
+namespace corvane::nodes {
+
+void SharedDisk::Part::mount(std::string prefix) {
+  prefix_ = std::move(prefix);
+  events_.clear();
+  if (whole_.committer_ == this) whole_.committer_ = nullptr;
+  waiting_.reset();
+  if (whole_.contents_) return tell_opened();
+  if (whole_.failure_to_open_) events_.emplace_back(*whole_.failure_to_open_);
+}
+
+void SharedDisk::Part::tell_opened() {
+  platform::DiskOpened opened;
+  for (const auto& [key, value] : *whole_.contents_) {
+    if (key.starts_with(*prefix_)) opened.contents[key.substr(prefix_->size())] = value;
+  }
+  events_.emplace_back(std::move(opened));
+}
+
+void SharedDisk::Part::commit(Transaction transaction, LocalTime now) {
+  waiting_.emplace();
+  for (auto& [key, value] : transaction) (*waiting_)[*prefix_ + key] = std::move(value);
+  whole_.commit_next(now);
+}
+
+std::optional<platform::DiskEvent> SharedDisk::Part::poll(LocalTime /*now*/) {
+  if (events_.empty()) return std::nullopt;
+  platform::DiskEvent event = std::move(events_.front());
+  events_.pop_front();
+  return event;
+}
+
+void SharedDisk::commit_next(LocalTime now) {
+  for (Part* part : {&routes, &settings}) {
+    if (busy_ || !part->waiting_) continue;
+    busy_ = true;
+    committer_ = part;
+    committing_ = *part->waiting_;
+    disk_.commit(*std::exchange(part->waiting_, std::nullopt), now);
+  }
+}
+
+void SharedDisk::poll(LocalTime now) {
+  while (std::optional<platform::DiskEvent> event = disk_.poll(now)) {
+    if (std::exchange(busy_, false)) {
+      if (std::holds_alternative<platform::DiskCommitted>(*event)) corvane::apply(committing_, *contents_);
+      committing_.clear();
+      if (committer_) committer_->events_.push_back(std::move(*event));
+      commit_next(now);
+      continue;
+    }
+    if (auto* opened = std::get_if<platform::DiskOpened>(&*event)) contents_ = std::move(opened->contents);
+    if (const auto* failed = std::get_if<platform::DiskFailed>(&*event)) failure_to_open_ = *failed;
+    for (Part* part : {&routes, &settings}) {
+      if (part->prefix_) part->mount(*part->prefix_);
+    }
+  }
+}
+
+LocalTime SharedDisk::next_poll(LocalTime now) const { return disk_.next_poll(now); }
+
+}  // namespace corvane::nodes

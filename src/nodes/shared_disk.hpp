@@ -1,0 +1,56 @@
+// Lets the two parts of a node that save things share its one disk, which takes one commit at a time.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "platform/disk.hpp"
+
+namespace corvane::nodes {
+
+class SharedDisk {
+ public:
+  /// Sees only the keys that begin with its prefix, and sees them without it.
+  class Part final : public platform::Disk {
+   public:
+    explicit Part(SharedDisk& whole) : whole_(whole) {}
+
+    /// For a new user, who is told that the disk has opened and hears nothing of the last user's commit.
+    void mount(std::string prefix);
+
+    void commit(Transaction transaction, LocalTime now) override;
+    std::optional<platform::DiskEvent> poll(LocalTime now) override;
+    LocalTime next_poll(LocalTime now) const override { return events_.empty() ? LocalTime::never() : now; }
+
+   private:
+    friend SharedDisk;
+    void tell_opened();
+
+    SharedDisk& whole_;
+    std::optional<std::string> prefix_;
+    std::optional<Transaction> waiting_;
+    std::deque<platform::DiskEvent> events_;
+  };
+
+  explicit SharedDisk(platform::Disk& disk) : disk_(disk) {}
+
+  Part settings{*this};
+  Part routes{*this};
+
+  /// Passes on what the disk has done. Call it before the parts' users run, and next_poll() after.
+  void poll(LocalTime now);
+  LocalTime next_poll(LocalTime now) const;
+
+ private:
+  void commit_next(LocalTime now);
+
+  platform::Disk& disk_;
+  std::optional<Contents> contents_;  ///< once it is open
+  std::optional<platform::DiskFailed> failure_to_open_;
+  bool busy_ = false;
+  Transaction committing_;
+  Part* committer_ = nullptr;
+};
+
+}  // namespace corvane::nodes

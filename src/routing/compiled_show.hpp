@@ -1,0 +1,54 @@
+// What a controller works from: one version of the show, with all that follows from it.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/result.hpp"
+#include "routing/plant.hpp"
+#include "routing/show_messages.hpp"
+
+namespace corvane::routing {
+
+/// A node that sends control messages.
+struct Member {
+  enum class Role : std::uint8_t { device, grandmaster, controller, network_switch };
+
+  Uid uid = 0;
+  NodeId node = 0;
+  Role role = Role::device;
+  std::vector<std::string> names;  ///< the present one first. A box keeps the name that it was started with
+  bool removed = false;
+
+  bool has_settings() const { return role == Role::device || role == Role::grandmaster; }
+};
+
+struct CompiledShow {
+  Uid uid = 0;
+  std::string name;
+  Blob document;
+  Plant plant;
+  std::vector<Member> members;                      ///< in order of position
+  std::function<NodeSettings(NodeId)> settings_of;  ///< but for the show's version and digest
+
+  /// Becomes `next`, but for the positions in Plant::devices.
+  void follow(CompiledShow next) {
+    plant.follow(std::move(next.plant));
+    uid = next.uid;
+    name = std::move(next.name);
+    document = std::move(next.document);
+    members = std::move(next.members);
+    settings_of = std::move(next.settings_of);
+  }
+};
+
+/// The show's model is in a later layer, so a controller is handed the means to read it.
+struct ShowCompiler {
+  std::function<Result<CompiledShow>(Bytes document)> compile;
+
+  /// The version that follows `current` when `file` is applied. Everything in `current` keeps its position.
+  std::function<Result<CompiledShow>(Bytes current, Bytes file)> revise;
+};
+
+}  // namespace corvane::routing

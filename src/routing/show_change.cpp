@@ -1,0 +1,173 @@
+#include "routing/show_change.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <unordered_map>
+
+namespace corvane::routing {
+namespace {
+
+bool plays_in(const Feed& feed, const Feeds& feeds) { return holds({{feed.outputs}, {feed}}, feeds); }
+
+bool sounds_the_same(const NodeSettings& one, const NodeSettings& other) {
+  const auto stream_of = [](const Input& input) { return input.source.stream; };
+  return one.latency == other.latency && one.mute_when_unlocked == other.mute_when_unlocked &&
+         std::ranges::equal(one.inputs, other.inputs, {}, stream_of, stream_of);
+}
+
+/// One device's part of the change.
+class DevicePlan {
+ public:
+  DevicePlan(const Plant& current, const Plant& next, const Plant::Device& old, const Plant::Device& device,
+             std::vector<Loss>& losses)
+      : current_(current), next_(next), old_(old), device_(device), losses_(losses) {}
+
+  /// Leaves in `table` what will play. Returns the steps that make it so, unless nothing of the table is touched.
+  std::optional<Steps> plan(Table& table) {
+    keep_what_fits(table.feeds, {});
+    for (Cue& cue : table.cues) keep_what_fits(cue.change.added, {.armed = true});
+    for (Share& share : table.shares) keep_what_fits(share.feeds, {.scene = share.scene});
+    if (device_.removed) return std::nullopt;
+
+    for (const Feed& feed : table.feeds) {
+      if (is_altered(feed.stream)) steps_.list.push_back({Verb::add, feed});
+    }
+    follow_the_file(table.feeds);
+    return touched_ || !steps_.list.empty() ? std::optional(steps_) : std::nullopt;
+  }
+
+ private:
+  bool is_altered(StreamId stream) const {
+    return current_.stream(stream).source.stream != next_.stream(stream).source.stream;
+  }
+
+  void lose(const Feed& feed, Loss loss, std::string why) {
+    loss.receiver = old_.name;
+    loss.output = feed.outputs.first;
+    loss.channels = feed.outputs.count;
+    loss.stream = current_.stream(feed.stream).source.name;
+    loss.why = std::move(why);
+    losses_.push_back(std::move(loss));
+  }
+
+  void keep_what_fits(Feeds& feeds, const Loss& where) {
+    Feeds kept;
+    for (const Feed& feed : feeds) {
+      const Source& source = current_.stream(feed.stream).source;
+      const std::optional<Feed> part = next_.part_that_fits(feed, source.stream.format, device_);
+      touched_ |= part != feed || is_altered(feed.stream);
+      if (part) kept.push_back(*part);
+      if (part == feed) continue;
+      const std::uint16_t fitting = part ? part->outputs.count : 0;
+      const Span rest{static_cast<media::OutputId>(feed.outputs.first + fitting),
+                      static_cast<std::uint16_t>(feed.outputs.count - fitting)};
+      const Feed lost = within({feed}, rest).front();
+      lose(lost, where, why_lost(lost));
+    }
+    feeds = std::move(kept);
+  }
+
+  std::string why_lost(const Feed& feed) const {
+    const Plant::Stream& stream = next_.stream(feed.stream);
+    if (device_.removed) return old_.name + " is removed";
+    if (stream.removed) return stream.source.name + " is removed";
+    const Result<> fits = check_fit(feed, device_, next_);
+    return fits ? stream.source.name + " changes between sound and pictures" : fits.error().message;
+  }
+
+  /// Only what differs from the last file is patched, so the crew's own edits stay.
+  void follow_the_file(Feeds& feeds) {
+    const auto make = [&](Verb verb, const Feed& feed) {
+      steps_.list.push_back({verb, feed});
+      apply({{feed.outputs}, verb == Verb::add ? Feeds{feed} : Feeds{}}, feeds);
+    };
+    for (const Feed& dropped : old_.feeds) {
+      if (std::ranges::count(device_.feeds, dropped) > 0) continue;
+      for (const Feed& live : within(feeds, dropped.outputs)) {
+        if (plays_in(live, {dropped})) make(Verb::remove, live);
+      }
+    }
+    for (const Feed& added : device_.feeds) {
+      if (std::ranges::count(old_.feeds, added) > 0) continue;
+      for (const Feed& live : within(feeds, added.outputs)) {
+        if (plays_in(live, {added})) continue;
+        lose(live, {}, fmt::format("the file puts {} there", next_.stream(added.stream).source.name));
+      }
+      if (!plays_in(added, feeds)) make(Verb::add, added);
+    }
+  }
+
+  const Plant& current_;
+  const Plant& next_;
+  const Plant::Device& old_;
+  const Plant::Device& device_;
+  std::vector<Loss>& losses_;
+  Steps steps_;
+  bool touched_ = false;
+};
+
+Streams streams_of(const Table& table) {
+  Streams streams;
+  for (const Feed& feed : table.feeds) streams.insert(feed.stream);
+  for (const Cue& cue : table.cues) {
+    for (const Feed& feed : cue.change.added) streams.insert(feed.stream);
+  }
+  return streams;
+}
+
+}  // namespace
+
+ShowChange plan_change(const CompiledShow& current, const CompiledShow& next, const std::vector<Station>& stations,
+                       LocalTime now) {
+  next.plant.foreign.insert(current.plant.foreign.begin(), current.plant.foreign.end());
+  std::unordered_map<Uid, std::size_t> known;
+  for (std::size_t each = 0; each < stations.size(); ++each) known[current.plant.devices[each].uid] = each;
+
+  ShowChange change;
+  Admission admission(next.plant);
+  for (std::size_t position = 0; position < next.plant.devices.size(); ++position) {
+    const Plant::Device& device = next.plant.devices[position];
+    const auto old = known.find(device.uid);
+    if (old == known.end()) {
+      admission.claim(position, streams_of({.feeds = device.feeds}));
+      continue;
+    }
+    const Station& station = stations[old->second];
+    Table table = station.ledger.outlook(station.session.device_time(now));
+    const std::optional<Steps> steps =
+        DevicePlan(current.plant, next.plant, station.ledger.device(), device, change.losses).plan(table);
+    if (device.removed) continue;
+    admission.claim(position, streams_of(table));
+    if (!steps && sounds_the_same(current.settings_of(device.node), next.settings_of(device.node))) continue;
+
+    Operation& operation = change.operations[old->second] = {.deed = steps.value_or(Steps{}), .admitted = true};
+    for (const Step& step : std::get<Steps>(operation.deed).list) {
+      if (media::is_foreign(step.feed.stream)) operation.foreign.push_back(next.plant.stream(step.feed.stream).source);
+    }
+  }
+  change.room = admission.check();
+  return change;
+}
+
+std::vector<Loss> not_allowed(std::vector<Loss> losses, const std::vector<std::string>& may_remove) {
+  const std::set<std::string_view> names(may_remove.begin(), may_remove.end());
+  std::erase_if(losses, [&](const Loss& loss) {
+    return names.contains(ApplyShow::kEverything) || names.contains(loss.stream) || names.contains(loss.receiver);
+  });
+  return losses;
+}
+
+std::string describe(const std::vector<Loss>& losses) {
+  constexpr std::size_t kMostTold = 3;
+  std::string text = "it would remove ";
+  for (std::size_t i = 0; i < std::min(losses.size(), kMostTold); ++i) {
+    const Loss& loss = losses[i];
+    const std::string where = loss.armed ? " in an armed change" : loss.scene.empty() ? "" : " in scene " + loss.scene;
+    text += fmt::format("{}{} on {} output {}{} ({})", i > 0 ? "; " : "", loss.stream, loss.receiver, loss.output + 1,
+                        where, loss.why);
+  }
+  return losses.size() > kMostTold ? fmt::format("{}; and {} more", text, losses.size() - kMostTold) : text;
+}
+
+}  // namespace corvane::routing

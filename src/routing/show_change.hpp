@@ -1,0 +1,29 @@
+// Works out what the next version of a show does to the routes and scenes, and whether it may.
+#pragma once
+
+#include <vector>
+
+#include "routing/compiled_show.hpp"
+#include "routing/intake.hpp"
+
+namespace corvane::routing {
+
+struct ShowChange {
+  /// One for each device whose sound it touches, so that it is acknowledged as a route is. The steps are those of the
+  /// file's own changes of route, and of the routes whose streams it alters.
+  Operations operations;
+  std::vector<Loss> losses;
+  Result<> room;  ///< on every link
+};
+
+/// It changes nothing. Everything in `current` has the same position in `next`.
+ShowChange plan_change(const CompiledShow& current, const CompiledShow& next, const std::vector<Station>& stations,
+                       LocalTime now);
+
+/// Those that `may_remove` does not cover.
+std::vector<Loss> not_allowed(std::vector<Loss> losses, const std::vector<std::string>& may_remove);
+
+/// One line for people.
+std::string describe(const std::vector<Loss>& losses);
+
+}  // namespace corvane::routing

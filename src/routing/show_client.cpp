@@ -1,0 +1,168 @@
+#include "routing/show_client.hpp"
+
+#include <algorithm>
+
+#include "routing/stored.hpp"
+
+namespace corvane::routing {
+namespace {
+
+constexpr char kSettingsKey[] = "settings";
+constexpr char kCopyKey[] = "show";
+
+constexpr Duration kReportInterval = 1s;
+constexpr Duration kReminderInterval = 200ms;  // until a controller has answered
+constexpr Duration kSaveRetry = 500ms;
+
+/// A whole plant hears one beacon at once, and must not answer all at once.
+constexpr Duration kLongestReaction = 50ms;
+
+template <class T>
+std::optional<T> read(const Contents& contents, const char* key) {
+  const auto found = contents.find(key);
+  return found == contents.end() ? std::nullopt : from_stored<T>(found->second);
+}
+
+}  // namespace
+
+ShowClient::ShowClient(ShowClientSettings settings, std::uint64_t entropy, Outlet& outlet)
+    : random_(Random(entropy).fork(holder_of(settings.box))),
+      outlet_(outlet),
+      courier_(holder_of(settings.box), outlet),
+      message_(ShowReport{.life = random_.next() | 1, .box = settings.box, .is_grandmaster = settings.is_grandmaster}) {
+  if (!settings.from_file) return;
+  file_show_ = settings.from_file->show.uid;
+  hold(std::move(*settings.from_file));
+}
+
+void ShowClient::hold(NodeSettings settings) {
+  report().uid = settings.uid;
+  report().show = settings.show;
+  report().saved = false;
+  settings_ = std::move(settings);
+  news_ = true;
+}
+
+void ShowClient::set_controllers(std::vector<Uid> controllers) { controllers_ = std::move(controllers); }
+
+void ShowClient::prompt(LocalTime now) {
+  report_at_ = std::min(report_at_, now + from_seconds(random_.uniform() * seconds(kLongestReaction)));
+  stirred_ = true;
+}
+
+/// Without a controller nothing could ever replace the disk's settings, so such a file outranks them.
+bool ShowClient::may_start_from(const Record& record) const {
+  if (record.box != report().box) return false;
+  if (!settings_) return true;
+  const bool same_show = record.settings.show.uid == file_show_ || record.settings.show_name == settings_->show_name;
+  return same_show && settings_->has_controller && record.settings.show.version > settings_->show.version;
+}
+
+void ShowClient::on_opened(const Contents& contents) {
+  if (auto record = read<Record>(contents, kSettingsKey); record && may_start_from(*record)) {
+    hold(std::move(record->settings));
+    report().saved = true;
+  }
+  if (auto copy = read<Copy>(contents, kCopyKey); copy && copy->bytes.size() == copy->id.size) {
+    copy_ = std::move(*copy);
+    report().copy = copy_.id;
+  }
+  disk_ = Disk::open;
+  report().has_disk = stirred_ = owes_report_ = true;
+}
+
+void ShowClient::on_committed() {
+  const Saving done = *std::exchange(saving_, std::nullopt);
+  report().saved = done.settings == report().show;
+  report().copy = done.copy;
+  report().has_disk = news_ = stirred_ = owes_report_ = true;
+}
+
+void ShowClient::on_failed(const std::string& /*why*/) {
+  if (disk_ == Disk::opening) disk_ = Disk::broken;
+  save_failed_ = std::exchange(saving_, std::nullopt).has_value();
+  owes_report_ |= std::exchange(report().has_disk, false);
+  stirred_ = true;
+}
+
+std::optional<std::pair<Uid, Beacon>> ShowClient::open_beacon(Bytes datagram) {
+  const Courier::Delivery delivery = courier_.receive(datagram);
+  const Beacon* beacon = delivery.message ? std::get_if<Beacon>(&*delivery.message) : nullptr;
+  return beacon ? std::optional(std::pair(delivery.from, *beacon)) : std::nullopt;
+}
+
+bool ShowClient::on_datagram(Bytes datagram) {
+  Courier::Delivery delivery = courier_.receive(datagram);
+  auto* directive = delivery.message ? std::get_if<ShowDirective>(&*delivery.message) : nullptr;
+  if (directive && directive->life == report().life && may_take(directive->show)) obey(std::move(*directive));
+  return delivery.authentic;
+}
+
+/// A controller that was started with the wrong file must not take over a node that is sure of its show.
+bool ShowClient::may_take(const ShowId& offered) const {
+  const ShowId& own = report().show;
+  if (offered.uid == own.uid || own.version == 0) return true;
+  return !report().answered && own.uid != file_show_;
+}
+
+void ShowClient::obey(ShowDirective&& directive) {
+  const ShowId own = report().show;
+  const bool is_behind = directive.show.uid == own.uid && directive.show.version < own.version;
+  if (directive.settings && !is_behind && (directive.show != own || directive.settings->uid != report().uid)) {
+    hold(std::move(*directive.settings));
+  }
+  report().answered |= directive.show.uid == report().show.uid;
+  if (directive.chunk && !is_behind) take(*directive.chunk);
+  if (directive.wants_chunk && *directive.wants_chunk < copy_.bytes.size()) {
+    const Bytes rest = Bytes(copy_.bytes).subspan(*directive.wants_chunk);
+    const Bytes bytes = rest.first(std::min<std::size_t>(rest.size(), CopyChunk::kLargest));
+    report().chunk = {copy_.id, *directive.wants_chunk, {bytes.begin(), bytes.end()}};
+  }
+  stirred_ = owes_report_ = true;
+}
+
+void ShowClient::take(const CopyChunk& chunk) {
+  if (chunk.copy == copy_.id) return;
+  if (std::exchange(report().receiving, chunk.copy) != chunk.copy) incoming_.clear();
+  if (chunk.offset == incoming_.size()) incoming_.insert(incoming_.end(), chunk.bytes.begin(), chunk.bytes.end());
+  report().received = static_cast<std::uint32_t>(incoming_.size());
+  if (incoming_.size() < chunk.copy.size) return;
+  Blob whole = std::exchange(incoming_, {});
+  if (digest_of(whole) == chunk.copy.digest) {
+    copy_ = {chunk.copy, std::move(whole)};
+  } else {
+    report().received = 0;
+  }
+}
+
+LocalTime ShowClient::save(LocalTime now) {
+  if (std::exchange(save_failed_, false)) save_after_ = now + kSaveRetry;
+  const bool lacks_settings = report().show.version > 0 && !report().saved;
+  const bool lacks_copy = copy_.id != report().copy;
+  if (disk_ != Disk::open || saving_ || !(lacks_settings || lacks_copy)) return LocalTime::never();
+  if (save_after_ && now < *save_after_) return *save_after_;
+
+  Transaction transaction;
+  if (lacks_settings) transaction[kSettingsKey] = to_stored(Record{report().box, *settings_});
+  if (lacks_copy) transaction[kCopyKey] = to_stored(copy_);
+  saving_ = {report().show, copy_.id};
+  outlet_.commit(std::move(transaction));
+  return LocalTime::never();
+}
+
+LocalTime ShowClient::attend(LocalTime now) {
+  stirred_ = false;
+  // To report before it has read its disk would be to deny holding what may be the only current copy.
+  if (disk_ == Disk::opening) return due_ = LocalTime::never();
+  if (std::exchange(owes_report_, false) || now >= report_at_) {
+    ++report().sequence;
+    for (const Uid controller : controllers_) courier_.send(controller, message_);
+    report().chunk.reset();
+    const Duration interval = report().answered ? kReportInterval : kReminderInterval;
+    report_at_ = now + from_seconds(seconds(interval) * (1 - random_.uniform() / 4));
+    if (controllers_.empty()) report_at_ = LocalTime::never();
+  }
+  return due_ = std::min(save(now), report_at_);
+}
+
+}  // namespace corvane::routing

@@ -1,0 +1,103 @@
+// A node's end of the show protocol: it gets its settings from the controller, and keeps them on its disk.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/random.hpp"
+#include "routing/courier.hpp"
+
+namespace corvane::routing {
+
+struct ShowClientSettings {
+  std::string box;  ///< the name that the node was started with
+  bool is_grandmaster = false;
+  std::optional<NodeSettings> from_file;
+};
+
+/// The controller's word outranks the disk, and the disk outranks the file, unless it served another show or box.
+/// A turn is any number of on_*() calls, then run(). A run() with nothing due is cheap.
+class ShowClient {
+ public:
+  ShowClient(ShowClientSettings settings, std::uint64_t entropy, Outlet& outlet);
+
+  /// It is addressed by its box's name, since it may have no uid yet.
+  Holder address() const { return holder_of(report().box); }
+
+  void set_controllers(std::vector<Uid> controllers);
+  /// Has it report soon, for a controller that has just started.
+  void prompt(LocalTime now);
+
+  /// False if it is not from a controller.
+  bool on_datagram(Bytes datagram);
+  /// The controller that sent it, if it is a beacon.
+  std::optional<std::pair<Uid, Beacon>> open_beacon(Bytes datagram);
+
+  void on_opened(const Contents& contents);
+  void on_committed();
+  void on_failed(const std::string& why);
+  void on_fenced() { on_failed({}); }
+
+  LocalTime run(LocalTime now) { return stirred_ || now >= due_ ? attend(now) : due_; }
+
+  /// Empty until it has any.
+  const std::optional<NodeSettings>& settings() const { return settings_; }
+  bool is_saved() const { return report().saved; }
+
+  /// Whether settings() or is_saved() has changed since the last call.
+  bool take_news() { return std::exchange(news_, false); }
+
+  /// What its disk holds.
+  struct Record {
+    std::string box;
+    NodeSettings settings;
+  };
+  struct Copy {
+    CopyId id;
+    Blob bytes;
+  };
+
+ private:
+  enum class Disk : std::uint8_t { opening, broken, open };
+
+  struct Saving {
+    ShowId settings;
+    CopyId copy;
+  };
+
+  ShowReport& report() { return std::get<ShowReport>(message_); }
+  const ShowReport& report() const { return std::get<ShowReport>(message_); }
+  bool may_start_from(const Record& record) const;
+  bool may_take(const ShowId& offered) const;
+  void hold(NodeSettings settings);
+  void obey(ShowDirective&& directive);
+  void take(const CopyChunk& chunk);
+  LocalTime attend(LocalTime now);
+  LocalTime save(LocalTime now);
+
+  Random random_;
+  Outlet& outlet_;
+  Courier courier_;
+  std::vector<Uid> controllers_;
+  Message message_;  ///< kept up to date, and reused so that a report allocates nothing
+
+  std::optional<NodeSettings> settings_;
+  Uid file_show_ = 0;
+  Copy copy_;
+  Blob incoming_;
+
+  Disk disk_ = Disk::opening;
+  std::optional<Saving> saving_;
+  bool save_failed_ = false;
+  std::optional<LocalTime> save_after_;
+
+  bool news_ = false;
+  bool stirred_ = true;
+  bool owes_report_ = true;
+  LocalTime report_at_ = LocalTime::never();
+  LocalTime due_;
+};
+
+}  // namespace corvane::routing

@@ -1,0 +1,104 @@
+// The show as versioned data: its stored form, each node's part of it, and the messages that carry both.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/key_value.hpp"
+#include "routing/table.hpp"
+#include "timing/settings.hpp"
+
+namespace corvane::routing {
+
+/// Tells one version of one show from every other.
+struct ShowId {
+  Uid uid = 0;
+  ShowVersion version = 0;
+  std::uint64_t digest = 0;  ///< of its document
+
+  bool operator==(const ShowId&) const = default;
+};
+
+struct StoredShow {
+  Uid uid = 0;
+  ShowVersion version = 0;
+  Blob document;                   ///< for show::from_document()
+  std::vector<RequestKey> recent;  ///< the last requests that were applied, oldest first
+};
+
+/// A stream that a device sends.
+struct Input {
+  Source source;
+  std::string wav;  ///< a file that stands in for the converter, if any
+};
+
+/// All that a device or a grandmaster needs to know of the show.
+struct NodeSettings {
+  ShowId show;
+  std::string show_name;
+  Uid uid = 0;
+  std::string name;
+  bool has_controller = true;  ///< if not, the node plays `first_table` at once
+  timing::Settings timing;
+
+  // Of a device.
+  Duration latency{};
+  bool mute_when_unlocked = false;
+  std::uint16_t outputs = 0;
+  std::vector<Input> inputs;
+  Table first_table;  ///< the show file's routes, for a disk that has no table
+};
+
+/// Names a copy of a StoredShow that a node keeps for the controllers. It is encrypted, so no node can forge one.
+struct CopyId {
+  ShowId show;
+  std::uint64_t digest = 0;  ///< of the encrypted bytes
+  std::uint32_t size = 0;
+
+  bool operator==(const CopyId&) const = default;
+};
+
+/// Control traffic goes ahead of audio, so a copy travels in chunks, each sent when the last has been answered.
+struct CopyChunk {
+  static constexpr std::uint32_t kLargest = 8000;
+
+  CopyId copy;
+  std::uint32_t offset = 0;
+  Blob bytes;
+};
+
+/// From a device or a grandmaster to every controller: once a second, and on every change.
+struct ShowReport {
+  std::uint64_t life = 0;
+  std::uint64_t sequence = 0;
+  std::string box;  ///< the name that it was started with
+  bool is_grandmaster = false;
+  Uid uid = 0;
+  ShowId show;            ///< that it runs. All zeros if it has none
+  bool saved = false;     ///< those settings are on its disk
+  bool has_disk = false;  ///< that works
+  bool answered = false;  ///< by a controller of that show, since power-up
+
+  CopyId copy;  ///< on its disk
+  CopyId receiving;
+  std::uint32_t received = 0;
+  std::optional<CopyChunk> chunk;  ///< of `copy`, if one was asked for
+};
+
+/// From the leading controller. A node takes only one that names its life.
+struct ShowDirective {
+  std::uint64_t life = 0;
+  ShowId show;
+  std::optional<NodeSettings> settings;
+  std::optional<CopyChunk> chunk;
+  std::optional<std::uint32_t> wants_chunk;  ///< from this offset
+};
+
+/// From each controller to every node, where addresses are not fixed. Its source address is what it says.
+struct Beacon {
+  std::uint64_t life = 0;
+  std::uint64_t sequence = 0;
+};
+
+}  // namespace corvane::routing

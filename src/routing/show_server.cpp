@@ -1,0 +1,266 @@
+#include "routing/show_server.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "routing/stored.hpp"
+
+namespace corvane::routing {
+namespace {
+
+constexpr Duration kFirstRepeat = 20ms;
+constexpr Duration kSlowestRepeat = 400ms;
+
+/// Three reports missed.
+constexpr Duration kSilence = 3200ms;
+
+/// A beacon and a report.
+constexpr Duration kListening = 1200ms;
+
+/// So many nodes are given a copy, and so many must have saved it before an apply is acknowledged.
+constexpr std::size_t kKeepers = 16;
+constexpr std::size_t kCopiesNeeded = 3;
+
+constexpr std::size_t kMostStrangers = 1024;
+
+ShowId id_of(const StoredShow& stored) { return {stored.uid, stored.version, digest_of(stored.document)}; }
+
+std::optional<Key> copy_key(const KeyStore& keys, Generation generation) {
+  const std::optional<Key> key = keys.ring().key_of(kControllers, generation);
+  return key ? std::optional(derive_key(*key, "show copy")) : std::nullopt;
+}
+
+std::optional<StoredShow> decrypt_copy(Bytes copy, const KeyStore& keys) {
+  for (const KeyGeneration& generation : keys.ring().generations) {
+    if (const auto plain = decrypt(copy, *copy_key(keys, generation.number))) return decode<StoredShow>(*plain);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+ShowServer::ShowServer(const CompiledShow& show, StoredShow stored, bool is_in_store, Courier& courier,
+                       const KeyStore& keys, LocalTime now)
+    : show_(show), courier_(courier), keys_(keys), opened_(now) {
+  replace(std::move(stored));
+  is_from_file_ = !is_in_store;
+  if (is_in_store) saved_ = id_;
+}
+
+void ShowServer::replace(StoredShow stored) {
+  id_ = id_of(stored);
+  stored_ = std::make_shared<const StoredShow>(std::move(stored));
+  is_from_file_ = false;
+  if (newest_ && !is_ahead(newest_->first)) newest_.reset();
+  source_.reset();
+  copy_.clear();
+  index_members();
+}
+
+/// A present name outranks a former one, and both outrank the names of what has been removed.
+void ShowServer::index_members() {
+  by_uid_.clear();
+  by_name_.clear();
+  for (const Member& member : show_.members) {
+    if (!member.has_settings()) continue;
+    by_uid_[member.uid] = &member;
+    if (!member.removed) by_name_[member.names.front()] = &member;
+  }
+  for (const bool removed : {false, true}) {
+    for (const Member& member : show_.members) {
+      if (!member.has_settings() || member.removed != removed) continue;
+      for (const std::string& name : member.names) by_name_.try_emplace(name, &member);
+    }
+  }
+  for (auto& [holder, box] : boxes_) box.member = member_for(box.report);
+  strangers_ = std::ranges::count(boxes_, nullptr, [](const auto& each) { return each.second.member; });
+}
+
+/// A box keeps the place that a controller gave it, even if its name has since gone to another.
+const Member* ShowServer::member_for(const ShowReport& report) const {
+  const auto fits = [&](const Member& member) {
+    return report.is_grandmaster == (member.role == Member::Role::grandmaster) &&
+           std::ranges::count(member.names, report.box) > 0;
+  };
+  const auto own = by_uid_.find(report.uid);
+  const bool was_given = report.show.uid == id_.uid && report.show.version > 0;
+  if (was_given && own != by_uid_.end() && !own->second->removed && fits(*own->second)) return own->second;
+  const auto named = by_name_.find(report.box);
+  return named != by_name_.end() && fits(*named->second) ? named->second : nullptr;
+}
+
+bool ShowServer::is_reachable(const Box& box, LocalTime now) { return now - box.heard < kSilence; }
+
+bool ShowServer::is_ahead(const ShowId& theirs) const {
+  if (theirs.uid != id_.uid) return false;
+  return theirs.version > id_.version || (is_from_file_ && theirs.version == id_.version && theirs != id_);
+}
+
+bool ShowServer::offers_newer_copy(const Box& box) const {
+  return is_ahead(box.report.copy.show) && box.report.copy.digest != box.fetched;
+}
+
+void ShowServer::note(const ShowId& theirs, std::string_view node) {
+  if (is_ahead(theirs) && (!newest_ || theirs.version > newest_->first.version)) newest_ = {theirs, std::string(node)};
+}
+
+std::optional<StoredShow> ShowServer::hear(Courier::Signer signer, ShowReport&& report, LocalTime now) {
+  const Member* member = member_for(report);
+  const bool is_new = !boxes_.contains(signer.holder);
+  if (is_new && !member && strangers_ >= kMostStrangers) return std::nullopt;
+  Box& box = boxes_[signer.holder];
+  if (report.life == box.report.life && report.sequence <= box.report.sequence) return std::nullopt;
+  strangers_ += is_new && !member;
+
+  // A report that shows no progress must not restart the back-off, or a node and the controller would never rest.
+  const auto state_of = [](const ShowReport& it) {
+    return std::tuple(it.life, it.uid, it.show, it.answered, it.copy, it.receiving, it.received);
+  };
+  const std::optional<CopyChunk> chunk = std::exchange(report.chunk, std::nullopt);
+  if (state_of(report) != state_of(box.report) || chunk) box.backoff = {};
+  box.report = std::move(report);
+  box.signer = signer;
+  box.heard = now;
+  box.member = member;
+  if (box.backoff == 0ns || box.due == LocalTime::never()) schedule(signer.holder, box, now);
+
+  note(box.report.show, box.report.box);
+  choose_keepers(box, now);
+  if (offers_newer_copy(box)) {
+    note(box.report.copy.show, box.report.box);
+    const auto serves = [&](const Box& it) { return now - it.heard < kListening && offers_newer_copy(it); };
+    if (!source_ || !serves(boxes_.at(*source_))) source_ = signer.holder;
+  }
+  return chunk && source_ == signer.holder ? take(box, *chunk) : std::nullopt;
+}
+
+void ShowServer::choose_keepers(Box& box, LocalTime now) {
+  const auto can_keep = [&](const Box& it) {
+    return it.member && !it.member->removed && it.report.has_disk && is_reachable(it, now);
+  };
+  std::erase_if(keepers_, [&](Holder holder) { return !(boxes_.at(holder).keeps_copy = can_keep(boxes_.at(holder))); });
+  if (keepers_.size() < kKeepers && can_keep(box)) {
+    keepers_.insert(box.signer.holder);
+    box.keeps_copy = true;
+  }
+}
+
+std::optional<StoredShow> ShowServer::take(Box& box, const CopyChunk& chunk) {
+  if (std::exchange(fetching_, chunk.copy) != chunk.copy) fetched_.clear();
+  if (chunk.offset == fetched_.size()) fetched_.insert(fetched_.end(), chunk.bytes.begin(), chunk.bytes.end());
+  if (fetched_.size() < chunk.copy.size) return std::nullopt;
+  std::optional<StoredShow> stored = decrypt_copy(std::exchange(fetched_, {}), keys_);
+  source_.reset();
+  // Whatever comes of it, this copy is not fetched again.
+  box.fetched = box.report.copy.digest;
+  return stored && is_ahead(id_of(*stored)) ? stored : std::nullopt;
+}
+
+std::string ShowServer::lag() const {
+  if (!newest_) return {};
+  return fmt::format("{} has a later version of the show than the controller's store", newest_->second);
+}
+
+bool ShowServer::can_catch_up(LocalTime now) const {
+  return std::ranges::any_of(
+      boxes_, [&](const auto& each) { return is_reachable(each.second, now) && offers_newer_copy(each.second); });
+}
+
+bool ShowServer::has_listened(LocalTime now) const {
+  const auto is_missed = [&](const Member& member) {
+    return member.has_settings() && !member.removed && !boxes_.contains(holder_of(member.names.front()));
+  };
+  return now - opened_ >= kListening || std::ranges::none_of(show_.members, is_missed);
+}
+
+ShowVersion ShowServer::next_version(std::optional<ShowTime> time) const {
+  const ShowVersion latest = newest_ ? std::max(id_.version, newest_->first.version) : id_.version;
+  return std::max(latest + 1, static_cast<ShowVersion>(std::max<std::int64_t>(time ? time->ns : 0, 0) / 1000));
+}
+
+std::string ShowServer::waits_for(LocalTime now) const {
+  if (saved_ != id_) return "the controller has not saved it yet";
+  if (!has_listened(now)) return "the controller has not heard from the nodes yet";
+  if (newest_) return lag();
+  std::size_t copies = 0;
+  for (const auto& [holder, box] : boxes_) {
+    const ShowReport& report = box.report;
+    if (!box.member || !is_reachable(box, now)) continue;
+    if (report.show != id_) return box.member->names.front() + " has not received it yet";
+    if (report.has_disk && !report.saved) return box.member->names.front() + " has not saved it yet";
+    copies += report.copy.show == id_;
+  }
+  if (copies > 0 && copies >= std::min(kCopiesNeeded, keepers_.size())) return {};
+  return keepers_.empty() ? "no node with a disk can be reached, to keep a second copy"
+                          : "nodes are saving copies of it";
+}
+
+std::vector<Stranger> ShowServer::strangers(LocalTime now) const {
+  std::vector<Stranger> listed;
+  for (const auto& [holder, box] : boxes_) {
+    if ((box.member && !box.member->removed) || !is_reachable(box, now)) continue;
+    listed.push_back({box.report.box, box.report.is_grandmaster, now - box.heard});
+  }
+  std::ranges::sort(listed, {}, &Stranger::name);
+  return listed;
+}
+
+void ShowServer::begin_save(Transaction& transaction) {
+  saving_ = id_;
+  if (saved_ != id_) transaction[kStoreKey] = to_stored(*stored_);
+}
+
+void ShowServer::end_save(LocalTime now) {
+  if (std::exchange(saved_, saving_) == saving_) return;
+  for (auto& [holder, box] : boxes_) {
+    box.backoff = {};
+    if (is_reachable(box, now)) schedule(holder, box, now);
+  }
+}
+
+void ShowServer::encrypt_copy(Generation generation) {
+  if (!copy_.empty() && copy_generation_ == generation) return;
+  copy_generation_ = generation;
+  copy_ = encrypt(encode(*stored_), *copy_key(keys_, generation));
+  copy_id_ = {id_, digest_of(copy_), static_cast<std::uint32_t>(copy_.size())};
+}
+
+std::optional<ShowDirective> ShowServer::directive_for(Holder holder, const Box& box) const {
+  const ShowReport& report = box.report;
+  ShowDirective directive{report.life, id_};
+  if (source_ == holder) {
+    directive.wants_chunk = fetching_ == report.copy ? static_cast<std::uint32_t>(fetched_.size()) : 0;
+    return directive;
+  }
+  // While the store is known to be old, its show must not replace a file, nor its copy a later one.
+  if (!box.member || saved_ != id_ || newest_) return std::nullopt;
+  if (report.show != id_ || report.uid != box.member->uid) {
+    directive.settings = show_.settings_of(box.member->node);
+    directive.settings->show = id_;
+    return directive;
+  }
+  const std::uint32_t offset = report.receiving == copy_id_ ? report.received : 0;
+  if (box.keeps_copy && report.copy != copy_id_ && offset < copy_id_.size) {
+    const Bytes bytes = Bytes(copy_).subspan(offset, std::min(CopyChunk::kLargest, copy_id_.size - offset));
+    directive.chunk = {copy_id_, offset, {bytes.begin(), bytes.end()}};
+  }
+  return directive.chunk || !report.answered ? std::optional(directive) : std::nullopt;
+}
+
+std::size_t ShowServer::send_next(LocalTime now) {
+  const Holder holder = agenda_.begin()->second;
+  Box& box = boxes_.at(holder);
+  encrypt_copy(keys_.ring().newest().number);
+  std::optional<ShowDirective> directive = is_reachable(box, now) ? directive_for(holder, box) : std::nullopt;
+  box.backoff = directive ? std::clamp<Duration>(2 * box.backoff, kFirstRepeat, kSlowestRepeat) : 0ns;
+  schedule(holder, box, directive ? now + box.backoff : LocalTime::never());
+  return directive ? courier_.send(holder, std::move(*directive), box.signer) : 0;
+}
+
+void ShowServer::schedule(Holder holder, Box& box, LocalTime when) {
+  agenda_.erase({std::exchange(box.due, when), holder});
+  if (when != LocalTime::never()) agenda_.insert({when, holder});
+}
+
+}  // namespace corvane::routing

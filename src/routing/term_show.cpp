@@ -1,0 +1,166 @@
+// The part of a Term that changes the show: by a request to apply a file, or by catching up with the nodes' copy.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "routing/term.hpp"
+
+namespace corvane::routing {
+namespace {
+
+constexpr Duration kApplyPoll = 5ms;
+constexpr std::size_t kMostRecentApplies = 256;
+constexpr std::size_t kMostLossesTold = 1000;
+
+tl::unexpected<Rejection> unavailable(std::string reason) {
+  return tl::unexpected(Rejection{Refusal::none, std::move(reason)});
+}
+
+/// Another moment might grant it, so the refusal is remembered.
+tl::unexpected<Rejection> refused(Refusal refusal, std::string reason, std::vector<Loss> losses = {}) {
+  return tl::unexpected(Rejection{refusal, std::move(reason), false, std::move(losses)});
+}
+
+}  // namespace
+
+Result<std::vector<Loss>> Term::losses(const ApplyShow& apply, LocalTime now) const {
+  return compiler_.revise(show_.document, apply.file).map([&](const CompiledShow& next) {
+    return not_allowed(plan_change(show_, next, stations_, now).losses, apply.may_remove);
+  });
+}
+
+/// The list of losses is only as good as the tables that it is made from, and the next version as the present one.
+tl::expected<void, Rejection> Term::check_ready(const ApplyShow& apply, LocalTime now) const {
+  if (!show_server_.has_listened(now)) return unavailable("the controller has not heard from the nodes yet");
+  if (const std::string lag = show_server_.lag(); !lag.empty()) {
+    if (show_server_.can_catch_up(now)) return unavailable(lag + ", which is catching up");
+    if (std::ranges::count(apply.may_remove, ApplyShow::kEverything) > 0) return {};
+    return unavailable(lag + ", and no node that has a copy can be reached; switch more on, or allow every removal");
+  }
+  for (const Station& station : stations_) {
+    if (station.reconciled() || !station.session.reachable(now)) continue;
+    return unavailable("the controller is catching up with " + station.ledger.device().name);
+  }
+  return {};
+}
+
+tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, LocalTime now) const {
+  const ApplyShow& apply = std::get<ApplyShow>(request.action);
+  if (const auto named = check_names(request); !named) return tl::unexpected(named.error());
+  if (request.at) return tl::unexpected(Rejection{Refusal::invalid, "only a patch or a recall can be given a time"});
+  if (const auto ready = check_ready(apply, now); !ready) return tl::unexpected(ready.error());
+  if (apply.base != 0 && apply.base != show_server_.id().version) {
+    return refused(Refusal::invalid, "the show has changed since the file was compared with it; compare it again");
+  }
+  Result<CompiledShow> next = compiler_.revise(show_.document, apply.file);
+  if (!next) return refused(Refusal::invalid, next.error().message);
+
+  ShowChange change = plan_change(show_, *next, stations_, now);
+  if (std::vector<Loss> losses = not_allowed(std::move(change.losses), apply.may_remove); !losses.empty()) {
+    std::string reason = describe(losses);
+    losses.resize(std::min(losses.size(), kMostLossesTold));
+    return refused(Refusal::would_remove, std::move(reason), std::move(losses));
+  }
+  if (!change.room) return refused(Refusal::overload, change.room.error().message);
+  return Proposal{std::move(*next), std::move(change.operations)};
+}
+
+Reply Term::apply(const Request& request, std::uint64_t digest, LocalTime now) {
+  const RequestKey key = key_of(request.id);
+  Reply accepted{.id = request.id, .receivers = {{std::string(Progress::kTheShow)}}};
+  std::vector<RequestKey> recent = show_server_.stored()->recent;
+  if (std::ranges::count(recent, key) > 0) {
+    history_.add({std::move(accepted), show_time(now), request.who, describe(request), digest});
+    end_apply({key}, Outcome::superseded, "it was applied once, but the store lost track of it: check the patch", now);
+    return std::get<Reply>(events_.emplace_back(*reply(key, now)));
+  }
+  auto proposal = propose(request, now);
+  if (!proposal) return reject(request, proposal.error(), now);
+
+  if (recent.size() == kMostRecentApplies) recent.erase(recent.begin());
+  recent.push_back(key);
+  const ShowVersion version = show_server_.next_version(show_time(now));
+  StoredShow stored{proposal->next.uid, version, proposal->next.document, std::move(recent)};
+  follow(std::move(proposal->next), std::move(stored), now);
+  for (Station& station : stations_) station.ledger.take_misfit();  // it was told to remove those
+
+  for (auto& [device, operation] : proposal->operations) {
+    const auto part = static_cast<std::uint32_t>(accepted.receivers.size());
+    operation.ticket = {.request = key, .part = part, .emergency = request.emergency, .show = version};
+    accepted.receivers.push_back({plant_.devices[device].name});
+    enqueue(device, std::move(operation), now);
+  }
+  applying_ = {key};
+  apply_due_ = now;
+  history_.add({std::move(accepted), show_time(now), request.who, describe(request), digest});
+  return std::get<Reply>(events_.emplace_back(*reply(key, now)));
+}
+
+void Term::hear(Courier::Signer signer, ShowReport&& report, LocalTime arrived) {
+  std::optional<StoredShow> later = show_server_.hear(signer, std::move(report), arrived);
+  if (!later) return;
+  Result<CompiledShow> next = compiler_.compile(later->document);
+  if (!next) return;
+  follow(std::move(*next), std::move(*later), arrived);
+  for (Station& station : stations_) note_misfit(station);
+}
+
+/// The show and every table that it alters go into the store in one commit.
+void Term::follow(CompiledShow next, StoredShow stored, LocalTime now) {
+  if (applying_) end_apply(*applying_, Outcome::superseded, "a later version of the show overtook it", now);
+  std::vector<std::string> old_names;
+  for (const Plant::Device& device : plant_.devices) old_names.push_back(device.name);
+  const std::size_t streams = plant_.streams.size();
+  const std::uint64_t fingerprint = plant_.fingerprint(streams);
+
+  show_.follow(std::move(next));
+  show_server_.replace(std::move(stored));
+  intake_.index_names();
+  admission_.reset();
+
+  std::map<std::string, std::string> renamed;
+  const bool kept_positions = plant_.fingerprint(streams) == fingerprint;
+  for (std::size_t device = 0; device < stations_.size(); ++device) {
+    if (stations_[device].ledger.follow_plant(kept_positions)) unsaved_.insert(device);
+    if (old_names[device] != plant_.devices[device].name) renamed[old_names[device]] = plant_.devices[device].name;
+  }
+  history_.rename(renamed);
+  add_stations();
+  for (std::size_t device = 0; device < stations_.size(); ++device) {
+    admission_.claim(device, stations_[device].streams(now));
+    stirred_.insert(device);
+  }
+  save_at_ = now;
+  events_.emplace_back(ShowChanged{show_server_.id().version});
+}
+
+void Term::note_misfit(Station& station) {
+  if (!station.ledger.take_misfit()) return;
+  damage_ = fmt::format("routes or scenes of {} did not fit the show, and were dropped: check the patch",
+                        station.ledger.device().name);
+}
+
+std::string Term::apply_waits_for(LocalTime now) const {
+  if (std::string reason = show_server_.waits_for(now); !reason.empty()) return reason;
+  for (const Station& station : stations_) {
+    if (!station.ledger.device().removed || !station.session.reachable(now)) continue;
+    if (!station.session.status()->playing.empty()) return station.ledger.device().name + " has not fallen silent yet";
+  }
+  return {};
+}
+
+LocalTime Term::attend_apply(LocalTime now) {
+  if (!applying_) return LocalTime::never();
+  if (now < apply_due_) return apply_due_;
+  if (!apply_waits_for(now).empty()) return apply_due_ = now + kApplyPoll;
+  end_apply(*applying_, Outcome::acknowledged, {}, now);
+  return LocalTime::never();
+}
+
+void Term::end_apply(Ticket ticket, Outcome outcome, std::string reason, LocalTime now) {
+  history_.complete(ticket, {std::string(Progress::kTheShow), outcome, std::move(reason), show_server_.id().version});
+  if (applying_ && applying_->request == ticket.request) applying_.reset();
+  save_at_ = std::min(save_at_, now);
+}
+
+}  // namespace corvane::routing

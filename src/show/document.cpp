@@ -1,0 +1,89 @@
+#include "show/document.hpp"
+
+#include <libdeflate.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "base/assert.hpp"
+#include "routing/codec.hpp"
+#include "show/tree.hpp"
+
+namespace corvane::show {
+namespace {
+
+/// A document is the length of the encoded show, and then those bytes deflated.
+using Length = std::uint32_t;
+constexpr Length kLongest = 64 << 20;
+
+bool is_cabled_soundly(const Show& show, NodeId id) {
+  const Node& node = show.nodes[id];
+  if (node.role != Role::network_switch && node.ports.size() != 2) return false;
+  return std::ranges::all_of(node.ports, [&](LinkId link) {
+    return link < show.links.size() && (show.links[link].upper.node == id || show.links[link].lower.node == id);
+  });
+}
+
+bool reaches_a_root(const Show& show, NodeId node, Leg leg) {
+  std::size_t steps = 0;
+  for (auto link = uplink_of(show, node, leg); link; link = uplink_of(show, show.links[*link].upper.node, leg)) {
+    if (++steps > show.links.size()) return false;
+  }
+  return true;
+}
+
+bool names_only_what_exists(const Show& show) {
+  const auto is_device = [&](NodeId node) { return node < show.nodes.size() && show.nodes[node].role == Role::device; };
+  bool sound = true;
+  for (const Link& link : show.links) sound &= std::max(link.upper.node, link.lower.node) < show.nodes.size();
+  for (NodeId id = 0; sound && id < show.nodes.size(); ++id) {
+    const Node& node = show.nodes[id];
+    sound = node.role <= Role::wall_socket && node.kind <= DeviceKind::led_processor && is_cabled_soundly(show, id);
+  }
+  for (NodeId id = 0; sound && id < show.nodes.size(); ++id) {
+    sound = show.nodes[id].removed || (reaches_a_root(show, id, Leg::red) && reaches_a_root(show, id, Leg::blue));
+  }
+  for (StreamId id = 0; id < show.streams.size(); ++id) {
+    sound &= show.streams[id].media.id == id && is_device(show.streams[id].sender);
+  }
+  for (const Route& route : show.routes) sound &= route.media.stream.id < show.streams.size();
+  for (const Route& route : show.all_routes()) sound &= is_device(route.receiver);
+  return sound;
+}
+
+}  // namespace
+
+Blob to_document(const Show& show) {
+  Show compact = show;
+  for (Route& route : compact.routes) route.media.stream = {.id = route.media.stream.id};
+  const Blob fields = routing::encode(compact);
+
+  const std::unique_ptr<libdeflate_compressor, void (*)(libdeflate_compressor*)> compressor(
+      libdeflate_alloc_compressor(/*compression_level=*/3), libdeflate_free_compressor);
+  Blob document(sizeof(Length) + libdeflate_deflate_compress_bound(compressor.get(), fields.size()));
+  store_be(document.data(), static_cast<Length>(fields.size()));
+  const std::size_t size = libdeflate_deflate_compress(compressor.get(), fields.data(), fields.size(),
+                                                       &document[sizeof(Length)], document.size() - sizeof(Length));
+  CORVANE_ASSERT(size > 0);
+  document.resize(sizeof(Length) + size);
+  return document;
+}
+
+Result<Show> from_document(Bytes document) {
+  const auto damaged = [] { return fail("the show's document is damaged, or was made by a later build"); };
+  if (document.size() <= sizeof(Length) || load_be<Length>(document.data()) > kLongest) return damaged();
+  Blob fields(load_be<Length>(document.data()));
+  const std::unique_ptr<libdeflate_decompressor, void (*)(libdeflate_decompressor*)> decompressor(
+      libdeflate_alloc_decompressor(), libdeflate_free_decompressor);
+  const Bytes deflated = document.subspan(sizeof(Length));
+  if (libdeflate_deflate_decompress(decompressor.get(), deflated.data(), deflated.size(), fields.data(), fields.size(),
+                                    nullptr) != LIBDEFLATE_SUCCESS) {
+    return damaged();
+  }
+  std::optional<Show> show = routing::decode<Show>(fields);
+  if (!show || !names_only_what_exists(*show)) return damaged();
+  for (Route& route : show->routes) route.media.stream = show->streams[route.media.stream.id].media;
+  return std::move(*show);
+}
+
+}  // namespace corvane::show
