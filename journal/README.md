@@ -82,4 +82,5 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [checker](checker.md) | A packet is excused by a record of harm on its own path, and seldom by a stretch of time. |
 | [counting-work](counting-work.md) | System calls, allocations and instructions of media turns are counted, never timed. Planted defects show that the tests catch them. |
 | [eased-limits](eased-limits.md) | Which limits of tests had been eased, which are restored, and the fault in handovers that this showed. |
+| [test-review](test-review.md) | An independent reader compared the old wall-clock tests with their replacements, and accepted most. |
 | [judging-routes](judging-routes.md) | Requests are recorded at the controller's door, and each output has a set of what it may play. |

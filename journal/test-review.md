@@ -1,0 +1,66 @@
+# Review of the tests that replaced the wall-clock ones
+
+An independent reader, who wrote none of them, compared the tests at `bb74769` with those at `6467a52`. A replacement must be as
+strict, must be able to fail, and must not depend on the host. An old test may leave CI only when its replacement is accepted.
+The reader did not run Stenholt, the `soak` tests, `make defects` or the whole of `make test`, and ran nothing as an ordinary user.
+
+## Verdicts
+
+| Old test | Replacement | Verdict |
+|---|---|---|
+| `api`, `api_access`, `nmos`, `store`, `monitoring`, `up`, `pcap`, `listen`, the guide, edits by hand | the same bodies, in lockstep at 4 ms | Accepted. See 6 |
+| `rig_processes` | the same | Accepted. Processes have 120 s, and not 5, to end after their launcher. One that is left behind stays for good |
+| `failover` | the same | Accepted as strict. Its 5 s still depend on the host (7) |
+| `console`, but for its two deadlines | the same | Accepted |
+| the console's 2 s and 3.5 s, and its failover in 5 s | the same, in rig time | **Not accepted** (4) |
+| the club's bad night, and every event | the same, with the probe and the counts | **Not accepted** (3). Their verdicts on the plant are stricter, at 4 ms |
+| the changeover and clock wars (`soak`) | the same, and the changeover is now in `make test` | Accepted, but 3 and 4 apply |
+| Stenholt | the same | **Not accepted** (10) |
+| `host`: short stops of the rig | freezes in lockstep, and the cost of a backlog | Accepted |
+| `host`: short stops of native devices; a stop of 150 ms | three paces; nothing | **Not accepted** (2) |
+| `host`: the witness's own rules | none | Accepted, since the witness is gone |
+| `native`, foreign routes, foreign streams, JACK, wall socket, mDNS, following ptp4l | fake clock, and content where it can be | Accepted. The native loop's instructions are not counted |
+| `kernel` stamps, on one machine and on three | fake clock, and real stamps for false claims | Accepted |
+| machines: one killed, and one paused | fake clock | **Not accepted** (5) |
+| machines: other options, and the checks of evidence; the outside audit on machines (`soak`) | fake clock | Accepted |
+| stock PTP: through our boundary clock | content only | **Not accepted** (9) |
+| stock PTP: the three others with no twin | content only | Accepted for what they choose and read. Their 30 s are now 300 s |
+| `plan --measure` | none | **Not accepted** (1) |
+| each controller's machine killed; the outside audit of a running plant (both `soak`) | none | They stay on the wall clock. Neither was in CI |
+
+The other changed limits are the same or tighter: the checker's handover and its 1 ms for an order, the takeover, the stock election,
+the replayed leaves, 10 s of listening, and `headliner`. No excuse for a stall is left, and skips for want of cores apply only on the
+wall clock. Every original is still run by `make realtime` or `make soak`, but for those of finding 2 and the witness's own.
+
+## Defects that the reader planted
+
+| Defect | New test | On the wall clock |
+|---|---|---|
+| A switch computes 10⁹ empty rounds when a carrier drops | every event and the budget both **pass** | fails |
+| The controller sleeps 2.5 s in each second | the console's "within two seconds" **passes** | fails, while setting up |
+| The gateway computes 10⁹ empty rounds once | the killed machine's twin **passes** | fails |
+| After a stop, a sender drops its backlog on red | all three paces **pass** | the old check is gone |
+
+Each ran once, on a loaded machine. The wall-clock runs were not repeated without the defect.
+
+## Findings
+
+None had been mended when the review ended. A mend needs a reader who did not write it.
+
+1. **`plan --measure` has no test in `make test`.** No stall can fail its assertions, so it can simply lose its `realtime` mark.
+2. **Two checks were lost, even from `make realtime`.** A guest recorded red through the native stops, and allowed no skip. And a stop
+   of 150 ms had to break `play` and advise a higher latency. Both should return, and neither needs a punctual host.
+3. **Computation at a fault is not seen.** Instructions are counted only in calm or after a freeze, and only for stereo audio. Count
+   one more night, with a cut, a takeover, a route change, a reboot and pictures.
+4. **A controller that blocks stops rig time,** so no deadline in rig time sees it, and the probe leaves controllers out. It should forbid their blocking calls.
+5. **The gateway and the wall socket are neither probed nor counted,** and work takes no fake time. [test-pairs](test-pairs.md) says that such work is counted.
+6. **Some waits last rig time but are limited in real time:** the test client's 15 s, `wait_ms` and `--wait`. A slow enough host fails them.
+   This is a risk only: 59 tests of the API, NMOS, console and edits by hand passed on two cores of a loaded machine.
+7. **The failover's 5 s are wall time,** and include acknowledgements that take rig time. The test passed on a loaded machine.
+8. **Lockstep's count of datagrams can go wrong,** by reading the code. Junk from outside counts as read and never as sent, so the barrier then
+   waits for too few. A node that is killed between a read and its count leaves its next life waiting, to be named as hung. The reader found
+   no other race. Also, a scenario's kills and freezes now fall only between turns.
+9. **A guest that upsets our election for a while would pass** the stock PTP test through our boundary clock. It has no twin, and `content` does
+   not judge `election` or `status`. It should assert that no follower ever chose the guest, and that the leader never changed.
+10. **No journal records that Stenholt held in lockstep.** By the figures in [lockstep](lockstep.md), its night takes 6 to 11 minutes on a loaded
+    machine. On the wall clock it also caught a cost that grows with the plant, and the counts use two devices.
