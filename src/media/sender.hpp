@@ -27,7 +27,10 @@ class Sender {
       move_to(cadence.first_from(sample_at(now) - cadence.playout_offset(latency_) + 1));
     }
     if (now >= next_burst_) {
-      burst_ends_ = next_time_ + kLongestBurst;
+      // On a starved host turns may stay further apart than a burst is long, and the backlog would then only grow.
+      const ShowTime last_burst = next_burst_ - kBetweenBursts;
+      const bool was_behind = burst_ends_ < last_burst;
+      burst_ends_ = next_time_ + std::max(kLongestBurst, was_behind ? 2 * (now - last_burst) : 0ns);
       next_burst_ = now + kBetweenBursts;
     }
     return now < next_time() ? std::nullopt : next_;

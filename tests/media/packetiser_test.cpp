@@ -116,6 +116,15 @@ TEST(Sender, CatchesUpOnALongStallABurstAtATime) {
   EXPECT_EQ(burst(kNoon + 23ms), 6);
 }
 
+TEST(Sender, KeepsUpOnAHostThatGivesItATurnOnlyEvery20Ms) {
+  Sender sender(stream_of(0), 100ms);
+  int packets = 0;
+  for (ShowTime now = kNoon; now <= kNoon + 1s; now += 20ms) {
+    for (; sender.due(now); sender.sent()) ++packets;
+  }
+  EXPECT_GE(packets, 980);
+}
+
 TEST(Cadence, AClockFromBefore1970WaitsForTheFirstPicture) { EXPECT_EQ(Cadence(VideoFormat{}).first_from({-5000}), 0); }
 
 }  // namespace
