@@ -54,10 +54,10 @@ class Fleet:
         plan = json.loads(corvane("plan", self.show, "--machines", self.file, "--json").stdout)
         return next(machine["name"] for machine in plan["machines"] if node in machine["nodes"])
 
-    def start(self, *names, options=()):
+    def start(self, *names, options=(), under=()):
         for name in names or self.NAMES:
             self.outs.append(self.folder / f"{name}-{len(self.outs)}")
-            command = [*self.pace.prefix, *TETHER, CORVANE, "rehearse", self.show, self.scenario]
+            command = [*self.pace.prefix, *TETHER, *under, CORVANE, "rehearse", self.show, self.scenario]
             command += ["--machines", self.file, "--machine", name, "--out", self.outs[-1], "--disks", self.folder / name]
             command += ["--latency-ms", self.pace.latency_ms, *self.options, *options]
             self.launchers[name] = subprocess.Popen(

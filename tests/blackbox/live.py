@@ -79,7 +79,16 @@ class Plant:
         self.launcher = launcher
 
     def ask(self, *arguments):
+        if not WALL_CLOCK and arguments[0] in ("route", "scene") and "--wait" not in arguments:
+            return self.ask_in_rig_time(*arguments)
         return corvane(*arguments, "--plant", self.launcher.pid)
+
+    def ask_in_rig_time(self, *arguments):
+        """A command waits 10 s of real time for its outcome. Here that limit is in the plant's time."""
+        deadline = Deadline(10)
+        done = self.ask(*arguments, "--wait", PATIENCE_S)
+        assert not deadline.has_passed(), done.stdout + done.stderr
+        return done
 
     def status(self):
         done = self.ask("status", "--json")

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from urllib.parse import urlsplit
 
 import contract
-from live import eventually, running
+from live import PATIENCE_S, WALL_CLOCK, Deadline, eventually, running
 from product import as_file
 
 # `main` plays on the array throughout. The wedges are there to be patched, and `thin` is behind a slow cable.
@@ -58,12 +58,20 @@ class Api:
         self.headers = {"Authorization": f"Bearer {token}"} if token else {}
         self.exercised = set()
 
-    def connect(self, timeout=15):
+    def connect(self, timeout=15 if WALL_CLOCK else PATIENCE_S):
         if self.tls:
             return http.client.HTTPSConnection(self.address.netloc, timeout=timeout, context=self.tls)
         return http.client.HTTPConnection(self.address.netloc, timeout=timeout)
 
     def send(self, method, path, body=None, **headers):
+        """The server waits in real time, so in lockstep the usual wait of 10 s goes on until the plant has had as long."""
+        deadline = not WALL_CLOCK and path.endswith("wait_ms=10000") and Deadline(10)
+        answer = self.exchange(method, path, body, headers)
+        while deadline and answer.status == 202 and not deadline.has_passed():
+            answer = self.exchange("GET", f"/requests/{answer.json['id']}?wait_ms=200", None, headers)
+        return answer
+
+    def exchange(self, method, path, body, headers):
         target = "/api/v1" + path
         with contextlib.closing(self.connect()) as connection:
             text = json.dumps(body) if isinstance(body, dict) else body

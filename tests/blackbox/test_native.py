@@ -4,8 +4,9 @@ import ast
 import re
 import sys
 
+import numpy as np
 import pytest
-from guests import API, GEAR, HOSTS
+from guests import API, GEAR, HOSTS, Plant
 from pace import at_every_pace, at_paces
 from product import CORVANE, as_file
 from sound import assert_unbroken, await_playout, await_sound, read_sound, write_noise
@@ -133,6 +134,32 @@ def test_a_stop_that_the_latency_has_room_for_costs_no_sample(hall):
     stutter(hall.pace, box, amp)
     hall.pace.sleep(0.5)
     assert_unbroken(stop_and_listen(hall, amp, "amp"), noise, seconds=1)
+
+
+# Writes the samples of a stream on red, as a peer would.
+RECORD = """
+import socket, sys
+ear = socket.socket(2, 2)
+ear.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+ear.bind(("239.1.0.1", 5004))
+ear.setsockopt(0, socket.IP_ADD_MEMBERSHIP, socket.inet_aton("239.1.0.1") + bytes(4))
+with open(sys.argv[1], "wb", buffering=0) as file:
+    while file.write(ear.recv(1500)[12:]):
+        pass
+"""
+
+
+@at_paces("deadlines", "realtime")
+def test_such_a_stop_costs_a_peer_on_one_leg_no_sample_either(hall):
+    noise, plant = write_noise(hall.folder / "music.wav"), Plant(hall)
+    plant.start()
+    recorder = plant.guest.start(sys.executable, "-c", RECORD, hall.folder / "recorded")
+    plant.patch("music", "amp:1", outcome="acknowledged")
+    hall.pace.sleep(0.5)
+    stutter(hall.pace, plant.box, plant.amp)
+    hall.pace.sleep(0.5)
+    recorder.process.terminate()
+    assert_unbroken(np.fromfile(hall.folder / "recorded", np.uint8).reshape(-1, 2, 3)[..., ::-1], noise, seconds=1)
 
 
 @at_paces("deadlines")

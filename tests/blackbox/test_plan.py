@@ -4,6 +4,7 @@ import os
 import subprocess
 
 import pytest
+from pace import at_real_limits
 from product import CLUB, CORVANE
 
 SITES = """
@@ -45,9 +46,9 @@ def test_a_latency_that_leaves_nothing_for_transit_is_warned_of(sites):
     assert "raise `latency` to 3." in plan(sites, "--latency-ms", "3.01").stdout
 
 
-@pytest.mark.realtime
-def test_measuring_recommends_a_latency_with_room_above_the_slowest_packet():
-    measured = json.loads(plan(CLUB, "--measure", "--for", "8", "--json").stdout)
+@at_real_limits
+def test_measuring_recommends_a_latency_with_room_above_the_slowest_packet(pace):
+    measured = json.loads(subprocess.check_output([*pace.prefix, CORVANE, "plan", CLUB, "--measure", "--for", "8", "--json"]))
     slowest = measured["latency_needed_ms"]["max"]
     assert slowest > 3, "a packet takes 1 ms to capture, and the only leg was 2 ms late"
     assert 2 * slowest <= measured["recommended_latency_ms"] <= 2 * slowest + 1

@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import signal
 import socket
 import time
@@ -99,3 +100,14 @@ def test_on_the_wall_clock_a_stop_that_the_latency_has_room_for_costs_nothing(tm
             os.killpg(plant.launcher.pid, signal.SIGCONT)
             time.sleep(then)
         Run(tmp_path / "out", *plant.wait(), "").assert_holds("play", "gaps")
+
+
+def test_on_the_wall_clock_a_longer_stop_breaks_play_and_the_verdict_says_what_to_do(tmp_path):
+    with running("up", CLUB, "--out", tmp_path / "out", rig=ON_THE_WALL_CLOCK) as plant:
+        eventually(plant.is_playing, seconds=120)
+        os.killpg(plant.launcher.pid, signal.SIGSTOP)
+        time.sleep(0.15)
+        os.killpg(plant.launcher.pid, signal.SIGCONT)
+        eventually(plant.harmed, seconds=120)
+        code, verdict = plant.interrupt()
+    assert code == 1 and re.search("play +BROKEN", verdict) and "raise --latency-ms" in verdict, verdict

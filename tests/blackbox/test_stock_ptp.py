@@ -139,11 +139,11 @@ def start_rig(hall):
 
 @on_the_real_clock
 def test_both_choose_it_through_our_boundary_clock_whatever_a_guest_claims(halls):
-    plants = []
+    plants, guests = [], []
     for profile in PROFILES:
         hall = halls(profile, profile, "show", WALLS)
         plant = start_rig(hall)
-        start_ptp4l(hall.add_machine("welcome", 202), profile, priority1=0)
+        guests.append(start_ptp4l(hall.add_machine("welcome", 202), profile, priority1=0))
         plants.append((plant, *start_followers(hall, profile)))
 
     for plant, ptp4l, ptpd in plants:
@@ -151,7 +151,9 @@ def test_both_choose_it_through_our_boundary_clock_whatever_a_guest_claims(halls
         red_switch = r"parentPortIdentity +020000.fffe.000001-"
         await_that(lambda: re.search(red_switch, ptp4l.ask("PARENT_DATA_SET")), ptp4l, seconds=0)
         await_that(lambda: abs(np.median(ptp4l_offsets(ptp4l)) - np.median(ptpd_offsets(ptpd))) <= 5e-3, ptp4l, ptpd, seconds=0)
-    for plant, _, _ in plants:
+    for guest, (plant, ptp4l, ptpd) in zip(guests, plants):
+        claimed = guest.pace.wait_for(lambda: re.search(r"clockIdentity +(\S+)", guest.ask("DEFAULT_DATA_SET")), 30)[1]
+        assert claimed not in ptp4l.log.read_text() and claimed.replace(".", "") not in ptpd.log.read_text()
         plant.end_the_night(plant.log.with_name("out"))
 
 

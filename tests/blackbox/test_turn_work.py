@@ -4,12 +4,16 @@ Lockstep hides all of these faults, since rig time waits for the slowest node. S
 The long nights of test_rig_nights.py and test_changeover.py are checked for forbidden calls too.
 """
 
+import sys
 import time
 
 import pytest
 import turn_probe
+from fleet import Fleet
 from guests import Plant
-from product import CLUB, rehearse
+from namespaces import open_hall
+from pace import at_paces
+from product import CLUB, CORVANE, as_file, rehearse
 from sound import write_noise
 
 pytestmark = pytest.mark.skipif(not turn_probe.LIBRARY.exists(), reason="the probe needs x86-64, and no sanitizer")
@@ -19,8 +23,28 @@ each_cable = pytest.mark.parametrize("cables", ["sockets", "memory"])
 def test_no_turn_waits_for_the_disk_when_a_route_changes(tmp_path, monkeypatch):
     monkeypatch.setenv("TURN_PROBE_SLOW_DISK", "yes")
     night = 'duration = "7s"\nevent = [{ at = "4s", do = "swap-route", node = "field-array", stream = "crowd" }]'
-    with turn_probe.clean_turns(tmp_path):
+    with turn_probe.clean_turns(tmp_path) as probed:
         rehearse(tmp_path, CLUB, night, "--lockstep", "--latency-ms", 4).assert_holds("play", "ack")
+    assert {"controller", "field-array"} <= probed
+
+
+def test_no_turn_of_a_gateway_blocks(tmp_path, pace):
+    night = 'duration = "10s"\nevent = [{ at = "5s", for = "2s", do = "power-off", role = "grandmaster" }]'
+    with turn_probe.clean_turns(tmp_path, turn_probe.ON_THE_WALL_CLOCK) as probed, Fleet(tmp_path, pace, night) as fleet:
+        fleet.start()
+        fleet.finish()
+    assert "gateway" in probed
+
+
+def test_no_turn_of_a_wall_socket_blocks(tmp_path, pace):
+    show = as_file(SMALL_SHOW + 'wall = [{ name = "guest", switch = "core" }]', tmp_path / "show.toml")
+    with turn_probe.clean_turns(tmp_path, turn_probe.ON_THE_WALL_CLOCK) as probed, open_hall(tmp_path, pace) as hall:
+        plant = hall.start(CORVANE, "up", show, "--latency-ms", pace.latency_ms)
+        plant.await_line("is up")
+        guest = hall.add_machine("guest", 200)
+        assert guest.run(sys.executable, "-c", HEAR_PTP).returncode == 0
+        plant.interrupt()
+    assert "guest" in probed
 
 
 def test_no_turn_of_a_native_device_blocks_or_allocates(hall):
@@ -44,6 +68,14 @@ switch = [{ name = "core" }]
 device = [{ name = ["box", "desk"], kind = ["stage-box", "console"], switch = "core" }]
 stream = [{ name = "feed-{1..8}", from = "box", channels = 2 }]
 route = [{ stream = "feed-*", to = "desk" }]
+"""
+HEAR_PTP = """
+import socket
+ear = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+ear.bind(("224.0.1.129", 320))
+ear.setsockopt(0, socket.IP_ADD_MEMBERSHIP, socket.inet_aton("224.0.1.129") + socket.inet_aton("10.1.0.200"))
+for _ in range(50):
+    ear.recv(1500)
 """
 CALM = 'duration = "4s"'
 
@@ -72,6 +104,52 @@ def instructions_for_a_packet(folder, night, latency_ms, cables):
 def test_a_packet_costs_each_node_no_more_than_its_budget(tmp_path, cables):
     for node, cost in instructions_for_a_packet(tmp_path, CALM, 4, cables).items():
         assert cost < INSTRUCTIONS_FOR_A_PACKET[node], f"{node} is over its budget of instructions"
+
+
+EVENTFUL_SHOW = """
+grandmaster = [{ name = ["gm", "backup"], switch = "core", priority1 = [100, 110] }]
+controller = [{ name = "control", switch = "core" }]
+switch = [{ name = "core" }]
+device = [{ name = ["box", "desk", "screen"], kind = ["stage-box", "console", "led-processor"], switch = "core" }]
+stream = [{ name = ["feed", "spare"], from = "box" }, { name = "view", from = "box", picture = "64x36", rate = 25 }]
+route = [{ stream = "feed", to = "desk" }, { stream = "view", to = "screen" }]
+"""
+EVENTFUL = """
+duration = "7s"
+event = [
+  { at = "3s", for = "300ms", do = "cut", link = "desk.red", carrier_down = true },
+  { at = "3.5s", do = "swap-route", node = "desk", stream = "spare" },
+  { at = "4s", for = "1s", do = "power-off", role = "grandmaster" },
+  { at = "5s", for = "200ms", do = "power-off", node = "screen" },
+]
+"""
+
+# Twice what each takes today, and 20 at least. A turn of 100 ms would add 200 million or more.
+MILLIONS_OF_INSTRUCTIONS = {"gm": 20, "backup": 20, "screen": 20, "desk": 70, "core-red": 80, "box": 150}
+MILLIONS_FOR_A_GATEWAY = 300
+
+
+def test_no_cut_takeover_route_change_or_boot_makes_a_turn_costly(tmp_path):
+    with turn_probe.counting_instructions(tmp_path) as counts:
+        run = rehearse(tmp_path, EVENTFUL_SHOW, EVENTFUL, "--lockstep", "--latency-ms", 4)
+    run.assert_holds("play", "election", "ack")
+    print(counts)
+    for node, budget in MILLIONS_OF_INSTRUCTIONS.items():
+        assert counts[node] < budget * 10**6, f"{node} is over its budget of instructions"
+
+
+@at_paces("deadlines")
+def test_no_turn_of_a_gateway_is_costly(tmp_path, pace):
+    counted = tmp_path / "callgrind"
+    both = f"{pace.prefix[-1]}:{turn_probe.LIBRARY}"
+    callgrind = "valgrind", "--tool=callgrind", "--quiet", f"--callgrind-out-file={counted}", "--toggle-collect=*Gateway::work*"
+    with Fleet(tmp_path, pace, EVENTFUL, show=as_file(EVENTFUL_SHOW, tmp_path / "show.toml")) as fleet:
+        holder = fleet.holder_of("core-red")
+        for name in fleet.NAMES:
+            fleet.start(name, under=("env", both, *callgrind) if name == holder else ())
+        fleet.finish()
+    print(count := turn_probe.instructions_in(counted))
+    assert 10**7 < count < MILLIONS_FOR_A_GATEWAY * 10**6
 
 
 @each_cable

@@ -14,7 +14,9 @@ from product import CORVANE
 
 LIBRARY = Path(CORVANE).with_name("libturn_probe.so")
 SITE = struct.Struct("4Qq4q55Q")
-FUTEX_WAKE = 1
+FUTEX_WAIT, FUTEX_WAKE, CONTENDED_MUTEX = 0, 1, 2
+BLOCKING = """nanosleep clock_nanosleep pause poll ppoll select pselect6 epoll_wait epoll_pwait connect accept accept4 wait4 flock
+open openat pread64 pwrite64 rename unlink fsync fdatasync sync syncfs sync_file_range msync""".split()
 
 
 @dataclass
@@ -22,6 +24,7 @@ class Site:
     """One place from which one process made one call."""
 
     node: str
+    command: str  # such as device or controller
     count: int
     first: int  # serial numbers, among all the calls of the process
     last: int
@@ -31,6 +34,13 @@ class Site:
 
     def is_under(self, pattern):
         return any(re.search(pattern, frame) for frame in self.stack)
+
+    def blocks(self):
+        """A mutex does not count, because a controller's and a gateway's are held only to pass a message."""
+        if self.call != "futex":
+            return self.call in BLOCKING
+        operation, value = self.arguments[1] & 0x7F, self.arguments[2]
+        return operation != FUTEX_WAKE and (operation, value) != (FUTEX_WAIT, CONTENDED_MUTEX)
 
     def __str__(self):
         return "\n    ".join([f"{self.node}: {self.call} {self.count} times, in", *self.stack])
@@ -42,9 +52,11 @@ class Rules:
 
     wait: str  # the one call that may block
     calls: dict  # the system calls, and the innermost frame that may make each
-    may_allocate: str
+    may_allocate: str  # None to forbid only the calls that block, which is also all that is asked of a controller
 
     def allow(self, site):
+        if self.may_allocate is None or site.command == "controller":
+            return not site.blocks() or self.is_listed(site)
         if site.call in ("allocate", "brk"):
             return site.is_under(self.may_allocate) and not site.is_under(MEDIA)
         is_wake = site.call == "futex" and site.arguments[1] & 0x7F == FUTEX_WAKE
@@ -68,6 +80,7 @@ RIG = Rules(
     may_allocate=f"{CONTROL}|{QUEUES}|{FAULT_MODELS}",
 )
 RIG_WITHOUT_FAULTS = replace(RIG, may_allocate=f"{CONTROL}|{QUEUES}")
+ON_THE_WALL_CLOCK = Rules(wait="clock_nanosleep", calls={"clock_nanosleep": "rig/rig_clock.hpp"}, may_allocate=None)
 
 # A stream's first packet opens its socket.
 NATIVE = Rules(
@@ -80,16 +93,18 @@ NATIVE = Rules(
 @contextlib.contextmanager
 def clean_turns(folder, rules=RIG):
     """Fails if a node that starts meanwhile breaks `rules`, at any time between its first wait and its last.
+    Yields a set that will hold their names.
 
     On the wall clock it does nothing, since the probe would slow the nodes."""
     if WALL_CLOCK or not LIBRARY.exists():
         yield
         return
-    records = folder / "calls"
+    records, probed = folder / "calls", set()
     records.mkdir()
     with patch.dict(os.environ, LD_PRELOAD=str(LIBRARY), TURN_PROBE_FOLDER=str(records)):
-        yield
+        yield probed
     processes, forbidden = read_calls(records), {}
+    probed |= {sites[0].node for sites in processes}
     assert processes, "no node was probed"
     for sites in processes:
         waits = [site for site in sites if site.call == rules.wait and rules.is_listed(site)]
@@ -108,7 +123,11 @@ def counting_instructions(folder):
     options = "--zero-before=*wake_promptly*"
     with patch.dict(os.environ, LD_PRELOAD=str(LIBRARY), TURN_PROBE_CALLGRIND=str(records), VALGRIND_OPTS=options):
         yield counts
-    counts |= {file.name: int(re.search(r"^totals: (\d+)", file.read_text(), re.M)[1]) for file in records.iterdir()}
+    counts |= {file.name: instructions_in(file) for file in records.iterdir()}
+
+
+def instructions_in(callgrind_file):
+    return int(re.search(r"^totals: (\d+)", callgrind_file.read_text(), re.M)[1])
 
 
 def read_calls(folder):
@@ -120,7 +139,7 @@ def read_calls(folder):
 
     def parse(file, site):
         stack = [frame for address in site[9:] if address for frame in frames[address]]
-        return Site(file.stem, *site[1:4], names[site[4]], site[5:9], stack)
+        return Site(file.stem, file.suffix[1:].partition("-")[0], *site[1:4], names[site[4]], site[5:9], stack)
 
     return [[parse(file, site) for site in sites] for file, sites in records.items()]
 

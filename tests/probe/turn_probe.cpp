@@ -74,10 +74,16 @@ Site* sites;
 std::uint64_t calls;
 [[gnu::tls_model("initial-exec")]] thread_local bool recording = false;
 
-/// A controller carries no media, and the launcher is no node.
-bool is_media_node() {
-  const std::string_view role = words[1] ? words[1] : "";
-  return role == "device" || role == "switch" || role == "grandmaster";
+std::string_view role() { return words[1] ? words[1] : ""; }
+bool is_media_node() { return role() == "device" || role() == "switch" || role() == "grandmaster"; }
+
+/// The name under which the calling thread's calls are recorded, or null if it takes no turns.
+const char* name_of_loop() {
+  char thread[16] = {};
+  syscall(SYS_prctl, PR_GET_NAME, thread);
+  if (std::string_view(thread) == "gateway") return "gateway";
+  const bool is_node = is_media_node() || role() == "controller" || role() == "wall";
+  return is_node && gettid() == getpid() ? words[2] : nullptr;
 }
 
 /// Valgrind's --trace-children cannot follow the launcher, which starts its nodes as /proc/self/exe.
@@ -126,7 +132,7 @@ void record(long call, std::uint64_t place, const long (&arguments)[4] = {}) {
 }
 
 void record_allocation() {
-  if (!recording) return;
+  if (!recording || !is_media_node()) return;
   void* stack[kDepth];
   std::uint64_t place = 0;
   recording = false;
@@ -164,12 +170,12 @@ bool trap_system_calls() {
          syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &filter) == 0;
 }
 
-/// Writes to FOLDER/NAME.PROCESS.
+/// Writes to FOLDER/NAME.COMMAND-PROCESS.
 void start_recording() {
   const char* folder = std::getenv("TURN_PROBE_FOLDER");
-  if (sites || !folder || !is_media_node()) return;
+  if (sites || !folder || !name_of_loop()) return;
   char path[4096];
-  std::snprintf(path, sizeof path, "%s/%s.%d", folder, words[2], getpid());
+  std::snprintf(path, sizeof path, "%s/%s.%s-%d", folder, name_of_loop(), words[1], getpid());
   const int file = open(path, O_RDWR | O_CREAT | O_CLOEXEC, 0644);
   if (file < 0 || ftruncate(file, kSites * sizeof(Site)) != 0) std::abort();
   sites = static_cast<Site*>(mmap(nullptr, kSites * sizeof(Site), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
@@ -189,8 +195,13 @@ int prctl(int option, ...) {
   const long rest[] = {va_arg(list, long), va_arg(list, long), va_arg(list, long), va_arg(list, long)};
   va_end(list);
   const long result = syscall(SYS_prctl, option, rest[0], rest[1], rest[2], rest[3]);
-  if (option == PR_SET_TIMERSLACK && gettid() == getpid()) start_recording();
+  if (option == PR_SET_TIMERSLACK) start_recording();
   return static_cast<int>(result);
+}
+
+/// In a launcher that runs under valgrind, /proc/self/exe is valgrind.
+int execv(const char* program, char* const* arguments) {
+  return execve(std::string_view(program) == "/proc/self/exe" ? words[0] : program, arguments, environ);
 }
 
 /// A loop that spins until some time makes no system call, but it reads the clock.

@@ -85,6 +85,7 @@ std::vector<std::string> Gateway::take_minutes() {
 
 // It wakes late in the switches' tick, so that it finds all the copies of a frame together.
 void Gateway::work(const std::stop_token& stop, const rig::Seat& seat) {
+  pthread_setname_np(pthread_self(), "gateway");
   rig::wake_promptly();
   if (rig::keep_to(seat.cores)) rig::set_priority(seat.priority);
   while (!stop.stop_requested()) {

@@ -19,7 +19,8 @@ struct DatagramCount {
 };
 
 /// A barrier in shared memory. The launcher sets the time and starts the turns that are due; each node then reports
-/// when it needs its next turn. A node may be killed or stopped at any instruction without confusing the others.
+/// when it needs its next turn. A node that dies in mid-turn holds up no other. The launcher itself kills only between
+/// turns.
 class Lockstep {
  public:
   static std::size_t footprint(std::size_t nodes);

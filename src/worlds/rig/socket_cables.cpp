@@ -142,6 +142,7 @@ void SocketCables::foresee(Forecast& forecast, bool /*sends*/) const {
 
 bool SocketCables::receive(FrameSink& sink) {
   bool more = false;
+  const std::uint64_t junk_before = totals_.junk;
   if (stamping_) stamping_->wall.begin_pass();
   for (const int socket : wiring_.sockets) {
     std::size_t left = batch_size(wiring_);
@@ -149,6 +150,7 @@ bool SocketCables::receive(FrameSink& sink) {
     more |= left == 0;
     if (incoming_) incoming_->read += batch_size(wiring_) - left;
   }
+  if (incoming_) incoming_->read -= totals_.junk - junk_before;  // which no node sent
   if (stamping_) stamping_->wall.end_pass(!more);
   return more || (incoming_ && awaits_datagrams());
 }
