@@ -46,6 +46,15 @@ The club is frozen whole, five times for 45 ms and twice for 75, at a latency of
 would excuse a freeze. That tests the pace at which senders and switches clear a backlog. The last row above tests its cost, which may
 be at most 5% over the calm night's.
 
+## What the review added
+
+[The review](test-review.md) planted computation where a calm night never goes, and stalls in loops that were not watched. So there is a second
+counted night, with a carrier loss, a takeover, a route change, a boot and pictures. Its totals, in millions of instructions: sender 74, switch 36,
+receiver 28, screen 5, grandmasters 1 and 3, and a gateway between machines 148. Controllers, gateways and wall sockets are now probed for calls that block.
+
+Still not counted: a controller's computation, and any cost that grows only with the size of the plant, since the counted shows have three devices.
+`bench/festival` and `make realtime` see those.
+
 ## Planted defects
 
 `make defects` plants each entry of `tests/defects.toml` in a copy of the tree. Its test must pass without the defect, and fail with it.

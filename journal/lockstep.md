@@ -29,6 +29,21 @@ two more for queueing: 143 µs for the club, and 111 µs for Stenholt.
 
 The checker allowed a real process 50 ms to obey an order. In lockstep it allows 1 ms.
 
+## Results
+
+`pytest -m soak tests/blackbox/test_lockstep.py`, one run each on virtual machines of four cores that ran nothing else. Every promise held at 4 ms, with no avoidable gap.
+
+| Wall time for | bad-night, 105 s | clock-wars, 330 s | changeover, 80 s |
+|---|---|---|---|
+| idle | 106 s | 339 s | 81 s |
+| on two cores | 110 s | 338 s | 83 s |
+| beside four busy loops | 142 s | 441 s | 109 s |
+| stopped for 300 ms every 2.3 s | 128 s | 383 s | 101 s |
+| 32 cores, at a load of 30 to 120 | 136 s | 462 s | 104 s |
+
+Stenholt's bad night held at 4 ms on eight cores (seed 2541929816): 186,208,341 packets played, no avoidable gap, and 79,333 gaps that faults
+made, all reported. Its short night, which `make test` plays, held on those eight cores as an ordinary user, and on the 32 at a load of 146.
+
 ## Scheduling
 
 We expected priorities to matter on a busy machine. They hardly do, so lockstep asks for none, and runs the same for root

@@ -1,5 +1,7 @@
 # Testing in real time on a machine that stops
 
+The witness and its excuses are gone: [lockstep](lockstep.md) replaced them.
+
 ## The problem, and how we knew
 
 The real-time tests failed in four runs of five on the Xeon virtual machine, each time in other tests, and mostly on packets
@@ -140,3 +142,19 @@ misses had only 61 to 65 ms of crawl before them. It is slow to catch up, and th
 Stopping the suite for 130 ms every few seconds tried each. A long pause can still fail the comparison of the peers' pictures, the first
 two tests of `up`, a foreign stream that is first heard just after it, and the console's test of a single alarm, whose allowance was laxer and
 was taken out again. Together they are open to it for about fifteen seconds of a run.
+
+## `make test` with the witness
+
+From a clean clone on the idle 32-core Xeon, with the build. Every run since [the witness](stopped-machine.md) is here, but for four that were ended in their first minutes to take in a change.
+
+| Commit | Time | Verdict | Packets missed while the machine stood still |
+|---|---|---|---|
+| `e302db8` | 17:37 | passed | 1,239, on three machines |
+| `e302db8` | 17:59 | **failed** two native tests of 64 channels, which an early witness slowed | none |
+| `3085183` | 17:28 | passed | 967 in the club's bad night, and 17,127 at Stenholt |
+| `3085183` | 16:53 | **failed** JACK's tone. The server's dummy card had an xrun of 44 ms, and the pitch read 68 ppm flat where 20 are expected. There was no click. [Since mended](stock-peers.md#after-an-xrun) | none |
+| `3813130` | 18:11 | **failed** JACK's tone in a pause, and the club's bad night in one that the witness did not account for | not kept |
+| `672add4` | 16:56 | **failed** at Stenholt, which needed 173 ms in a crawl that the witness accounted for only in part. **That is not mended** | 727 in the club's bad night |
+| `52d2c77` | 16:50 | passed | 2,437 in four tests |
+| `52d2c77` | 16:45 | passed | 51,384 in four, most of them at Stenholt |
+| `52d2c77` | 17:06 | passed | 1,549 in one |

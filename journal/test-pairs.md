@@ -49,7 +49,7 @@ They were taken from `3085183`, the last commit before these tests had excuses, 
 | foreign streams: pictures, each way | 75 pictures; three in order on each display | by the twin (1, 2) | same |
 | JACK's tone | 11 s with no click over 1e-4; level within 1%; pitch within 10 ppm; no gap | clean sound on each leg alone, and no gap (3) | same |
 | stock PTP: we follow ptp4l | within 50 µs for 5 s, from 2 s after its first reading | same, once it has come that close | same |
-| stock PTP: the four others | 200 µs; 5 ms; each choice within 30 s | same, waiting | none: they have no deadline but their patience |
+| stock PTP: the four others | 200 µs; 5 ms; each choice within 30 s | same, waiting | none. Their patience is 300 s where it was 30, and no follower may ever name the guest |
 | machines: a machine killed (four tests) | every promise; no avoidable gap | by the twin (4) | same |
 | machines: paused, and returning | every promise | by the twin (4) | same |
 | machines: other options | named within 30 s | by the twin | same |
@@ -71,6 +71,10 @@ We expected a latency of 2 s to shield every content test. It does not, and the 
 
 The C++ tests needed no change. Those of `worlds`, `store` and `api`, which alone read a real clock, passed three times
 under the conditions below. Two of them need two users, and say that they are skipped without root.
+
+A content test then failed in earnest, at a load of 146: a native sender sent 550 packets a second until it was 2 s behind. It sent 8 ms of
+its backlog at most in a turn, and its turns were further apart than that. That was the product's fault. A sender that is still behind now sends twice what
+has come due since its last burst.
 
 ## Options
 
