@@ -11,6 +11,7 @@ from sound import RATE, read_so_far, read_sound
 
 SHOW = """
 name = "Sound cards"
+voters = "devices"
 latency = "100ms"
 switch = [{ name = "core" }]
 grandmaster = [{ name = "gm", switch = "core" }]

@@ -24,6 +24,7 @@ on_the_real_clock = at_paces("content", "realtime")
 
 SHOW = """
 name = "Among strangers"
+voters = "devices"
 latency = "100ms"
 election = "{election}"
 ptp_domain = {domain}

@@ -59,6 +59,18 @@ TEST(TheSwarmFound, ASurvivorThatIsBackBeforeTheFirstLockKeepsItsTime) {
   EXPECT_TRUE(run.report().clocks.all_locked_at_end);
 }
 
+TEST(TheSwarmFound, ASurvivorThatIsCutOffForLongerLosesNoSoundAndIsAlignedWhileItSlews) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "70s"
+    event = [
+      { at = "6s", for = "7s", do = "cut", node = "far-2" },
+      { at = "6s", for = "1s", do = "power-off", node = "*", except = "far-2", clock_error = "-20ms" },
+    ])");
+  EXPECT_TRUE(run.holds({play, align, slew}));
+  EXPECT_EQ(run.report().media.avoidable_gaps, 0);
+  EXPECT_TRUE(run.report().clocks.all_locked_at_end);
+}
+
 TEST(TheSwarmFound, AMissingVoterDoesNotDelayTheLockThoughTheLeaderChanges) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "12s"
