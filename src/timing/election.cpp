@@ -31,6 +31,9 @@ constexpr double kWorthKeepingNs = 50;
 /// A plant that followed a leader this far out would slew for seconds, and lose sound if it were much more.
 constexpr double kGuessNs = 1e6;
 
+/// One exchange gives no rate. A plant that followed such a leader would drift apart by a sample in a second or two.
+constexpr double kGuessPpb = 2'000;
+
 bool has_adopted(const Estimate& estimate) { return estimate.uncertainty.distance(1s) <= kAdoptedNs; }
 
 }  // namespace
@@ -113,8 +116,12 @@ bool Election::should_succeed(LocalTime now) const {
   return claim_.reign.office == Office::acting && now - had_grandmaster_at_ >= apprenticeship;
 }
 
-/// It has heard show time only over a path too bad to set its clock by. That is nothing to lead with, or to hold on to.
-bool Election::only_guesses() const { return !clock_set_ && estimate_ && estimate_->uncertainty.distance() > kGuessNs; }
+/// It has heard show time too briefly, or over too bad a path, to set its clock by. That is nothing to lead with, or to
+/// hold on to.
+bool Election::only_guesses() const {
+  if (clock_set_ || !estimate_) return false;
+  return estimate_->uncertainty.distance() > kGuessNs || estimate_->uncertainty.rate_variance > square(kGuessPpb);
+}
 
 /// How long after the last pulse this clock takes the lead, if it ever does. Grandmasters get the first chance.
 std::optional<Duration> Election::patience() const {

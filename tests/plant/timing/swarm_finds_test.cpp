@@ -240,6 +240,17 @@ TEST(TheSwarmFound, JitterOnHalfOfAMixedPlantLeavesTheSoundPathsLocked) {
   EXPECT_TRUE(replayed(880000546).holds({status}));
 }
 
+TEST(TheSwarmFound, AGrandmasterDoesNotLeadWithARateFromOneExchange) {
+  for (int dies_ms = 6000; dies_ms <= 6250; dies_ms += 50) {
+    const Rehearsal run(kTwoRooms, fmt::format(R"(
+      duration = "10s"
+      event = [{{ at = "5s", for = "1s", do = "power-off", node = "gm-backup" }},
+               {{ at = "{}ms", do = "power-off", node = "gm-main" }}])",
+                                               dies_ms));
+    EXPECT_LT(bump(run, "far-1", 6s, 9s), 2us) << dies_ms;
+  }
+}
+
 TEST(TheSwarmFound, ASuccessorGoesOnWithTheWaitForTheFirstLock) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "5s"
