@@ -183,7 +183,8 @@ Estimate Election::better_of(const Estimate& kept, const Estimate& offered, Loca
 void Election::enter(const Reign& reign, LocalTime now) {
   if (reign.id != last_reign_.id) keep_former(now);
   const bool lapsed = now - leader_heard_at_ >= graced(kLeaderTimeout);
-  if (reign.id != last_reign_.id && estimate_ && lapsed) {
+  // After an early takeover, the old leader's last pulses may still come round by a slow path.
+  if (reign.id != last_reign_.id && estimate_ && (lapsed || (leading_ && path_lost_at_))) {
     deposed_ = {last_reign_.id, estimate_->timeline.show_time(now), now + 2 * graced(kLease)};
   }
   if (reign.id != last_reign_.id || reign.office != last_reign_.office || (lapsed && !reign.has_time())) since_ = now;
