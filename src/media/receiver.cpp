@@ -264,6 +264,7 @@ void Receiver::leave_all() {
   for (const auto& subscription : std::exchange(subscriptions_, {})) {
     for (Playout& playout : subscription->playouts) {
       if (playout.begun() && !playout.stopped()) playout.stop(sample_at(now_));
+      if (playout.begun() && !playout.retired()) playout.try_to_retire(ShowTime::never());  // reports its last gaps
     }
     actions_.leave(subscription->stream);
   }

@@ -64,7 +64,11 @@ void KeyServer::update(Uid node, const Peer& peer, Generation oldest) {
 }
 
 std::size_t KeyServer::send(Uid to, const Message& message) {
-  if (to != Courier::kEveryone) return courier_.send(to, message, {peers_.at(to).signer.holder, in_use_});
+  if (to != Courier::kEveryone) {
+    // A node that only a lost version of the show had is nobody now.
+    const auto peer = peers_.find(to);
+    return peer == peers_.end() ? 0 : courier_.send(to, message, {peer->second.signer.holder, in_use_});
+  }
   // A box from the shelf must find the controllers before it can be given a newer key.
   std::size_t sent = 0;
   for (const KeyGeneration& each : keys_.ring().generations) {

@@ -79,8 +79,8 @@ std::size_t Ledger::load(const Contents& store) {
 bool Ledger::load(Bytes stored) {
   std::optional<Record> found = from_stored<Record>(stored);
   if (!found || found->table.receiver != device_.uid) return false;
-  // Version zero belongs to the show file, which may have changed.
-  if (found->table.version > 0) {
+  // Version zero follows the show, unless requests are queued on it: an apply among them must keep its place.
+  if (found->table.version > 0 || !found->queued.empty()) {
     const Table first = record_.table;
     hold_fitted(found->table);
     // The show is stored with its tables, so the store has lost the show that this one fits. The device has both.

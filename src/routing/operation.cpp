@@ -34,15 +34,29 @@ Result<Change> resolve_step(const Step& step, const Feeds& feeds, const Plant::D
   return check_fit(feed, device, plant).map([&] { return Change{{feed.outputs}, {feed}}; });
 }
 
-Result<Change> resolve_steps(const Steps& steps, Feeds feeds, const Plant::Device& device, const Plant& plant) {
+std::vector<Step> unconditional(const Step& step, const Feeds& feeds) {
+  if (!step.only_if_playing) return {step};
+  std::vector<Step> steps;
+  for (const Feed& live : within(feeds, step.feed.outputs)) {
+    if (holds({{live.outputs}, {live}}, {step.feed})) steps.push_back({step.verb, live});
+  }
+  return steps;
+}
+
+/// An apply has changed the show already, so it cannot be refused here. What a later one has made unfit is left out.
+Result<Change> resolve_steps(const Steps& steps, bool of_apply, Feeds feeds, const Plant::Device& device,
+                             const Plant& plant) {
   Change whole;
-  for (const Step& step : steps.list) {
-    Result<Change> change = resolve_step(step, feeds, device, plant);
-    if (!change) return change;
-    routing::apply(*change, feeds);
-    routing::apply(*change, whole.added);
-    const Span cleared = change->cleared.front();
-    if (std::ranges::count(whole.cleared, cleared) == 0) whole.cleared.push_back(cleared);
+  for (const Step& listed : steps.list) {
+    for (const Step& step : unconditional(listed, feeds)) {
+      Result<Change> change = resolve_step(step, feeds, device, plant);
+      if (!change && of_apply) continue;
+      if (!change) return change;
+      routing::apply(*change, feeds);
+      routing::apply(*change, whole.added);
+      const Span cleared = change->cleared.front();
+      if (std::ranges::count(whole.cleared, cleared) == 0) whole.cleared.push_back(cleared);
+    }
   }
   return whole;
 }
@@ -84,8 +98,9 @@ Result<Change> resolve(const Operation& operation, const Table& table, const Pla
     return fail("{} has {} cues waiting already", device.name, kMostCues);
   return std::visit(Overloaded{
                         [&](const Steps& steps) {
-                          return resolve_steps(
-                              steps, ticket.scheduled ? table.feeds_at(*ticket.at) : table.feeds_soon(), device, plant);
+                          return resolve_steps(steps, ticket.show > 0,
+                                               ticket.scheduled ? table.feeds_at(*ticket.at) : table.feeds_soon(),
+                                               device, plant);
                         },
                         [&](const SaveShare& save) -> Result<Change> {
                           for (const Feed& feed : save.feeds.value_or(Feeds{})) {

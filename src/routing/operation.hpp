@@ -15,6 +15,10 @@ namespace corvane::routing {
 struct Step {
   Verb verb = Verb::add;
   Feed feed;
+
+  /// An addition or a removal that acts only on those outputs that play `feed` when its turn comes. An apply plans its
+  /// steps on the table that it expects, which may prove to be out of date.
+  bool only_if_playing = false;
 };
 
 struct Steps {

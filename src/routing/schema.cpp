@@ -95,7 +95,7 @@ CORVANE_FIELDS(Reply, id, outcome, refusal, reason, order, at, receivers, losses
 
 // ---- The controller's store
 
-CORVANE_FIELDS(Step, verb, feed);
+CORVANE_FIELDS(Step, verb, feed, only_if_playing);
 CORVANE_FIELDS(Steps, list);
 CORVANE_FIELDS(SaveShare, scene, feeds);
 CORVANE_FIELDS(Ticket, request, part, at, scheduled, emergency, show);

@@ -31,7 +31,7 @@ class DevicePlan {
     if (device_.removed) return std::nullopt;
 
     for (const Feed& feed : table.feeds) {
-      if (is_altered(feed.stream)) steps_.list.push_back({Verb::add, feed});
+      if (is_altered(feed.stream)) steps_.list.push_back({Verb::add, feed, true});
     }
     follow_the_file(table.feeds);
     return touched_ || !steps_.list.empty() ? std::optional(steps_) : std::nullopt;
@@ -79,7 +79,7 @@ class DevicePlan {
   /// Only what differs from the last file is patched, so the crew's own edits stay.
   void follow_the_file(Feeds& feeds) {
     const auto make = [&](Verb verb, const Feed& feed) {
-      steps_.list.push_back({verb, feed});
+      steps_.list.push_back({verb, feed, verb == Verb::remove});
       apply({{feed.outputs}, verb == Verb::add ? Feeds{feed} : Feeds{}}, feeds);
     };
     for (const Feed& dropped : old_.feeds) {
@@ -139,7 +139,9 @@ ShowChange plan_change(const CompiledShow& current, const CompiledShow& next, co
         DevicePlan(current.plant, next.plant, station.ledger.device(), device, change.losses).plan(table);
     if (device.removed) continue;
     admission.claim(position, streams_of(table));
-    if (!steps && sounds_the_same(current.settings_of(device.node), next.settings_of(device.node))) continue;
+    const Plant::Device& before = station.ledger.device();
+    if (!steps && (before.removed || sounds_the_same(current.settings_of(before.node), next.settings_of(device.node))))
+      continue;
 
     Operation& operation = change.operations[old->second] = {.deed = steps.value_or(Steps{}), .admitted = true};
     for (const Step& step : std::get<Steps>(operation.deed).list) {
