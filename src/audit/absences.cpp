@@ -85,13 +85,15 @@ Spans absences_of(const Hearing& hearing, NodeId node, const VersionTimes& runni
   return times;
 }
 
-/// Another show may write over the disk, so the next life counts as having lost it.
-void note_lives_in_other_shows(Hearing& hearing, NodeId node) {
-  const std::vector<Span>& lives = hearing.history.node(node).lives;
-  for (std::size_t life = 0; life < lives.size(); ++life) {
-    if (hearing.versions.boot_at(node, start_of(lives[life])).kind != BootKind::other_show) continue;
-    hearing.history.note_not_in_show(node, Spans(lives[life]));
-    if (life + 1 < lives.size()) hearing.history.note_disk(node, {show::DiskState::foreign}, start_of(lives[life + 1]));
+/// A new box has only its file to go by. So has one with a file of another show, until a controller has told it which
+/// show this is.
+void note_boots_without_a_table(Hearing& hearing, NodeId node, const Spans& store_is_behind) {
+  for (const auto& [at, boot] : hearing.versions.boots_of(node)) {
+    if (boot.kind != BootKind::other_show && hearing.history.node(node).life_at(at) != 0) continue;
+    hearing.history.note_disk(node, {show::DiskState::empty}, at);
+    if (boot.kind != BootKind::other_show) continue;
+    const Spans apart = out_of_touch(hearing, node) + store_is_behind;
+    hearing.history.note_not_in_show(node, Spans(between(at, first_clear(apart, at, kCatchingUp))));
   }
 }
 
@@ -101,6 +103,18 @@ TrueTime surely_applied(const Hearing& hearing, const Request& apply, NodeId nod
   if (!apply.is_acknowledged() && apply.reply.outcome != routing::Outcome::unprotected) return TrueTime::never();
   if (apply.settled.contains(node)) return apply.closed + 1ms;
   return std::max(apply.closed, first_clear(out_of_touch(hearing, node), apply.accepted, kCatchingUp));
+}
+
+StreamId present_form_of(const Hearing& hearing, StreamId stream, TrueTime at) {
+  StreamId form = stream;
+  for (const Request* apply : hearing.requests.applies()) {
+    if (apply->accepted >= at) break;
+    const auto& streams = hearing.versions.at(apply->head.scene).streams;
+    const auto found = streams.find(hearing.versions.original_of(stream));
+    // An apply that was never acknowledged may have been lost, so it counts only if the controller went by it.
+    if (found != streams.end() && (apply->is_acknowledged() || found->second == stream)) form = found->second;
+  }
+  return form;
 }
 
 ShowChange change_made_by(const Hearing& hearing, const Request& apply, NodeId receiver) {
@@ -115,8 +129,8 @@ bool is_in_both_shows(const Hearing& hearing, const Request& apply, NodeId node)
 // The lab's switches are built with every cable and are never told of an apply, so they are never absent.
 void work_out_absences(Hearing& hearing) {
   if (hearing.versions.empty()) return;
-  for (NodeId node = 0; node < hearing.node_count(); ++node) note_lives_in_other_shows(hearing, node);
   const Spans store_is_behind = store_behind(hearing);
+  for (NodeId node = 0; node < hearing.node_count(); ++node) note_boots_without_a_table(hearing, node, store_is_behind);
   std::map<NodeId, VersionTimes> running;
   for (NodeId node = 0; node < hearing.node_count(); ++node) {
     if (!hearing.is_device(node) && !hearing.is_grandmaster(node)) continue;

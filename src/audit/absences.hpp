@@ -9,6 +9,9 @@ namespace corvane::audit {
 /// has been in touch with the controller. Never, if it was not acknowledged.
 TrueTime surely_applied(const Hearing& hearing, const Request& apply, NodeId node);
 
+/// A controller whose store is old may take an edit before it has learnt that the stream has another sender or format.
+StreamId present_form_of(const Hearing& hearing, StreamId stream, TrueTime at);
+
 ShowChange change_made_by(const Hearing& hearing, const Request& apply, NodeId receiver);
 bool is_in_both_shows(const Hearing& hearing, const Request& apply, NodeId node);
 

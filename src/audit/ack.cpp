@@ -32,8 +32,12 @@ class Claim {
       adds = true;
       if (!step_.after.is_certain(feed)) continue;
       const std::string stream = hearing_.show.name_of(feed.stream);
-      if (witnessed && !ran(feed)) complain(fmt::format("{} had not begun on output {}", stream, feed.first + 1));
-      if (!could_carry(feed.stream)) complain(stream + " could not reach it on both networks at once");
+      const std::vector<Feed> forms = forms_of(feed);
+      if (forms.empty()) continue;
+      if (witnessed && std::ranges::none_of(forms, [&](const Feed& it) { return ran(it); }))
+        complain(fmt::format("{} had not begun on output {}", stream, feed.first + 1));
+      if (std::ranges::none_of(forms, [&](const Feed& it) { return could_carry(it.stream); }))
+        complain(stream + " could not reach it on both networks at once");
     }
     if (!adds && !could_leave()) complain("its removal could not reach both networks at once");
     if (witnessed && request_.reply.stamp && request_.settled.contains(rack_.node) && is_alone())
@@ -42,6 +46,18 @@ class Claim {
 
  private:
   Span wait() const { return between(request_.first_asked, request_.closed + 1ns); }
+
+  /// An apply during the wait may have given the stream another sender or format.
+  std::vector<Feed> forms_of(const Feed& feed) const {
+    std::vector<Feed> forms{feed};
+    for (const Request* apply : hearing_.requests.applies()) {
+      if (apply == &request_ || !contains(wait(), apply->accepted.ns)) continue;
+      forms.push_back(change_made_by(hearing_, *apply, rack_.node).part_that_fits(feed));
+    }
+    // An apply asks for a version of the show, and any later version answers for it.
+    if (std::erase_if(forms, [](const Feed& it) { return it.first == it.end; }) > 0 && request_.is_apply()) return {};
+    return forms;
+  }
 
   bool ran(const Feed& feed) const {
     Spans outputs;

@@ -74,7 +74,9 @@ void ContinuityJudge::expect_heard(NodeId node, TrueTime until) {
 
 bool ContinuityJudge::too_long(NodeId node, TrueTime from, TrueTime until) const {
   if (until - from <= kLongestSilence) return false;
-  return Duration(count(Spans(between(from, until)) - hearing_.history.node(node).frozen)) > kLongestSilence;
+  // A box that has no place in the show runs no clock.
+  const NodeHistory& history = hearing_.history.node(node);
+  return Duration(count(Spans(between(from, until)) - history.frozen - history.not_in_show)) > kLongestSilence;
 }
 
 void ContinuityJudge::complain(NodeId node, TrueTime at, std::string what) {

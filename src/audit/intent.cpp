@@ -162,6 +162,12 @@ void Intent::take(Step& step, Table& table, TrueTime now) {
     const auto share = ever_.scenes.find(request.head.scene);
     if (share != ever_.scenes.end()) changed.patch += share->second.patch;
   }
+  if (step.request->is_apply() && now < step.must) {
+    // Routes follow their streams at once, and the file's own changes may take longer.
+    Patchwork refitted = table.patch;
+    change_made_by(hearing_, *step.request, receiver_).refit(refitted);
+    changed.patch += refitted;
+  }
   if (now == step.may) note_joins(step, table.patch, changed.patch);
   if (now < step.must) {
     table += changed;
@@ -178,14 +184,23 @@ Spans Intent::enact(const Request& request, Table& table, TrueTime now) const {
   const auto edited = [&](Patchwork& patch) {
     Spans touched;
     if (!request.edits.contains(receiver_)) return touched;
-    for (const evidence::Edited& edit : request.edits.at(receiver_)) {
+    for (evidence::Edited edit : request.edits.at(receiver_)) {
+      edit.stream = present_form_of(hearing_, edit.stream, request.accepted);
       // What "the route on this output" means was settled at some time while the request waited for its own.
       touched += patch.edit(edit, request.head.ahead ? during(request.accepted, now) += patch : Patchwork(patch));
     }
     return touched;
   };
   const evidence::Requested& head = request.head;
-  if (head.deed == Deed::patch) return edited(table.patch);
+  if (head.deed == Deed::patch) {
+    const Spans touched = edited(table.patch);
+    // One for a given time has waited through the applies since it was accepted.
+    for (const Request* apply : hearing_.requests.applies()) {
+      if (head.ahead && request.accepted < apply->accepted && apply->accepted < request.accepted + *head.ahead)
+        change_made_by(hearing_, *apply, receiver_).refit(table.patch);
+    }
+    return touched;
+  }
   if (request.is_apply()) return apply_show(request, table);
 
   const auto share = table.scenes.find(head.scene);
@@ -246,7 +261,7 @@ Patchwork Intent::during(TrueTime from, TrueTime until) const {
 Patchwork Intent::stale_at(TrueTime at) const {
   Patchwork all = during({}, at);
   for (const auto& [when, boot] : hearing_.versions.boots_of(receiver_)) {
-    if (when <= at && boot.kind == evidence::BootKind::file) all += hearing_.versions.at(boot.key).patch_of(receiver_);
+    if (when <= at && boot.kind != evidence::BootKind::spare) all += hearing_.versions.at(boot.key).patch_of(receiver_);
   }
   return all;
 }

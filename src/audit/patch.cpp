@@ -22,8 +22,6 @@ PatchJudge::PatchJudge(Ledger::Books& books, Rack& rack, std::size_t life)
   judged_until_ = start_of(span);
   last_stamp_ = std::min(hearing_.history.node(rack.node).witnessed_until(life), hearing_.history.end()) -
                 hearing_.show.latency - order_lag(hearing_.report.manifest);
-  const evidence::BootsWith boot = hearing_.versions.boot_at(rack.node, start_of(span));
-  if (boot.kind == evidence::BootKind::other_show) other_show_ = hearing_.versions.at(boot.key).patch_of(rack.node);
 }
 
 // ---- Hearing
@@ -77,9 +75,7 @@ void PatchJudge::judge(TrueTime until) {
     }
     const Span time = between(judged_until_, end);
     const Span stamps{next_.value_or(stamp_at(judged_until_)), stamp_at(end)};
-    if (other_show_) {
-      judge_running({time, stamps, *other_show_});
-    } else if (const Patchwork& stage = std::prev(next)->second; contains(excused, time)) {
+    if (const Patchwork& stage = std::prev(next)->second; contains(excused, time)) {
       judge({time, stamps, rack_.intent.stale_at(judged_until_)});
     } else if (&stage != calm_) {
       calm_ = judge({time, stamps, stage}) ? &stage : nullptr;

@@ -66,9 +66,8 @@ class PatchJudge {
   std::size_t life_;
   TrueTime judged_until_;
   TrueTime last_stamp_;
-  std::optional<std::int64_t> next_;     ///< the stamp to be judged, once the receiver has a clock
-  std::vector<Spell*> spells_;           ///< those that may still matter
-  std::optional<Patchwork> other_show_;  ///< its routes in the other show whose file it booted with
+  std::optional<std::int64_t> next_;  ///< the stamp to be judged, once the receiver has a clock
+  std::vector<Spell*> spells_;        ///< those that may still matter
   Spans unconfirmed_;
   bool unreported_ = false;          ///< it has been blamed for a silence
   const Patchwork* calm_ = nullptr;  ///< the stage that the spells are known to satisfy for good

@@ -26,6 +26,16 @@ void Patchwork::clear(Span outputs) {
   silent += outputs;
 }
 
+void Patchwork::take_away(const Feed& feed) {
+  Patchwork alike{.silent = {}};
+  for (auto each = feeds.begin(); each != feeds.end();) {
+    each->sounds_like(feed) ? void(alike.feeds.insert(feeds.extract(each++))) : void(++each);
+  }
+  silent += alike.allowing(feed) & feed.outputs();
+  alike.clear(feed.outputs());
+  feeds.merge(alike.feeds);
+}
+
 Spans Patchwork::edit(const evidence::Edited& edit, const Patchwork& basis) {
   if (edit.verb == Verb::add || (edit.verb == Verb::remove && edit.channels > 0)) {
     const Feed asked = Feed::of(edit, edit.stream);

@@ -39,6 +39,9 @@ struct Patchwork {
   void put(const Feed& feed);
   void clear(Span outputs);
 
+  /// Silences the outputs of `feed`, but only where they play what it puts on them.
+  void take_away(const Feed& feed);
+
   /// Returns the outputs that it touches. An edit of "the route on this output" may mean any that `basis` has there.
   Spans edit(const evidence::Edited& edit, const Patchwork& basis);
 

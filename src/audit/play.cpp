@@ -157,7 +157,7 @@ void PlayJudge::close(const Key& key, Ledger& ledger) {
   const Intent::Stages& stages = intent.stages();
   if (life == 0 || stages.upper_bound(powered) != stages.upper_bound(*ledger.first_played())) return;
   const Span waiting = between(powered, *ledger.first_played());
-  if (intersects(hearing_.history.node(node).not_in_show, waiting)) return;
+  if (!(hearing_.history.node(node).not_in_show & waiting).empty()) return;
   // Nor does the time for which its sender had no power.
   const NodeHistory& sender = hearing_.history.node(hearing_.show.streams[stream].sender);
   const std::optional<std::size_t> sending = sender.life_at(*ledger.first_played());

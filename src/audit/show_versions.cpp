@@ -87,54 +87,69 @@ ShowChange::ShowChange(const show::Show& hardware, const ShowVersions& versions,
       to_(versions.at(to)),
       outputs_(at_or_empty(to_.nodes, receiver).outputs),
       added_(at_or_empty(to_.routes, receiver)) {
-  for (const Feed& feed : at_or_empty(versions.at(from).routes, receiver)) {
-    const std::optional<Feed> kept = followed(feed);
-    if (!kept || added_.erase(*kept) == 0) dropped_.insert(feed);
+  for (Feed feed : at_or_empty(versions.at(from).routes, receiver)) {
+    feed.stream = successor_of(feed.stream).value_or(feed.stream);
+    if (added_.erase(feed) == 0) dropped_.insert(feed);
   }
 }
 
-std::optional<Feed> ShowChange::followed(Feed feed) const {
-  if (feed.end > outputs_) return std::nullopt;
-  if (!versions_.lists(feed.stream)) return feed;
-  const auto successor = to_.streams.find(versions_.original_of(feed.stream));
-  if (successor == to_.streams.end()) return std::nullopt;
-  if (successor->second == feed.stream) return feed;
-  if (media::is_foreign(feed.stream) || media::is_foreign(successor->second)) return std::nullopt;
-  const int before = channels_of(hardware_.streams[feed.stream]);
-  const int after = channels_of(hardware_.streams[successor->second]);
-  if (before == 0 ? after != 0 : feed.end + feed.shift > after) return std::nullopt;
-  feed.stream = successor->second;
+std::optional<StreamId> ShowChange::successor_of(StreamId stream) const {
+  if (!versions_.lists(stream)) return stream;
+  const auto successor = to_.streams.find(versions_.original_of(stream));
+  return successor == to_.streams.end() ? std::nullopt : std::optional(successor->second);
+}
+
+Feed ShowChange::part_that_fits(Feed feed) const {
+  const StreamId old = feed.stream;
+  const std::optional<StreamId> successor = successor_of(old);
+  feed.stream = successor.value_or(old);
+  feed.end = successor ? std::min(feed.end, outputs_) : 0;
+  if (feed.stream != old && !media::is_foreign(old | feed.stream)) {
+    const int before = channels_of(hardware_.streams[old]);
+    const int after = channels_of(hardware_.streams[feed.stream]);
+    if (before > 0 || after > 0) feed.end = std::min(feed.end, before > 0 ? after - feed.shift : 0);
+  }
+  feed.end = std::max(feed.first, feed.end);
   return feed;
 }
 
 void ShowChange::refit(Patchwork& patch) const {
   for (const Feed& feed : std::exchange(patch.feeds, {})) {
-    if (const std::optional<Feed> kept = followed(feed)) {
-      patch.feeds.insert(*kept);
-    } else {
-      patch.silent += feed.outputs();
-    }
+    const Feed part = part_that_fits(feed);
+    if (part.first < part.end) patch.feeds.insert(part);
+    patch.silent += Span{part.end, feed.end};
   }
 }
 
 Spans ShowChange::apply_to(Patchwork& patch) const {
-  const std::set<Feed> before = patch.feeds;
-  for (const Feed& feed : dropped_) {
-    if (patch.feeds.erase(feed) > 0) patch.silent += feed.outputs();
-  }
+  const Patchwork before = patch;
   refit(patch);
-  for (const Feed& feed : added_) patch.put(feed);
+  for (const Feed& feed : dropped_) patch.take_away(feed);
+  for (const Feed& feed : added_) {
+    // A route that plays there already is left whole.
+    if (!contains(patch.allowing(feed), feed.outputs())) {
+      patch.put(feed);
+    } else if (!patch.is_certain(feed)) {
+      Patchwork as_it_is = patch;
+      std::erase_if(as_it_is.feeds,
+                    [&](const Feed& it) { return intersects(it.outputs(), feed.outputs()) && !it.sounds_like(feed); });
+      as_it_is.silent -= feed.outputs();
+      patch.put(feed);
+      patch += as_it_is;
+    }
+  }
 
-  std::vector<Feed> changed;
-  std::ranges::set_symmetric_difference(before, patch.feeds, std::back_inserter(changed));
   Spans touched;
-  for (const Feed& feed : changed) touched += feed.outputs();
+  for (const Feed& feed : before.feeds) {
+    if (before.is_certain(feed)) touched += Spans(feed.outputs()) - patch.allowing(feed);
+  }
+  for (const Feed& feed : added_) touched += Spans(feed.outputs()) - before.allowing(feed);
   return touched;
 }
 
 bool ShowChange::removes_unasked(const Patchwork& patch) const {
   return std::ranges::any_of(patch.feeds, [&](const Feed& feed) {
-    return !followed(feed) && !dropped_.contains(feed) && patch.is_certain(feed);
+    return part_that_fits(feed).end < feed.end && !dropped_.contains(feed) && patch.is_certain(feed);
   });
 }
 

@@ -56,18 +56,21 @@ class ShowChange {
   ShowChange(const show::Show& hardware, const ShowVersions& versions, evidence::NameKey from, evidence::NameKey to,
              NodeId receiver);
 
-  /// Routes follow their streams, and those that no longer fit go.
+  /// On the stream's successor. It may have no outputs.
+  Feed part_that_fits(Feed feed) const;
+
+  /// Routes follow their streams, and lose the outputs that no longer fit.
   void refit(Patchwork& patch) const;
 
   /// Refits a live patch, and patches what the new file adds to the old file's routes or drops from them.
-  /// Returns the outputs that it touches.
+  /// Returns the outputs that it surely changes.
   Spans apply_to(Patchwork& patch) const;
 
   /// Whether `patch` surely has a route that no longer fits, other than one that the new file drops.
   bool removes_unasked(const Patchwork& patch) const;
 
  private:
-  std::optional<Feed> followed(Feed feed) const;
+  std::optional<StreamId> successor_of(StreamId stream) const;
 
   const show::Show& hardware_;
   const ShowVersions& versions_;
