@@ -32,13 +32,6 @@ paths:
       responses:
         "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Controller" } } } }
         default: { $ref: "#/components/responses/Error" }
-  /api/v1/show:
-    get:
-      summary: The devices and streams that there are to patch
-      x-needs: viewer
-      responses:
-        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Show" } } } }
-        default: { $ref: "#/components/responses/Error" }
   /api/v1/streams:
     get:
       summary: The show's streams, those that others announce by SAP, and the last announcements that were refused
@@ -85,8 +78,29 @@ paths:
         "200": { description: Acknowledged, content: &reply { application/json: { schema: { $ref: "#/components/schemas/Reply" } } } }
         "202": { description: Pending. It completes by itself, content: *reply }
         "207": { description: Unprotected. An emergency patch is in force on one network, content: *reply }
-        "409": { description: Superseded; or refused for an overloaded link or a reused id, content: *reply }
+        "409": { description: "Superseded; or refused for an overloaded link, a reused id, routes that it would remove, or a show that has changed", content: *reply }
         "422": { description: Refused as impossible, content: *reply }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/show:
+    get:
+      summary: The devices and streams that there are to patch
+      x-needs: viewer
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Show" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      summary: Make a show file the running show, while it plays
+      x-needs: operator
+      parameters: *wait
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Apply" } } } }
+      responses: *outcomes
+  /api/v1/show/diff:
+    post:
+      summary: What a show file would change, and which routes it would remove. It changes nothing
+      x-needs: operator
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/ShowFile" } } } }
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Diff" } } } }
         default: { $ref: "#/components/responses/Error" }
   /api/v1/scenes:
     get:
@@ -257,6 +271,7 @@ paths:
         controller: { $ref: "#/components/schemas/Controller" }
         request: { $ref: "#/components/schemas/Reply" }
         table: { $ref: "#/components/schemas/Table" }
+        show: { type: object, properties: { version: { type: integer } } }
         incident: { $ref: "#/components/schemas/Incident" }
         heartbeat: { $ref: "#/components/schemas/Heartbeat" }
       responses:
@@ -324,6 +339,23 @@ components:
     Deletion:
       type: object
       properties: { id: *id, who: *who, emergency: *emergency }
+    ShowFile:
+      type: object
+      required: [text]
+      properties:
+        text: &toml { type: string, description: "The file's content. The controller opens no file that it names: see api.md" }
+        file: &file { type: string, description: "The file's name, for error messages" }
+    Apply:
+      type: object
+      required: [text]
+      properties:
+        id: *id
+        who: *who
+        emergency: *emergency
+        text: *toml
+        file: *file
+        may_remove: { type: array, items: *text, description: "The streams and receivers whose routes it may remove, in scenes too; or *" }
+        if_version: { type: integer, minimum: 0, description: It is refused unless this version is running }
 
     # ---- What is answered
     Outcome: &outcome { enum: [pending, acknowledged, unprotected, superseded, refused, unavailable] }
@@ -337,8 +369,22 @@ components:
         order: &count { type: integer, minimum: 0 }
         at: *time
         at_sample: &sample { type: [integer, "null"], description: Counted at 48 kHz from 1970 }
-        refusal: { enum: [invalid, unknown-name, overload, id-reused] }
+        refusal: { enum: [invalid, unknown-name, overload, id-reused, would-remove] }
         error: *text
+        removals: &removals
+          type: array
+          description: The routes that an apply would remove
+          items:
+            type: object
+            required: [receiver, output, channels, stream, scene, armed, why]
+            properties:
+              receiver: *text
+              output: *ordinal
+              channels: *ordinal
+              stream: *text
+              scene: { type: [string, "null"], description: Null for the live patch or an armed change }
+              armed: { type: boolean, description: It is in a change that waits for its time }
+              why: *text
         receivers:
           type: array
           items:
@@ -468,11 +514,28 @@ components:
               carrier: *legs
               clock: { $ref: "#/components/schemas/Clock" }
               routes: *routes
+    Diff:
+      type: object
+      required: [version, changes, removals]
+      properties:
+        version: { type: integer, description: Of the running show }
+        changes:
+          type: array
+          items:
+            type: object
+            required: [change, kind, name, detail]
+            properties:
+              change: { enum: [remove, rename, change, add] }
+              kind: { enum: [show, switch, grandmaster, controller, device, wall, link, stream, route] }
+              name: { type: string, description: "For a route, its receiver's" }
+              detail: *text
+        removals: *removals
     Show:
       type: object
-      required: [name, latency_ms, devices, streams]
+      required: [name, version, latency_ms, devices, streams]
       properties:
         name: *text
+        version: { type: integer, description: Grows with each apply }
         latency_ms: *number
         devices:
           type: array
@@ -522,6 +585,7 @@ components:
         patch_digest: { type: string, description: Changes when the answer of /routes does }
         controller: { $ref: "#/components/schemas/Controller" }
         peers: { type: array, items: *text, description: The APIs of all the show's controllers if it has several }
+        show_version: { type: integer, description: Changes when the answers of /show and /topology do }
         rehearsal: { type: boolean, description: Faults can be injected }
     Topology:
       type: object

@@ -34,8 +34,8 @@ export function useLive(isOperator: boolean) {
   const staleMs = ageMs > staleAfterMs && (health || error) ? ageMs : null;
   useLeader(health?.peers ?? [], staleMs !== null || !health?.controller.leading);
 
-  // A controller that comes back may have been given another show file.
-  const connection = error === undefined && health?.controller.name;
+  // A controller that comes back may have another show under the same version.
+  const connection = error === undefined && health && `${health.controller.name} ${health.show_version}`;
   const show = usePoll<Show>("/show", null, connection).value;
   const topology = usePoll<Topology>("/topology", null, connection).value;
   const plant = useMemo(() => show && topology && new Plant(show, topology), [show, topology]);

@@ -17,6 +17,7 @@ import { Devices } from "./views/devices";
 import { Overview } from "./views/overview";
 import { Patch } from "./views/patch/patch";
 import { Rehearsal } from "./views/rehearsal";
+import { ShowFile } from "./views/show_file";
 import { timeOfDay } from "./words";
 
 type View = (props: { live: Live; subject?: string }) => JSX.Element;
@@ -27,11 +28,12 @@ const views = new Map<string, View>(
     patch: Patch,
     clocks: Clocks,
     devices: Devices,
+    show: ShowFile,
     rehearsal: Rehearsal,
   }),
 );
 
-/** The address is #view or #view/device. The keys 1 to 6 change view, and / goes to its search. */
+/** The address is #view or #view/device. The keys 1 to 7 change view, and / goes to its search. */
 function usePlace(names: string[]): [view: string, subject?: string] {
   const [hash, setHash] = useState(location.hash);
   useEffect(() => {

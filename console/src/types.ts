@@ -82,6 +82,7 @@ export interface Health {
   controller: { name: string; leading: boolean; leader: string | null; trouble: string | null };
   peers: string[];
   patch_digest: string;
+  show_version: number;
   rehearsal: boolean;
 }
 

@@ -26,6 +26,7 @@ class Inquest {
   /// Nodes come first, because one dead node explains several dead cables.
   std::vector<Break> hold() && {
     for (NodeId node = 0; node < show_.nodes.size(); ++node) {
+      if (show_.nodes[node].removed) continue;
       if (is_lost_controller(node)) breaks_.push_back({Cause::node_lost, show_.nodes[node].ports, node});
       if (!show::keeps_time(show_.nodes[node].role) || !hearsay_.is_quiet(node)) continue;
       if (is_switch(node) ? switch_lives(node) == Word::dead : is_lost(node)) {
@@ -34,7 +35,7 @@ class Inquest {
       }
     }
     for (LinkId link = 0; link < show_.links.size(); ++link) {
-      if (explained_[link] || !is_cut(link)) continue;
+      if (explained_[link] || show_.links[link].removed || !is_cut(link)) continue;
       const NodeId beyond = outer_end(link);
       const bool doubt = is_switch(beyond) && hearsay_.is_quiet(beyond) && switch_lives(beyond) != Word::live;
       breaks_.push_back({Cause::cable_cut, {link}, doubt ? std::optional(beyond) : std::nullopt});
@@ -61,7 +62,8 @@ class Inquest {
     homeward_[leg][node] = came_by;
     bool present = hearsay_.age(node, leg) <= Hearsay::kSilent;
     for (const LinkId link : show_.nodes[node].ports) {
-      if (is_switch(node) && link != came_by) present |= explore(far_end(link, node), link, leg);
+      if (is_switch(node) && link != came_by && !show_.links[link].removed)
+        present |= explore(far_end(link, node), link, leg);
     }
     present_[leg][node] = present;
     return present;
@@ -70,7 +72,7 @@ class Inquest {
   /// What the ends say. A host is often the better witness, because it speaks over its other leg.
   Word word_on(LinkId link) const {
     const show::Link& cable = show_.links[link];
-    if (!show::keeps_time(show_.nodes[cable.lower.node].role)) return Word::none;
+    if (cable.removed || !show::keeps_time(show_.nodes[cable.lower.node].role)) return Word::none;
     // Through a switch that forwards PTP, an answer comes from further away and says nothing of this cable.
     const bool direct = !show_.nodes[cable.upper.node].forwards_ptp() && !show_.nodes[cable.lower.node].forwards_ptp();
     Word word = Word::none;

@@ -48,7 +48,7 @@ Phrases phrases_for(Reason reason) {
 std::vector<NodeId> grandmasters_of(const show::Show& show) {
   std::vector<NodeId> nodes;
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    if (show.nodes[node].role == show::Role::grandmaster) nodes.push_back(node);
+    if (show.nodes[node].role == show::Role::grandmaster && !show.nodes[node].removed) nodes.push_back(node);
   }
   return nodes;
 }
@@ -84,7 +84,7 @@ void find_adrift(const Scene& scene, std::vector<Alarm>& alarms) {
   for (NodeId node = 0; node < scene.show.nodes.size(); ++node) {
     const routing::Bulletin* bulletin = scene.hearsay.from(node);
     if (!bulletin || scene.show.nodes[node].role == show::Role::network_switch) continue;
-    if (bulletin->clock.state == LockState::locked) continue;
+    if (bulletin->clock.state == LockState::locked || scene.show.nodes[node].removed) continue;
     adrift[leaderless ? Reason::no_grandmaster : bulletin->clock.reason].push_back(node);
   }
   for (const auto& [reason, nodes] : adrift) {

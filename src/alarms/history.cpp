@@ -25,15 +25,15 @@ void History::add(const Hearsay& hearsay, const std::vector<Beat>& beats, Durati
     const routing::Bulletin* bulletin = hearsay.from(node);
     const bool bounded = bulletin && bulletin->clock.bound != Duration::max();
     const float bound = bounded ? static_cast<float>(bulletin->clock.bound.count()) : NAN;
-    points_[node * kLength + slot] = point_of(beats[node], bound);
+    points_[(node + 1) * kLength + slot] = point_of(beats[node], bound);
     fold(beats[node], worst);
     if (show_.nodes[node].role == show::Role::device) widest = std::fmax(widest, bound);
   }
-  points_[show_.nodes.size() * kLength + slot] = point_of(worst, widest);
+  points_[slot] = point_of(worst, widest);
 }
 
 std::vector<std::pair<Duration, Point>> History::of(std::optional<NodeId> node) const {
-  const std::size_t row = node.value_or(show_.nodes.size()) * kLength;
+  const std::size_t row = node ? (*node + 1) * kLength : 0;
   std::vector<std::pair<Duration, Point>> points;
   for (std::size_t i = count_ - std::min(count_, kLength); i < count_; ++i) {
     points.emplace_back(times_[i % kLength], points_[row + i % kLength]);

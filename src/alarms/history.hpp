@@ -20,7 +20,9 @@ class History {
  public:
   static constexpr std::size_t kLength = 600;
 
-  explicit History(const show::Show& show) : show_(show), points_((show.nodes.size() + 1) * kLength), times_(kLength) {}
+  explicit History(const show::Show& show) : show_(show), times_(kLength) { follow_show(); }
+
+  void follow_show() { points_.resize((show_.nodes.size() + 1) * kLength); }
 
   /// Keeps one in each second of `now`.
   void add(const Hearsay& hearsay, const std::vector<Beat>& beats, Duration now);
@@ -30,7 +32,7 @@ class History {
 
  private:
   const show::Show& show_;
-  std::vector<Point> points_;
+  std::vector<Point> points_;  ///< a row for the worst, and then one for each node
   std::vector<Duration> times_;
   std::size_t count_ = 0;
 };

@@ -44,6 +44,12 @@ Alarm deafness(const show::Show& show, NodeId home) {
 Monitor::Monitor(const show::Show& show, NodeId home)
     : show_(show), home_(home), tracer_(show), broken_at_(show.links.size(), -1h) {}
 
+void Monitor::follow_show(NodeId home) {
+  home_ = home;
+  tracer_.follow_show();
+  broken_at_.resize(show_.links.size(), -1h);
+}
+
 std::vector<Change> Monitor::observe(const Survey& survey, Duration now) {
   // Silence means nothing until every node has had its chance to speak, also after this controller was itself held up.
   if (!survey.leadership.leading || now - assessment_.at > Hearsay::kSilent) listening_since_.reset();

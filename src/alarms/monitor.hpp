@@ -13,6 +13,9 @@ class Monitor {
   /// `home` is the controller. `show` outlives this.
   Monitor(const show::Show& show, NodeId home);
 
+  /// The show has changed, and none of its lists has become shorter.
+  void follow_show(NodeId home);
+
   /// Every kSurveyInterval. `now` is on any steady clock.
   std::vector<Change> observe(const Survey& survey, Duration now);
 

@@ -38,6 +38,11 @@ void fold(const Beat& beat, Beat& worst) {
   if (beat.margin && (!worst.margin || beat.margin < worst.margin)) worst.margin = beat.margin;
 }
 
+void Tracer::follow_show() {
+  beats_.resize(show_.nodes.size());
+  for (auto& [route, memory] : memories_) memory.path = {};
+}
+
 std::vector<Trace> Tracer::trace(const Survey& survey, const Hearsay& hearsay, Duration now) {
   auto earlier = std::exchange(memories_, {});
   std::vector<Trace> traces;

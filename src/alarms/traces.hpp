@@ -49,6 +49,7 @@ class Tracer {
  public:
   explicit Tracer(const show::Show& show) : show_(show), beats_(show.nodes.size()) {}
 
+  void follow_show();
   std::vector<Trace> trace(const Survey& survey, const Hearsay& hearsay, Duration now);
 
   /// By node, as of the last trace().

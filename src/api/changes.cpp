@@ -56,7 +56,7 @@ class Changes {
         call, [request = std::move(request)](routing::Desk& desk) { return desk.submit(request); },
         [this, call, wait = wait_of(call, kUsualWaitMs)](Reply reply) {
           if (reply.refusal == routing::Refusal::unknown_name)
-            reply.reason = with_suggestion(service_.show, reply.reason);
+            reply.reason = with_suggestion(service_.listed, reply.reason);
           answer_or_hold(call, reply, wait);
         });
   }
@@ -111,6 +111,10 @@ void serve_changes(Service& service) {
   add("PUT", "/api/v1/scenes/{name}", read_save);
   add("DELETE", "/api/v1/scenes/{name}", read_deletion);
   add("POST", "/api/v1/scenes/{name}/recall", read_recall);
+  service.router.add(
+      {"PUT", "/api/v1/show", Role::operator_, [&service, changes](const Call& call, std::string_view body) {
+         changes->submit(call, read_apply(call, body, service.show));
+       }});
   service.router.add({"GET", "/api/v1/requests/{id}", Role::viewer, [changes](const Call& call, std::string_view) {
                         changes->look_up(call, call.text("id"), wait_of(call, 0), 404);
                       }});

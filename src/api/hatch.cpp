@@ -16,9 +16,15 @@ Hatch::Errand Hatch::take() {
   return errand;
 }
 
+void Hatch::pass_on_show(const routing::Desk& desk) {
+  const std::shared_ptr<const routing::StoredShow> show = desk.show();
+  if (std::exchange(show_, show) != show) server_.post([this, show] { on_show_(*show); });
+}
+
 void Hatch::attend(routing::Desk& desk) {
   if (!std::exchange(subscribed_, true)) {
-    desk.subscribe([this](const routing::Event& event) {
+    desk.subscribe([this, &desk](const routing::Event& event) {
+      pass_on_show(desk);
       server_.post([this, event] {
         for (const auto& listener : listeners_) listener(event);
       });
@@ -26,6 +32,7 @@ void Hatch::attend(routing::Desk& desk) {
   }
   const auto until = std::chrono::steady_clock::now() + kShareOfATurn;
   while (const Errand errand = take()) {
+    pass_on_show(desk);
     errand(desk);
     if (std::chrono::steady_clock::now() >= until) break;
   }

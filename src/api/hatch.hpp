@@ -11,7 +11,10 @@ namespace corvane::api {
 
 class Hatch {
  public:
-  explicit Hatch(http::Server& server) : server_(server) {}
+  using ShowListener = std::function<void(const routing::StoredShow&)>;
+
+  /// `on_show` is called on the server's thread, before the first result or event from that version of the show.
+  Hatch(http::Server& server, ShowListener on_show) : server_(server), on_show_(std::move(on_show)) {}
 
   /// Has `question` put to the desk on the controller's thread, and then `use` given the result on the server's.
   /// A question should only copy. Results and events arrive in the order in which they happened.
@@ -37,8 +40,11 @@ class Hatch {
   using Errand = std::function<void(routing::Desk&)>;
 
   Errand take();
+  void pass_on_show(const routing::Desk& desk);
 
   http::Server& server_;
+  ShowListener on_show_;
+  std::shared_ptr<const routing::StoredShow> show_;  ///< the last that was passed on
   std::mutex mutex_;
   std::deque<Errand> waiting_;
   std::vector<std::function<void(const routing::Event&)>> listeners_;

@@ -14,7 +14,7 @@ std::optional<NodeId> node_named(const Service& service, const Call& call, const
   if (node) return node;
   const std::string shortened = name.substr(0, routing::kLongestName);
   call.refuse(404, fmt::format("the show has no node named \"{}\"; {}", shortened,
-                               show::suggestion(shortened, show::names_of(service.show.nodes))));
+                               show::suggestion(shortened, show::names_of(service.listed.nodes))));
   return std::nullopt;
 }
 
@@ -24,11 +24,12 @@ void get_health(Service& service, const Call& call) {
   view["controller"] = service.describe(service.lookout.survey().leadership);
   view["peers"] = Json::array();
   for (const http::Address& peer : service.router.access().peers()) view["peers"].push_back(peer.url());
+  view["show_version"] = service.version;
   view["rehearsal"] = service.launcher.has_value();
   call.answer(view);
 }
 
-void get_topology(Service& service, const Call& call) { call.answer(view_of_topology(service.show)); }
+void get_topology(Service& service, const Call& call) { call.answer(view_of_topology(service.listed)); }
 
 void get_telemetry(Service& service, const Call& call) {
   call.answer(view_of_telemetry(service.show, service.lookout));

@@ -38,7 +38,11 @@ void get_keys(Service& service, const Call& call) {
       });
 }
 
-void get_show(Service& service, const Call& call) { call.answer(view_of(service.show)); }
+void get_show(Service& service, const Call& call) {
+  Json view = view_of(service.listed);
+  view["version"] = service.version;
+  call.answer(view);
+}
 
 void get_status(Service& service, const Call& call) {
   service.ask_leader(
@@ -64,8 +68,8 @@ void get_routes(Service& service, const Call& call) {
                 fmt::format("the show has no {} named \"{}\"; {}", parameter, name, show::suggestion(name, names)));
     return true;
   };
-  if (unknown("receiver", show::names_of(service.show.nodes)) ||
-      unknown("stream", show::names_of(service.show.streams))) {
+  if (unknown("receiver", show::names_of(service.listed.nodes)) ||
+      unknown("stream", show::names_of(service.listed.streams))) {
     return;
   }
   service.ask_leader(call, devices_of, [call](const Devices& devices) {

@@ -51,6 +51,12 @@ Lookout::Lookout(const show::Show& show, NodeId home, http::Server& server, Hatc
   look();
 }
 
+void Lookout::follow_show(NodeId home) {
+  monitor_.follow_show(home);
+  history_.follow_show();
+  gaps_.resize(show_.nodes.size());
+}
+
 Duration Lookout::now() { return worlds::office_time(); }
 
 std::optional<ShowTime> Lookout::show_time_at(Duration when) const {

@@ -17,6 +17,9 @@ class Lookout {
   /// Before the server starts.
   void subscribe(std::function<void(const alarms::Change&)> listener) { listeners_.push_back(std::move(listener)); }
 
+  /// The show has changed, and none of its lists has become shorter.
+  void follow_show(NodeId home);
+
   const alarms::Survey& survey() const { return survey_; }
   const alarms::Monitor& monitor() const { return monitor_; }
   const alarms::History& history() const { return history_; }

@@ -60,7 +60,7 @@ void add_verdict(Sheet& sheet, const alarms::Assessment& assessment) {
 
 void add_nodes(Sheet& sheet, const show::Show& show, const alarms::Hearsay& hearsay) {
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
-    if (!show::keeps_time(show.nodes[id].role)) continue;
+    if (!show::keeps_time(show.nodes[id].role) || show.nodes[id].removed) continue;
     const Labels node{{"node", show.nodes[id].name}};
     const routing::Bulletin* bulletin = hearsay.from(id);
     sheet.gauge("node_up", "1 while the controller hears the node.", node, bulletin != nullptr);
@@ -76,7 +76,7 @@ void add_nodes(Sheet& sheet, const show::Show& show, const alarms::Hearsay& hear
 void add_links(Sheet& sheet, const show::Show& show, const alarms::Hearsay& hearsay) {
   for (const show::Link& link : show.links) {
     const routing::PortReport* port = hearsay.on(link.upper.node, link.upper.port);
-    if (port == nullptr) continue;
+    if (port == nullptr || link.removed) continue;
     const Labels labels = with({{"link", link.name}}, "network", name(link.network));
     sheet.gauge("link_carrier", "1 while the switch at the link's upper end has carrier.", labels, port->carrier);
     for (const auto& [direction, bits] : {std::pair{"down", port->bits_out}, {"up", port->bits_in}}) {

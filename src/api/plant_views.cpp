@@ -120,11 +120,12 @@ Json view_of_telemetry(const show::Show& show, const Lookout& lookout) {
   const alarms::Hearsay hearsay(lookout.survey(), show.nodes.size());
   Json clocks = Json::object();
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    if (const auto* said = hearsay.from(node))
+    if (const auto* said = hearsay.from(node); said && !show.nodes[node].removed)
       clocks[show.nodes[node].name] = worlds::clock_json(show, node, said->clock);
   }
   Json loads = Json::array();
   for (const show::Link& link : show.links) {
+    if (link.removed) continue;
     loads.push_back(Json::array(
         {load_on(hearsay, show, link, show::Direction::down), load_on(hearsay, show, link, show::Direction::up)}));
   }

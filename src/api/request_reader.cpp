@@ -5,6 +5,8 @@
 #include <random>
 
 #include "media/description.hpp"
+#include "show/document.hpp"
+#include "show/load.hpp"
 #include "show/names.hpp"
 
 namespace corvane::api {
@@ -53,6 +55,17 @@ class Object {
   }
 
   const Value* list(const char* key) { return find(key, &Value::is_array, "must be a list"); }
+
+  std::vector<std::string> names(const char* key) {
+    const Value* values = list(key);
+    if (values && !std::ranges::all_of(*values, &Value::is_string)) reject(key, "must be a list of names");
+    return values ? values->get<std::vector<std::string>>() : std::vector<std::string>{};
+  }
+
+  std::optional<routing::Version> version(const char* key) {
+    const Value* value = find(key, &Value::is_number_unsigned, "must be a version's number");
+    return value ? std::optional(value->get<routing::Version>()) : std::nullopt;
+  }
 
   void finish() const {
     for (const auto& each : value_.items()) {
@@ -146,6 +159,15 @@ Value parse(std::string_view body) {
   }
 }
 
+show::Show read_show(Object& object, const show::Show& running) {
+  const std::string file = object.text("file").value_or("show.toml").substr(0, routing::kLongestName);
+  const show::LoadOptions options{.wall_clock_rehearsal = running.rehearsal_latency == running.latency,
+                                  .sent_to = &running};
+  Result<show::Show> show = show::parse_show(object.need("text", object.text("text")), file, options);
+  if (!show) throw BadRequest{show.error().message};
+  return std::move(*show);
+}
+
 template <class ReadRest>
 routing::Request read_request(const Call& call, std::string_view body, ReadRest read_rest) {
   const Value value = parse(body);
@@ -170,10 +192,7 @@ routing::Request read_patch(const Call& call, std::string_view body) {
 routing::Request read_save(const Call& call, std::string_view body) {
   return read_request(call, body, [&](Object& object, routing::Request& request) {
     routing::SaveScene save{.name = call.text("name"), .routes = read_edits(object, "routes", false)};
-    if (const Value* receivers = object.list("receivers")) {
-      if (!std::ranges::all_of(*receivers, &Value::is_string)) object.reject("receivers", "must be a list of names");
-      receivers->get_to(save.receivers);
-    }
+    save.receivers = object.names("receivers");
     request.action = std::move(save);
   });
 }
@@ -205,6 +224,22 @@ OrderRequest read_order(const Call& call, std::string_view body) {
   order.id = request.id.substr(0, routing::kLongestName);
   order.who = request.who.substr(0, routing::kLongestName);
   return order;
+}
+
+routing::Request read_apply(const Call& call, std::string_view body, const show::Show& running) {
+  return read_request(call, body, [&](Object& object, routing::Request& request) {
+    request.action = routing::ApplyShow{.file = to_document(read_show(object, running)),
+                                        .base = object.version("if_version").value_or(0),
+                                        .may_remove = object.names("may_remove")};
+  });
+}
+
+show::Show read_show_file(std::string_view body, const show::Show& running) {
+  const Value value = parse(body);
+  Object object(value, "the body");
+  show::Show show = read_show(object, running);
+  object.finish();
+  return show;
 }
 
 std::string fresh_request_id() {

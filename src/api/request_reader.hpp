@@ -4,6 +4,7 @@
 #include "api/router.hpp"
 #include "platform/panel.hpp"
 #include "routing/request.hpp"
+#include "show/show.hpp"
 
 namespace corvane::api {
 
@@ -15,6 +16,8 @@ routing::Request read_patch(const Call& call, std::string_view body);
 routing::Request read_save(const Call& call, std::string_view body);
 routing::Request read_recall(const Call& call, std::string_view body);
 routing::Request read_deletion(const Call& call, std::string_view body);
+routing::Request read_apply(const Call& call, std::string_view body, const show::Show& running);
+show::Show read_show_file(std::string_view body, const show::Show& running);
 
 struct OrderRequest {
   std::string id;

@@ -1,11 +1,21 @@
 #include "api/service.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "api/embedded.hpp"
+#include "show/document.hpp"
+#include "show/revise.hpp"
 
 namespace corvane::api {
 namespace {
 
 Json text_or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
+
+/// A stored show may have shorter lists than the controller's file, and old alarms still hold positions in those.
+template <class Thing>
+void keep_length(const std::vector<Thing>& before, std::vector<Thing>& after) {
+  while (after.size() < before.size()) after.emplace_back(before[after.size()]).removed = true;
+}
 
 void serve_index(Service& service) {
   service.router.add(
@@ -22,17 +32,20 @@ void serve_index(Service& service) {
 
 }  // namespace
 
-Service::Service(const show::Show& plant, NodeId node, std::unique_ptr<http::Server> listener, Access access,
+Service::Service(const show::Show& file, NodeId node, std::unique_ptr<http::Server> listener, Access access,
                  ShowLog log, std::function<worlds::StoreNotice()> notice)
-    : show(plant),
+    : show(file),
+      listed(file),
       server(std::move(listener)),
-      hatch(*server),
+      hatch(*server, [this](const routing::StoredShow& stored) { follow(stored); }),
       router(std::move(access)),
-      lookout(plant, node, *server, hatch),
-      name_(plant.nodes[node].name),
+      lookout(show, node, *server, hatch),
+      home_(node),
+      name_(file.nodes[node].name),
       notice_(std::move(notice)) {
   serve_index(*this);
   serve_changes(*this);
+  serve_show_diff(*this);
   serve_listings(*this);
   serve_streams(*this);
   serve_events(*this);
@@ -41,7 +54,26 @@ Service::Service(const show::Show& plant, NodeId node, std::unique_ptr<http::Ser
   serve_show_log(*this, std::move(log));
   serve_rehearsal(*this);
   serve_orders(*this);
-  for (const EmbeddedFile& file : embedded_files()) router.add_file(file.path, file.name, file.content);
+  for (const EmbeddedFile& each : embedded_files()) router.add_file(each.path, each.name, each.content);
+}
+
+void Service::follow(const routing::StoredShow& stored) {
+  Result<show::Show> next = show::from_document(stored.document);
+  if (!next)
+    return spdlog::error("the API cannot read version {} of the show: {}", stored.version, next.error().message);
+  listed = without_removed(*next);
+  version = stored.version;
+  const auto self = std::ranges::find(next->nodes, show.nodes[home_].uid, &show::Node::uid);
+  if (self != next->nodes.end()) {
+    home_ = static_cast<NodeId>(self - next->nodes.begin());
+    name_ = self->name;
+  }
+  keep_length(show.nodes, next->nodes);
+  keep_length(show.links, next->links);
+  keep_length(show.streams, next->streams);
+  show = std::move(*next);
+  lookout.follow_show(home_);
+  for (const auto& listener : show_listeners_) listener();
 }
 
 void Service::send_to_leader(const Call& call, const routing::Leadership& leadership) const {

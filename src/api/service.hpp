@@ -14,8 +14,8 @@ namespace corvane::api {
 
 class Service {
  public:
-  /// `plant` outlives it. `notice` is called on the server's thread.
-  Service(const show::Show& plant, NodeId node, std::unique_ptr<http::Server> listener, Access access, ShowLog log,
+  /// `file` is the show until the controller has read its store. `notice` is called on the server's thread.
+  Service(const show::Show& file, NodeId node, std::unique_ptr<http::Server> listener, Access access, ShowLog log,
           std::function<worlds::StoreNotice()> notice);
   ~Service() { server->stop(); }
 
@@ -48,7 +48,13 @@ class Service {
   /// This controller, as it describes itself.
   Json describe(const routing::Leadership& leadership) const;
 
-  const show::Show& show;
+  /// Before the server starts. `listener` is called once `show` has changed.
+  void on_new_show(std::function<void()> listener) { show_listeners_.push_back(std::move(listener)); }
+
+  /// For the server's thread only. It changes before any answer or event that has the new version's positions.
+  show::Show show;
+  show::Show listed;  ///< the same without what has been removed, and so with other positions
+  routing::ShowVersion version = 0;
   const std::unique_ptr<http::Server> server;
   Hatch hatch;
   Router router;
@@ -56,13 +62,18 @@ class Service {
   std::optional<pid_t> launcher;  ///< the rig's, which can inject faults. Set it before start()
 
  private:
+  void follow(const routing::StoredShow& stored);
+
   ReadQueue reads_{router, *server, hatch};
+  NodeId home_;
+  std::vector<std::function<void()>> show_listeners_;
   std::string name_;
   std::function<worlds::StoreNotice()> notice_;
 };
 
 // The groups of endpoints. To add one, write such a function and call it in the service's constructor.
 void serve_changes(Service& service);
+void serve_show_diff(Service& service);
 void serve_listings(Service& service);
 void serve_streams(Service& service);
 void serve_events(Service& service);

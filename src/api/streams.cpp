@@ -4,6 +4,7 @@
 #include "media/description.hpp"
 #include "show/identity.hpp"
 #include "show/names.hpp"
+#include "show/tree.hpp"
 #include "wire/address_text.hpp"
 
 namespace corvane::api {
@@ -41,7 +42,7 @@ Json view_of(const wire::Sdp& sdp, std::string_view sender, std::optional<Durati
 }
 
 void get_streams(Service& service, const Call& call) {
-  service.ask_leader(call, discoveries_of, [&show = service.show, call](const Discoveries& found) {
+  service.ask_leader(call, discoveries_of, [&show = service.listed, call](const Discoveries& found) {
     Json streams = Json::array();
     for (const show::Stream& own : show.streams) {
       streams.push_back(view_of(media::describe(own.name, own.media, {}), show.nodes[own.sender].name, {}));
@@ -76,24 +77,24 @@ void answer_with_announced(const show::Show& show, const Call& call, const Disco
 }
 
 void get_sdp(Service& service, const Call& call) {
-  const show::Show& show = service.show;
-  const auto own = std::ranges::find(show.streams, call.text("name"), &show::Stream::name);
-  if (own == show.streams.end()) {
-    return service.ask_leader(call, discoveries_of,
-                              [&show, call](const Discoveries& found) { answer_with_announced(show, call, found); });
+  const std::optional<StreamId> own = show::find_stream(service.show, call.text("name"));
+  if (!own) {
+    return service.ask_leader(call, discoveries_of, [&service, call](const Discoveries& found) {
+      answer_with_announced(service.listed, call, found);
+    });
   }
   service.ask_leader(
-      call, [&show, id = own->media.id](Desk& desk) { return sdp_of(show, desk, id); },
-      [call](std::string sdp) { answer_with_sdp(call, std::move(sdp)); });
+      call, [](Desk& desk) { return desk.devices(); },
+      [&service, call, own](const auto& devices) { answer_with_sdp(call, sdp_of(service.show, devices, *own)); });
 }
 
 }  // namespace
 
-std::string sdp_of(const show::Show& show, const Desk& desk, StreamId stream) {
+std::string sdp_of(const show::Show& show, const std::vector<routing::ListedDevice>& devices, StreamId stream) {
   const show::Stream& own = show.streams[stream];
   const auto first = std::ranges::find(show.nodes, show::Role::grandmaster, &show::Node::role);
   timing::ClockIdentity grandmaster = show::identity_of(*first);
-  for (const routing::ListedDevice& device : desk.devices()) {
+  for (const routing::ListedDevice& device : devices) {
     if (device.node != own.sender || !device.health || device.health->clock.grandmaster == 0) continue;
     grandmaster = device.health->clock.grandmaster;
   }

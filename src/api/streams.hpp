@@ -9,6 +9,6 @@
 namespace corvane::api {
 
 /// On the controller's thread. It names the grandmaster that the stream's sender last said that it follows.
-std::string sdp_of(const show::Show& show, const routing::Desk& desk, StreamId stream);
+std::string sdp_of(const show::Show& show, const std::vector<routing::ListedDevice>& devices, StreamId stream);
 
 }  // namespace corvane::api

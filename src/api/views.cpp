@@ -47,7 +47,22 @@ Json view_of(const routing::Reply& reply) {
             {"receivers", Json::array()}};
   for (const routing::Progress& progress : reply.receivers) view["receivers"].push_back(view_of(progress));
   if (reply.refusal != routing::Refusal::none) view["refusal"] = kRefusals[static_cast<int>(reply.refusal)];
+  if (!reply.losses.empty()) view["removals"] = view_of(reply.losses);
   return view;
+}
+
+Json view_of(const std::vector<routing::Loss>& losses) {
+  Json views = Json::array();
+  for (const routing::Loss& loss : losses) {
+    views.push_back({{"receiver", loss.receiver},
+                     {"output", loss.output + 1},
+                     {"channels", loss.channels},
+                     {"stream", loss.stream},
+                     {"scene", loss.scene.empty() ? Json() : Json(loss.scene)},
+                     {"armed", loss.armed},
+                     {"why", loss.why}});
+  }
+  return views;
 }
 
 Json view_of(const routing::LogEntry& entry) {

@@ -8,6 +8,7 @@
 namespace corvane::api {
 
 Json view_of(const routing::Reply& reply);
+Json view_of(const std::vector<routing::Loss>& losses);
 Json view_of(const routing::LogEntry& entry);
 Json view_of(const routing::ListedScene& scene);
 Json view_of(const routing::ListedDevice& device, const routing::ListedRoute& route);

@@ -24,6 +24,13 @@ constexpr char kNoWait[] = "?wait_ms=0";
 constexpr Duration kPatience = 1500ms;
 constexpr Duration kCollecting = 10ms;
 
+/// Its latency has been chosen already, so the controller must not take the rehearsal's in its place.
+std::string text_of_file(const routing::ApplyShow& apply) {
+  show::Show file = show::from_document(apply.file).value();
+  if (file.rehearsal_latency != file.latency) file.rehearsal_latency.reset();
+  return to_toml(file);
+}
+
 Json json_of(const std::vector<routing::Edit>& edits, bool with_verbs) {
   Json list = Json::array();
   for (const routing::Edit& edit : edits) {
@@ -57,8 +64,7 @@ http::Request http_of(const routing::Request& request, const char* query) {
                  [&](const routing::RecallScene& recall) { return to("POST", scene(recall) + "/recall"); },
                  [&](const routing::DeleteScene& deletion) { return to("DELETE", scene(deletion)); },
                  [&](const routing::ApplyShow& apply) {
-                   const Result<show::Show> file = show::from_document(apply.file);
-                   body.update({{"file", file ? show::to_toml(*file) : ""}, {"may_remove", apply.may_remove}});
+                   body.update({{"text", text_of_file(apply)}, {"may_remove", apply.may_remove}});
                    return to("PUT", "show");
                  }},
       request.action);

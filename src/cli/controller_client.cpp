@@ -125,8 +125,8 @@ tl::unexpected<Error> ControllerClient::report(Error error) const {
   return tl::unexpected(std::move(error));
 }
 
-Result<std::string> ControllerClient::fetch(const std::string& target) {
-  Result<http::Response> response = persist({"GET", target});
+Result<std::string> ControllerClient::fetch(http::Request request) {
+  Result<http::Response> response = persist(std::move(request));
   if (!response) return report(response.error());
   if (response->status != 200) return report({error_in(*response)});
   return std::move(response->body);
@@ -149,12 +149,17 @@ Result<Json> ControllerClient::health(const std::vector<std::string>& addresses)
   return best;
 }
 
-Result<Json> ControllerClient::get(const std::string& target) {
-  return fetch(target).and_then([&](const std::string& body) -> Result<Json> {
-    Json answer = Json::parse(body, nullptr, false);
-    if (!answer.is_object()) return report({"that is not a controller: it does not answer in JSON"});
-    return answer;
-  });
+Result<Json> ControllerClient::parsed(const Result<std::string>& body) const {
+  if (!body) return tl::unexpected(body.error());
+  Json answer = Json::parse(*body, nullptr, false);
+  if (!answer.is_object()) return report({"that is not a controller: it does not answer in JSON"});
+  return answer;
+}
+
+Result<Json> ControllerClient::get(const std::string& target) { return parsed(fetch(target)); }
+
+Result<Json> ControllerClient::post(const std::string& target, const Json& body) {
+  return parsed(fetch(http::Request{"POST", target, {{"content-type", "application/json"}}, api::text_of(body)}));
 }
 
 Result<Exit> ControllerClient::list(const std::string& target, void (*print)(const Json&)) {
@@ -164,7 +169,8 @@ Result<Exit> ControllerClient::list(const std::string& target, void (*print)(con
   });
 }
 
-Result<Exit> ControllerClient::change(const std::string& method, const std::string& path, Json body) {
+Result<Exit> ControllerClient::change(const std::string& method, const std::string& path, Json body,
+                                      const std::function<void(const Json&)>& explain) {
   const std::string id = id_.empty() ? api::fresh_request_id() : id_;
   if (const passwd* user = who_.empty() ? getpwuid(getuid()) : nullptr) who_ = user->pw_name;
   body.update({{"id", id}, {"who", who_}, {"emergency", emergency_}});
@@ -182,6 +188,10 @@ Result<Exit> ControllerClient::change(const std::string& method, const std::stri
   const Json reply = Json::parse(response->body, nullptr, false);
   if (!reply.contains("outcome")) return report({error_in(*response)});
   if (remote_.json) fmt::print("{}\n", reply.dump(2));
+  if (reply["outcome"] == "refused" && explain && !remote_.json) {
+    explain(reply);
+    std::fflush(stdout);
+  }
   if (reply["outcome"] == "refused") return fail("refused: {}", error_in(*response));
   if (!remote_.json) print_reply(reply, Clock::now() - began);
   if (reply["outcome"] == "unprotected") return Exit::unprotected;

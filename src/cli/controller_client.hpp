@@ -28,20 +28,27 @@ class ControllerClient {
   Result<Json> health(const std::vector<std::string>& addresses) const;
 
   /// The body of a successful answer. With --json, an error is printed as {"error": …} too.
-  Result<std::string> fetch(const std::string& target);
+  Result<std::string> fetch(const std::string& target) { return fetch(http::Request{"GET", target}); }
   Result<Json> get(const std::string& target);
+
+  /// For a question that has a body, and changes nothing.
+  Result<Json> post(const std::string& target, const Json& body);
 
   /// Prints the answer: as it is with --json, or else with `print`.
   Result<Exit> list(const std::string& target, void (*print)(const Json&));
 
   /// Sends the same request, under one id, until its outcome is final or the time is up; and prints how it stands.
-  Result<Exit> change(const std::string& method, const std::string& path, Json body);
+  /// `explain` may print more about a refusal.
+  Result<Exit> change(const std::string& method, const std::string& path, Json body,
+                      const std::function<void(const Json&)>& explain = {});
 
   /// A POST that is to take effect `at` a time as kTimeHelp describes it, unless that is empty.
   Result<Exit> change_at(const std::string& at, const std::string& path, Json body);
 
  private:
   Result<std::string> resolve_time(const std::string& text);
+  Result<std::string> fetch(http::Request request);
+  Result<Json> parsed(const Result<std::string>& body) const;
   Result<> find_controllers();
   std::size_t position_of(const http::Address& address);
   Result<http::Response> persist(http::Request request);

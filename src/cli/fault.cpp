@@ -1,5 +1,6 @@
 #include "cli/fault.hpp"
 
+#include <filesystem>
 #include <memory>
 
 #include "cli/remote.hpp"
@@ -14,6 +15,11 @@ struct Arguments {
 
 Result<Exit> inject(const Arguments& arguments) {
   std::vector<std::string> request = arguments.words;
+  // The plant may have been started in another folder.
+  for (std::string& word : request) {
+    const std::string key = word.substr(0, word.find('=') + 1);
+    if (key == "file=" || key == "show=") word = key + std::filesystem::absolute(word.substr(key.size())).string();
+  }
   request.insert(request.begin(), "fault");
   return arguments.remote.ask(request).map([&](const Json& reply) {
     const auto targets = reply["targets"].get<std::size_t>();

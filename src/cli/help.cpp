@@ -56,6 +56,9 @@ corvane scene list
 corvane scene delete 'act one'
 corvane order declare-off                    the missing voters have no power: lock without them
 corvane order take-over gm-backup
+corvane show diff tonight.toml
+corvane show apply tonight.toml                   add, rename and change things while the show plays
+corvane show apply tonight.toml --remove-routes   also where routes or scenes use what the file has lost
 corvane log --last 10
 corvane fault cut link=field-red.up for=5s
 corvane fault loss role=uplink network=blue share=0.01 for=5s
@@ -79,6 +82,8 @@ constexpr std::pair<std::string_view, std::string_view> kNotes[] = {
     {"corvane order ",
      "Give declare-off only when you know that the missing voters have no power. If one is running beyond a cut, both "
      "sides may say locked."},
+    {"corvane show ", "To rename a node or a stream, write was = \"old-name\" in its block."},
+    {"corvane show apply ", kOutcomes},
     {"corvane fault ", "docs/scenarios.md lists every event and every way to choose its targets."}};
 
 std::string words_of(const CLI::App& command) {

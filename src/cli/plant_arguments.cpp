@@ -97,11 +97,13 @@ CLI::Option* PlantArguments::declare(CLI::App& options) {
   return folder;
 }
 
-Result<show::Show> PlantArguments::load_show() const {
+show::LoadOptions PlantArguments::load_options() const {
   show::LoadOptions how = reading;
   how.wall_clock_rehearsal = !sim && !rig.lockstep;
-  return show::load_show(show, how);
+  return how;
 }
+
+Result<show::Show> PlantArguments::load_show() const { return show::load_show(show, load_options()); }
 
 Result<routing::Keyring> PlantArguments::load_keys() const {
   if (key_file.empty()) return routing::Keyring::none();

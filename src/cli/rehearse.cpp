@@ -38,8 +38,9 @@ Result<Exit> rehearse(const Arguments& arguments) {
   }
   Result<show::Show> show = arguments.load_show();
   if (!show) return tl::unexpected(show.error());
-  const Result<show::Scenario> scenario = show::load_scenario(arguments.scenario, *show);
+  const Result<show::Scenario> scenario = show::load_scenario(arguments.scenario, *show, arguments.load_options());
   if (!scenario) return tl::unexpected(scenario.error());
+  if (scenario->hardware) *show = *scenario->hardware;
   const Result<worlds::RunOptions> options = arguments.run_options(*show);
   if (!options) return tl::unexpected(options.error());
   const Result<rig::Settings> settings = arguments.rig_settings(*show, arguments.scenario);

@@ -16,6 +16,7 @@
 #include "cli/rehearse.hpp"
 #include "cli/route.hpp"
 #include "cli/scene.hpp"
+#include "cli/show.hpp"
 #include "cli/status.hpp"
 #include "cli/stream.hpp"
 #include "cli/up.hpp"
@@ -33,6 +34,7 @@ const std::vector<Command> kCommands = {
     {"stream", "List streams, ours and those announced, and print their SDP", declare_stream},
     {"scene", "Save, recall, list and delete scenes", declare_scene},
     {"order", "Give a clock an order, such as to count the missing voters as off", declare_order},
+    {"show", "Compare an edited show file with the running show, and apply it", declare_show},
     {"log", "Show who changed what", declare_log},
     {"key", "Make and change keys", declare_key},
     {"fault", "Break something in a running plant", declare_fault},

@@ -13,7 +13,7 @@ constexpr Duration kLeasePoll = 200ms;
 }  // namespace
 
 std::size_t surviving_bytes(show::DiskState state, const std::vector<std::size_t>& ends, Random& random) {
-  if (state == show::DiskState::kept) return ends.back();
+  if (state == show::DiskState::kept || state == show::DiskState::foreign) return ends.back();
   if (state == show::DiskState::empty || ends.size() <= 2) return 0;
   return ends[1 + random.below(ends.size() - 2)];
 }

@@ -1,6 +1,7 @@
 // What a world tells a node's hardware: how it powers up, and what is done to it afterwards.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <type_traits>
 #include <variant>
@@ -15,6 +16,8 @@ struct PowerUp {
   std::uint32_t life = 0;     ///< how many power-ups came before this one
   Duration calendar_error{};  ///< the battery clock's own, plus any that the scenario adds
   show::DiskState disk = show::DiskState::kept;
+  std::uint32_t file = 0;                               ///< that it boots with: a position in the run's inventory
+  std::array<char, routing::kLongestName + 1> spare{};  ///< its name, if it is a spare and so has no file
 };
 
 struct SetCarrier {

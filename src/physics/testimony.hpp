@@ -6,6 +6,7 @@
 #include "evidence/clock_number.hpp"
 #include "evidence/stream_numbers.hpp"
 #include "physics/discard_counter.hpp"
+#include "physics/route_numbers.hpp"
 #include "physics/witness.hpp"
 #include "platform/reporter.hpp"
 #include "show/identity.hpp"
@@ -28,7 +29,7 @@ class Testimony final : public platform::Reporter {
   }
   void route_started(const media::Route& route, media::SampleTime from) override {
     const StreamId stream = streams_.of(route.stream);
-    if (stream != stream_on(route.output, route.stream.id)) started_[{route.output, route.stream.id}] = stream;
+    routes_.note_start(route, stream, from);
     if (media::is_foreign(stream)) describe(stream, route.stream.format);
     witness_.write(
         evidence::RouteStarted{route.output, route.channels, stream, route.first_channel, route.delay_samples, from});
@@ -40,24 +41,14 @@ class Testimony final : public platform::Reporter {
     witness_.write(evidence::RouteRenumbered{route.output, streams_.of(route.stream), from, to});
   }
   void table_status(const routing::TableStatus& status) override { witness_.write(status); }
-  void gap(const media::Gap& gap) override { write_numbered(gap); }
-  void route_stats(const media::RouteStats& stats) override { write_numbered(stats); }
+  void gap(const media::Gap& gap) override { witness_.write(routes_.numbered(gap)); }
+  void route_stats(const media::RouteStats& stats) override { witness_.write(routes_.numbered(stats)); }
   void discarded(PortId port, platform::Discard why) override { ports_.count_discard(port, why); }
 
  private:
   timing::ClockIdentity number_of(timing::ClockIdentity clock) const {
     const auto found = grandmasters_.find(clock);
     return found == grandmasters_.end() ? clock : evidence::clock_number(found->second);
-  }
-
-  StreamId stream_on(media::OutputId output, StreamId nodes_own) const {
-    const auto found = started_.find({output, nodes_own});
-    return found == started_.end() ? nodes_own : found->second;
-  }
-
-  void write_numbered(auto report) {
-    report.stream = stream_on(report.output, report.stream);
-    witness_.write(report);
   }
 
   void describe(StreamId stream, const media::Format& format) {
@@ -68,7 +59,7 @@ class Testimony final : public platform::Reporter {
 
   std::map<timing::ClockIdentity, NodeId> grandmasters_;  ///< a copy, because a process of the rig frees its show
   const evidence::StreamNumbers& streams_;
-  std::map<std::pair<media::OutputId, StreamId>, StreamId> started_;  ///< where the node's number is not the manifest's
+  RouteNumbers routes_;
   Witness& witness_;
   DiscardCounter& ports_;
 };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <optional>
 #include <string>
 #include <variant>
@@ -31,9 +32,17 @@ struct RecallScene {
   std::string name;
 };
 
+struct ApplyFile {
+  std::filesystem::path file;
+  bool remove_routes = false;
+};
+
+/// Gives each target's place in the show to the spare that is on its cables.
+struct ReplaceWithSpare {};
+
 struct CrewEvent {
-  Target target;  ///< receivers
-  std::variant<EditRoutes, SaveScene, RecallScene> job;
+  Target target;  ///< receivers, or the devices to be replaced
+  std::variant<EditRoutes, SaveScene, RecallScene, ApplyFile, ReplaceWithSpare> job;
   bool emergency = false;
 };
 

@@ -48,12 +48,13 @@ Result<Show> load_show(const std::filesystem::path& file, const LoadOptions& opt
   return read_text(file).and_then([&](const std::string& text) { return parse_show(text, file, options); });
 }
 
-Result<Scenario> parse_scenario(std::string_view text, const Show& show, const std::filesystem::path& file) {
-  return parse_with(text, file, [&](file::Table& top) { return file::read_scenario(top, show); });
+Result<Scenario> parse_scenario(std::string_view text, const Show& show, const std::filesystem::path& file,
+                                const LoadOptions& options) {
+  return parse_with(text, file, [&](file::Table& top) { return file::read_scenario(top, show, options); });
 }
 
-Result<Scenario> load_scenario(const std::filesystem::path& file, const Show& show) {
-  return read_text(file).and_then([&](const std::string& text) { return parse_scenario(text, show, file); });
+Result<Scenario> load_scenario(const std::filesystem::path& file, const Show& show, const LoadOptions& options) {
+  return read_text(file).and_then([&](const std::string& text) { return parse_scenario(text, show, file, options); });
 }
 
 Result<Event> parse_event(std::span<const std::string> words, const Show& show) {

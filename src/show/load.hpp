@@ -25,6 +25,9 @@ struct LoadOptions {
   bool any_address = false;           ///< for real interfaces: see Show::any_address
   std::optional<Voters> voters;       ///< from --voters
   bool wall_clock_rehearsal = false;  ///< the show's `rehearsal_latency` then replaces its `latency`
+
+  /// The running show, if the text has come to its controller from a client. No file that the text names is opened.
+  const Show* sent_to = nullptr;
 };
 
 Result<Show> load_show(const std::filesystem::path& file, const LoadOptions& options = {});
@@ -33,10 +36,10 @@ Result<Show> load_show(const std::filesystem::path& file, const LoadOptions& opt
 Result<Show> parse_show(std::string_view text, const std::filesystem::path& file = "show.toml",
                         const LoadOptions& options = {});
 
-/// Names and patterns that match nothing in `show` are errors.
-Result<Scenario> load_scenario(const std::filesystem::path& file, const Show& show);
+/// Names and patterns that match nothing in `show` are errors. `options` are for the show files that events name.
+Result<Scenario> load_scenario(const std::filesystem::path& file, const Show& show, const LoadOptions& options = {});
 Result<Scenario> parse_scenario(std::string_view text, const Show& show,
-                                const std::filesystem::path& file = "scenario.toml");
+                                const std::filesystem::path& file = "scenario.toml", const LoadOptions& options = {});
 
 /// One event as typed after `corvane fault`, such as {"loss", "link=stage-red.up", "share=0.1", "for=5s"}.
 /// Its time is zero.

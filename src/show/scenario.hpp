@@ -9,6 +9,7 @@
 #include "base/time.hpp"
 #include "show/crew_event.hpp"
 #include "show/fault.hpp"
+#include "show/inventory.hpp"
 #include "show/target.hpp"
 
 namespace corvane::show {
@@ -18,10 +19,17 @@ struct LinkEvent {
   LinkFault fault;
 };
 
+/// What a node is started with, where that is not the file that it was installed with.
+struct BootWith {
+  std::filesystem::path file;  ///< for this power-up only
+  std::string spare;           ///< from now on the node is a new box of this name, on the same cables, with no file
+};
+
 struct NodeEvent {
   Target target;
   NodeFault fault;
   PowerOn power_back;  ///< how the same nodes return, when a power-off has a length
+  BootWith boot;       ///< of a power-on, or of that return
 };
 
 /// The crew edits every controller's key file, as `corvane key change` and `corvane key retire` do.
@@ -39,10 +47,21 @@ struct Event {
   std::string note;  ///< for people: the author's words, or else the event as it would be typed
 };
 
+inline bool mounts_foreign_disk(const Event& event) {
+  const auto* on_node = std::get_if<NodeEvent>(&event.action);
+  if (!on_node) return false;
+  const auto* power_on = std::get_if<PowerOn>(&on_node->fault);
+  return (power_on ? *power_on : on_node->power_back).disk == DiskState::foreign;
+}
+
 struct Scenario {
   std::string name;
   Duration duration{};
   std::vector<Event> events;  ///< in order of time, with every repetition written out
+
+  /// If the events name other show files, these are they, and the run needs `hardware` in place of its show.
+  Inventory inventory;
+  std::optional<Show> hardware;
 };
 
 }  // namespace corvane::show

@@ -69,6 +69,7 @@ bool passes(const Show& show, NodeId id, const Target& target, const Situation& 
   const Node& node = show.nodes[id];
   if (node.role == Role::network_switch && target.network.value_or(node.network) != node.network) return false;
   if (!target.nodes.empty() && !matches_any(target.nodes, node.name)) return false;
+  if (target.nodes.empty() && target.links.empty() && now.not_installed.contains(id)) return false;
   if (!target.zones.empty() && !matches_any(target.zones, node.zone)) return false;
   if (!target.links.empty() && own_links(show, id, target).empty()) return false;
   return !matches_any(target.except, node.name) && plays(show, id, target.part, now);

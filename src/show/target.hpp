@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -54,6 +55,7 @@ struct Target {
 struct Situation {
   std::uint64_t seed = 0;
   std::optional<NodeId> grandmaster;  ///< the present one
+  std::set<NodeId> not_installed;     ///< hardware that only a later show file has. It is chosen only by name
 };
 
 /// In the show's order. Empty when nobody plays the part just now, as while no grandmaster leads.

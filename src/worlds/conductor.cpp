@@ -6,7 +6,6 @@
 #include "base/overloaded.hpp"
 #include "evidence/clock_number.hpp"
 #include "physics/draws.hpp"
-#include "worlds/door.hpp"
 
 namespace corvane::worlds {
 namespace {
@@ -26,20 +25,38 @@ Duration own_calendar_error(const show::Node& node, Random random) {
 Conductor::Conductor(const show::Show& show, const show::Scenario& scenario, std::uint64_t seed, Plant& plant,
                      evidence::Sink& evidence, Intercom* intercom)
     : show_(show),
+      inventory_(scenario.inventory),
       seed_(seed),
       plant_(plant),
       evidence_(evidence),
       intercom_(intercom),
-      crew_(show, physics::draws(seed, Draw::crew, 0), intercom ? intercom->call_sign() : ""),
+      crew_(show, inventory_, physics::draws(seed, Draw::crew, 0), intercom ? intercom->call_sign() : ""),
+      show_records_(show, inventory_, evidence),
       nodes_(show.nodes.size()),
       links_(show.links.size()) {
   for (const show::Event& event : scenario.events) schedule(TrueTime{} + event.at, [this, &event] { perform(event); });
   for (NodeId node = 0; node < nodes_.size(); ++node) {
-    const Duration wait{1 + physics::draws(seed, Draw::power_up, node).below(kPowerUpScatter.count())};
-    schedule(TrueTime{} + wait, [this, node] {
-      if (!nodes_[node].touched) power_on(node, {});
-    });
+    inventory_.first_file_with(node, show) == 0 ? install(node) : void(not_installed_.insert(node));
   }
+}
+
+void Conductor::install(NodeId node) {
+  not_installed_.erase(node);
+  const Duration wait{1 + physics::draws(seed_, Draw::power_up, node).below(kPowerUpScatter.count())};
+  schedule(now_ + wait, [this, node] {
+    if (!nodes_[node].touched) power_on(node, {});
+  });
+}
+
+Result<> Conductor::check(const show::Event& event) const {
+  std::filesystem::path file;
+  if (const auto* on_node = std::get_if<show::NodeEvent>(&event.action)) file = on_node->boot.file;
+  if (const auto* by_crew = std::get_if<show::CrewEvent>(&event.action)) {
+    if (const auto* job = std::get_if<show::ApplyFile>(&by_crew->job)) file = job->file;
+  }
+  if (file.empty() || inventory_.find(file)) return {};
+  return fail("this plant was not started with {0}; start it with --also {0}, or use `corvane show apply`",
+              file.string());
 }
 
 TrueTime Conductor::advance(TrueTime now) {
@@ -95,7 +112,7 @@ std::optional<NodeId> Conductor::grandmaster() const {
 
 std::size_t Conductor::perform(const show::Event& event) {
   last_note_ = event.note;
-  const show::Situation situation{seed_, company_ ? company_->grandmaster_for(event) : grandmaster()};
+  const show::Situation situation{seed_, company_ ? company_->grandmaster_for(event) : grandmaster(), not_installed_};
   return std::visit(Overloaded{
                         [&](const show::LinkEvent& action) {
                           const std::vector<LinkId> links = resolve_links(show_, action.target, situation);
@@ -117,6 +134,12 @@ std::size_t Conductor::perform(const show::Event& event) {
 
 std::size_t Conductor::call_crew(const show::CrewEvent& event, const show::Situation& situation) {
   if (!intercom_ || std::ranges::count(show_.nodes, show::Role::controller, &show::Node::role) == 0) return 0;
+  if (const auto* job = std::get_if<show::ApplyFile>(&event.job)) {
+    const show::Show& file = inventory_.files[inventory_.find(job->file).value()].show;
+    for (const NodeId node : situation.not_installed) {
+      if (inventory_.node_in(file, node, show_)) install(node);
+    }
+  }
   std::vector<routing::Request> requests = crew_.requests_for(event, resolve_nodes(show_, event.target, situation));
   for (routing::Request& request : requests) intercom_->send(std::move(request), now_);
   answers_due_ = now_;
@@ -198,10 +221,10 @@ void Conductor::begin(NodeId node, const show::NodeEvent& event, std::optional<D
   std::visit(Overloaded{
                  [&](const show::PowerOff&) {
                    power_off(node);
-                   schedule(end_of(length), [this, node, how = event.power_back] { power_on(node, how); });
+                   schedule(end_of(length), [this, node, event] { power_on(node, event.power_back, event.boot); });
                  },
                  [&](const show::PowerOn& how) {
-                   power_on(node, how);
+                   power_on(node, how, event.boot);
                    schedule(end_of(length), [this, node] { power_off(node); });
                  },
                  [&](const show::Freeze&) { freeze(node, length); },
@@ -222,18 +245,38 @@ void Conductor::begin(NodeId node, const show::NodeEvent& event, std::optional<D
              event.fault);
 }
 
-void Conductor::power_on(NodeId node, const show::PowerOn& how) {
+void Conductor::power_on(NodeId node, show::PowerOn how, const show::BootWith& boot) {
   NodeState& state = nodes_[node];
   state.touched = true;
   if (std::exchange(state.power, true)) return;
-  record(node, how);
+  not_installed_.erase(node);
+  if (!boot.spare.empty() && how.disk != show::DiskState::foreign) how.disk = show::DiskState::empty;
   const std::uint32_t life = state.lives++;
   const Duration error = own_calendar_error(show_.nodes[node], physics::draws(seed_, Draw::calendar, node, life));
   state.status = {};
-  plant_.power_on(node, {now_, life, error + how.clock_error, how.disk});
+  physics::PowerUp power_up{now_, life, error + how.clock_error, how.disk};
+  choose_file(node, boot, power_up);
+  record(node, how);
+  plant_.power_on(node, power_up);
   if (key_edits_.changes > 0 && show_.nodes[node].role == show::Role::controller) plant_.order(node, key_edits_);
   for (const auto& [id, order] : state.faults) plant_.order(node, order);
   for (const LinkId link : show_.nodes[node].ports) update_carrier(link);
+}
+
+void Conductor::choose_file(NodeId node, const show::BootWith& boot, physics::PowerUp& power_up) {
+  NodeState& state = nodes_[node];
+  if (!boot.spare.empty()) crew_.note_spare(node, state.spare = boot.spare);
+  if (!inventory_.files.empty()) show_records_.write_first(now_);
+  if (!state.spare.empty()) {
+    state.spare.copy(power_up.spare.data(), power_up.spare.size() - 1);
+    show_records_.write_first(now_);
+    return evidence_.write({now_, evidence::BootsWith{node, evidence::BootKind::spare, key_of(state.spare)}});
+  }
+  power_up.file = boot.file.empty() ? inventory_.first_file_with(node, show_) : inventory_.find(boot.file).value();
+  if (power_up.file == 0) return;
+  const show::Show& file = inventory_.files[power_up.file].show;
+  const auto kind = file.uid == show_.uid ? evidence::BootKind::file : evidence::BootKind::other_show;
+  evidence_.write({now_, evidence::BootsWith{node, kind, show_records_.write(file, now_)}});
 }
 
 void Conductor::power_off(NodeId node) {

@@ -13,6 +13,7 @@
 #include "worlds/crew.hpp"
 #include "worlds/intercom.hpp"
 #include "worlds/run.hpp"
+#include "worlds/show_records.hpp"
 
 namespace corvane::worlds {
 
@@ -61,6 +62,9 @@ class Conductor {
   /// Does everything that is due by `now`, dating it `now`. Returns when the next thing is.
   TrueTime advance(TrueTime now);
 
+  /// Fails if `event` names a show file that the run was not started with.
+  Result<> check(const show::Event& event) const;
+
   /// Does `event` now, whatever its own time. Returns how many links or nodes it fell on, or requests it made.
   /// Call advance() afterwards.
   std::size_t inject(const show::Event& event, TrueTime now);
@@ -85,6 +89,7 @@ class Conductor {
     bool power = false;
     bool touched = false;  ///< by a power event, which overrules the first power-up
     std::uint32_t lives = 0;
+    std::string spare;  ///< the name of the box that has taken its place
     std::set<evidence::FaultId> freezes;
     timing::ClockStatus status;
     std::map<evidence::FaultId, physics::Order> faults;  ///< to be ordered again after a reboot
@@ -101,7 +106,9 @@ class Conductor {
   std::size_t call_crew(const show::CrewEvent& event, const show::Situation& situation);
   std::size_t edit_keys(show::KeyEvent event);
   void hear_answers();
-  void power_on(NodeId node, const show::PowerOn& how);
+  void install(NodeId node);
+  void power_on(NodeId node, show::PowerOn how, const show::BootWith& boot = {});
+  void choose_file(NodeId node, const show::BootWith& boot, physics::PowerUp& power_up);
   void power_off(NodeId node);
   void freeze(NodeId node, std::optional<Duration> length);
   void impose(NodeId node, evidence::FaultId id, const physics::Order& order);
@@ -116,6 +123,7 @@ class Conductor {
   void schedule(TrueTime at, Job job);
 
   const show::Show& show_;
+  const show::Inventory& inventory_;
   std::uint64_t seed_;
   Plant& plant_;
   evidence::Sink& evidence_;
@@ -123,6 +131,8 @@ class Conductor {
   const Company* company_ = nullptr;
   Crew crew_;
   physics::EditKeys key_edits_;
+  ShowRecords show_records_;
+  std::set<NodeId> not_installed_;
   TrueTime answers_due_ = TrueTime::never();
   std::multimap<TrueTime, Job> agenda_;
   std::vector<NodeState> nodes_;

@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "show/document.hpp"
+#include "show/revise.hpp"
+
 namespace corvane::worlds {
 namespace {
 
@@ -12,30 +15,103 @@ using routing::Verb;
 
 constexpr std::int32_t kLongestDrawnDelay = media::samples_in(50ms);
 
-}  // namespace
-
-Crew::Crew(const show::Show& show, Random random, std::string call_sign)
-    : show_(show), random_(random), call_sign_(std::move(call_sign)) {
-  for (const show::Route& route : show.routes) apply({{}, {routing::feed_of(route.media)}}, written_[route.receiver]);
-  live_ = written_;
+std::map<NodeId, routing::Feeds> routes_in_file(const show::Show& show) {
+  std::map<NodeId, routing::Feeds> patches;
+  for (const show::Route& route : show.routes) apply({{}, {routing::feed_of(route.media)}}, patches[route.receiver]);
+  return patches;
 }
 
-std::vector<routing::Request> Crew::requests_for(const show::CrewEvent& event, std::vector<NodeId> receivers) {
-  std::erase_if(receivers, [&](NodeId node) { return show_.nodes[node].outputs == 0; });
+}  // namespace
+
+Crew::Crew(const show::Show& hardware, const show::Inventory& inventory, Random random, std::string call_sign)
+    : hardware_(hardware),
+      inventory_(inventory),
+      show_(inventory.files.empty() ? hardware : inventory.files.front().show),
+      random_(random),
+      call_sign_(std::move(call_sign)),
+      written_(routes_in_file(show_)),
+      live_(written_) {}
+
+std::vector<routing::Request> Crew::requests_for(const show::CrewEvent& event, const std::vector<NodeId>& targets) {
+  std::vector<NodeId> nodes = in_show(targets);
   std::vector<routing::Request> requests;
-  if (receivers.empty()) return requests;
-  for (routing::Action& action : std::visit([&](const auto& job) { return act(job, receivers); }, event.job)) {
+  if (!holds_alternative<show::ApplyFile>(event.job) && !holds_alternative<show::ReplaceWithSpare>(event.job)) {
+    std::erase_if(nodes, [&](NodeId node) { return show_.nodes[node].outputs == 0; });
+    if (nodes.empty()) return requests;
+  }
+  for (routing::Action& action : std::visit([&](const auto& job) { return act(job, nodes); }, event.job)) {
     requests.push_back({fmt::format("{}-{}", call_sign_, ++requests_), "crew", std::move(action), {}, event.emergency});
   }
   return requests;
 }
 
-Crew::Actions Crew::act(const show::EditRoutes& job, const std::vector<NodeId>& receivers) {
+std::vector<NodeId> Crew::in_show(const std::vector<NodeId>& targets) const {
+  if (inventory_.files.empty()) return targets;
+  std::vector<NodeId> nodes;
+  for (const NodeId target : targets) {
+    const show::Node* node = inventory_.node_in(show_, target, hardware_);
+    if (node) nodes.push_back(static_cast<NodeId>(node - show_.nodes.data()));
+  }
+  return nodes;
+}
+
+// ---- The show
+
+Crew::Actions Crew::act(const show::ApplyFile& job, const std::vector<NodeId>&) {
+  const show::Show& file = inventory_.files[inventory_.find(job.file).value()].show;
+  revise(show_, file).map([this](show::Show next) { follow(std::move(next)); });
+  routing::ApplyShow request{.file = to_document(file)};
+  if (job.remove_routes) request.may_remove = {"*"};
+  return {request};
+}
+
+Crew::Actions Crew::act(const show::ReplaceWithSpare&, const std::vector<NodeId>& devices) {
   Actions actions;
+  for (const NodeId device : devices) {
+    const auto spare = spares_.extract(device);
+    if (!spare) continue;
+    show::Node& node = show_.nodes[device];
+    node.was = std::exchange(node.name, spare.mapped());
+    for (const LinkId link : node.ports) show_.links[link].name.replace(0, node.was.size(), node.name);
+    actions = {routing::ApplyShow{.file = to_document(without_removed(show_))}};
+  }
+  return actions;
+}
+
+void Crew::follow(show::Show next) {
+  show_ = std::move(next);
+  Patches before = std::exchange(written_, routes_in_file(show_));
+  for (const auto& [receiver, feeds] : written_) {
+    for (const Feed& feed : feeds) {
+      if (std::ranges::count(before[receiver], feed) == 0) apply({{feed.outputs}, {feed}}, live_[receiver]);
+    }
+  }
+  const auto drop_misfits = [this](Patches& patches) {
+    for (auto& [receiver, feeds] : patches) {
+      std::erase_if(feeds, [&, outputs = show_.nodes[receiver].outputs](const Feed& feed) {
+        return show_.streams[feed.stream].removed || feed.outputs.end() > outputs ||
+               feed.first_channel + feed.outputs.count > width_of(feed.stream);
+      });
+    }
+  };
+  drop_misfits(live_);
+  for (auto& [name, scene] : scenes_) drop_misfits(scene);
+}
+
+// ---- Routes and scenes
+
+Crew::Actions Crew::act(show::EditRoutes job, const std::vector<NodeId>& receivers) {
+  Actions actions;
+  if (job.stream) {
+    const auto uid_of = [](const show::Stream& stream) { return stream.media.uid; };
+    const auto named = std::ranges::find(show_.streams, uid_of(hardware_.streams[*job.stream]), uid_of);
+    if (named == show_.streams.end()) return actions;
+    job.stream = named->media.id;
+  }
   for (std::size_t n = 0; n < job.edits.value_or(receivers.size()); ++n) {
     const std::optional<routing::Edit> made = edit(job, job.edits ? draw(receivers) : receivers[n]);
     if (!made) continue;
-    if (actions.empty() || !job.together) actions.push_back(routing::Patch{{}, job.together});
+    if (actions.empty() || !job.together) actions.emplace_back(routing::Patch{{}, job.together});
     std::get<routing::Patch>(actions.back()).edits.push_back(*made);
   }
   return actions;
@@ -116,7 +192,8 @@ std::optional<Feed> Crew::with_source(Feed feed, NodeId receiver, const show::Ed
   std::vector<StreamId> fit;
   for (const show::Stream& stream : show_.streams) {
     const bool pictures = std::holds_alternative<media::VideoFormat>(stream.media.format);
-    if (pictures != screen || stream.sender == receiver || width_of(stream.media.id) < feed.outputs.count) continue;
+    if (stream.removed || pictures != screen || stream.sender == receiver) continue;
+    if (width_of(stream.media.id) < feed.outputs.count) continue;
     fit.push_back(stream.media.id);
   }
   if (fit.empty()) return std::nullopt;

@@ -7,24 +7,36 @@
 #include "base/random.hpp"
 #include "routing/feed.hpp"
 #include "show/crew_event.hpp"
+#include "show/inventory.hpp"
 
 namespace corvane::worlds {
 
 /// It supposes that all its requests succeed, so after a refusal or another's edit some of them may be refused.
 class Crew {
  public:
-  Crew(const show::Show& show, Random random, std::string call_sign);
+  /// The references outlive it.
+  Crew(const show::Show& hardware, const show::Inventory& inventory, Random random, std::string call_sign);
 
-  std::vector<routing::Request> requests_for(const show::CrewEvent& event, std::vector<NodeId> receivers);
+  /// `targets` are nodes of the hardware.
+  std::vector<routing::Request> requests_for(const show::CrewEvent& event, const std::vector<NodeId>& targets);
+
+  /// A new box of this name has been put on the node's cables.
+  void note_spare(NodeId node, const std::string& name) {
+    for (const NodeId device : in_show({node})) spares_[device] = name;
+  }
 
  private:
   using Patches = std::map<NodeId, routing::Feeds>;
   using Actions = std::vector<routing::Action>;
 
-  Actions act(const show::EditRoutes& job, const std::vector<NodeId>& receivers);
+  Actions act(show::EditRoutes job, const std::vector<NodeId>& receivers);
   Actions act(const show::SaveScene& job, const std::vector<NodeId>& receivers);
   Actions act(const show::RecallScene& job, const std::vector<NodeId>& receivers);
+  Actions act(const show::ApplyFile& job, const std::vector<NodeId>& receivers);
+  Actions act(const show::ReplaceWithSpare& job, const std::vector<NodeId>& devices);
 
+  std::vector<NodeId> in_show(const std::vector<NodeId>& targets) const;
+  void follow(show::Show next);
   std::optional<routing::Edit> edit(const show::EditRoutes& job, NodeId receiver);
   routing::Verb draw_verb(NodeId receiver);
   std::optional<routing::Feed> new_feed(const show::EditRoutes& job, NodeId receiver);
@@ -37,7 +49,10 @@ class Crew {
     return from[random_.below(from.size())];
   }
 
-  const show::Show& show_;
+  const show::Show& hardware_;
+  const show::Inventory& inventory_;
+  show::Show show_;  ///< as the crew's applies have left it
+  std::map<NodeId, std::string> spares_;
   Random random_;
   std::string call_sign_;
   Patches written_;  ///< in the show's file

@@ -1,12 +1,12 @@
 #include "worlds/door.hpp"
 
-#include <xxhash.h>
-
 #include <algorithm>
 
 #include "base/overloaded.hpp"
 #include "media/description.hpp"
 #include "routing/plant.hpp"
+#include "show/document.hpp"
+#include "show/tree.hpp"
 
 namespace corvane::worlds {
 namespace {
@@ -23,12 +23,9 @@ bool is_being_refused(const routing::Reply& reply) {
 
 }  // namespace
 
-evidence::NameKey key_of(std::string_view name) { return XXH64(name.data(), name.size(), 0); }
-
-Door::Door(const show::Show& show, routing::Desk& desk, evidence::Sink& evidence, std::function<TrueTime()> now)
-    : show_(show), desk_(desk), evidence_(evidence), now_(std::move(now)) {
-  for (NodeId node = 0; node < show.nodes.size(); ++node) nodes_[show.nodes[node].name] = node;
-  for (const show::Stream& stream : show.streams) streams_[stream.name] = stream.media.id;
+Door::Door(const show::Show& hardware, const show::Inventory& inventory, routing::Desk& desk, evidence::Sink& evidence,
+           std::function<TrueTime()> now)
+    : show_records_(hardware, inventory, evidence), desk_(desk), evidence_(evidence), now_(std::move(now)) {
   desk.subscribe([this](const routing::Event& event) {
     if (const auto* reply = std::get_if<routing::Reply>(&event)) record(*reply);
   });
@@ -37,6 +34,7 @@ Door::Door(const show::Show& show, routing::Desk& desk, evidence::Sink& evidence
 routing::Reply Door::submit(const routing::Request& request) {
   const routing::Reply earlier = desk_.reply(request.id).value_or(routing::Reply{});
   routing::Reply reply = desk_.submit(request);
+  follow_show();
   // A refusal that the desk remembers was judged when it was first given, and says nothing of how things stand now.
   const bool known =
       earlier.order > 0 || (earlier.outcome == routing::Outcome::refused && earlier.reason == reply.reason);
@@ -58,6 +56,15 @@ std::optional<routing::Reply> Door::reply(std::string_view id) const {
   std::optional<routing::Reply> reply = desk_.reply(id);
   if (reply) record(*reply);
   return reply;
+}
+
+void Door::follow_show() const {
+  const std::shared_ptr<const routing::StoredShow> stored = desk_.show();
+  if (std::exchange(stored_, stored) == stored) return;
+  show_ = show::from_document(stored->document).value();
+  for (const show::Node& node : show_.nodes) {
+    if (const auto number = show_records_.number_of(node); number && !node.removed) nodes_[node.name] = *number;
+  }
 }
 
 void Door::record(const routing::Request& request, bool accepted) const {
@@ -86,29 +93,33 @@ void Door::record(const routing::Request& request, bool accepted) const {
                         },
                         [&](const routing::RecallScene& recall) { write_head(Deed::recall, recall.name); },
                         [&](const routing::DeleteScene& deletion) { write_head(Deed::forget, deletion.name); },
-                        [](const routing::ApplyShow&) {}},
+                        [&](const routing::ApplyShow& apply) {
+                          head.deed = apply.may_remove.empty() ? Deed::apply : Deed::apply_removing;
+                          head.scene = accepted ? show_records_.write(show_, now_()) : 0;
+                          write(head);
+                        }},
              request.action);
 }
 
 void Door::record(const routing::Edit& edit) const {
-  const auto receiver = nodes_.find(edit.receiver);
-  if (receiver == nodes_.end()) return;
+  const std::optional<NodeId> receiver = show::find_node(show_, edit.receiver);
+  if (!receiver || !nodes_.contains(edit.receiver)) return;
+  const auto is_meant = [&](const show::Stream& own) {
+    return !own.removed && (edit.foreign ? shares_a_group(*edit.foreign, own.media) : own.name == edit.stream);
+  };
+  const auto own = std::ranges::find_if(show_.streams, is_meant);
+  std::optional<media::Stream> stream;
+  if (edit.foreign) stream = routing::foreign_source(edit.stream, *edit.foreign).stream;
+  if (own != show_.streams.end()) stream = own->media;
   evidence::Edited edited{edit.verb,
-                          receiver->second,
+                          nodes_.at(edit.receiver),
                           edit.output,
                           edit.channels.value_or(0),
-                          streams_.contains(edit.stream) ? streams_.at(edit.stream) : 0,
+                          stream ? show_records_.number_of(*stream) : 0,
                           edit.first_channel,
-                          edit.delay_samples.value_or(show_.nodes[receiver->second].delay_samples)};
-  if (edit.foreign) {
-    const auto own = std::ranges::find_if(
-        show_.streams, [&](const show::Stream& stream) { return shares_a_group(*edit.foreign, stream.media); });
-    edited.stream =
-        own == show_.streams.end() ? routing::foreign_source(edit.stream, *edit.foreign).stream.id : own->media.id;
-  }
-  if (edit.verb == routing::Verb::add && !edit.channels) {
-    const media::Stream& stream = media::is_foreign(edited.stream) ? *edit.foreign : show_.streams[edited.stream].media;
-    const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
+                          edit.delay_samples.value_or(show_.nodes[*receiver].delay_samples)};
+  if (edit.verb == routing::Verb::add && !edit.channels && stream) {
+    const auto* audio = std::get_if<media::AudioFormat>(&stream->format);
     edited.channels = static_cast<std::uint16_t>(audio ? audio->channels - edit.first_channel : 1);
   }
   write(edited);
@@ -123,6 +134,7 @@ void Door::forget_before(std::uint64_t newest) const {
 
 void Door::record(const routing::Reply& reply) const {
   if (is_being_refused(reply)) return;
+  follow_show();
   if (const auto asked = refusing_.extract(reply.id); asked && reply.order == 0) record(asked.mapped(), false);
   const evidence::NameKey request = key_of(reply.id);
   const auto [said, first] = said_.try_emplace({request, reply.order}, reply.outcome);

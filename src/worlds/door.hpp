@@ -7,13 +7,15 @@
 
 #include "evidence/records.hpp"
 #include "routing/desk.hpp"
+#include "worlds/show_records.hpp"
 
 namespace corvane::worlds {
 
 /// It lasts as long as the desk. Clients of every kind pass through it, so their edits can all be judged.
 class Door final : public routing::Desk {
  public:
-  Door(const show::Show& show, routing::Desk& desk, evidence::Sink& evidence, std::function<TrueTime()> now);
+  Door(const show::Show& hardware, const show::Inventory& inventory, routing::Desk& desk, evidence::Sink& evidence,
+       std::function<TrueTime()> now);
 
   routing::Reply submit(const routing::Request& request) override;
   std::optional<routing::Reply> reply(std::string_view id) const override;
@@ -44,18 +46,22 @@ class Door final : public routing::Desk {
   void subscribe(std::function<void(const routing::Event&)> listener) override { desk_.subscribe(std::move(listener)); }
 
  private:
+  void follow_show() const;
   void record(const routing::Request& request, bool accepted) const;
   void record(const routing::Edit& edit) const;
   void record(const routing::Reply& reply) const;
   void forget_before(std::uint64_t newest) const;
   void write(const evidence::Fact& fact) const { evidence_.write({now_(), fact}); }
 
-  const show::Show& show_;
+  mutable ShowRecords show_records_;
   routing::Desk& desk_;
   evidence::Sink& evidence_;
   std::function<TrueTime()> now_;
-  std::map<std::string_view, NodeId> nodes_;
-  std::map<std::string_view, StreamId> streams_;
+
+  /// The running show, and the manifest's number for each name that it has had.
+  mutable std::shared_ptr<const routing::StoredShow> stored_;
+  mutable show::Show show_;
+  mutable std::map<std::string, NodeId> nodes_;
 
   /// What has been written already, by request and order, so that a retry adds nothing.
   mutable std::map<std::pair<evidence::NameKey, std::uint64_t>, routing::Outcome> said_;
@@ -63,8 +69,5 @@ class Door final : public routing::Desk {
   /// Those whose refusal is being saved. If it never is, they were neither taken nor answered, and leave no record.
   mutable std::map<std::string, routing::Request> refusing_;
 };
-
-/// How the evidence names a request or a scene.
-evidence::NameKey key_of(std::string_view name);
 
 }  // namespace corvane::worlds

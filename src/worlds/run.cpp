@@ -12,7 +12,20 @@ RunOptions with_keys_for(const show::Scenario& scenario, RunOptions options) {
   return options;
 }
 
-routing::Keyring keys_given_to(const show::Node& node, const routing::Keyring& show_keys) {
+Boot boot_of(const show::Show& hardware, const show::Inventory& inventory, NodeId node,
+             const physics::PowerUp& power_up) {
+  const show::Role role = hardware.nodes[node].role;
+  if (power_up.spare.front() != 0) return {power_up.spare.data(), role};
+  if (inventory.files.empty()) return {hardware.nodes[node].name, role, &hardware};
+  const show::Show* file = &inventory.files[power_up.file].show;
+  const show::Show* first = &inventory.files[inventory.first_file_with(node, hardware)].show;
+  // A controller has no key of its own, and cannot start without finding itself in its file.
+  if (role == show::Role::controller) first = file = inventory.node_in(*file, node, hardware) ? file : first;
+  const show::Node* listed = inventory.node_in(*first, node, hardware);
+  return {(listed ? *listed : hardware.nodes[node]).name, role, file};
+}
+
+routing::Keyring keys_given_to(const Boot& node, const routing::Keyring& show_keys) {
   return node.role == show::Role::controller ? show_keys : show_keys.for_box(node.name);
 }
 

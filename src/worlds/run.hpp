@@ -50,8 +50,13 @@ using RunOutcome = evidence::Measurements;
 /// A scenario that changes keys needs some. If it was given none, they are made from the seed, and are no secret.
 RunOptions with_keys_for(const show::Scenario& scenario, RunOptions options);
 
+/// A box keeps its name for life, whatever the show or a later file calls it. `hardware` and `inventory` outlive the
+/// result.
+Boot boot_of(const show::Show& hardware, const show::Inventory& inventory, NodeId node,
+             const physics::PowerUp& power_up);
+
 /// What a node finds in its key file.
-routing::Keyring keys_given_to(const show::Node& node, const routing::Keyring& show_keys);
+routing::Keyring keys_given_to(const Boot& node, const routing::Keyring& show_keys);
 
 physics::ChassisSpec chassis_spec(const show::Show& show, const RunOptions& options, NodeId node,
                                   const physics::PowerUp& power_up);

@@ -120,4 +120,9 @@ show::Show allowing_for(physics::Stamps stamps, show::Show show) {
   return show;
 }
 
+show::Scenario allowing_for(physics::Stamps stamps, show::Scenario scenario) {
+  for (auto& [path, show] : scenario.inventory.files) show = allowing_for(stamps, std::move(show));
+  return scenario;
+}
+
 }  // namespace corvane::worlds

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "physics/surroundings.hpp"
-#include "show/show.hpp"
+#include "show/scenario.hpp"
 #include "timing/settings.hpp"
 #include "timing/transparent_clock.hpp"
 
@@ -13,5 +13,6 @@ std::vector<timing::Skew> transparent_skews(const show::Show& show, NodeId node)
 
 /// The show, with its clocks told what to expect of this kind of stamps.
 show::Show allowing_for(physics::Stamps stamps, show::Show show);
+show::Scenario allowing_for(physics::Stamps stamps, show::Scenario scenario);
 
 }  // namespace corvane::worlds

@@ -56,7 +56,7 @@ struct AFloodOfReads : testing::Test {
   }
 
   ManualServer server;
-  Hatch hatch{server};
+  Hatch hatch{server, [](const routing::StoredShow&) {}};
   Router router{anna_and_ben()};
   ReadQueue reads{router, server, hatch};
   std::vector<std::string> served;

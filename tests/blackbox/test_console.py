@@ -243,3 +243,25 @@ def test_without_its_controller_the_page_looks_stale_and_it_recovers_by_itself(p
     for before_the_restart in ("Cable field-blue.up is cut", "Gaps (lost on both networks) at array-3"):
         page.shows("#show-log", before_the_restart)
     page.shows("#show-log", "anna: ")
+
+
+def test_an_edited_show_file_is_compared_and_its_removals_need_a_yes(plant, page, url, tmp_path):
+    api = Api(url, OPERATOR)
+    api.acknowledged(add("vocal", "wedge", 8))
+    gaps = plant.route_to("screen")["gaps"]
+    page.go("show")
+    choose = lambda text: page.find("[type=file]").send_keys(str(as_file(text, tmp_path / "tonight.toml")))
+    choose(SHOW.replace('from = "camera"', 'from = "camra"'))
+    page.shows("#mistake", 'tonight.toml:15: no device is named "camra"; did you mean "camera"?')
+
+    renamed = SHOW.replace('name = "camera"', 'name = "cam", was = "camera"').replace('from = "camera"', 'from = "cam"')
+    choose(renamed.replace('"vocal"', '"choir"'))
+    page.shows("#differences", "was camera")
+    page.shows("#removals", "vocal is removed")
+    assert not page.find("button.primary").is_enabled()
+    page.find("[type=checkbox]").click()
+    page.press("Apply now")
+    page.shows("#news", "Apply tonight.toml: acknowledged")
+    eventually(lambda: (8, "vocal") not in wedge(plant))
+    page.choose_crosspoint("choir", "wedge")
+    assert plant.route_to("screen")["gaps"] == gaps

@@ -8,6 +8,7 @@ namespace corvane::test {
 namespace {
 
 using audit::Promise;
+using testing::ContainsRegex;
 using testing::HasSubstr;
 
 /// Stands between a device and its converters, and passes on all but one packet.
@@ -17,12 +18,16 @@ class Saboteur final : public platform::Converters {
     std::function<void(platform::Converters&, media::Block)> on_block;
     Duration hold{};  ///< the block waits for about this long first
     bool skip_capture = false;
+    std::optional<media::Stream> captures_instead;  ///< from then on
   };
 
   Saboteur(platform::Converters& real, Deeds deeds, ShowTime strike)
       : real_(real), deeds_(std::move(deeds)), strike_(media::sample_at(strike)) {}
 
   bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) override {
+    const std::optional<media::Stream>& other = deeds_.captures_instead;
+    if (other && other->format == stream.format && packet >= strike_.n / 48)
+      return real_.capture(*other, packet, content);
     return !(deeds_.skip_capture && packet == strike_.n / 48) && real_.capture(stream, packet, content);
   }
 
@@ -77,6 +82,29 @@ TEST(Misbehaviour, OneFlippedBitIsWrongContent) {
                                       converters.play(block);
                                     }});
   EXPECT_EQ(first_complaint(report, Promise::play), "bar-amp output 1 (bar): 1 packet played with the wrong content");
+}
+
+media::Stream club_stream(std::string_view name) {
+  const show::Show club = load_show("shows/club.toml");
+  return club.streams[show::find_stream(club, name).value()].media;
+}
+
+TEST(Misbehaviour, ASenderThatSendsOneStreamUnderAnothersNameBreaksPlay) {
+  const auto report = rehearse_with("foh-desk", {.captures_instead = club_stream("fills")});
+  EXPECT_THAT(first_complaint(report, Promise::play), ContainsRegex(R"(bar-amp output 1 \(bar\): .* wrong content)"));
+}
+
+TEST(Misbehaviour, OnePacketOfAnotherStreamBreaksPlayThoughItIsIntactAndSaysWhatItIs) {
+  const auto report =
+      rehearse_with("bar-amp", {[fills = club_stream("fills")](auto& converters, const media::Block& block) {
+                      converters.play(block);
+                      media::Route route = block.route;
+                      route.stream = fills;
+                      std::vector<std::uint8_t> content(block.content.size());
+                      converters.capture(fills, block.packet, content);
+                      converters.play({route, block.packet, block.stamp, block.fire, content});
+                    }});
+  EXPECT_EQ(first_complaint(report, Promise::play), "bar-amp output 1 (fills): 1 packet played outside any route");
 }
 
 TEST(Misbehaviour, ALateHandOverIsAnAvoidableGapThoughTheDeviceThinksItPlayed) {

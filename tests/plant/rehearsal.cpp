@@ -30,8 +30,9 @@ show::Show load_show(const std::string& text_or_path, std::optional<Duration> la
 }
 
 show::Scenario load_scenario(const std::string& text_or_path, const show::Show& show) {
-  if (text_or_path.ends_with(".toml")) return must(show::load_scenario(kRepository / text_or_path, show));
-  return must(show::parse_scenario(text_or_path, show));
+  if (text_or_path.ends_with(".toml"))
+    return must(show::load_scenario(kRepository / text_or_path, show, {show.latency}));
+  return must(show::parse_scenario(text_or_path, show, "scenario.toml", {show.latency}));
 }
 
 Rehearsal::Rehearsal(const std::string& show, const std::string& scenario, std::uint64_t seed)
@@ -49,6 +50,7 @@ Rehearsal::Rehearsal(show::Show show, const show::Scenario& scenario, worlds::Ru
 
 void Rehearsal::play(const show::Scenario& scenario, worlds::RunOptions options) {
   options.out = folder();
+  if (scenario.hardware) show_ = *scenario.hardware;
   must(worlds::simulate(show_, scenario, options));
   report_ = must(audit::check({folder()}));
 }

@@ -25,6 +25,7 @@ std::string hyphenated(std::uint64_t bits, int bytes) {
   return fmt::format("{:02x}", fmt::join(parts, "-"));
 }
 
+bool is_listed_device(const show::Node& node) { return node.role == show::Role::device && !node.removed; }
 std::string interface_name(const show::Node& node, Leg leg) { return fmt::format("{}.{}", node.name, name(leg)); }
 std::string receiver_label(const show::Node& node, int output) { return fmt::format("{}:{}", node.name, output + 1); }
 
@@ -83,19 +84,33 @@ Essence essence_of(const media::VideoFormat& video) {
 std::string tai_text(std::int64_t ns) { return fmt::format("{}:{}", ns / 1'000'000'000, ns % 1'000'000'000); }
 
 Catalogue::Catalogue(const show::Show& show, const http::Address& address, Listener listener)
-    : show_(show), listener_(std::move(listener)) {
-  add_node(address);
-  for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    if (show.nodes[node].role == show::Role::device) add_device(node, address.url());
-  }
-  for (const show::Stream& stream : show.streams) add_stream(stream, address.url());
-  for (std::size_t kind = 0; kind < resources_.size(); ++kind) {
-    for (auto& [id, resource] : resources_[kind]) publish(static_cast<Kind>(kind), resource);
-  }
+    : show_(show), address_(address), listener_(std::move(listener)) {
+  follow_show();
 }
 
-std::string Catalogue::id_of(Kind kind, std::string_view label) const {
-  const std::string text = fmt::format("corvane\n{}\n{}\n{}", show_.name, name(kind), label);
+bool Catalogue::follow_show() {
+  auto before = std::exchange(resources_, {});
+  add_node(address_);
+  for (NodeId node = 0; node < show_.nodes.size(); ++node) {
+    if (is_listed_device(show_.nodes[node])) add_device(node, address_.url());
+  }
+  for (const show::Stream& stream : show_.streams) {
+    if (!stream.removed) add_stream(stream, address_.url());
+  }
+  for (std::size_t kind = 0; kind < resources_.size(); ++kind) {
+    for (auto& [id, resource] : resources_[kind]) {
+      const auto old = before[kind].extract(id);
+      for (const char* key : {"version", "subscription", "clocks"}) {
+        if (old && resource.contains(key)) resource[key] = old.mapped()[key];
+      }
+      if (!old || old.mapped() != resource) publish(static_cast<Kind>(kind), resource);
+    }
+  }
+  return std::ranges::any_of(before, [](const auto& gone) { return !gone.empty(); });
+}
+
+std::string Catalogue::id_of(Kind kind, Uid uid, std::uint32_t output) const {
+  const std::string text = fmt::format("corvane\n{}\n{}\n{}\n{}", show_.uid, name(kind), uid, output);
   std::array<std::uint8_t, 16> bytes{};
   crypto_generichash(bytes.data(), bytes.size(), reinterpret_cast<const std::uint8_t*>(text.data()), text.size(),
                      nullptr, 0);
@@ -108,15 +123,14 @@ std::string Catalogue::id_of(Kind kind, std::string_view label) const {
 
 const Terminal* Catalogue::terminal(Kind kind, const std::string& id) const {
   const auto found = terminals_.find(id);
-  return found != terminals_.end() && found->second.kind == kind ? &found->second : nullptr;
+  return all(kind).contains(id) ? &found->second : nullptr;
 }
 
 const Terminal& Catalogue::receiver(NodeId node, media::OutputId output) const {
-  return terminals_.at(id_of(Kind::receiver, receiver_label(show_.nodes[node], output)));
+  return terminals_.at(id_of(Kind::receiver, show_.nodes[node].uid, output));
 }
 
-Json& Catalogue::add(Kind kind, std::string_view label, const Json& body) {
-  const std::string id = id_of(kind, label);
+Json& Catalogue::add(Kind kind, const std::string& id, std::string_view label, const Json& body) {
   Json& resource = resources_[static_cast<int>(kind)][id];
   resource = {{"id", id}, {"version", ""}, {"label", label}, {"description", ""}, {"tags", Json::object()}};
   resource.update(body);
@@ -126,7 +140,7 @@ Json& Catalogue::add(Kind kind, std::string_view label, const Json& body) {
 void Catalogue::add_node(const http::Address& address) {
   Json interfaces = Json::array();
   for (NodeId node = 0; node < show_.nodes.size(); ++node) {
-    if (show_.nodes[node].role != show::Role::device) continue;
+    if (!is_listed_device(show_.nodes[node])) continue;
     for (const Leg leg : kLegs) {
       interfaces.push_back({{"name", interface_name(show_.nodes[node], leg)},
                             {"chassis_id", nullptr},
@@ -134,7 +148,7 @@ void Catalogue::add_node(const http::Address& address) {
     }
   }
   const Json endpoint = {{"host", address.host}, {"port", address.port}, {"protocol", address.tls ? "https" : "http"}};
-  add(Kind::node, show_.name,
+  add(Kind::node, id_of(Kind::node, show_.uid), show_.name,
       {{"tags", asset_tags(show_.name, "Controller")},
        {"href", address.url() + "/"},
        {"api", {{"versions", Json::array({"v1.3"})}, {"endpoints", Json::array({endpoint})}}},
@@ -147,7 +161,7 @@ void Catalogue::add_node(const http::Address& address) {
 void Catalogue::add_device(NodeId node, const std::string& url) {
   const show::Node& device = show_.nodes[node];
   const Json control = {{"type", "urn:x-nmos:control:sr-ctrl/v1.1"}, {"href", url + "/x-nmos/connection/v1.1/"}};
-  add(Kind::device, device.name,
+  add(Kind::device, id_of(Kind::device, device.uid), device.name,
       {{"tags", asset_tags(show_.name + "/" + device.name, kFunctions[static_cast<int>(device.kind)])},
        {"type", "urn:x-nmos:device:generic"},
        {"node_id", node_id()},
@@ -157,7 +171,8 @@ void Catalogue::add_device(NodeId node, const std::string& url) {
   const bool pictures = shows_pictures(device);
   const Json types = pictures ? Json::array({"video/raw"}) : Json::array({"audio/L24", "audio/L16"});
   for (std::uint32_t output = 0; output < device.outputs; ++output) {
-    add_terminal({Kind::receiver, node, output}, receiver_label(device, output),
+    add_terminal({Kind::receiver, node, output, id_of(Kind::receiver, device.uid, output)},
+                 receiver_label(device, output),
                  {{"format", pictures ? kVideo : kAudio},
                   {"caps", {{"media_types", types}}},
                   {"subscription", {{"sender_id", nullptr}, {"active", false}}}});
@@ -166,24 +181,24 @@ void Catalogue::add_device(NodeId node, const std::string& url) {
 
 void Catalogue::add_stream(const show::Stream& stream, const std::string& url) {
   const Essence essence = std::visit([](const auto& format) { return essence_of(format); }, stream.media.format);
-  const Json common = {{"device_id", id_of(Kind::device, show_.nodes[stream.sender].name)}, {"parents", Json::array()}};
-  Json& source = add(Kind::source, stream.name, essence.source);
+  const Json common = {{"device_id", id_of(Kind::device, show_.nodes[stream.sender].uid)}, {"parents", Json::array()}};
+  Json& source = add(Kind::source, id_of(Kind::source, stream.media.uid), stream.name, essence.source);
   source.update(common);
   source.update({{"caps", Json::object()}, {"clock_name", "clk0"}});
-  Json& flow = add(Kind::flow, stream.name, essence.flow);
+  Json& flow = add(Kind::flow, id_of(Kind::flow, stream.media.uid), stream.name, essence.flow);
   flow.update(common);
   flow["source_id"] = source["id"];
-  const std::string manifest =
-      fmt::format("{}/x-nmos/connection/v1.1/single/senders/{}/transportfile", url, id_of(Kind::sender, stream.name));
-  add_terminal({Kind::sender, stream.sender, stream.media.id}, stream.name,
+  const std::string id = id_of(Kind::sender, stream.media.uid);
+  const std::string manifest = fmt::format("{}/x-nmos/connection/v1.1/single/senders/{}/transportfile", url, id);
+  add_terminal({Kind::sender, stream.sender, stream.media.id, id}, stream.name,
                {{"flow_id", flow["id"]},
                 {"manifest_href", manifest},
                 {"subscription", {{"receiver_id", nullptr}, {"active", true}}}});
 }
 
-void Catalogue::add_terminal(Terminal terminal, const std::string& label, Json body) {
+void Catalogue::add_terminal(const Terminal& terminal, const std::string& label, Json body) {
   const show::Node& device = show_.nodes[terminal.node];
-  const std::string device_id = id_of(Kind::device, device.name);
+  const std::string device_id = id_of(Kind::device, device.uid);
   // BCP-002-01: each stands alone, in a group of its own.
   const std::string group = fmt::format("{} {}:main", name(terminal.kind), terminal.index + 1);
   body.update(
@@ -191,9 +206,9 @@ void Catalogue::add_terminal(Terminal terminal, const std::string& label, Json b
        {"tags", {{"urn:x-nmos:tag:grouphint/v1.0", Json::array({group})}}},
        {"transport", "urn:x-nmos:transport:rtp.mcast"},
        {"interface_bindings", Json::array({interface_name(device, Leg::red), interface_name(device, Leg::blue)})}});
-  terminal.id = add(terminal.kind, label, body)["id"];
+  add(terminal.kind, terminal.id, label, body);
   resources_[static_cast<int>(Kind::device)][device_id][fmt::format("{}s", name(terminal.kind))].push_back(terminal.id);
-  terminals_.emplace(terminal.id, terminal);
+  terminals_.insert_or_assign(terminal.id, terminal);
 }
 
 void Catalogue::publish(Kind kind, Json& resource) {
@@ -203,6 +218,7 @@ void Catalogue::publish(Kind kind, Json& resource) {
 }
 
 void Catalogue::subscribe(const Terminal& terminal, const Json& subscription, bool activated) {
+  if (!all(terminal.kind).contains(terminal.id)) return;
   Json& resource = resources_[static_cast<int>(terminal.kind)][terminal.id];
   if (!activated && resource["subscription"] == subscription) return;
   resource["subscription"] = subscription;

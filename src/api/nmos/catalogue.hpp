@@ -36,8 +36,11 @@ class Catalogue {
   /// `listener` is told of each resource now, and whenever it gets a new version.
   Catalogue(const show::Show& show, const http::Address& address, Listener listener);
 
-  /// Made from names alone, so that it is the same after a restart and at every controller.
-  std::string id_of(Kind kind, std::string_view label) const;
+  /// Publishes what has changed. True if any resource is gone. A Terminal stays valid even then.
+  bool follow_show();
+
+  /// Made from uids alone, so that it is the same after a restart or a rename, and at every controller.
+  std::string id_of(Kind kind, Uid uid, std::uint32_t output = 0) const;
   const std::string& node_id() const { return all(Kind::node).begin()->first; }
 
   const std::map<std::string, Json>& all(Kind kind) const { return resources_[static_cast<int>(kind)]; }
@@ -50,14 +53,15 @@ class Catalogue {
   void follow_clocks(const std::vector<routing::ListedDevice>& devices);
 
  private:
-  Json& add(Kind kind, std::string_view label, const Json& body);
+  Json& add(Kind kind, const std::string& id, std::string_view label, const Json& body);
   void add_node(const http::Address& address);
   void add_device(NodeId node, const std::string& url);
   void add_stream(const show::Stream& stream, const std::string& url);
-  void add_terminal(Terminal terminal, const std::string& label, Json body);
+  void add_terminal(const Terminal& terminal, const std::string& label, Json body);
   void publish(Kind kind, Json& resource);
 
   const show::Show& show_;
+  http::Address address_;
   Listener listener_;
   std::array<std::map<std::string, Json>, kKindNames.size()> resources_;
   std::map<std::string, Terminal> terminals_;

@@ -21,6 +21,9 @@ class Connections {
   /// Reads the routes and the time afresh.
   void refresh(std::function<void()> then);
 
+  /// After a new show, whose devices may be others.
+  void forget_devices() { devices_.clear(); }
+
   const routing::Leadership& leadership() const { return leadership_; }
   const std::vector<routing::ListedDevice>& devices() const { return devices_; }
 

@@ -81,6 +81,10 @@ Node::Node(Service& service, const http::Address& address, Discovery discovery)
     serve_connections(kind);
     serve_monitors(kind);
   }
+  service.on_new_show([this] {
+    if (catalogue_.follow_show()) registrar_.keep_only(catalogue_);
+    connections_.forget_devices();
+  });
   watch();
   service.server->start(door_);
 }
@@ -119,10 +123,12 @@ void Node::when_fresh(const Call& call, std::function<void()> work) {
   });
 }
 
-Json Node::ids_of(Kind kind) const {
-  Json ids = Json::array();
-  for (const auto& each : catalogue_.all(kind)) ids.push_back(each.first + "/");
-  return ids;
+void Node::add_ids(const std::string& path, Kind kind) {
+  add("GET", path, [this, kind](const Call& call, auto) {
+    Json ids = Json::array();
+    for (const auto& each : catalogue_.all(kind)) ids.push_back(each.first + "/");
+    call.answer(ids);
+  });
 }
 
 void Node::serve_resources(Kind kind) {
@@ -136,9 +142,10 @@ void Node::serve_resources(Kind kind) {
     });
   });
   add("GET", path + "/{id}", [this, kind, &resources](const Call& call, auto) {
-    const auto found = resources.find(call.text("id"));
-    if (found == resources.end()) return call.refuse(404, unknown(kind, call.text("id")));
-    when_fresh(call, [=] { call.answer(found->second); });
+    when_fresh(call, [call, kind, &resources] {
+      const auto found = resources.find(call.text("id"));
+      found == resources.end() ? call.refuse(404, unknown(kind, call.text("id"))) : call.answer(found->second);
+    });
   });
 }
 
@@ -154,13 +161,14 @@ void Node::serve_connections(Kind kind) {
     children.push_back("transportfile/");
     add_terminal("GET", kind, one + "/transportfile", [this](const Call& call, const Terminal& sender, auto) {
       service_.ask_leader(
-          call, [this, &sender](routing::Desk& desk) { return sdp_of(service_.show, desk, sender.index); },
-          [call](const std::string& sdp) {
+          call, [](routing::Desk& desk) { return desk.devices(); },
+          [this, call, &sender](const std::vector<routing::ListedDevice>& devices) {
+            const std::string sdp = sdp_of(service_.show, devices, sender.index);
             call.responder->respond({200, {{"content-type", "application/sdp"}, {"cache-control", "no-cache"}}, sdp});
           });
     });
   }
-  add_listing(all, ids_of(kind));
+  add_ids(all, kind);
   add_reader("", [children](const Terminal&) { return children; });
   add_reader("/transporttype", [](const Terminal&) { return Json("urn:x-nmos:transport:rtp"); });
   add_reader("/constraints", [this](const Terminal& terminal) { return constraints_of(service_.show, terminal); });
@@ -198,7 +206,7 @@ void Node::patch_in_bulk(const Call& call, Kind kind, const Json& entries) {
 
 void Node::serve_monitors(Kind kind) {
   const std::string path = fmt::format("{}/monitors/{}", kMonitorsRoot, plural(kind));
-  add_listing(path, ids_of(kind));
+  add_ids(path, kind);
   add_terminal("GET", kind, path + "/{id}", [this](const Call& call, const Terminal& terminal, auto) {
     when_fresh(call, [this, call, &terminal] {
       monitors_.observe(connections_.devices(), Lookout::now());

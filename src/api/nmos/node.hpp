@@ -23,7 +23,7 @@ class Node {
   void add_terminal(const char* method, Kind kind, const std::string& path,
                     const std::function<void(const Call&, const Terminal&, std::string_view)>& handler);
   void when_fresh(const Call& call, std::function<void()> work);
-  Json ids_of(Kind kind) const;
+  void add_ids(const std::string& path, Kind kind);
 
   void serve_resources(Kind kind);
   void serve_connections(Kind kind);

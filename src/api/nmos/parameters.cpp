@@ -191,7 +191,7 @@ Json parameters_of(const show::Show& show, const Catalogue& catalogue, const Ter
     if (!route) leg_in(parameters, leg)["rtp_enabled"] = true;
   }
   if (route && route->stream.id < show.streams.size()) {
-    parameters["sender_id"] = catalogue.id_of(Kind::sender, show.streams[route->stream.id].name);
+    parameters["sender_id"] = catalogue.id_of(Kind::sender, show.streams[route->stream.id].media.uid);
   }
   return parameters;
 }

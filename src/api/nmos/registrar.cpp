@@ -37,6 +37,16 @@ void Registrar::offer(Kind kind, const Json& resource) {
   changed_.notify_all();
 }
 
+void Registrar::keep_only(const Catalogue& catalogue) {
+  const std::scoped_lock lock(mutex_);
+  for (auto each = bodies_.begin(); each != bodies_.end();) {
+    const bool kept = catalogue.all(each->first.first).contains(each->first.second);
+    if (!kept) unsent_.insert(each->first);
+    each = kept ? std::next(each) : bodies_.erase(each);
+  }
+  changed_.notify_all();
+}
+
 void Registrar::lead(bool leading) {
   const std::scoped_lock lock(mutex_);
   if (std::exchange(leading_, leading) != leading) changed_.notify_all();
@@ -110,10 +120,13 @@ bool Registrar::send_one(const http::Address& registry) {
   std::unique_lock lock(mutex_);
   if (unsent_.empty()) return true;
   const Key key = unsent_.extract(unsent_.begin()).value();
-  const std::string body = bodies_[key];
+  const std::string body = bodies_.contains(key) ? bodies_[key] : "";
   lock.unlock();
-  const int status = exchange(registry, "POST", "resource", body);
-  if (status / 100 == 4) spdlog::warn("the NMOS registry refused {} {} with {}", name(key.first), key.second, status);
+  const int status = body.empty()
+                         ? exchange(registry, "DELETE", fmt::format("resource/{}s/{}", name(key.first), key.second))
+                         : exchange(registry, "POST", "resource", body);
+  if (status / 100 == 4 && !body.empty())
+    spdlog::warn("the NMOS registry refused {} {} with {}", name(key.first), key.second, status);
   if (status < 500) return true;
   lock.lock();
   unsent_.insert(key);

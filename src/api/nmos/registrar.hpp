@@ -17,6 +17,9 @@ class Registrar {
   explicit Registrar(Discovery discovery);
 
   void offer(Kind kind, const Json& resource);
+
+  /// Withdraws from the registry whatever `catalogue` no longer has.
+  void keep_only(const Catalogue& catalogue);
   void lead(bool leading);
 
  private:

@@ -1,6 +1,7 @@
 #include "show/file/crew_reader.hpp"
 
 #include "show/file/directory.hpp"
+#include "show/file/inventory_reader.hpp"
 #include "show/file/node_keys.hpp"
 
 namespace corvane::show::file {
@@ -61,5 +62,13 @@ Action read_save_scene(Table& table, const Show&) {
 }
 
 Action read_recall_scene(Table& table, const Show&) { return event_of(table, RecallScene{read_scene_name(table)}); }
+
+Action read_apply_show(Table& table, const Show&) {
+  ApplyFile job{read_path(table.need("file"))};
+  table.read("remove_routes", job.remove_routes);
+  return event_of(table, job);
+}
+
+Action read_replace(Table& table, const Show&) { return event_of(table, ReplaceWithSpare{}); }
 
 }  // namespace corvane::show::file

@@ -12,5 +12,7 @@ namespace corvane::show::file {
 Action read_edits(Table& table, const Show& show, std::optional<routing::Verb> verb);
 Action read_save_scene(Table& table, const Show& show);
 Action read_recall_scene(Table& table, const Show& show);
+Action read_apply_show(Table& table, const Show& show);
+Action read_replace(Table& table, const Show& show);
 
 }  // namespace corvane::show::file

@@ -13,6 +13,7 @@ namespace corvane::show::file {
 
 struct Draft {
   Show show;
+  const Show* sent_to = nullptr;  ///< see LoadOptions
   Directory devices{"device"};
   Directory streams{"stream"};
   std::unordered_set<Uid> node_uids;  ///< that the file gives

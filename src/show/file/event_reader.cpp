@@ -1,6 +1,7 @@
 #include "show/file/event_reader.hpp"
 
 #include "show/file/crew_reader.hpp"
+#include "show/file/inventory_reader.hpp"
 
 namespace corvane::show::file {
 namespace {
@@ -16,8 +17,10 @@ constexpr Word<TrafficSet> kTrafficWords[] = {{"all", TrafficSet{}},
                                               {"video", TrafficSet::only(wire::Traffic::video)},
                                               {"other", TrafficSet::only(wire::Traffic::other)}};
 
-constexpr Word<DiskState> kDiskWords[] = {
-    {"kept", DiskState::kept}, {"empty", DiskState::empty}, {"older", DiskState::older}};
+constexpr Word<DiskState> kDiskWords[] = {{"kept", DiskState::kept},
+                                          {"empty", DiskState::empty},
+                                          {"older", DiskState::older},
+                                          {"foreign", DiskState::foreign}};
 
 constexpr Duration kLongestDelay = 10min;
 
@@ -98,13 +101,25 @@ PowerOn read_return(Table& table) {
   return power;
 }
 
+BootWith read_boot(Table& table) {
+  BootWith boot;
+  if (const auto file = table.find("show")) boot.file = read_path(*file);
+  if (const auto spare = table.find("spare")) {
+    if (!boot.file.empty()) spare->reject("a spare has no show file; remove `show`");
+    boot.spare = spare->text();
+    if (!routing::is_name(boot.spare)) spare->expected("the name on the new box");
+  }
+  return boot;
+}
+
 Action read_power_off(Table& table, const Show&) {
-  return NodeEvent{.fault = PowerOff{}, .power_back = table.find("for") ? read_return(table) : PowerOn{}};
+  if (!table.find("for")) return NodeEvent{.fault = PowerOff{}};
+  return NodeEvent{.fault = PowerOff{}, .power_back = read_return(table), .boot = read_boot(table)};
 }
 
 Action read_power_on(Table& table, const Show&) {
   if (const auto length = table.find("for")) length->reject("power-on takes no `for`; add a power-off event");
-  return NodeEvent{.fault = read_return(table)};
+  return NodeEvent{.fault = read_return(table), .boot = read_boot(table)};
 }
 
 Action read_freeze(Table&, const Show&) { return NodeEvent{.fault = Freeze{}}; }
@@ -176,7 +191,13 @@ constexpr Word<Verb> kVerbs[] = {
     {"recall-scene", read_recall_scene},
     {"change-keys", read_keys<false>},
     {"retire-keys", read_keys<true>},
+    {"apply-show", read_apply_show},
+    {"replace", read_replace},
 };
+
+bool takes_a_target(const CrewEvent& event) {
+  return !std::holds_alternative<RecallScene>(event.job) && !std::holds_alternative<ApplyFile>(event.job);
+}
 
 /// A role that nobody plays is no mistake, because the standard scenarios must run on any show. Names are.
 void check_target(Table& table, const Show& show, const Target& target, bool on_links) {
@@ -191,6 +212,20 @@ void check_target(Table& table, const Show& show, const Target& target, bool on_
   if (on_links ? resolve_links(show, target, {}).empty() : resolve_nodes(show, target, {}).empty()) {
     table.reject("no {} passes all of this event's tests; drop one of them",
                  on_links ? "link (a root has none)" : "node");
+  }
+}
+
+void check_boot(Table& table, const Show& show, const Event& event, const NodeEvent& on_node) {
+  if (!mounts_foreign_disk(event) && on_node.boot.spare.empty()) return;
+  Target any = on_node.target;
+  any.pick.reset();
+  for (const NodeId node : resolve_nodes(show, any, {})) {
+    if (!on_node.boot.spare.empty() && show.nodes[node].role != Role::device) {
+      table.reject("only a device can have a spare, and {} is none; name a device", show.nodes[node].name);
+    }
+    if (show.nodes[node].role == Role::controller) {
+      table.reject("a controller does not start on another show's store; leave {} out", show.nodes[node].name);
+    }
   }
 }
 
@@ -217,10 +252,13 @@ Event read_event(Table& table, const Show& show, std::uint64_t draw) {
   table.read("note", event.note);
   if (Target* target = target_of(event.action)) {
     const auto* crew = std::get_if<CrewEvent>(&event.action);
-    if (!crew || !std::holds_alternative<RecallScene>(crew->job)) *target = read_target(table, show, draw);
-    if (crew && target->part == Part::any && target->nodes.empty()) target->part = Part::receiver;
+    if (!crew || takes_a_target(*crew)) *target = read_target(table, show, draw);
+    if (crew && target->part == Part::any && target->nodes.empty()) {
+      target->part = std::holds_alternative<ReplaceWithSpare>(crew->job) ? Part::device : Part::receiver;
+    }
     check_target(table, show, *target, std::holds_alternative<LinkEvent>(event.action));
   }
+  if (const auto* on_node = std::get_if<NodeEvent>(&event.action)) check_boot(table, show, event, *on_node);
   if (event.note.empty()) event.note = table.as_typed("do", {"at", "every", "until", "times"});
   return event;
 }

@@ -1,6 +1,7 @@
 #include "show/file/scenario_reader.hpp"
 
 #include "show/file/event_reader.hpp"
+#include "show/file/inventory_reader.hpp"
 #include "show/file/machines_reader.hpp"
 #include "show/units.hpp"
 
@@ -43,11 +44,14 @@ Duration read_outside_time(const Value& at, std::optional<std::chrono::system_cl
 
 }  // namespace
 
-Scenario read_scenario(Table& top, const Show& show) {
+Scenario read_scenario(Table& top, const Show& first, const LoadOptions& options) {
   Scenario scenario{.name = std::filesystem::path(top.file).stem()};
   top.read("name", scenario.name);
   scenario.duration = top.need("duration").duration(1ms, kLongestRun);
-  for (Table& block : top.blocks("event")) {
+  std::vector<Table> blocks = top.blocks("event");
+  read_inventory(blocks, first, options, scenario);
+  const Show& show = scenario.hardware ? *scenario.hardware : first;
+  for (Table& block : blocks) {
     const std::vector<Duration> times = read_times(block, scenario.duration);
     if (scenario.events.size() + times.size() > kMostEvents) {
       block.reject("a scenario can have {} events at most; repeat this one less often", kMostEvents);

@@ -12,7 +12,7 @@
 
 namespace corvane::show::file {
 
-Scenario read_scenario(Table& top, const Show& show);
+Scenario read_scenario(Table& top, const Show& first, const LoadOptions& options);
 
 std::vector<Event> read_outside_faults(Table& top, const Show& show,
                                        std::optional<std::chrono::system_clock::time_point> run_began);

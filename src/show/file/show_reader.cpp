@@ -100,6 +100,10 @@ Show read_show(Table& top, const LoadOptions& options) {
   std::vector<Table> site_blocks = top.blocks("site");
   top.finish();  // before the parts, so that a mistyped heading is not reported as the names that it left undefined
 
+  draft.sent_to = options.sent_to;
+  if (options.sent_to && !site_blocks.empty()) {
+    site_blocks.front().reject("the controller cannot open a site's file; send this show with `corvane show apply`");
+  }
   Sites sites;
   std::vector<Part> parts = sites.read(site_blocks, own, options.sites);
   parts.push_back(std::move(own));

@@ -30,9 +30,23 @@ int check_wav(const Value& value, const std::filesystem::path& path) {
   return wav.channels();
 }
 
-void read_wav(Table& block, Stream& stream, media::AudioFormat& format) {
+/// A controller opens no file for a client, so it knows only those that the running show plays.
+void recognise_wav(Table& block, const Value& wav, const Show& running, Stream& stream, media::AudioFormat& format) {
+  stream.wav = wav.text();
+  const auto known = std::ranges::find_if(running.streams, [&](const Stream& each) {
+    return !each.wav.empty() && each.wav.filename() == stream.wav.filename();
+  });
+  if (known != running.streams.end()) stream.wav = known->wav;
+  if (block.find("channels")) return;
+  if (known == running.streams.end())
+    wav.reject("the controller cannot open {}; give the stream its `channels`", wav.text());
+  format.channels = std::get<media::AudioFormat>(known->media.format).channels;
+}
+
+void read_wav(Table& block, const Draft& draft, Stream& stream, media::AudioFormat& format) {
   const auto wav = block.find("wav");
   if (!wav) return;
+  if (draft.sent_to) return recognise_wav(block, *wav, *draft.sent_to, stream, format);
   stream.wav = (std::filesystem::absolute(block.file).parent_path() / wav->text()).lexically_normal();
   const int channels = check_wav(*wav, stream.wav);
   if (const auto given = block.find("channels"); given && channels != format.channels) {
@@ -54,10 +68,10 @@ void read_packet_size(Table& block, media::AudioFormat& format) {
   format.samples_per_packet = static_cast<std::uint16_t>(samples);
 }
 
-media::AudioFormat read_audio(Table& block, Stream& stream) {
+media::AudioFormat read_audio(Table& block, const Draft& draft, Stream& stream) {
   media::AudioFormat format;
   block.read("channels", format.channels, 1, media::kMaxChannels);
-  read_wav(block, stream, format);
+  read_wav(block, draft, stream, format);
   read_packet_size(block, format);
   return format;
 }
@@ -116,7 +130,7 @@ void read_streams(std::span<Table> blocks, Draft& draft) {
       if (const auto picture = block.find("picture")) {
         stream.media.format = read_video(block, *picture);
       } else {
-        stream.media.format = read_audio(block, stream);
+        stream.media.format = read_audio(block, draft, stream);
       }
       stream.media.uid = read_uid(block, draft.stream_uids);
       read_group(block, stream);

@@ -1,6 +1,7 @@
 // What the launcher tells a node's process before it starts, the same in each of its lives.
 #pragma once
 
+#include "show/inventory.hpp"
 #include "worlds/rig/freight.hpp"
 #include "worlds/rig/memory_cables.hpp"
 #include "worlds/rig/seating.hpp"
@@ -10,9 +11,14 @@
 
 namespace corvane::rig {
 
+struct SharedShows {
+  show::Show hardware;
+  show::Inventory inventory;
+};
+
 struct Briefing {
   NodeId node = 0;
-  int show = -1;     ///< the descriptor of shared memory with a snapshot of the show
+  int show = -1;     ///< the descriptor of shared memory with a snapshot of the SharedShows
   int commons = -1;  ///< and of that with the Commons
   worlds::RunOptions options;
   Wiring wiring;

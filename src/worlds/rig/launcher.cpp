@@ -155,6 +155,7 @@ std::string Launcher::answer(const std::string& request) {
 Json Launcher::inject(const std::vector<std::string>& words) {
   const Result<show::Event> event = show::parse_event(words, show_);
   if (!event) return {{"error", event.error().message}};
+  if (const Result<> possible = conductor_.check(*event); !possible) return {{"error", possible.error().message}};
   const TrueTime now = clock_.now();
   const auto [at, targets] =
       deputy_ ? deputy_->call(words, *event, now, options_.seed) : std::pair(now, conductor_.inject(*event, now));

@@ -9,6 +9,7 @@
 #include "physics/chassis.hpp"
 #include "physics/draws.hpp"
 #include "platform/absent_disk.hpp"
+#include "show/tree.hpp"
 #include "worlds/assemble.hpp"
 #include "worlds/door.hpp"
 #include "worlds/key_file.hpp"
@@ -48,14 +49,15 @@ worlds::DiskFate fate_of_disk(const Briefing& briefing, const physics::PowerUp& 
 std::unique_ptr<platform::Disk> mount_disk(const show::Show& show, const Briefing& briefing,
                                            const physics::PowerUp& power_up) {
   const show::Node& node = show.nodes[briefing.node];
-  if (node.outputs == 0) return std::make_unique<platform::AbsentDisk>();
+  if (node.role != show::Role::device && node.role != show::Role::grandmaster)
+    return std::make_unique<platform::AbsentDisk>();
   const worlds::DiskFate fate = fate_of_disk(briefing, power_up);
   return std::make_unique<FileDisk>(briefing.options.disks / (node.name + ".disk"), fate.state, fate.random);
 }
 
-std::unique_ptr<routing::KeyStore> mount_keys(const show::Node& node, const worlds::RunOptions& options,
-                                              const physics::PowerUp& power_up) {
-  routing::Keyring given = worlds::keys_given_to(node, options.keys);
+std::unique_ptr<routing::KeyStore> mount_keys(const show::Node& node, const worlds::Boot& boot,
+                                              const worlds::RunOptions& options, const physics::PowerUp& power_up) {
+  routing::Keyring given = worlds::keys_given_to(boot, options.keys);
   if (!given.box.empty()) {
     return worlds::keep_box_keys(options.disks / (node.name + ".keys"), given, power_up.disk != show::DiskState::kept);
   }
@@ -92,8 +94,9 @@ struct Kit {
 
 class Life final : physics::Surroundings, FrameSink {
  public:
-  Life(const show::Show& show, const physics::Sources& sources, const Briefing& briefing, const Umbilical& umbilical,
-       Kit& kit, const Start& start, const Commons& commons, worlds::Office* office)
+  Life(const show::Show& show, const show::Inventory& inventory, const worlds::Boot& boot,
+       const physics::Sources& sources, const Briefing& briefing, const Umbilical& umbilical, Kit& kit,
+       const Start& start, const Commons& commons, worlds::Office* office)
       : briefing_(briefing),
         office_(office),
         plays_in_place_(show.nodes[briefing.node].role == show::Role::device),
@@ -112,7 +115,7 @@ class Life final : physics::Surroundings, FrameSink {
         freight_(kit.freight),
         frames_(kit.frames),
         disk_(mount_disk(show, briefing, start.power_up)),
-        keys_(mount_keys(show.nodes[briefing.node], briefing.options, start.power_up)),
+        keys_(mount_keys(show.nodes[briefing.node], boot, briefing.options, start.power_up)),
         chassis_(show, sources, worlds::chassis_spec(show, briefing.options, briefing.node, start.power_up), *this,
                  evidence_, frames_) {
     chassis_.ports().reserve(briefing.frames / chassis_.ports().count());
@@ -120,8 +123,8 @@ class Life final : physics::Surroundings, FrameSink {
     routing::Desk* desk = nullptr;
     chassis_.seat(node.role == show::Role::wall_socket
                       ? std::make_unique<native::WallSocket>(node.name, chassis_.platform(), chassis_.ports())
-                      : worlds::assemble_node(show, briefing.node, chassis_.platform(), chassis_.ports(), &desk));
-    if (desk) door_.emplace(show, *desk, evidence_, [this] { return clock_.now(); });
+                      : worlds::boot_node(show, briefing.node, boot, chassis_.platform(), chassis_.ports(), &desk));
+    if (desk) door_.emplace(show, inventory, *desk, evidence_, [this] { return clock_.now(); });
   }
 
   void live() {
@@ -328,10 +331,11 @@ Result<> run_node(Descriptor inherited, const worlds::OpenOffice& open_office) {
   if (!umbilical) return tl::unexpected(umbilical.error());
   move_heap_to_huge_pages(umbilical->briefing().frames < kFramesOfABusyNode ? 1 : 2);
   const Briefing briefing = umbilical->briefing();
-  Result<show::Show> show = SharedMemory::map(Descriptor(briefing.show)).map([](const SharedMemory& memory) {
-    return restore<show::Show>(memory.bytes());
+  Result<SharedShows> shows = SharedMemory::map(Descriptor(briefing.show)).map([](const SharedMemory& memory) {
+    return restore<SharedShows>(memory.bytes());
   });
-  if (!show) return tl::unexpected(show.error());
+  if (!shows) return tl::unexpected(shows.error());
+  show::Show* const show = &shows->hardware;
   const Result<physics::Sources> sources = physics::Sources::load(*show);
   if (!sources) return tl::unexpected(sources.error());
   const Result<SharedMemory> commons = SharedMemory::map(Descriptor(briefing.commons));
@@ -343,14 +347,18 @@ Result<> run_node(Descriptor inherited, const worlds::OpenOffice& open_office) {
   const std::optional<Start> start = stand_by(*umbilical);
   if (!start) return {};
   Result<std::unique_ptr<worlds::Office>> office = nullptr;
-  if (show->nodes[briefing.node].role == show::Role::controller) {
-    office = open_office(*show, briefing.node, fate_of_disk(briefing, start->power_up));
+  const worlds::Boot boot = worlds::boot_of(*show, shows->inventory, briefing.node, start->power_up);
+  if (boot.role == show::Role::controller) {
+    office = open_office(*boot.file, *show::find_node(*boot.file, boot.name), fate_of_disk(briefing, start->power_up));
   }
   if (!office) return tl::unexpected(office.error());
   *show = worlds::allowing_for(briefing.options.stamps, std::move(*show));
   const auto& shared = *reinterpret_cast<const Commons*>(commons->bytes().data());
-  Life life(*show, *sources, briefing, *umbilical, kit, *start, shared, office->get());
-  if (!*office) forget_plant(*show);
+  Life life(*show, shows->inventory, boot, *sources, briefing, *umbilical, kit, *start, shared, office->get());
+  if (!*office) {
+    forget_plant(*show);
+    shows->inventory = {};
+  }
   life.live();
   return {};
 }

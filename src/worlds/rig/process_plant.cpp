@@ -3,11 +3,13 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "worlds/rig/roaming.hpp"
 #include "worlds/rig/snapshot.hpp"
 #include "worlds/rig/split_cables.hpp"
 #include "worlds/rig/stepper.hpp"
+#include "worlds/sim/foreign_disks.hpp"
 
 namespace corvane::rig {
 namespace {
@@ -44,10 +46,11 @@ const char* command_of(show::Role role) {
   return kCommands[static_cast<int>(role)];
 }
 
-Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& show, const worlds::RunOptions& options,
-                                                           const Settings& settings, const Seating& seating) {
+Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& show, const show::Scenario& scenario,
+                                                           const worlds::RunOptions& options, const Settings& settings,
+                                                           const Seating& seating) {
   const std::vector<Demand> demands = demands_of(show);
-  Result<SharedMemory> snapshot = SharedMemory::holding(snapshot_of(show));
+  Result<SharedMemory> snapshot = SharedMemory::holding(snapshot_of(SharedShows{show, scenario.inventory}));
   if (!snapshot) return tl::unexpected(snapshot.error());
   Result<SharedMemory> commons = SharedMemory::create(sizeof(Commons) + Lockstep::footprint(show.nodes.size()));
   if (!commons) return tl::unexpected(commons.error());
@@ -61,6 +64,10 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
   if (settings.vigil) plant->commons().vigil.allow();
   if (settings.lockstep) plant->lockstep_ = lockstep_in(plant->commons_.bytes());
   plant->controllers_ = settings.controllers;
+  plant->disks_ = options.disks;
+  plant->seed_ = options.seed;
+  // Making them takes a while, which the conductor cannot spare in mid-run.
+  if (std::ranges::any_of(scenario.events, show::mounts_foreign_disk)) plant->make_foreign_disks();
   const std::vector<Timetable> timetables = timetables_of(show, settings);
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
     if (!settings.runs_here(id)) continue;
@@ -138,10 +145,25 @@ void ProcessPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
   if (!stands_by) {
     if (const Result<> started = start(node); !started) return report(node, started.error().message);
   }
+  if (power_up.disk == show::DiskState::foreign) mount_foreign_disk(node);
   nodes_.at(node).powered_at = power_up.at;
   nodes_.at(node).listening_from = power_up.at + kCatchUp;
   if (lockstep_) lockstep_->expect_boot(node);
   cue(node, Start{epoch_, power_up});
+}
+
+void ProcessPlant::make_foreign_disks() {
+  if (foreign_disks_.empty()) foreign_disks_ = worlds::sim::disks_of_another_show(show_, seed_);
+}
+
+void ProcessPlant::mount_foreign_disk(NodeId node) {
+  make_foreign_disks();
+  const std::filesystem::path path = disks_ / (show_.nodes[node].name + ".disk");
+  std::error_code shown_below;
+  std::filesystem::create_directories(disks_, shown_below);
+  std::ofstream file(path, std::ios::binary);
+  std::ranges::copy(foreign_disks_[node], std::ostreambuf_iterator(file));
+  if (!file.flush()) report(node, "cannot write " + path.string());
 }
 
 void ProcessPlant::power_off(NodeId id) {

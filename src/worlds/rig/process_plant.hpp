@@ -22,8 +22,9 @@ const char* command_of(show::Role role);
 class ProcessPlant final : public worlds::Plant {
  public:
   /// Starts every process, and returns when all stand by. True time begins then.
-  static Result<std::unique_ptr<ProcessPlant>> launch(const show::Show& show, const worlds::RunOptions& options,
-                                                      const Settings& settings, const Seating& seating);
+  static Result<std::unique_ptr<ProcessPlant>> launch(const show::Show& show, const show::Scenario& scenario,
+                                                      const worlds::RunOptions& options, const Settings& settings,
+                                                      const Seating& seating);
 
   void power_on(NodeId node, const physics::PowerUp& power_up) override;
   void power_off(NodeId node) override;
@@ -93,6 +94,8 @@ class ProcessPlant final : public worlds::Plant {
 
   Result<> start(NodeId node);
   Result<> await_standby();
+  void make_foreign_disks();
+  void mount_foreign_disk(NodeId node);
   void cue(NodeId node, const Cue& cue);
   void pass_cues(NodeId node);
   void reap(NodeId node);
@@ -111,6 +114,9 @@ class ProcessPlant final : public worlds::Plant {
   HostTime epoch_;
   std::size_t tended_ = 0;
   std::vector<std::string> failures_;
+  std::filesystem::path disks_;
+  std::uint64_t seed_ = 0;
+  std::vector<Blob> foreign_disks_;
 };
 
 }  // namespace corvane::rig

@@ -3,6 +3,7 @@
 #include "show/census.hpp"
 #include "worlds/rig/launcher.hpp"
 #include "worlds/rig/machine.hpp"
+#include "worlds/timing_settings.hpp"
 
 namespace corvane::worlds {
 namespace {
@@ -46,8 +47,9 @@ rig::Seating seating_for(const show::Show& show, const rig::Settings& settings, 
 
 }  // namespace
 
-Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenario, const RunOptions& options,
+Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& as_written, const RunOptions& options,
                            const rig::Settings& settings) {
+  const show::Scenario scenario = allowing_for(options.stamps, as_written);
   const rig::Settings chosen = with_choices_made(settings, show, options.stamps);
   const rig::HostTime began = rig::host_now();
   const std::vector<rig::Core> cores = rig::allowed_cores();
@@ -64,7 +66,8 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& scenari
       options.out.empty() ? nullptr : Recorder::open(settings.lockstep ? "lockstep" : "rig", show, scenario, options);
   if (!recorder) return tl::unexpected(recorder.error());
   const rig::Seating seating = seating_for(show, chosen, cores);
-  const Result<std::unique_ptr<rig::ProcessPlant>> plant = rig::ProcessPlant::launch(show, options, chosen, seating);
+  const Result<std::unique_ptr<rig::ProcessPlant>> plant =
+      rig::ProcessPlant::launch(show, scenario, options, chosen, seating);
   if (!plant) return tl::unexpected(plant.error());
   const auto others =
       settings.berth ? fleet::Fleet::join(show, options, chosen, seating, std::move(*socket), **plant) : nullptr;

@@ -16,8 +16,11 @@ class DeskIntercom final : public Intercom {
 
   TrueTime collect(TrueTime now, std::vector<Answer>& answers) override {
     TrueTime next = TrueTime::never();
+    // Each file builds on the one before, so a later apply must not reach a controller first.
+    const bool applying =
+        std::ranges::any_of(calls_, [&](const Call& call) { return call.due <= now && call.is_apply(); });
     std::erase_if(calls_, [&](Call& call) {
-      if (call.due <= now) {
+      if (call.due <= now || (applying && call.is_apply())) {
         const routing::Outcome outcome = try_each_controller(call.request);
         if (is_last_word(outcome)) {
           answers.push_back({call.request.id, outcome, now - call.sent});
@@ -36,6 +39,8 @@ class DeskIntercom final : public Intercom {
     routing::Request request;
     TrueTime sent;
     TrueTime due;
+
+    bool is_apply() const { return std::holds_alternative<routing::ApplyShow>(request.action); }
   };
 
   routing::Outcome try_each_controller(const routing::Request& request) {

@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include "base/assert.hpp"
 #include "worlds/sim/desk_intercom.hpp"
 #include "worlds/sim/huge_pages.hpp"
 #include "worlds/sim/virtual_plant.hpp"
@@ -36,7 +37,7 @@ Usage usage_now() {
 TrueTime play(const show::Show& show, const physics::Sources& sources, const show::Scenario& scenario,
               const RunOptions& options, Recorder& recorder) {
   std::optional<Conductor> conductor;
-  sim::VirtualPlant plant(show, sources, options, recorder,
+  sim::VirtualPlant plant(show, scenario.inventory, sources, options, recorder,
                           [&](NodeId node, const timing::ClockStatus& status) { conductor->observe(node, status); });
   sim::DeskIntercom intercom(plant);
   conductor.emplace(show, scenario, options.seed, plant, recorder.conductor(), &intercom);
@@ -59,10 +60,11 @@ TrueTime play(const show::Show& show, const physics::Sources& sources, const sho
 }  // namespace
 
 Result<RunOutcome> simulate(const show::Show& show, const show::Scenario& scenario, const RunOptions& options) {
+  CORVANE_ASSERT(!scenario.hardware || scenario.hardware->nodes.size() == show.nodes.size());
   if (options.stamps == physics::Stamps::kernel) {
     RunOptions modelled = options;
     modelled.stamps = physics::Stamps::modelled_kernel;
-    return simulate(allowing_for(modelled.stamps, show), scenario, modelled);
+    return simulate(allowing_for(modelled.stamps, show), allowing_for(modelled.stamps, scenario), modelled);
   }
   if (show.nodes.size() >= kLargePlant || scenario.duration >= kLongRun) sim::prefer_huge_pages(256 << 20);
   const Usage before = usage_now();

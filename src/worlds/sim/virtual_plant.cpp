@@ -6,6 +6,7 @@
 #include "show/budget.hpp"
 #include "show/tree.hpp"
 #include "worlds/assemble.hpp"
+#include "worlds/sim/foreign_disks.hpp"
 #include "worlds/sim/homes.hpp"
 
 namespace corvane::worlds::sim {
@@ -32,9 +33,10 @@ unsigned threads_for(const show::Show& show, const RunOptions& options) {
 
 }  // namespace
 
-VirtualPlant::VirtualPlant(const show::Show& show, const physics::Sources& sources, const RunOptions& options,
-                           Recorder& recorder, StatusListener on_status)
+VirtualPlant::VirtualPlant(const show::Show& show, const show::Inventory& inventory, const physics::Sources& sources,
+                           const RunOptions& options, Recorder& recorder, StatusListener on_status)
     : show_(show),
+      inventory_(inventory),
       sources_(sources),
       options_(options),
       recorder_(recorder),
@@ -187,17 +189,23 @@ void VirtualPlant::note_needs(const Berth& berth) {
 
 void VirtualPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
   Berth& berth = *berths_[node];
+  if (power_up.disk == show::DiskState::foreign) {
+    if (foreign_disks_.empty()) foreign_disks_ = disks_of_another_show(show_, options_.seed);
+    medium(node).log = foreign_disks_[node];
+  }
   berth.mounted.emplace(medium(node), power_up.disk,
                         physics::draws(options_.seed, physics::Draw::disk, node, power_up.life),
                         [this] { return now_; });
-  const routing::Keyring given = keys_given_to(show_.nodes[node], options_.keys);
+  const Boot boot = boot_of(show_, inventory_, node, power_up);
+  const routing::Keyring given = keys_given_to(boot, options_.keys);
   if (!berth.key_store || given.box.empty() || power_up.disk != show::DiskState::kept) berth.key_store.emplace(given);
   physics::Chassis& chassis =
       berth.chassis.emplace(show_, sources_, chassis_spec(show_, options_, node, power_up), berth, berth, berth.frames);
   chassis.ports().offer_from(now_, now_);
   routing::Desk* desk = nullptr;
-  chassis.seat(options_.assemble(show_, node, chassis.platform(), chassis.ports(), &desk));
-  if (desk) berth.door.emplace(show_, *desk, berth, [&chassis] { return chassis.now(); });
+  chassis.seat(boot.file == &show_ ? options_.assemble(show_, node, chassis.platform(), chassis.ports(), &desk)
+                                   : boot_node(show_, node, boot, chassis.platform(), chassis.ports(), &desk));
+  if (desk) berth.door.emplace(show_, inventory_, *desk, berth, [&chassis] { return chassis.now(); });
   plug_in(berth);
 }
 

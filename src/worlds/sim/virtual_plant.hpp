@@ -23,8 +23,8 @@ class VirtualPlant final : public Plant {
   using StatusListener = std::function<void(NodeId, const timing::ClockStatus&)>;
 
   /// The references outlive it. `on_status` may be called for different nodes at the same time.
-  VirtualPlant(const show::Show& show, const physics::Sources& sources, const RunOptions& options, Recorder& recorder,
-               StatusListener on_status);
+  VirtualPlant(const show::Show& show, const show::Inventory& inventory, const physics::Sources& sources,
+               const RunOptions& options, Recorder& recorder, StatusListener on_status);
   ~VirtualPlant() override;
 
   TrueTime now() const { return now_; }
@@ -112,6 +112,7 @@ class VirtualPlant final : public Plant {
   void plug_in(Berth& berth);
 
   const show::Show& show_;
+  const show::Inventory& inventory_;
   const physics::Sources& sources_;
   const RunOptions& options_;
   Recorder& recorder_;
@@ -123,7 +124,8 @@ class VirtualPlant final : public Plant {
   std::vector<Share> shares_;
   std::size_t depth_ = 0;  ///< in tiers
   std::vector<NodeId> controllers_;
-  bool ordered_ = true;  ///< some node's needs have changed since the last window
+  std::vector<Blob> foreign_disks_;  ///< made when the first is needed
+  bool ordered_ = true;              ///< some node's needs have changed since the last window
   TrueTime now_;
   TrueTime until_;  ///< the end of the window being swept
 };

@@ -1,0 +1,167 @@
+// Compares a show file with the running show, and applies it. Routes that it would remove need a separate yes.
+import { useState } from "preact/hooks";
+import { ask, Refusal } from "../api";
+import { Live } from "../live";
+import { State } from "../parts/marks";
+import { counted, range } from "../words";
+import { useChanges } from "./patch/changes";
+
+interface Difference {
+  change: "add" | "remove" | "rename" | "change";
+  kind: string;
+  name: string;
+  detail: string;
+}
+
+interface Removal {
+  scene: string | null;
+  receiver: string;
+  output: number;
+  channels: number;
+  stream: string;
+  armed: boolean;
+  why: string;
+}
+
+interface Diff {
+  version: number;
+  changes: Difference[];
+  removals: Removal[];
+}
+
+interface Chosen {
+  name: string;
+  text: string;
+  diff?: Diff;
+  mistake?: string;
+}
+
+const Differences = ({ changes }: Diff) => (
+  <table class="list" id="differences">
+    {changes.map(({ change, kind, name, detail }) => (
+      <tr>
+        <td class={change === "remove" ? "strong" : ""}>{change}</td>
+        <td class="dim">{kind}</td>
+        <td class="strong">{name}</td>
+        <td class="wraps">{detail}</td>
+      </tr>
+    ))}
+  </table>
+);
+
+const Removals = ({ removals }: Diff) => (
+  <table class="list" id="removals">
+    <tr>
+      <th>In</th>
+      <th>Receiver</th>
+      <th>Output</th>
+      <th>Stream</th>
+      <th>Because</th>
+    </tr>
+    {removals.map(({ scene, receiver, output, channels, stream, armed, why }) => (
+      <tr>
+        <td>{armed ? "an armed change" : scene ? `scene ${scene}` : <State tone="warning">the live patch</State>}</td>
+        <td class="strong">{receiver}</td>
+        <td>{range(output, channels)}</td>
+        <td>{stream}</td>
+        <td class="wraps">{why}</td>
+      </tr>
+    ))}
+  </table>
+);
+
+async function compare(name: string, text: string): Promise<Chosen> {
+  try {
+    return { name, text, diff: await ask<Diff>("/show/diff", { method: "POST", body: { file: name, text } }) };
+  } catch (error) {
+    return { name, text, mistake: error instanceof Refusal ? error.message : "The controller is not answering." };
+  }
+}
+
+export function ShowFile({ live }: { live: Live }) {
+  const changes = useChanges();
+  const [chosen, setChosen] = useState<Chosen | null>(null);
+  const [agreed, setAgreed] = useState(false);
+  const { show } = live.plant;
+
+  const choose = async (input: HTMLInputElement) => {
+    const file = input.files?.[0];
+    if (!file) return;
+    const text = await file.text();
+    input.value = ""; // so that the same file can be chosen again after an edit
+    setAgreed(false);
+    setChosen(await compare(file.name, text));
+  };
+  const apply = ({ name, text }: Chosen, { version, removals }: Diff) => {
+    setChosen(null);
+    const body = { file: name, text, may_remove: [...new Set(removals.map(({ receiver }) => receiver))], if_version: version };
+    changes.send({ label: `Apply ${name}`, path: "/show", method: "PUT", body });
+  };
+
+  const diff = chosen?.diff;
+  const removals = diff?.removals.length ?? 0;
+  return (
+    <fieldset disabled={!!live.forbidden}>
+      <section class="card stack">
+        <h2>
+          Show file
+          <span class="dim" id="running">
+            The running show has {counted(show.devices.length, "device")} and{" "}
+            {counted(show.streams.length, "stream")}.
+          </span>
+        </h2>
+        <div class="bar">
+          <label class="button">
+            Choose a file…
+            <input type="file" accept=".toml" onChange={(event) => choose(event.currentTarget)} />
+          </label>
+          <span class="dim">{live.forbidden ?? "You will see what it changes before anything happens."}</span>
+        </div>
+        {!chosen && changes.news && (
+          <p id="news">
+            <State tone={changes.news.tone}>{changes.news.text}</State>
+          </p>
+        )}
+        {chosen?.mistake && (
+          <p id="mistake">
+            <State tone="warning">{chosen.mistake}</State>
+          </p>
+        )}
+      </section>
+      {diff && (
+        <section class="card stack">
+          <h2>
+            {diff.changes.length === 0
+              ? `${chosen.name} is the show that is running`
+              : `${chosen.name} makes ${counted(diff.changes.length, "change")}`}
+            {diff.changes.length > 0 && <span class="dim">Everything else plays on without a gap.</span>}
+          </h2>
+          <Differences {...diff} />
+        </section>
+      )}
+      {diff && removals > 0 && (
+        <section class="card stack">
+          <h2>
+            It would remove {counted(removals, "route")}
+            <span class="dim">To rename something and keep its routes, write was = "old-name" in its block.</span>
+          </h2>
+          <Removals {...diff} />
+        </section>
+      )}
+      {diff && diff.changes.length > 0 && (
+        <div class="card bar decision">
+          {removals > 0 && (
+            <label class="bar">
+              <input type="checkbox" checked={agreed} onChange={() => setAgreed(!agreed)} />
+              Yes, remove {removals === 1 ? "that route" : `those ${removals} routes`}
+            </label>
+          )}
+          <button class="primary" disabled={removals > 0 && !agreed} onClick={() => apply(chosen, diff)}>
+            Apply now
+          </button>
+          <button onClick={() => setChosen(null)}>Cancel</button>
+        </div>
+      )}
+    </fieldset>
+  );
+}

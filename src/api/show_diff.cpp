@@ -1,0 +1,35 @@
+// The endpoint that compares a show file with the running show. changes.cpp has the one that applies it.
+#include "api/request_reader.hpp"
+#include "api/service.hpp"
+#include "api/views.hpp"
+#include "show/diff.hpp"
+#include "show/document.hpp"
+#include "show/revise.hpp"
+
+namespace corvane::api {
+namespace {
+
+void post_diff(Service& service, const Call& call, std::string_view body) {
+  const show::Show file = read_show_file(body, service.show);
+  service.ask_leader(
+      call, [apply = routing::ApplyShow{.file = to_document(file)}](routing::Desk& desk) { return desk.losses(apply); },
+      [&service, call, file](const Result<std::vector<routing::Loss>>& losses) {
+        if (!losses) return call.refuse(422, losses.error().message);
+        const Result<show::Show> next = revise(service.show, file);
+        if (!next) return call.refuse(422, next.error().message);
+        Json changes = Json::array();
+        for (const auto& [change, kind, its_name, detail] : differences(service.show, *next)) {
+          changes.push_back({{"change", name(change)}, {"kind", kind}, {"name", its_name}, {"detail", detail}});
+        }
+        call.answer({{"version", service.version}, {"changes", std::move(changes)}, {"removals", view_of(*losses)}});
+      });
+}
+
+}  // namespace
+
+void serve_show_diff(Service& service) {
+  service.router.add({"POST", "/api/v1/show/diff", Role::operator_,
+                      [&service](const Call& call, std::string_view body) { post_diff(service, call, body); }});
+}
+
+}  // namespace corvane::api

@@ -1,0 +1,117 @@
+#include "cli/show.hpp"
+
+#include <memory>
+
+#include "cli/controller_client.hpp"
+#include "cli/show_options.hpp"
+#include "cli/table.hpp"
+#include "show/export.hpp"
+
+namespace corvane::cli {
+namespace {
+
+struct Arguments {
+  ControllerClient client;
+  std::string file;
+  show::LoadOptions reading;
+  bool remove_routes = false;
+  std::vector<std::string> may_remove;
+
+  /// The file is read here, where its sites and its WAV files are.
+  Result<Json> body() const {
+    return show::load_show(file, reading).map([&](const show::Show& show) {
+      return Json{{"file", std::filesystem::path(file).filename().string()}, {"text", show::to_toml(show)}};
+    });
+  }
+};
+
+std::string counted(std::size_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+void print_changes(const Arguments& arguments, const Json& diff) {
+  std::vector<Row> rows;
+  for (const Json& each : diff["changes"]) {
+    rows.push_back({text(each["change"]), text(each["kind"]), text(each["name"]), text(each["detail"])});
+  }
+  fmt::print("{} makes {} to the running show\n", arguments.file,
+             rows.empty() ? "no change" : counted(rows.size(), "change"));
+  print_table({"CHANGE", "WHAT", "NAME", "DETAIL"}, "<<<<", rows);
+}
+
+void print_removals(const Arguments& arguments, const Json& removals) {
+  if (removals.empty()) return;
+  std::vector<Row> rows;
+  for (const Json& each : removals) {
+    const std::string scene = each["scene"].is_null() ? "the live patch" : "scene " + text(each["scene"]);
+    rows.push_back({text(each["receiver"]), span_text(each["output"], each["channels"]), text(each["stream"]),
+                    each["armed"] == true ? "an armed change" : scene, text(each["why"])});
+  }
+  fmt::print("\nIt would remove {}:\n", counted(rows.size(), "route"));
+  print_table({"RECEIVER", "OUTPUT", "STREAM", "IN", "BECAUSE"}, "<<<<<", rows);
+  fmt::print(
+      "\nIf you mean to rename something, write was = \"old-name\" in its block, and it keeps its routes.\n"
+      "If you mean to remove them: corvane show apply {} --remove-routes\n",
+      arguments.file);
+}
+
+Result<Exit> diff(Arguments& arguments) {
+  const Result<Json> answer =
+      arguments.body().and_then([&](const Json& body) { return arguments.client.post("/api/v1/show/diff", body); });
+  if (!answer) return tl::unexpected(answer.error());
+  if (arguments.client.wants_json()) {
+    fmt::print("{}\n", answer->dump(2));
+  } else {
+    print_changes(arguments, *answer);
+    print_removals(arguments, (*answer)["removals"]);
+  }
+  return Exit::ok;
+}
+
+Result<Exit> apply(Arguments& arguments) {
+  Result<Json> body = arguments.body();
+  if (!body) return tl::unexpected(body.error());
+  if (!arguments.client.wants_json()) {
+    const Result<Json> answer = arguments.client.post("/api/v1/show/diff", *body);
+    if (!answer) return tl::unexpected(answer.error());
+    print_changes(arguments, *answer);
+    if (!(*answer)["changes"].empty()) fmt::print("\n");
+  }
+  (*body)["may_remove"] = arguments.remove_routes ? std::vector<std::string>{"*"} : arguments.may_remove;
+  return arguments.client.change("PUT", "/api/v1/show", std::move(*body), [&](const Json& refusal) {
+    print_removals(arguments, refusal.value("removals", Json::array()));
+  });
+}
+
+std::shared_ptr<Arguments> declare_file(CLI::App& options) {
+  auto arguments = std::make_shared<Arguments>();
+  options.add_option("FILE", arguments->file, "The edited show file")->required();
+  declare_show_options(options, arguments->reading);
+  return arguments;
+}
+
+Action declare_diff(CLI::App& options) {
+  auto arguments = declare_file(options);
+  arguments->client.declare(options);
+  return [arguments] { return diff(*arguments); };
+}
+
+Action declare_apply(CLI::App& options) {
+  auto arguments = declare_file(options);
+  options.add_flag("--remove-routes", arguments->remove_routes, "Remove the routes that no longer fit, in scenes too");
+  options
+      .add_option("--remove-routes-of", arguments->may_remove, "The same, but only those of this stream or receiver")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
+  arguments->client.declare_change(options);
+  return [arguments] { return apply(*arguments); };
+}
+
+}  // namespace
+
+Action declare_show(CLI::App& options) {
+  return declare_commands(options, {{"diff", "List what a show file would change in the running show", declare_diff},
+                                    {"apply", "Make a show file the running show, while it plays", declare_apply}});
+}
+
+}  // namespace corvane::cli

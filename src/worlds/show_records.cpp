@@ -1,0 +1,52 @@
+#include "worlds/show_records.hpp"
+
+#include <xxhash.h>
+
+#include <map>
+
+#include "evidence/line.hpp"
+
+namespace corvane::worlds {
+
+evidence::NameKey key_of(std::string_view name) { return XXH64(name.data(), name.size(), 0); }
+
+evidence::NameKey ShowRecords::write(const show::Show& version, TrueTime now) {
+  write_first(now);
+  std::string text;
+  for (const evidence::Fact& fact : facts_of(version, 0)) evidence::append_line(text, {{}, fact});
+  write_once(version, key_of(text), now);
+  return key_of(text);
+}
+
+void ShowRecords::write_first(TrueTime now) {
+  write_once(inventory_.files.empty() ? hardware_ : inventory_.files.front().show, evidence::kFirstShow, now);
+}
+
+void ShowRecords::write_once(const show::Show& version, evidence::NameKey key, TrueTime now) {
+  if (!written_.insert(key).second) return;
+  for (const evidence::Fact& fact : facts_of(version, key)) evidence_.write({now, fact});
+}
+
+std::vector<evidence::Fact> ShowRecords::facts_of(const show::Show& version, evidence::NameKey key) const {
+  std::vector<evidence::Fact> facts;
+  for (const show::Node& node : version.nodes) {
+    const std::optional<NodeId> number = number_of(node);
+    if (number && !node.removed) facts.emplace_back(evidence::ShowNode{key, *number, key_of(node.name), node.outputs});
+  }
+  std::map<Uid, StreamId> originals;
+  for (const show::Stream& stream : hardware_.streams) originals.emplace(stream.media.uid, stream.media.id);
+  for (const show::Stream& stream : version.streams) {
+    if (stream.removed) continue;
+    const StreamId original = originals.emplace(stream.media.uid, stream.media.uid | media::kForeignBit).first->second;
+    facts.emplace_back(evidence::ShowStream{key, number_of(stream.media), original});
+  }
+  for (const auto& [receiver, route] : version.all_routes()) {
+    const std::optional<NodeId> number = number_of(version.nodes[receiver]);
+    if (!number) continue;
+    facts.emplace_back(evidence::ShowRoute{key, *number, route.output, route.channels, number_of(route.stream),
+                                           route.first_channel, route.delay_samples});
+  }
+  return facts;
+}
+
+}  // namespace corvane::worlds

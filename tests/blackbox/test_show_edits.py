@@ -1,0 +1,132 @@
+"""A show is edited while it plays: by a scenario, and by `corvane show`. What the edit does not touch never stops."""
+
+import json
+
+import pytest
+from forgery import SECOND, Forgery
+from live import RIG, eventually, running
+from patching import add, apis_of, playing, show_file
+from product import CLUB, Run, as_file, rehearse
+from show_edits import write_edit
+from test_check import assert_names
+
+STENHOLT = CLUB.with_name("stenholt.toml")
+SMALL = {"devices": 3, "streams": 5, "renames": 10}
+LARGE = {"devices": 20, "streams": 30, "renames": 50}
+
+
+def records(run, node, *words):
+    lines = (run.out / "evidence" / "nodes" / f"{node}.txt").read_text().splitlines()
+    return [line.split() for line in lines if line.split()[1] in words]
+
+
+def assert_only_the_replaced_box_is_missed(run, box, size):
+    """By the receivers' own records, so that none of the checker's allowances plays a part."""
+    run.assert_holds("play", "gaps", "ack", "keep")
+    assert run.report["requests_acknowledged"] == run.report["requests"] == 4
+    show = json.loads((run.out / "evidence" / "manifest.json").read_text())["show"]
+    names = [node["name"] for node in show["nodes"]]
+    of_box = {str(index) for index, stream in enumerate(show["streams"]) if names[stream["sender"]] == box}
+    new_routes = 0
+    for name in (node["name"] for node in show["nodes"] if node["role"] == "device" and node["name"] != box):
+        after_the_patch = [each for each in records(run, name, "gap", "stopped", "started") if int(each[0]) > 7 * SECOND]
+        if name.startswith("guest-"):
+            new_routes += len({each[2] for each in records(run, name, "played") if int(each[0]) > 19 * SECOND})
+        else:
+            assert all(each[1] == "gap" and each[3] in of_box for each in after_the_patch), (name, after_the_patch)
+    assert new_routes == size["streams"]
+    assert any(int(each[0]) > 19 * SECOND for each in records(run, box, "captured"))
+
+
+@pytest.mark.parametrize(
+    "show, size, world",
+    [
+        pytest.param(CLUB, SMALL, ("--sim", "--latency-ms", 4), id="club-sim"),
+        pytest.param(CLUB, SMALL, RIG, id="club-rig", marks=pytest.mark.rig),
+        pytest.param(STENHOLT, LARGE, ("--sim", "--latency-ms", 4), id="stenholt-sim", marks=pytest.mark.soak),
+        pytest.param(STENHOLT, LARGE, RIG, id="stenholt-rig", marks=[pytest.mark.rig, pytest.mark.soak]),
+    ],
+)
+def test_an_edit_a_spare_and_new_keys_cost_no_other_route_a_sample(tmp_path, show, size, world):
+    scenario, box = write_edit(show, tmp_path, **size)
+    assert_only_the_replaced_box_is_missed(rehearse(tmp_path, show, scenario, "--voters", "few", *world), box, size)
+
+
+# ---- The checker, on forged evidence
+
+NO_DRUMS = (', "drums"], from = "box", channels = [2, 1, 2, 8]', '], from = "box", channels = [2, 1, 2]')
+REMOVAL = """duration = "9s"
+event = [
+  { at = "3s", do = "add-route", node = "wedge-1", stream = "drums" },
+  { at = "3s", do = "add-route", node = "wedge-2", stream = "keys" },
+  { at = "5s", do = "apply-show", file = "edited.toml", remove_routes = true },
+]"""
+
+
+def edited(folder, *replacements):
+    text = show_file(folder).read_text()
+    for old, new in replacements:
+        assert old in text
+        text = text.replace(old, new)
+    return as_file(text, folder / "edited.toml")
+
+
+@pytest.fixture
+def forged(tmp_path):
+    edited(tmp_path, NO_DRUMS)
+    honest = rehearse(tmp_path, show_file(tmp_path), REMOVAL, "--sim")
+    honest.assert_holds("play", "ack", "keep")
+    return Forgery(honest, tmp_path)
+
+
+def test_an_apply_that_removes_a_route_without_being_told_to_breaks_keep(forged):
+    forged.find("control", "request", 5)[0][3] = "apply"
+    assert_names(forged, keep="wedge-1.*was not told to remove any")
+
+
+def test_a_route_that_stops_at_an_apply_which_left_its_stream_alone_breaks_keep(forged):
+    version = forged.find("control", "request", 5)[0][4]
+    drums = [each["name"] for each in forged.manifest["show"]["streams"]].index("drums")
+    forged.add("control", 5 * SECOND, "show-stream", version, drums, drums)
+    assert_names(forged, keep="wedge-1.*drums.*route was not running", play="not running", gaps="fell silent")
+
+
+# ---- The commands
+
+
+@pytest.mark.rig
+def test_the_crew_compares_applies_and_is_told_how_to_say_yes(tmp_path):
+    with running("up", show_file(tmp_path), "--out", tmp_path / "out") as plant:
+        api = apis_of(plant)["control"]
+        eventually(api.is_settled)
+        api.acknowledged(add("drums", "wedge-1"), add("keys", "wedge-2"))
+        assert plant.ask("scene", "save", "one").returncode == 0
+        version = api.get("/show")["version"]
+        more = 'stream = [{ name = "click", from = "wedge-3" }, { name = "piano", was = "keys", from = "box" }, '
+        file = edited(tmp_path, NO_DRUMS, (', "keys"', ""), ("stream = [", more))
+
+        compared = plant.ask("show", "diff", file)
+        lines = [" ".join(line.split()) for line in compared.stdout.splitlines()]
+        assert compared.returncode == 0, compared.stderr
+        assert {
+            "remove stream drums 8 channels from box",
+            "rename stream piano was keys",
+            "add stream click 2 channels from wedge-3",
+            "wedge-1 1-8 drums the live patch drums is removed",
+            "wedge-1 1-8 drums scene one drums is removed",
+        } <= set(lines), compared.stdout
+
+        refused = plant.ask("show", "apply", file, "--remove-routes-of", "wedge-2")
+        assert refused.returncode == 2 and f"corvane show apply {file} --remove-routes" in refused.stdout
+        assert api.get("/show")["version"] == version
+
+        applied = plant.ask("show", "apply", file, "--remove-routes")
+        assert applied.returncode == 0, applied.stdout + applied.stderr
+        assert api.routes() == {("array", 1, "main"), ("wedge-2", 1, "piano")}
+        assert {each["name"] for each in api.get("/streams")["streams"]} == {"main", "vocal", "piano", "click"}
+        assert "makes no change" in plant.ask("show", "diff", file).stdout
+
+        api.acknowledged(add("click", "wedge-1"))
+        eventually(lambda: len(playing(plant)) == 3 and api.get("/health")["verdict"] == "protected")
+        assert not plant.harmed("array") and not plant.harmed("wedge-2")
+        Run(tmp_path / "out", *plant.interrupt(), "").assert_holds("play", "ack", "keep")
