@@ -7,6 +7,7 @@
 #include "swarm/crew.hpp"
 #include "swarm/plant.hpp"
 #include "swarm/schedule.hpp"
+#include "swarm/show_changes.hpp"
 #include "worlds/sim/simulate.hpp"
 
 namespace corvane::swarm {
@@ -36,12 +37,14 @@ Result<audit::Report> run_trial(std::uint64_t seed, Draws draws, const std::file
   if (!show) return tl::unexpected(show.error());
   Schedule schedule = random_schedule(*show, Dice(random.fork(2), temper), partial);
   if (has_crew) schedule.text += random_crew(1s, schedule.healed, Dice(random.fork(5)));
+  if (draws.edits) schedule.text += random_show_changes(*show, schedule.healed, folder, Dice(random.fork(15)));
   if (meeting) schedule = with_meeting(*show, schedule, *meeting, Dice(random.fork(42), temper));
   if (meeting && has_crew) schedule.text += random_crew(schedule.met - 4s, schedule.met + 2s, Dice(random.fork(43)));
   const std::string night = fmt::format("duration = {}\n{}", quoted(schedule.length), schedule.text);
   return show::load_scenario(saved(folder / "scenario.toml", night), *show)
       .and_then([&](const show::Scenario& scenario) {
-        return worlds::simulate(*show, scenario, {.out = folder, .seed = seed, .threads = 1});
+        return worlds::simulate(scenario.hardware.value_or(*show), scenario,
+                                {.out = folder, .seed = seed, .threads = 1});
       })
       .and_then([&](const worlds::RunOutcome&) { return audit::check({folder}); });
 }

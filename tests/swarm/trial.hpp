@@ -17,6 +17,9 @@ struct Draws {
 
   /// For every night. Otherwise the seed says whether two times meet, and they never do in the seeds that tests name.
   std::optional<Meeting> meeting;
+
+  /// The show changes too, on top of all that the seed draws without this.
+  bool edits = false;
 };
 
 /// Leaves show.toml, scenario.toml and the evidence in `folder`, which exists and is empty.

@@ -1,0 +1,219 @@
+#include "swarm/show_editor.hpp"
+
+#include <algorithm>
+#include <sstream>
+
+#include "show/export.hpp"
+
+namespace corvane::swarm {
+namespace {
+
+std::string text_at(const toml::node& block, std::string_view key) { return block.at_path(key).value_or(""); }
+int number_at(const toml::node& block, std::string_view key) { return block.at_path(key).value_or(0); }
+std::string first_name(const toml::node& block) { return block.at_path("was").value_or(text_at(block, "name")); }
+
+/// Some sort before the plant's own names, and some after.
+std::string new_name(std::string_view kind, Dice& dice) {
+  return fmt::format("{}-{}-{}", dice.one_of<std::string>({"a", "new"}), kind, dice.below(1'000'000));
+}
+
+void erase_blocks(toml::array& blocks, auto unwanted) {
+  for (auto block = blocks.begin(); block != blocks.end();) block = unwanted(*block) ? blocks.erase(block) : block + 1;
+}
+
+void shuffle(toml::array& blocks, Dice& dice) {
+  for (std::size_t left = blocks.size(); left > 1; --left) {
+    std::swap(*blocks[left - 1].as_table(), *blocks[dice.below(left)].as_table());
+  }
+}
+
+}  // namespace
+
+ShowEditor::ShowEditor(const show::Show& show) : file_(toml::parse(to_toml(show))) {
+  for (const show::Node& node : show.nodes) {
+    if (node.votes()) voters_.insert(node.name);
+  }
+}
+
+void ShowEditor::edit(Dice& dice) {
+  using Edit = void (ShowEditor::*)(Dice&);
+  const std::vector<Edit> edits{&ShowEditor::add_device,      &ShowEditor::add_stream,
+                                &ShowEditor::add_stream,      &ShowEditor::add_route,
+                                &ShowEditor::add_route,       &ShowEditor::drop_route,
+                                &ShowEditor::rename_anything, &ShowEditor::swap_names_of_streams,
+                                &ShowEditor::rename_anything, &ShowEditor::change_channels,
+                                &ShowEditor::change_sender,   &ShowEditor::change_outputs,
+                                &ShowEditor::remove_stream,   &ShowEditor::remove_device};
+  just_added_.clear();
+  for (int n = dice.between(1, 5); n > 0; --n) (this->*dice.one_of(edits))(dice);
+  for (const char* kind : {"device", "stream"}) shuffle(blocks(kind), dice);
+}
+
+bool ShowEditor::rename_device(const std::string& name, const std::string& to) {
+  for (toml::node& device : blocks("device")) {
+    if (text_at(device, "name") != name || device.at_path("was")) continue;
+    rename("device", *device.as_table(), to);
+    return true;
+  }
+  return false;
+}
+
+std::vector<std::string> ShowEditor::first_names_of_devices() {
+  std::vector<std::string> names;
+  for (const toml::node& device : blocks("device")) names.push_back(first_name(device));
+  return names;
+}
+
+std::string ShowEditor::text() const { return (std::ostringstream() << file_ << '\n').str(); }
+
+toml::array& ShowEditor::blocks(std::string_view kind) {
+  return *file_.emplace<toml::array>(kind).first->second.as_array();
+}
+
+toml::table& ShowEditor::any(std::string_view kind, Dice& dice) {
+  return *blocks(kind)[dice.below(blocks(kind).size())].as_table();
+}
+
+void ShowEditor::rename(std::string_view kind, toml::table& block, const std::string& to) {
+  const std::string from = text_at(block, "name");
+  block.emplace("was", from);
+  block.insert_or_assign("name", to);
+  const auto follow = [&](std::string_view in, std::string_view key, const std::string& suffix = "") {
+    for (toml::node& other : blocks(in)) {
+      if (text_at(other, key) == from + suffix) other.as_table()->insert_or_assign(key, to + suffix);
+    }
+  };
+  if (kind == "stream") return follow("route", "stream");
+  follow("stream", "from");
+  follow("route", "to");
+  follow("switch", "uplink");
+  for (const char* suffix : {".red", ".blue", ".up"}) follow("link", "name", suffix);
+  for (const char* host : {"device", "grandmaster", "controller"}) {
+    for (const char* leg : {"red", "blue"}) follow(host, leg);
+  }
+}
+
+void ShowEditor::remove_where(std::string_view kind, std::string_view key, const std::string& value) {
+  erase_blocks(blocks(kind), [&](const toml::node& block) { return text_at(block, key) == value; });
+}
+
+// ---- The edits
+
+void ShowEditor::add_device(Dice& dice) {
+  toml::table device{{"name", new_name("box", dice)}, {"kind", "amplifier"}, {"outputs", 4}};
+  for (const char* leg : {"red", "blue"}) {
+    std::string above = text_at(any("device", dice), leg);
+    if (dice.chance(0.2)) {
+      blocks("switch").push_back(toml::table{{"name", new_name("switch", dice)}, {"network", leg}, {"uplink", above}});
+      above = text_at(blocks("switch").back(), "name");
+    }
+    device.insert(leg, above);
+  }
+  const std::string name = text_at(device, "name");
+  just_added_.insert(name);
+  blocks("device").push_back(std::move(device));
+  if (dice.chance(0.6)) {
+    blocks("route").push_back(toml::table{{"stream", text_at(any("stream", dice), "name")},
+                                          {"to", name},
+                                          {"output", 1},
+                                          {"first_channel", 1},
+                                          {"channels", 1}});
+  }
+  if (dice.chance(0.5))
+    blocks("stream").push_back(toml::table{{"name", new_name("feed", dice)}, {"from", name}, {"channels", 2}});
+}
+
+/// It may have the name of one that was removed, and is another stream all the same.
+void ShowEditor::add_stream(Dice& dice) {
+  std::string name = new_name("feed", dice);
+  if (!removed_streams_.empty() && dice.chance(0.5)) {
+    name = removed_streams_.back();
+    removed_streams_.pop_back();
+  }
+  const std::string sender = text_at(any("device", dice), "name");
+  blocks("stream").push_back(
+      toml::table{{"name", name}, {"from", sender}, {"channels", dice.one_of<int>({1, 1, 2, 4})}});
+}
+
+void ShowEditor::add_route(Dice& dice) {
+  const toml::table& device = any("device", dice);
+  const toml::table& stream = any("stream", dice);
+  const int output = dice.between(1, number_at(device, "outputs"));
+  erase_blocks(blocks("route"), [&](const toml::node& route) {
+    return text_at(route, "to") == text_at(device, "name") && number_at(route, "output") == output;
+  });
+  blocks("route").push_back(toml::table{{"stream", text_at(stream, "name")},
+                                        {"to", text_at(device, "name")},
+                                        {"output", output},
+                                        {"first_channel", dice.between(1, number_at(stream, "channels"))},
+                                        {"channels", 1}});
+}
+
+void ShowEditor::drop_route(Dice& dice) {
+  toml::array& routes = blocks("route");
+  if (!routes.empty()) routes.erase(routes.begin() + dice.between(0, static_cast<int>(routes.size()) - 1));
+}
+
+void ShowEditor::rename_anything(Dice& dice) {
+  const auto kind = dice.one_of<std::string>({"device", "device", "stream", "stream", "switch", "grandmaster"});
+  toml::table& block = any(kind, dice);
+  if (!block.contains("was") && !just_added_.contains(text_at(block, "name")))
+    rename(kind, block, new_name("name", dice));
+}
+
+void ShowEditor::swap_names_of_streams(Dice& dice) {
+  toml::table& one = any("stream", dice);
+  toml::table& other = any("stream", dice);
+  if (&one == &other || one.contains("was") || other.contains("was")) return;
+  rename("stream", one, "for-a-moment");
+  rename("stream", other, text_at(one, "was"));
+  rename("stream", one, text_at(other, "was"));
+}
+
+void ShowEditor::change_channels(Dice& dice) {
+  toml::table& stream = any("stream", dice);
+  const int channels = dice.one_of<int>({1, 2, 4, 8});
+  stream.insert_or_assign("channels", channels);
+  erase_blocks(blocks("route"), [&](const toml::node& route) {
+    return text_at(route, "stream") == text_at(stream, "name") && number_at(route, "first_channel") > channels;
+  });
+}
+
+void ShowEditor::change_sender(Dice& dice) {
+  any("stream", dice).insert_or_assign("from", text_at(any("device", dice), "name"));
+}
+
+void ShowEditor::change_outputs(Dice& dice) {
+  toml::table& device = any("device", dice);
+  const int outputs = dice.between(2, 6);
+  device.insert_or_assign("outputs", outputs);
+  erase_blocks(blocks("route"), [&](const toml::node& route) {
+    return text_at(route, "to") == text_at(device, "name") && number_at(route, "output") > outputs;
+  });
+}
+
+void ShowEditor::remove_stream(Dice& dice) {
+  if (blocks("stream").size() < 2) return;
+  const toml::table& stream = any("stream", dice);
+  const std::string name = text_at(stream, "name");
+  if (!stream.contains("was")) removed_streams_.push_back(name);
+  remove_where("route", "stream", name);
+  remove_where("stream", "name", name);
+}
+
+/// A removed voter still counts, so removing one could rightly leave the plant unlocked.
+void ShowEditor::remove_device(Dice& dice) {
+  const toml::table& device = any("device", dice);
+  const std::string name = text_at(device, "name");
+  const auto sends = [&](const toml::node& stream) { return text_at(stream, "from") == name; };
+  if (voters_.contains(first_name(device)) || std::ranges::all_of(blocks("stream"), sends)) return;
+  for (const toml::node& stream : blocks("stream")) {
+    if (sends(stream)) remove_where("route", "stream", text_at(stream, "name"));
+  }
+  remove_where("stream", "from", name);
+  remove_where("route", "to", name);
+  for (const char* suffix : {".red", ".blue"}) remove_where("link", "name", name + suffix);
+  remove_where("device", "name", name);
+}
+
+}  // namespace corvane::swarm

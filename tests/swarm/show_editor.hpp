@@ -1,0 +1,56 @@
+// Edits a show file at random, as a crew would by hand.
+#pragma once
+
+#include <toml++/toml.h>
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "show/show.hpp"
+#include "swarm/dice.hpp"
+
+namespace corvane::swarm {
+
+/// It renames each thing at most once, so that every file says all its renames even if an earlier one was refused.
+class ShowEditor {
+ public:
+  explicit ShowEditor(const show::Show& show);
+
+  /// A few changes of any kind. The blocks are shuffled too, since their order must not matter.
+  void edit(Dice& dice);
+
+  /// False if the device has been renamed already.
+  bool rename_device(const std::string& name, const std::string& to);
+  void set(std::string_view key, const std::string& value) { file_.insert_or_assign(key, value); }
+
+  /// Each device's name in the first file that had it.
+  std::vector<std::string> first_names_of_devices();
+
+  std::string text() const;
+
+ private:
+  toml::array& blocks(std::string_view kind);
+  toml::table& any(std::string_view kind, Dice& dice);
+  void rename(std::string_view kind, toml::table& block, const std::string& to);
+  void remove_where(std::string_view kind, std::string_view key, const std::string& value);
+
+  void add_device(Dice& dice);
+  void add_stream(Dice& dice);
+  void add_route(Dice& dice);
+  void drop_route(Dice& dice);
+  void rename_anything(Dice& dice);
+  void swap_names_of_streams(Dice& dice);
+  void change_channels(Dice& dice);
+  void change_sender(Dice& dice);
+  void change_outputs(Dice& dice);
+  void remove_stream(Dice& dice);
+  void remove_device(Dice& dice);
+
+  toml::table file_;
+  std::set<std::string> voters_;
+  std::set<std::string> just_added_;
+  std::vector<std::string> removed_streams_;
+};
+
+}  // namespace corvane::swarm
