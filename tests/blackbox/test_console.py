@@ -89,6 +89,19 @@ def test_a_route_is_patched_by_keyboard_acknowledged_delayed_and_undone(plant, p
     eventually(lambda: wedge(plant) == set())
 
 
+def test_repatching_a_crosspoint_keeps_each_outputs_delay(plant, page, url):
+    api = Api(url, OPERATOR)
+    api.acknowledged(*(add("vocal", "wedge", output=n, delay_samples=480 * n) for n in (1, 2)))
+    page.choose_crosspoint("keys", "wedge")
+    page.type(".draft label:nth-of-type(3) input", "1")
+    page.press("Patch to output 1–2")
+    page.shows("#news", "Patch keys to wedge 1–2: acknowledged")
+    routes = api.get("/routes?receiver=wedge")["routes"]
+    assert [(r["stream"], r["first_channel"], r["delay_samples"]) for r in routes] == [("keys", 1, 480), ("keys", 2, 960)]
+    api.acknowledged({"action": "remove", "receiver": "wedge", "output": 1, "channels": 2})
+    eventually(lambda: wedge(plant) == set())
+
+
 def test_a_scene_is_recalled_and_undo_spares_what_somebody_else_has_changed_since(plant, page, url):
     page.go("patch")
     page.type("[aria-label='Scene name']", "support act", Keys.ENTER)

@@ -4,7 +4,7 @@ import { sdpOf } from "../../api";
 import { Live } from "../../live";
 import { State } from "../../parts/marks";
 import { toneOfStanding } from "../../tones";
-import { Device, Route, Stream } from "../../types";
+import { Device, Feed, Route, Stream } from "../../types";
 import { pageOf, range, samplesIn } from "../../words";
 import { Line } from "./axes";
 import { Changes, overlap } from "./changes";
@@ -91,6 +91,19 @@ function firstFree(device: Device, routes: Route[], channels: number) {
   return 1;
 }
 
+/** A delay belongs to the loudspeaker, so each output keeps the one that it has. Outputs that differ get a route each. */
+function keepingDelays(feed: Omit<Feed, "delay_samples">, routes: Route[]) {
+  const parts: (typeof feed & { delay_samples?: number })[] = [];
+  for (let i = 0; i < feed.channels; ++i) {
+    const part = { ...feed, output: feed.output + i, first_channel: feed.first_channel + i, channels: 1 };
+    const delay_samples = routes.find((route) => overlap(route, part))?.delay_samples;
+    const last = parts[parts.length - 1];
+    if (last && last.delay_samples === delay_samples) ++last.channels;
+    else parts.push({ ...part, delay_samples });
+  }
+  return parts;
+}
+
 interface Ends {
   device: Device;
   stream: Stream;
@@ -117,7 +130,8 @@ function NewRoute({
     const label = `Patch ${stream.name} to ${device.name} ${range(feed.output, feed.channels)}`;
     const sdp = stream.kind === "foreign" ? await sdpOf(stream.name).catch(() => null) : undefined;
     if (sdp === null) return changes.tell(label, "not sent", "no one stream is announced under that name");
-    changes.send({ label, path: "/routes", body: { edits: [{ action: "add", ...feed, sdp }] }, touches: [feed] });
+    const edits = keepingDelays(feed, routes).map((part) => ({ action: "add", ...part, sdp }));
+    changes.send({ label, path: "/routes", body: { edits }, touches: [feed] });
   };
   const field = (key: keyof typeof draft, label: string, most: number) => (
     <label>
