@@ -124,3 +124,24 @@ def test_the_club_holds_4_ms_on_any_machine(tmp_path, night, machine):
     print(f"{run.report['wall_s']:.0f} s of wall time for {run.report['duration_s']:.0f} s")
     run.assert_holds(*(("play", "gaps", "ack", "keep") if night.stem == "changeover" else PLANT_PROMISES))
     assert run.report["avoidable_gaps"] == 0
+
+
+UNROUTED = """
+name = "Nothing routed"
+latency = "20ms"
+switch = [{ name = "core" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+controller = [{ name = "control", switch = "core" }]
+device = [
+  { name = "camera", kind = "camera", switch = "core", link = { rate = "10G", buffer = "8MiB" } },
+  { name = "screen", kind = "led-processor", switch = "core", outputs = 1, link = { rate = "10G", buffer = "8MiB" } },
+]
+stream = [{ name = "view", from = "camera", picture = "1280x720", rate = 10, pacing = "burst" }]
+"""
+
+
+def test_a_wide_stream_that_the_file_does_not_route_plays_whole_when_patched_live(tmp_path):
+    patch = 'duration = "4s"\nevent = [{ at = "3s", do = "add-route", node = "screen", stream = "view" }]'
+    run = rehearse(tmp_path, as_file(UNROUTED, tmp_path / "show.toml"), patch, "--lockstep", "--cables", "memory")
+    assert (run.report["gaps_true"], run.report["datagrams_lost"]) == (0, 0)
+    run.assert_holds("play", "ack")

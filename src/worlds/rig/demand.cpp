@@ -1,5 +1,7 @@
 #include "worlds/rig/demand.hpp"
 
+#include <algorithm>
+
 #include "show/census.hpp"
 
 namespace corvane::rig {
@@ -23,7 +25,7 @@ constexpr std::size_t kSpareFramesForASwitch = 1024;
 
 constexpr double kRecordBytes = 64;
 
-/// Routes that the crew add later, faults and control traffic are not in the show's loads.
+/// Faults and control traffic are not in the show's loads.
 constexpr std::size_t kSpareBacklogBytes = 2 << 20;
 constexpr std::size_t kSpareEvidenceBytes = 512 << 10;
 constexpr std::size_t kSpareRingBytes = 128 << 10;
@@ -51,20 +53,33 @@ std::vector<Traffic> traffic_of(const show::Show& show) {
   return traffic;
 }
 
-Demand demand_of(show::Role role, const Traffic& traffic) {
+/// What live patching can add at a node: the widest stream that it can play, on each output. A switch counts one.
+show::Load most_added(const show::Node& node, const show::Load& widest_audio, const show::Load& widest_video) {
+  const bool is_switch = node.role == show::Role::network_switch;
+  const show::Load& widest = node.displays > 0 || (is_switch && widest_video.streams > 0) ? widest_video : widest_audio;
+  const int streams = is_switch ? 1 : node.outputs;
+  return {.packets_per_second = streams * widest.packets_per_second,
+          .bits_per_second = streams * widest.bits_per_second};
+}
+
+Demand demand_of(show::Role role, const Traffic& traffic, const show::Load& added) {
   const double packets = traffic.in.packets_per_second + traffic.out.packets_per_second;
   const bool is_switch = role == show::Role::network_switch;
   // At worst every packet that leaves is harmed, and each harm is a record.
   const double records = traffic.packets_played + traffic.out.packets_per_second / (is_switch ? 4 : 1);
   const double frames = traffic.in.packets_per_second * seconds(kSwitchHolds) +
                         (is_switch ? 0 : traffic.out.packets_per_second * seconds(kSenderHolds));
+  const double bits_in = traffic.in.bits_per_second + kLegs.size() * added.bits_per_second;
+  const auto evidence_for = [](double records_per_second) {
+    return static_cast<std::size_t>(records_per_second * kRecordBytes * seconds(kScribeStall));
+  };
   return {
       .cores = show::busy_cores(role, packets),
       .packets_per_second = packets,
       .frames = (is_switch ? kSpareFramesForASwitch : kSpareFrames) + static_cast<std::size_t>(frames),
-      .backlog_bytes =
-          kSpareBacklogBytes + static_cast<std::size_t>(traffic.in.bits_per_second / 8 * seconds(kNodeStall)),
-      .evidence_bytes = kSpareEvidenceBytes + static_cast<std::size_t>(records * kRecordBytes * seconds(kScribeStall)),
+      .backlog_bytes = kSpareBacklogBytes + static_cast<std::size_t>(bits_in / 8 * seconds(kNodeStall)),
+      .evidence_bytes = kSpareEvidenceBytes + evidence_for(records),
+      .evidence_reserve = evidence_for(added.packets_per_second),
   };
 }
 
@@ -72,21 +87,31 @@ Demand demand_of(show::Role role, const Traffic& traffic) {
 
 std::vector<Demand> demands_of(const show::Show& show) {
   const std::vector<Traffic> traffic = traffic_of(show);
+  show::Load widest_audio;
+  show::Load widest_video;
+  for (const show::Stream& stream : show.streams) {
+    show::Load& widest = std::holds_alternative<media::VideoFormat>(stream.media.format) ? widest_video : widest_audio;
+    widest = std::ranges::max(widest, show::load_of(stream.media), {}, &show::Load::bits_per_second);
+  }
   std::vector<Demand> demands;
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    demands.push_back(demand_of(show.nodes[node].role, traffic[node]));
+    const show::Load added = most_added(show.nodes[node], widest_audio, widest_video);
+    demands.push_back(demand_of(show.nodes[node].role, traffic[node], added));
   }
   return demands;
 }
 
-std::size_t ring_bytes(const show::Show& show, show::Hop hop, const show::Load& load) {
+RingSize ring_size(const show::Show& show, show::Hop hop, const show::Load& load) {
   const show::Link& link = show.links[hop.link];
   const show::Role below = show.nodes[link.lower.node].role;
   const bool trunk = below != show::Role::device && below != show::Role::grandmaster;  // or talks to everyone at once
   const std::size_t outputs = show.nodes[link.to(hop.direction).node].outputs;
   const std::size_t spare = trunk ? kSpareRingBytesForATrunk : kSpareRingBytes + outputs * kSpareRingBytesForAnOutput;
-  return spare +
-         static_cast<std::size_t>(load.bits_per_second / 8 * seconds(std::min(show.latency + 20ms, kLongestBacklog)));
+  const Duration backlog = std::min(show.latency + 20ms, kLongestBacklog);
+  const auto bytes_at = [&](double bits_per_second) {
+    return static_cast<std::size_t>(bits_per_second / 8 * seconds(backlog));
+  };
+  return {spare + bytes_at(load.bits_per_second), bytes_at(static_cast<double>(link.bits_per_second)), backlog};
 }
 
 }  // namespace corvane::rig

@@ -5,21 +5,23 @@
 #include <vector>
 
 #include "show/traffic.hpp"
+#include "worlds/rig/memory_cables.hpp"
 
 namespace corvane::rig {
 
 struct Demand {
   double cores = 0;
-  double packets_per_second = 0;   ///< in and out
-  std::size_t frames = 0;          ///< that it may hold at once
-  std::size_t backlog_bytes = 0;   ///< of frames that may wait in its sockets while it is stalled
-  std::size_t evidence_bytes = 0;  ///< of records that may wait in its ring while its scribe is stalled
+  double packets_per_second = 0;     ///< in and out
+  std::size_t frames = 0;            ///< that it may hold at once
+  std::size_t backlog_bytes = 0;     ///< of frames that may wait in its sockets while it is stalled
+  std::size_t evidence_bytes = 0;    ///< of records that may wait in its ring while its scribe is stalled
+  std::size_t evidence_reserve = 0;  ///< more of them, for routes patched live. It takes memory only when used
 };
 
 /// By NodeId.
 std::vector<Demand> demands_of(const show::Show& show);
 
-/// For a cable in shared memory, which has to be as big as its worst backlog all the time.
-std::size_t ring_bytes(const show::Show& show, show::Hop hop, const show::Load& load);
+/// For one direction of a cable in shared memory, which carries `load` under the show file's routes.
+RingSize ring_size(const show::Show& show, show::Hop hop, const show::Load& load);
 
 }  // namespace corvane::rig

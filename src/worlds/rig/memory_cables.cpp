@@ -18,35 +18,47 @@ constexpr std::size_t kForeseenBytes = 512;
 /// A shorter ring is emptied in a turn or two.
 constexpr std::size_t kShortestRingWithALane = 1 << 20;
 constexpr std::size_t kLaneBytes = 32 << 10;
+constexpr std::size_t kPageBytes = 4096;
 
 }  // namespace
 
 MemoryCables::MemoryCables(const std::vector<RingPair>& ports) {
   for (const RingPair& port : ports) {
-    out_.push_back(attach(port.out));
-    const Lanes in = attach(port.in);
-    in_.push_back({in, std::min(in.main.capacity() / 16, port.sips ? kSipBytes : kGulpBytes)});
+    out_.push_back(attach(port.out, port.out_size));
+    const Lanes in = attach(port.in, port.in_size);
+    in_.push_back({in, std::min(in.size.usual / 16, port.sips ? kSipBytes : kGulpBytes)});
   }
 }
 
 // The main ring comes first, because that is where the launcher looks for what was lost.
-MemoryCables::Lanes MemoryCables::lanes_in(MutableBytes memory) {
-  if (memory.size() < kShortestRingWithALane) return {Ring(memory)};
+MemoryCables::Lanes MemoryCables::attach(int descriptor, RingSize size) {
+  const SharedMemory& memory = memories_.emplace_back(SharedMemory::map(Descriptor(descriptor)).value());
+  const MutableBytes bytes = memory.bytes();
+  size.usual = std::min(size.usual, bytes.size());
+  memory.touch(0, size.usual);
+  if (size.usual < kShortestRingWithALane) return {Ring(bytes), std::nullopt, size};
   const std::size_t lane = Ring::footprint(kLaneBytes);
-  return {Ring(memory.first(memory.size() - lane)), Ring(memory.last(lane))};
+  const std::size_t main = bytes.size() - lane;
+  memory.touch(main - main % kPageBytes, lane + main % kPageBytes);
+  return {Ring(bytes.first(main)), Ring(bytes.last(lane)), size};
 }
 
-MemoryCables::Lanes MemoryCables::attach(int descriptor) {
-  const SharedMemory& memory = memories_.emplace_back(SharedMemory::map(Descriptor(descriptor)).value());
-  memory.touch();
-  return lanes_in(memory.bytes());
+void MemoryCables::Lanes::write(const Waybill& waybill, Bytes frame) {
+  if (main.backlog() <= size.usual) {
+    reserve_until = TrueTime::never();
+  } else if (reserve_until == TrueTime::never()) {
+    reserve_until = waybill.arrival + size.longest_backlog;
+  } else if (waybill.arrival > reserve_until) {
+    return main.count_lost();
+  }
+  main.write(bytes_of(waybill), frame);
 }
 
 void MemoryCables::send(PortId port, Bytes frame, TrueTime arrival) {
   Lanes& lanes = out_[port];
   const Waybill waybill{arrival};
   const bool timing = lanes.timing && wire::classify(frame) == wire::Traffic::timing;
-  if (!timing || !lanes.timing->write(bytes_of(waybill), frame)) lanes.main.write(bytes_of(waybill), frame);
+  if (!timing || !lanes.timing->write(bytes_of(waybill), frame)) lanes.write(waybill, frame);
 }
 
 void MemoryCables::foresee(Forecast& forecast, bool sends) const {

@@ -9,6 +9,14 @@
 
 namespace corvane::rig {
 
+/// A ring has room for the show file's routes, and a reserve for whatever else its link can carry. The reserve takes
+/// memory only when it is used, and holds only `longest_backlog` of traffic, so a frozen reader cannot fill it.
+struct RingSize {
+  std::size_t usual = ~0u;  ///< unless it is given, the whole ring
+  std::size_t reserve = 0;
+  Duration longest_backlog{};
+};
+
 /// Where one port's two rings are. The launcher keeps them, so they outlive the node as a socket would.
 struct RingPair {
   int out = -1;
@@ -17,6 +25,9 @@ struct RingPair {
   /// A switch must see a whole tick of all its ports together, to queue their frames in order of time. A host need not,
   /// and sips: that way it uses the same few buffers again while they are still in the cache.
   bool sips = false;
+
+  RingSize out_size{};
+  RingSize in_size{};
 };
 
 class MemoryCables final : public Cables {
@@ -26,7 +37,7 @@ class MemoryCables final : public Cables {
 
   void send(PortId port, Bytes frame, TrueTime arrival) override;
   void send_docket(PortId port, Bytes outline, physics::Docket docket, TrueTime arrival) override {
-    out_[port].main.write(bytes_of(Waybill{arrival, docket}), outline);
+    out_[port].write({arrival, docket}, outline);
   }
   std::optional<TrueTime> send_stamped(PortId, Bytes) override { return std::nullopt; }  // no kernel sees a ring
   void flush(TrueTime /*next_turn*/) override {}
@@ -48,14 +59,17 @@ class MemoryCables final : public Cables {
   struct Lanes {
     Ring main;
     std::optional<Ring> timing;
+    RingSize size;
+    TrueTime reserve_until = TrueTime::never();  ///< set while the backlog is larger than usual
+
+    void write(const Waybill& waybill, Bytes frame);
   };
   struct Inlet {
     Lanes lanes;
     std::size_t batch_bytes;
   };
 
-  static Lanes lanes_in(MutableBytes memory);
-  Lanes attach(int descriptor);
+  Lanes attach(int descriptor, RingSize size);
 
   std::vector<SharedMemory> memories_;
   std::vector<Lanes> out_;

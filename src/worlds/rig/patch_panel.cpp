@@ -66,10 +66,11 @@ Result<> PatchPanel::lay_rings(const show::Show& show) {
   for (NodeId node = 0; node < leads_.size(); ++node) ring_pairs_[node].resize(leads_[node].size());
   for (NodeId node = 0; node < leads_.size(); ++node) {
     for (PortId port = 0; const auto& [far, inwards] : leads_[node]) {
-      Result<SharedMemory> ring =
-          SharedMemory::create(Ring::footprint(ring_bytes(show, inwards, loads[inwards.link][inwards.direction])));
+      const RingSize size = ring_size(show, inwards, loads[inwards.link][inwards.direction]);
+      Result<SharedMemory> ring = SharedMemory::create(Ring::footprint(size.usual + size.reserve));
       if (!ring) return tl::unexpected(ring.error());
       ring_pairs_[node][port].sips = node != gateway() && show.nodes[node].role == show::Role::device;
+      ring_pairs_[node][port].in_size = ring_pairs_[far.node][far.port].out_size = size;
       ring_pairs_[node][port++].in = ring->descriptor();
       ring_pairs_[far.node][far.port].out = ring->descriptor();
       rings_in_[node].push_back(std::move(*ring));

@@ -30,7 +30,7 @@ constexpr std::size_t kRecordingBytes = 64 << 20;
 Result<Umbilical> umbilical_for(const show::Show& show, const Briefing& briefing, const Demand& demand) {
   const physics::ChassisSpec spec = worlds::chassis_spec(show, briefing.options, briefing.node, {});
   return Umbilical::create(briefing, demand.evidence_bytes + (spec.listen ? kRecordingBytes : 0),
-                           spec.pcap_ports.empty() ? 0 : kRecordingBytes);
+                           demand.evidence_reserve, spec.pcap_ports.empty() ? 0 : kRecordingBytes);
 }
 
 /// Those that can be reached from beyond this machine keep their random addresses.
@@ -105,7 +105,9 @@ std::unique_ptr<Cables> ProcessPlant::plug_in_gateway(const std::optional<HostCl
   const Wiring wiring = panel_.wiring_of(show_, panel_.gateway());
   if (wiring.far_ends.empty()) return std::make_unique<MemoryCables>(rings);
   if (rings.empty()) return std::make_unique<SocketCables>(wiring, kernel_stamps);
-  for (RingPair& port : rings) port = {fcntl(port.out, F_DUPFD_CLOEXEC, 0), fcntl(port.in, F_DUPFD_CLOEXEC, 0)};
+  for (RingPair& port : rings) {
+    for (int* descriptor : {&port.out, &port.in}) *descriptor = fcntl(*descriptor, F_DUPFD_CLOEXEC, 0);
+  }
   if (kernel_stamps) return std::make_unique<SplitCables>(rings, wiring, *kernel_stamps);
   return std::make_unique<MemoryCables>(rings);
 }

@@ -25,7 +25,7 @@ bool Ring::write(Bytes head, Bytes body) {
   const std::size_t skipped = offset + slot_bytes(length) > space_.size() ? space_.size() - offset : 0;
   const std::uint64_t end = written + skipped + slot_bytes(length);
   if (end - oldest > space_.size()) {
-    shared_->lost.fetch_add(1, std::memory_order_release);
+    count_lost();
     return false;
   }
   if (skipped != 0) {

@@ -48,6 +48,16 @@ class Ring {
 
   std::size_t capacity() const { return space_.size(); }
 
+  /// For the writer: the bytes that the reader has not taken yet.
+  std::size_t backlog() const {
+    const std::uint64_t read = shared_->read.load(std::memory_order_relaxed);
+    return shared_->written.load(std::memory_order_relaxed) -
+           std::max(read, shared_->fresh_start.load(std::memory_order_relaxed));
+  }
+
+  /// For a writer that drops a message itself.
+  void count_lost() { shared_->lost.fetch_add(1, std::memory_order_release); }
+
   /// Messages that found no room, ever.
   std::uint64_t lost() const { return shared_->lost.load(std::memory_order_acquire); }
 

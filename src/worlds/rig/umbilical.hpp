@@ -48,13 +48,14 @@ struct Vitals {
 /// It is shared memory that serves all of a node's lives, so what a process wrote before a SIGKILL is not lost.
 class Umbilical {
  public:
-  static Result<Umbilical> create(const Briefing& briefing, std::size_t evidence_bytes, std::size_t tap_bytes);
+  static Result<Umbilical> create(const Briefing& briefing, std::size_t evidence_bytes, std::size_t evidence_reserve,
+                                  std::size_t tap_bytes);
   static Result<Umbilical> attach(Descriptor inherited);
 
   int descriptor() const { return memory_.descriptor(); }
 
   /// Each side calls this once before real time begins.
-  void touch() const { memory_.touch(); }
+  void touch() const { memory_.touch(0, memory_.bytes().size() - head().reserve); }
 
   Briefing briefing() const;
   Vitals& vitals() const { return head().vitals; }
@@ -70,6 +71,7 @@ class Umbilical {
   struct alignas(64) Head {
     std::uint64_t mark;
     Region cues, evidence, taps, briefing;
+    std::size_t reserve;  ///< at the end of the evidence ring, which comes last. It is not touched beforehand
     Vitals vitals;
   };
 

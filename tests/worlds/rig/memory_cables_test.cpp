@@ -46,5 +46,15 @@ TEST_F(BusyCable, WhatDoesNotFitTheTimingLaneGoesWithTheMedia) {
   EXPECT_EQ(arrivals.all.size(), 2'000u);
 }
 
+TEST_F(BusyCable, TheReserveTakesABurstButNotTheBacklogOfAFrozenReader) {
+  RingPair port = end(down, up);
+  port.out_size = {.usual = 4096, .reserve = 2 << 20, .longest_backlog = 20ms};
+  MemoryCables sender{{port}};
+  for (int sent = 0; sent < 2000; ++sent) sender.send(0, frame_of(wire::Traffic::video), TrueTime{} + sent * 10us);
+  EXPECT_EQ(Ring(down.bytes()).lost(), 0u);
+  sender.send(0, frame_of(wire::Traffic::video), TrueTime{} + 30ms);
+  EXPECT_EQ(Ring(down.bytes()).lost(), 1u);
+}
+
 }  // namespace
 }  // namespace corvane::rig
