@@ -78,6 +78,13 @@ Result<> check_fit(const Feed& feed, const Plant::Device& device, const Plant& p
   const auto* audio = std::get_if<media::AudioFormat>(&stream.source.stream.format);
   const int channels = audio ? audio->channels : 1;
 
+  const bool to_display = device.displays.count > 0 && device.displays.overlaps(feed.outputs);
+  if (audio && to_display) {
+    return fail("{} is audio, and output {} of {} is a display", name,
+                std::max(feed.outputs.first, device.displays.first) + 1, device.name);
+  }
+  if (!audio && !to_display)
+    return fail("{} is video, and output {} of {} is audio", name, feed.outputs.first + 1, device.name);
   if (const int last = feed.first_channel + std::max<int>(feed.outputs.count, 1); last > channels) {
     return fail("{} has no channel {}: it has {}", name, last, channels);
   }

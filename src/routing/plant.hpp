@@ -22,6 +22,7 @@ struct Plant {
     Feeds feeds;  ///< the show file's
     Uid uid = 0;
     bool removed = false;  ///< and so it has no outputs and no links
+    Span displays{};       ///< these outputs take video, and all others audio
   };
 
   struct Stream {

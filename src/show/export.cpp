@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "media/description.hpp"
+#include "show/file/node_keys.hpp"
 #include "show/identity.hpp"
 #include "show/revise.hpp"
 #include "show/tree.hpp"
@@ -87,6 +88,9 @@ void list_node(Listing& out, const Show& show, NodeId id) {
   if (node.role == Role::device) {
     out.put("outputs", node.outputs);
     out.put("delay_samples", node.delay_samples);
+    if (node.first_display > 0) out.put("first_display", node.first_display + 1);
+    if (node.displays != (node.kind == DeviceKind::led_processor ? file::kMostOutputs : 0))
+      out.put("displays", node.displays);
     out.put("mute_when_unlocked", node.mute_when_unlocked);
   }
   if (keeps_time(node.role)) out.put("voter", node.voter);

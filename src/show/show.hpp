@@ -49,7 +49,10 @@ struct Node {
   std::string was;                         ///< the name before its last rename, if any
   std::vector<std::string> earlier_names;  ///< before that. A box keeps the name that it was started with
   bool removed = false;  ///< by an edit of the show. It keeps its position and its uid, so that nothing else gets them
+  std::uint16_t first_display = 0;
+  std::uint16_t displays = 0;  ///< so many outputs take video. All others take audio
 
+  bool is_display(int output) const { return output >= first_display && output < first_display + displays; }
   bool forwards_ptp() const { return ptp != timing::SwitchKind::boundary; }
   bool votes() const { return voter; }
 };

@@ -188,7 +188,7 @@ std::optional<Feed> Crew::new_feed(const show::EditRoutes& job, NodeId receiver)
 /// Pictures for a screen and sound for the rest, from a stream that is wide enough and is not the receiver's own.
 std::optional<Feed> Crew::with_source(Feed feed, NodeId receiver, const show::EditRoutes& job) {
   if (job.stream) return Feed{feed.outputs, *job.stream, job.first_channel.value_or(0), feed.delay_samples};
-  const bool screen = show_.nodes[receiver].kind == show::DeviceKind::led_processor;
+  const bool screen = show_.nodes[receiver].is_display(feed.outputs.first);
   std::vector<StreamId> fit;
   for (const show::Stream& stream : show_.streams) {
     const bool pictures = std::holds_alternative<media::VideoFormat>(stream.media.format);

@@ -37,6 +37,7 @@ routing::Plant::Device device_of(const show::Show& show, NodeId node) {
   if (facts.removed) return {.node = node, .name = facts.name, .uid = facts.uid, .removed = true};
   routing::Plant::Device device{node, facts.name, facts.outputs, facts.delay_samples};
   device.uid = facts.uid;
+  device.displays = {facts.first_display, facts.displays};
   for (const Leg leg : kLegs) {
     for (auto link = show::uplink_of(show, node, leg); link;
          link = show::uplink_of(show, show.links[*link].upper.node, leg)) {

@@ -33,9 +33,10 @@ def sdp_by_hand(media, rtpmap, *groups, more=""):
 
 
 class Plant:
-    def __init__(self, hall, stream=MUSIC):
+    def __init__(self, hall, stream=MUSIC, displays=range(0)):
         self.hall, self.folder, self.pace = hall, hall.folder, hall.pace
-        self.show = as_file(self.pace.show(GEAR) + f'stream = [{{ from = "box", {stream} }}]', hall.folder / "show.toml")
+        gear = GEAR.replace("outputs = 8", f"outputs = 8, first_display = {displays.start or 1}, displays = {len(displays)}")
+        self.show = as_file(self.pace.show(gear) + f'stream = [{{ from = "box", {stream} }}]', hall.folder / "show.toml")
         self.machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
         self.guest = self.add_guest("guest", 99)
 

@@ -59,6 +59,8 @@ BAD_BLOCKS = {
     "pattern matches nothing": ('[[route]]|stream = "mix"|!to = "sub-*"', 'no device matches "sub-*"'),
     "two routes on one output": (ROUTE + "!" + ROUTE + "output = 2", "on line 18; choose another `output`"),
     "too few outputs": ("!" + ROUTE + "output = 80", "raise its `outputs`"),
+    "audio to a display": ('[[device]]|name = "wall"|kind = "led-processor"|switch = "core"|![[route]]|stream = "mix"|to = "wall"', "is a display"),
+    "video to an amplifier": ('[[stream]]|name = "view"|from = "desk"|picture = "64x36"|!' + ROUTE.replace("mix", "view"), "is audio; choose"),
     "no such channel": ("!" + ROUTE + "first_channel = 3", "has no channel 3"),
     "overloaded link": (STREAM + 'channels = 64|![[link]]|name = "desk.blue"|rate = "50M"', "raise its `rate`"),
     "odd picture": (STREAM + '!picture = "127x72"', "an even width"),

@@ -11,7 +11,7 @@ from namespaces import open_hall
 from pace import open_pace, paces
 from product import CORVANE, as_file, corvane, rehearse
 
-SHOW = GEAR + """
+SHOW = GEAR.replace("outputs = 8", "outputs = 8, first_display = 8, displays = 1") + """
 wall = [{ name = "guest", switch = "core" }]
 stream = [{ name = "music", from = "box", group = "239.1.0.1" }]
 

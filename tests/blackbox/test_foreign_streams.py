@@ -189,7 +189,7 @@ def test_a_foreign_stream_on_our_clock_plays_on_the_very_sample_that_ours_does(h
 
 @at_real_limits
 def test_ffmpeg_and_gstreamer_show_the_same_pixels_as_our_own_display(hall):
-    plant = Plant(hall, f'name = "view", picture = "{WIDTH}x{HEIGHT}", rate = 25')
+    plant = Plant(hall, f'name = "view", picture = "{WIDTH}x{HEIGHT}", rate = 25', displays=range(1, 2))
     plant.start()
     plant.patch("view", "amp:1", outcome="acknowledged")
     sdp = plant.save_sdp("view")
@@ -222,7 +222,7 @@ def test_we_show_the_same_pixels_as_ffmpeg_and_gstreamer_send(hall):
     (hall.folder / "packed").write_bytes(b"".join(pictures[10]) * 150)
     luma, cb, cr = np.split((planar >> 2).astype(np.uint8), [WIDTH * HEIGHT, WIDTH * HEIGHT * 3 // 2], axis=1)
     np.stack([cb, luma[:, 0::2], cr, luma[:, 1::2]], axis=2).tofile(hall.folder / "uyvy")
-    plant = Plant(hall)
+    plant = Plant(hall, displays=range(1, 4))
     plant.start()
 
     depths = [("planar", "yuv422p10le", "bitpacked"), ("uyvy", "uyvy422", "rawvideo")]

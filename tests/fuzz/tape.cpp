@@ -19,7 +19,7 @@ constexpr auto kShow = R"(
   controller = [{ name = "controller", switch = "core" }]
   wall = [{ name = "wall", switch = "edge" }]
   device = [{ name = "box", kind = "stage-box", switch = "core" },
-            { name = "amp", kind = "amplifier", switch = "edge", outputs = 6 }]
+            { name = "amp", kind = "amplifier", switch = "edge", outputs = 6, first_display = 3, displays = 1 }]
   stream = [{ name = "drums", from = "box" }, { name = "keys", from = "box", channels = 1 },
             { name = "camera", from = "box", picture = "16x4" }, { name = "talkback", from = "amp", channels = 1 }]
   route = [{ stream = ["drums", "camera"], to = "amp" }, { stream = "talkback", to = "box" }])";

@@ -12,7 +12,7 @@ constexpr auto kShow = R"(
   grandmaster = [{ name = "gm", switch = "core" }]
   switch = [{ name = "core" }, { name = "field", uplink = "core", link = { length_m = 2000 } }]
   device = [{ name = ["box", "camera"], kind = "stage-box", switch = "core" },
-            { name = ["near", "far"], kind = "console", switch = ["core", "field"] }]
+            { name = ["near", "far"], kind = "console", switch = ["core", "field"], first_display = 18, displays = 1 }]
   stream = [{ name = ["mono", "wide"], from = "box", channels = [1, 16] },
             { name = "view", from = "camera", picture = "64x36", rate = "30000/1001" }]
   route = [{ stream = ["mono", "wide", "view"], to = "near" },

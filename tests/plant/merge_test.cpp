@@ -14,7 +14,7 @@ constexpr auto kOneRoute = R"(
   grandmaster = [{{ name = "gm", switch = "core" }}]
   switch = [{{ name = "core" }}]
   device = [{{ name = "box", kind = "stage-box", switch = "core", error_ppm = 20 }},
-            {{ name = "amp", kind = "amplifier", switch = "core", error_ppm = -20, {} }}]
+            {{ name = "amp", kind = "amplifier", switch = "core", error_ppm = -20, displays = {}, {} }}]
   stream = [{{ name = "feed", from = "box", {} }}]
   route = [{{ stream = "feed", to = "amp" }}])";
 
@@ -37,7 +37,7 @@ class PlantMerge : public testing::TestWithParam<Kind> {
   }
 
   static show::Show show_with(const char* receiver_keys) {
-    return load_show(fmt::format(kOneRoute, receiver_keys, GetParam().keys));
+    return load_show(fmt::format(kOneRoute, GetParam().clock_rate == 90'000 ? 1 : 0, receiver_keys, GetParam().keys));
   }
 
   /// A fault on the media that the sender puts on one network, or on both if `leg` is empty.

@@ -231,5 +231,31 @@ TEST_F(Admitting, WhatWasAcceptedBeforeReconcilingIsVettedAfterwards) {
   EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(2, 1)}));
 }
 
+/// Rack 1 has displays, and mix 7 is video.
+class AudioAndVideo : public AtTheDesk {
+ protected:
+  AudioAndVideo() : AtTheDesk(plant()) {}
+
+  static Plant plant() {
+    Plant plant = small_plant(2);
+    plant.streams[7].source.stream.format = media::VideoFormat{};
+    plant.devices[1].displays = kAllOutputs;
+    plant.devices[1].feeds = {{{0, 1}, 7}};
+    return plant;
+  }
+};
+
+TEST_F(AudioAndVideo, EachIsRefusedOnTheOthersOutputs) {
+  ask(Edit{Verb::add, rack(0), 4, "mix-1", 0, 1});
+  for (const Edit& edit : {add(0, 2, 7), swap(0, 4, 7)}) {
+    EXPECT_EQ(ask(edit).reason, fmt::format("mix-7 is video, and output {} of rack-0 is audio", edit.output + 1));
+  }
+  for (const Edit& edit : {add(1, 2, 3), swap(1, 0, 3)}) {
+    EXPECT_EQ(ask(edit).reason, fmt::format("mix-3 is audio, and output {} of rack-1 is a display", edit.output + 1));
+  }
+  EXPECT_EQ(ask(SaveScene{"wrong", {}, std::vector{add(0, 2, 7)}}).outcome, Outcome::refused);
+  EXPECT_EQ(ask(SaveScene{"right", {}, std::vector{add(1, 2, 7)}}).outcome, Outcome::acknowledged);
+}
+
 }  // namespace
 }  // namespace corvane::routing::test

@@ -52,14 +52,29 @@ TEST_F(ForeignRoutes, OneThatIsStillQueuedCompletesUnderTheNextLeader) {
   EXPECT_EQ(outcome_after(5s, queued), Outcome::acknowledged);
 }
 
-TEST_F(ForeignRoutes, AreRefusedAShowsNameAReservedPortOrMoreThanALinkCarries) {
+TEST_F(ForeignRoutes, AreRefusedAShowsNameOrAReservedPort) {
   Edit named = guest(2), reserved = guest(2);
   named.stream = "mix-1";
   reserved.foreign->flows.blue.group.port = 319;
   EXPECT_THAT(ask(named).reason, HasSubstr("that the show does not use"));
   EXPECT_THAT(ask(reserved).reason, HasSubstr("is not for media"));
-  EXPECT_EQ(ask(guest(2, media::VideoFormat{7680, 4320, 240})).refusal, Refusal::overload);
   EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
+}
+
+struct ForeignPictures : AtTheDesk {
+  ForeignPictures() : AtTheDesk(one_screen()) {}
+
+  static Plant one_screen() {
+    Plant plant = small_plant(1);
+    plant.devices[0].displays = kAllOutputs;
+    plant.devices[0].feeds.clear();
+    return plant;
+  }
+};
+
+TEST_F(ForeignPictures, AreRefusedMoreThanALinkCarries) {
+  EXPECT_EQ(ask(guest(2, media::VideoFormat{7680, 4320, 240})).refusal, Refusal::overload);
+  EXPECT_EQ(playing(0), Feeds{});
 }
 
 class Discovery : public testing::Test {

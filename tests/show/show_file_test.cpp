@@ -139,6 +139,8 @@ stamp_noise = "3ns"
 error_ppm = -19.123456789
 wander_ppb = 0
 outputs = 70
+first_display = 65
+displays = 1
 delay_samples = 9
 mute_when_unlocked = true
 link = { length_m = 0.1, rate = "2.5G", buffer = 70001, asymmetry = "-40ns", calibration = "-30ns" }

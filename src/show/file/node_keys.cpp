@@ -5,6 +5,17 @@
 #include "show/words.hpp"
 
 namespace corvane::show::file {
+namespace {
+
+void read_display_keys(Table& table, Node& node) {
+  int first = node.first_display + 1;
+  table.read("first_display", first, 1, kMostOutputs);
+  node.first_display = static_cast<std::uint16_t>(first - 1);
+  if (node.kind == DeviceKind::led_processor && node.displays == 0) node.displays = kMostOutputs;
+  table.read("displays", node.displays, 0, kMostOutputs);
+}
+
+}  // namespace
 
 void read_node_keys(Table& table, Node& node) {
   read_oscillator_keys(table, node.oscillator);
@@ -20,6 +31,7 @@ void read_node_keys(Table& table, Node& node) {
   }
   if (node.role == Role::device) {
     table.read("outputs", node.outputs, 0, kMostOutputs);
+    read_display_keys(table, node);
     table.read("mute_when_unlocked", node.mute_when_unlocked);
     read_delay_keys(table, node.delay_samples);
   }

@@ -27,6 +27,16 @@ std::vector<std::pair<StreamId, NodeId>> read_pairs(Table& block, const Draft& d
   return pairs;
 }
 
+void check_kind(Table& block, const Stream& stream, const Node& receiver, const media::Route& route) {
+  const bool video = std::holds_alternative<media::VideoFormat>(stream.media.format);
+  for (int output = route.output; output < route.output + route.channels; ++output) {
+    if (video == receiver.is_display(output)) continue;
+    block.reject(
+        "stream \"{}\" is {}, and output {} of \"{}\" is {}; choose another `output`, or set the device's `displays`",
+        stream.name, video ? "video" : "audio", output + 1, receiver.name, video ? "audio" : "a display");
+  }
+}
+
 void read_channels(Table& block, const Stream& stream, media::Route& route) {
   const auto* audio = std::get_if<media::AudioFormat>(&stream.media.format);
   const int width = audio ? audio->channels : 1;
@@ -89,6 +99,7 @@ Route read_route(Table& block, const Stream& stream, const Show& show, NodeId re
   read_channels(block, stream, route);
   read_delay_keys(block, route.delay_samples);
   take_outputs(block, show.nodes[receiver], outputs, route);
+  check_kind(block, stream, show.nodes[receiver], route);
   return {receiver, route};
 }
 
