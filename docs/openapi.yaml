@@ -137,6 +137,21 @@ paths:
       parameters: *wait
       requestBody: { content: { application/json: { schema: { $ref: "#/components/schemas/Recall" } } } }
       responses: *outcomes
+  /api/v1/armed:
+    get:
+      summary: The recalls and patches that wait for their time, soonest first
+      x-needs: viewer
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Armed" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/armed/{request}:
+    parameters: [{ name: request, in: path, required: true, description: The armed request's id, schema: { type: string } }]
+    delete:
+      summary: Withdraw an armed change. A receiver that this reached too late is marked late, and has switched back
+      x-needs: operator
+      parameters: *wait
+      requestBody: { content: { application/json: { schema: { $ref: "#/components/schemas/Deletion" } } } }
+      responses: *outcomes
   /api/v1/requests/{id}:
     parameters: [{ name: id, in: path, required: true, schema: { type: string } }]
     get:
@@ -455,6 +470,24 @@ components:
       required: [scenes]
       properties:
         scenes: { type: array, items: { type: object, properties: { name: *text, receivers: *count, routes: *count } } }
+    Armed:
+      type: object
+      required: [time, changes]
+      properties:
+        time: *time
+        changes:
+          type: array
+          items:
+            type: object
+            required: [id, who, what, at, armed, unconfirmed, withdrawing]
+            properties:
+              id: *text
+              who: *text
+              what: *text
+              at: *time
+              armed: { type: array, items: *text, description: The receivers whose disks hold it }
+              unconfirmed: { type: array, items: *text, description: Those that have not said that they are armed }
+              withdrawing: { type: array, items: *text, description: Those that have not confirmed its withdrawal and may still switch }
     Log:
       type: object
       required: [entries]

@@ -35,6 +35,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [last-words](last-words.md) | Every answer is saved before it is said. A scene's sample is pencilled in, and a swap waits for its stream. |
 | [retries](retries.md) | Both disks remember a receiver's last 4,096 requests, in pages that are sent once. |
 | [controller-store](controller-store.md) | SQLite's write-ahead log for one controller, and a fenced log in etcd for several. |
+| [armed-changes](armed-changes.md) | An armed change can be withdrawn, and is `superseded` only once no receiver can switch. |
 | [api](api.md) | The server has its own thread, and a standby redirects. |
 | [console](console.md) | Alarms name causes, from bulletins that use PTP as the probe. The page polls. |
 
@@ -61,6 +62,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [cables](cables.md) | Media crosses the rig's trunks as headers and a docket. |
 | [cold-turns](cold-turns.md) | Frames lie side by side in slabs, and a waking node asks for all its memory at once. |
 | [latency](latency.md) | Under 50 ms nodes wake in a relay. Understudies were built, and are off. |
+| [live-patch-room](live-patch-room.md) | Rings have an untouched reserve for streams that are patched live. |
 | [rig-stalls](rig-stalls.md) | A stall costs time and not frames. Which stalls are the host's, and which ours. |
 | [rig-tail](rig-tail.md) | A host slows single cores, so an usher moves the nodes that are kept waiting. |
 | [earlier-benchmarks](earlier-benchmarks.md) | The baseline's runs, and others that later work overtook. |

@@ -111,6 +111,7 @@ void serve_changes(Service& service) {
   add("PUT", "/api/v1/scenes/{name}", read_save);
   add("DELETE", "/api/v1/scenes/{name}", read_deletion);
   add("POST", "/api/v1/scenes/{name}/recall", read_recall);
+  add("DELETE", "/api/v1/armed/{request}", read_withdrawal);
   service.router.add(
       {"PUT", "/api/v1/show", Role::operator_, [&service, changes](const Call& call, std::string_view body) {
          changes->submit(call, read_apply(call, body, service.show));

@@ -107,6 +107,16 @@ void get_scene(Service& service, const Call& call) {
       });
 }
 
+void get_armed(Service& service, const Call& call) {
+  service.ask_leader(
+      call, [](Desk& desk) { return std::pair(desk.show_time(), desk.armed()); },
+      [call](const auto& snapshot) {
+        Json views = Json::array();
+        for (const routing::ArmedChange& change : snapshot.second) views.push_back(view_of(change));
+        call.answer({{"time", json_of(snapshot.first)}, {"changes", std::move(views)}});
+      });
+}
+
 void get_log(Service& service, const Call& call) {
   const std::uint64_t after = call.number("after", 0, std::numeric_limits<std::int64_t>::max());
   const std::uint64_t limit = call.number("limit", 1000, kLongestLogPage);
@@ -157,6 +167,7 @@ void serve_listings(Service& service) {
   add("/api/v1/routes", get_routes);
   add("/api/v1/scenes", get_scenes);
   add("/api/v1/scenes/{name}", get_scene);
+  add("/api/v1/armed", get_armed);
   add("/api/v1/log", get_log);
   add("/api/v1/export", get_export);
 }

@@ -204,6 +204,12 @@ routing::Request read_recall(const Call& call, std::string_view body) {
   });
 }
 
+routing::Request read_withdrawal(const Call& call, std::string_view body) {
+  return read_request(call, body, [&](Object&, routing::Request& request) {
+    request.action = routing::Withdraw{call.text("request")};
+  });
+}
+
 routing::Request read_deletion(const Call& call, std::string_view body) {
   return read_request(call, body, [&](Object&, routing::Request& request) {
     request.action = routing::DeleteScene{call.text("name")};

@@ -16,6 +16,7 @@ routing::Request read_patch(const Call& call, std::string_view body);
 routing::Request read_save(const Call& call, std::string_view body);
 routing::Request read_recall(const Call& call, std::string_view body);
 routing::Request read_deletion(const Call& call, std::string_view body);
+routing::Request read_withdrawal(const Call& call, std::string_view body);
 routing::Request read_apply(const Call& call, std::string_view body, const show::Show& running);
 show::Show read_show_file(std::string_view body, const show::Show& running);
 

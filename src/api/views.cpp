@@ -70,6 +70,16 @@ Json view_of(const routing::LogEntry& entry) {
           {"what", entry.what},   {"outcome", name(entry.outcome)}, {"reason", entry.reason}};
 }
 
+Json view_of(const routing::ArmedChange& change) {
+  return {{"id", change.id},
+          {"who", change.who},
+          {"what", change.what},
+          {"at", json_of(media::time_of(change.at))},
+          {"armed", change.armed},
+          {"unconfirmed", change.unconfirmed},
+          {"withdrawing", change.withdrawing}};
+}
+
 Json view_of(const routing::ListedScene& scene) {
   Json routes = Json::array();
   for (const routing::Edit& route : scene.routes) {

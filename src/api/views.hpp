@@ -11,6 +11,7 @@ Json view_of(const routing::Reply& reply);
 Json view_of(const std::vector<routing::Loss>& losses);
 Json view_of(const routing::LogEntry& entry);
 Json view_of(const routing::ListedScene& scene);
+Json view_of(const routing::ArmedChange& change);
 Json view_of(const routing::ListedDevice& device, const routing::ListedRoute& route);
 Json view_of(const show::Show& show, const routing::DeviceIncident& incident);
 

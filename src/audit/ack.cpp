@@ -166,6 +166,7 @@ bool had_to_be_kept(const Hearing& hearing, NodeId receiver, TrueTime since, Tru
 
 void judge_acknowledgements(Hearing& hearing, const Rack& rack) {
   for (const Step& step : rack.intent.steps()) {
+    hearing.report[Promise::ack].exercised |= step.withdrawn;
     if (step.touched.empty() || !step.request->is_acknowledged()) continue;
     hearing.report[Promise::ack].exercised = true;
     // An apply does not wait for a device that it adds or removes.

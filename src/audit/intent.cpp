@@ -14,6 +14,13 @@ using routing::Outcome;
 
 bool is_scheduled(const Intent::Step& step) { return step.request && step.request->head.ahead; }
 
+/// A recall keeps the scene as it was when armed. The scene can change after a withdrawal, or before a retry.
+bool may_be_armed_with_older_scene(const Intent::Step& step) {
+  const Request& request = *step.request;
+  if (is_scheduled(step) && !request.is_acknowledged()) return true;
+  return step.must == TrueTime::never() && request.first_asked < request.accepted;
+}
+
 }  // namespace
 
 Intent::Intent(Hearing& hearing, NodeId receiver) : hearing_(hearing), receiver_(receiver) {
@@ -28,6 +35,8 @@ Intent::Intent(Hearing& hearing, NodeId receiver) : hearing_(hearing), receiver_
   list_requests();
   if (steps_.empty()) return;
   list_losses();
+  doubt_unordered();
+  mark_withdrawn();
   std::ranges::stable_sort(steps_, {}, &Step::may);
   allow_either_order();
   work_out_stages(std::move(table));
@@ -63,6 +72,7 @@ void Intent::list_requests() {
         steps_.push_back({&request, request.accepted, surely_applied(hearing_, request, receiver_)});
       continue;
     }
+    if (head.deed == Deed::withdraw) continue;
     const bool saves = head.deed == Deed::save_live || head.deed == Deed::save_routes;
     const bool named = request.edits.contains(receiver_) || request.included.contains(receiver_) ||
                        (head.deed == Deed::save_live && request.included.empty());
@@ -81,7 +91,7 @@ void Intent::list_requests() {
              other.request->head.request != head.request;
     });
     Step& step = steps_.emplace_back(Step{&request, request.accepted});
-    if (head.ahead) step.may += std::max(*head.ahead - kCueDoubt, 0ns);
+    if (head.ahead && request.reply.order > 0) step.may += std::max(*head.ahead - kCueDoubt, 0ns);
     if (!unordered && (outcome == Outcome::acknowledged || outcome == Outcome::unprotected))
       step.must = std::max(request.closed, step.may) + 1ms;
   }
@@ -106,6 +116,49 @@ void Intent::list_losses() {
   }
 }
 
+/// A save of the live patch, or an edit of "the route on this output", that comes close to an armed request's time may
+/// have met the outputs before or after they switched.
+void Intent::doubt_unordered() {
+  const auto reads_patch = [&](const Request& request) {
+    const auto edits = request.edits.find(receiver_);
+    const auto is_relative = [](const evidence::Edited& edit) {
+      return edit.verb != routing::Verb::add && edit.channels == 0;
+    };
+    return request.head.deed == Deed::save_live ||
+           (edits != request.edits.end() && std::ranges::any_of(edits->second, is_relative));
+  };
+  for (Step& step : steps_) {
+    const auto is_close = [&](const Step& other) {
+      return &other != &step && other.request && other.may >= step.may && other.may <= step.request->closed &&
+             reads_patch(*other.request);
+    };
+    if (is_scheduled(step) && std::ranges::any_of(steps_, is_close)) step.must = TrueTime::never();
+  }
+}
+
+/// An armed request must never switch if the crew was told so in time: by `superseded`, or by an acknowledged
+/// withdrawal that does not name this receiver as late. A late receiver may switch, until that acknowledgement.
+void Intent::mark_withdrawn() {
+  for (Step& step : steps_) {
+    if (!is_scheduled(step)) continue;
+    const Request& armed = *step.request;
+    const auto loses_table = [&](const Step& other) { return !other.request && other.may >= armed.first_asked; };
+    if (std::ranges::any_of(steps_, loses_table)) continue;
+    const auto rule_out = [&](TrueTime from) {
+      step.must = step.withdrawn ? std::min(step.must, from) : from;
+      step.withdrawn = true;
+    };
+    if (armed.reply.outcome == Outcome::superseded && armed.closed < step.may) rule_out(step.may);
+    for (const Request& other : hearing_.requests.all()) {
+      if (other.head.deed != Deed::withdraw || other.head.scene != armed.head.request) continue;
+      if (!other.is_acknowledged() && other.reply.outcome != Outcome::unprotected) continue;
+      const auto settled = other.settled.find(receiver_);
+      const bool late = settled != other.settled.end() && settled->second.late;
+      rule_out(late ? std::max(other.closed, step.may) + 1ms : step.may);
+    }
+  }
+}
+
 /// Neither a request for a given time nor a lost table keeps any order with the requests that are under way then, so
 /// the earlier may also come last. So may one that was queued beside an old table, if that copy of the store returns.
 void Intent::allow_either_order() {
@@ -119,7 +172,11 @@ void Intent::allow_either_order() {
       if (!request) continue;
       const bool may_return =
           !step->request && request->reply.order > 0 && contains(store_behind, request->accepted.ns);
-      if (request->closed > step->may || may_return) steps.push_back({request, step->may});
+      if (earlier->withdrawn) {
+        if (earlier->must > step->may) steps.push_back({request, step->may, earlier->must, true});
+      } else if (request->closed > step->may || may_return) {
+        steps.push_back({request, step->may});
+      }
     }
   }
   steps_ = std::move(steps);
@@ -157,8 +214,7 @@ void Intent::take(Step& step, Table& table, TrueTime now) {
   Table changed = table;
   const Spans touched = enact(*step.request, changed, now);
   if (const Request& request = *step.request;
-      request.head.deed == Deed::recall && step.must == TrueTime::never() && request.first_asked < request.accepted) {
-    // Its first try may be armed still, with the scene as it was then, for a sample after those accepted since.
+      request.head.deed == Deed::recall && may_be_armed_with_older_scene(step)) {
     const auto share = ever_.scenes.find(request.head.scene);
     if (share != ever_.scenes.end()) changed.patch += share->second.patch;
   }
@@ -171,6 +227,13 @@ void Intent::take(Step& step, Table& table, TrueTime now) {
   if (now == step.may) note_joins(step, table.patch, changed.patch);
   if (now < step.must) {
     table += changed;
+    return;
+  }
+  if (step.withdrawn) {
+    if (std::exchange(step.judged, true)) return;
+    if (step.must > step.may) note_joins(step, changed.patch, table.patch);
+    if (withdrawn_) changed.patch += *withdrawn_;
+    withdrawn_ = std::move(changed.patch);
     return;
   }
   if (!std::exchange(step.judged, true)) {
@@ -260,6 +323,7 @@ Patchwork Intent::during(TrueTime from, TrueTime until) const {
 
 Patchwork Intent::stale_at(TrueTime at) const {
   Patchwork all = during({}, at);
+  if (withdrawn_) all += *withdrawn_;
   for (const auto& [when, boot] : hearing_.versions.boots_of(receiver_)) {
     if (when <= at && boot.kind != evidence::BootKind::spare) all += hearing_.versions.at(boot.key).patch_of(receiver_);
   }

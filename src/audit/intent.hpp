@@ -17,6 +17,7 @@ class Intent {
     const Request* request = nullptr;  ///< else both copies of the table were lost, and any earlier one may return
     TrueTime may;
     TrueTime must = TrueTime::never();
+    bool withdrawn = false;  ///< and then it must be out of force from `must` on
 
     // As they were when it had to be in force.
     Spans touched;
@@ -62,6 +63,8 @@ class Intent {
 
   void list_requests();
   void list_losses();
+  void doubt_unordered();
+  void mark_withdrawn();
   void allow_either_order();
   void work_out_stages(Table table);
   void take(Step& step, Table& table, TrueTime now);
@@ -77,7 +80,8 @@ class Intent {
   Spans behind_;
   std::vector<Step> steps_;
   Stages stages_;
-  Table ever_;  ///< all that it has been up to now
+  std::optional<Patchwork> withdrawn_;  ///< what an old disk may still be armed for
+  Table ever_;                          ///< all that it has been up to now
 };
 
 }  // namespace corvane::audit

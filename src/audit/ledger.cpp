@@ -111,7 +111,17 @@ std::optional<std::int64_t> Ledger::enter(TrueTime at, Span units, Outcome outco
 void Ledger::report(TrueTime at, const media::Gap& gap) {
   const Span packets{gap.first, gap.first + gap.packets};
   books_.hearing.report.media.gaps_reported += gap.packets;
-  complain(Promise::gaps, at, gaps_.report(packets), "reported as a gap once too often");
+  Spans surplus = gaps_.report(packets);
+  // A switch at a given time can fall inside a packet. The routes before and after it then each miss a part.
+  for (const Spell& spell : spells_) {
+    const std::int64_t seam = spell.units.upper();
+    const auto follows = [&](const Spell& next) { return next.units.lower() == seam; };
+    if (seam % units_per_packet_ == 0 || std::ranges::none_of(spells_, follows)) continue;
+    const media::PacketNumber packet = seam / units_per_packet_;
+    if (contains(surplus, packet) && std::exchange(shared_packet_, packet) != packet)
+      surplus -= Span{packet, packet + 1};
+  }
+  complain(Promise::gaps, at, surplus, "reported as a gap once too often");
   if (time_of(packets.upper(), at) > at + 1s) complain(Promise::gaps, at, "reported a gap that was still to come");
 }
 

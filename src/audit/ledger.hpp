@@ -103,6 +103,7 @@ class Ledger {
   Spans late_;    ///< in packets
   std::deque<SingledOut> singled_out_;
   GapAccount gaps_;
+  media::PacketNumber shared_packet_ = -1;  ///< the last that two routes both reported
   std::map<std::pair<Promise, std::string>, Complaint> complaints_;
   TrueTime judged_until_;
   std::optional<media::PacketNumber> next_;  ///< to be judged, once the receiver has a clock

@@ -47,6 +47,7 @@ Json json_of(const std::vector<routing::Edit>& edits, bool with_verbs) {
 
 http::Request http_of(const routing::Request& request, const char* query) {
   Json body{{"id", request.id}, {"who", request.who}, {"emergency", request.emergency}};
+  if (request.at) body["at"] = api::format_time(*request.at);
   const auto to = [&](const char* method, const std::string& path) {
     return http::Request{method, "/api/v1/" + path + query, {{"content-type", "application/json"}}, api::text_of(body)};
   };
@@ -60,6 +61,9 @@ http::Request http_of(const routing::Request& request, const char* query) {
                    body["receivers"] = save.receivers;
                    if (save.routes) body["routes"] = json_of(*save.routes, false);
                    return to("PUT", scene(save));
+                 },
+                 [&](const routing::Withdraw& withdraw) {
+                   return to("DELETE", "armed/" + http::percent_encoded(withdraw.request));
                  },
                  [&](const routing::RecallScene& recall) { return to("POST", scene(recall) + "/recall"); },
                  [&](const routing::DeleteScene& deletion) { return to("DELETE", scene(deletion)); },
@@ -77,6 +81,12 @@ Outcome outcome_of(const Result<http::Response>& response) {
     if (reply.contains("outcome") && reply["outcome"] == name(outcome)) return outcome;
   }
   return Outcome::refused;
+}
+
+std::optional<ShowTime> show_time_in(const Result<http::Response>& response) {
+  const Json answer = Json::parse(response ? response->body : "", nullptr, false);
+  return answer.contains("time") && answer["time"].is_string() ? api::parse_time(answer["time"].get<std::string>())
+                                                               : std::nullopt;
 }
 
 std::string operator_token(const std::filesystem::path& tokens) {
@@ -101,10 +111,10 @@ ApiIntercom::ApiIntercom(const rig::Settings& settings, const OfficeArguments& o
   while (workers_.size() < kWorkers) workers_.emplace_back([this](const std::stop_token& stop) { work(stop); });
 }
 
-void ApiIntercom::send(routing::Request request, TrueTime) {
+void ApiIntercom::send(routing::Request request, std::optional<Duration> ahead, TrueTime) {
   ++unanswered_;
   const std::scoped_lock lock(mutex_);
-  calls_.emplace(Clock::time_point{}, Call{std::move(request), Clock::now()});
+  calls_.emplace(Clock::time_point{}, Call{std::move(request), Clock::now(), ahead});
   stirred_.notify_one();
 }
 
@@ -140,12 +150,17 @@ void ApiIntercom::work(const std::stop_token& stop) {
   }
 }
 
-Outcome ApiIntercom::try_each_controller(const Call& call, Lines& lines) const {
-  http::Request request = http_of(call.request, call.tried ? kNoWait : kFirstWait);
+Outcome ApiIntercom::try_each_controller(Call& call, Lines& lines) const {
+  http::Request request =
+      call.ahead ? http::Request{"GET", "/api/v1/armed"} : http_of(call.request, call.tried ? kNoWait : kFirstWait);
   if (!token_.empty()) request.headers["authorization"] = "Bearer " + token_;
   for (std::size_t line = 0; line < lines.size(); ++line) {
     const Result<http::Response> response = lines[line].send(request, kPatience);
-    if (const Outcome outcome = outcome_of(response); outcome != Outcome::unavailable) return outcome;
+    if (const auto time = call.ahead ? show_time_in(response) : std::nullopt) {
+      call.request.at = *time + *std::exchange(call.ahead, {});
+      return Outcome::pending;
+    }
+    if (const Outcome outcome = outcome_of(response); !call.ahead && outcome != Outcome::unavailable) return outcome;
 
     // A standby names the leader, which may be on another machine.
     const auto leader = http::Address::parse(response ? http::field(response->headers, "location") : "");

@@ -20,7 +20,7 @@ class ApiIntercom final : public worlds::Intercom {
   ApiIntercom(const rig::Settings& settings, const OfficeArguments& office);
 
   std::string call_sign() const override { return call_sign_; }
-  void send(routing::Request request, TrueTime now) override;
+  void send(routing::Request request, std::optional<Duration> ahead, TrueTime now) override;
   TrueTime collect(TrueTime now, std::vector<worlds::Answer>& answers) override;
 
  private:
@@ -30,11 +30,12 @@ class ApiIntercom final : public worlds::Intercom {
   struct Call {
     routing::Request request;
     Clock::time_point sent;
+    std::optional<Duration> ahead;
     bool tried = false;
   };
 
   void work(const std::stop_token& stop);
-  routing::Outcome try_each_controller(const Call& call, Lines& lines) const;
+  routing::Outcome try_each_controller(Call& call, Lines& lines) const;
 
   std::string call_sign_;
   std::string token_;

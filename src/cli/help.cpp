@@ -54,6 +54,8 @@ corvane scene recall 'act one'               at the earliest safe sample
 corvane scene recall 'act one' --at +5s
 corvane scene list
 corvane scene delete 'act one'
+corvane armed list
+corvane armed withdraw 5f0c2a9d41e7b386      by the id in the list
 corvane order declare-off                    the missing voters have no power: lock without them
 corvane order take-over gm-backup
 corvane show diff tonight.toml
@@ -79,6 +81,7 @@ constexpr std::pair<std::string_view, std::string_view> kNotes[] = {
     {"corvane route ", "Outputs and channels count from 1."},
     {"corvane route ", kOutcomes},
     {"corvane scene ", kOutcomes},
+    {"corvane armed ", kOutcomes},
     {"corvane order ",
      "Give declare-off only when you know that the missing voters have no power. If one is running beyond a cut, both "
      "sides may say locked."},

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "cli/armed.hpp"
 #include "cli/check.hpp"
 #include "cli/command.hpp"
 #include "cli/fault.hpp"
@@ -33,6 +34,7 @@ const std::vector<Command> kCommands = {
     {"route", "Add, remove, swap, delay, list and export routes", declare_route},
     {"stream", "List streams, ours and those announced, and print their SDP", declare_stream},
     {"scene", "Save, recall, list and delete scenes", declare_scene},
+    {"armed", "List and withdraw the changes that wait for their time", declare_armed},
     {"order", "Give a clock an order, such as to count the missing voters as off", declare_order},
     {"show", "Compare an edited show file with the running show, and apply it", declare_show},
     {"log", "Show who changed what", declare_log},

@@ -95,7 +95,7 @@ constexpr auto words(timing::Reason)     { return std::array{"in-step", "no-show
 constexpr auto words(platform::Button)   { return platform::kButtonWords; }
 constexpr auto words(media::GapCause)    { return std::array{"lost", "late", "overrun", "muted", "wrong-stream"}; }
 constexpr auto words(Deed)               { return std::array{"patch", "save-live", "save-routes", "recall", "delete",
-                                                             "apply", "apply-removing"}; }
+                                                             "apply", "apply-removing", "withdraw"}; }
 constexpr auto words(BootKind)           { return std::array{"file", "other-show", "spare"}; }
 constexpr auto words(routing::Verb)      { return std::array{"add", "remove", "swap", "delay"}; }
 constexpr auto words(routing::Outcome)   { return std::array{"pending", "acknowledged", "unprotected", "superseded",

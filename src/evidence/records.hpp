@@ -162,13 +162,13 @@ struct RouteRenumbered {
 using NameKey = std::uint64_t;
 
 /// An `apply_removing` was told that it may remove routes.
-enum class Deed : std::uint8_t { patch, save_live, save_routes, recall, forget, apply, apply_removing };
+enum class Deed : std::uint8_t { patch, save_live, save_routes, recall, forget, apply, apply_removing, withdraw };
 
 /// Its Edited and Included records follow it, and then its first Replied.
 struct Requested {
   NameKey request = 0;
   Deed deed = Deed::patch;
-  NameKey scene = 0;  ///< of an apply, its show
+  NameKey scene = 0;  ///< of an apply, its show; of a withdrawal, the request that it takes back
   bool emergency = false;
   std::optional<Duration> ahead;  ///< of the show time that it asks for, if it does
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "routing/armed.hpp"
 #include "routing/stored.hpp"
 #include "routing/term.hpp"
 
@@ -215,6 +216,10 @@ std::vector<ListedScene> Controller::scenes() const {
   std::vector<ListedScene> listed;
   for (auto& each : by_name) listed.push_back(std::move(each.second));
   return listed;
+}
+
+std::vector<ArmedChange> Controller::armed() const {
+  return term_ ? list_armed(term_->stations(), term_->history(), show_time()) : std::vector<ArmedChange>{};
 }
 
 std::vector<LogEntry> Controller::log(std::uint64_t after, std::size_t most) const {

@@ -54,6 +54,7 @@ class Controller final : public Desk {
   std::vector<Stranger> strangers() const override;
   std::vector<ListedDevice> devices() const override;
   std::vector<ListedScene> scenes() const override;
+  std::vector<ArmedChange> armed() const override;
   Discoveries discoveries() const override { return directory_.list(now_()); }
   std::vector<LogEntry> log(std::uint64_t after, std::size_t most) const override;
   std::vector<Notice> notices(std::optional<NodeId> only) const override;

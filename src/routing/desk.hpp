@@ -59,6 +59,17 @@ struct ListedScene {
   std::vector<Edit> routes;  ///< as additions
 };
 
+/// A patch or a recall that waits for the time that the crew gave.
+struct ArmedChange {
+  std::string id;
+  std::string who;   ///< empty if the log has lost it
+  std::string what;  ///< one line for people
+  media::SampleTime at;
+  std::vector<std::string> armed{};        ///< the receivers whose disks hold it
+  std::vector<std::string> unconfirmed{};  ///< those that are to switch, and have not said that they are armed
+  std::vector<std::string> withdrawing{};  ///< those that have not confirmed its withdrawal, and so may still switch
+};
+
 /// Who changed what.
 struct LogEntry {
   std::uint64_t order = 0;
@@ -136,6 +147,7 @@ class Desk {
   /// Every device, in the show's order. These lists are empty unless this controller leads.
   virtual std::vector<ListedDevice> devices() const = 0;
   virtual std::vector<ListedScene> scenes() const = 0;
+  virtual std::vector<ArmedChange> armed() const = 0;  ///< in order of time
 
   /// What others announce by SAP.
   virtual Discoveries discoveries() const = 0;

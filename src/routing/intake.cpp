@@ -61,14 +61,16 @@ tl::expected<void, Rejection> check_names(const Request& request) {
 }
 
 std::string describe(const Request& request) {
-  const auto action = std::visit(Overloaded{
-                                     [](const Patch& patch) { return describe(patch.edits); },
-                                     [](const SaveScene& save) { return "save scene " + save.name; },
-                                     [](const RecallScene& recall) { return "recall scene " + recall.name; },
-                                     [](const DeleteScene& deletion) { return "delete scene " + deletion.name; },
-                                     [](const ApplyShow&) { return std::string("apply a show file"); },
-                                 },
-                                 request.action);
+  const auto action =
+      std::visit(Overloaded{
+                     [](const Patch& patch) { return describe(patch.edits); },
+                     [](const SaveScene& save) { return "save scene " + save.name; },
+                     [](const RecallScene& recall) { return "recall scene " + recall.name; },
+                     [](const DeleteScene& deletion) { return "delete scene " + deletion.name; },
+                     [](const Withdraw& withdraw) { return fmt::format("withdraw request {:.64}", withdraw.request); },
+                     [](const ApplyShow&) { return std::string("apply a show file"); },
+                 },
+                 request.action);
   return request.emergency ? "emergency: " + action : action;
 }
 
@@ -213,6 +215,39 @@ Intake::Checked<Operations> Intake::split(const std::string& scene, const Operat
                 scene, plant_.devices[operations.begin()->first].name);
 }
 
+/// A withdrawal needs as long as a scene to reach every receiver. Any later, some would switch and others would not.
+Intake::Checked<Operations> Intake::split(const Withdraw& withdraw, RequestKey request, std::optional<ShowTime> time,
+                                          Duration lead) const {
+  if (!time) return reject(Refusal::none, "the controller has not heard enough from the devices to know the time yet");
+  const RequestKey armed = key_of(withdraw.request);
+  const bool in_store = std::ranges::any_of(stations_, [&](const Station& it) { return it.ledger.is_open(armed); });
+  std::optional<media::SampleTime> at;
+  Operations operations;
+  for (std::size_t i = 0; i < stations_.size(); ++i) {
+    if (plant_.devices[i].outputs == 0) continue;
+    const Ledger& ledger = stations_[i].ledger;
+    const Table table = ledger.outlook({});
+    const Cue* cue = table.cue(armed);
+    const Withdrawal* retried = ledger.took(request) ? table.withdrawal(armed) : nullptr;
+    if (cue || retried) at = cue ? cue->at : retried->at;
+    const bool may_be_armed = !stations_[i].reconciled() && (!in_store || ledger.is_open(armed));
+    if (cue || retried || may_be_armed) operations[i];
+  }
+  const auto refuse = [&](Refusal refusal, std::string reason) {
+    return tl::unexpected(unless_taken({refusal, std::move(reason)}, operations));
+  };
+  if (!at) return refuse(Refusal::unknown_name, fmt::format("request {:.64} is not armed", withdraw.request));
+  const ShowTime reached = *time + lead + Pencil::kLeadForEachReceiver * std::ssize(operations);
+  if (media::time_of(*at) < reached && !is_retry(request, operations))
+    return refuse(Refusal::invalid, fmt::format("it is too late to withdraw {} from every receiver", withdraw.request));
+  // A retry after its time must also answer for the receivers that its first try never reached.
+  for (std::size_t i = 0; i < stations_.size() && media::time_of(*at) < reached; ++i) {
+    if (!plant_.devices[i].removed && stations_[i].ledger.took(armed)) operations[i];
+  }
+  for (auto& [device, operation] : operations) operation.deed = Withdrawal{armed, *at};
+  return operations;
+}
+
 Intake::Checked<std::optional<media::SampleTime>> Intake::sample_for(const Request& request,
                                                                      const Operations& operations,
                                                                      std::optional<ShowTime> time,
@@ -285,6 +320,7 @@ tl::expected<Operations, Rejection> Intake::check(const Request& request, std::o
                      [](const ApplyShow&) -> Checked<Operations> {
                        return reject(Refusal::invalid, "this is not a change of route");
                      },
+                     [&](const Withdraw& withdraw) { return split(withdraw, key, time, lead); },
                      [&](const auto& of_scene) { return split(of_scene.name, {of_scene}, key).map_error(for_now); },
                  },
                  request.action);
@@ -294,7 +330,10 @@ tl::expected<Operations, Rejection> Intake::check(const Request& request, std::o
   const auto at = sample_for(request, *operations, time, lead);
   if (!at) return tl::unexpected(unless_taken(at.error(), *operations));
   std::uint32_t part = 0;
-  for (auto& each : *operations) each.second.ticket = {key, part++, *at, request.at.has_value(), request.emergency};
+  for (auto& [device, operation] : *operations) {
+    operation.ticket = {key, part++, *at, request.at.has_value(), request.emergency};
+    if (request.at) operation.id = request.id;
+  }
   if (const auto sound = vet(*operations, time); !sound)
     return tl::unexpected(unless_taken(sound.error(), *operations));
   return operations;

@@ -41,6 +41,8 @@ class Intake {
   Checked<Operations> split(const std::vector<Edit>& edits) const;
   Checked<Operations> split(const SaveScene& save) const;
   Checked<Operations> split(const std::string& scene, const Operation& operation, RequestKey request) const;
+  Checked<Operations> split(const Withdraw& withdraw, RequestKey request, std::optional<ShowTime> time,
+                            Duration lead) const;
   Operations holders_of(const std::string& scene, const Operation& operation) const;
   Checked<std::optional<media::SampleTime>> sample_for(const Request& request, const Operations& operations,
                                                        std::optional<ShowTime> time, Duration lead) const;

@@ -15,12 +15,11 @@ constexpr char kOutOfDate[] = "the controller's store was out of date: check the
 
 std::string store_key(const Plant::Device& device) { return fmt::format("table/{:08x}", device.uid); }
 
-bool is_cued(const Table& table, RequestKey request) {
-  return std::ranges::count(table.cues, request, &Cue::request) > 0;
-}
+/// Withdrawals name no stream and can safely be repeated, so they survive any change of the store or the show.
+bool is_withdrawal(const Operation& operation) { return std::holds_alternative<Withdrawal>(operation.deed); }
 
 bool can_settle(const Awaited& awaited, const Table& table) {
-  return awaited.verdict == Outcome::pending && awaited.settled == 0 && !is_cued(table, awaited.ticket.request);
+  return awaited.verdict == Outcome::pending && awaited.settled == 0 && !table.cue(awaited.ticket.request);
 }
 
 }  // namespace
@@ -59,15 +58,31 @@ bool Ledger::follow_plant(bool kept_their_positions) {
 }
 
 void Ledger::abandon(const std::string& reason) {
+  const auto may_be_armed = [&](const Ticket& ticket) { return ticket.at && !device_.removed; };
+  const auto queue_as_lost = [&](Ticket ticket) {
+    ticket.at.reset();
+    enqueue({Lost{}, ticket});
+  };
+  for (const Operation& operation : std::exchange(record_.queued, {})) {
+    if (may_be_armed(operation.ticket)) {
+      queue_as_lost(operation.ticket);
+    } else if (!device_.removed && (is_withdrawal(operation) || std::holds_alternative<Lost>(operation.deed))) {
+      enqueue(operation);
+    } else {
+      turn_away(operation.ticket, Outcome::superseded, reason);
+    }
+  }
+  std::erase_if(record_.awaited, [&](const Awaited& awaited) {
+    if (awaited.verdict != Outcome::pending || !may_be_armed(awaited.ticket)) return false;
+    queue_as_lost(awaited.ticket);
+    return true;
+  });
   for (Awaited& awaited : record_.awaited) {
     awaited.change = {};
     if (awaited.verdict != Outcome::pending) continue;
     awaited.verdict = Outcome::superseded;
     awaited.reason = reason;
     awaited.revision = touch();
-  }
-  for (const Operation& operation : std::exchange(record_.queued, {})) {
-    turn_away(operation.ticket, Outcome::superseded, reason);
   }
 }
 
@@ -110,6 +125,7 @@ void Ledger::adopt(const Table& table) {
     if (took(awaited.ticket.request)) {
       awaited.version = id_.version;
       awaited.settled = 0;
+      if (record_.table.cue(awaited.ticket.request)) awaited.verdict = Outcome::pending;
     } else if (awaited.verdict == Outcome::pending) {
       awaited.verdict = Outcome::superseded;
       awaited.reason = kOutOfDate;
@@ -117,7 +133,7 @@ void Ledger::adopt(const Table& table) {
   }
   // A queue from an old store may have been applied and overwritten so long ago that even the archive has forgotten it.
   std::erase_if(record_.queued, [&](const Operation& operation) {
-    if (!operation.inherited || took(operation.ticket.request)) return false;
+    if (!operation.inherited || is_withdrawal(operation) || took(operation.ticket.request)) return false;
     turn_away(operation.ticket, Outcome::superseded, kOutOfDate);
     return true;
   });
@@ -131,6 +147,11 @@ void Ledger::adopt(const std::vector<Page>& pages) {
 void Ledger::enqueue(Operation operation) {
   record_.queued.push_back(std::move(operation));
   touch();
+}
+
+bool Ledger::is_open(RequestKey request) const {
+  const auto is_its = [&](const auto& each) { return each.ticket.request == request; };
+  return std::ranges::any_of(record_.queued, is_its) || std::ranges::any_of(record_.awaited, is_its);
 }
 
 void Ledger::postpone(RequestKey request, media::SampleTime at, std::int64_t samples) {
@@ -163,11 +184,12 @@ void Ledger::await_again(const Operation& operation, const Table& table, ShowTim
   Awaited awaited{.ticket = operation.ticket, .version = table.version, .held_until = device_time + kHold};
   awaited.ticket.at.reset();
   awaited.ticket.scheduled = false;
-  if (const auto cue = std::ranges::find(table.cues, operation.ticket.request, &Cue::request);
-      cue != table.cues.end()) {
+  if (const Cue* cue = table.cue(operation.ticket.request)) {
     awaited.ticket.at = cue->at;
     awaited.ticket.scheduled = cue->scheduled;
     awaited.change = cue->change;
+  } else if (std::holds_alternative<Lost>(operation.deed)) {
+    return turn_away(operation.ticket, Outcome::superseded, "the store lost track of it");
   } else if (operation.inherited && is_relative(operation) &&
              (table.recent.empty() || table.recent.back() != operation.ticket.request)) {
     // The table that it met is gone, so there is no telling what would prove it.
@@ -179,6 +201,45 @@ void Ledger::await_again(const Operation& operation, const Table& table, ShowTim
   }
   awaited.revision = touch();
   record_.awaited.push_back(std::move(awaited));
+}
+
+void Ledger::withdraw(const Operation& operation, Table& next, ShowTime device_time) {
+  const auto& [request, at] = std::get<Withdrawal>(operation.deed);
+  if (!took(operation.ticket.request, next)) {
+    // An empty change has no cue, so only the time tells a cue that has been folded from one that never was.
+    const bool folded =
+        took(request, next) && !next.cue(request) && !next.withdrawal(request) && media::time_of(at) <= device_time;
+    if (folded) return turn_away(operation.ticket, Outcome::refused, "it has switched already");
+    enact(operation, {}, next);
+  }
+  record_.awaited.push_back({.ticket = operation.ticket, .version = next.version, .revision = touch(), .deadline = at});
+}
+
+/// Takes from the queue all that concerns a cue, before that cue can be folded. True if there was anything to do.
+bool Ledger::issue_urgent(Table& next, ShowTime device_time) {
+  const Revision before = revision_;
+  for (const Operation& operation : record_.queued) {
+    if (is_withdrawal(operation)) withdraw(operation, next, device_time);
+  }
+  std::erase_if(record_.queued, [&](const Operation& operation) {
+    if (next.withdrawal(operation.ticket.request)) {
+      record_.awaited.push_back({.ticket = operation.ticket});
+    } else if (std::holds_alternative<Lost>(operation.deed)) {
+      await_again(operation, next, device_time);
+    } else {
+      return is_withdrawal(operation);
+    }
+    return true;
+  });
+  for (Awaited& awaited : record_.awaited) {
+    if (awaited.verdict != Outcome::pending || !next.withdrawal(awaited.ticket.request)) continue;
+    awaited = {.ticket = awaited.ticket,
+               .version = next.version,
+               .verdict = Outcome::superseded,
+               .reason = "it was withdrawn",
+               .revision = touch()};
+  }
+  return revision_ != before;
 }
 
 bool Ledger::would_overtake(const Change& change, const Table& table, ShowTime device_time, bool patient) const {
@@ -213,6 +274,7 @@ bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Resul
   Table next = record_.table;
   next.parent = id_;
   next.version = std::max(id_.version + 1, static_cast<Version>(std::max<std::int64_t>(device_time.ns, 0) / 1000));
+  const bool urgent = issue_urgent(next, device_time);
   next.fold_cues(media::sample_at(device_time));
   // Before the queue can happen to restore one, and so lend it a proof from when it was not in force.
   const bool dismissed = supersede(
@@ -239,7 +301,7 @@ bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Resul
     record_.awaited.push_back(
         {.ticket = ticket, .change = *change, .version = next.version, .held_until = due + kHold, .revision = touch()});
   }
-  const bool moved = operation != record_.queued.begin();
+  const bool moved = urgent || operation != record_.queued.begin();
   record_.queued.erase(record_.queued.begin(), operation);
   const auto settles = [&](const Awaited& awaited) { return can_settle(awaited, next); };
   if (!moved && !dismissed && next.cues.size() == record_.table.cues.size() &&
@@ -275,11 +337,14 @@ void Ledger::end_save() {
 
 Table Ledger::outlook(std::optional<ShowTime> time) const {
   Table table = record_.table;
+  for (const Operation& operation : record_.queued) {
+    if (is_withdrawal(operation) && !took(operation.ticket.request, table)) enact(operation, {}, table);
+  }
   if (time) table.fold_cues(media::sample_at(*time));
   table.feeds = table.feeds_soon();
   std::erase_if(table.cues, [](const Cue& cue) { return !cue.scheduled; });
   for (Operation operation : record_.queued) {
-    if (took(operation.ticket.request, table)) continue;
+    if (took(operation.ticket.request, table) || table.withdrawal(operation.ticket.request)) continue;
     if (!operation.ticket.scheduled) operation.ticket.at.reset();
     if (const auto change = resolve(operation, table, device_, plant_)) enact(operation, *change, table);
   }

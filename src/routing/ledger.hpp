@@ -27,7 +27,8 @@ struct Awaited {
   ShowTime held_until;                 ///< a later edit of the same outputs gives it this long to be proved
   Outcome verdict = Outcome::pending;  ///< unless it was turned away or overtaken
   std::string reason;
-  Revision revision = 0;  ///< nothing is said of it before this is saved
+  Revision revision = 0;                        ///< nothing is said of it before this is saved
+  std::optional<media::SampleTime> deadline{};  ///< of a withdrawal: the sample of the cue that it takes back
 };
 
 /// It is saved whole, so that an operation is in the queue or in the table, and never in both.
@@ -63,6 +64,9 @@ class Ledger {
   bool took(RequestKey request) const { return took(request, record_.table); }
 
   void enqueue(Operation operation);
+
+  /// Whether a request is queued or awaited.
+  bool is_open(RequestKey request) const;
 
   /// Moves a request that is to switch `at` a sample, which its receiver must not have been told.
   void postpone(RequestKey request, media::SampleTime at, std::int64_t samples);
@@ -118,6 +122,8 @@ class Ledger {
   void hold_fitted(const Table& table);
   void abandon(const std::string& reason);
   void turn_away(const Ticket& ticket, Outcome verdict, std::string reason);
+  bool issue_urgent(Table& next, ShowTime device_time);
+  void withdraw(const Operation& operation, Table& next, ShowTime device_time);
   void await_again(const Operation& operation, const Table& table, ShowTime device_time);
   bool would_overtake(const Change& change, const Table& table, ShowTime device_time, bool patient) const;
 

@@ -61,6 +61,21 @@ Result<Change> resolve_steps(const Steps& steps, bool of_apply, Feeds feeds, con
   return whole;
 }
 
+/// An armed recall has its own copy of the scene, so it would fire what the crew believes to be gone.
+Result<Change> check_unarmed(const std::string& scene, const Table& table) {
+  const auto cue = std::ranges::find(table.cues, scene, &Cue::scene);
+  if (scene.empty() || cue == table.cues.end()) return Change{};
+  return fail("scene \"{}\" is armed by request {}: withdraw that first, or wait until it has switched", scene,
+              cue->id);
+}
+
+Cue cue_of(const Operation& operation, const Change& change) {
+  const Ticket& ticket = operation.ticket;
+  const auto* recall = std::get_if<RecallScene>(&operation.deed);
+  return {*ticket.at, ticket.scheduled, ticket.request,
+          change,     operation.id,     recall && ticket.scheduled ? recall->name : ""};
+}
+
 }  // namespace
 
 bool is_relative(const Operation& operation) {
@@ -114,14 +129,17 @@ Result<Change> resolve(const Operation& operation, const Table& table, const Pla
                             if (const Result<> fits = check_fit(feed, device, plant); !fits)
                               return tl::unexpected(fits.error());
                           }
-                          if (table.shares.size() < kMostShares || table.share(save.scene)) return Change{};
+                          if (table.shares.size() < kMostShares || table.share(save.scene))
+                            return check_unarmed(save.scene, table);
                           return fail("{} is in {} scenes already: delete one", device.name, kMostShares);
                         },
                         [&](const RecallScene& recall) -> Result<Change> {
                           const Share* share = table.share(recall.name);
                           return share ? Change{{kAllOutputs}, share->feeds} : Change{};
                         },
-                        [](const DeleteScene&) -> Result<Change> { return Change{}; },
+                        [&](const DeleteScene& deletion) { return check_unarmed(deletion.name, table); },
+                        [](const Withdrawal&) -> Result<Change> { return Change{}; },
+                        [](const Lost&) -> Result<Change> { return Change{}; },
                     },
                     operation.deed);
 }
@@ -136,11 +154,14 @@ void enact(const Operation& operation, const Change& change, Table& table) {
     table.shares.push_back({save->scene, save->feeds.value_or(table.feeds_soon())});
   } else if (const auto* deletion = std::get_if<DeleteScene>(&operation.deed)) {
     forget(deletion->name);
+  } else if (const auto* withdrawal = std::get_if<Withdrawal>(&operation.deed)) {
+    std::erase_if(table.cues, [&](const Cue& cue) { return cue.request == withdrawal->request; });
+    if (table.withdrawn.size() >= kMostCues) table.withdrawn.erase(table.withdrawn.begin());
+    table.withdrawn.push_back(*withdrawal);
   } else if (!ticket.at) {
     apply(change, table.feeds);
   } else if (!change.cleared.empty()) {
-    table.cues.insert(std::ranges::upper_bound(table.cues, *ticket.at, {}, &Cue::at),
-                      {*ticket.at, ticket.scheduled, ticket.request, change});
+    table.cues.insert(std::ranges::upper_bound(table.cues, *ticket.at, {}, &Cue::at), cue_of(operation, change));
   }
   table.recent.push_back(ticket.request);
 }

@@ -30,6 +30,10 @@ struct SaveShare {
   std::optional<Feeds> feeds;  ///< else the live patch
 };
 
+/// Stands for a timed request whose own operation the store has lost. The receiver may be armed for that request, so
+/// only its table can give the outcome.
+struct Lost {};
+
 /// Where a request stands in the log, and how it is to be judged.
 struct Ticket {
   RequestKey request = 0;
@@ -41,11 +45,12 @@ struct Ticket {
 };
 
 struct Operation {
-  std::variant<Steps, SaveShare, RecallScene, DeleteScene> deed;
+  std::variant<Steps, SaveShare, RecallScene, DeleteScene, Withdrawal, Lost> deed;
   Ticket ticket;
   bool admitted = false;          ///< against a table that had been reconciled
   bool inherited = false;         ///< it was found in the store, rather than accepted by this leader
   std::vector<Source> foreign{};  ///< the foreign streams that it names, for a leader that finds it in the store
+  std::string id{};               ///< of its request, if that is scheduled
 };
 
 /// Whether what it does turns on the table that it meets, as a swap keeps the delay that it finds.

@@ -59,6 +59,11 @@ struct DeleteScene {
   std::string name;
 };
 
+/// Takes back a patch or a recall that is armed for a given time. That request then ends as `superseded`.
+struct Withdraw {
+  std::string request;  ///< the id of the armed request
+};
+
 /// Zero is a file that no controller has stored, and one is a show's first stored version. After an apply it is the
 /// show time in microseconds, as a table's version is, so that the later of two histories wins.
 using ShowVersion = std::uint64_t;
@@ -84,7 +89,7 @@ struct Loss {
   std::string why;
 };
 
-using Action = std::variant<Patch, SaveScene, RecallScene, DeleteScene, ApplyShow>;
+using Action = std::variant<Patch, SaveScene, RecallScene, DeleteScene, ApplyShow, Withdraw>;
 
 inline constexpr std::size_t kLongestName = 64;  ///< of a request's id, of `who` and of a scene
 inline constexpr std::size_t kMostEdits = 50'000;
@@ -107,7 +112,7 @@ enum class Outcome : std::uint8_t {
   pending,       ///< accepted, and may be playing already. It completes by itself
   acknowledged,  ///< synced at the controller and at every receiver, and in force on red and on blue
   unprotected,   ///< an emergency or one-legged patch: synced in both places, and in force on a network
-  superseded,    ///< a later change overtook some of it before that was proved. The rest stands
+  superseded,    ///< withdrawn, or a later change overtook some of it before that was proved. The rest stands
   refused,       ///< it changed nothing, except at any receivers that are listed with a version
   unavailable,   ///< this controller does not lead, has not caught up, or cannot save. It did not take the request
 };

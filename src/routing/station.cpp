@@ -12,6 +12,7 @@ constexpr char kNoShowTime[] = "it has no show time yet";
 constexpr char kHasOneLeg[] = " has only one leg";
 constexpr char kWrongStream[] =
     "'s group carries another stream or format; its sender may have missed an edit of the show";
+constexpr char kWithdrawnLate[] = "the withdrawal reached it too late, so it may have switched, and then switched back";
 constexpr char kSwitching[] = "it is switching";
 
 std::string_view missing_legs(PerLeg<bool> arriving) {
@@ -109,17 +110,37 @@ Progress Station::judge(const Awaited& awaited, LocalTime now) const {
     progress.reason = kUnsaved;
     return progress;
   }
+  if (may_still_fire(awaited)) {
+    progress.reason = session.reachable(now) ? "it is being withdrawn" : kUnreachable;
+    return progress;
+  }
   if (awaited.verdict != Outcome::pending) return {progress.receiver, awaited.verdict, awaited.reason};
 
   progress.reason = reconciled() ? lacks(awaited, progress) : kCatchingUp;
   if (progress.reason.empty()) {
     const Source* one_legged = one_legged_in(awaited.change.added);
     if (one_legged) progress.reason = one_legged->name + kHasOneLeg;
+    if (progress.late && awaited.deadline) progress.reason = kWithdrawnLate;
     progress.outcome = awaited.ticket.emergency || one_legged ? Outcome::unprotected : Outcome::acknowledged;
     return progress;
   }
   if (!session.reachable(now)) progress.reason = kUnreachable;
   return progress;
+}
+
+/// A withdrawn request gets its outcome only when the receiver's disk and outputs are both rid of the cue.
+bool Station::may_still_fire(const Awaited& awaited) const {
+  if (ledger.device().removed || !ledger.table().withdrawal(awaited.ticket.request)) return false;
+  if (!reconciled() || awaited.verdict == Outcome::pending) return true;
+  const Status& status = *session.status();
+  return status.synced < awaited.version || status.switches.empty() || status.switches.back().version < awaited.version;
+}
+
+bool Station::has_saved(RequestKey request) const {
+  if (!reconciled() || !ledger.table().took(request)) return false;
+  const auto awaited =
+      std::ranges::find(ledger.awaited(), request, [](const Awaited& it) { return it.ticket.request; });
+  return session.status()->synced >= (awaited == ledger.awaited().end() ? ledger.id().version : awaited->version);
 }
 
 const Source* Station::one_legged_in(const Feeds& feeds) const {
@@ -148,10 +169,11 @@ std::string Station::lacks(const Awaited& awaited, Progress& progress) const {
     return each.version >= awaited.version && !defers(each, awaited.change) &&
            (!awaited.ticket.at || each.cues_until >= *awaited.ticket.at || settled);
   });
-  const bool switches = !awaited.change.cleared.empty() || awaited.ticket.show > 0;
+  const bool switches = !awaited.change.cleared.empty() || awaited.ticket.show > 0 || awaited.deadline;
   if (switches && made != status.switches.end()) {
     progress.from = made->from;
-    progress.late = awaited.ticket.at && made->from != *awaited.ticket.at;
+    progress.late =
+        awaited.deadline ? made->from >= *awaited.deadline : awaited.ticket.at && made->from != *awaited.ticket.at;
   }
 
   if (status.synced < std::max(awaited.version, awaited.settled)) {
@@ -162,6 +184,7 @@ std::string Station::lacks(const Awaited& awaited, Progress& progress) const {
   if (!switches) return awaited.settled > 0 ? "" : kUnsaved;
   if (!status.time) return kNoShowTime;
   if (made == status.switches.end()) return lacks_switch(awaited);
+  if (awaited.deadline && progress.late && !status.switches.back().deferred.empty()) return "it is switching back";
   return awaited.settled > 0 ? lacks_proof(awaited, *made) : kUnsaved;
 }
 

@@ -44,6 +44,9 @@ class Station {
   /// Empty if it has no part of `request`.
   std::optional<Progress> judge(RequestKey request, LocalTime now) const;
 
+  /// Whether the device's disk holds a table that has taken `request` in.
+  bool has_saved(RequestKey request) const;
+
   ListedDevice list(LocalTime now) const;
 
  private:
@@ -52,6 +55,7 @@ class Station {
   /// fetched.
   bool has_later_show() const { return show_.is_ahead(session.status()->show); }
   bool lacks_pages() const { return session.status()->pages > ledger.archive().end(); }
+  bool may_still_fire(const Awaited& awaited) const;
   const char* queue_waits_for(LocalTime now) const;
   const Source* one_legged_in(const Feeds& feeds) const;
   std::string lacks(const Awaited& awaited, Progress& progress) const;

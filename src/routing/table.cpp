@@ -12,8 +12,16 @@ RequestKey key_of(std::string_view request_id) { return digest_of(encode(std::st
 
 TableId Table::id() const { return {version, digest_of(encode(*this))}; }
 
-bool Table::took(RequestKey request) const {
-  return std::ranges::count(recent, request) > 0 || std::ranges::count(cues, request, &Cue::request) > 0;
+bool Table::took(RequestKey request) const { return std::ranges::count(recent, request) > 0 || cue(request); }
+
+const Cue* Table::cue(RequestKey request) const {
+  const auto found = std::ranges::find(cues, request, &Cue::request);
+  return found == cues.end() ? nullptr : &*found;
+}
+
+const Withdrawal* Table::withdrawal(RequestKey request) const {
+  const auto found = std::ranges::find(withdrawn, request, &Withdrawal::request);
+  return found == withdrawn.end() ? nullptr : &*found;
 }
 
 Feeds Table::feeds_at(media::SampleTime stamp) const {

@@ -31,10 +31,18 @@ struct Cue {
   bool scheduled = false;  ///< for a time that the crew gave, rather than for the earliest safe one
   RequestKey request = 0;
   Change change;
+  std::string id{};     ///< of a scheduled request, so that it can be listed and withdrawn even if the log is lost
+  std::string scene{};  ///< that a scheduled request recalls
 
   bool is_due(media::SampleTime now) const {
     return at <= now || (!scheduled && at > now + media::samples_in(kLongestLead));
   }
+};
+
+/// Names a cue that the crew has withdrawn.
+struct Withdrawal {
+  RequestKey request = 0;
+  media::SampleTime at;
 };
 
 /// This receiver's part of a saved scene. Keeping it here gives scenes their second copy.
@@ -71,11 +79,14 @@ struct Table {
   Feeds feeds;
   std::vector<Cue> cues;  ///< in order of time
   std::vector<Share> shares;
-  std::vector<Source> sources;     ///< every stream that is named above, in order of id
-  std::vector<RequestKey> recent;  ///< the last requests that it took in. The Archive has those before
+  std::vector<Source> sources;          ///< every stream that is named above, in order of id
+  std::vector<RequestKey> recent;       ///< the last requests that it took in. The Archive has those before
+  std::vector<Withdrawal> withdrawn{};  ///< the latest, so that neither an old store nor a retry arms one again
 
   TableId id() const;
   bool took(RequestKey request) const;
+  const Cue* cue(RequestKey request) const;
+  const Withdrawal* withdrawal(RequestKey request) const;
 
   /// What plays from `stamp` on, with the cues up to then.
   Feeds feeds_at(media::SampleTime stamp) const;

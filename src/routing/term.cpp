@@ -100,6 +100,11 @@ void Term::abandon_orphans() {
       }
       const auto device = intake_.device_named(progress.receiver);
       if (device && stations_[*device].judge(request, {})) continue;
+      if (device && entry.reply.at) {
+        stations_[*device].ledger.enqueue({Lost{}, {request, part}});
+        unsaved_.insert(*device);
+        continue;
+      }
       history_.complete({request, part}, {progress.receiver, Outcome::superseded, "the store lost track of it"});
     }
   }

@@ -32,6 +32,13 @@ struct RecallScene {
   std::string name;
 };
 
+struct DeleteScene {
+  std::string name;
+};
+
+/// Withdraws the latest change that the crew has armed and not withdrawn.
+struct Withdraw {};
+
 struct ApplyFile {
   std::filesystem::path file;
   bool remove_routes = false;
@@ -42,8 +49,9 @@ struct ReplaceWithSpare {};
 
 struct CrewEvent {
   Target target;  ///< receivers, or the devices to be replaced
-  std::variant<EditRoutes, SaveScene, RecallScene, ApplyFile, ReplaceWithSpare> job;
+  std::variant<EditRoutes, SaveScene, RecallScene, ApplyFile, ReplaceWithSpare, DeleteScene, Withdraw> job;
   bool emergency = false;
+  std::optional<Duration> ahead{};  ///< it is armed, to switch this long after a controller is first asked
 };
 
 }  // namespace corvane::show

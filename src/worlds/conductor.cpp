@@ -141,7 +141,7 @@ std::size_t Conductor::call_crew(const show::CrewEvent& event, const show::Situa
     }
   }
   std::vector<routing::Request> requests = crew_.requests_for(event, resolve_nodes(show_, event.target, situation));
-  for (routing::Request& request : requests) intercom_->send(std::move(request), now_);
+  for (routing::Request& request : requests) intercom_->send(std::move(request), event.ahead, now_);
   answers_due_ = now_;
   return requests.size();
 }

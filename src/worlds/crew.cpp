@@ -41,6 +41,7 @@ std::vector<routing::Request> Crew::requests_for(const show::CrewEvent& event, c
   }
   for (routing::Action& action : std::visit([&](const auto& job) { return act(job, nodes); }, event.job)) {
     requests.push_back({fmt::format("{}-{}", call_sign_, ++requests_), "crew", std::move(action), {}, event.emergency});
+    if (event.ahead) armed_.push_back(requests.back().id);
   }
   return requests;
 }
@@ -136,6 +137,18 @@ Crew::Actions Crew::act(const show::SaveScene& job, const std::vector<NodeId>& r
 Crew::Actions Crew::act(const show::RecallScene& job, const std::vector<NodeId>&) {
   for (const auto& [receiver, feeds] : scenes_[job.name]) live_[receiver] = feeds;
   return {routing::RecallScene{job.name}};
+}
+
+Crew::Actions Crew::act(const show::DeleteScene& job, const std::vector<NodeId>&) {
+  scenes_.erase(job.name);
+  return {routing::DeleteScene{job.name}};
+}
+
+Crew::Actions Crew::act(const show::Withdraw&, const std::vector<NodeId>&) {
+  if (armed_.empty()) return {};
+  const routing::Withdraw withdraw{armed_.back()};
+  armed_.pop_back();
+  return {withdraw};
 }
 
 std::optional<routing::Edit> Crew::edit(const show::EditRoutes& job, NodeId receiver) {

@@ -32,6 +32,8 @@ class Crew {
   Actions act(show::EditRoutes job, const std::vector<NodeId>& receivers);
   Actions act(const show::SaveScene& job, const std::vector<NodeId>& receivers);
   Actions act(const show::RecallScene& job, const std::vector<NodeId>& receivers);
+  Actions act(const show::DeleteScene& job, const std::vector<NodeId>& receivers);
+  Actions act(const show::Withdraw& job, const std::vector<NodeId>& receivers);
   Actions act(const show::ApplyFile& job, const std::vector<NodeId>& receivers);
   Actions act(const show::ReplaceWithSpare& job, const std::vector<NodeId>& devices);
 
@@ -58,6 +60,7 @@ class Crew {
   Patches written_;  ///< in the show's file
   Patches live_;
   std::map<std::string, Patches> scenes_;
+  std::vector<std::string> armed_;  ///< ids
   std::uint64_t requests_ = 0;
 };
 

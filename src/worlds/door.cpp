@@ -91,6 +91,7 @@ void Door::record(const routing::Request& request, bool accepted) const {
                             if (nodes_.contains(name)) write(evidence::Included{nodes_.at(name)});
                           }
                         },
+                        [&](const routing::Withdraw& withdraw) { write_head(Deed::withdraw, withdraw.request); },
                         [&](const routing::RecallScene& recall) { write_head(Deed::recall, recall.name); },
                         [&](const routing::DeleteScene& deletion) { write_head(Deed::forget, deletion.name); },
                         [&](const routing::ApplyShow& apply) {

@@ -27,6 +27,7 @@ class Door final : public routing::Desk {
   std::vector<routing::Stranger> strangers() const override { return desk_.strangers(); }
   std::vector<routing::ListedDevice> devices() const override { return desk_.devices(); }
   std::vector<routing::ListedScene> scenes() const override { return desk_.scenes(); }
+  std::vector<routing::ArmedChange> armed() const override { return desk_.armed(); }
   routing::Discoveries discoveries() const override { return desk_.discoveries(); }
   std::vector<routing::LogEntry> log(std::uint64_t after, std::size_t most) const override {
     return desk_.log(after, most);

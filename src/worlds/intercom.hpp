@@ -24,7 +24,8 @@ class Intercom {
   /// Begins each request's id. A store may outlive a run, and must not take the next run's requests for retries.
   virtual std::string call_sign() const { return "crew"; }
 
-  virtual void send(routing::Request request, TrueTime now) = 0;
+  /// With `ahead`, the request is for that long after the first show time that a controller tells.
+  virtual void send(routing::Request request, std::optional<Duration> ahead, TrueTime now) = 0;
 
   /// Appends the answers that have come. Returns when to call again.
   virtual TrueTime collect(TrueTime now, std::vector<Answer>& answers) = 0;

@@ -51,6 +51,32 @@ def test_edits_made_by_hand_during_a_rehearsal_are_judged(tmp_path):
     assert "3 of 3 requests" in output, output
 
 
+ARMED = """duration = "12s"
+event = [{ at = "3s", do = "save-scene", scene = "encore", changes = 1 },
+         { at = "4s", do = "recall-scene", scene = "encore", in = "3s" },
+         %s]"""
+
+
+@pytest.mark.parametrize("change", ['do = "delete-scene"', 'do = "save-scene"'])
+def test_changing_an_armed_scene_breaks_no_promise(tmp_path, change):
+    run = rehearse(tmp_path, CLUB, ARMED % f'{{ at = "5s", {change}, scene = "encore" }}', "--sim")
+    run.assert_holds("play", "gaps", "ack")
+    assert run.report["requests_acknowledged"] == 2
+
+
+@pytest.mark.parametrize("world", [("--sim",), pytest.param(RIG, marks=pytest.mark.rig)], ids=["sim", "rig"])
+def test_a_receiver_that_a_withdrawal_misses_switches_back_and_must_be_named(tmp_path, world):
+    events = """{ at = "5s", for = "3s", do = "cut", link = "bar-amp.*", traffic = "control" },
+                { at = "5.5s", do = "withdraw" }"""
+    run = rehearse(tmp_path, CLUB, ARMED % events, *world)
+    run.assert_holds("play", "gaps", "ack")
+    assert run.report["requests_acknowledged"] == 2
+    forged = Forgery(run, tmp_path)
+    [late] = [record for record in forged.find("controller", "settled") if record[-1]]
+    late[-1] = type(late[-1])(False)
+    assert "nobody asked for" in forged.check().stdout
+
+
 def test_a_scene_on_a_silent_output_reports_even_a_short_wait_for_its_stream(tmp_path):
     scenario = """duration = "9s"
         event = [{ at = "7s", for = "300ms", do = "freeze", node = "box-*" },

@@ -120,6 +120,25 @@ def test_a_scene_is_recalled_and_undo_spares_what_somebody_else_has_changed_sinc
     eventually(lambda: wedge(plant) == set())
 
 
+def test_an_armed_patch_is_listed_and_withdrawn(plant, page, url):
+    api = Api(url, OPERATOR)
+    arm = ("route", "add", "keys", "wedge:1", "--at", "+1h", "--wait", "0", "--token", OPERATOR)
+    for name in "first", "second":
+        plant.ask(*arm, "--id", name)
+    eventually(lambda: [change["armed"] for change in api.get("/armed")["changes"]] == [["wedge"]] * 2)
+    assert "armed at wedge" in plant.ask("armed", "list", "--token", VIEWER).stdout
+    assert plant.ask("armed", "withdraw", "first", "--wait", "300", "--token", OPERATOR).returncode == 0
+
+    page.go("patch")
+    page.shows("#armed", "add keys to wedge output 1")
+    page.until(lambda: len(page.texts("#armed .scene")) == 1)
+    page.press("Withdraw")
+    page.press("Withdraw now")
+    page.shows("#news", "output 1”: acknowledged")
+    eventually(lambda: api.get("/armed")["changes"] == [])
+    eventually(lambda: api.send("GET", "/requests/second").json["outcome"] == "superseded")
+
+
 def test_the_matrix_opens_down_to_channels_and_patches_one(plant, page):
     page.choose_crosspoint("keys", "wedge")
     page.find(".matrix").send_keys("r", "s", *[Keys.DOWN] * 5, *[Keys.RIGHT] * 2)

@@ -28,6 +28,11 @@ def test_nor_does_one_with_few_voters_or_with_part_of_the_plant_off(first, seeds
     assert_all_hold(first, seeds, voters=())
 
 
+@pytest.mark.parametrize("first, seeds", [(441, 40), pytest.param(400_001, 2_000, marks=pytest.mark.soak)])
+def test_nor_does_one_whose_crew_arms_and_withdraws_changes(first, seeds):
+    assert_all_hold(first, seeds, "--armed", voters=())
+
+
 def test_a_rack_that_is_repatched_as_it_boots_begins_no_route_before_its_join_can_bring_it():
     assert_all_hold(711_997, 1)
 

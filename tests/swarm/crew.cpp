@@ -52,4 +52,22 @@ std::string random_crew(Duration from, Duration until, Dice dice) {
   return text;
 }
 
+std::string random_armed_changes(Duration until, Dice dice) {
+  std::string text;
+  for (Duration at = 3s + dice.span(1ms, 8s); at + 4s < until; at += 1s + dice.span(100ms, 8s)) {
+    const std::string scene = fmt::format("scene = \"{}\"", dice.between(1, 2));
+    const Duration ahead = dice.span(300ms, 3s);
+    const auto meanwhile = [&] { return at + from_seconds(dice.uniform(0, seconds(ahead))); };
+    const auto change =
+        dice.one_of<std::string>({"do = \"recall-scene\"\n" + scene, "do = \"add-route\"\nedits = 3\ntogether = true"});
+    text += event(at, fmt::format("{}\nin = {}", change, quoted(ahead)));
+    if (dice.chance(0.6)) text += event(meanwhile(), "do = \"withdraw\"");
+    if (dice.chance(0.3))
+      text +=
+          event(meanwhile(), dice.one_of<std::string>({"do = \"save-scene\"\n", "do = \"delete-scene\"\n"}) + scene);
+    if (dice.chance(0.2)) text += event(meanwhile(), power_cut(dice.span(10ms, 1s), dice));
+  }
+  return text;
+}
+
 }  // namespace corvane::swarm

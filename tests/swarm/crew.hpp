@@ -13,4 +13,8 @@ std::string more_to_patch(Dice dice);
 /// To follow random_schedule()'s text. All of it is over by `until`.
 std::string random_crew(Duration from, Duration until, Dice dice);
 
+/// Changes for a given time. Before that time some are withdrawn, some have their scene changed, and some meet a power
+/// cut.
+std::string random_armed_changes(Duration until, Dice dice);
+
 }  // namespace corvane::swarm

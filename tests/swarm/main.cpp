@@ -81,7 +81,7 @@ class Tally {
 int sweep(const std::string& program, Draws draws, std::uint64_t first, std::uint64_t count, unsigned jobs) {
   Tally tally(program + (draws.temper == Temper::harsh ? " --harsh" : "") +
               (draws.all_devices_vote ? " --all-devices-vote" : "") + (draws.edits ? " --edits" : "") +
-              (draws.meeting == Meeting::after_a_blackout ? " --meet blackout" : "") +
+              (draws.armed ? " --armed" : "") + (draws.meeting == Meeting::after_a_blackout ? " --meet blackout" : "") +
               (draws.meeting == Meeting::after_an_hour_apart ? " --meet hour" : ""));
   std::atomic<std::uint64_t> next = first;
   std::vector<std::jthread> workers;
@@ -126,6 +126,7 @@ int main(int count, char** arguments) {
   options.add_option("--replay", replay, "Run this seed alone, and keep its files");
   options.add_option("--out", out, "Where to keep them");
   options.add_flag("--harsh", harsh, "Deeper and odder plants, under more faults at once");
+  options.add_flag("--armed", draws.armed, "The crew also arms changes for a given time, and withdraws some");
   options.add_flag("--all-devices-vote", draws.all_devices_vote, "Draw no plant with few voters, and none partly off");
   std::string meet;
   options.add_option("--meet", meet, "Two times meet in every night, after a blackout or an hour apart")

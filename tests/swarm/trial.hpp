@@ -20,6 +20,7 @@ struct Draws {
 
   /// The show changes too, on top of all that the seed draws without this.
   bool edits = false;
+  bool armed = false;  ///< the crew also arms changes for a given time
 };
 
 /// Leaves show.toml, scenario.toml and the evidence in `folder`, which exists and is empty.

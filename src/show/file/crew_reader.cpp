@@ -12,6 +12,9 @@ using routing::Verb;
 CrewEvent event_of(Table& table, decltype(CrewEvent::job) job) {
   if (const auto length = table.find("for")) length->reject("the crew's work is not undone; remove `for`");
   CrewEvent event{.job = std::move(job)};
+  if (std::holds_alternative<EditRoutes>(event.job) || std::holds_alternative<RecallScene>(event.job)) {
+    if (const auto ahead = table.find("in")) event.ahead = ahead->duration(1ms, 96h);
+  }
   table.read("emergency", event.emergency);
   return event;
 }
@@ -60,6 +63,10 @@ Action read_save_scene(Table& table, const Show&) {
   table.read("changes", job.changes, 0, 1);
   return event_of(table, job);
 }
+
+Action read_delete_scene(Table& table, const Show&) { return event_of(table, DeleteScene{read_scene_name(table)}); }
+
+Action read_withdraw(Table& table, const Show&) { return event_of(table, Withdraw{}); }
 
 Action read_recall_scene(Table& table, const Show&) { return event_of(table, RecallScene{read_scene_name(table)}); }
 

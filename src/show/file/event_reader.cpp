@@ -189,6 +189,8 @@ constexpr Word<Verb> kVerbs[] = {
     {"edit-routes", read_any_verb},
     {"save-scene", read_save_scene},
     {"recall-scene", read_recall_scene},
+    {"delete-scene", read_delete_scene},
+    {"withdraw", read_withdraw},
     {"change-keys", read_keys<false>},
     {"retire-keys", read_keys<true>},
     {"apply-show", read_apply_show},

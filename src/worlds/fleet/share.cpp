@@ -94,8 +94,8 @@ void Share::seat_crew(const std::function<bool(MachineId)>& is_there) {
   has_the_crew_ = intercom_ && *first == berth_.here;
 }
 
-void Share::send(routing::Request request, TrueTime now) {
-  if (has_the_crew_ && joined_) intercom_->send(std::move(request), now);
+void Share::send(routing::Request request, std::optional<Duration> ahead, TrueTime now) {
+  if (has_the_crew_ && joined_) intercom_->send(std::move(request), ahead, now);
 }
 
 TrueTime Share::collect(TrueTime now, std::vector<worlds::Answer>& answers) {

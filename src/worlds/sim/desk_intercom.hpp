@@ -12,7 +12,9 @@ class DeskIntercom final : public Intercom {
  public:
   explicit DeskIntercom(VirtualPlant& plant) : plant_(plant) {}
 
-  void send(routing::Request request, TrueTime now) override { calls_.push_back({std::move(request), now, now}); }
+  void send(routing::Request request, std::optional<Duration> ahead, TrueTime now) override {
+    calls_.push_back({std::move(request), now, now, ahead});
+  }
 
   TrueTime collect(TrueTime now, std::vector<Answer>& answers) override {
     TrueTime next = TrueTime::never();
@@ -21,7 +23,7 @@ class DeskIntercom final : public Intercom {
         std::ranges::any_of(calls_, [&](const Call& call) { return call.due <= now && call.is_apply(); });
     std::erase_if(calls_, [&](Call& call) {
       if (call.due <= now || (applying && call.is_apply())) {
-        const routing::Outcome outcome = try_each_controller(call.request);
+        const routing::Outcome outcome = try_each_controller(call);
         if (is_last_word(outcome)) {
           answers.push_back({call.request.id, outcome, now - call.sent});
           return true;
@@ -39,14 +41,19 @@ class DeskIntercom final : public Intercom {
     routing::Request request;
     TrueTime sent;
     TrueTime due;
+    std::optional<Duration> ahead;
 
     bool is_apply() const { return std::holds_alternative<routing::ApplyShow>(request.action); }
   };
 
-  routing::Outcome try_each_controller(const routing::Request& request) {
+  routing::Outcome try_each_controller(Call& call) {
     auto outcome = routing::Outcome::unavailable;
     for (const NodeId controller : plant_.controllers()) {
-      plant_.at_desk(controller, [&](routing::Desk& desk) { outcome = desk.submit(request).outcome; });
+      plant_.at_desk(controller, [&](routing::Desk& desk) {
+        if (const auto time = desk.show_time(); time && call.ahead)
+          call.request.at = *time + *std::exchange(call.ahead, {});
+        if (!call.ahead) outcome = desk.submit(call.request).outcome;
+      });
       if (outcome != routing::Outcome::unavailable) break;
     }
     return outcome;

@@ -4,6 +4,7 @@ import { Live } from "../../live";
 import { State } from "../../parts/marks";
 import { toneOfStanding } from "../../tones";
 import { Standing } from "../../types";
+import { Armed } from "./armed";
 import { Grid } from "./axes";
 import { useChanges } from "./changes";
 import { Crosspoint } from "./crosspoint";
@@ -99,6 +100,7 @@ export function Patch({ live, subject }: { live: Live; subject?: string }) {
             Emergency: one network is enough
           </label>
         </section>
+        <Armed live={live} changes={changes} />
         <section class="card">
           <h2>Scenes</h2>
           <Scenes live={live} changes={changes} />
