@@ -72,7 +72,7 @@ soak: everything
 	WALL_CLOCK=1 $(PYTEST) -m 'soak and realtime'
 
 audit: corvane
-	cd tests/audit && CORVANE=$(abspath $(BUILD))/corvane $(PYTHON) -m outside all
+	cd tests/audit && CORVANE_VOTERS=devices CORVANE=$(abspath $(BUILD))/corvane $(PYTHON) -m outside all
 
 # Instrumented builds, by clang: build-address (with undefined behaviour, and libFuzzer's counters) and build-thread.
 $(BUILD)-%/build.ninja: | packages

@@ -1,8 +1,12 @@
-"""Starts the longest tests first, so that `make test` does not end on one core."""
+"""Sets the voters for every test, and starts the longest tests first, so that `make test` does not end on one core."""
 
+import os
 from pathlib import Path
 
 import pytest
+
+# Most tests choose their faults for a quorum of all devices. A test of the usual voters passes `--voters few`.
+os.environ["CORVANE_VOTERS"] = "devices"
 
 LONGEST = [line for line in Path(__file__).with_name("longest.txt").read_text().splitlines() if not line.startswith("#")]
 

@@ -154,6 +154,7 @@ void Election::follow(const Source& source, LocalTime now) {
   claim_.estimate = same_time ? better_of(*estimate_, source.estimate, now) : source.estimate;
   claim_.steps_removed += 1;
   claim_.cost = source.cost + relay_cost();
+  if (same_time) keep_course(now);
   path_ = source.neighbour->path();
   path_.append(settings_.identity);
   if (!upstream.reign.has_time()) return;
@@ -178,6 +179,18 @@ Estimate Election::better_of(const Estimate& kept, const Estimate& offered, Loca
   better.uncertainty.inherited = offered.uncertainty.inherited;
   better.uncertainty.dispute = offered.uncertainty.dispute;
   return better;
+}
+
+/// Behind a hopeless path a clock keeps to its last good estimate, and passes that on. A clock further down that has
+/// just restarted would otherwise follow the noise, and fire apart from its neighbours.
+void Election::keep_course(LocalTime now) {
+  Estimate& offered = claim_.estimate;
+  if (!Holdover::is_good(*estimate_) || !holdover_.prefers(*estimate_, offered, now)) return;
+  const double inherited = offered.uncertainty.inherited;
+  offered.timeline = estimate_->timeline;
+  offered.uncertainty = estimate_->uncertainty;
+  offered.uncertainty.inherited = std::max(inherited, estimate_->uncertainty.inherited);
+  source_->second_opinion = {};
 }
 
 void Election::enter(const Reign& reign, LocalTime now) {

@@ -75,6 +75,7 @@ class Election {
   std::optional<Duration> patience() const;
   void follow(const Source& source, LocalTime now);
   Estimate better_of(const Estimate& kept, const Estimate& offered, LocalTime now) const;
+  void keep_course(LocalTime now);
   void enter(const Reign& reign, LocalTime now);
   void keep_former(LocalTime now);
   void stand_by();

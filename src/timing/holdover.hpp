@@ -14,17 +14,22 @@ class Holdover {
 
   /// What to steer by. A path that may hide a millisecond cannot correct a clock that has drifted by microseconds.
   Timeline course(const Estimate& estimate, LocalTime now) {
-    if (estimate.uncertainty.distance(kInterval) <= kAdoptedNs) good_ = estimate;
+    if (is_good(estimate)) good_ = estimate;
     return better_than(estimate, now).value_or(estimate).timeline;
   }
 
   /// The last good estimate, if it is still better than `estimate`.
   std::optional<Estimate> better_than(const Estimate& estimate, LocalTime now) const {
-    const double offered = estimate.uncertainty.distance(kInterval);
-    if (offered <= kAdoptedNs || !good_) return std::nullopt;
-    const double held = good_->uncertainty.distance_at(now, drift_ppb_);
-    const bool contradicted = std::abs(apart(*good_, estimate, now)) > held + offered;
-    return held < offered && !contradicted ? good_ : std::nullopt;
+    return good_ && prefers(*good_, estimate, now) ? good_ : std::nullopt;
+  }
+
+  static bool is_good(const Estimate& estimate) { return estimate.uncertainty.distance(kInterval) <= kAdoptedNs; }
+
+  /// Whether `good`, for all its age, is better than a poor `offer` that does not contradict it.
+  bool prefers(const Estimate& good, const Estimate& offer, LocalTime now) const {
+    const double offered = offer.uncertainty.distance(kInterval);
+    const double held = good.uncertainty.distance_at(now, drift_ppb_);
+    return !is_good(offer) && held < offered && std::abs(apart(good, offer, now)) <= held + offered;
   }
 
  private:

@@ -9,9 +9,6 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[2]
 CORVANE = os.environ.get("CORVANE", str(REPOSITORY / "build" / "corvane"))
 
-# Most tests choose their faults for a quorum of all devices. A test of the usual voters passes `--voters few`.
-os.environ["CORVANE_VOTERS"] = "devices"
-
 CLUB = REPOSITORY / "shows" / "club.toml"
 CLUB_TEXT = CLUB.read_text().replace('"audio/', f'"{CLUB.parent}/audio/')  # for a copy in another folder
 TEN_SITES = REPOSITORY / "shows" / "ten-sites.toml"

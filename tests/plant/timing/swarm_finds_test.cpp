@@ -251,6 +251,18 @@ TEST(TheSwarmFound, AGrandmasterDoesNotLeadWithARateFromOneExchange) {
   }
 }
 
+TEST(TheSwarmFound, ADeviceThatRestartsBehindAHopelessPathTakesItsNeighboursCourse) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "20s"
+    event = [
+      { at = "5s", do = "power-off", node = "gm-backup" },
+      { at = "6s", do = "jitter", node = "gm-main", traffic = "timing", by = "1ms" },
+      { at = "10s", for = "200ms", do = "power-off", node = "far-1" },
+    ])");
+  EXPECT_TRUE(run.holds({align}));
+  EXPECT_LT(spread(run, kAmplifiers, 18s), 2us);
+}
+
 TEST(TheSwarmFound, ASuccessorGoesOnWithTheWaitForTheFirstLock) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "5s"
