@@ -35,3 +35,5 @@ No scenario could arm a change before, so the swarm had never drawn one. Of the 
   routes on either side then each miss a part of it.
 
 The next 120 found one more in the checker: it judged a refused recall at the time that it asked for, when the scene had been saved again.
+A later seed found the product again: after the store was lost, a retry of a withdrawn patch took effect at a receiver that its first
+try had never reached. A retry now arms nobody if any of its receivers is known to hold the withdrawal.

@@ -329,10 +329,15 @@ tl::expected<Operations, Rejection> Intake::check(const Request& request, std::o
 
   const auto at = sample_for(request, *operations, time, lead);
   if (!at) return tl::unexpected(unless_taken(at.error(), *operations));
+  const bool withdrawn = request.at && std::ranges::any_of(*operations, [&](const auto& each) {
+                           return stations_[each.first].ledger.outlook({}).withdrawal(key) != nullptr;
+                         });
   std::uint32_t part = 0;
   for (auto& [device, operation] : *operations) {
     operation.ticket = {key, part++, *at, request.at.has_value(), request.emergency};
     if (request.at) operation.id = request.id;
+    // A retry of what has been withdrawn must not arm a receiver that its first try never reached.
+    if (withdrawn) operation.deed = Lost{};
   }
   if (const auto sound = vet(*operations, time); !sound)
     return tl::unexpected(unless_taken(sound.error(), *operations));

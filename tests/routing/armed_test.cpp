@@ -147,5 +147,20 @@ TEST_F(Armed, ALateRetryOfAWithdrawalThatTheStoreLostNamesTheRackThatSwitched) {
   EXPECT_EQ(reply.reason, "rack-1: it has switched already");
 }
 
+TEST_F(Armed, ARetryOfAWithdrawnPatchDoesNotArmARackThatNeverHadIt) {
+  ask(Withdraw{recall.id});
+  Request patch = request(Patch{{add(0, 4, 5), add(1, 4, 5)}});
+  patch.at = recall.at;
+  model.node(1).cut = {true, true};
+  ask(patch);
+  ask(Withdraw{patch.id});
+  reboot_with(model.controller(), {});
+  model.node(1).cut = {};
+  model.run_for(1s);
+  EXPECT_EQ(ask(patch).outcome, Outcome::superseded);
+  run_past_its_time();
+  expect_that_none_fired();
+}
+
 }  // namespace
 }  // namespace corvane::routing::test
