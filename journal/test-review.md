@@ -3,6 +3,7 @@
 An independent reader, who wrote none of them, compared the tests at `bb74769` with those at `6467a52`. A replacement must be as
 strict, must be able to fail, and must not depend on the host. An old test may leave CI only when its replacement is accepted.
 The reader did not run Stenholt, the `soak` tests, `make defects` or the whole of `make test`, and ran nothing as an ordinary user.
+Seven groups were refused. [The second reading](#the-second-reading) has what became of them.
 
 ## Verdicts
 
@@ -64,3 +65,69 @@ None had been mended when the review ended. A mend needs a reader who did not wr
    not judge `election` or `status`. It should assert that no follower ever chose the guest, and that the leader never changed.
 10. **No journal records that Stenholt held in lockstep.** By the figures in [lockstep](lockstep.md), its night takes 6 to 11 minutes on a loaded
     machine. On the wall clock it also caught a cost that grows with the plant, and the counts use two devices.
+
+## The second reading
+
+A second independent reader, who wrote neither the tests nor the mends, checked `20c9d2b` by reading and by planting defects. The machine's load
+was 80 to 250. This reader also did not run Stenholt, the `soak` tests or the whole of `make test`, and planted the defects by hand.
+
+| Group | Verdict |
+|---|---|
+| `plan --measure` | Accepted |
+| `host`: short stops of native devices; a stop of 150 ms | Accepted |
+| the club's bad night, and every event | Accepted, once 11 is mended. See 12 |
+| stock PTP: through our boundary clock | Accepted |
+| the console's 2 s and 3.5 s, and its failover in 5 s | **Not accepted** (4) |
+| machines: one killed, and one paused | **Not accepted** (5) |
+| Stenholt | **Not accepted** (10) |
+
+### What became of each finding
+
+1. Mended. The test runs in `make test` on the fake clock, with the same assertions.
+2. Mended. Both checks are back, and pass.
+3. Mended. A second night is counted, with a cut, a takeover, a route change, a boot and pictures.
+4. **Mended in part.** A controller's blocking calls are forbidden. Its computation is not counted, and a wait for a mutex is allowed however long
+   the holder keeps it. Either stops rig time, so the console's deadlines do not see it.
+5. **Mended in part.** The gateway is probed and counted, and the wall socket is probed. But no machine is killed or paused in those nights, so
+   computation or a sync when a peer is lost or returns would pass. This is by reading.
+6. Mended for the test client and for `route` and `scene` commands, whose 10 s are now rig time. An answer over HTTP may now take 120 s, and not 15.
+   Tests that give their own `--wait`, and the guide's commands, still wait in real time. Of 94 tests of the API, NMOS, the store and the changeover,
+   93 passed, and one had not ended when the reader stopped the run after 220 s.
+7. Declined, because etcd's deadlines are meant to be judged on the wall clock. The failover's 5 s still depend on the host.
+8. Mended for junk that is read. The comment no longer says that a node may be killed at any instruction. This is by reading, and the test with junk passes.
+9. Mended. No follower may ever name the guest, and both followers do log their grandmaster in the form that is searched for. The test does not assert
+   that the leader never changed, but its show has only one grandmaster. No defect was planted for this.
+10. **Mended in part.** [lockstep](lockstep.md#results) records that Stenholt held. But no test in `make test` sees a cost that grows with the plant,
+    as [counting-work](counting-work.md) says, and the old test did. Counting one sender, switch and receiver in a show of 600 devices would do.
+
+The sender's new burst is right by reading, and its unit test passes. The first burst after a single stop is still 8 ms. If a second stop comes
+while the sender is catching up, its whole backlog may leave at once.
+
+### Defects planted
+
+| Defect | Result |
+|---|---|
+| The first reader's switch that computes | fails the counted night, as hung |
+| The first reader's controller that sleeps | fails the probe |
+| The first reader's gateway that computes | fails its budget: 2,148 million instructions, of 300 |
+| The first reader's sender that drops its backlog on red | fails the test of a peer on one leg |
+| `switch-computes-at-a-carrier-loss` | fails in two runs of two: once by its budget (636 million, of 80), and once as hung (13) |
+| `controller-sleeps-once` | fails the probe. An earlier run failed for another reason (11) |
+| `gateway-computes-once` | fails its budget: 449 million |
+| `gateway-syncs` | fails the probe |
+| The controller computes 4 × 10⁹ empty rounds in each second | the probe and the console's "within two seconds" both **pass** |
+| The store's thread sleeps 2.5 s while it holds its mutex | the same two **pass** |
+| The screen computes 15 million empty rounds before it is powered off | the counted night **passes** (12) |
+
+The two gateway entries passed at first, on a build that had missed the edit. The table has the runs after a rebuild.
+
+### New findings
+
+11. **The mend for 4 made `test_no_turn_waits_for_the_disk_when_a_route_changes` depend on the host.** Its slow disk now slows the controller's store
+    too, by 200 ms of real time for each sync, while rig time runs on. The first routes then come late, and `play` breaks at 1.314 s. That happened in one
+    run of nine, and a faster host makes it likelier. With the delay tripled it failed in the same way, and passed when only media nodes were slowed.
+    The reader accepts that mend: `is_media_node() &&` in the probe's `fdatasync`.
+12. **A life that ends in a power-off is not counted,** since callgrind writes nothing when it is killed. The screen's pictures are counted only
+    for the 1.5 s after its boot. A device that is there only to be rebooted would be better.
+13. **A planted loop of 10⁸ rounds can outlast the 20 s after which a node counts as hung,** under callgrind on a loaded machine. The test then fails
+    without the words that `make defects` looks for. A fifth as many rounds would still break the budget.
