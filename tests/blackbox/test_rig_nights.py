@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from live import RIG, WALL_CLOCK
 from product import BAD_NIGHT, CLUB, PLANT_PROMISES, REPOSITORY, rehearse
-from turn_probe import clean_turns
+from turn_probe import clean_turns, counting_instructions
 
 pytestmark = pytest.mark.rig
 
@@ -40,8 +40,12 @@ def test_every_link_and_node_event_is_done_and_survived(tmp_path, cables):
 
 @pytest.mark.skipif(WALL_CLOCK and len(os.sched_getaffinity(0)) < 24, reason="in real time, the full-size run needs 24 cores")
 def test_the_whole_festival_plays_through_failures(tmp_path):
-    run = rehearse(tmp_path, REPOSITORY / "shows" / "stenholt.toml", SHORT_NIGHT, *RIG)
+    # About twice today's, in millions. A cost that grows with the plant shows only here.
+    budgets = {"grove-box-01": 1, "grove-pa-red": 1, "grove-wall-1": 1, "grove-foh": 1}
+    with counting_instructions(tmp_path, only=budgets) as counts:
+        run = rehearse(tmp_path, REPOSITORY / "shows" / "stenholt.toml", SHORT_NIGHT, *RIG)
     run.assert_holds(*PLANT_PROMISES)
+    assert all(count < budgets[node] * 10**6 for node, count in counts.items()), counts
     assert_only_faults_made_gaps(run)
     assert run.report["devices"] == 600 and run.report["processes"] > 660
 

@@ -28,11 +28,22 @@ def test_no_turn_waits_for_the_disk_when_a_route_changes(tmp_path, monkeypatch):
     assert {"controller", "field-array"} <= probed
 
 
+def lose_a_machine_and_pause_it(fleet, victim):
+    fleet.wait_until(7)
+    fleet.cut_power(victim)
+    fleet.wait_until(9)
+    fleet.start(victim)
+    fleet.wait_until(13)
+    fleet.pause(victim, 1.5)
+    fleet.finish()
+
+
 def test_no_turn_of_a_gateway_blocks(tmp_path, pace):
-    night = 'duration = "10s"\nevent = [{ at = "5s", for = "2s", do = "power-off", role = "grandmaster" }]'
+    # Long enough for the lost machine to return on any host.
+    night = 'duration = "40s"\nevent = [{ at = "5s", for = "2s", do = "power-off", role = "grandmaster" }]'
     with turn_probe.clean_turns(tmp_path, turn_probe.ON_THE_WALL_CLOCK) as probed, Fleet(tmp_path, pace, night) as fleet:
         fleet.start()
-        fleet.finish()
+        lose_a_machine_and_pause_it(fleet, fleet.NAMES[-1])
     assert "gateway" in probed
 
 
@@ -126,7 +137,8 @@ event = [
 
 # Twice what each takes today, and 20 at least. A turn of 100 ms would add 200 million or more.
 MILLIONS_OF_INSTRUCTIONS = {"gm": 20, "backup": 20, "screen": 20, "desk": 70, "core-red": 80, "box": 150}
-MILLIONS_FOR_A_GATEWAY = 300
+MILLIONS_FOR_A_GATEWAY = 1
+MILLIONS_FOR_A_CONTROLLER = 1
 
 
 def test_no_cut_takeover_route_change_or_boot_makes_a_turn_costly(tmp_path):
@@ -138,16 +150,24 @@ def test_no_cut_takeover_route_change_or_boot_makes_a_turn_costly(tmp_path):
         assert counts[node] < budget * 10**6, f"{node} is over its budget of instructions"
 
 
+def test_no_turn_of_a_controller_is_costly(tmp_path):
+    with turn_probe.counting_instructions(tmp_path, only=["control"]) as counts:
+        # Only the count is judged, since valgrind also makes the store slow.
+        assert rehearse(tmp_path, EVENTFUL_SHOW, EVENTFUL, "--lockstep", "--latency-ms", 4).report["evidence_complete"]
+    print(counts)
+    assert 10**6 < counts["control"] < MILLIONS_FOR_A_CONTROLLER * 10**6
+
+
 @at_paces("deadlines")
 def test_no_turn_of_a_gateway_is_costly(tmp_path, pace):
     counted = tmp_path / "callgrind"
     both = f"{pace.prefix[-1]}:{turn_probe.LIBRARY}"
     callgrind = "valgrind", "--tool=callgrind", "--quiet", f"--callgrind-out-file={counted}", "--toggle-collect=*Gateway::work*"
-    with Fleet(tmp_path, pace, EVENTFUL, show=as_file(EVENTFUL_SHOW, tmp_path / "show.toml")) as fleet:
+    with Fleet(tmp_path, pace, EVENTFUL.replace('"7s"', '"17s"'), show=as_file(EVENTFUL_SHOW, tmp_path / "show.toml")) as fleet:
         holder = fleet.holder_of("core-red")
         for name in fleet.NAMES:
             fleet.start(name, under=("env", both, *callgrind) if name == holder else ())
-        fleet.finish()
+        lose_a_machine_and_pause_it(fleet, next(name for name in reversed(fleet.NAMES) if name != holder))
     print(count := turn_probe.instructions_in(counted))
     assert 10**7 < count < MILLIONS_FOR_A_GATEWAY * 10**6
 

@@ -116,12 +116,16 @@ def clean_turns(folder, rules=RIG):
 
 
 @contextlib.contextmanager
-def counting_instructions(folder):
-    """Yields a dictionary that will hold, for each node that runs meanwhile, the instructions of its loop."""
+def counting_instructions(folder, only=()):
+    """Yields a dictionary that will hold, for each node that runs meanwhile, the instructions of its last boot's loop.
+
+    Those are the nodes that carry media, or `only` the named ones. On the wall clock it stays empty."""
     records, counts = folder / "instructions", {}
     records.mkdir(parents=True)
+    chosen = {"TURN_PROBE_ONLY": f" {' '.join(only)} "} if only else {}
     options = "--zero-before=*wake_promptly*"
-    with patch.dict(os.environ, LD_PRELOAD=str(LIBRARY), TURN_PROBE_CALLGRIND=str(records), VALGRIND_OPTS=options):
+    probed = {"LD_PRELOAD": str(LIBRARY), "TURN_PROBE_CALLGRIND": str(records), "VALGRIND_OPTS": options, **chosen}
+    with patch.dict(os.environ, {} if WALL_CLOCK or not LIBRARY.exists() else probed):
         yield counts
     counts |= {file.name: instructions_in(file) for file in records.iterdir()}
 

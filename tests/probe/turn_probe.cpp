@@ -8,12 +8,14 @@
 #include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <pthread.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <ucontext.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 #include <cstdarg>
 #include <cstddef>
@@ -86,13 +88,21 @@ const char* name_of_loop() {
   return is_node && gettid() == getpid() ? words[2] : nullptr;
 }
 
+/// TURN_PROBE_ONLY is a list of names, with a space either side of each.
+bool is_counted() {
+  const char* only = std::getenv("TURN_PROBE_ONLY");
+  if (!only) return is_media_node();
+  return words[1] && words[2] && std::string_view(only).find(" " + std::string(words[2]) + " ") != std::string::npos;
+}
+
 /// Valgrind's --trace-children cannot follow the launcher, which starts its nodes as /proc/self/exe.
 [[gnu::constructor]] void start(int count, char** arguments) {
   words = arguments;
   const char* folder = std::getenv("TURN_PROBE_CALLGRIND");
-  if (!folder || !is_media_node()) return;
+  if (!folder || !is_counted()) return;
   const std::string file = std::string("--callgrind-out-file=") + folder + "/" + words[2];
   std::vector<const char*> command{"valgrind", "--tool=callgrind", "--quiet", file.c_str()};
+  if (role() == "controller") command.push_back("--toggle-collect=*rig::run_node*");  // and not its other threads
   command.insert(command.end(), words, words + count + 1);
   unsetenv("TURN_PROBE_CALLGRIND");
   execvp(command[0], const_cast<char**>(command.data()));
@@ -170,6 +180,25 @@ bool trap_system_calls() {
          syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &filter) == 0;
 }
 
+/// The mutexes that the recorded thread has taken, and how many of those the calling thread holds.
+std::atomic<const void*> turn_mutexes[64];
+[[gnu::tls_model("initial-exec")]] thread_local int turn_mutexes_held = 0;
+
+bool is_taken_by_turns(const void* mutex) {
+  for (std::atomic<const void*>& known : turn_mutexes) {
+    if (recording && !known) known = mutex;
+    if (known == mutex || !known) return known == mutex;
+  }
+  return false;
+}
+
+/// A thread that blocks with such a mutex blocks the turn as well.
+void may_block() {
+  if (turn_mutexes_held == 0) return;
+  std::fputs("a thread blocked while it held a mutex that turns take\n", stderr);
+  _exit(1);
+}
+
 /// Writes to FOLDER/NAME.COMMAND-PROCESS.
 void start_recording() {
   const char* folder = std::getenv("TURN_PROBE_FOLDER");
@@ -186,6 +215,13 @@ void start_recording() {
 }
 
 }  // namespace
+
+/// The C library's own version of the function that this is written in.
+#define REAL(function)                                                                            \
+  (*[] {                                                                                          \
+    static const auto found = reinterpret_cast<decltype(&function)>(dlsym(RTLD_NEXT, #function)); \
+    return found;                                                                                 \
+  }())
 
 extern "C" {
 
@@ -206,15 +242,30 @@ int execv(const char* program, char* const* arguments) {
 
 /// A loop that spins until some time makes no system call, but it reads the clock.
 int clock_gettime(clockid_t clock, timespec* now) {
-  static const auto real = reinterpret_cast<decltype(&clock_gettime)>(dlsym(RTLD_NEXT, "clock_gettime"));
   if (recording) record(kClockReading, mix(mix(0, __builtin_return_address(0)), __builtin_frame_address(0)));
-  return real(clock, now);
+  return REAL(clock_gettime)(clock, now);
 }
 
 /// A turn that waits for its disk makes no system call if the write has already ended, so a test may slow the disk.
 int fdatasync(int descriptor) {
-  if (sites && !recording && std::getenv("TURN_PROBE_SLOW_DISK")) usleep(200'000);
+  may_block();
+  if (is_media_node() && sites && !recording && std::getenv("TURN_PROBE_SLOW_DISK")) usleep(200'000);
   return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+}
+
+int fsync(int descriptor) { return may_block(), REAL(fsync)(descriptor); }
+int usleep(useconds_t span) { return may_block(), REAL(usleep)(span); }
+int nanosleep(const timespec* span, timespec* left) { return may_block(), REAL(nanosleep)(span, left); }
+
+int pthread_mutex_lock(pthread_mutex_t* mutex) noexcept {
+  const int result = REAL(pthread_mutex_lock)(mutex);
+  if (sites && is_taken_by_turns(mutex)) ++turn_mutexes_held;
+  return result;
+}
+
+int pthread_mutex_unlock(pthread_mutex_t* mutex) noexcept {
+  if (turn_mutexes_held > 0 && is_taken_by_turns(mutex)) --turn_mutexes_held;
+  return REAL(pthread_mutex_unlock)(mutex);
 }
 
 /// Refuses, so that a node does not move its heap to huge pages. Under valgrind that move would crash.

@@ -107,6 +107,28 @@ TEST_F(Stores, AnOlderSqliteStoreIsAsItWasAfterSomeEarlierCommit) {
   EXPECT_THAT(states, testing::Contains(await<DiskOpened>(*open_sqlite(file)).contents));
 }
 
+/// Commits as a controller does. On a slow host a commit may time out and is tried again, or the lease may lapse.
+/// Whoever leads next must then find every earlier commit, and this one whole or not at all.
+void commit_through_stalls(std::unique_ptr<Store>& leader, std::unique_ptr<Store>& standby,
+                           const Transaction& transaction, Contents& expected) {
+  const Contents before = expected;
+  corvane::apply(transaction, expected);
+  bool fenced = false;
+  leader->commit(transaction, {});
+  for (int waited = 0; waited < 60'000; ++waited) {
+    std::this_thread::sleep_for(1ms);
+    if (fenced) std::swap(leader, standby);
+    const std::optional<platform::DiskEvent> event = leader->poll({});
+    if (!event) continue;
+    if (std::holds_alternative<DiskCommitted>(*event)) return;
+    const auto* opened = std::get_if<DiskOpened>(&*event);
+    ASSERT_TRUE(!opened || opened->contents == before || opened->contents == expected);
+    fenced = !opened && (fenced || std::holds_alternative<platform::DiskFenced>(*event));
+    if (!fenced) leader->commit(transaction, {});
+  }
+  FAIL() << "the commit never succeeded";
+}
+
 TEST_F(Stores, EtcdHandsCommitsBeyondItsOwnLimitsFromEachLeaderToTheNext) {
   const Result<LocalEtcd> etcd = LocalEtcd::start(folder);
   ASSERT_TRUE(etcd) << etcd.error().message;
@@ -119,7 +141,8 @@ TEST_F(Stores, EtcdHandsCommitsBeyondItsOwnLimitsFromEachLeaderToTheNext) {
   await<DiskOpened>(*leader);
   for (int life = 1; life < 4; ++life) {
     auto standby = open(life);
-    for (int n = 0; n < 3; ++n) commit(*leader, scene(random, 600, n == 1 ? 100 : 8000), expected);
+    for (int n = 0; n < 3; ++n)
+      commit_through_stalls(leader, standby, scene(random, 600, n == 1 ? 100 : 8000), expected);
     leader = std::move(standby);
     ASSERT_TRUE(await<DiskOpened>(*leader).contents == expected);
   }
