@@ -87,6 +87,11 @@ class Registry(ThreadingHTTPServer):
         self.url = f"http://127.0.0.1:{self.server_port}"
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
+    def __exit__(self, *_):
+        """Or its thread would spin on a closed socket, and hold back the fake clock of a later test."""
+        self.shutdown()
+        self.server_close()
+
 
 def answer_mdns(registries):
     """Each is (port, its TXT record). Truncated copies come before each true answer."""

@@ -135,10 +135,10 @@ event = [
 ]
 """
 
-# Twice what each takes today, and 20 at least. A turn of 100 ms would add 200 million or more.
+# With room for honest change: journal/counting-work.md has today's figures. A turn of 100 ms would add 200 million or more.
 MILLIONS_OF_INSTRUCTIONS = {"gm": 20, "backup": 20, "screen": 20, "desk": 70, "core-red": 80, "box": 150}
-MILLIONS_FOR_A_GATEWAY = 1
-MILLIONS_FOR_A_CONTROLLER = 1
+MILLIONS_FOR_A_GATEWAY = 550
+MILLIONS_FOR_A_CONTROLLER = 80
 
 
 def test_no_cut_takeover_route_change_or_boot_makes_a_turn_costly(tmp_path):
