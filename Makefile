@@ -5,7 +5,8 @@ JOBS ?= $(shell nproc)
 # Debian's own interpreter, because that is where Debian's numpy and pytest are.
 PYTHON ?= /usr/bin/python3
 PYTEST = CORVANE=$(abspath $(BUILD))/corvane $(PYTHON) -m pytest
-TIDY = nice cmake --build $(BUILD) -j $(JOBS) --target tidy
+# At idle priority, or it would keep the processes of a lockstep run waiting at every step.
+TIDY = chrt --idle 0 cmake --build $(BUILD) -j $(JOBS) --target tidy
 ROOMY = $(shell [ $(JOBS) -ge 8 ] && echo yes)
 BUILT = --no-print-directory --assume-old=everything
 SOURCES = $(shell find src tests $(wildcard bench) -name '*.[ch]pp')

@@ -52,8 +52,11 @@ be at most 5% over the calm night's.
 counted night, with a carrier loss, a takeover, a route change, a boot and pictures. Its totals, in millions of instructions: sender 74, switch 36,
 receiver 28, screen 5, grandmasters 1 and 3, and a gateway between machines 148. Controllers, gateways and wall sockets are now probed for calls that block.
 
-Still not counted: a controller's computation, and any cost that grows only with the size of the plant, since the counted shows have three devices.
-`bench/festival` and `make realtime` see those.
+A second reading found three more holes. So a controller's turns are counted too (19 million in that night), and no thread may block while it holds
+a mutex that a turn takes. The gateway's nights now lose a machine, get it back and pause it (364 million). And three nodes of Stenholt are counted
+through its short night, for costs that grow with the plant: a stage box 404 million, a switch 2,999, and a screen 322.
+
+Still not counted: a boot that ends in a power cut, because callgrind writes nothing when it is killed.
 
 ## Planted defects
 

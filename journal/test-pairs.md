@@ -76,6 +76,9 @@ A content test then failed in earnest, at a load of 146: a native sender sent 55
 its backlog at most in a turn, and its turns were further apart than that. That was the product's fault. A sender that is still behind now sends twice what
 has come due since its last burst.
 
+Two more faults were the tests' own. The NMOS registry's thread spun after its test, and held back the fake clock of a later test in the same
+worker for good. And the etcd store's unit test waited for a commit that had timed out on a loaded host; it now tries again, as a controller does.
+
 ## Options
 
 | Option | Result |

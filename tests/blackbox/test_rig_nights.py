@@ -41,7 +41,7 @@ def test_every_link_and_node_event_is_done_and_survived(tmp_path, cables):
 @pytest.mark.skipif(WALL_CLOCK and len(os.sched_getaffinity(0)) < 24, reason="in real time, the full-size run needs 24 cores")
 def test_the_whole_festival_plays_through_failures(tmp_path):
     # About twice today's, in millions. A cost that grows with the plant shows only here.
-    budgets = {"grove-box-01": 1, "grove-pa-red": 1, "grove-wall-1": 1, "grove-foh": 1}
+    budgets = {"grove-box-01": 800, "grove-pa-red": 6000, "grove-wall-1": 650}
     with counting_instructions(tmp_path, only=budgets) as counts:
         run = rehearse(tmp_path, REPOSITORY / "shows" / "stenholt.toml", SHORT_NIGHT, *RIG)
     run.assert_holds(*PLANT_PROMISES)
