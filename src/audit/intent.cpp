@@ -256,7 +256,7 @@ Spans Intent::enact(const Request& request, Table& table, TrueTime now) const {
   };
   const evidence::Requested& head = request.head;
   if (head.deed == Deed::patch) {
-    const Spans touched = edited(table.patch);
+    Spans touched = edited(table.patch);
     // One for a given time has waited through the applies since it was accepted.
     for (const Request* apply : hearing_.requests.applies()) {
       if (head.ahead && request.accepted < apply->accepted && apply->accepted < request.accepted + *head.ahead)

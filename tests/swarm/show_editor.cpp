@@ -139,6 +139,7 @@ void ShowEditor::add_route(Dice& dice) {
   const toml::table& device = any("device", dice);
   const toml::table& stream = any("stream", dice);
   const int output = dice.between(1, number_at(device, "outputs"));
+  if (text_at(device, "kind") == "led-processor") return;
   erase_blocks(blocks("route"), [&](const toml::node& route) {
     return text_at(route, "to") == text_at(device, "name") && number_at(route, "output") == output;
   });
