@@ -84,6 +84,15 @@ We had planned a message that says that the leader's carrier is lost, and a rule
 
 Leases and warrants are as they were, so the successor's quorum comes no sooner. A leader that freezes, or is cut off silently, still takes the timeout.
 
+## What the swarm found
+
+| Found | Cure |
+|---|---|
+| A grandmaster that had just restarted took the lead with a rate from one exchange, and the plant drifted apart | A clock that is not set does not lead until it knows the rate within 10 ppm. |
+| A dead leader's last pulses came round by a delayed link, and displaced its early successor | The successor treats that leader as deposed. |
+| Behind 1 ms of jitter every clock held its course but one that had restarted, which followed the noise | A clock passes on the course that it keeps. |
+| A good clock was steered 238 µs away by a link that had refused its samples for a long time | An offer's age counts when it is weighed against the course in hand. |
+
 ## Voters for life
 
 An applied edit does not change the voters. A safe change needs a quorum of the old voters and of the new, until most of the old have promised

@@ -1,6 +1,7 @@
 // Keeps a clock on its last good course while all that it is offered is worse than its own memory.
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <optional>
 
@@ -14,8 +15,9 @@ class Holdover {
 
   /// What to steer by. A path that may hide a millisecond cannot correct a clock that has drifted by microseconds.
   Timeline course(const Estimate& estimate, LocalTime now) {
+    if (const std::optional<Estimate> kept = better_than(estimate, now)) return kept->timeline;
     if (is_good(estimate)) good_ = estimate;
-    return better_than(estimate, now).value_or(estimate).timeline;
+    return estimate.timeline;
   }
 
   /// The last good estimate, if it is still better than `estimate`.
@@ -27,9 +29,11 @@ class Holdover {
 
   /// Whether `good`, for all its age, is better than a poor `offer` that does not contradict it.
   bool prefers(const Estimate& good, const Estimate& offer, LocalTime now) const {
-    const double offered = offer.uncertainty.distance(kInterval);
+    // A link that has refused its samples for long is as poor as a noisy one.
+    const Duration age = std::max(now - offer.uncertainty.linked_at, kInterval);
+    const double offered = offer.uncertainty.distance(age) + drift(age, drift_ppb_) - drift(kInterval, drift_ppb_);
     const double held = good.uncertainty.distance_at(now, drift_ppb_);
-    return !is_good(offer) && held < offered && std::abs(apart(good, offer, now)) <= held + offered;
+    return offered > kAdoptedNs && held < offered && std::abs(apart(good, offer, now)) <= held + offered;
   }
 
  private:

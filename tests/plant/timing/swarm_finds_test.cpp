@@ -263,6 +263,10 @@ TEST(TheSwarmFound, ADeviceThatRestartsBehindAHopelessPathTakesItsNeighboursCour
   EXPECT_LT(spread(run, kAmplifiers, 18s), 2us);
 }
 
+TEST(TheSwarmFound, AGoodClockIsNotSteeredByALinkThatWasLastMeasuredLongAgo) {
+  EXPECT_TRUE(replayed(6100032).holds({align}));
+}
+
 TEST(TheSwarmFound, ASuccessorGoesOnWithTheWaitForTheFirstLock) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "5s"
