@@ -44,11 +44,17 @@ Spans Patchwork::edit(const evidence::Edited& edit, const Patchwork& basis) {
   }
   Patchwork result{.silent = {}};
   Spans touched;
+  std::set<std::pair<std::int64_t, std::int64_t>> cleared;
   for (Feed feed : basis.feeds) {
     if (!feed.feeds(edit.output)) continue;
     if (edit.verb == Verb::swap)
       std::tie(feed.stream, feed.shift) = std::pair(edit.stream, edit.first_channel - feed.first);
     if (edit.verb == Verb::delay) feed.delay_samples = edit.delay_samples;
+    // What is left around it depends only on its outputs, which many possible feeds share.
+    if (!cleared.emplace(feed.first, feed.end).second) {
+      if (edit.verb != Verb::remove) result.feeds.insert(feed);
+      continue;
+    }
     Patchwork outcome = *this;
     edit.verb == Verb::remove ? outcome.clear(feed.outputs()) : outcome.put(feed);
     result += outcome;

@@ -12,6 +12,8 @@ std::string text_at(const toml::node& block, std::string_view key) { return bloc
 int number_at(const toml::node& block, std::string_view key) { return block.at_path(key).value_or(0); }
 std::string first_name(const toml::node& block) { return block.at_path("was").value_or(text_at(block, "name")); }
 
+bool is_audio(const toml::table& stream) { return stream.contains("channels"); }
+
 /// Some sort before the plant's own names, and some after.
 std::string new_name(std::string_view kind, Dice& dice) {
   return fmt::format("{}-{}-{}", dice.one_of<std::string>({"a", "new"}), kind, dice.below(1'000'000));
@@ -112,8 +114,8 @@ void ShowEditor::add_device(Dice& dice) {
   const std::string name = text_at(device, "name");
   just_added_.insert(name);
   blocks("device").push_back(std::move(device));
-  if (dice.chance(0.6)) {
-    blocks("route").push_back(toml::table{{"stream", text_at(any("stream", dice), "name")},
+  if (const toml::table* stream = dice.chance(0.6) ? &any("stream", dice) : nullptr; stream && is_audio(*stream)) {
+    blocks("route").push_back(toml::table{{"stream", text_at(*stream, "name")},
                                           {"to", name},
                                           {"output", 1},
                                           {"first_channel", 1},
@@ -138,6 +140,7 @@ void ShowEditor::add_stream(Dice& dice) {
 void ShowEditor::add_route(Dice& dice) {
   const toml::table& device = any("device", dice);
   const toml::table& stream = any("stream", dice);
+  if (!is_audio(stream)) return;
   const int output = dice.between(1, number_at(device, "outputs"));
   if (text_at(device, "kind") == "led-processor") return;
   erase_blocks(blocks("route"), [&](const toml::node& route) {
@@ -173,6 +176,7 @@ void ShowEditor::swap_names_of_streams(Dice& dice) {
 
 void ShowEditor::change_channels(Dice& dice) {
   toml::table& stream = any("stream", dice);
+  if (!is_audio(stream)) return;
   const int channels = dice.one_of<int>({1, 2, 4, 8});
   stream.insert_or_assign("channels", channels);
   erase_blocks(blocks("route"), [&](const toml::node& route) {
