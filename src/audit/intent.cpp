@@ -21,6 +21,13 @@ bool may_be_armed_with_older_scene(const Intent::Step& step) {
   return step.must == TrueTime::never() && request.first_asked < request.accepted;
 }
 
+/// A save that names nobody takes in every device that the show has at that time.
+bool saves_everyones(const Hearing& hearing, const Request& request, NodeId receiver) {
+  return request.head.deed == Deed::save_live && request.included.empty() &&
+         (request.settled.contains(receiver) ||
+          !contains(hearing.history.node(receiver).not_in_show, request.accepted.ns));
+}
+
 }  // namespace
 
 Intent::Intent(Hearing& hearing, NodeId receiver) : hearing_(hearing), receiver_(receiver) {
@@ -75,7 +82,7 @@ void Intent::list_requests() {
     if (head.deed == Deed::withdraw) continue;
     const bool saves = head.deed == Deed::save_live || head.deed == Deed::save_routes;
     const bool named = request.edits.contains(receiver_) || request.included.contains(receiver_) ||
-                       (head.deed == Deed::save_live && request.included.empty());
+                       saves_everyones(hearing_, request, receiver_);
     if (!named && !scenes.contains(head.scene)) continue;
     if (saves) scenes.insert(head.scene);
 
@@ -275,7 +282,7 @@ Spans Intent::enact(const Request& request, Table& table, TrueTime now) const {
   // A retry of a save that this receiver has already taken in leaves the first one's patch standing.
   const bool retry = request.first_asked < request.accepted;
   const bool included = request.included.contains(receiver_);
-  if (head.deed == Deed::save_live && (included || request.included.empty())) {
+  if ((head.deed == Deed::save_live && included) || saves_everyones(hearing_, request, receiver_)) {
     table.scenes[head.scene] = {retry ? during(request.first_asked, now) += table.patch : table.patch};
   } else if (head.deed == Deed::save_routes && (included || request.edits.contains(receiver_))) {
     edited((table.scenes[head.scene] = {}).patch);

@@ -248,6 +248,7 @@ void Conductor::begin(NodeId node, const show::NodeEvent& event, std::optional<D
 void Conductor::power_on(NodeId node, show::PowerOn how, const show::BootWith& boot) {
   NodeState& state = nodes_[node];
   state.touched = true;
+  if (!boot.spare.empty()) power_off(node);  // the cables go to the spare, even if the old box has come back
   if (std::exchange(state.power, true)) return;
   not_installed_.erase(node);
   if (!boot.spare.empty() && how.disk != show::DiskState::foreign) how.disk = show::DiskState::empty;
