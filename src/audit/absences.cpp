@@ -85,11 +85,19 @@ Spans absences_of(const Hearing& hearing, NodeId node, const VersionTimes& runni
   return times;
 }
 
-/// A new box has only its file to go by. So has one with a file of another show, until a controller has told it which
-/// show this is.
+bool has_met_a_controller(const Hearing& hearing, NodeId node, TrueTime at) {
+  const auto confirmed = [&](const Request& it) {
+    return it.is_acknowledged() && it.closed < at && it.settled.contains(node);
+  };
+  return first_clear(out_of_touch(hearing, node), TrueTime{}, kCatchingUp) <= at ||
+         std::ranges::any_of(hearing.requests.all(), confirmed);
+}
+
+/// A box that has never met a controller has only its file to go by. So has one with a file of another show, until a
+/// controller has told it which show this is.
 void note_boots_without_a_table(Hearing& hearing, NodeId node, const Spans& store_is_behind) {
   for (const auto& [at, boot] : hearing.versions.boots_of(node)) {
-    if (boot.kind != BootKind::other_show && hearing.history.node(node).life_at(at) != 0) continue;
+    if (boot.kind != BootKind::other_show && has_met_a_controller(hearing, node, at)) continue;
     hearing.history.note_disk(node, {show::DiskState::empty}, at);
     if (boot.kind != BootKind::other_show) continue;
     const Spans apart = out_of_touch(hearing, node) + store_is_behind;
