@@ -110,7 +110,8 @@ void note_boots_without_a_table(Hearing& hearing, NodeId node, const Spans& stor
 TrueTime surely_applied(const Hearing& hearing, const Request& apply, NodeId node) {
   if (!apply.is_acknowledged() && apply.reply.outcome != routing::Outcome::unprotected) return TrueTime::never();
   if (apply.settled.contains(node)) return apply.closed + 1ms;
-  return std::max(apply.closed, first_clear(out_of_touch(hearing, node), apply.accepted, kCatchingUp));
+  return std::clamp(first_clear(out_of_touch(hearing, node), apply.accepted, kCatchingUp), apply.closed,
+                    TrueTime::never());
 }
 
 StreamId present_form_of(const Hearing& hearing, StreamId stream, TrueTime at) {
