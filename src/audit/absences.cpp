@@ -130,6 +130,22 @@ ShowChange change_made_by(const Hearing& hearing, const Request& apply, NodeId r
   return {hearing.show, hearing.versions, version_before(hearing, apply), apply.head.scene, receiver};
 }
 
+std::vector<ShowChange> other_changes_made_by(const Hearing& hearing, const Request& apply, NodeId receiver) {
+  std::vector<ShowChange> changes;
+  const auto lost_before = [&](TrueTime loss) { return loss <= apply.accepted; };
+  if (std::ranges::none_of(store_losses(hearing), lost_before)) return changes;
+  std::set<NameKey> versions{evidence::kFirstShow};
+  for (const Request* earlier : hearing.requests.applies()) {
+    if (earlier == &apply) break;
+    if (earlier->is_acknowledged() && earlier->closed <= apply.accepted) versions.clear();
+    versions.insert(earlier->head.scene);
+  }
+  versions.erase(version_before(hearing, apply));
+  for (const NameKey version : versions)
+    changes.emplace_back(hearing.show, hearing.versions, version, apply.head.scene, receiver);
+  return changes;
+}
+
 bool is_in_both_shows(const Hearing& hearing, const Request& apply, NodeId node) {
   return hearing.versions.at(version_before(hearing, apply)).nodes.contains(node) &&
          hearing.versions.at(apply.head.scene).nodes.contains(node);

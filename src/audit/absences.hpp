@@ -13,6 +13,11 @@ TrueTime surely_applied(const Hearing& hearing, const Request& apply, NodeId nod
 StreamId present_form_of(const Hearing& hearing, StreamId stream, TrueTime at);
 
 ShowChange change_made_by(const Hearing& hearing, const Request& apply, NodeId receiver);
+
+/// After a loss of the store, an apply that was never acknowledged may be undone, so the next may follow an earlier
+/// show.
+std::vector<ShowChange> other_changes_made_by(const Hearing& hearing, const Request& apply, NodeId receiver);
+
 bool is_in_both_shows(const Hearing& hearing, const Request& apply, NodeId node);
 
 /// Fills in `not_in_show` for nodes and for streams, once the requests and the versions have been heard.

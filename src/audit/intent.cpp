@@ -295,7 +295,24 @@ Spans Intent::enact(const Request& request, Table& table, TrueTime now) const {
 Spans Intent::apply_show(const Request& request, Table& table) const {
   const ShowChange change = change_made_by(hearing_, request, receiver_);
   for (auto& [scene, share] : table.scenes) change.refit(share.patch);
-  return change.apply_to(table.patch);
+  // An old route plays on until its successor's stream comes. It is in no table by then, so no apply refits it.
+  Patchwork outgoing{.silent = {}};
+  for (const Feed& feed : table.patch.feeds) {
+    const auto may_succeed_it = [&](const Feed& other) {
+      return other.stream != feed.stream && intersects(other.outputs(), feed.outputs());
+    };
+    if (change.part_that_fits(feed) != feed && std::ranges::any_of(table.patch.feeds, may_succeed_it))
+      outgoing.feeds.insert(feed);
+  }
+  const Patchwork before = table.patch;
+  Spans touched = change.apply_to(table.patch);
+  for (const ShowChange& other : other_changes_made_by(hearing_, request, receiver_)) {
+    Patchwork outcome = before;
+    touched &= other.apply_to(outcome);
+    table.patch += outcome;
+  }
+  table.patch += outgoing;
+  return touched;
 }
 
 void Intent::judge_removals(const Request& request, const Table& table) const {

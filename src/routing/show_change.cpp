@@ -78,14 +78,12 @@ class DevicePlan {
 
   /// Only what differs from the last file is patched, so the crew's own edits stay.
   void follow_the_file(Feeds& feeds) {
-    const auto make = [&](Verb verb, const Feed& feed) {
-      steps_.list.push_back({verb, feed, verb == Verb::remove});
-      apply({{feed.outputs}, verb == Verb::add ? Feeds{feed} : Feeds{}}, feeds);
-    };
     for (const Feed& dropped : old_.feeds) {
       if (std::ranges::count(device_.feeds, dropped) > 0) continue;
+      // Even if it seems to be gone already: the request that would replace it may yet be refused.
+      steps_.list.push_back({Verb::remove, dropped, true});
       for (const Feed& live : within(feeds, dropped.outputs)) {
-        if (plays_in(live, {dropped})) make(Verb::remove, live);
+        if (plays_in(live, {dropped})) apply({{live.outputs}, {}}, feeds);
       }
     }
     for (const Feed& added : device_.feeds) {
@@ -94,7 +92,9 @@ class DevicePlan {
         if (plays_in(live, {added})) continue;
         lose(live, {}, fmt::format("the file puts {} there", next_.stream(added.stream).source.name));
       }
-      if (!plays_in(added, feeds)) make(Verb::add, added);
+      if (plays_in(added, feeds)) continue;
+      steps_.list.push_back({Verb::add, added});
+      apply({{added.outputs}, {added}}, feeds);
     }
   }
 

@@ -33,6 +33,15 @@ def test_nor_does_one_whose_crew_arms_and_withdraws_changes(first, seeds):
     assert_all_hold(first, seeds, "--armed", voters=())
 
 
+@pytest.mark.parametrize("first, seeds", [(1, 100), pytest.param(300_001, 10_000, marks=pytest.mark.soak)])
+def test_nor_does_one_with_show_edits_spares_and_other_files_and_disks(first, seeds):
+    assert_all_hold(first, seeds, "--edits", voters=())
+
+
+def test_an_apply_removes_the_files_route_though_a_pending_edit_seemed_to_have_replaced_it():
+    assert_all_hold(694, 1, "--edits", voters=())
+
+
 def test_a_rack_that_is_repatched_as_it_boots_begins_no_route_before_its_join_can_bring_it():
     assert_all_hold(711_997, 1)
 

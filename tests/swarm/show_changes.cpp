@@ -10,8 +10,8 @@ namespace {
 
 class Night {
  public:
-  Night(const show::Show& show, Duration until, std::filesystem::path folder, Dice dice)
-      : until_(until), folder_(std::move(folder)), dice_(dice), editor_(show), first_(editor_) {}
+  Night(const show::Show& show, Duration until, bool all_start, std::filesystem::path folder, Dice dice)
+      : until_(until), all_start_(all_start), folder_(std::move(folder)), dice_(dice), editor_(show), first_(editor_) {}
 
   std::string write() {
     for (Duration at = 1s + dice_.span(1ms, 3s); at < until_; at += dice_.span(20ms, 4s)) {
@@ -26,6 +26,9 @@ class Night {
         reboot(at);
       }
     }
+    // Part of the healing. A spare whose command was refused or superseded has no place, so requests wait for it.
+    if (has_spares_)
+      event(until_ + 3s, fmt::format("do = \"apply-show\"\nfile = \"{}\"\nremove_routes = true", save(editor_).name));
     return text_;
   }
 
@@ -72,7 +75,7 @@ class Night {
       const auto disk = dice_.one_of<std::string>({"kept", "kept", "older", "empty"});
       // With no store, a controller rightly takes its file for the show. Nobody applied a draft, so it gets none.
       power_cut(at, fmt::format("role = \"controller\"\npick = \"any\"\ndisk = \"{}\"{}", disk,
-                                disk == "kept" && at > 4s ? show : ""));
+                                disk == "kept" && all_start_ && at > 4s ? show : ""));
       return;
     }
     const std::string device = dice_.one_of(editor_.first_names_of_devices());
@@ -103,15 +106,18 @@ class Night {
           fmt::format("do = \"power-off\"\nfor = {}\nnode = \"{}\"\nspare = \"{}\"\ndisk = \"{}\"",
                       quoted(plugged_in - at), dead, spare, dice_.one_of<std::string>({"empty", "empty", "foreign"})));
     event(command, fmt::format("do = \"replace\"\nnode = \"{}\"", dead));
+    has_spares_ = true;
     return command;
   }
 
   Duration until_;
+  bool all_start_;
   std::filesystem::path folder_;
   Dice dice_;
   ShowEditor editor_;
   ShowEditor first_;
   int files_ = 0;
+  bool has_spares_ = false;
   std::vector<File> applied_{save(first_)};
   bool always_removes_ = dice_.chance(0.7);
   double share_cut_ = dice_.uniform(0, 0.7);
@@ -120,9 +126,9 @@ class Night {
 
 }  // namespace
 
-std::string random_show_changes(const show::Show& show, Duration until, const std::filesystem::path& folder,
-                                Dice dice) {
-  return Night(show, until, folder, dice).write();
+std::string random_show_changes(const show::Show& show, Duration until, bool all_start,
+                                const std::filesystem::path& folder, Dice dice) {
+  return Night(show, until, all_start, folder, dice).write();
 }
 
 }  // namespace corvane::swarm

@@ -10,6 +10,8 @@
 namespace corvane::swarm {
 
 /// Events for a scenario, all over by `until`. The show files that they name are written into `folder`.
-std::string random_show_changes(const show::Show& show, Duration until, const std::filesystem::path& folder, Dice dice);
+/// `all_start` says that every node has power when the night begins.
+std::string random_show_changes(const show::Show& show, Duration until, bool all_start,
+                                const std::filesystem::path& folder, Dice dice);
 
 }  // namespace corvane::swarm

@@ -115,11 +115,8 @@ void ShowEditor::add_device(Dice& dice) {
   just_added_.insert(name);
   blocks("device").push_back(std::move(device));
   if (const toml::table* stream = dice.chance(0.6) ? &any("stream", dice) : nullptr; stream && is_audio(*stream)) {
-    blocks("route").push_back(toml::table{{"stream", text_at(*stream, "name")},
-                                          {"to", name},
-                                          {"output", 1},
-                                          {"first_channel", 1},
-                                          {"channels", 1}});
+    blocks("route").push_back(toml::table{
+        {"stream", text_at(*stream, "name")}, {"to", name}, {"output", 1}, {"first_channel", 1}, {"channels", 1}});
   }
   if (dice.chance(0.5))
     blocks("stream").push_back(toml::table{{"name", new_name("feed", dice)}, {"from", name}, {"channels", 2}});

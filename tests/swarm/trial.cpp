@@ -37,7 +37,8 @@ Result<audit::Report> run_trial(std::uint64_t seed, Draws draws, const std::file
   if (!show) return tl::unexpected(show.error());
   Schedule schedule = random_schedule(*show, Dice(random.fork(2), temper), partial);
   if (has_crew) schedule.text += random_crew(1s, schedule.healed, Dice(random.fork(5)));
-  if (draws.edits) schedule.text += random_show_changes(*show, schedule.healed, folder, Dice(random.fork(15)));
+  if (draws.edits)
+    schedule.text += random_show_changes(*show, schedule.healed, !partial, folder, Dice(random.fork(15)));
   if (has_crew && draws.armed) schedule.text += random_armed_changes(schedule.healed, Dice(random.fork(50)));
   if (meeting) schedule = with_meeting(*show, schedule, *meeting, Dice(random.fork(42), temper));
   if (meeting && has_crew) schedule.text += random_crew(schedule.met - 4s, schedule.met + 2s, Dice(random.fork(43)));
