@@ -106,7 +106,9 @@ void Intent::list_requests() {
 
 Spans Intent::catching_up(const std::vector<TrueTime>& losses) const {
   Spans times;
-  for (const TrueTime at : losses) times += between(at, first_clear(out_of_touch_, at, kCatchingUp));
+  // A controller gives no table to a device that its show does not have.
+  const Spans apart = out_of_touch_ + hearing_.history.node(receiver_).not_in_show;
+  for (const TrueTime at : losses) times += between(at, first_clear(apart, at, kCatchingUp));
   return times;
 }
 

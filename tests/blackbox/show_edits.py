@@ -76,7 +76,8 @@ def write_edit(show, folder, devices=20, streams=30, renames=50):
     renamed += [("device", each) for each in spread(others, renames * 4 // 10)]
     renamed += [("stream", each) for each in spread(file.keys["stream"], renames - len(renamed))]
     for kind, block in renamed:
-        file.rename(kind, block, "new-" + block["name"])
+        if "was" not in block:  # a small show has too few things, so some are drawn twice
+            file.rename(kind, block, "new-" + block["name"])
 
     guests = [
         {"name": f"guest-{number}", "kind": "console", "red": beside["red"], "blue": beside["blue"], "outputs": 8}

@@ -92,6 +92,35 @@ TEST_F(ShowEdits, AGuestDeskIsAddedAndNothingElseLosesASample) {
   EXPECT_TRUE(played_throughout(run, "amp"));
 }
 
+TEST_F(ShowEdits, AGuestThatIsPluggedInEarlyGoesByItsFileUntilTheApply) {
+  write("guest.toml", kGuest);
+  const Rehearsal run = play(R"({ at = "3s", do = "power-on", node = "guest" },
+    { at = "9s", do = "apply-show", file = "guest.toml" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(ends_playing(run, "guest"), Names{"mix"});
+}
+
+TEST_F(ShowEdits, ASceneThatWasSavedBeforeAGuestCameLeavesItsRoutesAlone) {
+  write("guest.toml", kGuest);
+  const Rehearsal run = play(R"({ at = "3s", do = "save-scene", scene = "one" },
+    { at = "4s", do = "apply-show", file = "guest.toml" },
+    { at = "8s", do = "recall-scene", scene = "one" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(ends_playing(run, "guest"), Names{"mix"});
+}
+
+TEST_F(ShowEdits, AControllerWhoseStoreLosesAGuestTakesTheNextApply) {
+  write("guest.toml", kGuest);
+  write("click.toml", kClickFirst);
+  const Rehearsal run = play(R"({ at = "3s", do = "apply-show", file = "guest.toml" },
+    { at = "6s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
+    { at = "6.1s", do = "apply-show", file = "click.toml", remove_routes = true },
+    { at = "9s", do = "apply-show", file = "guest.toml", remove_routes = true })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(outcomes(run).back(), kAcknowledged);
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"dj-2"});  // it was removed, so it is another stream now
+}
+
 TEST_F(ShowEdits, RoutesAndScenesOutliveTwoRenames) {
   write("second.toml", {{R"(name = "talkback")", R"(name = "shout", was = "talkback")"}});
   write("third.toml", {{R"(name = "talkback")", R"(name = "comms", was = "shout")"}});
