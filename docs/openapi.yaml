@@ -102,6 +102,29 @@ paths:
       responses:
         "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Diff" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/boxes:
+    get:
+      summary: The boxes that can be heard, have this show's key, and fill no place in it
+      x-needs: viewer
+      responses:
+        "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Boxes" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/boxes/{name}/adopt:
+    parameters: &box [{ name: name, in: path, required: true, schema: { type: string } }]
+    post:
+      summary: Add a box to the show. It is refused with 404 unless the box can be heard
+      x-needs: operator
+      parameters: *wait
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Adopt" } } } }
+      responses: *outcomes
+  /api/v1/boxes/{name}/replace:
+    parameters: *box
+    post:
+      summary: Give a node's place, streams, routes and scenes to this box. The box that had them stops
+      x-needs: operator
+      parameters: *wait
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Replace" } } } }
+      responses: *outcomes
   /api/v1/scenes:
     get:
       summary: The saved scenes
@@ -371,8 +394,40 @@ components:
         file: *file
         may_remove: { type: array, items: *text, description: "The streams and receivers whose routes it may remove, in scenes too; or *" }
         if_version: { type: integer, minimum: 0, description: It is refused unless this version is running }
+    Adopt:
+      type: object
+      description: The keys of a [[device]] or [[grandmaster]] block in a show file
+      properties:
+        id: *id
+        who: *who
+        name: { type: string, description: In the show. Else the box's own }
+        kind: { enum: [stage-box, console, amplifier, camera, led-processor] }
+        switch: { type: string, description: A pair of switches }
+        red: { type: string, description: With blue and instead of switch }
+        blue: *text
+        outputs: { type: integer, minimum: 0 }
+    Replace:
+      type: object
+      required: [node]
+      properties:
+        id: *id
+        who: *who
+        node: { type: string, description: A device or a grandmaster. It keeps its name }
 
     # ---- What is answered
+    Boxes:
+      type: object
+      required: [boxes]
+      properties:
+        boxes:
+          type: array
+          items:
+            type: object
+            required: [name, role, age_ms]
+            properties:
+              name: *text
+              role: { enum: [device, grandmaster] }
+              age_ms: { type: number, description: Since it was last heard }
     Outcome: &outcome { enum: [pending, acknowledged, unprotected, superseded, refused, unavailable] }
     Reply:
       type: object
@@ -592,7 +647,7 @@ components:
       type: object
       properties:
         key: { type: string, description: The same for as long as the cause is }
-        cause: { enum: [cable-cut, switch-down, node-lost, loss, skew, margin, gaps, no-grandmaster, no-backup, clock-adrift, wrong-time, store] }
+        cause: { enum: [cable-cut, switch-down, node-lost, loss, skew, margin, gaps, no-grandmaster, no-backup, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk] }
         severity: { enum: [warning, unprotected, failing] }
         title: *text
         effect: *text

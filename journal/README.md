@@ -25,6 +25,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [multicast](multicast.md) | A stream stops only when a fresh challenge is answered "no". |
 | [hostile-input](hostile-input.md) | Sources are checked at the edge, and PTP is signed. What an intruder and the fuzzers found. |
 | [keys](keys.md) | A key for each box, derived from the show's. Nodes sign with the old and the new until all have the new. |
+| [spares](spares.md) | A node keeps its name when a spare fills it. Of two boxes, the one longer in service keeps the place. |
 | [tagged-formats](tagged-formats.md) | Protocol Buffers behind plain structs, and every record on a disk written twice. |
 
 ## Routes and control

@@ -36,6 +36,11 @@ export interface Show {
   streams: Stream[];
 }
 
+export interface Box {
+  name: string;
+  role: "device" | "grandmaster";
+}
+
 export interface Node {
   name: string;
   role: string;

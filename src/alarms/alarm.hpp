@@ -31,6 +31,11 @@ enum class Cause : std::uint8_t {
   clock_adrift,  ///< in holdover, or unlocked
   wrong_time,
   store,
+  duplicate,  ///< two boxes claim one place
+  not_understood,
+  wrong_key,
+  other_show,
+  disk,  ///< of a device or a grandmaster
 };
 
 struct Alarm {
@@ -75,9 +80,10 @@ constexpr std::string_view name(Severity severity) {
 }
 
 constexpr std::string_view name(Cause cause) {
-  constexpr std::string_view kNames[] = {"cable-cut", "switch-down",  "node-lost",  "loss",
-                                         "skew",      "margin",       "gaps",       "no-grandmaster",
-                                         "no-backup", "clock-adrift", "wrong-time", "store"};
+  constexpr std::string_view kNames[] = {
+      "cable-cut", "switch-down",    "node-lost", "loss",         "skew",       "margin",
+      "gaps",      "no-grandmaster", "no-backup", "clock-adrift", "wrong-time", "store",
+      "duplicate", "not-understood", "wrong-key", "other-show",   "disk"};
   return kNames[static_cast<int>(cause)];
 }
 

@@ -1,4 +1,4 @@
-// The three families of alarm, each found afresh from one survey: breaks, symptoms on routes, and clocks.
+// The families of alarm, each found afresh from one survey: breaks, symptoms on routes, clocks, and control.
 #pragma once
 
 #include <span>
@@ -24,6 +24,8 @@ void find_symptoms(const Scene& scene, std::vector<Alarm>& alarms);
 
 /// After the breaks: if a lost grandmaster is why there is no backup, its own alarm says so.
 void find_clock_trouble(const Scene& scene, std::vector<Alarm>& alarms);
+
+void find_control_trouble(const show::Show& show, const Survey& survey, std::vector<Alarm>& alarms);
 
 /// The grandmaster that most clocks follow.
 std::optional<NodeId> find_grandmaster(const show::Show& show, const Hearsay& hearsay);

@@ -69,8 +69,9 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
   if (std::ranges::all_of(survey.notices, [&](const routing::Notice& it) {
         return it.node >= show_.nodes.size() || hearsay.is_quiet(it.node);
       })) {
-    assessment_ = {
-        .at = now, .verdict = assessment_.verdict, .alarms = board_.post({deafness(show_, home_)}, now, changes)};
+    std::vector<Alarm> findings{deafness(show_, home_)};
+    find_control_trouble(show_, survey, findings);
+    assessment_ = {.at = now, .verdict = assessment_.verdict, .alarms = board_.post(findings, now, changes)};
     return Verdict::unknown;
   }
   traces_ = tracer_.trace(survey, hearsay, now);
@@ -82,6 +83,7 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
   for (const Break& found : breaks) findings.push_back(alarm_for(scene, found));
   find_symptoms(scene, findings);
   find_clock_trouble(scene, findings);
+  find_control_trouble(show_, survey, findings);
   if (const std::string& trouble = survey.leadership.trouble; !trouble.empty()) {
     findings.push_back({"", Cause::store, Severity::warning, "The controller's store is in trouble",
                         "The show plays on, but changes may not be acknowledged.", trouble});

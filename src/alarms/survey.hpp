@@ -14,9 +14,12 @@ struct Survey {
   std::vector<routing::ListedDevice> devices;
   std::vector<routing::Notice> notices;
   std::vector<routing::Notice> colleagues{};
+  std::vector<routing::Trouble> troubles{};
+  routing::KeyProgress keys{};
 
   static Survey of(const routing::Desk& desk) {
-    return {desk.leadership(), desk.show_time(), desk.devices(), desk.notices(std::nullopt), desk.colleagues()};
+    return {desk.leadership(), desk.show_time(), desk.devices(), desk.notices(std::nullopt),
+            desk.colleagues(), desk.troubles(),  desk.keys()};
   }
 };
 

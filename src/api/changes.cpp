@@ -52,13 +52,19 @@ class Changes {
   explicit Changes(Service& service) : service_(service) {}
 
   void submit(const Call& call, routing::Request request) {
-    service_.ask_leader(
-        call, [request = std::move(request)](routing::Desk& desk) { return desk.submit(request); },
-        [this, call, wait = wait_of(call, kUsualWaitMs)](Reply reply) {
-          if (reply.refusal == routing::Refusal::unknown_name)
-            reply.reason = with_suggestion(service_.listed, reply.reason);
-          answer_or_hold(call, reply, wait);
-        });
+    submit_with(call, [request = std::move(request)](routing::Desk& desk) { return desk.submit(request); });
+  }
+
+  void submit(const Call& call, BoxRequest request) {
+    submit_with(call, [request = std::move(request)](routing::Desk& desk) { return api::submit(desk, request); });
+  }
+
+  void submit_with(const Call& call, std::function<Reply(routing::Desk&)> submission) {
+    service_.ask_leader(call, std::move(submission), [this, call, wait = wait_of(call, kUsualWaitMs)](Reply reply) {
+      if (reply.refusal == routing::Refusal::unknown_name)
+        reply.reason = with_suggestion(service_.listed, reply.reason);
+      answer_or_hold(call, reply, wait);
+    });
   }
 
   /// `unknown` is the status for a request that the leader does not have.
@@ -112,6 +118,8 @@ void serve_changes(Service& service) {
   add("DELETE", "/api/v1/scenes/{name}", read_deletion);
   add("POST", "/api/v1/scenes/{name}/recall", read_recall);
   add("DELETE", "/api/v1/armed/{request}", read_withdrawal);
+  add("POST", "/api/v1/boxes/{name}/adopt", read_adoption);
+  add("POST", "/api/v1/boxes/{name}/replace", read_replacement);
   service.router.add(
       {"PUT", "/api/v1/show", Role::operator_, [&service, changes](const Call& call, std::string_view body) {
          changes->submit(call, read_apply(call, body, service.show));

@@ -24,6 +24,20 @@ void get_controller(Service& service, const Call& call) {
                     [&service, call](const routing::Leadership& now) { call.answer(service.describe(now)); });
 }
 
+void get_boxes(Service& service, const Call& call) {
+  service.ask_leader(
+      call, [](Desk& desk) { return desk.strangers(); },
+      [call](const std::vector<routing::Stranger>& boxes) {
+        Json views = Json::array();
+        for (const routing::Stranger& box : boxes) {
+          views.push_back({{"name", box.name},
+                           {"role", box.is_grandmaster ? "grandmaster" : "device"},
+                           {"age_ms", milliseconds(box.age)}});
+        }
+        call.answer({{"boxes", std::move(views)}});
+      });
+}
+
 void get_keys(Service& service, const Call& call) {
   service.ask_leader(
       call, [](Desk& desk) { return desk.keys(); },
@@ -161,6 +175,7 @@ void serve_listings(Service& service) {
     service.router.add({"GET", path, Role::viewer, [&service, get](const Call& call, auto) { get(service, call); }});
   };
   add("/api/v1/controller", get_controller);
+  add("/api/v1/boxes", get_boxes);
   add("/api/v1/keys", get_keys);
   add("/api/v1/show", get_show);
   add("/api/v1/status", get_status);

@@ -240,6 +240,27 @@ routing::Request read_apply(const Call& call, std::string_view body, const show:
   });
 }
 
+BoxRequest read_adoption(const Call& call, std::string_view body) {
+  show::Adoption adoption{call.text("name")};
+  routing::Request request = read_request(call, body, [&](Object& object, routing::Request&) {
+    adoption.name = object.text("name").value_or("");
+    adoption.kind = object.text("kind").value_or("");
+    adoption.network_switch = object.text("switch").value_or("");
+    adoption.red = object.text("red").value_or("");
+    adoption.blue = object.text("blue").value_or("");
+    adoption.outputs = object.number("outputs", 0, 0xffff);
+  });
+  return {std::move(request), std::move(adoption)};
+}
+
+BoxRequest read_replacement(const Call& call, std::string_view body) {
+  Replacement replacement{call.text("name")};
+  routing::Request request = read_request(call, body, [&](Object& object, routing::Request&) {
+    replacement.node = object.need("node", object.text("node"));
+  });
+  return {std::move(request), std::move(replacement)};
+}
+
 show::Show read_show_file(std::string_view body, const show::Show& running) {
   const Value value = parse(body);
   Object object(value, "the body");

@@ -1,6 +1,7 @@
 // Reads the bodies of changes. An unknown key is an error, since a misspelt one would patch something else.
 #pragma once
 
+#include "api/boxes.hpp"
 #include "api/router.hpp"
 #include "platform/panel.hpp"
 #include "routing/request.hpp"
@@ -18,6 +19,8 @@ routing::Request read_recall(const Call& call, std::string_view body);
 routing::Request read_deletion(const Call& call, std::string_view body);
 routing::Request read_withdrawal(const Call& call, std::string_view body);
 routing::Request read_apply(const Call& call, std::string_view body, const show::Show& running);
+BoxRequest read_adoption(const Call& call, std::string_view body);
+BoxRequest read_replacement(const Call& call, std::string_view body);
 show::Show read_show_file(std::string_view body, const show::Show& running);
 
 struct OrderRequest {

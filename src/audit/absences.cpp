@@ -72,7 +72,7 @@ Spans times_without(const Hearing& hearing, const VersionTimes& running, auto ha
   return times;
 }
 
-/// A spare is in the show only while the show calls the node by the spare's name.
+/// A spare is in the show only while the show names it as the node's box.
 Spans absences_of(const Hearing& hearing, NodeId node, const VersionTimes& running) {
   Spans times = times_without(hearing, running, [&](const ShowVersion& it) { return it.nodes.contains(node); });
   for (const Span life : hearing.history.node(node).lives) {

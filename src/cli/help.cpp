@@ -12,7 +12,10 @@ constexpr std::string_view kFirstSteps = R"(
   corvane up shows/club.toml               run a show, and print its console's address
   corvane status --watch                   in another terminal: is it safe?
   corvane route add talkback wedge-1:2     patch it
-  corvane key new show.key
+  corvane box list
+corvane box adopt guest-desk --kind console --switch foh
+corvane box replace wedge-1 spare-1          the spare is on the dead box's cables
+corvane key new show.key
 corvane key box show.key bar-amp gm-main     bar-amp.key and gm-main.key
 corvane key change show.key                  in mid-show, if the controllers were started with this file
 corvane key retire show.key
@@ -82,6 +85,7 @@ constexpr std::pair<std::string_view, std::string_view> kNotes[] = {
     {"corvane route ", kOutcomes},
     {"corvane scene ", kOutcomes},
     {"corvane armed ", kOutcomes},
+    {"corvane box ", kOutcomes},
     {"corvane order ",
      "Give declare-off only when you know that the missing voters have no power. If one is running beyond a cut, both "
      "sides may say locked."},

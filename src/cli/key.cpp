@@ -68,7 +68,7 @@ Action declare_retire(CLI::App& options) {
   };
 }
 
-Action declare_box(CLI::App& options) {
+Action declare_box_keys(CLI::App& options) {
   const auto file = declare_file(options);
   auto names = std::make_shared<std::vector<std::string>>();
   auto folder = std::make_shared<fs::path>(".");
@@ -115,7 +115,7 @@ Action declare_status(CLI::App& options) {
 Action declare_key(CLI::App& options) {
   return declare_commands(options,
                           {{"new", "Make a show's key file", declare_new},
-                           {"box", "Make the key file of a device or a grandmaster", declare_box},
+                           {"box", "Make the key file of a device or a grandmaster", declare_box_keys},
                            {"change", "Add a new generation, which running controllers hand out", declare_change},
                            {"retire", "Stop accepting the old keys, without waiting for absent nodes", declare_retire},
                            {"status", "Show how far a change of keys has come", declare_status}});

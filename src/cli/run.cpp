@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cli/armed.hpp"
+#include "cli/box.hpp"
 #include "cli/check.hpp"
 #include "cli/command.hpp"
 #include "cli/fault.hpp"
@@ -38,6 +39,7 @@ const std::vector<Command> kCommands = {
     {"order", "Give a clock an order, such as to count the missing voters as off", declare_order},
     {"show", "Compare an edited show file with the running show, and apply it", declare_show},
     {"log", "Show who changed what", declare_log},
+    {"box", "List new boxes, adopt one, or replace a dead one with a spare", declare_box},
     {"key", "Make and change keys", declare_key},
     {"fault", "Break something in a running plant", declare_fault},
     {"device", "Run one device, on real interfaces", declare_node},

@@ -27,8 +27,12 @@ void Controller::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime 
     return reporter_.discarded(port_of(leg), platform::Discard::unwanted);
   }
   if (announces && controller_.on_announcement(datagram)) return;
-  if (!announces && controller_.on_datagram(leg, datagram.payload, arrived)) {
-    return addresses_.learn(routing::Courier::sender_of(datagram.payload), leg, datagram.source.address, clock_.now());
+  if (!announces) {
+    const Uid sender = routing::Courier::sender_of(datagram.payload);
+    outlet_.answering = {sender, leg, datagram.source.address};
+    const bool accepted = controller_.on_datagram(leg, datagram.payload, arrived);
+    outlet_.answering.reset();
+    if (accepted) return addresses_.learn(sender, leg, datagram.source.address, clock_.now());
   }
   reporter_.discarded(port_of(leg), platform::Discard::malformed);
 }

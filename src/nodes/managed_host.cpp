@@ -76,7 +76,8 @@ LocalTime ManagedHost::run() {
   const LocalTime now = platform_.clock.now();
   disk_.poll(now);
   outlet_.poll_disk(client_);
-  if (client_.take_news() && client_.settings()) follow(*client_.settings());
+  if (auto trouble = disk_.take_trouble()) client_.note_disk_trouble(std::move(*trouble));
+  if (client_.take_news()) client_.settings() && !client_.stands_by() ? follow(*client_.settings()) : stop();
   const LocalTime host_due = host_ ? host_->run() : LocalTime::never();
   const LocalTime client_due = client_.run(now);
   return std::min({host_due, client_due, disk_.next_poll(now)});
@@ -117,10 +118,18 @@ void ManagedHost::follow(routing::NodeSettings settings) {
   running_ = std::move(settings);
 }
 
-void ManagedHost::start(const routing::NodeSettings& settings) {
+void ManagedHost::stop() {
   if (device_) device_->shut_down();
   // The controllers must take it for a new power-up.
   if (host_) platform_.entropy = Random(platform_.entropy).next();
+  host_ = nullptr;
+  device_.reset();
+  grandmaster_.reset();
+  running_.reset();
+}
+
+void ManagedHost::start(const routing::NodeSettings& settings) {
+  stop();
   // Each show and each place in it has its own routes on the disk, so a rack on loan neither brings nor loses any.
   disk_.routes.mount(fmt::format("{:08x}/{:08x}/", settings.show.uid, settings.uid));
   if (is_grandmaster_) {

@@ -33,6 +33,7 @@ class ManagedHost final : public platform::Host {
  private:
   bool on_beacon(Leg leg, const wire::Datagram& datagram, LocalTime arrived);
   void follow(routing::NodeSettings settings);
+  void stop();
   void start(const routing::NodeSettings& settings);
   DeviceConfig device_config(const routing::NodeSettings& settings) const;
 

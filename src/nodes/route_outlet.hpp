@@ -26,7 +26,8 @@ class RouteOutlet final : public routing::Outlet {
 
   /// Nothing is sent to a peer whose address is not known yet.
   void send(Leg leg, Uid to, Bytes datagram) override {
-    const auto address = to == routing::Courier::kEveryone ? routing::kBeaconGroup : peers_.find(to, leg);
+    auto address = to == routing::Courier::kEveryone ? routing::kBeaconGroup : peers_.find(to, leg);
+    if (answering && answering->peer == to && answering->leg == leg) address = answering->address;
     if (!address) return;
     const wire::Endpoint peer{*address, routing::kUdpPort};
     network_.send(leg, {{.port = peer.port}, peer, wire::dscp_of(wire::Traffic::control), datagram},
@@ -54,6 +55,14 @@ class RouteOutlet final : public routing::Outlet {
   }
 
   LocalTime poll_due() const { return poll_due_; }
+
+  /// Set while a datagram is being handled, so that an immediate answer goes to where that came from.
+  struct Origin {
+    Uid peer = 0;
+    Leg leg = Leg::red;
+    wire::Ipv4 address;
+  };
+  std::optional<Origin> answering;
 
  private:
   const AddressBook& peers_;

@@ -44,8 +44,16 @@ void SharedDisk::commit_next(LocalTime now) {
   }
 }
 
+/// Damage is reported until the next power-up, and a failure until the next success.
+void SharedDisk::note_trouble(const platform::DiskEvent& event) {
+  const auto* failed = std::get_if<platform::DiskFailed>(&event);
+  if (const auto* opened = std::get_if<platform::DiskOpened>(&event)) damage_ = opened->damage;
+  trouble_ = failed && !failed->is_absent ? failed->why : damage_;
+}
+
 void SharedDisk::poll(LocalTime now) {
   while (std::optional<platform::DiskEvent> event = disk_.poll(now)) {
+    note_trouble(*event);
     if (std::exchange(busy_, false)) {
       if (std::holds_alternative<platform::DiskCommitted>(*event)) corvane::apply(committing_, *contents_);
       committing_.clear();

@@ -4,6 +4,7 @@
 #include <deque>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "platform/disk.hpp"
 
@@ -40,14 +41,20 @@ class SharedDisk {
 
   /// Passes on what the disk has done. Call it before the parts' users run, and next_poll() after.
   void poll(LocalTime now);
+
+  /// What is wrong with the disk, for people, if the disk has said anything since the last call. Usually "".
+  std::optional<std::string> take_trouble() { return std::exchange(trouble_, std::nullopt); }
   LocalTime next_poll(LocalTime now) const;
 
  private:
   void commit_next(LocalTime now);
+  void note_trouble(const platform::DiskEvent& event);
 
   platform::Disk& disk_;
   std::optional<Contents> contents_;  ///< once it is open
   std::optional<platform::DiskFailed> failure_to_open_;
+  std::string damage_;
+  std::optional<std::string> trouble_;
   bool busy_ = false;
   Transaction committing_;
   Part* committer_ = nullptr;

@@ -10,7 +10,7 @@ namespace corvane::platform {
 
 class AbsentDisk final : public Disk {
  public:
-  explicit AbsentDisk(std::string why = "no disk") : event_(DiskFailed{std::move(why)}) {}
+  explicit AbsentDisk(std::string why = "no disk") : event_(DiskFailed{std::move(why), true}) {}
 
   void commit(Transaction, LocalTime) override { CORVANE_ASSERT(!"a disk that never opened takes no commit"); }
   std::optional<DiskEvent> poll(LocalTime) override { return std::exchange(event_, std::nullopt); }

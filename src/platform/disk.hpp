@@ -23,7 +23,8 @@ struct DiskCommitted {};
 /// The commit, or the opening, failed. A failed commit may or may not have taken effect, but it can no longer do so
 /// after a later one. A disk that failed to open keeps trying by itself.
 struct DiskFailed {
-  std::string why;  ///< for people: "routes.db: the disk is full"
+  std::string why;         ///< for people: "routes.db: the disk is full"
+  bool is_absent = false;  ///< the node was given no disk, so this is no fault
 };
 
 /// Another controller leads, or may: no commit counts until the next DiskOpened. It ends any commit that is under

@@ -46,6 +46,10 @@ void Agent::hold(Table table) {
 
 void Agent::on_opened(const Contents& contents) {
   const auto found = contents.find(kTableKey);
+  if (const Result<> understood = check_understood<Table>(found == contents.end() ? Blob{} : found->second);
+      !understood) {
+    return on_failed("its disk: " + understood.error().message);
+  }
   auto stored = found == contents.end() ? std::nullopt : from_stored<Table>(found->second);
   // A spare's disk may come from another rack.
   if (stored && stored->receiver == table_.receiver && stored->version > table_.version) {
@@ -80,6 +84,7 @@ void Agent::on_failed(std::string why) {
 bool Agent::on_datagram(Bytes datagram) {
   Courier::Delivery delivery = courier_.receive(datagram);
   if (!delivery.authentic || std::ranges::count(controllers_, delivery.from) == 0) return false;
+  if (delivery.dropped == Drop::not_understood) ++status().not_understood;
   // To answer before it has read its disk would be to deny holding what may be the only current copy.
   if (!delivery.message || disk_ == Disk::opening) return true;
   if (std::holds_alternative<Glance>(*delivery.message)) return glanced_ = true;

@@ -20,6 +20,7 @@ struct Member {
   Role role = Role::device;
   std::vector<std::string> names;  ///< the present one first. A box keeps the name that it was started with
   bool removed = false;
+  std::vector<std::string> replaced{};  ///< the names of boxes that filled it before a spare did
 
   bool has_settings() const { return role == Role::device || role == Role::grandmaster; }
 };

@@ -21,6 +21,7 @@ Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outle
       now_(std::move(now)),
       courier_(uid_, outlet),
       key_server_(outlet.keys(), courier_, now_()),
+      duplicates_(Random(entropy).fork(1)),
       sends_beacons_(settings.sends_beacons),
       greeting_{.life = Random(~entropy).next() | 1},
       greet_at_(now_()) {
@@ -36,11 +37,15 @@ void Controller::index_show() {
   for (std::size_t i = 0; i < show_.plant.devices.size(); ++i) positions_[show_.plant.devices[i].uid] = i;
 
   nodes_.clear();
+  boxes_.clear();
   colleagues_.clear();
   KeyServer::Members speakers;
   for (const Member& member : show_.members) {
     const bool controls = member.role == Member::Role::controller;
     if (!member.removed) nodes_[member.uid] = member.node;
+    for (const std::string& name : member.names) {
+      if (!member.removed) boxes_.try_emplace(holder_of(name), member.uid);
+    }
     if (member.uid == uid_ || (controls && member.removed)) continue;
     if (controls) colleagues_.push_back(member.uid);
     KeyServer::Member& speaker = speakers[member.uid];
@@ -60,8 +65,43 @@ void Controller::follow_term() {
   index_show();
 }
 
+/// A datagram names its sender by uid, or by the name on its box. Zero if the show has neither.
+Uid Controller::node_of(Uid sender) const {
+  const auto box = boxes_.find(sender);
+  return nodes_.contains(sender) ? sender : box == boxes_.end() ? 0 : box->second;
+}
+
+void Controller::note_drop(const Courier::Delivery& delivery, LocalTime now) {
+  using enum Trouble::Kind;
+  constexpr Trouble::Kind kKinds[] = {other_protocol, other_show, wrong_key, not_understood};
+  // While keys are changed, another controller's beacons may use a generation that this one does not have yet.
+  if (delivery.dropped == Drop::wrong_key && delivery.is_for_everyone) return;
+  troubles_.count(kKinds[static_cast<int>(*delivery.dropped)], node_of(delivery.from), now);
+}
+
+/// False for a second box of the same name, whose address must not be taken for the first's.
+bool Controller::hear(Leg leg, Courier::Signer signer, ShowReport&& report, LocalTime arrived) {
+  const Uid node = node_of(signer.holder);
+  const DuplicateDetector::Verdict verdict = duplicates_.judge(signer.holder, report, arrived);
+  if (verdict.answer) courier_.send(signer.holder, *verdict.answer, signer, leg);
+  if (verdict.is_duplicate) troubles_.count(Trouble::Kind::duplicate, node, arrived);
+  if (!verdict.has_the_place) return false;
+
+  if (node == 0 && term_->show_server().is_replaced(report)) {
+    troubles_.count(Trouble::Kind::duplicate, report.uid, arrived,
+                    fmt::format("It is {}, which was replaced, and is now listed as a spare", report.box));
+  }
+  if (node != 0) troubles_.note_total(Trouble::Kind::settings_not_understood, node, report.not_understood, arrived);
+  if (node != 0 && !report.disk_trouble.empty())
+    troubles_.count(Trouble::Kind::disk, node, arrived, report.disk_trouble);
+  term_->hear(signer, std::move(report), arrived);
+  follow_term();
+  return true;
+}
+
 bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived) {
   Courier::Delivery delivery = courier_.receive(datagram);
+  if (delivery.dropped) note_drop(delivery, arrived);
   if (!delivery.authentic) return false;
   if (delivery.message && std::holds_alternative<Beacon>(*delivery.message)) {
     return std::ranges::count(colleagues_, delivery.from) > 0;
@@ -70,9 +110,7 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived) {
   if (delivery.from == delivery.signer.holder && !nodes_.contains(delivery.from)) {
     auto* report = delivery.message ? std::get_if<ShowReport>(&*delivery.message) : nullptr;
     if (!report || !term_ || holder_of(report->box) != delivery.from) return true;
-    term_->hear(delivery.signer, std::move(*report), arrived);
-    follow_term();
-    return true;
+    return hear(leg, delivery.signer, std::move(*report), arrived);
   }
   if (key_server_.hear(leg, delivery, arrived) != KeyServer::Standing::member) return false;
   if (auto* bulletin = delivery.message ? std::get_if<Bulletin>(&*delivery.message) : nullptr) {
@@ -88,6 +126,7 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived) {
   if (!delivery.message) return true;
 
   if (auto* status = std::get_if<Status>(&*delivery.message)) {
+    troubles_.note_total(Trouble::Kind::directive_not_understood, delivery.from, status->not_understood, arrived);
     term_->hear(leg, device->second, std::move(*status), arrived);
   } else if (auto* handover = std::get_if<Handover>(&*delivery.message)) {
     term_->hear(device->second, std::move(*handover));
@@ -98,7 +137,10 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived) {
 void Controller::on_opened(const Contents& contents) {
   trouble_.clear();
   for (const auto& [key, value] : contents) {
-    if (const Result<> readable = check_format(value); !readable) return on_failed(readable.error().message);
+    Result<> readable = check_format(value);
+    if (readable && key.starts_with(Ledger::kPrefix)) readable = check_understood<Ledger::Record>(value);
+    if (readable && key == ShowServer::kStoreKey) readable = check_understood<StoredShow>(value);
+    if (!readable) return on_failed(readable.error().message);
   }
   const auto record = contents.find(ShowServer::kStoreKey);
   std::optional<StoredShow> in_store =

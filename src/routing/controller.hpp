@@ -10,8 +10,10 @@
 #include "base/random.hpp"
 #include "routing/compiled_show.hpp"
 #include "routing/desk.hpp"
+#include "routing/duplicates.hpp"
 #include "routing/key_server.hpp"
 #include "routing/noticeboard.hpp"
+#include "routing/trouble_log.hpp"
 
 namespace corvane::routing {
 
@@ -52,6 +54,7 @@ class Controller final : public Desk {
   std::shared_ptr<const StoredShow> show() const override { return stored_; }
   Result<std::vector<Loss>> losses(const ApplyShow& apply) const override;
   std::vector<Stranger> strangers() const override;
+  std::vector<Trouble> troubles() const override { return troubles_.list(nodes_, now_()); }
   std::vector<ListedDevice> devices() const override;
   std::vector<ListedScene> scenes() const override;
   std::vector<ArmedChange> armed() const override;
@@ -71,6 +74,9 @@ class Controller final : public Desk {
 
  private:
   Result<StoredShow> open_show(std::optional<StoredShow> stored);
+  bool hear(Leg leg, Courier::Signer signer, ShowReport&& report, LocalTime arrived);
+  void note_drop(const Courier::Delivery& delivery, LocalTime now);
+  Uid node_of(Uid sender) const;
   void follow_term();
   void index_show();
   const Member* member_at(NodeId node) const;
@@ -85,6 +91,7 @@ class Controller final : public Desk {
   std::shared_ptr<const StoredShow> stored_;
   std::map<Uid, std::size_t> positions_;  ///< in Plant::devices
   std::map<Uid, NodeId> nodes_;           ///< that are not removed
+  std::map<Holder, Uid> boxes_;           ///< the node that each box of the show fills
   Random random_;
   Outlet& outlet_;
   std::function<LocalTime()> now_;
@@ -92,6 +99,8 @@ class Controller final : public Desk {
   KeyServer key_server_;
   Noticeboard noticeboard_;
   Directory directory_;
+  DuplicateDetector duplicates_;
+  TroubleLog troubles_;
 
   bool sends_beacons_;
   std::vector<Uid> colleagues_;

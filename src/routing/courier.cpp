@@ -117,7 +117,7 @@ Courier::Delivery Courier::receive(Bytes datagram) {
   const Header header = Header::read(datagram.data());
   if ((header.to != self_ && header.to != kEveryone) || header.index >= header.count) return {};
 
-  Delivery delivery{.from = header.from, .signer = header.signer};
+  Delivery delivery{.from = header.from, .signer = header.signer, .is_for_everyone = header.to == kEveryone};
   if (header.show != show_ && header.show != 0 && show_ != 0) {
     delivery.dropped = Drop::other_show;
     return delivery;

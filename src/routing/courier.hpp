@@ -47,6 +47,7 @@ class Courier {
     bool lacks_pieces = false;       ///< its message is not whole yet
     Signer signer{};
     std::optional<Drop> dropped{};  ///< why a control datagram, or its whole message, was dropped
+    bool is_for_everyone = false;
   };
 
   /// The pieces of a message add up over both legs, and over repeats of it. Once whole, it is delivered again

@@ -116,6 +116,25 @@ struct Stranger {
   Duration age{};  ///< since it was last heard
 };
 
+/// Something that has happened in the last few seconds, and that the crew should know of.
+struct Trouble {
+  enum class Kind : std::uint8_t {
+    other_protocol,  ///< this and the next three are datagrams that the controller dropped
+    other_show,
+    wrong_key,
+    not_understood,
+    directive_not_understood,  ///< this and the next were dropped by the node
+    settings_not_understood,
+    duplicate,  ///< a second box claims the node's place
+    disk,
+  };
+
+  Kind kind = Kind::other_protocol;
+  std::optional<NodeId> node;  ///< empty for a sender that is not in the show
+  std::uint64_t count = 0;
+  std::string detail;  ///< for people
+};
+
 struct DeviceIncident {
   NodeId node = 0;
   Incident incident;
@@ -143,6 +162,7 @@ class Desk {
   virtual Result<std::vector<Loss>> losses(const ApplyShow& apply) const = 0;
 
   virtual std::vector<Stranger> strangers() const = 0;
+  virtual std::vector<Trouble> troubles() const = 0;
 
   /// Every device, in the show's order. These lists are empty unless this controller leads.
   virtual std::vector<ListedDevice> devices() const = 0;

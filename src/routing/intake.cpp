@@ -68,7 +68,7 @@ std::string describe(const Request& request) {
                      [](const RecallScene& recall) { return "recall scene " + recall.name; },
                      [](const DeleteScene& deletion) { return "delete scene " + deletion.name; },
                      [](const Withdraw& withdraw) { return fmt::format("withdraw request {:.64}", withdraw.request); },
-                     [](const ApplyShow&) { return std::string("apply a show file"); },
+                     [](const ApplyShow& apply) { return apply.purpose.empty() ? "apply a show file" : apply.purpose; },
                  },
                  request.action);
   return request.emergency ? "emergency: " + action : action;

@@ -13,7 +13,7 @@ constexpr Duration kHold = 150ms;
 
 constexpr char kOutOfDate[] = "the controller's store was out of date: check the patch, and edit again";
 
-std::string store_key(const Plant::Device& device) { return fmt::format("table/{:08x}", device.uid); }
+std::string store_key(const Plant::Device& device) { return fmt::format("{}{:08x}", Ledger::kPrefix, device.uid); }
 
 /// Withdrawals name no stream and can safely be repeated, so they survive any change of the store or the show.
 bool is_withdrawal(const Operation& operation) { return std::holds_alternative<Withdrawal>(operation.deed); }

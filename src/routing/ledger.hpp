@@ -34,6 +34,8 @@ struct Awaited {
 /// It is saved whole, so that an operation is in the queue or in the table, and never in both.
 class Ledger {
  public:
+  static constexpr std::string_view kPrefix = "table/";
+
   struct Record {
     Table table;
     std::vector<Operation> queued;

@@ -76,6 +76,10 @@ struct ApplyShow {
   Blob file;                              ///< from show::to_document()
   ShowVersion base = 0;                   ///< unless zero, it is refused if the show is at another version
   std::vector<std::string> may_remove{};  ///< streams and receivers, by their present names, whose routes may go
+
+  /// For the log, if `file` was made from the running show. A retry is then known by this, since its file differs.
+  std::string purpose{};
+  std::string needs_box{};  ///< unless this is empty, it is refused if no stranger of that name can be heard
 };
 
 /// A route that an apply would remove.

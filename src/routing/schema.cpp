@@ -58,8 +58,8 @@ CORVANE_FIELDS(NodeSettings, show, show_name, uid, name, has_controller, timing,
 CORVANE_FIELDS(CopyId, show, digest, size);
 CORVANE_FIELDS(CopyChunk, copy, offset, bytes);
 CORVANE_FIELDS(ShowReport, life, sequence, box, is_grandmaster, uid, show, saved, has_disk, answered, copy, receiving,
-               received, chunk);
-CORVANE_FIELDS(ShowDirective, life, show, settings, chunk, wants_chunk);
+               received, chunk, in_service, stands_by, echo, not_understood, disk_trouble);
+CORVANE_FIELDS(ShowDirective, life, show, settings, chunk, wants_chunk, sequence, challenge, stand_by, release);
 CORVANE_FIELDS(Beacon, life, sequence);
 CORVANE_FIELDS(ShowClient::Record, box, settings);
 CORVANE_FIELDS(ShowClient::Copy, id, bytes);
@@ -72,7 +72,7 @@ CORVANE_FIELDS(Directive, leader, count, device, table, wants_table, current, in
 CORVANE_FIELDS(Switch, serial, version, cues_until, from, deferred);
 CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one, wrong_stream);
 CORVANE_FIELDS(Status, echo, device, sequence, leader, time, table, synced, disk_trouble, confirmed, pages, switches,
-               playing, health, first_incident, incidents, show, saved_show);
+               playing, health, first_incident, incidents, show, saved_show, not_understood);
 CORVANE_FIELDS(Handover, controller, device, table, pages);
 CORVANE_FIELDS(Bulletin, life, sequence, clock, calendar_error, ports, readings, keys, last_order);
 CORVANE_FIELDS(Order, id, button, port, life, sequence);
@@ -88,7 +88,7 @@ CORVANE_FIELDS(SaveScene, name, receivers, routes);
 CORVANE_FIELDS(RecallScene, name);
 CORVANE_FIELDS(DeleteScene, name);
 CORVANE_FIELDS(Withdraw, request);
-CORVANE_FIELDS(ApplyShow, file, base, may_remove);
+CORVANE_FIELDS(ApplyShow, file, base, may_remove, purpose, needs_box);
 CORVANE_CHOICES(Action, patch, save_scene, recall_scene, delete_scene, apply_show, withdraw);
 CORVANE_FIELDS(Request, id, who, action, at, emergency);
 CORVANE_FIELDS(Progress, receiver, outcome, reason, version, from, late);

@@ -94,8 +94,30 @@ std::optional<std::pair<Uid, Beacon>> ShowClient::open_beacon(Bytes datagram) {
 bool ShowClient::on_datagram(Bytes datagram) {
   Courier::Delivery delivery = courier_.receive(datagram);
   auto* directive = delivery.message ? std::get_if<ShowDirective>(&*delivery.message) : nullptr;
-  if (directive && directive->life == report().life && may_take(directive->show)) obey(std::move(*directive));
+  if (delivery.dropped == Drop::not_understood) ++report().not_understood;
+  if (directive) hear(std::move(*directive));
   return delivery.authentic;
+}
+
+void ShowClient::hear(ShowDirective&& directive) {
+  if (directive.life != report().life || directive.challenge != 0) {
+    // The controller may have taken a second box of this name for a restart of this one.
+    if (directive.life == report().life) report().echo = directive.challenge;
+    stirred_ = owes_report_ = true;
+    return;
+  }
+  if (directive.sequence < obeys_from_ || !(directive.stand_by || may_take(directive.show))) return;
+  if (std::exchange(report().stands_by, directive.stand_by) != directive.stand_by || directive.release) {
+    obeys_from_ = report().sequence + 1;
+    in_service_since_.reset();
+    news_ = stirred_ = owes_report_ = true;
+  }
+  if (directive.release && directive.show.version > report().show.version) {
+    hold({});
+    settings_.reset();
+    must_erase_settings_ = true;
+  }
+  if (!directive.stand_by && !directive.release) obey(std::move(directive));
 }
 
 /// A controller that was started with the wrong file must not take over a node that is sure of its show.
@@ -139,10 +161,12 @@ LocalTime ShowClient::save(LocalTime now) {
   if (std::exchange(save_failed_, false)) save_after_ = now + kSaveRetry;
   const bool lacks_settings = report().show.version > 0 && !report().saved;
   const bool lacks_copy = copy_.id != report().copy;
-  if (disk_ != Disk::open || saving_ || !(lacks_settings || lacks_copy)) return LocalTime::never();
+  const bool has_work = lacks_settings || lacks_copy || must_erase_settings_;
+  if (disk_ != Disk::open || saving_ || !has_work) return LocalTime::never();
   if (save_after_ && now < *save_after_) return *save_after_;
 
   Transaction transaction;
+  if (std::exchange(must_erase_settings_, false)) transaction[kSettingsKey] = std::nullopt;
   if (lacks_settings) transaction[kSettingsKey] = to_stored(Record{report().box, *settings_});
   if (lacks_copy) transaction[kCopyKey] = to_stored(copy_);
   saving_ = {report().show, copy_.id};
@@ -156,9 +180,11 @@ LocalTime ShowClient::attend(LocalTime now) {
   if (disk_ == Disk::opening) return due_ = LocalTime::never();
   if (std::exchange(owes_report_, false) || now >= report_at_) {
     ++report().sequence;
+    if (!in_service_since_ && report().answered && !report().stands_by) in_service_since_ = now - 1ns;
+    report().in_service = now - in_service_since_.value_or(now);
     for (const Uid controller : controllers_) courier_.send(controller, message_);
     report().chunk.reset();
-    const Duration interval = report().answered ? kReportInterval : kReminderInterval;
+    const Duration interval = report().answered || report().stands_by ? kReportInterval : kReminderInterval;
     report_at_ = now + from_seconds(seconds(interval) * (1 - random_.uniform() / 4));
     if (controllers_.empty()) report_at_ = LocalTime::never();
   }

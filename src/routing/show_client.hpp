@@ -37,6 +37,9 @@ class ShowClient {
 
   void on_opened(const Contents& contents);
   void on_committed();
+
+  /// For the controller to raise an alarm.
+  void note_disk_trouble(std::string trouble) { report().disk_trouble = std::move(trouble); }
   void on_failed(const std::string& why);
   void on_fenced() { on_failed({}); }
 
@@ -46,7 +49,10 @@ class ShowClient {
   const std::optional<NodeSettings>& settings() const { return settings_; }
   bool is_saved() const { return report().saved; }
 
-  /// Whether settings() or is_saved() has changed since the last call.
+  /// Another box of its name has the place, so the node must not run.
+  bool stands_by() const { return report().stands_by; }
+
+  /// Whether settings(), is_saved() or stands_by() has changed since the last call.
   bool take_news() { return std::exchange(news_, false); }
 
   /// What its disk holds.
@@ -72,6 +78,7 @@ class ShowClient {
   bool may_start_from(const Record& record) const;
   bool may_take(const ShowId& offered) const;
   void hold(NodeSettings settings);
+  void hear(ShowDirective&& directive);
   void obey(ShowDirective&& directive);
   void take(const CopyChunk& chunk);
   LocalTime attend(LocalTime now);
@@ -87,6 +94,10 @@ class ShowClient {
   Uid file_show_ = 0;
   Copy copy_;
   Blob incoming_;
+  bool must_erase_settings_ = false;
+  std::optional<LocalTime> in_service_since_;
+  std::uint64_t obeys_from_ =
+      0;  ///< a directive that answers an earlier report is from before it last stopped or began
 
   Disk disk_ = Disk::opening;
   std::optional<Saving> saving_;

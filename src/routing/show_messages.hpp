@@ -84,6 +84,12 @@ struct ShowReport {
   CopyId receiving;
   std::uint32_t received = 0;
   std::optional<CopyChunk> chunk;  ///< of `copy`, if one was asked for
+
+  Duration in_service{};             ///< since a controller first answered it. Zero before that, and while it stands by
+  bool stands_by = false;            ///< it does nothing but report, because another box of its name has the place
+  std::uint64_t echo = 0;            ///< the last challenge that it was sent
+  std::uint64_t not_understood = 0;  ///< messages, since power-up
+  std::string disk_trouble{};        ///< for people
 };
 
 /// From the leading controller. A node takes only one that names its life.
@@ -93,6 +99,11 @@ struct ShowDirective {
   std::optional<NodeSettings> settings;
   std::optional<CopyChunk> chunk;
   std::optional<std::uint32_t> wants_chunk;  ///< from this offset
+
+  std::uint64_t sequence = 0;   ///< of the last report that the controller had
+  std::uint64_t challenge = 0;  ///< if not zero, the box is to echo this, and do nothing else
+  bool stand_by = false;        ///< the box is to stop, until it is sent a directive without this
+  bool release = false;         ///< its place has gone to a spare, so the box is to stop and forget its settings
 };
 
 /// From each controller to every node, where addresses are not fixed. Its source address is what it says.

@@ -90,6 +90,12 @@ const Member* ShowServer::member_for(const ShowReport& report) const {
   return named != by_name_.end() && fits(*named->second) ? named->second : nullptr;
 }
 
+bool ShowServer::is_replaced(const ShowReport& report) const {
+  const auto own = by_uid_.find(report.uid);
+  return own != by_uid_.end() && report.show.uid == id_.uid && report.show.version < id_.version &&
+         std::ranges::count(own->second->replaced, report.box) > 0;
+}
+
 bool ShowServer::is_reachable(const Box& box, LocalTime now) { return now - box.heard < kSilence; }
 
 bool ShowServer::is_ahead(const ShowId& theirs) const {
@@ -115,7 +121,7 @@ std::optional<StoredShow> ShowServer::hear(Courier::Signer signer, ShowReport&& 
 
   // A report that shows no progress must not restart the back-off, or a node and the controller would never rest.
   const auto state_of = [](const ShowReport& it) {
-    return std::tuple(it.life, it.uid, it.show, it.answered, it.copy, it.receiving, it.received);
+    return std::tuple(it.life, it.uid, it.show, it.answered, it.stands_by, it.copy, it.receiving, it.received);
   };
   const std::optional<CopyChunk> chunk = std::exchange(report.chunk, std::nullopt);
   if (state_of(report) != state_of(box.report) || chunk) box.backoff = {};
@@ -199,7 +205,7 @@ std::string ShowServer::waits_for(LocalTime now) const {
 std::vector<Stranger> ShowServer::strangers(LocalTime now) const {
   std::vector<Stranger> listed;
   for (const auto& [holder, box] : boxes_) {
-    if ((box.member && !box.member->removed) || !is_reachable(box, now)) continue;
+    if ((box.member && !box.member->removed) || !is_reachable(box, now) || is_replaced(box.report)) continue;
     listed.push_back({box.report.box, box.report.is_grandmaster, now - box.heard});
   }
   std::ranges::sort(listed, {}, &Stranger::name);
@@ -228,13 +234,17 @@ void ShowServer::encrypt_copy(Generation generation) {
 
 std::optional<ShowDirective> ShowServer::directive_for(Holder holder, const Box& box) const {
   const ShowReport& report = box.report;
-  ShowDirective directive{report.life, id_};
+  ShowDirective directive{.life = report.life, .show = id_, .sequence = report.sequence};
   if (source_ == holder) {
     directive.wants_chunk = fetching_ == report.copy ? static_cast<std::uint32_t>(fetched_.size()) : 0;
     return directive;
   }
   // While the store is known to be old, its show must not replace a file, nor its copy a later one.
-  if (!box.member || saved_ != id_ || newest_) return std::nullopt;
+  if (saved_ != id_ || newest_) return std::nullopt;
+  if (!box.member) {
+    directive.release = true;
+    return is_replaced(report) ? std::optional(directive) : std::nullopt;
+  }
   if (report.show != id_ || report.uid != box.member->uid) {
     directive.settings = show_.settings_of(box.member->node);
     directive.settings->show = id_;
@@ -245,7 +255,7 @@ std::optional<ShowDirective> ShowServer::directive_for(Holder holder, const Box&
     const Bytes bytes = Bytes(copy_).subspan(offset, std::min(CopyChunk::kLargest, copy_id_.size - offset));
     directive.chunk = {copy_id_, offset, {bytes.begin(), bytes.end()}};
   }
-  return directive.chunk || !report.answered ? std::optional(directive) : std::nullopt;
+  return directive.chunk || !report.answered || report.stands_by ? std::optional(directive) : std::nullopt;
 }
 
 std::size_t ShowServer::send_next(LocalTime now) {

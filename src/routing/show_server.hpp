@@ -50,6 +50,9 @@ class ShowServer {
 
   std::vector<Stranger> strangers(LocalTime now) const;
 
+  /// Whether the box still runs as a node whose place has since been given to a spare.
+  bool is_replaced(const ShowReport& report) const;
+
   /// Adds the show, if it has changed since the last end_save().
   void begin_save(Transaction& transaction);
   void end_save(LocalTime now);

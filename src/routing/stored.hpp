@@ -60,4 +60,11 @@ std::optional<T> from_stored(Bytes bytes) {
   return fields ? decode<T>(*fields) : std::nullopt;
 }
 
+/// The same for a sound record of this format that cannot be decoded, such as a table with a field from a later build.
+template <class T>
+Result<> check_understood(Bytes bytes) {
+  if (!unwrap_stored(bytes) || from_stored<T>(bytes)) return {};
+  return fail("it has a record that only a later corvane understands, and has been left as it is; run that build");
+}
+
 }  // namespace corvane::routing

@@ -23,6 +23,9 @@ constexpr Duration kLongestBurst = 1ms;
 /// Not its author, so that a colleague's retry is still a retry.
 std::uint64_t digest_of_request(Request request) {
   request.who.clear();
+  if (auto* apply = std::get_if<ApplyShow>(&request.action); apply && !apply->purpose.empty()) {
+    *apply = {.purpose = apply->purpose};
+  }
   return digest_of(encode(request));
 }
 
@@ -61,8 +64,8 @@ void Term::add_stations() {
 }
 
 Leadership Term::leadership() const {
-  std::string trouble = failure_.empty() ? show_server_.lag() : failure_;
-  return {true, leader_.epoch, trouble.empty() ? damage_ : std::move(trouble)};
+  const std::string trouble = failure_.empty() ? show_server_.lag() : failure_;
+  return {true, leader_.epoch, trouble.empty() ? damage_ : trouble};
 }
 
 void Term::load(const Contents& store) {

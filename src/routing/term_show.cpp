@@ -21,6 +21,13 @@ tl::unexpected<Rejection> refused(Refusal refusal, std::string reason, std::vect
   return tl::unexpected(Rejection{refusal, std::move(reason), false, std::move(losses)});
 }
 
+Result<> check_heard(const std::string& box, const std::vector<Stranger>& heard) {
+  if (box.empty() || std::ranges::count(heard, box, &Stranger::name) > 0) return {};
+  return fail(
+      "no free box \"{:.64}\" can be heard; {}", box,
+      heard.empty() ? "none is waiting" : heard.front().name + (heard.size() == 1 ? " can" : " and others can"));
+}
+
 }  // namespace
 
 Result<std::vector<Loss>> Term::losses(const ApplyShow& apply, LocalTime now) const {
@@ -51,6 +58,9 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
   if (const auto ready = check_ready(apply, now); !ready) return tl::unexpected(ready.error());
   if (apply.base != 0 && apply.base != show_server_.id().version) {
     return refused(Refusal::invalid, "the show has changed since the file was compared with it; compare it again");
+  }
+  if (const Result<> heard = check_heard(apply.needs_box, show_server_.strangers(now)); !heard) {
+    return refused(Refusal::unknown_name, heard.error().message);
   }
   Result<CompiledShow> next = compiler_.revise(show_.document, apply.file);
   if (!next) return refused(Refusal::invalid, next.error().message);

@@ -71,6 +71,7 @@ void list_node(Listing& out, const Show& show, NodeId id) {
   const Node& node = show.nodes[id];
   out.block(word_for(node.role, kRoleWords));
   out.put_identity(node.name, node.was, node.uid, show.uid);
+  if (!node.box.empty()) out.put("box", node.box);
   if (node.role == Role::device) out.put("kind", word_for(node.kind, kKindWords));
   if (!node.zone.empty()) out.put("zone", node.zone);
   list_cabling(out, show, id);

@@ -68,6 +68,9 @@ Result<Event> parse_event(std::span<const std::string> words, const Show& show) 
   return catching(keys, words.front(), [&](file::Table& table) {
     Event event = file::read_event(table, show, 0);
     table.finish();
+    if (const auto spare = table.find("spare"); spare && !show.any_address) {
+      spare->reject("this plant's addresses are fixed, so no spare can find it; start it with --also FILE");
+    }
     return event;
   });
 }

@@ -67,6 +67,9 @@ void revise_nodes(const Show& file, const Positions& positions, std::vector<Node
       next.was = old.name == next.name ? old.was : old.name;
       next.earlier_names = old.earlier_names;
       if (next.was != old.was && !old.was.empty()) next.earlier_names.push_back(old.was);
+      // The crew's file may not know of a replacement, and must not undo it.
+      if (next.box.empty()) next.box = old.box;
+      if (next.box != old.box && !old.box.empty()) next.earlier_names.push_back(old.box);
       next.ports = old.ports;
       next.voter = old.voter;
       next.seat = old.seat;

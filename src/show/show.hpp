@@ -48,6 +48,7 @@ struct Node {
   Uid uid = 0;
   std::string was;                         ///< the name before its last rename, if any
   std::vector<std::string> earlier_names;  ///< before that. A box keeps the name that it was started with
+  std::string box;                         ///< the name on the box that fills it, if that is none of its own: a spare's
   bool removed = false;  ///< by an edit of the show. It keeps its position and its uid, so that nothing else gets them
   std::uint16_t first_display = 0;
   std::uint16_t displays = 0;  ///< so many outputs take video. All others take audio

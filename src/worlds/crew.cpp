@@ -71,9 +71,7 @@ Crew::Actions Crew::act(const show::ReplaceWithSpare&, const std::vector<NodeId>
   for (const NodeId device : devices) {
     const auto spare = spares_.extract(device);
     if (!spare) continue;
-    show::Node& node = show_.nodes[device];
-    node.was = std::exchange(node.name, spare.mapped());
-    for (const LinkId link : node.ports) show_.links[link].name.replace(0, node.was.size(), node.name);
+    show_.nodes[device].box = spare.mapped();
     actions = {routing::ApplyShow{.file = to_document(without_removed(show_))}};
   }
   return actions;

@@ -42,6 +42,7 @@ class Door final : public routing::Desk {
   bool has_saved_memo(const std::string& name) const override { return desk_.has_saved_memo(name); }
   std::map<std::string, std::string> memos() const override { return desk_.memos(); }
   routing::Leadership leadership() const override { return desk_.leadership(); }
+  std::vector<routing::Trouble> troubles() const override { return desk_.troubles(); }
   routing::KeyProgress keys() const override { return desk_.keys(); }
   std::optional<ShowTime> show_time() const override { return desk_.show_time(); }
   void subscribe(std::function<void(const routing::Event&)> listener) override { desk_.subscribe(std::move(listener)); }

@@ -28,6 +28,9 @@ std::vector<routing::Member> members_of(const show::Show& show) {
     if (node.role == show::Role::network_switch) member.role = Role::network_switch;
     if (!node.was.empty()) member.names.push_back(node.was);
     member.names.insert(member.names.end(), node.earlier_names.begin(), node.earlier_names.end());
+    if (node.box.empty()) continue;
+    member.replaced = std::exchange(member.names, {node.box});
+    std::erase(member.replaced, node.box);
   }
   return members;
 }

@@ -31,7 +31,8 @@ std::vector<evidence::Fact> ShowRecords::facts_of(const show::Show& version, evi
   std::vector<evidence::Fact> facts;
   for (const show::Node& node : version.nodes) {
     const std::optional<NodeId> number = number_of(node);
-    if (number && !node.removed) facts.emplace_back(evidence::ShowNode{key, *number, key_of(node.name), node.outputs});
+    const evidence::NameKey box = key_of(node.box.empty() ? node.name : node.box);
+    if (number && !node.removed) facts.emplace_back(evidence::ShowNode{key, *number, box, node.outputs});
   }
   std::map<Uid, StreamId> originals;
   for (const show::Stream& stream : hardware_.streams) originals.emplace(stream.media.uid, stream.media.id);

@@ -51,13 +51,15 @@ def test_the_openapi_file_describes_every_endpoint_and_each_answers_as_it_says(a
         assert api.send("GET", path).status == 200
     for path in ("/health", "/topology", "/telemetry", "/history", "/devices/array", "/devices/array/meters"):
         assert api.send("GET", path).status == 200
-    for path in ("/streams", "/streams/keys/sdp", "/keys"):
+    for path in ("/streams", "/streams/keys/sdp", "/keys", "/boxes"):
         assert api.send("GET", path).status == 200
     assert api.send("POST", "/faults", {"event": ["heat", "node=thin", "ppm=0.001"]}).status == 200
     assert api.send("POST", "/orders", {"order": "found"}).status == 200
     unchanged = {"text": api.send("GET", "/export").body.decode().partition("[[route]]")[0]}
     assert api.send("POST", "/show/diff", unchanged).status == 200
     assert api.send("PUT", "/show", unchanged | {"if_version": 12345}).status == 422
+    assert api.send("POST", "/boxes/absent/replace", {"node": "thin"}).status == 404
+    assert api.send("POST", "/boxes/absent/adopt", {"kind": "console", "switch": "core"}).status == 404
     next(api.events())
     assert api.exercised >= set(contract.OPERATIONS)
 

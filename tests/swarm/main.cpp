@@ -81,7 +81,8 @@ class Tally {
 int sweep(const std::string& program, Draws draws, std::uint64_t first, std::uint64_t count, unsigned jobs) {
   Tally tally(program + (draws.temper == Temper::harsh ? " --harsh" : "") +
               (draws.all_devices_vote ? " --all-devices-vote" : "") + (draws.edits ? " --edits" : "") +
-              (draws.armed ? " --armed" : "") + (draws.meeting == Meeting::after_a_blackout ? " --meet blackout" : "") +
+              (draws.keys ? " --keys" : "") + (draws.armed ? " --armed" : "") +
+              (draws.meeting == Meeting::after_a_blackout ? " --meet blackout" : "") +
               (draws.meeting == Meeting::after_an_hour_apart ? " --meet hour" : ""));
   std::atomic<std::uint64_t> next = first;
   std::vector<std::jthread> workers;
@@ -131,6 +132,7 @@ int main(int count, char** arguments) {
   std::string meet;
   options.add_option("--meet", meet, "Two times meet in every night, after a blackout or an hour apart")
       ->check(CLI::IsMember({"blackout", "hour"}));
+  options.add_flag("--keys", draws.keys, "Also changes of keys");
   options.add_flag("--edits", draws.edits, "Also applies, spares, and boots with other files and disks");
   CLI11_PARSE(options, count, arguments);
   using corvane::swarm::Meeting;

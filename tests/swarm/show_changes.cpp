@@ -101,7 +101,7 @@ class Night {
     const std::string spare = fmt::format("spare-{}", ++files_);
     const Duration plugged_in = at + dice_.span(10ms, 2s);
     const Duration command = plugged_in + dice_.span(1ms, 2s);
-    if (!always_removes_ || command >= until_ || !editor_.rename_device(dead, spare)) return at;
+    if (!always_removes_ || command >= until_) return at;
     event(at,
           fmt::format("do = \"power-off\"\nfor = {}\nnode = \"{}\"\nspare = \"{}\"\ndisk = \"{}\"",
                       quoted(plugged_in - at), dead, spare, dice_.one_of<std::string>({"empty", "empty", "foreign"})));

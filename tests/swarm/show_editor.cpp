@@ -51,15 +51,6 @@ void ShowEditor::edit(Dice& dice) {
   for (const char* kind : {"device", "stream"}) shuffle(blocks(kind), dice);
 }
 
-bool ShowEditor::rename_device(const std::string& name, const std::string& to) {
-  for (toml::node& device : blocks("device")) {
-    if (text_at(device, "name") != name || device.at_path("was")) continue;
-    rename("device", *device.as_table(), to);
-    return true;
-  }
-  return false;
-}
-
 std::vector<std::string> ShowEditor::first_names_of_devices() {
   std::vector<std::string> names;
   for (const toml::node& device : blocks("device")) names.push_back(first_name(device));

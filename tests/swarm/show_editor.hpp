@@ -20,8 +20,6 @@ class ShowEditor {
   /// A few changes of any kind. The blocks are shuffled too, since their order must not matter.
   void edit(Dice& dice);
 
-  /// False if the device has been renamed already.
-  bool rename_device(const std::string& name, const std::string& to);
   void set(std::string_view key, const std::string& value) { file_.insert_or_assign(key, value); }
 
   /// Each device's name in the first file that had it.

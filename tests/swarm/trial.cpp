@@ -37,6 +37,11 @@ Result<audit::Report> run_trial(std::uint64_t seed, Draws draws, const std::file
   if (!show) return tl::unexpected(show.error());
   Schedule schedule = random_schedule(*show, Dice(random.fork(2), temper), partial);
   if (has_crew) schedule.text += random_crew(1s, schedule.healed, Dice(random.fork(5)));
+  Dice keys(random.fork(16));
+  for (int changes = draws.keys ? keys.between(1, 2) : 0; changes > 0; --changes) {
+    const Duration at = from_seconds(keys.uniform() * seconds(schedule.healed));
+    schedule.text += fmt::format("\n[[event]]\nat = {}\ndo = \"change-keys\"\n", quoted(at));
+  }
   if (draws.edits)
     schedule.text += random_show_changes(*show, schedule.healed, !partial, folder, Dice(random.fork(15)));
   if (has_crew && draws.armed) schedule.text += random_armed_changes(schedule.healed, Dice(random.fork(50)));

@@ -21,6 +21,9 @@ struct Draws {
   /// The show changes too, on top of all that the seed draws without this.
   bool edits = false;
   bool armed = false;  ///< the crew also arms changes for a given time
+
+  /// Likewise, the plant has keys, and they are changed once or twice.
+  bool keys = false;
 };
 
 /// Leaves show.toml, scenario.toml and the evidence in `folder`, which exists and is empty.

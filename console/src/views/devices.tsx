@@ -8,6 +8,7 @@ import { groupBy } from "../plant";
 import { Tone, toneOfStanding, worstFirst } from "../tones";
 import { Device, networks, Route } from "../types";
 import { counted, matches, pageOf, spaced } from "../words";
+import { Boxes } from "./boxes";
 import { DevicePage } from "./device";
 
 const mostRows = 100;
@@ -116,6 +117,7 @@ export function Devices({ live, subject }: { live: Live; subject?: string }) {
     </>
   ) : (
     <section class="card stack whole">
+      <Boxes live={live} />
       {finder}
       <Table live={live} listed={listed} toneOf={toneOf} />
     </section>

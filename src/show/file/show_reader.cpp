@@ -88,6 +88,15 @@ void read_settings(Table& top, Show& show) {
   top.read("drift_ppb", show.timing.drift_ppb, 0, 100'000);
 }
 
+void check_boxes(Table& top, const Show& show) {
+  std::unordered_map<std::string_view, std::string_view> filled;
+  for (const Node& node : show.nodes) {
+    const auto [earlier, is_new] = filled.try_emplace(node.box.empty() ? node.name : node.box, node.name);
+    if (!is_new)
+      top.reject("the box {} cannot be both {} and {}; change a `box`", earlier->first, earlier->second, node.name);
+  }
+}
+
 Show read_show(Table& top, const LoadOptions& options) {
   Draft draft;
   read_settings(top, draft.show);
@@ -123,6 +132,7 @@ Show read_show(Table& top, const LoadOptions& options) {
   }
   choose_voters(draft.show, options.voters.value_or(voters));
   check_voters(top, draft.show);
+  check_boxes(top, draft.show);
   check_latency(top, draft.show, options.latency.has_value());
   check_loads(draft);
   return std::move(draft.show);

@@ -1,0 +1,102 @@
+// The boxes that have appeared on the networks: each can be adopted, or take the place of a dead one.
+import { useState } from "preact/hooks";
+import { usePoll } from "../api";
+import { Live } from "../live";
+import { State } from "../parts/marks";
+import { Box } from "../types";
+import { spaced } from "../words";
+import { Changes, useChanges } from "./patch/changes";
+
+const kinds = ["stage-box", "console", "amplifier", "camera", "led-processor"];
+
+interface Choice {
+  label: string;
+  options: [value: string, text: string][];
+  value: string;
+  onChoose: (value: string) => void;
+}
+
+const Choose = ({ label, options, value, onChoose }: Choice) => (
+  <select aria-label={label} value={value} onChange={(event) => onChoose(event.currentTarget.value)}>
+    <option value="">{label}…</option>
+    {options.map(([each, text]) => (
+      <option value={each}>{text}</option>
+    ))}
+  </select>
+);
+
+function Row({ live, box, changes }: { live: Live; box: Box; changes: Changes }) {
+  const [[node, kind, rack], setChosen] = useState(["", "", ""]);
+  const path = `/boxes/${encodeURIComponent(box.name)}`;
+  const isLost = (name: string) => !live.telemetry.clocks[name];
+  const places = live.plant.topology.nodes
+    .filter(({ role }) => role === box.role)
+    .sort((one, other) => +isLost(other.name) - +isLost(one.name));
+  const racks = live.plant.zones.flatMap((zone) => zone.racks).filter(({ red, blue }) => red && blue);
+  const { red, blue } = racks.find(({ name }) => name === rack) ?? { red: "", blue: "" };
+  const isDevice = box.role === "device";
+  const replace = () => changes.send({ label: `Replace ${node} with ${box.name}`, path: `${path}/replace`, body: { node } });
+  const adopt = () =>
+    changes.send({ label: `Adopt ${box.name}`, path: `${path}/adopt`, body: { red, blue, ...(isDevice && { kind }) } });
+  return (
+    <tr>
+      <td class="strong">{box.name}</td>
+      <td>
+        <div class="bar">
+          <Choose
+            label="In place of"
+            options={places.map(({ name }) => [name, isLost(name) ? `${name} (not heard)` : name])}
+            value={node}
+            onChoose={(value) => setChosen([value, kind, rack])}
+          />
+          <button disabled={!node} onClick={replace}>
+            {node && !isLost(node) ? "Stop and replace it" : "Replace"}
+          </button>
+        </div>
+      </td>
+      <td>
+        <div class="bar">
+          {isDevice && (
+            <Choose
+              label="As a new"
+              options={kinds.map((each) => [each, spaced(each)])}
+              value={kind}
+              onChoose={(value) => setChosen([node, value, rack])}
+            />
+          )}
+          <Choose
+            label="On switch"
+            options={racks.map(({ name }) => [name, name])}
+            value={rack}
+            onChoose={(value) => setChosen([node, kind, value])}
+          />
+          <button disabled={!rack || (isDevice && !kind)} onClick={adopt}>
+            Adopt
+          </button>
+        </div>
+      </td>
+    </tr>
+  );
+}
+
+/** Takes no room until a box appears. It then stays, to show what came of the change. */
+export function Boxes({ live }: { live: Live }) {
+  const changes = useChanges();
+  const boxes = usePoll<{ boxes: Box[] }>("/boxes", 1000).value?.boxes ?? [];
+  const news = /^(Replace|Adopt) /.test(changes.news?.text ?? "") ? changes.news : null;
+  if (boxes.length === 0 && !news) return null;
+  return (
+    <fieldset id="boxes" disabled={!!live.forbidden}>
+      <h2>
+        New boxes
+        <span class="dim">{live.forbidden ?? "A spare takes over the streams, routes and scenes of the box it replaces."}</span>
+      </h2>
+      <table class="list">
+        {boxes.map((box) => (
+          <Row key={box.name} live={live} box={box} changes={changes} />
+        ))}
+      </table>
+      {news && <State tone={news.tone}>{news.text}</State>}
+    </fieldset>
+  );
+}

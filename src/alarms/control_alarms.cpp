@@ -1,0 +1,81 @@
+// Alarms about the control plane: messages that are dropped, boxes that claim another's place, and damaged disks.
+#include <fmt/core.h>
+
+#include <map>
+
+#include "alarms/findings.hpp"
+
+namespace corvane::alarms {
+namespace {
+
+using Kind = routing::Trouble::Kind;
+
+struct Wording {
+  const char* key;
+  Cause cause;
+  const char* title;  ///< takes the nodes' names
+  const char* effect;
+  const char* advice;
+};
+
+Wording wording_of(Kind kind) {
+  constexpr auto kUnmanaged = "The sender can be neither seen nor patched.";
+  constexpr auto kUpgrade = "The two ends run builds that are too far apart. Upgrade the older one.";
+  switch (kind) {
+    case Kind::other_protocol:
+      return {"protocol", Cause::not_understood, "Control messages of another protocol version come from {}",
+              kUnmanaged, kUpgrade};
+    case Kind::not_understood:
+      return {"controller", Cause::not_understood, "The controller cannot understand messages from {}",
+              "What those messages report is missing.", kUpgrade};
+    case Kind::directive_not_understood:
+    case Kind::settings_not_understood:
+      return {"node", Cause::not_understood, "Messages from the controller are not understood by {}",
+              "What was playing plays on, and changes stay pending.", kUpgrade};
+    case Kind::other_show:
+      return {"", Cause::other_show, "Control messages of another show come from {}", "They are ignored.",
+              "Two shows may share these networks, or a box may have been started with another show's file."};
+    case Kind::wrong_key:
+      return {"", Cause::wrong_key, "Control messages with the wrong key come from {}", kUnmanaged,
+              "Check the key files at both ends. If they are right, somebody is forging messages."};
+    case Kind::duplicate:
+      return {"", Cause::duplicate, "A second box claims to be {}",
+              "The box in service keeps the place. The other has been silenced.",
+              "Switch the second box off, or give it a name and a key of its own."};
+    case Kind::disk:
+      break;
+  }
+  return {"", Cause::disk, "Trouble with the disk of {}",
+          "The show plays on, but changes may not be acknowledged or kept there.", "Check the disk."};
+}
+
+}  // namespace
+
+void find_control_trouble(const show::Show& show, const Survey& survey, std::vector<Alarm>& alarms) {
+  std::map<std::pair<Cause, std::string_view>, std::vector<const routing::Trouble*>> grouped;
+  for (const routing::Trouble& trouble : survey.troubles) {
+    const Wording words = wording_of(trouble.kind);
+    grouped[{words.cause, words.key}].push_back(&trouble);
+  }
+  for (const auto& [group, troubles] : grouped) {
+    const Wording words = wording_of(troubles.front()->kind);
+    Alarm alarm{words.key, words.cause, Severity::warning, "", words.effect};
+    std::uint64_t dropped = 0;
+    for (const routing::Trouble* each : troubles) {
+      if (each->node && *each->node < show.nodes.size()) alarm.nodes.push_back(*each->node);
+      dropped += each->count;
+    }
+    alarm.title = fmt::format(fmt::runtime(words.title),
+                              alarm.nodes.empty() ? "a node that is not in the show" : some_names(show, alarm.nodes));
+    const bool drops = words.cause != Cause::duplicate && words.cause != Cause::disk;
+    const std::string detail = drops ? counted(dropped, "message") + " dropped" : troubles.front()->detail;
+    alarm.advice = detail.empty() ? words.advice : fmt::format("{}. {}", detail, words.advice);
+    alarms.push_back(std::move(alarm));
+  }
+  if (!survey.keys.trouble.empty()) {
+    alarms.push_back({"file", Cause::wrong_key, Severity::warning, "The controller cannot use its key file",
+                      "It goes on with the keys that it read before, and could not start again.", survey.keys.trouble});
+  }
+}
+
+}  // namespace corvane::alarms

@@ -1,0 +1,24 @@
+// Turns "adopt this box" and "this spare takes that place" into an apply of the running show with one edit.
+#pragma once
+
+#include <variant>
+
+#include "routing/desk.hpp"
+#include "show/boxes.hpp"
+
+namespace corvane::api {
+
+struct Replacement {
+  std::string box;
+  std::string node;
+};
+
+struct BoxRequest {
+  routing::Request request;  ///< but for its action
+  std::variant<show::Adoption, Replacement> edit;
+};
+
+/// On the controller's thread. Only a box that can be heard is taken, so a mistyped name cannot silence a good one.
+routing::Reply submit(routing::Desk& desk, BoxRequest asked);
+
+}  // namespace corvane::api

@@ -1,0 +1,10 @@
+// `corvane box`: the boxes that have appeared on the networks, and bringing one into the show.
+#pragma once
+
+#include "cli/command.hpp"
+
+namespace corvane::cli {
+
+Action declare_box(CLI::App& options);
+
+}  // namespace corvane::cli

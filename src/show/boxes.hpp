@@ -1,0 +1,30 @@
+// The two edits that bring a discovered box into a running show. Each gives a file to be applied.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/result.hpp"
+#include "show/show.hpp"
+
+namespace corvane::show {
+
+/// Gives the place of the device or grandmaster `node` to the box named `spare`. The node keeps its name and its uid,
+/// and so its streams, routes, scenes and vote. The box that filled it is no longer accepted.
+Result<Show> with_spare(const Show& running, std::string_view node, std::string_view spare);
+
+/// The words are those of a block in a show file, and what is left out has the same default.
+struct Adoption {
+  std::string box;
+  std::string name;  ///< in the show. If it is empty, the box's own
+  bool is_grandmaster = false;
+  std::string kind;
+  std::string network_switch;  ///< a pair of switches, unless `red` and `blue` name one each
+  std::string red;
+  std::string blue;
+  std::optional<int> outputs;
+};
+
+Result<Show> with_adopted(const Show& running, const Adoption& adoption);
+
+}  // namespace corvane::show

@@ -1,0 +1,73 @@
+"""A box that has only a name and a key appears by itself, and the crew adopts it or makes it a dead box's spare."""
+
+import pytest
+from browser import chromium
+from live import eventually, now
+from patching import add, patchable, playing, show_file
+from selenium.webdriver.support.ui import Select
+
+pytestmark = pytest.mark.rig
+
+
+def plug_in(plant, api, box, on_the_cables_of):
+    plant.fault("power-off", f"node={on_the_cables_of}", "for=500ms", f"spare={box}")
+    eventually(lambda: box in [each["name"] for each in api.get("/boxes")["boxes"]])
+
+
+def test_one_command_gives_a_spare_the_dead_boxs_place_routes_and_scenes(tmp_path):
+    with patchable(tmp_path, "--also", show_file(tmp_path)) as (plant, api):
+        api.acknowledged(add("keys", "wedge-1", 3))
+        assert plant.ask("scene", "save", "one").returncode == 0
+        api.acknowledged(add("vocal", "wedge-1"))
+        routes = api.routes("wedge-1")
+        plug_in(plant, api, "spare-1", "wedge-1")
+        assert "spare-1  device" in plant.ask("box", "list").stdout
+
+        mistyped = plant.ask("box", "replace", "array", "spare-2")
+        assert mistyped.returncode == 2 and "spare-1" in mistyped.stdout + mistyped.stderr
+        assert plant.ask("box", "replace", "gm", "spare-1").returncode == 2
+
+        commanded = now()
+        assert plant.ask("box", "replace", "wedge-1", "spare-1", "--id", "once").returncode == 0
+        eventually(lambda: playing(plant, "wedge-1") == routes)
+        assert now() - commanded < 5
+        assert plant.ask("box", "replace", "wedge-1", "spare-1", "--id", "once").returncode == 0
+        assert [entry["what"] for entry in api.get("/log")["entries"]].count("replace wedge-1 with spare-1") == 1
+        assert api.get("/boxes")["boxes"] == []
+
+        assert plant.ask("show", "apply", tmp_path / "show.toml").returncode == 0, "the crew's file does not undo it"
+        assert plant.ask("scene", "recall", "one").returncode == 0
+        eventually(lambda: playing(plant, "wedge-1") == {("wedge-1", 3, "keys")})
+        assert not plant.harmed("array")
+
+
+def test_an_adopted_box_can_be_patched(tmp_path):
+    with patchable(tmp_path, "--also", show_file(tmp_path)) as (plant, api):
+        plug_in(plant, api, "guest", "wedge-3")
+        lost = plant.ask("box", "adopt", "guest", "--kind", "amplifier", "--switch", "cor")
+        assert lost.returncode == 2 and 'no red switch is named "cor-red"' in lost.stdout + lost.stderr
+        done = plant.ask("box", "adopt", "guest", "--as", "side-fill", "--kind", "amplifier", "--switch", "core", "--outputs", 2)
+        assert done.returncode == 0, done.stdout + done.stderr
+        api.acknowledged(add("keys", "side-fill"))
+        assert api.get("/boxes")["boxes"] == []
+        assert not plant.harmed("array")
+
+
+def test_the_console_lists_new_boxes_and_replaces_and_adopts(tmp_path):
+    with patchable(tmp_path, "--also", show_file(tmp_path)) as (plant, api), chromium() as page:
+        page.open(api.address.geturl())
+        page.go("devices")
+        plug_in(plant, api, "spare-1", "array")
+        Select(page.find("[aria-label='In place of']")).select_by_value("array")
+        page.shows("#boxes option", "array (not heard)")
+        page.press("Replace")
+        page.shows("#boxes", "Replace array with spare-1: acknowledged")
+        eventually(lambda: playing(plant, "array") == {("array", 1, "main")})
+
+        plug_in(plant, api, "guest", "wedge-3")
+        page.until(lambda: page.texts("#boxes td.strong") == ["guest"])
+        Select(page.find("[aria-label='As a new']")).select_by_value("console")
+        Select(page.find("[aria-label='On switch']")).select_by_value("core")
+        page.press("Adopt")
+        page.shows("#boxes", "Adopt guest: acknowledged")
+        page.shows("#devices", "guest")

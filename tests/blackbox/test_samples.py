@@ -1,0 +1,74 @@
+"""What earlier builds stored is read by this one, or else refused with the reason and left as it is (tests/samples)."""
+
+import contextlib
+import re
+import shutil
+import sqlite3
+
+import pytest
+from live import eventually, running
+from patching import apis_of, playing
+from product import REPOSITORY
+
+SAMPLES = REPOSITORY / "tests" / "samples"
+SAVED = {("amp", 1, "main"), ("amp", 3, "vocal")}
+
+
+def plant_on(folder, *samples):
+    for sample in samples:
+        shutil.copy(SAMPLES / sample, folder)
+    return running("up", SAMPLES / "show.toml", "--disks", folder)
+
+
+def records_in(store):
+    with contextlib.closing(sqlite3.connect(store)) as database:
+        return database.execute("SELECT * FROM record ORDER BY key").fetchall()
+
+
+def numbered(schema):
+    """The label, type and name of each field or enum value, by its message and number. `reserved` ones are None."""
+    found = {}
+    for owner, body in re.findall(r"^(?:message|enum) (\w+) \{\n(.*?)^\}", re.sub(r"//.*", "", schema.read_text()), re.M | re.S):
+        found |= {(owner, number): what.split() for what, number in re.findall(r"([\w. ]+)= (\d+)", body)}
+        found |= {(owner, number): None for each in re.findall(r"reserved (.*);", body) for number in re.findall(r"\d+", each)}
+    return found
+
+
+@pytest.mark.parametrize("recorded", sorted(SAMPLES.glob("*/*.proto")), ids=lambda path: path.name)
+def test_no_field_of_a_recorded_schema_has_been_changed_or_its_number_reused(recorded):
+    present = numbered(REPOSITORY / "src" / recorded.name.replace("-", "/", 1))
+    for place, field in numbered(recorded).items():
+        assert present.get(place, "gone") in (field, None), place
+
+
+@pytest.mark.rig
+@pytest.mark.parametrize("sample", ["amp.disk", "control.db"])
+def test_either_recorded_copy_alone_brings_back_the_routes_and_the_scene(tmp_path, sample):
+    with plant_on(tmp_path, f"format-3/{sample}") as plant:
+        api = apis_of(plant)["control"]
+        eventually(lambda: api.is_settled() and playing(plant) == SAVED)
+        assert {(r["receiver"], r["output"], r["stream"]) for r in api.get("/scenes/house")["routes"]} == SAVED
+
+
+@pytest.mark.rig
+def test_a_positional_store_is_refused_with_the_reason_and_left_as_it_is(tmp_path):
+    with plant_on(tmp_path, "format-2/control.db") as plant:
+        api = apis_of(plant)["control"]
+        eventually(lambda: "stored format 2" in (api.get("/controller")["trouble"] or ""))
+        eventually(lambda: playing(plant) == {("amp", 1, "main")})
+    shutil.copy(SAMPLES / "format-2/control.db", tmp_path / "before.db")
+    assert records_in(tmp_path / "control.db") == records_in(tmp_path / "before.db")
+
+
+@pytest.mark.rig
+@pytest.mark.parametrize("sample, words", [("format-2/amp.disk", "stored format 2"), ("format-3/amp.disk", "second copy")])
+def test_a_refused_disk_or_a_flipped_bit_raises_an_alarm(tmp_path, sample, words):
+    disk = bytearray((SAMPLES / sample).read_bytes())
+    disk[20] ^= "format-3" in sample
+    (tmp_path / "amp.disk").write_bytes(disk)
+    with plant_on(tmp_path) as plant:
+        api = apis_of(plant)["control"]
+        [alarm] = eventually(lambda: [each for each in api.get("/health")["alarms"] if each["cause"] == "disk"])
+        assert alarm["nodes"] == ["amp"] and words in alarm["advice"]
+        eventually(lambda: playing(plant) == (SAVED if "format-3" in sample else {("amp", 1, "main")}))
+    assert "format-3" in sample or (tmp_path / "amp.disk").read_bytes() == disk

@@ -1,0 +1,134 @@
+// Two boxes that claim one place: a copy with the same name and key, and a replaced box that comes back.
+#include <gmock/gmock.h>
+
+#include "alarms/findings.hpp"
+#include "plant/rehearsal.hpp"
+#include "show/boxes.hpp"
+#include "show/document.hpp"
+#include "show/identity.hpp"
+
+namespace corvane::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr auto kHall = R"(
+  switch = [{ name = "core" }, { name = "stage", uplink = "core" }]
+  grandmaster = [{ name = "gm", switch = "core" }]
+  controller = [{ name = "controller", switch = "core" }]
+  device = [{ name = "desk", kind = "console", switch = "stage", voter = false },
+            { name = "amp-{1..2}", kind = "amplifier", switch = ["core", "stage"], outputs = 2 },
+            { name = "bench", kind = "console", switch = "core", voter = false }]
+  stream = [{ name = "mix", from = "desk" }]
+  route = [{ stream = "mix", to = "amp-*" }])";
+
+/// Calls `each_turn` before each of a node's turns.
+class Attended final : public platform::Node {
+ public:
+  Attended(std::unique_ptr<platform::Node> node, std::function<void()> each_turn)
+      : node_(std::move(node)), each_turn_(std::move(each_turn)) {}
+
+  void on_frame(PortId port, Bytes frame, LocalTime at) override { node_->on_frame(port, frame, at); }
+  void on_departure(PortId port, platform::StampTag tag, LocalTime at) override { node_->on_departure(port, tag, at); }
+  void on_carrier(PortId port, bool up) override { node_->on_carrier(port, up); }
+  LocalTime run() override {
+    each_turn_();
+    return node_->run();
+  }
+
+ private:
+  std::unique_ptr<platform::Node> node_;
+  std::function<void()> each_turn_;
+};
+
+/// The box on the cables of "bench" has another name. The checker knows nothing of that, so the records are read here.
+class TwoBoxes : public testing::Test {
+ protected:
+  void rehearse(const std::string& name_on_the_bench, bool has_file, const std::string& events) {
+    show::Show hall = load_show(kHall);
+    hall.any_address = true;
+    show::assign_identities(hall);
+    worlds::RunOptions options;
+    options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& real, platform::Ports& ports,
+                           routing::Desk** desk) -> std::unique_ptr<platform::Node> {
+      if (show.nodes[node].name == "bench") {
+        bench_keys.replace(routing::Keyring::none().for_box(name_on_the_bench));
+        const platform::Platform platform{real.clock, real.converters, real.reporter,
+                                          real.disk,  bench_keys,      real.entropy};
+        const worlds::Boot boot{name_on_the_bench, show::Role::device, has_file ? &show : nullptr};
+        return worlds::boot_node(show, node, boot, platform, ports, desk);
+      }
+      auto built = worlds::assemble_node(show, node, real, ports, desk);
+      if (show.nodes[node].role != show::Role::controller) return built;
+      return std::make_unique<Attended>(std::move(built), [this, &show, &its = **desk] { attend(show, its); });
+    };
+    run.emplace(hall, "duration = '16s'\nevent = [" + events + "]", options);
+  }
+
+  void attend(const show::Show& show, routing::Desk& desk) {
+    strangers.clear();
+    for (const routing::Stranger& each : desk.strangers()) strangers.push_back(each.name);
+    if (strangers == std::vector<std::string>{"spare"} && desk.show_time() > show.start + 6s) {
+      desk.submit({"replace", "", routing::ApplyShow{to_document(with_spare(show, "desk", "spare").value())}});
+    }
+    std::vector<alarms::Alarm> found;
+    find_control_trouble(show, {.troubles = desk.troubles()}, found);
+    for (const alarms::Alarm& each : found) alarms.insert(each.title);
+  }
+
+  /// How many packets the node's converters took between those times.
+  std::int64_t sent_by(const char* node, Duration from, Duration until = 1h) const {
+    std::int64_t packets = 0;
+    for (const auto& each : run->facts<evidence::Captured>(node)) {
+      const auto at = [&](Duration span) { return (run->show().start + span).ns / 1'000'000; };
+      packets += std::max<std::int64_t>(
+          0, std::min<std::int64_t>(each.first + each.packets, at(until)) - std::max(each.first, at(from)));
+    }
+    return packets;
+  }
+
+  routing::KeyStore bench_keys;
+  std::vector<std::string> strangers;
+  std::set<std::string> alarms;
+  std::optional<Rehearsal> run;
+};
+
+constexpr char kBenchComesLate[] = R"({ at = "0s", for = "5s", do = "power-off", node = "bench" },)";
+
+TEST_F(TwoBoxes, ACopyRaisesAnAlarmAndIsSilencedAndTheOneInServiceLosesNoSample) {
+  rehearse("desk", true,
+           std::string(kBenchComesLate) + R"({ at = "9s", for = "1s", do = "power-off", node = "controller" })");
+  EXPECT_THAT(alarms, ElementsAre("A second box claims to be desk"));
+  EXPECT_EQ(sent_by("bench", 6500ms), 0);
+  EXPECT_EQ(sent_by("desk", 4s, 15s), 11'000);
+  for (const char* amp : {"amp-1", "amp-2"}) EXPECT_THAT(run->facts<media::Gap>(amp), IsEmpty());
+}
+
+TEST_F(TwoBoxes, TheCopyTakesThePlaceOnlyOnceTheOneInServiceIsGone) {
+  rehearse("desk", false, std::string(kBenchComesLate) + R"({ at = "8s", do = "power-off", node = "desk" })");
+  EXPECT_EQ(sent_by("bench", 0s, 10s), 0);
+  EXPECT_EQ(sent_by("bench", 14s, 15s), 1000);
+}
+
+TEST_F(TwoBoxes, ARestartOrARecordingOfAnEarlierLifeIsNoSecondBox) {
+  rehearse("bench", true,
+           R"({ at = "1s", for = "14s", do = "replay", node = "desk", traffic = "control", after = "3s" },
+                             { at = "5s", for = "100ms", do = "power-off", node = "desk" })");
+  EXPECT_EQ(sent_by("desk", 7s, 15s), 8000);
+  EXPECT_THAT(alarms, IsEmpty());
+}
+
+TEST_F(TwoBoxes, AReplacedBoxThatComesBackGivesWayAndBecomesASpare) {
+  rehearse("spare", false, R"({ at = "4s", for = "7s", do = "power-off", node = "desk" })");
+  EXPECT_THAT(alarms, ElementsAre("A second box claims to be desk"));
+  EXPECT_THAT(strangers, ElementsAre("desk"));
+  EXPECT_EQ(sent_by("bench", 8s, 15s), 7000);
+  EXPECT_EQ(sent_by("desk", 12s), 0);
+  for (const auto& gap : run->facts<media::Gap>("amp-1")) {
+    EXPECT_LT(gap.first + gap.packets, (run->show().start + 8s).ns / 1'000'000);
+  }
+}
+
+}  // namespace
+}  // namespace corvane::test
