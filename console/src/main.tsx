@@ -38,6 +38,7 @@ function usePlace(names: string[]): [view: string, subject?: string] {
   const [hash, setHash] = useState(location.hash);
   useEffect(() => {
     onhashchange = () => setHash(location.hash);
+    setHash(location.hash); // It may have changed since the first drawing.
     onkeydown = (event) => {
       if ((event.target as Element).matches("input, select") || event.ctrlKey || event.metaKey || event.altKey) return;
       if (names[+event.key - 1]) location.hash = names[+event.key - 1];
