@@ -92,6 +92,7 @@ Leases and warrants are as they were, so the successor's quorum comes no sooner.
 | A dead leader's last pulses came round by a delayed link, and displaced its early successor | The successor treats that leader as deposed. |
 | Behind 1 ms of jitter every clock held its course but one that had restarted, which followed the noise | A clock passes on the course that it keeps. |
 | A good clock was steered 238 µs away by a link that had refused its samples for a long time | An offer's age counts when it is weighed against the course in hand. |
+| Why it had: a link that began on a round trip shorter than any before had no rate, and without one could not prove the new round trip | Such a link learns its rate from the short samples. |
 
 ## Voters for life
 

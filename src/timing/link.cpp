@@ -84,6 +84,10 @@ void Link::add(const Exchange& exchange) {
   if (started_ && sample.at <= last_.at) return;
 
   if (delay_.kind() == FilterKind::levels) learn_noise(sample);
+  // Only a known rate can prove that the round trip has become shorter, so a model with none learns from short ones.
+  const auto is_short = [this](const Sample& it) { return delay_.is_outlier(it.round_trip + it.slack); };
+  if (started_ && sample.slack > delay_.tolerance() / 2 && is_short(sample) && is_short(last_))
+    estimator_->add({sample.at, sample.offset, variance_ + square(sample.round_trip - last_.round_trip)});
   const bool misjudged = delay_.add(sample.round_trip, sample.slack);
   const double excess = std::max(delay_.excess(sample.round_trip) - sample.slack, 0.0);
   const double alarming = delay_.tolerance() + (delay_.kind() == FilterKind::levels ? 0 : kAlarmingNs);

@@ -229,8 +229,8 @@ TEST(TheSwarmFound, AGoodClockIsNotSteeredByAPathThatMayHideMilliseconds) {
 }
 
 /// A whole night, kept as the swarm drew it.
-Rehearsal replayed(std::uint64_t seed) {
-  return {load_show(fmt::format("tests/cases/swarm/{}-show.toml", seed), 4ms),
+Rehearsal replayed(std::uint64_t seed, show::Voters voters = show::Voters::devices) {
+  return {load_show(fmt::format("tests/cases/swarm/{}-show.toml", seed), 4ms, voters),
           fmt::format("tests/cases/swarm/{}-scenario.toml", seed), worlds::RunOptions{.seed = seed}};
 }
 
@@ -265,6 +265,10 @@ TEST(TheSwarmFound, ADeviceThatRestartsBehindAHopelessPathTakesItsNeighboursCour
 
 TEST(TheSwarmFound, AGoodClockIsNotSteeredByALinkThatWasLastMeasuredLongAgo) {
   EXPECT_TRUE(replayed(6100032).holds({align}));
+}
+
+TEST(TheSwarmFound, ALinkFirstMeasuredUnderADelayRecoversWhenTheDelayEnds) {
+  EXPECT_TRUE(replayed(6300031, show::Voters::few).holds({status}));
 }
 
 TEST(TheSwarmFound, ASuccessorGoesOnWithTheWaitForTheFirstLock) {
