@@ -91,3 +91,4 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [eased-limits](eased-limits.md) | Which limits of tests had been eased, which are restored, and the fault in handovers that this showed. |
 | [test-review](test-review.md) | An independent reader compared the old wall-clock tests with their replacements, and accepted most. |
 | [judging-routes](judging-routes.md) | Requests are recorded at the controller's door, and each output has a set of what it may play. |
+| [show-edits-lab](show-edits-lab.md) | The lab builds hardware for every file of a night, and names streams by SSRC. What the swarm found in applies. |

@@ -1,0 +1,52 @@
+# A lab for a show that changes
+
+**The problem.** The lab built its hardware from one show file, and the evidence named nodes and streams by their place in
+it. An apply adds, removes, renames and reorders them, and a node may boot with any file. The checker must still say which
+samples belonged on which output, without trusting the product's idea of the show.
+
+## Hardware
+
+| Option | |
+|---|---|
+| Grow the plant when a file is applied | Lifelike, but the rig's rings, the sim's shares and the evidence are all sized at the start. Set aside on paper. |
+| **Build the union of every file that the scenario names** | Indices never change, so old evidence keeps its meaning. Nodes know only what they are told. Chosen. |
+
+The price is `corvane up --also`, and that a scenario cannot move a cable.
+
+## Naming a stream
+
+A node's own stream numbers follow its version of the show, so two nodes may disagree about what number 3 is. That is the very
+bug to catch. So the lab translates at the edge, by SSRC, into the union's numbers, and a stream with another sender or
+format is another stream. The test signal is made from the stream's lasting id, so a wrong stream cannot sound right. Two
+planted wrong streams in `misbehaviour_test.cpp` break `play`.
+
+Each version is written into the evidence at the controller's door, as [requests are](judging-routes.md), and not into the manifest.
+So an apply made by hand is judged too. A foreign disk is made by playing another show in the sim, rather than by forging
+bytes, so it follows every change of format.
+
+## What the swarm found
+
+Edits are drawn only with `--edits`, from a random stream of their own, so older seeds keep their meaning. About 70 of the
+first 88 seeds failed, nearly all by mistakes of the checker.
+
+| In the product | Mend |
+|---|---|
+| An apply re-added routes from the table that it expected, so a swap that was later refused took effect | its steps act only on what plays when their turn comes |
+| For the same reason, it left a route that the file had dropped, and did not wait for that device | the removal is always sent |
+| An apply was answered `refused` by a receiver, though the show had changed | a step that no longer fits is left out |
+| Requests queued on a first table were replayed on a later show's, which put a new route into an old scene | such a table is stored |
+| The controller crashed, in two places, on a device that only a lost version had | it is nobody |
+| A node that left the show did not report its last gaps | it does |
+
+None played a wrong stream. The checker had to learn these, each of which makes it allow more:
+
+- A node or stream is excused while a version that it may be running lacks it.
+- A box that has never met a controller, or that the show does not have yet, has only its file.
+- An old route that waits for its successor's stream is in no table, so an apply does not refit it. If its own stream is altered
+  meanwhile, the output is silent until the successor comes, and the gap is reported.
+- After a loss of the store, an apply that was never acknowledged may be undone.
+
+A night with spares ends with one more apply of the crew's last file. A `replace` that was refused or superseded leaves the
+spare without a place, and requests for it rightly wait for ever.
+
+RESULTS
