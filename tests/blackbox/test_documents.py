@@ -16,7 +16,7 @@ DOCUMENTS = [REPOSITORY / "README.md", REPOSITORY / "CONTRIBUTING.md", *sorted((
 BLOCK = re.compile(r"^```(\w*)\n(.*?)^```", re.M | re.S)
 
 # These only look, so a reader would repeat them until the plant has caught up.
-LOOKS = ("corvane status", "corvane log")
+LOOKS = ("corvane status", "corvane log", "corvane box list", "corvane route list wedge")
 
 
 @functools.cache
