@@ -217,6 +217,7 @@ void Intent::take(Step& step, Table& table, TrueTime now) {
   if (step.request->reply.order == 0) {
     const auto share = table.scenes.find(step.request->head.scene);
     if (std::exchange(step.judged, true) || share == table.scenes.end() || !share->second.certain) return;
+    if (contains(hearing_.history.node(receiver_).not_in_show, now.ns)) return;
     hearing_.report[Promise::keep].add({now, hearing_.name(receiver_), "is in a saved scene, whose recall found none"});
     return;
   }

@@ -194,9 +194,14 @@ void PlayJudge::judge_silent_routes() {
     for (const auto& [from, stage] : racks_.at(route.receiver).intent.stages()) {
       if (!stage.feeds.contains(feed) || !stage.is_certain(feed)) until = std::min(until, from);
     }
+    const NodeId sender = hearing_.show.streams[stream].sender;
+    // An apply may take a route away before the plant has ever had a time, or before its sender has had the stream.
+    Spans unready;
+    if (until < hearing_.history.end() && hearing_.not_in_show.contains(stream))
+      unready = hearing_.not_in_show.at(stream) + hearing_.without_time[sender] + hearing_.without_time[route.receiver];
     for (const Leg leg : kLegs) {
-      const auto path = show::path_between(hearing_.show, hearing_.show.streams[stream].sender, route.receiver, leg);
-      const TrueTime due = first_clear(faults_on(hearing_, path), {}, kNeverPlayed);
+      const auto path = show::path_between(hearing_.show, sender, route.receiver, leg);
+      const TrueTime due = first_clear(faults_on(hearing_, path) + unready, {}, kNeverPlayed);
       if (due > until) continue;
       const std::string who = fmt::format("{} output {} ({})", hearing_.name(route.receiver), route.media.output + 1,
                                           hearing_.show.name_of(stream));
