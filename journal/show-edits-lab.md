@@ -49,4 +49,3 @@ None played a wrong stream. The checker had to learn these, each of which makes 
 A night with spares ends with one more apply of the crew's last file. A `replace` that was refused or superseded leaves the
 spare without a place, and requests for it rightly wait for ever.
 
-RESULTS
