@@ -281,8 +281,8 @@ paths:
               type: object
               required: [order]
               properties:
-                order: { type: string, description: "Such as declare-off, take-over or found" }
-                node: { type: string, description: "For declare-off and found, the leader if left out" }
+                order: { type: string, description: "Such as declare-off, take-over, found or set-clock" }
+                node: { type: string, description: "For declare-off and found, the leader if left out. For set-clock, every clock that is slewing" }
                 port: { type: integer, minimum: 0, maximum: 1, description: For an order about one cable }
                 id: { type: string, description: "Sent again under the same id, it is obeyed only once" }
                 who: { type: string }
@@ -581,6 +581,7 @@ components:
         grandmaster: *maybe
         source: *maybe
         steps_removed: *count
+        slew_left_s: { type: integer, description: "How long the clock needs to slew onto show time. Sound does not wait for it" }
     Status:
       type: object
       required: [show, time, controller, devices]

@@ -34,7 +34,9 @@ Phrases phrases_for(Reason reason) {
               "Their leader does not reach most of the voters. If you are sure that the missing voters have no "
               "power, run `corvane order declare-off`."};
     case Reason::slewing:
-      return {"Wrong time", "They know show time, and are slewing towards it at 0.5 ms a second."};
+      return {"Wrong time",
+              "Their sound is aligned already. Their clocks are slewing, and cannot lock for {}. To set them now, with "
+              "no output moving, run `corvane order set-clock`."};
     case Reason::legs_disagree:
       return {"Red and blue disagree on the time",
               "One path has become asymmetric. Look for a changed or delayed link."};
@@ -77,6 +79,12 @@ void assess(const Scene& scene, Alarm& alarm) {
     alarm.effect += fmt::format(" Alignment is not assured for {}.", victims_in_words(scene.show, alarm));
 }
 
+std::string longest_slew(const Scene& scene, std::span<const NodeId> nodes) {
+  Duration left = 1s;
+  for (const NodeId node : nodes) left = std::max(left, scene.hearsay.from(node)->clock.slew_left);
+  return left < 48h ? span_in_words(left) : counted(static_cast<std::size_t>(left / 24h), "day");
+}
+
 void find_adrift(const Scene& scene, std::vector<Alarm>& alarms) {
   const bool leaderless = !scene.grandmaster && !grandmasters_of(scene.show).empty();
   std::map<Reason, std::vector<NodeId>> adrift;
@@ -92,7 +100,7 @@ void find_adrift(const Scene& scene, std::vector<Alarm>& alarms) {
     Alarm alarm{.key = std::to_string(static_cast<int>(reason)),
                 .cause = wrong ? Cause::wrong_time : Cause::clock_adrift,
                 .title = fmt::format("{} at {}", phrases_for(reason).title, some_names(scene.show, nodes)),
-                .advice = phrases_for(reason).advice,
+                .advice = fmt::format(fmt::runtime(phrases_for(reason).advice), longest_slew(scene, nodes)),
                 .nodes = nodes};
     if (leaderless) {
       alarm = {"",

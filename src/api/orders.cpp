@@ -1,4 +1,6 @@
-// The endpoint that gives an operator's order to one clock, as if at its front panel.
+// The endpoint that gives an operator's order to a clock, as if at its front panel.
+#include <fmt/format.h>
+
 #include "api/request_reader.hpp"
 #include "api/service.hpp"
 #include "show/names.hpp"
@@ -13,7 +15,7 @@ constexpr int kTries = 20;
 struct Delivery {
   Call call;
   OrderRequest request;
-  NodeId node = 0;
+  std::vector<NodeId> nodes;
 };
 
 void answer(const Delivery& delivery, bool obeyed) {
@@ -30,7 +32,12 @@ void deliver(Service& service, const Delivery& delivery, int tries_left) {
                              .button = static_cast<std::uint8_t>(delivery.request.button),
                              .port = delivery.request.port};
   service.ask_leader(
-      delivery.call, [node = delivery.node, order](routing::Desk& desk) { return desk.order(node, order); },
+      delivery.call,
+      [nodes = delivery.nodes, order](routing::Desk& desk) {
+        bool obeyed = true;
+        for (const NodeId node : nodes) obeyed &= desk.order(node, order);
+        return obeyed;
+      },
       [&service, delivery, tries_left](bool obeyed) {
         if (obeyed || tries_left == 0) return answer(delivery, obeyed);
         service.server->after(kBetweenTries, [=, &service] { deliver(service, delivery, tries_left - 1); });
@@ -39,12 +46,42 @@ void deliver(Service& service, const Delivery& delivery, int tries_left) {
 
 /// In the rig the launcher presses the button, so that the order is in the evidence with the faults.
 void deliver_in_rig(Service& service, const Delivery& delivery) {
-  const Json event = Json::array({"fault", name(delivery.request.button), "node=" + delivery.request.node});
+  std::vector<std::string_view> names;
+  for (const NodeId node : delivery.nodes) names.push_back(service.show.nodes[node].name);
+  const std::string target =
+      names.size() == 1 ? std::string(names.front()) : fmt::format("{{{}}}", fmt::join(names, ","));
+  const Json event = Json::array({"fault", name(delivery.request.button), "node=" + target});
   service.ask_launcher(delivery.call, event,
                        [delivery](const Json& reply) { answer(delivery, reply["targets"] != 0); });
 }
 
+void give(Service& service, const Delivery& delivery) {
+  const OrderRequest& request = delivery.request;
+  service.add_to_show_log({{"kind", "order"},
+                           {"id", request.id},
+                           {"who", request.who},
+                           {"title", name(request.button)},
+                           {"name", request.node}});
+  service.launcher ? deliver_in_rig(service, delivery) : deliver(service, delivery, kTries);
+}
+
+/// After a blackout there may be hundreds. The rig's switches keep time too, and no alarm lists them.
+void set_slewing_clocks(Service& service, const Call& call, OrderRequest request) {
+  std::vector<NodeId> nodes;
+  for (const alarms::Alarm& alarm : service.lookout.monitor().assessment().alarms) {
+    if (alarm.cause == alarms::Cause::wrong_time) nodes.insert(nodes.end(), alarm.nodes.begin(), alarm.nodes.end());
+  }
+  if (nodes.empty()) return call.refuse(409, "no clock is known to be slewing; name the node that is to be set");
+  request.node = nodes.size() == 1 ? service.show.nodes[nodes.front()].name : fmt::format("{} clocks", nodes.size());
+  for (NodeId node = 0; node < service.show.nodes.size() && service.launcher; ++node) {
+    if (service.show.nodes[node].role == show::Role::network_switch) nodes.push_back(node);
+  }
+  give(service, {call, std::move(request), std::move(nodes)});
+}
+
 void post_order(Service& service, const Call& call, OrderRequest request) {
+  if (request.node.empty() && request.button == platform::Button::set_clock)
+    return set_slewing_clocks(service, call, std::move(request));
   if (request.node.empty()) {
     const std::optional<NodeId> leader = service.lookout.monitor().assessment().grandmaster;
     if (request.button != platform::Button::declare_off && request.button != platform::Button::found)
@@ -60,13 +97,7 @@ void post_order(Service& service, const Call& call, OrderRequest request) {
   }
   if (!service.launcher && service.show.nodes[*node].role == show::Role::network_switch)
     return call.refuse(422, "a real switch takes no orders from here; name a grandmaster or a device");
-  service.add_to_show_log({{"kind", "order"},
-                           {"id", request.id},
-                           {"who", request.who},
-                           {"title", name(request.button)},
-                           {"name", request.node}});
-  const Delivery delivery{call, std::move(request), *node};
-  service.launcher ? deliver_in_rig(service, delivery) : deliver(service, delivery, kTries);
+  give(service, {call, std::move(request), {*node}});
 }
 
 }  // namespace

@@ -79,7 +79,7 @@ void EchoJudge::judge_pairs(const std::vector<Position>& positions, TrueTime at,
   std::vector<const Position*> hindmost;
   for (const Position& position : positions) {
     const NodeId node = position.output.first;
-    if (may_slew(position, hearing_.meetings.met_at(node, node, at), at)) continue;
+    if (may_slew(position, at)) continue;
     const auto other = std::ranges::find_if(
         hindmost, [&](const Position* each) { return hearing_.meetings.agreed(node, each->output.first, at); });
     if (other == hindmost.end()) {
@@ -98,24 +98,24 @@ void EchoJudge::judge_pairs(const std::vector<Position>& positions, TrueTime at,
   apart(false);
 }
 
-/// An output that is marked, and sounded before the two times met or plays a foreign stream, has the time to slew.
-bool EchoJudge::may_slew(const Position& position, TrueTime met, TrueTime at) {
+/// An output that is marked has the time to slew, if it sounded on both sides of the fault or plays a foreign stream.
+bool EchoJudge::may_slew(const Position& position, TrueTime at) {
   const Sound& sound = *position.sound;
   const NodeId node = position.output.first;
-  if (!sound.marked) return false;
-  Duration distance = abs(sound.lag);
-  if (!media::is_foreign(sound.stream)) {
-    const Duration right = hearing_.right_shift(sound.stream, node, at);
-    const NodeId sender = hearing_.show.streams[sound.stream].sender;
-    distance = abs(sound.shift + sound.lag - right);
-    // While its sender is still on the other time, the fault has not ended.
-    if (!hearing_.meetings.agreed(sender, node, at)) return distance > 0ns;
-    if (sound.unbroken_since > met + hearing_.show.latency) return false;
-  }
+  const bool foreign = media::is_foreign(sound.stream);
+  const NodeId sender = foreign ? node : hearing_.show.streams[sound.stream].sender;
+  const Duration distance =
+      abs(sound.lag + (foreign ? 0ns : sound.shift - hearing_.right_shift(sound.stream, node, at)));
+  if (!sound.marked || distance == 0ns) return false;
+
   Allowance& allowance = allowances_[position.output];
-  if (distance > 0ns && std::exchange(allowance.met, met) != met)
-    allowance.until = at + kMeeting + from_seconds(std::min(seconds(distance) / kSlewRate, seconds(24h * 365)));
-  return distance > 0ns && at < allowance.until;
+  const bool displaced_anew = distance > allowance.distance + kMostMisalignment || at - allowance.seen > kMeeting;
+  const bool fault_goes_on = hearing_.meetings.met_at(sender, node, at) == TrueTime::never();
+  if (fault_goes_on || (displaced_anew && (foreign || at - sound.unbroken_since > kSoundedBefore)))
+    allowance.until = at + 2 * kMeeting + from_seconds(std::min(seconds(distance) / kSlewRate, seconds(24h * 365)));
+  allowance.distance = distance;
+  allowance.seen = at;
+  return at < allowance.until || !hearing_.meetings.agreed(sender, node, at);
 }
 
 }  // namespace corvane::audit

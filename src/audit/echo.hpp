@@ -26,16 +26,17 @@ class EchoJudge {
     Duration ahead{};
   };
 
-  /// Until when an output may go on slewing, since two times last met.
+  /// Until when an output may go on slewing.
   struct Allowance {
-    TrueTime met = TrueTime::never();
+    Duration distance{};  ///< from its place, when it was last seen
+    TrueTime seen;
     TrueTime until;
   };
 
   bool is_ever_apart(const std::vector<Entry>& entries, Span time);
   void judge(StreamId stream, std::vector<Entry>& entries, Span time, Spans& echo);
   void judge_pairs(const std::vector<Position>& positions, TrueTime at, Onset& apart);
-  bool may_slew(const Position& position, TrueTime met, TrueTime at);
+  bool may_slew(const Position& position, TrueTime at);
   Duration behind(const Entry& entry, TrueTime at) const;
 
   Hearing& hearing_;

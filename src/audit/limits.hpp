@@ -33,6 +33,9 @@ inline constexpr Duration kRealigning = 1s;
 /// A route that has played unbroken for this long has sounded throughout, and a renumbering may cost it nothing.
 inline constexpr Duration kThroughout = 2500ms;
 
+/// An output that had sounded for this long when it was displaced did so before the fault ended.
+inline constexpr Duration kSoundedBefore = 1500ms;
+
 /// An output that pauses for less than this has not stopped sounding, and may not move.
 inline constexpr Duration kShortestPause = 1ms;
 

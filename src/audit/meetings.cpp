@@ -13,9 +13,38 @@ struct Makeup {
   Duration highest = Duration::min();
 };
 
+/// The sound parts, but with each node alone if a faulty path joins its part to a grandmaster, or to the only clocks
+/// that can lead it.
+Parts parts_with_one_time(const show::Show& show, const Reach& reach) {
+  const Parts& sound = reach.sound();
+  const Parts& possible = reach.possible();
+  std::vector<bool> has_grandmaster(sound.size());
+  const auto is_grandmaster = [&](NodeId node) {
+    return show.nodes[node].role == show::Role::grandmaster && reach.is_awake(node);
+  };
+  for (NodeId node = 0; node < sound.size(); ++node) {
+    if (is_grandmaster(node)) has_grandmaster[possible[node]] = true;
+  }
+  // By possible part: the sound part that holds all that can lead it, unless there are several.
+  std::vector<std::optional<NodeId>> source(sound.size());
+  std::vector<bool> several(sound.size());
+  for (NodeId node = 0; node < sound.size(); ++node) {
+    const NodeId part = possible[node];
+    if (has_grandmaster[part] && !is_grandmaster(node)) continue;
+    if (source[part].value_or(sound[node]) != sound[node]) several[part] = true;
+    source[part] = sound[node];
+  }
+  Parts parts = sound;
+  for (NodeId node = 0; node < sound.size(); ++node) {
+    if (several[possible[node]] || source[possible[node]] != sound[node]) parts[node] = node;
+  }
+  return parts;
+}
+
 }  // namespace
 
-void Meetings::note(TrueTime at, const Parts& sound, const std::vector<SampleTrack>& clocks) {
+void Meetings::note(TrueTime at, const show::Show& show, const Reach& reach, const std::vector<SampleTrack>& clocks) {
+  const Parts sound = parts_with_one_time(show, reach);
   if (!stages_.empty() && stages_.back().parts == sound) return;
   Stage stage{at, sound, stages_.empty() ? std::vector(sound.size(), at) : stages_.back().met};
   std::vector<Makeup> makeups(sound.size());

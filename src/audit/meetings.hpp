@@ -10,11 +10,12 @@
 namespace corvane::audit {
 
 /// Two times *meet* when a sound part of the plant gains a node whose sample clock is out of line with it. All in that
-/// part then have kMeeting to be aligned, since any of them may be on the time that gives way.
+/// part then have kMeeting to be aligned, since any of them may be on the time that gives way. A part that may take
+/// its time over a faulty path has no one time to agree on, so its nodes count as not joined.
 class Meetings {
  public:
   /// In order of time.
-  void note(TrueTime at, const Parts& sound, const std::vector<SampleTrack>& clocks);
+  void note(TrueTime at, const show::Show& show, const Reach& reach, const std::vector<SampleTrack>& clocks);
   void forget_before(TrueTime limit);
 
   /// When the time that the two share at `at` last met another. Never, if no sound path joins them then.

@@ -17,9 +17,9 @@ TrueTime thaw_after(const Spans& frozen, TrueTime at) {
 constexpr Duration kPlainSlew = 100ns;
 
 /// Where a clock would have been at `at`, had it already been on the course that it keeps a moment later.
-std::optional<Duration> course_of(const ClockTrack& clock, TrueTime at) {
-  const auto soon = clock.offset_at(at + 250ms);
-  const auto later = clock.offset_at(at + 500ms);
+std::optional<Duration> course_of(const SampleTrack& clock, TrueTime at) {
+  const auto soon = clock.show_offset_at(at + 250ms);
+  const auto later = clock.show_offset_at(at + 500ms);
   return soon && later ? std::optional(2 * *soon - *later) : std::nullopt;
 }
 
@@ -91,7 +91,7 @@ void Moments::change_reach() {
   }
   if (reach_.was_ordered()) review_at_ = now_ + 500ms;
   allow_for_slewing(false);
-  hearing_.meetings.note(now_, reach_.sound(), hearing_.sample_clocks);
+  hearing_.meetings.note(now_, hearing_.show, reach_, hearing_.sample_clocks);
 }
 
 // The error is the widest between any two clocks of a part, since a device can lock no sooner than its source.
@@ -131,16 +131,16 @@ Claim Moments::claim_after(const Saying& saying) const {
   return claim;
 }
 
-// Show time is the clock of the grandmaster that a device names, for as long as that one leads. A new leader's clock
+// Show time is the sample clock of the grandmaster that a device names, for as long as that one leads. A new leader's
 // may still be slewing onto the time that it serves, and then show time is the course that it arrives on.
 void Moments::compare_bound(const Saying& saying) {
   if (!saying.status || saying.status->state == timing::LockState::unlocked || !hearing_.is_device(saying.node)) return;
   const timing::ClockIdentity leader = saying.status->grandmaster - evidence::clock_number(0);
   if (leader >= claims_.size() || claims_[leader].grandmaster != saying.status->grandmaster) return;
   const auto own = hearing_.clocks[saying.node].offset_at(saying.at);
-  const auto leaders = hearing_.clocks[leader].offset_at(saying.at);
+  const auto leaders = hearing_.sample_clocks[leader].show_offset_at(saying.at);
   if (!own || !leaders) return;
-  const Duration course = course_of(hearing_.clocks[leader], saying.at).value_or(*leaders);
+  const Duration course = course_of(hearing_.sample_clocks[leader], saying.at).value_or(*leaders);
   Duration error = abs(*own - *leaders);
   if (abs(course - *leaders) > kPlainSlew) error = std::min(error, abs(*own - course));
   ++hearing_.report.clocks.bounds_claimed;

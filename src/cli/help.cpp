@@ -61,6 +61,7 @@ corvane armed list
 corvane armed withdraw 5f0c2a9d41e7b386      by the id in the list
 corvane order declare-off                    the missing voters have no power: lock without them
 corvane order take-over gm-backup
+corvane order set-clock                      set every far-off clock again; no output moves
 corvane show diff tonight.toml
 corvane show apply tonight.toml                   add, rename and change things while the show plays
 corvane show apply tonight.toml --remove-routes   also where routes or scenes use what the file has lost

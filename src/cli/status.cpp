@@ -48,6 +48,8 @@ Row clock_row(const Json& node) {
   if (clock.is_null()) return {text(node["name"]), text(node["power"])};
   std::string reason = text(clock["reason"]);
   std::ranges::replace(reason, '-', ' ');
+  if (const auto left = clock.value("slew_left_s", std::int64_t{}); left > 0)
+    reason += fmt::format(", {} s to go", left);
   const std::string source = clock["grandmaster"] == node["name"] ? "(leads)" : text(clock["source"]);
   return {text(node["name"]),
           text(clock["state"]),

@@ -24,7 +24,7 @@ CORVANE_FIELDS(Page, number, requests);
 
 // ---- Telemetry
 
-CORVANE_FIELDS(timing::ClockStatus, state, reason, bound, grandmaster, source, steps_removed);
+CORVANE_FIELDS(timing::ClockStatus, state, reason, bound, grandmaster, source, steps_removed, slew_left);
 CORVANE_FIELDS(media::LegStats, received, lost, late, duplicates, strays);
 CORVANE_FIELDS(media::RouteStats, output, stream, legs, played, gaps, damaged_frames, skew, margin, mean_skew);
 CORVANE_FIELDS(media::Gap, output, stream, first, packets, cause);

@@ -61,6 +61,7 @@ Lock judge_lock(const Election& election, const std::optional<Timeline>& clock, 
   const LocalTime until = now + (at_risk ? kNearSight : kFarSight);
   const double bound = at_risk ? near : far;
 
+  status.slew_left = round<std::chrono::seconds>(from_nanoseconds(off_course(*clock, estimate, now) / kFastestSlew));
   if (bound < kUnknownNs) status.bound = from_nanoseconds(std::ceil(bound));
   status.state = standing.cut_off ? LockState::unlocked : state_of(bound);
   if (!election.had_grandmaster() || standing.pledged_elsewhere)

@@ -38,6 +38,7 @@ struct ClockStatus {
   ClockIdentity grandmaster = 0;     ///< its own identity while it leads
   std::optional<PortId> source;      ///< the port that it follows
   std::uint16_t steps_removed = 0;
+  Duration slew_left{};  ///< until the clock has slewed onto show time, to the nearest second, and 30 years at most
 
   bool operator==(const ClockStatus&) const = default;
 };

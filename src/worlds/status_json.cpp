@@ -38,7 +38,8 @@ Json clock_json(const show::Show& show, NodeId node, const timing::ClockStatus& 
           {"bound_ns", clock.bound == Duration::max() ? Json() : Json(clock.bound.count())},
           {"grandmaster", grandmaster_named(show, clock.grandmaster)},
           {"source", neighbour_on(show, node, clock.source)},
-          {"steps_removed", clock.steps_removed}};
+          {"steps_removed", clock.steps_removed},
+          {"slew_left_s", clock.slew_left / 1s}};
 }
 
 Json counters_json(const media::RouteStats& stats) {

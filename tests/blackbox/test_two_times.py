@@ -1,13 +1,17 @@
 """Two times meet, after a blackout or a split. Judged first by the recordings, and then the checker is made to fail."""
 
+import json
 import re
 import wave
 
 import numpy as np
 import pytest
 from forgery import SECOND, Forgery
+from guests import API, HOSTS
 from live import RIG
-from product import REPOSITORY, rehearse
+from product import CORVANE, REPOSITORY, as_file, rehearse
+from sound import assert_unbroken as assert_is_noise
+from sound import await_playout, await_sound, read_sound, write_noise
 
 RATE = 48_000
 SAMPLE_NS = 20_800
@@ -196,6 +200,59 @@ def test_the_two_long_cases(tmp_path, case, repair, change):
         assert_unbroken(heard(run, "far-amp-4", CROWD, repair - 20, repair + 20)[0])
     for recording in (run.out / "listen").glob("*.wav"):
         recording.unlink()
+
+
+# ---- On real interfaces
+
+NATIVE = """
+name = "Native"
+latency = "100ms"
+switch = [{ name = "core" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+controller = [{ name = "control", switch = "core" }]
+device = [
+  { name = "box", kind = "stage-box", switch = "core", voter = false },
+  { name = "amp", kind = "amplifier", switch = "core", outputs = 2, voter = false },
+]
+stream = [{ name = "music", from = "box", wav = "music.wav" }]
+route = [{ stream = "music", to = "amp" }]
+"""
+
+
+def test_native_nodes_play_on_unbroken_as_their_time_moves_by_an_hour_and_one_command_sets_their_clocks(hall, monkeypatch):
+    monkeypatch.delenv("CORVANE_VOTERS")
+    show = as_file(hall.pace.show(NATIVE), hall.folder / "show.toml")
+    noise, recording = write_noise(hall.folder / "music.wav"), hall.folder / "amp.wav"
+    machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
+
+    def ask(*words):
+        return machines["control"].run(CORVANE, *words, "--controller", API, "--json")
+
+    def await_clocks(holds):
+        def devices():
+            return json.loads(ask("status").stdout or "{}").get("devices", [{"clock": None}])
+
+        hall.pace.wait_for(lambda: all(each["clock"] and holds(each["clock"]) for each in devices()), 30, devices)
+
+    grandmaster = machines["gm"].start_node("grandmaster", show)
+    machines["control"].start_node("controller", show, "--store", hall.folder / "control.db", "--api", API)
+    machines["box"].start_node("device", show)
+    amp = machines["amp"].start_node("device", show, "--listen", hall.folder)
+    await_sound(hall.pace, recording, 1)
+    await_clocks(lambda clock: clock["reason"] not in ("no-show-time", "provisional-time"))
+
+    # The only voter starts again where nobody hears it, with a calendar that is an hour out.
+    grandmaster.interrupt()
+    hall.ip("link set dev gm-red nomaster", "link set dev gm-blue nomaster")
+    machines["gm"].start_node("grandmaster", show, "--error-seconds", "3600").await_line("(no-source), grandmaster gm")
+    hall.ip("link set dev gm-red master red", "link set dev gm-blue master blue")
+    await_clocks(lambda clock: 7.1e6 < clock["slew_left_s"] < 7.3e6)
+
+    hall.pace.wait_for(lambda: ask("order", "set-clock").returncode == 0, 30, lambda: ask("status").stdout)
+    await_clocks(lambda clock: clock["slew_left_s"] == 0)
+    await_playout(hall.pace, recording)
+    amp.interrupt()
+    assert_is_noise(read_sound(recording), noise, 3)
 
 
 # ---- The checker can fail
