@@ -57,6 +57,8 @@ void OutputJudge::enter(Heard heard) {
   };
   heard.sound.time = between(when(heard.counted.lower()), when(heard.counted.upper()));
   if (heard.is_video) return judge_place(heard.output, heard.sound, kMostMisalignment * 2);
+  sounding_[{heard.output.first, heard.sound.stream}] +=
+      between(start_of(heard.sound.time), end_of(heard.sound.time) + kLongestPause);
   log_[heard.output].emplace(std::max(start_of(heard.sound.time), judged_until_), heard.sound);
 }
 
@@ -68,7 +70,9 @@ void OutputJudge::judge(TrueTime until) {
       std::optional<Sound>& last = outputs_[key].last;
       const bool follows = last && last->life == sound.life && last->stream == sound.stream &&
                            start_of(sound.time) - end_of(last->time) < kLongestPause;
-      sound.unbroken_since = follows ? last->unbroken_since : start_of(sound.time);
+      const Spans& sounding = sounding_[{key.first, sound.stream}];
+      const auto unbroken = sounding.find(sound.time.lower());
+      sound.unbroken_since = start_of(unbroken == sounding.end() ? sound.time : *unbroken);
       judge_place(key, sound);
       if (follows) judge_sequel(key, *last, sound);
       last = sound;

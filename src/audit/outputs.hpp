@@ -46,6 +46,7 @@ class OutputJudge {
   std::vector<Heard> heard_;
   SoundLog log_;
   std::map<OutputKey, Output> outputs_;
+  std::map<std::pair<NodeId, StreamId>, Spans> sounding_;  ///< on any output, since a route may be split or widened
   TrueTime judged_until_;
 };
 

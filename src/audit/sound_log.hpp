@@ -18,7 +18,7 @@ struct Sound {
   Duration lag{};        ///< by which they fired after their stamps said, while the output slewed
   Duration slip{};       ///< by which they were misplaced besides
   bool marked = false;
-  TrueTime unbroken_since;  ///< but for short pauses
+  TrueTime unbroken_since;  ///< its receiver has sounded the stream, but for short pauses
 
   /// The receiver's sample clock less this says which of the sender's samples is firing.
   Duration behind() const { return shift + lag + slip; }

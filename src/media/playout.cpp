@@ -147,8 +147,9 @@ HandOver Playout::hand_over(const Copy& copy, ShowTime now) {
                           alignment_.lag(copy.stamp) - cadence_.excess_over(copy.shift)};
   }
   newest_ = std::max(newest_, copy.packet);
-  alignment_.note_sound(copy.stamp, now);
-  return actions_->play(block);
+  const HandOver outcome = actions_->play(block);
+  if (outcome != HandOver::muted) alignment_.note_sound(copy.stamp, now);
+  return outcome;
 }
 
 void Playout::settle(ShowTime time) {

@@ -269,11 +269,16 @@ Intake::Checked<std::optional<media::SampleTime>> Intake::sample_for(const Reque
   }
   // After the scene before it, so that each is heard and proved.
   ShowTime start = *time;
+  ShowTime latest;
   for (const auto& each : operations) {
     const ShowTime last = media::time_of(stations_[each.first].ledger.last_cue());
-    if (last < *time + kLongestLead) start = std::max(start, std::min(last, *time + kLongestLead / 2));
+    if (last >= *time + kLongestLead) continue;
+    start = std::max(start, std::min(last, *time + kLongestLead / 2));
+    latest = std::max(latest, last);
   }
-  return whole_millisecond_after(start + lead + Pencil::kLeadForEachReceiver * std::ssize(operations));
+  // A scene that was armed before show time went back may be further ahead than any other, and is still not overtaken.
+  return whole_millisecond_after(
+      std::max(latest, start + lead + Pencil::kLeadForEachReceiver * std::ssize(operations)));
 }
 
 bool Intake::is_retry(RequestKey request, const Operations& operations) const {

@@ -2,6 +2,7 @@
 
 import json
 import re
+import sys
 import wave
 
 import numpy as np
@@ -9,6 +10,7 @@ import pytest
 from forgery import SECOND, Forgery
 from guests import API, HOSTS
 from live import RIG
+from namespaces import LEGS
 from product import CORVANE, REPOSITORY, as_file, rehearse
 from sound import assert_unbroken as assert_is_noise
 from sound import await_playout, await_sound, read_sound, write_noise
@@ -204,6 +206,7 @@ def test_the_two_long_cases(tmp_path, case, repair, change):
 
 # ---- On real interfaces
 
+FETCH = "import sys, urllib.request; print(urllib.request.urlopen(sys.argv[1]).read().decode())"
 NATIVE = """
 name = "Native"
 latency = "100ms"
@@ -213,6 +216,7 @@ controller = [{ name = "control", switch = "core" }]
 device = [
   { name = "box", kind = "stage-box", switch = "core", voter = false },
   { name = "amp", kind = "amplifier", switch = "core", outputs = 2, voter = false },
+  { name = "spare", kind = "amplifier", switch = "core", voter = false },
 ]
 stream = [{ name = "music", from = "box", wav = "music.wav" }]
 route = [{ stream = "music", to = "amp" }]
@@ -223,16 +227,17 @@ def test_native_nodes_play_on_unbroken_as_their_time_moves_by_an_hour_and_one_co
     monkeypatch.delenv("CORVANE_VOTERS")
     show = as_file(hall.pace.show(NATIVE), hall.folder / "show.toml")
     noise, recording = write_noise(hall.folder / "music.wav"), hall.folder / "amp.wav"
-    machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
-
-    def ask(*words):
-        return machines["control"].run(CORVANE, *words, "--controller", API, "--json")
+    machines = {name: hall.add_machine(name, number) for name, number in (HOSTS | {"spare": 7}).items()}
 
     def await_clocks(holds):
-        def devices():
-            return json.loads(ask("status").stdout or "{}").get("devices", [{"clock": None}])
+        def clocks():
+            done = machines["control"].run(sys.executable, "-c", FETCH, f"http://{API}/api/v1/status")
+            return [each["clock"] for each in json.loads(done.stdout)["devices"] if each["name"] != "spare"]
 
-        hall.pace.wait_for(lambda: all(each["clock"] and holds(each["clock"]) for each in devices()), 30, devices)
+        hall.pace.wait_for(lambda: all(clock and holds(clock) for clock in clocks()), 30, clocks)
+
+    def plug_into(bridges):
+        hall.ip(*(f"link set dev {name}-{leg} master {bridges}{leg}" for name in ("gm", "spare") for leg in LEGS))
 
     grandmaster = machines["gm"].start_node("grandmaster", show)
     machines["control"].start_node("controller", show, "--store", hall.folder / "control.db", "--api", API)
@@ -241,14 +246,19 @@ def test_native_nodes_play_on_unbroken_as_their_time_moves_by_an_hour_and_one_co
     await_sound(hall.pace, recording, 1)
     await_clocks(lambda clock: clock["reason"] not in ("no-show-time", "provisional-time"))
 
-    # The only voter starts again where nobody hears it, with a calendar that is an hour out.
+    # The only voter starts again on a network of its own, with a calendar that is an hour out.
     grandmaster.interrupt()
-    hall.ip("link set dev gm-red nomaster", "link set dev gm-blue nomaster")
-    machines["gm"].start_node("grandmaster", show, "--error-seconds", "3600").await_line("(no-source), grandmaster gm")
-    hall.ip("link set dev gm-red master red", "link set dev gm-blue master blue")
+    hall.ip(*(f"link add name own{leg} up type bridge mcast_snooping 0" for leg in LEGS))
+    plug_into("own")
+    machines["spare"].start_node("device", show)
+    machines["gm"].start_node("grandmaster", show, "--error-seconds", "3600").await_line("clock locked")
+    plug_into("")
     await_clocks(lambda clock: 7.1e6 < clock["slew_left_s"] < 7.3e6)
 
-    hall.pace.wait_for(lambda: ask("order", "set-clock").returncode == 0, 30, lambda: ask("status").stdout)
+    alarms = (sys.executable, "-c", FETCH, f"http://{API}/api/v1/health")
+    hall.pace.wait_for(lambda: "Wrong time at box and amp" in machines["control"].run(*alarms).stdout, 30, lambda: "")
+    done = machines["control"].run(CORVANE, "order", "set-clock", "--controller", API, "--wait", "300")
+    assert done.returncode == 0, done.stdout + done.stderr
     await_clocks(lambda clock: clock["slew_left_s"] == 0)
     await_playout(hall.pace, recording)
     amp.interrupt()

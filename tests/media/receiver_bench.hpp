@@ -44,6 +44,7 @@ class ReceiverBench : private ReceiverActions {
     SampleTime stamp;
     SampleTime fire;
     std::vector<std::uint8_t> content;
+    Duration lag{};
   };
 
   /// Plays `format` on output 0. Packet 0 is the first stamped from `start` on, and the route begins with it.
@@ -97,7 +98,7 @@ class ReceiverBench : private ReceiverActions {
   /// One turn, with all that has queued up. Calling it far ahead is a freeze.
   void turn(ShowTime at) {
     now = at;
-    receiver.set_clock(Timeline{}, {now.ns});
+    receiver.set_clock(Timeline{}, {now.ns}, renumbering);
     for (; !arrivals_.empty() && arrivals_.begin()->first <= now; arrivals_.erase(arrivals_.begin())) {
       const auto& [arrived, copy] = *arrivals_.begin();
       verdicts.push_back(
@@ -139,6 +140,7 @@ class ReceiverBench : private ReceiverActions {
   PacketNumber origin;
   ShowTime now;
   bool muted = false;
+  Duration renumbering{};  ///< of the receiver
   Receiver receiver{kLatency, *this};
 
   std::vector<Handed> handed;
@@ -170,8 +172,12 @@ class ReceiverBench : private ReceiverActions {
   HandOver play(Block block) override {
     if (muted) return HandOver::muted;
     if (now >= time_of(block.fire)) return HandOver::too_late;
-    handed.push_back(
-        {block.route, block.packet, block.stamp, block.fire, {block.content.begin(), block.content.end()}});
+    handed.push_back({block.route,
+                      block.packet,
+                      block.stamp,
+                      block.fire,
+                      {block.content.begin(), block.content.end()},
+                      block.displacement.lag});
     return HandOver::played;
   }
 
