@@ -66,7 +66,7 @@ Spans Excuses::excused(const Delivery& delivery) {
   const NodeId sender = hearing_.show.streams[delivery.stream].sender;
   const Spans unsendable = delivery.stamped_in(hearing_.without_time[sender]) - captured(delivery);
   const Spans muted = delivery.stamped_in(hearing_.may_mute[delivery.receiver], in_flight);
-  const Spans all = (taken.red & taken.blue) + delivery.stamped_in(paths.end_outages, in_flight) + unsendable + muted;
+  Spans all = (taken.red & taken.blue) + delivery.stamped_in(paths.end_outages, in_flight) + unsendable + muted;
   if (!delivery.cadence.is_video() || !is_shifted(hearing_, delivery)) return all;
   // A camera that has been renumbered keeps its own frames, and each counts as the receiver's next.
   const std::int64_t frame = delivery.cadence.packets_per_frame();

@@ -56,17 +56,24 @@ class Life:
         first = np.searchsorted(self.times, self.timed + 1) - 1
         self.times, self.offsets = self.times[max(first, 0):], self.offsets[max(first, 0):]
         self.first_sample = start * 48 // MS
+        # Converters run on the clock, but for while the sample clock has readings of its own.
+        counts = dict(zip(self.times.round().tolist(), self.offsets.tolist())) if self.said["clock"] else {}
+        counts |= {r[0]: r[1] - start - r[0] for r in self.said["sample-clock"]}
+        self.counts = np.array(sorted(counts.items()), float).T if self.said["sample-clock"] else (self.times, self.offsets)
 
     def offset(self, t):
         return np.interp(t, self.times, self.offsets)
 
+    def count_offset(self, t):
+        return np.interp(t, *self.counts)
+
     def when(self, stamp):
-        """The true time at which this clock read a stamp."""
+        """The true time at which its sample clock read a stamp."""
         reading = (stamp - self.first_sample) * (MS / 48)
-        return reading - self.offset(reading - self.offset(reading - self.offsets[0]))
+        return reading - self.count_offset(reading - self.count_offset(reading - self.counts[1][0]))
 
     def stamp(self, t):
-        return self.first_sample + np.int64((t + self.offset(t)) * 48 / MS)
+        return self.first_sample + np.int64((t + self.count_offset(t)) * 48 / MS)
 
 
 class Run:

@@ -62,7 +62,7 @@ def blocks_of(run, life, excuses):
     for _, output, channels, stream, first, outcome, _, samples, stamp, fire, *_ in life.said["played"]:
         if outcome != "late":
             yield output, channels, stream, first, outcome, stamp, stamp + samples, fire - stamp
-    for _, output, stream, outcome, _, first, packets, stamp, fire in life.said["shown"]:
+    for _, output, stream, outcome, _, first, packets, stamp, fire, *_ in life.said["shown"]:
         if outcome != "late":
             begin, end = (excuses.stamp_of(stream, packet) for packet in (first, first + packets))
             yield output, 1, stream, 0, outcome, begin, end, fire - stamp - math.ceil(excuses.frame(stream))
