@@ -116,7 +116,9 @@ inline bool Playout::merge(const Copy& copy, ShowTime now) {
   }
   const bool in_time = copy.margin > 0ns;
   if (copy.packet < resume_from_) return in_time;
-  if (copy.packet < first_ && in_time && may_begin_sooner()) begin(copy.stamp);
+  // A picture from a sender that is ahead must not leave its display without a route until then.
+  if (copy.packet < first_ && in_time && may_begin_sooner())
+    begin(cadence_.is_video() ? std::min(copy.stamp, sample_at(now)) : copy.stamp);
   if (copy.packet < first_ || copy.packet >= end_) return in_time;
   if (merge_.room_for(copy.packet) > merge_.unsettled()) [[unlikely]] {
     settle_before(merge_.room_for(copy.packet));
