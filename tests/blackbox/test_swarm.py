@@ -61,3 +61,10 @@ def test_a_thawed_switchs_backlog_of_control_traffic_holds_up_no_audio():
 
 def test_a_leg_that_flaps_in_step_with_the_pulses_does_not_starve_the_other_of_exchanges():
     assert_all_hold(6_108_798, 1)
+
+
+@pytest.mark.parametrize(
+    "meeting, first, seeds", [("blackout", 1001, 40), pytest.param("hour", 4001, 10, marks=pytest.mark.soak)]
+)
+def test_no_promise_breaks_when_two_times_meet(meeting, first, seeds):
+    assert_all_hold(first, seeds, "--meet", meeting)
