@@ -92,7 +92,8 @@ void OutputJudge::judge_place(const OutputKey& key, const Sound& sound, Duration
   if (media::is_foreign(sound.stream)) return;
   const NodeId sender = hearing_.show.streams[sound.stream].sender;
   const TrueTime captured = start_of(sound.time) - hearing_.show.latency;
-  const TrueTime margins[] = {captured - kLongestPause, captured, start_of(sound.time) + kLongestPause};
+  const TrueTime margins[] = {captured - kLongestPause, captured, start_of(sound.time),
+                              start_of(sound.time) + kLongestPause};
   bool right = false;
   for (const TrueTime sent : margins) {
     for (const TrueTime received : margins) {
