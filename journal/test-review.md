@@ -3,7 +3,7 @@
 An independent reader, who wrote none of them, compared the tests at `bb74769` with those at `6467a52`. A replacement must be as
 strict, must be able to fail, and must not depend on the host. An old test may leave CI only when its replacement is accepted.
 The reader did not run Stenholt, the `soak` tests, `make defects` or the whole of `make test`, and ran nothing as an ordinary user.
-Seven groups were refused. [The second reading](#the-second-reading) has what became of them.
+Seven groups were refused. [The second reading](#the-second-reading) and [the third](#the-third-reading) have what became of them.
 
 ## Verdicts
 
@@ -131,3 +131,32 @@ The two gateway entries passed at first, on a build that had missed the edit. Th
     for the 1.5 s after its boot. A device that is there only to be rebooted would be better.
 13. **A planted loop of 10⁸ rounds can outlast the 20 s after which a node counts as hung,** under callgrind on a loaded machine. The test then fails
     without the words that `make defects` looks for. A fifth as many rounds would still break the budget.
+
+## The third reading
+
+A third independent reader, who wrote neither the tests nor the mends, checked `bdc2ad4` by reading and by planting defects by hand.
+This reader did not run Stenholt, the etcd store's test or the whole of `make test`.
+
+| Group | Verdict |
+|---|---|
+| the console's 2 s and 3.5 s, and its failover in 5 s | Accepted. A controller's turns are counted, and no thread may sleep or sync while it holds a mutex that turns take. See 14 |
+| machines: one killed, and one paused | Accepted. Both of the gateway's nights now kill a machine, restart it and pause it |
+| Stenholt | Accepted by reading, once 15 is mended. A stage box, a switch and a screen are counted, and the night powers off none of them |
+| the club's bad night, and every event | Accepted. The mend for 11 is the one that was asked for, and 13 is mended too |
+| `Stores.EtcdHandsCommitsBeyondItsOwnLimits...` | Accepted by reading. See 16 |
+
+| Defect | Result | Without it |
+|---|---|---|
+| `controller-computes-once` | fails its budget: 169 million instructions, of 80 | passes, at 19 million |
+| `store-sleeps-with-its-mutex` | fails, with the words that `make defects` looks for | passes |
+| The gateway computes 70 million empty rounds when it first loses a peer | fails its budget: 574 million, of 550 | passes, at 365 million |
+| The gateway syncs when a lost peer returns | fails the probe | not run |
+
+Each ran once.
+
+14. The controller's counted night has no client of the API, so the questions that only a console asks are not counted. Under a mutex, only sleeps
+    and syncs are caught, and not computation or a wait for a socket. Both are small, since a question only copies and those mutexes only pass messages.
+15. **Stenholt's budgets hold if nothing was counted,** because the test loops over the counts. It should loop over the budgets, as the other counted
+    nights do, whenever the probe is in use. The reader accepts that mend.
+16. The old etcd test was wrong to assume that no commit times out. The new one has the same seed, sizes and final comparison, and also checks that
+    an interrupted commit is whole or absent. A commit that never succeeds still fails it. One that needs a second try no longer does.
