@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from live import RIG, WALL_CLOCK
 from product import BAD_NIGHT, CLUB, PLANT_PROMISES, REPOSITORY, rehearse
-from turn_probe import clean_turns, counting_instructions
+from turn_probe import LIBRARY, clean_turns, counting_instructions
 
 pytestmark = pytest.mark.rig
 
@@ -45,6 +45,7 @@ def test_the_whole_festival_plays_through_failures(tmp_path):
     with counting_instructions(tmp_path, only=budgets) as counts:
         run = rehearse(tmp_path, REPOSITORY / "shows" / "stenholt.toml", SHORT_NIGHT, *RIG)
     run.assert_holds(*PLANT_PROMISES)
+    assert WALL_CLOCK or not LIBRARY.exists() or counts.keys() == budgets.keys()
     assert all(count < budgets[node] * 10**6 for node, count in counts.items()), counts
     assert_only_faults_made_gaps(run)
     assert run.report["devices"] == 600 and run.report["processes"] > 660
