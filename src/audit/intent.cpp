@@ -98,7 +98,7 @@ void Intent::list_requests() {
              other.request->head.request != head.request;
     });
     Step& step = steps_.emplace_back(Step{&request, request.accepted});
-    if (head.ahead && request.reply.order > 0) step.may += std::max(*head.ahead - kCueDoubt, 0ns);
+    if (head.ahead && !denied) step.may += std::max(*head.ahead - kCueDoubt, 0ns);
     if (!unordered && (outcome == Outcome::acknowledged || outcome == Outcome::unprotected))
       step.must = std::max(request.closed, step.may) + 1ms;
   }
@@ -128,21 +128,25 @@ void Intent::list_losses() {
 /// A save of the live patch, or an edit of "the route on this output", that comes close to an armed request's time may
 /// have met the outputs before or after they switched.
 void Intent::doubt_unordered() {
-  const auto reads_patch = [&](const Request& request) {
+  const auto edits_relatively = [&](const Request& request) {
     const auto edits = request.edits.find(receiver_);
     const auto is_relative = [](const evidence::Edited& edit) {
       return edit.verb != routing::Verb::add && edit.channels == 0;
     };
-    return request.head.deed == Deed::save_live ||
-           (edits != request.edits.end() && std::ranges::any_of(edits->second, is_relative));
+    return edits != request.edits.end() && std::ranges::any_of(edits->second, is_relative);
   };
-  for (Step& step : steps_) {
-    const auto is_close = [&](const Step& other) {
-      return &other != &step && other.request && other.may >= step.may && other.may <= step.request->closed &&
-             reads_patch(*other.request);
-    };
-    if (is_scheduled(step) && std::ranges::any_of(steps_, is_close)) step.must = TrueTime::never();
+  std::vector<Step> earlier_saves;
+  for (Step& armed : steps_) {
+    if (!is_scheduled(armed)) continue;
+    for (Step& other : steps_) {
+      if (&other == &armed || !other.request || other.may < armed.may || other.may > armed.request->closed) continue;
+      if (edits_relatively(*other.request)) armed.must = TrueTime::never();
+      // A save changes no output, so only the saved scene is in doubt.
+      if (other.request->head.deed == Deed::save_live)
+        earlier_saves.push_back({other.request, armed.may - 1ns, std::exchange(other.must, TrueTime::never())});
+    }
   }
+  steps_.insert(steps_.end(), earlier_saves.begin(), earlier_saves.end());
 }
 
 /// An armed request must never switch if the crew was told so in time: by `superseded`, or by an acknowledged
