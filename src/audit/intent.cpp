@@ -135,18 +135,17 @@ void Intent::doubt_unordered() {
     };
     return edits != request.edits.end() && std::ranges::any_of(edits->second, is_relative);
   };
-  std::vector<Step> earlier_saves;
   for (Step& armed : steps_) {
     if (!is_scheduled(armed)) continue;
     for (Step& other : steps_) {
       if (&other == &armed || !other.request || other.may < armed.may || other.may > armed.request->closed) continue;
       if (edits_relatively(*other.request)) armed.must = TrueTime::never();
       // A save changes no output, so only the saved scene is in doubt.
-      if (other.request->head.deed == Deed::save_live)
-        earlier_saves.push_back({other.request, armed.may - 1ns, std::exchange(other.must, TrueTime::never())});
+      if (other.request->head.deed != Deed::save_live) continue;
+      TrueTime& from = saves_from_.try_emplace(other.request, TrueTime::never()).first->second;
+      from = std::min(from, armed.may - 1ns);
     }
   }
-  steps_.insert(steps_.end(), earlier_saves.begin(), earlier_saves.end());
 }
 
 /// An armed request must never switch if the crew was told so in time: by `superseded`, or by an acknowledged
@@ -290,7 +289,9 @@ Spans Intent::enact(const Request& request, Table& table, TrueTime now) const {
   const bool retry = request.first_asked < request.accepted;
   const bool included = request.included.contains(receiver_);
   if ((head.deed == Deed::save_live && included) || saves_everyones(hearing_, request, receiver_)) {
-    table.scenes[head.scene] = {retry ? during(request.first_asked, now) += table.patch : table.patch};
+    TrueTime from = retry ? request.first_asked : TrueTime::never();
+    if (saves_from_.contains(&request)) from = std::min(from, saves_from_.at(&request));
+    table.scenes[head.scene] = {from < TrueTime::never() ? during(from, now) += table.patch : table.patch};
   } else if (head.deed == Deed::save_routes && (included || request.edits.contains(receiver_))) {
     edited((table.scenes[head.scene] = {}).patch);
   } else {

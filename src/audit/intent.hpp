@@ -80,8 +80,9 @@ class Intent {
   Spans behind_;
   std::vector<Step> steps_;
   Stages stages_;
-  std::optional<Patchwork> withdrawn_;  ///< what an old disk may still be armed for
-  Table ever_;                          ///< all that it has been up to now
+  std::optional<Patchwork> withdrawn_;             ///< what an old disk may still be armed for
+  std::map<const Request*, TrueTime> saves_from_;  ///< saves that may have met the patch as it was that early
+  Table ever_;                                     ///< all that it has been up to now
 };
 
 }  // namespace corvane::audit
