@@ -49,7 +49,7 @@ Action declare_adopt(CLI::App& options) {
   arguments->declare_key<int>(options, "--outputs", "outputs", "How many, if not its kind's usual number");
   arguments->client.declare_change(options);
   return [arguments] {
-    const Result<Exit> outcome = arguments->post("adopt");
+    Result<Exit> outcome = arguments->post("adopt");
     if (outcome == Exit::ok && !arguments->client.wants_json()) {
       fmt::print("Add it to your show file too, or the next `corvane show apply` will remove it.\n");
     }

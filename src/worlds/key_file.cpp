@@ -161,7 +161,7 @@ Result<> write_key_file(const fs::path& file, const Keyring& ring) {
   if (!out) return refused("write " + file.string());
   if (write(out.number(), text.data(), text.size()) != std::ssize(text) || fsync(out.number()) != 0 ||
       rename(draft.c_str(), file.c_str()) != 0) {
-    const Result<> failure = refused("write " + file.string());
+    Result<> failure = refused("write " + file.string());
     unlink(draft.c_str());
     return failure;
   }
@@ -180,7 +180,8 @@ std::unique_ptr<routing::KeyStore> watch_key_file(fs::path file, Keyring read) {
   return std::make_unique<WatchedKeys>(std::move(file), std::move(read));
 }
 
-std::unique_ptr<routing::KeyStore> keep_box_keys(const std::optional<fs::path>& file, Keyring given, bool erased) {
+std::unique_ptr<routing::KeyStore> keep_box_keys(const std::optional<fs::path>& file, const Keyring& given,
+                                                 bool erased) {
   return std::make_unique<SavedKeys>(given.is_secret() ? file : std::nullopt, given, erased);
 }
 

@@ -24,6 +24,6 @@ std::unique_ptr<routing::KeyStore> watch_key_file(std::filesystem::path file, ro
 /// A box's keys. Those that controllers send it are kept in `file`, encrypted with the keys that it was `given`, so
 /// giving it another key file discards them. Without a file they last until the node stops.
 std::unique_ptr<routing::KeyStore> keep_box_keys(const std::optional<std::filesystem::path>& file,
-                                                 routing::Keyring given, bool erased = false);
+                                                 const routing::Keyring& given, bool erased = false);
 
 }  // namespace corvane::worlds

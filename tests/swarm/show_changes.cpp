@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <map>
 
 #include "swarm/show_editor.hpp"
 
@@ -27,7 +28,8 @@ class Night {
       }
     }
     // Part of the healing. A spare whose command was refused or superseded has no place, so requests wait for it.
-    if (has_spares_)
+    for (const auto& [device, spare] : spares_) editor_.set_box(device, spare);
+    if (!spares_.empty())
       event(until_ + 3s, fmt::format("do = \"apply-show\"\nfile = \"{}\"\nremove_routes = true", save(editor_).name));
     return text_;
   }
@@ -106,7 +108,7 @@ class Night {
           fmt::format("do = \"power-off\"\nfor = {}\nnode = \"{}\"\nspare = \"{}\"\ndisk = \"{}\"",
                       quoted(plugged_in - at), dead, spare, dice_.one_of<std::string>({"empty", "empty", "foreign"})));
     event(command, fmt::format("do = \"replace\"\nnode = \"{}\"", dead));
-    has_spares_ = true;
+    spares_[dead] = spare;
     return command;
   }
 
@@ -117,7 +119,7 @@ class Night {
   ShowEditor editor_;
   ShowEditor first_;
   int files_ = 0;
-  bool has_spares_ = false;
+  std::map<std::string, std::string> spares_;  ///< by device. Until the healing, the crew's files know nothing of them
   std::vector<File> applied_{save(first_)};
   bool always_removes_ = dice_.chance(0.7);
   double share_cut_ = dice_.uniform(0, 0.7);

@@ -51,6 +51,12 @@ void ShowEditor::edit(Dice& dice) {
   for (const char* kind : {"device", "stream"}) shuffle(blocks(kind), dice);
 }
 
+void ShowEditor::set_box(const std::string& first_name_of_device, const std::string& box) {
+  for (toml::node& device : blocks("device")) {
+    if (first_name(device) == first_name_of_device) device.as_table()->insert_or_assign("box", box);
+  }
+}
+
 std::vector<std::string> ShowEditor::first_names_of_devices() {
   std::vector<std::string> names;
   for (const toml::node& device : blocks("device")) names.push_back(first_name(device));

@@ -22,6 +22,8 @@ class ShowEditor {
 
   void set(std::string_view key, const std::string& value) { file_.insert_or_assign(key, value); }
 
+  void set_box(const std::string& first_name_of_device, const std::string& box);
+
   /// Each device's name in the first file that had it.
   std::vector<std::string> first_names_of_devices();
 
