@@ -197,8 +197,10 @@ void PlayJudge::judge_silent_routes() {
     const NodeId sender = hearing_.show.streams[stream].sender;
     // An apply may take a route away before the plant has ever had a time, or before its sender has had the stream.
     Spans unready;
-    if (until < hearing_.history.end() && hearing_.not_in_show.contains(stream))
-      unready = hearing_.not_in_show.at(stream) + hearing_.without_time[sender] + hearing_.without_time[route.receiver];
+    if (until < hearing_.history.end() && hearing_.not_in_show.contains(stream)) {
+      unready = hearing_.not_in_show.at(stream) + racks_.at(route.receiver).without_time;
+      if (racks_.contains(sender)) unready += racks_.at(sender).without_time;
+    }
     for (const Leg leg : kLegs) {
       const auto path = show::path_between(hearing_.show, sender, route.receiver, leg);
       const TrueTime due = first_clear(faults_on(hearing_, path) + unready, {}, kNeverPlayed);
