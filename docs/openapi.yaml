@@ -648,7 +648,7 @@ components:
       type: object
       properties:
         key: { type: string, description: The same for as long as the cause is }
-        cause: { enum: [cable-cut, switch-down, node-lost, loss, skew, margin, gaps, no-grandmaster, no-backup, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk] }
+        cause: { enum: [cable-cut, switch-down, node-lost, loss, skew, margin, gaps, no-grandmaster, no-backup, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk, round-trip, reference] }
         severity: { enum: [warning, unprotected, failing] }
         title: *text
         effect: *text

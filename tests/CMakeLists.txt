@@ -66,3 +66,7 @@ endif()
 
 # No small plant that we tried shows this one, so it keeps its seed.
 add_test(NAME TheSwarmFound.AClockThatTakesTheLeadContinuesItsOwnCourse COMMAND swarm --all-devices-vote --first 4101977 --seeds 1)
+
+# The leader's own clock is milliseconds from the time that it serves, and every bound was once judged against that clock.
+add_test(NAME TheSwarmFound.BoundsAreJudgedAgainstTheTimeThatAFarOffLeaderServes COMMAND swarm --all-devices-vote --first 4003534 --seeds 1)
+set_tests_properties(TheSwarmFound.BoundsAreJudgedAgainstTheTimeThatAFarOffLeaderServes PROPERTIES PASS_REGULAR_EXPRESSION " 0 failed.*exceeded 0 of")

@@ -184,6 +184,52 @@ void find_wrong_calendars(const Scene& scene, std::vector<Alarm>& alarms) {
   }
 }
 
+/// Both ends of a cable report it. The alarm names the lower, since a host takes orders where a switch may not.
+void find_grown_round_trips(const Scene& scene, std::vector<Alarm>& alarms) {
+  const auto growth_at = [&](show::LinkEnd end) {
+    const routing::Bulletin* bulletin = scene.hearsay.from(end.node);
+    return bulletin && end.port < bulletin->ports.size() ? bulletin->ports[end.port].untrusted_growth : 0ns;
+  };
+  for (LinkId id = 0; id < scene.show.links.size(); ++id) {
+    const show::Link& link = scene.show.links[id];
+    const show::LinkEnd end = growth_at(link.lower) > 0ns ? link.lower : link.upper;
+    const Duration growth = growth_at(end);
+    if (growth <= 0ns) continue;
+    alarms.push_back(
+        {.key = link.name,
+         .cause = Cause::round_trip,
+         .title = fmt::format("The round trip on {} has grown by {}", link.name, span_in_words(growth)),
+         .effect =
+             fmt::format("Time that comes this way may be {} out, and is not trusted.", span_in_words(growth / 2)),
+         .advice = fmt::format(
+             "If the cable is now about {:.0f} m longer, accept it: corvane order accept-cable {} --port {}",
+             seconds(growth) / 2 / show::kSecondsPerMetre, scene.show.nodes[end.node].name, end.port),
+         .network = link.network,
+         .links = {id}});
+  }
+}
+
+void find_bad_references(const Scene& scene, std::vector<Alarm>& alarms) {
+  for (const NodeId node : grandmasters_of(scene.show)) {
+    const routing::Bulletin* bulletin = scene.hearsay.from(node);
+    const timing::ReferenceStatus status = bulletin ? bulletin->reference : timing::ReferenceStatus{};
+    const bool lost = status.state == timing::ReferenceState::lost;
+    if (!lost && status.state != timing::ReferenceState::distrusted) continue;
+    const std::string& name = scene.show.nodes[node].name;
+    alarms.push_back(
+        {.key = name,
+         .cause = Cause::reference,
+         .title = fmt::format("{} {} its reference", name, lost ? "has lost" : "distrusts"),
+         .effect = "Show time keeps its course. If the plant is split, its parts will drift apart.",
+         .advice =
+             lost ? "Check the antenna, or whatever disciplines that clock."
+                  : fmt::format("It has jumped, or runs over 1 ppm from the oscillators, and is {} {} show time. If "
+                                "you know that it is sound: corvane order accept-reference {}",
+                                span_in_words(status.ahead), status.ahead > 0ns ? "ahead of" : "behind", name),
+         .nodes = {node}});
+  }
+}
+
 }  // namespace
 
 std::optional<NodeId> find_grandmaster(const show::Show& show, const Hearsay& hearsay) {
@@ -202,6 +248,8 @@ void find_clock_trouble(const Scene& scene, std::vector<Alarm>& alarms) {
   find_reserve(scene, alarms);
   find_adrift(scene, alarms);
   find_wrong_calendars(scene, alarms);
+  find_grown_round_trips(scene, alarms);
+  find_bad_references(scene, alarms);
 }
 
 }  // namespace corvane::alarms

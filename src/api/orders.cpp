@@ -50,7 +50,9 @@ void deliver_in_rig(Service& service, const Delivery& delivery) {
   for (const NodeId node : delivery.nodes) names.push_back(service.show.nodes[node].name);
   const std::string target =
       names.size() == 1 ? std::string(names.front()) : fmt::format("{{{}}}", fmt::join(names, ","));
-  const Json event = Json::array({"fault", name(delivery.request.button), "node=" + target});
+  Json event = Json::array({"fault", name(delivery.request.button), "node=" + target});
+  if (delivery.request.button == platform::Button::accept_cable)
+    event.push_back(fmt::format("port={}", delivery.request.port));
   service.ask_launcher(delivery.call, event,
                        [delivery](const Json& reply) { answer(delivery, reply["targets"] != 0); });
 }
@@ -97,6 +99,8 @@ void post_order(Service& service, const Call& call, OrderRequest request) {
   }
   if (!service.launcher && service.show.nodes[*node].role == show::Role::network_switch)
     return call.refuse(422, "a real switch takes no orders from here; name a grandmaster or a device");
+  if (request.port >= service.show.nodes[*node].ports.size())
+    return call.refuse(422, fmt::format("{} has no port {}", request.node, request.port));
   give(service, {call, std::move(request), {*node}});
 }
 

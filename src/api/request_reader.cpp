@@ -225,7 +225,7 @@ OrderRequest read_order(const Call& call, std::string_view body) {
       object.reject("order", fmt::format("must be one of {}", fmt::join(platform::kButtonWords, ", ")));
     order.button = static_cast<platform::Button>(found - platform::kButtonWords.begin());
     order.node = object.text("node").value_or("");
-    order.port = static_cast<PortId>(object.number("port", 0, 1).value_or(0));
+    order.port = static_cast<PortId>(object.number("port", 0, 255).value_or(0));
   });
   order.id = request.id.substr(0, routing::kLongestName);
   order.who = request.who.substr(0, routing::kLongestName);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "audit/acceptances.hpp"
 #include "audit/limits.hpp"
 
 namespace corvane::audit {
@@ -54,7 +55,7 @@ Spans unwitnessed_by(const show::Show& show, const History& history, NodeId node
 
 }  // namespace
 
-Span evenly_delayed(const show::Show& show, const History& history, LinkId link, const LinkEpisode& episode) {
+Spans evenly_delayed(const show::Show& show, const History& history, LinkId link, const LinkEpisode& episode) {
   if (!delays_timing(episode, episode.fault.direction.value_or(Direction::up))) return {};
   const auto& delay = std::get<show::Delay>(episode.fault.impairment);
   const LinkEpisode* twin = other_half(history.link(link), episode);
@@ -65,22 +66,30 @@ Span evenly_delayed(const show::Show& show, const History& history, LinkId link,
 
   // One that was there from the start is only a longer cable.
   const TrueTime start = start_of(episode.span);
-  const bool cable = start == TrueTime{} && delay.ramp == 0ns;
-  if (cable) return episode.span;
-  if (!stands_out_of_the_noise(delay)) return {};
+  if (start == TrueTime{} && delay.ramp == 0ns) return Spans(episode.span);
 
-  const Span comes = between(start - kWitnessing, start + delay.ramp + kWitnessing);
-  Spans blind;
-  for (const NodeId end : ends) blind += unwitnessed_by(show, history, end, comes);
-  for (const LinkEpisode& other : history.link(link)) {
-    if (&other == &episode || &other == twin || !other.troubles_timing()) continue;
-    // Once it has come, the ends go on measuring each other through light loss.
-    blind += other.is_light_loss() ? other.span & comes : other.span;
-  }
-  blind &= between(start_of(comes), end_of(episode.span));
-  const TrueTime until = blind.empty() ? end_of(episode.span) : start_of(*blind.begin());
   // While it moves, a Sync and its answer meet different delays.
-  return until > start + delay.ramp ? between(start + delay.ramp, until) : Span{};
+  const TrueTime steady = start + delay.ramp;
+  const auto sound_from = [&](TrueTime from, Span comes) {
+    Spans blind;
+    for (const NodeId end : ends) blind += unwitnessed_by(show, history, end, comes);
+    for (const LinkEpisode& other : history.link(link)) {
+      if (&other == &episode || &other == twin || !other.troubles_timing()) continue;
+      // Once it has come, the ends go on measuring each other through light loss.
+      blind += other.is_light_loss() ? other.span & comes : other.span;
+    }
+    blind &= between(start_of(comes), end_of(episode.span));
+    const TrueTime until = blind.empty() ? end_of(episode.span) : start_of(*blind.begin());
+    return until > from ? between(from, until) : Span{};
+  };
+
+  // It is sound if the ends watched it come, or once the crew has accepted it.
+  Spans sound;
+  if (stands_out_of_the_noise(delay)) sound += sound_from(steady, between(start - kWitnessing, steady + kWitnessing));
+  for (const TrueTime at : acceptances_of(show, history, link)) {
+    if (at >= steady + kShortestUptime) sound += sound_from(at, between(at, at + kWitnessing));
+  }
+  return sound;
 }
 
 }  // namespace corvane::audit

@@ -10,6 +10,6 @@ namespace corvane::audit {
 /// A longer round trip is told from an asymmetry only by the oscillators, which keep their course through it. Where
 /// they cannot bear witness, two nights look the same, and a lock that `status` asks for on one breaks `time` on the
 /// other.
-Span evenly_delayed(const show::Show& show, const History& history, LinkId link, const LinkEpisode& episode);
+Spans evenly_delayed(const show::Show& show, const History& history, LinkId link, const LinkEpisode& episode);
 
 }  // namespace corvane::audit

@@ -114,10 +114,12 @@ bool History::begin(TrueTime at, const evidence::NodeFaultBegan& began) {
     return has_power;
   }
   if (const auto* press = std::get_if<show::Press>(&began.fault)) {
-    orders_.emplace(at, began.node);
+    if (press->button != platform::Button::accept_reference) orders_.emplace(at, began.node);
     if (press->button == platform::Button::declare_off) declarations_.emplace(at, began.node);
     if (press->button == platform::Button::set_clock) nodes_[began.node].clock_orders.push_back(at);
   }
+  if (const auto* order = std::get_if<show::AcceptCable>(&began.fault))
+    acceptances_.push_back({at, began.node, *order});
   return open_.emplace(began.id, evidence::Record{at, began}).second;
 }
 

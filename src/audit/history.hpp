@@ -44,6 +44,12 @@ struct BadStampsEpisode {
   Span span;
 };
 
+struct Acceptance {
+  TrueTime at;
+  NodeId node = 0;
+  show::AcceptCable order;
+};
+
 /// Whether it is faster than the show declares that heat can be.
 bool outruns_drift(const show::Show& show, const show::Heat& heat);
 
@@ -105,6 +111,7 @@ class History {
   const std::multimap<TrueTime, NodeId>& declarations() const { return declarations_; }
   const std::vector<HeatEpisode>& heats() const { return heats_; }
   const std::vector<BadStampsEpisode>& bad_stamps() const { return bad_stamps_; }
+  const std::vector<Acceptance>& acceptances() const { return acceptances_; }
 
  private:
   bool begin(TrueTime at, const evidence::NodeFaultBegan& began);
@@ -119,6 +126,7 @@ class History {
   std::multimap<TrueTime, NodeId> declarations_;
   std::vector<HeatEpisode> heats_;
   std::vector<BadStampsEpisode> bad_stamps_;
+  std::vector<Acceptance> acceptances_;
   Spans store_outages_;
   std::vector<TrueTime> lost_stores_;
   TrueTime end_;

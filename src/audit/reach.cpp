@@ -36,7 +36,7 @@ Reach::Reach(const show::Show& show, const History& history)
   for (LinkId link = 0; link < ways_.size(); ++link) {
     ways_[link][0].unsound = is_built_unsound(show, show.links[link]);
     for (const LinkEpisode& episode : history.link(link)) {
-      const Span even = evenly_delayed(show, history, link, episode);
+      const Spans even = evenly_delayed(show, history, link, episode);
       for (const Direction direction : {Direction::down, Direction::up}) plan(link, direction, episode, even);
     }
   }
@@ -53,7 +53,7 @@ Reach::Reach(const show::Show& show, const History& history)
   std::ranges::stable_sort(changes_, {}, &Change::at);
 }
 
-void Reach::plan(LinkId link, Direction direction, const LinkEpisode& episode, Span even) {
+void Reach::plan(LinkId link, Direction direction, const LinkEpisode& episode, const Spans& even) {
   const NodeId node = show_.links[link].lower.node;
   if (!episode.touches(direction, wire::Traffic::timing) || !episode.troubles_timing()) return;
   Way& way = ways_[link][index_of(direction)];
@@ -63,7 +63,7 @@ void Reach::plan(LinkId link, Direction direction, const LinkEpisode& episode, S
       plan(episode.is_light_loss() ? way.lossy : way.unsound, span, node);
       plan(fitful_, span, node);
     }
-    if (!is_empty(even)) plan(way.evenly_delayed, even, node);
+    for (const Span span : even) plan(way.evenly_delayed, span, node);
     return;
   }
   for (const Span cut : episode.bites()) {

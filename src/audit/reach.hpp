@@ -71,7 +71,7 @@ class Reach {
     NodeId node;  ///< or a link's lower end
   };
 
-  void plan(LinkId link, show::Direction direction, const LinkEpisode& episode, Span even);
+  void plan(LinkId link, show::Direction direction, const LinkEpisode& episode, const Spans& even);
   void plan(const BadStampsEpisode& episode);
   void plan(int& counter, Span span, NodeId node);
   Parts parts_joined_by(bool (*passes)(const Way& down, const Way& up)) const;

@@ -16,7 +16,8 @@ void TimeJudge::judge(const Moment& moment) {
         std::min({moment.until, next == events.end() ? moment.until : *next, settled ? moment.until : settles});
 
     const auto widest = measure(moment, from, until, settled);
-    if (apart_(widest && widest->distance > kMostSpread && !moment.declarations.is_false())) {
+    const bool too_wide = widest && widest->distance > kMostSpread + excused_error(false_acceptances_, widest->at);
+    if (apart_(too_wide && !moment.declarations.is_false())) {
       hearing_.report[Promise::time].add({widest->at, hearing_.name(widest->ahead),
                                           fmt::format("was {} ahead of {}, and both said locked",
                                                       in_words(widest->distance), hearing_.name(widest->behind))});

@@ -51,6 +51,11 @@ class ByteReader {
   void read(Instant<Base>& field) {
     read(field.ns);
   }
+  void read(float& field) {
+    std::uint32_t bits = 0;
+    read(bits);
+    field = std::bit_cast<float>(bits);
+  }
   void read(double& field) {
     std::uint64_t bits = 0;
     read(bits);
@@ -95,6 +100,7 @@ class ByteWriter {
   void write(Instant<Base> field) {
     write(field.ns);
   }
+  void write(float field) { write(std::bit_cast<std::uint32_t>(field)); }
   void write(double field) { write(std::bit_cast<std::uint64_t>(field)); }
 
   MutableBytes room_;

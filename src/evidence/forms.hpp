@@ -83,6 +83,8 @@ inline auto form(show::PowerOn& r)       { return Form("power-on", r.disk, r.clo
 inline auto form(show::Freeze&)          { return Form("freeze"); }
 inline auto form(show::Heat& r)          { return Form("heat", r.ppm, r.ramp); }
 inline auto form(show::BadStamps& r)     { return Form("bad-stamps", r.most, r.share); }
+inline auto form(show::ReferenceFault& r){ return Form("reference", r.lost, r.step, r.ppm, r.ramp); }
+inline auto form(show::AcceptCable& r)   { return Form("accept-cable", r.port); }
 inline auto form(show::Press& r)         { return Form("press", r.button); }
 
 // The words of each enumeration, in its order. A value beyond them is written as its number.

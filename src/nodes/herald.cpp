@@ -49,7 +49,7 @@ void Herald::obey(const routing::Order& order, Timekeeper& timekeeper) {
   bulletin().last_order = order.id;
   obeyed_after_ = bulletin().sequence;
   look_at_ = send_at_ = clock_.now();
-  timekeeper.obey(static_cast<platform::Button>(order.button), order.port);
+  timekeeper.obey({static_cast<platform::Button>(order.button), order.port});
 }
 
 bool Herald::on_datagram(const wire::Datagram& datagram, Timekeeper* timekeeper) {
@@ -65,10 +65,12 @@ bool Herald::look(const Timekeeper& timekeeper) {
   look_at_ = std::min(now + kLookInterval, send_at_);
   const timing::ClockStatus before = std::exchange(bulletin().clock, timekeeper.status());
   bool changed = before.state != bulletin().clock.state || before.grandmaster != bulletin().clock.grandmaster;
+  bulletin().reference = timekeeper.reference_status();
   for (PortId port = 0; port < dark_since_.size(); ++port) {
     routing::PortReport& report = bulletin().ports[port];
     // A lost carrier is told no sooner than a silent cut, so that all the witnesses of one fault speak together.
     if (!report.carrier && now - dark_since_[port] < timing::kLinkTimeout) continue;
+    report.untrusted_growth = timekeeper.untrusted_growth(port);
     const bool answered = timekeeper.is_answered(port);
     changed |= std::exchange(report.answered, answered) != answered;
   }

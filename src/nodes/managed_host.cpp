@@ -29,6 +29,7 @@ ManagedHost::ManagedHost(ManagedHostConfig config, const platform::Platform& pla
       addresses_(config.controllers.value_or(Peers{})),
       outlet_(addresses_, with_disk(platform, disk_.settings), network),
       client_(std::move(config.show), platform.entropy, outlet_) {
+  if (platform.link_disk) platform_.link_disk = &link_disk_.emplace(*platform.link_disk).settings;
   disk_.settings.mount("node/");
   client_.set_controllers(addresses_.peers());
   if (!config.controllers) outlet_.join_beacons();
@@ -75,12 +76,14 @@ LocalTime ManagedHost::run() {
   stirred_ = false;
   const LocalTime now = platform_.clock.now();
   disk_.poll(now);
+  if (link_disk_) link_disk_->poll(now);
   outlet_.poll_disk(client_);
   if (auto trouble = disk_.take_trouble()) client_.note_disk_trouble(std::move(*trouble));
   if (client_.take_news()) client_.settings() && !client_.stands_by() ? follow(*client_.settings()) : stop();
   const LocalTime host_due = host_ ? host_->run() : LocalTime::never();
   const LocalTime client_due = client_.run(now);
-  return std::min({host_due, client_due, disk_.next_poll(now)});
+  return std::min(
+      {host_due, client_due, disk_.next_poll(now), link_disk_ ? link_disk_->next_poll(now) : LocalTime::never()});
 }
 
 DeviceConfig ManagedHost::device_config(const routing::NodeSettings& settings) const {
@@ -132,6 +135,7 @@ void ManagedHost::start(const routing::NodeSettings& settings) {
   stop();
   // Each show and each place in it has its own routes on the disk, so a rack on loan neither brings nor loses any.
   disk_.routes.mount(fmt::format("{:08x}/{:08x}/", settings.show.uid, settings.uid));
+  if (link_disk_) link_disk_->settings.mount("");
   if (is_grandmaster_) {
     const HeraldConfig herald{settings.uid, settings.show.uid, addresses_.peers()};
     host_ =

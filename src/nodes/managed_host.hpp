@@ -42,7 +42,8 @@ class ManagedHost final : public platform::Host {
   bool announces_;
   Duration least_stamp_noise_;
   SharedDisk disk_;
-  platform::Platform platform_;  ///< with the part of the disk that holds the routes
+  std::optional<SharedDisk> link_disk_;  ///< shared by one clock after another, as the node is started again
+  platform::Platform platform_;          ///< with the part of the disk that holds the routes
   AddressBook addresses_;
   std::map<Uid, std::uint64_t> controller_lives_;
   RouteOutlet outlet_;

@@ -26,7 +26,9 @@ Timekeeper::Timekeeper(const timing::Settings& settings, const platform::Platfor
       panel_(platform.panel),
       keys_(platform.keys),
       ports_(ports),
-      protocol_(settings, clock_.now(), clock_.calendar(), platform.entropy, *this) {
+      protocol_(settings, clock_.now(), clock_.calendar(), platform.entropy, *this),
+      link_store_(platform.link_disk, clock_.now()),
+      reference_due_(settings.has_reference ? clock_.now() : LocalTime::never()) {
   take_keys();
 }
 
@@ -41,6 +43,7 @@ void Timekeeper::take_keys() {
 }
 
 void Timekeeper::on_datagram(PortId port, const wire::Datagram& datagram, LocalTime arrived) {
+  if (link_store_.is_late(clock_.now())) return;
   if (!protocol_.on_message(port, datagram, arrived)) reporter_.discarded(port, platform::Discard::malformed);
 }
 
@@ -50,8 +53,8 @@ void Timekeeper::on_departure(PortId port, platform::StampTag tag, LocalTime dep
 
 void Timekeeper::on_carrier(PortId port, bool up) { protocol_.on_carrier(port, up); }
 
-void Timekeeper::obey(platform::Button button, PortId /*port*/) {
-  switch (button) {
+void Timekeeper::obey(platform::Press order) {
+  switch (order.button) {
     case platform::Button::take_over:
       return protocol_.order_takeover(clock_.now());
     case platform::Button::found:
@@ -61,17 +64,24 @@ void Timekeeper::obey(platform::Button button, PortId /*port*/) {
     case platform::Button::set_clock:
       if (timeline()) samples_.separate();
       return protocol_.order_set_clock();
+    case platform::Button::accept_cable:
+      return protocol_.accept_cable(order.port, clock_.now());
+    case platform::Button::accept_reference:
+      return protocol_.accept_reference();
   }
 }
 
 LocalTime Timekeeper::run() {
   if (keys_taken_ != keys_.revision()) take_keys();
-  if (const auto pressed = panel_ ? panel_->take() : std::nullopt) obey(*pressed, 0);
   const LocalTime now = clock_.now();
+  const LocalTime disk_due = link_store_.run(protocol_, now);
+  if (panel_ && !link_store_.is_opening(now))
+    std::ranges::for_each(panel_->take(), [this](auto order) { obey(order); });
+  if (now >= reference_due_) read_reference(now);
   const timing::PtpClock::Turn turn = protocol_.run(now);
   if (turn.judged || now >= samples_.arrives_at()) steer(now, turn.steered);
   if (turn.judged) report(now);
-  return std::min(turn.next, samples_.arrives_at());
+  return std::min({turn.next, samples_.arrives_at(), disk_due});
 }
 
 // The sample clock leaves the clock before that is stepped, and returns to it only after.
@@ -81,6 +91,12 @@ void Timekeeper::steer(LocalTime now, bool clock_changed) {
   if (samples_.is_separate()) clock_.steer_samples(samples_.count(), samples_.renumbering());
   if (clock_changed) clock_.steer(*protocol_.timeline());
   if (!samples_.is_separate()) clock_.steer_samples(std::nullopt, {});
+}
+
+// A grandmaster has a turn in every interval, so the readings need no turns of their own.
+void Timekeeper::read_reference(LocalTime now) {
+  reference_due_ = now + timing::kInterval * 7 / 8;
+  if (const auto reading = clock_.read_reference()) protocol_.on_reference(*reading);
 }
 
 void Timekeeper::report(LocalTime now) {

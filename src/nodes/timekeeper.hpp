@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "nodes/link_store.hpp"
 #include "platform/network.hpp"
 #include "platform/platform.hpp"
 #include "timing/ptp_clock.hpp"
@@ -34,8 +35,8 @@ class Timekeeper : private timing::Transmitter {
   void reconfigure(const timing::Settings& settings) { protocol_.reconfigure(settings); }
   LocalTime run();
 
-  /// An operator's order, from the panel or from a controller. `port` is for an order about one cable.
-  void obey(platform::Button button, PortId port);
+  /// An operator's order, from the panel or from a controller.
+  void obey(platform::Press order);
 
   /// What the clock runs along, as of the last run(). Empty until the clock has been set.
   const std::optional<Timeline>& timeline() const { return protocol_.timeline(); }
@@ -46,11 +47,14 @@ class Timekeeper : private timing::Transmitter {
   /// As of the last run(), so call that before marking any output in the same turn.
   const timing::ClockStatus& status() const { return protocol_.status(); }
 
+  timing::ReferenceStatus reference_status() const { return protocol_.reference_status(); }
+  Duration untrusted_growth(PortId port) const { return protocol_.untrusted_growth(port, clock_.now()); }
   bool is_answered(PortId port) const { return protocol_.is_answered(port, clock_.now()); }
 
  private:
   void transmit(PortId port, const wire::Datagram& datagram, timing::Ticket ticket) override;
   void steer(LocalTime now, bool clock_changed);
+  void read_reference(LocalTime now);
   void report(LocalTime now);
   void take_keys();
 
@@ -62,6 +66,8 @@ class Timekeeper : private timing::Transmitter {
   TimingPorts& ports_;
   timing::PtpClock protocol_;
   timing::SampleClock samples_;
+  LinkStore link_store_;
+  LocalTime reference_due_;
   timing::ClockStatus reported_;
   std::optional<LocalTime> reported_at_;
 };

@@ -23,7 +23,8 @@ Chassis::Chassis(const show::Show& show, const Sources& sources, const ChassisSp
       backplane_{show, sources, world, witness_, frames, spec.stamps},
       oscillator_(show.nodes[spec.node].oscillator, draws(spec.seed, Draw::crystal, spec.node),
                   draws_for(spec, Draw::wander), spec.power_up.at),
-      clock_(oscillator_, witness_, show.start + spec.power_up.calendar_error),
+      gnss_(show.start, draws_for(spec, Draw::gnss)),
+      clock_(oscillator_, gnss_, witness_, show.start + spec.power_up.calendar_error),
       ports_(backplane_, spec.node, spec.pcap_ports, oscillator_, draws_for(spec, Draw::stamp_noise)),
       converters_(sources, *this, witness_, spec.listen),
       testimony_(show, sources.numbers(), witness_, ports_),
@@ -32,6 +33,7 @@ Chassis::Chassis(const show::Show& show, const Sources& sources, const ChassisSp
       wake_(spec.power_up.at),
       counters_due_(spec.power_up.at + 1s) {
   platform_.panel = &panel_;
+  platform_.link_disk = world.link_disk();
   witness_.write(evidence::Boot{});
 }
 
@@ -42,15 +44,17 @@ void Chassis::obey(const Order& order, TrueTime now) {
                  [&](const BeginLinkFault& fault) {
                    ports_.begin_fault(fault, draws_for(spec_, Draw::link_fault).fork(fault.id));
                  },
-                 [&](const show::Press& press) {
-                   panel_.press(press.button);
+                 [&](const platform::Press& press) {
+                   panel_.press(press);
                    wake_ = std::min(wake_, now);
                  },
                  [&](const EditKeys& edit) { edit_keys(edit); },
                  [&](const BeginHeat& heat) { oscillator_.begin_heat(heat); },
                  [&](const BeginBadStamps& fault) { ports_.begin_bad_stamps(fault); },
+                 [&](const BeginReferenceFault& fault) { gnss_.begin_fault(fault); },
                  [&](const EndFault& fault) {
                    ports_.end_fault(fault.id);
+                   gnss_.end_fault(fault.id);
                    oscillator_.end_heat(fault.id, now);
                  },
              },

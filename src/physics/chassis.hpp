@@ -92,6 +92,7 @@ class Chassis final : private WordClock {
   Witness witness_;
   Backplane backplane_;
   Oscillator oscillator_;
+  Gnss gnss_;
   SteeredClock clock_;
   PortBank ports_;
   Converters converters_;

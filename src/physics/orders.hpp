@@ -45,6 +45,12 @@ struct BeginBadStamps {
   show::BadStamps bad;
 };
 
+struct BeginReferenceFault {
+  evidence::FaultId id = 0;
+  TrueTime since;
+  show::ReferenceFault fault;
+};
+
 /// Ends a fault of the node's own, or a link fault on every port that has it.
 struct EndFault {
   evidence::FaultId id = 0;
@@ -56,7 +62,8 @@ struct EditKeys {
   std::uint32_t retired = 0;  ///< how many of those changes had been made when the older keys were last retired
 };
 
-using Order = std::variant<SetCarrier, BeginLinkFault, BeginHeat, EndFault, show::Press, EditKeys, BeginBadStamps>;
+using Order = std::variant<SetCarrier, BeginLinkFault, BeginHeat, EndFault, platform::Press, EditKeys, BeginBadStamps,
+                           BeginReferenceFault>;
 
 static_assert(std::is_trivially_copyable_v<Order> && std::is_trivially_copyable_v<PowerUp>,
               "these cross between processes as bytes");

@@ -7,6 +7,11 @@ constexpr Duration kReadingInterval = 250ms;
 
 }  // namespace
 
+std::optional<timing::ReferenceReading> SteeredClock::read_reference() {
+  const std::optional<ShowTime> time = gnss_.read(turn());
+  return time ? std::optional(timing::ReferenceReading{now_, *time, Gnss::kNoise}) : std::nullopt;
+}
+
 void SteeredClock::steer(const Timeline& timeline) {
   clocks_.steer(timeline, now_);
   reading_due_ = turn() + kReadingInterval;

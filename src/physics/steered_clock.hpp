@@ -2,6 +2,7 @@
 #pragma once
 
 #include "physics/clock_pair.hpp"
+#include "physics/gnss.hpp"
 #include "physics/oscillator.hpp"
 #include "physics/witness.hpp"
 #include "platform/clock.hpp"
@@ -11,8 +12,9 @@ namespace corvane::physics {
 class SteeredClock final : public platform::Clock {
  public:
   /// The calendar reads `calendar_origin` at true time zero.
-  SteeredClock(Oscillator& oscillator, Witness& witness, ShowTime calendar_origin)
+  SteeredClock(Oscillator& oscillator, Gnss& gnss, Witness& witness, ShowTime calendar_origin)
       : oscillator_(oscillator),
+        gnss_(gnss),
         witness_(witness),
         clocks_(witness),
         calendar_origin_(calendar_origin),
@@ -20,6 +22,7 @@ class SteeredClock final : public platform::Clock {
 
   LocalTime now() const override { return now_; }
   ShowTime calendar() const override { return calendar_origin_ + (turn() - TrueTime{}); }
+  std::optional<timing::ReferenceReading> read_reference() override;
   void steer(const Timeline& timeline) override;
   void steer_samples(const std::optional<Timeline>& count, Duration renumbering) override;
 
@@ -50,6 +53,7 @@ class SteeredClock final : public platform::Clock {
   void write_due_readings(TrueTime now);
 
   Oscillator& oscillator_;
+  Gnss& gnss_;
   Witness& witness_;
   ClockPair clocks_;
   ShowTime calendar_origin_;

@@ -31,6 +31,7 @@ class Surroundings {
 
   /// Asked once, at power-up.
   virtual platform::Disk& disk() = 0;
+  virtual platform::Disk* link_disk() { return nullptr; }
   virtual routing::KeyStore& keys() = 0;
 
   virtual void carry(PortId port, Departure&& departure) = 0;

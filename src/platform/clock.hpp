@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/timeline.hpp"
+#include "timing/status.hpp"
 
 namespace corvane::platform {
 
@@ -16,6 +17,9 @@ class Clock {
 
   /// The battery-backed time of day. It may be wrong by any amount, and serves only to found show time.
   virtual ShowTime calendar() const = 0;
+
+  /// A fresh reading of the node's outside reference. Empty if it has none, or if that is lost.
+  virtual std::optional<timing::ReferenceReading> read_reference() { return std::nullopt; }
 
   /// Runs the clock along `timeline` from now() on. Unless that continues the last one, the clock steps.
   virtual void steer(const Timeline& timeline) = 0;

@@ -20,6 +20,7 @@ struct Platform {
   routing::KeyStore& keys;
   std::uint64_t entropy;  ///< different at each power-up
   Panel* panel = nullptr;
+  Disk* link_disk = nullptr;  ///< for the clock's round trips, apart so that their writes never hold up a route's
 };
 
 }  // namespace corvane::platform

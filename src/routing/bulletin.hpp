@@ -20,6 +20,7 @@ struct PortReport {
   bool answered = false;      ///< a clock at the far end hears this one and is heard, which a silent cut ends too
   std::uint64_t bits_in = 0;  ///< each second, on the wire. Only switches measure these
   std::uint64_t bits_out = 0;
+  Duration untrusted_growth{};  ///< of the round trip, which waits for the crew to accept it
 };
 
 /// Which generations of keys a node has.
@@ -47,6 +48,7 @@ struct Bulletin {
   std::vector<media::Reading> readings;  ///< only for a while after a Glance
   KeyState keys{};
   std::uint64_t last_order = 0;  ///< the id of the latest Order that the node obeyed
+  timing::ReferenceStatus reference{};
 };
 
 /// From a controller to a device: somebody is looking at its meters.

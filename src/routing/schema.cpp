@@ -6,6 +6,7 @@
 #include "routing/schema.pb.h"
 #include "routing/shared_schema.hpp"
 #include "routing/show_client.hpp"
+#include "timing/round_trip.hpp"
 
 namespace corvane::routing {
 
@@ -35,7 +36,14 @@ CORVANE_FIELDS(CarrierChanged, leg, up);
 CORVANE_FIELDS(IncidentsLost, count);
 CORVANE_CHOICES(decltype(Incident::what), powered_up, clock, carrier, gap, lost);
 CORVANE_FIELDS(Incident, at, what);
-CORVANE_FIELDS(PortReport, carrier, answered, bits_in, bits_out);
+CORVANE_FIELDS(PortReport, carrier, answered, bits_in, bits_out, untrusted_growth);
+CORVANE_FIELDS(timing::ReferenceStatus, state, ahead);
+
+// ---- Round trips
+
+CORVANE_FIELDS(timing::RoundTrip, acceptances, shortest_ns);
+CORVANE_FIELDS(timing::RememberedLink, port, neighbour, round_trip);
+CORVANE_FIELDS(timing::LinkMemory, venue, links);
 
 // ---- Keys
 
@@ -48,8 +56,8 @@ CORVANE_FIELDS(KeyState, oldest, newest, saved);
 CORVANE_FIELDS(timing::Cabling, to, round_trip);
 CORVANE_FIELDS(timing::PortSettings, calibration, switches_between, unaware_between, cabling, tie);
 CORVANE_FIELDS(timing::Pledgers, own, count, list);
-CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, ports, voter, voters, voter_list, has_devices,
-               pledgers, stamp_noise, profile);
+CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, has_reference, ports, voter, voters, voter_list,
+               has_devices, pledgers, stamp_noise, profile);
 CORVANE_FIELDS(ShowId, uid, version, digest);
 CORVANE_FIELDS(StoredShow, uid, version, document, recent);
 CORVANE_FIELDS(Input, source, wav);
@@ -74,7 +82,7 @@ CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one, wrong_str
 CORVANE_FIELDS(Status, echo, device, sequence, leader, time, table, synced, disk_trouble, confirmed, pages, switches,
                playing, health, first_incident, incidents, show, saved_show, not_understood);
 CORVANE_FIELDS(Handover, controller, device, table, pages);
-CORVANE_FIELDS(Bulletin, life, sequence, clock, calendar_error, ports, readings, keys, last_order);
+CORVANE_FIELDS(Bulletin, life, sequence, clock, calendar_error, ports, readings, keys, last_order, reference);
 CORVANE_FIELDS(Order, id, button, port, life, sequence);
 CORVANE_FIELDS(KeyUpdate, encrypted, oldest);
 CORVANE_CHOICES(Message, directive, status, handover, bulletin, glance, key_update, order, show_report, show_directive,
@@ -128,6 +136,7 @@ CORVANE_CODEC(StoredShow, proto::StoredShow);
 CORVANE_CODEC(ShowClient::Record, proto::SettingsRecord);
 CORVANE_CODEC(ShowClient::Copy, proto::CopyRecord);
 CORVANE_CODEC(KeyGeneration, proto::KeyGeneration);
+CORVANE_CODEC(timing::LinkMemory, proto::LinkMemory);
 CORVANE_CODEC(Keyring, proto::Keyring);
 CORVANE_CODEC(std::uint64_t, proto::Number);
 CORVANE_CODEC(std::string, proto::Text);

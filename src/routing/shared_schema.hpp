@@ -14,6 +14,6 @@ CORVANE_CHOICES(media::Format, audio, video);
 CORVANE_FIELDS(media::Flow, source, group);
 CORVANE_FIELDS(media::Dialect, payload_type, bits, clock_offset);
 CORVANE_FIELDS(media::Stream, id, format, flows, dialect, uid, sender);
-CORVANE_FIELDS(timing::Profile, election, servo, filter, domain, uncalibrated, wander_ppb, drift_ppb, grace);
+CORVANE_FIELDS(timing::Profile, election, servo, filter, domain, venue, uncalibrated, wander_ppb, drift_ppb, grace);
 
 }  // namespace corvane::routing

@@ -85,6 +85,7 @@ void list_node(Listing& out, const Show& show, NodeId id) {
   if (node.role == Role::grandmaster) {
     out.put("priority1", node.priority1);
     out.put("priority2", node.priority2);
+    out.put("reference", node.reference);
   }
   if (node.role == Role::device) {
     out.put("outputs", node.outputs);
@@ -152,6 +153,7 @@ std::string to_toml(const Show& revised) {
   out.put("delay_filter", word_for(show.timing.filter, kFilterWords));
   out.put("ptp_domain", show.timing.domain);
   out.put("uncalibrated", show.timing.uncalibrated);
+  if (!show.venue.empty()) out.put("venue", show.venue);
   if (show.surveyed) out.put("surveyed", show.surveyed);
   if (show.timing.grace > 0s) out.put("grace", show.timing.grace);
   out.put("drift_ppb", show.timing.drift_ppb);

@@ -115,17 +115,31 @@ struct BadStamps {
   double share = 1;
 };
 
+/// A grandmaster's reference gives no time, or a wrong one: out by `step`, and by a rate that grows to `ppm` over
+/// `ramp`.
+struct ReferenceFault {
+  bool lost = false;
+  Duration step{};
+  double ppm = 0;
+  Duration ramp{};
+};
+
 /// No fault, but done to a node like one: an operator presses a button on its front panel.
 struct Press {
   platform::Button button{};
 };
 
-using NodeFault = std::variant<PowerOff, PowerOn, Freeze, Heat, Press, BadStamps>;
+/// The crew's word that the cable at one of a node's ports, or else at all of them, is sound.
+struct AcceptCable {
+  std::optional<PortId> port;
+};
+
+using NodeFault = std::variant<PowerOff, PowerOn, Freeze, Heat, Press, BadStamps, ReferenceFault, AcceptCable>;
 
 /// True of a fault that is in force until it is ended, as against a change of power or an order.
 constexpr bool lasts(const NodeFault& fault) {
   return std::holds_alternative<Freeze>(fault) || std::holds_alternative<Heat>(fault) ||
-         std::holds_alternative<BadStamps>(fault);
+         std::holds_alternative<BadStamps>(fault) || std::holds_alternative<ReferenceFault>(fault);
 }
 
 }  // namespace corvane::show

@@ -6,7 +6,7 @@
 namespace corvane::routing {
 
 CORVANE_FIELDS(show::Oscillator, error_ppm, wander_ppb);
-CORVANE_FIELDS(show::Node, name, role, kind, network, zone, ports, oscillator, priority1, priority2, outputs,
+CORVANE_FIELDS(show::Node, name, role, kind, network, zone, ports, oscillator, priority1, priority2, reference, outputs,
                delay_samples, mute_when_unlocked, voter_in_file, voter, seat, ptp, timing_priority, refuse_clock, uid,
                was, earlier_names, box, removed, first_display, displays);
 CORVANE_FIELDS(show::LinkEnd, node, port);
@@ -16,8 +16,8 @@ CORVANE_FIELDS(show::Stream, name, sender, media, wav, was, removed);
 CORVANE_FIELDS(media::Route, stream, first_channel, channels, output, delay_samples);
 CORVANE_FIELDS(show::Route, receiver, media);
 CORVANE_FIELDS(show::ForeignRoute, name, route);
-CORVANE_FIELDS(show::Show, name, start, latency, rehearsal_latency, skew_window, stamp_noise, surveyed, timing, nodes,
-               links, streams, routes, foreign_routes, uid, was, any_address);
+CORVANE_FIELDS(show::Show, name, start, latency, rehearsal_latency, skew_window, stamp_noise, venue, surveyed, timing,
+               nodes, links, streams, routes, foreign_routes, uid, was, any_address);
 
 CORVANE_CODEC(show::Show, show::proto::Show);
 

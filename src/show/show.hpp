@@ -36,6 +36,7 @@ struct Node {
   Oscillator oscillator;
   std::uint8_t priority1 = 128;
   std::uint8_t priority2 = 128;
+  bool reference = false;  ///< of a grandmaster: it has GNSS or a house clock
   std::uint16_t outputs = 0;
   std::int32_t delay_samples = 0;  ///< for routes that name no delay of their own
   bool mute_when_unlocked = false;
@@ -112,6 +113,7 @@ struct Show {
   std::optional<Duration> rehearsal_latency;  ///< a looser one, for the rig on the wall clock of a shared machine
   Duration skew_window = 2ms;                 ///< between the legs, that the latency must hold
   Duration stamp_noise = 20ns;                ///< a phy stamp is wrong by up to this much, either way
+  std::string venue;                          ///< round trips that were measured at another are forgotten
   bool surveyed = false;                      ///< no cable is longer than it is declared to be
   timing::Profile timing;
   std::vector<Node> nodes;

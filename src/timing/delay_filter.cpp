@@ -22,7 +22,7 @@ bool DelayFilter::add(double round_trip, double slack) {
   latest_[added_++ % latest_.size()] = round_trip + slack;
   if (kind_ == FilterKind::levels && slack <= tolerance_ / 2) add_to_level(round_trip);
   const bool moved = kind_ == FilterKind::levels ? add_by_levels() : add_by_luck(round_trip + slack);
-  return std::exchange(recalled_shorter_, false) || moved;
+  return std::exchange(recalled_shorter_, false) || moved || added_ == 1;
 }
 
 void DelayFilter::add_to_level(double round_trip) {
@@ -45,7 +45,7 @@ bool DelayFilter::add_by_levels() {
   }
   // The tolerance may have been wider when these round trips were taken to agree, so their own spread counts too.
   const double margin = std::max(tolerance_, kDeviations * std::sqrt(variance_));
-  const int proof = margin > 1.5 * declared_tolerance_ ? kNoisyProof : kLastingProof;
+  const int proof = margin > 2 * declared_tolerance_ ? kNoisyProof : kLastingProof;
   if (count_ >= proof) least_ = std::min(*least_, level_ + margin / std::sqrt(count_));
   return std::abs(*least_ - before) > tolerance_;
 }
@@ -81,6 +81,7 @@ bool DelayFilter::is_outlier(double round_trip) const {
 }
 
 double DelayFilter::lasting_excess() const {
+  if (added_ == 0) return 0;
   return excess(std::ranges::min(std::span(latest_).first(std::min(added_, latest_.size()))));
 }
 

@@ -178,6 +178,7 @@ Estimate Election::better_of(const Estimate& kept, const Estimate& offered, Loca
   better.uncertainty = kept.uncertainty;
   better.uncertainty.inherited = offered.uncertainty.inherited;
   better.uncertainty.dispute = offered.uncertainty.dispute;
+  better.uncertainty.steered |= offered.uncertainty.steered;
   return better;
 }
 
@@ -250,7 +251,7 @@ void Election::lead(LocalTime now) {
 }
 
 void Election::found(LocalTime now) {
-  estimate_ = {.timeline = calendar_.slewed(now, 0),
+  estimate_ = {.timeline = calendar_.slewed(now, calendar_.rate),
                .uncertainty = {.inherited = kUnknownNs, .as_of = now},
                .confirmed_at = now - kLongAgo};
   claim_.reign.office = Office::grandmaster;
@@ -265,7 +266,10 @@ void Election::pulse(LocalTime now) {
   claim_.estimate.heard_at = leader_heard_at_ = now;
   if (!mandate_) return;
   estimate_ = mandate_->pulse(now);
-  if (is_stock()) estimate_ = Estimate{estimate_->timeline, {.as_of = now, .linked_at = now}, now, now};
+  if (is_stock()) {
+    estimate_->uncertainty = {.steered = estimate_->uncertainty.steered, .as_of = now, .linked_at = now};
+    estimate_->confirmed_at = now;
+  }
   claim_.estimate = *estimate_;
 
   if (estimate_->uncertainty.inherited == 0) end_provisional();

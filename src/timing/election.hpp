@@ -23,6 +23,10 @@ class Election {
   void pulse(LocalTime now);
   void take_votes(const Poll::Result& votes, LocalTime now);
 
+  /// For a grandmaster with a reference: a better time to found show time by, and a new rate while it leads with one.
+  void set_calendar(const Timeline& calendar) { calendar_ = calendar; }
+  void steer(const Steer& steer, LocalTime now) { mandate_->steer(steer, now); }
+
   void note_clock_set() { clock_set_ = true; }
 
   /// This clock did not run for a while, so whatever it led has been given up for dead.

@@ -11,6 +11,12 @@ constexpr double kDeviations = 5;
 /// The fastest drift that a show declares stands out of the stamps' noise after about this long.
 constexpr Duration kUnnoticed = 400ms;
 
+/// What a leader can have done to show time, unheard, in `age`. It changes its rate once in each interval.
+double steering(const Uncertainty& error, Duration age) {
+  const double span = seconds(std::max(age, Duration{}));
+  return error.steered ? kSteeringPpb * span * (span + seconds(kInterval)) / 2 : 0;
+}
+
 }  // namespace
 
 double drift(Duration age, double drift_ppb) {
@@ -22,7 +28,7 @@ double Uncertainty::distance(Duration age) const {
 }
 
 double Uncertainty::distance_at(LocalTime time, double drift_ppb) const {
-  return distance(time - as_of) + drift(time - as_of, drift_ppb);
+  return distance(time - as_of) + drift(time - as_of, drift_ppb) + steering(*this, time - as_of);
 }
 
 double Estimate::rival_margin(LocalTime time, Duration grace) const {
@@ -38,7 +44,8 @@ double Estimate::bound(LocalTime time, const Profile& profile) const {
 
 double Estimate::bound_from_leader(LocalTime time, double drift_ppb) const {
   const Duration age = time - uncertainty.linked_at;
-  return uncertainty.distance(age) + drift(age, drift_ppb) + uncertainty.dispute + uncertainty.surprise;
+  return uncertainty.distance(age) + drift(age, drift_ppb) + steering(uncertainty, age) + uncertainty.dispute +
+         uncertainty.surprise;
 }
 
 }  // namespace corvane::timing

@@ -12,10 +12,11 @@ struct Uncertainty {
   double inherited = 0;        ///< how far the leader itself may be from show time
   double doubt = 0;            ///< the asymmetry that the links may hide
   double dispute = 0;          ///< how far another path disagrees, here or upstream
-  double surprise = 0;         ///< how far an oscillator has just outrun the drift that the show declares
+  float surprise = 0;          ///< how far an oscillator has just outrun the drift that the show declares
   double offset_variance = 0;  ///< ns²
   double rate_variance = 0;    ///< ppb²
-  double reach = 0;            ///< the path's whole delay: no asymmetry could cause an error beyond this
+  float reach = 0;             ///< the path's whole delay: no asymmetry could cause an error beyond this
+  bool steered = false;        ///< the leader may be changing its rate, to follow a reference
   LocalTime as_of;             ///< the oldest measurement on the path
   LocalTime linked_at;         ///< the same, leaving out those that the leader came into office with
 
@@ -32,8 +33,9 @@ double drift(Duration age, double drift_ppb);
 struct Estimate {
   Timeline timeline;
   Uncertainty uncertainty;
-  LocalTime heard_at;      ///< when the leader sent the latest pulse to come this way
-  LocalTime confirmed_at;  ///< when it sent the latest that most voters answered
+  LocalTime heard_at;         ///< when the leader sent the latest pulse to come this way
+  LocalTime confirmed_at;     ///< when it sent the latest that most voters answered
+  std::int32_t pull_ppb = 0;  ///< while it is steered: how far the leader has taken the rate from its baseline
 
   /// How far another leader, elected since, may have moved show time away from ours.
   double rival_margin(LocalTime time, Duration grace) const;
@@ -43,6 +45,12 @@ struct Estimate {
 
   /// From the time that the leader serves, however far that may be from its predecessor's.
   double bound_from_leader(LocalTime time, double drift_ppb) const;
+};
+
+/// A leader's new rate for show time, as in a Timeline, and how far that is from its baseline.
+struct Steer {
+  double rate = 0;
+  std::int32_t pull_ppb = 0;
 };
 
 /// How far `other` is ahead of `one`, in nanoseconds.

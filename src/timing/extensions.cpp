@@ -12,7 +12,7 @@ enum class Tag : std::uint64_t { reading = 0x024356'000001, claim, echo, ballot,
 constexpr std::size_t kTagSize = 6;
 
 void reading_fields(auto& field, auto& reading) {
-  field(reading.life, reading.oscillator, reading.shortest_round_trip);
+  field(reading.life, reading.oscillator, reading.round_trip.acceptances, reading.round_trip.shortest_ns);
 }
 
 void claim_fields(auto& field, auto& claim) {
@@ -21,10 +21,10 @@ void claim_fields(auto& field, auto& claim) {
   field(id, office, backed, held, provisional, seniority, rivals_end, support, voter_list, pledger_list);
   field(leader.priority1, leader.clock_class, leader.accuracy, leader.variance, leader.priority2, leader.identity);
   field(claim.pulse, claim.steps_removed, claim.cost);
-  auto& [timeline, error, heard_at, confirmed_at] = claim.estimate;
+  auto& [timeline, error, heard_at, confirmed_at, pull_ppb] = claim.estimate;
   field(timeline.anchor, timeline.reading, timeline.rate, heard_at, confirmed_at);
   field(error.inherited, error.doubt, error.dispute, error.offset_variance, error.rate_variance, error.reach);
-  field(error.surprise, error.as_of, error.linked_at);
+  field(error.surprise, error.as_of, error.linked_at, error.steered, pull_ppb);
 }
 
 void echo_fields(auto& field, auto& echo) {
@@ -41,8 +41,9 @@ bool in_range(auto... times) {
 bool are_sizes(auto... values) { return ((values >= 0 && values < square(kUnknownNs)) && ...); }
 
 bool is_sane(const Claim& claim) {
-  const auto& [timeline, error, heard_at, confirmed_at] = claim.estimate;
+  const auto& [timeline, error, heard_at, confirmed_at, pull_ppb] = claim.estimate;
   return claim.reign.office <= Office::grandmaster && std::abs(timeline.rate) < 0.01 &&
+         std::abs(pull_ppb / 1e9) < 0.01 &&
          in_range(claim.pulse, timeline.anchor, heard_at, confirmed_at, error.as_of, error.linked_at) &&
          in_range(ShowTime{timeline.reading.ns / 2}, ShowTime{claim.reign.seniority.ns / 2},
                   ShowTime{claim.reign.rivals_end.ns / 2}) &&
@@ -54,7 +55,7 @@ bool parse_ours(Tag tag, ByteReader& in, Extensions& into) {
   switch (tag) {
     case Tag::reading:
       reading_fields(in, into.reading.emplace());
-      return in_range(into.reading->oscillator) && are_sizes(into.reading->shortest_round_trip);
+      return in_range(into.reading->oscillator);
     case Tag::claim:
       claim_fields(in, into.claim.emplace());
       return is_sane(*into.claim);

@@ -17,7 +17,7 @@ using Life = std::uint64_t;
 struct Reading {
   Life life = 0;
   PeerTime oscillator;
-  double shortest_round_trip = 0;  ///< to the one addressed, in ns; zero when it is not known
+  RoundTrip round_trip;  ///< to the one addressed
 };
 
 /// A follower's last exchange, sent back so that its master has a model of the link too.

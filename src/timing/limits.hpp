@@ -36,6 +36,9 @@ inline constexpr double kAdoptedNs = 2'000;
 
 inline constexpr double kFastestSlew = 500e-6;
 
+/// The fastest that a leader changes show time's rate, to follow a reference, in ppb a second.
+inline constexpr double kSteeringPpb = 400;
+
 /// No two oscillators are further apart than this.
 inline constexpr double kWidestRate = 200e-6;
 

@@ -71,8 +71,43 @@ void Link::forget_everything(ClockIdentity neighbour) {
   cabled_ = cabling == cabling_.end() ? std::nullopt : std::optional(nanoseconds(cabling->round_trip));
   forget_oscillator();
   noise_ = NoiseMeter(declared_variance_, drift_ppb_);
+  forget_delay(0);
+}
+
+void Link::forget_delay(std::uint32_t acceptances) {
+  acceptances_ = acceptances;
   delay_ = DelayFilter(declared_error_, delay_.kind());
   reputation_ = {};
+}
+
+RoundTrip Link::round_trip() const {
+  const std::optional<double> shortest = delay_.settled();
+  if (!shortest || std::abs(*shortest) >= RoundTrip::kUnknown) return {acceptances_};
+  return {acceptances_, static_cast<std::int32_t>(std::ceil(*shortest))};
+}
+
+void Link::recall(RoundTrip remembered) {
+  if (remembered.acceptances > acceptances_) forget_delay(remembered.acceptances);
+  if (remembered.acceptances == acceptances_ && remembered.shortest_ns != RoundTrip::kUnknown) {
+    delay_.recall(remembered.shortest_ns);
+  }
+}
+
+void Link::accept(LocalTime now) {
+  const bool measured = started_ && now - last_.at < kLinkTimeout;
+  if (!measured || growth() + delay_.excess(last_.round_trip) > delay_.tolerance()) forget_delay(acceptances_ + 1);
+}
+
+/// Of the latest round trips, over the shortest, and of that over what the show's cables account for.
+double Link::growth() const {
+  if (!delay_.shortest()) return 0;
+  return delay_.lasting_excess() + (blind_ ? 0 : unexplained(*delay_.shortest()));
+}
+
+Duration Link::untrusted_growth() const {
+  const double grown = started_ ? growth() : 0;
+  const bool costly = grown > 2 * delay_.tolerance() && doubt_ + unexplained(delay_.least()) / 2 > grown / 4;
+  return from_nanoseconds(costly ? grown : 0);
 }
 
 void Link::add(const Exchange& exchange) {
@@ -93,8 +128,7 @@ void Link::add(const Exchange& exchange) {
   const double alarming = delay_.tolerance() + (delay_.kind() == FilterKind::levels ? 0 : kAlarmingNs);
   reputation_.note_exchange(sample.at, delay_.shortest() && excess > alarming);
   if (delay_.is_outlier(sample.round_trip + sample.slack)) {
-    // With no sound exchange to go by, the truth is somewhere within all that this one is short.
-    if (!started_ || misjudged) start(sample, delay_.least() - sample.round_trip);
+    take_short(sample, !started_ || misjudged);
   } else if (!started_ || misjudged) {
     start(sample, excess);
   } else if (delay_.kind() == FilterKind::lucky) {
@@ -163,6 +197,13 @@ void Link::start(const Sample& sample, double excess) {
   passage_ = Passage(sample.round_trip, 0, doubt_);
 }
 
+/// One that is too short is a bad stamp. If it repeats, it may be that the exchanges before it were all delayed.
+void Link::take_short(const Sample& sample, bool afresh) {
+  const double shortfall = delay_.least() - sample.round_trip;
+  if (afresh) return start(sample, shortfall);
+  if (delay_.is_outlier(last_.round_trip + last_.slack)) surprise_ = std::max(surprise_, shortfall / 2);
+}
+
 void Link::take_direct(const Sample& sample, double excess) {
   if (doubt_ > delay_.tolerance()) estimator_->expect_shift(doubt_);
   estimator_->expect_shift(std::sqrt(std::exchange(skew_variance_, 0)));
@@ -204,6 +245,8 @@ void Link::follow_detour(const Sample& sample) {
   }
   if (!agrees || trusted || ++detour_->samples < kDetourProof) return;
 
+  // The skew was found by the model's own rate, so these exchanges are no proof of that rate.
+  estimator_->expect_shift(std::max(10 * std::sqrt(coasted) - delay_.tolerance(), 0.0));
   if (!passage_.was_even(delay_.tolerance())) {
     skew_variance_ = 0;  // the detour's doubt has taken it in
     return;
@@ -277,7 +320,7 @@ double Link::error_at(LocalTime time) const {
 /// How much even of the shortest round trip may be a delay that is all one way.
 double Link::unexplained(double round_trip) const {
   if (blind_) return round_trip;
-  return cabled_ ? std::max(round_trip - *cabled_ - 4 * declared_error_, 0.0) : 0;
+  return cabled_ && acceptances_ == 0 ? std::max(round_trip - *cabled_ - 4 * declared_error_, 0.0) : 0;
 }
 
 LocalTime Link::to_local(PeerTime theirs) const {
@@ -306,10 +349,10 @@ Estimate Link::translate(const Estimate& theirs) const {
   const double unproven = std::max(one_way, std::abs(delay_.least()) / 2);
   const double in_the_shortest = delay_.shortest() ? unexplained(*delay_.shortest()) / 2 : unproven;
   ours.uncertainty.doubt += doubt_ + in_the_shortest + uncalibrated_ / 2;
-  ours.uncertainty.surprise += surprise_ + hidden_by_noise();
+  ours.uncertainty.surprise += static_cast<float>(surprise_ + hidden_by_noise());
   ours.uncertainty.offset_variance += fit.offset_variance + skew_variance_;
   ours.uncertainty.rate_variance += fit.rate_variance;
-  ours.uncertainty.reach += std::max(one_way, 0.0) + std::abs(residual(last_));
+  ours.uncertainty.reach += static_cast<float>(std::max(one_way, 0.0) + std::abs(residual(last_)));
   ours.uncertainty.as_of = std::min(local(theirs.uncertainty.as_of), measured_at_ - heat_lag_);
   ours.uncertainty.linked_at = std::min(local(theirs.uncertainty.linked_at), measured_at_ - heat_lag_);
   return ours;

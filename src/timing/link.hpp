@@ -14,6 +14,7 @@
 #include "timing/noise_meter.hpp"
 #include "timing/passage.hpp"
 #include "timing/reputation.hpp"
+#include "timing/round_trip.hpp"
 
 namespace corvane::timing {
 
@@ -43,6 +44,17 @@ class Link {
   /// Another neighbour altogether.
   void forget_everything(ClockIdentity neighbour);
 
+  /// What to remember of the link, and what the far end or the disk remembers.
+  RoundTrip round_trip() const;
+  void recall(RoundTrip remembered);
+
+  /// The crew's word that the cable is sound. Unless the link is being measured at its shortest, it is learned afresh.
+  void accept(LocalTime now);
+
+  /// By how much the round trip has grown, if it is steady and the growth is costing this link its trust. Else zero.
+  Duration untrusted_growth() const;
+
+  const Fit& fit() const { return estimator_->fit(); }
   DelayFilter& delay() { return delay_; }
   Reputation& reputation() { return reputation_; }
   const Reputation& reputation() const { return reputation_; }
@@ -66,12 +78,15 @@ class Link {
     NoiseMeter::Point outward;
   };
 
+  void forget_delay(std::uint32_t acceptances);
+  double growth() const;
   Sample sample_of(const Exchange& exchange) const;
   void learn_noise(const Sample& sample);
   double unlearned_variance() const;
   double hidden_by_noise() const;
   double variance_of(const Sample& sample) const;
   void start(const Sample& sample, double excess);
+  void take_short(const Sample& sample, bool afresh);
   void take_direct(const Sample& sample, double excess);
   void take_delayed(const Sample& sample, double excess);
   void follow_detour(const Sample& sample);
@@ -102,6 +117,7 @@ class Link {
   std::unique_ptr<Estimator> estimator_;
   NoiseMeter noise_;
   DelayFilter delay_;
+  std::uint32_t acceptances_ = 0;
   Reputation reputation_;
 
   bool started_ = false;

@@ -11,7 +11,8 @@ Mandate::Mandate(const Estimate& inherited, double drift_ppb, Duration grace, st
   const bool faithful = inherited.bound_from_leader(inherited.heard_at + kLockWarrant, drift_ppb) <= kAdoptedNs / 2;
   if (error.inherited > kHoldoverNs && faithful) rivals_end_ = rivals_end;
   error.inherited = std::min(error.inherited + error.doubt + error.dispute + error.surprise, kUnknownNs);
-  error.doubt = error.dispute = error.surprise = error.reach = 0;
+  error.doubt = error.dispute = 0;
+  error.surprise = error.reach = 0;
   if (error.inherited > 0) pledges_ = error.inherited > kAdoptedNs ? Pledge::no_holdover : Pledge::no_lock;
 }
 
@@ -42,10 +43,16 @@ bool Mandate::acclaim(LocalTime sent, LocalTime now) {
   return clears_at_ == now;
 }
 
+void Mandate::steer(const Steer& steer, LocalTime now) {
+  estimate_.timeline = estimate_.timeline.slewed(now, steer.rate);
+  estimate_.pull_ppb = steer.pull_ppb;
+  estimate_.uncertainty.steered = steers_ = true;
+}
+
 const Estimate& Mandate::pulse(LocalTime now) {
   if (!held(now) || now >= clears_at_) clears_at_ = LocalTime::never();
   if (held(now) && clears_at_ == LocalTime::never()) {
-    estimate_.uncertainty = {.as_of = now};
+    estimate_.uncertainty = {.steered = steers_, .as_of = now};
     pledges_.reset();
     rivals_end_.reset();
   }

@@ -29,6 +29,9 @@ class Mandate {
   /// Every device has answered it. True when that lets the inherited error go now.
   bool acclaim(LocalTime sent, LocalTime now);
 
+  /// Changes show time's rate from `now` on.
+  void steer(const Steer& steer, LocalTime now);
+
   /// What to tell the plant in a pulse sent now.
   const Estimate& pulse(LocalTime now);
 
@@ -44,6 +47,7 @@ class Mandate {
   Estimate estimate_;
   double drift_ppb_;
   Duration grace_;
+  bool steers_ = false;
   std::optional<Pledge> pledges_;  ///< what a device's answer to any of its pulses so far has promised
   LocalTime rival_locks_end_;
   std::optional<LocalTime> rivals_end_;

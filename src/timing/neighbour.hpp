@@ -67,6 +67,7 @@ class Neighbour {
   const PathTrace& path() const { return path_; }
   const Ballot& ballot() const { return ballot_; }
   Link& link() { return link_; }
+  const Link& link() const { return link_; }
 
  private:
   void begin_life(Life life, LocalTime now);

@@ -37,17 +37,11 @@ Exchange mirrored(const Exchange& ours) {
   return {{ours.we_sent.ns}, {ours.they_received.ns}, {ours.they_sent.ns}, {ours.we_received.ns}};
 }
 
-void recall(Neighbour& neighbour, const Extensions& said) {
-  if (said.reading && said.reading->shortest_round_trip > 0) {
-    neighbour.link().delay().recall(said.reading->shortest_round_trip);
-  }
+void recall_from(Neighbour& neighbour, const Extensions& said) {
+  if (said.reading) neighbour.link().recall(said.reading->round_trip);
 }
 
-/// Noise can make a short cable's round trip come out below zero, which on the wire means "not known".
-double shortest_to(Neighbour* neighbour) {
-  const std::optional<double> shortest = neighbour ? neighbour->link().delay().settled() : std::nullopt;
-  return shortest ? std::max(*shortest, 1.0) : 0;
-}
+RoundTrip round_trip_to(const Neighbour* neighbour) { return neighbour ? neighbour->link().round_trip() : RoundTrip{}; }
 
 }  // namespace
 
@@ -120,10 +114,10 @@ std::optional<LocalTime> Port::answers_ours(const Extensions& said, LocalTime ar
 void Port::answer(Neighbour* from, bool believed, const ptp::Message& request, const Extensions& said,
                   wire::Ipv4 address, LocalTime arrived) {
   if (believed && said.echo && said.echo->master == voice_.life(id_)) {
-    recall(*from, said);
+    recall_from(*from, said);
     from->link().add(said.echo->exchange);
   }
-  if (serving()) voice_.delay_resp(id_, request, address, arrived, shortest_to(from), said.reading);
+  if (serving()) voice_.delay_resp(id_, request, address, arrived, round_trip_to(from), said.reading);
 }
 
 News Port::measure(const ptp::Message& message, const Extensions& said, LocalTime arrived) {
@@ -141,7 +135,7 @@ News Port::measure(const ptp::Message& message, const Extensions& said, LocalTim
       break;
     case ptp::Type::delay_resp:
       if (message.target != own_identity() || (!master_->is_stock() && !answers_ours(said, arrived))) break;
-      recall(*master_, said);
+      recall_from(*master_, said);
       return finish(requester_.request_arrived(message.sequence, stamp - message.corrected_by()));
     default:
       break;
@@ -238,7 +232,36 @@ void Port::request_delay(LocalTime now) {
   const std::optional<std::uint16_t> sequence = master_ ? requester_.request(now) : std::nullopt;
   if (!sequence) return;
   spoke_at_ = requested_at_ = now;
-  voice_.delay_req(id_, *sequence, now, echo_, shortest_to(master_));
+  voice_.delay_req(id_, *sequence, now, echo_, round_trip_to(master_));
+}
+
+void Port::list_round_trips(std::vector<RememberedLink>& into) const {
+  for (const auto& neighbour : neighbours_) {
+    const RoundTrip known = neighbour->link().round_trip();
+    if (known != RoundTrip{}) into.push_back({id_, neighbour->identity().clock, known});
+  }
+  for (const auto& [clock, known] : unheard_) into.push_back({id_, clock, known});
+}
+
+void Port::recall(ClockIdentity clock, RoundTrip remembered) {
+  const auto heard = std::ranges::find(neighbours_, clock, [](const auto& each) { return each->identity().clock; });
+  if (heard != neighbours_.end()) return (*heard)->link().recall(remembered);
+  unheard_[clock] = remembered;
+}
+
+void Port::accept_cable(LocalTime now) {
+  for (const auto& neighbour : neighbours_) {
+    if (neighbour->identity() != PortIdentity{}) neighbour->link().accept(now);
+  }
+  for (auto& [clock, known] : unheard_) known = known.accepted();
+}
+
+Duration Port::untrusted_growth(LocalTime now) const {
+  Duration most{};
+  for (const auto& neighbour : neighbours_) {
+    if (neighbour->answers(now)) most = std::max(most, neighbour->link().untrusted_growth());
+  }
+  return most;
 }
 
 Neighbour* Port::find(PortIdentity identity) const {
@@ -257,6 +280,7 @@ Neighbour& Port::admit(PortIdentity identity) {
     dispatch(PortEvent::recommend_master);
   }
   place->become(identity);
+  if (const auto remembered = unheard_.extract(identity.clock)) place->link().recall(remembered.mapped());
   return *place;
 }
 

@@ -4,6 +4,7 @@
 // which messages it sends, and can change without a pause.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
@@ -46,6 +47,14 @@ class Port {
   void speak(LocalTime now);
   void request_delay(LocalTime now);
 
+  /// For the disk, and from it.
+  void list_round_trips(std::vector<RememberedLink>& into) const;
+  void recall(ClockIdentity clock, RoundTrip remembered);
+
+  /// The crew's word that the way to every neighbour on this port is sound, and the growth that is waiting for it.
+  void accept_cable(LocalTime now);
+  Duration untrusted_growth(LocalTime now) const;
+
   std::span<const std::unique_ptr<Neighbour>> neighbours() const { return neighbours_; }
 
  private:
@@ -71,6 +80,7 @@ class Port {
   PortState state_ = PortState::disabled;
   LocalTime qualifies_at_ = LocalTime::never();
   std::vector<std::unique_ptr<Neighbour>> neighbours_;  ///< one, unless the port leads to a switch that forwards PTP
+  std::map<ClockIdentity, RoundTrip> unheard_;  ///< from the disk, of clocks that have not spoken since power-up
 
   Neighbour* master_ = nullptr;  ///< in SLAVE, and only then
   Life master_life_ = 0;

@@ -43,6 +43,7 @@ PtpClock::PtpClock(Settings settings, LocalTime boot, ShowTime calendar, std::ui
       due_(boot),
       pulsed_at_(boot),
       ran_at_(boot) {
+  if (settings_.has_reference) reference_.emplace(settings_);
   ports_.reserve(settings_.ports.size());
   synced_.reserve(settings_.ports.size());
   for (PortId id = 0; id < settings_.ports.size(); ++id) ports_.emplace_back(settings_, id, voice_);
@@ -50,6 +51,7 @@ PtpClock::PtpClock(Settings settings, LocalTime boot, ShowTime calendar, std::ui
 
 void PtpClock::reconfigure(const Settings& settings) {
   CORVANE_ASSERT(can_change_live(settings_, settings));
+  if (settings.profile.venue != settings_.profile.venue) accept_cable(std::nullopt, ran_at_);
   // A copy reuses the ports' storage, to which their links refer.
   settings_ = settings;
 }
@@ -108,6 +110,35 @@ Duration PtpClock::best_time_error() const {
   return from_nanoseconds(estimate ? estimate->uncertainty.distance(kInterval) : kUnknownNs);
 }
 
+void PtpClock::list_round_trips(LinkMemory& into) const {
+  into.venue = settings_.profile.venue;
+  into.links.clear();
+  for (const Port& port : ports_) port.list_round_trips(into.links);
+}
+
+// A move counts as an acceptance, and not as mere forgetting, so that it overrules a neighbour that has not moved yet.
+void PtpClock::recall_round_trips(const LinkMemory& stored) {
+  const bool moved = stored.venue != settings_.profile.venue;
+  for (const auto& [port, neighbour, round_trip] : stored.links) {
+    if (port < ports_.size()) ports_[port].recall(neighbour, moved ? round_trip.accepted() : round_trip);
+  }
+}
+
+void PtpClock::accept_cable(std::optional<PortId> port, LocalTime now) {
+  for (PortId id = 0; id < ports_.size(); ++id) {
+    if (port.value_or(id) == id) ports_[id].accept_cable(now);
+  }
+}
+
+void PtpClock::on_reference(const ReferenceReading& reading) {
+  reference_->add(reading);
+  if (const std::optional<Timeline> time = reference_->timeline(reading.at)) election_.set_calendar(*time);
+}
+
+void PtpClock::accept_reference() {
+  if (reference_) reference_->accept();
+}
+
 void PtpClock::take(const News& news, LocalTime at) {
   if (!news.from) return;
   const PortId port = news.from->port();
@@ -132,6 +163,7 @@ PtpClock::Turn PtpClock::run(LocalTime now) {
   const bool judged = std::exchange(undecided_, false) || now >= due_;
   if (judged) decide(now);
   const bool pulse = take_pulse(now);
+  if (pulse && reference_ && election_.estimate()) follow_reference(now);
   if (election_.leading() && (pulse || now >= election_.extra_pulse())) election_.pulse(now);
   if (judged || now >= count_at_) count_votes(now);
   const bool changed = gist() != told_;
@@ -173,6 +205,13 @@ bool PtpClock::take_pulse(LocalTime now) {
   pulsed_at_ = now;
   pulse_at_ = now + kInterval + (election_.source() ? kLatePulse : Duration{});
   return true;
+}
+
+void PtpClock::follow_reference(LocalTime now) {
+  const Estimate& estimate = *election_.estimate();
+  if (!election_.leading()) return reference_->follow(estimate, ports_, now);
+  const bool has_quorum = settings_.profile.election == ElectionKind::stock || election_.claim().reign.backed;
+  if (const auto steer = reference_->lead(estimate, has_quorum, ports_, now)) election_.steer(*steer, now);
 }
 
 void PtpClock::count_votes(LocalTime now) {

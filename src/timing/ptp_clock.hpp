@@ -7,6 +7,7 @@
 #include "timing/holdover.hpp"
 #include "timing/lock.hpp"
 #include "timing/poll.hpp"
+#include "timing/reference.hpp"
 #include "timing/steering.hpp"
 
 namespace corvane::timing {
@@ -37,6 +38,19 @@ class PtpClock {
 
   /// An operator's order to any clock: to be set again, as at a restart, instead of slewing.
   void order_set_clock();
+
+  /// For the disk, and from it.
+  void list_round_trips(LinkMemory& into) const;
+  void recall_round_trips(const LinkMemory& stored);
+
+  /// The crew's word that the cable at `port`, or else every cable, is sound; and the growth that is waiting for it.
+  void accept_cable(std::optional<PortId> port, LocalTime now);
+  Duration untrusted_growth(PortId port, LocalTime now) const { return ports_[port].untrusted_growth(now); }
+
+  /// For a grandmaster that has a reference: a reading, once in each interval; an operator's word that it is sound.
+  void on_reference(const ReferenceReading& reading);
+  void accept_reference();
+  ReferenceStatus reference_status() const { return reference_ ? reference_->status() : ReferenceStatus{}; }
 
   struct Turn {
     LocalTime next;        ///< when it next needs one
@@ -77,6 +91,7 @@ class PtpClock {
   void take(const News& news, LocalTime at);
   void decide(LocalTime now);
   bool take_pulse(LocalTime now);
+  void follow_reference(LocalTime now);
   void count_votes(LocalTime now);
   void talk(bool pulse, LocalTime now);
   bool steer(LocalTime now);
@@ -93,6 +108,7 @@ class PtpClock {
   Voice voice_;
   std::vector<Port> ports_;
   Selection selection_;
+  std::optional<Reference> reference_;
   Steering steering_;
   std::optional<Timeline> best_time_;
   Lock lock_;

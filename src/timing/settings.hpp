@@ -41,6 +41,7 @@ struct Profile {
   ServoKind servo = ServoKind::kalman;
   FilterKind filter = FilterKind::levels;
   std::uint8_t domain = 0;
+  std::uint64_t venue = 0;  ///< a digest of where the plant is. Round trips that were measured elsewhere are forgotten
   Duration uncalibrated = 10ns;  ///< the most fixed asymmetry that is left on any one link
   double wander_ppb = 1;         ///< the random walk of an oscillator's rate that the servo expects, for each √s
   double drift_ppb = 500;        ///< the fastest that heat can move two oscillators' rates apart, for each second
@@ -88,6 +89,7 @@ struct Settings {
   ClockRole role = ClockRole::device;
   std::uint8_t priority1 = 128;
   std::uint8_t priority2 = 128;
+  bool has_reference = false;       ///< a grandmaster with GNSS or a house clock
   std::vector<PortSettings> ports;  ///< by PortId
 
   std::optional<std::uint16_t> voter;  ///< this clock's place among the voters
@@ -104,7 +106,7 @@ struct Settings {
 inline bool can_change_live(const Settings& from, const Settings& to) {
   const auto fixed = [](const Settings& it) {
     return std::tuple(it.identity, it.role, it.ports.size(), it.voter, it.voters, it.voter_list, it.profile.election,
-                      it.profile.servo, it.profile.filter, it.profile.domain, it.profile.drift_ppb);
+                      it.profile.servo, it.profile.filter, it.profile.domain, it.profile.drift_ppb, it.has_reference);
   };
   return fixed(from) == fixed(to);
 }

@@ -31,6 +31,28 @@ enum class Reason : std::uint8_t {
   provisional_time,  ///< it plays by a time that no quorum has confirmed yet, and its clock is not set
 };
 
+/// What an outside reference read at one instant.
+struct ReferenceReading {
+  LocalTime at;
+  ShowTime time;
+  Duration error{};  ///< the most by which an honest one is wrong, either way
+};
+
+enum class ReferenceState : std::uint8_t {
+  none,  ///< this clock is not meant to have one
+  lost,
+  distrusted,   ///< it has jumped, or its rate is not one that the oscillators bear out
+  approaching,  ///< it is trusted, and show time is over 1 µs from it
+  followed,
+};
+
+struct ReferenceStatus {
+  ReferenceState state = ReferenceState::none;
+  Duration ahead{};  ///< of show time
+
+  bool operator==(const ReferenceStatus&) const = default;
+};
+
 struct ClockStatus {
   LockState state = LockState::unlocked;
   Reason reason = Reason::no_show_time;

@@ -12,7 +12,7 @@ void Voice::announce(PortId port, std::uint16_t sequence, LocalTime now) {
   announce.grandmaster = claim().reign.leader;
   announce.steps_removed = claim().steps_removed;
   ByteWriter out = begin(announce);
-  write_stance(out, port, now, 0);
+  write_stance(out, port, now, {});
   send(out, announce);
 }
 
@@ -33,16 +33,16 @@ void Voice::follow_up(PortId port, std::uint16_t sequence, LocalTime departed) {
 }
 
 void Voice::delay_req(PortId port, std::uint16_t sequence, LocalTime now, const std::optional<Echo>& echo,
-                      double shortest) {
+                      RoundTrip round_trip) {
   const ptp::Message request = message(ptp::Type::delay_req, port, sequence);
   ByteWriter out = begin(request);
-  write_stance(out, port, now, shortest);
+  write_stance(out, port, now, round_trip);
   write(out, stance_.ballot);
   if (echo) write(out, *echo);
   send(out, request);
 }
 
-void Voice::delay_resp(PortId port, const ptp::Message& request, wire::Ipv4 to, LocalTime arrived, double shortest,
+void Voice::delay_resp(PortId port, const ptp::Message& request, wire::Ipv4 to, LocalTime arrived, RoundTrip round_trip,
                        const std::optional<Reading>& asked) {
   ptp::Message response = message(ptp::Type::delay_resp, port, request.sequence);
   response.flags = request.flags & ptp::kUnicast;
@@ -50,7 +50,7 @@ void Voice::delay_resp(PortId port, const ptp::Message& request, wire::Ipv4 to, 
   response.timestamp = served(arrived);
   response.target = request.source;
   ByteWriter out = begin(response);
-  write(out, Reading{life(port), {arrived.ns}, shortest});
+  write(out, Reading{life(port), {arrived.ns}, round_trip});
   if (asked) write(out, Answer{asked->life, {asked->oscillator.ns}});
   send(out, response, response.flags != 0 ? to : ptp::kGroup);
 }
@@ -59,7 +59,7 @@ void Voice::signal(PortId port, std::uint16_t sequence, LocalTime now) {
   ptp::Message signal = message(ptp::Type::signaling, port, sequence);
   signal.target = {~std::uint64_t{0}, 0xffff};
   ByteWriter out = begin(signal);
-  write_stance(out, port, now, 0);
+  write_stance(out, port, now, {});
   write(out, stance_.ballot);
   send(out, signal);
 }
@@ -76,7 +76,7 @@ void Voice::prove(PortId port, const ptp::Message& challenge, const Reading& ask
   ptp::Message proof = message(ptp::Type::signaling, port, challenge.sequence);
   proof.target = challenge.source;
   ByteWriter out = begin(proof);
-  write_stance(out, port, now, 0);
+  write_stance(out, port, now, {});
   write(out, stance_.ballot);
   write(out, Answer{asked.life, {asked.oscillator.ns}});
   send(out, proof);
@@ -97,9 +97,9 @@ ByteWriter Voice::begin(const ptp::Message& message) {
   return out;
 }
 
-void Voice::write_stance(ByteWriter& out, PortId port, LocalTime now, double shortest) const {
+void Voice::write_stance(ByteWriter& out, PortId port, LocalTime now, RoundTrip round_trip) const {
   write(out, stance_.path);
-  write(out, Reading{life(port), {now.ns}, shortest});
+  write(out, Reading{life(port), {now.ns}, round_trip});
   write(out, stance_.claim);
   write(out, stance_.declaration);
 }

@@ -47,9 +47,10 @@ class Voice {
   void announce(PortId port, std::uint16_t sequence, LocalTime now);
   void sync(PortId port, std::uint16_t sequence, LocalTime now);
   void follow_up(PortId port, std::uint16_t sequence, LocalTime departed);
-  void delay_req(PortId port, std::uint16_t sequence, LocalTime now, const std::optional<Echo>& echo, double shortest);
-  void delay_resp(PortId port, const wire::ptp::Message& request, wire::Ipv4 to, LocalTime arrived, double shortest,
-                  const std::optional<Reading>& asked);
+  void delay_req(PortId port, std::uint16_t sequence, LocalTime now, const std::optional<Echo>& echo,
+                 RoundTrip round_trip);
+  void delay_resp(PortId port, const wire::ptp::Message& request, wire::Ipv4 to, LocalTime arrived,
+                  RoundTrip round_trip, const std::optional<Reading>& asked);
 
   /// A follower's claim and ballot, when they cannot wait for its next Delay_Req.
   void signal(PortId port, std::uint16_t sequence, LocalTime now);
@@ -61,7 +62,7 @@ class Voice {
  private:
   wire::ptp::Message message(wire::ptp::Type type, PortId port, std::uint16_t sequence) const;
   ByteWriter begin(const wire::ptp::Message& message);
-  void write_stance(ByteWriter& out, PortId port, LocalTime now, double shortest) const;
+  void write_stance(ByteWriter& out, PortId port, LocalTime now, RoundTrip round_trip) const;
   void send(ByteWriter& out, const wire::ptp::Message& message, wire::Ipv4 to = wire::ptp::kGroup);
   ShowTime served(LocalTime time) const { return claim().estimate.timeline.show_time(time); }
 

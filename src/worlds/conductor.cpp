@@ -231,11 +231,20 @@ void Conductor::begin(NodeId node, const show::NodeEvent& event, std::optional<D
                  [&](const show::Press& press) {
                    if (!has_power(node)) return;
                    record(node, press);
-                   plant_.order(node, press);
+                   plant_.order(node, platform::Press{press.button});
+                 },
+                 [&](const show::AcceptCable& order) {
+                   if (!has_power(node)) return;
+                   record(node, order);
+                   plant_.order(node, platform::Press{platform::Button::accept_cable, order.port});
                  },
                  [&](const show::Heat& heat) {
                    const evidence::FaultId id = record(node, heat);
                    impose_for(length, node, id, physics::BeginHeat{id, now_, heat});
+                 },
+                 [&](const show::ReferenceFault& fault) {
+                   const evidence::FaultId id = record(node, fault);
+                   impose_for(length, node, id, physics::BeginReferenceFault{id, now_, fault});
                  },
                  [&](const show::BadStamps& bad) {
                    const evidence::FaultId id = record(node, bad);

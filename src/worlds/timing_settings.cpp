@@ -1,5 +1,7 @@
 #include "worlds/timing_settings.hpp"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 #include "base/random.hpp"
@@ -87,8 +89,12 @@ timing::Settings timing_settings(const show::Show& show, NodeId node) {
                             .role = clock_role(self.role),
                             .priority1 = self.priority1,
                             .priority2 = self.priority2,
+                            .has_reference = self.reference,
                             .stamp_noise = show.stamp_noise,
                             .profile = show.timing};
+  // Stamps of another kind give other round trips too.
+  settings.profile.venue =
+      XXH3_64bits_withSeed(show.venue.data(), show.venue.size(), static_cast<int>(show.timing.filter));
   for (const LinkId link : self.ports) settings.ports.push_back(port_settings(show, node, link));
   if (self.votes()) settings.voter = self.seat;
   for (const show::Node& other : show.nodes) {

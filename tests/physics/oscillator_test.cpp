@@ -82,7 +82,8 @@ struct SteeredClockTest : testing::Test, evidence::Sink {
   std::vector<std::pair<TrueTime, ShowTime>> readings;
   Oscillator oscillator = crystal({.error_ppm = 10, .wander_ppb = 0});
   Witness witness{*this, kStart};
-  SteeredClock clock{oscillator, witness, ShowTime{}};
+  Gnss gnss{ShowTime{}, Random(1)};
+  SteeredClock clock{oscillator, gnss, witness, ShowTime{}};
 };
 
 TEST_F(SteeredClockTest, WritesNothingUntilItIsSet) {

@@ -291,6 +291,22 @@ TEST(Alarms, AGrandmasterThatReturnsWithTheWrongTimeIsPointedOut) {
   EXPECT_EQ(night.alarm(11s).effect, "It is 90 s ahead of show time.");
 }
 
+TEST(Alarms, ALongerCableIsNamedWithTheCommandThatAcceptsIt) {
+  const Night night = watch(
+      {"do = 'power-off', node = 'field-array', for = '1s'", "do = 'delay', link = 'field-array.blue', by = '1us'"},
+      12s);
+  EXPECT_EQ(night.alarm(11s).title, "The round trip on field-array.blue has grown by 1.9 µs");
+  EXPECT_THAT(night.alarm(11s).advice, HasSubstr("corvane order accept-cable field-array --port 1"));
+}
+
+TEST(Alarms, AReferenceThatIsLostOrLiesIsPointedOut) {
+  show::Show show = load_show("shows/club.toml");
+  for (show::Node& node : show.nodes) node.reference = node.role == show::Role::grandmaster;
+  const Night night = watch(
+      {"do = 'reference-lost', node = 'gm-backup'", "do = 'reference-drift', node = 'gm-main', ppm = 3"}, 6s, show);
+  EXPECT_THAT(night.keys(), UnorderedElementsAre("reference gm-main", "reference gm-backup"));
+}
+
 TEST(Alarms, AControllerThatHearsNothingDoesNotCallTheShowSafeOrBlameItsDevices) {
   const Night night = watch({"do = 'cut', node = 'controller'"});
   EXPECT_THAT(night.keys(), ElementsAre("node-lost controller"));

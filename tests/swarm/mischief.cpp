@@ -171,7 +171,9 @@ void flood(Occasion on) {
 void reboot(Occasion on) {
   on.event.rebooted = on_nodes(on, "power-off");
   say(on, "clock_error = {}", quoted(on.dice.span(1us, 48h) * (on.dice.chance(0.5) ? 1 : -1)));
-  say(on, "disk = \"{}\"", on.dice.one_of<std::string>({"kept", "kept", "empty", "older"}));
+  const auto disk = on.dice.one_of<std::string>({"kept", "kept", "empty", "older"});
+  say(on, "disk = \"{}\"", disk);
+  on.event.keeps_disks = disk == "kept";
 }
 
 /// A power cut to much of the site, after which show time may be founded anew and the rest must slew to it.
@@ -209,6 +211,33 @@ constexpr Mischief kMischief[] = {{cut, 6},        {unplug, 3},         {flap, 3
 constexpr std::size_t kUsualKinds = 15;
 
 }  // namespace
+
+void bad_stamps(Occasion on) {
+  if (on.dice.chance(0.4)) {
+    say(on, "do = \"bad-stamps\"\nnode = \"*\"");
+  } else {
+    on_nodes(on, "bad-stamps");
+  }
+  if (on.dice.chance(0.3)) return say(on, "by = {}", quoted(on.dice.span(10ns, on.dice.harsh() ? 10us : 100ns)));
+  const double share = on.dice.harsh_chance(0.4) ? on.dice.scale(0.001, 0.3) : on.dice.scale(0.0002, 0.001);
+  say(on, "by = {}\nshare = {:.5f}", quoted(on.dice.span(100ns, 1s)), share);
+}
+
+void bad_reference(Occasion on) {
+  const int sign = on.dice.chance(0.5) ? 1 : -1;
+  const auto verb = on.dice.one_of<std::string>({"lost", "jump", "drift", "drift"});
+  say(on, "do = \"reference-{}\"\nrole = \"{}\"", verb,
+      on.dice.one_of<std::string>({"grandmaster", "backup", "candidate"}));
+  if (verb == "jump") say(on, "by = {}", quoted(on.dice.span(100ns, 1h) * sign));
+  if (verb == "drift") say(on, "ppm = {:.3f}", on.dice.scale(0.1, 200) * sign);
+  if (verb == "drift" && on.dice.chance(0.5)) say(on, "ramp = {}", quoted(on.dice.span(100ms, 20s)));
+}
+
+void longer_cable(Occasion on) {
+  on.event.delayed = {on.dice.one_of(draw_links(on))};
+  list(on, "link", on.show.links, on.event.delayed);
+  say(on, "do = \"delay\"\ntraffic = \"timing\"\nby = {}", quoted(on.dice.span(100ns, 20us)));
+}
 
 std::span<const Mischief> all_mischief(bool harsh) {
   return std::span(kMischief).first(harsh ? std::size(kMischief) : kUsualKinds);

@@ -18,6 +18,7 @@ struct Event {
   Duration aftermath{};          ///< how much longer than usual the plant may need to recover
   std::vector<NodeId> rebooted;  ///< what it does that bears on what can be measured: see schedule.cpp
   std::vector<LinkId> delayed;
+  bool keeps_disks = true;  ///< of those that it reboots
 };
 
 /// What a maker of trouble works with. Its event comes with a time and a length, which it may change.
@@ -33,5 +34,12 @@ struct Mischief {
 };
 
 std::span<const Mischief> all_mischief(bool harsh);
+
+/// These are drawn apart from the rest, so that the seeds which tests name keep their meaning.
+void bad_stamps(Occasion on);
+void bad_reference(Occasion on);
+
+/// A cable is swapped for a longer one while it is unplugged or its ends are off.
+void longer_cable(Occasion on);
 
 }  // namespace corvane::swarm

@@ -10,7 +10,7 @@ class Draft {
  public:
   explicit Draft(Dice dice) : dice_(dice), switches_{draw_switches(), draw_switches()} {}
 
-  std::string write(show::Voters voters) {
+  std::string write(show::Voters voters, double referenced) {
     text_ = "name = \"swarm\"\nlatency = \"4ms\"\n";
     text_ += fmt::format("voters = \"{}\"\n", word_for(voters, show::kVotersWords));
     if (dice_.harsh_chance(0.4)) text_ += fmt::format("stamp_noise = \"{}ns\"\n", dice_.one_of<int>({0, 4, 8, 30}));
@@ -19,6 +19,7 @@ class Draft {
     for (int n = dice_.one_of<int>({1, 2, 2, 2, 3, 3}) + 2 * dice_.harsh_chance(0.2); n > 0; --n) {
       host("grandmaster", fmt::format("gm-{}", n));
       text_ += fmt::format("priority1 = {}\n", dice_.one_of<int>({1, 100, 128}));
+      if (dice_.fork(100 + n).chance(referenced)) text_ += "reference = true\n";
     }
     host("controller", "controller");
     const int devices = dice_.between(2, 12);
@@ -83,6 +84,8 @@ class Draft {
 
 }  // namespace
 
-std::string random_plant(Dice dice, show::Voters voters) { return Draft(dice).write(voters); }
+std::string random_plant(Dice dice, show::Voters voters, double referenced) {
+  return Draft(dice).write(voters, referenced);
+}
 
 }  // namespace corvane::swarm

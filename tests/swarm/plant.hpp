@@ -9,6 +9,7 @@
 namespace corvane::swarm {
 
 /// Red and blue are different trees, from flat to a chain, with one to three grandmasters anywhere in them.
-std::string random_plant(Dice dice, show::Voters voters);
+/// `referenced` is each grandmaster's chance of having an outside reference.
+std::string random_plant(Dice dice, show::Voters voters, double referenced);
 
 }  // namespace corvane::swarm

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/timeline.hpp"
 #include "swarm/mischief.hpp"
 
 namespace corvane::swarm {
@@ -63,15 +64,48 @@ Duration add_partial_start(const show::Show& show, Dice dice, std::vector<Event>
   return *off.length;
 }
 
+/// The crew accepts the new cable once nothing else delays it, and it must then be as good as any.
+Duration add_longer_cable(const show::Show& show, Dice& dice, Duration healed, std::vector<Event>& events) {
+  Event swap{.at = std::max(healed, kMeasured) + 100ms, .length = dice.span(15s, 18s)};
+  longer_cable({show, dice, swap});
+  const show::Link& link = show.links[swap.delayed.front()];
+  const show::LinkEnd end = dice.chance(0.5) ? link.upper : link.lower;
+  const auto on = [&](std::string_view verb, show::LinkEnd which) {
+    return fmt::format("do = \"{}\"\nnode = \"{}\"\n", verb, show.nodes[which.node].name);
+  };
+  for (const show::LinkEnd each : {link.upper, link.lower}) {
+    events.push_back({.at = swap.at - 50ms, .length = 100ms, .keys = on("power-off", each), .rebooted = {each.node}});
+  }
+  events.push_back(
+      {.at = swap.at + dice.span(1s, 3s), .keys = on("accept-cable", end) + fmt::format("port = {}\n", end.port)});
+  events.push_back(swap);
+  return swap.at + *swap.length;
+}
+
+/// Returns when the calm begins.
+Duration add_clock_faults(const show::Show& show, Dice dice, Duration healed, std::vector<Event>& events) {
+  const auto add = [&](void (*make)(Occasion), int count) {
+    for (; count > 0; --count) {
+      Event& event = events.emplace_back(Event{.at = dice.chance(0.25) ? 0s : share_of(healed, dice.uniform())});
+      event.length = 1ms + share_of(healed - event.at, dice.chance(0.5) ? 1 : dice.uniform());
+      make({show, dice, event});
+    }
+  };
+  if (dice.chance(0.3)) add(bad_stamps, dice.between(1, 2));
+  if (std::ranges::any_of(show.nodes, &show::Node::reference)) add(bad_reference, dice.between(0, 3));
+  return dice.chance(0.05) ? add_longer_cable(show, dice, healed, events) : healed;
+}
+
 /// An asymmetry shows only as a change of round trip. Where neither end of the link can remember the round trip from
-/// before, no measurement can see it (docs/timing.md, "Limits"). The declared lengths stand in for that
+/// before, no measurement can see it (docs/timing.md, "Asymmetry"). The declared lengths stand in for that
 /// memory in a surveyed show, and on a transparent switch's links.
-bool is_unseeable(const show::Show& show, const Event& delay, const std::vector<Event>& events) {
+bool is_unseeable(const show::Show& show, const Event& delay, const std::vector<Event>& events, bool trusts_disks) {
   return !show.surveyed && std::ranges::any_of(delay.delayed, [&](LinkId link) {
     const auto forwards = [&](show::LinkEnd end) { return show.nodes[end.node].forwards_ptp(); };
     if (forwards(show.links[link].upper) || forwards(show.links[link].lower)) return false;
     return std::ranges::any_of(events, [&](const Event& other) {
-      const bool forgets = std::ranges::count(other.rebooted, show.links[link].upper.node) > 0;
+      const bool forgets =
+          std::ranges::count(other.rebooted, show.links[link].upper.node) > 0 && !(trusts_disks && other.keeps_disks);
       return other.at < kMeasured || (forgets && other.at < delay.at + *delay.length);
     });
   });
@@ -84,7 +118,7 @@ std::string text_of(const Event& event) {
 
 }  // namespace
 
-Schedule random_schedule(const show::Show& show, Dice dice, std::optional<Dice> partial) {
+Schedule random_schedule(const show::Show& show, Dice dice, std::optional<Dice> partial, std::optional<Dice> clocks) {
   const std::vector<Mischief> repertoire = draw_repertoire(dice);
   std::vector<Event> events;
   Duration healed = dice.chance(0.15) ? 0s : kMeasured + dice.span(100ms, 4s);
@@ -92,11 +126,12 @@ Schedule random_schedule(const show::Show& show, Dice dice, std::optional<Dice> 
     healed = add_storm(show, repertoire, dice, healed, events) + dice.span(10ms, 3s);
   }
   if (partial) healed = std::max(healed, add_partial_start(show, *partial, events));
+  if (clocks) healed = add_clock_faults(show, *clocks, healed, events);
 
   std::ranges::stable_sort(events, {}, &Event::at);
   std::string text;
   for (const Event& event : events) {
-    if (!is_unseeable(show, event, events)) text += text_of(event);
+    if (!is_unseeable(show, event, events, clocks.has_value())) text += text_of(event);
   }
   return {text, healed, healed + kCalm + std::ranges::max(events, {}, &Event::aftermath).aftermath};
 }

@@ -151,7 +151,7 @@ TEST(AMessage, HoldsEveryVoterBesideTheLongestPath) {
   Ballot ballot{.voters = VoterSet(kMostVoters)};
   ballot.voters.insert(0);
   ballot.voters.insert(kMostVoters - 1);
-  Voice(settings, 1, {claim, path, ballot, {.on = VoterSet(0)}}, wire).delay_req(0, 0, {}, Echo{}, 1);
+  Voice(settings, 1, {claim, path, ballot, {.on = VoterSet(0)}}, wire).delay_req(0, 0, {}, Echo{}, {});
   EXPECT_LE(wire.size, wire::kMaxDatagramPayload);
 }
 

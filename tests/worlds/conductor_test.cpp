@@ -66,7 +66,8 @@ class ConductorTest : public testing::Test, private Plant, private evidence::Sin
                    [&](const physics::BeginHeat&) { note(node, "heat"); },
                    [&](const physics::EndFault&) { note(node, "end"); },
                    [&](const physics::BeginBadStamps&) { note(node, "bad stamps"); },
-                   [&](const show::Press&) { note(node, "press"); },
+                   [&](const physics::BeginReferenceFault&) { note(node, "reference"); },
+                   [&](const platform::Press&) { note(node, "press"); },
                    [&](const physics::EditKeys&) { note(node, "keys"); },
                },
                order);

@@ -1,5 +1,7 @@
 #include "show/file/event_reader.hpp"
 
+#include <algorithm>
+
 #include "show/file/crew_reader.hpp"
 #include "show/file/inventory_reader.hpp"
 
@@ -138,10 +140,36 @@ Action read_bad_stamps(Table& table, const Show&) {
   return NodeEvent{.fault = bad};
 }
 
+Action on_reference(Table& table, const Show& show, const ReferenceFault& fault) {
+  if (std::ranges::none_of(show.nodes, &Node::reference)) {
+    table.need("do").reject("no grandmaster of this show has a reference; give one `reference = true`");
+  }
+  return NodeEvent{.fault = fault};
+}
+
+Action read_reference_lost(Table& table, const Show& show) { return on_reference(table, show, {.lost = true}); }
+
+Action read_reference_jump(Table& table, const Show& show) {
+  return on_reference(table, show, {.step = table.need("by").duration(-kLongestRun, kLongestRun)});
+}
+
+Action read_reference_drift(Table& table, const Show& show) {
+  ReferenceFault fault{.ppm = table.need("ppm").number(-1000, 1000)};
+  table.read("ramp", fault.ramp, 0s, kLongestRun);
+  return on_reference(table, show, fault);
+}
+
 template <platform::Button kButton>
 Action read_press(Table& table, const Show&) {
   if (const auto length = table.find("for")) length->reject("an order is not undone; remove `for`");
   return NodeEvent{.fault = Press{kButton}};
+}
+
+Action read_accept_cable(Table& table, const Show&) {
+  if (const auto length = table.find("for")) length->reject("an order is not undone; remove `for`");
+  AcceptCable order;
+  if (table.find("port")) table.read("port", order.port.emplace(), 0, 255);
+  return NodeEvent{.fault = order};
 }
 
 // ---- By the crew
@@ -179,9 +207,14 @@ constexpr Word<Verb> kVerbs[] = {
     {"heat", read_heat},
     {"bad-stamps", read_bad_stamps},
     {"set-clock", read_press<platform::Button::set_clock>},
+    {"reference-lost", read_reference_lost},
+    {"reference-drift", read_reference_drift},
+    {"reference-jump", read_reference_jump},
     {"take-over", read_press<platform::Button::take_over>},
     {"found", read_press<platform::Button::found>},
     {"declare-off", read_press<platform::Button::declare_off>},
+    {"accept-cable", read_accept_cable},
+    {"accept-reference", read_press<platform::Button::accept_reference>},
     {"add-route", read_one_verb<routing::Verb::add>},
     {"remove-route", read_one_verb<routing::Verb::remove>},
     {"swap-route", read_one_verb<routing::Verb::swap>},

@@ -29,6 +29,7 @@ void read_node_keys(Table& table, Node& node) {
   if (node.role == Role::grandmaster) {
     table.read("priority1", node.priority1, 0, 255);
     table.read("priority2", node.priority2, 0, 255);
+    table.read("reference", node.reference);
   }
   if (node.role == Role::device) {
     table.read("outputs", node.outputs, 0, kMostOutputs);

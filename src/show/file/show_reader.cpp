@@ -84,6 +84,7 @@ void read_settings(Table& top, Show& show) {
   top.read("ptp_domain", show.timing.domain, 0, 127);
   top.read("uncalibrated", show.timing.uncalibrated, 0s, 1ms);
   top.read("grace", show.timing.grace, 0s, timing::kLongestGrace);
+  top.read("venue", show.venue);
   top.read("surveyed", show.surveyed);
   top.read("drift_ppb", show.timing.drift_ppb, 0, 100'000);
 }

@@ -47,7 +47,7 @@ void Share::set_frozen(NodeId node, bool frozen) {
 void Share::order(NodeId node, const physics::Order& order) {
   if (!berth_.holds(node)) return;
   if (joined_) return plant_.order(node, order);
-  if (!std::holds_alternative<show::Press>(order)) missed_[node].orders.push_back(order);
+  if (!std::holds_alternative<platform::Press>(order)) missed_[node].orders.push_back(order);
 }
 
 // ---- Evidence

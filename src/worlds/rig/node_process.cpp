@@ -55,6 +55,13 @@ std::unique_ptr<platform::Disk> mount_disk(const show::Show& show, const Briefin
   return std::make_unique<FileDisk>(briefing.options.disks / (node.name + ".disk"), fate.state, fate.random);
 }
 
+std::unique_ptr<platform::Disk> mount_link_disk(const show::Node& node, const Briefing& briefing,
+                                                const physics::PowerUp& power_up) {
+  if (!show::keeps_time(node.role) || node.forwards_ptp()) return nullptr;
+  const worlds::DiskFate fate = fate_of_disk(briefing, power_up);
+  return std::make_unique<FileDisk>(briefing.options.disks / (node.name + ".links"), fate.state, fate.random);
+}
+
 std::unique_ptr<routing::KeyStore> mount_keys(const show::Node& node, const worlds::Boot& boot,
                                               const worlds::RunOptions& options, const physics::PowerUp& power_up) {
   routing::Keyring given = worlds::keys_given_to(boot, options.keys);
@@ -115,6 +122,7 @@ class Life final : physics::Surroundings, FrameSink {
         freight_(kit.freight),
         frames_(kit.frames),
         disk_(mount_disk(show, briefing, start.power_up)),
+        link_disk_(mount_link_disk(show.nodes[briefing.node], briefing, start.power_up)),
         keys_(mount_keys(show.nodes[briefing.node], boot, briefing.options, start.power_up)),
         chassis_(show, sources, worlds::chassis_spec(show, briefing.options, briefing.node, start.power_up), *this,
                  evidence_, frames_) {
@@ -260,6 +268,7 @@ class Life final : physics::Surroundings, FrameSink {
   }
 
   routing::KeyStore& keys() override { return *keys_; }
+  platform::Disk* link_disk() override { return link_disk_.get(); }
   platform::Disk& disk() override {
     if (witnessed_) return *witnessed_;
     return office_ ? office_->store() : *disk_;
@@ -308,6 +317,7 @@ class Life final : physics::Surroundings, FrameSink {
   std::optional<Freight>& freight_;
   physics::FramePool& frames_;
   std::unique_ptr<platform::Disk> disk_;
+  std::unique_ptr<platform::Disk> link_disk_;
   std::unique_ptr<routing::KeyStore> keys_;
   physics::Chassis chassis_;
 };

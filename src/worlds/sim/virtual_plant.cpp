@@ -196,6 +196,9 @@ void VirtualPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
   berth.mounted.emplace(medium(node), power_up.disk,
                         physics::draws(options_.seed, physics::Draw::disk, node, power_up.life),
                         [this] { return now_; });
+  berth.link_mounted.emplace(berth.link_medium, power_up.disk,
+                             physics::draws(options_.seed, physics::Draw::link_disk, node, power_up.life),
+                             [this] { return now_; });
   const Boot boot = boot_of(show_, inventory_, node, power_up);
   const routing::Keyring given = keys_given_to(boot, options_.keys);
   if (!berth.key_store || given.box.empty() || power_up.disk != show::DiskState::kept) berth.key_store.emplace(given);
@@ -214,6 +217,7 @@ void VirtualPlant::power_off(NodeId node) {
   berth.chassis->settle(now_);
   berth.chassis.reset();
   berth.mounted.reset();
+  berth.link_mounted.reset();
   set_frozen(node, false);
 }
 

@@ -58,6 +58,7 @@ class VirtualPlant final : public Plant {
     Berth(VirtualPlant& owner, NodeId id);
 
     platform::Disk& disk() override { return *mounted; }
+    platform::Disk* link_disk() override { return &*link_mounted; }
     routing::KeyStore& keys() override { return *key_store; }
     void carry(PortId port, physics::Departure&& departure) override;
     TrueTime fresh_time(TrueTime turn_began) override { return turn_began; }
@@ -74,6 +75,8 @@ class VirtualPlant final : public Plant {
     physics::FramePool frames;
     physics::Medium medium;
     std::optional<physics::ModelledDisk> mounted;
+    physics::Medium link_medium;
+    std::optional<physics::ModelledDisk> link_mounted;
     std::optional<routing::KeyStore> key_store;
     std::optional<physics::Chassis> chassis;
     std::optional<Door> door;

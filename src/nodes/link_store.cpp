@@ -1,0 +1,69 @@
+#include "nodes/link_store.hpp"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "routing/stored.hpp"
+
+namespace corvane::nodes {
+namespace {
+
+constexpr auto kKey = "round-trips";
+
+/// The show goes on without a disk that takes longer than this to open. What it holds still counts when it comes.
+constexpr Duration kPatience = 500ms;
+
+constexpr Duration kLookInterval = 100ms;
+constexpr Duration kAfterFailure = 5s;
+
+/// A shortest round trip creeps down as it is averaged. So little is not worth a write.
+constexpr std::int64_t kNegligibleNs = 25;
+
+bool is_saved(const timing::RememberedLink& saved, const timing::RememberedLink& present) {
+  return saved.port == present.port && saved.neighbour == present.neighbour &&
+         saved.round_trip.acceptances == present.round_trip.acceptances &&
+         std::abs(std::int64_t{saved.round_trip.shortest_ns} - present.round_trip.shortest_ns) <= kNegligibleNs;
+}
+
+}  // namespace
+
+LinkStore::LinkStore(platform::Disk* disk, LocalTime boot)
+    : disk_(disk),
+      state_(disk ? State::opening : State::idle),
+      boot_(boot),
+      patient_until_(boot + kPatience),
+      due_(disk ? boot : LocalTime::never()) {}
+
+LocalTime LinkStore::serve(timing::PtpClock& clock, LocalTime now) {
+  due_ = now + kLookInterval;
+  while (const auto event = disk_->poll(now)) take(*event, clock, now);
+  if (is_opening(now)) {
+    due_ = now;
+    return is_late(now) ? now + kLookInterval : LocalTime::never();
+  }
+  if (state_ != State::idle || due_ > now + kLookInterval) return LocalTime::never();
+
+  clock.list_round_trips(present_);
+  if (std::ranges::equal(saved_.links, present_.links, is_saved)) return LocalTime::never();
+  saved_ = present_;
+  state_ = State::writing;
+  disk_->commit({{kKey, routing::to_stored(saved_)}}, now);
+  return LocalTime::never();
+}
+
+void LinkStore::take(const platform::DiskEvent& event, timing::PtpClock& clock, LocalTime now) {
+  if (const auto* opened = std::get_if<platform::DiskOpened>(&event)) {
+    const auto stored = opened->contents.find(kKey);
+    if (stored != opened->contents.end())
+      saved_ = routing::from_stored<timing::LinkMemory>(stored->second).value_or(saved_);
+    clock.recall_round_trips(saved_);
+  } else if (!std::holds_alternative<platform::DiskCommitted>(event)) {
+    saved_.links.clear();
+    patient_until_ = now;
+    due_ = now + kAfterFailure;
+    if (state_ == State::opening) return;
+  }
+  state_ = State::idle;
+}
+
+}  // namespace corvane::nodes

@@ -1,0 +1,37 @@
+// Keeps a clock's round trips on its disk, and gives them back to the clock at power-up.
+#pragma once
+
+#include "platform/disk.hpp"
+#include "timing/ptp_clock.hpp"
+
+namespace corvane::nodes {
+
+class LinkStore {
+ public:
+  /// Without a disk it does nothing, and the clock has only its neighbours' memories.
+  LinkStore(platform::Disk* disk, LocalTime boot);
+
+  bool is_opening(LocalTime now) const { return state_ == State::opening && now < patient_until_; }
+
+  /// True when the disk is so slow to open that a link might be trusted before its round trip is recalled.
+  bool is_late(LocalTime now) const { return is_opening(now) && now - boot_ > timing::kInterval; }
+
+  /// Returns when it next needs a turn. It seldom does, since a clock has several each second.
+  LocalTime run(timing::PtpClock& clock, LocalTime now) { return now < due_ ? LocalTime::never() : serve(clock, now); }
+
+ private:
+  enum class State : std::uint8_t { opening, idle, writing };
+
+  LocalTime serve(timing::PtpClock& clock, LocalTime now);
+  void take(const platform::DiskEvent& event, timing::PtpClock& clock, LocalTime now);
+
+  platform::Disk* disk_;
+  State state_;
+  LocalTime boot_;
+  LocalTime patient_until_;
+  LocalTime due_;
+  timing::LinkMemory saved_;
+  timing::LinkMemory present_;
+};
+
+}  // namespace corvane::nodes
