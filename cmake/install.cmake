@@ -1,6 +1,7 @@
 # What `make install` installs, and the same as a Debian package. Every path is relative, so any prefix will do.
 install(TARGETS corvane DESTINATION bin)
 install(DIRECTORY shows scenarios DESTINATION share/corvane)
+install(FILES deploy/60-corvane-ptp.rules DESTINATION lib/udev/rules.d)
 install(FILES deploy/corvane.service DESTINATION lib/systemd/system)
 
 # The documents keep the tree's shape, so that their links still lead somewhere.

@@ -92,6 +92,9 @@ NativeAction declare_native(CLI::App& options, worlds::OpenOffice open_office) {
   options.add_option("--key", world.key_file, "Its key file, from `corvane key`")->type_name("FILE");
   if (arguments->command == "grandmaster") {
     options.add_option("--disk", world.disk, "A file for what the controllers send it");
+    options.add_option(
+        "--reference", world.reference,
+        "The clock to steer show time to, if the show gives it `reference = true`: system, or a card's /dev/ptpN");
   }
   if (arguments->command == "device") {
     options.add_option("--listen", world.listen, "A folder for NAME.wav, with all that its outputs play");

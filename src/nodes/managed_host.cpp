@@ -23,7 +23,6 @@ ManagedHost::ManagedHost(ManagedHostConfig config, const platform::Platform& pla
     : network_(network),
       is_grandmaster_(config.show.is_grandmaster),
       announces_(config.announces),
-      least_stamp_noise_(config.least_stamp_noise),
       disk_(platform.disk),
       platform_(with_disk(platform, disk_.routes)),
       addresses_(config.controllers.value_or(Peers{})),
@@ -105,7 +104,6 @@ DeviceConfig ManagedHost::device_config(const routing::NodeSettings& settings) c
 }
 
 void ManagedHost::follow(routing::NodeSettings settings) {
-  settings.timing.stamp_noise = std::max(settings.timing.stamp_noise, least_stamp_noise_);
   if (!running_ || running_->show != settings.show || running_->uid != settings.uid) {
     platform_.reporter.settings_changed(settings);
   }

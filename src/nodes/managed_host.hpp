@@ -16,7 +16,6 @@ struct ManagedHostConfig {
   routing::ShowClientSettings show;
   std::optional<Peers> controllers;  ///< where addresses are fixed. Otherwise their beacons tell
   bool announces = false;            ///< its streams, by SAP
-  Duration least_stamp_noise{};      ///< of this host's own interfaces, whatever the show says
 };
 
 /// Until it has settings it only asks for them.
@@ -40,7 +39,6 @@ class ManagedHost final : public platform::Host {
   platform::Network& network_;
   bool is_grandmaster_;
   bool announces_;
-  Duration least_stamp_noise_;
   SharedDisk disk_;
   std::optional<SharedDisk> link_disk_;  ///< shared by one clock after another, as the node is started again
   platform::Platform platform_;          ///< with the part of the disk that holds the routes

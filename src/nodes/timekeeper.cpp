@@ -51,7 +51,10 @@ void Timekeeper::on_departure(PortId port, platform::StampTag tag, LocalTime dep
   protocol_.on_departure(port, tag, departed);
 }
 
-void Timekeeper::on_carrier(PortId port, bool up) { protocol_.on_carrier(port, up); }
+void Timekeeper::on_carrier(PortId port, bool up) {
+  protocol_.set_stamp_quality(port, clock_.stamp_quality(port));
+  protocol_.on_carrier(port, up);
+}
 
 void Timekeeper::obey(platform::Press order) {
   switch (order.button) {

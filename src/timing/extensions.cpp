@@ -8,7 +8,7 @@ namespace {
 using wire::ptp::TlvType;
 
 /// A locally administered organizationId, "CV", and then our subtypes.
-enum class Tag : std::uint64_t { reading = 0x024356'000001, claim, echo, ballot, declaration, answer };
+enum class Tag : std::uint64_t { reading = 0x024356'000001, claim, echo, ballot, declaration, answer, stamps };
 constexpr std::size_t kTagSize = 6;
 
 void reading_fields(auto& field, auto& reading) {
@@ -64,6 +64,14 @@ bool parse_ours(Tag tag, ByteReader& in, Extensions& into) {
       const Exchange& exchange = into.echo->exchange;
       return in_range(exchange.they_sent, exchange.we_received, exchange.we_sent, exchange.they_received);
     }
+    case Tag::stamps: {
+      std::uint32_t noise = 0;
+      std::uint32_t bias = 0;
+      in(noise, bias, into.stamps.far_from_wire);
+      into.stamps.noise = Duration{noise};
+      into.stamps.bias = Duration{bias};
+      return true;
+    }
     case Tag::answer:
       into.answer.emplace();
       in(into.answer->life, into.answer->asked_at);
@@ -115,6 +123,14 @@ void write(ByteWriter& out, const Claim& claim) {
 
 void write(ByteWriter& out, const Echo& echo) {
   write_ours(out, Tag::echo, [&] { echo_fields(out, echo); });
+}
+
+void write(ByteWriter& out, const StampQuality& stamps) {
+  if (stamps == StampQuality{}) return;
+  write_ours(out, Tag::stamps, [&] {
+    out(static_cast<std::uint32_t>(stamps.noise.count()), static_cast<std::uint32_t>(stamps.bias.count()),
+        stamps.far_from_wire);
+  });
 }
 
 void write(ByteWriter& out, const Answer& answer) {

@@ -52,6 +52,7 @@ struct Extensions {
   std::optional<Claim> claim;
   std::optional<Echo> echo;
   std::optional<Answer> answer;
+  StampQuality stamps;  ///< the sender's, in an Announce or a Signaling
   std::optional<BallotView> ballot;
   std::optional<DeclarationView> declaration;
   Bytes path_trace;
@@ -64,6 +65,7 @@ void write(ByteWriter& out, const Reading& reading);
 void write(ByteWriter& out, const Claim& claim);
 void write(ByteWriter& out, const Echo& echo);
 void write(ByteWriter& out, const Answer& answer);
+void write(ByteWriter& out, const StampQuality& stamps);
 void write(ByteWriter& out, const Ballot& ballot);
 void write(ByteWriter& out, const Declaration& declaration);
 void write(ByteWriter& out, const PathTrace& path);

@@ -18,13 +18,17 @@ constexpr double kWildRatePpb = 1e7;
 constexpr double kAlarmingNs = 5'000;
 
 /// Each switch between stamps a message twice more. Their errors are independent, but no longer stop at a limit.
-double stamp_error(const Settings& settings, const PortSettings& port) {
-  const double each = nanoseconds(settings.stamp_noise) + kTickError;
-  return port.switches_between == 0 ? each : 1.2 * std::sqrt(port.switches_between + 1) * each;
+double stamp_error(Duration noise, int switches_between) {
+  const double each = nanoseconds(noise) + kTickError;
+  return switches_between == 0 ? each : 1.2 * std::sqrt(switches_between + 1) * each;
+}
+
+double offset_variance(Duration noise, int switches_between) {
+  return (switches_between + 1) * (square(nanoseconds(noise)) + square(kTickError)) / 3;
 }
 
 /// Through a transparent clock, late stamps are so seldom lucky on every link at once that the shortest proves little.
-bool is_blind(const Profile& profile, const PortSettings& port) {
+bool hides_delay(const Profile& profile, const PortSettings& port) {
   return port.unaware_between || (port.switches_between > 0 && profile.filter == FilterKind::lucky);
 }
 
@@ -51,14 +55,15 @@ Guess guess_skew(double residual, double most_skew) {
 }  // namespace
 
 Link::Link(const Settings& settings, const PortSettings& port)
-    : declared_error_(stamp_error(settings, port)),
-      declared_variance_((port.switches_between + 1) *
-                         (square(nanoseconds(settings.stamp_noise)) + square(kTickError)) / 3),
+    : switches_between_(port.switches_between),
+      show_noise_(settings.stamp_noise),
+      declared_error_(stamp_error(show_noise_, switches_between_)),
+      declared_variance_(offset_variance(show_noise_, switches_between_)),
       stamp_error_(declared_error_),
       variance_(declared_variance_),
       calibration_(nanoseconds(port.calibration)),
       uncalibrated_((port.switches_between + 1) * nanoseconds(settings.profile.uncalibrated)),
-      blind_(is_blind(settings.profile, port)),
+      blind_(hides_delay(settings.profile, port)),
       cabling_(port.cabling),
       drift_ppb_(settings.profile.drift_ppb),
       wander_ppb_(settings.profile.wander_ppb),
@@ -72,6 +77,18 @@ void Link::forget_everything(ClockIdentity neighbour) {
   forget_oscillator();
   noise_ = NoiseMeter(declared_variance_, drift_ppb_);
   forget_delay(0);
+}
+
+void Link::set_stamps(const StampQuality& ours, const StampQuality& theirs) {
+  const StampQuality both{std::max(ours.noise, theirs.noise), ours.bias + theirs.bias,
+                          ours.far_from_wire || theirs.far_from_wire};
+  if (std::exchange(stamps_, both).noise == both.noise) return;
+  stamp_error_ = declared_error_ = stamp_error(std::max(show_noise_, both.noise), switches_between_);
+  variance_ = declared_variance_ = offset_variance(std::max(show_noise_, both.noise), switches_between_);
+  noise_ = NoiseMeter(declared_variance_, drift_ppb_);
+  const RoundTrip known = round_trip();
+  forget_delay(known.acceptances);
+  recall(known);
 }
 
 void Link::forget_delay(std::uint32_t acceptances) {
@@ -101,12 +118,13 @@ void Link::accept(LocalTime now) {
 /// Of the latest round trips, over the shortest, and of that over what the show's cables account for.
 double Link::growth() const {
   if (!delay_.shortest()) return 0;
-  return delay_.lasting_excess() + (blind_ ? 0 : unexplained(*delay_.shortest()));
+  return delay_.lasting_excess() + (is_blind() ? 0 : unexplained(*delay_.shortest()));
 }
 
 Duration Link::untrusted_growth() const {
   const double grown = started_ ? growth() : 0;
-  const bool costly = grown > 2 * delay_.tolerance() && doubt_ + unexplained(delay_.least()) / 2 > grown / 4;
+  const bool costly =
+      grown > 2 * delay_.tolerance() && !is_blind() && doubt_ + unexplained(delay_.least()) / 2 > grown / 4;
   return from_nanoseconds(costly ? grown : 0);
 }
 
@@ -319,7 +337,7 @@ double Link::error_at(LocalTime time) const {
 
 /// How much even of the shortest round trip may be a delay that is all one way.
 double Link::unexplained(double round_trip) const {
-  if (blind_) return round_trip;
+  if (is_blind()) return round_trip;
   return cabled_ && acceptances_ == 0 ? std::max(round_trip - *cabled_ - 4 * declared_error_, 0.0) : 0;
 }
 
@@ -348,7 +366,7 @@ Estimate Link::translate(const Estimate& theirs) const {
   const double one_way = std::max(last_.round_trip, delay_.least() - delay_.tolerance()) / 2;
   const double unproven = std::max(one_way, std::abs(delay_.least()) / 2);
   const double in_the_shortest = delay_.shortest() ? unexplained(*delay_.shortest()) / 2 : unproven;
-  ours.uncertainty.doubt += doubt_ + in_the_shortest + uncalibrated_ / 2;
+  ours.uncertainty.doubt += doubt_ + in_the_shortest + uncalibrated_ / 2 + nanoseconds(stamps_.bias);
   ours.uncertainty.surprise += static_cast<float>(surprise_ + hidden_by_noise());
   ours.uncertainty.offset_variance += fit.offset_variance + skew_variance_;
   ours.uncertainty.rate_variance += fit.rate_variance;

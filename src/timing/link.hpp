@@ -44,6 +44,9 @@ class Link {
   /// Another neighbour altogether.
   void forget_everything(ClockIdentity neighbour);
 
+  /// What the hardware at the two ends does to the stamps.
+  void set_stamps(const StampQuality& ours, const StampQuality& theirs);
+
   /// What to remember of the link, and what the far end or the disk remembers.
   RoundTrip round_trip() const;
   void recall(RoundTrip remembered);
@@ -79,6 +82,7 @@ class Link {
   };
 
   void forget_delay(std::uint32_t acceptances);
+  bool is_blind() const { return blind_ || stamps_.far_from_wire; }
   double growth() const;
   Sample sample_of(const Exchange& exchange) const;
   void learn_noise(const Sample& sample);
@@ -100,6 +104,9 @@ class Link {
   double unexplained(double round_trip) const;
   LocalTime to_local(PeerTime theirs) const;
 
+  int switches_between_;
+  Duration show_noise_;
+  StampQuality stamps_;       ///< of both ends together
   double declared_error_;     ///< of a stamp
   double declared_variance_;  ///< of an offset, from the stamps alone
   double stamp_error_;        ///< the same two, with the noise that has been learned

@@ -62,6 +62,7 @@ void Neighbour::begin_life(Life life, LocalTime now) {
   written_at_.reset();
   stock_ = looped_ = false;
   patience_ = {};
+  sync_interval_ = kInterval;
   claim_ = {};
   ballot_.open(0);
 }
@@ -96,6 +97,11 @@ void Neighbour::hear_stock(const wire::ptp::Message& announce, Bytes path_trace,
   take_path(path_trace);
 }
 
+void Neighbour::hear_sync(const wire::ptp::Message& sync) {
+  if (stock_ && sync.log_interval <= 4)
+    sync_interval_ = from_seconds(std::exp2(std::max<int>(sync.log_interval, kLogInterval)));
+}
+
 void Neighbour::take_path(Bytes path_trace) {
   path_.clear();
   for (; path_trace.size() >= sizeof(ClockIdentity) && !path_.full(); path_trace = path_trace.subspan(8)) {
@@ -116,7 +122,8 @@ std::uint16_t Neighbour::cost(LocalTime now) const {
 
 bool Neighbour::answers(LocalTime now) const {
   const std::optional<LocalTime> exchange = link_.last_exchange();
-  return speaks(now) && exchange && now - *exchange < kLinkTimeout + grace_ + patience_;
+  return speaks(now) && exchange &&
+         now - *exchange < kLinkTimeout + grace_ + std::max(patience_, 3 * (sync_interval_ - kInterval));
 }
 
 std::optional<Estimate> Neighbour::offer(LocalTime now) const {
@@ -126,6 +133,9 @@ std::optional<Estimate> Neighbour::offer(LocalTime now) const {
     const LocalTime always{PeerTime::never().ns / 2};
     Estimate estimate = link_.translate({.uncertainty = {.as_of = always, .linked_at = always}});
     estimate.heard_at = estimate.confirmed_at = now;
+    // A lock that would run out before each next Sync is not claimed at all, so that the state holds still.
+    if (sync_interval_ > kInterval)
+      estimate.uncertainty.as_of = std::min(estimate.uncertainty.as_of, now - sync_interval_);
     return estimate;
   }
   Estimate estimate = link_.translate(claim_.estimate);

@@ -37,6 +37,9 @@ class Neighbour {
   /// Takes a stock clock's Announce as a claim that the time which it serves is show time.
   void hear_stock(const wire::ptp::Message& announce, Bytes path_trace, LocalTime arrived);
 
+  /// Notes how often a stock clock sends its Syncs.
+  void hear_sync(const wire::ptp::Message& sync);
+
   void lose_carrier();
 
   /// Whether it is heard at all, which a one-way link allows.
@@ -89,6 +92,7 @@ class Neighbour {
   LocalTime claimed_at_;                ///< when a newer claim last came
   bool stock_ = false;
   Duration patience_{};  ///< for a stock clock with a slower profile
+  Duration sync_interval_ = kInterval;
   Claim claim_;
   PathTrace path_;
   bool looped_ = false;

@@ -71,6 +71,9 @@ News Port::receive(const ptp::Message& message, const Extensions& said, wire::Ip
     voice_.prove(id_, message, *said.reading, arrived);
   }
   if (!believed) return {};
+  if ((ours || stock) && message.type != ptp::Type::delay_req)
+    neighbour->link().set_stamps(voice_.stamps(id_), said.stamps);
+  if (message.type == ptp::Type::sync) neighbour->hear_sync(message);
   if (ours) neighbour->hear(message, said);
   if (stock) neighbour->hear_stock(message, said.path_trace, arrived);
   if (ours || stock) return {.from = neighbour, .claim = true};
@@ -280,6 +283,7 @@ Neighbour& Port::admit(PortIdentity identity) {
     dispatch(PortEvent::recommend_master);
   }
   place->become(identity);
+  place->link().set_stamps(voice_.stamps(id_), {});
   if (const auto remembered = unheard_.extract(identity.clock)) place->link().recall(remembered.mapped());
   return *place;
 }

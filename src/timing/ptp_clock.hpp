@@ -22,6 +22,7 @@ class PtpClock {
   bool on_message(PortId port, const wire::Datagram& datagram, LocalTime arrived);
   void on_departure(PortId port, Ticket ticket, LocalTime departed);
   void on_carrier(PortId port, bool up);
+  void set_stamp_quality(PortId port, const StampQuality& quality) { voice_.stamps(port) = quality; }
 
   /// Only with settings for which can_change_live() is true.
   void reconfigure(const Settings& settings);

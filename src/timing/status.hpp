@@ -31,6 +31,15 @@ enum class Reason : std::uint8_t {
   provisional_time,  ///< it plays by a time that no quorum has confirmed yet, and its clock is not set
 };
 
+/// What the hardware of one port does to its stamps, whatever the show declares.
+struct StampQuality {
+  Duration noise{};            ///< the most by which one stamp is wrong at random, either way
+  Duration bias{};             ///< the most by which all may be wrong alike, which no round trip shows
+  bool far_from_wire = false;  ///< they are made in software, so any part of a round trip may be all one way
+
+  bool operator==(const StampQuality&) const = default;
+};
+
 /// What an outside reference read at one instant.
 struct ReferenceReading {
   LocalTime at;

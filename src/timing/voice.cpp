@@ -13,6 +13,7 @@ void Voice::announce(PortId port, std::uint16_t sequence, LocalTime now) {
   announce.steps_removed = claim().steps_removed;
   ByteWriter out = begin(announce);
   write_stance(out, port, now, {});
+  write(out, stamps_[port]);
   send(out, announce);
 }
 
@@ -61,6 +62,7 @@ void Voice::signal(PortId port, std::uint16_t sequence, LocalTime now) {
   ByteWriter out = begin(signal);
   write_stance(out, port, now, {});
   write(out, stance_.ballot);
+  write(out, stamps_[port]);
   send(out, signal);
 }
 
@@ -79,6 +81,7 @@ void Voice::prove(PortId port, const ptp::Message& challenge, const Reading& ask
   write_stance(out, port, now, {});
   write(out, stance_.ballot);
   write(out, Answer{asked.life, {asked.oscillator.ns}});
+  write(out, stamps_[port]);
   send(out, proof);
 }
 

@@ -44,6 +44,9 @@ class Voice {
   void set_keys(std::vector<Key> keys) { keys_ = std::move(keys); }
   std::span<const Key> keys() const { return keys_; }
 
+  /// Of each port. The far end's bound must allow for them too.
+  StampQuality& stamps(PortId port) { return stamps_[port]; }
+
   void announce(PortId port, std::uint16_t sequence, LocalTime now);
   void sync(PortId port, std::uint16_t sequence, LocalTime now);
   void follow_up(PortId port, std::uint16_t sequence, LocalTime departed);
@@ -70,6 +73,7 @@ class Voice {
   Life life_;
   Stance stance_;
   Transmitter& transmitter_;
+  std::vector<StampQuality> stamps_ = std::vector<StampQuality>(settings_.ports.size());
   std::vector<Key> keys_;
   std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer_{};
 };

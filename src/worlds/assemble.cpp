@@ -77,8 +77,7 @@ std::unique_ptr<platform::Host> assemble_host(const Boot& boot, const platform::
     return controller;
   }
   nodes::ManagedHostConfig config{.show = {boot.name, boot.role == show::Role::grandmaster},
-                                  .announces = guests == Guests::possible,
-                                  .least_stamp_noise = boot.least_stamp_noise};
+                                  .announces = guests == Guests::possible};
   if (boot.file) {
     const std::optional<NodeId> node = show::find_box(*boot.file, boot.name);
     if (node && boot.file->nodes[*node].role == boot.role) config.show.from_file = node_settings(*boot.file, *node);

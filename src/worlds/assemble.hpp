@@ -19,7 +19,6 @@ struct Boot {
   std::string name;  ///< on the box, and in its key
   show::Role role = show::Role::device;
   const show::Show* file = nullptr;  ///< only a controller must have one. Without one, addresses are not fixed
-  Duration least_stamp_noise{};      ///< of its interfaces
 };
 
 /// On any network. The platform and the network outlive it. A controller leaves its front door in `desk`.

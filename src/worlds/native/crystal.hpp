@@ -5,6 +5,8 @@
 #include <optional>
 
 #include "evidence/true_time.hpp"
+#include "timing/status.hpp"
+#include "worlds/native/clock_calls.hpp"
 #include "worlds/native/system.hpp"
 
 namespace corvane::native {
@@ -29,29 +31,41 @@ class Crystal {
 /// A clock that stamps datagrams: the system's, or a card's. It is only ever read, and may be steered by others.
 class StampClock {
  public:
-  StampClock() = default;
+  explicit StampClock(ClockCalls& calls = ClockCalls::of_kernel()) : calls_(&calls) {}
 
-  /// The clock /dev/ptp`number`.
-  static std::optional<StampClock> of_card(int number);
+  /// A card's clock, such as /dev/ptp0. The error says how to be let in.
+  static Result<StampClock> of_card(const std::string& path, ClockCalls& calls = ClockCalls::of_kernel());
 
   bool is_card() const { return static_cast<bool>(device_); }
+
+  /// Of a card's stamps, once translated.
+  timing::StampQuality quality() const;
+
+  struct Comparison {
+    TrueTime machine;
+    std::int64_t reading_ns = 0;
+    Duration window{};  ///< the reading was made somewhere within half of this from `machine`
+  };
+
+  /// Empty when the card has gone.
+  std::optional<Comparison> read_both() const;
 
   /// Reads it against the crystal. To be called after collecting stamps, and before translating them.
   void compare();
 
-  /// Nothing when the stamp may date from before the clock was stepped.
+  /// Nothing when the stamp may date from before the clock was stepped, or is too old to be trusted.
   std::optional<TrueTime> translate(const timespec& stamp) const;
 
  private:
-  struct Comparison {
-    TrueTime machine;
-    std::int64_t reading_ns = 0;
-  };
+  std::optional<Comparison> read_between(clockid_t clock) const;
+  std::optional<Comparison> read_in_driver() const;
 
-  Comparison read_both() const;
-
+  ClockCalls* calls_;
   Descriptor device_;
+  Duration tightest_{};  ///< of a card's windows, when it was opened
   std::optional<Comparison> latest_;
+  std::optional<Comparison> earlier_;  ///< long enough before the latest to give the clock's rate
+  std::optional<Comparison> next_earlier_;
   TrueTime doubted_until_;
 };
 

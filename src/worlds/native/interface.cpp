@@ -44,7 +44,13 @@ LinkState Interface::state() const {
   return {index, ioctl(control_.number(), SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & IFF_RUNNING) != 0};
 }
 
-std::optional<int> Interface::enable_hardware_stamps() const {
+bool Interface::is_virtual_cable() const {
+  ethtool_drvinfo about{.cmd = ETHTOOL_GDRVINFO};
+  ifreq request = request_for(name_, &about);
+  return ioctl(control_.number(), SIOCETHTOOL, &request) == 0 && std::string_view(about.driver) == "veth";
+}
+
+Result<std::optional<int>> Interface::enable_hardware_stamps() const {
   constexpr unsigned kNeeded = SOF_TIMESTAMPING_TX_HARDWARE | SOF_TIMESTAMPING_RX_HARDWARE;
   ethtool_ts_info abilities{.cmd = ETHTOOL_GET_TS_INFO};
   ifreq request = request_for(name_, &abilities);
@@ -56,7 +62,10 @@ std::optional<int> Interface::enable_hardware_stamps() const {
     request = request_for(name_, &wanted);
     if (ioctl(control_.number(), SIOCSHWTSTAMP, &request) == 0) return abilities.phc_index;
   }
-  return {};
+  if (errno != EPERM) return refused("turn on the card's stamps");
+  return fail(
+      "turning on the card's stamps needs a privilege; grant it with: setcap "
+      "cap_net_bind_service,cap_net_admin,cap_net_raw+ep corvane");
 }
 
 }  // namespace corvane::native

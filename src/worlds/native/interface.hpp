@@ -27,8 +27,11 @@ class Interface {
   /// Takes no lock in the kernel, so it is safe in real time.
   LinkState state() const;
 
-  /// Turns on the card's stamping of PTP, if it has any and we may, and returns the number of its clock.
-  std::optional<int> enable_hardware_stamps() const;
+  /// Turns on the card's stamping of PTP, and returns the number of its clock. Empty if it has none.
+  Result<std::optional<int>> enable_hardware_stamps() const;
+
+  /// True of one end of a veth pair, where no card and no interrupt lies between the wire and the kernel's stamp.
+  bool is_virtual_cable() const;
 
  private:
   Interface(std::string name, wire::Ipv4 address, Descriptor control)

@@ -1,6 +1,8 @@
 #include "worlds/native/kernel_leg.hpp"
 #include "platform/network.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace corvane::native {
@@ -8,6 +10,8 @@ namespace {
 
 /// The only port whose stamps must be exact (IEEE 1588 annex C).
 constexpr std::uint16_t kPtpEventPort = 319;
+
+constexpr Duration kKernelNoise = 10us;
 
 /// About a tenth of a millisecond's work, so that a flood on one leg cannot keep the node from the other.
 constexpr std::size_t kRingBatch = 512;
@@ -78,13 +82,30 @@ void KernelLeg::note(const Result<>& outcome) {
 
 bool KernelLeg::check_link() {
   const LinkState state = interface_.state();
-  if (std::exchange(index_, state.index) != state.index) reopen();
-  return std::exchange(counters_.carrier, state.carrier) != state.carrier;
+  const bool replaced = std::exchange(index_, state.index) != state.index;
+  if (replaced) reopen();
+  return std::exchange(counters_.carrier, state.carrier) != state.carrier || replaced;
+}
+
+void KernelLeg::open_card_clock() {
+  card_clock_.reset();
+  if (index_ == 0) return;
+  const Result<> opened = interface_.enable_hardware_stamps().and_then([&](std::optional<int> number) -> Result<> {
+    if (!number) return {};
+    return StampClock::of_card(fmt::format("/dev/ptp{}", *number)).map([&](StampClock card) {
+      card_clock_ = std::move(card);
+    });
+  });
+  if (!opened)
+    spdlog::warn("{} falls back on the kernel's stamps, and cannot lock: {}", interface_.name(),
+                 opened.error().message);
+  stamp_quality_ = card_clock_
+                       ? card_clock_->quality()
+                       : timing::StampQuality{.noise = kKernelNoise, .far_from_wire = !interface_.is_virtual_cable()};
 }
 
 void KernelLeg::reopen() {
-  const std::optional<int> card = index_ != 0 ? interface_.enable_hardware_stamps() : std::nullopt;
-  card_clock_ = card ? StampClock::of_card(*card) : std::nullopt;
+  open_card_clock();
   for (const auto& [name, old] : std::exchange(sockets_, {})) socket_for(name);
   ring_.reset();
   if (ring_frames_ > 0 && index_ != 0) {

@@ -47,7 +47,7 @@ class KernelLeg {
   void leave(wire::Endpoint group, wire::Ipv4 source);
   void listen(std::uint16_t udp_port);
 
-  /// Notices a change of carrier, and an interface that has gone or come back. True when the carrier changed.
+  /// Notices a change of carrier, and an interface that has gone or come back. True when either happened.
   bool check_link();
 
   /// Adds its sockets to `watched`, PTP's event port before its general one.
@@ -58,6 +58,7 @@ class KernelLeg {
 
   const Interface& interface() const { return interface_; }
   Stamper stamper() const { return card_clock_ ? Stamper::card : Stamper::kernel; }
+  const timing::StampQuality& stamp_quality() const { return stamp_quality_; }
   evidence::PortCounters& counters() { return counters_; }
 
   /// The last thing that the kernel refused since the last call.
@@ -73,6 +74,7 @@ class KernelLeg {
   using SocketName = std::pair<std::uint16_t, wire::Ipv4>;  ///< a port, then our address or zero
 
   const UdpSocket* socket_for(SocketName name);
+  void open_card_clock();
   void reopen();
   Haul collect_ring(const pollfd& ready, Turn& turn);
   static bool is_for_media(SocketName name) {
@@ -91,6 +93,7 @@ class KernelLeg {
   std::optional<PacketRing> ring_;
   StampClock system_clock_;
   std::optional<StampClock> card_clock_;
+  timing::StampQuality stamp_quality_;
   std::map<SocketName, std::optional<UdpSocket>> sockets_;  ///< empty while there is no interface
   std::set<std::uint16_t> listening_;
   fabric::Joins joins_;

@@ -24,9 +24,6 @@ namespace {
 constexpr Duration kLinkCheckInterval = 50ms;
 constexpr Duration kCountersInterval = 1s;
 
-/// What a clock must allow for in each stamp. A card's includes the reading of its clock across the bus.
-constexpr Duration stamp_noise(Stamper stamper) { return stamper == Stamper::card ? 100ns : 10us; }
-
 std::uint64_t entropy() {
   std::random_device source;
   return std::uint64_t{source()} << 32 | source();
@@ -37,6 +34,10 @@ std::unique_ptr<platform::Disk> mount_disk(const Options& options) {
   return std::make_unique<platform::AbsentDisk>("it was started without --disk");
 }
 
+std::unique_ptr<platform::Disk> mount_link_disk(const Options& options) {
+  return options.disk ? std::make_unique<rig::FileDisk>(options.disk->string() + ".links") : nullptr;
+}
+
 std::unique_ptr<routing::KeyStore> mount_keys(const Options& options) {
   if (!options.keys.box.empty()) {
     return worlds::keep_box_keys(options.disk ? std::optional(options.disk->string() + ".keys") : std::nullopt,
@@ -44,6 +45,13 @@ std::unique_ptr<routing::KeyStore> mount_keys(const Options& options) {
   }
   if (options.key_file.empty()) return std::make_unique<routing::KeyStore>();
   return worlds::watch_key_file(options.key_file, options.keys);
+}
+
+Result<std::optional<ReferenceClock>> open_reference(const Options& options) {
+  if (options.reference.empty()) return std::nullopt;
+  return ReferenceClock::open(options.reference).map([](ReferenceClock clock) {
+    return std::optional(std::move(clock));
+  });
 }
 
 class Life final : platform::Network, physics::DiscardCounter, Turn {
@@ -60,13 +68,16 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
         through_jack_(converters_, jack),
         testimony_(show, sources.numbers(), witness_, *this),
         disk_(mount_disk(options)),
+        link_disk_(mount_link_disk(options)),
         keys_(mount_keys(options)),
-        platform_{clock_, through_jack_, testimony_, office ? office->store() : *disk_, *keys_, entropy()},
-        host_(worlds::assemble_host({show.nodes[node].name, show.nodes[node].role, &show, show.stamp_noise}, platform_,
-                                    *this, worlds::Guests::possible, &desk_)) {}
+        platform_{clock_, through_jack_, testimony_, office ? office->store() : *disk_,
+                  *keys_, entropy(),     nullptr,    link_disk_.get()},
+        host_(worlds::assemble_host({show.nodes[node].name, show.nodes[node].role, &show}, platform_, *this,
+                                    worlds::Guests::possible, &desk_)) {}
 
   /// What the kernel refuses in the first turn is an error. Later, the show goes on without it.
-  Result<> live(const std::function<bool()>& stop) {
+  Result<> live(const ReferenceClock* reference, const std::function<bool()>& stop) {
+    clock_.set_reference(reference);
     take_turn();
     if (const std::optional<Error> trouble = take_trouble()) return tl::unexpected(*trouble);
     rig::touch_all_memory();
@@ -124,6 +135,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
     if (counters_due && jack_) jack_->report();
     for (const Leg leg : kLegs) {
       const bool changed = legs_[leg].check_link();
+      clock_.set_stamp_quality(leg, legs_[leg].stamp_quality());
       if (changed) host_->on_carrier(leg, legs_[leg].counters().carrier);
       if (changed || counters_due) witness_.write(legs_[leg].counters());
     }
@@ -175,6 +187,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
   JackConverters through_jack_;
   physics::Testimony testimony_;
   std::unique_ptr<platform::Disk> disk_;
+  std::unique_ptr<platform::Disk> link_disk_;
   std::unique_ptr<routing::KeyStore> keys_;
   platform::Platform platform_;
   std::unique_ptr<Inbox> inbox_ = std::make_unique<Inbox>();
@@ -212,7 +225,6 @@ Result<> run_node(show::Show show, NodeId node, const Options& options, const st
 
   for (const Leg leg : kLegs) {
     const KernelLeg& each = legs[leg];
-    show.stamp_noise = std::max(show.stamp_noise, stamp_noise(each.stamper()));
     spdlog::info("{} is {} on {}, stamped by the {}", name(leg), dotted(each.interface().address()),
                  each.interface().name(), each.stamper() == Stamper::card ? "card" : "kernel");
   }
@@ -222,8 +234,11 @@ Result<> run_node(show::Show show, NodeId node, const Options& options, const st
   Result<std::unique_ptr<JackPorts>> jack = nullptr;
   if (options.jack) jack = JackPorts::open(show, node);
   if (!jack) return tl::unexpected(jack.error());
+  const Result<std::optional<ReferenceClock>> reference = open_reference(options);
+  if (!reference) return fail("--reference: {}", reference.error().message);
   Logbook logbook(show, node, std::move(*listener));
-  return Life(show, node, *sources, legs, options, logbook, office->get(), jack->get()).live(stop);
+  return Life(show, node, *sources, legs, options, logbook, office->get(), jack->get())
+      .live(*reference ? &**reference : nullptr, stop);
 }
 
 }  // namespace corvane::native

@@ -18,6 +18,7 @@ struct Options {
   std::optional<std::filesystem::path> disk;         ///< the file for its routes
   std::filesystem::path key_file;                    ///< where `keys` came from, if anywhere
   routing::Keyring keys = routing::Keyring::none();  ///< a controller's are the show's, and any other node's its own
+  std::string reference;                             ///< of a grandmaster: "system", or a card's clock
   bool jack = false;                                 ///< sound comes from and goes to JACK ports
   bool sockets = false;            ///< media comes through UDP sockets, even where a packet ring is permitted
   double error_ppm = 0;            ///< added to the crystal's own

@@ -28,6 +28,12 @@ physics::WordClock::Tick SoftwareClock::tick() {
   return {fresh, clocks_.samples() ? clocks_.samples()->show_time(crystal_.read(fresh)) : ShowTime{}};
 }
 
+std::optional<timing::ReferenceReading> SoftwareClock::read_reference() {
+  const std::optional<ReferenceClock::Reading> reading = reference_ ? reference_->read() : std::nullopt;
+  if (!reading) return std::nullopt;
+  return timing::ReferenceReading{crystal_.read(reading->at), reading->time, reading->error};
+}
+
 void SoftwareClock::begin_turn() {
   witness_.move_to(machine_now());
   if (witness_.now() >= reading_due_) write_reading();

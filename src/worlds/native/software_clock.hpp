@@ -5,7 +5,7 @@
 #include "physics/converters.hpp"
 #include "physics/witness.hpp"
 #include "platform/clock.hpp"
-#include "worlds/native/crystal.hpp"
+#include "worlds/native/reference_clock.hpp"
 
 namespace corvane::native {
 
@@ -20,6 +20,12 @@ class SoftwareClock final : public platform::Clock, public physics::WordClock {
   void steer_samples(const std::optional<Timeline>& count, Duration renumbering) override;
   Tick tick() override;
 
+  timing::StampQuality stamp_quality(PortId port) const override { return stamps_[leg_of(port)]; }
+  void set_stamp_quality(Leg leg, const timing::StampQuality& quality) { stamps_[leg] = quality; }
+
+  std::optional<timing::ReferenceReading> read_reference() override;
+  void set_reference(const ReferenceClock* reference) { reference_ = reference; }
+
   void begin_turn();
 
   /// A stamp, which is never later than the turn that hears of it.
@@ -32,6 +38,8 @@ class SoftwareClock final : public platform::Clock, public physics::WordClock {
   Duration calendar_error_;
   physics::Witness& witness_;
   physics::ClockPair clocks_;
+  PerLeg<timing::StampQuality> stamps_;
+  const ReferenceClock* reference_ = nullptr;
   TrueTime reading_due_ = TrueTime::never();
 };
 
