@@ -15,6 +15,9 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [few-voters](few-voters.md) | The grandmasters and a witness or two vote, and any part plays by a provisional time. It replaces that wait. Also a takeover in 0.1 s and a cold start in 1 s. |
 | [crowded-segments](crowded-segments.md) | Devices behind transparent switches take turns to serve. |
 | [even-delays](even-delays.md) | A delay both ways is told from an asymmetry by the oscillators' course. |
+| [bad-stamps](bad-stamps.md) | Noise is learned from a link's quieter direction, no one exchange sets its shortest round trip, and a recording proves nothing. |
+| [round-trips](round-trips.md) | Both ends keep a link's round trip on disk. The crew's acceptance is a count, so one end is enough. |
+| [outside-reference](outside-reference.md) | A reference may pull show time 1 ppm from what three crystals hold. What a card's stamps can hide. |
 | [kernel-stamps](kernel-stamps.md) | A microsecond from real stamps: the quickest of sixteen probes, in bursts of four. |
 
 ## Media and the network
