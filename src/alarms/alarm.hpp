@@ -35,7 +35,7 @@ enum class Cause : std::uint8_t {
   not_understood,
   wrong_key,
   other_show,
-  disk,  ///< of a device or a grandmaster
+  disk,        ///< of a device or a grandmaster
   round_trip,  ///< has grown, and waits for the crew to accept it
   reference,   ///< a grandmaster's is lost or distrusted
 };
@@ -83,9 +83,9 @@ constexpr std::string_view name(Severity severity) {
 
 constexpr std::string_view name(Cause cause) {
   constexpr std::string_view kNames[] = {
-      "cable-cut", "switch-down",    "node-lost", "loss",         "skew",       "margin",
-      "gaps",      "no-grandmaster", "no-backup", "clock-adrift", "wrong-time", "store",
-      "duplicate", "not-understood", "wrong-key", "other-show",   "disk", "round-trip", "reference"};
+      "cable-cut",      "switch-down", "node-lost",    "loss",       "skew",     "margin",    "gaps",
+      "no-grandmaster", "no-backup",   "clock-adrift", "wrong-time", "store",    "duplicate", "not-understood",
+      "wrong-key",      "other-show",  "disk",         "round-trip", "reference"};
   return kNames[static_cast<int>(cause)];
 }
 
