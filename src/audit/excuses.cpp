@@ -16,6 +16,14 @@ using Delays = boost::icl::interval_map<std::int64_t, std::int64_t, boost::icl::
 /// How often two sample clocks are compared.
 constexpr Duration kLook = 20ms;
 
+/// Also just before a life's first reading, and just after its last.
+std::optional<Duration> show_offset_near(const Hearing& hearing, NodeId node, TrueTime at) {
+  const SampleTrack& clock = hearing.sample_clocks[node];
+  const std::optional<std::size_t> life = hearing.history.node(node).life_at(at);
+  const std::optional<Duration> offset = life ? clock.count.offset_near(at, *life) : std::nullopt;
+  return offset ? std::optional(*offset + clock.renumbering_at(at)) : std::nullopt;
+}
+
 bool is_shifted(const Hearing& hearing, const Delivery& delivery) {
   return hearing.right_shift(delivery.stream, delivery.receiver, start_of(delivery.time)) != 0ns ||
          hearing.right_shift(delivery.stream, delivery.receiver, end_of(delivery.time)) != 0ns;
@@ -82,8 +90,8 @@ Spans Excuses::between_two_times(const Delivery& delivery) const {
   Spans apart = (from.renumbered() & time) + (to.renumbered() & time);
   Spans agreed;
   for (TrueTime at = start_of(time); at < end_of(time); at += kLook) {
-    const auto sent = from.show_offset_at(at);
-    const auto received = to.show_offset_at(at);
+    const auto sent = show_offset_near(hearing_, sender, at);
+    const auto received = show_offset_near(hearing_, delivery.receiver, at);
     if (sent && received && abs(*sent - *received) > kTwoTimes) apart += between(at - kLook, at + kLook);
   }
   // A sender that has just begun on another time may have counted packets that fell due before it had any.
@@ -95,7 +103,12 @@ Spans Excuses::between_two_times(const Delivery& delivery) const {
     }
   }
   const Duration in_flight = media::time_of({delivery.cadence.playout_offset(hearing_.show.latency)}) - ShowTime{};
-  return delivery.stamped_in(apart - agreed + (hearing_.output_slewing[delivery.receiver] & time), in_flight);
+  return delivery.stamped_in(apart - agreed, in_flight);
+}
+
+Spans Excuses::slewing(const Delivery& delivery) const {
+  const auto found = hearing_.slewing.find({delivery.receiver, delivery.stream});
+  return found == hearing_.slewing.end() ? Spans{} : found->second;
 }
 
 bool Excuses::only_renumbering_near(const Delivery& delivery, TrueTime at) {
@@ -103,7 +116,7 @@ bool Excuses::only_renumbering_near(const Delivery& delivery, TrueTime at) {
   const Span lately = between(at - kMeeting, at + kLongestPause);
   if (!intersects(hearing_.sample_clocks[sender].renumbered(), lately) &&
       !intersects(hearing_.sample_clocks[delivery.receiver].renumbered(), lately) &&
-      !intersects(hearing_.output_slewing[delivery.receiver], lately)) {
+      !intersects(slewing(delivery), lately)) {
     return false;
   }
   const Paths& paths = paths_of(delivery);

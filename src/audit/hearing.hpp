@@ -42,7 +42,6 @@ struct Hearing {
         history(std::move(its_history)),
         clocks(show.nodes.size()),
         sample_clocks(show.nodes.size()),
-        output_slewing(show.nodes.size()),
         without_time(show.nodes.size()),
         may_mute(show.nodes.size()),
         joins_of_all(show.nodes.size()) {}
@@ -74,7 +73,7 @@ struct Hearing {
   std::vector<ClockTrack> clocks;
   std::vector<SampleTrack> sample_clocks;
   Meetings meetings;
-  std::vector<Spans> output_slewing;            ///< when one of each device's outputs was slewing by itself
+  std::map<std::pair<NodeId, StreamId>, Spans> slewing;  ///< when an output of a receiver's stream slewed by itself
   std::vector<Spans> without_time;              ///< when each device had good reason neither to send nor to play
   std::vector<Spans> may_mute;                  ///< when one that is set to mute said unlocked
   std::vector<std::vector<Join>> joins_of_all;  ///< by receiver: when it had all its streams to join, lives first

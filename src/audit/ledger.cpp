@@ -62,6 +62,9 @@ void Ledger::stop(media::SampleTime from) {
 
 std::optional<std::int64_t> Ledger::play(TrueTime at, const evidence::Played& played) {
   const Span units{played.stamp.n, played.stamp.n + played.samples};
+  if (played.outcome == Outcome::late && played.unlocked && played.displacement.lag < 0ns &&
+      played.ready < books_.hearing.show.latency)
+    late_while_early_ += packets_of(units);
   if (played.singled_out) singled_out_.push_back({packets_of(units), played.ready});
   if (played.ready > books_.hearing.show.latency + played.displacement.lag - kTwoTimes / 2) near_deadline_ += units;
   const Spell* spell = spell_of(units);
@@ -169,6 +172,8 @@ void Ledger::judge(const Delivery& delivery) {
 
 void Ledger::judge_missing(const Delivery& delivery, const Spans& gaps) {
   Spans excused = books_.excuses.excused(delivery);
+  // An output that is still early has less than the latency, so a packet that a fault delays may miss it.
+  excused += late_while_early_ & delivery.packets;
   if (!contains(excused, gaps)) excused += excused_by_two_times(delivery, gaps);
   const Spans avoidable = gaps - excused;
   MediaFigures& figures = books_.hearing.report.media;

@@ -99,8 +99,10 @@ class Ledger {
   TrueTime last_stamp_;  ///< whose deadline falls within the life
 
   std::vector<Spell> spells_;
-  Spans played_;  ///< in units, and not judged yet
-  Spans late_;    ///< in packets
+  Spans played_;            ///< in units, and not judged yet
+  Spans late_;              ///< in packets
+  Spans late_while_early_;  ///< those that were ready within the latency, at an output that was slewing from before its
+                            ///< place
   std::deque<SingledOut> singled_out_;
   GapAccount gaps_;
   media::PacketNumber shared_packet_ = -1;  ///< the last that two routes both reported

@@ -13,6 +13,18 @@ struct Makeup {
   Duration highest = Duration::min();
 };
 
+/// Whether a sample clock leaves its course in the time after `at`.
+bool gives_way(const SampleTrack& clock, TrueTime at) {
+  const auto before = clock.show_offset_at(at - kMeeting / 4);
+  const auto now = clock.show_offset_at(at);
+  for (int quarters = 1; quarters <= 4; ++quarters) {
+    const auto later = clock.show_offset_at(at + quarters * kMeeting / 4);
+    if (!before || !now || !later || abs(*later - *now - quarters * (*now - *before)) > kMostMisalignment / 4)
+      return true;
+  }
+  return false;
+}
+
 /// The sound parts, but with each node alone if a faulty path joins its part to a grandmaster, or to the only clocks
 /// that can lead it.
 Parts parts_with_one_time(const show::Show& show, const Reach& reach) {
@@ -60,7 +72,8 @@ void Meetings::note(TrueTime at, const show::Show& show, const Reach& reach, con
   }
   for (NodeId node = 0; node < sound.size(); ++node) {
     const Makeup& makeup = makeups[sound[node]];
-    if (makeup.merged && makeup.highest - makeup.lowest > kMostMisalignment / 2) stage.met[node] = at;
+    if (makeup.merged && makeup.highest - makeup.lowest > kMostMisalignment / 2 && gives_way(clocks[node], at))
+      stage.met[node] = at;
   }
   stages_.push_back(std::move(stage));
 }

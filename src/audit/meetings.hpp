@@ -9,9 +9,9 @@
 
 namespace corvane::audit {
 
-/// Two times *meet* when a sound part of the plant gains a node whose sample clock is out of line with it. All in that
-/// part then have kMeeting to be aligned, since any of them may be on the time that gives way. A part that may take
-/// its time over a faulty path has no one time to agree on, so its nodes count as not joined.
+/// Two times *meet* when a sound part of the plant gains a node whose sample clock is out of line with it. The nodes
+/// whose time gives way then have kMeeting to be aligned, also with each other. A part that may take its time over a
+/// faulty path has no one time to agree on, so its nodes count as not joined.
 class Meetings {
  public:
   /// In order of time.

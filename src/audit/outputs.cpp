@@ -2,7 +2,7 @@
 
 #include "audit/limits.hpp"
 #include "audit/words.hpp"
-#include "media/cadence.hpp"
+#include "media/packetiser.hpp"
 
 namespace corvane::audit {
 namespace {
@@ -30,9 +30,11 @@ void OutputJudge::hear(const Testimony& testimony, const evidence::Played& playe
                      .shift = shift,
                      .lag = played.displacement.lag,
                      .slip = length_of(slip),
+                     .setting = (played.fire - played.stamp - slip) * media::kMaxChannels + played.first_channel,
                      .marked = played.unlocked}});
   if (played.displacement.lag != 0ns)
-    hearing_.output_slewing[testimony.node] += between(testimony.at - kLongestPause, testimony.at + kLongestPause);
+    hearing_.slewing[{testimony.node, played.stream}] +=
+        between(testimony.at - kLongestPause, testimony.at + kLongestPause);
 }
 
 void OutputJudge::hear(const Testimony& testimony, const evidence::Shown& shown) {
@@ -69,7 +71,7 @@ void OutputJudge::judge(TrueTime until) {
       Sound& sound = next->second;
       std::optional<Sound>& last = outputs_[key].last;
       const bool follows = last && last->life == sound.life && last->stream == sound.stream &&
-                           start_of(sound.time) - end_of(last->time) < kLongestPause;
+                           last->setting == sound.setting && start_of(sound.time) - end_of(last->time) < kLongestPause;
       const Spans& sounding = sounding_[{key.first, sound.stream}];
       const auto unbroken = sounding.find(sound.time.lower());
       sound.unbroken_since = start_of(unbroken == sounding.end() ? sound.time : *unbroken);

@@ -46,6 +46,14 @@ void PatchJudge::stop(TrueTime at, media::OutputId output, media::SampleTime fro
   }
 }
 
+void PatchJudge::hear(const evidence::Played& played) {
+  const Duration lag = std::max(played.displacement.lag, 0ns);
+  for (Spell* spell : spells_) {
+    if (spell->feed.first == played.output && spell->until >= played.stamp.n && spell->from <= played.stamp.n)
+      spell->lag = media::samples_in(ceil<std::chrono::milliseconds>(lag));
+  }
+}
+
 void PatchJudge::hear(TrueTime at, const routing::TableStatus& table) {
   table.confirmed ? unconfirmed_ -= between(at, TrueTime::never()) : unconfirmed_ += between(at, TrueTime::never());
 }
@@ -143,8 +151,7 @@ bool PatchJudge::judge_missing(const Piece& piece) {
 
 /// Without a route nothing counts an output's gaps. So even where faults excuse its silence, it must have one.
 void PatchJudge::judge_silence(const Piece& piece) {
-  const Spans starting = prolonged(without_table() + outages_of(hearing_, rack_.node) + stale(), kFirstPacket) +
-                         hearing_.output_slewing[rack_.node];
+  const Spans starting = prolonged(without_table() + outages_of(hearing_, rack_.node) + stale(), kFirstPacket);
   const Spans awaited = mapped(starting & between(start_of(piece.time) - 1s, end_of(piece.time) + 1s), [&](Span span) {
     return Span{stamp_at(start_of(span)), stamp_at(end_of(span))};
   });
@@ -168,7 +175,7 @@ Spans PatchJudge::uncovered(const Feed& feed, std::int64_t output, Span stamps) 
     if (spell->until == kForever) continue;
     // Under a shorter delay, these stamps would have fired while the old route was still sounding.
     const std::int64_t from = spell->until > spell->from ? spell->until : stamp_at(spell->started);
-    holes -= Span{from, spell->until + fire_offset(spell->feed) - fire_offset(feed)};
+    holes -= Span{from, spell->until + spell->lag + fire_offset(spell->feed) - fire_offset(feed)};
   }
   return holes;
 }

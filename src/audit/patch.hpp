@@ -16,6 +16,7 @@ class PatchJudge {
 
   void start(TrueTime at, const evidence::RouteStarted& started);
   void stop(TrueTime at, media::OutputId output, media::SampleTime from);
+  void hear(const evidence::Played& played);
   void hear(TrueTime at, const routing::TableStatus& table);
 
   /// Judges the stamps up to `until`.

@@ -27,6 +27,8 @@ void PlayJudge::hear_patch(const Testimony& testimony) {
     if (hearing_.knows(started->stream)) with_patch([&](PatchJudge& it) { it.start(testimony.at, *started); });
   } else if (const auto* stopped = testimony.as<evidence::RouteStopped>()) {
     with_patch([&](PatchJudge& it) { it.stop(testimony.at, stopped->output, stopped->from); });
+  } else if (const auto* played = testimony.as<evidence::Played>()) {
+    with_patch([&](PatchJudge& it) { it.hear(*played); });
   } else if (const auto* table = testimony.as<routing::TableStatus>()) {
     with_patch([&](PatchJudge& it) { it.hear(testimony.at, *table); });
   }

@@ -16,6 +16,7 @@ struct Rack {
     std::int64_t until = kForever;
     TrueTime started;  ///< when it said so
     TrueTime stopped = TrueTime::never();
+    std::int64_t lag = 0;  ///< samples by which its output, while it slewed, last sounded behind its place
   };
 
   NodeId node = 0;

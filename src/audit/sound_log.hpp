@@ -11,12 +11,13 @@ namespace corvane::audit {
 /// Samples that an output sounded one after another.
 struct Sound {
   StreamId stream = 0;
-  std::size_t life = 0;  ///< of the receiver
-  Span time;             ///< true: when they fired, less the output's set delay
-  Span captured;         ///< the same samples, in their sender's count
-  Duration shift{};      ///< the receiver's count, less the sender's
-  Duration lag{};        ///< by which they fired after their stamps said, while the output slewed
-  Duration slip{};       ///< by which they were misplaced besides
+  std::size_t life = 0;      ///< of the receiver
+  Span time;                 ///< true: when they fired, less the output's set delay
+  Span captured;             ///< the same samples, in their sender's count
+  Duration shift{};          ///< the receiver's count, less the sender's
+  Duration lag{};            ///< by which they fired after their stamps said, while the output slewed
+  Duration slip{};           ///< by which they were misplaced besides
+  std::int64_t setting = 0;  ///< changes when the crew gives the output another delay or channel
   bool marked = false;
   TrueTime unbroken_since;  ///< its receiver has sounded the stream, but for short pauses
 

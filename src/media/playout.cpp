@@ -13,6 +13,9 @@ constexpr Duration kLateMemory = 500ms;
 /// Two clocks that are further apart than this will be renumbered. What is less, the sample clock slews within 2 s.
 constexpr Duration kPlainlyEarly = 750us;
 
+/// An output that is early, and has less than this in hand, would miss packets while it slewed.
+constexpr Duration kLeastMargin = 50us;
+
 /// The least silence between two positions of an output.
 constexpr Duration kRestartPause = 2ms;
 
@@ -82,7 +85,8 @@ bool Playout::offer_while_astray(const Copy& copy, ShowTime now) {
   if (sounding && (kept.packet <= newest_ || kept.is_stray(now) || changing)) return merge(kept, now);
 
   const bool playable = copy.margin > 0ns && !copy.is_stray(now);
-  const Alignment::Move move = alignment_.decide(copy.shift, playable, !cadence_.is_video(), now);
+  const bool can_slew = !cadence_.is_video() && kept.margin > kLeastMargin;
+  const Alignment::Move move = alignment_.decide(copy.shift, playable, can_slew, now);
   if (move == Alignment::Move::restart) restart(copy, kept, now);
   if (move == Alignment::Move::slew && (merge_.has_all_in_time_before(kept.packet) || alignment_.is_overdue(now)))
     slew(copy, kept);

@@ -156,7 +156,13 @@ inline ShowTime Receiver::show_time_of(LocalTime arrived) const {
   if (in_time) subscription.newest = std::max(copy.packet, subscription.newest.value_or(copy.packet));
   // An arrival is a route's proof, so it counts only if every route can play it.
   in_time |= !subscription.playouts.empty();
-  for (Playout& playout : subscription.playouts) in_time &= playout.offer(copy, now_);
+  for (Playout& playout : subscription.playouts) {
+    // The route that it replaces may have begun to sound, or been renumbered, since the patch was made.
+    if (retiring_ && playout.newest() < 0) [[unlikely]] {
+      if (const auto kept = alignment_before(subscription, playout.route(), now_)) playout.inherit(*kept);
+    }
+    in_time &= playout.offer(copy, now_);
+  }
   if (in_time) subscription.last_arrival[leg] = arrived;
 }
 

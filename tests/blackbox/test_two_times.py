@@ -341,6 +341,16 @@ def test_an_output_that_slews_too_fast_or_unmarked_is_named(sounded_across, tmp_
     assert_names(forged, slew="far-amp-1 output 1 .* moved 1", play="played .* early")
 
 
+def test_an_output_that_slews_excuses_no_gap_on_its_own_route_or_on_another(sounded_across, tmp_path):
+    forged = Forgery(sounded_across, tmp_path)
+    slewing = [run for run in played(forged, "far-amp-4", MAIN, 32, 33) if len(run) > 13 and run[14]]
+    for run in slewing[100], slewing[200], *played(forged, "far-amp-4", CROWD, 33, 37):
+        forged.remove("far-amp-4", [run])
+        forged.add("far-amp-4", run[0], "gap", run[2], run[4], run[9] // 48, run[8] // 48, "lost")
+    said = forged.check().stdout
+    assert "far-amp-4 output 1 (main): 2 packets owed" in said and "far-amp-4 output 2 (crowd)" in said
+
+
 def test_a_night_on_which_nothing_played_is_no_pass(tmp_path):
     scenario = 'duration = "5s"\nevent = [{ at = "0s", do = "power-off", node = "gm-*" }]'
     run = rehearse(tmp_path, two_fields(tmp_path), scenario, *SIM)
