@@ -23,6 +23,18 @@ NameKey version_before(const Hearing& hearing, const Request& apply) {
   return before;
 }
 
+/// Every version from the last that was acknowledged before `request`. None, unless the store was lost by `until`.
+std::set<NameKey> versions_after_a_loss(const Hearing& hearing, const Request& request, TrueTime until) {
+  if (std::ranges::none_of(store_losses(hearing), [&](TrueTime loss) { return loss <= until; })) return {};
+  std::set<NameKey> versions{evidence::kFirstShow};
+  for (const Request* earlier : hearing.requests.applies()) {
+    if (earlier == &request || earlier->accepted > request.accepted) break;
+    if (earlier->is_acknowledged() && earlier->closed <= request.accepted) versions.clear();
+    versions.insert(earlier->head.scene);
+  }
+  return versions;
+}
+
 /// A store that is old or empty has its show back once it has heard every node that could be keeping a copy.
 Spans store_behind(const Hearing& hearing) {
   Spans times;
@@ -126,20 +138,24 @@ StreamId present_form_of(const Hearing& hearing, StreamId stream, TrueTime at) {
   return form;
 }
 
+std::set<StreamId> undone_to(const Hearing& hearing, StreamId stream, const Request& request) {
+  std::set<StreamId> forms;
+  if (hearing.requests.applies().empty()) return forms;
+  for (const NameKey version : versions_after_a_loss(hearing, request, request.closed)) {
+    const auto& streams = hearing.versions.at(version).streams;
+    const auto found = streams.find(hearing.versions.original_of(stream));
+    if (found != streams.end() && found->second != stream) forms.insert(found->second);
+  }
+  return forms;
+}
+
 ShowChange change_made_by(const Hearing& hearing, const Request& apply, NodeId receiver) {
   return {hearing.show, hearing.versions, version_before(hearing, apply), apply.head.scene, receiver};
 }
 
 std::vector<ShowChange> other_changes_made_by(const Hearing& hearing, const Request& apply, NodeId receiver) {
   std::vector<ShowChange> changes;
-  const auto lost_before = [&](TrueTime loss) { return loss <= apply.accepted; };
-  if (std::ranges::none_of(store_losses(hearing), lost_before)) return changes;
-  std::set<NameKey> versions{evidence::kFirstShow};
-  for (const Request* earlier : hearing.requests.applies()) {
-    if (earlier == &apply) break;
-    if (earlier->is_acknowledged() && earlier->closed <= apply.accepted) versions.clear();
-    versions.insert(earlier->head.scene);
-  }
+  std::set<NameKey> versions = versions_after_a_loss(hearing, apply, apply.accepted);
   versions.erase(version_before(hearing, apply));
   for (const NameKey version : versions)
     changes.emplace_back(hearing.show, hearing.versions, version, apply.head.scene, receiver);

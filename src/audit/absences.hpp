@@ -12,6 +12,9 @@ TrueTime surely_applied(const Hearing& hearing, const Request& apply, NodeId nod
 /// A controller whose store is old may take an edit before it has learnt that the stream has another sender or format.
 StreamId present_form_of(const Hearing& hearing, StreamId stream, TrueTime at);
 
+/// The other forms that `stream` may return to before `request` ends, if a loss of the store undoes pending applies.
+std::set<StreamId> undone_to(const Hearing& hearing, StreamId stream, const Request& request);
+
 ShowChange change_made_by(const Hearing& hearing, const Request& apply, NodeId receiver);
 
 /// After a loss of the store, an apply that was never acknowledged may be undone, so the next may follow an earlier

@@ -212,6 +212,13 @@ void Intent::work_out_stages(Table table) {
 void Intent::take(Step& step, Table& table, TrueTime now) {
   if (!step.request) {
     table += ever_;
+    // The show itself may have survived, and then the old table is made to fit it.
+    for (const Request* apply : hearing_.requests.applies()) {
+      if (apply->accepted > now) break;
+      Table fitted = table;
+      apply_show(*apply, fitted);
+      table += fitted;
+    }
     return;
   }
   if (step.request->reply.order == 0) {
@@ -258,9 +265,17 @@ Spans Intent::enact(const Request& request, Table& table, TrueTime now) const {
     Spans touched;
     if (!request.edits.contains(receiver_)) return touched;
     for (evidence::Edited edit : request.edits.at(receiver_)) {
-      edit.stream = present_form_of(hearing_, edit.stream, request.accepted);
       // What "the route on this output" means was settled at some time while the request waited for its own.
-      touched += patch.edit(edit, request.head.ahead ? during(request.accepted, now) += patch : Patchwork(patch));
+      const Patchwork basis = request.head.ahead ? during(request.accepted, now) += patch : patch;
+      const Patchwork before = patch;
+      edit.stream = present_form_of(hearing_, edit.stream, request.accepted);
+      touched += patch.edit(edit, basis);
+      for (const StreamId form : undone_to(hearing_, edit.stream, request)) {
+        Patchwork other = before;
+        edit.stream = form;
+        other.edit(edit, basis);
+        patch += other;
+      }
     }
     return touched;
   };

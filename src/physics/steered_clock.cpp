@@ -22,9 +22,9 @@ void SteeredClock::steer_samples(const std::optional<Timeline>& count, Duration 
 }
 
 void SteeredClock::write_reading() {
-  if (!is_set()) return;
   clocks_.write_readings(now_);
-  reading_due_ = turn() + kReadingInterval;
+  // A node that leaves the show may give up a sample clock that was the only one that it had set.
+  reading_due_ = is_set() ? turn() + kReadingInterval : TrueTime::never();
 }
 
 void SteeredClock::write_due_readings(TrueTime now) {
