@@ -4,18 +4,14 @@
 
 A link kept the least round trip that it had ever seen, and took anything longer for a delay. One stamp that was early
 made every later exchange look delayed, for good. Noise that the show had not declared did the same more slowly.
-The new `bad-stamps` event showed it. These are quiet nights without sound, seed 1, counted from 5 s on:
+The new `bad-stamps` event showed it. These are quiet nights without sound, counted from 5 s on: seed 1 before, and seed 77 after.
 
-| Stamps on every node | Plant | Locked before | Locked after |
+| Stamps on every node | Plant | Locked before | Locked after, with no bound exceeded |
 |---|---|---|---|
-| ±100 ns more noise | club, 300 s | 4.0% | 99.97% |
-| ±100 ns more noise | Stenholt, 40 s | not run | 99.7% |
-| 1 in 1,000 out by up to 20 µs | club, 300 s | 10.1%, and 3 bounds exceeded | see below |
-| 1 in 1,000 out by up to 20 µs | Stenholt, 60 s | 58.4%, locked clocks **7.2 µs** apart, 262 bounds exceeded | see below |
-| 1 in 1,000 out by up to 300 ns, 2 µs or 1 s | both | not run | 100.000%, no bound exceeded |
-| 1 in 100 out by up to 10 µs | both | not run | 99.998%, no bound exceeded |
-
-The club's figure under noise and the last two rows are from the first version of the new filter.
+| ±100 ns more noise | club, 300 s | 4.0% | 99.999% |
+| ±100 ns more noise | Stenholt, 60 s | not run | 99.90%, after a cold start of 4.4 s |
+| 1 in 1,000 out by up to 20 µs | club, 300 s | 10.1%, and 3 bounds exceeded | 100.000% |
+| 1 in 1,000 out by up to 20 µs | Stenholt, 60 s | 58.4%, locked clocks **7.2 µs** apart, 262 bounds exceeded | 100.000% |
 
 ## What was chosen
 

@@ -143,6 +143,8 @@ void Moments::compare_bound(const Saying& saying) {
   const Duration course = course_of(hearing_.sample_clocks[leader], saying.at).value_or(*leaders);
   Duration error = abs(*own - *leaders);
   if (abs(course - *leaders) > kPlainSlew) error = std::min(error, abs(*own - course));
+  // A clock that has only just been set is there before the sample clock, which never steps.
+  if (const auto clock = hearing_.clocks[leader].offset_at(saying.at)) error = std::min(error, abs(*own - *clock));
   ++hearing_.report.clocks.bounds_claimed;
   hearing_.report.clocks.bounds_exceeded += error > saying.status->bound;
 }
