@@ -28,3 +28,7 @@ needs the echo of a fresh challenge. `tests/plant/boxes_test.cpp` has the copy, 
 
 **A wrong guess:** that a box with no place is a free box. For 3 s after a replacement the dead box was offered as a spare, on the
 strength of its last report. It is now listed only once it has answered that it has let go.
+
+## Measured
+
+In the sim, a spare for one of the club's wedges began its route 0.20, 0.16 and 0.17 s after the command (seeds 1 to 3).
