@@ -27,6 +27,8 @@ void PlayJudge::hear_patch(const Testimony& testimony) {
     if (hearing_.knows(started->stream)) with_patch([&](PatchJudge& it) { it.start(testimony.at, *started); });
   } else if (const auto* stopped = testimony.as<evidence::RouteStopped>()) {
     with_patch([&](PatchJudge& it) { it.stop(testimony.at, stopped->output, stopped->from); });
+  } else if (const auto* played = testimony.as<evidence::Played>()) {
+    with_patch([&](PatchJudge& it) { it.hear(*played); });
   } else if (const auto* table = testimony.as<routing::TableStatus>()) {
     with_patch([&](PatchJudge& it) { it.hear(testimony.at, *table); });
   }
@@ -197,8 +199,10 @@ void PlayJudge::judge_silent_routes() {
     const NodeId sender = hearing_.show.streams[stream].sender;
     // An apply may take a route away before the plant has ever had a time, or before its sender has had the stream.
     Spans unready;
-    if (until < hearing_.history.end() && hearing_.not_in_show.contains(stream))
-      unready = hearing_.not_in_show.at(stream) + hearing_.without_time[sender] + hearing_.without_time[route.receiver];
+    if (until < hearing_.history.end() && hearing_.not_in_show.contains(stream)) {
+      unready = hearing_.not_in_show.at(stream) + racks_.at(route.receiver).without_time;
+      if (racks_.contains(sender)) unready += racks_.at(sender).without_time;
+    }
     for (const Leg leg : kLegs) {
       const auto path = show::path_between(hearing_.show, sender, route.receiver, leg);
       const TrueTime due = first_clear(faults_on(hearing_, path) + unready, {}, kNeverPlayed);

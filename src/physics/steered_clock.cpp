@@ -7,6 +7,11 @@ constexpr Duration kReadingInterval = 250ms;
 
 }  // namespace
 
+std::optional<timing::ReferenceReading> SteeredClock::read_reference() {
+  const std::optional<ShowTime> time = gnss_.read(turn());
+  return time ? std::optional(timing::ReferenceReading{now_, *time, Gnss::kNoise}) : std::nullopt;
+}
+
 void SteeredClock::steer(const Timeline& timeline) {
   clocks_.steer(timeline, now_);
   reading_due_ = turn() + kReadingInterval;
@@ -17,9 +22,9 @@ void SteeredClock::steer_samples(const std::optional<Timeline>& count, Duration 
 }
 
 void SteeredClock::write_reading() {
-  if (!is_set()) return;
   clocks_.write_readings(now_);
-  reading_due_ = turn() + kReadingInterval;
+  // A node that leaves the show may give up a sample clock that was the only one that it had set.
+  reading_due_ = is_set() ? turn() + kReadingInterval : TrueTime::never();
 }
 
 void SteeredClock::write_due_readings(TrueTime now) {

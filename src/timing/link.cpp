@@ -18,13 +18,17 @@ constexpr double kWildRatePpb = 1e7;
 constexpr double kAlarmingNs = 5'000;
 
 /// Each switch between stamps a message twice more. Their errors are independent, but no longer stop at a limit.
-double stamp_error(const Settings& settings, const PortSettings& port) {
-  const double each = nanoseconds(settings.stamp_noise) + kTickError;
-  return port.switches_between == 0 ? each : 1.2 * std::sqrt(port.switches_between + 1) * each;
+double stamp_error(Duration noise, int switches_between) {
+  const double each = nanoseconds(noise) + kTickError;
+  return switches_between == 0 ? each : 1.2 * std::sqrt(switches_between + 1) * each;
+}
+
+double offset_variance(Duration noise, int switches_between) {
+  return (switches_between + 1) * (square(nanoseconds(noise)) + square(kTickError)) / 3;
 }
 
 /// Through a transparent clock, late stamps are so seldom lucky on every link at once that the shortest proves little.
-bool is_blind(const Profile& profile, const PortSettings& port) {
+bool hides_delay(const Profile& profile, const PortSettings& port) {
   return port.unaware_between || (port.switches_between > 0 && profile.filter == FilterKind::lucky);
 }
 
@@ -51,14 +55,15 @@ Guess guess_skew(double residual, double most_skew) {
 }  // namespace
 
 Link::Link(const Settings& settings, const PortSettings& port)
-    : declared_error_(stamp_error(settings, port)),
-      declared_variance_((port.switches_between + 1) *
-                         (square(nanoseconds(settings.stamp_noise)) + square(kTickError)) / 3),
+    : switches_between_(port.switches_between),
+      show_noise_(settings.stamp_noise),
+      declared_error_(stamp_error(show_noise_, switches_between_)),
+      declared_variance_(offset_variance(show_noise_, switches_between_)),
       stamp_error_(declared_error_),
       variance_(declared_variance_),
       calibration_(nanoseconds(port.calibration)),
       uncalibrated_((port.switches_between + 1) * nanoseconds(settings.profile.uncalibrated)),
-      blind_(is_blind(settings.profile, port)),
+      blind_(hides_delay(settings.profile, port)),
       cabling_(port.cabling),
       drift_ppb_(settings.profile.drift_ppb),
       wander_ppb_(settings.profile.wander_ppb),
@@ -71,8 +76,56 @@ void Link::forget_everything(ClockIdentity neighbour) {
   cabled_ = cabling == cabling_.end() ? std::nullopt : std::optional(nanoseconds(cabling->round_trip));
   forget_oscillator();
   noise_ = NoiseMeter(declared_variance_, drift_ppb_);
+  forget_delay(0);
+}
+
+void Link::set_stamps(const StampQuality& ours, const StampQuality& theirs) {
+  const StampQuality both{std::max(ours.noise, theirs.noise), ours.bias + theirs.bias,
+                          ours.far_from_wire || theirs.far_from_wire};
+  if (std::exchange(stamps_, both).noise == both.noise) return;
+  stamp_error_ = declared_error_ = stamp_error(std::max(show_noise_, both.noise), switches_between_);
+  variance_ = declared_variance_ = offset_variance(std::max(show_noise_, both.noise), switches_between_);
+  noise_ = NoiseMeter(declared_variance_, drift_ppb_);
+  const RoundTrip known = round_trip();
+  forget_delay(known.acceptances);
+  recall(known);
+}
+
+void Link::forget_delay(std::uint32_t acceptances) {
+  acceptances_ = acceptances;
   delay_ = DelayFilter(declared_error_, delay_.kind());
   reputation_ = {};
+}
+
+RoundTrip Link::round_trip() const {
+  const std::optional<double> shortest = delay_.settled();
+  if (!shortest || std::abs(*shortest) >= RoundTrip::kUnknown) return {acceptances_};
+  return {acceptances_, static_cast<std::int32_t>(std::ceil(*shortest))};
+}
+
+void Link::recall(RoundTrip remembered) {
+  if (remembered.acceptances > acceptances_) forget_delay(remembered.acceptances);
+  if (remembered.acceptances == acceptances_ && remembered.shortest_ns != RoundTrip::kUnknown) {
+    delay_.recall(remembered.shortest_ns);
+  }
+}
+
+void Link::accept(LocalTime now) {
+  const bool measured = started_ && now - last_.at < kLinkTimeout;
+  if (!measured || growth() + delay_.excess(last_.round_trip) > delay_.tolerance()) forget_delay(acceptances_ + 1);
+}
+
+/// Of the latest round trips, over the shortest, and of that over what the show's cables account for.
+double Link::growth() const {
+  if (!delay_.shortest()) return 0;
+  return delay_.lasting_excess() + (is_blind() ? 0 : unexplained(*delay_.shortest()));
+}
+
+Duration Link::untrusted_growth() const {
+  const double grown = started_ ? growth() : 0;
+  const bool costly =
+      grown > 2 * delay_.tolerance() && !is_blind() && doubt_ + unexplained(delay_.least()) / 2 > grown / 4;
+  return from_nanoseconds(costly ? grown : 0);
 }
 
 void Link::add(const Exchange& exchange) {
@@ -93,8 +146,7 @@ void Link::add(const Exchange& exchange) {
   const double alarming = delay_.tolerance() + (delay_.kind() == FilterKind::levels ? 0 : kAlarmingNs);
   reputation_.note_exchange(sample.at, delay_.shortest() && excess > alarming);
   if (delay_.is_outlier(sample.round_trip + sample.slack)) {
-    // With no sound exchange to go by, the truth is somewhere within all that this one is short.
-    if (!started_ || misjudged) start(sample, delay_.least() - sample.round_trip);
+    take_short(sample, !started_ || misjudged);
   } else if (!started_ || misjudged) {
     start(sample, excess);
   } else if (delay_.kind() == FilterKind::lucky) {
@@ -163,6 +215,13 @@ void Link::start(const Sample& sample, double excess) {
   passage_ = Passage(sample.round_trip, 0, doubt_);
 }
 
+/// One that is too short is a bad stamp. If it repeats, it may be that the exchanges before it were all delayed.
+void Link::take_short(const Sample& sample, bool afresh) {
+  const double shortfall = delay_.least() - sample.round_trip;
+  if (afresh) return start(sample, shortfall);
+  if (delay_.is_outlier(last_.round_trip + last_.slack)) surprise_ = std::max(surprise_, shortfall / 2);
+}
+
 void Link::take_direct(const Sample& sample, double excess) {
   if (doubt_ > delay_.tolerance()) estimator_->expect_shift(doubt_);
   estimator_->expect_shift(std::sqrt(std::exchange(skew_variance_, 0)));
@@ -204,6 +263,8 @@ void Link::follow_detour(const Sample& sample) {
   }
   if (!agrees || trusted || ++detour_->samples < kDetourProof) return;
 
+  // The skew was found by the model's own rate, so these exchanges are no proof of that rate.
+  estimator_->expect_shift(std::max(10 * std::sqrt(coasted) - delay_.tolerance(), 0.0));
   if (!passage_.was_even(delay_.tolerance())) {
     skew_variance_ = 0;  // the detour's doubt has taken it in
     return;
@@ -276,8 +337,8 @@ double Link::error_at(LocalTime time) const {
 
 /// How much even of the shortest round trip may be a delay that is all one way.
 double Link::unexplained(double round_trip) const {
-  if (blind_) return round_trip;
-  return cabled_ ? std::max(round_trip - *cabled_ - 4 * declared_error_, 0.0) : 0;
+  if (is_blind()) return round_trip;
+  return cabled_ && acceptances_ == 0 ? std::max(round_trip - *cabled_ - 4 * declared_error_, 0.0) : 0;
 }
 
 LocalTime Link::to_local(PeerTime theirs) const {
@@ -305,11 +366,11 @@ Estimate Link::translate(const Estimate& theirs) const {
   const double one_way = std::max(last_.round_trip, delay_.least() - delay_.tolerance()) / 2;
   const double unproven = std::max(one_way, std::abs(delay_.least()) / 2);
   const double in_the_shortest = delay_.shortest() ? unexplained(*delay_.shortest()) / 2 : unproven;
-  ours.uncertainty.doubt += doubt_ + in_the_shortest + uncalibrated_ / 2;
-  ours.uncertainty.surprise += surprise_ + hidden_by_noise();
+  ours.uncertainty.doubt += doubt_ + in_the_shortest + uncalibrated_ / 2 + nanoseconds(stamps_.bias);
+  ours.uncertainty.surprise += static_cast<float>(surprise_ + hidden_by_noise());
   ours.uncertainty.offset_variance += fit.offset_variance + skew_variance_;
   ours.uncertainty.rate_variance += fit.rate_variance;
-  ours.uncertainty.reach += std::max(one_way, 0.0) + std::abs(residual(last_));
+  ours.uncertainty.reach += static_cast<float>(std::max(one_way, 0.0) + std::abs(residual(last_)));
   ours.uncertainty.as_of = std::min(local(theirs.uncertainty.as_of), measured_at_ - heat_lag_);
   ours.uncertainty.linked_at = std::min(local(theirs.uncertainty.linked_at), measured_at_ - heat_lag_);
   return ours;
