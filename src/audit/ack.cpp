@@ -113,7 +113,8 @@ class Claim {
     if (request_.settled.at(rack_.node).late) {
       const bool knew_no_time = contains(rack_.without_time, (step_.may + kStartUp).ns);
       const bool store_failed = intersects(hearing_.history.store_outages(), wait());
-      if (!knew_no_time && !store_failed &&
+      const bool on_another_time = intersects(hearing_.two_times, wait());
+      if (!knew_no_time && !store_failed && !on_another_time &&
           !intersects(out_of_reach(hearing_, rack_.node), between(request_.accepted - kSettled, request_.closed))) {
         complain("it missed the scene's sample, though nothing kept the controller from it");
       }

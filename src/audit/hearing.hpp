@@ -73,6 +73,7 @@ struct Hearing {
   std::vector<ClockTrack> clocks;
   std::vector<SampleTrack> sample_clocks;
   Meetings meetings;
+  Spans two_times;                                       ///< when some devices were over kTwoTimes apart, to the second
   std::map<std::pair<NodeId, StreamId>, Spans> slewing;  ///< when an output of a receiver's stream slewed by itself
   std::vector<Spans> without_time;              ///< when each device had good reason neither to send nor to play
   std::vector<Spans> may_mute;                  ///< when one that is set to mute said unlocked

@@ -23,6 +23,16 @@ bool names_no_packet(const evidence::Fact& fact, const Hearing& hearing) {
       fact);
 }
 
+bool has_two_times(const Hearing& hearing, TrueTime at) {
+  std::optional<Duration> first;
+  for (NodeId node = 0; node < hearing.node_count(); ++node) {
+    const auto offset = hearing.is_device(node) ? hearing.sample_clocks[node].show_offset_at(at) : std::nullopt;
+    if (!first) first = offset;
+    if (offset && abs(*offset - *first) > kTwoTimes) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 // A packet is handed over within the latency, and its run is written within kLongestRun of that.
@@ -58,6 +68,7 @@ void Panel::judge(TrueTime until) {
   // A packet's fate turns on what its receiver said up to its deadline, which must therefore have been judged.
   const bool last = until >= hearing_.history.end();
   play_.judge(last ? until : until - hearing_.show.latency - kLongestFrame, until + lead());
+  if (has_two_times(hearing_, until)) hearing_.two_times += between(until - 1s, until + 1s);
   const TrueTime stale = until - hearing_.show.latency - 3s;
   for (ClockTrack& clock : hearing_.clocks) clock.forget_before(stale);
   for (SampleTrack& clock : hearing_.sample_clocks) clock.count.forget_before(stale - kMeeting);
