@@ -85,6 +85,7 @@ void EchoJudge::judge_pairs(const std::vector<Position>& positions, TrueTime at,
     if (other == hindmost.end()) {
       hindmost.push_back(&position);
     } else if (const Duration distance = position.ahead - (*other)->ahead; distance > kMostMisalignment) {
+      if (sender_gave_way(position.sound->stream, at)) return;
       note_worst(hearing_.report.clocks.alignment, distance);
       hearing_.report[Promise::align].exercised = true;
       if (!apart(true)) return;
@@ -96,6 +97,13 @@ void EchoJudge::judge_pairs(const std::vector<Position>& positions, TrueTime at,
     }
   }
   apart(false);
+}
+
+/// Then two times have met on this stream, however long its receivers have been joined to each other.
+bool EchoJudge::sender_gave_way(StreamId stream, TrueTime at) const {
+  return !media::is_foreign(stream) &&
+         intersects(hearing_.sample_clocks[hearing_.show.streams[stream].sender].renumbered(),
+                    between(at - kMeeting, at));
 }
 
 /// An output that is marked has the time to slew, if it sounded on both sides of the fault or plays a foreign stream.

@@ -36,6 +36,7 @@ class EchoJudge {
   bool is_ever_apart(const std::vector<Entry>& entries, Span time);
   void judge(StreamId stream, std::vector<Entry>& entries, Span time, Spans& echo);
   void judge_pairs(const std::vector<Position>& positions, TrueTime at, Onset& apart);
+  bool sender_gave_way(StreamId stream, TrueTime at) const;
   bool may_slew(const Position& position, TrueTime at);
   Duration behind(const Entry& entry, TrueTime at) const;
 

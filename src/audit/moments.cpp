@@ -16,10 +16,12 @@ TrueTime thaw_after(const Spans& frozen, TrueTime at) {
 /// A clock that is this far from its later course is slewing. Heat and noise come to much less.
 constexpr Duration kPlainSlew = 100ns;
 
-/// Where a clock would have been at `at`, had it already been on the course that it keeps a moment later.
-std::optional<Duration> course_of(const SampleTrack& clock, TrueTime at) {
-  const auto soon = clock.show_offset_at(at + 250ms);
-  const auto later = clock.show_offset_at(at + 500ms);
+constexpr Duration kLongestRemainder = 1250ms;
+
+/// Where a clock would have been at `at`, had it already been on the course that it keeps `after` that.
+std::optional<Duration> course_of(const SampleTrack& clock, TrueTime at, Duration after) {
+  const auto soon = clock.show_offset_at(at + after);
+  const auto later = clock.show_offset_at(at + 2 * after);
   return soon && later ? std::optional(2 * *soon - *later) : std::nullopt;
 }
 
@@ -140,11 +142,16 @@ void Moments::compare_bound(const Saying& saying) {
   const auto own = hearing_.clocks[saying.node].offset_at(saying.at);
   const auto leaders = hearing_.sample_clocks[leader].show_offset_at(saying.at);
   if (!own || !leaders) return;
-  const Duration course = course_of(hearing_.sample_clocks[leader], saying.at).value_or(*leaders);
   Duration error = abs(*own - *leaders);
+  const Duration course = course_of(hearing_.sample_clocks[leader], saying.at, 250ms).value_or(*leaders);
   if (abs(course - *leaders) > kPlainSlew) error = std::min(error, abs(*own - course));
   // A clock that has only just been set is there before the sample clock, which never steps.
   if (const auto clock = hearing_.clocks[leader].offset_at(saying.at)) error = std::min(error, abs(*own - *clock));
+  // After a renumbering, its sample clock slews for up to a second.
+  if (intersects(hearing_.sample_clocks[leader].renumbered(), between(saying.at - kLongestRemainder, saying.at))) {
+    const auto arrived = course_of(hearing_.sample_clocks[leader], saying.at, kLongestRemainder);
+    error = std::min(error, abs(*own - arrived.value_or(*leaders)));
+  }
   ++hearing_.report.clocks.bounds_claimed;
   hearing_.report.clocks.bounds_exceeded += error > saying.status->bound;
 }
