@@ -89,6 +89,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | | What was decided |
 |---|---|
 | [evidence](evidence.md) | Every packet is recorded, as text, with like packets joined in runs. |
+| [two-times](two-times.md) | When two times meet, samples are renumbered and never moved. An output that sounded across both slews by itself. |
 | [checker](checker.md) | A packet is excused by a record of harm on its own path, and seldom by a stretch of time. |
 | [counting-work](counting-work.md) | System calls, allocations and instructions of media turns are counted, never timed. Planted defects show that the tests catch them. |
 | [eased-limits](eased-limits.md) | Which limits of tests had been eased, which are restored, and the fault in handovers that this showed. |

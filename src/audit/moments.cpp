@@ -77,6 +77,8 @@ std::optional<Moment> Moments::next(TrueTime limit) {
       until = saying.at;
       break;
     }
+    // A provisional time that was confirmed just after a repair may be the one that the older clocks must slew to.
+    if (claims_[saying.node].provisional && !claim.provisional) review_at_ = std::min(review_at_, saying.at + 100ms);
     claims_[saying.node] = claim;
     compare_bound(saying);
   }
@@ -112,7 +114,7 @@ void Moments::allow_for_slewing(bool afresh) {
   for (NodeId node = 0; node < claims_.size(); ++node) {
     const auto& part = extremes[reach_.possible()[node]];
     if (afresh) slewed_by_[node] = std::min(slewed_by_[node], now_);
-    if (!part || part->second - part->first <= kMostSpread) continue;
+    if (!part || part->second - part->first <= (afresh ? kMostMisalignment : kMostSpread)) continue;
     const double slewing = std::min(seconds(part->second - part->first) / kSlewRate, seconds(24h * 365));
     slewed_by_[node] = now_ + from_seconds(slewing);
   }

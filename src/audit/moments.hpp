@@ -72,7 +72,7 @@ class Moments {
   std::deque<Saying> sayings_;
   bool sorted_ = true;
   TrueTime now_;
-  TrueTime review_at_ = TrueTime::never();  ///< an order may have set a clock again by then
+  TrueTime review_at_ = TrueTime::never();  ///< some clock may have been set by then
   TrueTime calm_since_;
 };
 
