@@ -18,7 +18,8 @@ Result<Exit> inject(const Arguments& arguments) {
   // The plant may have been started in another folder.
   for (std::string& word : request) {
     const std::string key = word.substr(0, word.find('=') + 1);
-    if (key == "file=" || key == "show=") word = key + std::filesystem::absolute(word.substr(key.size())).string();
+    if (key == "file=" || key == "show=")
+      word.replace(key.size(), word.npos, std::filesystem::absolute(word.substr(key.size())).string());
   }
   request.insert(request.begin(), "fault");
   return arguments.remote.ask(request).map([&](const Json& reply) {
