@@ -40,7 +40,7 @@ Intent::Intent(Hearing& hearing, NodeId receiver) : hearing_(hearing), receiver_
   for (const Span life : hearing.history.node(receiver).lives)
     hearing.joins_of_all[receiver].push_back({first_joins(life, start_of(life) + kLockLimit)});
   list_requests();
-  if (steps_.empty()) return;
+  if (steps_.empty() && hearing.versions.empty()) return;
   list_losses();
   doubt_unordered();
   mark_withdrawn();
@@ -215,13 +215,6 @@ void Intent::work_out_stages(Table table) {
 void Intent::take(Step& step, Table& table, TrueTime now) {
   if (!step.request) {
     table += ever_;
-    // The show itself may have survived, and then the old table is made to fit it.
-    for (const Request* apply : hearing_.requests.applies()) {
-      if (apply->accepted > now) break;
-      Table fitted = table;
-      apply_show(*apply, fitted);
-      table += fitted;
-    }
     return;
   }
   if (step.request->reply.order == 0) {
@@ -241,8 +234,16 @@ void Intent::take(Step& step, Table& table, TrueTime now) {
   if (step.request->is_apply() && now < step.must) {
     // Routes follow their streams at once, and the file's own changes may take longer.
     Patchwork refitted = table.patch;
-    change_made_by(hearing_, *step.request, receiver_).refit(refitted);
+    const ShowChange change = change_made_by(hearing_, *step.request, receiver_);
+    change.refit(refitted);
     changed.patch += refitted;
+    // An old table that returns after a loss is made to fit the show, if that has survived.
+    if (now == step.may) {
+      Table fitted = ever_;
+      change.refit(fitted.patch);
+      for (auto& [scene, share] : fitted.scenes) change.refit(share.patch);
+      ever_ += fitted;
+    }
   }
   if (now == step.may) note_joins(step, table.patch, changed.patch);
   if (now < step.must) {
