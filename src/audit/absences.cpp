@@ -155,10 +155,14 @@ ShowChange change_made_by(const Hearing& hearing, const Request& apply, NodeId r
 
 std::vector<ShowChange> other_changes_made_by(const Hearing& hearing, const Request& apply, NodeId receiver) {
   std::vector<ShowChange> changes;
-  std::set<NameKey> versions = versions_after_a_loss(hearing, apply, apply.accepted);
-  versions.erase(version_before(hearing, apply));
-  for (const NameKey version : versions)
-    changes.emplace_back(hearing.show, hearing.versions, version, apply.head.scene, receiver);
+  const std::set<NameKey> versions = versions_after_a_loss(hearing, apply, apply.accepted);
+  // Only the receiver's routes in the earlier file make one change differ from another.
+  const auto routes_in = [&](NameKey version) { return hearing.versions.at(version).patch_of(receiver).feeds; };
+  std::set<std::set<Feed>> seen{routes_in(version_before(hearing, apply))};
+  for (const NameKey version : versions) {
+    if (seen.insert(routes_in(version)).second)
+      changes.emplace_back(hearing.show, hearing.versions, version, apply.head.scene, receiver);
+  }
   return changes;
 }
 

@@ -355,7 +355,9 @@ void Intent::note_joins(const Step& step, const Patchwork& before, const Patchwo
   const TrueTime until = std::min(request.closed, first_clear(out_of_touch_, step.may, kCatchingUp));
   const bool proves = request.is_acknowledged() && step.must != TrueTime::never();
   const Join join{between(request.accepted, until), proves ? step.must : TrueTime::never()};
+  std::set<StreamId> seen;
   for (const Feed& feed : after.feeds) {
+    if (!seen.insert(feed.stream).second) continue;
     const auto is_joined = [&](const Feed& old) { return old.stream == feed.stream && before.is_certain(old); };
     if (std::ranges::any_of(before.feeds, is_joined)) continue;
     hearing_.joins[{feed.stream, receiver_}].push_back(join);

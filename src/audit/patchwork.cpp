@@ -14,15 +14,19 @@ void Patchwork::put(const Feed& feed) {
 }
 
 void Patchwork::clear(Span outputs) {
-  for (const Feed& feed : std::exchange(feeds, {})) {
+  std::vector<Feed> parts;
+  std::erase_if(feeds, [&](const Feed& feed) {
+    if (feed.first < feed.end && (feed.end <= outputs.lower() || feed.first >= outputs.upper())) return false;
     Feed below = feed;
     Feed above = feed;
     below.end = std::min(feed.end, outputs.lower());
     above.first = std::max(feed.first, outputs.upper());
     for (const Feed& part : {below, above}) {
-      if (part.first < part.end) feeds.insert(part);
+      if (part.first < part.end) parts.push_back(part);
     }
-  }
+    return true;
+  });
+  feeds.insert(parts.begin(), parts.end());
   silent += outputs;
 }
 

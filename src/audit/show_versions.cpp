@@ -114,11 +114,15 @@ Feed ShowChange::part_that_fits(Feed feed) const {
 }
 
 void ShowChange::refit(Patchwork& patch) const {
-  for (const Feed& feed : std::exchange(patch.feeds, {})) {
+  std::vector<Feed> parts;
+  std::erase_if(patch.feeds, [&](const Feed& feed) {
     const Feed part = part_that_fits(feed);
-    if (part.first < part.end) patch.feeds.insert(part);
+    if (part == feed) return false;
+    if (part.first < part.end) parts.push_back(part);
     patch.silent += Span{part.end, feed.end};
-  }
+    return true;
+  });
+  patch.feeds.insert(parts.begin(), parts.end());
 }
 
 Spans ShowChange::apply_to(Patchwork& patch) const {
