@@ -45,7 +45,10 @@ None played a wrong stream. The checker had to learn these, each of which makes 
 - An old route that waits for its successor's stream is in no table, so an apply does not refit it. If its own stream is altered
   meanwhile, the output is silent until the successor comes, and the gap is reported.
 - After a loss of the store, an apply that was never acknowledged may be undone.
+- A switch that no acknowledged apply has added need not follow the grandmaster, since it is given no new key.
 
-A night with spares ends with one more apply of the crew's last file. A `replace` that was refused or superseded leaves the
-spare without a place, and requests for it rightly wait for ever.
-
+**Two narrowings of the workload**, both made after seeds had failed. A controller boots with another file only on a kept store,
+after 4 s, on a night when everything starts with power. With no store and no node that knows better, it rightly takes its file for
+the show, and the checker cannot follow a change that no request made. And a night with spares ends with one more apply of the crew's last file. A `replace` that was refused or superseded leaves the
+spare without a place, and requests for it rightly wait for ever. That apply would hide a lost `replace` from the
+count of pending requests, though not from `play`, which owes the spare's routes from the acknowledgement on.

@@ -171,6 +171,13 @@ bool is_in_both_shows(const Hearing& hearing, const Request& apply, NodeId node)
          hearing.versions.at(apply.head.scene).nodes.contains(node);
 }
 
+bool is_a_stranger(const Hearing& hearing, NodeId node) {
+  const auto adds_it = [&](const Request* apply) {
+    return apply->is_acknowledged() && hearing.versions.at(apply->head.scene).nodes.contains(node);
+  };
+  return !hearing.versions.at_start(node) && std::ranges::none_of(hearing.requests.applies(), adds_it);
+}
+
 // The lab's switches are built with every cable and are never told of an apply, so they are never absent.
 void work_out_absences(Hearing& hearing) {
   if (hearing.versions.empty()) return;

@@ -23,6 +23,9 @@ std::vector<ShowChange> other_changes_made_by(const Hearing& hearing, const Requ
 
 bool is_in_both_shows(const Hearing& hearing, const Request& apply, NodeId node);
 
+/// Whether no apply that adds `node` was ever acknowledged. It may then be given no new key, and so lose its time.
+bool is_a_stranger(const Hearing& hearing, NodeId node);
+
 /// Fills in `not_in_show` for nodes and for streams, once the requests and the versions have been heard.
 void work_out_absences(Hearing& hearing);
 

@@ -119,7 +119,9 @@ void ShowChange::refit(Patchwork& patch) const {
     const Feed part = part_that_fits(feed);
     if (part == feed) return false;
     if (part.first < part.end) parts.push_back(part);
-    patch.silent += Span{part.end, feed.end};
+    // The lab does not know how many channels a form has that it did not foresee.
+    patch.silent +=
+        media::is_foreign(part.stream) && part.stream != feed.stream ? feed.outputs() : Span{part.end, feed.end};
     return true;
   });
   patch.feeds.insert(parts.begin(), parts.end());
