@@ -155,16 +155,27 @@ ShowChange change_made_by(const Hearing& hearing, const Request& apply, NodeId r
 
 std::vector<ShowChange> other_changes_made_by(const Hearing& hearing, const Request& apply, NodeId receiver) {
   std::vector<ShowChange> changes;
-  std::set<NameKey> versions = versions_after_a_loss(hearing, apply, apply.accepted);
-  versions.erase(version_before(hearing, apply));
-  for (const NameKey version : versions)
-    changes.emplace_back(hearing.show, hearing.versions, version, apply.head.scene, receiver);
+  const std::set<NameKey> versions = versions_after_a_loss(hearing, apply, apply.accepted);
+  // Only the receiver's routes in the earlier file make one change differ from another.
+  const auto routes_in = [&](NameKey version) { return hearing.versions.at(version).patch_of(receiver).feeds; };
+  std::set<std::set<Feed>> seen{routes_in(version_before(hearing, apply))};
+  for (const NameKey version : versions) {
+    if (seen.insert(routes_in(version)).second)
+      changes.emplace_back(hearing.show, hearing.versions, version, apply.head.scene, receiver);
+  }
   return changes;
 }
 
 bool is_in_both_shows(const Hearing& hearing, const Request& apply, NodeId node) {
   return hearing.versions.at(version_before(hearing, apply)).nodes.contains(node) &&
          hearing.versions.at(apply.head.scene).nodes.contains(node);
+}
+
+bool is_a_stranger(const Hearing& hearing, NodeId node) {
+  const auto adds_it = [&](const Request* apply) {
+    return apply->is_acknowledged() && hearing.versions.at(apply->head.scene).nodes.contains(node);
+  };
+  return !hearing.versions.at_start(node) && std::ranges::none_of(hearing.requests.applies(), adds_it);
 }
 
 // The lab's switches are built with every cable and are never told of an apply, so they are never absent.
