@@ -70,3 +70,5 @@ add_test(NAME TheSwarmFound.AClockThatTakesTheLeadContinuesItsOwnCourse COMMAND 
 # The leader's own clock is milliseconds from the time that it serves, and every bound was once judged against that clock.
 add_test(NAME TheSwarmFound.BoundsAreJudgedAgainstTheTimeThatAFarOffLeaderServes COMMAND swarm --all-devices-vote --first 4003534 --seeds 1)
 set_tests_properties(TheSwarmFound.BoundsAreJudgedAgainstTheTimeThatAFarOffLeaderServes PROPERTIES PASS_REGULAR_EXPRESSION " 0 failed.*exceeded 0 of")
+add_test(NAME TheSwarmFound.ADeviceWhoseFileHasOtherVotersKeepsItsClockWhenItGetsTheShow
+         COMMAND swarm --edits --keys --first 7150274 --seeds 1)

@@ -105,8 +105,11 @@ struct Settings {
 /// Whether a running clock can go from one to the other. If not, it must start again.
 inline bool can_change_live(const Settings& from, const Settings& to) {
   const auto fixed = [](const Settings& it) {
-    return std::tuple(it.identity, it.role, it.ports.size(), it.voter, it.voters, it.voter_list, it.profile.election,
-                      it.profile.servo, it.profile.filter, it.profile.domain, it.profile.drift_ppb, it.has_reference);
+    // A device votes only for a leader with the same list, and keeps its one lease whichever seat it has. So one that
+    // started from a file with other voters can take the show's without losing its clock.
+    const auto seat = it.role == ClockRole::device ? std::nullopt : std::optional(std::pair(it.voter, it.voter_list));
+    return std::tuple(it.identity, it.role, it.ports.size(), it.voters, seat, it.profile.election, it.profile.servo,
+                      it.profile.filter, it.profile.domain, it.profile.drift_ppb, it.has_reference);
   };
   return fixed(from) == fixed(to);
 }
