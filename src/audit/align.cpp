@@ -5,13 +5,13 @@
 
 namespace corvane::audit {
 
-void AlignJudge::hear(NodeId node, const evidence::Played& played, std::int64_t slip) {
+void AlignJudge::hear(NodeId node, std::size_t life, const evidence::Played& played, std::int64_t slip) {
   // An output that slews by itself, and says so, is compared only with the others of its stream.
   if (played.unlocked && played.displacement.lag != 0ns) return;
   slip += media::samples_in(played.displacement.lag);
   const Span fired{media::time_of(played.fire).ns, media::time_of(played.fire + played.samples).ns};
-  devices_[node].all[slip] += fired;
-  if (!played.unlocked) devices_[node].unmarked[slip] += fired;
+  devices_[node].all[{life, slip}] += fired;
+  if (!played.unlocked) devices_[node].unmarked[{life, slip}] += fired;
 }
 
 void AlignJudge::judge(const Moment& moment) {
@@ -42,7 +42,7 @@ void AlignJudge::judge(const Moment& moment) {
     const auto offset = hearing_.sample_clocks[node].count.offset_at(moment.from);
     if (!offset || moment.until - moment.from < 100ms) continue;  // not worth the work in a flurry of short moments
     for (Firing* firing : {&devices_[node].unmarked, &devices_[node].all}) {
-      for (auto& [slip, fired] : *firing) forget_before(fired, (moment.from + *offset).ns);
+      for (auto& [key, fired] : *firing) forget_before(fired, (moment.from + *offset).ns);
     }
   }
 }
@@ -69,7 +69,9 @@ void AlignJudge::add(NodeId node, Firing& firing, const Moment& moment) {
   const auto offset = clock.offset_at(moment.from);
   if (!offset) return;
   const Span now = between(moment.from + *offset, moment.until + *offset);
-  for (const auto& [slip, fired] : firing) {
+  for (const auto& [key, fired] : firing) {
+    const auto [life, slip] = key;
+    if (life != hearing_.history.node(node).life_at(moment.from)) continue;
     const Duration late =
         from_seconds(static_cast<double>(slip) / media::kSampleRate) - moment.claims[node].renumbering;
     for (auto [span, last] = fired.equal_range(now); span != last; ++span) {

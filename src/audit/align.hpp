@@ -16,12 +16,13 @@ class AlignJudge {
   explicit AlignJudge(Hearing& hearing) : hearing_(hearing), devices_(hearing.node_count()) {}
 
   /// `slip` is how many samples after its proper place the block was put.
-  void hear(NodeId node, const evidence::Played& played, std::int64_t slip);
+  void hear(NodeId node, std::size_t life, const evidence::Played& played, std::int64_t slip);
   void judge(const Moment& moment);
 
  private:
-  /// When any of a device's outputs fired, by its own clock, for each slip.
-  using Firing = std::map<std::int64_t, Spans>;
+  /// When any of a device's outputs fired, by its own clock, for each life and slip. A later life may count the same
+  /// samples again, by an earlier time.
+  using Firing = std::map<std::pair<std::size_t, std::int64_t>, Spans>;
 
   struct Device {
     Firing unmarked;

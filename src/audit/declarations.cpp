@@ -24,8 +24,10 @@ void Declarations::update(const Reach& reach, TrueTime now) {
     informed_.assign(reach.sound().size(), false);
     informed_[node] = true;
     parts_.clear();
-    for (Voter& voter : voters_)
-      voter = {.node = voter.node, .counts = false, .known = false, .hidden = voter.hidden, .since = now};
+    for (Voter& voter : voters_) {
+      const bool hears = reach.is_awake(node) && reach.sound()[voter.node] == reach.sound()[node];
+      voter = {.node = voter.node, .counts = false, .known = hears, .hidden = voter.hidden, .since = now};
+    }
   }
   if (informed_.empty()) return;
   next_change_ = TrueTime::never();

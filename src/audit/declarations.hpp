@@ -26,7 +26,7 @@ class Declarations {
   struct Voter {
     NodeId node = 0;
     bool counts = true;     ///< it has had power since the declaration
-    bool known = true;      ///< every grandmaster has had time to hear that it is on
+    bool known = true;      ///< it could hear the order, or every grandmaster has since had time to hear that it is on
     bool hidden = false;    ///< it had power while it was not known and could not be heard
     bool settling = false;  ///< it is off, or joined to every grandmaster
     bool powered = false;

@@ -52,7 +52,7 @@ void PlayJudge::hear(const Testimony& testimony) {
           [&](const evidence::Played& played) {
             with_ledger(played, [&](Ledger& ledger) {
               const std::optional<std::int64_t> slip = ledger.play(at, played);
-              if (slip) align_.hear(testimony.node, played, *slip);
+              if (slip) align_.hear(testimony.node, testimony.life, played, *slip);
               if (slip) outputs_.hear(testimony, played, *slip);
             });
           },

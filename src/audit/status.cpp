@@ -10,7 +10,10 @@ namespace corvane::audit {
 void StatusJudge::judge(const Moment& moment) {
   const std::vector<bool> sound = parts_that_must_lock(moment, moment.reach.sound());
   const std::vector<bool> usable = parts_that_must_lock(moment, moment.reach.usable());
-  const std::vector<bool> served = parts_with_a_source(moment, moment.reach.sound());
+  std::vector<bool> served(devices_.size());
+  for (NodeId node = 0; node < served.size(); ++node) {
+    if (hearing_.is_grandmaster(node) && moment.reach.is_awake(node)) served[moment.reach.sound()[node]] = true;
+  }
 
   // Without every device's pledge, a handover may cost a lock for as long as an election. It does not restart the 10 s.
   if (moment.reach_changed && moment.reach.was_ordered() && !every_device_can_pledge(moment, sound)) {

@@ -15,15 +15,32 @@ void TimeJudge::judge(const Moment& moment) {
     const TrueTime until =
         std::min({moment.until, next == events.end() ? moment.until : *next, settled ? moment.until : settles});
 
-    const auto widest = measure(moment, from, until, settled);
+    auto widest = measure(moment, from, until, settled);
+    if (moment.declarations.is_false()) widest = widest_under_one_leader(moment, from, until);
     const bool too_wide = widest && widest->distance > kMostSpread + excused_error(false_acceptances_, widest->at);
-    if (apart_(too_wide && !moment.declarations.is_false())) {
+    if (apart_(too_wide)) {
       hearing_.report[Promise::time].add({widest->at, hearing_.name(widest->ahead),
                                           fmt::format("was {} ahead of {}, and both said locked",
                                                       in_words(widest->distance), hearing_.name(widest->behind))});
     }
     from = until;
   }
+}
+
+/// A false declaration lets two leaders give a lock. It excuses nothing among the followers of either.
+std::optional<Spread::Widest> TimeJudge::widest_under_one_leader(const Moment& moment, TrueTime from, TrueTime until) {
+  std::map<timing::ClockIdentity, std::vector<NodeId>> followers;
+  for (NodeId node = 0; node < hearing_.node_count(); ++node) {
+    const Claim& claim = moment.claims[node];
+    if (hearing_.is_device(node) && claim.locked()) followers[claim.grandmaster].push_back(node);
+  }
+  for (const auto& [leader, nodes] : followers) {
+    spread_.clear();
+    for (const NodeId node : nodes) spread_.add(node, hearing_.clocks[node], from, until);
+    const auto widest = spread_.has_several_nodes() ? spread_.widest(kMostSpread) : std::nullopt;
+    if (widest && widest->distance > kMostSpread) return widest;
+  }
+  return std::nullopt;
 }
 
 std::optional<Spread::Widest> TimeJudge::measure(const Moment& moment, TrueTime from, TrueTime until, bool settled) {

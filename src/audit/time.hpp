@@ -15,6 +15,7 @@ class TimeJudge {
   void judge(const Moment& moment);
 
  private:
+  std::optional<Spread::Widest> widest_under_one_leader(const Moment& moment, TrueTime from, TrueTime until);
   std::optional<Spread::Widest> measure(const Moment& moment, TrueTime from, TrueTime until, bool settled);
 
   Hearing& hearing_;

@@ -68,8 +68,8 @@ bool PtpClock::on_message(PortId port, const wire::Datagram& datagram, LocalTime
   if (!voice_.keys().empty() && poses_as_ours && !is_signed(datagram.payload, voice_.keys())) return false;
   const News news = ports_[port].receive(*message, said, datagram.source.address, arrived);
   if (const auto& declared = said.declaration; declared && news.claim) {
-    undecided_ |= declared->serial > electorate_.declaration().serial;
     electorate_.hear(declared->serial, declared->first, declared->bits, arrived);
+    undecided_ |= gist() != told_;
   }
   take(news, arrived);
   return true;
@@ -282,7 +282,8 @@ PtpClock::Gist PtpClock::gist() const {
           .disputed = error.dispute > 0,
           .parent = election_.source() ? election_.source()->neighbour->identity().clock : 0,
           .cost = claim.cost,
-          .declaration = electorate_.declaration().serial};
+          .declaration = electorate_.declaration().serial,
+          .declared_on = std::min<std::uint16_t>(electorate_.declaration().on.size(), 16)};
 }
 
 void PtpClock::check_invariants() const {

@@ -85,6 +85,7 @@ class PtpClock {
     ClockIdentity parent = 0;
     std::uint16_t cost = 0;
     std::uint32_t declaration = 0;
+    std::uint16_t declared_on = 0;  ///< up to a few, so that a cut just after the order hides none of them
 
     bool operator==(const Gist&) const = default;
   };

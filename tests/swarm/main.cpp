@@ -26,10 +26,10 @@ class Tally {
  public:
   explicit Tally(std::string program) : program_(std::move(program)) {}
 
-  void add(std::uint64_t seed, Draws draws, const Result<audit::Report>& report) {
+  void add(std::uint64_t seed, const Result<audit::Report>& report) {
     const std::lock_guard lock(mutex_);
     ++trials_;
-    if (!report || !passed(*report, draws)) {
+    if (!report || !passed(*report)) {
       ++failures_;
       fmt::print("{} --replay {}    # {}\n", program_, seed, complaint(report));
       std::fflush(stdout);
@@ -89,7 +89,7 @@ int sweep(const std::string& program, Draws draws, std::uint64_t first, std::uin
   while (workers.size() < jobs) {
     workers.emplace_back([&] {
       for (std::uint64_t seed = next++; seed < first + count; seed = next++) {
-        tally.add(seed, draws, run_trial(seed, draws, evidence::Scratch().path()));
+        tally.add(seed, run_trial(seed, draws, evidence::Scratch().path()));
       }
     });
   }
@@ -103,7 +103,7 @@ int replay(std::uint64_t seed, Draws draws, const std::filesystem::path& parent)
   std::filesystem::create_directories(folder);
   const Result<audit::Report> report = run_trial(seed, draws, folder);
   if (report) fmt::print("{}", audit::as_table(*report));
-  const bool good = report && passed(*report, draws);
+  const bool good = report && passed(*report);
   fmt::print("{}\nThe show, the scenario and the evidence are in {}\n", good ? "Passed." : complaint(report),
              folder.string());
   return good ? 0 : 1;

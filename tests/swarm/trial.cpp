@@ -59,9 +59,11 @@ Result<audit::Report> run_trial(std::uint64_t seed, Draws draws, const std::file
       .and_then([&](const worlds::RunOutcome&) { return audit::check({folder}); });
 }
 
-bool passed(const audit::Report& report, Draws draws) {
-  const bool settled =
-      draws.all_devices_vote ? report.clocks.all_locked_at_end : report.clocks.all_locked_or_slewing_at_end;
+bool passed(const audit::Report& report) {
+  const bool few_voters = std::ranges::any_of(report.manifest.show.nodes, [](const show::Node& node) {
+    return node.role == show::Role::grandmaster && node.votes();
+  });
+  const bool settled = few_voters ? report.clocks.all_locked_or_slewing_at_end : report.clocks.all_locked_at_end;
   return !report.any_broken() && settled && report.routes.pending == 0;
 }
 

@@ -31,6 +31,6 @@ Result<audit::Report> run_trial(std::uint64_t seed, Draws draws, const std::file
 
 /// No promise broke, and once healed every device locked to one grandmaster.
 /// With few voters a second time may be founded, hours from the first, so some clocks may still be slewing.
-bool passed(const audit::Report& report, Draws draws);
+bool passed(const audit::Report& report);
 
 }  // namespace corvane::swarm
