@@ -27,7 +27,7 @@ struct Arguments {
 volatile std::sig_atomic_t interrupted = 0;
 
 Result<NodeId> find_node(const show::Show& show, const std::string& name, const Arguments& arguments) {
-  const std::optional<NodeId> node = show::find_node(show, name);
+  const std::optional<NodeId> node = show::find_box(show, name);
   if (!node) {
     return fail("{} has no node \"{}\"; {}", arguments.show.string(), name,
                 show::suggestion(name, show::names_of(show.nodes)));
@@ -60,23 +60,32 @@ Result<> load_keys(const std::string& name, bool is_controller, native::Options&
 }
 
 Result<Exit> run_native(const std::string& name, const Arguments& arguments) {
-  if (arguments.show.empty()) {
-    return fail("say where {} is to run: --show FILE --red INTERFACE --blue INTERFACE, or else `corvane up SHOW`",
-                name);
+  const PerLeg<std::string>& interfaces = arguments.options.interfaces;
+  if (interfaces.red.empty() || interfaces.blue.empty()) {
+    return fail("say where {} is to run: --red INTERFACE --blue INTERFACE, or else `corvane up SHOW`", name);
   }
-  const Result<show::Show> show = show::load_show(arguments.show);
-  if (!show) return tl::unexpected(show.error());
-  const Result<NodeId> node = find_node(*show, name, arguments);
-  if (!node) return tl::unexpected(node.error());
+  const bool controls = arguments.command == "controller";
+  if (controls && arguments.show.empty())
+    return fail("a controller needs --show FILE, for a store that has no show yet");
+  worlds::Boot boot{name, controls ? show::Role::controller : show::Role::device};
+  if (arguments.command == "grandmaster") boot.role = show::Role::grandmaster;
+
+  Result<show::Show> file;
+  if (!arguments.show.empty()) {
+    file = show::load_show(arguments.show, {.any_address = true});
+    const Result<NodeId> node = file.and_then([&](const show::Show& it) { return find_node(it, name, arguments); });
+    if (!node) return tl::unexpected(node.error());
+    boot.file = &*file;
+  }
 
   spdlog::set_pattern("%T.%e %^%l%$ " + name + ": %v");
   if (arguments.log_json) spdlog::set_formatter(std::make_unique<JsonLines>(name));
   spdlog::set_level(arguments.verbose ? spdlog::level::debug : spdlog::level::info);
   native::Options options = arguments.options;
-  const Result<> keyed = load_keys(name, arguments.command == "controller", options);
+  const Result<> keyed = load_keys(name, controls, options);
   if (!keyed) return tl::unexpected(keyed.error());
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = 1; });
-  return native::run_node(*show, *node, options, [] { return interrupted != 0; }).map([] { return Exit::ok; });
+  return native::run_node(boot, options, [] { return interrupted != 0; }).map([] { return Exit::ok; });
 }
 
 }  // namespace
@@ -88,7 +97,8 @@ NativeAction declare_native(CLI::App& options, worlds::OpenOffice open_office) {
   world.open_office = std::move(open_office);
   auto* red = options.add_option("--red", world.interfaces.red, "The interface on the red network");
   auto* blue = options.add_option("--blue", world.interfaces.blue, "The interface on the blue network");
-  options.add_option("--show", arguments->show, "The show that it belongs to")->needs(red, blue);
+  options.add_option("--show", arguments->show, "The show file. What a controller has stored outranks it")
+      ->needs(red, blue);
   options.add_option("--key", world.key_file, "Its key file, from `corvane key`")->type_name("FILE");
   if (arguments->command == "grandmaster") {
     options.add_option("--disk", world.disk, "A file for what the controllers send it");
@@ -101,7 +111,8 @@ NativeAction declare_native(CLI::App& options, worlds::OpenOffice open_office) {
     options.add_flag("--jack", world.jack, "Give it JACK ports, for its streams and its outputs");
     options.add_flag("--sockets", world.sockets,
                      "Take media from UDP sockets, behind the firewall, and not from packet rings");
-    options.add_option("--disk", world.disk, "A file for its routes. Without one, no change is acknowledged");
+    options.add_option("--disk", world.disk,
+                       "A file for its settings and routes. Without one, no change is acknowledged");
   }
   options.add_option("--error-ppm", world.error_ppm, "Detune its oscillator, when nodes share a machine's crystal")
       ->check(CLI::Range(-100.0, 100.0));

@@ -23,13 +23,14 @@ ManagedHost::ManagedHost(ManagedHostConfig config, const platform::Platform& pla
     : network_(network),
       is_grandmaster_(config.show.is_grandmaster),
       announces_(config.announces),
+      on_settings_(std::move(config.on_settings)),
       disk_(platform.disk),
       platform_(with_disk(platform, disk_.routes)),
       addresses_(config.controllers.value_or(Peers{})),
       outlet_(addresses_, with_disk(platform, disk_.settings), network),
       client_(std::move(config.show), platform.entropy, outlet_) {
   if (platform.link_disk) platform_.link_disk = &link_disk_.emplace(*platform.link_disk).settings;
-  disk_.settings.mount("node/");
+  disk_.settings.mount(kDiskPrefix);
   client_.set_controllers(addresses_.peers());
   if (!config.controllers) outlet_.join_beacons();
   if (client_.take_news()) follow(*client_.settings());
@@ -105,7 +106,7 @@ DeviceConfig ManagedHost::device_config(const routing::NodeSettings& settings) c
 
 void ManagedHost::follow(routing::NodeSettings settings) {
   if (!running_ || running_->show != settings.show || running_->uid != settings.uid) {
-    platform_.reporter.settings_changed(settings);
+    if (on_settings_) on_settings_(settings);
   }
   const bool is_same_node = running_ && running_->show.uid == settings.show.uid && running_->uid == settings.uid &&
                             running_->has_controller == settings.has_controller;

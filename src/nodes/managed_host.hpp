@@ -1,6 +1,7 @@
 // A device or a grandmaster that takes its settings from the controller, and changes them while it runs.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -16,11 +17,14 @@ struct ManagedHostConfig {
   routing::ShowClientSettings show;
   std::optional<Peers> controllers;  ///< where addresses are fixed. Otherwise their beacons tell
   bool announces = false;            ///< its streams, by SAP
+  std::function<void(const routing::NodeSettings&)> on_settings{};  ///< its first, and each new version
 };
 
 /// Until it has settings it only asks for them.
 class ManagedHost final : public platform::Host {
  public:
+  static constexpr char kDiskPrefix[] = "node/";
+
   ManagedHost(ManagedHostConfig config, const platform::Platform& platform, platform::Network& network);
 
   void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override;
@@ -39,6 +43,7 @@ class ManagedHost final : public platform::Host {
   platform::Network& network_;
   bool is_grandmaster_;
   bool announces_;
+  std::function<void(const routing::NodeSettings&)> on_settings_;
   SharedDisk disk_;
   std::optional<SharedDisk> link_disk_;  ///< shared by one clock after another, as the node is started again
   platform::Platform platform_;          ///< with the part of the disk that holds the routes

@@ -4,7 +4,6 @@
 #include <cstdint>
 
 #include "media/route.hpp"
-#include "routing/show_messages.hpp"
 #include "routing/telemetry.hpp"
 #include "timing/status.hpp"
 
@@ -34,9 +33,6 @@ class Reporter {
 
   /// When it first plays a table, and on every change. Never, in a show without a controller.
   virtual void table_status(const routing::TableStatus& status) = 0;
-
-  /// When it first has settings, and for each version of the show. It may allocate.
-  virtual void settings_changed(const routing::NodeSettings& /*settings*/) {}
 
   virtual void gap(const media::Gap& gap) = 0;
 

@@ -18,7 +18,7 @@ constexpr Duration kSaveRetry = 500ms;
 constexpr Duration kLongestReaction = 50ms;
 
 template <class T>
-std::optional<T> read(const Contents& contents, const char* key) {
+std::optional<T> read(const Contents& contents, const std::string& key) {
   const auto found = contents.find(key);
   return found == contents.end() ? std::nullopt : from_stored<T>(found->second);
 }
@@ -51,16 +51,21 @@ void ShowClient::prompt(LocalTime now) {
 }
 
 /// Without a controller nothing could ever replace the disk's settings, so such a file outranks them.
-bool ShowClient::may_start_from(const Record& record) const {
-  if (record.box != report().box) return false;
-  if (!settings_) return true;
-  const bool same_show = record.settings.show.uid == file_show_ || record.settings.show_name == settings_->show_name;
-  return same_show && settings_->has_controller && record.settings.show.version > settings_->show.version;
+std::optional<NodeSettings> ShowClient::stored_settings(const ShowClientSettings& given, const Contents& disk,
+                                                        const std::string& prefix) {
+  const std::optional<Record> record = read<Record>(disk, prefix + kSettingsKey);
+  if (!record || record->box != given.box) return std::nullopt;
+  const NodeSettings& stored = record->settings;
+  const std::optional<NodeSettings>& file = given.from_file;
+  if (!file) return stored;
+  const bool same_show = stored.show.uid == file->show.uid || stored.show_name == file->show_name;
+  if (same_show && file->has_controller && stored.show.version > file->show.version) return stored;
+  return std::nullopt;
 }
 
 void ShowClient::on_opened(const Contents& contents) {
-  if (auto record = read<Record>(contents, kSettingsKey); record && may_start_from(*record)) {
-    hold(std::move(record->settings));
+  if (auto stored = stored_settings({report().box, report().is_grandmaster, settings_}, contents)) {
+    hold(std::move(*stored));
     report().saved = true;
   }
   if (auto copy = read<Copy>(contents, kCopyKey); copy && copy->bytes.size() == copy->id.size) {

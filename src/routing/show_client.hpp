@@ -23,6 +23,10 @@ class ShowClient {
  public:
   ShowClient(ShowClientSettings settings, std::uint64_t entropy, Outlet& outlet);
 
+  /// The settings on a disk whose keys have that prefix, if they outrank those that the node was `given`.
+  static std::optional<NodeSettings> stored_settings(const ShowClientSettings& given, const Contents& disk,
+                                                     const std::string& prefix = {});
+
   /// It is addressed by its box's name, since it may have no uid yet.
   Holder address() const { return holder_of(report().box); }
 
@@ -75,7 +79,6 @@ class ShowClient {
 
   ShowReport& report() { return std::get<ShowReport>(message_); }
   const ShowReport& report() const { return std::get<ShowReport>(message_); }
-  bool may_start_from(const Record& record) const;
   bool may_take(const ShowId& offered) const;
   void hold(NodeSettings settings);
   void hear(ShowDirective&& directive);

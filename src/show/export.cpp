@@ -88,6 +88,10 @@ void list_node(Listing& out, const Show& show, NodeId id) {
     out.put("reference", node.reference);
   }
   if (node.role == Role::device) {
+    for (const Leg leg : kLegs) {
+      if (node.addresses[leg] != wire::Ipv4{})
+        out.put(fmt::format("{}_address", name(leg)), wire::dotted(node.addresses[leg]));
+    }
     out.put("outputs", node.outputs);
     out.put("delay_samples", node.delay_samples);
     if (node.first_display > 0) out.put("first_display", node.first_display + 1);

@@ -38,7 +38,7 @@ void set_flows(Stream& stream, GroupNumber group, const Show& show) {
   stream.media.sender = show.nodes[stream.sender].uid;
   for (const Leg leg : kLegs) {
     stream.media.flows[leg] = flow_of(group, stream.sender, leg);
-    if (show.any_address) stream.media.flows[leg].source = {};
+    stream.media.flows[leg].source = address_in(show, stream.sender, leg);
   }
 }
 
@@ -79,6 +79,10 @@ void assign_identities(Show& show) {
 }
 
 bool has_natural_group(const Stream& stream) { return group_of(stream) == stream.media.uid % kGroups; }
+
+wire::Ipv4 address_in(const Show& show, NodeId node, Leg leg) {
+  return show.any_address ? show.nodes[node].addresses[leg] : address_of(node, leg);
+}
 
 std::optional<NodeId> node_with_clock(const Show& show, timing::ClockIdentity clock) {
   const auto found = std::ranges::find(show.nodes, clock, [](const Node& node) { return identity_of(node); });

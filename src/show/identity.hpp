@@ -31,6 +31,9 @@ constexpr timing::ClockIdentity identity_of(const Node& node) {
   return 0x02'00'00'ff'fe'00'00'00 | rank << 48 | std::uint64_t{node.uid >> 24} << 40 | (node.uid & 0xff'ffff);
 }
 
+/// Zero if the node may have any.
+wire::Ipv4 address_in(const Show& show, NodeId node, Leg leg);
+
 std::optional<NodeId> node_with_clock(const Show& show, timing::ClockIdentity clock);
 
 }  // namespace corvane::show

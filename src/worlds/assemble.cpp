@@ -67,6 +67,14 @@ nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
 
 }  // namespace
 
+routing::ShowClientSettings client_settings(const Boot& boot) {
+  routing::ShowClientSettings settings{boot.name, boot.role == show::Role::grandmaster};
+  if (!boot.file) return settings;
+  const std::optional<NodeId> node = show::find_box(*boot.file, boot.name);
+  if (node && boot.file->nodes[*node].role == boot.role) settings.from_file = node_settings(*boot.file, *node);
+  return settings;
+}
+
 std::unique_ptr<platform::Host> assemble_host(const Boot& boot, const platform::Platform& platform,
                                               platform::Network& network, Guests guests, routing::Desk** desk) {
   if (boot.role == show::Role::controller) {
@@ -76,13 +84,10 @@ std::unique_ptr<platform::Host> assemble_host(const Boot& boot, const platform::
     if (desk) *desk = &controller->desk();
     return controller;
   }
-  nodes::ManagedHostConfig config{.show = {boot.name, boot.role == show::Role::grandmaster},
-                                  .announces = guests == Guests::possible};
-  if (boot.file) {
-    const std::optional<NodeId> node = show::find_box(*boot.file, boot.name);
-    if (node && boot.file->nodes[*node].role == boot.role) config.show.from_file = node_settings(*boot.file, *node);
-    if (!boot.file->any_address) config.controllers = controllers_of(*boot.file);
-  }
+  nodes::ManagedHostConfig config{.show = client_settings(boot),
+                                  .announces = guests == Guests::possible,
+                                  .on_settings = boot.on_settings};
+  if (boot.file && !boot.file->any_address) config.controllers = controllers_of(*boot.file);
   return std::make_unique<nodes::ManagedHost>(std::move(config), platform, network);
 }
 

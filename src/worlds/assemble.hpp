@@ -1,12 +1,14 @@
 // The one place where a node of a show becomes a running node, for every world.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "platform/network.hpp"
 #include "platform/platform.hpp"
 #include "platform/ports.hpp"
 #include "routing/desk.hpp"
+#include "routing/show_client.hpp"
 #include "show/show.hpp"
 
 namespace corvane::worlds {
@@ -19,7 +21,10 @@ struct Boot {
   std::string name;  ///< on the box, and in its key
   show::Role role = show::Role::device;
   const show::Show* file = nullptr;  ///< only a controller must have one. Without one, addresses are not fixed
+  std::function<void(const routing::NodeSettings&)> on_settings{};  ///< its first, and each new version
 };
+
+routing::ShowClientSettings client_settings(const Boot& boot);
 
 /// On any network. The platform and the network outlive it. A controller leaves its front door in `desk`.
 std::unique_ptr<platform::Host> assemble_host(const Boot& boot, const platform::Platform& platform,

@@ -5,7 +5,7 @@
 
 #include <span>
 
-#include "show/addresses.hpp"
+#include "show/identity.hpp"
 #include "wire/ethernet.hpp"
 
 namespace corvane::api::nmos {
@@ -144,7 +144,7 @@ void Catalogue::add_node(const http::Address& address) {
     for (const Leg leg : kLegs) {
       interfaces.push_back({{"name", interface_name(show_.nodes[node], leg)},
                             {"chassis_id", nullptr},
-                            {"port_id", hyphenated(wire::mac_of(show::address_of(node, leg)).bits, 6)}});
+                            {"port_id", hyphenated(wire::mac_of(show::address_in(show_, node, leg)).bits, 6)}});
     }
   }
   const Json endpoint = {{"host", address.host}, {"port", address.port}, {"protocol", address.tls ? "https" : "http"}};

@@ -4,7 +4,7 @@
 
 #include "api/router.hpp"
 #include "media/description.hpp"
-#include "show/addresses.hpp"
+#include "show/identity.hpp"
 #include "wire/address_text.hpp"
 
 namespace corvane::api::nmos {
@@ -25,7 +25,7 @@ std::optional<wire::Ipv4> address_in(const Json& value) {
 
 /// What the show fixes: everything of a sender, and a receiver's interface.
 Json fixed_on(const show::Show& show, const Terminal& terminal, Leg leg) {
-  if (terminal.kind == Kind::receiver) return {{"interface_ip", dotted(show::address_of(terminal.node, leg))}};
+  if (terminal.kind == Kind::receiver) return {{"interface_ip", dotted(show::address_in(show, terminal.node, leg))}};
   const media::Flow& flow = show.streams[terminal.index].media.flows[leg];
   return {{"source_ip", dotted(flow.source)},
           {"destination_ip", dotted(flow.group.address)},

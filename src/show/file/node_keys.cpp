@@ -3,6 +3,7 @@
 
 #include "media/sample_time.hpp"
 #include "show/words.hpp"
+#include "wire/address_text.hpp"
 
 namespace corvane::show::file {
 namespace {
@@ -13,6 +14,14 @@ void read_display_keys(Table& table, Node& node) {
   node.first_display = static_cast<std::uint16_t>(first - 1);
   if (node.kind == DeviceKind::led_processor && node.displays == 0) node.displays = kMostOutputs;
   table.read("displays", node.displays, 0, kMostOutputs);
+}
+
+void read_address(Table& table, std::string_view key, wire::Ipv4& address) {
+  const auto given = table.find(key);
+  if (!given) return;
+  const std::optional<wire::Ipv4> parsed = wire::parse_ipv4(given->text());
+  if (!parsed || parsed->is_multicast()) given->expected("a host's IPv4 address, such as \"10.1.0.5\"");
+  address = *parsed;
 }
 
 }  // namespace
@@ -36,6 +45,8 @@ void read_node_keys(Table& table, Node& node) {
     read_display_keys(table, node);
     table.read("mute_when_unlocked", node.mute_when_unlocked);
     read_delay_keys(table, node.delay_samples);
+    read_address(table, "red_address", node.addresses.red);
+    read_address(table, "blue_address", node.addresses.blue);
   }
 }
 

@@ -11,26 +11,28 @@
 #include <memory>
 
 namespace corvane::native {
-namespace {
 
-bool has_address(const std::string& name, wire::Ipv4 address) {
+wire::Ipv4 Interface::choose_address(const std::string& name, wire::Ipv4 preferred) {
   ifaddrs* first = nullptr;
-  if (getifaddrs(&first) != 0) return false;
+  if (getifaddrs(&first) != 0) return preferred;
   const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> list(first, freeifaddrs);
+  const auto is_link_local = [](wire::Ipv4 it) { return it.bits >> 16 == wire::Ipv4::of(169, 254, 0, 0).bits >> 16; };
+  wire::Ipv4 chosen;
   for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
     if (each->ifa_name != name || each->ifa_addr == nullptr || each->ifa_addr->sa_family != AF_INET) continue;
-    if (ntohl(reinterpret_cast<const sockaddr_in*>(each->ifa_addr)->sin_addr.s_addr) == address.bits) return true;
+    const wire::Ipv4 address{ntohl(reinterpret_cast<const sockaddr_in*>(each->ifa_addr)->sin_addr.s_addr)};
+    if (address == preferred) return address;
+    if (chosen == wire::Ipv4{} || (is_link_local(chosen) && !is_link_local(address))) chosen = address;
   }
-  return false;
+  return chosen;
 }
 
-}  // namespace
-
-Result<Interface> Interface::find(const std::string& name, wire::Ipv4 address) {
+Result<Interface> Interface::find(const std::string& name, wire::Ipv4 fixed) {
   if (if_nametoindex(name.c_str()) == 0) return fail("there is no interface \"{}\"; `ip link` lists them", name);
-  if (!has_address(name, address)) {
+  const wire::Ipv4 address = choose_address(name, fixed);
+  if (fixed != wire::Ipv4{} && address != fixed) {
     return fail("{0} lacks the address that the show gives this node; add it with: ip address add {1}/16 dev {0}", name,
-                dotted(address));
+                dotted(fixed));
   }
   Descriptor control(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   if (!control) return refused("open a socket");

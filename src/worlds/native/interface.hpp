@@ -18,11 +18,16 @@ struct LinkState {
 
 class Interface {
  public:
-  /// Fails unless it exists and has `address`.
-  static Result<Interface> find(const std::string& name, wire::Ipv4 address);
+  /// Fails unless it exists and has the `fixed` address. If that is zero, it may have any address, or none yet.
+  static Result<Interface> find(const std::string& name, wire::Ipv4 fixed);
+
+  /// `preferred` if the interface has it, or else a configured address before a link-local one. Zero if it has none.
+  /// It takes a lock in the kernel, so it is not safe in real time.
+  static wire::Ipv4 choose_address(const std::string& name, wire::Ipv4 preferred);
 
   const std::string& name() const { return name_; }
   wire::Ipv4 address() const { return address_; }
+  void set_address(wire::Ipv4 address) { address_ = address; }
 
   /// Takes no lock in the kernel, so it is safe in real time.
   LinkState state() const;

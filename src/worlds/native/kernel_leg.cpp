@@ -33,7 +33,8 @@ KernelLeg::KernelLeg(Leg leg, Interface interface, std::size_t ring_frames)
 }
 
 void KernelLeg::send(const wire::Datagram& datagram, platform::StampTag tag) {
-  const UdpSocket* socket = socket_for({datagram.source.port, interface_.address()});
+  const bool has_address = interface_.address() != wire::Ipv4{};
+  const UdpSocket* socket = has_address ? socket_for({datagram.source.port, interface_.address()}) : nullptr;
   if (socket == nullptr || !counters_.carrier) {
     ++counters_.no_carrier;
     return;
@@ -63,7 +64,13 @@ void KernelLeg::leave(wire::Endpoint group, wire::Ipv4 source) {
 
 void KernelLeg::listen(std::uint16_t udp_port) {
   listening_.insert(udp_port);
-  socket_for({udp_port, interface_.address()});
+  if (interface_.address() != wire::Ipv4{}) socket_for({udp_port, interface_.address()});
+}
+
+void KernelLeg::move_to(wire::Ipv4 address) {
+  std::erase_if(sockets_, [](const auto& each) { return each.first.second != wire::Ipv4{}; });
+  interface_.set_address(address);
+  for (const std::uint16_t udp_port : listening_) listen(udp_port);
 }
 
 const UdpSocket* KernelLeg::socket_for(SocketName name) {
@@ -84,7 +91,8 @@ bool KernelLeg::check_link() {
   const LinkState state = interface_.state();
   const bool replaced = std::exchange(index_, state.index) != state.index;
   if (replaced) reopen();
-  return std::exchange(counters_.carrier, state.carrier) != state.carrier || replaced;
+  const bool up = state.carrier && interface_.address() != wire::Ipv4{};
+  return std::exchange(counters_.carrier, up) != up || replaced;
 }
 
 void KernelLeg::open_card_clock() {

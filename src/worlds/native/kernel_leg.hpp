@@ -47,6 +47,9 @@ class KernelLeg {
   void leave(wire::Endpoint group, wire::Ipv4 source);
   void listen(std::uint16_t udp_port);
 
+  /// The interface has been given another address, or has lost the one it had. Without one, the leg is down.
+  void move_to(wire::Ipv4 address);
+
   /// Notices a change of carrier, and an interface that has gone or come back. True when either happened.
   bool check_link();
 

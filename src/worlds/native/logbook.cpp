@@ -32,6 +32,10 @@ std::string grandmaster_name(const show::Show& show, timing::ClockIdentity ident
   return identity == 0 ? "none" : fmt::format("{:016x}", identity);
 }
 
+std::string stream_name(const show::Show& show, StreamId stream) {
+  return stream < show.streams.size() ? show.streams[stream].name : "a stream that it did not know at its start";
+}
+
 }  // namespace
 
 Logbook::Logbook(const show::Show& show, NodeId node, std::unique_ptr<evidence::Sink> listener)
@@ -72,11 +76,13 @@ void Logbook::tell(const evidence::Record& record) {
                  },
                  [&](const evidence::PortCounters& counters) { tell_port(counters); },
                  [&](const evidence::RouteStarted& route) {
-                   spdlog::info("output {} plays {}", route.output + 1, show_.name_of(route.stream));
+                   spdlog::info("output {} plays {}", route.output + 1, stream_name(show_, route.stream));
                  },
                  [&](const evidence::RouteStopped& route) { spdlog::info("output {} stops", route.output + 1); },
                  [&](const evidence::Played& played) { fired_.add(played); },
-                 [&](const media::Gap& gap) { gap_packets_[gap.stream] += gap.packets; },
+                 [&](const media::Gap& gap) {
+                   gap_packets_[{gap.stream, gap.cause == media::GapCause::wrong_stream}] += gap.packets;
+                 },
                  [&](const media::RouteStats& stats) {
                    spdlog::debug("output {}: played {}, gaps {}, lost on red {}, lost on blue {}", stats.output + 1,
                                  stats.played, stats.gaps, stats.legs.red.lost, stats.legs.blue.lost);
@@ -113,8 +119,9 @@ void Logbook::tell_gaps() {
     spdlog::debug("converters: {} routes, {} samples fired, {} wrong, {} skipped, by {}", fired_.routes, fired_.samples,
                   fired_.wrong, fired_.skipped, machine_now().ns);
   }
-  for (const auto& [stream, packets] : std::exchange(gap_packets_, {})) {
-    spdlog::warn("gap: {} packets of {} were not played", packets, show_.name_of(stream));
+  for (const auto& [gap, packets] : std::exchange(gap_packets_, {})) {
+    spdlog::warn("gap: {} packets of {} were not played{}", packets, stream_name(show_, gap.first),
+                 gap.second ? ", because its group carries another stream, sender or format" : "");
   }
 }
 

@@ -35,7 +35,8 @@ class Logbook final : public evidence::Sink {
   std::atomic<std::uint64_t> lost_ = 0;
   std::optional<timing::ClockStatus> clock_;
   PerLeg<std::optional<bool>> carrier_;
-  std::map<StreamId, std::uint64_t> gap_packets_;  ///< since they were last told
+  /// Since they were last told, by stream and by whether a wrong one came in its place.
+  std::map<std::pair<StreamId, bool>, std::uint64_t> gap_packets_;
   FiredTally fired_;
   std::jthread thread_;
 };

@@ -7,12 +7,14 @@
 #include "physics/listener.hpp"
 #include "physics/testimony.hpp"
 #include "platform/absent_disk.hpp"
-#include "show/addresses.hpp"
 #include "worlds/assemble.hpp"
 #include "worlds/key_file.hpp"
+#include "worlds/native/added_files.hpp"
+#include "worlds/native/address_watch.hpp"
 #include "worlds/native/jack_ports.hpp"
 #include "worlds/native/kernel_leg.hpp"
 #include "worlds/native/logbook.hpp"
+#include "worlds/native/own_show.hpp"
 #include "worlds/native/pacer.hpp"
 #include "worlds/native/software_clock.hpp"
 #include "worlds/rig/file_disk.hpp"
@@ -56,24 +58,30 @@ Result<std::optional<ReferenceClock>> open_reference(const Options& options) {
 
 class Life final : platform::Network, physics::DiscardCounter, Turn {
  public:
-  Life(const show::Show& show, NodeId node, const physics::Sources& sources, PerLeg<KernelLeg>& legs,
+  Life(worlds::Boot boot, const show::Show& show, const physics::Sources& sources, PerLeg<KernelLeg>& legs,
        const Options& options, Logbook& logbook, worlds::Office* office, JackPorts* jack)
       : legs_(legs),
         office_(office),
         jack_(jack),
+        addresses_(options.interfaces, {legs.red.interface().address(), legs.blue.interface().address()}),
         pacer_(show.latency),
         witness_(logbook, machine_now()),
         clock_(Crystal(options.error_ppm), from_seconds(options.error_seconds), witness_),
         converters_(sources, clock_, witness_, options.listen.has_value()),
         through_jack_(converters_, jack),
+        with_files_(through_jack_, show),
         testimony_(show, sources.numbers(), witness_, *this),
         disk_(mount_disk(options)),
         link_disk_(mount_link_disk(options)),
         keys_(mount_keys(options)),
-        platform_{clock_, through_jack_, testimony_, office ? office->store() : *disk_,
-                  *keys_, entropy(),     nullptr,    link_disk_.get()},
-        host_(worlds::assemble_host({show.nodes[node].name, show.nodes[node].role, &show}, platform_, *this,
-                                    worlds::Guests::possible, &desk_)) {}
+        platform_{clock_, with_files_, testimony_, office ? office->store() : *disk_, *keys_, entropy(), nullptr, link_disk_.get()} {
+    boot.on_settings = [this, tell = boot.on_settings](const routing::NodeSettings& settings) {
+      pacer_ = Pacer(settings.latency);
+      with_files_.follow(settings);
+      if (tell) tell(settings);
+    };
+    host_ = worlds::assemble_host(boot, platform_, *this, worlds::Guests::possible, &desk_);
+  }
 
   /// What the kernel refuses in the first turn is an error. Later, the show goes on without it.
   Result<> live(const ReferenceClock* reference, const std::function<bool()>& stop) {
@@ -134,6 +142,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
     if (counters_due) counters_due_ = clock_.now() + kCountersInterval;
     if (counters_due && jack_) jack_->report();
     for (const Leg leg : kLegs) {
+      if (addresses_.address(leg) != address(leg)) legs_[leg].move_to(addresses_.address(leg));
       const bool changed = legs_[leg].check_link();
       clock_.set_stamp_quality(leg, legs_[leg].stamp_quality());
       if (changed) host_->on_carrier(leg, legs_[leg].counters().carrier);
@@ -179,12 +188,14 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
   PerLeg<KernelLeg>& legs_;
   worlds::Office* office_;  ///< a controller's
   JackPorts* jack_;
+  AddressWatch addresses_;
   Pacer pacer_;
   routing::Desk* desk_ = nullptr;
   physics::Witness witness_;
   SoftwareClock clock_;
   physics::Converters converters_;
   JackConverters through_jack_;
+  AddedFiles with_files_;
   physics::Testimony testimony_;
   std::unique_ptr<platform::Disk> disk_;
   std::unique_ptr<platform::Disk> link_disk_;
@@ -208,12 +219,11 @@ std::size_t ring_frames(const show::Node& node, const Options& options) {
   return permitted ? std::max<std::size_t>(8192, 50 * std::size_t{node.outputs}) : 0;
 }
 
-}  // namespace
-
-Result<> run_node(show::Show show, NodeId node, const Options& options, const std::function<bool()>& stop) {
-  Result<Interface> red = Interface::find(options.interfaces.red, show::address_of(node, Leg::red));
+Result<> run_as(worlds::Boot boot, const OwnShow& own, const Options& options, const std::function<bool()>& stop) {
+  const auto& [show, node] = own;
+  Result<Interface> red = Interface::find(options.interfaces.red, show.nodes[node].addresses.red);
   if (!red) return fail("--red: {}", red.error().message);
-  Result<Interface> blue = Interface::find(options.interfaces.blue, show::address_of(node, Leg::blue));
+  Result<Interface> blue = Interface::find(options.interfaces.blue, show.nodes[node].addresses.blue);
   if (!blue) return fail("--blue: {}", blue.error().message);
   const std::size_t frames = ring_frames(show.nodes[node], options);
   PerLeg<KernelLeg> legs{KernelLeg(Leg::red, std::move(*red), frames), KernelLeg(Leg::blue, std::move(*blue), frames)};
@@ -225,8 +235,10 @@ Result<> run_node(show::Show show, NodeId node, const Options& options, const st
 
   for (const Leg leg : kLegs) {
     const KernelLeg& each = legs[leg];
-    spdlog::info("{} is {} on {}, stamped by the {}", name(leg), dotted(each.interface().address()),
-                 each.interface().name(), each.stamper() == Stamper::card ? "card" : "kernel");
+    const wire::Ipv4 address = each.interface().address();
+    spdlog::info("{} is {} on {}, stamped by the {}", name(leg),
+                 address == wire::Ipv4{} ? "waiting for an address" : dotted(address), each.interface().name(),
+                 each.stamper() == Stamper::card ? "card" : "kernel");
   }
   Result<std::unique_ptr<worlds::Office>> office = nullptr;
   if (show.nodes[node].role == show::Role::controller) office = options.open_office(show, node, {});
@@ -237,8 +249,39 @@ Result<> run_node(show::Show show, NodeId node, const Options& options, const st
   const Result<std::optional<ReferenceClock>> reference = open_reference(options);
   if (!reference) return fail("--reference: {}", reference.error().message);
   Logbook logbook(show, node, std::move(*listener));
-  return Life(show, node, *sources, legs, options, logbook, office->get(), jack->get())
-      .live(*reference ? &**reference : nullptr, stop);
+  return Life(boot, show, *sources, legs, options, logbook, office->get(), jack->get()).live(*reference ? &**reference : nullptr, stop);
+}
+
+/// Rings, JACK ports and the listener are sized by the node's settings, so one that has none first runs without them.
+Result<std::optional<routing::NodeSettings>> ask_for_settings(worlds::Boot boot, Options options,
+                                                              const std::function<bool()>& stop) {
+  constexpr Duration kTimeToSave = 50ms;
+  spdlog::info("it has no settings yet, and waits for a controller whose show has a place for it");
+  std::optional<routing::NodeSettings> given;
+  TrueTime ends = TrueTime::never();
+  boot.on_settings = [&](const routing::NodeSettings& settings) {
+    given = settings;
+    ends = machine_now() + kTimeToSave;
+  };
+  options.listen.reset();
+  options.jack = false;
+  return run_as(boot, own_show(boot, {}), options, [&] { return stop() || machine_now() >= ends; }).map([&] {
+    return given;
+  });
+}
+
+}  // namespace
+
+Result<> run_node(const worlds::Boot& boot, const Options& options, const std::function<bool()>& stop) {
+  if (boot.role == show::Role::controller) return run_as(boot, own_show(boot, {}), options, stop);
+  Result<std::optional<routing::NodeSettings>> settings = starting_settings(boot, options.disk);
+  if (!*settings) settings = ask_for_settings(boot, options, stop);
+  if (!settings) return tl::unexpected(settings.error());
+  if (stop()) return {};
+  const routing::NodeSettings& first = **settings;
+  spdlog::info("it is {} in \"{}\", by {}", first.name, first.show_name,
+               first.show.version == 0 ? "its file" : "what a controller told it");
+  return run_as(boot, own_show(boot, first), options, stop);
 }
 
 }  // namespace corvane::native

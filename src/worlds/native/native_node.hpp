@@ -8,6 +8,7 @@
 
 #include "base/result.hpp"
 #include "routing/keyring.hpp"
+#include "worlds/assemble.hpp"
 #include "worlds/office.hpp"
 
 namespace corvane::native {
@@ -27,6 +28,6 @@ struct Options {
 };
 
 /// Runs until `stop` says so, which it is asked at least ten times a second.
-Result<> run_node(show::Show show, NodeId node, const Options& options, const std::function<bool()>& stop);
+Result<> run_node(const worlds::Boot& boot, const Options& options, const std::function<bool()>& stop);
 
 }  // namespace corvane::native

@@ -1,0 +1,57 @@
+#include "worlds/native/own_show.hpp"
+
+#include <algorithm>
+#include <fstream>
+#include <iterator>
+
+#include "nodes/managed_host.hpp"
+#include "platform/disk_log.hpp"
+#include "show/tree.hpp"
+#include "worlds/routing_settings.hpp"
+
+namespace corvane::native {
+
+std::optional<routing::NodeSettings> starting_settings(const worlds::Boot& boot,
+                                                       const std::optional<std::filesystem::path>& disk) {
+  const routing::ShowClientSettings given = worlds::client_settings(boot);
+  std::error_code unreadable;
+  if (!disk || !std::filesystem::is_regular_file(*disk, unreadable)) return given.from_file;
+  std::ifstream file(*disk, std::ios::binary);
+  const Blob log{std::istreambuf_iterator<char>(file), {}};
+  const std::optional<routing::NodeSettings> stored =
+      routing::ShowClient::stored_settings(given, platform::replay_log(log).contents, nodes::ManagedHost::kDiskPrefix);
+  return stored ? stored : given.from_file;
+}
+
+OwnShow own_show(const worlds::Boot& boot, const std::optional<routing::NodeSettings>& settings) {
+  OwnShow own{boot.file ? *boot.file : show::Show{}};
+  show::Show& show = own.show;
+  own.node = show::find_box(show, boot.name).value_or(show.nodes.size());
+  if (own.node == show.nodes.size()) show.nodes.push_back({.name = boot.name, .role = boot.role});
+  if (!settings || settings->show.version == 0) return own;
+
+  show.latency = settings->latency;
+  show.nodes[own.node].outputs = settings->outputs;
+  const auto put = [&](const routing::Source& source) -> show::Stream& {
+    const auto known = std::ranges::find(show.streams, source.stream.uid, [](auto& it) { return it.media.uid; });
+    const auto id = static_cast<StreamId>(known - show.streams.begin());
+    show::Stream& stream = id < show.streams.size() ? show.streams[id] : show.streams.emplace_back();
+    stream.name = source.name;
+    stream.media = source.stream;
+    stream.media.id = id;
+    return stream;
+  };
+  // Only the streams of its settings are this node's, so the others are given a sender that does not exist.
+  for (const routing::Source& source : settings->first_table.sources) {
+    if (!source.stream.dialect) put(source);
+  }
+  for (show::Stream& stream : show.streams) stream.sender = static_cast<NodeId>(show.nodes.size());
+  for (const routing::Input& input : settings->inputs) {
+    show::Stream& stream = put(input.source);
+    stream.sender = own.node;
+    stream.wav = input.wav;
+  }
+  return own;
+}
+
+}  // namespace corvane::native

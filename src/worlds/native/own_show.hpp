@@ -1,0 +1,24 @@
+// The show that a native node's converters, listener and log are set up from: its file, as far as that is still true.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "routing/show_messages.hpp"
+#include "worlds/assemble.hpp"
+
+namespace corvane::native {
+
+/// What the node will start from: its disk's settings if they outrank its file's. Empty if it has neither.
+std::optional<routing::NodeSettings> starting_settings(const worlds::Boot& boot,
+                                                       const std::optional<std::filesystem::path>& disk);
+
+struct OwnShow {
+  show::Show show;
+  NodeId node = 0;
+};
+
+/// The file, or else a show of one node, with the node's latency, outputs and streams as `settings` has them.
+OwnShow own_show(const worlds::Boot& boot, const std::optional<routing::NodeSettings>& settings);
+
+}  // namespace corvane::native
