@@ -34,6 +34,10 @@ print({(int.from_bytes(ip[22:24], "big"), ip[1] >> 2) for ip in (ear.recv(99) fo
 """
 
 
+def at_addresses(number):
+    return f'red_address = "10.1.0.{number}", blue_address = "10.2.0.{number}",'
+
+
 def write_show(hall, text=SHOW):
     """Returns the show's file, and the noise that is its music."""
     return as_file(hall.pace.show(text), hall.folder / "show.toml"), write_noise(hall.folder / "music.wav")
@@ -179,6 +183,8 @@ def test_a_device_holds_hundreds_of_source_specific_joins(hall):
     # Their sender is never started: what is tested is the joins. The one that is heard comes last.
     crowded = (
         SHOW.replace("outputs = 2 },\n]", 'outputs = 402 },\n  { name = "ghost", kind = "console", switch = "core" },\n]')
+        .replace('"ghost",', '"ghost", ' + at_addresses(7))
+        .replace('name = "box",', 'name = "box", ' + at_addresses(HOSTS["box"]))
         .replace("stream = [", 'stream = [{ name = "mic-{1..400}", from = "ghost", channels = 1 }, ')
         .replace("route = [", 'route = [{ stream = ["mic-*", "music"], to = "amp" }, ')
     )
@@ -217,7 +223,7 @@ def test_a_device_that_may_not_have_a_packet_ring_plays_from_sockets(hall):
 
 
 def test_a_wrong_interface_or_role_is_refused_with_its_fix(hall):
-    show, _ = write_show(hall)
+    show, _ = write_show(hall, SHOW.replace('name = "amp",', 'name = "amp", ' + at_addresses(HOSTS["amp"])))
     machine = hall.add_machine("amp", HOSTS["box"])
     for role, red, fix in [
         ("device", "eth7", 'there is no interface "eth7"'),
