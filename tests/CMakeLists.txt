@@ -72,3 +72,4 @@ add_test(NAME TheSwarmFound.BoundsAreJudgedAgainstTheTimeThatAFarOffLeaderServes
 set_tests_properties(TheSwarmFound.BoundsAreJudgedAgainstTheTimeThatAFarOffLeaderServes PROPERTIES PASS_REGULAR_EXPRESSION " 0 failed.*exceeded 0 of")
 add_test(NAME TheSwarmFound.ADeviceWhoseFileHasOtherVotersKeepsItsClockWhenItGetsTheShow
          COMMAND swarm --edits --keys --first 7150274 --seeds 1)
+add_test(NAME TheSwarmFound.ARouteThatASceneBeginsReportsItsWaitAtOnce COMMAND swarm --first 5301772 --seeds 1)

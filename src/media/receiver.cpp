@@ -280,7 +280,10 @@ void Receiver::leave_all() {
 void Receiver::begin_regardless(const Route& route) {
   for (const auto& subscription : subscriptions_) {
     for (Playout& playout : subscription->playouts) {
-      if (!playout.begun() && playout.asked() == route) playout.begin(playout.earliest());
+      if (playout.begun() || playout.asked() != route) continue;
+      // It may have waited since long before this patch, and that silence is already due to be reported.
+      playout.begin(playout.earliest());
+      playout.settle(now_ - kSettleAfter);
     }
   }
 }

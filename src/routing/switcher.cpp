@@ -56,12 +56,9 @@ LocalTime Switcher::run(LocalTime now, const std::optional<Timeline>& clock) {
     // Patched now, it plays from the first moment of show time. Only a table with cues must know the time first.
     keeps_old_ = false;  // nothing has sounded, so there is nothing to keep
     if (table_is_new_ && table_->cues.empty()) patch({}, now);
-    waits_for_time_ = table_is_new_;
     return LocalTime::never();
   }
   const auto taking_hold = [this] { return last_.serial != (held_.empty() ? 0 : held_.back().made.serial); };
-  // Its routes are owed from the first moment of show time, so they do not wait to see their streams arrive.
-  if (std::exchange(waits_for_time_, false)) patch(whole_millisecond_after(clock->show_time(now)), now);
   if (taking_hold() && playout_.patched()) take_hold(now);
   LocalTime next = advance(now, *clock, taking_hold());
   if (taking_hold()) next = std::min(next, std::max(clock->local_time(media::time_of(last_.from)), now + kPoll));

@@ -82,7 +82,6 @@ class Switcher {
   std::vector<RequestKey> applied_;  ///< cues that were applied before show time went back
   bool table_is_new_ = false;        ///< no patch has been made from it
   bool keeps_old_ = false;
-  bool waits_for_time_ = false;  ///< it has a table with cues, and no show time to place them by
   std::optional<LocalTime> joining_since_;
   std::optional<LocalTime> one_leg_since_;
 

@@ -89,7 +89,7 @@ def test_a_route_patched_live_plays_bit_exact_while_red_and_then_blue_is_pulled(
 
 @at_every_pace
 def test_an_interface_that_is_removed_and_plugged_in_again_carries_the_show_alone(hall):
-    show, noise = write_show(hall)
+    show, noise = write_show(hall, SHOW.replace('name = "box",', 'name = "box", ' + at_addresses(HOSTS["box"])))
     machines, box, amp = start_plant(hall, show)
     hall.pace.sleep(2)
 
