@@ -33,7 +33,7 @@ std::string grandmaster_name(const show::Show& show, timing::ClockIdentity ident
 }
 
 std::string stream_name(const show::Show& show, StreamId stream) {
-  return stream < show.streams.size() ? show.streams[stream].name : "a stream that it did not know at its start";
+  return stream < show.streams.size() ? show.streams[stream].name : "a foreign stream (or a new one)";
 }
 
 }  // namespace
