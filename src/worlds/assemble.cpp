@@ -84,9 +84,8 @@ std::unique_ptr<platform::Host> assemble_host(const Boot& boot, const platform::
     if (desk) *desk = &controller->desk();
     return controller;
   }
-  nodes::ManagedHostConfig config{.show = client_settings(boot),
-                                  .announces = guests == Guests::possible,
-                                  .on_settings = boot.on_settings};
+  nodes::ManagedHostConfig config{
+      .show = client_settings(boot), .announces = guests == Guests::possible, .on_settings = boot.on_settings};
   if (boot.file && !boot.file->any_address) config.controllers = controllers_of(*boot.file);
   return std::make_unique<nodes::ManagedHost>(std::move(config), platform, network);
 }

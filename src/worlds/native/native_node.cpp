@@ -74,7 +74,8 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
         disk_(mount_disk(options)),
         link_disk_(mount_link_disk(options)),
         keys_(mount_keys(options)),
-        platform_{clock_, with_files_, testimony_, office ? office->store() : *disk_, *keys_, entropy(), nullptr, link_disk_.get()} {
+        platform_{clock_, with_files_, testimony_, office ? office->store() : *disk_,
+                  *keys_, entropy(),   nullptr,    link_disk_.get()} {
     boot.on_settings = [this, tell = boot.on_settings](const routing::NodeSettings& settings) {
       pacer_ = Pacer(settings.latency);
       with_files_.follow(settings);
@@ -249,7 +250,8 @@ Result<> run_as(worlds::Boot boot, const OwnShow& own, const Options& options, c
   const Result<std::optional<ReferenceClock>> reference = open_reference(options);
   if (!reference) return fail("--reference: {}", reference.error().message);
   Logbook logbook(show, node, std::move(*listener));
-  return Life(boot, show, *sources, legs, options, logbook, office->get(), jack->get()).live(*reference ? &**reference : nullptr, stop);
+  return Life(boot, show, *sources, legs, options, logbook, office->get(), jack->get())
+      .live(*reference ? &**reference : nullptr, stop);
 }
 
 /// Rings, JACK ports and the listener are sized by the node's settings, so one that has none first runs without them.
