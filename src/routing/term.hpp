@@ -84,6 +84,8 @@ class Term {
   tl::expected<Proposal, Rejection> propose(const Request& request, LocalTime now) const;
   Reply apply(const Request& request, std::uint64_t digest, LocalTime now);
   void follow(CompiledShow next, StoredShow stored, LocalTime now);
+  bool may_lack_names(LocalTime now) const;
+  tl::expected<void, Rejection> check_unheard(const Plant& next, const ApplyShow& apply) const;
   void note_misfit(Station& station);
   std::string apply_waits_for(LocalTime now) const;
   LocalTime attend_apply(LocalTime now);

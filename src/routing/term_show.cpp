@@ -51,6 +51,34 @@ tl::expected<void, Rejection> Term::check_ready(const ApplyShow& apply, LocalTim
   return {};
 }
 
+/// Whether a node may yet show that the store lacks an edit of the show.
+bool Term::may_lack_names(LocalTime now) const {
+  if (!show_server_.lag().empty()) return true;
+  return !show_server_.has_listened(now) && !std::ranges::all_of(stations_, &Station::reconciled);
+}
+
+/// A receiver that this leader has not heard may hold routes that the store has lost, from any stream.
+tl::expected<void, Rejection> Term::check_unheard(const Plant& next, const ApplyShow& apply) const {
+  const auto allows = [&](std::string_view name) { return std::ranges::count(apply.may_remove, name) > 0; };
+  const auto unheard = std::ranges::find_if(stations_, [&](const Station& station) {
+    return station.ledger.device().outputs > 0 && !station.reconciled() && !allows(station.ledger.device().name);
+  });
+  if (unheard == stations_.end() || allows(ApplyShow::kEverything)) return {};
+  const auto width = [](const Plant::Stream& stream) {
+    const auto* audio = std::get_if<media::AudioFormat>(&stream.source.stream.format);
+    return stream.removed ? 0 : audio ? audio->channels : 1;
+  };
+  for (const Plant::Stream& old : plant_.streams) {
+    const Plant::Stream& later = next.stream(old.source.stream.id);
+    const bool same_kind = later.source.stream.format.index() == old.source.stream.format.index();
+    if ((same_kind && width(later) >= width(old)) || allows(old.source.name)) continue;
+    return unavailable(
+        fmt::format("{0} has not been heard, and may have routes from {1}; switch it on, or allow their removal",
+                    unheard->ledger.device().name, old.source.name));
+  }
+  return {};
+}
+
 tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, LocalTime now) const {
   const ApplyShow& apply = std::get<ApplyShow>(request.action);
   if (const auto named = check_names(request); !named) return tl::unexpected(named.error());
@@ -71,6 +99,7 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
     losses.resize(std::min(losses.size(), kMostLossesTold));
     return refused(Refusal::would_remove, std::move(reason), std::move(losses));
   }
+  if (const auto heard = check_unheard(next->plant, apply); !heard) return tl::unexpected(heard.error());
   if (!change.room) return refused(Refusal::overload, change.room.error().message);
   return Proposal{std::move(*next), std::move(change.operations)};
 }

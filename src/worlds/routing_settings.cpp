@@ -1,6 +1,7 @@
 #include "worlds/routing_settings.hpp"
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <span>
 
@@ -129,6 +130,22 @@ Result<routing::CompiledShow> compile_document(Bytes document) {
   });
 }
 
+/// A sender that started from the file alone must not send one stream under the uid of another.
+Result<> check_uids(const show::Show& next, const show::Show& file) {
+  std::map<Uid, std::string_view> names;
+  for (const show::Stream& stream : next.streams) {
+    if (!stream.removed) names[stream.media.uid] = stream.name;
+  }
+  for (const show::Stream& stream : file.streams) {
+    const auto owner = names.find(stream.media.uid);
+    if (owner == names.end() || owner->second == stream.name) continue;
+    return fail(
+        "this file gives \"{0}\" the identity of \"{1}\", which once had that name; write id = {2:#010x} for \"{1}\"",
+        stream.name, owner->second, stream.media.uid);
+  }
+  return {};
+}
+
 Result<routing::CompiledShow> compile_revision(Bytes current_document, Bytes file_document) {
   const Result<show::Show> current = show::from_document(current_document);
   const Result<show::Show> file = show::from_document(file_document);
@@ -136,7 +153,9 @@ Result<routing::CompiledShow> compile_revision(Bytes current_document, Bytes fil
   if (std::ranges::count(file->nodes, show::Role::controller, &show::Node::role) == 0) {
     return fail("the file has no [[controller]], so nothing could ever change the show again");
   }
-  return show::revise(*current, *file).map([](show::Show&& next) { return compile(std::move(next)); });
+  Result<show::Show> next = show::revise(*current, *file);
+  if (!next) return tl::unexpected(next.error());
+  return check_uids(*next, *file).map([&] { return compile(std::move(*next)); });
 }
 
 PerLeg<wire::Ipv4> addresses_of(NodeId node) {
