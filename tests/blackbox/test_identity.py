@@ -142,3 +142,23 @@ def test_nodes_with_no_file_and_any_address_get_the_show_follow_an_edit_and_then
     plant.start(None, "desk", "amp")
     plant.running["amp"].await_line("output 1 plays")
     assert plant.heard() == ["click"]
+
+
+def test_a_file_that_would_give_one_stream_the_uid_of_another_is_refused_with_its_fix(plant):
+    plant.start(SHOW, "gm", "control", "desk", "amp")
+    plant.change("route", "add", "mix", "amp:1")
+    reused = SHOW.replace('{ name = "mix",', '{ name = "mix", from = "desk", wav = "click.wav" }, { name = "support", was = "mix",')
+    reused = reused.replace('stream = "mix"', 'stream = "support"')
+    plant.change("show", "apply", plant.file(reused))
+    done = plant.ask("show", "apply", plant.file(reused.replace(' was = "mix",', "")))
+    assert done.returncode != 0 and "write id = 0x" in done.stdout + done.stderr, done.stdout + done.stderr
+
+
+def test_an_apply_removes_no_stream_that_an_unheard_receiver_may_play(plant):
+    plant.start(WITH_CLICK, "gm", "control", "desk", "amp")
+    plant.change("route", "add", "click", "amp:1")
+    plant.stop("control", "amp")
+    plant.start(WITH_CLICK, "control", store="empty.db")
+    plant.change("show", "apply", plant.file(WITH_CLICK))
+    done = plant.ask("show", "apply", plant.file(SHOW), "--wait", "3")
+    assert done.returncode != 0 and "amp has not been heard" in done.stdout + done.stderr, done.stdout + done.stderr
