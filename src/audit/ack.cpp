@@ -54,8 +54,10 @@ class Claim {
       if (apply == &request_ || !contains(wait(), apply->accepted.ns)) continue;
       forms.push_back(change_made_by(hearing_, *apply, rack_.node).part_that_fits(feed));
     }
-    // An apply asks for a version of the show, and any later version answers for it.
-    if (std::erase_if(forms, [](const Feed& it) { return it.first == it.end; }) > 0 && request_.is_apply()) return {};
+    // An apply asks for a version of the show, and any later version answers for it. A recall asks for a scene, from
+    // which the apply has taken the route.
+    const bool removed = std::erase_if(forms, [](const Feed& it) { return it.first == it.end; }) > 0;
+    if (removed && (request_.is_apply() || request_.head.deed == evidence::Deed::recall)) return {};
     return forms;
   }
 
