@@ -197,11 +197,12 @@ void PlayJudge::judge_silent_routes() {
       if (!stage.feeds.contains(feed) || !stage.is_certain(feed)) until = std::min(until, from);
     }
     const NodeId sender = hearing_.show.streams[stream].sender;
-    // An apply may take a route away before the plant has ever had a time, or before its sender has had the stream.
+    // The crew may take a route away before the plant has ever had a time, or before its sender has had the stream.
     Spans unready;
-    if (until < hearing_.history.end() && hearing_.not_in_show.contains(stream)) {
-      unready = hearing_.not_in_show.at(stream) + racks_.at(route.receiver).without_time;
+    if (until < hearing_.history.end()) {
+      unready = racks_.at(route.receiver).without_time;
       if (racks_.contains(sender)) unready += racks_.at(sender).without_time;
+      if (hearing_.not_in_show.contains(stream)) unready += hearing_.not_in_show.at(stream);
     }
     for (const Leg leg : kLegs) {
       const auto path = show::path_between(hearing_.show, sender, route.receiver, leg);

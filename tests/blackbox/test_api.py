@@ -60,6 +60,9 @@ def test_the_openapi_file_describes_every_endpoint_and_each_answers_as_it_says(a
     assert api.send("PUT", "/show", unchanged | {"if_version": 12345}).status == 422
     assert api.send("POST", "/boxes/absent/replace", {"node": "thin"}).status == 404
     assert api.send("POST", "/boxes/absent/adopt", {"kind": "console", "switch": "core"}).status == 404
+    assert api.patch(add("vocal", "wedge-2"), id="later", at="+600s", wait_ms=0).status == 202
+    eventually(lambda: b"later" in api.send("GET", "/armed").body)
+    assert api.send("DELETE", "/armed/later?wait_ms=10000").status == 200
     next(api.events())
     assert api.exercised >= set(contract.OPERATIONS)
 
