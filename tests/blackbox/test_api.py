@@ -38,7 +38,7 @@ def api(room):
         room[1].acknowledged(remove(receiver, output))
 
 
-def test_the_openapi_file_describes_every_endpoint_and_each_answers_as_it_says(api):
+def test_the_openapi_file_describes_every_endpoint_and_each_answers_as_it_says(plant, api):
     served = {(each["method"], each["path"]): each["needs"] for each in api.get("")["endpoints"]}
     assert served == {key: operation["x-needs"] for key, operation in contract.OPERATIONS.items()}
     assert api.send("GET", "/openapi.yaml").body == contract.FILE.read_bytes()
@@ -60,7 +60,7 @@ def test_the_openapi_file_describes_every_endpoint_and_each_answers_as_it_says(a
     assert api.send("PUT", "/show", unchanged | {"if_version": 12345}).status == 422
     assert api.send("POST", "/boxes/absent/replace", {"node": "thin"}).status == 404
     assert api.send("POST", "/boxes/absent/adopt", {"kind": "console", "switch": "core"}).status == 404
-    assert api.patch(add("vocal", "wedge-2"), id="later", at="+600s", wait_ms=0).status == 202
+    assert plant.ask("route", "add", "vocal", "wedge-2", "--id", "later", "--at", "+600s", "--wait", 0).returncode == 1
     eventually(lambda: b"later" in api.send("GET", "/armed").body)
     assert api.send("DELETE", "/armed/later?wait_ms=10000").status == 200
     next(api.events())
