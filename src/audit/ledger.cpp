@@ -173,7 +173,7 @@ void Ledger::judge(const Delivery& delivery) {
 void Ledger::judge_missing(const Delivery& delivery, const Spans& gaps) {
   Spans excused = books_.excuses.excused(delivery);
   // An output that is still early has less than the latency, so a packet that a fault delays may miss it.
-  excused += late_while_early_ & delivery.packets;
+  if (!late_while_early_.empty()) excused += late_while_early_ & books_.excuses.delayed(delivery);
   if (!contains(excused, gaps)) excused += excused_by_two_times(delivery, gaps);
   const Spans avoidable = gaps - excused;
   MediaFigures& figures = books_.hearing.report.media;

@@ -123,7 +123,8 @@ bool OutputJudge::may_keep_its_place(NodeId receiver, const Sound& sound) const 
 void OutputJudge::judge_sequel(const OutputKey& key, const Sound& last, const Sound& next) {
   const Duration step = next.shift + next.lag - last.shift - last.lag;
   if (step == 0ns) return;
-  if (next.shift != last.shift && next.captured.lower() < last.captured.upper() &&
+  if (next.shift != last.shift && senders_life(last) == senders_life(next) &&
+      next.captured.lower() < last.captured.upper() &&
       next.captured.upper() > last.captured.lower() - media::kSampleRate) {
     complain(Promise::play, key, next, "played samples twice, or out of order, under two stamps");
   }
@@ -141,6 +142,13 @@ void OutputJudge::judge_sequel(const OutputKey& key, const Sound& last, const So
   note_worst(hearing_.report.clocks.largest_step, moved);
   if (outputs_[key].moving(moved > kMostStep))
     complain(Promise::slew, key, next, fmt::format("moved {} within a millisecond while it sounded", in_words(moved)));
+}
+
+/// A sender that restarts begins a new count.
+std::optional<std::size_t> OutputJudge::senders_life(const Sound& sound) const {
+  if (media::is_foreign(sound.stream)) return std::nullopt;
+  return hearing_.history.node(hearing_.show.streams[sound.stream].sender)
+      .life_at(start_of(sound.time) - hearing_.show.latency);
 }
 
 void OutputJudge::complain(Promise promise, const OutputKey& key, const Sound& sound, std::string what) {

@@ -40,6 +40,7 @@ class OutputJudge {
   void judge_place(const OutputKey& key, const Sound& sound, Duration tolerance = {});
   void judge_sequel(const OutputKey& key, const Sound& last, const Sound& next);
   bool may_keep_its_place(NodeId receiver, const Sound& sound) const;
+  std::optional<std::size_t> senders_life(const Sound& sound) const;
   void complain(Promise promise, const OutputKey& key, const Sound& sound, std::string what);
 
   Hearing& hearing_;
