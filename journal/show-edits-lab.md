@@ -32,7 +32,7 @@ first 88 seeds failed, nearly all by mistakes of the checker.
 | In the product | Mend |
 |---|---|
 | An apply re-added routes from the table that it expected, so a swap that was later refused took effect | its steps act only on what plays when their turn comes |
-| For the same reason, it left a route that the file had dropped, and did not wait for that device | the removal is always sent |
+| For the same reason, it did not wait for a route that the file added or dropped, if a pending edit did the same | the step is always sent |
 | An apply was answered `refused` by a receiver, though the show had changed | a step that no longer fits is left out |
 | Requests queued on a first table were replayed on a later show's, which put a new route into an old scene | such a table is stored |
 | The controller crashed, in two places, on a device that only a lost version had | it is nobody |
@@ -52,3 +52,20 @@ after 4 s, on a night when everything starts with power. With no store and no no
 the show, and the checker cannot follow a change that no request made. And a night with spares ends with one more apply of the crew's last file. A `replace` that was refused or superseded leaves the
 spare without a place, and requests for it rightly wait for ever. That apply would hide a lost `replace` from the
 count of pending requests, though not from `play`, which owes the spare's routes from the acknowledgement on.
+
+## Results
+
+On a machine that was busy with other work, so only simulated times mean anything.
+
+| Run | |
+|---|---|
+| `swarm --edits`, seeds 3001 to 3500, 4001 to 4300 and 5001 to 5400, each on a later build | 3, 6 and 0 failed. 3, 0 and 1 were stopped for taking too long |
+| `bench/show-edits --sim --latency-ms 4 --runs 2`, on Stenholt | the apply was acknowledged in 56 and 53 ms, and the spare played in 221 and 217 ms |
+| `bench/show-edits --show shows/club.toml`, in the rig at 100 ms | 47 to 53 ms, and 327 to 331 ms. One run in three broke `play` with 334 gaps. Its seed holds in the sim, and the cause is not known |
+
+Still open:
+
+- An apply that drops a route may be acknowledged about 0.2 s before it stops, if an earlier edit is already waiting for its sample to
+  remove it (`--edits --replay 4155`).
+- Seeds 3007 and 4171 ran a route that the checker did not expect, around an altered stream. Neither is explained.
+- The checker takes 20 s on a few seeds in a hundred, where a receiver is away through many edits and applies.

@@ -92,7 +92,10 @@ class DevicePlan {
         if (plays_in(live, {added})) continue;
         lose(live, {}, fmt::format("the file puts {} there", next_.stream(added.stream).source.name));
       }
-      if (plays_in(added, feeds)) continue;
+      // It may be there only by a request that is still pending, so the apply waits all the same. A wider one stays
+      // whole.
+      touched_ = true;
+      if (plays_in(added, feeds) && std::ranges::count(feeds, added) == 0) continue;
       steps_.list.push_back({Verb::add, added});
       apply({{added.outputs}, {added}}, feeds);
     }

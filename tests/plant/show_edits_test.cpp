@@ -121,6 +121,26 @@ TEST_F(ShowEdits, AControllerWhoseStoreLosesAGuestTakesTheNextApply) {
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"dj-2"});  // it was removed, so it is another stream now
 }
 
+TEST_F(ShowEdits, AnApplyWaitsForItsRouteThoughAPendingEditAskedForTheSame) {
+  write("more.toml", {{"route = [", R"(route = [{ stream = "talkback", to = "wedge", output = 3 }, )"}});
+  const Rehearsal run = play(R"({ at = "3s", for = "3s", do = "freeze", node = "wedge" },
+    { at = "4s", do = "add-route", node = "wedge", stream = "talkback", output = 3 },
+    { at = "5s", do = "apply-show", file = "more.toml" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
+  for (const auto& told : run.facts<evidence::Told>("")) EXPECT_GE(told.took, 1s);
+}
+
+TEST_F(ShowEdits, AnApplyWaitsToRemoveARouteThoughAPendingEditSeemsToHaveReplacedIt) {
+  write("none.toml", {{R"(route = [{ stream = "mix", to = "amp" }])", ""}});
+  const Rehearsal run = play(R"({ at = "3s", for = "3s", do = "freeze", node = "amp" },
+    { at = "4s", do = "remove-route", node = "amp" },
+    { at = "5s", do = "apply-show", file = "none.toml", remove_routes = true })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
+  for (const auto& told : run.facts<evidence::Told>("")) EXPECT_GE(told.took, 1s);
+}
+
 TEST_F(ShowEdits, RoutesAndScenesOutliveTwoRenames) {
   write("second.toml", {{R"(name = "talkback")", R"(name = "shout", was = "talkback")"}});
   write("third.toml", {{R"(name = "talkback")", R"(name = "comms", was = "shout")"}});
