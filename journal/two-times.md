@@ -61,3 +61,14 @@ The two long cases hold every promise. On seeds 11 to 13, `echo_s` was 0.61 to 0
 - `align` is judged more narrowly than it is promised. Two outputs with a sound path between them, but a faulty one to their grandmaster, each follow their own
   noisy estimate. One such pair was 288 µs apart. We exempted them after that failure, and did not mend it. The 2 s also begin again when a stream's sender is renumbered.
 - The outside checker reads the sample clock, but has no rules of its own yet for a route between two times.
+
+## Three false alarms
+
+We first suspected the delay filter, the reference and the sample clock. All three were the checker's.
+
+- **Seeds 80131372 and 80133199** broke `align`, by 193 and 147 µs. A device restarted on an earlier time, and its sample clock was still slewing. It
+  marked every block until that had arrived. The checker matched them to the unmarked blocks of its previous life, which had the same stamps. It now
+  keeps lives apart. With the marks rubbed out of the first night's evidence, it reports the same 193 µs.
+- **Seed 80122918** exceeded five bounds. The devices were within 40 ns of the old leader's course. The new leader's sample clock was still
+  32 µs from the time that it served, and arrived 60 ms later. It lost power 320 ms after that, too soon for the checker to read its course 250 and 500 ms on.
+  The checker then reads it 125 and 250 ms on. With one device's clock moved by 600 ns in that evidence, two of its bounds count as exceeded.

@@ -25,6 +25,12 @@ std::optional<Duration> course_of(const SampleTrack& clock, TrueTime at, Duratio
   return soon && later ? std::optional(2 * *soon - *later) : std::nullopt;
 }
 
+/// The course that it keeps 250 ms later, or 125 ms later if it does not live long enough to show that.
+std::optional<Duration> next_course_of(const SampleTrack& clock, TrueTime at) {
+  const auto course = course_of(clock, at, 250ms);
+  return course ? course : course_of(clock, at, 125ms);
+}
+
 }  // namespace
 
 bool Moment::leads(NodeId node) const {
@@ -145,7 +151,7 @@ void Moments::compare_bound(const Saying& saying) {
   const auto leaders = hearing_.sample_clocks[leader].show_offset_at(saying.at);
   if (!own || !leaders) return;
   Duration error = abs(*own - *leaders);
-  const Duration course = course_of(hearing_.sample_clocks[leader], saying.at, 250ms).value_or(*leaders);
+  const Duration course = next_course_of(hearing_.sample_clocks[leader], saying.at).value_or(*leaders);
   if (abs(course - *leaders) > kPlainSlew) error = std::min(error, abs(*own - course));
   // A clock that has only just been set is there before the sample clock, which never steps.
   if (const auto clock = hearing_.clocks[leader].offset_at(saying.at)) error = std::min(error, abs(*own - *clock));

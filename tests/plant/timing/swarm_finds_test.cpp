@@ -271,6 +271,14 @@ TEST(TheSwarmFound, ALinkFirstMeasuredUnderADelayRecoversWhenTheDelayEnds) {
   EXPECT_TRUE(replayed(6300031, show::Voters::few).holds({status}));
 }
 
+TEST(TheSwarmFound, ADeviceThatRestartsOnAnEarlierTimeIsJudgedByTheMarksOfItsNewLife) {
+  EXPECT_TRUE(replayed(80131372, show::Voters::few).holds({align}));
+}
+
+TEST(TheSwarmFound, BoundsHoldUnderALeaderThatDiesJustAfterItsSlew) {
+  EXPECT_EQ(replayed(80122918, show::Voters::few).report().clocks.bounds_exceeded, 0);
+}
+
 TEST(TheSwarmFound, ASuccessorGoesOnWithTheWaitForTheFirstLock) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "5s"
