@@ -94,6 +94,16 @@ Leases and warrants are as they were, so the successor's quorum comes no sooner.
 | A good clock was steered 238 µs away by a link that had refused its samples for a long time | An offer's age counts when it is weighed against the course in hand. |
 | Why it had: a link that began on a round trip shorter than any before had no rate, and without one could not prove the new round trip | Such a link learns its rate from the short samples. |
 
+### A lock 12.67 ms out, which was not the votes
+
+Seed 80131147 broke `time`, and we suspected the pledges. But there was one leader and one time all night. An amplifier lost power at 1.12 s,
+when one of its links had made five exchanges, and came back with an empty disk behind a delay of 25 ms one way. The switch had seen round trips
+of 8 to 80 ns, but told nobody before eight exchanges. So the amplifier took 25 ms for the cable, and then taught that to the switch.
+
+A link now settles at once when a longer round trip, measured or remembered, follows three that agreed. We did not pass on every early round trip:
+a remembered one never rises, so one bad stamp would cost a link its trust for good. The first margin on that round trip, a whole tolerance,
+left a bound 4 ns short in the new test, and was halved. A link that never had three round trips agree still has nothing to compare with, unless the show is `surveyed`.
+
 ## Voters for life
 
 An applied edit does not change the voters. A safe change needs a quorum of the old voters and of the new, until most of the old have promised

@@ -19,10 +19,29 @@ constexpr double kDeviations = 4.5;
 }  // namespace
 
 bool DelayFilter::add(double round_trip, double slack) {
+  settle_if_grown(round_trip - slack);
   latest_[added_++ % latest_.size()] = round_trip + slack;
+  if (kind_ == FilterKind::levels && !settled_) note_repeats(round_trip, slack);
   if (kind_ == FilterKind::levels && slack <= tolerance_ / 2) add_to_level(round_trip);
   const bool moved = kind_ == FilterKind::levels ? add_by_levels() : add_by_luck(round_trip + slack);
   return std::exchange(recalled_shorter_, false) || moved || added_ == 1;
+}
+
+void DelayFilter::note_repeats(double round_trip, double slack) {
+  if (std::abs(round_trip - run_.first) > tolerance_ || run_.count == 0) run_ = {round_trip, round_trip + slack};
+  run_.at_most = std::min(run_.at_most, round_trip + slack);
+  if (++run_.count < kProof) return;
+  // Any margin over the true shortest hides half as much of a later delay, so this one is small.
+  const double at_most = run_.at_most + tolerance_ / 2;
+  if (!repeated_ || at_most < *repeated_) repeated_ = at_most;
+}
+
+/// A link whose round trip grows before it has settled may never see the short one again. It settles on that at once,
+/// so that the far end and the disk are told before either takes the longer one for the cable.
+void DelayFilter::settle_if_grown(double round_trip) {
+  if (settled_ || !repeated_ || excess(*repeated_) > tolerance_ || round_trip < *repeated_ + 4 * tolerance_) return;
+  least_ = repeated_;
+  proven_ = settled_ = true;
 }
 
 void DelayFilter::add_to_level(double round_trip) {
@@ -86,7 +105,8 @@ double DelayFilter::lasting_excess() const {
 }
 
 void DelayFilter::recall(double shortest) {
-  // A shorter round trip of our own is not yet known to be sound. If it is, it will lower this one again.
+  settle_if_grown(shortest);
+  // A shorter round trip of our own that has not repeated may be a bad stamp. If not, it will lower this one again.
   if (settled_ && shortest >= *least_) return;
   recalled_shorter_ |= least_ && std::abs(*least_ - shortest) > 2 * tolerance_;
   least_ = shortest;

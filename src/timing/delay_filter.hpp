@@ -34,7 +34,7 @@ class DelayFilter {
   /// Empty until a round trip has repeated, since a single one may have been delayed by anything.
   std::optional<double> shortest() const { return proven_ ? least_ : std::nullopt; }
 
-  /// The shortest, once so many exchanges support it that it will never rise again.
+  /// The shortest, once it will never rise again: many exchanges support it, or a few did and then it grew.
   std::optional<double> settled() const { return settled_ ? least_ : std::nullopt; }
 
   /// The best guess at the shortest, proven or not.
@@ -55,6 +55,8 @@ class DelayFilter {
   double tolerance() const { return tolerance_; }
 
  private:
+  void note_repeats(double round_trip, double slack);
+  void settle_if_grown(double round_trip);
   void add_to_level(double round_trip);
   bool add_by_levels();
   bool add_by_luck(double round_trip);
@@ -72,6 +74,15 @@ class DelayFilter {
   int count_ = 0;
   std::array<double, 32> latest_{};
   std::size_t added_ = 0;
+
+  /// The latest round trips that agree, whether or not the neighbour's rate was known.
+  struct Run {
+    double first = 0;
+    double at_most = 0;
+    int count = 0;
+  };
+  Run run_;
+  std::optional<double> repeated_;  ///< the shortest that such a run has shown, before the link settled
 };
 
 }  // namespace corvane::timing

@@ -81,6 +81,33 @@ TEST(Link, AllowsForADelayThatHidesWhileTheRateIsUnknown) {
   EXPECT_LE(cable.error(), cable.estimate().uncertainty.distance(250ms));
 }
 
+// The far end has restarted with an empty disk, so only this end can know that the round trip has grown.
+TEST(Link, TellsOfItsFirstFewRoundTripsWhenALongerOneFollows) {
+  for (int before = 3; before < 8; ++before) {
+    for (const Duration delay : {2us, 25'000us}) {
+      Cable survivor;
+      survivor.exchange(before);
+      survivor.link.forget_oscillator();
+      Cable restarted;
+      survivor.inward = restarted.inward += delay;
+      for (int exchange = 0; exchange < 50; ++exchange) {
+        restarted.link.recall(survivor.link.round_trip());
+        restarted.exchange(1);
+        survivor.link.recall(restarted.link.round_trip());
+        survivor.exchange(1);
+        ASSERT_LE(restarted.error(), restarted.bound()) << before << " exchanges before, " << exchange << " after";
+      }
+    }
+  }
+}
+
+TEST(Link, KeepsItsFirstFewRoundTripsWhenTheFarEndRemembersALongerOne) {
+  Cable cable;
+  cable.exchange(3);
+  cable.link.recall({.shortest_ns = 30'000});
+  EXPECT_NEAR(cable.link.round_trip().shortest_ns, 20'000, 300);
+}
+
 TEST(Link, KeepsItsErrorWithinItsBoundWhateverTheDelayDoes) {
   Random random(1);
   for (int trial = 0; trial < 300; ++trial) {
