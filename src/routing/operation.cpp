@@ -43,14 +43,20 @@ std::vector<Step> unconditional(const Step& step, const Feeds& feeds) {
   return steps;
 }
 
-/// An apply has changed the show already, so it cannot be refused here. What a later one has made unfit is left out.
+/// A route that a later apply has narrowed or removed still replaces whatever fed its outputs.
+Change add_what_fits(const Feed& feed, const Plant::Device& device, const Plant& plant) {
+  const std::optional<Feed> part = plant.part_that_fits(feed, plant.stream(feed.stream).source.stream.format, device);
+  return {{feed.outputs}, part ? Feeds{*part} : Feeds{}};
+}
+
+/// An apply has changed the show already, so it cannot be refused here.
 Result<Change> resolve_steps(const Steps& steps, bool of_apply, Feeds feeds, const Plant::Device& device,
                              const Plant& plant) {
   Change whole;
   for (const Step& listed : steps.list) {
     for (const Step& step : unconditional(listed, feeds)) {
       Result<Change> change = resolve_step(step, feeds, device, plant);
-      if (!change && of_apply) continue;
+      if (!change && of_apply) change = add_what_fits(step.feed, device, plant);
       if (!change) return change;
       routing::apply(*change, feeds);
       routing::apply(*change, whole.added);

@@ -1,0 +1,33 @@
+// One receiver's queue must have the effect of its operations, taken one after another.
+#include "routing/ledger.hpp"
+
+#include "routing/desk_fixture.hpp"
+
+namespace corvane::routing::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class AReceiversQueue : public testing::Test {
+ protected:
+  static ShowTime after(Duration span) { return ShowTime{1'800'000'000'000'000'000} + span; }
+
+  void enqueue(Step step, Ticket ticket) { ledger.enqueue({Steps{{step}}, ticket, true}); }
+  void issue(Duration at) {
+    ledger.issue(after(at), false, [](const Change&) { return Result<>(); });
+  }
+
+  Plant plant = small_plant(1);
+  Ledger ledger{plant, plant.devices[0]};
+};
+
+TEST_F(AReceiversQueue, AnAppliedRouteReplacesTheOldOneThoughItsStreamIsRemovedMeanwhile) {
+  enqueue({Verb::add, stereo(0, 1)}, {.request = 1, .show = 1});
+  plant.streams[1].removed = true;
+  issue(0ms);
+  EXPECT_THAT(ledger.table().feeds, IsEmpty());
+}
+
+}  // namespace
+}  // namespace corvane::routing::test
