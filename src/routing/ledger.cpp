@@ -18,6 +18,13 @@ std::string store_key(const Plant::Device& device) { return fmt::format("{}{:08x
 /// Withdrawals name no stream and can safely be repeated, so they survive any change of the store or the show.
 bool is_withdrawal(const Operation& operation) { return std::holds_alternative<Withdrawal>(operation.deed); }
 
+/// A leader that has lost its store chooses a sample without knowing of the cues that a receiver holds.
+bool would_switch_too_soon(const Ticket& ticket, const Change& change, const Table& table) {
+  return ticket.at && !ticket.scheduled && std::ranges::any_of(table.cues, [&](const Cue& cue) {
+           return !cue.scheduled && cue.at > *ticket.at && cue.change.touches(change);
+         });
+}
+
 bool can_settle(const Awaited& awaited, const Table& table) {
   return awaited.verdict == Outcome::pending && awaited.settled == 0 && !table.cue(awaited.ticket.request);
 }
@@ -294,6 +301,7 @@ bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Resul
       turn_away(ticket, Outcome::refused, allowed.error().message);
       continue;
     }
+    if (would_switch_too_soon(ticket, *change, next)) break;
     if (!ticket.at && would_overtake(*change, next, device_time, patient)) break;
     enact(*operation, *change, next);
     next.fold_cues(media::sample_at(device_time));

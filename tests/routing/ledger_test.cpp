@@ -29,5 +29,13 @@ TEST_F(AReceiversQueue, AnAppliedRouteReplacesTheOldOneThoughItsStreamIsRemovedM
   EXPECT_THAT(ledger.table().feeds, IsEmpty());
 }
 
+TEST_F(AReceiversQueue, ACueDoesNotSwitchBeforeOneThatWasArmedEarlier) {
+  enqueue({Verb::add, stereo(0, 1)}, {.request = 1, .at = media::sample_at(after(400ms))});
+  enqueue({Verb::add, stereo(0, 2)}, {.request = 2, .at = media::sample_at(after(200ms))});
+  issue(0ms);
+  issue(500ms);
+  EXPECT_THAT(ledger.table().feeds, ElementsAre(stereo(0, 2)));
+}
+
 }  // namespace
 }  // namespace corvane::routing::test
