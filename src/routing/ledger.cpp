@@ -25,6 +25,28 @@ bool would_switch_too_soon(const Ticket& ticket, const Change& change, const Tab
          });
 }
 
+/// A route that an apply drops may be gone from the table and yet sound: until a cue switches, or until the stream that
+/// replaces it comes. So the apply takes on what is under way on those outputs, as it stands in `table`.
+Change with_unproved_removals(Change change, const Operation& operation, const Table& table,
+                              const std::vector<Awaited>& awaited) {
+  const auto* steps = std::get_if<Steps>(&operation.deed);
+  if (!steps) return change;
+  for (const Step& step : steps->list) {
+    if (step.verb != Verb::remove || !step.only_if_playing) continue;
+    const Span outputs = step.feed.outputs;
+    const auto is_unproved = [&](const Awaited& it) {
+      return it.verdict == Outcome::pending && !it.ticket.scheduled && it.change.touches(outputs);
+    };
+    const auto is_imminent = [&](const Cue& cue) { return !cue.scheduled && cue.change.touches(outputs); };
+    if (std::ranges::none_of(awaited, is_unproved) && std::ranges::none_of(table.cues, is_imminent)) continue;
+    Feeds after = table.feeds;
+    routing::apply(change, after);
+    routing::apply({{outputs}, within(after, outputs)}, change.added);
+    if (std::ranges::count(change.cleared, outputs) == 0) change.cleared.push_back(outputs);
+  }
+  return change;
+}
+
 bool can_settle(const Awaited& awaited, const Table& table) {
   return awaited.verdict == Outcome::pending && awaited.settled == 0 && !table.cue(awaited.ticket.request);
 }
@@ -302,12 +324,16 @@ bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Resul
       continue;
     }
     if (would_switch_too_soon(ticket, *change, next)) break;
-    if (!ticket.at && would_overtake(*change, next, device_time, patient)) break;
+    const Change to_prove = with_unproved_removals(*change, *operation, next, record_.awaited);
+    if (!ticket.at && would_overtake(to_prove, next, device_time, patient)) break;
     enact(*operation, *change, next);
     next.fold_cues(media::sample_at(device_time));
     const ShowTime due = std::max(device_time, media::time_of(ticket.at.value_or(media::SampleTime{})));
-    record_.awaited.push_back(
-        {.ticket = ticket, .change = *change, .version = next.version, .held_until = due + kHold, .revision = touch()});
+    record_.awaited.push_back({.ticket = ticket,
+                               .change = to_prove,
+                               .version = next.version,
+                               .held_until = due + kHold,
+                               .revision = touch()});
   }
   const bool moved = urgent || operation != record_.queued.begin();
   record_.queued.erase(record_.queued.begin(), operation);

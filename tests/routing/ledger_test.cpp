@@ -37,5 +37,22 @@ TEST_F(AReceiversQueue, ACueDoesNotSwitchBeforeOneThatWasArmedEarlier) {
   EXPECT_THAT(ledger.table().feeds, ElementsAre(stereo(0, 2)));
 }
 
+TEST_F(AReceiversQueue, AnApplyDropsARouteOnlyAfterTheCuesThatCouldPlayIt) {
+  enqueue({Verb::add, stereo(0, 1)}, {.request = 1, .at = media::sample_at(after(200ms))});
+  enqueue({Verb::remove, stereo(0, 0), true}, {.request = 2, .show = 1});
+  issue(0ms);
+  EXPECT_FALSE(ledger.took(2));
+  issue(300ms);
+  EXPECT_TRUE(ledger.took(2));
+}
+
+TEST_F(AReceiversQueue, AnApplyThatDropsARouteAwaitsTheProofOfTheSwapThatReplacedIt) {
+  enqueue({Verb::swap, stereo(0, 1)}, {.request = 1});
+  enqueue({Verb::remove, stereo(0, 0), true}, {.request = 2, .show = 1});
+  issue(0ms);
+  EXPECT_THAT(ledger.table().feeds, ElementsAre(stereo(0, 1)));
+  EXPECT_THAT(ledger.awaited().back().change.added, ElementsAre(stereo(0, 1)));
+}
+
 }  // namespace
 }  // namespace corvane::routing::test
