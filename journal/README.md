@@ -97,3 +97,4 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [lasting-identity](lasting-identity.md) | Ids are digests of names until the store holds them. Each node gets its own settings, and sixteen keep the whole show. |
 | [judging-routes](judging-routes.md) | Requests are recorded at the controller's door, and each output has a set of what it may play. |
 | [show-edits-lab](show-edits-lab.md) | The lab builds hardware for every file of a night, and names streams by SSRC. What the swarm found in applies. |
+| [queue-order](queue-order.md) | Four ways in which a receiver's queue lost the order of the log, and three seeds that still fail. |
