@@ -73,3 +73,5 @@ set_tests_properties(TheSwarmFound.BoundsAreJudgedAgainstTheTimeThatAFarOffLeade
 add_test(NAME TheSwarmFound.ADeviceWhoseFileHasOtherVotersKeepsItsClockWhenItGetsTheShow
          COMMAND swarm --edits --keys --first 7150274 --seeds 1)
 add_test(NAME TheSwarmFound.ARouteThatASceneBeginsReportsItsWaitAtOnce COMMAND swarm --first 5301772 --seeds 1)
+add_test(NAME TheSwarmFound.ABoxThatIsAddedAgainUnderAnUnforeseenUidHasItsRoutesRecorded
+         COMMAND swarm --edits --keys --first 81120223 --seeds 1)

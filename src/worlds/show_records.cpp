@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <map>
 
 #include "evidence/line.hpp"
@@ -27,10 +28,22 @@ void ShowRecords::write_once(const show::Show& version, evidence::NameKey key, T
   for (const evidence::Fact& fact : facts_of(version, key)) evidence_.write({now, fact});
 }
 
+/// Applies that come in another order than the scenario's can remove a box and add it again, under an unforeseen uid.
+std::optional<NodeId> ShowRecords::box_of(const show::Node& node, const show::Show& version) const {
+  if (const std::optional<NodeId> number = number_of(node)) return number;
+  for (const show::Inventory::File& file : inventory_.files) {
+    const auto namesake = std::ranges::find(file.show.nodes, node.name, &show::Node::name);
+    if (namesake == file.show.nodes.end() || namesake->role != node.role) continue;
+    const std::optional<NodeId> number = number_of(*namesake);
+    if (number && !inventory_.node_in(version, *number, hardware_)) return number;
+  }
+  return std::nullopt;
+}
+
 std::vector<evidence::Fact> ShowRecords::facts_of(const show::Show& version, evidence::NameKey key) const {
   std::vector<evidence::Fact> facts;
   for (const show::Node& node : version.nodes) {
-    const std::optional<NodeId> number = number_of(node);
+    const std::optional<NodeId> number = box_of(node, version);
     const evidence::NameKey box = key_of(node.box.empty() ? node.name : node.box);
     if (number && !node.removed) facts.emplace_back(evidence::ShowNode{key, *number, box, node.outputs});
   }
@@ -42,7 +55,7 @@ std::vector<evidence::Fact> ShowRecords::facts_of(const show::Show& version, evi
     facts.emplace_back(evidence::ShowStream{key, number_of(stream.media), original});
   }
   for (const auto& [receiver, route] : version.all_routes()) {
-    const std::optional<NodeId> number = number_of(version.nodes[receiver]);
+    const std::optional<NodeId> number = box_of(version.nodes[receiver], version);
     if (!number) continue;
     facts.emplace_back(evidence::ShowRoute{key, *number, route.output, route.channels, number_of(route.stream),
                                            route.first_channel, route.delay_samples});

@@ -28,6 +28,7 @@ class ShowRecords {
   void write_first(TrueTime now);
 
  private:
+  std::optional<NodeId> box_of(const show::Node& node, const show::Show& version) const;
   std::vector<evidence::Fact> facts_of(const show::Show& version, evidence::NameKey key) const;
   void write_once(const show::Show& version, evidence::NameKey key, TrueTime now);
 
