@@ -104,6 +104,12 @@ A link now settles at once when a longer round trip, measured or remembered, fol
 a remembered one never rises, so one bad stamp would cost a link its trust for good. The first margin on that round trip, a whole tolerance,
 left a bound 4 ns short in the new test, and was halved. A link that never had three round trips agree still has nothing to compare with, unless the show is `surveyed`.
 
+### A lock that flickers after jitter (open)
+
+Seed 80130688 breaks `rejoin`. Three seconds after jitter ends, bounds pass down through 500 ns, and locks are taken and lost between pulses.
+We tried taking a lock only if it will last to the next pulse (`experiments/few-voters/lock-until-next-pulse.patch`). Its own test went from
+15 flickering devices of 20 to none. But in that seed one device still lost its lock for 3 ms as it changed paths, and every lock can come later, so it is not in.
+
 ## Voters for life
 
 An applied edit does not change the voters. A safe change needs a quorum of the old voters and of the new, until most of the old have promised
