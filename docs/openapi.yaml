@@ -393,6 +393,7 @@ components:
         text: *toml
         file: *file
         may_remove: { type: array, items: *text, description: "The streams and receivers whose routes it may remove, in scenes too; or *" }
+        switched_off: { type: array, items: *text, description: "Receivers that are off, and need not be heard for a change of latency; or *" }
         if_version: { type: integer, minimum: 0, description: It is refused unless this version is running }
     Adopt:
       type: object

@@ -236,7 +236,8 @@ routing::Request read_apply(const Call& call, std::string_view body, const show:
   return read_request(call, body, [&](Object& object, routing::Request& request) {
     request.action = routing::ApplyShow{.file = to_document(read_show(object, running)),
                                         .base = object.version("if_version").value_or(0),
-                                        .may_remove = object.names("may_remove")};
+                                        .may_remove = object.names("may_remove"),
+                                        .switched_off = object.names("switched_off")};
   });
 }
 

@@ -16,6 +16,7 @@ struct Arguments {
   show::LoadOptions reading;
   bool remove_routes = false;
   std::vector<std::string> may_remove;
+  std::vector<std::string> switched_off;
 
   /// The file is read here, where its sites and its WAV files are.
   Result<Json> body() const {
@@ -78,6 +79,7 @@ Result<Exit> apply(Arguments& arguments) {
     if (!(*answer)["changes"].empty()) fmt::print("\n");
   }
   (*body)["may_remove"] = arguments.remove_routes ? std::vector<std::string>{"*"} : arguments.may_remove;
+  if (!arguments.switched_off.empty()) (*body)["switched_off"] = arguments.switched_off;
   return arguments.client.change("PUT", "/api/v1/show", std::move(*body), [&](const Json& refusal) {
     print_removals(arguments, refusal.value("removals", Json::array()));
   });
@@ -101,6 +103,11 @@ Action declare_apply(CLI::App& options) {
   options.add_flag("--remove-routes", arguments->remove_routes, "Remove the routes that no longer fit, in scenes too");
   options
       .add_option("--remove-routes-of", arguments->may_remove, "The same, but only those of this stream or receiver")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
+  options
+      .add_option("--switched-off", arguments->switched_off,
+                  "Change the latency without this receiver, which is off; or *")
       ->type_name("NAME")
       ->allow_extra_args(false);
   arguments->client.declare_change(options);

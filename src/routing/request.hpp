@@ -80,6 +80,9 @@ struct ApplyShow {
   /// For the log, if `file` was made from the running show. A retry is then known by this, since its file differs.
   std::string purpose{};
   std::string needs_box{};  ///< unless this is empty, it is refused if no stranger of that name can be heard
+
+  /// Receivers that the crew knows to be off, or kEverything. A change of latency does not need them to be heard.
+  std::vector<std::string> switched_off{};
 };
 
 /// A route that an apply would remove.

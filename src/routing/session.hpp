@@ -31,6 +31,7 @@ class Session {
 
   bool reachable(Leg leg, LocalTime now) const;
   bool reachable(LocalTime now) const { return reachable(Leg::red, now) || reachable(Leg::blue, now); }
+  bool heard_since(LocalTime time) const { return heard_[Leg::red] > time || heard_[Leg::blue] > time; }
 
   /// Whether it has sent something that wants an answer.
   bool is_prompted() const { return prompted_; }

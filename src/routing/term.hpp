@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 #include <string>
 #include <utility>
@@ -81,7 +82,8 @@ class Term {
     Operations operations;
   };
   tl::expected<void, Rejection> check_ready(const ApplyShow& apply, LocalTime now) const;
-  tl::expected<Proposal, Rejection> propose(const Request& request, LocalTime now) const;
+  tl::expected<Proposal, Rejection> propose(const Request& request, LocalTime now);
+  tl::expected<void, Rejection> check_latency(const CompiledShow& next, const Request& request, LocalTime now);
   Reply apply(const Request& request, std::uint64_t digest, LocalTime now);
   void follow(CompiledShow next, StoredShow stored, LocalTime now);
   bool may_lack_names(LocalTime now) const;
@@ -100,6 +102,7 @@ class Term {
   ShowServer show_server_;
   std::optional<Ticket> applying_;  ///< the apply that waits for the show to be stored and handed out
   LocalTime apply_due_;
+  std::map<RequestKey, LocalTime> latency_asked_;  ///< when each recent change of latency was first asked for
   std::vector<Station> stations_;
   Admission admission_;
   Intake intake_;

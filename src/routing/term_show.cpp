@@ -9,6 +9,8 @@ namespace corvane::routing {
 namespace {
 
 constexpr Duration kApplyPoll = 5ms;
+constexpr Duration kLongestRetry = 60s;
+constexpr std::size_t kMostReceiversTold = 10;
 constexpr std::size_t kMostRecentApplies = 256;
 constexpr std::size_t kMostLossesTold = 1000;
 
@@ -79,7 +81,39 @@ tl::expected<void, Rejection> Term::check_unheard(const Plant& next, const Apply
   return {};
 }
 
-tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, LocalTime now) const {
+/// A receiver that plays on at the old latency echoes the rest, so each must have been heard since the crew asked.
+tl::expected<void, Rejection> Term::check_latency(const CompiledShow& next, const Request& request, LocalTime now) {
+  if (stations_.empty()) return {};
+  const NodeId any = plant_.devices.front().node;
+  if (show_.settings_of(any).latency == next.settings_of(any).latency) return {};
+  std::erase_if(latency_asked_, [&](const auto& each) { return now - each.second > kLongestRetry; });
+  const LocalTime asked = latency_asked_.try_emplace(key_of(request.id), now).first->second;
+
+  const std::vector<std::string>& off = std::get<ApplyShow>(request.action).switched_off;
+  if (std::ranges::count(off, ApplyShow::kEverything) > 0) return {};
+  std::vector<std::string> away;
+  bool all_heard = true;
+  for (const Station& station : stations_) {
+    const Plant::Device& device = station.ledger.device();
+    const bool may_play = !station.reconciled() || !station.streams(now).empty();
+    if (device.outputs == 0 || !may_play || std::ranges::count(off, device.name) > 0) continue;
+    if (!station.session.reachable(now)) away.push_back(device.name);
+    all_heard &= station.session.heard_since(asked);
+  }
+  if (away.empty()) {
+    if (all_heard) return {};
+    return unavailable("a change of latency waits a second to hear from every receiver; send it again");
+  }
+  if (away.size() > kMostReceiversTold) {
+    away[kMostReceiversTold] = fmt::format("and {} more", away.size() - kMostReceiversTold);
+    away.resize(kMostReceiversTold + 1);
+  }
+  return refused(Refusal::invalid, fmt::format("{} cannot be heard, and would echo at the old latency; restore "
+                                               "contact, or name what is off with --switched-off",
+                                               fmt::join(away, ", ")));
+}
+
+tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, LocalTime now) {
   const ApplyShow& apply = std::get<ApplyShow>(request.action);
   if (const auto named = check_names(request); !named) return tl::unexpected(named.error());
   if (request.at) return tl::unexpected(Rejection{Refusal::invalid, "only a patch or a recall can be given a time"});
@@ -101,6 +135,7 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
   }
   if (const auto heard = check_unheard(next->plant, apply); !heard) return tl::unexpected(heard.error());
   if (!change.room) return refused(Refusal::overload, change.room.error().message);
+  if (const auto heard = check_latency(*next, request, now); !heard) return tl::unexpected(heard.error());
   return Proposal{std::move(*next), std::move(change.operations)};
 }
 

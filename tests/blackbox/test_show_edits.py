@@ -7,7 +7,7 @@ from forgery import SECOND, Forgery
 from live import RIG, eventually, running
 from patching import add, apis_of, playing, show_file
 from product import CLUB, Run, as_file, rehearse
-from show_edits import write_edit
+from show_edits import ShowFile, write_edit
 from test_check import assert_names
 
 STENHOLT = CLUB.with_name("stenholt.toml")
@@ -130,3 +130,24 @@ def test_the_crew_compares_applies_and_is_told_how_to_say_yes(tmp_path):
         eventually(lambda: len(playing(plant)) == 3 and api.get("/health")["verdict"] == "protected")
         assert not plant.harmed("array") and not plant.harmed("wedge-2")
         Run(tmp_path / "out", *plant.interrupt(), "").assert_holds("play", "ack", "keep")
+
+
+@pytest.mark.rig
+def test_the_latency_changes_only_if_every_receiver_with_routes_is_heard_or_said_to_be_off(tmp_path):
+    with running("up", show_file(tmp_path), "--out", tmp_path / "out") as plant:
+        api = apis_of(plant)["control"]
+        eventually(api.is_settled)
+        api.acknowledged(add("keys", "wedge-1"))
+        version = api.get("/show")["version"]
+        listed = ShowFile(show_file(tmp_path))
+        listed.keys["latency"] = "19ms"
+        file = listed.save(tmp_path / "slow.toml")
+
+        assert plant.ask("fault", "power-off", "node=wedge-{1,2}").returncode == 0
+        refused = plant.ask("show", "apply", file, "--remove-routes", "--wait", 60)
+        assert refused.returncode == 2 and "wedge-1 cannot be heard" in refused.stdout + refused.stderr, refused
+        assert "wedge-2" not in refused.stdout + refused.stderr  # it has no routes
+        assert api.get("/show")["version"] == version
+
+        plant.ask("show", "apply", file, "--switched-off", "wedge-1", "--wait", 5)
+        eventually(lambda: api.get("/show")["version"] > version)
