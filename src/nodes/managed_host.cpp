@@ -105,6 +105,7 @@ DeviceConfig ManagedHost::device_config(const routing::NodeSettings& settings) c
 }
 
 void ManagedHost::follow(routing::NodeSettings settings) {
+  if (settings.retired) return stop();
   if (!running_ || running_->show != settings.show || running_->uid != settings.uid) {
     if (on_settings_) on_settings_(settings);
   }

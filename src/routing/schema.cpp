@@ -62,7 +62,7 @@ CORVANE_FIELDS(ShowId, uid, version, digest);
 CORVANE_FIELDS(StoredShow, uid, version, document, recent);
 CORVANE_FIELDS(Input, source, wav);
 CORVANE_FIELDS(NodeSettings, show, show_name, uid, name, has_controller, timing, latency, mute_when_unlocked, outputs,
-               inputs, first_table);
+               inputs, first_table, retired);
 CORVANE_FIELDS(CopyId, show, digest, size);
 CORVANE_FIELDS(CopyChunk, copy, offset, bytes);
 CORVANE_FIELDS(ShowReport, life, sequence, box, is_grandmaster, uid, show, saved, has_disk, answered, copy, receiving,

@@ -48,6 +48,8 @@ struct NodeSettings {
   std::uint16_t outputs = 0;
   std::vector<Input> inputs;
   Table first_table;  ///< the show file's routes, for a disk that has no table
+
+  bool retired = false;  ///< a grandmaster that the show no longer has: it neither leads nor votes
 };
 
 /// Names a copy of a StoredShow that a node keeps for the controllers. It is encrypted, so no node can forge one.

@@ -119,9 +119,19 @@ class Comparison {
       } else if (!thing.removed) {
         compare_survivor(kind_of(thing), before[each].name, thing.name);
       } else if (!before[each].removed) {
-        found_.push_back({Change::remove, kind_of(thing), thing.name, in_words(current_, before[each])});
+        found_.push_back(
+            {Change::remove, kind_of(thing), thing.name, in_words(current_, before[each]) + warning(before[each])});
       }
     }
+  }
+
+  static std::string warning(const Stream&) { return {}; }
+
+  std::string warning(const Node& removed) const {
+    if (!removed.voter) return {};
+    const auto left = std::ranges::count_if(next_.nodes, [](const Node& node) { return node.voter && !node.removed; });
+    return fmt::format("; WARNING: it votes in the clocks' election, and {} voter{} left", left,
+                       left == 1 ? " is" : "s are");
   }
 
   void compare_survivor(std::string_view kind, const std::string& old_name, const std::string& name) {

@@ -98,7 +98,8 @@ class SettingsSource {
                                    .timing = timing_settings(show_, id),
                                    .latency = show_.latency,
                                    .mute_when_unlocked = node.mute_when_unlocked,
-                                   .outputs = node.outputs};
+                                   .outputs = node.outputs,
+                                   .retired = node.removed && node.role == show::Role::grandmaster};
     for (const StreamId stream : sent_[id]) settings.inputs.push_back({source_of(stream), show_.streams[stream].wav});
     settings.first_table = routing::first_table(node.uid, feeds_[id], [this](StreamId it) { return source_of(it); });
     return settings;

@@ -185,6 +185,21 @@ TEST_F(ShowEdits, AnAmplifierWithAnotherLatencyInItsFilePlaysWithTheRest) {
   EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
 }
 
+TEST_F(ShowEdits, ARemovedGrandmasterStopsLeading) {
+  const Replacements two{{R"(name = "gm")", R"(name = ["gm", "backup"])"}};
+  write("two.toml", two);
+  write("one.toml", {{R"(name = "gm")", R"(name = "backup")"}});
+  const show::Show show = show::load_show(files_.path() / "two.toml").value();
+  const std::string night = "duration = '12s'\nevent = [{ at = '5s', do = 'apply-show', file = 'one.toml' }]";
+  const Rehearsal run(show, show::parse_scenario(night, show, files_.path() / "night.toml").value());
+  EXPECT_TRUE(run.holds({Promise::play, Promise::time}));
+  EXPECT_EQ(outcomes(run), std::vector{kAcknowledged});
+  EXPECT_TRUE(played_throughout(run, "amp"));
+  const auto last_leader = [&](const char* node) { return run.facts<timing::ClockStatus>(node).back().grandmaster; };
+  EXPECT_EQ(last_leader("amp"), last_leader("backup"));
+  EXPECT_NE(last_leader("amp"), last_leader("gm"));
+}
+
 TEST_F(ShowEdits, ADiskFromAnotherShowOverwritesNothing) {
   const Rehearsal run = play(std::string(kPatchAndSave) + R"(
     { at = "5s", for = "1s", do = "power-off", node = "wedge", disk = "foreign" },

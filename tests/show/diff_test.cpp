@@ -45,6 +45,15 @@ TEST(Diff, ARenameShowsOnceThoughOtherBlocksNameIt) {
               ElementsAre("rename device foh: was desk"));
 }
 
+TEST(Diff, TheRemovalOfAVoterIsWarnedOf) {
+  std::string text(kShow);
+  text.replace(text.find(R"("gm")"), 4, R"(["gm", "backup"])");
+  const Show current = parse_show(text).value();
+  const std::vector<Difference> found = differences(current, revise(current, parse_show(kShow).value()).value());
+  ASSERT_FALSE(found.empty());
+  EXPECT_THAT(found.front().detail, testing::HasSubstr("WARNING: it votes in the clocks' election"));
+}
+
 TEST(Diff, ANewNameWithoutWasIsARemovalAndAnAddition) {
   EXPECT_THAT(
       after_replacing({{R"(name = "mix")", R"(name = "main")"}, {R"(stream = "mix")", R"(stream = "main")"}}),
