@@ -85,6 +85,8 @@ paths:
     get:
       summary: The devices and streams that there are to patch
       x-needs: viewer
+      parameters:
+        - { name: unconfirmed, in: query, schema: { type: boolean }, description: "This controller's copy, even if it does not lead or may be old" }
       responses:
         "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Show" } } } }
         default: { $ref: "#/components/responses/Error" }

@@ -36,7 +36,7 @@ export function useLive(isOperator: boolean) {
 
   // A controller that comes back may have another show under the same version.
   const connection = error === undefined && health && `${health.controller.name} ${health.show_version}`;
-  const show = usePoll<Show>("/show", null, connection).value;
+  const show = usePoll<Show>("/show?unconfirmed=true", null, connection).value;
   const topology = usePoll<Topology>("/topology", null, connection).value;
   const plant = useMemo(() => show && topology && new Plant(show, topology), [show, topology]);
   // A second's lag would let the views contradict the verdict, so news of it brings the rest at once.

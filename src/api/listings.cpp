@@ -53,9 +53,14 @@ void get_keys(Service& service, const Call& call) {
 }
 
 void get_show(Service& service, const Call& call) {
-  Json view = view_of(service.listed);
-  view["version"] = service.version;
-  call.answer(view);
+  const auto answer = [&service, call](routing::ShowVersion version) {
+    Json view = view_of(service.listed);
+    view["version"] = version;
+    call.answer(view);
+  };
+  if (call.text("unconfirmed") == "true") return answer(service.version);
+  service.ask_about_show(
+      call, [](Desk& desk) { return desk.show()->version; }, answer);
 }
 
 void get_status(Service& service, const Call& call) {
@@ -74,19 +79,20 @@ void get_status(Service& service, const Call& call) {
       });
 }
 
+/// Answers 404, and returns true, if the parameter is a name that is not among `names`.
+bool refuse_unknown(const Call& call, const char* parameter, const std::vector<std::string_view>& names) {
+  const std::string name = call.text(parameter).substr(0, routing::kLongestName);
+  if (name.empty() || show::is_pattern(name) || std::ranges::count(names, call.text(parameter)) > 0) return false;
+  call.refuse(404, fmt::format("the show has no {} named \"{}\"; {}", parameter, name, show::suggestion(name, names)));
+  return true;
+}
+
 void get_routes(Service& service, const Call& call) {
-  const auto unknown = [&](const char* parameter, const std::vector<std::string_view>& names) {
-    const std::string name = call.text(parameter).substr(0, routing::kLongestName);
-    if (name.empty() || show::is_pattern(name) || std::ranges::count(names, call.text(parameter)) > 0) return false;
-    call.refuse(404,
-                fmt::format("the show has no {} named \"{}\"; {}", parameter, name, show::suggestion(name, names)));
-    return true;
-  };
-  if (unknown("receiver", show::names_of(service.listed.nodes)) ||
-      unknown("stream", show::names_of(service.listed.streams))) {
-    return;
-  }
-  service.ask_leader(call, devices_of, [call](const Devices& devices) {
+  const auto answer = [&service, call](const Devices& devices) {
+    if (refuse_unknown(call, "receiver", show::names_of(service.listed.nodes)) ||
+        refuse_unknown(call, "stream", show::names_of(service.listed.streams))) {
+      return;
+    }
     Json routes = Json::array();
     for (const routing::ListedDevice& device : devices) {
       if (!fits(call.text("receiver"), device.name)) continue;
@@ -95,7 +101,9 @@ void get_routes(Service& service, const Call& call) {
       }
     }
     call.answer({{"routes", std::move(routes)}});
-  });
+  };
+  // Each route says whether it is confirmed, so only a name needs the present show.
+  service.ask_about_show(call, devices_of, answer, call.text("receiver").empty() && call.text("stream").empty());
 }
 
 void get_scenes(Service& service, const Call& call) {
@@ -144,7 +152,7 @@ void get_log(Service& service, const Call& call) {
 }
 
 void get_export(Service& service, const Call& call) {
-  service.ask_leader(call, devices_of, [&service, call](const Devices& devices) {
+  const auto answer = [&service, call](const Devices& devices) {
     show::Show live = service.show;
     live.routes.clear();
     live.foreign_routes.clear();
@@ -165,7 +173,8 @@ void get_export(Service& service, const Call& call) {
                                   "wait for it, or ask for an unconfirmed export");
     }
     call.responder->respond({200, {{"content-type", "application/toml"}}, doubts + show::to_toml(live)});
-  });
+  };
+  service.ask_about_show(call, devices_of, answer, call.text("unconfirmed") == "true");
 }
 
 }  // namespace

@@ -36,6 +36,20 @@ class Service {
         });
   }
 
+  /// As ask_leader(), but answers 503 while the leader's show may be an old one, unless `old_will_do`.
+  template <class Question, class Use>
+  void ask_about_show(const Call& call, Question question, Use use, bool old_will_do = false) {
+    ask_leader(
+        call,
+        [question = std::move(question)](routing::Desk& desk) {
+          return std::pair(desk.may_have_old_show(), question(desk));
+        },
+        [call, use = std::move(use), old_will_do](const auto& answer) {
+          if (!answer.first || old_will_do) return use(answer.second);
+          call.refuse(503, "the controller's show may be older than the nodes'; try again");
+        });
+  }
+
   /// A redirection, or if no leader is known an error that says why.
   void send_to_leader(const Call& call, const routing::Leadership& leadership) const;
 

@@ -225,6 +225,8 @@ Result<std::vector<Loss>> Controller::losses(const ApplyShow& apply) const {
   return term_->losses(apply, now_());
 }
 
+bool Controller::may_have_old_show() const { return !term_ || term_->may_lack_names(now_()); }
+
 std::vector<Stranger> Controller::strangers() const {
   return term_ ? term_->show_server().strangers(now_()) : std::vector<Stranger>{};
 }

@@ -158,6 +158,9 @@ class Desk {
   /// The version of the show that the positions in every list here refer to. Never null.
   virtual std::shared_ptr<const StoredShow> show() const = 0;
 
+  /// Whether the nodes may yet prove show() to be old, as after the loss of the store.
+  virtual bool may_have_old_show() const = 0;
+
   /// The routes for which an apply would be refused at this moment. It changes nothing.
   virtual Result<std::vector<Loss>> losses(const ApplyShow& apply) const = 0;
 

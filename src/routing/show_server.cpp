@@ -177,8 +177,10 @@ bool ShowServer::has_listened(LocalTime now) const {
   const auto is_missed = [&](const Member& member) {
     return member.has_settings() && !member.removed && !boxes_.contains(holder_of(member.names.front()));
   };
-  return now - opened_ >= kListening || std::ranges::none_of(show_.members, is_missed);
+  return !has_just_opened(now) || std::ranges::none_of(show_.members, is_missed);
 }
+
+bool ShowServer::has_just_opened(LocalTime now) const { return now - opened_ < kListening; }
 
 ShowVersion ShowServer::next_version(std::optional<ShowTime> time) const {
   const ShowVersion latest = newest_ ? std::max(id_.version, newest_->first.version) : id_.version;

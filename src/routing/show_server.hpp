@@ -41,6 +41,7 @@ class ShowServer {
 
   /// Whether every node that is running has had time to say what it holds.
   bool has_listened(LocalTime now) const;
+  bool has_just_opened(LocalTime now) const;
 
   /// Later than any that a node has told of.
   ShowVersion next_version(std::optional<ShowTime> time) const;

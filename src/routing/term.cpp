@@ -158,8 +158,8 @@ Reply Term::submit(const Request& request, LocalTime now) {
   if (std::holds_alternative<ApplyShow>(request.action)) return apply(request, digest, now);
 
   auto operations = intake_.check(request, roll_call_.is_open() ? std::nullopt : show_time(now), scene_lead());
-  if (!operations && operations.error().refusal == Refusal::unknown_name && may_lack_names(now)) {
-    return {request.id, Outcome::unavailable, {}, operations.error().reason + ", unless the controller's store is old"};
+  if (!operations && operations.error().refusal == Refusal::unknown_name) {
+    if (auto answer = answer_unknown_name(request, digest, operations.error().reason, now)) return *answer;
   }
   if (!operations) return reject(request, operations.error(), now);
   Reply accepted{.id = request.id, .at = operations->begin()->second.ticket.at};

@@ -49,6 +49,7 @@ class Term {
   std::optional<Reply> reply(RequestKey request, LocalTime now) const;
 
   Result<std::vector<Loss>> losses(const ApplyShow& apply, LocalTime now) const;
+  bool may_lack_names(LocalTime now) const;
   const ShowServer& show_server() const { return show_server_; }
 
   void keep_memo(const std::string& name, std::optional<std::string> text, LocalTime now);
@@ -86,7 +87,8 @@ class Term {
   tl::expected<void, Rejection> check_latency(const CompiledShow& next, const Request& request, LocalTime now);
   Reply apply(const Request& request, std::uint64_t digest, LocalTime now);
   void follow(CompiledShow next, StoredShow stored, LocalTime now);
-  bool may_lack_names(LocalTime now) const;
+  std::optional<Reply> answer_unknown_name(const Request& request, std::uint64_t digest, const std::string& reason,
+                                           LocalTime now);
   tl::expected<void, Rejection> check_unheard(const Plant& next, const ApplyShow& apply) const;
   void note_misfit(Station& station);
   std::string apply_waits_for(LocalTime now) const;

@@ -59,6 +59,25 @@ bool Term::may_lack_names(LocalTime now) const {
   return !show_server_.has_listened(now) && !std::ranges::all_of(stations_, &Station::reconciled);
 }
 
+/// Empty if it is safe to refuse. A retry may use a name that has changed since the receivers took its first try.
+std::optional<Reply> Term::answer_unknown_name(const Request& request, std::uint64_t digest, const std::string& reason,
+                                               LocalTime now) {
+  const auto is_awaited = [&](const Station& station) {
+    if (station.reconciled() || station.ledger.device().outputs == 0) return false;
+    return show_server_.has_just_opened(now) || station.session.reachable(now);
+  };
+  if (may_lack_names(now) || std::ranges::any_of(stations_, is_awaited)) {
+    return Reply{request.id, Outcome::unavailable, {}, reason + ", unless the controller's store is old"};
+  }
+  const RequestKey key = key_of(request.id);
+  if (std::ranges::none_of(stations_, [&](const Station& station) { return station.ledger.took(key); })) return {};
+  Reply told{.id = request.id, .receivers = {{std::string(Progress::kTheShow)}}};
+  history_.add({std::move(told), show_time(now), request.who, describe(request), digest});
+  end_apply({key}, Outcome::superseded, "it was carried out once, but the store lost track of it: check the patch",
+            now);
+  return std::get<Reply>(events_.emplace_back(*reply(key, now)));
+}
+
 /// A receiver that this leader has not heard may hold routes that the store has lost, from any stream.
 tl::expected<void, Rejection> Term::check_unheard(const Plant& next, const ApplyShow& apply) const {
   const auto allows = [&](std::string_view name) { return std::ranges::count(apply.may_remove, name) > 0; };

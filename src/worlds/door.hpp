@@ -24,6 +24,7 @@ class Door final : public routing::Desk {
   Result<std::vector<routing::Loss>> losses(const routing::ApplyShow& apply) const override {
     return desk_.losses(apply);
   }
+  bool may_have_old_show() const override { return desk_.may_have_old_show(); }
   std::vector<routing::Stranger> strangers() const override { return desk_.strangers(); }
   std::vector<routing::ListedDevice> devices() const override { return desk_.devices(); }
   std::vector<routing::ListedScene> scenes() const override { return desk_.scenes(); }

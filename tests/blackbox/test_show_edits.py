@@ -1,6 +1,9 @@
 """A show is edited while it plays: by a scenario, and by `corvane show`. What the edit does not touch never stops."""
 
+import contextlib
+import http.client
 import json
+import time
 
 import pytest
 from forgery import SECOND, Forgery
@@ -92,6 +95,33 @@ def test_a_route_that_stops_at_an_apply_which_left_its_stream_alone_breaks_keep(
 
 
 # ---- The commands
+
+
+@pytest.mark.rig
+def test_a_controller_that_lost_its_store_answers_nothing_from_its_file(tmp_path):
+    with running("up", show_file(tmp_path), "--out", tmp_path / "out") as plant:
+        api = apis_of(plant)["control"]
+        eventually(api.is_settled)
+        patch = {"id": "before-the-rename", "edits": [add("keys", "wedge-2")]}
+        assert api.send("POST", "/routes?wait_ms=30000", patch).status == 200
+        piano = 'stream = [{ name = "piano", was = "keys", from = "box" }, '
+        file = edited(tmp_path, (', "keys"', ""), ("[2, 1, 2, 8]", "[2, 1, 8]"), ("stream = [", piano))
+        assert plant.ask("show", "apply", file).returncode == 0
+        assert plant.ask("fault", "power-off", "node=control", "for=300ms", "disk=empty").returncode == 0
+
+        def knows_the_show():
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                answers = [api.send("GET", path) for path in ("/show", "/export", "/routes?stream=piano")]
+                assert all(each.status in (409, 503) or b"piano" in each.body and each.status == 200 for each in answers[:2]), answers
+                assert answers[2].status != 404
+                return all(each.status == 200 for each in answers)
+
+        deadline = time.monotonic() + 120
+        while not knows_the_show():  # without a pause, since the controller soon catches up
+            assert time.monotonic() < deadline
+        retry = lambda: api.send("POST", "/routes", patch).json["outcome"]
+        eventually(lambda: retry() not in ("unavailable", "pending"))
+        assert retry() == "superseded"
 
 
 @pytest.mark.rig
