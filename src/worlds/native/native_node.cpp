@@ -220,7 +220,8 @@ std::size_t ring_frames(const show::Node& node, const Options& options) {
   return permitted ? std::max<std::size_t>(8192, 50 * std::size_t{node.outputs}) : 0;
 }
 
-Result<> run_as(worlds::Boot boot, const OwnShow& own, const Options& options, const std::function<bool()>& stop) {
+Result<> run_as(const worlds::Boot& boot, const OwnShow& own, const Options& options,
+                const std::function<bool()>& stop) {
   const auto& [show, node] = own;
   Result<Interface> red = Interface::find(options.interfaces.red, show.nodes[node].addresses.red);
   if (!red) return fail("--red: {}", red.error().message);
