@@ -94,6 +94,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [counting-work](counting-work.md) | System calls, allocations and instructions of media turns are counted, never timed. Planted defects show that the tests catch them. |
 | [eased-limits](eased-limits.md) | Which limits of tests had been eased, which are restored, and the fault in handovers that this showed. |
 | [test-review](test-review.md) | An independent reader compared the old wall-clock tests with their replacements, and accepted most. |
+| [changed-tests-review](changed-tests-review.md) | An independent reader checked the changed tests and checker rules. Nine findings are open. |
 | [lasting-identity](lasting-identity.md) | Ids are digests of names until the store holds them. Each node gets its own settings, and sixteen keep the whole show. |
 | [judging-routes](judging-routes.md) | Requests are recorded at the controller's door, and each output has a set of what it may play. |
 | [show-edits-lab](show-edits-lab.md) | The lab builds hardware for every file of a night, and names streams by SSRC. What the swarm found in applies. |
