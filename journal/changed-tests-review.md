@@ -60,7 +60,7 @@ The reader did not run `make test`. Most changes to tests are sound. The checker
      test had failed on such a pair, 288 µs apart. Without this exception, none of 300 simulated nights failed.
    - A stream gets 2 s more when its sender is renumbered. Without that, 2 of 150 nights failed at `6595d5c`, with outputs 7 and 9 ms apart
      (`--meet blackout` 9500135 and 9500145).
-3. **Five tests lost their key**: two in `test_failover.py`, two in `test_console_failover.py`, and `test_nmos_discovery.py`. The first four are
+3. **Five tests lost their key** (since restored, as this reader asked): two in `test_failover.py`, two in `test_console_failover.py`, and `test_nmos_discovery.py`. The first four are
    fault tests, whose workload must stay. They should pass `--key`.
 4. A marked output may be out of line without limit while its sender is not soundly joined to it, whether or not it sounded before the fault.
    It also gets 4 s beyond its time to slew.

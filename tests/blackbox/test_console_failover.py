@@ -4,6 +4,7 @@ import pytest
 from browser import chromium
 from live import eventually, running
 from patching import apis_of, playing, show_file
+from product import key_file
 
 pytestmark = pytest.mark.rig
 
@@ -19,7 +20,7 @@ def test_the_page_follows_the_lead_and_a_change_under_way_is_made_once(tmp_path)
     tokens = tmp_path / "tokens"
     tokens.write_text(f"operator anna {TOKEN}\n")
     tokens.chmod(0o600)
-    with running("up", show_file(tmp_path, CONTROLLERS), "--tokens", tokens) as plant, chromium() as page:
+    with running("up", show_file(tmp_path, CONTROLLERS), "--key", key_file(tmp_path), "--tokens", tokens) as plant, chromium() as page:
         apis = apis_of(plant, token=TOKEN)
         first = eventually(lambda: next((name for name, api in apis.items() if api.is_settled()), None))
         page.open(apis[first].address.geturl(), TOKEN)
@@ -45,7 +46,7 @@ def test_the_page_follows_the_lead_and_a_change_under_way_is_made_once(tmp_path)
 
 
 def test_without_tokens_only_a_peers_page_may_use_a_controller(tmp_path):
-    with running("up", show_file(tmp_path, CONTROLLERS)) as plant:
+    with running("up", show_file(tmp_path, CONTROLLERS), "--key", key_file(tmp_path)) as plant:
         one, peer = apis_of(plant).values()
         eventually(lambda: one.is_settled() or peer.is_settled())
         port = peer.address.port

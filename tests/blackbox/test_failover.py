@@ -11,7 +11,7 @@ import pytest
 from etcd_cluster import NAMES, Cluster
 from live import eventually, rig_module, running, sleep
 from patching import add, apis_of, playing, show_file
-from product import Run, corvane
+from product import Run, corvane, key_file
 
 pytestmark = rig_module("failover")
 
@@ -88,7 +88,7 @@ def venue(tmp_path_factory):
     folder = tmp_path_factory.mktemp("venue")
     with Cluster(folder) as etcd:
         etcd.leader()
-        with running("up", show_file(folder, CONTROLLERS), "--store", etcd.url, "--out", folder / "out") as plant:
+        with running("up", show_file(folder, CONTROLLERS), "--key", key_file(folder), "--store", etcd.url, "--out", folder / "out") as plant:
             yield Venue(plant, etcd)
             # The counters say nothing of the routes that were replaced. The evidence has every packet and every reply.
             code, verdict = plant.interrupt()
@@ -218,7 +218,7 @@ def test_a_full_etcd_acknowledges_nothing_says_so_and_recovers_when_it_has_room(
 
 def test_up_starts_its_own_etcd_for_two_controllers_and_again_on_the_same_disks(tmp_path):
     for words in (["add", "keys", "wedge-1"], ["swap", "main", "wedge-1"]):
-        with running("up", show_file(tmp_path, CONTROLLERS), "--disks", tmp_path / "disks") as plant:
+        with running("up", show_file(tmp_path, CONTROLLERS), "--key", key_file(tmp_path), "--disks", tmp_path / "disks") as plant:
             assert plant.ask("route", *words, "--wait", 30).returncode == 0
             log = json.loads(plant.ask("log", "--json").stdout)["entries"]
     assert [entry["what"].split()[0] for entry in log] == ["add", "swap"]
