@@ -99,3 +99,4 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [judging-routes](judging-routes.md) | Requests are recorded at the controller's door, and each output has a set of what it may play. |
 | [show-edits-lab](show-edits-lab.md) | The lab builds hardware for every file of a night, and names streams by SSRC. What the swarm found in applies. |
 | [queue-order](queue-order.md) | Four ways in which a receiver's queue lost the order of the log, and three seeds that still fail. |
+| [audit-show-edits](audit-show-edits.md) | An outside reader checked live edits, spares and armed changes under faults, from the clients' record and the sound. Ten findings, four still open. |
