@@ -65,6 +65,9 @@ Still not counted: a boot that ends in a power cut, because callgrind writes not
 A full run takes 10 minutes on six cores of a loaded machine. It caught 28 of 29. It missed the turn that waits for its disk, which an earlier run
 had caught: a quick write can end before the turn looks. That test now slows the disk by 200 ms, and caught the defect in three runs of three.
 
+At `6a09ead` it caught 34 of 35. The sender that catches up slowly had become harmless, because a sender that is still behind now sends more at once.
+That defect now takes this out too, and so is again what it was.
+
 Two were also missed at first: a sync in the turn, and a turn that waits for its disk. We had named the night of every event as their test,
 and no device writes its disk in that night. A short night with a route change now catches both.
 
