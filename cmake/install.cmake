@@ -2,7 +2,7 @@
 install(TARGETS corvane DESTINATION bin)
 install(DIRECTORY shows scenarios DESTINATION share/corvane)
 install(FILES deploy/60-corvane-ptp.rules DESTINATION lib/udev/rules.d)
-install(FILES deploy/corvane.service DESTINATION lib/systemd/system)
+install(DIRECTORY deploy/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN *.service PATTERN *.conf)
 
 # The documents keep the tree's shape, so that their links still lead somewhere.
 set(documents share/doc/corvane)
@@ -24,5 +24,6 @@ set(CPACK_DEBIAN_PACKAGE_SECTION sound)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 # Not even recommended, because Debian starts a server when it installs either.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, prometheus")
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS jackd2)
 set(CPACK_VERBATIM_VARIABLES ON)
 include(CPack)

@@ -100,6 +100,8 @@ paths:
     post:
       summary: What a show file would change, and which routes it would remove. It changes nothing
       x-needs: operator
+      parameters:
+        - { name: unconfirmed, in: query, schema: { type: boolean }, description: "Compare with the leader's show even if that may be old" }
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/ShowFile" } } } }
       responses:
         "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Diff" } } } }
@@ -237,6 +239,8 @@ paths:
     get:
       summary: Every node and cable
       x-needs: viewer
+      parameters:
+        - { name: unconfirmed, in: query, schema: { type: boolean }, description: "This controller's copy, even if it does not lead or may be old" }
       responses:
         "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Topology" } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -584,11 +588,13 @@ components:
         grandmaster: *maybe
         source: *maybe
         steps_removed: *count
+        cannot_lock: { type: boolean, description: In /telemetry. It follows as well as its timestamps and its switches allow }
         slew_left_s: { type: integer, description: "How long the clock needs to slew onto show time. Sound does not wait for it" }
     Status:
       type: object
       required: [show, time, controller, devices]
       properties:
+        show_confirmed: { type: boolean, description: "False while the controller's show may be older than the nodes'" }
         show: *text
         time: *time
         controller: { $ref: "#/components/schemas/Controller" }
@@ -651,7 +657,7 @@ components:
       type: object
       properties:
         key: { type: string, description: The same for as long as the cause is }
-        cause: { enum: [cable-cut, switch-down, node-lost, loss, skew, margin, gaps, no-grandmaster, no-backup, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk, round-trip, reference] }
+        cause: { enum: [cable-cut, switch-down, path-down, node-lost, loss, skew, margin, gaps, no-grandmaster, no-backup, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk, round-trip, reference] }
         severity: { enum: [warning, unprotected, failing] }
         title: *text
         effect: *text
@@ -672,7 +678,8 @@ components:
         age_ms: { type: integer, description: Of the survey that this comes from }
         verdict: { enum: [unknown, protected, unprotected, failing] }
         routes: { type: object, properties: { protected: *count, unprotected: *count, failing: *count, pending: *count } }
-        grandmaster: *maybe
+        grandmaster: { type: [string, "null"], description: A node's name; or the identity of another maker's clock }
+        notes: { type: array, items: *text, description: Limits of the plant as it is built. They are no faults }
         alarms: &alarms { type: array, items: { $ref: "#/components/schemas/Alarm" } }
         patch_digest: { type: string, description: Changes when the answer of /routes does }
         controller: { $ref: "#/components/schemas/Controller" }
@@ -683,7 +690,16 @@ components:
       type: object
       properties:
         skew_window_ms: *number
-        nodes: { type: array, items: { type: object, properties: { name: *text, role: *text, zone: *text } } }
+        nodes:
+          type: array
+          items:
+            type: object
+            properties:
+              name: *text
+              role: *text
+              zone: *text
+              foreign: { type: boolean, description: Another maker's switch. It sends no reports }
+              undescribed: { type: boolean, description: It stands for a whole network that the show does not describe }
         links:
           type: array
           items:

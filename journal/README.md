@@ -18,6 +18,8 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [bad-stamps](bad-stamps.md) | Noise is learned from a link's quieter direction, no one exchange sets its shortest round trip, and a recording proves nothing. |
 | [round-trips](round-trips.md) | Both ends keep a link's round trip on disk. The crew's acceptance is a count, so one end is enough. |
 | [outside-reference](outside-reference.md) | A reference may pull show time 1 ppm from what three crystals hold. What a card's stamps can hide. |
+| [stock-switches](stock-switches.md) | Behind other makers' boundary clocks a host announces itself or nothing. What their times and timers cost. |
+| [profiles](profiles.md) | A profile slows only the Announces. Management is read-only, and PTP is queued by its ports and not by its mark. |
 | [kernel-stamps](kernel-stamps.md) | A microsecond from real stamps: the quickest of sixteen probes, in bursts of four. |
 
 ## Media and the network
@@ -49,6 +51,7 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 |---|---|
 | [native-world](native-world.md) | On real interfaces a node uses kernel sockets, and never steers a clock of the machine. |
 | [native-receiver](native-receiver.md) | Media comes in through packet rings. The races against GStreamer and ptp4l. |
+| [native-rehearsal](native-rehearsal.md) | Frames stay in the kernel until a fault diverts them to the rig's own fault code. It found joins that were never repeated. |
 | [foreign-streams](foreign-streams.md) | They are recut into our packets before the merge, and slip rather than being resampled. |
 | [stock-peers](stock-peers.md) | What ptp4l and ptpd found in us, and a JACK bridge that steers by show time. |
 | [nmos](nmos.md) | A receiver for each output, and an activation is not an acknowledgement. |
@@ -89,14 +92,26 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | | What was decided |
 |---|---|
 | [evidence](evidence.md) | Every packet is recorded, as text, with like packets joined in runs. |
+| [show-evidence](show-evidence.md) | Native nodes keep rotating records, and a second checker accuses only on what is certain without true time. |
+| [foreign-switches](foreign-switches.md) | A show need not describe its switches. Alarms then name hosts and no cable, and a clock that can never lock gives a note. |
+| [network-test](network-test.md) | Two machines and whole frames. Silence counts only after a later answer, and a load that fills no queue proves nothing. |
 | [two-times](two-times.md) | When two times meet, samples are renumbered and never moved. An output that sounded across both slews by itself. |
+| [neighbours-in-line](neighbours-in-line.md) | `align` is judged as promised. A silent output waits for its neighbours, and sample clocks behind a faulty path keep one course. |
 | [checker](checker.md) | A packet is excused by a record of harm on its own path, and seldom by a stretch of time. |
 | [counting-work](counting-work.md) | System calls, allocations and instructions of media turns are counted, never timed. Planted defects show that the tests catch them. |
 | [eased-limits](eased-limits.md) | Which limits of tests had been eased, which are restored, and the fault in handovers that this showed. |
 | [test-review](test-review.md) | An independent reader compared the old wall-clock tests with their replacements, and accepted most. |
-| [changed-tests-review](changed-tests-review.md) | An independent reader checked the changed tests and checker rules. Nine findings are open. |
+| [changed-tests-review](changed-tests-review.md) | An independent reader checked the changed tests and checker rules. Its findings, and which are closed. |
+| [checker-review](checker-review.md) | A second reader checked the rules that changed after failing seeds. Sixteen were sent back and mended, and four are still too wide. |
 | [lasting-identity](lasting-identity.md) | Ids are digests of names until the store holds them. Each node gets its own settings, and sixteen keep the whole show. |
+| [reused-names](reused-names.md) | A file that has lost a `was` gives a stream another's uid. Packets now tell the sender's names, and the lab can hear the mistake. |
+| [latency-change](latency-change.md) | The latency changes on one recorded sample, and every packet tells it to a receiver that missed the change. |
 | [judging-routes](judging-routes.md) | Requests are recorded at the controller's door, and each output has a set of what it may play. |
 | [show-edits-lab](show-edits-lab.md) | The lab builds hardware for every file of a night, and names streams by SSRC. What the swarm found in applies. |
+| [show-edits-swarm](show-edits-swarm.md) | Every failing night of `--edits --keys`, traced. Copies go before settings, and settings before tables; the checker's routes name streams and not their forms. |
 | [queue-order](queue-order.md) | Four ways in which a receiver's queue lost the order of the log, and three seeds that still fail. |
-| [audit-show-edits](audit-show-edits.md) | An outside reader checked live edits, spares and armed changes under faults, from the clients' record and the sound. Ten findings, four still open. |
+| [controller-stores](controller-stores.md) | A controller's file is provisional until most nodes run it. What a swarm of wrong files and stores found, and when `superseded` is said. |
+| [audit-show-edits](audit-show-edits.md) | An outside reader checked live edits, spares and armed changes under faults, from the clients' record and the sound. Two audits, fourteen findings, and what became of each. |
+| [sound-card-delay](sound-card-delay.md) | The latency runs from socket to socket. A late first period was taken for drift, and cost half a minute of alignment. |
+| [foreign-restart](foreign-restart.md) | A receiver follows a restarted sender by its announcement, proved by the packets, or by the packets' age. |
+| [swarm-locks](swarm-locks.md) | The swarm's failures of locks, bounds and elections, traced: links under heavy noise, leases at a handover, flicker, and relays behind transparent switches. |

@@ -55,20 +55,19 @@ The reader did not run `make test`. Most changes to tests are sound. The checker
 1. **The swarm avoids a case that fails.** A controller boots with another file only on a kept store, after 4 s, when the whole plant started together.
    With applied files on any store at any time, 4 more of 200 seeds failed at `7025e55` (`--edits` 9200014, 9200034, 9200101, 9200107), three with
    a route that nobody asked for. The reader did not find whether the product or the checker is at fault. The swarm should draw these nights.
-2. **`align` leaves out some joined outputs.** Both exceptions came after failures, and [promises](../docs/promises.md#align) states them.
-   - A part that a faulty path joins to a grandmaster is not judged by the new rule, and its gaps between two times stay excused. The `kernel` stamps
-     test had failed on such a pair, 288 µs apart. Without this exception, none of 300 simulated nights failed.
-   - A stream gets 2 s more when its sender is renumbered. Without that, 2 of 150 nights failed at `6595d5c`, with outputs 7 and 9 ms apart
-     (`--meet blackout` 9500135 and 9500145).
+   *Closed:* `--stores` draws them. [Both were at fault](controller-stores.md).
+2. **Closed** ([how](neighbours-in-line.md)). `align` left out parts that a faulty path joins to a grandmaster, which hid 288 µs with `kernel` stamps between machines.
+   It also gave a stream 2 s more when its sender was renumbered, which hid 7 and 9 ms. Both exceptions are gone, and the product is mended.
 3. **Five tests lost their key** (since restored, as this reader asked): two in `test_failover.py`, two in `test_console_failover.py`, and `test_nmos_discovery.py`. The first four are
    fault tests, whose workload must stay. They should pass `--key`.
-4. A marked output may be out of line without limit while its sender is not soundly joined to it, whether or not it sounded before the fault.
-   It also gets 4 s beyond its time to slew.
-5. A scene's sample is not judged for 10 s after any node is renumbered, where 2 s should do. A receiver may also miss it whenever any two
-   devices are 250 µs apart, even if it shares the controller's time.
-6. A bound passes if it holds against either the leader's sample clock or its clock, though the two may be hours apart. Allowing the clock
-   only within a sample of the sample clock changed no count in 300 nights.
+4. **Closed.** A marked output could be out of line without limit while its sender was not soundly joined to it, and got 4 s beyond its time to slew.
+   It now has the time to slew from 2 s after the renumbering, and only if it had been sounding.
+5. **Closed.** A scene's sample was not judged for 10 s after a renumbering, and any receiver could miss it while any two devices were 250 µs apart.
+   It is now 2 s, and only a receiver whose own time is far from the scene's may miss it.
+6. **Closed.** A bound passed against either the leader's sample clock or its clock. The clock now counts only within a sample of the sample clock, or within what is left to slew while that is slewing.
 7. A night with spares ends with one more apply, which would repair a lost `replace`. Without it, no more of 200 seeds failed.
+   *Closed:* `--stores` has no such apply. Its crew repeats only [a `replace` that was not acknowledged](controller-stores.md#spares).
 8. An acknowledged armed change need never happen if an edit of "the route on this output" came just before or after its time. An unacknowledged timed
    recall may bring any form that its scene has ever had. A route whose stream takes a form that the lab did not foresee may be silent.
+   *Closed:* all three now break a promise, and each has a planted violation.
 9. No test now restarts a foreign sender with a new SSRC.

@@ -104,7 +104,7 @@ A link now settles at once when a longer round trip, measured or remembered, fol
 a remembered one never rises, so one bad stamp would cost a link its trust for good. The first margin on that round trip, a whole tolerance,
 left a bound 4 ns short in the new test, and was halved. A link that never had three round trips agree still has nothing to compare with, unless the show is `surveyed`.
 
-### A lock that flickers after jitter (open)
+### A lock that flickers after jitter ([since mended](swarm-locks.md#a-lock-that-flickers))
 
 Seed 80130688 breaks `rejoin`. Three seconds after jitter ends, bounds pass down through 500 ns, and locks are taken and lost between pulses.
 We tried taking a lock only if it will last to the next pulse (`experiments/few-voters/lock-until-next-pulse.patch`). Its own test went from

@@ -61,9 +61,10 @@ On a machine that was busy with other work, so only simulated times mean anythin
 |---|---|
 | `swarm --edits`, seeds 3001 to 3500, 4001 to 4300 and 5001 to 5400, each on a later build | 3, 6 and 0 failed. 3, 0 and 1 were stopped for taking too long |
 | `bench/show-edits --sim --latency-ms 4 --runs 2`, on Stenholt | the apply was acknowledged in 56 and 53 ms, and the spare played in 221 and 217 ms |
+| `bench/show-edits --runs 3`, on Stenholt on the wall clock, later, at `439c1e0` | 0.295, 0.247 and 0.230 s, and 0.577, 0.644 and 0.604 s. No avoidable gap, and no promise broke |
 | `bench/show-edits --show shows/club.toml`, in the rig at 100 ms | 47 to 53 ms, and 327 to 331 ms. One run in three broke `play` with 334 gaps. Its seed holds in the sim, and the cause is not known |
 
-Still open:
+Open at that time, and [since traced](show-edits-swarm.md):
 
 - An apply that drops a route may be acknowledged about 0.2 s before it stops, if an earlier edit is already waiting for its sample to
   remove it (`--edits --replay 4155`).

@@ -58,8 +58,7 @@ The two long cases hold every promise. On seeds 11 to 13, `echo_s` was 0.61 to 0
 
 - After a renumbering, a camera's frames are off the epoch's grid until it restarts, and a display that was showing them jumps.
 - An output that begins between a repair and the clocks' meeting, on a sender that is up to 3 ms behind, cannot tell that from a delay. It plays early for that moment, and then pauses.
-- `align` is judged more narrowly than it is promised. Two outputs with a sound path between them, but a faulty one to their grandmaster, each follow their own
-  noisy estimate. One such pair was 288 µs apart. We exempted them after that failure, and did not mend it. The 2 s also begin again when a stream's sender is renumbered.
+- `align` was judged more narrowly than it is promised. That is [mended](neighbours-in-line.md).
 - The outside checker reads the sample clock, but has no rules of its own yet for a route between two times.
 
 ## Three false alarms

@@ -34,6 +34,11 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64 AND NOT CORVANE_SANITIZER)
   set_target_properties(turn_probe PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 endif()
 
+# Times sound on a JACK server from outside the device. blackbox/test_jack.py runs it.
+add_executable(jack_stopwatch probe/jack_stopwatch.cpp)
+target_link_libraries(jack_stopwatch PRIVATE PkgConfig::jack)
+set_target_properties(jack_stopwatch PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
 # Puts whole programs on a fake clock, to check their deadlines on any host. blackbox/pace.py runs it.
 add_executable(fake_clock fake_clock/driver.cpp)
 add_library(fake_clock_preload MODULE fake_clock/preload.cpp)

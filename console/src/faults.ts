@@ -5,14 +5,20 @@ import { Alarm, Network, networks } from "./types";
 
 export type Fault = [tone: Tone, word: string];
 
-const cableWords: Record<string, string | undefined> = { "cable-cut": "cut", loss: "lossy", skew: "running late" };
-const isBreak = ({ cause }: Alarm) => cause === "cable-cut" || cause === "switch-down";
+const cableWords: Record<string, string | undefined> = {
+  "cable-cut": "cut",
+  "path-down": "unreachable",
+  loss: "lossy",
+  skew: "running late",
+};
+const isBreak = ({ cause }: Alarm) => cause === "cable-cut" || cause === "switch-down" || cause === "path-down";
 
 /** Of the cable from a node towards the root. */
 export function faultOnCable({ plant, alarms }: Live, node: string, network: Network): Fault | undefined {
   const link = plant.uplink(node, network)?.name;
   const alarm = alarms.find((each) => cableWords[each.cause] && link && each.links.includes(link));
-  return alarm && [alarm.severity, alarm.nodes.includes(node) ? "cut or down" : cableWords[alarm.cause]!];
+  const mayBeDown = alarm?.cause === "cable-cut" && alarm.nodes.includes(node);
+  return alarm && [alarm.severity, mayBeDown ? "cut or down" : cableWords[alarm.cause]!];
 }
 
 export function faultOfSwitch(live: Live, name: string, network: Network): Fault | undefined {

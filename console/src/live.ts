@@ -9,6 +9,7 @@ import { Alarm, Health, Route, Show, Telemetry, Topology } from "./types";
 export interface Live {
   plant: Plant;
   alarms: Alarm[];
+  notes: string[];
   grandmaster: string | null;
   telemetry: Telemetry;
   routes: Route[];
@@ -37,7 +38,7 @@ export function useLive(isOperator: boolean) {
   // A controller that comes back may have another show under the same version.
   const connection = error === undefined && health && `${health.controller.name} ${health.show_version}`;
   const show = usePoll<Show>("/show?unconfirmed=true", null, connection).value;
-  const topology = usePoll<Topology>("/topology", null, connection).value;
+  const topology = usePoll<Topology>("/topology?unconfirmed=true", null, connection).value;
   const plant = useMemo(() => show && topology && new Plant(show, topology), [show, topology]);
   // A second's lag would let the views contradict the verdict, so news of it brings the rest at once.
   const news = JSON.stringify([health?.verdict, health?.routes, health?.grandmaster]);
@@ -60,6 +61,7 @@ export function useLive(isOperator: boolean) {
       telemetry && {
         plant,
         alarms: health.alarms,
+        notes: health.notes ?? [],
         grandmaster: health.grandmaster,
         telemetry,
         routes: routes ?? [],

@@ -42,7 +42,8 @@ export class Plant {
       (link) => link.lower,
     );
     for (const link of topology.links) this.networks.set(link.upper, link.network).set(link.lower, link.network);
-    this.zones = [...groupBy(topology.nodes, (node) => this.zoneOf(node.name))].map(([name, nodes]) => ({
+    const described = topology.nodes.filter((node) => !node.undescribed);
+    this.zones = [...groupBy(described, (node) => this.zoneOf(node.name))].map(([name, nodes]) => ({
       name,
       racks: this.racksOf(nodes.filter((node) => node.role === "switch")),
       hosts: nodes.filter((node) => node.role !== "switch"),

@@ -20,8 +20,9 @@ export const toneOfStanding: Record<Standing, Tone> = {
 export const toneOfOutcome = (outcome: string): Tone =>
   outcome === "acknowledged" ? "good" : outcome === "pending" || outcome === "unprotected" ? outcome : "warning";
 
+const toneOfLock = { locked: "good", holdover: "warning", unlocked: "failing" } as const;
 export const toneOfClock = (clock?: Clock): Tone =>
-  clock ? ({ locked: "good", holdover: "warning", unlocked: "failing" } as const)[clock.state] : "unknown";
+  !clock ? "unknown" : clock.cannot_lock ? "warning" : toneOfLock[clock.state];
 
 /** An acknowledged route may be losing packets or having gaps, and must not then be shown with a tick. */
 export function withAilments(routes: Route[], { ailing }: Telemetry): Route[] {

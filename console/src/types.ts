@@ -45,6 +45,10 @@ export interface Node {
   name: string;
   role: string;
   zone: string;
+  /** Another maker's switch, which sends no reports. */
+  foreign?: boolean;
+  /** A switch that stands for a whole network, which the show does not describe. */
+  undescribed?: boolean;
 }
 export interface Link {
   name: string;
@@ -83,6 +87,7 @@ export interface Health {
   verdict: Verdict;
   grandmaster: string | null;
   alarms: Alarm[];
+  notes: string[];
   routes: { protected: number; unprotected: number; failing: number; pending: number };
   controller: { name: string; leading: boolean; leader: string | null; trouble: string | null };
   peers: string[];
@@ -98,6 +103,8 @@ export interface Clock {
   grandmaster: string | null;
   source: string | null;
   steps_removed: number;
+  /** It follows the leader as well as its timestamps and its switches allow. */
+  cannot_lock?: boolean;
 }
 
 export interface Telemetry {

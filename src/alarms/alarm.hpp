@@ -9,6 +9,7 @@
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
+#include "timing/status.hpp"
 
 namespace corvane::alarms {
 
@@ -21,6 +22,7 @@ enum class Severity : std::uint8_t {
 enum class Cause : std::uint8_t {
   cable_cut,
   switch_down,
+  path_down,  ///< one network, somewhere among other makers' switches
   node_lost,  ///< a device or a grandmaster, on both networks
   loss,       ///< packets lost or late on one network
   skew,
@@ -73,7 +75,10 @@ struct Assessment {
   Verdict verdict = Verdict::unknown;
   RouteCensus routes;
   std::optional<NodeId> grandmaster;
-  std::vector<Alarm> alarms;  ///< the worst first
+  std::vector<Alarm> alarms;                                   ///< the worst first
+  std::optional<timing::ClockIdentity> foreign_grandmaster{};  ///< leads, and is no node of the show
+  std::vector<NodeId> cannot_lock{};  ///< clocks that follow the leader as well as their stamps and switches allow
+  std::vector<std::string> notes{};   ///< limits of the plant as it is built, which are no faults
 };
 
 constexpr std::string_view name(Severity severity) {
@@ -82,10 +87,10 @@ constexpr std::string_view name(Severity severity) {
 }
 
 constexpr std::string_view name(Cause cause) {
-  constexpr std::string_view kNames[] = {
-      "cable-cut",      "switch-down", "node-lost",    "loss",       "skew",     "margin",    "gaps",
-      "no-grandmaster", "no-backup",   "clock-adrift", "wrong-time", "store",    "duplicate", "not-understood",
-      "wrong-key",      "other-show",  "disk",         "round-trip", "reference"};
+  constexpr std::string_view kNames[] = {"cable-cut",    "switch-down", "path-down", "node-lost",      "loss",
+                                         "skew",         "margin",      "gaps",      "no-grandmaster", "no-backup",
+                                         "clock-adrift", "wrong-time",  "store",     "duplicate",      "not-understood",
+                                         "wrong-key",    "other-show",  "disk",      "round-trip",     "reference"};
   return kNames[static_cast<int>(cause)];
 }
 

@@ -14,6 +14,7 @@ bool crosses(std::span<const show::Hop> path, const Break& found) {
 
 bool touches(const Scene& scene, const Break& found, const Trace& trace) {
   return std::ranges::any_of(kLegs, [&](Leg leg) {
+    if (found.cause == Cause::path_down && !trace.blocked[leg]) return false;
     return crosses(trace.path[leg], found) ||
            (trace.unseen && crosses(show::path_between(scene.show, scene.home, trace.receiver, leg), found));
   });
@@ -42,6 +43,30 @@ Alarm name_cable(const Scene& scene, const Break& found) {
   return alarm;
 }
 
+/// Nothing is known of the cables and switches, so it says only who is affected, and what their own ports see.
+Alarm name_path(const Scene& scene, const Break& found) {
+  const Leg leg = scene.show.links[found.links.front()].network;
+  Alarm alarm{.key = std::string(name(leg)), .network = leg};
+  std::vector<NodeId> dark;
+  for (const LinkId link : found.links) {
+    const show::LinkEnd& host = scene.show.links[link].lower;
+    alarm.nodes.push_back(host.node);
+    const routing::PortReport* port = scene.hearsay.on(host.node, host.port);
+    if (port && !port->carrier) dark.push_back(host.node);
+  }
+  alarm.title = fmt::format("No path on {} to {}", name(leg), some_names(scene.show, alarm.nodes));
+  if (std::ranges::count(alarm.nodes, scene.home) > 0) {
+    alarm.title = fmt::format("{} hears nobody on {}", scene.show.nodes[scene.home].name, name(leg));
+    alarm.advice = "Check its own cable first, and then the switches.";
+  } else if (dark.empty()) {
+    alarm.advice = "No link light is known to be off. Check the switches and trunks on the way, and their VLANs.";
+  } else {
+    alarm.advice = fmt::format("The link light is off at {}. Check {}.", some_names(scene.show, dark),
+                               dark.size() == 1 ? "that cable and its switch" : "any switch that they share first");
+  }
+  return alarm;
+}
+
 Alarm name_node(const Scene& scene, const Break& found) {
   const show::Node& node = scene.show.nodes[*found.node];
   const std::string where = node.zone.empty() ? "" : fmt::format(" It is in {}.", node.zone);
@@ -62,7 +87,9 @@ Alarm name_node(const Scene& scene, const Break& found) {
   }
   return {.key = node.name,
           .title = fmt::format("{}{} is lost", node.role == show::Role::grandmaster ? "Grandmaster " : "", node.name),
-          .advice = "It is heard on neither network. Check its power, then both cables." + where};
+          .advice =
+              fmt::format("It is heard on neither network. Check its power, then both cables{}.{}",
+                          scene.show.is_undescribed(node.ports.front()) ? " and the switches on the way" : "", where)};
 }
 
 std::string effect_of(const Scene& scene, const Alarm& alarm, const Alarm& failing) {
@@ -81,7 +108,9 @@ std::string effect_of(const Scene& scene, const Alarm& alarm, const Alarm& faili
 }  // namespace
 
 Alarm alarm_for(const Scene& scene, const Break& found) {
-  Alarm alarm = found.cause == Cause::cable_cut ? name_cable(scene, found) : name_node(scene, found);
+  Alarm alarm = found.cause == Cause::cable_cut   ? name_cable(scene, found)
+                : found.cause == Cause::path_down ? name_path(scene, found)
+                                                  : name_node(scene, found);
   alarm.cause = found.cause;
   alarm.links = found.links;
   if (found.node) alarm.nodes = {*found.node};

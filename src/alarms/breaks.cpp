@@ -26,7 +26,7 @@ class Inquest {
   /// Nodes come first, because one dead node explains several dead cables.
   std::vector<Break> hold() && {
     for (NodeId node = 0; node < show_.nodes.size(); ++node) {
-      if (show_.nodes[node].removed) continue;
+      if (show_.nodes[node].removed || show_.nodes[node].undescribed) continue;
       if (is_lost_controller(node)) breaks_.push_back({Cause::node_lost, show_.nodes[node].ports, node});
       if (!show::keeps_time(show_.nodes[node].role) || !hearsay_.is_quiet(node)) continue;
       if (is_switch(node) ? switch_lives(node) == Word::dead : is_lost(node)) {
@@ -34,11 +34,19 @@ class Inquest {
         for (const LinkId link : show_.nodes[node].ports) explained_[link] = true;
       }
     }
+    PerLeg<std::vector<LinkId>> unplaced;
     for (LinkId link = 0; link < show_.links.size(); ++link) {
       if (explained_[link] || show_.links[link].removed || !is_cut(link)) continue;
+      if (!can_be_blamed(link)) {
+        unplaced[show_.links[link].network].push_back(link);
+        continue;
+      }
       const NodeId beyond = outer_end(link);
       const bool doubt = is_switch(beyond) && hearsay_.is_quiet(beyond) && switch_lives(beyond) != Word::live;
       breaks_.push_back({Cause::cable_cut, {link}, doubt ? std::optional(beyond) : std::nullopt});
+    }
+    for (const Leg leg : kLegs) {
+      if (!unplaced[leg].empty()) breaks_.push_back({Cause::path_down, std::move(unplaced[leg])});
     }
     return std::move(breaks_);
   }
@@ -69,12 +77,18 @@ class Inquest {
     return present;
   }
 
+  /// False for a switch that forwards PTP, and for one that has never reported, which is another maker's: a missing
+  /// answer then says nothing about the cable.
+  bool answers_ptp(NodeId node) const {
+    const show::Node& it = show_.nodes[node];
+    return !is_switch(node) || (!it.forwards_ptp() && !it.undescribed && hearsay_.was_ever_heard(node));
+  }
+
   /// What the ends say. A host is often the better witness, because it speaks over its other leg.
   Word word_on(LinkId link) const {
     const show::Link& cable = show_.links[link];
     if (cable.removed || !show::keeps_time(show_.nodes[cable.lower.node].role)) return Word::none;
-    // Through a switch that forwards PTP, an answer comes from further away and says nothing of this cable.
-    const bool direct = !show_.nodes[cable.upper.node].forwards_ptp() && !show_.nodes[cable.lower.node].forwards_ptp();
+    const bool direct = answers_ptp(cable.upper.node) && answers_ptp(cable.lower.node);
     Word word = Word::none;
     for (const show::LinkEnd& end : {cable.upper, cable.lower}) {
       const routing::PortReport* port = hearsay_.on(end.node, end.port);
@@ -90,6 +104,13 @@ class Inquest {
     const Leg leg = show_.links[link].network;
     const NodeId outer = outer_end(link);
     return show::keeps_time(show_.nodes[outer].role) && present_[leg][far_end(link, outer)] && !present_[leg][outer];
+  }
+
+  /// Other makers' switches may drop a host's traffic for reasons of their own, so only a link light accuses its cable.
+  bool can_be_blamed(LinkId link) const {
+    const show::Link& cable = show_.links[link];
+    if (show_.is_undescribed(link)) return false;
+    return !show_.is_foreign_switch(cable.upper.node) || is_switch(cable.lower.node) || word_on(link) == Word::dead;
   }
 
   bool is_lost(NodeId host) const {
@@ -122,7 +143,7 @@ class Inquest {
       if (word_on(link) == Word::live) return Word::live;
       if (link != homeward && word_on(link) == Word::dead) word = Word::dead;
     }
-    if (word == Word::dead && hearsay_.age(node) == Duration::max() && present_[leg][node]) return Word::live;
+    if (word == Word::dead && !hearsay_.was_ever_heard(node) && present_[leg][node]) return Word::live;
     if (word != Word::none || !is_cut(homeward) || hearsay_.age(node) < kStandingLags) return word;
     return word_of_routes_through(node, homeward, leg);
   }

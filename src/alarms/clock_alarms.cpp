@@ -16,15 +16,29 @@ using timing::Reason;
 /// More than show time can drift from a true calendar in a festival.
 constexpr Duration kWrongCalendar = 10s;
 
+/// Software stamps or switches that ignore PTP leave a bound of tens of microseconds. A wider bound than this is a
+/// fault.
+constexpr Duration kWidestBuiltInBound = 250us;
+
 struct Phrases {
   const char* title;
   const char* advice;
 };
 
-Phrases phrases_for(Reason reason) {
+Phrases phrases_for(Reason reason, timing::ElectionKind election) {
+  const bool stock = election == timing::ElectionKind::stock;
+  if (stock && reason == Reason::provisional_time)
+    return {"Clock not set yet", "They play in step, and set their clocks once the switches' time has held for 3 s."};
+  if (stock && reason == Reason::no_grandmaster) {
+    return {"No grandmaster is heard",
+            "A switch or another clock with default settings keeps them in step. Bring a grandmaster back. If that "
+            "clock is meant to lead, give it a priority1 below 128."};
+  }
   switch (reason) {
     case Reason::no_show_time:
-      return {"No show time yet", "They send and play nothing until a grandmaster gives them time."};
+      return {"No show time yet",
+              "They send and play nothing until a grandmaster gives them time. If one is on, run `corvane "
+              "network-test`: switches that are boundary clocks need a `ptp_profile`."};
     case Reason::provisional_time:
       return {"Provisional time",
               "They play in step, but cannot lock without most of the voters. Switch on the missing voters. "
@@ -63,6 +77,31 @@ std::vector<NodeId> missing_voters(const Scene& scene) {
   return missing;
 }
 
+bool has_software_stamps(const Scene& scene, std::optional<NodeId> node) {
+  return node && scene.hearsay.from(*node) && scene.hearsay.from(*node)->software_stamps;
+}
+
+bool is_behind_unaware_switches(const Scene& scene, NodeId node) {
+  return std::ranges::all_of(scene.show.nodes[node].ports, [&](LinkId link) {
+    return scene.show.nodes[scene.show.links[link].upper.node].ptp == timing::SwitchKind::unaware;
+  });
+}
+
+/// True for a clock that follows the leader as closely as its stamps and its switches allow, which is short of a lock.
+bool is_at_its_best(const Scene& scene, NodeId node) {
+  const timing::ClockStatus& clock = scene.hearsay.from(node)->clock;
+  const bool follows =
+      clock.reason == Reason::bound_too_wide || (clock.reason == Reason::slewing && clock.slew_left == 0s);
+  return clock.state != LockState::locked && follows && clock.bound <= kWidestBuiltInBound &&
+         (has_software_stamps(scene, node) || has_software_stamps(scene, scene.grandmaster) ||
+          is_behind_unaware_switches(scene, node));
+}
+
+bool is_heard_host(const Scene& scene, NodeId node) {
+  const show::Node& it = scene.show.nodes[node];
+  return !scene.hearsay.is_silent(node) && it.role != show::Role::network_switch && !it.removed;
+}
+
 /// Fills in what the clocks of `alarm.nodes` do to the show.
 void assess(const Scene& scene, Alarm& alarm) {
   std::vector<bool> unlocked(scene.show.nodes.size());
@@ -86,21 +125,21 @@ std::string longest_slew(const Scene& scene, std::span<const NodeId> nodes) {
 }
 
 void find_adrift(const Scene& scene, std::vector<Alarm>& alarms) {
-  const bool leaderless = !scene.grandmaster && !grandmasters_of(scene.show).empty();
+  const bool leaderless = !scene.grandmaster && !scene.foreign_leader && !grandmasters_of(scene.show).empty();
   std::map<Reason, std::vector<NodeId>> adrift;
   if (leaderless) adrift[Reason::no_grandmaster];
   for (NodeId node = 0; node < scene.show.nodes.size(); ++node) {
-    const routing::Bulletin* bulletin = scene.hearsay.from(node);
-    if (!bulletin || scene.show.nodes[node].role == show::Role::network_switch) continue;
-    if (bulletin->clock.state == LockState::locked || scene.show.nodes[node].removed) continue;
-    adrift[leaderless ? Reason::no_grandmaster : bulletin->clock.reason].push_back(node);
+    if (!is_heard_host(scene, node) || is_at_its_best(scene, node)) continue;
+    const timing::ClockStatus& clock = scene.hearsay.from(node)->clock;
+    if (clock.state != LockState::locked) adrift[leaderless ? Reason::no_grandmaster : clock.reason].push_back(node);
   }
   for (const auto& [reason, nodes] : adrift) {
     const bool wrong = reason == Reason::slewing || reason == Reason::legs_disagree;
+    const Phrases phrases = phrases_for(reason, scene.show.timing.election);
     Alarm alarm{.key = std::to_string(static_cast<int>(reason)),
                 .cause = wrong ? Cause::wrong_time : Cause::clock_adrift,
-                .title = fmt::format("{} at {}", phrases_for(reason).title, some_names(scene.show, nodes)),
-                .advice = fmt::format(fmt::runtime(phrases_for(reason).advice), longest_slew(scene, nodes)),
+                .title = fmt::format("{} at {}", phrases.title, some_names(scene.show, nodes)),
+                .advice = fmt::format(fmt::runtime(phrases.advice), longest_slew(scene, nodes)),
                 .nodes = nodes};
     if (leaderless) {
       alarm = {"",
@@ -114,8 +153,9 @@ void find_adrift(const Scene& scene, std::vector<Alarm>& alarms) {
                alarm.nodes};
     }
     assess(scene, alarm);
+    const bool votes_count = scene.show.timing.election == timing::ElectionKind::show;
     const bool lacks_quorum = reason == Reason::provisional_time || reason == Reason::no_majority;
-    if (const auto missing = missing_voters(scene); lacks_quorum && !missing.empty())
+    if (const auto missing = missing_voters(scene); votes_count && lacks_quorum && !missing.empty())
       alarm.effect += fmt::format(" Voters that are missing: {}.", some_names(scene.show, missing));
     alarms.push_back(std::move(alarm));
   }
@@ -141,7 +181,9 @@ void find_bare_quorum(const Scene& scene, std::vector<Alarm>& alarms) {
 void find_reserve(const Scene& scene, std::vector<Alarm>& alarms) {
   if (!scene.grandmaster) {
     for (Alarm& alarm : alarms) {
-      if (is_lost_grandmaster(scene, alarm)) alarm.effect = "Clocks hold over until a grandmaster leads.";
+      if (!is_lost_grandmaster(scene, alarm)) continue;
+      alarm.effect =
+          scene.foreign_leader ? "Another maker's clock leads." : "Clocks hold over until a grandmaster leads.";
     }
     return;
   }
@@ -149,7 +191,7 @@ void find_reserve(const Scene& scene, std::vector<Alarm>& alarms) {
   std::vector<NodeId> ready;
   std::ranges::copy_if(grandmasters, std::back_inserter(ready), [&](NodeId node) {
     return node != scene.grandmaster && !scene.hearsay.is_silent(node) &&
-           scene.hearsay.from(node)->clock.state != LockState::unlocked;
+           (scene.hearsay.from(node)->clock.state != LockState::unlocked || is_at_its_best(scene, node));
   });
   const std::string state =
       fmt::format("{} leads, with {}.", scene.show.nodes[*scene.grandmaster].name,
@@ -195,17 +237,19 @@ void find_grown_round_trips(const Scene& scene, std::vector<Alarm>& alarms) {
     const show::LinkEnd end = growth_at(link.lower) > 0ns ? link.lower : link.upper;
     const Duration growth = growth_at(end);
     if (growth <= 0ns) continue;
-    alarms.push_back(
-        {.key = link.name,
-         .cause = Cause::round_trip,
-         .title = fmt::format("The round trip on {} has grown by {}", link.name, span_in_words(growth)),
-         .effect =
-             fmt::format("Time that comes this way may be {} out, and is not trusted.", span_in_words(growth / 2)),
-         .advice = fmt::format(
-             "If the cable is now about {:.0f} m longer, accept it: corvane order accept-cable {} --port {}",
-             seconds(growth) / 2 / show::kSecondsPerMetre, scene.show.nodes[end.node].name, end.port),
-         .network = link.network,
-         .links = {id}});
+    const bool foreign = scene.show.is_foreign_switch(link.upper.node);
+    alarms.push_back({.key = link.name,
+                      .cause = Cause::round_trip,
+                      .title = fmt::format("The round trip {} {} has grown by {}", foreign ? "through" : "on",
+                                           link.name, span_in_words(growth)),
+                      .effect = fmt::format("Time that comes this way may be {} out, and is not trusted.",
+                                            span_in_words(growth / 2)),
+                      .advice = fmt::format(
+                          "If the {} is now about {:.0f} m longer, accept it: corvane order accept-cable {} --port {}",
+                          foreign ? "path" : "cable", seconds(growth) / 2 / show::kSecondsPerMetre,
+                          scene.show.nodes[end.node].name, end.port),
+                      .network = link.network,
+                      .links = {id}});
   }
 }
 
@@ -232,16 +276,48 @@ void find_bad_references(const Scene& scene, std::vector<Alarm>& alarms) {
 
 }  // namespace
 
-std::optional<NodeId> find_grandmaster(const show::Show& show, const Hearsay& hearsay) {
+timing::ClockIdentity most_followed_clock(const show::Show& show, const Hearsay& hearsay) {
   std::map<timing::ClockIdentity, int> followers;
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    if (!hearsay.is_quiet(node)) ++followers[hearsay.from(node)->clock.grandmaster];
+    if (hearsay.is_quiet(node)) continue;
+    const timing::ClockStatus& clock = hearsay.from(node)->clock;
+    ++followers[clock.reason == Reason::no_grandmaster ? 0 : clock.grandmaster];
   }
   const auto most = std::ranges::max_element(followers, {}, [](const auto& each) { return each.second; });
+  return most == followers.end() ? 0 : most->first;
+}
+
+std::optional<NodeId> grandmaster_with(const show::Show& show, timing::ClockIdentity identity) {
   for (const NodeId node : grandmasters_of(show)) {
-    if (most != followers.end() && most->first == show::identity_of(show.nodes[node])) return node;
+    if (identity == show::identity_of(show.nodes[node])) return node;
   }
   return std::nullopt;
+}
+
+bool is_foreign_clock(const show::Show& show, timing::ClockIdentity identity) {
+  return show.timing.election == timing::ElectionKind::stock && identity != 0 && !show::node_with_clock(show, identity);
+}
+
+std::vector<NodeId> clocks_at_their_best(const Scene& scene) {
+  std::vector<NodeId> clocks;
+  for (NodeId node = 0; node < scene.show.nodes.size(); ++node) {
+    if (is_heard_host(scene, node) && is_at_its_best(scene, node)) clocks.push_back(node);
+  }
+  return clocks;
+}
+
+std::vector<std::string> notes_on_clocks(const Scene& scene, std::span<const NodeId> clocks) {
+  if (clocks.empty()) return {};
+  Duration widest{};
+  bool software = has_software_stamps(scene, scene.grandmaster);
+  for (const NodeId node : clocks) {
+    widest = std::max(widest, scene.hearsay.from(node)->clock.bound);
+    software |= has_software_stamps(scene, node);
+  }
+  return {fmt::format("{} cannot lock, because {}. The widest error bound is {}; a sample is 20.8 µs.",
+                      counted(clocks.size(), "clock"),
+                      software ? "timestamps are made in software" : "the switches are not known to support PTP",
+                      span_in_words(widest))};
 }
 
 void find_clock_trouble(const Scene& scene, std::vector<Alarm>& alarms) {

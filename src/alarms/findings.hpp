@@ -14,6 +14,7 @@ struct Scene {
   const Hearsay& hearsay;
   std::span<const Trace> traces;
   std::optional<NodeId> grandmaster;
+  bool foreign_leader = false;  ///< another maker's clock leads
 };
 
 /// Names the break, and what it leaves unprotected or silent.
@@ -27,8 +28,16 @@ void find_clock_trouble(const Scene& scene, std::vector<Alarm>& alarms);
 
 void find_control_trouble(const show::Show& show, const Survey& survey, std::vector<Alarm>& alarms);
 
-/// The grandmaster that most clocks follow.
-std::optional<NodeId> find_grandmaster(const show::Show& show, const Hearsay& hearsay);
+/// The clocks that can never lock as the plant is built, and are otherwise well.
+std::vector<NodeId> clocks_at_their_best(const Scene& scene);
+
+/// Says why those clocks cannot lock, and how close they are.
+std::vector<std::string> notes_on_clocks(const Scene& scene, std::span<const NodeId> clocks);
+
+/// Zero if no clock follows any.
+timing::ClockIdentity most_followed_clock(const show::Show& show, const Hearsay& hearsay);
+std::optional<NodeId> grandmaster_with(const show::Show& show, timing::ClockIdentity identity);
+bool is_foreign_clock(const show::Show& show, timing::ClockIdentity identity);
 
 // Wording that they share.
 std::string counted(std::size_t count, std::string_view noun);

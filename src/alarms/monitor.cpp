@@ -77,7 +77,8 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
   traces_ = tracer_.trace(survey, hearsay, now);
   const std::vector<Break> breaks = find_breaks(show_, home_, hearsay, traces_);
   mark_breaks(breaks, now);
-  const Scene scene{show_, home_, hearsay, traces_, find_grandmaster(show_, hearsay)};
+  const timing::ClockIdentity leader = most_followed_clock(show_, hearsay);
+  const Scene scene{show_, home_, hearsay, traces_, grandmaster_with(show_, leader), is_foreign_clock(show_, leader)};
 
   std::vector<Alarm> findings;
   for (const Break& found : breaks) findings.push_back(alarm_for(scene, found));
@@ -93,6 +94,9 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
   assessment_.alarms = board_.post(std::move(findings), now, changes);
   assessment_.routes = census_of(traces_);
   assessment_.grandmaster = scene.grandmaster;
+  assessment_.foreign_grandmaster = scene.foreign_leader ? std::optional(leader) : std::nullopt;
+  assessment_.cannot_lock = clocks_at_their_best(scene);
+  assessment_.notes = notes_on_clocks(scene, assessment_.cannot_lock);
   if (scene.grandmaster && scene.grandmaster != last_grandmaster_) {
     changes.emplace_back(Succession{std::exchange(last_grandmaster_, scene.grandmaster), *scene.grandmaster});
   }
@@ -107,13 +111,20 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
 }
 
 void Monitor::mark_breaks(std::span<const Break> breaks, Duration now) {
+  std::vector<bool> is_placed(show_.links.size());
   for (const Break& found : breaks) {
-    for (const LinkId link : found.links) broken_at_[link] = now;
+    for (const LinkId link : found.links) {
+      broken_at_[link] = now;
+      is_placed[link] = found.cause != Cause::path_down;
+    }
   }
   for (Trace& trace : traces_) {
     for (const Leg leg : kLegs) {
       for (const show::Hop& hop : trace.path[leg]) {
-        trace.blocked[leg] |= broken_at_[hop.link] == now;
+        // Where a break has no known place, two hosts that the controller cannot reach may still reach each other.
+        const bool shown =
+            is_placed[hop.link] || trace.loss[leg] > 0 || trace.standing != routing::Standing::acknowledged;
+        trace.blocked[leg] |= broken_at_[hop.link] == now && shown;
         trace.excused[leg] |= now - broken_at_[hop.link] < kAftermath;
       }
     }

@@ -39,6 +39,7 @@ class Hearsay {
 
   Duration age(NodeId node, Leg leg) const { return notices_[node] ? notices_[node]->age[leg] : Duration::max(); }
   Duration age(NodeId node) const { return std::min(age(node, Leg::red), age(node, Leg::blue)); }
+  bool was_ever_heard(NodeId node) const { return age(node) != Duration::max(); }
   bool is_quiet(NodeId node) const { return age(node) > kQuiet; }
   bool is_silent(NodeId node) const { return age(node) > kSilent; }
 

@@ -24,6 +24,11 @@ Alarm gather(const Scene& scene, Cause cause, const Test& is_sick, const std::fu
   return alarm;
 }
 
+std::string name_of(const show::Show& show, LinkId link) {
+  const show::Link& cable = show.links[link];
+  return show.is_undescribed(link) ? "the path of " + show.nodes[cable.lower.node].name : cable.name;
+}
+
 /// Marks the cables in `alarm`, and returns "on a.red or b.red, and on c.red".
 std::string place(const Scene& scene, Leg leg, const Test& is_sick, Alarm& alarm) {
   alarm.key = name(leg);
@@ -31,7 +36,7 @@ std::string place(const Scene& scene, Leg leg, const Test& is_sick, Alarm& alarm
   std::string text;
   for (const Suspects& suspects : blame(scene.show, scene.traces, leg, is_sick)) {
     for (const LinkId link : suspects) {
-      text += (link != suspects.front() ? " or " : text.empty() ? "on " : ", and on ") + scene.show.links[link].name;
+      text += (link != suspects.front() ? " or " : text.empty() ? "on " : ", and on ") + name_of(scene.show, link);
       alarm.links.push_back(link);
     }
   }
@@ -104,15 +109,32 @@ Alarm gaps(const Scene& scene) {
   alarm.title = "Gaps " + common_end(scene, is_sick, alarm);
   alarm.effect = fmt::format("Packets went unplayed on {}.", victims_in_words(scene.show, alarm));
   alarm.advice =
-      "No cable or switch is down on their way. Each device's list of gaps says whether they were lost or late.";
+      "Nothing on their way is known to be down. Each device's list of gaps says whether they were lost or late.";
+  return alarm;
+}
+
+/// Receivers that no longer report, though no break that is among `found` explains it.
+Alarm no_reports(const Scene& scene, const std::vector<Alarm>& found) {
+  Alarm alarm{.key = "unheard", .cause = Cause::node_lost, .severity = Severity::failing};
+  for (const Trace& trace : scene.traces) {
+    const auto names_it = [&](const Alarm& other) { return std::ranges::count(other.receivers, trace.receiver) > 0; };
+    if (trace.unseen && !is_excused(trace) && std::ranges::none_of(found, names_it)) add_victim(alarm, trace);
+  }
+  if (alarm.routes == 0) return alarm;
+  alarm.nodes = alarm.receivers;
+  alarm.title = "No reports from " + some_names(scene.show, alarm.nodes);
+  alarm.effect =
+      fmt::format("Nobody can see or patch {}, which may still be playing.", victims_in_words(scene.show, alarm));
+  alarm.advice = "No cable is known to be cut. Look for something that drops control traffic, or for a wrong key.";
   return alarm;
 }
 
 }  // namespace
 
 void find_symptoms(const Scene& scene, std::vector<Alarm>& alarms) {
-  for (const Alarm& alarm : {gaps(scene), loss_on(scene, Leg::red), loss_on(scene, Leg::blue), skew_on(scene, Leg::red),
-                             skew_on(scene, Leg::blue), thin_margin(scene)}) {
+  for (const Alarm& alarm :
+       {no_reports(scene, alarms), gaps(scene), loss_on(scene, Leg::red), loss_on(scene, Leg::blue),
+        skew_on(scene, Leg::red), skew_on(scene, Leg::blue), thin_margin(scene)}) {
     if (alarm.routes > 0) alarms.push_back(alarm);
   }
 }

@@ -29,7 +29,8 @@ class Audience {
   }
 
   void hear(const routing::Event& news) {
-    if (!listeners_.empty()) tell(words_for(news));
+    if (listeners_.empty()) return;
+    if (const std::string words = words_for(news); !words.empty()) tell(words);
   }
 
   /// It goes by way of the controller's thread, to vouch for that too.
@@ -53,6 +54,7 @@ class Audience {
                    [](const routing::ShowChanged& changed) {
                      return event("show", {{"version", changed.version}});
                    },
+                   [](const routing::KeysRetired&) { return std::string(); },
                    [&](const routing::Leadership& now) { return event("controller", service_.describe(now)); }},
         news);
   }

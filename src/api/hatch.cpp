@@ -32,7 +32,6 @@ void Hatch::attend(routing::Desk& desk) {
   }
   const auto until = std::chrono::steady_clock::now() + kShareOfATurn;
   while (const Errand errand = take()) {
-    pass_on_show(desk);
     errand(desk);
     if (std::chrono::steady_clock::now() >= until) break;
   }

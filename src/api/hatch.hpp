@@ -23,7 +23,9 @@ class Hatch {
     const std::scoped_lock lock(mutex_);
     ++asked_;
     waiting_.push_back([this, question = std::move(question), use = std::move(use)](routing::Desk& desk) mutable {
-      server_.post([result = question(desk), use = std::move(use)]() mutable { use(std::move(result)); });
+      auto result = question(desk);
+      pass_on_show(desk);
+      server_.post([result = std::move(result), use = std::move(use)]() mutable { use(std::move(result)); });
     });
   }
 

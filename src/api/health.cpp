@@ -29,7 +29,12 @@ void get_health(Service& service, const Call& call) {
   call.answer(view);
 }
 
-void get_topology(Service& service, const Call& call) { call.answer(view_of_topology(service.listed)); }
+void get_topology(Service& service, const Call& call) {
+  const auto answer = [&service, call](bool) { call.answer(view_of_topology(service.listed)); };
+  if (call.text("unconfirmed") == "true") return answer(true);
+  service.ask_about_show(
+      call, [](routing::Desk&) { return true; }, answer);
+}
 
 void get_telemetry(Service& service, const Call& call) {
   call.answer(view_of_telemetry(service.show, service.lookout));

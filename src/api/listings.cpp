@@ -65,14 +65,19 @@ void get_show(Service& service, const Call& call) {
 
 void get_status(Service& service, const Call& call) {
   service.ask_leader(
-      call, [](Desk& desk) { return std::tuple(desk.leadership(), desk.show_time(), desk.devices()); },
+      call,
+      [](Desk& desk) {
+        return std::tuple(desk.leadership(), desk.show_time(), desk.devices(), desk.may_have_old_show());
+      },
       [&service, call](const auto& snapshot) {
-        const auto& [leadership, time, devices] = snapshot;
+        const auto& [leadership, time, devices, may_be_old] = snapshot;
+        if (may_be_old && !call.text("device").empty()) return Service::refuse_old_show(call);
         Json views = Json::array();
         for (const routing::ListedDevice& device : devices) {
           if (fits(call.text("device"), device.name)) views.push_back(view_of(service.show, device));
         }
         call.answer({{"show", service.show.name},
+                     {"show_confirmed", !may_be_old},
                      {"time", json_of(time)},
                      {"controller", service.describe(leadership)},
                      {"devices", std::move(views)}});

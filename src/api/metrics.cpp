@@ -60,7 +60,7 @@ void add_verdict(Sheet& sheet, const alarms::Assessment& assessment) {
 
 void add_nodes(Sheet& sheet, const show::Show& show, const alarms::Hearsay& hearsay) {
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
-    if (!show::keeps_time(show.nodes[id].role) || show.nodes[id].removed) continue;
+    if (!show::keeps_time(show.nodes[id].role) || show.nodes[id].removed || show.is_foreign_switch(id)) continue;
     const Labels node{{"node", show.nodes[id].name}};
     const routing::Bulletin* bulletin = hearsay.from(id);
     sheet.gauge("node_up", "1 while the controller hears the node.", node, bulletin != nullptr);

@@ -67,8 +67,11 @@ std::string base64_of(Bytes bytes) {
 Json view_of_topology(const show::Show& show) {
   constexpr const char* kRoles[] = {"device", "switch", "grandmaster", "controller", "wall-socket"};
   Json nodes = Json::array();
-  for (const show::Node& node : show.nodes) {
+  for (NodeId id = 0; id < show.nodes.size(); ++id) {
+    const show::Node& node = show.nodes[id];
     nodes.push_back({{"name", node.name}, {"role", kRoles[static_cast<int>(node.role)]}, {"zone", node.zone}});
+    if (show.is_foreign_switch(id)) nodes.back()["foreign"] = true;
+    if (node.undescribed) nodes.back()["undescribed"] = true;
   }
   Json links = Json::array();
   for (const show::Link& link : show.links) {
@@ -111,7 +114,9 @@ Json view_of_health(const show::Show& show, const Lookout& lookout) {
             {"unprotected", now.routes.unprotected},
             {"failing", now.routes.failing},
             {"pending", now.routes.pending}}},
-          {"grandmaster", name_of(show, now.grandmaster)},
+          {"grandmaster", now.foreign_grandmaster ? Json(fmt::format("{:016x}", *now.foreign_grandmaster))
+                                                  : name_of(show, now.grandmaster)},
+          {"notes", now.notes},
           {"alarms", std::move(standing)},
           {"patch_digest", fmt::format("{:016x}", lookout.patch_digest())}};
 }
@@ -122,6 +127,10 @@ Json view_of_telemetry(const show::Show& show, const Lookout& lookout) {
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     if (const auto* said = hearsay.from(node); said && !show.nodes[node].removed)
       clocks[show.nodes[node].name] = worlds::clock_json(show, node, said->clock);
+  }
+  for (const NodeId node : lookout.monitor().assessment().cannot_lock) {
+    if (node < show.nodes.size() && clocks.contains(show.nodes[node].name))
+      clocks[show.nodes[node].name]["cannot_lock"] = true;
   }
   Json loads = Json::array();
   for (const show::Link& link : show.links) {

@@ -46,8 +46,12 @@ class Service {
         },
         [call, use = std::move(use), old_will_do](const auto& answer) {
           if (!answer.first || old_will_do) return use(answer.second);
-          call.refuse(503, "the controller's show may be older than the nodes'; try again");
+          refuse_old_show(call);
         });
+  }
+
+  static void refuse_old_show(const Call& call) {
+    call.refuse(503, "the controller's show may be older than the nodes'; try again");
   }
 
   /// A redirection, or if no leader is known an error that says why.

@@ -11,7 +11,7 @@ namespace {
 
 void post_diff(Service& service, const Call& call, std::string_view body) {
   const show::Show file = read_show_file(body, service.show);
-  service.ask_leader(
+  service.ask_about_show(
       call, [apply = routing::ApplyShow{.file = to_document(file)}](routing::Desk& desk) { return desk.losses(apply); },
       [&service, call, file](const Result<std::vector<routing::Loss>>& losses) {
         if (!losses) return call.refuse(422, losses.error().message);
@@ -22,7 +22,8 @@ void post_diff(Service& service, const Call& call, std::string_view body) {
           changes.push_back({{"change", name(change)}, {"kind", kind}, {"name", its_name}, {"detail", detail}});
         }
         call.answer({{"version", service.version}, {"changes", std::move(changes)}, {"removals", view_of(*losses)}});
-      });
+      },
+      call.text("unconfirmed") == "true");
 }
 
 }  // namespace

@@ -40,6 +40,7 @@ Json entry_of(const Service& service, const routing::Event& event) {
                                                    {"reason", reply.reason}});
                  },
                  [](const routing::TableChanged&) { return Json(); },
+                 [](const routing::KeysRetired&) { return Json(); },
                  [](const routing::ShowChanged& changed) {
                    return entry_of("show", Json{{"version", changed.version}});
                  },

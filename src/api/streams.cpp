@@ -93,7 +93,7 @@ void get_sdp(Service& service, const Call& call) {
 std::string sdp_of(const show::Show& show, const std::vector<routing::ListedDevice>& devices, StreamId stream) {
   const show::Stream& own = show.streams[stream];
   const auto first = std::ranges::find(show.nodes, show::Role::grandmaster, &show::Node::role);
-  timing::ClockIdentity grandmaster = show::identity_of(*first);
+  timing::ClockIdentity grandmaster = first == show.nodes.end() ? 0 : show::identity_of(*first);
   for (const routing::ListedDevice& device : devices) {
     if (device.node != own.sender || !device.health || device.health->clock.grandmaster == 0) continue;
     grandmaster = device.health->clock.grandmaster;

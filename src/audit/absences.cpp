@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "audit/first_files.hpp"
 #include "audit/limits.hpp"
 #include "audit/passage.hpp"
 
@@ -10,9 +11,6 @@ namespace {
 
 using evidence::BootKind;
 using evidence::NameKey;
-
-/// When a node may be running each version.
-using VersionTimes = std::map<NameKey, Spans>;
 
 NameKey version_before(const Hearing& hearing, const Request& apply) {
   NameKey before = evidence::kFirstShow;
@@ -23,27 +21,54 @@ NameKey version_before(const Hearing& hearing, const Request& apply) {
   return before;
 }
 
-/// Every version from the last that was acknowledged before `request`. None, unless the store was lost by `until`.
-std::set<NameKey> versions_after_a_loss(const Hearing& hearing, const Request& request, TrueTime until) {
-  if (std::ranges::none_of(store_losses(hearing), [&](TrueTime loss) { return loss <= until; })) return {};
-  std::set<NameKey> versions{evidence::kFirstShow};
-  for (const Request* earlier : hearing.requests.applies()) {
-    if (earlier == &request || earlier->accepted > request.accepted) break;
-    if (earlier->is_acknowledged() && earlier->closed <= request.accepted) versions.clear();
-    versions.insert(earlier->head.scene);
+/// When a store that was `lost` after `apply` has first heard a node that surely has that version.
+TrueTime fetched_again(const Hearing& hearing, const Request& apply, TrueTime lost) {
+  TrueTime first = TrueTime::never();
+  for (const auto& [node, member] : hearing.versions.at(apply.head.scene).nodes) {
+    if (!hearing.is_device(node) && !hearing.is_grandmaster(node)) continue;
+    const TrueTime heard = first_clear(out_of_touch(hearing, node), lost, kCatchingUp);
+    const auto meanwhile = [&](TrueTime loss) { return apply.accepted <= loss && loss <= heard; };
+    if (surely_applied(hearing, apply, node) <= lost &&
+        std::ranges::none_of(hearing.history.node(node).lost_disks, meanwhile))
+      first = std::min(first, heard);
   }
-  return versions;
+  return first;
 }
 
-/// A store that is old or empty has its show back once it has heard every node that could be keeping a copy.
-Spans store_behind(const Hearing& hearing) {
+Spans times_lost(const Hearing& hearing, const Request& apply) {
   Spans times;
   for (const TrueTime loss : store_losses(hearing)) {
-    for (const auto& [node, member] : hearing.versions.at(evidence::kFirstShow).nodes) {
-      if (hearing.is_device(node)) times += between(loss, first_clear(out_of_touch(hearing, node), loss, kCatchingUp));
-    }
+    if (apply.accepted < loss) times += between(loss, fetched_again(hearing, apply, loss));
   }
   return times;
+}
+
+/// Every version from the last that was acknowledged before `apply`, and the controller's file if that may be serving
+/// as the show. None, unless the store had been lost by then, or had begun with such a file.
+std::set<NameKey> versions_after_a_loss(const Hearing& hearing, const Request& apply, bool is_behind) {
+  std::set<NameKey> versions{evidence::kFirstShow};
+  TrueTime settled;
+  for (const Request* earlier : hearing.requests.applies()) {
+    if (earlier == &apply) break;
+    if (earlier->is_acknowledged() && earlier->closed <= apply.accepted &&
+        !(is_behind && contains(hearing.apply_lost.at(earlier), apply.accepted.ns))) {
+      versions.clear();
+      settled = earlier->accepted;
+    }
+    versions.insert(earlier->head.scene);
+  }
+  // An apply that was never answered may also have gone with a controller that died before it was saved.
+  const auto was_lost = [&](const Request* earlier) {
+    return earlier->closed == TrueTime::never() && earlier->accepted >= settled && earlier->accepted < apply.accepted;
+  };
+  if (std::ranges::none_of(store_losses(hearing), [&](TrueTime loss) { return loss <= apply.accepted; }) &&
+      std::ranges::none_of(hearing.requests.applies(), was_lost))
+    versions.clear();
+  for (const FirstFile& file : hearing.first_files) {
+    if (file.is_of_another_show) continue;
+    if (start_of(file.span) >= settled && start_of(file.span) <= apply.accepted) versions.insert(file.show);
+  }
+  return versions;
 }
 
 /// A version lasts from its apply until the node surely has a later one.
@@ -56,17 +81,28 @@ VersionTimes times_by_applies(const Hearing& hearing, NodeId node) {
     replaced = std::min(replaced, surely_applied(hearing, **apply, node));
   }
   running[evidence::kFirstShow] += between({}, replaced);
+  for (const FirstFile& file : hearing.first_files) {
+    if (file.holders.contains(node)) continue;
+    TrueTime until = end_of(file.span);
+    if (until < TrueTime::never()) until = first_clear(out_of_touch(hearing, node), until, kCatchingUp);
+    for (const Request* apply : applies) {
+      if (apply->accepted > start_of(file.span)) until = std::min(until, surely_applied(hearing, *apply, node));
+    }
+    running[file.show] += between(start_of(file.span), until);
+  }
   return running;
 }
 
 /// With a new, old or empty disk, a node may run any earlier version, or its file, until it has caught up.
-void add_times_by_boots(const Hearing& hearing, NodeId node, const Spans& store_is_behind, VersionTimes& running) {
+void add_times_by_boots(Hearing& hearing, NodeId node, const Spans& store_is_behind, VersionTimes& running) {
   const NodeHistory& history = hearing.history.node(node);
   std::vector<TrueTime> losses = history.lost_disks;
   if (!history.lives.empty()) losses.push_back(start_of(history.lives.front()));
   const Spans apart = out_of_touch(hearing, node) + store_is_behind;
+  Spans& uninformed = hearing.uninformed[node];
   for (const TrueTime loss : losses) {
     const Span behind = between(loss, first_clear(apart, loss, kCatchingUp));
+    uninformed += behind;
     for (auto& [version, times] : running) {
       if (!times.empty() && first(times) <= behind.upper()) times += behind;
     }
@@ -117,51 +153,110 @@ void note_boots_without_a_table(Hearing& hearing, NodeId node, const Spans& stor
   }
 }
 
+/// While the keys that every node starts with are retired.
+Span with_new_keys(const Hearing& hearing) { return between(hearing.requests.keys_retired(), TrueTime::never()); }
+
+/// New keys are kept on the disk, so a node that loses it has only its first.
+void note_lost_keys(Hearing& hearing) {
+  for (NodeId node = 0; node < hearing.node_count() && !is_empty(with_new_keys(hearing)); ++node) {
+    if (hearing.show.nodes[node].role == show::Role::controller) continue;
+    for (const TrueTime loss : hearing.history.node(node).lost_disks) {
+      const Spans fetching(between(loss, first_clear(out_of_touch(hearing, node), loss, kCatchingUp)));
+      hearing.history.note_without_keys(node, fetching & with_new_keys(hearing));
+    }
+  }
+}
+
+/// Whether the store was lost after the last apply that had `node`, and before one that took it away was acknowledged.
+/// A store that has never known a node does not tell it to stop.
+bool may_be_forgotten(const Hearing& hearing, NodeId node, const Request& apply) {
+  Span last_known;
+  for (const Request* earlier : hearing.requests.applies()) {
+    if (hearing.versions.at(earlier->head.scene).nodes.contains(node)) {
+      last_known = between(earlier->accepted, TrueTime::never());
+    } else if (end_of(last_known) == TrueTime::never() && (earlier->is_acknowledged() || earlier == &apply)) {
+      last_known = between(start_of(last_known), earlier->accepted);
+    }
+    if (earlier == &apply) break;
+  }
+  const auto within = [&](TrueTime loss) { return contains(last_known, loss.ns); };
+  const auto still_lost = [&](const Request* it) {
+    return it->accepted == start_of(last_known) &&
+           (!it->is_acknowledged() || contains(times_lost(hearing, *it), last_known.upper()));
+  };
+  return !hearing.versions.at_start(node) && std::ranges::any_of(store_losses(hearing), within) &&
+         std::ranges::any_of(hearing.requests.applies(), still_lost);
+}
+
 }  // namespace
 
 TrueTime surely_applied(const Hearing& hearing, const Request& apply, NodeId node) {
   if (!apply.is_acknowledged() && apply.reply.outcome != routing::Outcome::unprotected) return TrueTime::never();
   if (apply.settled.contains(node)) return apply.closed + 1ms;
-  return std::clamp(first_clear(out_of_touch(hearing, node), apply.accepted, kCatchingUp), apply.closed,
-                    TrueTime::never());
+  const TrueTime told = std::clamp(first_clear(out_of_touch(hearing, node), apply.accepted, kCatchingUp), apply.closed,
+                                   TrueTime::never());
+  // A spare is told nothing of a version that does not have its name, as when the store has lost its replacement.
+  const NodeHistory& history = hearing.history.node(node);
+  const std::optional<std::size_t> life = history.life_at(told);
+  const evidence::BootsWith boot =
+      life ? hearing.versions.boot_at(node, start_of(history.lives[*life])) : evidence::BootsWith{};
+  const auto& nodes = hearing.versions.at(apply.head.scene).nodes;
+  const bool is_unknown = boot.kind == BootKind::spare && nodes.contains(node) && nodes.at(node).name != boot.key;
+  return is_unknown || (!nodes.contains(node) && may_be_forgotten(hearing, node, apply)) ? TrueTime::never() : told;
 }
 
-StreamId present_form_of(const Hearing& hearing, StreamId stream, TrueTime at) {
-  StreamId form = stream;
+std::vector<const ShowVersion*> versions_during(const Hearing& hearing, NodeId node, Span span) {
+  if (hearing.versions.empty()) return {&hearing.versions.at(evidence::kFirstShow)};
+  std::vector<const ShowVersion*> versions;
+  for (const auto& [version, times] : hearing.running.at(node)) {
+    if (intersects(times, span)) versions.push_back(&hearing.versions.at(version));
+  }
+  return versions;
+}
+
+std::vector<const Request*> applies_during(const Hearing& hearing, const Request& request) {
+  std::vector<const Request*> applies;
   for (const Request* apply : hearing.requests.applies()) {
-    if (apply->accepted >= at) break;
-    const auto& streams = hearing.versions.at(apply->head.scene).streams;
-    const auto found = streams.find(hearing.versions.original_of(stream));
-    // An apply that was never acknowledged may have been lost, so it counts only if the controller went by it.
-    if (found != streams.end() && (apply->is_acknowledged() || found->second == stream)) form = found->second;
+    if (apply != &request && request.first_asked <= apply->accepted && apply->accepted <= request.closed)
+      applies.push_back(apply);
   }
-  return form;
+  return applies;
 }
 
-std::set<StreamId> undone_to(const Hearing& hearing, StreamId stream, const Request& request) {
-  std::set<StreamId> forms;
-  if (hearing.requests.applies().empty()) return forms;
-  for (const NameKey version : versions_after_a_loss(hearing, request, request.closed)) {
-    const auto& streams = hearing.versions.at(version).streams;
-    const auto found = streams.find(hearing.versions.original_of(stream));
-    if (found != streams.end() && found->second != stream) forms.insert(found->second);
+Spans store_without_show(const Hearing& hearing) {
+  Spans times;
+  for (const TrueTime loss : store_losses(hearing)) {
+    const Request* latest = nullptr;
+    for (const Request* apply : hearing.requests.applies()) {
+      if (apply->is_acknowledged() && apply->closed <= loss) latest = apply;
+    }
+    if (!latest) continue;
+    TrueTime until = fetched_again(hearing, *latest, loss);
+    for (const Request* apply : hearing.requests.applies()) {
+      if (apply->is_acknowledged() && apply->accepted > loss) until = std::min(until, apply->closed);
+    }
+    // A node that can be heard from the start gives the show back at once.
+    if (until > loss + kCatchingUp) times += between(loss, until);
   }
-  return forms;
+  return times;
 }
 
 ShowChange change_made_by(const Hearing& hearing, const Request& apply, NodeId receiver) {
-  return {hearing.show, hearing.versions, version_before(hearing, apply), apply.head.scene, receiver};
+  return {hearing.versions, version_before(hearing, apply), apply.head.scene, receiver};
 }
 
-std::vector<ShowChange> other_changes_made_by(const Hearing& hearing, const Request& apply, NodeId receiver) {
+std::vector<ShowChange> other_changes_made_by(const Hearing& hearing, const Request& apply, NodeId receiver,
+                                              bool store_is_behind) {
   std::vector<ShowChange> changes;
-  const std::set<NameKey> versions = versions_after_a_loss(hearing, apply, apply.accepted);
+  const std::set<NameKey> versions = versions_after_a_loss(hearing, apply, store_is_behind);
   // Only the receiver's routes in the earlier file make one change differ from another.
   const auto routes_in = [&](NameKey version) { return hearing.versions.at(version).patch_of(receiver).feeds; };
-  std::set<std::set<Feed>> seen{routes_in(version_before(hearing, apply))};
+  std::set<Feeds> seen{routes_in(version_before(hearing, apply))};
   for (const NameKey version : versions) {
-    if (seen.insert(routes_in(version)).second)
-      changes.emplace_back(hearing.show, hearing.versions, version, apply.head.scene, receiver);
+    // A controller's file may also differ in the forms of its streams, so that the apply alters fewer of them.
+    if (seen.insert(routes_in(version)).second ||
+        std::ranges::count(hearing.first_files, version, &FirstFile::show) > 0)
+      changes.emplace_back(hearing.versions, version, apply.head.scene, receiver);
   }
   return changes;
 }
@@ -171,21 +266,16 @@ bool is_in_both_shows(const Hearing& hearing, const Request& apply, NodeId node)
          hearing.versions.at(apply.head.scene).nodes.contains(node);
 }
 
-bool is_a_stranger(const Hearing& hearing, NodeId node) {
-  const auto adds_it = [&](const Request* apply) {
-    return apply->is_acknowledged() && hearing.versions.at(apply->head.scene).nodes.contains(node);
-  };
-  return !hearing.versions.at_start(node) && std::ranges::none_of(hearing.requests.applies(), adds_it);
-}
-
-// The lab's switches are built with every cable and are never told of an apply, so they are never absent.
 void work_out_absences(Hearing& hearing) {
+  note_lost_keys(hearing);
+  for (const Request* apply : hearing.requests.applies()) hearing.apply_lost[apply] = times_lost(hearing, *apply);
+  work_out_first_files(hearing);
   if (hearing.versions.empty()) return;
   const Spans store_is_behind = store_behind(hearing);
   for (NodeId node = 0; node < hearing.node_count(); ++node) note_boots_without_a_table(hearing, node, store_is_behind);
-  std::map<NodeId, VersionTimes> running;
+  std::map<NodeId, VersionTimes>& running = hearing.running;
   for (NodeId node = 0; node < hearing.node_count(); ++node) {
-    if (!hearing.is_device(node) && !hearing.is_grandmaster(node)) continue;
+    if (hearing.show.nodes[node].role == show::Role::controller) continue;
     running[node] = times_by_applies(hearing, node);
     add_times_by_boots(hearing, node, store_is_behind, running[node]);
   }
@@ -193,7 +283,16 @@ void work_out_absences(Hearing& hearing) {
     const auto has_it = [&](const ShowVersion& version) { return hearing.versions.has(version, stream.media.id); };
     hearing.not_in_show[stream.media.id] = times_without(hearing, running[stream.sender], has_it);
   }
-  for (const auto& [node, times] : running) hearing.history.note_not_in_show(node, absences_of(hearing, node, times));
+  for (const auto& [node, times] : running) {
+    const Spans absent = absences_of(hearing, node, times);
+    // A switch that the show lacks forwards all the same, but it is given no new key.
+    if (hearing.show.nodes[node].role == show::Role::network_switch) {
+      hearing.history.note_without_keys(node, absent & with_new_keys(hearing));
+    } else {
+      hearing.history.note_not_in_show(node, absent);
+    }
+    hearing.uninformed[node] += hearing.history.node(node).not_in_show;
+  }
 }
 
 }  // namespace corvane::audit

@@ -9,24 +9,25 @@ namespace corvane::audit {
 /// has been in touch with the controller. Never, if it was not acknowledged.
 TrueTime surely_applied(const Hearing& hearing, const Request& apply, NodeId node);
 
-/// A controller whose store is old may take an edit before it has learnt that the stream has another sender or format.
-StreamId present_form_of(const Hearing& hearing, StreamId stream, TrueTime at);
+/// The versions that `node` may be running at any time in `span`.
+std::vector<const ShowVersion*> versions_during(const Hearing& hearing, NodeId node, Span span);
 
-/// The other forms that `stream` may return to before `request` ends, if a loss of the store undoes pending applies.
-std::set<StreamId> undone_to(const Hearing& hearing, StreamId stream, const Request& request);
+/// The applies that were accepted while `request` was waiting.
+std::vector<const Request*> applies_during(const Hearing& hearing, const Request& request);
+
+/// When a lost store could reach no node that has the acknowledged show. It confirms nobody once it knows of that show.
+Spans store_without_show(const Hearing& hearing);
 
 ShowChange change_made_by(const Hearing& hearing, const Request& apply, NodeId receiver);
 
 /// After a loss of the store, an apply that was never acknowledged may be undone, so the next may follow an earlier
-/// show.
-std::vector<ShowChange> other_changes_made_by(const Hearing& hearing, const Request& apply, NodeId receiver);
+/// show. Until the store has heard the receiver or a node that has the show, it may know of no acknowledged one either.
+std::vector<ShowChange> other_changes_made_by(const Hearing& hearing, const Request& apply, NodeId receiver,
+                                              bool store_is_behind);
 
 bool is_in_both_shows(const Hearing& hearing, const Request& apply, NodeId node);
 
-/// Whether no apply that adds `node` was ever acknowledged. It may then be given no new key, and so lose its time.
-bool is_a_stranger(const Hearing& hearing, NodeId node);
-
-/// Fills in `not_in_show` for nodes and for streams, once the requests and the versions have been heard.
+/// Fills in `running`, and `not_in_show` for nodes and for streams, once the requests and the versions have been heard.
 void work_out_absences(Hearing& hearing);
 
 }  // namespace corvane::audit

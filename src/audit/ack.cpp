@@ -27,10 +27,12 @@ class Claim {
     const bool witnessed = !intersects(hearing_.history.node(rack_.node).unwitnessed, wait());
 
     bool adds = false;
-    for (const Feed& feed : step_.after.feeds) {
-      if (!intersects(step_.touched, feed.outputs())) continue;
+    for (Feed feed : step_.after.feeds) {
+      const Spans touched = step_.touched & feed.outputs();
+      if (touched.empty()) continue;
+      std::tie(feed.first, feed.end) = std::pair(hull(touched).lower(), hull(touched).upper());
       adds = true;
-      if (!step_.after.is_certain(feed)) continue;
+      if (!step_.after.is_certain(feed) || may_be_unknown(feed)) continue;
       const std::string stream = hearing_.show.name_of(feed.stream);
       const std::vector<Feed> forms = forms_of(feed);
       if (forms.empty()) continue;
@@ -40,25 +42,37 @@ class Claim {
         complain(stream + " could not reach it on both networks at once");
     }
     if (!adds && !could_leave()) complain("its removal could not reach both networks at once");
-    if (witnessed && request_.reply.stamp && request_.settled.contains(rack_.node) && is_alone())
+    if (witnessed && request_.reply.stamp && !request_.is_apply() && request_.settled.contains(rack_.node) &&
+        is_alone())
       judge_switch(*request_.reply.stamp);
   }
 
  private:
   Span wait() const { return between(request_.first_asked, request_.closed + 1ns); }
 
-  /// An apply during the wait may have given the stream another sender or format.
+  /// An apply cannot wait for a route of the crew's that the store has lost, at a device that it has not heard.
+  bool may_be_unknown(const Feed& feed) const {
+    if (!request_.is_apply() || request_.settled.contains(rack_.node)) return false;
+    return contains(rack_.intent.store_behind(), step_.may.ns) &&
+           !contains(change_made_by(hearing_, request_, rack_.node).file_routes().allowing(feed), feed.outputs());
+  }
+
+  /// What may stand for `feed`. None if it need not have played.
   std::vector<Feed> forms_of(const Feed& feed) const {
-    std::vector<Feed> forms{feed};
-    for (const Request* apply : hearing_.requests.applies()) {
-      if (apply == &request_ || !contains(wait(), apply->accepted.ns)) continue;
-      forms.push_back(change_made_by(hearing_, *apply, rack_.node).part_that_fits(feed));
+    // An apply asks for a version of the show, and any later version answers for it.
+    std::vector<const ShowVersion*> versions = request_.is_apply()
+                                                   ? std::vector{&hearing_.versions.at(request_.head.scene)}
+                                                   : versions_during(hearing_, rack_.node, wait());
+    for (const Request* apply : applies_during(hearing_, request_)) {
+      versions.push_back(&hearing_.versions.at(apply->head.scene));
+      // A recall asks for a scene, from which the apply has taken the route.
+      const bool is_removed = change_made_by(hearing_, *apply, rack_.node).part_that_fits(feed).end == feed.first;
+      if (is_removed && (request_.is_apply() || request_.head.deed == evidence::Deed::recall)) return {};
     }
-    // An apply asks for a version of the show, and any later version answers for it. A recall asks for a scene, from
-    // which the apply has taken the route.
-    const bool removed = std::erase_if(forms, [](const Feed& it) { return it.first == it.end; }) > 0;
-    if (removed && (request_.is_apply() || request_.head.deed == evidence::Deed::recall)) return {};
-    return forms;
+    std::vector<Feed> forms;
+    for (const ShowVersion* version : versions) forms.push_back(hearing_.versions.fit(feed, *version, rack_.node));
+    std::erase_if(forms, [](const Feed& it) { return it.first == it.end; });
+    return forms.empty() ? std::vector{feed} : forms;
   }
 
   bool ran(const Feed& feed) const {
@@ -109,13 +123,13 @@ class Claim {
   void judge_switch(std::int64_t show_stamp) const {
     const SampleTrack& clock = hearing_.sample_clocks[rack_.node];
     const std::int64_t stamp = show_stamp - media::samples_in(clock.renumbering_at(request_.closed));
-    const Span around = between(request_.accepted - kSettling, request_.closed);
+    const Span around = between(request_.accepted - kMeeting, request_.closed);
     const auto renumbered = [&](const SampleTrack& each) { return intersects(each.renumbered(), around); };
     if (std::ranges::any_of(hearing_.sample_clocks, renumbered)) return;
     if (request_.settled.at(rack_.node).late) {
       const bool knew_no_time = contains(rack_.without_time, (step_.may + kStartUp).ns);
       const bool store_failed = intersects(hearing_.history.store_outages(), wait());
-      const bool on_another_time = intersects(hearing_.two_times, wait());
+      const bool on_another_time = hearing_.on_another_time.contains({&request_, rack_.node});
       if (!knew_no_time && !store_failed && !on_another_time &&
           !intersects(out_of_reach(hearing_, rack_.node), between(request_.accepted - kSettled, request_.closed))) {
         complain("it missed the scene's sample, though nothing kept the controller from it");
@@ -124,7 +138,8 @@ class Claim {
     }
     const Span waiting = between(step_.may, request_.closed);
     for (const Spell& spell : rack_.spells) {
-      const bool is_new = !contains(step_.before.allowing(spell.feed), spell.feed.outputs());
+      const bool is_new =
+          !contains(step_.before.allowing(hearing_.versions.original_of(spell.feed)), spell.feed.outputs());
       const bool stops_off = contains(waiting, spell.stopped.ns) && spell.until > spell.from && spell.until != stamp;
       const bool starts_early = contains(waiting, spell.started.ns) && is_new && spell.from < stamp;
       if (!stops_off && !starts_early) continue;
@@ -155,7 +170,36 @@ void judge_change_of_mind(Hearing& hearing, const Request& request) {
        fmt::format("was told that request {} had failed, and then that it was acknowledged", request.reply.order)});
 }
 
+/// Whether some device's time was well `earlier` than `offset`, or else well later, at `at` or shortly before. A
+/// controller may have taken that time.
+bool has_another_time(const Hearing& hearing, Duration offset, bool earlier, TrueTime at) {
+  for (NodeId node = 0; node < hearing.node_count(); ++node) {
+    for (const TrueTime then : {at - kMeeting, at - kMeeting / 2, at}) {
+      const auto other = hearing.is_device(node) ? hearing.sample_clocks[node].show_offset_at(then) : std::nullopt;
+      if (other && (earlier ? offset - *other : *other - offset) > kShortestNotice / 3) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
+
+void note_receivers_on_another_time(Hearing& hearing, Span accepted) {
+  const std::deque<Request>& requests = hearing.requests.all();
+  auto request = std::ranges::lower_bound(requests, start_of(accepted), {}, &Request::accepted);
+  for (; request != requests.end() && request->accepted < end_of(accepted); ++request) {
+    for (const auto& [receiver, settled] : request->settled) {
+      const auto offset = hearing.sample_clocks[receiver].show_offset_at(request->accepted);
+      if (!settled.late || !request->reply.stamp || !offset) continue;
+      const ShowTime now = ShowTime{request->accepted.ns} + *offset;
+      const Duration ahead = std::max(request->head.ahead.value_or(0ns), 0ns);
+      const bool too_near = *request->reply.stamp < media::sample_at(now + kShortestNotice).n;
+      const bool too_far = *request->reply.stamp > media::sample_at(now + ahead + kLongestNotice).n;
+      if ((too_near || too_far) && has_another_time(hearing, *offset, too_near, request->accepted))
+        hearing.on_another_time.emplace(&*request, receiver);
+    }
+  }
+}
 
 bool had_to_be_kept(const Hearing& hearing, NodeId receiver, TrueTime since, TrueTime at) {
   std::vector<NodeId> holders = controllers_of(hearing.show);
@@ -186,7 +230,7 @@ void judge_answers(Hearing& hearing) {
   std::map<evidence::NameKey, bool> pending;
   std::map<evidence::NameKey, Duration> waits;
   for (const Request& request : hearing.requests.all()) {
-    pending[request.head.request] = request.closed == TrueTime::never();
+    pending[request.head.request] = hearing.requests.is_pending(request);
     if (!request.is_acknowledged()) continue;
     judge_change_of_mind(hearing, request);
     const Duration held = std::max(request.head.ahead.value_or(0ns), 0ns);

@@ -8,6 +8,10 @@ namespace corvane::audit {
 /// Whether a change acknowledged at `since` has had to outlive a restart, or an edit of the show, by `at`.
 bool had_to_be_kept(const Hearing& hearing, NodeId receiver, TrueTime since, TrueTime at);
 
+/// For the requests accepted in this time, while its clocks are still known. A receiver whose time is not the
+/// controller's may miss a scene's sample.
+void note_receivers_on_another_time(Hearing& hearing, Span accepted);
+
 /// Once all has been heard. It also notes whether `ack` and `keep` were exercised. PatchJudge sees to the time after.
 void judge_acknowledgements(Hearing& hearing, const Rack& rack);
 

@@ -15,13 +15,7 @@ void AlignJudge::hear(NodeId node, std::size_t life, const evidence::Played& pla
 }
 
 void AlignJudge::judge(const Moment& moment) {
-  spread_.clear();
-  for (NodeId node = 0; node < devices_.size(); ++node) {
-    // A block keeps the mark that it had at its hand-over, which may be 6 s ago. The device's status marks it too.
-    const Claim& claim = moment.claims[node];
-    if (claim.state != timing::LockState::unlocked) add(node, devices_[node].unmarked, moment);
-  }
-  auto widest = measure();
+  auto widest = measure_unmarked(moment);
   const char* where = "and neither was marked unlocked";
 
   for (const std::vector<NodeId>& island : settled_islands(moment)) {
@@ -47,9 +41,27 @@ void AlignJudge::judge(const Moment& moment) {
   }
 }
 
+// A false declaration lets two leaders give a lock, as it does for `time`. It excuses nothing under either.
+std::optional<Spread::Widest> AlignJudge::measure_unmarked(const Moment& moment) {
+  std::map<timing::ClockIdentity, std::vector<NodeId>> groups;
+  const bool two_leaders = moment.declarations.is_false();
+  for (NodeId node = 0; node < devices_.size(); ++node) {
+    // A block keeps the mark that it had at its hand-over, which may be 6 s ago. The device's status marks it too.
+    const Claim& claim = moment.claims[node];
+    if (claim.state != timing::LockState::unlocked) groups[two_leaders ? claim.grandmaster : 0].push_back(node);
+  }
+  std::optional<Spread::Widest> widest;
+  for (const auto& [leader, nodes] : groups) {
+    spread_.clear();
+    for (const NodeId node : nodes) add(node, devices_[node].unmarked, moment);
+    if (const auto within = measure(); within && (!widest || within->distance > widest->distance)) widest = within;
+  }
+  return widest;
+}
+
 // A part is an island only when nothing at all comes in, since a faulty path may lead some of it astray.
 std::vector<std::vector<NodeId>> AlignJudge::settled_islands(const Moment& moment) const {
-  if (moment.from < moment.calm_since + kSettling) return {};
+  if (moment.from < moment.calm_since + kSettling || has_coarse_stamps(hearing_.report.manifest)) return {};
   const Parts& possible = moment.reach.possible();
   std::map<NodeId, std::vector<NodeId>> islands;
   for (NodeId node = 0; node < devices_.size(); ++node) {

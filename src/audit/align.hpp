@@ -29,6 +29,7 @@ class AlignJudge {
     Firing all;
   };
 
+  std::optional<Spread::Widest> measure_unmarked(const Moment& moment);
   std::vector<std::vector<NodeId>> settled_islands(const Moment& moment) const;
   void add(NodeId node, Firing& firing, const Moment& moment);
   std::optional<Spread::Widest> measure();

@@ -62,6 +62,8 @@ void ContinuityJudge::close_lives(NodeId node, std::size_t before) {
 
 void ContinuityJudge::expect_heard(NodeId node, TrueTime until) {
   if (!show::keeps_time(hearing_.show.nodes[node].role) || hearing_.show.nodes[node].forwards_ptp()) return;
+  const bool is_switch = hearing_.show.nodes[node].role == show::Role::network_switch;
+  if (is_switch && has_free_running_switches(hearing_.report.manifest)) return;
   Witness& witness = witnesses_[node];
   if (too_long(node, witness.spoke, until)) {
     complain(node, witness.spoke, fmt::format("has no evidence for {}", in_words(until - witness.spoke)));

@@ -69,7 +69,8 @@ void EchoJudge::judge(StreamId stream, std::vector<Entry>& entries, Span time, S
       continue;
     }
     echo += between(at, at + kStep) & time;
-    judge_pairs(positions, at, apart_[stream]);
+    note_worst(hearing_.report.clocks.widest_echo, positions.back().ahead - positions.front().ahead);
+    if (!has_coarse_stamps(hearing_.report.manifest)) judge_pairs(positions, at, apart_[stream]);
   }
 }
 
@@ -85,7 +86,6 @@ void EchoJudge::judge_pairs(const std::vector<Position>& positions, TrueTime at,
     if (other == hindmost.end()) {
       hindmost.push_back(&position);
     } else if (const Duration distance = position.ahead - (*other)->ahead; distance > kMostMisalignment) {
-      if (sender_gave_way(position.sound->stream, at)) return;
       note_worst(hearing_.report.clocks.alignment, distance);
       hearing_.report[Promise::align].exercised = true;
       if (!apart(true)) return;
@@ -99,14 +99,8 @@ void EchoJudge::judge_pairs(const std::vector<Position>& positions, TrueTime at,
   apart(false);
 }
 
-/// Then two times have met on this stream, however long its receivers have been joined to each other.
-bool EchoJudge::sender_gave_way(StreamId stream, TrueTime at) const {
-  return !media::is_foreign(stream) &&
-         intersects(hearing_.sample_clocks[hearing_.show.streams[stream].sender].renumbered(),
-                    between(at - kMeeting, at));
-}
-
-/// An output that is marked has the time to slew, if it sounded on both sides of the fault or plays a foreign stream.
+/// A marked output that a renumbering has displaced has the time to slew, if it sounded on both sides of the fault or
+/// plays a foreign stream.
 bool EchoJudge::may_slew(const Position& position, TrueTime at) {
   const Sound& sound = *position.sound;
   const NodeId node = position.output.first;
@@ -114,16 +108,16 @@ bool EchoJudge::may_slew(const Position& position, TrueTime at) {
   const NodeId sender = foreign ? node : hearing_.show.streams[sound.stream].sender;
   const Duration distance =
       abs(sound.lag + (foreign ? 0ns : sound.shift - hearing_.right_shift(sound.stream, node, at)));
-  if (!sound.marked || distance == 0ns) return false;
+  const TrueTime displaced =
+      std::max(hearing_.sample_clocks[sender].last_renumbered(at), hearing_.sample_clocks[node].last_renumbered(at));
+  if (!sound.marked || distance == 0ns || (!foreign && displaced - sound.unbroken_since < kSoundedBefore)) return false;
 
   Allowance& allowance = allowances_[position.output];
-  const bool displaced_anew = distance > allowance.distance + kMostMisalignment || at - allowance.seen > kMeeting;
-  const bool fault_goes_on = hearing_.meetings.met_at(sender, node, at) == TrueTime::never();
-  if (fault_goes_on || (displaced_anew && (foreign || at - sound.unbroken_since > kSoundedBefore)))
-    allowance.until = at + 2 * kMeeting + from_seconds(std::min(seconds(distance) / kSlewRate, seconds(24h * 365)));
-  allowance.distance = distance;
-  allowance.seen = at;
-  return at < allowance.until || !hearing_.meetings.agreed(sender, node, at);
+  if (std::exchange(allowance.displaced, displaced) != displaced) {
+    const Duration slewing = from_seconds(std::min(seconds(distance) / kSlewRate, seconds(24h * 365)));
+    allowance.until = std::max(at, displaced + kMeeting) + slewing;
+  }
+  return at < allowance.until;
 }
 
 }  // namespace corvane::audit

@@ -28,15 +28,13 @@ class EchoJudge {
 
   /// Until when an output may go on slewing.
   struct Allowance {
-    Duration distance{};  ///< from its place, when it was last seen
-    TrueTime seen;
+    TrueTime displaced;  ///< by the renumbering that this allowance is for
     TrueTime until;
   };
 
   bool is_ever_apart(const std::vector<Entry>& entries, Span time);
   void judge(StreamId stream, std::vector<Entry>& entries, Span time, Spans& echo);
   void judge_pairs(const std::vector<Position>& positions, TrueTime at, Onset& apart);
-  bool sender_gave_way(StreamId stream, TrueTime at) const;
   bool may_slew(const Position& position, TrueTime at);
   Duration behind(const Entry& entry, TrueTime at) const;
 

@@ -1,6 +1,5 @@
 #include "audit/election.hpp"
 
-#include "audit/absences.hpp"
 #include "audit/limits.hpp"
 #include "audit/words.hpp"
 #include "evidence/clock_number.hpp"
@@ -99,7 +98,7 @@ std::optional<ElectionJudge::Dispute> ElectionJudge::find_dispute(const Moment& 
     for (NodeId node = 0; alone && node < hearing_.node_count(); ++node) {
       const Claim& claim = moment.claims[node];
       if (sound[node] != sound[leader] || !claim.speaks || !claim.has_time) continue;
-      if (claim.grandmaster != evidence::clock_number(leader) && !is_a_stranger(hearing_, node))
+      if (claim.grandmaster != evidence::clock_number(leader))
         return Dispute{node, "did not follow " + hearing_.name(leader)};
     }
   }

@@ -4,6 +4,7 @@
 
 #include "audit/limits.hpp"
 #include "audit/outages.hpp"
+#include "audit/reused_names.hpp"
 #include "evidence/doubt.hpp"
 
 namespace corvane::audit {
@@ -66,7 +67,8 @@ void Excuses::forget_paths_to(NodeId receiver) {
 Spans Excuses::excused(const Delivery& delivery) {
   if (media::is_foreign(delivery.stream)) return Spans(delivery.packets);
   const Paths& paths = paths_of(delivery);
-  const Duration in_flight = media::time_of({delivery.cadence.playout_offset(hearing_.show.latency) + 1}) - ShowTime{};
+  const Duration in_flight =
+      media::time_of({delivery.cadence.playout_offset(hearing_.longest_latency()) + 1}) - ShowTime{};
   PerLeg<Spans> taken;
   for (const Leg leg : kLegs) {
     taken[leg] = delivery.stamped_in(paths.legs[leg].outages, in_flight) + harmed_on(paths.legs[leg], delivery);
@@ -102,7 +104,7 @@ Spans Excuses::between_two_times(const Delivery& delivery) const {
       if (hearing_.meetings.agreed(sender, delivery.receiver, at)) agreed += between(at, at + kLook);
     }
   }
-  const Duration in_flight = media::time_of({delivery.cadence.playout_offset(hearing_.show.latency)}) - ShowTime{};
+  const Duration in_flight = media::time_of({delivery.cadence.playout_offset(hearing_.longest_latency())}) - ShowTime{};
   return delivery.stamped_in(apart - agreed, in_flight);
 }
 
@@ -148,10 +150,14 @@ bool Excuses::only_renumbering_near(const Delivery& delivery, TrueTime at) {
 Spans Excuses::captured(const Delivery& delivery) const {
   Spans packets;
   if (const auto log = captured_.find(delivery.stream); log != captured_.end()) {
+    const NodeHistory& sender = hearing_.history.node(hearing_.show.streams[delivery.stream].sender);
     for (const auto& [at, run] : log->second) {
       const std::int64_t first =
           run.first + delivery.cadence.packets_in(hearing_.right_shift(delivery.stream, delivery.receiver, at));
-      packets += Span{first, first + run.packets};
+      // Another life may count the same packets, by another time.
+      const std::optional<std::size_t> life = sender.life_at(at - 1ns);
+      packets +=
+          delivery.stamped_in(Spans(life ? sender.lives[*life] : delivery.time)) & Span{first, first + run.packets};
     }
   }
   return packets;
@@ -164,14 +170,15 @@ const Excuses::Paths& Excuses::paths_of(const Delivery& delivery) {
   const NodeId sender = hearing_.show.streams[delivery.stream].sender;
   const wire::Traffic traffic = delivery.cadence.is_video() ? wire::Traffic::video : wire::Traffic::audio;
   std::vector<Join> joins = hearing_.joins_of_all[delivery.receiver];
-  if (hearing_.joins.contains(entry->first))
-    std::ranges::copy(hearing_.joins.at(entry->first), std::back_inserter(joins));
+  const auto own = hearing_.joins.find({hearing_.versions.original_of(delivery.stream), delivery.receiver});
+  if (own != hearing_.joins.end()) std::ranges::copy(own->second, std::back_inserter(joins));
   for (const Leg leg : kLegs) {
     paths.legs[leg].hops = show::path_between(hearing_.show, sender, delivery.receiver, leg);
     paths.legs[leg].outages = outages_of(hearing_, paths.legs[leg].hops, traffic, joins);
   }
   paths.end_outages = outages_of(hearing_, sender) + outages_of(hearing_, delivery.receiver);
   if (hearing_.not_in_show.contains(delivery.stream)) paths.end_outages += hearing_.not_in_show.at(delivery.stream);
+  paths.end_outages += doubtful_name(hearing_, delivery.stream, delivery.receiver);
   return paths;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "audit/meetings.hpp"
 #include "audit/report.hpp"
 #include "audit/requests.hpp"
+#include "audit/sample_track.hpp"
 #include "audit/show_versions.hpp"
 
 namespace corvane::audit {
@@ -32,6 +34,14 @@ struct Testimony {
 struct Join {
   Span asked;
   TrueTime proved = TrueTime::never();  ///< by an acknowledgement, which says that both networks bring it
+};
+
+/// A controller's file that may have served as the show, since its store had none.
+struct FirstFile {
+  evidence::NameKey show = 0;
+  Span span;                 ///< until the controller has surely learnt the plant's own show, if the plant has one
+  std::set<NodeId> holders;  ///< these had the plant's own show throughout, and may not take the file
+  bool is_of_another_show = false;
 };
 
 /// Evidence is heard some seconds ahead of the time being judged, since a run of packets is dated at its end.
@@ -62,6 +72,9 @@ struct Hearing {
     return sample_clocks[show.streams[stream].sender].renumbering_at(at) - sample_clocks[receiver].renumbering_at(at);
   }
 
+  /// For margins, where the latency changes during the run.
+  Duration longest_latency() const { return *versions.latencies().rbegin(); }
+
   NodeId node_count() const { return static_cast<NodeId>(show.nodes.size()); }
 
   Report& report;
@@ -69,17 +82,21 @@ struct Hearing {
   History history;
   Requests requests{report};
   ShowVersions versions{report};
-  std::map<StreamId, Spans> not_in_show;  ///< when a stream's sender may be running a show that does not have it
+  std::vector<FirstFile> first_files;
+  std::map<NodeId, VersionTimes> running;  ///< of all but controllers. Empty if the run has one show
+  std::map<NodeId, Spans> uninformed;  ///< when each of those may go by a file or an old disk, and not by a controller
+  std::map<StreamId, Spans> not_in_show;       ///< when a stream's sender may be running a show that does not have it
+  std::map<const Request*, Spans> apply_lost;  ///< when the store may be without each apply's version
   std::vector<ClockTrack> clocks;
   std::vector<SampleTrack> sample_clocks;
   Meetings meetings;
-  Spans two_times;                                       ///< when some devices were over kTwoTimes apart, to the second
+  std::set<std::pair<const Request*, NodeId>> on_another_time;  ///< late for a scene, and not on its time
   std::map<std::pair<NodeId, StreamId>, Spans> slewing;  ///< when an output of a receiver's stream slewed by itself
   std::vector<Spans> without_time;              ///< when each device had good reason neither to send nor to play
   std::vector<Spans> may_mute;                  ///< when one that is set to mute said unlocked
   std::vector<std::vector<Join>> joins_of_all;  ///< by receiver: when it had all its streams to join, lives first
-  std::map<std::pair<StreamId, NodeId>, std::vector<Join>> joins;
-  std::map<StreamId, media::Format> foreign;  ///< as their receivers described them
+  std::map<std::pair<StreamId, NodeId>, std::vector<Join>> joins;  ///< by the stream's original form
+  std::map<StreamId, media::Format> foreign;                       ///< as their receivers described them
 };
 
 /// Raises `worst` to `value`.

@@ -56,8 +56,10 @@ bool outruns_drift(const show::Show& show, const show::Heat& heat);
 struct NodeHistory {
   std::vector<Span> lives;  ///< with power, in order. One that was never killed lasts for ever
   Spans frozen;
-  std::vector<TrueTime> lost_disks;    ///< when it came back with an old or an empty one
+  std::vector<TrueTime> lost_disks;           ///< when it came back with an old or an empty one
+  std::map<TrueTime, show::DiskState> disks;  ///< and which
   Spans not_in_show;                   ///< when the show that it, or the controller, may be running does not have it
+  Spans without_keys;                  ///< when it may hold only keys that have been retired, and so have no time
   std::vector<TrueTime> clock_orders;  ///< when an operator had its clock set again
   Spans unwitnessed;                   ///< the last moments of a life, whose records died with its machine
 
@@ -79,8 +81,12 @@ class History {
   void add_outside(NodeId node, const show::NodeFault& fault, Span span);
 
   void note_disk(NodeId node, const show::PowerOn& how, TrueTime at) {
-    if (how.disk != show::DiskState::kept) nodes_[node].lost_disks.push_back(at);
+    if (how.disk == show::DiskState::kept) return;
+    nodes_[node].lost_disks.push_back(at);
+    nodes_[node].disks[at] = how.disk;
   }
+
+  void note_without_keys(NodeId node, const Spans& times) { nodes_[node].without_keys += times; }
 
   void note_not_in_show(NodeId node, const Spans& times) { nodes_[node].not_in_show += times; }
 

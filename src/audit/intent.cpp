@@ -15,7 +15,8 @@ using routing::Outcome;
 bool is_scheduled(const Intent::Step& step) { return step.request && step.request->head.ahead; }
 
 /// A recall keeps the scene as it was when armed. The scene can change after a withdrawal, or before a retry.
-bool may_be_armed_with_older_scene(const Intent::Step& step) {
+bool may_recall_older_scene(const Intent::Step& step) {
+  if (!step.request || step.request->head.deed != Deed::recall) return false;
   const Request& request = *step.request;
   if (is_scheduled(step) && !request.is_acknowledged()) return true;
   return step.must == TrueTime::never() && request.first_asked < request.accepted;
@@ -28,6 +29,18 @@ bool saves_everyones(const Hearing& hearing, const Request& request, NodeId rece
           !contains(hearing.history.node(receiver).not_in_show, request.accepted.ns));
 }
 
+/// Whether it means "the route on this output".
+bool is_relative(const evidence::Edited& edit) {
+  return edit.verb != routing::Verb::add && (edit.verb != routing::Verb::remove || edit.channels == 0);
+}
+
+Patchwork union_of(const Intent::Stages& stages, TrueTime from, TrueTime until) {
+  auto stage = std::prev(stages.upper_bound(from));
+  Patchwork all = stage->second;
+  while (++stage != stages.end() && stage->first <= until) all += stage->second;
+  return all;
+}
+
 }  // namespace
 
 Intent::Intent(Hearing& hearing, NodeId receiver) : hearing_(hearing), receiver_(receiver) {
@@ -35,10 +48,14 @@ Intent::Intent(Hearing& hearing, NodeId receiver) : hearing_(hearing), receiver_
   for (const show::Route& route : hearing.show.all_routes()) {
     if (route.receiver == receiver) table.patch.put(Feed::of(route.media, route.media.stream.id));
   }
-  stages_[TrueTime{-kForever}] = table.patch;
+  // The first show's streams are in their original forms.
+  asked_ = stages_ = {{TrueTime{-kForever}, table.patch}};
   out_of_touch_ = audit::out_of_touch(hearing, receiver);
+  unconfirmable_ = out_of_touch_ + store_without_show(hearing);
   for (const Span life : hearing.history.node(receiver).lives)
     hearing.joins_of_all[receiver].push_back({first_joins(life, start_of(life) + kLockLimit)});
+  for (const Request* apply : hearing.requests.applies())
+    changes_.emplace(apply, change_made_by(hearing, *apply, receiver));
   list_requests();
   if (steps_.empty() && hearing.versions.empty()) return;
   list_losses();
@@ -47,6 +64,7 @@ Intent::Intent(Hearing& hearing, NodeId receiver) : hearing_(hearing), receiver_
   std::ranges::stable_sort(steps_, {}, &Step::may);
   allow_either_order();
   work_out_stages(std::move(table));
+  fit_stages();
 }
 
 // Without a controller it joins its streams only when it has show time, and has waited for one in vain.
@@ -72,6 +90,12 @@ bool Intent::put_off_joins() {
 
 void Intent::list_requests() {
   std::set<evidence::NameKey> scenes;  // that it has ever been in
+  const auto streams_of = [&](const Request& request) {
+    std::vector<StreamId> streams;
+    if (!request.edits.contains(receiver_)) return streams;
+    for (const auto& each : request.edits.at(receiver_)) streams.push_back(hearing_.versions.original_of(each.stream));
+    return streams;
+  };
   for (const Request& request : hearing_.requests.all()) {
     const evidence::Requested& head = request.head;
     if (request.is_apply()) {
@@ -92,14 +116,17 @@ void Intent::list_requests() {
     const bool denied = request.reply.refusal == routing::Refusal::unknown_name && head.deed == Deed::recall;
     if (outcome == Outcome::refused && !elsewhere && !denied) continue;
 
-    // The receiver may have taken it in at its first try, and so before whatever has been accepted since.
+    // The receiver may have taken it in at its first try, and so before whatever has been accepted since. And an old
+    // store may have read a name in the retry as another stream.
     const bool unordered = std::ranges::any_of(steps_, [&](const Step& other) {
       return request.first_asked < request.accepted && other.request->accepted >= request.first_asked &&
-             other.request->head.request != head.request;
+             (other.request->head.request != head.request || streams_of(*other.request) != streams_of(request));
     });
     Step& step = steps_.emplace_back(Step{&request, request.accepted});
     if (head.ahead && !denied) step.may += std::max(*head.ahead - kCueDoubt, 0ns);
-    if (!unordered && (outcome == Outcome::acknowledged || outcome == Outcome::unprotected))
+    // A request leaves out a device that the show no longer has, which plays on until it is told so.
+    const bool left_out = elsewhere && contains(hearing_.history.node(receiver_).not_in_show, request.accepted.ns);
+    if (!unordered && !left_out && (outcome == Outcome::acknowledged || outcome == Outcome::unprotected))
       step.must = std::max(request.closed, step.may) + 1ms;
   }
 }
@@ -118,11 +145,36 @@ void Intent::list_losses() {
   for (const Span span : behind_) hearing_.joins_of_all[receiver_].push_back({span});
 
   const std::vector<TrueTime> of_store = store_losses(hearing_);
-  const Spans no_copy = behind_ & catching_up(of_store);
+  store_behind_ = catching_up(of_store);
+  const Spans no_copy = behind_ & store_behind_;
   losses.insert(losses.end(), of_store.begin(), of_store.end());
   for (const TrueTime at : losses) {
     if (contains(no_copy, at.ns)) steps_.push_back({.may = at});
   }
+  for (const TrueTime at : of_store) allow_overtaking(at);
+  for (const FirstFile& file : hearing_.first_files) {
+    if (file.holders.contains(receiver_)) continue;
+    steps_.push_back({.may = start_of(file.span), .file = &file});
+    hearing_.joins_of_all[receiver_].push_back({file.span});
+  }
+}
+
+/// A store that has lost an apply which never reached this receiver gives it that file's routes at once, and so ahead
+/// of the edits that were waiting before the apply.
+void Intent::allow_overtaking(TrueTime loss) {
+  std::vector<Step> again;
+  for (const Request* apply : hearing_.requests.applies()) {
+    if (apply->accepted > loss || surely_applied(hearing_, *apply, receiver_) <= loss) continue;
+    if (!contains(out_of_touch_, apply->accepted.ns)) continue;
+    again.clear();
+    for (const Step& step : steps_) {
+      const Request* edit = step.request;
+      if (!edit || edit->is_apply() || is_scheduled(step) || edit->reply.order == 0) continue;
+      if (step.may == edit->accepted && edit->accepted < apply->accepted && edit->closed > loss)
+        again.push_back({edit, loss});
+    }
+  }
+  steps_.insert(steps_.end(), again.begin(), again.end());
 }
 
 /// A save of the live patch, or an edit of "the route on this output", that comes close to an armed request's time may
@@ -130,16 +182,21 @@ void Intent::list_losses() {
 void Intent::doubt_unordered() {
   const auto edits_relatively = [&](const Request& request) {
     const auto edits = request.edits.find(receiver_);
-    const auto is_relative = [](const evidence::Edited& edit) {
-      return edit.verb != routing::Verb::add && edit.channels == 0;
-    };
     return edits != request.edits.end() && std::ranges::any_of(edits->second, is_relative);
   };
   for (Step& armed : steps_) {
     if (!is_scheduled(armed)) continue;
     for (Step& other : steps_) {
-      if (&other == &armed || !other.request || other.may < armed.may || other.may > armed.request->closed) continue;
-      if (edits_relatively(*other.request)) armed.must = TrueTime::never();
+      if (&other == &armed || !other.request || other.may > armed.request->closed) continue;
+      if (other.may < armed.may) {
+        // A receiver that was away until the armed time takes all that waited in the order of the log.
+        if (armed.request->closed > armed.may && other.may > armed.request->accepted &&
+            other.request->closed > armed.may && edits_relatively(*other.request))
+          armed_earlier_.emplace(other.request, armed.request);
+        continue;
+      }
+      if (edits_relatively(*other.request) && armed.request->is_acknowledged())
+        edits_near_.insert({other.request, {armed.request, armed.may - 1ns}});
       // A save changes no output, so only the saved scene is in doubt.
       if (other.request->head.deed != Deed::save_live) continue;
       TrueTime& from = saves_from_.try_emplace(other.request, TrueTime::never()).first->second;
@@ -174,7 +231,6 @@ void Intent::mark_withdrawn() {
 /// Neither a request for a given time nor a lost table keeps any order with the requests that are under way then, so
 /// the earlier may also come last. So may one that was queued beside an old table, if that copy of the store returns.
 void Intent::allow_either_order() {
-  const Spans store_behind = catching_up(store_losses(hearing_));
   std::vector<Step> steps;
   for (auto step = steps_.begin(); step != steps_.end(); ++step) {
     steps.push_back(*step);
@@ -183,7 +239,7 @@ void Intent::allow_either_order() {
       const Request* request = earlier->request;
       if (!request) continue;
       const bool may_return =
-          !step->request && request->reply.order > 0 && contains(store_behind, request->accepted.ns);
+          !step->request && request->reply.order > 0 && contains(store_behind_, request->accepted.ns);
       if (earlier->withdrawn) {
         if (earlier->must > step->may) steps.push_back({request, step->may, earlier->must, true});
       } else if (request->closed > step->may || may_return) {
@@ -199,6 +255,11 @@ void Intent::work_out_stages(Table table) {
   std::set<TrueTime> turns;
   for (const Step& step : steps_) turns.insert({step.may, step.must});
   turns.erase(TrueTime::never());
+  for (const Step& step : steps_) {
+    if (!may_recall_older_scene(step)) continue;
+    turns.insert(step.request->first_asked);
+    scenes_met_[step.request] = {.silent = {}};
+  }
 
   auto open = steps_.begin();  // the first whose part may yet change
   for (const TrueTime now : turns) {
@@ -208,13 +269,72 @@ void Intent::work_out_stages(Table table) {
     Table present = table;
     for (auto step = open; step != steps_.end() && step->may <= now; ++step) take(*step, present, now);
     ever_ += present;
-    stages_[now] = std::move(present.patch);
+    for (auto& [recall, forms] : scenes_met_) {
+      const bool waits = recall->first_asked <= now && now <= recall->accepted + recall->head.ahead.value_or(0ns);
+      const auto share = present.scenes.find(recall->head.scene);
+      if (waits && share != present.scenes.end()) forms += share->second.patch;
+    }
+    asked_[now] = std::move(present.patch);
   }
+}
+
+void Intent::fit_stages() {
+  std::set<TrueTime> turns;
+  for (const auto& [from, stage] : asked_) turns.insert(from);
+  for (const auto& [version, times] : hearing_.running[receiver_]) {
+    for (const Span span : times) turns.insert({start_of(span), end_of(span)});
+  }
+  for (auto turn = turns.lower_bound({}); turn != turns.lower_bound(TrueTime::never()); ++turn) {
+    const Patchwork& asked = std::prev(asked_.upper_bound(*turn))->second;
+    const Patchwork& last = stages_.rbegin()->second;
+    Patchwork stage = fitted(asked, between(*turn, *turn + 1ns));
+    // An old route plays on until its successor's stream comes. It is in no table by then, so it keeps its form.
+    for (const Feed& old : last.feeds) {
+      const Feed feed = hearing_.versions.original_of(old);
+      const auto may_succeed_it = [&](const Feed& other) {
+        return other.stream != feed.stream && intersects(other.outputs(), feed.outputs());
+      };
+      if (asked.feeds.contains(feed) && std::ranges::any_of(asked.feeds, may_succeed_it)) stage.feeds.insert(old);
+    }
+    if (asked_.contains(*turn) || stage.feeds != last.feeds || stage.silent != last.silent)
+      stages_[*turn] = std::move(stage);
+  }
+}
+
+/// Each route of `patch`, under each version of the show that the receiver may be running within `time`.
+Patchwork Intent::fitted(const Patchwork& patch, Span time) const {
+  const std::vector<const ShowVersion*> versions = versions_during(hearing_, receiver_, time);
+  const ShowVersion* latest = nullptr;
+  for (const Request* apply : hearing_.requests.applies()) {
+    if (apply->accepted < end_of(time)) latest = &hearing_.versions.at(apply->head.scene);
+  }
+  Patchwork result{.silent = patch.silent};
+  for (const Feed& feed : patch.feeds) {
+    std::int64_t end = feed.first;
+    for (const ShowVersion* version : versions) {
+      const Feed part = hearing_.versions.fit(feed, *version, receiver_);
+      if (part.first < part.end) result.feeds.insert(part);
+      end = std::max(end, part.end);
+    }
+    if (latest) end = std::min(end, hearing_.versions.fit(feed, *latest, receiver_).end);
+    result.silent += Span{end, feed.end};
+  }
+  return result;
 }
 
 void Intent::take(Step& step, Table& table, TrueTime now) {
   if (!step.request) {
     table += ever_;
+    // With no table left, the routes are those of whichever version of the show survives.
+    for (const auto& [apply, change] : changes_) {
+      if (apply->accepted <= step.may) table.patch += change.file_routes();
+    }
+    if (!step.file) return;
+    Patchwork routes;
+    for (const Feed& feed : hearing_.versions.at(step.file->show).patch_of(receiver_).feeds)
+      routes.put(hearing_.versions.original_of(feed));
+    if (step.file->is_of_another_show) routes.silent = {};
+    table.patch += routes;
     return;
   }
   if (step.request->reply.order == 0) {
@@ -226,24 +346,13 @@ void Intent::take(Step& step, Table& table, TrueTime now) {
   }
   Table changed = table;
   const Spans touched = enact(*step.request, changed, now);
-  if (const Request& request = *step.request;
-      request.head.deed == Deed::recall && may_be_armed_with_older_scene(step)) {
-    const auto share = ever_.scenes.find(request.head.scene);
-    if (share != ever_.scenes.end()) changed.patch += share->second.patch;
-  }
+  if (may_recall_older_scene(step)) changed.patch += scenes_met_.at(step.request);
+  allow_other_orders(*step.request, table, now, changed.patch);
+  // Routes are refitted at once, and the file's own changes may take longer.
   if (step.request->is_apply() && now < step.must) {
-    // Routes follow their streams at once, and the file's own changes may take longer.
     Patchwork refitted = table.patch;
-    const ShowChange change = change_made_by(hearing_, *step.request, receiver_);
-    change.refit(refitted);
+    changes_.at(step.request).refit(refitted);
     changed.patch += refitted;
-    // An old table that returns after a loss is made to fit the show, if that has survived.
-    if (now == step.may) {
-      Table fitted = ever_;
-      change.refit(fitted.patch);
-      for (auto& [scene, share] : fitted.scenes) change.refit(share.patch);
-      ever_ += fitted;
-    }
   }
   if (now == step.may) note_joins(step, table.patch, changed.patch);
   if (now < step.must) {
@@ -264,33 +373,68 @@ void Intent::take(Step& step, Table& table, TrueTime now) {
   table = std::move(changed);
 }
 
+/// Adds what an edit of "the route on this output" comes to if it changes places with an armed change.
+void Intent::allow_other_orders(const Request& request, const Table& table, TrueTime now, Patchwork& allowed) const {
+  // If the edit came first, it met the old route, and the armed change still happened on top of it.
+  for (auto [each, end] = edits_near_.equal_range(&request); each != end; ++each) {
+    const auto& [armed, since] = each->second;
+    Table other = table;
+    edit(request, other.patch, now, since);
+    enact(*armed, other, now);
+    allowed += other.patch;
+  }
+  for (auto [each, end] = armed_earlier_.equal_range(&request); each != end; ++each) {
+    Table other = table;
+    enact(*each->second, other, now);
+    edit(request, other.patch, now);
+    allowed += other.patch;
+  }
+}
+
+Spans Intent::edit(const Request& request, Patchwork& patch, TrueTime now, TrueTime since) const {
+  if (request.head.ahead) since = std::min(since, request.accepted);
+  Spans touched;
+  if (!request.edits.contains(receiver_)) return touched;
+  for (evidence::Edited each : request.edits.at(receiver_)) {
+    each.stream = hearing_.versions.original_of(each.stream);
+    touched += patch.edit(each, is_relative(each) ? basis_of(request, each.output, patch, since, now) : Patchwork{});
+  }
+  return touched;
+}
+
+/// What "the route on this output" may mean. That was settled on `patch`, or on the routes at any time `since`.
+Patchwork Intent::basis_of(const Request& request, std::int64_t output, const Patchwork& patch, TrueTime since,
+                           TrueTime now) const {
+  Patchwork basis = since < TrueTime::never() ? union_of(asked_, since, now) += patch : patch;
+  basis.keep_only([&](const Feed& feed) { return feed.feeds(output); });
+  // An apply narrows routes at once, ahead of the requests that are waiting.
+  for (const Request* apply : applies_during(hearing_, request)) {
+    Patchwork narrowed = basis;
+    changes_.at(apply).refit(narrowed);
+    basis += narrowed;
+  }
+  return basis;
+}
+
 Spans Intent::enact(const Request& request, Table& table, TrueTime now) const {
-  const auto edited = [&](Patchwork& patch) {
-    Spans touched;
-    if (!request.edits.contains(receiver_)) return touched;
-    for (evidence::Edited edit : request.edits.at(receiver_)) {
-      // What "the route on this output" means was settled at some time while the request waited for its own.
-      const Patchwork basis = request.head.ahead ? during(request.accepted, now) += patch : patch;
-      const Patchwork before = patch;
-      edit.stream = present_form_of(hearing_, edit.stream, request.accepted);
-      touched += patch.edit(edit, basis);
-      for (const StreamId form : undone_to(hearing_, edit.stream, request)) {
-        Patchwork other = before;
-        edit.stream = form;
-        other.edit(edit, basis);
-        patch += other;
-      }
-    }
-    return touched;
-  };
   const evidence::Requested& head = request.head;
   if (head.deed == Deed::patch) {
-    Spans touched = edited(table.patch);
-    // One for a given time has waited through the applies since it was accepted.
+    Spans touched = edit(request, table.patch, now);
+    if (!head.ahead) return touched;
+    // Its own routes have waited through the applies since it was accepted. The rest of the patch may be from a later
+    // one.
+    const auto is_own = [&](const Feed& feed) { return intersects(touched, feed.outputs()); };
+    Patchwork own{table.patch.feeds, {}};
+    own.keep_only(is_own);
+    table.patch.keep_only(std::not_fn(is_own));
     for (const Request* apply : hearing_.requests.applies()) {
-      if (head.ahead && request.accepted < apply->accepted && apply->accepted < request.accepted + *head.ahead)
-        change_made_by(hearing_, *apply, receiver_).refit(table.patch);
+      const TrueTime due = request.accepted + *head.ahead;
+      if (apply->accepted <= request.accepted || apply->accepted >= due) continue;
+      const Patchwork unfitted = own;
+      changes_.at(apply).refit(own);
+      if (surely_applied(hearing_, *apply, receiver_) >= due - kCueDoubt) own += unfitted;
     }
+    table.patch += own;
     return touched;
   }
   if (request.is_apply()) return apply_show(request, table);
@@ -307,9 +451,9 @@ Spans Intent::enact(const Request& request, Table& table, TrueTime now) const {
   if ((head.deed == Deed::save_live && included) || saves_everyones(hearing_, request, receiver_)) {
     TrueTime from = retry ? request.first_asked : TrueTime::never();
     if (saves_from_.contains(&request)) from = std::min(from, saves_from_.at(&request));
-    table.scenes[head.scene] = {from < TrueTime::never() ? during(from, now) += table.patch : table.patch};
+    table.scenes[head.scene] = {from < TrueTime::never() ? union_of(asked_, from, now) += table.patch : table.patch};
   } else if (head.deed == Deed::save_routes && (included || request.edits.contains(receiver_))) {
-    edited((table.scenes[head.scene] = {}).patch);
+    edit(request, (table.scenes[head.scene] = {}).patch, now);
   } else {
     table.scenes.erase(head.scene);
   }
@@ -317,30 +461,38 @@ Spans Intent::enact(const Request& request, Table& table, TrueTime now) const {
 }
 
 Spans Intent::apply_show(const Request& request, Table& table) const {
-  const ShowChange change = change_made_by(hearing_, request, receiver_);
-  for (auto& [scene, share] : table.scenes) change.refit(share.patch);
-  // An old route plays on until its successor's stream comes. It is in no table by then, so no apply refits it.
-  Patchwork outgoing{.silent = {}};
-  for (const Feed& feed : table.patch.feeds) {
-    const auto may_succeed_it = [&](const Feed& other) {
-      return other.stream != feed.stream && intersects(other.outputs(), feed.outputs());
+  const ShowChange& change = changes_.at(&request);
+  for (auto& [scene, share] : table.scenes) {
+    const auto waits_to_save_it = [&, name = scene](const Step& step) {
+      const Request* save = step.request;
+      return save && save->head.scene == name && save->head.deed != Deed::recall &&
+             save->accepted <= request.accepted && request.accepted < save->closed;
     };
-    if (change.part_that_fits(feed) != feed && std::ranges::any_of(table.patch.feeds, may_succeed_it))
-      outgoing.feeds.insert(feed);
+    const Patchwork whole = share.patch;
+    change.refit(share.patch);
+    if (std::ranges::any_of(steps_, waits_to_save_it)) share.patch += whole;
+  }
+  // A route that is in doubt may be in no table: it waits in a queue, or plays on until its successor's stream comes.
+  const Patchwork& then = std::prev(asked_.lower_bound(request.accepted))->second;
+  Patchwork spared{.silent = {}};
+  for (const Feed& feed : table.patch.feeds) {
+    if (change.part_that_fits(feed) != feed && !(then.is_certain(feed) && table.patch.is_certain(feed)))
+      spared.feeds.insert(feed);
   }
   const Patchwork before = table.patch;
   Spans touched = change.apply_to(table.patch);
-  for (const ShowChange& other : other_changes_made_by(hearing_, request, receiver_)) {
+  const bool store_is_behind = contains(store_behind_, request.accepted.ns);
+  for (const ShowChange& other : other_changes_made_by(hearing_, request, receiver_, store_is_behind)) {
     Patchwork outcome = before;
     touched &= other.apply_to(outcome);
     table.patch += outcome;
   }
-  table.patch += outgoing;
+  table.patch += spared;
   return touched;
 }
 
 void Intent::judge_removals(const Request& request, const Table& table) const {
-  const ShowChange change = change_made_by(hearing_, request, receiver_);
+  const ShowChange& change = changes_.at(&request);
   const bool from_scene = std::ranges::any_of(table.scenes, [&](const auto& scene) {
     return scene.second.certain && change.removes_unasked(scene.second.patch);
   });
@@ -352,28 +504,36 @@ void Intent::judge_removals(const Request& request, const Table& table) const {
 
 void Intent::note_joins(const Step& step, const Patchwork& before, const Patchwork& after) {
   const Request& request = *step.request;
-  const TrueTime until = std::min(request.closed, first_clear(out_of_touch_, step.may, kCatchingUp));
+  // It may wait behind the earlier requests at this receiver.
+  const TrueTime latest = std::min(request.closed, first_clear(out_of_touch_, step.may, kLongestQueue));
+  TrueTime turn = step.may;
+  for (const Step& other : steps_) {
+    if (other.request && other.request != &request && other.request->accepted <= request.accepted)
+      turn = std::max(turn, std::min(other.request->closed, latest));
+  }
+  const TrueTime until = std::min(latest, first_clear(out_of_touch_, turn, kCatchingUp));
   const bool proves = request.is_acknowledged() && step.must != TrueTime::never();
   const Join join{between(request.accepted, until), proves ? step.must : TrueTime::never()};
   std::set<StreamId> seen;
   for (const Feed& feed : after.feeds) {
     if (!seen.insert(feed.stream).second) continue;
     const auto is_joined = [&](const Feed& old) { return old.stream == feed.stream && before.is_certain(old); };
-    if (std::ranges::any_of(before.feeds, is_joined)) continue;
+    const bool is_altered = request.is_apply() && changes_.at(&request).alters(feed.stream);
+    if (std::ranges::any_of(before.feeds, is_joined) && !is_altered) continue;
     hearing_.joins[{feed.stream, receiver_}].push_back(join);
   }
 }
 
-Patchwork Intent::during(TrueTime from, TrueTime until) const {
-  auto stage = std::prev(stages_.upper_bound(from));
-  Patchwork all = stage->second;
-  while (++stage != stages_.end() && stage->first <= until) all += stage->second;
-  return all;
-}
+Patchwork Intent::during(TrueTime from, TrueTime until) const { return union_of(stages_, from, until); }
 
 Patchwork Intent::stale_at(TrueTime at) const {
   Patchwork all = during({}, at);
-  if (withdrawn_) all += *withdrawn_;
+  all += fitted(union_of(asked_, {}, at), between(at, at + 1ns));
+  if (withdrawn_) all += fitted(*withdrawn_, between({}, at + 1ns));
+  // A device that has saved its settings and no table plays the routes of that version's file.
+  for (const ShowVersion* version : versions_during(hearing_, receiver_, between({}, at + 1ns))) {
+    if (!hearing_.versions.empty()) all += version->patch_of(receiver_);
+  }
   for (const auto& [when, boot] : hearing_.versions.boots_of(receiver_)) {
     if (when <= at && boot.kind != evidence::BootKind::spare) all += hearing_.versions.at(boot.key).patch_of(receiver_);
   }

@@ -19,11 +19,13 @@ class Intent {
     TrueTime must = TrueTime::never();
     bool withdrawn = false;  ///< and then it must be out of force from `must` on
 
-    // As they were when it had to be in force.
+    // As they were when it had to be in force. Streams are named by their original forms.
     Spans touched;
     Patchwork before;
     Patchwork after;
     bool judged = false;
+
+    const FirstFile* file = nullptr;  ///< of a lost table: the controller's file may have taken its place
   };
   using Stages = std::map<TrueTime, Patchwork>;
 
@@ -32,18 +34,24 @@ class Intent {
   /// In the order in which they take effect.
   const std::vector<Step>& steps() const { return steps_; }
 
-  /// Each lasts until the next. The first begins before the run.
+  /// Each lasts until the next. The first begins before the run. A route is there in each form that its stream may
+  /// have.
   const Stages& stages() const { return stages_; }
 
   /// Whatever was allowed at any time from `from` up to the latest stage that begins by `until`.
   Patchwork during(TrueTime from, TrueTime until) const;
 
-  /// What it may play at `at` if its disk is old or empty: all that it has had, or the routes of a file it booted with.
+  /// What it may play at `at` if its disk is old or empty: all that it has had, or the routes of a show file.
   Patchwork stale_at(TrueTime at) const;
 
   /// When it had a disk that was old or empty, and may not have caught up yet.
   const Spans& behind() const { return behind_; }
+  /// When the store was old or empty, and may not have had this receiver's table back yet.
+  const Spans& store_behind() const { return store_behind_; }
   const Spans& out_of_touch() const { return out_of_touch_; }
+
+  /// The same, or the controller could not get its show back.
+  const Spans& unconfirmable() const { return unconfirmable_; }
 
   /// For one that has had good reason to wait longer than usual for show time. True if that makes its joins later.
   bool put_off_joins();
@@ -63,12 +71,19 @@ class Intent {
 
   void list_requests();
   void list_losses();
+  void allow_overtaking(TrueTime loss);
   void doubt_unordered();
   void mark_withdrawn();
   void allow_either_order();
   void work_out_stages(Table table);
+  void fit_stages();
+  Patchwork fitted(const Patchwork& patch, Span time) const;
   void take(Step& step, Table& table, TrueTime now);
+  void allow_other_orders(const Request& request, const Table& table, TrueTime now, Patchwork& allowed) const;
   Spans enact(const Request& request, Table& table, TrueTime now) const;
+  Spans edit(const Request& request, Patchwork& patch, TrueTime now, TrueTime since = TrueTime::never()) const;
+  Patchwork basis_of(const Request& request, std::int64_t output, const Patchwork& patch, TrueTime since,
+                     TrueTime now) const;
   Spans apply_show(const Request& request, Table& table) const;
   void judge_removals(const Request& request, const Table& table) const;
   void note_joins(const Step& step, const Patchwork& before, const Patchwork& after);
@@ -77,12 +92,19 @@ class Intent {
   Hearing& hearing_;
   NodeId receiver_;
   Spans out_of_touch_;
+  Spans unconfirmable_;
   Spans behind_;
+  Spans store_behind_;
+  std::map<const Request*, ShowChange> changes_;  ///< of each apply
   std::vector<Step> steps_;
+  Stages asked_;  ///< like every Table, it names streams by their original forms
   Stages stages_;
   std::optional<Patchwork> withdrawn_;             ///< what an old disk may still be armed for
   std::map<const Request*, TrueTime> saves_from_;  ///< saves that may have met the patch as it was that early
-  Table ever_;                                     ///< all that it has been up to now
+  std::multimap<const Request*, std::pair<const Request*, TrueTime>> edits_near_;  ///< an armed change, and its start
+  std::multimap<const Request*, const Request*> armed_earlier_;  ///< by an edit that was still waiting at its time
+  std::map<const Request*, Patchwork> scenes_met_;  ///< by a recall: its scene's forms, from its first try to its time
+  Table ever_;                                      ///< all that it has been up to now
 };
 
 }  // namespace corvane::audit

@@ -64,6 +64,7 @@ Json figures(const Report& report, const evidence::Measurements& measured) {
           {"clock_spread_settled_ns", in_ns(clocks.spread_settled)},
           {"alignment_ns", in_ns(clocks.alignment)},
           {"echo_s", in_s(clocks.echo)},
+          {"widest_echo_ns", in_ns(clocks.widest_echo)},
           {"largest_step_ns", in_ns(clocks.largest_step)},
           {"election_s", in_s(clocks.election)},
           {"cold_start_s", in_s(report.cold_start)},
@@ -120,6 +121,22 @@ Json between_machines(const FleetFigures& fleet, const show::Show& show) {
   return out;
 }
 
+/// What a real show's evidence cannot give is null, and not zero.
+void add_field_account(Json& out, const FieldAccount& field) {
+  for (const char* unknown :
+       {"timestamps", "seed", "wall_s", "switches", "audio_streams", "video_streams", "routes", "avoidable_gaps",
+        "missed_deadlines_s", "damaged_frames", "echo_s", "unexcused_unlocked_s", "all_locked_at_end", "bounds_claimed",
+        "bounds_exceeded", "deliveries_per_s"})
+    out[unknown] = nullptr;
+  out["gaps_sent"] = field.gaps_sent;
+  out["gaps_not_sent"] = field.gaps_not_sent;
+  out["no_clean_stop"] = field.still_running;
+  out["not_judged"] = Json::object();
+  for (const Promise promise : kPromises) {
+    if (!field[promise].unjudged.empty()) out["not_judged"][std::string(name(promise))] = field[promise].unjudged;
+  }
+}
+
 void add_violations(Json& all, std::string_view name, const Finding& finding) {
   if (finding.violations == 0) return;
   Json& entry = all[std::string(name)] = {{"count", finding.violations}, {"for_gaps", finding.for_gaps}};
@@ -142,6 +159,7 @@ std::string as_json(const Report& report) {
   out["evidence_complete"] = report.evidence.violations == 0;
   out.update(figures(report, measured));
   out["between_machines"] = between_machines(report.fleet, report.manifest.show);
+  if (report.field) add_field_account(out, *report.field);
   out["violations"] = violations;
   return out.dump(2) + '\n';
 }

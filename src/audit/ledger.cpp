@@ -20,7 +20,7 @@ Ledger::Ledger(Books& books, NodeId receiver, std::size_t life, media::OutputId 
       stream_(stream),
       cadence_(books.hearing.format_of(stream)),
       units_per_packet_(cadence_.is_video() ? 1 : cadence_.stamp(1).n),
-      playout_(media::time_of({cadence_.playout_offset(books.hearing.show.latency)}) - ShowTime{}) {
+      playout_(media::time_of({cadence_.playout_offset(books.hearing.longest_latency())}) - ShowTime{}) {
   const Span span = books.hearing.history.node(receiver).lives[life];
   judged_until_ = start_of(span);
   life_ends_ = std::min(books.hearing.history.node(receiver).witnessed_until(life), books.hearing.history.end());
@@ -29,15 +29,15 @@ Ledger::Ledger(Books& books, NodeId receiver, std::size_t life, media::OutputId 
 
 // ---- Hearing
 
-void Ledger::start(const evidence::RouteStarted& started) {
-  spells_.push_back({started, {unit_from(started.from), kForever}});
+void Ledger::start(const evidence::RouteStarted& started, Duration latency) {
+  spells_.push_back({started, {unit_from(started.from), kForever}, latency});
 }
 
 void Ledger::continue_from(Ledger& former, const evidence::RouteRenumbered& route) {
   if (former.spells_.empty() || former.spells_.back().units.upper() != kForever) return;
   evidence::RouteStarted started = former.spells_.back().route;
   started.from = route.to;
-  start(started);
+  start(started, former.spells_.back().latency);
   former.stop(route.from);
   former.last_stamp_ =
       std::min(former.last_stamp_,
@@ -62,11 +62,11 @@ void Ledger::stop(media::SampleTime from) {
 
 std::optional<std::int64_t> Ledger::play(TrueTime at, const evidence::Played& played) {
   const Span units{played.stamp.n, played.stamp.n + played.samples};
-  if (played.outcome == Outcome::late && played.unlocked && played.displacement.lag < 0ns &&
-      played.ready < books_.hearing.show.latency)
+  const Duration latency = latency_at(played.stamp);
+  if (played.outcome == Outcome::late && played.unlocked && played.displacement.lag < 0ns && played.ready < latency)
     late_while_early_ += packets_of(units);
   if (played.singled_out) singled_out_.push_back({packets_of(units), played.ready});
-  if (played.ready > books_.hearing.show.latency + played.displacement.lag - kTwoTimes / 2) near_deadline_ += units;
+  if (played.ready > latency + played.displacement.lag - kTwoTimes / 2) near_deadline_ += units;
   const Spell* spell = spell_of(units);
   if (spell && (spell->route.channels != played.channels || spell->route.first_channel != played.first_channel)) {
     complain(Promise::play, at, Spans(packets_of(units)), "played from the wrong channels");
@@ -93,13 +93,14 @@ std::optional<std::int64_t> Ledger::enter(TrueTime at, Span units, Outcome outco
     complain(Promise::play, at, packets, "played outside any route");
     return std::nullopt;
   }
-  const std::int64_t slip = offset - cadence_.playout_offset(books_.hearing.show.latency) - spell->route.delay_samples;
+  const std::int64_t slip = offset - cadence_.playout_offset(spell->latency) - spell->route.delay_samples;
   if (slip != 0) {
     const std::string amount = counted(static_cast<std::uint64_t>(std::abs(slip)), "sample");
     complain(Promise::play, at, packets, fmt::format("played {} {}", amount, slip > 0 ? "late" : "early"));
   }
-  if (outcome != (media::is_foreign(stream_) ? Outcome::foreign : Outcome::intact))
+  if (outcome != (media::is_foreign(stream_) ? Outcome::foreign : Outcome::intact)) {
     complain(Promise::play, at, packets, "played with the wrong content");
+  }
   complain(Promise::play, at, packets_of(played_ & units), "played twice");
   if (next_) complain(Promise::play, at, packets & Span{-kForever, *next_}, "played seconds after its time");
 
@@ -282,6 +283,11 @@ void Ledger::complain(Promise promise, TrueTime at, std::string what, bool is_ga
 const Ledger::Spell* Ledger::spell_of(Span units) const {
   const auto spell = std::ranges::find_if(spells_, [&](const Spell& each) { return contains(each.units, units); });
   return spell == spells_.end() ? nullptr : &*spell;
+}
+
+Duration Ledger::latency_at(media::SampleTime stamp) const {
+  const Spell* spell = spell_of({unit_from(stamp), unit_from(stamp) + 1});
+  return spell ? spell->latency : books_.hearing.show.latency;
 }
 
 // A route that stops and starts again between two of its packets leaves them in one run.

@@ -26,7 +26,7 @@ class Ledger {
 
   Ledger(Books& books, NodeId receiver, std::size_t life, media::OutputId output, StreamId stream);
 
-  void start(const evidence::RouteStarted& started);
+  void start(const evidence::RouteStarted& started, Duration latency);
   void stop(media::SampleTime from);
 
   /// Takes over a running route, whose `former` ledger keeps the stamps from before it was renumbered.
@@ -37,6 +37,9 @@ class Ledger {
   std::optional<std::int64_t> play(TrueTime at, const evidence::Played& played);
   void show(TrueTime at, const evidence::Shown& shown);
   void report(TrueTime at, const media::Gap& gap);
+  /// Of the route that has this stamp.
+  Duration latency_at(media::SampleTime stamp) const;
+
   void count_deliveries(const media::RouteStats& stats);
 
   /// Judges the packets stamped up to `until`. The evidence must have been heard up to `heard`.
@@ -56,6 +59,7 @@ class Ledger {
   struct Spell {
     evidence::RouteStarted route;
     Span units;
+    Duration latency{};
   };
   struct SingledOut {
     Span packets;

@@ -1,6 +1,8 @@
 // Every limit that a promise sets and every allowance that the checker makes. docs/promises.md gives the reasons.
 #pragma once
 
+#include <algorithm>
+
 #include "base/time.hpp"
 #include "evidence/manifest.hpp"
 #include "media/route.hpp"
@@ -57,7 +59,13 @@ inline constexpr Duration kFirstPacket = media::kRoutePatience + 105ms;
 /// For a controller and a device that can talk to bring an old or empty disk up to date, whichever of them has it.
 inline constexpr Duration kCatchingUp = 1s;
 
-/// And then, with twice the latency, for the device to join the right streams and switch to them.
+/// For a controller to open an empty store and save its file's show there.
+inline constexpr Duration kFirstCommit = 100ms;
+
+/// A request that waits behind others for the same outputs reaches its receiver within this.
+inline constexpr Duration kLongestQueue = 5s;
+
+/// Once a disk is up to date, and with twice the latency, for the device to join the right streams and switch to them.
 inline constexpr Duration kSwitchOver = 250ms;
 
 /// For one of several controllers to take over from another.
@@ -65,6 +73,10 @@ inline constexpr Duration kTakeOver = 5s;
 
 /// How far a controller's idea of show time, by which a request for a given time is placed, may be from a receiver's.
 inline constexpr Duration kCueDoubt = 500ms;
+
+/// How far a scene's sample is ahead of a receiver that shares the controller's time, unless it was given a time.
+inline constexpr Duration kShortestNotice = 150ms;
+inline constexpr Duration kLongestNotice = 5s;
 
 /// A receiver that has been up for this long, with no other request, has no reason to switch but the one being judged.
 inline constexpr Duration kSettled = 500ms;
@@ -116,6 +128,17 @@ inline constexpr Duration kOutsideDating = 2s;
 
 /// Machines that end within this of each other have all seen the run out.
 inline constexpr Duration kRaggedEnd = 100ms;
+
+/// Native nodes take the kernel's stamps across its bridges, tens of microseconds from any wire. A path with no fault
+/// on it must then still bring a time, a leader and every packet, but need not bring a lock or alignment to a sample.
+inline bool has_coarse_stamps(const evidence::Manifest& manifest) { return manifest.world == "native"; }
+
+/// There a boundary clock is a ptp4l that may steer nothing. It serves the machine's clock, and leaves no evidence.
+inline bool has_free_running_switches(const evidence::Manifest& manifest) {
+  return has_coarse_stamps(manifest) && std::ranges::any_of(manifest.show.nodes, [](const show::Node& node) {
+           return node.role == show::Role::network_switch && !node.forwards_ptp();
+         });
+}
 
 /// From the conductor's record of an order to its effect. Real processes take a moment; simulated ones take none.
 inline Duration order_lag(const evidence::Manifest& manifest) {

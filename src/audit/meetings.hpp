@@ -1,34 +1,37 @@
-// Which nodes a sound timing path joins, and since when they have had one time to agree on.
+// Which nodes a sound timing path has joined for long enough that they must be aligned.
 #pragma once
 
+#include <algorithm>
 #include <deque>
-#include <vector>
 
+#include "audit/limits.hpp"
 #include "audit/reach.hpp"
-#include "audit/sample_track.hpp"
 
 namespace corvane::audit {
 
-/// Two times *meet* when a sound part of the plant gains a node whose sample clock is out of line with it. The nodes
-/// whose time gives way then have kMeeting to be aligned, also with each other. A part that may take its time over a
-/// faulty path has no one time to agree on, so its nodes count as not joined.
 class Meetings {
  public:
-  /// In order of time.
-  void note(TrueTime at, const show::Show& show, const Reach& reach, const std::vector<SampleTrack>& clocks);
-  void forget_before(TrueTime limit);
+  /// The sound parts from `at` on. Calls come in order of time.
+  void note(TrueTime at, const Parts& sound) {
+    if (stages_.empty() || stages_.back().parts != sound) stages_.push_back({at, sound});
+  }
 
-  /// When the time that the two share at `at` last met another. Never, if no sound path joins them then.
-  TrueTime met_at(NodeId one, NodeId other, TrueTime at) const;
+  void forget_before(TrueTime limit) {
+    while (stages_.size() > 1 && stages_[1].from <= limit) stages_.pop_front();
+  }
 
-  /// Whether the two have had their time to be aligned.
-  bool agreed(NodeId one, NodeId other, TrueTime at) const;
+  /// Whether a sound path has joined the two nodes throughout the kMeeting before `at`.
+  bool agreed(NodeId one, NodeId other, TrueTime at) const {
+    const auto joined = [&](const Stage& stage) { return stage.parts[one] == stage.parts[other]; };
+    const auto first = std::ranges::upper_bound(stages_, at - kMeeting, {}, &Stage::from);
+    return first != stages_.begin() &&
+           std::all_of(first - 1, std::ranges::upper_bound(stages_, at, {}, &Stage::from), joined);
+  }
 
  private:
   struct Stage {
     TrueTime from;
     Parts parts;
-    std::vector<TrueTime> met;  ///< by node
   };
 
   std::deque<Stage> stages_;

@@ -31,6 +31,14 @@ std::optional<Duration> next_course_of(const SampleTrack& clock, TrueTime at) {
   return course ? course : course_of(clock, at, 125ms);
 }
 
+/// True if `clock` is slewing towards `offset` at full speed, which no oscillator does by itself.
+bool slews_towards(const SampleTrack& clock, TrueTime at, Duration offset) {
+  constexpr Duration kStep = 2ms;
+  const auto now = clock.show_offset_at(at);
+  const auto next = clock.show_offset_at(at + kStep);
+  return now && next && seconds(abs(offset - *now) - abs(offset - *next)) >= 0.9 * kSlewRate * seconds(kStep);
+}
+
 }  // namespace
 
 bool Moment::leads(NodeId node) const {
@@ -41,7 +49,7 @@ TrueTime Moment::settled_at(NodeId node) const { return std::max(calm_since, sle
 
 Moments::Moments(Hearing& hearing)
     : hearing_(hearing),
-      reach_(hearing.show, hearing.history),
+      reach_(hearing.show, hearing.history, has_coarse_stamps(hearing.report.manifest)),
       declarations_(hearing.show, hearing.history),
       claims_(hearing.node_count()),
       slewed_by_(hearing.node_count()) {
@@ -101,7 +109,7 @@ void Moments::change_reach() {
   }
   if (reach_.was_ordered()) review_at_ = now_ + 500ms;
   allow_for_slewing(false);
-  hearing_.meetings.note(now_, hearing_.show, reach_, hearing_.sample_clocks);
+  hearing_.meetings.note(now_, reach_.sound());
 }
 
 // The error is the widest between any two clocks of a part, since a device can lock no sooner than its source.
@@ -145,6 +153,7 @@ Claim Moments::claim_after(const Saying& saying) const {
 // may still be slewing onto the time that it serves, and then show time is the course that it arrives on.
 void Moments::compare_bound(const Saying& saying) {
   if (!saying.status || saying.status->state == timing::LockState::unlocked || !hearing_.is_device(saying.node)) return;
+  if (has_free_running_switches(hearing_.report.manifest)) return;
   const timing::ClockIdentity leader = saying.status->grandmaster - evidence::clock_number(0);
   if (leader >= claims_.size() || claims_[leader].grandmaster != saying.status->grandmaster) return;
   const auto own = hearing_.clocks[saying.node].offset_at(saying.at);
@@ -154,10 +163,15 @@ void Moments::compare_bound(const Saying& saying) {
   const Duration course = next_course_of(hearing_.sample_clocks[leader], saying.at).value_or(*leaders);
   if (abs(course - *leaders) > kPlainSlew) error = std::min(error, abs(*own - course));
   // A clock that has only just been set is there before the sample clock, which never steps.
-  if (const auto clock = hearing_.clocks[leader].offset_at(saying.at)) error = std::min(error, abs(*own - *clock));
-  // After a renumbering, its sample clock slews for up to a second.
-  if (intersects(hearing_.sample_clocks[leader].renumbered(), between(saying.at - kLongestRemainder, saying.at))) {
+  const Duration clock = hearing_.clocks[leader].offset_at(saying.at).value_or(*leaders);
+  const bool slewing = slews_towards(hearing_.sample_clocks[leader], saying.at, *own);
+  if (abs(clock - *leaders) <= (slewing ? from_seconds(kSlewRate * seconds(kLongestRemainder)) : kMostMisalignment))
+    error = std::min(error, abs(*own - clock));
+  // After a renumbering, or a provisional time, its sample clock slews for up to a second.
+  if (slewing ||
+      intersects(hearing_.sample_clocks[leader].renumbered(), between(saying.at - kLongestRemainder, saying.at))) {
     const auto arrived = course_of(hearing_.sample_clocks[leader], saying.at, kLongestRemainder);
+    if (slewing && !arrived && error > saying.status->bound) return;  // it died before showing what time it served
     error = std::min(error, abs(*own - arrived.value_or(*leaders)));
   }
   ++hearing_.report.clocks.bounds_claimed;

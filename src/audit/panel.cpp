@@ -1,5 +1,6 @@
 #include "audit/panel.hpp"
 
+#include "audit/ack.hpp"
 #include "audit/limits.hpp"
 #include "evidence/condenser.hpp"
 
@@ -23,20 +24,10 @@ bool names_no_packet(const evidence::Fact& fact, const Hearing& hearing) {
       fact);
 }
 
-bool has_two_times(const Hearing& hearing, TrueTime at) {
-  std::optional<Duration> first;
-  for (NodeId node = 0; node < hearing.node_count(); ++node) {
-    const auto offset = hearing.is_device(node) ? hearing.sample_clocks[node].show_offset_at(at) : std::nullopt;
-    if (!first) first = offset;
-    if (offset && abs(*offset - *first) > kTwoTimes) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 // A packet is handed over within the latency, and its run is written within kLongestRun of that.
-Duration Panel::lead() const { return hearing_.show.latency + evidence::kLongestRun + 2s; }
+Duration Panel::lead() const { return hearing_.longest_latency() + evidence::kLongestRun + 2s; }
 
 void Panel::hear(NodeId node, const evidence::Record& record) {
   const std::optional<std::size_t> life = continuity_.hear(node, record);
@@ -67,9 +58,9 @@ void Panel::judge(TrueTime until) {
   }
   // A packet's fate turns on what its receiver said up to its deadline, which must therefore have been judged.
   const bool last = until >= hearing_.history.end();
-  play_.judge(last ? until : until - hearing_.show.latency - kLongestFrame, until + lead());
-  if (has_two_times(hearing_, until)) hearing_.two_times += between(until - 1s, until + 1s);
-  const TrueTime stale = until - hearing_.show.latency - 3s;
+  play_.judge(last ? until : until - hearing_.longest_latency() - kLongestFrame, until + lead());
+  note_receivers_on_another_time(hearing_, between(std::exchange(judged_until_, until), until));
+  const TrueTime stale = until - hearing_.longest_latency() - 3s;
   for (ClockTrack& clock : hearing_.clocks) clock.forget_before(stale);
   for (SampleTrack& clock : hearing_.sample_clocks) clock.count.forget_before(stale - kMeeting);
   hearing_.meetings.forget_before(stale - 2 * kMeeting);
@@ -82,7 +73,8 @@ void Panel::finish() {
   play_.finish();
 
   std::optional<TrueTime> up = play_.all_playing();
-  for (NodeId node = 0; node < hearing_.node_count() && up; ++node) {
+  const bool must_lock = !has_coarse_stamps(hearing_.report.manifest);
+  for (NodeId node = 0; must_lock && node < hearing_.node_count() && up; ++node) {
     if (!hearing_.is_device(node) || !hearing_.versions.at_start(node)) continue;
     if (!hearing_.history.node(node).ever_runs()) continue;
     const std::optional<TrueTime> locked = status_.first_lock(node);

@@ -29,6 +29,7 @@ class Panel {
 
  private:
   Hearing& hearing_;
+  TrueTime judged_until_;
   ContinuityJudge continuity_{hearing_};
   Moments moments_{hearing_};
   SlewJudge slew_{hearing_};

@@ -38,7 +38,10 @@ Spans blocked(const Hearing& hearing, const std::vector<show::Hop>& path, wire::
       if (episode.loss() == 0) holding += episode.span;
     }
   }
-  const Duration latency = hearing.show.latency + kLongestFrame;
+  if (const auto& measured = hearing.report.manifest.measured) {
+    for (const auto& [from, until] : measured->late_changes) dead -= between(TrueTime{} + from, TrueTime{} + until);
+  }
+  const Duration latency = hearing.longest_latency() + kLongestFrame;
   holding = prolonged(holding, latency);
   return mapped(dead, [&](Span span) {
     const Duration draining = contains(holding, span.lower()) ? latency : evidence::kPromisedSkew;
@@ -52,12 +55,16 @@ Spans out_of_touch(const Hearing& hearing, NodeId device) {
 
 Spans out_of_reach(const Hearing& hearing, NodeId device) {
   const std::vector<NodeId> controllers = controllers_of(hearing.show);
+  const show::Node& node = hearing.show.nodes[device];
   Spans apart;
   // It is not known which of several leads, so trouble with any one counts until another has had time to take over.
   Spans with_all(Span{-kForever, kForever});
   for (const NodeId controller : controllers) {
-    const Spans cut = troubled(hearing, show::path_between(hearing.show, controller, device, Leg::red)) &
-                      troubled(hearing, show::path_between(hearing.show, controller, device, Leg::blue));
+    Spans cut(Span{-kForever, kForever});
+    for (const Leg leg : kLegs) {
+      if (node.role != show::Role::network_switch || node.network == leg)
+        cut &= troubled(hearing, show::path_between(hearing.show, controller, device, leg));
+    }
     with_all &= cut;
     if (controllers.size() == 1) break;
     const Spans absent = outages_of(hearing, controller);

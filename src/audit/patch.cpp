@@ -17,11 +17,11 @@ constexpr std::int64_t kGrid = media::samples_in(1ms);
 }  // namespace
 
 PatchJudge::PatchJudge(Ledger::Books& books, Rack& rack, std::size_t life)
-    : books_(books), hearing_(books.hearing), rack_(rack), life_(life) {
+    : books_(books), hearing_(books.hearing), rack_(rack), life_(life), latency_(hearing_.show.latency) {
   const Span span = hearing_.history.node(rack.node).lives[life];
   judged_until_ = start_of(span);
   last_stamp_ = std::min(hearing_.history.node(rack.node).witnessed_until(life), hearing_.history.end()) -
-                hearing_.show.latency - order_lag(hearing_.report.manifest);
+                hearing_.longest_latency() - order_lag(hearing_.report.manifest);
 }
 
 // ---- Hearing
@@ -31,11 +31,12 @@ void PatchJudge::start(TrueTime at, const evidence::RouteStarted& started) {
   for (const Spell* other : spells_) {
     if (other->feed == feed && other->until == kForever) continue;  // it has found an earlier first packet
     const bool overlaps = other->until - other->from > 0 && intersects(other->feed.outputs(), feed.outputs()) &&
-                          other->until + fire_offset(other->feed) > started.from.n + fire_offset(feed);
+                          silent_from(*other) > started.from.n + fire_offset(feed, latency_);
     if (overlaps) complain(feed, at, "began before the route that it replaced had ended");
   }
   stop(at, started.output, started.from);
   spells_.push_back(&rack_.spells.emplace_back(Spell{feed, life_, started.from.n, kForever, at}));
+  spells_.back()->latency = spells_.back()->next_latency = latency_;
 }
 
 void PatchJudge::stop(TrueTime at, media::OutputId output, media::SampleTime from) {
@@ -44,6 +45,11 @@ void PatchJudge::stop(TrueTime at, media::OutputId output, media::SampleTime fro
     if (spell->feed.first == output && spell->until == kForever)
       std::tie(spell->until, spell->stopped) = std::pair(from.n, at);
   }
+}
+
+void PatchJudge::set_latency(Duration latency) {
+  latency_ = latency;
+  for (Spell* spell : spells_) spell->next_latency = std::min(spell->next_latency, latency);
 }
 
 void PatchJudge::hear(const evidence::Played& played) {
@@ -64,7 +70,7 @@ void PatchJudge::hear(TrueTime at, const routing::TableStatus& table) {
 Spans PatchJudge::stale() const {
   const Spans& frozen = hearing_.history.node(rack_.node).frozen;
   return mapped(unconfirmed_ & rack_.intent.behind(), [&](Span span) {
-    return between(start_of(span), first_clear(frozen, end_of(span), kSwitchOver + 2 * hearing_.show.latency));
+    return between(start_of(span), first_clear(frozen, end_of(span), kSwitchOver + 2 * hearing_.longest_latency()));
   });
 }
 
@@ -91,7 +97,7 @@ void PatchJudge::judge(TrueTime until) {
     if (hearing_.sample_clocks[rack_.node].count.offset_near(end, life_)) next_ = stamps.upper();
     judged_until_ = end;
   }
-  std::erase_if(spells_, [&](const Spell* spell) { return next_ && spell->until + fire_offset(spell->feed) < *next_; });
+  std::erase_if(spells_, [&](const Spell* spell) { return next_ && silent_from(*spell) + spell->lag < *next_; });
 }
 
 /// True if all is well, and will stay so until a route or the stage changes.
@@ -142,7 +148,7 @@ bool PatchJudge::judge_missing(const Piece& piece) {
         start_of(piece.time) + (media::time_of(cadence.stamp(first(packets))) - clock(start_of(piece.time)));
     hearing_.report.media.gaps_true += count(packets);
     hearing_.report.media.avoidable_gaps += count(packets);
-    if (!cadence.is_video()) books_.ready.add(hearing_.show.latency + 1us, count(packets));
+    if (!cadence.is_video()) books_.ready.add(hearing_.longest_latency() + 1us, count(packets));
     books_.rejoin.hear_gap(rack_.node, at, count(packets));
     complain(feed, at, "owed, but the route was not running", count(packets));
   }
@@ -173,9 +179,9 @@ Spans PatchJudge::uncovered(const Feed& feed, std::int64_t output, Span stamps) 
     if (!spell->feed.feeds(output)) continue;
     holes -= Span{spell->from, spell->until};
     if (spell->until == kForever) continue;
-    // Under a shorter delay, these stamps would have fired while the old route was still sounding.
+    // Under a shorter delay or latency, these stamps would have fired while the old route was still sounding.
     const std::int64_t from = spell->until > spell->from ? spell->until : stamp_at(spell->started);
-    holes -= Span{from, spell->until + spell->lag + fire_offset(spell->feed) - fire_offset(feed)};
+    holes -= Span{from, silent_from(*spell) + spell->lag - fire_offset(feed, spell->next_latency)};
   }
   return holes;
 }
@@ -187,7 +193,7 @@ Spans PatchJudge::unexcused(const Feed& feed, const Spans& stamps, const Piece& 
   };
   const Spans packets = mapped(stamps, packets_of);
   if (packets.empty()) return {};
-  const Span time = between(start_of(piece.time) - 1s, end_of(piece.time) + hearing_.show.latency + 2s);
+  const Span time = between(start_of(piece.time) - 1s, end_of(piece.time) + hearing_.longest_latency() + 2s);
   const Delivery delivery{rack_.node,    feed.stream, cadence,
                           hull(packets), time,        [&](TrueTime at) { return clock(at); }};
   const Spans owed = packets - books_.excuses.excused(delivery) - delivery.stamped_in(without_table());
@@ -199,7 +205,7 @@ Spans PatchJudge::without_table() const {
   const Spans& without_time = hearing_.without_time[rack_.node];
   if (controllers_of(hearing_.show).empty()) return without_time;
   const TrueTime powered = start_of(hearing_.history.node(rack_.node).lives[life_]);
-  const Span unanswered = between(powered, first_clear(rack_.intent.out_of_touch(), powered, kStartUp));
+  const Span unanswered = between(powered, first_clear(rack_.intent.unconfirmable(), powered, kStartUp));
   return without_time + (prolonged(without_time, kTableWait) & unanswered);
 }
 
@@ -247,8 +253,12 @@ media::Cadence PatchJudge::cadence_of(const Feed& feed) const {
   return media::Cadence(hearing_.format_of(feed.stream));
 }
 
-std::int64_t PatchJudge::fire_offset(const Feed& feed) const {
-  return cadence_of(feed).playout_offset(hearing_.show.latency) + feed.delay_samples;
+std::int64_t PatchJudge::fire_offset(const Feed& feed, Duration latency) const {
+  return cadence_of(feed).playout_offset(latency) + feed.delay_samples;
+}
+
+std::int64_t PatchJudge::silent_from(const Spell& spell) const {
+  return spell.until + fire_offset(spell.feed, spell.latency);
 }
 
 }  // namespace corvane::audit

@@ -17,6 +17,7 @@ class PatchJudge {
   void start(TrueTime at, const evidence::RouteStarted& started);
   void stop(TrueTime at, media::OutputId output, media::SampleTime from);
   void hear(const evidence::Played& played);
+  void set_latency(Duration latency);
   void hear(TrueTime at, const routing::TableStatus& table);
 
   /// Judges the stamps up to `until`.
@@ -59,12 +60,14 @@ class PatchJudge {
   ShowTime clock(TrueTime at) const;
   std::int64_t stamp_at(TrueTime at) const;
   media::Cadence cadence_of(const Feed& feed) const;
-  std::int64_t fire_offset(const Feed& feed) const;
+  std::int64_t fire_offset(const Feed& feed, Duration latency) const;
+  std::int64_t silent_from(const Spell& spell) const;
 
   Ledger::Books& books_;
   Hearing& hearing_;
   Rack& rack_;
   std::size_t life_;
+  Duration latency_;  ///< as the receiver last said
   TrueTime judged_until_;
   TrueTime last_stamp_;
   std::optional<std::int64_t> next_;  ///< the stamp to be judged, once the receiver has a clock

@@ -1,6 +1,7 @@
 #include "audit/patchwork.hpp"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace corvane::audit {
@@ -15,8 +16,8 @@ void Patchwork::put(const Feed& feed) {
 
 void Patchwork::clear(Span outputs) {
   std::vector<Feed> parts;
-  std::erase_if(feeds, [&](const Feed& feed) {
-    if (feed.first < feed.end && (feed.end <= outputs.lower() || feed.first >= outputs.upper())) return false;
+  keep_only([&](const Feed& feed) {
+    if (feed.first < feed.end && (feed.end <= outputs.lower() || feed.first >= outputs.upper())) return true;
     Feed below = feed;
     Feed above = feed;
     below.end = std::min(feed.end, outputs.lower());
@@ -24,20 +25,19 @@ void Patchwork::clear(Span outputs) {
     for (const Feed& part : {below, above}) {
       if (part.first < part.end) parts.push_back(part);
     }
-    return true;
+    return false;
   });
   feeds.insert(parts.begin(), parts.end());
   silent += outputs;
 }
 
 void Patchwork::take_away(const Feed& feed) {
-  Patchwork alike{.silent = {}};
-  for (auto each = feeds.begin(); each != feeds.end();) {
-    each->sounds_like(feed) ? void(alike.feeds.insert(feeds.extract(each++))) : void(++each);
-  }
+  Patchwork alike{feeds, {}};
+  alike.keep_only([&](const Feed& each) { return each.sounds_like(feed); });
+  keep_only([&](const Feed& each) { return !each.sounds_like(feed); });
   silent += alike.allowing(feed) & feed.outputs();
   alike.clear(feed.outputs());
-  feeds.merge(alike.feeds);
+  *this += Patchwork{alike.feeds, {}};
 }
 
 Spans Patchwork::edit(const evidence::Edited& edit, const Patchwork& basis) {
@@ -62,7 +62,7 @@ Spans Patchwork::edit(const evidence::Edited& edit, const Patchwork& basis) {
     Patchwork outcome = *this;
     edit.verb == Verb::remove ? outcome.clear(feed.outputs()) : outcome.put(feed);
     result += outcome;
-    touched += feed.outputs();
+    touched = touched.empty() ? Spans(feed.outputs()) : touched & feed.outputs();
   }
   // To remove nothing is no error, and leaves the other outputs as they are.
   if (touched.empty() || (edit.verb == Verb::remove && contains(basis.silent, std::int64_t{edit.output}))) {
@@ -74,7 +74,12 @@ Spans Patchwork::edit(const evidence::Edited& edit, const Patchwork& basis) {
 }
 
 Patchwork& Patchwork::operator+=(const Patchwork& other) {
-  feeds.insert(other.feeds.begin(), other.feeds.end());
+  if (feeds != other.feeds) {
+    Feeds::sequence_type both;
+    both.reserve(feeds.size() + other.feeds.size());
+    std::ranges::set_union(feeds, other.feeds, std::back_inserter(both));
+    feeds.adopt_sequence(boost::container::ordered_unique_range, std::move(both));
+  }
   silent += other.silent;
   return *this;
 }

@@ -1,7 +1,9 @@
 // All that a receiver's outputs may rightly be playing. It is one plain patch unless some request is in doubt.
 #pragma once
 
-#include <set>
+#include <algorithm>
+#include <boost/container/flat_set.hpp>
+#include <functional>
 
 #include "audit/spans.hpp"
 #include "evidence/records.hpp"
@@ -32,17 +34,24 @@ struct Feed {
   auto operator<=>(const Feed&) const = default;
 };
 
+/// Flat, because the checker copies and merges hundreds for each request that is in doubt.
+using Feeds = boost::container::flat_set<Feed>;
+
 struct Patchwork {
-  std::set<Feed> feeds;        ///< where they overlap, any one will do
+  Feeds feeds;                 ///< where they overlap, any one will do
   Spans silent{kEveryOutput};  ///< the outputs that need play nothing
 
   void put(const Feed& feed);
+  void keep_only(auto wanted) {
+    feeds.erase(std::remove_if(feeds.begin(), feeds.end(), std::not_fn(wanted)), feeds.end());
+  }
   void clear(Span outputs);
 
   /// Silences the outputs of `feed`, but only where they play what it puts on them.
   void take_away(const Feed& feed);
 
-  /// Returns the outputs that it touches. An edit of "the route on this output" may mean any that `basis` has there.
+  /// Returns the outputs that it surely touches. An edit of "the route on this output" may mean any that `basis` has
+  /// there.
   Spans edit(const evidence::Edited& edit, const Patchwork& basis);
 
   /// Allows whatever `other` allows, too.

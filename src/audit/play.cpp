@@ -29,6 +29,9 @@ void PlayJudge::hear_patch(const Testimony& testimony) {
     with_patch([&](PatchJudge& it) { it.stop(testimony.at, stopped->output, stopped->from); });
   } else if (const auto* played = testimony.as<evidence::Played>()) {
     with_patch([&](PatchJudge& it) { it.hear(*played); });
+  } else if (testimony.as<evidence::LatencyChanged>()) {
+    latency_.hear(testimony);
+    with_patch([&](PatchJudge& it) { it.set_latency(latency_.claimed_by(testimony)); });
   } else if (const auto* table = testimony.as<routing::TableStatus>()) {
     with_patch([&](PatchJudge& it) { it.hear(testimony.at, *table); });
   }
@@ -45,21 +48,26 @@ void PlayJudge::hear(const Testimony& testimony) {
           [&](const evidence::RouteStarted& started) {
             note_remnant(testimony, started);
             stop(testimony, started.output, started.from);
-            with_ledger(started, [&](Ledger& ledger) { ledger.start(started); });
+            with_ledger(started, [&](Ledger& ledger) { ledger.start(started, latency_.claimed_by(testimony)); });
           },
           [&](const evidence::Described& described) { learn(described); },
           [&](const evidence::RouteStopped& stopped) { stop(testimony, stopped.output, stopped.from); },
           [&](const evidence::Played& played) {
             with_ledger(played, [&](Ledger& ledger) {
               const std::optional<std::int64_t> slip = ledger.play(at, played);
-              if (slip) align_.hear(testimony.node, testimony.life, played, *slip);
-              if (slip) outputs_.hear(testimony, played, *slip);
+              if (!slip) return;
+              align_.hear(testimony.node, testimony.life, played, *slip);
+              outputs_.hear(testimony, played, *slip);
+              latency_.hear(testimony, played, ledger.latency_at(played.stamp));
             });
           },
           [&](const evidence::Shown& shown) {
             with_ledger(shown, [&](Ledger& ledger) {
               ledger.show(at, shown);
               outputs_.hear(testimony, shown);
+              if (shown.outcome == evidence::Outcome::late) return;
+              latency_.hear(testimony, shown.stream, {shown.stamp.n, shown.stamp.n + 1},
+                            ledger.latency_at(shown.stamp));
             });
           },
           [&](const evidence::RouteRenumbered& route) { renumber(testimony, route); },
@@ -128,6 +136,7 @@ void PlayJudge::judge(TrueTime until, TrueTime heard) {
     if (entry.second.is_done()) close(entry.first, entry.second);
     return entry.second.is_done();
   });
+  latency_.judge(until);
   outputs_.judge(until);
   echo_.judge(outputs_.log(), until);
   outputs_.forget_before(until);

@@ -9,6 +9,7 @@
 
 #include "audit/align.hpp"
 #include "audit/echo.hpp"
+#include "audit/latency.hpp"
 #include "audit/outputs.hpp"
 #include "audit/patch.hpp"
 
@@ -43,6 +44,7 @@ class PlayJudge {
   AlignJudge& align_;
   OutputJudge outputs_{hearing_};
   EchoJudge echo_{hearing_};
+  LatencyJudge latency_{hearing_};
   Ledger::Books books_;
   std::map<NodeId, Rack> racks_;
   std::map<std::pair<NodeId, std::size_t>, PatchJudge> patches_;  ///< by life

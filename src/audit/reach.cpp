@@ -22,19 +22,20 @@ bool is_built_unsound(const show::Show& show, const show::Link& link) {
 
 }  // namespace
 
-Reach::Reach(const show::Show& show, const History& history)
+Reach::Reach(const show::Show& show, const History& history, bool faults_only)
     : show_(show), nodes_(show.nodes.size()), ways_(show.links.size()) {
   for (NodeId node = 0; node < nodes_.size(); ++node) {
     if (!show::keeps_time(show.nodes[node].role)) continue;
     for (const Span life : history.node(node).lives) plan(nodes_[node].power, life, node);
     for (const Span freeze : history.node(node).frozen) plan(nodes_[node].frozen, freeze, node);
-    // Nothing is promised to a node that is not in the show, and its vote is not counted on.
-    for (const Span absence : history.node(node).not_in_show - history.node(node).off()) {
+    // No time is promised to a node that is not in the show or lacks its keys, and its vote is not counted on.
+    const Spans outside = history.node(node).not_in_show + history.node(node).without_keys;
+    for (const Span absence : outside - history.node(node).off()) {
       for (const LinkId link : show.nodes[node].ports) plan(ways_[link][0].unsound, absence, node);
     }
   }
   for (LinkId link = 0; link < ways_.size(); ++link) {
-    ways_[link][0].unsound = is_built_unsound(show, show.links[link]);
+    ways_[link][0].unsound = !faults_only && is_built_unsound(show, show.links[link]);
     for (const LinkEpisode& episode : history.link(link)) {
       const Spans even = evenly_delayed(show, history, link, episode);
       for (const Direction direction : {Direction::down, Direction::up}) plan(link, direction, episode, even);

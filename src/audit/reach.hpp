@@ -16,7 +16,8 @@ using Parts = std::vector<NodeId>;
 /// anything may pass, at most one where everything does.
 class Reach {
  public:
-  Reach(const show::Show& show, const History& history);
+  /// With `faults_only`, a link is sound unless a fault is on it, whatever its switches do to PTP.
+  Reach(const show::Show& show, const History& history, bool faults_only = false);
 
   TrueTime next_change() const { return next_ < changes_.size() ? changes_[next_].at : TrueTime::never(); }
 

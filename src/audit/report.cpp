@@ -23,7 +23,9 @@ void MediaFigures::note_missed(Span deadlines) {
 
 Verdict Report::verdict(Promise promise) const {
   const Finding& finding = (*this)[promise];
-  if (finding.violations > 0 || evidence.violations > 0) return Verdict::broken;
+  if (finding.violations > 0) return Verdict::broken;
+  if (evidence.violations > 0) return evidence_verdict();
+  if (field && !(*field)[promise].unjudged.empty()) return Verdict::untested;
   return finding.exercised ? Verdict::held : Verdict::untested;
 }
 

@@ -70,8 +70,9 @@ struct ClockFigures {
   std::optional<Duration> alignment;
   std::optional<Duration> largest_step;
   std::optional<Duration> election;
-  Duration echo{};                ///< for which any two outputs sounded one sample out of line
-  Duration unexcused_unlocked{};  ///< summed over devices, as are the next two
+  Duration echo{};                      ///< for which any two outputs sounded one sample out of line
+  std::optional<Duration> widest_echo;  ///< between two such outputs
+  Duration unexcused_unlocked{};        ///< summed over devices, as are the next two
   Duration locked{};
   Duration awake{};
   std::uint64_t bounds_claimed = 0;           ///< statuses whose bound could be compared with the true error
@@ -90,6 +91,23 @@ struct RouteFigures {
   std::uint64_t outlived = 0;  ///< acknowledged changes, at each receiver, that it or a controller restarted after
 };
 
+/// How far one promise could be judged without true time.
+struct Coverage {
+  std::string judged;    ///< what was found
+  std::string unjudged;  ///< what could not be judged, and why. Unless this is empty, the promise is never `held`
+};
+
+/// What a report on a real show has besides. Missing evidence then breaks nothing, and leaves every promise untested.
+struct FieldAccount {
+  std::string began;  ///< the time of day from which the report counts
+  std::array<Coverage, kPromises.size()> promises{};
+  std::uint64_t gaps_sent = 0;      ///< packets that were not played, though their sender says that it sent them
+  std::uint64_t gaps_not_sent = 0;  ///< and those that their sender, while it ran, did not send
+  std::vector<std::string> still_running{};  ///< or were killed last of all: their evidence has no clean end
+
+  const Coverage& operator[](Promise promise) const { return promises.at(static_cast<std::size_t>(promise)); }
+};
+
 struct Report {
   evidence::Manifest manifest;
   Finding evidence;  ///< what is missing from it. Anything missing breaks every promise, as none can then be shown
@@ -103,11 +121,13 @@ struct Report {
   std::optional<Duration> power_on_to_last_route;  ///< the same, with any wait for an absent controller
   std::optional<Percentiles> route_ack;
   Chronicle chronicle;
+  std::optional<FieldAccount> field;
 
   Finding& operator[](Promise promise) { return findings[static_cast<std::size_t>(promise)]; }
   const Finding& operator[](Promise promise) const { return findings[static_cast<std::size_t>(promise)]; }
 
   Verdict verdict(Promise promise) const;
+  Verdict evidence_verdict() const { return field ? Verdict::untested : Verdict::broken; }  ///< if some is missing
   bool any_broken() const;
 };
 

@@ -26,6 +26,7 @@ void Requests::hear(const evidence::Record& record) {
                         [&](const evidence::Settled& settled) {
                           if (settling_) settling_->settled[settled.receiver] = settled;
                         },
+                        [&](const evidence::KeysRetired&) { keys_retired_ = std::min(keys_retired_, record.at); },
                         [&](const evidence::Told& told) { told_.emplace_back(record.at, told); }, [](const auto&) {}},
              record.fact);
 }
@@ -42,6 +43,8 @@ void Requests::hear(TrueTime at, const evidence::Replied& reply) {
     request = &all_.emplace_back(std::exchange(asked_, {}));
     request->reply = reply;
   }
+  // A controller that restarts while it saves a refusal gives that later, with no record of the retry.
+  if (!request && reply.outcome == routing::Outcome::refused) refused_again_[reply.request] = at;
   if (!request || reply.outcome == routing::Outcome::pending) return;
   // A controller with an older store may end a request a second time. Any acknowledgement that it gives is judged.
   if (at >= request->closed && (request->is_acknowledged() || reply.outcome != routing::Outcome::acknowledged)) return;
@@ -52,9 +55,14 @@ void Requests::hear(TrueTime at, const evidence::Replied& reply) {
   settling_ = request;
 }
 
+bool Requests::is_pending(const Request& request) const {
+  const auto refused = refused_again_.find(request.head.request);
+  return request.closed == TrueTime::never() && (refused == refused_again_.end() || refused->second < request.accepted);
+}
+
 bool Requests::concerns(const evidence::Record& record) {
   using namespace evidence;
-  return is_one_of<Requested, Edited, Included, Replied, Settled, Told>(record.fact);
+  return is_one_of<Requested, Edited, Included, Replied, Settled, KeysRetired, Told>(record.fact);
 }
 
 void Requests::hear_all(std::vector<evidence::Record> records) {

@@ -46,6 +46,12 @@ class Requests {
   const std::vector<const Request*>& applies() const { return applies_; }
   const std::vector<std::pair<TrueTime, evidence::Told>>& told() const { return told_; }
 
+  /// Whether neither it nor a retry of it was given a last word.
+  bool is_pending(const Request& request) const;
+
+  /// When a controller first did.
+  TrueTime keys_retired() const { return keys_retired_; }
+
  private:
   void hear(const evidence::Record& record);
   void hear(TrueTime at, const evidence::Replied& reply);
@@ -56,6 +62,8 @@ class Requests {
   std::vector<const Request*> applies_;
   std::vector<std::pair<TrueTime, evidence::Told>> told_;
   std::map<std::pair<evidence::NameKey, std::uint64_t>, Request*> by_order_;
+  std::map<evidence::NameKey, TrueTime> refused_again_;
+  TrueTime keys_retired_ = TrueTime::never();
   Request asked_;                ///< at the door, and not answered yet
   Request* settling_ = nullptr;  ///< whose last word has just been heard
 };

@@ -30,6 +30,12 @@ class SampleTrack {
   /// The instants at which it was renumbered.
   const Spans& renumbered() const { return renumbered_; }
 
+  /// The latest of those instants up to `at`, or else the start of the run.
+  TrueTime last_renumbered(TrueTime at) const {
+    const auto next = renumbered_.upper_bound({at.ns, at.ns + 1});
+    return next == renumbered_.begin() ? TrueTime{} : start_of(*std::prev(next));
+  }
+
   /// Show time, as its converters have it, less true time.
   std::optional<Duration> show_offset_at(TrueTime at) const {
     const std::optional<Duration> offset = count.offset_at(at);

@@ -12,16 +12,21 @@ namespace corvane::audit {
 
 struct ShowVersion {
   std::map<NodeId, evidence::ShowNode> nodes;
-  std::map<StreamId, StreamId> streams;  ///< by original
+  std::map<StreamId, StreamId> streams;         ///< by original
+  std::map<StreamId, evidence::NameKey> names;  ///< likewise
+  std::optional<Duration> latency;              ///< unless it is the manifest's
   std::map<NodeId, std::set<Feed>> routes;
 
   Patchwork patch_of(NodeId receiver) const;
 };
 
+/// When a node may be running each version.
+using VersionTimes = std::map<evidence::NameKey, Spans>;
+
 /// These records are few, so they are read whole before any node is heard. A run with one show has none.
 class ShowVersions {
  public:
-  explicit ShowVersions(Report& report) : report_(report) {}
+  explicit ShowVersions(Report& report) : report_(report), latencies_{report.manifest.show.latency} {}
 
   static bool concerns(const evidence::Record& record);
   void hear(const evidence::Record& record);
@@ -31,13 +36,25 @@ class ShowVersions {
   /// A version that the evidence does not describe contains nothing.
   const ShowVersion& at(evidence::NameKey show) const;
 
+  std::vector<const ShowVersion*> all() const;
+
+  Duration latency_of(evidence::NameKey show) const { return at(show).latency.value_or(report_.manifest.show.latency); }
+  /// Of all the versions, and of the manifest.
+  const std::set<Duration>& latencies() const { return latencies_; }
+
   /// Whether the show that the run starts with has this node.
   bool at_start(NodeId node) const { return empty() || at(evidence::kFirstShow).nodes.contains(node); }
 
-  /// False for somebody else's stream, which no version of the show lists.
-  bool lists(StreamId stream) const { return originals_.contains(stream); }
+  /// A stream has a form for each sender and format that it has had. The original form names the stream itself.
   StreamId original_of(StreamId stream) const { return originals_.contains(stream) ? originals_.at(stream) : stream; }
+  Feed original_of(Feed feed) const;
+
+  /// Zero for pictures. Empty for somebody else's stream.
+  std::optional<int> channels_of(StreamId form) const;
   bool has(const ShowVersion& version, StreamId stream) const;
+
+  /// The part of `feed` that `receiver` can play under `version`, with the stream's form there. It may have no outputs.
+  Feed fit(Feed feed, const ShowVersion& version, NodeId receiver) const;
 
   /// Only those with something other than the first show's file.
   const std::map<TrueTime, evidence::BootsWith>& boots_of(NodeId node) const;
@@ -45,21 +62,29 @@ class ShowVersions {
 
  private:
   Report& report_;
+  std::set<Duration> latencies_;
   std::map<evidence::NameKey, ShowVersion> versions_;
   std::map<StreamId, StreamId> originals_;
+  std::map<StreamId, int> unforeseen_;  ///< the channels of forms that the manifest lacks
   std::map<NodeId, std::map<TrueTime, evidence::BootsWith>> boots_;
 };
 
 /// One apply at one receiver. The checker has its own account, so that it cannot share a mistake with the controller.
+/// Routes name their streams by the original form, so they follow a stream that an apply alters.
 class ShowChange {
  public:
-  ShowChange(const show::Show& hardware, const ShowVersions& versions, evidence::NameKey from, evidence::NameKey to,
-             NodeId receiver);
+  ShowChange(const ShowVersions& versions, evidence::NameKey from, evidence::NameKey to, NodeId receiver);
 
-  /// On the stream's successor. It may have no outputs.
+  /// Whether the stream gets another sender or format, or is added or removed.
+  bool alters(StreamId original) const { return altered_.contains(original); }
+
+  /// Of the new file.
+  Patchwork file_routes() const;
+
+  /// It may have no outputs.
   Feed part_that_fits(Feed feed) const;
 
-  /// Routes follow their streams, and lose the outputs that no longer fit.
+  /// Routes lose the outputs that no longer fit.
   void refit(Patchwork& patch) const;
 
   /// Refits a live patch, and patches what the new file adds to the old file's routes or drops from them.
@@ -70,12 +95,14 @@ class ShowChange {
   bool removes_unasked(const Patchwork& patch) const;
 
  private:
-  std::optional<StreamId> successor_of(StreamId stream) const;
+  /// Returns where the part that fits ends, and adds the outputs that may fall silent.
+  std::int64_t cut_to_fit(const Feed& feed, Spans& silent) const;
 
-  const show::Show& hardware_;
   const ShowVersions& versions_;
+  const ShowVersion& from_;
   const ShowVersion& to_;
-  std::int64_t outputs_ = 0;
+  NodeId receiver_;
+  std::set<StreamId> altered_;
   std::set<Feed> added_;
   std::set<Feed> dropped_;
 };

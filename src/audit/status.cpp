@@ -77,6 +77,7 @@ std::vector<bool> StatusJudge::parts_with_a_source(const Moment& moment, const P
 }
 
 std::vector<bool> StatusJudge::parts_that_must_lock(const Moment& moment, const Parts& parts) const {
+  if (has_coarse_stamps(hearing_.report.manifest)) return std::vector<bool>(parts.size());
   std::vector<bool> must = parts_with_a_source(moment, parts);
   const std::vector<bool> quorums = moment.declarations.quorums(moment.reach, parts);
   for (NodeId part = 0; part < parts.size(); ++part) must[part] = must[part] && quorums[part];

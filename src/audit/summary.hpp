@@ -17,6 +17,9 @@ std::string_view meaning(Promise promise);
 /// The figure behind a verdict, or why there is none.
 std::string measure(const Report& report, Promise promise);
 
+/// What could not be judged on a real show, and why. Empty if there is nothing to say.
+std::string unjudged(const Report& report, Promise promise);
+
 /// A line for each of the first violations, and one for the rest.
 std::vector<std::string> details(const Finding& finding);
 

@@ -15,9 +15,11 @@ std::string as_table(const Report& report) {
     for (const std::string& line : details(finding)) text += fmt::format("{:12}{}\n", "", line);
   };
   if (report.evidence.violations > 0)
-    add_row("evidence", Verdict::broken, "the record is complete", "", report.evidence);
+    add_row("evidence", report.evidence_verdict(), report.field ? "the record has holes" : "the record is complete", "",
+            report.evidence);
   for (const Promise promise : kPromises) {
     add_row(name(promise), report.verdict(promise), meaning(promise), measure(report, promise), report[promise]);
+    if (const std::string rest = unjudged(report, promise); !rest.empty()) text += fmt::format("{:12}{}\n", "", rest);
   }
   text += '\n';
   for (const auto& [what, figure] : other_figures(report)) text += fmt::format("  {:<19} {}\n", what, figure);

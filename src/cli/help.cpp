@@ -12,21 +12,14 @@ constexpr std::string_view kFirstSteps = R"(
   corvane up shows/club.toml               run a show, and print its console's address
   corvane status --watch                   in another terminal: is it safe?
   corvane route add talkback wedge-1:2     patch it
-  corvane box list
-corvane box adopt guest-desk --kind console --switch foh
-corvane box replace wedge-1 spare-1          the spare is on the dead box's cables
-corvane key new show.key
-corvane key box show.key bar-amp gm-main     bar-amp.key and gm-main.key
-corvane key change show.key                  in mid-show, if the controllers were started with this file
-corvane key retire show.key
-corvane key status
-corvane fault cut link=field-red.up      break it
+  corvane fault cut link=field-red.up      break it
   corvane route add --help                 every command has examples)";
 
 /// A command shows the lines that begin with its own words. The names are those of shows/club.toml.
 constexpr std::string_view kExamples = R"(
 corvane rehearse shows/club.toml scenarios/bad-night.toml --out out/night
 corvane rehearse shows/club.toml scenarios/bad-night.toml --lockstep --out out/night   at 4 ms, on any machine
+corvane rehearse shows/club.toml scenarios/changeover.toml --native --out out/night   the installed nodes
 corvane rehearse shows/club.toml scenarios/changeover.toml --sim --latency-ms 3.5 --seed 7 --out out/sim
 corvane rehearse shows/club.toml scenarios/quiet.toml --sim --listen stage-array --listen field-array --out out/heard
 corvane check out/night
@@ -34,6 +27,9 @@ corvane check night/* --faults faults.toml   a folder from each machine, and wha
 corvane plan shows/club.toml
 corvane plan shows/stenholt.toml scenarios/bad-night.toml --latency-ms 3.5
 corvane plan shows/club.toml --measure       what latency can this machine hold?
+corvane network-test --red eth0 --blue eth1 --respond   on one machine, at the far end of the venue
+corvane network-test --red eth0 --blue eth1             on another
+corvane network-test --red eth0 --blue eth1 --show shows/venue.toml --load 300   priority too; never in a show
 corvane up shows/club.toml
 corvane up shows/club.toml --disks club --out out/friday        keep the patch, and get a report at the end
 corvane up shows/club.toml --api 0.0.0.0:8480 --tokens tokens   for a tablet on the crew's network
@@ -66,11 +62,21 @@ corvane show diff tonight.toml
 corvane show apply tonight.toml                   add, rename and change things while the show plays
 corvane show apply tonight.toml --remove-routes   also where routes or scenes use what the file has lost
 corvane log --last 10
+corvane box list
+corvane box adopt guest-desk --kind console --switch foh
+corvane box replace wedge-1 spare-1          the spare is on the dead box's cables
+corvane key new show.key
+corvane key box show.key bar-amp gm-main     bar-amp.key and gm-main.key
+corvane key box show.key bar-amp --red eth0 --blue eth1 --card hw:0   bar-amp.toml, for its service
+corvane key change show.key                  in mid-show, if the controllers were started with this file
+corvane key retire show.key
+corvane key status
 corvane fault cut link=field-red.up for=5s
 corvane fault loss role=uplink network=blue share=0.01 for=5s
 corvane fault power-off role=grandmaster for=20s
 corvane fault edit-routes edits=20
 corvane device bar-amp --show shows/club.toml --red eth0 --blue eth1 --key bar-amp.key --disk routes --jack
+corvane device --config /etc/corvane/device.toml
 corvane grandmaster gm-main --show shows/club.toml --red eth0 --blue eth1
 corvane controller controller --show shows/club.toml --red eth0 --blue eth1 --key show.key --store routes.db)";
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <memory>
 
 #include "cli/controller_client.hpp"
@@ -68,12 +69,27 @@ Action declare_retire(CLI::App& options) {
   };
 }
 
+std::string configuration(const std::string& name, const std::map<std::string, std::string>& settings,
+                          const std::string& keys) {
+  std::string text = fmt::format(
+      "# Install this as /etc/corvane/device.toml, or grandmaster.toml, with mode 600.\nname = {:?}\n", name);
+  for (const auto& [key, value] : settings) {
+    if (!value.empty()) text += fmt::format("{} = {:?}\n", key, value);
+  }
+  return text + "keys = '''\n" + keys + "'''\n";
+}
+
 Action declare_box_keys(CLI::App& options) {
   const auto file = declare_file(options);
   auto names = std::make_shared<std::vector<std::string>>();
   auto folder = std::make_shared<fs::path>(".");
   options.add_option("NAME", *names, "The name on each box")->required();
   options.add_option("--out", *folder, "Where to write NAME.key")->type_name("DIR")->check(CLI::ExistingDirectory);
+  auto settings = std::make_shared<std::map<std::string, std::string>>();
+  auto* red = options.add_option("--red", (*settings)["red"],
+                                 "Write NAME.toml, a service's whole configuration, with this interface");
+  red->needs(options.add_option("--blue", (*settings)["blue"], "And this one")->needs(red));
+  options.add_option("--card", (*settings)["card"], "And this sound card")->needs(red);
   return [=]() -> Result<Exit> {
     const Result<Keyring> ring = read_show_keys(*file);
     if (!ring) return tl::unexpected(ring.error());
@@ -81,11 +97,14 @@ Action declare_box_keys(CLI::App& options) {
       if (name.empty() || name.find_first_of(" \t\r\n#/") != std::string::npos) {
         return fail("\"{}\" cannot be the name of a box", name);
       }
-      const fs::path out = *folder / (name + ".key");
+      const fs::path out = *folder / (name + (*red ? ".toml" : ".key"));
       if (std::error_code absent; fs::equivalent(out, *file, absent)) {
         return fail("{} would overwrite the show's keys; choose another folder with --out", out.string());
       }
-      if (Result<Exit> saved = save(out, ring->for_box(name), "Made " + out.string()); !saved) return saved;
+      const std::string keys = worlds::text_of(ring->for_box(name));
+      const Result<> saved = worlds::write_secret_file(out, *red ? configuration(name, *settings, keys) : keys);
+      if (!saved) return tl::unexpected(saved.error());
+      fmt::print("Made {}\n", out.string());
     }
     return Exit::ok;
   };

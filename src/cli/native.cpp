@@ -1,17 +1,21 @@
 #include "cli/native.hpp"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <memory>
 
 #include "cli/json_lines.hpp"
+#include "cli/service_notifier.hpp"
 #include "show/load.hpp"
 #include "show/names.hpp"
 #include "show/tree.hpp"
 #include "show/words.hpp"
 #include "worlds/key_file.hpp"
+#include "worlds/native/jack_server.hpp"
 #include "worlds/native/native_node.hpp"
+#include "worlds/netns/probed_node.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -20,11 +24,24 @@ struct Arguments {
   std::string command;
   std::filesystem::path show;
   native::Options options;
+  double evidence_mib = 64;
+  std::filesystem::path config;
+  std::string keys;  ///< the text of a key file, from the config file
+  std::string card;
+  int period = 128;
   bool verbose = false;
   bool log_json = false;
+  int probe = -1;
 };
 
 volatile std::sig_atomic_t interrupted = 0;
+
+/// Ends the device as a power cut would, since closing a JACK client whose server has died can hang.
+void exit_without_sound_server(int /*signal*/) {
+  constexpr std::string_view kWhy = "corvane: --card: jackd has ended, so this device has no sound\n";
+  [[maybe_unused]] const ssize_t written = write(STDERR_FILENO, kWhy.data(), kWhy.size());
+  _exit(static_cast<int>(Exit::bad_input));
+}
 
 Result<NodeId> find_node(const show::Show& show, const std::string& name, const Arguments& arguments) {
   const std::optional<NodeId> node = show::find_box(show, name);
@@ -38,8 +55,15 @@ Result<NodeId> find_node(const show::Show& show, const std::string& name, const 
 }
 
 /// A box that is given the show's keys uses only its own.
-Result<> load_keys(const std::string& name, bool is_controller, native::Options& options) {
-  if (options.key_file.empty()) {
+Result<> load_keys(const std::string& name, const Arguments& arguments, native::Options& options) {
+  const bool is_controller = arguments.command == "controller";
+  if (!arguments.keys.empty()) {
+    if (arguments.config.empty()) return fail("other users could read --keys; put it in a --config file of mode 600");
+    const Result<routing::Keyring> given = worlds::parse_keys(arguments.keys, arguments.config);
+    if (!given) return fail("keys: {}", given.error().message);
+    options.keys = *given;
+    options.key_file = arguments.config;
+  } else if (options.key_file.empty()) {
     spdlog::warn("it has no --key, so anyone on these networks can patch the show, or set its time");
   } else if (const Result<routing::Keyring> read = worlds::read_key_file(options.key_file); read) {
     options.keys = *read;
@@ -59,7 +83,43 @@ Result<> load_keys(const std::string& name, bool is_controller, native::Options&
   return {};
 }
 
-Result<Exit> run_native(const std::string& name, const Arguments& arguments) {
+/// Ends with an error if the device's own JACK server ends, so that its service manager starts both again.
+Result<Exit> run_until_stopped(const worlds::Boot& boot, native::Options options, const Arguments& arguments) {
+  Result<std::unique_ptr<native::JackServer>> server = nullptr;
+  if (!arguments.card.empty()) {
+    server = native::JackServer::start("corvane-" + boot.name, arguments.card, arguments.period);
+    if (!server) return fail("--card: {}", server.error().message);
+    options.jack = options.card.connect = true;
+    struct sigaction on_end {};
+    on_end.sa_handler = exit_without_sound_server;
+    on_end.sa_flags = SA_NOCLDSTOP;
+    sigaction(SIGCHLD, &on_end, nullptr);
+    if ((*server)->has_ended()) exit_without_sound_server(SIGCHLD);
+  }
+  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = 1; });
+  ServiceNotifier notifier;
+  const auto stop = [&] {
+    notifier.note_turn();
+    return interrupted != 0;
+  };
+  const Result<> ran = arguments.probe < 0 ? native::run_node(boot, options, stop)
+                                           : netns::run_probed_node(Descriptor(arguments.probe), boot, options, stop);
+  if (*server) std::signal(SIGCHLD, SIG_DFL);
+  return ran.map([] { return Exit::ok; });
+}
+
+/// Evidence goes beside the node's state, unless it is given a folder.
+void place_evidence(const Arguments& arguments, const std::filesystem::path& store, native::Options& options) {
+  native::EvidenceOptions& evidence = options.evidence;
+  evidence.most_bytes = static_cast<std::uintmax_t>(arguments.evidence_mib * (1 << 20));
+  const std::filesystem::path state = options.disk.value_or(store);
+  if (evidence.folder.empty() && !state.empty()) evidence.folder = state.string() + ".evidence";
+  if (evidence.folder.empty() && evidence.most_bytes > 0)
+    spdlog::info("it keeps no evidence, having neither --disk nor --evidence");
+  if (evidence.most_bytes == 0) evidence.folder.clear();
+}
+
+Result<Exit> run_native(const std::string& name, const std::filesystem::path& store, const Arguments& arguments) {
   const PerLeg<std::string>& interfaces = arguments.options.interfaces;
   if (interfaces.red.empty() || interfaces.blue.empty()) {
     return fail("say where {} is to run: --red INTERFACE --blue INTERFACE, or else `corvane up SHOW`", name);
@@ -82,10 +142,27 @@ Result<Exit> run_native(const std::string& name, const Arguments& arguments) {
   if (arguments.log_json) spdlog::set_formatter(std::make_unique<JsonLines>(name));
   spdlog::set_level(arguments.verbose ? spdlog::level::debug : spdlog::level::info);
   native::Options options = arguments.options;
-  const Result<> keyed = load_keys(name, controls, options);
+  const Result<> keyed = load_keys(name, arguments, options);
   if (!keyed) return tl::unexpected(keyed.error());
-  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = 1; });
-  return native::run_node(boot, options, [] { return interrupted != 0; }).map([] { return Exit::ok; });
+  const char* state = std::getenv("STATE_DIRECTORY");
+  if (state && !controls && !options.disk) options.disk = std::filesystem::path(state) / "disk";
+  place_evidence(arguments, store, options);
+  return run_until_stopped(boot, options, arguments);
+}
+
+void declare_sound(CLI::App& options, Arguments& arguments) {
+  native::CardOptions& card = arguments.options.card;
+  options.add_option("--card", arguments.card,
+                     "Play and capture on this ALSA card, such as hw:0, through a JACK server of its own");
+  options.add_option("--period", arguments.period, "The frames in each of that card's periods; else 128")
+      ->check(CLI::Range(16, 4096));
+  options.add_flag("--jack", arguments.options.jack, "Give it ports on a JACK server that is running already");
+  options.add_flag("--connect", card.connect, "Join those ports to the sound card's, in order");
+  options
+      .add_option("--input-trim", card.input_trim,
+                  "Samples of delay at its inputs that the sound system does not report")
+      ->check(CLI::Range(-4800, 4800));
+  options.add_option("--output-trim", card.output_trim, "The same at its outputs")->check(CLI::Range(-4800, 4800));
 }
 
 }  // namespace
@@ -100,6 +177,7 @@ NativeAction declare_native(CLI::App& options, worlds::OpenOffice open_office) {
   options.add_option("--show", arguments->show, "The show file. What a controller has stored outranks it")
       ->needs(red, blue);
   options.add_option("--key", world.key_file, "Its key file, from `corvane key`")->type_name("FILE");
+  if (arguments->command != "controller") options.add_option("--keys", arguments->keys)->group("");
   if (arguments->command == "grandmaster") {
     options.add_option("--disk", world.disk, "A file for what the controllers send it");
     options.add_option(
@@ -108,7 +186,7 @@ NativeAction declare_native(CLI::App& options, worlds::OpenOffice open_office) {
   }
   if (arguments->command == "device") {
     options.add_option("--listen", world.listen, "A folder for NAME.wav, with all that its outputs play");
-    options.add_flag("--jack", world.jack, "Give it JACK ports, for its streams and its outputs");
+    declare_sound(options, *arguments);
     options.add_flag("--sockets", world.sockets,
                      "Take media from UDP sockets, behind the firewall, and not from packet rings");
     options.add_option("--disk", world.disk,
@@ -117,10 +195,22 @@ NativeAction declare_native(CLI::App& options, worlds::OpenOffice open_office) {
   options.add_option("--error-ppm", world.error_ppm, "Detune its oscillator, when nodes share a machine's crystal")
       ->check(CLI::Range(-100.0, 100.0));
   options.add_option("--error-seconds", world.error_seconds, "Set its calendar wrong, when nodes share a machine's")
-      ->check(CLI::Range(-86'400.0, 86'400.0));
+      ->check(CLI::Range(-1e9, 1e9));
+  options.add_option("--probe", arguments->probe, "The descriptor that joins it to `rehearse --native`")->group("");
+  options
+      .add_option("--evidence", world.evidence.folder,
+                  "A folder for its evidence; else FILE.evidence beside its --disk or --store")
+      ->type_name("DIR");
+  options
+      .add_option("--evidence-mib", arguments->evidence_mib,
+                  "The most space that its evidence takes; else 64. With 0 it keeps none")
+      ->check(CLI::Range(0.125, 1e6) | CLI::Range(0.0, 0.0));
   options.add_flag("--log-json", arguments->log_json, "Log a JSON object on each line");
   options.add_flag("--verbose", arguments->verbose, "Log the clock's bound and all counters each second");
-  return [arguments](const std::string& name) { return run_native(name, *arguments); };
+  return [arguments](const std::string& name, const std::filesystem::path& store, const std::filesystem::path& config) {
+    arguments->config = config;
+    return run_native(name, store, *arguments);
+  };
 }
 
 }  // namespace corvane::cli

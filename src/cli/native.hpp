@@ -9,8 +9,10 @@
 
 namespace corvane::cli {
 
-/// Runs the node of that name until Ctrl-C.
-using NativeAction = std::function<Result<Exit>(const std::string& name)>;
+/// Runs the node of that name until Ctrl-C. A controller keeps its evidence beside `state_file`. `config` is the file
+/// that its options came from, if any.
+using NativeAction = std::function<Result<Exit>(const std::string& name, const std::filesystem::path& state_file,
+                                                const std::filesystem::path& config)>;
 
 NativeAction declare_native(CLI::App& options, worlds::OpenOffice open_office);
 

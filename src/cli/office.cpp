@@ -139,6 +139,10 @@ Result<http::Address> OfficeArguments::check(const show::Show& show) const {
   return (certificate ? http::Server::check(*certificate) : Result<>()).map([&] { return *address; });
 }
 
+std::filesystem::path OfficeArguments::state_file(const std::string& controller) const {
+  return is_etcd(store) ? show_log_of(*this, controller).parent_path() / controller : std::filesystem::path(store);
+}
+
 std::vector<std::string> OfficeArguments::words() const {
   std::vector<std::string> words;
   for (const auto& [name, value] : {std::pair{"--store", store},

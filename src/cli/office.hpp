@@ -27,8 +27,17 @@ struct OfficeArguments {
   /// For `corvane controller`, or else for a command that starts a show's controllers.
   void declare(CLI::App& options, bool one_controller);
 
+  /// For a service: the store and the log go in this folder, unless they were given.
+  void keep_files_in(const std::filesystem::path& folder) {
+    if (store.empty()) store = folder / "store.db";
+    if (show_log.empty()) show_log = folder / "show-log.jsonl";
+  }
+
   /// Finds what would stop a controller of `show` from starting, or make it unsafe. Returns where it would listen.
   Result<http::Address> check(const show::Show& show) const;
+
+  /// Its SQLite file, or with etcd a name beside its show log. Empty if it has no store.
+  std::filesystem::path state_file(const std::string& controller) const;
 
   /// The options that give `corvane controller` the same.
   std::vector<std::string> words() const;

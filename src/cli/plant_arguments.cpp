@@ -9,13 +9,12 @@ namespace corvane::cli {
 namespace {
 
 void declare_rig(CLI::App& options, rig::Settings& settings) {
-  constexpr const char* kGroup = "The rig's own";
   const auto declare_tick = [&](const char* name, std::optional<Duration>& tick, const char* help) {
     options
         .add_option_function<int>(
             name, [&tick](int us) { tick = us * 1us; }, help)
         ->check(CLI::Range(50, 8000))
-        ->group(kGroup);
+        ->group(kRigGroup);
   };
   options
       .add_option_function<std::string>(
@@ -25,7 +24,7 @@ void declare_rig(CLI::App& options, rig::Settings& settings) {
           },
           "UDP sockets, or rings in shared memory, which a big plant or a latency under 50 ms gets")
       ->check(CLI::IsMember({"sockets", "memory"}))
-      ->group(kGroup);
+      ->group(kRigGroup);
   options
       .add_option_function<std::string>(
           "--schedule",
@@ -34,7 +33,7 @@ void declare_rig(CLI::App& options, rig::Settings& settings) {
           },
           "Nodes wake at every tick, or in a relay as packets reach them, as they do under 50 ms of latency")
       ->check(CLI::IsMember({"ticks", "relay"}))
-      ->group(kGroup);
+      ->group(kRigGroup);
   static const std::map<std::string, rig::Cover> kCovers{{"none", rig::Cover::none},
                                                          {"roaming", rig::Cover::roaming},
                                                          {"understudies", rig::Cover::understudies},
@@ -44,22 +43,22 @@ void declare_rig(CLI::App& options, rig::Settings& settings) {
           "--cover", [&](const std::string& kind) { settings.cover = kCovers.at(kind); },
           "What moves nodes off a core that the host has slowed: the usher, or roaming with --machines")
       ->check(CLI::IsMember(kCovers))
-      ->group(kGroup);
+      ->group(kRigGroup);
   options.add_option("--upgrade-to", settings.upgrade, "Another build, which each node runs once it is restarted")
       ->type_name("PROGRAM")
       ->check(CLI::ExistingFile)
-      ->group(kGroup);
+      ->group(kRigGroup);
   options.add_flag("--vigil", settings.vigil, "While a virtual machine's host makes timers dear, wait for turns awake")
-      ->group(kGroup);
+      ->group(kRigGroup);
   options.add_flag("!--no-dockets", settings.dockets, "Over rings, copy the whole of every frame at every switch")
-      ->group(kGroup);
+      ->group(kRigGroup);
   declare_tick("--switch-tick-us", settings.switch_tick,
                "Between a switch's turns, or the steps of a relay: 125 to 1000 unless given");
   declare_tick("--host-tick-us", settings.host_tick, "Between any other node's: 1000, or 2000 to 4000 likewise");
   options
       .add_option("--bundle-bytes", settings.bundle_bytes, "The longest datagram on a cable: 16000, or 60000 if big")
       ->check(CLI::Range(512, 65'507))
-      ->group(kGroup);
+      ->group(kRigGroup);
 }
 
 }  // namespace

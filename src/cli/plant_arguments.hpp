@@ -13,6 +13,9 @@
 
 namespace corvane::cli {
 
+/// The heading of the options that mean nothing in another world.
+inline constexpr char kRigGroup[] = "The rig's own";
+
 struct PlantArguments {
   std::string show;
   std::string out;

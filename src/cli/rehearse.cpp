@@ -7,6 +7,9 @@
 #include "cli/progress_line.hpp"
 #include "cli/run_folder.hpp"
 #include "show/load.hpp"
+#include "show/words.hpp"
+#include "worlds/netns/namespaces.hpp"
+#include "worlds/netns/run_native.hpp"
 #include "worlds/rig/run_rig.hpp"
 #include "worlds/sim/simulate.hpp"
 
@@ -17,6 +20,8 @@ struct Arguments : PlantArguments {
   std::string scenario;
   unsigned threads = 0;
   int window_us = 1000;
+  bool native = false;
+  netns::Settings bridges;
 };
 
 Result<worlds::RunOutcome> play(const Arguments& arguments, const show::Show& show, const show::Scenario& scenario,
@@ -29,7 +34,10 @@ Result<worlds::RunOutcome> play(const Arguments& arguments, const show::Show& sh
   const auto room = ControlRoom::open(arguments, show, options, settings);
   if (!room) return tl::unexpected(room.error());
   for (const auto& [node, post] : settings.controllers) fmt::print(stderr, "Watch it at {}\n", post.api);
-  return worlds::run_rig(show, scenario, worlds::with_keys_for(scenario, options), settings);
+  options = worlds::with_keys_for(scenario, options);
+  if (!arguments.native) return worlds::run_rig(show, scenario, options, settings);
+  options.stamps = physics::Stamps::kernel;
+  return netns::run_native(show, scenario, options, arguments.bridges, settings);
 }
 
 Result<Exit> rehearse(const Arguments& arguments) {
@@ -45,6 +53,10 @@ Result<Exit> rehearse(const Arguments& arguments) {
   if (!options) return tl::unexpected(options.error());
   const Result<rig::Settings> settings = arguments.rig_settings(*show, arguments.scenario);
   if (!settings) return tl::unexpected(settings.error());
+  if (arguments.native) {
+    const Result<> ready = netns::check_scenario(*scenario, arguments.bridges).and_then(netns::prepare_for_namespaces);
+    if (!ready) return tl::unexpected(ready.error());
+  }
   const Result<FolderClaim> claim = claim_run_folder(options->out);
   if (!claim) return tl::unexpected(claim.error());
 
@@ -57,6 +69,31 @@ Result<Exit> rehearse(const Arguments& arguments) {
   fmt::print(stderr, "corvane: stopped after {:.1f} s of {:.1f} s, so the rest of the scenario is not shown\n",
              seconds(outcome->duration), seconds(scenario->duration));
   return Exit::interrupted;
+}
+
+void declare_native(CLI::App& options, Arguments& arguments) {
+  constexpr const char* kGroup = "With the installed nodes";
+  CLI::Option* native =
+      options.add_flag("--native", arguments.native, "The installed nodes, on kernel bridges in network namespaces");
+  native->group(kGroup)->excludes("--sim", "--lockstep", "--machines", "--timestamps");
+  for (CLI::Option* other : options.get_options([](const auto* each) { return each->get_group() == kRigGroup; })) {
+    native->excludes(other);
+  }
+  std::map<std::string, timing::SwitchKind> kinds;
+  for (const auto& [word, kind] : show::kPtpWords) kinds.emplace(word, kind);
+  options
+      .add_option_function<std::string>(
+          "--switch-ptp",
+          [&arguments, kinds](const std::string& word) { arguments.bridges.switch_ptp = kinds.at(word); },
+          "Put ptp4l on each bridge, as that kind of clock. Else the bridges are unaware of PTP")
+      ->check(CLI::IsMember(kinds))
+      ->group(kGroup)
+      ->needs(native);
+  options
+      .add_flag("--skip-unsupported", arguments.bridges.skip_unsupported,
+                "Leave out the events that need modelled hardware, such as heat. The report lists them")
+      ->group(kGroup)
+      ->needs(native);
 }
 
 }  // namespace
@@ -74,6 +111,7 @@ Action declare_rehearse(CLI::App& options) {
       ->check(CLI::Range(1, 1000))
       ->capture_default_str()
       ->needs(sim);
+  declare_native(options, *arguments);
   return [arguments] { return rehearse(*arguments); };
 }
 

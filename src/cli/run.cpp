@@ -12,6 +12,7 @@
 #include "cli/help.hpp"
 #include "cli/key.hpp"
 #include "cli/log.hpp"
+#include "cli/network_test.hpp"
 #include "cli/node.hpp"
 #include "cli/order.hpp"
 #include "cli/plan.hpp"
@@ -28,8 +29,9 @@ namespace {
 
 const std::vector<Command> kCommands = {
     {"rehearse", "Play a scenario on a show, and judge the evidence", declare_rehearse},
-    {"check", "Judge a run's evidence against the promises", declare_check},
+    {"check", "Judge a rehearsal's or a real show's evidence against the promises", declare_check},
     {"plan", "Validate a show; print link loads, the latency budget and the machine needed", declare_plan},
+    {"network-test", "Test a venue's red and blue networks, and say what to ask of its engineer", declare_network_test},
     {"up", "Run a plant until Ctrl-C", declare_up},
     {"status", "Show whether a running plant is safe, and its alarms, clocks and routes", declare_status},
     {"route", "Add, remove, swap, delay, list and export routes", declare_route},

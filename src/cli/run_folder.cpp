@@ -8,7 +8,7 @@ namespace corvane::cli {
 namespace {
 
 /// The evidence goes last, since its manifest is what shows that the rest is a run's.
-constexpr const char* kLeftByARun[] = {"report.json", "report.html", "listen", "pcap", "disks", "evidence"};
+constexpr const char* kLeftByARun[] = {"report.json", "report.html", "listen", "pcap", "logs", "disks", "evidence"};
 
 }  // namespace
 

@@ -73,7 +73,9 @@ Result<Exit> apply(Arguments& arguments) {
   Result<Json> body = arguments.body();
   if (!body) return tl::unexpected(body.error());
   if (!arguments.client.wants_json()) {
-    const Result<Json> answer = arguments.client.post("/api/v1/show/diff", *body);
+    // Only an apply that allows every removal can overrule a controller that waits for the nodes' show.
+    const Result<Json> answer =
+        arguments.client.post(fmt::format("/api/v1/show/diff?unconfirmed={}", arguments.remove_routes), *body);
     if (!answer) return tl::unexpected(answer.error());
     print_changes(arguments, *answer);
     if (!(*answer)["changes"].empty()) fmt::print("\n");

@@ -9,8 +9,10 @@
 
 #include "base/time.hpp"
 #include "cli/controller_client.hpp"
+#include "cli/office.hpp"
 #include "cli/table.hpp"
 #include "show/names.hpp"
+#include "worlds/rig/control_socket.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -106,6 +108,11 @@ void print_health(const Json& health) {
     fmt::print("  {:<11}  {}. {}\n", alarm["clearing"] ? "clearing" : text(alarm["severity"]), text(alarm["title"]),
                text(alarm["effect"]));
   }
+  const bool is_bad = health["verdict"] == "failing" || health["verdict"] == "unprotected";
+  if (is_bad && routes["failing"] == 0 && routes["unprotected"] == 0 && health["alarms"].empty())
+    fmt::print("  {:<11}  {}\n", "clearing",
+               "A fault passed too quickly to be named. This clears after five good seconds.");
+  for (const Json& note : health.value("notes", Json::array())) fmt::print("  {:<11}  {}\n", "note", text(note));
 }
 
 void print_health_of_rig(const Json& status, const ControllerClient& client) {
@@ -143,18 +150,23 @@ void print_status(const Json& status, const Arguments& arguments) {
 }
 
 /// Real gear has no launcher to ask, and neither has a rig on another machine.
-Result<Exit> ask_controller(const ControllerClient& client) {
-  const Result<Json> health = client.health(client.named());
+Result<Exit> ask_controller(const ControllerClient& client, const std::vector<std::string>& addresses) {
+  const Result<Json> health = client.health(addresses);
   if (client.wants_json())
     fmt::print("{}\n", health.value_or(Json{{"error", health ? "" : health.error().message}}).dump(2));
   if (!health) return tl::unexpected(health.error());
-  if (!client.wants_json()) print_health(*health);
+  if (client.wants_json()) return Exit::ok;
+  print_health(*health);
+  if (!(*health)["grandmaster"].is_null()) fmt::print("Time comes from {}.\n", text((*health)["grandmaster"]));
   return Exit::ok;
 }
 
 Result<Exit> look(const Arguments& arguments) {
   const ControllerClient& client = arguments.client;
-  if (!client.named().empty() && client.remote().plant.empty()) return ask_controller(client);
+  if (!client.named().empty() && client.remote().plant.empty()) return ask_controller(client, client.named());
+  if (client.remote().plant.empty() && rig::running_plants().empty() && client.health({kUsualApi})) {
+    return ask_controller(client, {kUsualApi});
+  }
   return client.remote().ask({"status"}).map([&](const Json& status) {
     if (client.wants_json()) return Exit::ok;
     print_health_of_rig(status, client);

@@ -48,6 +48,7 @@ inline auto form(RouteStarted& r)        { return Form("started", r.output, r.ch
                                                        r.delay_samples, r.from.n); }
 inline auto form(RouteStopped& r)        { return Form("stopped", r.output, r.from.n); }
 inline auto form(RouteRenumbered& r)     { return Form("restamped", r.output, r.stream, r.from.n, r.to.n); }
+inline auto form(LatencyChanged& r)      { return Form("latency", r.latency, r.from.n, r.by_sender); }
 inline auto form(routing::TableStatus& r){ return Form("table", r.version, r.confirmed); }
 inline auto form(Requested& r)           { return Form("request", r.request, r.deed, r.scene, r.emergency, r.ahead); }
 inline auto form(Edited& r)              { return Form("edit", r.verb, r.receiver, r.output, r.channels, r.stream,
@@ -55,17 +56,28 @@ inline auto form(Edited& r)              { return Form("edit", r.verb, r.receive
 inline auto form(Included& r)            { return Form("include", r.receiver); }
 inline auto form(Replied& r)             { return Form("reply", r.request, r.order, r.outcome, r.refusal, r.stamp); }
 inline auto form(Settled& r)             { return Form("settled", r.receiver, r.outcome, r.late); }
+inline auto form(Obeyed& r)              { return Form("obeyed", r.button); }
+inline auto form(Answered& r)            { return Form("answered", r.request, r.receiver, r.outcome, r.version); }
+inline auto form(AcknowledgedRoute& r)   { return Form("acknowledged-route", r.output, r.channels, r.stream, r.first_channel,
+                                                       r.delay_samples); }
+inline auto form(AcknowledgedTable& r)   { return Form("acknowledged-table", r.receiver, r.version, r.routes); }
 inline auto form(ShowNode& r)            { return Form("show-node", r.show, r.node, r.name, r.outputs); }
 inline auto form(ShowStream& r)          { return Form("show-stream", r.show, r.stream, r.original); }
+inline auto form(ShowStreamName& r)      { return Form("show-name", r.show, r.original, r.name); }
+inline auto form(ShowMistake& r)         { return Form("show-mistake", r.show, r.stream); }
+inline auto form(ShowLatency& r)         { return Form("show-latency", r.show, r.latency); }
+inline auto form(ShowForm& r)            { return Form("show-form", r.stream, r.channels); }
 inline auto form(ShowRoute& r)           { return Form("show-route", r.show, r.receiver, r.output, r.channels, r.stream,
                                                        r.first_channel, r.delay_samples); }
 inline auto form(BootsWith& r)           { return Form("boots-with", r.node, r.kind, r.key); }
+inline auto form(KeysRetired&)           { return Form("keys-retired"); }
 inline auto form(Told& r)                { return Form("told", r.request, r.outcome, r.took); }
 inline auto form(LinkFaultBegan& r)      { return Form("link-fault", r.id, r.link, r.fault.direction, r.fault.traffic.bits,
                                                        r.fault.impairment); }
 inline auto form(NodeFaultBegan& r)      { return Form("node-fault", r.id, r.node, r.fault); }
 inline auto form(FaultEnded& r)          { return Form("fault-ended", r.id); }
 inline auto form(ReadyTally& r)          { return Form("ready", r.ready, r.packets); }
+inline auto form(Lost& r)                { return Form("lost", r.records); }
 inline auto form(Sealed& r)              { return Form("sealed", r.lines); }
 
 inline auto form(show::Cut& r)           { return Form("cut", r.carrier_down); }

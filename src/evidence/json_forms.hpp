@@ -1,10 +1,29 @@
-// How times and optional values are stored in the evidence's JSON files.
+// How times, formats, roles and optional values are stored in the evidence's JSON files.
 #pragma once
 
 #include <nlohmann/json.hpp>
 #include <optional>
 
 #include "base/time.hpp"
+#include "show/show.hpp"
+
+namespace corvane::media {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(Pacing, {{Pacing::even, "even"}, {Pacing::burst, "burst"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AudioFormat, channels, samples_per_packet)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VideoFormat, width, height, rate_numerator, rate_denominator, pacing)
+
+}  // namespace corvane::media
+
+namespace corvane::show {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(Role, {{Role::device, "device"},
+                                    {Role::network_switch, "switch"},
+                                    {Role::grandmaster, "grandmaster"},
+                                    {Role::controller, "controller"},
+                                    {Role::wall_socket, "wall"}})
+
+}  // namespace corvane::show
 
 namespace nlohmann {
 
@@ -25,6 +44,17 @@ struct adl_serializer<std::optional<T>> {
   static void to_json(json& out, const std::optional<T>& value) { out = value ? json(*value) : json(); }
   static void from_json(const json& in, std::optional<T>& value) {
     if (!in.is_null()) value = in.get<T>();
+  }
+};
+
+template <>
+struct adl_serializer<corvane::media::Format> {
+  static void to_json(json& out, const corvane::media::Format& format) {
+    std::visit([&](const auto& kind) { out = kind; }, format);
+  }
+  static void from_json(const json& in, corvane::media::Format& format) {
+    using namespace corvane::media;
+    format = in.contains("width") ? Format{in.get<VideoFormat>()} : Format{in.get<AudioFormat>()};
   }
 };
 

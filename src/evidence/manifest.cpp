@@ -12,14 +12,6 @@ namespace corvane {
 NLOHMANN_JSON_SERIALIZE_ENUM(Leg, {{Leg::red, "red"}, {Leg::blue, "blue"}})
 }
 
-namespace corvane::media {
-
-NLOHMANN_JSON_SERIALIZE_ENUM(Pacing, {{Pacing::even, "even"}, {Pacing::burst, "burst"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AudioFormat, channels, samples_per_packet)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VideoFormat, width, height, rate_numerator, rate_denominator, pacing)
-
-}  // namespace corvane::media
-
 namespace corvane::timing {
 
 NLOHMANN_JSON_SERIALIZE_ENUM(SwitchKind, {{SwitchKind::boundary, "boundary"},
@@ -30,11 +22,6 @@ NLOHMANN_JSON_SERIALIZE_ENUM(SwitchKind, {{SwitchKind::boundary, "boundary"},
 
 namespace corvane::show {
 
-NLOHMANN_JSON_SERIALIZE_ENUM(Role, {{Role::device, "device"},
-                                    {Role::network_switch, "switch"},
-                                    {Role::grandmaster, "grandmaster"},
-                                    {Role::controller, "controller"},
-                                    {Role::wall_socket, "wall"}})
 NLOHMANN_JSON_SERIALIZE_ENUM(DeviceKind, {{DeviceKind::stage_box, "stage-box"},
                                           {DeviceKind::console, "console"},
                                           {DeviceKind::camera, "camera"},
@@ -45,16 +32,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LinkEnd, node, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Link, name, network, upper, lower, asymmetry, calibration, tunnelled)
 
 static void to_json(nlohmann::json& out, const Stream& stream) {
-  out = {{"name", stream.name}, {"sender", stream.sender}};
-  std::visit([&](const auto& format) { out["format"] = format; }, stream.media.format);
+  out = {{"name", stream.name}, {"sender", stream.sender}, {"format", stream.media.format}};
 }
 
 static void from_json(const nlohmann::json& in, Stream& stream) {
   in.at("name").get_to(stream.name);
   in.at("sender").get_to(stream.sender);
-  const nlohmann::json& format = in.at("format");
-  stream.media.format = format.contains("width") ? media::Format{format.get<media::VideoFormat>()}
-                                                 : media::Format{format.get<media::AudioFormat>()};
+  in.at("format").get_to(stream.media.format);
 }
 
 static void to_json(nlohmann::json& out, const Route& route) {
@@ -80,7 +64,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Show, name, start, latency, nodes, links, str
 namespace corvane::evidence {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, duration, wall, began_unix, processes, cores, memory_mib, host_stall,
-                                   datagrams_lost, failures, warnings)
+                                   datagrams_lost, failures, warnings, late_changes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, world, timestamps, scenario, seed, machines, show, measured)
 
 namespace {
@@ -118,7 +102,10 @@ Result<Manifest> load_manifest(const std::filesystem::path& file) {
   std::ifstream in(file);
   if (!in) return fail("cannot read {}; name a folder that `corvane rehearse --out` made", file.string());
   try {
-    auto manifest = nlohmann::json::parse(in).get<Manifest>();
+    nlohmann::json stored = nlohmann::json::parse(in);
+    // Older runs lack this field.
+    if (stored.at("measured").is_object()) stored["measured"].emplace("late_changes", nlohmann::json::array());
+    auto manifest = stored.get<Manifest>();
     link_up(manifest.show);
     return manifest;
   } catch (const std::exception& error) {

@@ -25,6 +25,9 @@ struct Measurements {
   std::optional<std::uint64_t> datagrams_lost;  ///< by the host, and so by no injected fault
   std::vector<std::string> failures;            ///< such as a crash or lost records. Each one fails the run
   std::vector<std::string> warnings;            ///< such as an overload, for the verdict to repeat
+
+  /// From when until when a native rehearsal's network lagged behind the conductor's records, if by over 50 ms.
+  std::vector<std::pair<Duration, Duration>> late_changes;
 };
 
 struct Manifest {

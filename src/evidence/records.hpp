@@ -156,6 +156,18 @@ struct RouteRenumbered {
   media::SampleTime to;
 };
 
+/// An operator's order, from the node's panel or from a controller.
+struct Obeyed {
+  platform::Button button{};
+};
+
+/// Routes that start after this record have this latency. Until a life has one, they have the manifest's.
+struct LatencyChanged {
+  Duration latency{};
+  media::SampleTime from;  ///< at which the routes with the old latency stop. Zero at power-up
+  bool by_sender = false;  ///< a sender's packets overruled the device's own settings
+};
+
 // ---- Seen at a controller's door
 
 /// The XXH64 of a request's id, or of a scene's name.
@@ -203,6 +215,31 @@ struct Settled {
   bool late = false;
 };
 
+// ---- Said by a controller on a real show, where nodes are known by their uids and streams by their keys
+
+/// How a request stands at one receiver. A new version of the show counts as a request to receiver 0, which is all.
+struct Answered {
+  NameKey request = 0;
+  Uid receiver = 0;
+  routing::Outcome outcome{};
+  routing::Version version = 0;  ///< of the table that took it in. Zero until there is one
+};
+
+struct AcknowledgedRoute {
+  media::OutputId output = 0;
+  std::uint16_t channels = 0;
+  StreamId stream = 0;
+  std::uint16_t first_channel = 0;
+  std::int32_t delay_samples = 0;
+};
+
+/// All that a receiver plays once a request has been acknowledged: the AcknowledgedRoute records just before this one.
+struct AcknowledgedTable {
+  Uid receiver = 0;
+  routing::Version version = 0;
+  std::uint32_t routes = 0;
+};
+
 // ---- What one version of the show contains. Written before the first apply or power-up that names it
 
 /// A digest of a version's records, or this for the show that the run starts with.
@@ -221,6 +258,31 @@ struct ShowStream {
   StreamId original = 0;  ///< the same stream, with the sender and the format that it had first
 };
 
+struct ShowStreamName {
+  NameKey show = 0;
+  StreamId original = 0;
+  NameKey name = 0;
+};
+
+/// The file gives this stream's uid to what its author meant as another stream, so the converters of a node that has
+/// only this file are wired for that other stream.
+struct ShowMistake {
+  NameKey show = 0;
+  StreamId stream = 0;
+};
+
+/// Only for a version whose latency is not the manifest's.
+struct ShowLatency {
+  NameKey show = 0;
+  Duration latency{};
+};
+
+/// Follows a ShowStream whose sender and format no file of the run foresaw, and which the manifest therefore lacks.
+struct ShowForm {
+  StreamId stream = 0;
+  std::uint16_t channels = 0;  ///< zero for pictures
+};
+
 /// One of the file's own routes.
 struct ShowRoute {
   NameKey show = 0;
@@ -231,6 +293,9 @@ struct ShowRoute {
   std::uint16_t first_channel = 0;
   std::int32_t delay_samples = 0;
 };
+
+/// A controller has begun to tell the nodes to drop an old generation of keys.
+struct KeysRetired {};
 
 // ---- Done by the conductor
 
@@ -282,6 +347,11 @@ struct ReadyTally {
   std::uint64_t packets = 0;
 };
 
+/// Records are missing here, because a native node made them faster than they could be written.
+struct Lost {
+  std::uint64_t records = 0;
+};
+
 /// A file's last line, which shows that none before it has been lost.
 struct Sealed {
   std::uint64_t lines = 0;
@@ -291,7 +361,9 @@ using Fact =
     std::variant<Boot, End, ClockReading, Captured, Played, Shown, Tapped, Harmed, PortCounters, timing::ClockStatus,
                  media::Gap, media::RouteStats, RouteStarted, RouteStopped, routing::TableStatus, LinkFaultBegan,
                  NodeFaultBegan, FaultEnded, Requested, Edited, Included, Replied, Settled, Told, ReadyTally, Described,
-                 ShowNode, ShowStream, ShowRoute, BootsWith, SampleClockReading, Renumbered, RouteRenumbered, Sealed>;
+                 ShowNode, ShowStream, ShowRoute, BootsWith, SampleClockReading, Renumbered, RouteRenumbered, Obeyed,
+                 Answered, AcknowledgedRoute, AcknowledgedTable, KeysRetired, Lost, LatencyChanged, ShowLatency,
+                 ShowMistake, ShowStreamName, ShowForm, Sealed>;
 
 struct Record {
   TrueTime at;

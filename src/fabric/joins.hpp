@@ -15,28 +15,40 @@ class Joins {
  public:
   static constexpr wire::Ipv4 kThisHost = wire::Ipv4::of(127, 0, 0, 1);
 
-  void add(wire::Endpoint group, wire::Ipv4 source) { ++counts_[key(group, source)]; }
+  void add(wire::Endpoint group, wire::Ipv4 source) { ++joins_[key(group, source)].count; }
 
   /// True when that was the membership's last join, on any UDP port.
   bool remove(wire::Endpoint group, wire::Ipv4 source) {
     const Key gone = key(group, source);
-    const auto found = counts_.find(gone);
-    CORVANE_ASSERT(found != counts_.end());
-    if (--found->second == 0) counts_.erase(found);
+    const auto found = joins_.find(gone);
+    CORVANE_ASSERT(found != joins_.end());
+    if (--found->second.count == 0) joins_.erase(found);
     covered_ = {};
-    return std::none_of(counts_.begin(), counts_.end(), [&](auto& join) { return join.first.first == gone.first; });
+    return std::none_of(joins_.begin(), joins_.end(), [&](auto& join) { return join.first.first == gone.first; });
   }
 
   /// A host hears its own datagrams only if it names itself as their source.
   bool cover(const wire::Datagram& datagram, wire::Ipv4 own_address) const {
     const Key exact = key(datagram.destination, datagram.source.address);
     if (covered_ == exact) return true;
-    if (!counts_.contains(exact)) {
-      return counts_.contains(
-          key(datagram.destination, datagram.source.address == own_address ? kThisHost : wire::Ipv4{}));
+    if (!hear(exact)) {
+      return hear(key(datagram.destination, datagram.source.address == own_address ? kThisHost : wire::Ipv4{}));
     }
     covered_ = exact;
     return true;
+  }
+
+  /// Calls `visit(group, source, silences)` for each join. `silences` counts the calls in a row, this one included,
+  /// at which nothing had come for that join since the call before.
+  template <class Visit>
+  void count_silences(const Visit& visit) {
+    covered_ = {};
+    for (auto& [joined, join] : joins_) {
+      const auto [membership, udp_port] = joined;
+      join.silences = std::exchange(join.heard, false) ? 0 : join.silences + 1;
+      visit(wire::Endpoint{{static_cast<std::uint32_t>(membership >> 32)}, udp_port},
+            wire::Ipv4{static_cast<std::uint32_t>(membership)}, join.silences);
+    }
   }
 
  private:
@@ -46,13 +58,25 @@ class Joins {
     return {wire::Membership{group.address, source}.key(), group.port};
   }
 
+  struct Join {
+    std::uint32_t count = 0;
+    std::uint32_t silences = 0;
+    mutable bool heard = false;
+  };
+
+  bool hear(const Key& joined) const {
+    const auto found = joins_.find(joined);
+    if (found != joins_.end()) found->second.heard = true;
+    return found != joins_.end();
+  }
+
   /// The table mixes the bits itself.
   struct Hash {
     std::size_t operator()(const Key& key) const { return key.first + key.second; }
   };
 
   mutable std::optional<Key> covered_;  ///< the last that was found: most hosts have one stream, and a cold cache
-  boost::unordered_flat_map<Key, std::uint32_t, Hash> counts_;
+  boost::unordered_flat_map<Key, Join, Hash> joins_;
 };
 
 }  // namespace corvane::fabric

@@ -14,11 +14,14 @@ constexpr Duration kLongestHold = 1500ms;
 
 }  // namespace
 
-Alignment::Move Alignment::decide(Duration right, bool playable, bool can_slew, ShowTime now) {
+Alignment::Move Alignment::decide(bool playable, bool can_slew, ShowTime now) {
+  leaving_ &= is_sounding(now) && wanted_ != shift_;
+  if (leaving_) return Move::leave;  // or a late copy would keep it sounding
   if (!is_sounding(now)) return playable ? Move::restart : Move::stay;
-  if (std::exchange(wanted_, right) != right) wanted_since_ = now;
-  if (right == shift_ || !playable || now - wanted_since_ < kAgreement) return Move::stay;
-  return can_slew && wanted_since_ - sounding_since_ >= kJustBegun ? Move::slew : Move::restart;
+  if (wanted_ == shift_ || !playable || now - wanted_since_ < kAgreement) return Move::stay;
+  leaving_ = wanted_since_ - sounding_since_ < kJustBegun;
+  if (leaving_) return Move::leave;
+  return can_slew ? Move::slew : Move::restart;
 }
 
 void Alignment::restart(Duration right) {

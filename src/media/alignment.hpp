@@ -3,8 +3,10 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "media/cadence.hpp"
+#include "media/renumbering.hpp"
 
 namespace corvane::media {
 
@@ -15,12 +17,16 @@ class Alignment {
  public:
   enum class Move : std::uint8_t {
     stay,     ///< it keeps its shift
-    restart,  ///< it is silent, or has only just begun: it takes the right shift after a pause
+    leave,    ///< it has only just begun: it falls silent, and then begins again as any silent output does
+    restart,  ///< it is silent, or cannot slew: it takes the right shift after a pause
     slew,     ///< it takes the right shift, with a lag that keeps the sound where it was and then shrinks
   };
 
   Duration shift() const { return shift_; }
   bool is_sounding(ShowTime now) const { return now - last_sound_ < kSilence; }
+
+  /// Whether a later stamp has sounded, on this route or on one that it replaced.
+  bool has_passed(SampleTime stamp) const { return stamp < last_stamp_; }
 
   /// Whether a packet with this right shift needs no thought.
   bool is_steady(Duration right) const { return right == shift_ && !is_astray(); }
@@ -28,11 +34,16 @@ class Alignment {
   /// Whether the output is not where its stamps say.
   bool is_astray() const { return wanted_ != shift_ || lag_ != 0ns; }
 
-  /// What to do about a packet that is newer than any played. `playable` says if it is in time under the right shift.
-  Move decide(Duration right, bool playable, bool can_slew, ShowTime now);
+  /// Takes the right shift from a packet that is newer than any played.
+  void want(Duration right, ShowTime now) {
+    if (std::exchange(wanted_, right) != right) wanted_since_ = now;
+  }
+
+  /// What to do about that packet. `playable` says if it is in time under the right shift.
+  Move decide(bool playable, bool can_slew, ShowTime now);
 
   /// Whether a slew has been wanted for so long that it may wait no more for a good moment.
-  bool is_overdue(ShowTime now) const { return now - wanted_since_ > 3 * kAgreement; }
+  bool is_overdue(ShowTime now) const { return now - wanted_since_ > 2 * kAgreement; }
 
   void restart(Duration right);
 
@@ -54,6 +65,7 @@ class Alignment {
   void note_sound(SampleTime stamp, ShowTime now) {
     if (!is_sounding(now)) sounding_since_ = now;
     last_sound_ = now;
+    last_stamp_ = stamp;
     if (lag_ != 0ns && lag(stamp) == 0ns) lag_ = {};
   }
 
@@ -61,15 +73,14 @@ class Alignment {
   /// Longer than the pause between two pictures.
   static constexpr Duration kSilence = 150ms;
 
-  /// For the other end to be renumbered too, though it has missed two pulses.
-  static constexpr Duration kAgreement = 400ms;
-
+  bool leaving_ = false;
   Duration shift_{};
   Duration wanted_{};  ///< the right shift, as the newest packet had it
   Duration lag_{};     ///< at slewing_from_
   ShowTime last_sound_;
   ShowTime sounding_since_;
   ShowTime wanted_since_;
+  SampleTime last_stamp_;
   SampleTime slewing_from_;
   ShowTime early_since_;
   ShowTime last_early_;

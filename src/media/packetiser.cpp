@@ -51,17 +51,25 @@ std::size_t Packetiser::largest_packet() const {
   return wire::kRtpHeaderSize + first.header_bytes() + first.pixel_bytes();
 }
 
-Packetiser::Blank Packetiser::begin(PacketNumber packet, MutableBytes buffer, Duration renumbering) const {
+Packetiser::Blank Packetiser::begin(PacketNumber packet, MutableBytes buffer, const Renumbering& renumbering,
+                                    const SenderInfo& info) const {
   CORVANE_ASSERT(buffer.size() >= wire::kRtpHeaderSize + audio_bytes_);
-  const Place place = cadence_.moved(cadence_.place_of(packet), renumbering);
+  const Place place = cadence_.moved(cadence_.place_of(packet), renumbering.total);
+  const PacketNumber sequence = packet + info.sequence_offset;
   MutableBytes payload = wire::write_rtp({.marker = raster_ && place.position == raster_->packets() - 1,
                                           .payload_type = raster_ ? kVideoPayloadType : kAudioPayloadType,
-                                          .sequence = static_cast<std::uint16_t>(packet),
+                                          .sequence = static_cast<std::uint16_t>(sequence),
                                           .timestamp = place.timestamp,
                                           .ssrc = ssrc_},
                                          buffer);
-  if (renumbering != 0ns) payload = wire::write_renumbering(floor<std::chrono::milliseconds>(renumbering), buffer);
-  const MutableBytes content = raster_ ? wire::write_raw_video(static_cast<std::uint16_t>(packet >> 16),
+  const bool is_renumbered = renumbering.total != 0ns || renumbering.age;
+  if (is_renumbered || !info.elements.empty()) [[unlikely]] {
+    wire::RtpElements elements = info.elements;
+    if (is_renumbered)
+      wire::add_renumbering(floor<std::chrono::milliseconds>(renumbering.total), renumbering.age, elements);
+    payload = elements.write(buffer);
+  }
+  const MutableBytes content = raster_ ? wire::write_raw_video(static_cast<std::uint16_t>(sequence >> 16),
                                                                raster_->segments(place.position), payload)
                                        : payload.first(audio_bytes_);
   return {{buffer.data(), content.data() + content.size()}, content};
@@ -70,17 +78,26 @@ Packetiser::Blank Packetiser::begin(PacketNumber packet, MutableBytes buffer, Du
 std::optional<Packetiser::Opened> Packetiser::open(Bytes packet) const {
   const auto rtp = wire::parse_rtp(packet);
   if (!rtp) return std::nullopt;
-  const std::chrono::milliseconds renumbering = wire::renumbering_of(*rtp);
-  if (abs(renumbering) > kLongestRenumbering) return std::nullopt;
+  Renumbering renumbering;
+  if (!rtp->extension.empty()) [[unlikely]] {
+    const std::chrono::milliseconds total = wire::renumbering_of(*rtp);
+    if (abs(total) > kLongestRenumbering) return std::nullopt;
+    renumbering = {total, wire::renumbering_age_of(*rtp)};
+  }
   if (!raster_) {
     if (rtp->payload.size() != audio_bytes_) return std::nullopt;
-    return Opened{{rtp->header.timestamp}, rtp->payload, rtp->header.ssrc, renumbering};
+    return Opened{{rtp->header.timestamp}, rtp->payload, rtp->header.ssrc,
+                  rtp->header.sequence,    renumbering,  rtp->extension};
   }
   const auto video = wire::parse_raw_video(rtp->payload);
   const auto position = video ? raster_->position_of(video->segments) : std::nullopt;
   if (!position) return std::nullopt;
-  return Opened{
-      {rtp->header.timestamp, static_cast<std::uint16_t>(*position)}, video->pixels, rtp->header.ssrc, renumbering};
+  return Opened{{rtp->header.timestamp, static_cast<std::uint16_t>(*position)},
+                video->pixels,
+                rtp->header.ssrc,
+                rtp->header.sequence,
+                renumbering,
+                rtp->extension};
 }
 
 }  // namespace corvane::media

@@ -7,6 +7,8 @@
 #include "base/bytes.hpp"
 #include "media/cadence.hpp"
 #include "media/raster.hpp"
+#include "media/renumbering.hpp"
+#include "media/sender_info.hpp"
 #include "media/stream.hpp"
 
 namespace corvane::media {
@@ -40,13 +42,16 @@ class Packetiser {
   };
 
   /// Writes the headers of `packet` into `buffer`. Its timestamp is later by the sender's `renumbering`.
-  Blank begin(PacketNumber packet, MutableBytes buffer, Duration renumbering = {}) const;
+  Blank begin(PacketNumber packet, MutableBytes buffer, const Renumbering& renumbering = {},
+              const SenderInfo& info = {}) const;
 
   struct Opened {
     Place place;
     Bytes content;
     std::uint32_t ssrc = 0;
-    Duration renumbering{};  ///< of the sender, which the timestamp includes
+    std::uint16_t sequence = 0;
+    Renumbering renumbering;  ///< of the sender, which the timestamp includes
+    Bytes extension{};
   };
 
   /// Nothing unless `packet` is RTP of this stream's shape. Sequence numbers and the SSRC play no part.

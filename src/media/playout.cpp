@@ -16,9 +16,6 @@ constexpr Duration kPlainlyEarly = 750us;
 /// An output that is early, and has less than this in hand, would miss packets while it slewed.
 constexpr Duration kLeastMargin = 50us;
 
-/// The least silence between two positions of an output.
-constexpr Duration kRestartPause = 2ms;
-
 /// A route keeps its place for this long after it has begun, by when any that it replaced has ended.
 constexpr Duration kHandOver = 100ms;
 
@@ -59,7 +56,7 @@ SampleTime Playout::stop(SampleTime from) {
   until_ = std::max(from, from_);
   end_ = *until_ == from_ ? first_ : cadence_.first_from(*until_);
   actions_->route_stopped(route_.output, *until_);
-  return *until_ + fire_offset() + alignment_.samples_behind(*until_);
+  return *until_ + fire_offset() + (is_empty() ? 0 : alignment_.samples_behind(*until_));
 }
 
 ShowTime Playout::try_to_retire(ShowTime now) {
@@ -79,14 +76,17 @@ bool Playout::offer(const Copy& copy, ShowTime now) {
 
 bool Playout::offer_while_astray(const Copy& copy, ShowTime now) {
   const PacketNumber sent = copy.packet - cadence_.packets_in(copy.shift);
-  const Copy kept = Copy::place(cadence_, latency_, copy.leg, sent, alignment_.shift(), copy.arrived, copy.content);
+  Copy kept = Copy::place(cadence_, latency_, copy.leg, sent, alignment_.shift(), copy.arrived, copy.content);
+  kept.senders_latency = copy.senders_latency;
   const bool sounding = alignment_.is_sounding(now);
-  const bool changing = stopped() || kept.stamp < from_ + samples_in(kHandOver);
-  if (sounding && (kept.packet <= newest_ || kept.is_stray(now) || changing)) return merge(kept, now);
-
+  const bool is_old = newest_ < 0 ? alignment_.has_passed(kept.stamp) : kept.packet <= newest_;
+  if (sounding && (is_old || kept.is_stray(now))) return merge(kept, now);
+  if (sounding) alignment_.want(copy.shift, now);
   const bool playable = copy.margin > 0ns && !copy.is_stray(now);
   const bool can_slew = !cadence_.is_video() && kept.margin > kLeastMargin;
-  const Alignment::Move move = alignment_.decide(copy.shift, playable, can_slew, now);
+  const Alignment::Move move = alignment_.decide(playable, can_slew, now);
+  if (move == Alignment::Move::leave) return false;
+  if (sounding && (stopped() || kept.stamp < from_ + samples_in(kHandOver))) return merge(kept, now);
   if (move == Alignment::Move::restart) restart(copy, kept, now);
   if (move == Alignment::Move::slew && (merge_.has_all_in_time_before(kept.packet) || alignment_.is_overdue(now)))
     slew(copy, kept);
@@ -114,7 +114,8 @@ void Playout::slew(const Copy& copy, const Copy& kept) {
 }
 
 inline bool Playout::merge(const Copy& copy, ShowTime now) {
-  if (copy.is_stray(now) || (copy.margin > longest_margin_ && alignment_.holds_back_early_packet(now))) {
+  if (copy.is_stray(now) || (copy.margin > longest_margin_ && alignment_.holds_back_early_packet(now)) ||
+      (copy.unsettled && !alignment_.is_sounding(now))) {
     merge_.stray(copy.leg);
     return false;
   }
@@ -148,13 +149,16 @@ HandOver Playout::hand_over(const Copy& copy, ShowTime now) {
     }
   }
   Block block{route_, copy.packet, stamp, stamp + fire_offset(), content, alignment_.is_astray()};
+  // Some of that sender's other receivers may have its latency, and so echo this output.
+  if (copy.senders_latency != 0ns) [[unlikely]]
+    block.unlocked |= samples_in(copy.senders_latency) != samples_in(latency_);
   if (copy.shift != 0ns || block.unlocked) [[unlikely]] {
     block.displacement = {cadence_.packets_in(copy.shift),
                           alignment_.lag(copy.stamp) - cadence_.excess_over(copy.shift)};
   }
   newest_ = std::max(newest_, copy.packet);
   const HandOver outcome = actions_->play(block);
-  if (outcome != HandOver::muted) alignment_.note_sound(copy.stamp, now);
+  if (outcome == HandOver::played) alignment_.note_sound(copy.stamp, now);
   return outcome;
 }
 

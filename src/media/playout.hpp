@@ -11,11 +11,11 @@
 
 namespace corvane::media {
 
-/// How far a sender's clock may be ahead of the receiver's. Copies stamped further ahead are strays.
-inline constexpr Duration kMostEarly = 250ms;
-
 /// How long after its deadline a packet is settled. A copy that comes within this makes its gap late and not lost.
 inline constexpr Duration kSettleAfter = 50ms;
+
+/// The least silence between two positions of an output.
+inline constexpr Duration kRestartPause = 2ms;
 
 /// A sound packet that has been placed in the receiver's count.
 struct Copy {
@@ -25,7 +25,10 @@ struct Copy {
   Duration margin{};  ///< from its arrival to its deadline
   Bytes content;
   ShowTime arrived;
-  Duration shift{};  ///< that placed it: see Alignment
+  Duration shift{};        ///< that placed it: see Alignment
+  bool unsettled = false;  ///< no output may begin to sound with it: see is_unsettled()
+
+  Duration senders_latency{};  ///< zero if the packet does not tell, or is known to agree
 
   /// `packet` is in the sender's count.
   static Copy place(const Cadence& cadence, Duration latency, Leg leg, PacketNumber packet, Duration shift,
@@ -65,6 +68,9 @@ class Playout {
   /// Plays nothing stamped `from` or later. Returns when its outputs fall silent.
   SampleTime stop(SampleTime from);
 
+  /// Whether it was stopped before its first stamp, and so never plays.
+  bool is_empty() const { return until_ == from_ && newest_ < 0; }
+
   /// Makes a stopped route's last reports once no copy can matter to it. Until then, returns when to try again.
   ShowTime try_to_retire(ShowTime now);
   bool retired() const { return retired_; }
@@ -81,6 +87,9 @@ class Playout {
 
   /// The latest packet that it has handed over.
   PacketNumber newest() const { return newest_; }
+
+  /// The earliest stamp of which it has neither reported a gap nor given up waiting.
+  SampleTime first_open() const { return begun_ ? cadence_.stamp(merge_.unsettled()) : earliest_; }
 
   /// Reports the gaps whose deadlines are at or before `time`.
   void settle(ShowTime time);

@@ -4,7 +4,10 @@
 #include <utility>
 
 #include "base/prefetch.hpp"
+#include "wire/address_text.hpp"
 #include "wire/rtp.hpp"
+#include "wire/sap.hpp"
+#include "wire/sdp.hpp"
 
 namespace corvane::media {
 namespace {
@@ -14,6 +17,14 @@ constexpr Duration kStatsInterval = 1s;
 constexpr Duration kPrefetchInterval = 700us;
 /// A stream keeps its sender's address until that has been silent for this long, so two senders are never mixed.
 constexpr Duration kSenderTimeout = 100ms;
+/// A change of latency cannot be taken back, and holds up later patches, so it is made only this far ahead.
+constexpr Duration kLatencyChangeAhead = 3ms;
+/// No change is set further ahead. One that seems to be was made before show time went back.
+constexpr Duration kFurthestLatencyChange = 1s;
+/// Beyond the latency, for the length of a picture. No older stamp can still be played.
+constexpr Duration kLongestFrame = 100ms;
+/// A place is taken up again only if it will still be kept when the stream has had this long to arrive.
+constexpr Duration kLongestJoin = 50ms;
 constexpr ShowTime kLastCount = ShowTime{} + 24h * 365 * 97;
 static_assert(kSettleAfter + kSweepInterval < kGapNotice);
 
@@ -53,21 +64,23 @@ std::optional<Duration> shift_in_use(const Subscription& subscription, ShowTime 
 
 }  // namespace
 
-Receiver::Receiver(Duration latency, ReceiverActions& actions) : latency_(latency), actions_(actions) {}
+Receiver::Receiver(Duration latency, ReceiverActions& actions)
+    : latency_(latency), tracker_(latency), actions_(actions) {}
 
 // ---- Packets
 
 void Receiver::set_clock(const Timeline& clock, LocalTime now, Duration renumbering) {
   const bool first = !clock_;
-  renumbering_ = renumbering;
+  renumbering_.set(renumbering, latency_, now);
   clock_ = clock;
-  move_to(now);
-  if (!first) return;
-
-  next_stats_ = now_ + kStatsInterval;
-  for (const auto& subscription : subscriptions_) {
-    for (Playout& playout : subscription->playouts) playout.hold_until(whole_millisecond(sample_at(now_) + 1));
+  if (first) {
+    const ShowTime time = clock.show_time(now);
+    next_stats_ = time + kStatsInterval;
+    for (const auto& subscription : subscriptions_) {
+      for (Playout& playout : subscription->playouts) playout.hold_until(whole_millisecond(sample_at(time) + 1));
+    }
   }
+  move_to(now);
 }
 
 // Nearly every route has a packet each millisecond, and by then the cache has lost it. A packet would wait for its
@@ -75,7 +88,8 @@ void Receiver::set_clock(const Timeline& clock, LocalTime now, Duration renumber
 void Receiver::prefetch_routes() {
   next_prefetch_ = now_ + kPrefetchInterval;
   prefetch(memberships_.data(), memberships_.size() * sizeof(Membership));
-  for (const auto& subscription : subscriptions_) prefetch(subscription.get(), sizeof(Subscription) - sizeof(Stream));
+  for (const auto& subscription : subscriptions_)
+    prefetch(subscription.get(), sizeof(Subscription) - sizeof(Stream) - sizeof(Naming));
   for (const auto& subscription : subscriptions_) {
     prefetch(subscription->playouts.data(), subscription->playouts.size() * sizeof(Playout));
   }
@@ -102,7 +116,9 @@ Receiver::Verdict Receiver::on_datagram(Leg leg, const wire::Datagram& datagram,
   const auto opened = subscription.packetiser.open(datagram.payload);
   const bool is_rival = datagram.source.address != subscription.sender[leg] && subscription.last_arrival[leg] &&
                         arrived - *subscription.last_arrival[leg] < kSenderTimeout;
-  if (!opened || opened->ssrc != subscription.packetiser.ssrc() || is_rival) [[unlikely]] {
+  if (!opened || opened->ssrc != subscription.packetiser.ssrc() || is_rival ||
+      !(opened->extension.empty() ? subscription.takes_plain_packets : is_named_alike(subscription, opened->extension)))
+      [[unlikely]] {
     refuse(subscription, datagram.payload, arrived);
     return opened ? Verdict::unwanted : Verdict::malformed;
   }
@@ -112,13 +128,41 @@ Receiver::Verdict Receiver::on_datagram(Leg leg, const wire::Datagram& datagram,
     return Verdict::taken;
   }
   const Cadence& cadence = subscription.packetiser.cadence();
-  const Duration shift = opened->renumbering - renumbering_;
+  const Renumbering own = renumbering();
+  const Duration shift = opened->renumbering.total - own.total;
   const ShowTime at_sender = now_ - shift_in_use(subscription, now_).value_or(shift);
   if (at_sender < ShowTime{} || at_sender > kLastCount) return Verdict::malformed;
-  const auto packet = cadence.packet_at(cadence.moved(opened->place, -opened->renumbering), at_sender);
+  const auto packet = cadence.packet_at(cadence.moved(opened->place, -opened->renumbering.total), at_sender);
   if (!packet) return Verdict::malformed;
-  offer(subscription, leg, *packet, shift, opened->content, arrived);
+  const auto sequence_offset = static_cast<std::uint16_t>(opened->sequence - *packet);
+  Duration senders_latency{};
+  if (!opened->extension.empty() || sequence_offset != last_sequence_offset_) [[unlikely]] {
+    const ShowTime stamp = time_of(cadence.stamp(*packet));
+    // A packet from another time may have been given the wrong number.
+    if (abs(stamp - at_sender) < 1s)
+      senders_latency = hear_latency(opened->extension, sequence_offset, stamp + opened->renumbering.total);
+  }
+  Copy copy = Copy::place(cadence, latency_, leg, *packet, shift, show_time_of(arrived), opened->content);
+  if (!opened->renumbering.age && !own.age) subscription.settled_shift = shift;
+  copy.unsettled = is_unsettled(opened->renumbering, own, subscription.settled_shift);
+  copy.senders_latency = senders_latency;
+  offer(subscription, copy, arrived);
   return Verdict::taken;
+}
+
+bool Receiver::is_named_alike(const Subscription& subscription, Bytes extension) const {
+  return mean_the_same(subscription.naming, naming_in(extension, subscription.stream.uid, has_controller_));
+}
+
+/// Returns the sender's latency for this stamp, or zero if the packet does not tell it.
+Duration Receiver::hear_latency(Bytes extension, std::uint16_t sequence_offset, ShowTime stamp) {
+  const std::optional<LatencyClaim> claim = latency_in(extension, sequence_offset, has_controller_);
+  if (!claim) return {};
+  if (tracker_.hear(*claim, local_now_)) change_latency_if_due(now_);
+  const bool is_settled = !retiring_ && !tracker_.is_overruled() && samples_in(claim->latency) == samples_in(latency_);
+  last_sequence_offset_ = extension.empty() && is_settled ? sequence_offset : 0;
+  const bool is_to_come = stamp < claim->from && claim->from < stamp + kFurthestLatencyChange;
+  return is_to_come ? claim->before.value_or(0ns) : claim->latency;
 }
 
 void Receiver::refuse(Subscription& subscription, Bytes packet, LocalTime arrived) const {
@@ -135,12 +179,27 @@ Receiver::Verdict Receiver::take_foreign(Subscription& subscription, Leg leg, co
     return Verdict::taken;
   }
   // A foreign sender on show time says nothing of renumbering. One with its own clock is placed by our count.
-  const Duration shift = subscription.stream.dialect->clock_offset ? -renumbering_ : 0ns;
+  const Duration shift = subscription.stream.dialect->clock_offset ? -renumbering().total : 0ns;
   const ShowTime at_sender = show_time_of(arrived) - shift_in_use(subscription, now_).value_or(shift);
+  const Cadence& cadence = subscription.packetiser.cadence();
   for (const auto& [packet, content] : subscription.recutter->take(leg, datagram.payload, at_sender)) {
-    offer(subscription, leg, packet, shift, content, arrived);
+    offer(subscription, Copy::place(cadence, latency_, leg, packet, shift, show_time_of(arrived), content), arrived);
   }
   return Verdict::taken;
+}
+
+void Receiver::on_announcement(Bytes packet) {
+  const std::string_view text(reinterpret_cast<const char*>(packet.data()), packet.size());
+  for (const auto& subscription : subscriptions_) {
+    const Stream& stream = subscription->stream;
+    const wire::Ipv4 group = (stream.flows.red.exists() ? stream.flows.red : stream.flows.blue).group.address;
+    if (!stream.is_foreign_on_show_time() || text.find(dotted(group)) == text.npos) continue;
+    const auto sdp = wire::parse_sap(packet).and_then([](const wire::Sap& sap) { return wire::parse_sdp(sap.sdp); });
+    const auto is_that_group = [&](const wire::SdpPath& path) { return path.group.address == group; };
+    if (sdp && sdp->media.clock_offset && std::ranges::any_of(sdp->paths, is_that_group)) {
+      subscription->recutter->hear_announced(*sdp->media.clock_offset);
+    }
+  }
 }
 
 // A stamp's noise can put an arrival after the turn that it caused.
@@ -148,11 +207,8 @@ inline ShowTime Receiver::show_time_of(LocalTime arrived) const {
   return arrived < local_now_ ? clock_->show_time(arrived) : now_;
 }
 
-[[gnu::always_inline]] inline void Receiver::offer(Subscription& subscription, Leg leg, PacketNumber packet,
-                                                   Duration shift, Bytes content, LocalTime arrived) {
-  const Copy copy =
-      Copy::place(subscription.packetiser.cadence(), latency_, leg, packet, shift, show_time_of(arrived), content);
-  bool in_time = copy.margin > 0ns && !copy.is_stray(now_);
+[[gnu::always_inline]] inline void Receiver::offer(Subscription& subscription, const Copy& copy, LocalTime arrived) {
+  bool in_time = copy.margin > 0ns && !copy.is_stray(now_) && !copy.unsettled;
   if (in_time) subscription.newest = std::max(copy.packet, subscription.newest.value_or(copy.packet));
   // An arrival is a route's proof, so it counts only if every route can play it.
   in_time |= !subscription.playouts.empty();
@@ -161,9 +217,15 @@ inline ShowTime Receiver::show_time_of(LocalTime arrived) const {
     if (retiring_ && playout.newest() < 0) [[unlikely]] {
       if (const auto kept = alignment_before(subscription, playout.route(), now_)) playout.inherit(*kept);
     }
+    if (retiring_ && playout.latency() != latency_) [[unlikely]] {
+      Copy earlier = copy;  // for a route that is playing out its last stamps under the old latency
+      earlier.margin += playout.latency() - latency_;
+      playout.offer(earlier, now_);
+      continue;
+    }
     in_time &= playout.offer(copy, now_);
   }
-  if (in_time) subscription.last_arrival[leg] = arrived;
+  if (in_time) subscription.last_arrival[copy.leg] = arrived;
 }
 
 std::vector<Receiver::Membership>::const_iterator Receiver::first_membership(std::uint64_t key) const {
@@ -174,19 +236,17 @@ std::vector<Receiver::Membership>::const_iterator Receiver::first_membership(std
   return found != memberships_.end() && found->key < key ? found + 1 : found;
 }
 
-/// The newest, while two descriptions of the stream are joined.
-const Subscription* Receiver::subscription_to(StreamId stream) const {
-  const auto found = std::find_if(subscriptions_.rbegin(), subscriptions_.rend(),
-                                  [&](const auto& subscription) { return subscription->stream.id == stream; });
-  return found == subscriptions_.rend() ? nullptr : found->get();
+const Subscription* Receiver::subscription_to(const Stream& stream) const {
+  const auto found = std::ranges::find(subscriptions_, stream, &Subscription::stream);
+  return found == subscriptions_.end() ? nullptr : found->get();
 }
 
-std::optional<LocalTime> Receiver::last_arrival(StreamId stream, Leg leg) const {
+std::optional<LocalTime> Receiver::last_arrival(const Stream& stream, Leg leg) const {
   const Subscription* subscription = subscription_to(stream);
   return subscription ? subscription->last_arrival[leg] : std::nullopt;
 }
 
-std::optional<LocalTime> Receiver::last_refusal(StreamId stream) const {
+std::optional<LocalTime> Receiver::last_refusal(const Stream& stream) const {
   const Subscription* subscription = subscription_to(stream);
   return subscription ? subscription->last_refusal : std::nullopt;
 }
@@ -207,7 +267,7 @@ void Receiver::sweep() {
   ShowTime patience_ends = ShowTime::never();
   for (const auto& subscription : subscriptions_) {
     for (Playout& playout : subscription->playouts) {
-      if (!playout.begun() && now_ >= time_of(playout.earliest()) + kRoutePatience) stop_waiting(playout);
+      if (!playout.begun() && now_ >= time_of(playout.earliest()) + kRoutePatience) stop_waiting(playout, now_);
       if (!playout.begun()) patience_ends = std::min(patience_ends, time_of(playout.earliest()) + kRoutePatience);
       playout.settle(now_ - kSettleAfter);
       if (stats_due) playout.report_stats();
@@ -219,10 +279,10 @@ void Receiver::sweep() {
   if (stats_due) next_stats_ = next_multiple(kStatsInterval);
 }
 
-/// Its silence so far becomes a gap. Only after a freeze can there be more of that than its patience.
-void Receiver::stop_waiting(Playout& playout) const {
+/// Its silence so far, up to `until`, becomes a gap. Only after a freeze can there be more of that than its patience.
+void Receiver::stop_waiting(Playout& playout, ShowTime until) const {
   playout.begin(whole_millisecond(sample_at(now_ - kRoutePatience - 2 * kSweepInterval)));
-  playout.settle(now_ - kSettleAfter);
+  playout.settle(std::min(now_ - kSettleAfter, until));
 }
 
 ShowTime Receiver::retire_stopped() {
@@ -247,29 +307,70 @@ void Receiver::prepare(std::span<const Route> routes) {
 }
 
 SampleTime Receiver::patch(std::span<const Route> routes, SampleTime from) {
-  last_patch_ = clock_ ? earliest_patch(routes, from) : SampleTime{};
+  if (clock_) change_latency_if_due(std::max(now_, time_of(from)));
+  last_patch_ = clock_ ? earliest_patch(routes, from, sample_at(now_) + 1) : SampleTime{};
   remove_all_but(routes, last_patch_);
   for (const Route& route : routes) add(route, last_patch_);
   leave_unused();
   return last_patch_;
 }
 
-void Receiver::set_latency(Duration latency) {
-  if (std::exchange(latency_, latency) == latency) return;
+void Receiver::set_latency(Duration latency, const LatencyChange& change, std::uint64_t show_version) {
+  tracker_.configure(latency, change, show_version);
+  if (clock_) change_latency_if_due(now_);
+}
+
+// It may be called while a packet is being taken, so it neither joins nor leaves a stream.
+void Receiver::change_latency_if_due(ShowTime horizon) {
+  const LatencyClaim& claim = tracker_.best();
+  ShowTime due = claim.from - renumbering().total;
+  if (due > now_ + kFurthestLatencyChange || due < ShowTime{}) due = {};
+  // A change is made once, though show time may go back and come to its stamp again.
+  if (due <= horizon + kLatencyChangeAhead || claim.version == changed_in_) {
+    changed_in_ = claim.version;
+    return change_latency(claim.latency, sample_at(std::min(due, horizon + kLatencyChangeAhead)));
+  }
+  if (claim.before && last_patch_ < sample_at(due)) change_latency(*claim.before, {});
+}
+
+void Receiver::change_latency(Duration latency, SampleTime wanted) {
+  if (samples_in(latency) == samples_in(latency_)) return;
+  SampleTime first_open = sample_at(now_ - std::exchange(latency_, latency) - kLongestFrame);
+  last_sequence_offset_ = 0;
   std::vector<Route> routes;
   for (const auto& subscription : subscriptions_) {
-    if (subscription->recutter) subscription->recutter = std::make_unique<Recutter>(subscription->stream, latency);
+    if (subscription->recutter) subscription->recutter = std::make_unique<Recutter>(subscription->stream, latency_);
     for (const Playout& playout : subscription->playouts) {
-      if (!playout.stopped()) routes.push_back(playout.asked());
+      if (playout.stopped()) continue;
+      routes.push_back(playout.asked());
+      first_open = std::max(first_open, playout.first_open());
     }
   }
-  patch(routes);
+  // The stamp may be past, so long as nothing from it on has been played or reported.
+  const SampleTime from =
+      earliest_patch(routes, wanted, routes.empty() ? sample_at(now_) : std::min(first_open, sample_at(now_)));
+  // A waiting route may still begin, under the old latency, as it is removed.
+  last_patch_ = from;
+  remove_all_but(routes, from);
+  actions_.latency_changed(latency_, from);
+  for (const Route& route : routes) add(route, from);
+}
+
+void Receiver::set_namings(std::vector<Naming> namings, bool has_controller) {
+  namings_ = std::move(namings);
+  has_controller_ = has_controller;
+  for (const auto& subscription : subscriptions_) name(*subscription);
+}
+
+void Receiver::name(Subscription& subscription) const {
+  subscription.naming = naming_of(subscription.stream.uid, namings_);
+  subscription.takes_plain_packets = is_named_alike(subscription, {});
 }
 
 void Receiver::leave_all() {
   for (const auto& subscription : std::exchange(subscriptions_, {})) {
     for (Playout& playout : subscription->playouts) {
-      if (playout.begun() && !playout.stopped()) playout.stop(sample_at(now_));
+      if (playout.begun() && !playout.stopped()) stop(playout, sample_at(now_));
       if (playout.begun() && !playout.retired()) playout.try_to_retire(ShowTime::never());  // reports its last gaps
     }
     actions_.leave(subscription->stream);
@@ -308,8 +409,7 @@ bool Receiver::is_changed_by(const Subscription& subscription, std::span<const R
   return std::ranges::any_of(routes, added) || std::ranges::any_of(subscription.playouts, removed);
 }
 
-SampleTime Receiver::earliest_patch(std::span<const Route> routes, SampleTime from) const {
-  SampleTime earliest = sample_at(now_) + 1;
+SampleTime Receiver::earliest_patch(std::span<const Route> routes, SampleTime from, SampleTime earliest) const {
   for (const auto& subscription : subscriptions_) {
     if (!subscription->newest || !is_changed_by(*subscription, routes)) continue;
     const Cadence& cadence = subscription->packetiser.cadence();
@@ -325,17 +425,40 @@ void Receiver::remove_all_but(std::span<const Route> routes, SampleTime from) {
     // A route that still waits for its stream is owed until `from`, and its first packets may be on their way.
     for (Playout& playout : subscription->playouts) {
       if (!clock_ || playout.begun() || is_among(routes, playout)) continue;
-      if (playout.earliest() < from) stop_waiting(playout);
+      if (playout.earliest() < from) stop_waiting(playout, time_of(from));
     }
     std::erase_if(subscription->playouts,
                   [&](const Playout& playout) { return !playout.begun() && !is_among(routes, playout); });
     for (Playout& playout : subscription->playouts) {
-      const Route& route = playout.route();
       if (playout.stopped() || is_among(routes, playout)) continue;
-      std::ranges::fill(std::span(silent_from_).subspan(route.output, route.channels), playout.stop(from));
+      stop(playout, from);
       retiring_ = true;
     }
   }
+}
+
+void Receiver::stop(Playout& playout, SampleTime from) {
+  const Route& route = playout.route();
+  const SampleTime silent = playout.stop(from);
+  for (OutputId output = route.output; output < route.output + route.channels; ++output) {
+    if (playout.is_empty()) {  // the route before it may still be sounding
+      silent_from_[output] = std::max(silent_from_[output], silent);
+      continue;
+    }
+    silent_from_[output] = silent;
+    places_left_.erase(output);
+    if (playout.alignment().is_astray()) places_left_.emplace(output, Place{route.stream, playout.alignment()});
+  }
+}
+
+/// A late output sounds on after its route has gone. If the stream is back by then, its right place would be a jump.
+std::optional<Alignment> Receiver::place_just_left(const Route& route, SampleTime first_fire) const {
+  for (const auto& [output, place] : places_left_) {
+    if (output < route.output || output >= route.output + route.channels || place.stream != route.stream) continue;
+    const bool has_paused = first_fire >= silent_from_[output] + samples_in(kRestartPause);
+    if (!has_paused && place.alignment.is_sounding(now_ + kLongestJoin)) return place.alignment;
+  }
+  return std::nullopt;
 }
 
 void Receiver::add(const Route& route, SampleTime from) {
@@ -346,10 +469,12 @@ void Receiver::add(const Route& route, SampleTime from) {
   silent_from_.resize(std::max<std::size_t>(silent_from_.size(), route.output + route.channels));
   const std::span silences = std::span(silent_from_).subspan(route.output, route.channels);
   // An output that goes on with the same stream keeps its place, even between two times.
-  const std::optional<Alignment> kept = alignment_before(subscription, route, now_);
-  const std::int64_t fire_offset = subscription.packetiser.cadence().playout_offset(latency_) + route.delay_samples +
-                                   (kept ? kept->samples_behind(from) : 0);
-  const auto free_from = [&](SampleTime silent) { return std::max(from, silent - fire_offset); };
+  const std::int64_t fire_offset = subscription.packetiser.cadence().playout_offset(latency_) + route.delay_samples;
+  std::optional<Alignment> kept = alignment_before(subscription, route, now_);
+  if (!kept) kept = place_just_left(route, from + fire_offset);
+  const SampleTime goes_on = from + fire_offset + (kept ? kept->samples_behind(from) : 0);
+  // The lag is shrinking, so an output that must wait does not count on it.
+  const auto free_from = [&](SampleTime silent) { return silent <= goes_on ? from : silent - fire_offset; };
   for (auto first = silences.begin(), end = first; first != silences.end(); first = end) {
     end = std::find_if(first, silences.end(), [&](SampleTime each) { return free_from(each) != free_from(*first); });
     const Route part = part_of(route, first - silences.begin(), end - first);
@@ -357,7 +482,7 @@ void Receiver::add(const Route& route, SampleTime from) {
     Playout& playout = subscription.playouts.emplace_back(route, part, latency_, free_from(*first), actions_);
     if (kept) playout.inherit(*kept);
     // Where it takes over from another route, any wait for its stream is heard as a gap.
-    if (subscription.newest || *std::max_element(first, end) > from) playout.begin(from);
+    if (subscription.newest || (clock_ && *std::max_element(first, end) > from)) playout.begin(from);
   }
 }
 
@@ -368,6 +493,7 @@ Subscription& Receiver::subscribe(const Stream& stream) {
   if (found != subscriptions_.end()) return **found;
 
   subscriptions_.push_back(std::make_unique<Subscription>(stream, latency_));
+  name(*subscriptions_.back());
   index_memberships();
   actions_.join(stream);
   return *subscriptions_.back();

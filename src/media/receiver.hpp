@@ -1,6 +1,7 @@
 // The receiving half of a device: the routes that it plays, and how they change without a click.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -14,7 +15,7 @@
 
 namespace corvane::media {
 
-/// prepare() and patch() allocate. Everything else is safe in real time.
+/// prepare(), patch(), leave_all() and a change of latency allocate. Everything else is safe in real time.
 class Receiver {
  public:
   Receiver(Duration latency, ReceiverActions& actions);
@@ -29,11 +30,21 @@ class Receiver {
   /// A route whose stream was not prepared begins with the first packet to arrive. Before show time, `from` is ignored.
   SampleTime patch(std::span<const Route> routes, SampleTime from = {});
 
-  /// Moves every route to another latency, from the first stamp that is possible.
-  void set_latency(Duration latency);
+  /// Moves every route to `latency` on the change's stamp, or on the first that is possible if that has passed.
+  /// A sender's packets do the same, if they tell of a later version of the show than `show_version`.
+  void set_latency(Duration latency, const LatencyChange& change, std::uint64_t show_version);
+  Duration latency() const { return latency_; }
+  const LatencyTracker& latency_tracker() const { return tracker_; }
+
+  /// What this device calls the streams. One that is not listed has its first name, on a controller's word.
+  void set_namings(std::vector<Naming> namings, bool has_controller);
 
   /// Stops every route at once, and leaves every group.
   void leave_all();
+
+  /// For each output, when its delayed samples stop firing. A receiver that takes over the converters waits for that.
+  const std::vector<SampleTime>& silent_from() const { return silent_from_; }
+  void inherit(std::vector<SampleTime> silent_from) { silent_from_ = std::move(silent_from); }
 
   /// Begins a waiting route on the stamp that it was patched for, even without its stream, so that any wait is a gap.
   void begin_regardless(const Route& route);
@@ -43,9 +54,9 @@ class Receiver {
   bool patched() const;
 
   /// When a packet of `stream` last arrived on `leg`, sound and in time.
-  std::optional<LocalTime> last_arrival(StreamId stream, Leg leg) const;
+  std::optional<LocalTime> last_arrival(const Stream& stream, Leg leg) const;
   /// When a packet to the group of `stream` last proved to be of another stream, format or sender.
-  std::optional<LocalTime> last_refusal(StreamId stream) const;
+  std::optional<LocalTime> last_refusal(const Stream& stream) const;
 
   /// Tells the time of this turn. Until the first call there is no show time, and nothing plays.
   /// Every time and stamp here is in the count of this sample clock. Show time is later by its `renumbering`.
@@ -55,11 +66,20 @@ class Receiver {
   void move_to(LocalTime now) {
     local_now_ = now;
     now_ = clock_->show_time(now);
-    if (now_ >= next_prefetch_) prefetch_routes();
+    if (now_ < next_prefetch_) return;
+    change_latency_if_due(now_);
+    prefetch_routes();
   }
+
+  /// This device's, as of this turn.
+  Renumbering renumbering() const { return renumbering_.at(local_now_); }
 
   enum class Verdict : std::uint8_t { taken, malformed, unwanted };
   Verdict on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived);
+
+  /// A SAP packet, which may give the new offset of a foreign sender that has restarted. It allocates only if the
+  /// packet names the group of such a stream.
+  void on_announcement(Bytes packet);
 
   /// Reports gaps and statistics, and says when it next needs to.
   ShowTime run();
@@ -76,38 +96,56 @@ class Receiver {
     }
   };
 
+  /// Where an output was playing a stream, when that was not where its stamps said.
+  struct Place {
+    Stream stream;
+    Alignment alignment;
+  };
+
   Verdict take(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived);
   Verdict take_foreign(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived);
+  bool is_named_alike(const Subscription& subscription, Bytes extension) const;
+  Duration hear_latency(Bytes extension, std::uint16_t sequence_offset, ShowTime stamp);
+  void change_latency_if_due(ShowTime horizon);
+  void change_latency(Duration latency, SampleTime wanted);
+  void name(Subscription& subscription) const;
   void refuse(Subscription& subscription, Bytes packet, LocalTime arrived) const;
   void prefetch_routes();
   ShowTime show_time_of(LocalTime arrived) const;
-  void offer(Subscription& subscription, Leg leg, PacketNumber packet, Duration shift, Bytes content,
-             LocalTime arrived);
+  void offer(Subscription& subscription, const Copy& copy, LocalTime arrived);
   Subscription& subscribe(const Stream& stream);
   std::vector<Membership>::const_iterator first_membership(std::uint64_t key) const;
-  const Subscription* subscription_to(StreamId stream) const;
+  const Subscription* subscription_to(const Stream& stream) const;
   void index_memberships();
   void leave_unused();
   bool is_among(std::span<const Route> routes, const Playout& playout) const;
   bool plays(const Subscription& subscription, const Route& route) const;
   bool is_changed_by(const Subscription& subscription, std::span<const Route> routes) const;
-  SampleTime earliest_patch(std::span<const Route> routes, SampleTime from) const;
+  SampleTime earliest_patch(std::span<const Route> routes, SampleTime from, SampleTime earliest) const;
   void remove_all_but(std::span<const Route> routes, SampleTime from);
+  void stop(Playout& playout, SampleTime from);
+  std::optional<Alignment> place_just_left(const Route& route, SampleTime first_fire) const;
   void add(const Route& route, SampleTime from);
   ShowTime retire_stopped();
   void sweep();
-  void stop_waiting(Playout& playout) const;
+  void stop_waiting(Playout& playout, ShowTime until) const;
 
-  Duration latency_;
+  Duration latency_;  ///< of the routes that have not been stopped
+  LatencyTracker tracker_;
+  std::uint64_t changed_in_ = 0;            ///< the version of the last change of latency whose stamp has come
+  std::uint16_t last_sequence_offset_ = 0;  ///< of a plain packet that agreed, so that the like need no thought
+  bool has_controller_ = true;
   ReceiverActions& actions_;
   std::optional<Timeline> clock_;
-  Duration renumbering_{};
+  RenumberingTracker renumbering_;
   LocalTime local_now_;
   ShowTime now_;
   ShowTime next_prefetch_;
   std::vector<Membership> memberships_;  ///< sorted
   std::vector<std::unique_ptr<Subscription>> subscriptions_;
-  std::vector<SampleTime> silent_from_;  ///< for each output: when the routes that it has lost stop firing
+  std::vector<Naming> namings_;
+  std::vector<SampleTime> silent_from_;    ///< for each output: when the routes that it has lost stop firing
+  std::map<OutputId, Place> places_left_;  ///< by the last route that each output has lost
   SampleTime last_patch_;
   bool retiring_ = false;
   ShowTime next_sweep_;

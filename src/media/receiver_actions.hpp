@@ -29,6 +29,9 @@ class ReceiverActions {
   /// The route's samples go on unbroken, and the one that would have been stamped `from` is stamped `to`.
   virtual void route_renumbered(const Route&, SampleTime /*from*/, SampleTime /*to*/) {}
 
+  /// Routes that start from now on have this latency, and the others stop at `from`.
+  virtual void latency_changed(Duration /*latency*/, SampleTime /*from*/) {}
+
   virtual void gap(const Gap& gap) = 0;
   virtual void route_stats(const RouteStats& stats) = 0;
 };

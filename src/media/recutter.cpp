@@ -61,7 +61,7 @@ std::span<const Recutter::Whole> Recutter::take(Leg leg, Bytes packet, ShowTime 
 
   // A slip leaves out a whole frame, so that it is always reported as a gap and never passes for unbroken sound.
   const std::int64_t frame = cadence_.packets_per_frame();
-  if (clock_.hear(rtp.header.timestamp, arrival)) resume_from_ = (newest_ / frame + 2) * frame;
+  if (clock_.hear(rtp.header, arrival)) resume_from_ = (newest_ / frame + 2) * frame;
 
   const SampleTime stamp = clock_.stamp(rtp.header.timestamp, arrival);
   if (stamp.n < 0) return {};

@@ -30,6 +30,8 @@ class Recutter {
   /// The packets of ours that a sound one completes on `leg`. They last until the next call.
   std::span<const Whole> take(Leg leg, Bytes packet, ShowTime arrival);
 
+  void hear_announced(std::uint32_t clock_offset) { clock_.hear_announced(clock_offset); }
+
  private:
   /// A unit is one sample of every channel, or one pixel group.
   using Units = std::bitset<Raster::kMostGroupsInPacket>;

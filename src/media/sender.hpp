@@ -11,16 +11,24 @@ namespace corvane::media {
 
 class Sender {
  public:
-  Sender(const Stream& stream, Duration latency) : stream_(stream), packetiser_(stream), latency_(latency) {}
+  Sender(const Stream& stream, Duration latency)
+      : stream_(stream), packetiser_(stream), latency_(latency), info_{sequence_offset_for(latency)} {}
 
   /// For a description of the stream that has the same SSRC. It goes on with the next packet.
-  void reconfigure(const Stream& stream, Duration latency) {
+  void reconfigure(const Stream& stream, const Naming& naming) {
     stream_ = stream;
-    latency_ = latency;
+    naming_ = naming;
+  }
+
+  /// Brings what its packets say of the latency and of the stream's name up to date.
+  void set_latency(Duration in_force, const LatencyClaim& claim, bool has_controller) {
+    latency_ = in_force;
+    info_ = sender_info(info_.sequence_offset, naming_, claim, has_controller);
   }
 
   const Stream& stream() const { return stream_; }
   const Packetiser& packetiser() const { return packetiser_; }
+  const SenderInfo& info() const { return info_; }
 
   /// The packet to send at `now`, if one is due. It begins with what is captured after the first call. After a pause it
   /// catches up only on packets that can still meet their deadline, and a burst at a time.
@@ -60,6 +68,8 @@ class Sender {
   Stream stream_;
   Packetiser packetiser_;
   Duration latency_;
+  SenderInfo info_;
+  Naming naming_;
   std::optional<PacketNumber> next_;
   ShowTime next_time_;
   ShowTime burst_ends_;  ///< what is due from here on waits for the next burst

@@ -68,6 +68,7 @@ struct Stream {
   Uid uid = 0;                       ///< of one of the show's own streams
   Uid sender = 0;                    ///< and of the device that sends it
 
+  bool is_foreign_on_show_time() const { return dialect && dialect->clock_offset; }
   bool has_two_legs() const { return flows.red.exists() && flows.blue.exists() && flows.red != flows.blue; }
   bool operator==(const Stream&) const = default;
 };

@@ -21,11 +21,14 @@ struct Subscription {
   Packetiser packetiser;
   std::vector<Playout> playouts;
   PerLeg<std::optional<LocalTime>> last_arrival;
-  PerLeg<wire::Ipv4> sender;           ///< of the last packet that was taken
-  std::optional<PacketNumber> newest;  ///< content is not kept, so no route can begin or end at or before this
+  PerLeg<wire::Ipv4> sender;              ///< of the last packet that was taken
+  std::optional<PacketNumber> newest;     ///< content is not kept, so no route can begin or end at or before this
+  std::optional<Duration> settled_shift;  ///< of the last packet that came while neither end had just been renumbered
   bool prepared = false;
+  bool takes_plain_packets = true;        ///< those with no header extension, which imply the stream's first name
   std::optional<LocalTime> last_refusal;  ///< of a packet that proved to be of another stream, format or sender
   Stream stream;
+  Naming naming;
 };
 
 }  // namespace corvane::media

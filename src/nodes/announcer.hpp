@@ -9,6 +9,7 @@
 
 namespace corvane::nodes {
 
+/// Each stream is announced with both legs, and then on each network with that leg alone.
 /// It allocates only when the grandmaster changes, which every SDP names.
 class Announcer {
  public:
@@ -27,7 +28,7 @@ class Announcer {
   std::uint8_t ptp_domain_;
   platform::Network& network_;
   timing::ClockIdentity grandmaster_ = 0;
-  std::vector<std::vector<std::uint8_t>> packets_;
+  std::vector<PerLeg<std::vector<std::uint8_t>>> packets_;
   std::size_t next_packet_ = 0;
   Duration pause_{};
   LocalTime due_ = LocalTime::never();

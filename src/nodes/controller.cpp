@@ -10,6 +10,7 @@ Controller::Controller(ControllerConfig config, const platform::Platform& platfo
     : reporter_(platform.reporter),
       store_(platform.disk),
       clock_(platform.clock),
+      network_(network),
       addresses_(config.peers),
       outlet_(addresses_, platform, network),
       controller_(std::move(config.routing), platform.entropy, outlet_,
@@ -39,6 +40,7 @@ void Controller::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime 
 
 LocalTime Controller::run() {
   outlet_.poll_disk(controller_);
+  network_.set_marks(controller_.marks());
   const LocalTime due = controller_.run();
   store_.set_deaf(controller_.is_deaf());
   return std::min(due, outlet_.poll_due());

@@ -27,6 +27,7 @@ class Controller final : public platform::Host {
   platform::Reporter& reporter_;
   platform::Disk& store_;
   platform::Clock& clock_;
+  platform::Network& network_;
   AddressBook addresses_;
   RouteOutlet outlet_;
   routing::Controller controller_;

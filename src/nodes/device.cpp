@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "wire/sap.hpp"
+
 namespace corvane::nodes {
 namespace {
 
@@ -20,8 +22,10 @@ Device::Device(const DeviceConfig& config, const platform::Platform& platform, p
     : platform_(platform),
       network_(network),
       uid_(config.uid),
+      has_controller_(config.keeper.has_value()),
       timekeeper_(config.timing, platform, network),
       receiver_(config.latency, *this) {
+  platform_.reporter.latency_changed(receiver_.latency(), {}, false);
   reconfigure(config);
 }
 
@@ -30,7 +34,8 @@ void Device::reconfigure(const DeviceConfig& config) {
   if (time_kept_) keep_time();
   mute_when_unlocked_ = config.mute_when_unlocked;
   timekeeper_.reconfigure(config.timing);
-  receiver_.set_latency(config.latency);
+  receiver_.set_namings(config.namings, has_controller_);
+  receiver_.set_latency(config.latency, config.latency_change, config.show_version);
   set_senders(config);
   if (!config.keeper) {
     receiver_.patch(config.routes);
@@ -53,15 +58,21 @@ void Device::set_senders(const DeviceConfig& config) {
       return sender.packetiser().ssrc() == media::Packetiser(stream).ssrc();
     });
     senders.push_back(goes_on == senders_.end() ? media::Sender(stream, config.latency) : *goes_on);
-    senders.back().reconfigure(stream, config.latency);
+    senders.back().reconfigure(stream, media::naming_of(stream.uid, config.namings));
   }
   senders_ = std::move(senders);
+  tell_senders();
 
   if (config.announced.empty()) {
     announcer_.reset();
   } else if (!announcer_ || announcer_->streams() != config.announced) {
     announcer_.emplace(config.announced, config.timing.profile.domain, network_);
   }
+}
+
+void Device::tell_senders() {
+  const media::LatencyClaim& claim = receiver_.latency_tracker().own();
+  for (media::Sender& sender : senders_) sender.set_latency(receiver_.latency(), claim, has_controller_);
 }
 
 /// A host hears its own stream only if it asks for it by source.
@@ -79,6 +90,7 @@ void Device::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arri
     at_ease_ = false;
     return keeper_->on_datagram(leg, datagram);
   }
+  if (datagram.destination == wire::kSapGroup) return receiver_.on_announcement(datagram.payload);
 
   begin_turn();
   using Verdict = media::Receiver::Verdict;
@@ -164,12 +176,13 @@ LocalTime Device::keep_time() {
 ShowTime Device::send_due(media::Sender& sender, ShowTime now) {
   const media::Stream& stream = sender.stream();
   const bool video = sender.packetiser().cadence().is_video();
-  const std::uint8_t dscp = wire::dscp_of(video ? wire::Traffic::video : wire::Traffic::audio);
+  const std::uint8_t dscp = video ? network_.marks().video : network_.marks().audio;
   std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
 
-  while (const auto packet = sender.due(now)) {
+  const Duration delay = platform_.converters.capture_delay(stream);
+  while (const auto packet = sender.due(now - delay)) {
     const media::Packetiser::Blank blank =
-        sender.packetiser().begin(*packet, buffer, timekeeper_.samples().renumbering());
+        sender.packetiser().begin(*packet, buffer, receiver_.renumbering(), sender.info());
     if (!platform_.converters.capture(stream, *packet, blank.content)) break;
     for (const Leg leg : kLegs) {
       const wire::Endpoint group = stream.flows[leg].group;
@@ -177,18 +190,20 @@ ShowTime Device::send_due(media::Sender& sender, ShowTime now) {
     }
     sender.sent();
   }
-  return sender.next_time();
+  return sender.next_time() + delay;
 }
 
 void Device::join(const media::Stream& stream) {
   for (const Leg leg : kLegs) {
     if (stream.flows[leg].exists()) network_.join(leg, stream.flows[leg].group, source_of(stream, leg));
+    if (stream.is_foreign_on_show_time()) network_.join(leg, wire::kSapGroup, {});
   }
 }
 
 void Device::leave(const media::Stream& stream) {
   for (const Leg leg : kLegs) {
     if (stream.flows[leg].exists()) network_.leave(leg, stream.flows[leg].group, source_of(stream, leg));
+    if (stream.is_foreign_on_show_time()) network_.leave(leg, wire::kSapGroup, {});
   }
 }
 
@@ -211,6 +226,12 @@ void Device::route_stopped(media::OutputId output, media::SampleTime from) {
 
 void Device::route_renumbered(const media::Route& route, media::SampleTime from, media::SampleTime to) {
   platform_.reporter.route_renumbered(route, from, to);
+}
+
+void Device::latency_changed(Duration latency, media::SampleTime from) {
+  at_ease_ = false;
+  platform_.reporter.latency_changed(latency, from, receiver_.latency_tracker().is_overruled());
+  tell_senders();
 }
 
 void Device::gap(const media::Gap& gap) {

@@ -25,6 +25,9 @@ struct DeviceConfig {
   std::optional<RouteKeeperConfig> keeper;
   std::vector<routing::Source> announced;  ///< by SAP
   Uid uid = 0;
+  std::uint64_t show_version = 0;  ///< zero if these come from a file
+  media::LatencyChange latency_change{};
+  std::vector<media::Naming> namings{};
 };
 
 /// Sends and plays nothing until it has show time.
@@ -38,6 +41,17 @@ class Device final : public platform::Host, private media::ReceiverActions {
   /// Silences its outputs and leaves its streams, before it is replaced on the same network.
   void shut_down() { receiver_.leave_all(); }
 
+  /// What goes on in the hardware when one device replaces another within a power-up.
+  struct Hardware {
+    Timekeeper::Clocks clocks;
+    std::vector<media::SampleTime> silent_from;
+  };
+  Hardware hardware() const { return {timekeeper_.clocks(), receiver_.silent_from()}; }
+  void inherit(const Hardware& hardware) {
+    timekeeper_.inherit(hardware.clocks);
+    receiver_.inherit(hardware.silent_from);
+  }
+
   void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override;
   void on_departure(Leg leg, platform::StampTag tag, LocalTime departed) override;
   void on_carrier(Leg leg, bool up) override;
@@ -46,6 +60,7 @@ class Device final : public platform::Host, private media::ReceiverActions {
 
  private:
   void set_senders(const DeviceConfig& config);
+  void tell_senders();
   wire::Ipv4 source_of(const media::Stream& stream, Leg leg) const;
   void begin_turn();
   LocalTime keep_time();
@@ -61,12 +76,14 @@ class Device final : public platform::Host, private media::ReceiverActions {
   void route_started(const media::Route& route, media::SampleTime from) override;
   void route_stopped(media::OutputId output, media::SampleTime from) override;
   void route_renumbered(const media::Route& route, media::SampleTime from, media::SampleTime to) override;
+  void latency_changed(Duration latency, media::SampleTime from) override;
   void gap(const media::Gap& gap) override;
   void route_stats(const media::RouteStats& stats) override;
 
   platform::Platform platform_;
   platform::Network& network_;
   Uid uid_;
+  bool has_controller_;
   bool mute_when_unlocked_ = false;
   bool at_ease_ = false;  ///< nothing but media has come since the last run(), and no route waits to retire
   LocalTime time_due_;    ///< when the timekeeper next needs a turn, if it hears nothing

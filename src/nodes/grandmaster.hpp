@@ -20,6 +20,8 @@ class Grandmaster : public platform::Host {
     herald_.set_controllers(std::move(controllers));
   }
 
+  Timekeeper& timekeeper() { return timekeeper_; }
+
   void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override {
     if (Timekeeper::wants(datagram)) timekeeper_.on_datagram(port_of(leg), datagram, arrived);
     if (RouteOutlet::wants(datagram)) herald_.on_datagram(datagram, &timekeeper_);
@@ -34,7 +36,8 @@ class Grandmaster : public platform::Host {
   LocalTime run() override {
     const LocalTime due = timekeeper_.run();
     if (herald_.has_news(timekeeper_)) {
-      if (const auto& show = timekeeper_.timeline())
+      herald_.bulletin().calendar_error.reset();
+      if (const auto& show = timekeeper_.timeline(); show && timekeeper_.is_time_of_day())
         herald_.bulletin().calendar_error = clock_.calendar() - show->show_time(clock_.now());
       herald_.send();
     }

@@ -16,6 +16,9 @@ constexpr Duration kWarmUp = 400ms;
 /// An order that names an older bulletin than this has been held up, and its operator has stopped waiting.
 constexpr std::uint64_t kOldestOrder = 8;
 
+/// No card's stamps are this noisy.
+constexpr Duration kSoftwareNoise = 1us;
+
 }  // namespace
 
 Herald::Herald(const HeraldConfig& config, PortId ports, const platform::Platform& platform, routing::Outlet& outlet)
@@ -66,7 +69,9 @@ bool Herald::look(const Timekeeper& timekeeper) {
   const timing::ClockStatus before = std::exchange(bulletin().clock, timekeeper.status());
   bool changed = before.state != bulletin().clock.state || before.grandmaster != bulletin().clock.grandmaster;
   bulletin().reference = timekeeper.reference_status();
+  bulletin().software_stamps = true;
   for (PortId port = 0; port < dark_since_.size(); ++port) {
+    bulletin().software_stamps &= clock_.stamp_quality(port).noise >= kSoftwareNoise;
     routing::PortReport& report = bulletin().ports[port];
     // A lost carrier is told no sooner than a silent cut, so that all the witnesses of one fault speak together.
     if (!report.carrier && now - dark_since_[port] < timing::kLinkTimeout) continue;

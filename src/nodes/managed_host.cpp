@@ -89,6 +89,9 @@ LocalTime ManagedHost::run() {
 DeviceConfig ManagedHost::device_config(const routing::NodeSettings& settings) const {
   DeviceConfig config{settings.timing, settings.latency, settings.mute_when_unlocked};
   config.uid = settings.uid;
+  config.show_version = settings.show.version;
+  config.latency_change = settings.latency_change;
+  config.namings = settings.namings;
   for (const routing::Input& input : settings.inputs) {
     config.streams.push_back(input.source.stream);
     if (announces_) config.announced.push_back(input.source);
@@ -105,6 +108,7 @@ DeviceConfig ManagedHost::device_config(const routing::NodeSettings& settings) c
 }
 
 void ManagedHost::follow(routing::NodeSettings settings) {
+  network_.set_marks(settings.dscp.value_or(wire::kDefaultMarks));
   if (settings.retired) return stop();
   if (!running_ || running_->show != settings.show || running_->uid != settings.uid) {
     if (on_settings_) on_settings_(settings);
@@ -122,7 +126,11 @@ void ManagedHost::follow(routing::NodeSettings settings) {
 }
 
 void ManagedHost::stop() {
-  if (device_) device_->shut_down();
+  if (device_) {
+    device_->shut_down();
+    former_ = {running_->timing.profile, device_->hardware()};
+  }
+  if (grandmaster_) former_ = {running_->timing.profile, {grandmaster_->timekeeper().clocks(), {}}};
   // The controllers must take it for a new power-up.
   if (host_) platform_.entropy = Random(platform_.entropy).next();
   host_ = nullptr;
@@ -143,6 +151,10 @@ void ManagedHost::start(const routing::NodeSettings& settings) {
   } else {
     host_ = (device_ = std::make_unique<Device>(device_config(settings), platform_, network_)).get();
   }
+  // Another domain or election may keep another time, which could take days to slew to.
+  const timing::Profile& profile = settings.timing.profile;
+  if (former_ && former_->profile.domain == profile.domain && former_->profile.election == profile.election)
+    device_ ? device_->inherit(former_->hardware) : grandmaster_->timekeeper().inherit(former_->hardware.clocks);
   for (const Leg leg : kLegs) {
     if (carrier_[leg]) host_->on_carrier(leg, true);
   }

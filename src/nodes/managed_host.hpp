@@ -55,6 +55,11 @@ class ManagedHost final : public platform::Host {
   PerLeg<bool> carrier_;
   bool stirred_ = true;
   std::optional<routing::NodeSettings> running_;
+  struct Former {
+    timing::Profile profile;
+    Device::Hardware hardware;
+  };
+  std::optional<Former> former_;  ///< of the last node that ran since power-up
   std::unique_ptr<Device> device_;
   std::unique_ptr<Grandmaster> grandmaster_;
   platform::Host* host_ = nullptr;  ///< whichever of those it has

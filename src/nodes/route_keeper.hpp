@@ -39,10 +39,12 @@ class RouteKeeper final : private routing::Playout {
   }
   void begin_regardless(const media::Route& route) override { receiver_.begin_regardless(route); }
   bool patched() const override { return receiver_.patched(); }
-  std::optional<LocalTime> last_arrival(StreamId stream, Leg leg) const override {
+  std::optional<LocalTime> last_arrival(const media::Stream& stream, Leg leg) const override {
     return receiver_.last_arrival(stream, leg);
   }
-  std::optional<LocalTime> last_refusal(StreamId stream) const override { return receiver_.last_refusal(stream); }
+  std::optional<LocalTime> last_refusal(const media::Stream& stream) const override {
+    return receiver_.last_refusal(stream);
+  }
 
   platform::Clock& clock_;
   platform::Reporter& reporter_;

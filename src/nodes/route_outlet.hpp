@@ -30,8 +30,7 @@ class RouteOutlet final : public routing::Outlet {
     if (answering && answering->peer == to && answering->leg == leg) address = answering->address;
     if (!address) return;
     const wire::Endpoint peer{*address, routing::kUdpPort};
-    network_.send(leg, {{.port = peer.port}, peer, wire::dscp_of(wire::Traffic::control), datagram},
-                  platform::kNoStamp);
+    network_.send(leg, {{.port = peer.port}, peer, network_.marks().control, datagram}, platform::kNoStamp);
   }
 
   void commit(Transaction transaction) override {

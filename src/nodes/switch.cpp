@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/assert.hpp"
+#include "wire/classify.hpp"
+#include "wire/ptp_management.hpp"
 #include "wire/sap.hpp"
 
 namespace corvane::nodes {
@@ -27,9 +29,10 @@ bool is_media(const wire::Frame& frame) {
          to.address != wire::kGlobalSapGroup.address;
 }
 
-/// With a TLV, even a Delay_Req can carry a claim.
-bool only_asks_the_time(Bytes payload) {
+/// With a TLV, even a Delay_Req can carry a claim. A management request ends at a boundary clock.
+bool only_asks(Bytes payload, bool at_boundary_clock) {
   const auto message = wire::ptp::parse(payload);
+  if (message && at_boundary_clock && wire::ptp::requested_id(*message)) return true;
   return message && message->type == wire::ptp::Type::delay_req && message->tlvs.empty();
 }
 
@@ -38,6 +41,7 @@ bool only_asks_the_time(Bytes payload) {
 Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, platform::Ports& ports)
     : address_(config.address),
       audio_lifetime_(config.audio_lifetime),
+      marks_(config.marks),
       clock_(platform.clock),
       reporter_(platform.reporter),
       keys_(platform.keys),
@@ -73,9 +77,12 @@ void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
   if (Timekeeper::wants(frame->datagram)) return on_timing(port, *frame, bytes, arrived);
   // After a stall, a dead backlog would hold up the live streams on every port that it crossed.
   const Duration waited = clock_.now() - arrived;
-  if ((frame->datagram.dscp == wire::dscp_of(wire::Traffic::audio) && waited > audio_lifetime_) ||
-      (frame->datagram.dscp == wire::dscp_of(wire::Traffic::control) && waited > kControlLifetime)) {
-    return reporter_.discarded(port, Discard::unwanted);
+  if (waited > std::min(audio_lifetime_, kControlLifetime)) [[unlikely]] {
+    const wire::Traffic traffic = wire::traffic_of(frame->datagram.dscp, frame->datagram.destination.port, marks_);
+    if ((traffic == wire::Traffic::audio && waited > audio_lifetime_) ||
+        (traffic == wire::Traffic::control && waited > kControlLifetime)) {
+      return reporter_.discarded(port, Discard::unwanted);
+    }
   }
   if (is_snooped(frame->datagram.destination.address)) return forward_multicast(port, *frame, bytes);
   if (frame->datagram.destination.address == address_) return on_own_datagram(port, *frame);
@@ -91,7 +98,7 @@ void Switch::on_own_datagram(PortId port, const wire::Frame& frame) {
 
 // This is the only place where the switch treats PTP unlike other traffic.
 void Switch::on_timing(PortId port, const wire::Frame& frame, Bytes bytes, LocalTime arrived) {
-  if (std::ranges::count(serving_only_, port) > 0 && !only_asks_the_time(frame.datagram.payload)) {
+  if (std::ranges::count(serving_only_, port) > 0 && !only_asks(frame.datagram.payload, boundary_.has_value())) {
     return reporter_.discarded(port, Discard::unwanted);
   }
   if (!boundary_ && !transparent_) return forward_by_station(port, frame, bytes);
@@ -172,8 +179,8 @@ void Switch::send(Leg leg, Uid to, Bytes datagram) {
   if (leg != network_) return;
   const wire::Endpoint controller{controllers_.at(to)[leg], routing::kUdpPort};
   wire::FrameBuffer buffer;
-  const Bytes frame = wire::build_udp_frame(
-      buffer, {{address_, routing::kUdpPort}, controller, wire::dscp_of(wire::Traffic::control), datagram});
+  const Bytes frame =
+      wire::build_udp_frame(buffer, {{address_, routing::kUdpPort}, controller, marks_.control, datagram});
   const std::optional<PortId> known = stations_.port_of(wire::mac_of(controller.address));
   if (known) return pass_on(*known, frame);
   for (PortId port = 0; port < carrier_.size(); ++port) {
@@ -184,6 +191,7 @@ void Switch::send(Leg leg, Uid to, Bytes datagram) {
 void Switch::send_timing(PortId port, const wire::Datagram& datagram, platform::StampTag tag) {
   wire::Datagram addressed = datagram;
   addressed.source.address = address_;
+  addressed.dscp = marks_.timing;
   transmit(port, addressed, tag);
 }
 

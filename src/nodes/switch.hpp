@@ -28,6 +28,7 @@ struct SwitchConfig {
   Peers controllers;
   std::vector<PortId> serving_only;       ///< where a guest may ask for the time, and not offer it
   std::vector<fabric::PortGuard> guards;  ///< by PortId. A port without one lets all in
+  wire::Marks marks;
 };
 
 class Switch final : public platform::Node,
@@ -62,6 +63,7 @@ class Switch final : public platform::Node,
 
   wire::Ipv4 address_;
   Duration audio_lifetime_;
+  wire::Marks marks_;
   platform::Clock& clock_;
   platform::Reporter& reporter_;
   routing::KeyStore& keys_;

@@ -57,6 +57,7 @@ void Timekeeper::on_carrier(PortId port, bool up) {
 }
 
 void Timekeeper::obey(platform::Press order) {
+  reporter_.obeyed(order.button);
   switch (order.button) {
     case platform::Button::take_over:
       return protocol_.order_takeover(clock_.now());
@@ -74,6 +75,15 @@ void Timekeeper::obey(platform::Press order) {
   }
 }
 
+Timekeeper::Clocks Timekeeper::clocks() const {
+  return {timeline() ? timeline() : inherited_.clock, samples_.count() ? samples_ : inherited_.samples};
+}
+
+void Timekeeper::inherit(const Clocks& clocks) {
+  inherited_ = clocks;
+  if (clocks.clock) protocol_.inherit(*clocks.clock);
+}
+
 LocalTime Timekeeper::run() {
   if (keys_taken_ != keys_.revision()) take_keys();
   const LocalTime now = clock_.now();
@@ -82,15 +92,16 @@ LocalTime Timekeeper::run() {
     std::ranges::for_each(panel_->take(), [this](auto order) { obey(order); });
   if (now >= reference_due_) read_reference(now);
   const timing::PtpClock::Turn turn = protocol_.run(now);
-  if (turn.judged || now >= samples_.arrives_at()) steer(now, turn.steered);
+  if (turn.judged || protocol_.has_heard_course() || now >= samples_.arrives_at()) steer(now, turn.steered);
   if (turn.judged) report(now);
   return std::min({turn.next, samples_.arrives_at(), disk_due});
 }
 
 // The sample clock leaves the clock before that is stepped, and returns to it only after.
 void Timekeeper::steer(LocalTime now, bool clock_changed) {
-  if (const std::optional<Timeline>& best = protocol_.best_time())
-    samples_.follow(protocol_.timeline(), {*best, protocol_.best_time_error()}, now);
+  if (protocol_.has_time() && !samples_.count()) samples_ = inherited_.samples;
+  protocol_.steer_samples(samples_, now);
+  if (!protocol_.has_time()) return;
   if (samples_.is_separate()) clock_.steer_samples(samples_.count(), samples_.renumbering());
   if (clock_changed) clock_.steer(*protocol_.timeline());
   if (!samples_.is_separate()) clock_.steer_samples(std::nullopt, {});
@@ -127,7 +138,7 @@ HostTimekeeper::HostTimekeeper(const timing::Settings& settings, const platform:
 }
 
 void HostTimekeeper::send_timing(PortId port, const wire::Datagram& datagram, platform::StampTag tag) {
-  network_.send(leg_of(port), datagram, tag);
+  network_.send(leg_of(port), {datagram.source, datagram.destination, network_.marks().timing, datagram.payload}, tag);
 }
 
 }  // namespace corvane::nodes

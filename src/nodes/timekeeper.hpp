@@ -38,8 +38,19 @@ class Timekeeper : private timing::Transmitter {
   /// An operator's order, from the panel or from a controller.
   void obey(platform::Press order);
 
+  /// How the hardware's clocks run. They are set only once, so a node that takes another's place inherits them.
+  struct Clocks {
+    std::optional<Timeline> clock;
+    timing::SampleClock samples;
+  };
+  Clocks clocks() const;
+  void inherit(const Clocks& clocks);
+
   /// What the clock runs along, as of the last run(). Empty until the clock has been set.
   const std::optional<Timeline>& timeline() const { return protocol_.timeline(); }
+
+  /// False when show time came from a stock clock with an arbitrary timescale, which no calendar need agree with.
+  bool is_time_of_day() const { return (protocol_.time_properties().flags & wire::ptp::kPtpTimescale) != 0; }
 
   /// What the converters run on, as of the last run().
   const timing::SampleClock& samples() const { return samples_; }
@@ -66,6 +77,7 @@ class Timekeeper : private timing::Transmitter {
   TimingPorts& ports_;
   timing::PtpClock protocol_;
   timing::SampleClock samples_;
+  Clocks inherited_;
   LinkStore link_store_;
   LocalTime reference_due_;
   timing::ClockStatus reported_;

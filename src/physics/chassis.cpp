@@ -32,6 +32,7 @@ Chassis::Chassis(const show::Show& show, const Sources& sources, const ChassisSp
       keys_given_(world.keys().ring().newest().number),
       wake_(spec.power_up.at),
       counters_due_(spec.power_up.at + 1s) {
+  frames.set_marks(show.marks());
   platform_.panel = &panel_;
   platform_.link_disk = world.link_disk();
   witness_.write(evidence::Boot{});
@@ -61,18 +62,8 @@ void Chassis::obey(const Order& order, TrueTime now) {
              order);
 }
 
-/// Each new key follows from the last, so that controllers agree on it in any process and on any machine.
 void Chassis::edit_keys(const EditKeys& edit) {
-  routing::Keyring ring = platform_.keys.ring();
-  if (!ring.is_secret()) return;
-  while (ring.newest().number < keys_given_ + edit.changes) {
-    const routing::Key secret = routing::derive_key(ring.newest().secret, "next");
-    ring.generations.push_back(routing::KeyGeneration::of_show(ring.newest().number + 1, secret));
-  }
-  for (routing::KeyGeneration& each : ring.generations) {
-    each.retired |= edit.retired > 0 && each.number < keys_given_ + edit.retired;
-  }
-  platform_.keys.replace(std::move(ring));
+  if (platform_.keys.ring().is_secret()) platform_.keys.replace(edited(platform_.keys.ring(), keys_given_, edit));
 }
 
 TrueTime Chassis::turn(TrueTime now, TrueTime horizon) {

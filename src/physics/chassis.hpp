@@ -32,6 +32,7 @@ class Chassis final : private WordClock {
 
   const platform::Platform& platform() const { return platform_; }
   PortBank& ports() { return ports_; }
+  Converters& converters() { return converters_; }
   void seat(std::unique_ptr<platform::Node> node) { node_ = std::move(node); }
 
   /// The hardware obeys at once, and the node hears of it in its next turn.

@@ -57,6 +57,13 @@ void render_unlisted(StreamId stream, const media::Format& format, media::Sample
 
 }  // namespace
 
+inline StreamId Converters::meant_by(StreamId stream) const {
+  for (const show::Meaning& meaning : meanings_) {
+    if (meaning.numbered == stream) return meaning.meant;
+  }
+  return stream;
+}
+
 bool Converters::capture(const media::Stream& sent, media::PacketNumber packet, MutableBytes content) {
   const StreamId stream = sources_.numbers().of(sent);
   const media::Cadence cadence = media::is_foreign(stream) ? media::Cadence(sent.format) : sources_.cadence(stream);
@@ -68,7 +75,7 @@ bool Converters::capture(const media::Stream& sent, media::PacketNumber packet, 
     render_unlisted(stream, sent.format, cadence.stamp(packet), content);
     return true;
   }
-  sources_.render(stream, packet, cadence.stamp(packet), content);
+  sources_.render(meant_by(stream), packet, cadence.stamp(packet), content);
   evidence_.write({now.at, evidence::Captured{stream, packet}});
   return true;
 }
@@ -104,7 +111,7 @@ bool Converters::is_intact(const media::Block& block, StreamId stream) const {
     sent -= block.displacement.packets;
     captured = cadence.stamp(sent) + (block.stamp - cadence.stamp(block.packet));
   }
-  sources_.render(stream, sent, captured, expected);
+  sources_.render(meant_by(stream), sent, captured, expected);
   return std::equal(expected.begin(), expected.end(), block.content.begin());
 }
 

@@ -4,6 +4,7 @@
 #include "evidence/records.hpp"
 #include "physics/sources.hpp"
 #include "platform/converters.hpp"
+#include "show/inventory.hpp"
 
 namespace corvane::physics {
 
@@ -31,7 +32,11 @@ class Converters final : public platform::Converters {
   bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) override;
   bool play(const media::Block& block) override;
 
+  /// While the node goes by a file alone, its inputs and outputs are for the streams that the file's author meant.
+  void set_meanings(std::vector<show::Meaning> meanings) { meanings_ = std::move(meanings); }
+
  private:
+  StreamId meant_by(StreamId stream) const;
   bool is_intact(const media::Block& block, StreamId stream) const;
   void tap_audio(const media::Block& block, const media::AudioFormat& format, TrueTime at);
   void tap_video(const media::Block& block, const media::VideoFormat& format, TrueTime at);
@@ -40,6 +45,7 @@ class Converters final : public platform::Converters {
   WordClock& clock_;
   evidence::Sink& evidence_;
   bool tapped_;
+  std::vector<show::Meaning> meanings_;
 };
 
 }  // namespace corvane::physics

@@ -38,7 +38,7 @@ FramePool::FramePool(std::size_t reserve, bool crosses_threads)
 
 Frame FramePool::copy(Filling& filling, Bytes bytes) {
   FrameLabel& label = place(filling, bytes.size(), bytes.size());
-  label.traffic = wire::classify(bytes);
+  label.traffic = wire::classify(bytes, marks_);
   label.plain_udp = wire::is_plain_udp(bytes);
   std::memcpy(label.bytes(), bytes.data(), bytes.size());
   return Frame(&label);
@@ -51,7 +51,7 @@ Frame FramePool::copy_outline(Bytes outline, Docket docket, const DocketOffice& 
   FrameLabel& label = place(passing_, std::max(size, kOutlineBytes), kOutlineBytes);
   shelf_->office = &office;
   label.docket = docket;
-  label.traffic = wire::classify(outline);
+  label.traffic = wire::classify(outline, marks_);
   label.plain_udp = true;
   std::memcpy(label.bytes(), outline.data(), kOutlineBytes);
   return Frame(&label);

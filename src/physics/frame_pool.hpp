@@ -15,6 +15,9 @@ class FramePool {
   /// Room for `reserve` frames is allocated and touched now. The pool grows only when most of its slabs are held.
   explicit FramePool(std::size_t reserve = 0, bool crosses_threads = false);
 
+  /// By which frames are put in their classes.
+  void set_marks(const wire::Marks& marks) { marks_ = marks; }
+
   /// `bytes` is at most wire::kMaxFrameSize long.
   Frame copy(Bytes bytes) { return copy(passing_, bytes); }
 
@@ -55,6 +58,7 @@ class FramePool {
 
   Filling passing_;
   bool crosses_threads_;
+  wire::Marks marks_;
   std::unique_ptr<Shelf> shelf_;  ///< on the heap, so that the pool may move
   Filling waiting_;
   std::vector<std::unique_ptr<Slab[]>> blocks_;

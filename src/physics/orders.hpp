@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "evidence/records.hpp"
+#include "routing/keyring.hpp"
 #include "show/fault.hpp"
 
 namespace corvane::physics {
@@ -61,6 +62,9 @@ struct EditKeys {
   std::uint32_t changes = 0;
   std::uint32_t retired = 0;  ///< how many of those changes had been made when the older keys were last retired
 };
+
+/// A show's keys after `edit`. `newest_given` is the number of their newest generation when the run began.
+routing::Keyring edited(routing::Keyring ring, std::uint32_t newest_given, const EditKeys& edit);
 
 using Order = std::variant<SetCarrier, BeginLinkFault, BeginHeat, EndFault, platform::Press, EditKeys, BeginBadStamps,
                            BeginReferenceFault>;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "evidence/clock_number.hpp"
 #include "evidence/stream_numbers.hpp"
@@ -16,7 +17,7 @@ namespace corvane::physics {
 class Testimony final : public platform::Reporter {
  public:
   Testimony(const show::Show& show, const evidence::StreamNumbers& streams, Witness& witness, DiscardCounter& ports)
-      : streams_(streams), witness_(witness), ports_(ports) {
+      : latency_(show.latency), streams_(streams), witness_(witness), ports_(ports) {
     for (NodeId node = 0; node < show.nodes.size(); ++node) {
       if (show.nodes[node].role == show::Role::grandmaster) grandmasters_[identity_of(show.nodes[node])] = node;
     }
@@ -40,7 +41,12 @@ class Testimony final : public platform::Reporter {
   void route_renumbered(const media::Route& route, media::SampleTime from, media::SampleTime to) override {
     witness_.write(evidence::RouteRenumbered{route.output, streams_.of(route.stream), from, to});
   }
+  void latency_changed(Duration latency, media::SampleTime from, bool by_sender) override {
+    if (std::exchange(latency_, latency) != latency) witness_.write(evidence::LatencyChanged{latency, from, by_sender});
+  }
+  Duration latency() const { return latency_; }
   void table_status(const routing::TableStatus& status) override { witness_.write(status); }
+  void obeyed(platform::Button button) override { witness_.write(evidence::Obeyed{button}); }
   void gap(const media::Gap& gap) override { witness_.write(routes_.numbered(gap)); }
   void route_stats(const media::RouteStats& stats) override { witness_.write(routes_.numbered(stats)); }
   void discarded(PortId port, platform::Discard why) override { ports_.count_discard(port, why); }
@@ -58,6 +64,7 @@ class Testimony final : public platform::Reporter {
   }
 
   std::map<timing::ClockIdentity, NodeId> grandmasters_;  ///< a copy, because a process of the rig frees its show
+  Duration latency_;
   const evidence::StreamNumbers& streams_;
   RouteNumbers routes_;
   Witness& witness_;

@@ -15,6 +15,9 @@ class Converters {
   /// Fills in a packet's samples or pixels. False when they are not all captured yet, or have been overwritten.
   virtual bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) = 0;
 
+  /// How long after their time this stream's samples can be captured. A sound card delivers them late.
+  virtual Duration capture_delay(const media::Stream& /*stream*/) const { return {}; }
+
   /// Writes into the outputs' ring, in any order. False when the block's time has come already: it is not played.
   virtual bool play(const media::Block& block) = 0;
 };

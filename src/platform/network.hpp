@@ -29,6 +29,13 @@ class Network {
 
   /// Asks for the datagrams sent to this host's own addresses on a UDP port.
   virtual void listen(std::uint16_t udp_port) = 0;
+
+  /// What every part of the host marks its datagrams with. They are the show's, once the host has its settings.
+  const wire::Marks& marks() const { return marks_; }
+  void set_marks(const wire::Marks& marks) { marks_ = marks; }
+
+ private:
+  wire::Marks marks_;
 };
 
 /// A single-threaded state machine on a Network. It takes turns exactly as a Node does.

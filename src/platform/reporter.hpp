@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "media/route.hpp"
+#include "platform/panel.hpp"
 #include "routing/telemetry.hpp"
 #include "timing/status.hpp"
 
@@ -31,8 +32,15 @@ class Reporter {
   /// The route's samples go on unbroken, and the one that would have been stamped `from` is stamped `to`.
   virtual void route_renumbered(const media::Route&, media::SampleTime /*from*/, media::SampleTime /*to*/) {}
 
+  /// At power-up, and on every change. Routes that start from now on have this latency, and the others stop at `from`.
+  /// `by_sender` says that a sender's packets have overruled the device's own settings.
+  virtual void latency_changed(Duration /*latency*/, media::SampleTime /*from*/, bool /*by_sender*/) {}
+
   /// When it first plays a table, and on every change. Never, in a show without a controller.
   virtual void table_status(const routing::TableStatus& status) = 0;
+
+  /// Just before the clock carries out an operator's order.
+  virtual void obeyed(Button /*button*/) {}
 
   virtual void gap(const media::Gap& gap) = 0;
 

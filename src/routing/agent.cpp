@@ -31,8 +31,12 @@ Agent::Agent(const AgentSettings& settings, std::uint64_t entropy, Outlet& outle
 void Agent::reconfigure(const AgentSettings& settings) {
   controllers_ = settings.controllers;
   // Once it is confirmed, every table comes from the controller.
-  if (table_.version == 0 && !status().confirmed && settings.first_table.id() != status().table)
+  if (table_.version == 0 && !status().confirmed && settings.first_table.id() != status().table) {
+    // The controller that sent these settings is about to send the real table, so the outputs wait for that.
+    if (table_followed_) patience_ends_.reset();
     hold(settings.first_table);
+  }
+  if (std::exchange(has_outputs_, settings.outputs > 0) != has_outputs_) table_followed_ = false;
   status().show = settings.show;
   status().saved_show = settings.saved_show;
   stirred_ = changed_ = true;
@@ -153,7 +157,9 @@ LocalTime Agent::release(LocalTime now, bool has_time) {
     return patience_ends_.value_or(LocalTime::never());
   }
   if (disk_ == Disk::opening) return LocalTime::never();
-  if (!std::exchange(table_followed_, true)) switcher_.follow(table_, stale_until_.has_value());
+  if (std::exchange(table_followed_, true)) return LocalTime::never();
+  // A new leader does not call a device that has left the show, so that device falls silent by its settings alone.
+  switcher_.follow(has_outputs_ ? table_ : Table{table_.receiver, table_.version}, stale_until_.has_value());
   return LocalTime::never();
 }
 

@@ -79,6 +79,7 @@ class Agent {
 
   Table table_;
   Archive archive_;
+  bool has_outputs_ = false;
   bool table_followed_ = false;
   std::optional<TableStatus> table_status_;
   std::optional<Version> stale_until_;  ///< it has played unconfirmed, and this is the first version that was not

@@ -49,6 +49,7 @@ struct Bulletin {
   KeyState keys{};
   std::uint64_t last_order = 0;  ///< the id of the latest Order that the node obeyed
   timing::ReferenceStatus reference{};
+  bool software_stamps = false;  ///< on every port, so that the clock cannot lock
 };
 
 /// From a controller to a device: somebody is looking at its meters.

@@ -21,6 +21,7 @@ struct Member {
   std::vector<std::string> names;  ///< the present one first. A box keeps the name that it was started with
   bool removed = false;
   std::vector<std::string> replaced{};  ///< the names of boxes that filled it before a spare did
+  bool is_undescribed = false;          ///< it stands for a network of somebody else's switches
 
   bool has_settings() const { return role == Role::device || role == Role::grandmaster; }
 };
@@ -32,6 +33,8 @@ struct CompiledShow {
   Plant plant;
   std::vector<Member> members;                      ///< in order of position
   std::function<NodeSettings(NodeId)> settings_of;  ///< but for the show's version and digest
+  media::LatencyChange latency_change{};
+  wire::Marks marks{};
 
   /// Becomes `next`, but for the positions in Plant::devices.
   void follow(CompiledShow next) {
@@ -41,6 +44,8 @@ struct CompiledShow {
     document = std::move(next.document);
     members = std::move(next.members);
     settings_of = std::move(next.settings_of);
+    latency_change = next.latency_change;
+    marks = next.marks;
   }
 };
 
@@ -49,7 +54,8 @@ struct ShowCompiler {
   std::function<Result<CompiledShow>(Bytes document)> compile;
 
   /// The version that follows `current` when `file` is applied. Everything in `current` keeps its position.
-  std::function<Result<CompiledShow>(Bytes current, Bytes file)> revise;
+  /// If the latency changes, it does so with the version and on the stamp of `when`.
+  std::function<Result<CompiledShow>(Bytes current, Bytes file, const media::LatencyChange& when)> revise;
 };
 
 }  // namespace corvane::routing

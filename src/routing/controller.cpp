@@ -49,13 +49,15 @@ void Controller::index_show() {
     if (member.uid == uid_ || (controls && member.removed)) continue;
     if (controls) colleagues_.push_back(member.uid);
     KeyServer::Member& speaker = speakers[member.uid];
-    speaker.is_optional = member.removed || member.role == Member::Role::network_switch;
+    speaker.is_optional = member.removed || member.is_undescribed;
     for (const std::string& name : member.names) speaker.holders.push_back(controls ? kControllers : holder_of(name));
   }
   key_server_.set_members(speakers);
 
   std::vector<wire::Endpoint> groups;
-  for (const Plant::Stream& own : show_.plant.streams) groups.push_back(own.source.stream.flows.red.group);
+  for (const Plant::Stream& own : show_.plant.streams) {
+    for (const Leg leg : kLegs) groups.push_back(own.source.stream.flows[leg].group);
+  }
   directory_.set_own_groups(std::move(groups));
 }
 
@@ -94,6 +96,10 @@ bool Controller::hear(Leg leg, Courier::Signer signer, ShowReport&& report, Loca
   if (node != 0) troubles_.note_total(Trouble::Kind::settings_not_understood, node, report.not_understood, arrived);
   if (node != 0 && !report.disk_trouble.empty())
     troubles_.count(Trouble::Kind::disk, node, arrived, report.disk_trouble);
+  // The network may have been down when this controller started, so the rest of the plant is asked to report too.
+  if (sends_beacons_ && !term_->show_server().has_heard_any()) greet_at_ = now_();
+  // If spares are all that a leader hears, it must lead for long enough to give them their places.
+  if (node == 0 && term_->show_server().awaits_most_nodes(arrived)) heard_ = arrived;
   term_->hear(signer, std::move(report), arrived);
   follow_term();
   return true;
@@ -127,7 +133,7 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived) {
 
   if (auto* status = std::get_if<Status>(&*delivery.message)) {
     troubles_.note_total(Trouble::Kind::directive_not_understood, delivery.from, status->not_understood, arrived);
-    term_->hear(leg, device->second, std::move(*status), arrived);
+    term_->hear(leg, device->second, std::move(*status), arrived, now_());
   } else if (auto* handover = std::get_if<Handover>(&*delivery.message)) {
     term_->hear(device->second, std::move(*handover));
   }
@@ -145,14 +151,15 @@ void Controller::on_opened(const Contents& contents) {
   const auto record = contents.find(ShowServer::kStoreKey);
   std::optional<StoredShow> in_store =
       record == contents.end() ? std::nullopt : from_stored<StoredShow>(record->second);
-  const bool is_in_store = in_store.has_value();
+  using enum ShowServer::Origin;
+  const auto origin = !in_store ? file : contents.contains(ShowServer::kProvisionalKey) ? provisional_in_store : store;
   Result<StoredShow> stored = open_show(std::move(in_store));
   if (!stored) return on_failed(stored.error().message);
 
   if (stored->document != stored_->document) events_.emplace_back(ShowChanged{stored->version});
   heard_ = now_();
   const Term::Context context{show_, compiler_, courier_, key_server_, outlet_, events_};
-  term_ = std::make_unique<Term>(context, std::move(*stored), is_in_store, random_.next() | 1, contents, now_());
+  term_ = std::make_unique<Term>(context, std::move(*stored), origin, random_.next() | 1, contents, now_());
   follow_term();
 }
 
@@ -184,7 +191,9 @@ void Controller::on_fenced() {
 
 LocalTime Controller::run() {
   key_server_.run(now_());
+  if (key_server_.take_retirement()) events_.emplace_back(KeysRetired{});
   const LocalTime next = term_ ? term_->run(now_()) : LocalTime::never();
+  if (term_) follow_term();
   if (const Leadership present = leadership(); present != announced_) events_.push_back(announced_ = present);
   for (const Event& event : std::exchange(events_, {})) {
     for (const auto& listener : listeners_) listener(event);

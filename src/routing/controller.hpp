@@ -46,6 +46,8 @@ class Controller final : public Desk {
 
   LocalTime run();
 
+  const wire::Marks& marks() const { return show_.marks; }
+
   /// It leads, but has missed two reports from every device on both networks.
   bool is_deaf() const { return term_ && now_() - heard_ > 2s; }
 

@@ -142,7 +142,10 @@ struct DeviceIncident {
 
 /// A Reply comes when a request is accepted, and when its last word is saved. What is refused at once makes none.
 /// When leadership is lost, pending requests get no more events here: retry them, by id, at the next leader.
-using Event = std::variant<Reply, TableChanged, DeviceIncident, Leadership, ShowChanged>;
+/// This controller has begun to tell the nodes to drop an old generation of keys.
+struct KeysRetired {};
+
+using Event = std::variant<Reply, TableChanged, DeviceIncident, Leadership, ShowChanged, KeysRetired>;
 
 /// Not for any thread but the controller's. Give the controller a turn after submit().
 class Desk {

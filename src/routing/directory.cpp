@@ -43,9 +43,12 @@ Result<> Directory::take(const wire::Datagram& datagram, LocalTime now) {
   if (std::ranges::count(own_groups_, sdp->paths.front().group) > 0) return {};
 
   // A changed announcement has a new hash. Its group marks it better than its origin does, which ffmpeg never varies.
+  // One stream may be announced twice, with two legs and with one.
   const auto is_theirs = [&](const auto& entry) { return std::get<0>(entry.first) == announcer; };
   std::erase_if(entries_, [&](const auto& entry) {
-    const bool replaced = is_theirs(entry) && entry.second.sdp.paths.front().group == sdp->paths.front().group;
+    const wire::Sdp& known = entry.second.sdp;
+    const bool is_other_form = known.paths.size() != sdp->paths.size() && known.name != sdp->name;
+    const bool replaced = is_theirs(entry) && known.paths.front().group == sdp->paths.front().group && !is_other_form;
     return replaced || entry.first == key || now - entry.second.heard > kLifetime;
   });
   if (entries_.size() >= kMostStreams || std::ranges::count_if(entries_, is_theirs) >= std::ptrdiff_t{kMostFromOne}) {

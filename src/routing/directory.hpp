@@ -34,7 +34,7 @@ class Directory {
   /// Ten of the usual 30 s between announcements (RFC 2974, 4).
   static constexpr Duration kLifetime = 300s;
 
-  /// The show's own streams, by their red `groups`, are not news.
+  /// The show's own streams, by their `groups`, are not news.
   void set_own_groups(std::vector<wire::Endpoint> groups);
 
   /// False if it is refused, and then only the list of refusals changes.

@@ -39,7 +39,7 @@ void sum_up(Reply& reply) {
   for (const Outcome worse : {Outcome::unprotected, Outcome::superseded, Outcome::refused, Outcome::pending}) {
     if (std::ranges::count(reply.receivers, worse, &Progress::outcome) > 0) reply.outcome = worse;
   }
-  if (reply.at && reply.outcome != Outcome::pending) correct_sample(reply);
+  if (reply.has_cue() && reply.outcome != Outcome::pending) correct_sample(reply);
   if (reply.outcome == Outcome::refused) reply.refusal = Refusal::invalid;
   reply.reason = some_of(
       reply.receivers, "; ",
@@ -95,7 +95,7 @@ bool History::complete(const Ticket& ticket, Progress progress) {
   unsaved_.insert(reply.order);
   if (std::ranges::find(reply.receivers, Outcome::pending, &Progress::outcome) != reply.receivers.end()) return false;
   // After a restart a recall is put to every receiver not yet heard. Those that are not in the scene did not switch.
-  if (reply.at) {
+  if (reply.has_cue()) {
     std::erase_if(reply.receivers,
                   [](const Progress& each) { return each.outcome == Outcome::acknowledged && !each.from; });
   }

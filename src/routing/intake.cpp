@@ -95,6 +95,27 @@ std::optional<std::size_t> Intake::device_named(std::string_view name) const {
   return found == devices_.end() ? std::nullopt : std::optional(found->second);
 }
 
+Request Intake::with_present_names(Request request) const {
+  const auto rename_device = [&](std::string& name) {
+    const auto device = std::ranges::find(plant_.devices, name, &Plant::Device::was);
+    if (!devices_.contains(name) && device != plant_.devices.end()) name = device->name;
+  };
+  const auto rename_in = [&](std::vector<Edit>& edits) {
+    for (Edit& edit : edits) {
+      rename_device(edit.receiver);
+      if (edit.foreign || edit.stream.empty() || streams_.contains(edit.stream)) continue;
+      const auto stream = std::ranges::find(plant_.streams, edit.stream, &Plant::Stream::was);
+      if (stream != plant_.streams.end()) edit.stream = stream->source.name;
+    }
+  };
+  if (auto* patch = std::get_if<Patch>(&request.action)) rename_in(patch->edits);
+  if (auto* save = std::get_if<SaveScene>(&request.action)) {
+    std::ranges::for_each(save->receivers, rename_device);
+    if (save->routes) rename_in(*save->routes);
+  }
+  return request;
+}
+
 Intake::Checked<std::size_t> Intake::receiver_named(const std::string& name) const {
   const auto device = device_named(name);
   if (!device) return reject(Refusal::unknown_name, "the show has no device named \"{:.64}\"", name);
@@ -195,7 +216,10 @@ Operations Intake::holders_of(const std::string& scene, const Operation& operati
   Operations operations;
   for (std::size_t i = 0; i < stations_.size(); ++i) {
     if (plant_.devices[i].outputs == 0) continue;
-    if (!stations_[i].reconciled() || stations_[i].ledger.outlook({}).share(scene)) operations[i] = operation;
+    const Ledger& ledger = stations_[i].ledger;
+    // A deletion that is still queued exists only in the store, so a later one cannot rest on it.
+    const bool still_held = std::holds_alternative<DeleteScene>(operation.deed) && ledger.saved_table().share(scene);
+    if (!stations_[i].reconciled() || still_held || ledger.outlook({}).share(scene)) operations[i] = operation;
   }
   return operations;
 }

@@ -29,6 +29,9 @@ class Intake {
   /// It changes nothing. `lead` is how far ahead the earliest safe sample is, for one receiver.
   tl::expected<Operations, Rejection> check(const Request& request, std::optional<ShowTime> time, Duration lead) const;
 
+  /// The same request, with each unknown name replaced by that of the node or stream that last had it.
+  Request with_present_names(Request request) const;
+
   std::optional<std::size_t> device_named(std::string_view name) const;
 
  private:

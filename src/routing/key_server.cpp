@@ -67,7 +67,11 @@ std::size_t KeyServer::send(Uid to, const Message& message) {
   if (to != Courier::kEveryone) {
     // A node that only a lost version of the show had is nobody now.
     const auto peer = peers_.find(to);
-    return peer == peers_.end() ? 0 : courier_.send(to, message, {peer->second.signer.holder, in_use_});
+    if (peer == peers_.end()) return 0;
+    // A node's new key may have been lost on the way, so the one that it last used serves until that is retired.
+    const auto [holder, last] = peer->second.signer;
+    const bool keeps_last = peer->second.heard && last >= oldest_accepted_ && keys_.ring().find(last);
+    return courier_.send(to, message, {holder, keeps_last ? last : in_use_});
   }
   // A box from the shelf must find the controllers before it can be given a newer key.
   std::size_t sent = 0;
@@ -111,7 +115,9 @@ void KeyServer::run(LocalTime now) {
   });
   const auto first_kept = std::ranges::find(ring.generations, false, &KeyGeneration::retired);
   const Generation in_file = first_kept == ring.generations.end() ? in_use_ : std::min(first_kept->number, in_use_);
-  oldest_accepted_ = std::max(oldest_accepted_, all_have_it ? in_use_ : in_file);
+  const Generation oldest = all_have_it ? in_use_ : in_file;
+  has_retired_ |= oldest > std::max(oldest_accepted_, ring.oldest().number);
+  oldest_accepted_ = std::max(oldest_accepted_, oldest);
 }
 
 KeyProgress KeyServer::progress() const {

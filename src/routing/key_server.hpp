@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "routing/courier.hpp"
@@ -16,7 +17,7 @@ class KeyServer {
  public:
   struct Member {
     std::vector<Holder> holders;  ///< the boxes that may speak for it, the likeliest first
-    bool is_optional = false;     ///< a switch may be somebody else's, so it is waited for only once it has been heard
+    bool is_optional = false;     ///< it may never speak, so it is waited for only once it has been heard
 
     bool is_controller() const { return holders.front() == kControllers; }
   };
@@ -42,6 +43,9 @@ class KeyServer {
   void run(LocalTime now);
   KeyProgress progress() const;
 
+  /// Whether a generation has been retired since the last call.
+  bool take_retirement() { return std::exchange(has_retired_, false); }
+
  private:
   struct Peer {
     Member member;
@@ -62,6 +66,7 @@ class KeyServer {
   std::map<Uid, Peer> peers_;
   Generation in_use_;
   Generation oldest_accepted_ = 0;
+  bool has_retired_ = false;
   LocalTime started_;
   LocalTime review_at_;
   std::string trouble_;

@@ -26,19 +26,31 @@ bool would_switch_too_soon(const Ticket& ticket, const Change& change, const Tab
 }
 
 /// A route that an apply drops may be gone from the table and yet sound: until a cue switches, or until the stream that
-/// replaces it comes. So the apply takes on what is under way on those outputs, as it stands in `table`.
-Change with_unproved_removals(Change change, const Operation& operation, const Table& table,
-                              const std::vector<Awaited>& awaited) {
+/// replaces it comes. One that it adds may be there and not sound yet. So the apply takes on what is under way on those
+/// outputs, as it stands in `table`.
+Change with_unproved_changes(Change change, const Operation& operation, const Table& table,
+                             const std::vector<Awaited>& awaited, const Feeds& playing) {
   const auto* steps = std::get_if<Steps>(&operation.deed);
-  if (!steps) return change;
+  if (!steps || operation.ticket.show == 0) return change;
+  std::vector<Step> list;
   for (const Step& step : steps->list) {
-    if (step.verb != Verb::remove || !step.only_if_playing) continue;
+    const std::vector<Step> each =
+        step.feed.outputs == kAllOutputs ? unconditional(step, table.feeds_soon()) : std::vector{step};
+    list.insert(list.end(), each.begin(), each.end());
+  }
+  for (const Step& step : list) {
     const Span outputs = step.feed.outputs;
+    // It may be in no table any more, and yet play until the stream of whatever comes next has arrived.
+    const auto is_dropped = [&](const Feed& feed) {
+      return step.verb == Verb::remove && feed.outputs.overlaps(outputs) && feed.stream == step.feed.stream;
+    };
     const auto is_unproved = [&](const Awaited& it) {
       return it.verdict == Outcome::pending && !it.ticket.scheduled && it.change.touches(outputs);
     };
     const auto is_imminent = [&](const Cue& cue) { return !cue.scheduled && cue.change.touches(outputs); };
-    if (std::ranges::none_of(awaited, is_unproved) && std::ranges::none_of(table.cues, is_imminent)) continue;
+    if (std::ranges::none_of(awaited, is_unproved) && std::ranges::none_of(table.cues, is_imminent) &&
+        std::ranges::none_of(playing, is_dropped))
+      continue;
     Feeds after = table.feeds;
     routing::apply(change, after);
     routing::apply({{outputs}, within(after, outputs)}, change.added);
@@ -82,6 +94,18 @@ bool Ledger::follow_plant(bool kept_their_positions) {
   if (device_.removed) abandon("it has been removed from the show");
   if (!kept_their_positions) abandon(kOutOfDate);
   if (std::pair(id_, revision_) == before) return false;
+  touch();
+  return true;
+}
+
+bool Ledger::take_first_table(bool was_provisional) {
+  // What an old store had queued keeps the table that it was queued on, unless that was never the plant's.
+  const bool has_old_queue = std::ranges::any_of(record_.queued, &Operation::inherited);
+  if (record_.table.version > 0 || (has_old_queue && !was_provisional)) return false;
+  hold(first_table(device_.uid, device_.feeds, plant_.source_of()));
+  // The device has this table from its settings, so the old one must not be offered while this is being saved.
+  for (Snapshot* each : {&saving_, &saved_}) *each = {record_.table, id_, each->revision};
+  misfit_ = false;
   touch();
   return true;
 }
@@ -299,7 +323,8 @@ bool Ledger::supersede(const std::function<bool(const Awaited&)>& overtaken) {
   return any;
 }
 
-bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Result<>(const Change&)>& admit) {
+bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Result<>(const Change&)>& admit,
+                   const Feeds& playing) {
   Table next = record_.table;
   next.parent = id_;
   next.version = std::max(id_.version + 1, static_cast<Version>(std::max<std::int64_t>(device_time.ns, 0) / 1000));
@@ -320,11 +345,13 @@ bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Resul
     const Result<> allowed =
         change.and_then([&](const Change& it) { return operation->admitted ? Result<>() : admit(it); });
     if (!allowed) {
-      turn_away(ticket, Outcome::refused, allowed.error().message);
+      // A refusal says that nothing changes, but any copy of the store that has the operation queued may run it.
+      const bool was_stored = operation->inherited || queued_in_store_.contains(ticket.request);
+      turn_away(ticket, was_stored ? Outcome::superseded : Outcome::refused, allowed.error().message);
       continue;
     }
     if (would_switch_too_soon(ticket, *change, next)) break;
-    const Change to_prove = with_unproved_removals(*change, *operation, next, record_.awaited);
+    const Change to_prove = with_unproved_changes(*change, *operation, next, record_.awaited, playing);
     if (!ticket.at && would_overtake(to_prove, next, device_time, patient)) break;
     enact(*operation, *change, next);
     next.fold_cues(media::sample_at(device_time));
@@ -358,6 +385,8 @@ void Ledger::retire(const std::function<bool(const Awaited&)>& done) { std::eras
 
 void Ledger::begin_save(Transaction& transaction) {
   saving_ = {record_.table, id_, revision_};
+  queued_in_store_.clear();
+  for (const Operation& operation : record_.queued) queued_in_store_.insert(operation.ticket.request);
   record_.streams = record_.queued.empty() && record_.awaited.empty() ? 0 : plant_.streams.size();
   record_.fingerprint = plant_.fingerprint(record_.streams);
   transaction[store_key(device_)] = to_stored(record_);

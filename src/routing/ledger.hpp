@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -56,6 +57,10 @@ class Ledger {
   /// Returns whether there is anything to save.
   bool follow_plant(bool kept_their_positions);
 
+  /// The store's show was not the plant's. If no version has been issued, the table becomes the routes of the plant's
+  /// own file. Returns whether it did.
+  bool take_first_table(bool was_provisional);
+
   /// Whether a table has lost routes to a plant that it was not checked against, since the last call.
   bool take_misfit() { return std::exchange(misfit_, false); }
 
@@ -78,8 +83,9 @@ class Ledger {
 
   /// Issues one version for the cues that are due and all the operations that can go now. Only when reconciled. `admit`
   /// vets those that were accepted before that. With `patient`, an edit waits a little for the proof of one that it
-  /// would overtake.
-  bool issue(ShowTime device_time, bool patient, const std::function<Result<>(const Change&)>& admit);
+  /// would overtake. `playing` is what the device last said that it plays.
+  bool issue(ShowTime device_time, bool patient, const std::function<Result<>(const Change&)>& admit,
+             const Feeds& playing = {});
 
   /// True if there were any. The verdict is saved before it is told, or a successor might acknowledge them after all.
   bool supersede(const std::function<bool(const Awaited&)>& overtaken);
@@ -136,6 +142,7 @@ class Ledger {
   TableId id_;
   Revision revision_ = 0;
   bool misfit_ = false;
+  std::set<RequestKey> queued_in_store_;  ///< as of the last begin_save()
   Snapshot saving_;
   Snapshot saved_;
 };

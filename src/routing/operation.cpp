@@ -34,15 +34,6 @@ Result<Change> resolve_step(const Step& step, const Feeds& feeds, const Plant::D
   return check_fit(feed, device, plant).map([&] { return Change{{feed.outputs}, {feed}}; });
 }
 
-std::vector<Step> unconditional(const Step& step, const Feeds& feeds) {
-  if (!step.only_if_playing) return {step};
-  std::vector<Step> steps;
-  for (const Feed& live : within(feeds, step.feed.outputs)) {
-    if (holds({{live.outputs}, {live}}, {step.feed})) steps.push_back({step.verb, live});
-  }
-  return steps;
-}
-
 /// A route that a later apply has narrowed or removed still replaces whatever fed its outputs.
 Change add_what_fits(const Feed& feed, const Plant::Device& device, const Plant& plant) {
   const std::optional<Feed> part = plant.part_that_fits(feed, plant.stream(feed.stream).source.stream.format, device);
@@ -54,6 +45,10 @@ Result<Change> resolve_steps(const Steps& steps, bool of_apply, Feeds feeds, con
                              const Plant& plant) {
   Change whole;
   for (const Step& listed : steps.list) {
+    // A file's route that plays already as a part of a wider one leaves that whole.
+    const bool is_part =
+        std::ranges::count(feeds, listed.feed) == 0 && holds({{listed.feed.outputs}, {listed.feed}}, feeds);
+    if (of_apply && listed.verb == Verb::add && !listed.only_if_playing && is_part) continue;
     for (const Step& step : unconditional(listed, feeds)) {
       Result<Change> change = resolve_step(step, feeds, device, plant);
       if (!change && of_apply) change = add_what_fits(step.feed, device, plant);
@@ -84,11 +79,23 @@ Cue cue_of(const Operation& operation, const Change& change) {
 
 }  // namespace
 
+std::vector<Step> unconditional(const Step& step, const Feeds& feeds) {
+  if (!step.only_if_playing) return {step};
+  std::vector<Step> steps;
+  for (const Feed& live : within(feeds, step.feed.outputs)) {
+    const bool is_meant = step.feed.outputs == kAllOutputs ? live.stream == step.feed.stream
+                                                           : holds({{live.outputs}, {live}}, {step.feed});
+    if (is_meant) steps.push_back({step.verb, live});
+  }
+  return steps;
+}
+
 bool is_relative(const Operation& operation) {
   const auto* steps = std::get_if<Steps>(&operation.deed);
   if (!steps) return std::holds_alternative<RecallScene>(operation.deed);
   return std::ranges::any_of(steps->list, [](const Step& step) {
-    return step.verb != Verb::add && (step.verb != Verb::remove || step.feed.outputs.count == 0);
+    return step.only_if_playing ||
+           (step.verb != Verb::add && (step.verb != Verb::remove || step.feed.outputs.count == 0));
   });
 }
 

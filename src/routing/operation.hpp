@@ -17,7 +17,8 @@ struct Step {
   Feed feed;
 
   /// An addition or a removal that acts only on those outputs that play `feed` when its turn comes. An apply plans its
-  /// steps on the table that it expects, which may prove to be out of date.
+  /// steps on the table that it expects, which may prove to be out of date. With kAllOutputs it acts on every route of
+  /// the stream.
   bool only_if_playing = false;
 };
 
@@ -52,6 +53,9 @@ struct Operation {
   std::vector<Source> foreign{};  ///< the foreign streams that it names, for a leader that finds it in the store
   std::string id{};               ///< of its request, if that is scheduled
 };
+
+/// What `step` comes to on these routes.
+std::vector<Step> unconditional(const Step& step, const Feeds& feeds);
 
 /// Whether what it does turns on the table that it meets, as a swap keeps the delay that it finds.
 bool is_relative(const Operation& operation);

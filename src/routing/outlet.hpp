@@ -11,7 +11,7 @@
 
 namespace corvane::routing {
 
-inline constexpr std::uint16_t kUdpPort = 5320;
+inline constexpr std::uint16_t kUdpPort = wire::kControlPort;
 
 /// Link-local, so that every switch floods it without IGMP.
 inline constexpr wire::Ipv4 kBeaconGroup = wire::Ipv4::of(224, 0, 0, 200);

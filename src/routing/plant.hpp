@@ -23,6 +23,7 @@ struct Plant {
     Uid uid = 0;
     bool removed = false;  ///< and so it has no outputs and no links
     Span displays{};       ///< these outputs take video, and all others audio
+    std::string was{};     ///< its name before its last rename
   };
 
   struct Stream {
@@ -30,6 +31,7 @@ struct Plant {
     std::optional<std::size_t> sender;  ///< in `devices`, unless it is foreign
     double bits_per_second = 0;
     bool removed = false;
+    std::string was{};  ///< its name before its last rename
   };
 
   struct Link {

@@ -157,6 +157,9 @@ struct Reply {
   std::optional<media::SampleTime> at;  ///< the stamp at which its receivers switch together
   std::vector<Progress> receivers;
   std::vector<Loss> losses{};  ///< of an apply that was refused for them
+
+  /// Whether `at` is the sample of a cue in the receivers' tables. An apply's is that of its change of latency.
+  bool has_cue() const { return at && (receivers.empty() || receivers.front().receiver != Progress::kTheShow); }
 };
 
 }  // namespace corvane::routing

@@ -35,6 +35,8 @@ void RollCall::open() {
 }
 
 bool RollCall::withholds(std::size_t device) const {
+  // No cue is moved for a receiver that has powered up since, and it must not wait for a plant that has no time yet.
+  if (const auto& status = stations_[device].session.status(); status && !status->confirmed) return false;
   const auto moved = moved_.find(device);
   return waits_for(device) || (moved != moved_.end() && !stations_[device].ledger.saved(moved->second));
 }

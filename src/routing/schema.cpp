@@ -59,14 +59,17 @@ CORVANE_FIELDS(timing::Pledgers, own, count, list);
 CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, has_reference, ports, voter, voters, voter_list,
                has_devices, pledgers, stamp_noise, profile);
 CORVANE_FIELDS(ShowId, uid, version, digest);
-CORVANE_FIELDS(StoredShow, uid, version, document, recent);
+CORVANE_FIELDS(AppliedPart, receiver, operation);
+CORVANE_FIELDS(StoredShow, uid, version, document, recent, parts);
+CORVANE_FIELDS(media::NameFilter, low, high);
+CORVANE_FIELDS(media::Naming, stream, name, reused, siblings);
 CORVANE_FIELDS(Input, source, wav);
 CORVANE_FIELDS(NodeSettings, show, show_name, uid, name, has_controller, timing, latency, mute_when_unlocked, outputs,
-               inputs, first_table, retired);
+               inputs, first_table, retired, latency_change, namings, dscp);
 CORVANE_FIELDS(CopyId, show, digest, size);
 CORVANE_FIELDS(CopyChunk, copy, offset, bytes);
 CORVANE_FIELDS(ShowReport, life, sequence, box, is_grandmaster, uid, show, saved, has_disk, answered, copy, receiving,
-               received, chunk, in_service, stands_by, echo, not_understood, disk_trouble);
+               received, chunk, in_service, stands_by, echo, not_understood, disk_trouble, file_show);
 CORVANE_FIELDS(ShowDirective, life, show, settings, chunk, wants_chunk, sequence, challenge, stand_by, release);
 CORVANE_FIELDS(Beacon, life, sequence);
 CORVANE_FIELDS(ShowClient::Record, box, settings);
@@ -82,7 +85,8 @@ CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one, wrong_str
 CORVANE_FIELDS(Status, echo, device, sequence, leader, time, table, synced, disk_trouble, confirmed, pages, switches,
                playing, health, first_incident, incidents, show, saved_show, not_understood);
 CORVANE_FIELDS(Handover, controller, device, table, pages);
-CORVANE_FIELDS(Bulletin, life, sequence, clock, calendar_error, ports, readings, keys, last_order, reference);
+CORVANE_FIELDS(Bulletin, life, sequence, clock, calendar_error, ports, readings, keys, last_order, reference,
+               software_stamps);
 CORVANE_FIELDS(Order, id, button, port, life, sequence);
 CORVANE_FIELDS(KeyUpdate, encrypted, oldest);
 CORVANE_CHOICES(Message, directive, status, handover, bulletin, glance, key_update, order, show_report, show_directive,

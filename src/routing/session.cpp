@@ -12,7 +12,7 @@ constexpr Duration kSilence = 3500ms;
 
 }  // namespace
 
-Session::News Session::hear(Leg leg, Status&& status, LocalTime arrived) {
+Session::News Session::hear(Leg leg, Status&& status, LocalTime arrived, LocalTime now) {
   const bool new_life = !status_ || status.device != status_->device;
   if (new_life) {
     if (status.echo.life != controller_ || status.echo.count <= count_at_binding_) {
@@ -31,6 +31,7 @@ Session::News Session::hear(Leg leg, Status&& status, LocalTime arrived) {
   prompted_ |= !status.incidents.empty();
   status_ = std::move(status);
   status_at_ = arrived;
+  status_read_at_ = now;
   return new_life ? News::new_life : News::fresh;
 }
 
@@ -54,7 +55,9 @@ bool Session::reachable(Leg leg, LocalTime now) const { return heard_[leg] && no
 std::optional<ShowTime> Session::device_time(LocalTime now) const {
   if (!status_ || !status_->time) return std::nullopt;
   // Less 100 ppm, for the two oscillators: to guess ahead of the device would fire its cues early.
-  return *status_->time + status_age(now) - status_age(now) / 10'000;
+  // A bad arrival stamp could do that too, so the age is counted from when the status was read.
+  const Duration age = now - status_read_at_;
+  return *status_->time + age - age / 10'000;
 }
 
 std::vector<Incident> Session::take_incidents() {

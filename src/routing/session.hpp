@@ -20,7 +20,7 @@ class Session {
 
   explicit Session(Life controller) : controller_(controller) {}
 
-  News hear(Leg leg, Status&& status, LocalTime arrived);
+  News hear(Leg leg, Status&& status, LocalTime arrived, LocalTime now);
 
   /// While a long answer lacks pieces, a directive is repeated without backing off. True if that has changed.
   bool note_pieces(bool lacking) { return std::exchange(lacks_pieces_, lacking) != lacking; }
@@ -77,6 +77,7 @@ class Session {
   Life controller_;
   std::optional<Status> status_;
   LocalTime status_at_;
+  LocalTime status_read_at_;
   PerLeg<std::array<Copy, 16>> copies_;  ///< of the last statuses to come that way
   PerLeg<std::optional<LocalTime>> heard_;
   Serial heard_on_both_ = 0;

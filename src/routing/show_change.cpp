@@ -16,6 +16,22 @@ bool sounds_the_same(const NodeSettings& one, const NodeSettings& other) {
          std::ranges::equal(one.inputs, other.inputs, {}, stream_of, stream_of);
 }
 
+/// In the table or the queue. The outlook would not do, since a request that replaces a route may yet be refused.
+Streams streams_named_in(const Ledger& ledger) {
+  Streams streams;
+  for (const Source& source : ledger.table().sources) streams.insert(source.stream.id);
+  for (const Operation& operation : ledger.queued()) {
+    if (const auto* steps = std::get_if<Steps>(&operation.deed)) {
+      for (const Step& step : steps->list) {
+        if (step.verb == Verb::add || step.verb == Verb::swap) streams.insert(step.feed.stream);
+      }
+    } else if (const auto* save = std::get_if<SaveShare>(&operation.deed)) {
+      for (const Feed& feed : save->feeds.value_or(Feeds{})) streams.insert(feed.stream);
+    }
+  }
+  return streams;
+}
+
 /// One device's part of the change.
 class DevicePlan {
  public:
@@ -24,14 +40,15 @@ class DevicePlan {
       : current_(current), next_(next), old_(old), device_(device), losses_(losses) {}
 
   /// Leaves in `table` what will play. Returns the steps that make it so, unless nothing of the table is touched.
-  std::optional<Steps> plan(Table& table) {
+  std::optional<Steps> plan(Table& table, const Ledger& ledger) {
     keep_what_fits(table.feeds, {});
     for (Cue& cue : table.cues) keep_what_fits(cue.change.added, {.armed = true});
     for (Share& share : table.shares) keep_what_fits(share.feeds, {.scene = share.scene});
     if (device_.removed) return std::nullopt;
 
-    for (const Feed& feed : table.feeds) {
-      if (is_altered(feed.stream)) steps_.list.push_back({Verb::add, feed, true});
+    // The receiver's own table may prove to have other routes of these streams.
+    for (const StreamId stream : streams_named_in(ledger)) {
+      if (is_altered(stream)) steps_.list.push_back({Verb::add, {kAllOutputs, stream}, true});
     }
     follow_the_file(table.feeds);
     return touched_ || !steps_.list.empty() ? std::optional(steps_) : std::nullopt;
@@ -39,7 +56,8 @@ class DevicePlan {
 
  private:
   bool is_altered(StreamId stream) const {
-    return current_.stream(stream).source.stream != next_.stream(stream).source.stream;
+    return current_.stream(stream).source.stream != next_.stream(stream).source.stream ||
+           current_.stream(stream).removed != next_.stream(stream).removed;
   }
 
   void lose(const Feed& feed, Loss loss, std::string why) {
@@ -92,10 +110,7 @@ class DevicePlan {
         if (plays_in(live, {added})) continue;
         lose(live, {}, fmt::format("the file puts {} there", next_.stream(added.stream).source.name));
       }
-      // It may be there only by a request that is still pending, so the apply waits all the same. A wider one stays
-      // whole.
-      touched_ = true;
-      if (plays_in(added, feeds) && std::ranges::count(feeds, added) == 0) continue;
+      // Even if it seems to be there already: that may be by a request that is still pending.
       steps_.list.push_back({Verb::add, added});
       apply({{added.outputs}, {added}}, feeds);
     }
@@ -139,7 +154,8 @@ ShowChange plan_change(const CompiledShow& current, const CompiledShow& next, co
     const Station& station = stations[old->second];
     Table table = station.ledger.outlook(station.session.device_time(now));
     const std::optional<Steps> steps =
-        DevicePlan(current.plant, next.plant, station.ledger.device(), device, change.losses).plan(table);
+        DevicePlan(current.plant, next.plant, station.ledger.device(), device, change.losses)
+            .plan(table, station.ledger);
     if (device.removed) continue;
     admission.claim(position, streams_of(table));
     const Plant::Device& before = station.ledger.device();

@@ -31,7 +31,7 @@ ShowClient::ShowClient(ShowClientSettings settings, std::uint64_t entropy, Outle
       courier_(holder_of(settings.box), outlet),
       message_(ShowReport{.life = random_.next() | 1, .box = settings.box, .is_grandmaster = settings.is_grandmaster}) {
   if (!settings.from_file) return;
-  file_show_ = settings.from_file->show.uid;
+  report().file_show = settings.from_file->show.uid;
   hold(std::move(*settings.from_file));
 }
 
@@ -125,11 +125,12 @@ void ShowClient::hear(ShowDirective&& directive) {
   if (!directive.stand_by && !directive.release) obey(std::move(directive));
 }
 
-/// A controller that was started with the wrong file must not take over a node that is sure of its show.
+/// A controller that was started with the wrong file must not take over a node that is sure of its show. But a node
+/// that such a controller did take over returns to the show of its own file.
 bool ShowClient::may_take(const ShowId& offered) const {
   const ShowId& own = report().show;
-  if (offered.uid == own.uid || own.version == 0) return true;
-  return !report().answered && own.uid != file_show_;
+  if (offered.uid == own.uid || offered.uid == report().file_show || own.version == 0) return true;
+  return !report().answered && own.uid != report().file_show;
 }
 
 void ShowClient::obey(ShowDirective&& directive) {

@@ -94,7 +94,6 @@ class ShowClient {
   Message message_;  ///< kept up to date, and reused so that a report allocates nothing
 
   std::optional<NodeSettings> settings_;
-  Uid file_show_ = 0;
   Copy copy_;
   Blob incoming_;
   bool must_erase_settings_ = false;

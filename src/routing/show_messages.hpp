@@ -6,7 +6,9 @@
 #include <vector>
 
 #include "base/key_value.hpp"
-#include "routing/table.hpp"
+#include "media/latency.hpp"
+#include "media/naming.hpp"
+#include "routing/operation.hpp"
 #include "timing/settings.hpp"
 
 namespace corvane::routing {
@@ -20,11 +22,18 @@ struct ShowId {
   bool operator==(const ShowId&) const = default;
 };
 
+/// What an apply asked of one receiver.
+struct AppliedPart {
+  Uid receiver = 0;
+  Operation operation;
+};
+
 struct StoredShow {
   Uid uid = 0;
   ShowVersion version = 0;
-  Blob document;                   ///< for show::from_document()
-  std::vector<RequestKey> recent;  ///< the last requests that were applied, oldest first
+  Blob document;                     ///< for show::from_document()
+  std::vector<RequestKey> recent;    ///< the last requests that were applied, oldest first
+  std::vector<AppliedPart> parts{};  ///< of the very last, so that a store which has lost it can finish its retry
 };
 
 /// A stream that a device sends.
@@ -41,6 +50,7 @@ struct NodeSettings {
   std::string name;
   bool has_controller = true;  ///< if not, the node plays `first_table` at once
   timing::Settings timing;
+  std::optional<wire::Marks> dscp;  ///< if they are not the defaults
 
   // Of a device.
   Duration latency{};
@@ -50,6 +60,10 @@ struct NodeSettings {
   Table first_table;  ///< the show file's routes, for a disk that has no table
 
   bool retired = false;  ///< a grandmaster that the show no longer has: it neither leads nor votes
+
+  media::LatencyChange latency_change{};
+  /// From a controller, every stream that has been renamed. From a file, every stream that the device sends or plays.
+  std::vector<media::Naming> namings{};
 };
 
 /// Names a copy of a StoredShow that a node keeps for the controllers. It is encrypted, so no node can forge one.
@@ -92,6 +106,7 @@ struct ShowReport {
   std::uint64_t echo = 0;            ///< the last challenge that it was sent
   std::uint64_t not_understood = 0;  ///< messages, since power-up
   std::string disk_trouble{};        ///< for people
+  Uid file_show = 0;                 ///< the show of the file that it was started with, if any
 };
 
 /// From the leading controller. A node takes only one that names its life.

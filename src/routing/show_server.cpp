@@ -18,6 +18,15 @@ constexpr Duration kSilence = 3200ms;
 /// A beacon and a report.
 constexpr Duration kListening = 1200ms;
 
+/// From the first report. Long enough for switches that lost power with the controller to come back.
+constexpr Duration kListeningForMost = 5s;
+
+/// A node that has been asked for its copy, and has sent nothing for this long, gives way to another.
+constexpr Duration kSlowestSource = 100ms;
+
+/// From the first report until every node in reach has answered a beacon.
+constexpr Duration kPoll = 150ms;
+
 /// So many nodes are given a copy, and so many must have saved it before an apply is acknowledged.
 constexpr std::size_t kKeepers = 16;
 constexpr std::size_t kCopiesNeeded = 3;
@@ -40,18 +49,19 @@ std::optional<StoredShow> decrypt_copy(Bytes copy, const KeyStore& keys) {
 
 }  // namespace
 
-ShowServer::ShowServer(const CompiledShow& show, StoredShow stored, bool is_in_store, Courier& courier,
+ShowServer::ShowServer(const CompiledShow& show, StoredShow stored, Origin origin, Courier& courier,
                        const KeyStore& keys, LocalTime now)
     : show_(show), courier_(courier), keys_(keys), opened_(now) {
   replace(std::move(stored));
-  is_from_file_ = !is_in_store;
-  if (is_in_store) saved_ = id_;
+  provisional_ = origin != Origin::store;
+  if (origin != Origin::file) saved_ = {id_, provisional_};
 }
 
 void ShowServer::replace(StoredShow stored) {
   id_ = id_of(stored);
   stored_ = std::make_shared<const StoredShow>(std::move(stored));
-  is_from_file_ = false;
+  provisional_ = false;
+  is_copied_ = false;
   if (newest_ && !is_ahead(newest_->first)) newest_.reset();
   source_.reset();
   copy_.clear();
@@ -100,15 +110,41 @@ bool ShowServer::is_reachable(const Box& box, LocalTime now) { return now - box.
 
 bool ShowServer::is_ahead(const ShowId& theirs) const {
   if (theirs.uid != id_.uid) return false;
-  return theirs.version > id_.version || (is_from_file_ && theirs.version == id_.version && theirs != id_);
+  return theirs.version > id_.version || (provisional_ && theirs.version == id_.version && theirs != id_);
 }
 
 bool ShowServer::offers_newer_copy(const Box& box) const {
   return is_ahead(box.report.copy.show) && box.report.copy.digest != box.fetched;
 }
 
-void ShowServer::note(const ShowId& theirs, std::string_view node) {
+void ShowServer::note(const ShowId& theirs, std::string_view node, LocalTime now) {
+  poll_ends_ = std::min(poll_ends_, now + kPoll);
+  if (!newest_) lagging_since_ = now;
   if (is_ahead(theirs) && (!newest_ || theirs.version > newest_->first.version)) newest_ = {theirs, std::string(node)};
+}
+
+void ShowServer::weigh_provisional(const Box& box) {
+  if (!provisional_ || !box.member) return;
+  if (rival_ == box.signer.holder) rival_.reset();
+  const ShowReport& report = box.report;
+  if (report.answered && report.show.uid != id_.uid && report.file_show != id_.uid) rival_ = box.signer.holder;
+  if (box.report.show != id_) return;
+  holders_.insert(box.signer.holder);
+  if (2 * holders_.size() <= by_uid_.size()) return;
+  provisional_ = false;
+  if (newest_ && !is_ahead(newest_->first)) {
+    newest_.reset();
+    source_.reset();
+  }
+}
+
+bool ShowServer::run(LocalTime now) {
+  polling_ = polling_ && now < poll_ends_ && !has_heard_all();
+  if (rival_ && !(provisional_ && is_reachable(boxes_.at(*rival_), now))) rival_.reset();
+  const std::tuple state(polling_, newest_ || rival_, provisional_);
+  if (std::exchange(last_state_, state) == state) return false;
+  schedule_all(now);
+  return true;
 }
 
 std::optional<StoredShow> ShowServer::hear(Courier::Signer signer, ShowReport&& report, LocalTime now) {
@@ -131,14 +167,28 @@ std::optional<StoredShow> ShowServer::hear(Courier::Signer signer, ShowReport&& 
   box.member = member;
   if (box.backoff == 0ns || box.due == LocalTime::never()) schedule(signer.holder, box, now);
 
-  note(box.report.show, box.report.box);
+  weigh_provisional(box);
+  note(box.report.show, box.report.box, now);
   choose_keepers(box, now);
-  if (offers_newer_copy(box)) {
-    note(box.report.copy.show, box.report.box);
-    const auto serves = [&](const Box& it) { return now - it.heard < kListening && offers_newer_copy(it); };
-    if (!source_ || !serves(boxes_.at(*source_))) source_ = signer.holder;
+  if (!is_copied_ && has_enough_copies()) {
+    is_copied_ = true;
+    schedule_all(now);
   }
-  return chunk && source_ == signer.holder ? take(box, *chunk) : std::nullopt;
+  if (offers_newer_copy(box)) {
+    note(box.report.copy.show, box.report.box, now);
+    if (!source_ || now - fetched_at_ > kSlowestSource || !offers_newer_copy(boxes_.at(*source_))) {
+      source_ = signer.holder;
+      fetched_at_ = now;
+    }
+  }
+  if (!chunk || source_ != signer.holder) return std::nullopt;
+  fetched_at_ = now;
+  return take(box, *chunk);
+}
+
+bool ShowServer::has_enough_copies() const {
+  const auto has_copy = [&](Holder holder) { return boxes_.at(holder).report.copy.show == id_; };
+  return std::cmp_greater_equal(std::ranges::count_if(keepers_, has_copy), std::min(kCopiesNeeded, keepers_.size()));
 }
 
 void ShowServer::choose_keepers(Box& box, LocalTime now) {
@@ -164,20 +214,36 @@ std::optional<StoredShow> ShowServer::take(Box& box, const CopyChunk& chunk) {
 }
 
 std::string ShowServer::lag() const {
+  if (rival_) {
+    return fmt::format("{} is in service in another show, so the controller may have the wrong file",
+                       boxes_.at(*rival_).report.box);
+  }
   if (!newest_) return {};
   return fmt::format("{} has a later version of the show than the controller's store", newest_->second);
 }
 
 bool ShowServer::can_catch_up(LocalTime now) const {
+  // A device's status can tell of a later version before any keeper has reported its copy.
+  if (now - lagging_since_ < kListening) return true;
   return std::ranges::any_of(
       boxes_, [&](const auto& each) { return is_reachable(each.second, now) && offers_newer_copy(each.second); });
 }
 
-bool ShowServer::has_listened(LocalTime now) const {
+bool ShowServer::has_heard_all() const {
   const auto is_missed = [&](const Member& member) {
     return member.has_settings() && !member.removed && !boxes_.contains(holder_of(member.names.front()));
   };
-  return !has_just_opened(now) || std::ranges::none_of(show_.members, is_missed);
+  return std::ranges::none_of(show_.members, is_missed);
+}
+
+bool ShowServer::has_listened(LocalTime now) const { return !has_just_opened(now) || has_heard_all(); }
+
+bool ShowServer::awaits_most_nodes(LocalTime now) const {
+  const auto is_expected = [](const Member& member) { return member.has_settings() && !member.removed; };
+  const bool has_heard_most =
+      std::cmp_greater(2 * (boxes_.size() - strangers_), std::ranges::count_if(show_.members, is_expected));
+  if (polling_) return true;
+  return (provisional_ || !has_heard_most) && has_heard_any() && now - poll_ends_ < kListeningForMost;
 }
 
 bool ShowServer::has_just_opened(LocalTime now) const { return now - opened_ < kListening; }
@@ -188,7 +254,7 @@ ShowVersion ShowServer::next_version(std::optional<ShowTime> time) const {
 }
 
 std::string ShowServer::waits_for(LocalTime now) const {
-  if (saved_ != id_) return "the controller has not saved it yet";
+  if (saved_.id != id_) return "the controller has not saved it yet";
   if (!has_listened(now)) return "the controller has not heard from the nodes yet";
   if (newest_) return lag();
   std::size_t copies = 0;
@@ -215,12 +281,17 @@ std::vector<Stranger> ShowServer::strangers(LocalTime now) const {
 }
 
 void ShowServer::begin_save(Transaction& transaction) {
-  saving_ = id_;
-  if (saved_ != id_) transaction[kStoreKey] = to_stored(*stored_);
+  saving_ = {id_, provisional_};
+  if (saved_.id != id_) transaction[kStoreKey] = to_stored(*stored_);
+  if (saved_.provisional != provisional_)
+    transaction[kProvisionalKey] = provisional_ ? std::optional(to_stored(id_.digest)) : std::nullopt;
 }
 
 void ShowServer::end_save(LocalTime now) {
-  if (std::exchange(saved_, saving_) == saving_) return;
+  if (std::exchange(saved_, saving_).id != saving_.id) schedule_all(now);
+}
+
+void ShowServer::schedule_all(LocalTime now) {
   for (auto& [holder, box] : boxes_) {
     box.backoff = {};
     if (is_reachable(box, now)) schedule(holder, box, now);
@@ -237,23 +308,27 @@ void ShowServer::encrypt_copy(Generation generation) {
 std::optional<ShowDirective> ShowServer::directive_for(Holder holder, const Box& box) const {
   const ShowReport& report = box.report;
   ShowDirective directive{.life = report.life, .show = id_, .sequence = report.sequence};
-  if (source_ == holder) {
+  if (source_ == holder && !polling_) {
     directive.wants_chunk = fetching_ == report.copy ? static_cast<std::uint32_t>(fetched_.size()) : 0;
     return directive;
   }
-  // While the store is known to be old, its show must not replace a file, nor its copy a later one.
-  if (saved_ != id_ || newest_) return std::nullopt;
+  // A show that is in doubt must not replace a file, nor its copy a later one.
+  if (saved_.id != id_ || newest_ || rival_) return std::nullopt;
   if (!box.member) {
     directive.release = true;
     return is_replaced(report) ? std::optional(directive) : std::nullopt;
   }
-  if (report.show != id_ || report.uid != box.member->uid) {
+  // A node that ran a version of which no copy survived would leave an old store waiting for ever.
+  const bool gets_copy = box.keeps_copy || (report.has_disk && keepers_.size() < kKeepers);
+  const bool may_run_it = (is_copied_ && !gets_copy) || report.copy.show == id_ || id_.version == kFirstShowVersion;
+  if (may_run_it && (report.show != id_ || report.uid != box.member->uid)) {
+    if (polling_) return std::nullopt;
     directive.settings = show_.settings_of(box.member->node);
     directive.settings->show = id_;
     return directive;
   }
   const std::uint32_t offset = report.receiving == copy_id_ ? report.received : 0;
-  if (box.keeps_copy && report.copy != copy_id_ && offset < copy_id_.size) {
+  if (gets_copy && report.copy != copy_id_ && offset < copy_id_.size) {
     const Bytes bytes = Bytes(copy_).subspan(offset, std::min(CopyChunk::kLargest, copy_id_.size - offset));
     directive.chunk = {copy_id_, offset, {bytes.begin(), bytes.end()}};
   }

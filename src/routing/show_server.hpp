@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <tuple>
 #include <unordered_map>
 
 #include "routing/compiled_show.hpp"
@@ -17,9 +18,14 @@ namespace corvane::routing {
 class ShowServer {
  public:
   static constexpr char kStoreKey[] = "show";
+  static constexpr char kProvisionalKey[] = "show-is-provisional";
 
-  /// `stored` is the version that `show` was compiled from. Unless `is_in_store`, it came from the controller's file.
-  ShowServer(const CompiledShow& show, StoredShow stored, bool is_in_store, Courier& courier, const KeyStore& keys,
+  /// A show that came from a controller's file is provisional until most of its nodes run it. Until then, any other
+  /// first version that a node has was there before, and replaces it.
+  enum class Origin { file, provisional_in_store, store };
+
+  /// `stored` is the version that `show` was compiled from.
+  ShowServer(const CompiledShow& show, StoredShow stored, Origin origin, Courier& courier, const KeyStore& keys,
              LocalTime now);
 
   const ShowId& id() const { return id_; }
@@ -33,14 +39,28 @@ class ShowServer {
 
   /// Whether the store is behind a node that has this version.
   bool is_ahead(const ShowId& theirs) const;
-  void note(const ShowId& theirs, std::string_view node);
+  void note(const ShowId& theirs, std::string_view node, LocalTime now);
 
-  /// Why the store is known to be old, for people. Empty if it is not.
+  /// True while the store's show may be the wrong one: the first nodes are still reporting, or lag() has a reason.
+  /// A node that does not run that show already is then given neither settings nor a table.
+  bool is_in_doubt() const { return polling_ || newest_ || rival_; }
+  bool may_be_another_show() const { return rival_.has_value(); }
+  bool is_provisional() const { return provisional_; }
+
+  /// Returns true if any of those has changed since the last call.
+  bool run(LocalTime now);
+
+  /// Why the store is known to be old or wrong, for people. Empty if it is not.
   std::string lag() const;
   bool can_catch_up(LocalTime now) const;
 
   /// Whether every node that is running has had time to say what it holds.
   bool has_listened(LocalTime now) const;
+
+  /// True until a while after the first node has reported, unless most have and the show is not provisional.
+  /// An apply would outrank a later version, which nodes that are still out of reach may hold.
+  bool awaits_most_nodes(LocalTime now) const;
+  bool has_heard_any() const { return !boxes_.empty(); }
   bool has_just_opened(LocalTime now) const;
 
   /// Later than any that a node has told of.
@@ -54,9 +74,15 @@ class ShowServer {
   /// Whether the box still runs as a node whose place has since been given to a spare.
   bool is_replaced(const ShowReport& report) const;
 
+  bool is_saved() const { return saved_.id == id_; }
+  bool has_unsaved_changes() const { return saved_ != Saved{id_, provisional_}; }
+
   /// Adds the show, if it has changed since the last end_save().
   void begin_save(Transaction& transaction);
   void end_save(LocalTime now);
+
+  /// When run() should be called.
+  LocalTime poll_ends() const { return polling_ ? poll_ends_ : LocalTime::never(); }
 
   /// When send_next() should be called.
   LocalTime due() const { return agenda_.empty() ? LocalTime::never() : agenda_.begin()->first; }
@@ -76,15 +102,26 @@ class ShowServer {
     Duration backoff{};
   };
 
+  struct Saved {
+    ShowId id;
+    bool provisional = false;
+
+    bool operator==(const Saved&) const = default;
+  };
+
   static bool is_reachable(const Box& box, LocalTime now);
   bool offers_newer_copy(const Box& box) const;
+  bool has_heard_all() const;
+  void weigh_provisional(const Box& box);
   void index_members();
   const Member* member_for(const ShowReport& report) const;
   void choose_keepers(Box& box, LocalTime now);
+  bool has_enough_copies() const;
   void encrypt_copy(Generation generation);
   std::optional<StoredShow> take(Box& box, const CopyChunk& chunk);
   std::optional<ShowDirective> directive_for(Holder holder, const Box& box) const;
   void schedule(Holder holder, Box& box, LocalTime when);
+  void schedule_all(LocalTime now);
 
   const CompiledShow& show_;
   Courier& courier_;
@@ -93,9 +130,14 @@ class ShowServer {
 
   std::shared_ptr<const StoredShow> stored_;
   ShowId id_;
-  bool is_from_file_;  ///< so a node that has another first version has the earlier one
-  std::optional<ShowId> saving_;
-  std::optional<ShowId> saved_;
+  Saved saving_;
+  Saved saved_;
+  bool provisional_ = false;
+  std::set<Holder> holders_;     ///< of the provisional show
+  std::optional<Holder> rival_;  ///< a node of the provisional show that is in service in another
+  bool polling_ = true;
+  LocalTime poll_ends_ = LocalTime::never();
+  std::tuple<bool, bool, bool> last_state_;
 
   std::unordered_map<Uid, const Member*> by_uid_;
   std::unordered_map<std::string_view, const Member*> by_name_;
@@ -107,11 +149,14 @@ class ShowServer {
   CopyId copy_id_;
   Generation copy_generation_ = 0;
   std::set<Holder> keepers_;
+  bool is_copied_ = false;  ///< enough of the keepers have saved the present version
 
   std::optional<std::pair<ShowId, std::string>> newest_;  ///< that is ahead of the store's, and who runs it
-  std::optional<Holder> source_;                          ///< of the copy that is being fetched
+  LocalTime lagging_since_;
+  std::optional<Holder> source_;  ///< of the copy that is being fetched
   CopyId fetching_;
   Blob fetched_;
+  LocalTime fetched_at_;  ///< when the source was chosen, or last sent a chunk
 };
 
 }  // namespace corvane::routing

@@ -33,8 +33,8 @@ bool Station::device_is_ahead() const {
   return theirs.version > 0 && theirs != ledger.id() && theirs.version >= ledger.id().version;
 }
 
-Session::News Station::hear(Leg leg, Status&& status, LocalTime arrived) {
-  const Session::News news = session.hear(leg, std::move(status), arrived);
+Session::News Station::hear(Leg leg, Status&& status, LocalTime arrived, LocalTime now) {
+  const Session::News news = session.hear(leg, std::move(status), arrived, now);
   if (news != Session::News::fresh && news != Session::News::new_life) return news;
   if (news == Session::News::new_life) {
     confirming_ = ledger.touch();
@@ -50,7 +50,7 @@ Session::News Station::hear(Leg leg, Status&& status, LocalTime arrived) {
 bool Station::hear(Handover&& handover) {
   const auto& status = session.status();
   if (!status || handover.controller != controller_ || handover.device != status->device) return false;
-  if (reconciled() || has_later_show() || handover.table.id() != status->table) return false;
+  if (reconciled() || awaits_show() || handover.table.id() != status->table) return false;
   ledger.adopt(handover.pages);
   if (!handover.pages.empty()) fetched_ = std::max(fetched_, handover.pages.back().number + 1);
   // The table comes last, so that a store which has it has its pages too.
@@ -63,16 +63,19 @@ bool Station::hear(Handover&& handover) {
 
 Session::Wish Station::wish(Leader leader) const {
   Session::Wish wish{.leader = leader};
-  if (!session.status() || has_later_show()) return wish;
+  if (!session.status() || awaits_show()) return wish;
   if (!reconciled()) return {.leader = leader, .wants_table = true, .wants_pages = fetched_};
 
   const TableId theirs = session.status()->table;
   const TableId saved = ledger.saved_id();
-  if (theirs != saved && (theirs.version < saved.version || theirs.version == 0)) wish.offered = saved;
+  // Settings come first. They bring the latency, and they tell an old store that this table is of a later show.
+  // Until the store has that show, the saved table is of the show before.
+  if (session.status()->show == show_.id() && show_.is_saved()) {
+    if (theirs != saved && (theirs.version < saved.version || theirs.version == 0)) wish.offered = saved;
+    if (ledger.saved(confirming_)) wish.current = saved;
+  }
   wish.pages_end = ledger.archive().saved_end();
   if (session.status()->pages < wish.pages_end) wish.offered_pages = session.status()->pages;
-  // Its latency comes with its settings, so it plays nothing on the controller's word until it has them.
-  if (ledger.saved(confirming_) && session.status()->show == show_.id()) wish.current = saved;
   wish.wants_news = std::ranges::any_of(ledger.awaited(), [&](const Awaited& it) { return ledger.saved(it.revision); });
   return wish;
 }

@@ -19,13 +19,13 @@ class Station {
   Ledger ledger;
   Session session;
 
-  Session::News hear(Leg leg, Status&& status, LocalTime arrived);
+  Session::News hear(Leg leg, Status&& status, LocalTime arrived, LocalTime now);
 
   /// Whether the ledger took any of it.
   bool hear(Handover&& handover);
 
   /// The ledger is at least as new as the device's table and archive, by a status that is fresh for both their lives.
-  bool reconciled() const { return session.status() && !has_later_show() && !device_is_ahead() && !lacks_pages(); }
+  bool reconciled() const { return session.status() && !awaits_show() && !device_is_ahead() && !lacks_pages(); }
 
   Session::Wish wish(Leader leader) const;
 
@@ -54,6 +54,8 @@ class Station {
   /// Its table may name streams that the store has not heard of, so nothing is done with that until the show is
   /// fetched.
   bool has_later_show() const { return show_.is_ahead(session.status()->show); }
+  /// Nor is a table given to a device that would have to take a doubtful show with it.
+  bool awaits_show() const { return has_later_show() || (show_.is_in_doubt() && session.status()->show != show_.id()); }
   bool lacks_pages() const { return session.status()->pages > ledger.archive().end(); }
   bool may_still_fire(const Awaited& awaited) const;
   const char* queue_waits_for(LocalTime now) const;

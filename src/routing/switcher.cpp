@@ -25,10 +25,21 @@ constexpr Duration kLately = 150ms;
 
 void Switcher::follow(const Table& table, bool stale) {
   keeps_old_ = !stale;
+  new_cues_.clear();
+  for (const Cue& cue : table.cues) {
+    if (!table_ || !table_->cue(cue.request)) new_cues_.push_back(cue.request);
+  }
   table_ = table;
   table_is_new_ = true;
   joining_since_.reset();
   fold_applied_cues();
+}
+
+bool Switcher::has_reached(Version version) const {
+  if (held_.empty()) return false;
+  const Switch& made = held_.back().made;
+  // Every show file has its own version zero.
+  return made.version > 0 ? made.version >= version : version == 0 && !table_is_new_ && made.serial == last_.serial;
 }
 
 void Switcher::renumber(std::int64_t samples) {
@@ -79,11 +90,13 @@ LocalTime Switcher::advance(LocalTime now, const Timeline& clock, bool taking_ho
   if (to_cue > 0ns && to_cue <= kCueAhead) {
     if (!joining_since_) join(table_->feeds_at(cue->at), now);
     const bool ready = !taking_hold && new_streams_arrive(table_->feeds_at(cue->at), now);
-    if (ready || to_cue <= kCueLatest) patch(cue->at, now);
+    // A cue that came too late for its streams to be joined switches late, rather than with a gap.
+    const bool has_joined = now - *joining_since_ >= kCueLatest || std::ranges::count(new_cues_, cue->request) == 0;
+    if (ready || (to_cue <= kCueLatest && has_joined)) patch(cue->at, now);
     return now + kPoll;
   }
-  const bool has_come = std::ranges::any_of(last_.deferred, [&](const Feed& feed) { return arriving(feed, now); });
-  if (table_is_new_ || to_cue <= 0ns || has_come) {
+  const auto has_come = [&](const Feed& feed) { return arriving(feed, now); };
+  if (table_is_new_ || to_cue <= 0ns || std::ranges::any_of(last_.deferred, has_come)) {
     const Feeds target = table_->feeds_at(earliest);
     if (!joining_since_) join(target, now);
     if (!taking_hold && new_streams_arrive(target, now)) patch(earliest, now);
@@ -111,10 +124,11 @@ void Switcher::prepare(Feeds target) {
 bool Switcher::new_streams_arrive(const Feeds& target, LocalTime now) {
   int fewest_legs = 2;
   for (const Feed& feed : target) {
-    if (std::ranges::count(patched_, feed.stream, [](const media::Route& route) { return route.stream.id; }) > 0 &&
+    const media::Stream& stream = table_->source(feed.stream).stream;
+    if (std::ranges::count(patched_, stream, &media::Route::stream) > 0 &&
         std::ranges::count(last_.deferred, feed) == 0)
       continue;
-    const int legs = arriving(feed.stream, Leg::red, now) + arriving(feed.stream, Leg::blue, now);
+    const int legs = arriving(stream, Leg::red, now) + arriving(stream, Leg::blue, now);
     if (legs == 0 && std::ranges::count(last_.deferred, feed.stream, &Feed::stream) > 0) continue;
     fewest_legs = std::min(fewest_legs, legs);
   }
@@ -176,8 +190,8 @@ void Switcher::keep_to_cues(media::SampleTime from) {
 void Switcher::take_hold(LocalTime now) {
   std::vector<Watched> watched;
   for (const media::Route& route : patched_) {
-    const auto before = std::ranges::find(watched_, feed_of(route), [](const Watched& it) { return it.playing.feed; });
-    watched.push_back(before == watched_.end() ? Watched{{feed_of(route)}, Overlap(route.stream), last_.serial}
+    const auto before = std::ranges::find(watched_, route, &Watched::route);
+    watched.push_back(before == watched_.end() ? Watched{route, {feed_of(route)}, Overlap(route.stream), last_.serial}
                                                : *before);
   }
   watched_ = std::move(watched);
@@ -197,9 +211,9 @@ LocalTime Switcher::prove(LocalTime now) {
   };
   const auto& [latest, since] = held_.back();
   LocalTime next = LocalTime::never();
-  for (auto& [playing, overlap, born] : watched_) {
+  for (auto& [route, playing, overlap, born] : watched_) {
     if (playing.proved_on_both == latest.serial) continue;
-    const StreamId stream = playing.feed.stream;
+    const media::Stream& stream = route.stream;
     const PerLeg<std::optional<LocalTime>> last{playout_.last_arrival(stream, Leg::red),
                                                 playout_.last_arrival(stream, Leg::blue)};
     if (const auto either = std::max(last.red, last.blue)) raise(playing.proved_on_one, born, *either);
@@ -211,13 +225,14 @@ LocalTime Switcher::prove(LocalTime now) {
   return next;
 }
 
-bool Switcher::arriving(StreamId stream, Leg leg, LocalTime now) const {
+bool Switcher::arriving(const media::Stream& stream, Leg leg, LocalTime now) const {
   const auto last = playout_.last_arrival(stream, leg);
   return last && now - *last <= kLately;
 }
 
 bool Switcher::arriving(const Feed& feed, LocalTime now) const {
-  return arriving(feed.stream, Leg::red, now) || arriving(feed.stream, Leg::blue, now);
+  const media::Stream& stream = table_->source(feed.stream).stream;
+  return arriving(stream, Leg::red, now) || arriving(stream, Leg::blue, now);
 }
 
 std::vector<media::Route> Switcher::routes_of(const Feeds& feeds) const {
@@ -232,8 +247,8 @@ void Switcher::describe(Status& status, LocalTime now) const {
   status.playing.clear();
   for (const Watched& each : watched_) {
     Playing& playing = status.playing.emplace_back(each.playing);
-    for (const Leg leg : kLegs) playing.arriving[leg] = arriving(playing.feed.stream, leg, now);
-    const std::optional<LocalTime> refused = playout_.last_refusal(playing.feed.stream);
+    for (const Leg leg : kLegs) playing.arriving[leg] = arriving(each.route.stream, leg, now);
+    const std::optional<LocalTime> refused = playout_.last_refusal(each.route.stream);
     playing.wrong_stream = refused && now - *refused <= kLately;
   }
 }

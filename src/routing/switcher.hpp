@@ -21,8 +21,8 @@ class Playout {
   virtual media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) = 0;
   virtual void begin_regardless(const media::Route& route) = 0;
   virtual bool patched() const = 0;
-  virtual std::optional<LocalTime> last_arrival(StreamId stream, Leg leg) const = 0;
-  virtual std::optional<LocalTime> last_refusal(StreamId stream) const = 0;
+  virtual std::optional<LocalTime> last_arrival(const media::Stream& stream, Leg leg) const = 0;
+  virtual std::optional<LocalTime> last_refusal(const media::Stream& stream) const = 0;
 };
 
 /// A switch goes: join the new streams, see them arrive, patch at a stamp, see the patch take hold, prove each leg.
@@ -44,7 +44,7 @@ class Switcher {
   bool take_news() { return std::exchange(news_, false); }
 
   /// Whether the outputs play this version or a later one.
-  bool has_reached(Version version) const { return !held_.empty() && held_.back().made.version >= version; }
+  bool has_reached(Version version) const;
 
   /// Fills in `switches` and `playing`.
   void describe(Status& status, LocalTime now) const;
@@ -56,6 +56,7 @@ class Switcher {
   };
 
   struct Watched {
+    media::Route route;  ///< an apply may alter its stream, and the new one proves nothing of this
     Playing playing;
     Overlap overlap;
     Serial born = 0;  ///< its stream may have arrived before, but it was not playing
@@ -72,15 +73,16 @@ class Switcher {
   void keep_to_cues(media::SampleTime from);
   void take_hold(LocalTime now);
   LocalTime prove(LocalTime now);
-  bool arriving(StreamId stream, Leg leg, LocalTime now) const;
+  bool arriving(const media::Stream& stream, Leg leg, LocalTime now) const;
   bool arriving(const Feed& feed, LocalTime now) const;
   std::vector<media::Route> routes_of(const Feeds& feeds) const;
   const Cue* next_cue() const;
 
   Playout& playout_;
   std::optional<Table> table_;
-  std::vector<RequestKey> applied_;  ///< cues that were applied before show time went back
-  bool table_is_new_ = false;        ///< no patch has been made from it
+  std::vector<RequestKey> applied_;   ///< cues that were applied before show time went back
+  std::vector<RequestKey> new_cues_;  ///< that the table before did not have
+  bool table_is_new_ = false;         ///< no patch has been made from it
   bool keeps_old_ = false;
   std::optional<LocalTime> joining_since_;
   std::optional<LocalTime> one_leg_since_;

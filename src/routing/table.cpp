@@ -41,10 +41,14 @@ Feeds Table::feeds_soon() const {
 }
 
 void Table::fold_cues(media::SampleTime stamp) {
+  // A cue that is due for being too far ahead must not overtake the ones before it.
+  const bool time_went_back =
+      std::ranges::any_of(cues, [&](const Cue& cue) { return cue.at > stamp && cue.is_due(stamp); });
+  const auto is_due = [&](const Cue& cue) { return cue.is_due(stamp) || (time_went_back && !cue.scheduled); };
   for (const Cue& cue : cues) {
-    if (cue.is_due(stamp)) apply(cue.change, feeds);
+    if (is_due(cue)) apply(cue.change, feeds);
   }
-  std::erase_if(cues, [&](const Cue& cue) { return cue.is_due(stamp); });
+  std::erase_if(cues, is_due);
 }
 
 const Share* Table::share(std::string_view scene) const {

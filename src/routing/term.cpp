@@ -31,14 +31,15 @@ std::uint64_t digest_of_request(Request request) {
 
 }  // namespace
 
-Term::Term(const Context& context, StoredShow stored, bool is_in_store, Life life, const Contents& store, LocalTime now)
+Term::Term(const Context& context, StoredShow stored, ShowServer::Origin origin, Life life, const Contents& store,
+           LocalTime now)
     : show_(context.show),
       compiler_(context.compiler),
       plant_(show_.plant),
       sender_(context.sender),
       outlet_(context.outlet),
       events_(context.events),
-      show_server_(show_, std::move(stored), is_in_store, context.courier, outlet_.keys(), now),
+      show_server_(show_, std::move(stored), origin, context.courier, outlet_.keys(), now),
       apply_due_(now),
       admission_(plant_),
       intake_(plant_, stations_, admission_),
@@ -97,13 +98,13 @@ void Term::abandon_orphans() {
       const Progress& progress = entry.reply.receivers[part];
       if (progress.outcome != Outcome::pending) continue;
       const std::vector<RequestKey>& applied = show_server_.stored()->recent;
-      if (progress.receiver == Progress::kTheShow && !applied.empty() && applied.back() == request) {
-        applying_ = {request, part};
+      if (progress.receiver == Progress::kTheShow && std::ranges::count(applied, request) > 0) {
+        applying_.push_back({request, part});
         continue;
       }
       const auto device = intake_.device_named(progress.receiver);
       if (device && stations_[*device].judge(request, {})) continue;
-      if (device && entry.reply.at) {
+      if (device && entry.reply.has_cue()) {
         stations_[*device].ledger.enqueue({Lost{}, {request, part}});
         unsaved_.insert(*device);
         continue;
@@ -113,15 +114,15 @@ void Term::abandon_orphans() {
   }
 }
 
-void Term::hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived) {
+void Term::hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived, LocalTime now) {
   Station& station = stations_[device];
-  const Session::News news = station.hear(leg, std::move(status), arrived);
+  const Session::News news = station.hear(leg, std::move(status), arrived, now);
   stirred_.insert(device);
   if (news == Session::News::doubtful || news == Session::News::old) return;
 
   const Status& latest = *station.session.status();
   time_.hear(latest, arrived);
-  show_server_.note(latest.show, plant_.devices[device].name);
+  show_server_.note(latest.show, plant_.devices[device].name, arrived);
   for (Incident& incident : station.session.take_incidents()) {
     if (!plant_.devices[device].removed) events_.push_back(DeviceIncident{plant_.devices[device].node, incident});
   }
@@ -146,6 +147,16 @@ void Term::note_pieces(std::size_t device, bool lacking) {
 
 Duration Term::scene_lead() const { return kSceneLead + 2 * commit_took_; }
 
+/// A retry may use names that have changed since its receivers took the first try.
+tl::expected<Operations, Rejection> Term::check(const Request& request, LocalTime now) const {
+  const std::optional<ShowTime> time = roll_call_.is_open() ? std::nullopt : show_time(now);
+  auto operations = intake_.check(request, time, scene_lead());
+  if (operations || operations.error().refusal != Refusal::unknown_name) return operations;
+  const auto renamed = intake_.check(intake_.with_present_names(request), time, scene_lead());
+  const auto took_it = [&](const auto& each) { return stations_[each.first].ledger.took(key_of(request.id)); };
+  return renamed && std::ranges::all_of(*renamed, took_it) ? renamed : operations;
+}
+
 Reply Term::submit(const Request& request, LocalTime now) {
   const RequestKey key = key_of(request.id);
   const std::uint64_t digest = digest_of_request(request);
@@ -155,9 +166,10 @@ Reply Term::submit(const Request& request, LocalTime now) {
   }
   if (auto refusal = refusals_.find(key, digest)) return *refusal;
   if (!failure_.empty()) return {request.id, Outcome::unavailable, {}, "the controller cannot save: " + failure_};
+  if (show_server_.may_be_another_show()) return {request.id, Outcome::unavailable, {}, show_server_.lag()};
   if (std::holds_alternative<ApplyShow>(request.action)) return apply(request, digest, now);
 
-  auto operations = intake_.check(request, roll_call_.is_open() ? std::nullopt : show_time(now), scene_lead());
+  auto operations = check(request, now);
   if (!operations && operations.error().refusal == Refusal::unknown_name) {
     if (auto answer = answer_unknown_name(request, digest, operations.error().reason, now)) return *answer;
   }
@@ -221,6 +233,11 @@ void Term::keep_memo(const std::string& name, std::optional<std::string> text, L
 }
 
 LocalTime Term::run(LocalTime now) {
+  if (show_server_.run(now)) {
+    for (std::size_t device = 0; device < stations_.size(); ++device) stirred_.insert(device);
+    if (show_server_.has_unsaved_changes()) save_at_ = std::min(save_at_, now);
+  }
+  keep_own_version_latest(now);
   call_the_roll(now);
   while (!agenda_.empty() && agenda_.begin()->first <= now) {
     stirred_.insert(agenda_.begin()->second);
@@ -230,7 +247,7 @@ LocalTime Term::run(LocalTime now) {
   const LocalTime next_apply = attend_apply(now);
   const LocalTime next_save = save(now);
   const LocalTime next_send = send(now);
-  return std::min({next_apply, next_save, next_send, roll_call_.due(),
+  return std::min({next_apply, next_save, next_send, roll_call_.due(), show_server_.poll_ends(),
                    agenda_.empty() ? LocalTime::never() : agenda_.begin()->first});
 }
 
@@ -288,7 +305,9 @@ void Term::issue(std::size_t device, LocalTime now) {
     for (const Feed& feed : change.added) streams.insert(feed.stream);
     return admission_.admit({{device, streams}}).map([&] { admitted = streams; });
   };
-  if (station.ledger.issue(*time, patient, admit)) {
+  Feeds playing;
+  for (const Playing& each : station.session.status()->playing) playing.push_back(each.feed);
+  if (station.ledger.issue(*time, patient, admit, playing)) {
     admission_.claim(device, station.streams(now));
     save_now({device}, now);
   } else {

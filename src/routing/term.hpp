@@ -34,11 +34,12 @@ class Term {
     std::vector<Event>& events;
   };
 
-  /// The context's show was compiled from `stored`. Unless `is_in_store`, that came from the controller's file.
-  Term(const Context& context, StoredShow stored, bool is_in_store, Life life, const Contents& store, LocalTime now);
+  /// The context's show was compiled from `stored`.
+  Term(const Context& context, StoredShow stored, ShowServer::Origin origin, Life life, const Contents& store,
+       LocalTime now);
 
   void hear(Courier::Signer signer, ShowReport&& report, LocalTime arrived);
-  void hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived);
+  void hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived, LocalTime now);
   void hear(std::size_t device, Handover&& handover);
   void note_pieces(std::size_t device, bool lacking);
   void on_committed(LocalTime now);
@@ -68,6 +69,7 @@ class Term {
   Duration scene_lead() const;
   void save_now(const std::set<std::size_t>& devices, LocalTime now);
   Reply reject(const Request& request, const Rejection& rejection, LocalTime now);
+  tl::expected<Operations, Rejection> check(const Request& request, LocalTime now) const;
   void explain_wait(Reply& reply, LocalTime now) const;
   Session::Wish wish_for(std::size_t device) const;
   void call_the_roll(LocalTime now);
@@ -84,14 +86,17 @@ class Term {
   };
   tl::expected<void, Rejection> check_ready(const ApplyShow& apply, LocalTime now) const;
   tl::expected<Proposal, Rejection> propose(const Request& request, LocalTime now);
+  bool latency_is_changing(LocalTime now) const;
   tl::expected<void, Rejection> check_latency(const CompiledShow& next, const Request& request, LocalTime now);
   Reply apply(const Request& request, std::uint64_t digest, LocalTime now);
+  Reply await_apply(const Request& request, std::uint64_t digest, LocalTime now);
   void follow(CompiledShow next, StoredShow stored, LocalTime now);
   std::optional<Reply> answer_unknown_name(const Request& request, std::uint64_t digest, const std::string& reason,
                                            LocalTime now);
   tl::expected<void, Rejection> check_unheard(const Plant& next, const ApplyShow& apply) const;
   void note_misfit(Station& station);
   std::string apply_waits_for(LocalTime now) const;
+  void keep_own_version_latest(LocalTime now);
   LocalTime attend_apply(LocalTime now);
   void end_apply(Ticket ticket, Outcome outcome, std::string reason, LocalTime now);
 
@@ -102,8 +107,13 @@ class Term {
   Outlet& outlet_;
   std::vector<Event>& events_;
   ShowServer show_server_;
-  std::optional<Ticket> applying_;  ///< the apply that waits for the show to be stored and handed out
+  std::vector<Ticket> applying_;  ///< the applies that wait for the show to be stored and handed out
   LocalTime apply_due_;
+  struct OwnVersion {
+    bool has_time = false;      ///< its number is a show time
+    bool acknowledged = false;  ///< it, or an earlier one of this leader's
+  };
+  std::optional<OwnVersion> own_version_;          ///< if this leader issued the show's present version
   std::map<RequestKey, LocalTime> latency_asked_;  ///< when each recent change of latency was first asked for
   std::vector<Station> stations_;
   Admission admission_;

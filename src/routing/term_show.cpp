@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <unordered_map>
 
 #include "routing/term.hpp"
 
@@ -9,6 +10,10 @@ namespace corvane::routing {
 namespace {
 
 constexpr Duration kApplyPoll = 5ms;
+/// For every device of a large plant to get its settings, with a few repeats.
+constexpr Duration kLatencyLead = 600ms;
+/// The controller has the time only from devices' reports.
+constexpr Duration kTimeDoubt = 200ms;
 constexpr Duration kLongestRetry = 60s;
 constexpr std::size_t kMostReceiversTold = 10;
 constexpr std::size_t kMostRecentApplies = 256;
@@ -30,10 +35,26 @@ Result<> check_heard(const std::string& box, const std::vector<Stranger>& heard)
       heard.empty() ? "none is waiting" : heard.front().name + (heard.size() == 1 ? " can" : " and others can"));
 }
 
+/// Whether some name of `current` means another stream or device in `next`.
+bool gives_a_name_away(const Plant& current, const Plant& next) {
+  std::map<std::string_view, Uid> streams;
+  std::map<std::string_view, Uid> devices;
+  bool given = false;
+  for (const Plant* plant : {&current, &next}) {
+    for (const Plant::Stream& it : plant->streams) {
+      const Uid uid = it.source.stream.uid;
+      given |= !it.removed && streams.try_emplace(it.source.name, uid).first->second != uid;
+    }
+    for (const Plant::Device& it : plant->devices)
+      given |= !it.removed && devices.try_emplace(it.name, it.uid).first->second != it.uid;
+  }
+  return given;
+}
+
 }  // namespace
 
 Result<std::vector<Loss>> Term::losses(const ApplyShow& apply, LocalTime now) const {
-  return compiler_.revise(show_.document, apply.file).map([&](const CompiledShow& next) {
+  return compiler_.revise(show_.document, apply.file, {}).map([&](const CompiledShow& next) {
     return not_allowed(plan_change(show_, next, stations_, now).losses, apply.may_remove);
   });
 }
@@ -41,13 +62,15 @@ Result<std::vector<Loss>> Term::losses(const ApplyShow& apply, LocalTime now) co
 /// The list of losses is only as good as the tables that it is made from, and the next version as the present one.
 tl::expected<void, Rejection> Term::check_ready(const ApplyShow& apply, LocalTime now) const {
   if (!show_server_.has_listened(now)) return unavailable("the controller has not heard from the nodes yet");
+  if (show_server_.awaits_most_nodes(now)) return unavailable("the controller has not heard from most nodes yet");
   if (const std::string lag = show_server_.lag(); !lag.empty()) {
     if (show_server_.can_catch_up(now)) return unavailable(lag + ", which is catching up");
     if (std::ranges::count(apply.may_remove, ApplyShow::kEverything) > 0) return {};
     return unavailable(lag + ", and no node that has a copy can be reached; switch more on, or allow every removal");
   }
   for (const Station& station : stations_) {
-    if (station.reconciled() || !station.session.reachable(now)) continue;
+    if (station.reconciled() || station.ledger.device().removed) continue;
+    if (!station.session.reachable(now) && !show_server_.has_just_opened(now)) continue;
     return unavailable("the controller is catching up with " + station.ledger.device().name);
   }
   return {};
@@ -81,10 +104,20 @@ std::optional<Reply> Term::answer_unknown_name(const Request& request, std::uint
 /// A receiver that this leader has not heard may hold routes that the store has lost, from any stream.
 tl::expected<void, Rejection> Term::check_unheard(const Plant& next, const ApplyShow& apply) const {
   const auto allows = [&](std::string_view name) { return std::ranges::count(apply.may_remove, name) > 0; };
-  const auto unheard = std::ranges::find_if(stations_, [&](const Station& station) {
+  const auto is_unheard = [&](const Station& station) {
     return station.ledger.device().outputs > 0 && !station.reconciled() && !allows(station.ledger.device().name);
-  });
+  };
+  const auto unheard = std::ranges::find_if(stations_, is_unheard);
   if (unheard == stations_.end() || allows(ApplyShow::kEverything)) return {};
+  for (const Station& station : stations_) {
+    if (!is_unheard(station)) continue;
+    const Plant::Device& old = station.ledger.device();
+    const auto later = std::ranges::find(next.devices, old.uid, &Plant::Device::uid);
+    if (later != next.devices.end() && later->outputs >= old.outputs) continue;
+    return unavailable(old.name +
+                       " has not been heard, and may have routes on the outputs that it loses; switch it on, or allow "
+                       "their removal");
+  }
   const auto width = [](const Plant::Stream& stream) {
     const auto* audio = std::get_if<media::AudioFormat>(&stream.source.stream.format);
     return stream.removed ? 0 : audio ? audio->channels : 1;
@@ -100,11 +133,20 @@ tl::expected<void, Rejection> Term::check_unheard(const Plant& next, const Apply
   return {};
 }
 
+bool Term::latency_is_changing(LocalTime now) const {
+  const std::optional<ShowTime> time = show_time(now);
+  const ShowTime from = show_.latency_change.from;
+  // A controller that has just started cannot tell the time, and may have made the change a moment before.
+  if (!time) return from > ShowTime{} && show_server_.has_just_opened(now);
+  return *time < from + kTimeDoubt && from < *time + 2 * kLatencyLead;
+}
+
 /// A receiver that plays on at the old latency echoes the rest, so each must have been heard since the crew asked.
 tl::expected<void, Rejection> Term::check_latency(const CompiledShow& next, const Request& request, LocalTime now) {
   if (stations_.empty()) return {};
   const NodeId any = plant_.devices.front().node;
   if (show_.settings_of(any).latency == next.settings_of(any).latency) return {};
+  if (latency_is_changing(now)) return unavailable("the last change of latency waits for its sample; send it again");
   std::erase_if(latency_asked_, [&](const auto& each) { return now - each.second > kLongestRetry; });
   const LocalTime asked = latency_asked_.try_emplace(key_of(request.id), now).first->second;
 
@@ -143,7 +185,9 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
   if (const Result<> heard = check_heard(apply.needs_box, show_server_.strangers(now)); !heard) {
     return refused(Refusal::unknown_name, heard.error().message);
   }
-  Result<CompiledShow> next = compiler_.revise(show_.document, apply.file);
+  const std::optional<ShowTime> time = show_time(now);
+  const ShowTime from = time ? media::time_of(whole_millisecond_after(*time + kLatencyLead)) : ShowTime{};
+  Result<CompiledShow> next = compiler_.revise(show_.document, apply.file, {show_server_.next_version(time), from});
   if (!next) return refused(Refusal::invalid, next.error().message);
 
   ShowChange change = plan_change(show_, *next, stations_, now);
@@ -160,11 +204,12 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
 
 Reply Term::apply(const Request& request, std::uint64_t digest, LocalTime now) {
   const RequestKey key = key_of(request.id);
-  Reply accepted{.id = request.id, .receivers = {{std::string(Progress::kTheShow)}}};
   std::vector<RequestKey> recent = show_server_.stored()->recent;
+  if (!recent.empty() && recent.back() == key) return await_apply(request, digest, now);
   if (std::ranges::count(recent, key) > 0) {
-    history_.add({std::move(accepted), show_time(now), request.who, describe(request), digest});
-    end_apply({key}, Outcome::superseded, "it was applied once, but the store lost track of it: check the patch", now);
+    Reply told{.id = request.id, .receivers = {{std::string(Progress::kTheShow)}}};
+    history_.add({std::move(told), show_time(now), request.who, describe(request), digest});
+    end_apply({key}, Outcome::superseded, "it was applied once, and a later apply has followed it", now);
     return std::get<Reply>(events_.emplace_back(*reply(key, now)));
   }
   auto proposal = propose(request, now);
@@ -172,35 +217,66 @@ Reply Term::apply(const Request& request, std::uint64_t digest, LocalTime now) {
 
   if (recent.size() == kMostRecentApplies) recent.erase(recent.begin());
   recent.push_back(key);
-  const ShowVersion version = show_server_.next_version(show_time(now));
-  StoredShow stored{proposal->next.uid, version, proposal->next.document, std::move(recent)};
+  StoredShow stored{proposal->next.uid, show_server_.next_version(show_time(now)), proposal->next.document,
+                    std::move(recent)};
+  for (auto& [device, operation] : proposal->operations)
+    stored.parts.push_back({plant_.devices[device].uid, std::move(operation)});
   follow(std::move(proposal->next), std::move(stored), now);
   for (Station& station : stations_) station.ledger.take_misfit();  // it was told to remove those
+  own_version_ = {.has_time = show_time(now).has_value(), .acknowledged = own_version_ && own_version_->acknowledged};
+  return await_apply(request, digest, now);
+}
 
-  for (auto& [device, operation] : proposal->operations) {
+/// `request` made the present version of the show. A receiver that has taken its part already only proves it again.
+Reply Term::await_apply(const Request& request, std::uint64_t digest, LocalTime now) {
+  const RequestKey key = key_of(request.id);
+  Reply accepted{.id = request.id, .receivers = {{std::string(Progress::kTheShow)}}};
+  const ShowVersion version = show_server_.id().version;
+  if (const media::LatencyChange& change = show_.latency_change; change.version == version && change.from > ShowTime{})
+    accepted.at = media::sample_at(change.from);
+  std::unordered_map<Uid, std::size_t> positions;
+  for (std::size_t device = 0; device < stations_.size(); ++device) positions[plant_.devices[device].uid] = device;
+  for (auto [receiver, operation] : show_server_.stored()->parts) {
+    const std::size_t device = positions.at(receiver);
     const auto part = static_cast<std::uint32_t>(accepted.receivers.size());
     operation.ticket = {.request = key, .part = part, .emergency = request.emergency, .show = version};
     accepted.receivers.push_back({plant_.devices[device].name});
+    plant_.learn(operation.foreign);
     enqueue(device, std::move(operation), now);
   }
-  applying_ = {key};
-  apply_due_ = now;
+  applying_.push_back({key});
+  apply_due_ = save_at_ = now;
   history_.add({std::move(accepted), show_time(now), request.who, describe(request), digest});
   return std::get<Reply>(events_.emplace_back(*reply(key, now)));
 }
 
 void Term::hear(Courier::Signer signer, ShowReport&& report, LocalTime arrived) {
+  const bool was_provisional = show_server_.is_provisional();
   std::optional<StoredShow> later = show_server_.hear(signer, std::move(report), arrived);
   if (!later) return;
   Result<CompiledShow> next = compiler_.compile(later->document);
   if (!next) return;
+  own_version_.reset();
+  // The requests that wait were read by the old store's names, and the crew meant the later ones.
+  if (gives_a_name_away(plant_, next->plant)) {
+    for (std::size_t device = 0; device < stations_.size(); ++device) {
+      if (stations_[device].ledger.follow_plant(false)) unsaved_.insert(device);
+    }
+  }
   follow(std::move(*next), std::move(*later), arrived);
-  for (Station& station : stations_) note_misfit(station);
+  for (std::size_t device = 0; device < stations_.size(); ++device) {
+    if (stations_[device].ledger.take_first_table(was_provisional)) unsaved_.insert(device);
+    note_misfit(stations_[device]);
+  }
 }
 
 /// The show and every table that it alters go into the store in one commit.
 void Term::follow(CompiledShow next, StoredShow stored, LocalTime now) {
-  if (applying_) end_apply(*applying_, Outcome::superseded, "a later version of the show overtook it", now);
+  // A version that builds on an apply answers for it.
+  for (const Ticket& ticket : std::vector(applying_)) {
+    if (std::ranges::count(stored.recent, ticket.request) == 0)
+      end_apply(ticket, Outcome::superseded, "the nodes have a later version of the show, without it", now);
+  }
   std::vector<std::string> old_names;
   for (const Plant::Device& device : plant_.devices) old_names.push_back(device.name);
   const std::size_t streams = plant_.streams.size();
@@ -235,6 +311,7 @@ void Term::note_misfit(Station& station) {
 
 std::string Term::apply_waits_for(LocalTime now) const {
   if (std::string reason = show_server_.waits_for(now); !reason.empty()) return reason;
+  if (latency_is_changing(now)) return "the change of latency waits for its sample";
   for (const Station& station : stations_) {
     if (!station.ledger.device().removed || !station.session.reachable(now)) continue;
     if (!station.session.status()->playing.empty()) return station.ledger.device().name + " has not fallen silent yet";
@@ -242,17 +319,33 @@ std::string Term::apply_waits_for(LocalTime now) const {
   return {};
 }
 
+/// An apply that this leader took is later than any version that a node brings back, whatever their numbers say. They
+/// say otherwise if it was taken with no show time, or if show time has since been founded earlier.
+void Term::keep_own_version_latest(LocalTime now) {
+  if (!own_version_ || !own_version_->acknowledged) return;
+  const std::optional<ShowTime> time = show_time(now);
+  if (show_server_.lag().empty() && (own_version_->has_time || !time)) return;
+  own_version_->has_time = time.has_value();
+  StoredShow stored = *show_server_.stored();
+  stored.version = show_server_.next_version(time);
+  show_server_.replace(std::move(stored));
+  for (std::size_t device = 0; device < stations_.size(); ++device) stirred_.insert(device);
+  save_at_ = now;
+  events_.emplace_back(ShowChanged{show_server_.id().version});
+}
+
 LocalTime Term::attend_apply(LocalTime now) {
-  if (!applying_) return LocalTime::never();
+  if (applying_.empty()) return LocalTime::never();
   if (now < apply_due_) return apply_due_;
   if (!apply_waits_for(now).empty()) return apply_due_ = now + kApplyPoll;
-  end_apply(*applying_, Outcome::acknowledged, {}, now);
+  for (const Ticket& ticket : std::vector(applying_)) end_apply(ticket, Outcome::acknowledged, {}, now);
+  if (own_version_) own_version_->acknowledged = true;
   return LocalTime::never();
 }
 
 void Term::end_apply(Ticket ticket, Outcome outcome, std::string reason, LocalTime now) {
   history_.complete(ticket, {std::string(Progress::kTheShow), outcome, std::move(reason), show_server_.id().version});
-  if (applying_ && applying_->request == ticket.request) applying_.reset();
+  std::erase_if(applying_, [&](const Ticket& each) { return each.request == ticket.request; });
   save_at_ = std::min(save_at_, now);
 }
 

@@ -42,10 +42,13 @@ struct Withdraw {};
 struct ApplyFile {
   std::filesystem::path file;
   bool remove_routes = false;
+  bool switched_off = false;  ///< the crew says so of every receiver that cannot be heard
 };
 
 /// Gives each target's place in the show to the spare that is on its cables.
-struct ReplaceWithSpare {};
+struct ReplaceWithSpare {
+  bool insist = false;  ///< the crew allows every removal, and asks again unless it is acknowledged
+};
 
 struct CrewEvent {
   Target target;  ///< receivers, or the devices to be replaced

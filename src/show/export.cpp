@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <sstream>
 
 #include "media/description.hpp"
@@ -45,6 +46,11 @@ class Listing {
     if (uid != uid_from(was.empty() ? name : was, scope)) text_ << fmt::format("id = {:#010x}\n", uid);
   }
 
+  void put_marks(const wire::Marks& marks) {
+    text_ << fmt::format("dscp = {{ timing = {}, control = {}, audio = {}, video = {} }}\n", marks.timing,
+                         marks.control, marks.audio, marks.video);
+  }
+
   void put_lines(std::string_view key, std::string lines) {
     std::erase(lines, '\r');
     constexpr auto kFlags = toml::format_flags::allow_unicode_strings | toml::format_flags::allow_multi_line_strings;
@@ -63,7 +69,8 @@ void list_cabling(Listing& out, const Show& show, NodeId id) {
   if (is_switch) out.put("network", name(node.network));
   for (const Leg leg : kLegs) {
     const auto link = uplink_of(show, id, leg);
-    if (link) out.put(is_switch ? "uplink" : name(leg), show.nodes[show.links[*link].upper.node].name);
+    if (link && !show.is_undescribed(*link))
+      out.put(is_switch ? "uplink" : name(leg), show.nodes[show.links[*link].upper.node].name);
   }
 }
 
@@ -152,6 +159,10 @@ std::string to_toml(const Show& revised) {
   if (show.rehearsal_latency) out.put("rehearsal_latency", *show.rehearsal_latency);
   out.put("skew_window", show.skew_window);
   out.put("stamp_noise", show.stamp_noise);
+  if (show.timing.standard != timing::Standard::none)
+    out.put("ptp_profile", word_for(show.timing.standard, kStandardWords));
+  if (show.timing.log_announce_interval) out.put("log_announce_interval", int{show.timing.log_announce()});
+  if (show.timing.time_zone_minutes != 0) out.put("time_zone_minutes", show.timing.time_zone_minutes);
   out.put("election", word_for(show.timing.election, kElectionWords));
   out.put("servo", word_for(show.timing.servo, kServoWords));
   out.put("delay_filter", word_for(show.timing.filter, kFilterWords));
@@ -161,7 +172,14 @@ std::string to_toml(const Show& revised) {
   if (show.surveyed) out.put("surveyed", show.surveyed);
   if (show.timing.grace > 0s) out.put("grace", show.timing.grace);
   out.put("drift_ppb", show.timing.drift_ppb);
-  for (NodeId node = 0; node < show.nodes.size(); ++node) list_node(out, show, node);
+  if (show.dscp) out.put_marks(*show.dscp);
+  if (const auto network = std::ranges::find(show.nodes, true, &Node::undescribed); network != show.nodes.end()) {
+    out.put("defaults.switch.ptp", word_for(network->ptp, kPtpWords));
+    out.put("defaults.switch.timing_priority", network->timing_priority);
+  }
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (!show.nodes[node].undescribed) list_node(out, show, node);
+  }
   for (const Link& link : show.links) list_link(out, link);
   for (const Stream& stream : show.streams) list_stream(out, show, stream);
   for (const Route& route : show.routes) list_route(out, show, route, show.name_of(route.media.stream.id));

@@ -16,6 +16,7 @@ Uid& uid_of(Node& node) { return node.uid; }
 Uid& uid_of(Stream& stream) { return stream.media.uid; }
 
 /// Where two want one uid, the renamed thing had the name first. Otherwise the alphabet decides, and never the list.
+/// Two that have one `was` cannot tell which had the name first, so nothing gets its uid.
 template <class Thing>
 void assign_uids(std::vector<Thing>& things, Uid show) {
   std::unordered_set<Uid> taken;
@@ -23,6 +24,10 @@ void assign_uids(std::vector<Thing>& things, Uid show) {
   for (Thing& thing : things) {
     taken.insert(uid_of(thing));
     if (uid_of(thing) == 0) lacking.push_back(&thing);
+  }
+  std::unordered_set<std::string_view> former_names;
+  for (const Thing* thing : lacking) {
+    if (!thing->was.empty() && !former_names.insert(thing->was).second) taken.insert(uid_from(thing->was, show));
   }
   std::ranges::sort(lacking, {},
                     [](const Thing* thing) { return std::tuple(thing->was.empty(), std::string_view(thing->name)); });
@@ -76,6 +81,19 @@ void assign_identities(Show& show) {
   assign_uids(show.streams, show.uid);
   assign_groups(show);
   for (Route& route : show.routes) route.media.stream = show.streams[route.media.stream.id].media;
+}
+
+std::vector<media::Naming> namings_of(const Show& show) {
+  std::vector<media::Naming> namings;
+  std::unordered_set<Uid> reused;  // the uids that follow from a name which a stream with another uid has, or had
+  for (const Stream& stream : show.streams) {
+    namings.push_back({stream.media.uid, uid_from(stream.name, show.uid)});
+    for (const Uid name : {namings.back().name, uid_from(stream.was, show.uid)}) {
+      if (name != stream.media.uid) reused.insert(name);
+    }
+  }
+  for (media::Naming& naming : namings) naming.reused = naming.is_renamed() && reused.contains(naming.stream);
+  return namings;
 }
 
 bool has_natural_group(const Stream& stream) { return group_of(stream) == stream.media.uid % kGroups; }

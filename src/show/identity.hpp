@@ -4,6 +4,7 @@
 #include <optional>
 #include <string_view>
 
+#include "media/naming.hpp"
 #include "show/show.hpp"
 #include "timing/status.hpp"
 
@@ -21,6 +22,9 @@ Uid uid_from(std::string_view name, Uid scope);
 /// taken does another follow instead. Then it describes each route's stream afresh.
 void assign_identities(Show& show);
 
+/// By StreamId, and without their siblings.
+std::vector<media::Naming> namings_of(const Show& show);
+
 /// Whether the stream has the groups that its uid gives when none is taken.
 bool has_natural_group(const Stream& stream);
 
@@ -29,6 +33,11 @@ bool has_natural_group(const Stream& stream);
 constexpr timing::ClockIdentity identity_of(const Node& node) {
   const std::uint64_t rank = node.role == Role::network_switch ? 1 : node.role == Role::grandmaster ? 2 : 3;
   return 0x02'00'00'ff'fe'00'00'00 | rank << 48 | std::uint64_t{node.uid >> 24} << 40 | (node.uid & 0xff'ffff);
+}
+
+/// True if identity_of() could have given it to a grandmaster or a device, of any show.
+constexpr bool is_host_identity(timing::ClockIdentity clock) {
+  return (clock & 0xff'fe'00'ff'ff'00'00'00) == 0x02'02'00'ff'fe'00'00'00;
 }
 
 /// Zero if the node may have any.

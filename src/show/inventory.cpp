@@ -59,26 +59,45 @@ std::uint32_t Inventory::first_file_with(NodeId node, const Show& hardware) cons
   return file;
 }
 
-InventoryBuilder::InventoryBuilder(const Show& first) : hardware_(with_any_address(first)), running_(hardware_) {
+InventoryBuilder::InventoryBuilder(const Show& first) : hardware_(with_any_address(first)), running_{hardware_} {
   inventory_.files.push_back({{}, hardware_});
   for (const Node& node : first.nodes) latest_names_.push_back(node.name);
 }
 
 Result<> InventoryBuilder::add_applied(const std::filesystem::path& path, Show file) {
   // A file of another show is refused, and changes nothing.
-  if (const Result<Show> next = revise(running_, file)) {
-    if (next->latency != running_.latency) {
-      return fail("it changes `latency`, which a rehearsal cannot judge; keep it, or give --latency-ms");
-    }
-    running_ = *next;
-    if (Result<> added = add_hardware(without_removed(running_)); !added) return added;
-  }
+  const Result<Show> next = revise(running_.back(), file);
+  running_.push_back(next.value_or(running_.back()));
+  if (Result<> added = next ? add_hardware(without_removed(*next)) : Result<>{}; !added) return added;
   return add_booted(path, std::move(file));
 }
 
-Result<> InventoryBuilder::add_booted(const std::filesystem::path& path, Show file) {
+Result<> InventoryBuilder::add_booted(const std::filesystem::path& path, Show file,
+                                      std::optional<std::size_t> applies) {
   if (inventory_.find(path)) return {};
-  return add_hardware(inventory_.files.emplace_back(Inventory::File{path, with_any_address(std::move(file))}).show);
+  Inventory::File& added = inventory_.files.emplace_back(Inventory::File{path, with_any_address(std::move(file))});
+  return add_hardware(added.show).map([&] {
+    added.meanings = add_meanings(added.show, running_.at(applies.value_or(running_.size() - 1)));
+  });
+}
+
+/// A file means what it would mean if it were applied.
+std::vector<Meaning> InventoryBuilder::add_meanings(const Show& file, const Show& written_for) {
+  const Result<Show> applied = revise(written_for, file).map(without_removed);
+  if (!applied) return {};
+  const auto number_of = [&](const Stream& stream) {
+    const auto ssrc = [](const Stream& it) { return media::ssrc_of(it.media); };
+    return static_cast<StreamId>(std::ranges::find(hardware_.streams, ssrc(stream), ssrc) - hardware_.streams.begin());
+  };
+  std::vector<Meaning> meanings;
+  for (const Stream& stream : file.streams) {
+    const auto owner = std::ranges::find(applied->streams, stream.media.uid, [](auto& it) { return it.media.uid; });
+    if (owner == applied->streams.end() || owner->name == stream.name) continue;
+    if (meanings.empty() && !add_hardware(*applied)) return {};
+    meanings.push_back(
+        {number_of(stream), number_of(*std::ranges::find(applied->streams, stream.name, &Stream::name))});
+  }
+  return meanings;
 }
 
 Result<> InventoryBuilder::add_hardware(const Show& file) {

@@ -10,10 +10,18 @@
 
 namespace corvane::show {
 
+/// A node that has only a file sends or plays the stream `numbered`, where the file's author meant `meant`.
+struct Meaning {
+  StreamId numbered = 0;
+  StreamId meant = 0;
+};
+
 struct Inventory {
   struct File {
     std::filesystem::path path;
     Show show;
+    /// Where the file gives a stream the uid of another, because it has lost a `was`. In the hardware's numbers.
+    std::vector<Meaning> meanings{};
   };
 
   /// A box may get another uid: in another show, or when an edit removes it and a later one adds it again.
@@ -46,12 +54,14 @@ class InventoryBuilder {
 
   /// In the order in which the run uses them. Fails if the file needs something that the stand-ins cannot do.
   Result<> add_applied(const std::filesystem::path& path, Show file);
-  Result<> add_booted(const std::filesystem::path& path, Show file);
+  /// The file was written for the show as it was after so many applies, or else after all of them.
+  Result<> add_booted(const std::filesystem::path& path, Show file, std::optional<std::size_t> applies = {});
 
   const Inventory& inventory() const { return inventory_; }
   const Show& hardware() const { return hardware_; }
 
  private:
+  std::vector<Meaning> add_meanings(const Show& file, const Show& written_for);
   Result<> add_hardware(const Show& file);
   std::vector<NodeId> add_nodes(const Show& file);
   Result<> add_links(const Show& file, const std::vector<NodeId>& nodes, NodeId first_new);
@@ -59,7 +69,7 @@ class InventoryBuilder {
 
   Inventory inventory_;
   Show hardware_;
-  Show running_;                           ///< if every apply succeeds
+  std::vector<Show> running_;              ///< after each number of applies, if every apply succeeds
   std::vector<std::string> latest_names_;  ///< of the hardware's nodes
 };
 

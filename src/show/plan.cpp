@@ -32,6 +32,14 @@ std::vector<std::string> warnings_of(const Plan& plan) {
     warnings.emplace_back("a guest at a wall socket can patch a plant that has no keys; run it with --key");
   }
   if (plan.census.grandmasters < 2) warnings.emplace_back("there is no backup clock; add a second [[grandmaster]]");
+  if (const auto network = std::ranges::find(show.nodes, true, &Node::undescribed); network != show.nodes.end()) {
+    warnings.emplace_back("no switch is described, so trunks are left out of the loads and the latency budget");
+    if (network->ptp == timing::SwitchKind::unaware) {
+      warnings.emplace_back(
+          "clocks will not lock through switches that ignore PTP; if `corvane network-test` finds transparent clocks, "
+          "set defaults.switch.ptp = \"transparent\"");
+    }
+  }
   const auto votes = [](const Node& node) { return node.role == Role::network_switch && node.votes(); };
   if (std::ranges::any_of(show.nodes, votes))
     warnings.emplace_back("a switch is a voter, and on real gear it will never vote; take away its `voter = true`");

@@ -20,11 +20,14 @@ std::string with_commas(double count) {
 
 std::string summary(const Plan& plan) {
   const Census& census = plan.census;
+  const std::string switches = std::ranges::any_of(plan.show.nodes, &Node::undescribed)
+                                   ? "on switches that the file does not describe"
+                                   : fmt::format("{} switches in {} tiers", census.switches, census.tiers);
   return fmt::format(
       "{} is a valid show.\n"
-      "  {} devices, {} switches in {} tiers; {} audio and {} video streams on {} routes\n"
+      "  {} devices, {}; {} audio and {} video streams on {} routes\n"
       "  {} audio and {} video packets a second on each network; {} deliveries a second over both\n",
-      plan.show.name, census.devices, census.switches, census.tiers, census.audio_streams, census.video_streams,
+      plan.show.name, census.devices, switches, census.audio_streams, census.video_streams,
       with_commas(static_cast<double>(census.routes)), with_commas(census.audio_packets_per_second),
       with_commas(census.video_packets_per_second), with_commas(census.deliveries_per_second));
 }
@@ -36,7 +39,7 @@ std::string family_of(const Show& show, const Link& link) {
     const std::string suffix = fmt::format("-{}", name(link.network));
     return lower.name.ends_with(suffix) ? lower.name.substr(0, lower.name.size() - suffix.size()) : lower.name;
   }
-  return fmt::format("{} {}", lower.zone,
+  return fmt::format("{}{}{}", lower.zone, lower.zone.empty() ? "" : " ",
                      lower.role == Role::device ? word_for(lower.kind, kKindWords) : word_for(lower.role, kRoleWords));
 }
 
@@ -120,7 +123,11 @@ std::string lock_table(const Plan& plan) {
   if (plan.show.timing.election == timing::ElectionKind::show) {
     text += fmt::format("  needs a grandmaster and {} of {} voters", plan.voters.size() / 2 + 1, plan.voters.size());
     text += plan.voters.size() > kMostNames ? "\n" : fmt::format(": {}\n", fmt::join(plan.voters, ", "));
+  } else {
+    text += "  needs no votes in a stock election, so two islands that each have a grandmaster may both say locked\n";
   }
+  if (std::ranges::count(plan.show.nodes, Role::grandmaster, &Node::role) == 0)
+    return text + "  needs another maker's grandmaster, as the show has none\n";
   text += fmt::format("  {:<56} {}\n", "a failure that costs it", "devices that lose it, of those still on");
   const std::size_t rows = std::min(plan.lock_losses.size(), kMostRows);
   for (const auto& [failure, loss] : std::span(plan.lock_losses).first(rows))

@@ -40,8 +40,25 @@ Positions match(const std::vector<Thing>& current, const std::vector<Thing>& fil
   };
   // A `was` may stay in the file, and must not rename anything a second time.
   claim_by(&Thing::name, true);
+  // Where two things say that they were one, the file does not say which it has become.
+  std::unordered_set<std::string_view> former_names;
+  for (std::size_t each = 0; each < file.size(); ++each) {
+    if (positions[each] == kUnmatched && !former_names.insert(file[each].was).second) unclaimed.erase(file[each].was);
+  }
   claim_by(&Thing::was, false);
   claim_by(&Thing::name, false);
+  // A file from before a rename means the same box, which keeps its first name. A stream's old name may mean any sound.
+  if constexpr (std::is_same_v<Thing, Node>) {
+    std::unordered_map<Uid, std::uint32_t> by_uid;
+    for (const auto& [name, position] : unclaimed) {
+      if (!current[position].was.empty()) by_uid[current[position].uid] = position;
+    }
+    for (std::size_t each = 0; each < file.size(); ++each) {
+      const auto found = by_uid.find(file[each].uid);
+      if (positions[each] == kUnmatched && found != by_uid.end() && can_become(current[found->second], file[each]))
+        positions[each] = found->second;
+    }
+  }
 
   auto end = static_cast<std::uint32_t>(current.size());
   for (std::uint32_t& position : positions) {
@@ -165,6 +182,7 @@ Result<Show> revise(const Show& current, const Show& file) {
   next.uid = current.uid;
   next.was = current.name == file.name ? current.was : current.name;
   next.start = current.start;
+  next.latency_change = current.latency_change;
   next.any_address = current.any_address;
   next.nodes = all_removed(current.nodes);
   next.links = all_removed(current.links);

@@ -8,7 +8,7 @@ namespace corvane::routing {
 CORVANE_FIELDS(show::Oscillator, error_ppm, wander_ppb);
 CORVANE_FIELDS(show::Node, name, role, kind, network, zone, ports, oscillator, priority1, priority2, reference, outputs,
                delay_samples, mute_when_unlocked, voter_in_file, voter, seat, ptp, timing_priority, refuse_clock, uid,
-               was, earlier_names, box, removed, first_display, displays, addresses);
+               was, earlier_names, box, removed, first_display, displays, addresses, undescribed);
 CORVANE_FIELDS(show::LinkEnd, node, port);
 CORVANE_FIELDS(show::Link, name, network, upper, lower, length_m, bits_per_second, buffer_bytes, asymmetry, calibration,
                tunnelled, removed);
@@ -17,7 +17,7 @@ CORVANE_FIELDS(media::Route, stream, first_channel, channels, output, delay_samp
 CORVANE_FIELDS(show::Route, receiver, media);
 CORVANE_FIELDS(show::ForeignRoute, name, route);
 CORVANE_FIELDS(show::Show, name, start, latency, rehearsal_latency, skew_window, stamp_noise, venue, surveyed, timing,
-               nodes, links, streams, routes, foreign_routes, uid, was, any_address);
+               nodes, links, streams, routes, foreign_routes, uid, was, any_address, latency_change, dscp);
 
 CORVANE_CODEC(show::Show, show::proto::Show);
 

@@ -9,6 +9,7 @@
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
+#include "media/latency.hpp"
 #include "media/route.hpp"
 #include "media/stream.hpp"
 #include "timing/settings.hpp"
@@ -45,6 +46,7 @@ struct Node {
   std::uint16_t seat = 0;  ///< of a voter: its place in a ballot, which it keeps for life
   timing::SwitchKind ptp = timing::SwitchKind::boundary;
   bool timing_priority = true;  ///< of a switch. Without it, PTP waits in the lowest class
+  bool undescribed = false;     ///< of a switch: it stands for a whole network of which the file says nothing
   bool refuse_clock = false;    ///< of a wall socket: its switch serves time there, and takes none
   Uid uid = 0;
   std::string was;                         ///< the name before its last rename, if any
@@ -117,6 +119,7 @@ struct Show {
   std::string venue;                          ///< round trips that were measured at another are forgotten
   bool surveyed = false;                      ///< no cable is longer than it is declared to be
   timing::Profile timing;
+  std::optional<wire::Marks> dscp;  ///< if they are not the defaults
   std::vector<Node> nodes;
   std::vector<Link> links;
   std::vector<Stream> streams;
@@ -125,6 +128,15 @@ struct Show {
   Uid uid = 0;
   std::string was;
   bool any_address = false;  ///< each node has whatever address its interface has, and not address_of() its position
+  media::LatencyChange latency_change{};
+
+  wire::Marks marks() const { return dscp.value_or(wire::kDefaultMarks); }
+
+  /// True for a switch on real gear. Real switches are other makers', and send no reports.
+  bool is_foreign_switch(NodeId node) const { return any_address && nodes[node].role == Role::network_switch; }
+
+  /// True for a host's link into an undescribed network, where it stands for any number of cables and switches.
+  bool is_undescribed(LinkId link) const { return nodes[links[link].upper.node].undescribed; }
 
   std::vector<Route> all_routes() const {
     std::vector<Route> all = routes;

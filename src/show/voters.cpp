@@ -101,7 +101,8 @@ std::map<std::string, std::vector<NodeId>> switch_pairs(const Show& show) {
   for (const NodeId id : nodes_of(show, Role::network_switch)) {
     const Node& node = show.nodes[id];
     const std::string suffix = fmt::format("-{}", name(node.network));
-    if (node.name.ends_with(suffix)) pairs[node.name.substr(0, node.name.size() - suffix.size())].push_back(id);
+    if (node.name.ends_with(suffix) && !node.undescribed)
+      pairs[node.name.substr(0, node.name.size() - suffix.size())].push_back(id);
   }
   std::erase_if(pairs, [](const auto& pair) { return pair.second.size() < 2; });
   return pairs;

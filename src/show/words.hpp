@@ -26,6 +26,9 @@ inline constexpr Word<Leg> kLegWords[] = {{"red", Leg::red}, {"blue", Leg::blue}
 inline constexpr Word<timing::ElectionKind> kElectionWords[] = {{"show", timing::ElectionKind::show},
                                                                 {"stock", timing::ElectionKind::stock}};
 
+inline constexpr Word<timing::Standard> kStandardWords[] = {
+    {"none", timing::Standard::none}, {"aes67", timing::Standard::aes67}, {"st2059-2", timing::Standard::st2059_2}};
+
 inline constexpr Word<Voters> kVotersWords[] = {{"few", Voters::few}, {"devices", Voters::devices}};
 
 inline constexpr Word<timing::ServoKind> kServoWords[] = {{"kalman", timing::ServoKind::kalman},

@@ -11,10 +11,11 @@ namespace {
 /// So many round trips that agree, one after the other, prove a first shortest. It takes more to lower a settled one.
 constexpr int kProof = 3;
 constexpr int kLastingProof = 8;
-constexpr int kNoisyProof = 24;  ///< where the spread is not the declared one, and must be estimated too
+constexpr int kNoisyProof = 24;    ///< where the spread is not the declared one, and must be estimated too
+constexpr int kNoiseLearned = 12;  ///< for moderate noise, so that the disk has the shortest within 2 s
 constexpr int kLongestAverage = 32;
 constexpr int kLuckyProof = 6;
-constexpr double kDeviations = 4.5;
+constexpr double kDeviations = 5.5;
 
 }  // namespace
 
@@ -28,24 +29,31 @@ bool DelayFilter::add(double round_trip, double slack) {
 }
 
 void DelayFilter::note_repeats(double round_trip, double slack) {
-  if (std::abs(round_trip - run_.first) > tolerance_ || run_.count == 0) run_ = {round_trip, round_trip + slack};
+  widest_tolerance_ = std::max(widest_tolerance_, tolerance_);
+  if (added_ == 1) first_slack_ = slack;
+  const double leeway = tolerance_ + std::max(run_.first_slack, slack) / 2;
+  if (std::abs(round_trip - run_.first) > leeway || run_.count == 0) run_ = {round_trip, slack, round_trip + slack};
   run_.at_most = std::min(run_.at_most, round_trip + slack);
+  run_.sum += round_trip;
   if (++run_.count < kProof) return;
-  // Any margin over the true shortest hides half as much of a later delay, so this one is small.
-  const double at_most = run_.at_most + tolerance_ / 2;
-  if (!repeated_ || at_most < *repeated_) repeated_ = at_most;
+  const double level = std::max(run_.at_most, run_.sum / run_.count);
+  repeated_ = std::min(repeated_.value_or(level), level);
 }
 
 /// A link whose round trip grows before it has settled may never see the short one again. It settles on that at once,
 /// so that the far end and the disk are told before either takes the longer one for the cable.
 void DelayFilter::settle_if_grown(double round_trip) {
-  if (settled_ || !repeated_ || excess(*repeated_) > tolerance_ || round_trip < *repeated_ + 4 * tolerance_) return;
-  least_ = repeated_;
+  if (settled_ || !repeated_ || began_noisy()) return;
+  // Any margin over the true shortest hides half as much of a later delay, so this one is small.
+  const double at_most = *repeated_ + tolerance_ / 2;
+  if (excess(at_most) > tolerance_ || round_trip < at_most + 4 * tolerance_) return;
+  least_ = at_most;
   proven_ = settled_ = true;
 }
 
 void DelayFilter::add_to_level(double round_trip) {
-  if (std::abs(round_trip - level_) > tolerance_) count_ = 0;
+  // A run that began under more noise than there is now would keep its wide margin for many seconds.
+  if (std::abs(round_trip - level_) > tolerance_ || variance_ > tolerance_ * tolerance_) count_ = 0;
   count_ = std::min(count_ + 1, kLongestAverage);
   const double deviation = count_ == 1 ? 0 : round_trip - level_;
   variance_ += (deviation * deviation - variance_) / count_;
@@ -54,19 +62,25 @@ void DelayFilter::add_to_level(double round_trip) {
 
 bool DelayFilter::add_by_levels() {
   const double before = least();
+  const double leeway = tolerance_ + early_slack();
   if (!settled_) {
-    const double lately = shortest_lately() + tolerance_;
-    const bool proves = count_ >= kProof && level_ < lately + tolerance_ / 2;
-    const bool afresh = added_ <= kLastingProof || (proves && !proven_);
-    least_ = afresh ? lately : std::min(*least_, lately);
-    proven_ = proves || (proven_ && std::abs(*least_ - before) <= tolerance_);
-    settled_ = proven_ && added_ >= kLastingProof;
+    // The noise takes a few exchanges to learn, so those before are given the widest tolerance since.
+    const double lately = shortest_lately();
+    const bool supported = repeated_ && *repeated_ < lately + 1.5 * tolerance_;
+    proven_ = supported && (proven_ || count_ >= kProof - 1);
+    least_ = (supported ? *repeated_ : lately) + widest_tolerance_;
+    margin_ = widest_tolerance_;
+    const int noisy_proof = widest_tolerance_ > 10 * declared_tolerance_ ? kNoisyProof : kNoiseLearned;
+    settled_ = proven_ && std::cmp_greater_equal(added_, began_noisy() ? noisy_proof : kLastingProof);
   }
   // The tolerance may have been wider when these round trips were taken to agree, so their own spread counts too.
-  const double margin = std::max(tolerance_, kDeviations * std::sqrt(variance_));
-  const int proof = margin > 2 * declared_tolerance_ ? kNoisyProof : kLastingProof;
-  if (count_ >= proof) least_ = std::min(*least_, level_ + margin / std::sqrt(count_));
-  return std::abs(*least_ - before) > tolerance_;
+  const double spread = std::max(tolerance_, kDeviations * std::sqrt(variance_));
+  if (count_ >= (spread > 2 * declared_tolerance_ ? kNoisyProof : kLastingProof)) {
+    const double margin = spread / std::sqrt(count_);
+    if (level_ - margin <= *least_ + 2 * tolerance_) margin_ = std::min(margin_, margin);
+    least_ = std::min(*least_, level_ + margin);
+  }
+  return std::abs(*least_ - before) > leeway;
 }
 
 /// No two round trips need agree here, so a new shortest is news only when it beats the last by a long way.
@@ -107,7 +121,7 @@ double DelayFilter::lasting_excess() const {
 void DelayFilter::recall(double shortest) {
   settle_if_grown(shortest);
   // A shorter round trip of our own that has not repeated may be a bad stamp. If not, it will lower this one again.
-  if (settled_ && shortest >= *least_) return;
+  if ((settled_ || (proven_ && began_noisy())) && shortest >= *least_) return;
   recalled_shorter_ |= least_ && std::abs(*least_ - shortest) > 2 * tolerance_;
   least_ = shortest;
   proven_ = settled_ = true;

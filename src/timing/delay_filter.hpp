@@ -43,7 +43,15 @@ class DelayFilter {
   double excess(double round_trip) const { return std::max(round_trip - least(), 0.0); }
 
   /// How far a round trip is under the shortest, beyond what noise explains.
-  double shortfall(double round_trip) const { return std::max(least() - tolerance_ - round_trip, 0.0); }
+  double shortfall(double round_trip) const {
+    return std::max(least() - 2 * unresolved() - early_slack() - tolerance_ - round_trip, 0.0);
+  }
+
+  /// The offset that a delay could still hide, because the shortest was learned under more noise than there is now.
+  double unresolved() const { return std::max(margin_ - tolerance_, 0.0); }
+
+  /// True until a long run of round trips has narrowed the margin that the shortest began with.
+  bool is_rough() const { return margin_ >= tolerance_; }
 
   /// True when only a bad stamp explains so short a round trip, unless it repeats.
   bool is_outlier(double round_trip) const;
@@ -55,6 +63,9 @@ class DelayFilter {
   double tolerance() const { return tolerance_; }
 
  private:
+  bool began_noisy() const { return widest_tolerance_ > 3 * declared_tolerance_; }
+  /// The first round trips are measured before the rate is known, so a guess that rests on them may fall by this much.
+  double early_slack() const { return proven_ || added_ > 6 ? 0 : 1.5 * first_slack_; }
   void note_repeats(double round_trip, double slack);
   void settle_if_grown(double round_trip);
   void add_to_level(double round_trip);
@@ -65,7 +76,10 @@ class DelayFilter {
   FilterKind kind_;
   double declared_tolerance_;
   double tolerance_;
+  double first_slack_ = 0;
+  double widest_tolerance_ = 0;  ///< before the link settled
   std::optional<double> least_;  ///< the true shortest is no more than this
+  double margin_ = 0;            ///< and no less by twice this
   bool proven_ = false;
   bool settled_ = false;
   bool recalled_shorter_ = false;  ///< since the last add()
@@ -78,7 +92,9 @@ class DelayFilter {
   /// The latest round trips that agree, whether or not the neighbour's rate was known.
   struct Run {
     double first = 0;
+    double first_slack = 0;
     double at_most = 0;
+    double sum = 0;
     int count = 0;
   };
   Run run_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/assert.hpp"
 
@@ -15,6 +16,16 @@ constexpr Duration kSenioritySlack = 4 * kInterval;
 constexpr Duration kListening = 5 * kInterval;
 constexpr Duration kStockListening = 2500ms;  // AES67 announces every two seconds
 
+/// A stock port that comes up, or loses its master, is silent for up to four Announce intervals.
+constexpr int kStockSilentIntervals = 4;
+
+/// A stock boundary clock announces a new grandmaster at once, and steps its own clock only some Syncs later.
+constexpr Duration kStockSettling = 3s;
+
+/// The offsetScaledLogVariance of 15 µs, which even the kernel's stamps keep within. Stating one puts our grandmasters
+/// ahead of a switch that has been left at its defaults.
+constexpr std::uint16_t kVariance = 0x6000;
+
 /// A grandmaster follows an acting leader for this long before it succeeds it; longer over a poor or failing path.
 constexpr Duration kApprenticeship = 2 * kInterval;
 constexpr Duration kLongestApprenticeship = 8 * kInterval;
@@ -25,6 +36,9 @@ constexpr Duration kNoPath = 60ms;
 
 /// An operator's order waits this long for its moment, and then lapses.
 constexpr Duration kPatientOrder = 3s;
+
+/// A handover waits less, so that it and the successor's own wait are over within an election's 2 s of the order.
+constexpr Duration kPatientTakeover = 1200ms;
 
 constexpr double kWorthKeepingNs = 50;
 
@@ -43,6 +57,7 @@ Election::Election(const Settings& settings, const Holdover& holdover, LocalTime
       holdover_(holdover),
       calendar_{boot, calendar},
       random_(random),
+      listens_until_(boot),
       since_(boot),
       had_grandmaster_at_(boot),
       leader_heard_at_(boot),
@@ -61,18 +76,25 @@ void Election::decide(const std::optional<Source>& best, LocalTime now) {
       best && (!best->neighbour->claim().reign.has_time() || would_demote(best->neighbour->claim().reign));
   if (best && accepts(*best)) {
     follow(*best, now);
+    if (is_stock() && settings_.role == ClockRole::candidate && estimate_ && !only_guesses() && source_has_settled(now))
+      qualified_ |= tenure(now) >= (led_by_default() ? listening() : apprenticeship());
     if (!should_succeed(now)) return;
     // Just senior enough that the present leader gives way.
     seniority_ = claim_.reign.seniority + (claim_.reign.backed ? kSenioritySlack : 1ns);
+    const bool handed_over = claim_.reign.held && takeover_is_ordered(now);
+    const ReignId predecessor = handed_over ? claim_.reign.id : 0;
     lead(now);
+    claim_.reign.predecessor = predecessor;
   } else if (!leading_) {
     stand_by();
     if (only_guesses()) estimate_.reset();
+    qualified_ &= estimate_.has_value();
     if (now >= next_decision()) lead(now);
   }
   if (leading_ && !estimate_ && grandmaster(now) != 0 && (now - founding_ordered_at_ < kPatientOrder || is_stock()))
     found(now);
   if (leading_ && now - founding_ordered_at_ < kPatientOrder) end_provisional();
+  qualified_ |= is_stock() && leading_ && claim_.reign.office == Office::grandmaster;
 }
 
 bool Election::accepts(const Source& source) const {
@@ -84,7 +106,7 @@ bool Election::accepts(const Source& source) const {
         offered.has_quorum(settings_.voters) == ours_has_quorum ? preferred : !ours_has_quorum;
     return !estimate_ && (settings_.role != ClockRole::candidate || better_than_ours);
   }
-  if (would_demote(offered)) return false;
+  if (would_demote(offered) || is_implausible(source)) return false;
   if (leading_) return outranks(offered, claim_.reign, settings_.profile.election);
   if (is_stock() || provisional()) return true;
   // A stale leader is refused. If no better one comes, this clock will lead, and the stale one will learn from it.
@@ -92,35 +114,73 @@ bool Election::accepts(const Source& source) const {
          offered.seniority + kSenioritySlack >= seniority_;
 }
 
+/// A switch that leads by default may be holding show time over, and then a grandmaster must adopt that. It is taken
+/// never to have been set if it is a year behind the calendar, or if it contradicts this grandmaster's reference.
+bool Election::is_implausible(const Source& source) const {
+  if (settings_.role != ClockRole::candidate || !source.neighbour->claim().reign.is_led_by_default()) return false;
+  const Timeline& offered = source.estimate.timeline;
+  const Duration behind = calendar_.show_time(offered.anchor) - offered.reading;
+  return settings_.has_reference ? abs(behind) > 10s : behind > 365 * 24h;
+}
+
 /// A clock that holds a confirmed time never leaves it for a provisional one.
 bool Election::would_demote(const Reign& offered) const {
   return offered.provisional && estimate_ && !provisional() && offered.id != last_reign_.id;
 }
 
+bool Election::takeover_is_ordered(LocalTime now) const {
+  return now - takeover_ordered_at_ < kPatientTakeover + 2 * settings_.profile.grace;
+}
+
 bool Election::should_succeed(LocalTime now) const {
   if (settings_.role != ClockRole::candidate || !estimate_ || only_guesses()) return false;
   const bool adopted = has_adopted(*estimate_);
-  // Handovers in quick succession would pile up what each inherits, and keep the plant out of lock.
-  // Voters also stay pledged to the leader for a lease after that has gone, and cannot say locked under another.
-  const Duration time_to_clear = graced(claim_.reign.held ? kHoldoverWarrant : kLease + 2 * kInterval);
-  const bool clearing = now - inherited_heard_at_ < graced(kLease) + kInterval && tenure(now) < time_to_clear;
-  if (adopted && !clearing && now - takeover_ordered_at_ < kPatientOrder) {
+  // Handovers in quick succession would pile up what each inherits, and keep the plant out of lock. Devices also stay
+  // pledged to the leader for a while, and cannot say locked under another. Under a large error there is no lock to
+  // lose.
+  const double inherited = estimate_->uncertainty.inherited;
+  const bool pledged = now - inherited_heard_at_ < graced(kLease) + kInterval ||
+                       (claim_.reign.released && tenure(now) < graced(kLockWarrant) + kInterval);
+  const bool shedding = claim_.reign.held || tenure(now) < graced(kLease + 2 * kInterval);
+  const bool clearing = inherited > 0 ? inherited <= kAdoptedNs && shedding : pledged;
+  if (adopted && !clearing && takeover_is_ordered(now)) {
     // Just after a measurement, when what it inherits is at its best.
     if (estimate_->uncertainty.as_of > takeover_ordered_at_ || now - takeover_ordered_at_ > kApprenticeship)
       return true;
   }
-  // Its rate too must be good, as the whole plant will take that on.
-  const bool steady = estimate_->uncertainty.distance(1s) <= kLockedNs / 2 && claim_.cost < kTroubleCost;
-  const Duration apprenticeship = steady ? kApprenticeship : kLongestApprenticeship;
-  if (is_stock()) return own_dataset() < claim_.reign.leader && tenure(now) >= apprenticeship;
-  return claim_.reign.office == Office::acting && now - had_grandmaster_at_ >= apprenticeship;
+  if (is_stock()) return qualified_ && own_dataset() < claim_.reign.leader;
+  return claim_.reign.office == Office::acting && now - had_grandmaster_at_ >= apprenticeship();
+}
+
+/// A successor's rate must be good too, as the whole plant will take that on.
+Duration Election::apprenticeship() const {
+  if (estimate_->uncertainty.distance(1s) > kLockedNs / 2) return kLongestApprenticeship;
+  return claim_.cost < kTroubleCost ? kApprenticeship : 2 * kApprenticeship;
+}
+
+bool Election::may_set_clock(LocalTime now) const {
+  return !is_stock() || (had_grandmaster() && (leading_ || (source_ && source_has_settled(now))));
+}
+
+/// False while the source is a stock boundary clock that may not have stepped to its grandmaster's time yet.
+bool Election::source_has_settled(LocalTime now) const {
+  if (!source_->neighbour->is_stock() || source_->neighbour->claim().steps_removed == 0) return true;
+  return now - std::max(since_, source_->neighbour->stepped_at().value_or(since_)) >= kStockSettling;
+}
+
+Duration Election::listening() const {
+  if (!is_stock()) return kListening;
+  return std::max(kStockListening, kStockSilentIntervals * settings_.profile.announce_interval() + kListening);
 }
 
 /// It has heard show time too briefly, or over too bad a path, to set its clock by. That is nothing to lead with, or to
 /// hold on to.
 bool Election::only_guesses() const {
   if (clock_set_ || !estimate_) return false;
-  return estimate_->uncertainty.distance() > kGuessNs || estimate_->uncertainty.rate_variance > square(kGuessPpb);
+  // Nobody else's provisional time is surer, and on noisy links a finer rate would come too late for an election.
+  const double guess_ppb = provisional() ? 4 * kGuessPpb : kGuessPpb;
+  return estimate_->uncertainty.distance() + estimate_->uncertainty.surprise > kGuessNs ||
+         estimate_->uncertainty.rate_variance > square(guess_ppb);
 }
 
 /// How long after the last pulse this clock takes the lead, if it ever does. Grandmasters get the first chance.
@@ -135,6 +195,7 @@ LocalTime Election::next_decision() const {
   if (source_) return source_->estimate.heard_at + graced(kLeaderTimeout);
   if (leading_ || !patience()) return LocalTime::never();
   const LocalTime timeout = leader_heard_at_ + *patience();
+  if (estimate_ && listens_until_ > timeout) return listens_until_;
   return settings_.role == ClockRole::candidate && path_lost_at_ ? std::min(timeout, *path_lost_at_ + graced(kNoPath))
                                                                  : timeout;
 }
@@ -234,7 +295,7 @@ void Election::lead(LocalTime now) {
                   .leader = own_dataset()};
   if (estimate_) {
     // The whole plant will follow, so it leads with the course that its clock has kept, not with a poor path's guess.
-    estimate_ = holdover_.better_than(*estimate_, now).value_or(*estimate_);
+    estimate_ = holdover_.to_lead_with(*estimate_, now);
     claim_.reign.office = settings_.role == ClockRole::candidate ? Office::grandmaster : Office::acting;
     claim_.reign.seniority = seniority_;
     claim_.reign.provisional = last_reign_.provisional;
@@ -287,6 +348,10 @@ void Election::pulse(LocalTime now) {
 void Election::take_votes(const Poll::Result& votes, LocalTime now) {
   claim_.reign.support = votes.support;
   if (!estimate_ && grandmaster(now) != 0 && (votes.has_device || !settings_.has_devices)) found(now);
+  if (votes.released && mandate_ && !std::exchange(claim_.reign.released, true)) {
+    mandate_->release(now);
+    pulse(now);
+  }
   if (!estimate_ || !votes.confirmed) return;
   if (provisional() && *votes.confirmed < since_) return;  // those votes were for the proposal
   if (votes.unanimous && *votes.unanimous >= since_) end_provisional();
@@ -317,18 +382,29 @@ void Election::wake(LocalTime now) {
   leader_heard_at_ = had_grandmaster_at_ = now;
 }
 
+void Election::listen_again(LocalTime now) {
+  if (!is_stock() || settings_.role != ClockRole::candidate) return;
+  wake(now);
+  last_reign_.id = 0;
+  qualified_ = false;
+  listens_until_ = now + listening();
+}
+
 ClockIdentity Election::grandmaster(LocalTime now) const {
   // While one path gives way to another, the leader is still the leader.
   if (claim_.reign.office == Office::vacant && now - leader_heard_at_ >= graced(kLeaderTimeout)) return 0;
   const Office office = last_reign_.office;
-  const bool elected = office == Office::grandmaster ||
-                       (office == Office::proposed && tenure(now) >= (is_stock() ? kStockListening : kListening));
+  const bool elected =
+      office == Office::grandmaster || led_by_default() || (office == Office::proposed && tenure(now) >= listening());
   return elected ? last_reign_.leader.identity : 0;
 }
 
 Dataset Election::own_dataset() const {
   if (settings_.role != ClockRole::candidate) return {.identity = settings_.identity};
-  return {.priority1 = settings_.priority1, .priority2 = settings_.priority2, .identity = settings_.identity};
+  return {.priority1 = settings_.priority1,
+          .variance = kVariance,
+          .priority2 = settings_.priority2,
+          .identity = settings_.identity};
 }
 
 /// Time goes through a host only when switches alone cannot bring it.

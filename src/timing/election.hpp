@@ -32,18 +32,27 @@ class Election {
   /// This clock did not run for a while, so whatever it led has been given up for dead.
   void wake(LocalTime now);
 
+  /// In a stock election: other clocks may have moved on without this one, so it must hear them before it leads again.
+  void listen_again(LocalTime now);
+
+  /// In a stock election: this grandmaster's dataset, once it holds the plant's time well enough to lead with it.
+  std::optional<Dataset> candidacy() const { return qualified_ ? std::optional(own_dataset()) : std::nullopt; }
+
   /// An operator's orders.
   void order_takeover(LocalTime now) { takeover_ordered_at_ = now; }
   void order_founding(LocalTime now) { founding_ordered_at_ = now; }
 
+  Dataset own_dataset() const;
   const Claim& claim() const { return claim_; }
   const PathTrace& path() const { return path_; }
   const Deposed& deposed() const { return deposed_; }
   bool leading() const { return leading_; }
   const std::optional<Source>& source() const { return source_; }
 
-  /// Zero under an acting leader, and under a proposal that is still new.
+  /// Zero under an acting leader of our own, and under a proposal that is still new.
   ClockIdentity grandmaster(LocalTime now) const;
+
+  ClockIdentity last_leader() const { return last_reign_.leader.identity; }
 
   /// Empty until this clock has known show time. Without a source, the last that it knew.
   const std::optional<Estimate>& estimate() const { return estimate_; }
@@ -56,6 +65,12 @@ class Election {
 
   /// Whether it was a grandmaster's, and not an acting leader's.
   bool had_grandmaster() const { return last_reign_.office == Office::grandmaster; }
+
+  /// True while estimate() is from a stock clock that leads by default. Each network may have one, with its own time.
+  bool led_by_default() const { return last_reign_.is_led_by_default(); }
+
+  /// Whether estimate() is a time to set the clock by. It is not while a better one may be about to replace it.
+  bool may_set_clock(LocalTime now) const;
 
   /// True while no quorum has confirmed estimate(). Devices play by such a time, but no clock is set by it.
   bool provisional() const { return last_reign_.provisional; }
@@ -73,8 +88,13 @@ class Election {
  private:
   Duration graced(Duration limit) const { return limit + settings_.profile.grace; }
   bool accepts(const Source& source) const;
+  bool is_implausible(const Source& source) const;
   bool would_demote(const Reign& offered) const;
+  bool takeover_is_ordered(LocalTime now) const;
   bool should_succeed(LocalTime now) const;
+  Duration apprenticeship() const;
+  Duration listening() const;
+  bool source_has_settled(LocalTime now) const;
   bool only_guesses() const;
   std::optional<Duration> patience() const;
   void follow(const Source& source, LocalTime now);
@@ -87,7 +107,6 @@ class Election {
   void found(LocalTime now);
   void confirm(LocalTime sent, LocalTime now);
   void end_provisional() { last_reign_.provisional = claim_.reign.provisional = false; }
-  Dataset own_dataset() const;
   std::uint16_t relay_cost() const;
   bool is_stock() const { return settings_.profile.election == ElectionKind::stock; }
 
@@ -105,6 +124,8 @@ class Election {
   bool leading_ = false;
   bool clock_set_ = false;
   bool proposal_heard_ = false;
+  bool qualified_ = false;  ///< see candidacy()
+  LocalTime listens_until_;
   std::optional<Mandate> mandate_;  ///< while it leads with show time
   ShowTime seniority_;              ///< of the time that this clock holds
   Reign last_reign_;                ///< that this clock followed or led

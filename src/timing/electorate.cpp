@@ -10,6 +10,12 @@ constexpr Duration kRollCall = 1s;
 
 Electorate::Electorate(const Settings& settings) : settings_(settings), declaration_{.on = VoterSet(settings.voters)} {}
 
+void Electorate::reset() {
+  declaration_ = {.on = VoterSet(settings_.voters)};
+  grew_at_.reset();
+  in_force_.reset();
+}
+
 void Electorate::declare(LocalTime now) { open(declaration_.serial + 1, now); }
 
 void Electorate::open(std::uint32_t serial, LocalTime now) {

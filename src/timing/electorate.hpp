@@ -19,6 +19,9 @@ class Electorate {
  public:
   explicit Electorate(const Settings& settings);
 
+  /// Forgets any declaration, after a change of the settings' voters.
+  void reset();
+
   /// An operator says that every voter which does not hear of this order has no power.
   void declare(LocalTime now);
 

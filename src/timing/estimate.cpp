@@ -17,6 +17,12 @@ double steering(const Uncertainty& error, Duration age) {
   return error.steered ? kSteeringPpb * span * (span + seconds(kInterval)) / 2 : 0;
 }
 
+/// A surprise covers the next few pulses. It came with a change of rate, which tells if the estimate is kept for
+/// longer.
+double grown_surprise(const Uncertainty& error, Duration age) {
+  return error.surprise * std::max(seconds(age - kLockWarrant) / seconds(kInterval), 1.0);
+}
+
 }  // namespace
 
 double drift(Duration age, double drift_ppb) {
@@ -39,7 +45,7 @@ double Estimate::rival_margin(LocalTime time, Duration grace) const {
 
 double Estimate::bound(LocalTime time, const Profile& profile) const {
   return uncertainty.distance_at(time, profile.drift_ppb) + uncertainty.inherited + uncertainty.dispute +
-         uncertainty.surprise + rival_margin(time, profile.grace);
+         grown_surprise(uncertainty, time - uncertainty.as_of) + rival_margin(time, profile.grace);
 }
 
 double Estimate::bound_from_leader(LocalTime time, double drift_ppb) const {

@@ -38,6 +38,9 @@ class Estimator {
   /// The next measurements may be shifted by `shift` ns for a known reason, which is not a change of rate.
   virtual void expect_shift(double shift) = 0;
 
+  /// The rate may be out by `ppb` more than the measurements show.
+  virtual void doubt_rate(double /*ppb*/) {}
+
   /// The latest measurements had `ratio` times the variance that they claimed. What looked like heat in them was noise.
   virtual void expect_noise(double /*ratio*/) {}
 

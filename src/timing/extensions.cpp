@@ -8,7 +8,17 @@ namespace {
 using wire::ptp::TlvType;
 
 /// A locally administered organizationId, "CV", and then our subtypes.
-enum class Tag : std::uint64_t { reading = 0x024356'000001, claim, echo, ballot, declaration, answer, stamps };
+enum class Tag : std::uint64_t {
+  reading = 0x024356'000001,
+  claim,
+  echo,
+  ballot,
+  declaration,
+  answer,
+  stamps,
+  serving,
+  course
+};
 constexpr std::size_t kTagSize = 6;
 
 void reading_fields(auto& field, auto& reading) {
@@ -16,15 +26,21 @@ void reading_fields(auto& field, auto& reading) {
 }
 
 void claim_fields(auto& field, auto& claim) {
-  auto& [id, office, backed, held, provisional, seniority, rivals_end, support, voter_list, pledger_list, leader] =
-      claim.reign;
+  auto& [id, office, backed, held, provisional, seniority, rivals_end, support, voter_list, pledger_list, leader,
+         predecessor, released] = claim.reign;
   field(id, office, backed, held, provisional, seniority, rivals_end, support, voter_list, pledger_list);
   field(leader.priority1, leader.clock_class, leader.accuracy, leader.variance, leader.priority2, leader.identity);
+  field(predecessor, released);
   field(claim.pulse, claim.steps_removed, claim.cost);
   auto& [timeline, error, heard_at, confirmed_at, pull_ppb] = claim.estimate;
   field(timeline.anchor, timeline.reading, timeline.rate, heard_at, confirmed_at);
   field(error.inherited, error.doubt, error.dispute, error.offset_variance, error.rate_variance, error.reach);
   field(error.surprise, error.as_of, error.linked_at, error.steered, pull_ppb);
+}
+
+void course_fields(auto& field, auto& course) {
+  auto& [rank, serial, time, error] = course;
+  field(rank.grade, rank.clock, serial, time.anchor, time.reading, time.rate, error);
 }
 
 void echo_fields(auto& field, auto& echo) {
@@ -51,6 +67,11 @@ bool is_sane(const Claim& claim) {
                    error.rate_variance, error.reach);
 }
 
+bool is_sane(const Course& course) {
+  return std::abs(course.time.rate) < kWidestRate + kFastestSlew && are_sizes(course.error) &&
+         in_range(course.time.anchor, ShowTime{course.time.reading.ns / 2});
+}
+
 bool parse_ours(Tag tag, ByteReader& in, Extensions& into) {
   switch (tag) {
     case Tag::reading:
@@ -59,6 +80,9 @@ bool parse_ours(Tag tag, ByteReader& in, Extensions& into) {
     case Tag::claim:
       claim_fields(in, into.claim.emplace());
       return is_sane(*into.claim);
+    case Tag::course:
+      course_fields(in, into.course.emplace());
+      return is_sane(*into.course);
     case Tag::echo: {
       echo_fields(in, into.echo.emplace());
       const Exchange& exchange = into.echo->exchange;
@@ -72,13 +96,17 @@ bool parse_ours(Tag tag, ByteReader& in, Extensions& into) {
       into.stamps.bias = Duration{bias};
       return true;
     }
+    case Tag::serving:
+      into.serving.emplace();
+      in(into.serving->flags, into.serving->utc_offset, into.serving->source);
+      return true;
     case Tag::answer:
       into.answer.emplace();
       in(into.answer->life, into.answer->asked_at);
       return in_range(into.answer->asked_at);
     case Tag::ballot: {
       BallotView& ballot = into.ballot.emplace();
-      in(ballot.reign, ballot.pulse, ballot.has_device, ballot.first);
+      in(ballot.reign, ballot.pulse, ballot.has_device, ballot.released, ballot.first);
       ballot.bits = in.rest();
       return in_range(ballot.pulse);
     }
@@ -121,6 +149,10 @@ void write(ByteWriter& out, const Claim& claim) {
   write_ours(out, Tag::claim, [&] { claim_fields(out, claim); });
 }
 
+void write(ByteWriter& out, const Course& course) {
+  write_ours(out, Tag::course, [&] { course_fields(out, course); });
+}
+
 void write(ByteWriter& out, const Echo& echo) {
   write_ours(out, Tag::echo, [&] { echo_fields(out, echo); });
 }
@@ -138,10 +170,10 @@ void write(ByteWriter& out, const Answer& answer) {
 }
 
 void write(ByteWriter& out, const Ballot& ballot) {
-  if (ballot.voters.bits().empty() && !ballot.has_device) return;
+  if (ballot.voters.bits().empty() && !ballot.has_device && !ballot.released) return;
   write_ours(out, Tag::ballot, [&] {
     const Pulse pulse = ballot.voters.bits().empty() ? Pulse{} : ballot.pulse;
-    out(ballot.reign, pulse, ballot.has_device, static_cast<std::uint16_t>(ballot.voters.first()));
+    out(ballot.reign, pulse, ballot.has_device, ballot.released, static_cast<std::uint16_t>(ballot.voters.first()));
     out.append(ballot.voters.bits());
   });
 }
@@ -152,6 +184,10 @@ void write(ByteWriter& out, const Declaration& declaration) {
     out(declaration.serial, static_cast<std::uint16_t>(declaration.on.first()));
     out.append(declaration.on.bits());
   });
+}
+
+void write(ByteWriter& out, const wire::ptp::TimeProperties& serving) {
+  write_ours(out, Tag::serving, [&] { out(serving.flags, serving.utc_offset, serving.source); });
 }
 
 void write(ByteWriter& out, const PathTrace& path) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "timing/claim.hpp"
+#include "timing/course.hpp"
 #include "timing/electorate.hpp"
 #include "timing/link.hpp"
 #include "timing/votes.hpp"
@@ -36,6 +37,7 @@ struct BallotView {
   ReignId reign = 0;
   Pulse pulse;
   bool has_device = false;
+  bool released = false;
   std::uint16_t first = 0;
   Bytes bits;
 };
@@ -50,12 +52,16 @@ struct DeclarationView {
 struct Extensions {
   std::optional<Reading> reading;
   std::optional<Claim> claim;
+  std::optional<Course> course;
   std::optional<Echo> echo;
   std::optional<Answer> answer;
   StampQuality stamps;  ///< the sender's, in an Announce or a Signaling
   std::optional<BallotView> ballot;
   std::optional<DeclarationView> declaration;
   Bytes path_trace;
+
+  /// In a Signaling that a master port sends in place of an Announce, which has these in its own fields.
+  std::optional<wire::ptp::TimeProperties> serving;
 };
 
 /// False when one of ours is cut short or holds numbers that no clock would send.
@@ -63,11 +69,13 @@ bool parse_extensions(Bytes tlvs, Extensions& into);
 
 void write(ByteWriter& out, const Reading& reading);
 void write(ByteWriter& out, const Claim& claim);
+void write(ByteWriter& out, const Course& course);
 void write(ByteWriter& out, const Echo& echo);
 void write(ByteWriter& out, const Answer& answer);
 void write(ByteWriter& out, const StampQuality& stamps);
 void write(ByteWriter& out, const Ballot& ballot);
 void write(ByteWriter& out, const Declaration& declaration);
 void write(ByteWriter& out, const PathTrace& path);
+void write(ByteWriter& out, const wire::ptp::TimeProperties& serving);
 
 }  // namespace corvane::timing

@@ -15,8 +15,9 @@ class Holdover {
 
   /// What to steer by. A path that may hide a millisecond cannot correct a clock that has drifted by microseconds.
   Timeline course(const Estimate& estimate, LocalTime now) {
+    if (!best_ || !prefers(*best_, estimate, now)) best_ = estimate;
     if (const std::optional<Estimate> kept = better_than(estimate, now)) return kept->timeline;
-    if (is_good(estimate)) good_ = estimate;
+    if (is_good(estimate) && estimate.uncertainty.surprise <= kAdoptedNs) good_ = estimate;
     return estimate.timeline;
   }
 
@@ -25,13 +26,21 @@ class Holdover {
     return good_ && prefers(*good_, estimate, now) ? good_ : std::nullopt;
   }
 
+  /// What a new leader continues. If it has never had a good estimate, the best that it has had.
+  Estimate to_lead_with(const Estimate& estimate, LocalTime now) const {
+    return better_than(estimate, now).value_or(best_ && prefers(*best_, estimate, now) ? *best_ : estimate);
+  }
+
   static bool is_good(const Estimate& estimate) { return estimate.uncertainty.distance(kInterval) <= kAdoptedNs; }
 
   /// Whether `good`, for all its age, is better than a poor `offer` that does not contradict it.
   bool prefers(const Estimate& good, const Estimate& offer, LocalTime now) const {
     // A link that has refused its samples for long is as poor as a noisy one.
     const Duration age = std::max(now - offer.uncertainty.linked_at, kInterval);
-    const double offered = offer.uncertainty.distance(age) + drift(age, drift_ppb_) - drift(kInterval, drift_ppb_);
+    // A small surprise may be heat, which `good` knows nothing of. No heat comes near a large one.
+    const double wild = offer.uncertainty.surprise > 10 * kHoldoverNs ? offer.uncertainty.surprise : 0;
+    const double offered =
+        wild + offer.uncertainty.distance(age) + drift(age, drift_ppb_) - drift(kInterval, drift_ppb_);
     const double held = good.uncertainty.distance_at(now, drift_ppb_);
     return offered > kAdoptedNs && held < offered && std::abs(apart(good, offer, now)) <= held + offered;
   }
@@ -39,6 +48,7 @@ class Holdover {
  private:
   double drift_ppb_;
   std::optional<Estimate> good_;
+  std::optional<Estimate> best_;
 };
 
 }  // namespace corvane::timing

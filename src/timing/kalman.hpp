@@ -15,6 +15,7 @@ class Kalman final : public Estimator {
   void restart(const Measurement& first) override;
   void add(const Measurement& measurement) override;
   void expect_shift(double shift) override { fit_.offset_variance += shift * shift; }
+  void doubt_rate(double ppb) override { fit_.rate_variance += ppb * ppb; }
   void expect_noise(double ratio) override;
   double lag() const override;
   const Fit& fit() const override { return fit_; }

@@ -11,6 +11,9 @@ namespace corvane::timing {
 inline constexpr Duration kInterval = 125ms;
 inline constexpr int kLogInterval = -3;
 
+/// The slowest Announce rate that any profile allows: one in 16 s.
+inline constexpr int kLongestLogAnnounceInterval = 4;
+
 /// A leader whose last pulse is this old is dead, everywhere at once: three pulses have been missed.
 inline constexpr Duration kLeaderTimeout = 440ms;
 

@@ -10,8 +10,14 @@ namespace {
 /// Stamps come in ticks of 8 ns.
 constexpr double kTickError = 4;
 
+/// What heat and an unknown rate may put between exchanges that agree, and the likely error of a line through them.
+constexpr double kAgreeingNs = 200;
+
 constexpr Duration kHeatLag = 270ms;
+constexpr double kMostRateDoubtPpb = 1000;
+constexpr Duration kYouth = 2s;
 constexpr int kDetourProof = 3;
+constexpr int kJumpProof = 3;
 constexpr double kWildRatePpb = 1e7;
 
 /// Where most exchanges are late, only one that is this late says that something is wrong with the link.
@@ -35,6 +41,13 @@ bool hides_delay(const Profile& profile, const PortSettings& port) {
 /// How late a kernel stamp is when nothing has gone wrong, over the very best, and how much that varies.
 constexpr double kUsualLateNs = 25;
 constexpr double kUsualSpreadNs = 30;
+
+/// How much further a measurement is from the model than five standard deviations.
+double beyond_noise(const Fit& fit, const Measurement& measurement) {
+  const double coasted = fit.offset_variance + fit.rate_variance * square(seconds(measurement.at - fit.at));
+  const double distance = std::abs(measurement.offset - fit.offset_at(measurement.at));
+  return std::max(distance - 5 * std::sqrt(coasted + measurement.variance), 0.0);
+}
 
 struct Guess {
   double skew = 0;
@@ -132,8 +145,11 @@ void Link::add(const Exchange& exchange) {
   if (!started_) {
     origin_ = exchange.they_sent.ns - exchange.we_received.ns;
     estimator_->restart({exchange.we_received, 0, variance_});
+    agreeing_ = {};
   }
   const Sample sample = sample_of(exchange);
+  agreeing_.add({sample.at, sample.offset, sample.outward.ahead - sample.inward.ahead},
+                4 * declared_error_ + kAgreeingNs);
   if (started_ && sample.at <= last_.at) return;
 
   if (delay_.kind() == FilterKind::levels) learn_noise(sample);
@@ -161,6 +177,14 @@ void Link::add(const Exchange& exchange) {
   last_ = sample;
 }
 
+bool Link::has_stepped(const Exchange& exchange) const {
+  constexpr double kSmallestStepNs = 20'000;  // linuxptp slews anything less
+  if (!started_) return false;
+  const Sample sample = sample_of(exchange);
+  const double explained = std::abs(sample.round_trip) / 2 + sample.slack + error_at(sample.at) + 2 * stamp_error_;
+  return std::abs(residual(sample)) > explained + kSmallestStepNs;
+}
+
 Link::Sample Link::sample_of(const Exchange& exchange) const {
   const auto inward = static_cast<double>(exchange.they_sent.ns - exchange.we_received.ns - origin_);
   const auto outward = static_cast<double>(exchange.they_received.ns - exchange.we_sent.ns - origin_);
@@ -184,6 +208,9 @@ void Link::learn_noise(const Sample& sample) {
   stamp_error_ = declared_error_ * louder;
   variance_ = declared_variance_ * noise_.ratio();
   delay_.set_stamp_error(stamp_error_);
+  // These two averages took in no more than this under the noise of their time, which may have been far greater.
+  scatter_ = std::min(scatter_, 8 * square(delay_.tolerance()));
+  lately_ = std::min(lately_, 2 * delay_.tolerance());
   // Heat moves an offset by the square of the time, until that stands out of the noise.
   heat_lag_ = from_seconds(seconds(kHeatLag) * (std::sqrt(louder) - 1));
 }
@@ -191,10 +218,10 @@ void Link::learn_noise(const Sample& sample) {
 /// New noise takes a second or two to learn, and would pass for heat meanwhile. But heat does not scatter round trips.
 double Link::unlearned_variance() const { return scatter_ > 3 * variance_ && noise_.is_rising() ? scatter_ : 0; }
 
-/// What undeclared noise may have done to the model, by kicking it or by hiding heat from it, just now.
+/// The heat that undeclared noise may be hiding from the model just now.
 double Link::hidden_by_noise() const {
   const double undeclared = std::sqrt(variance_) - std::sqrt(declared_variance_);
-  return 2 * std::sqrt(unlearned_variance()) + 4 * estimator_->lag() * undeclared;
+  return 4 * estimator_->lag() * undeclared;
 }
 
 /// Until the rate is known, the slack can hide a delay. It puts the offset out by half of itself at the very most.
@@ -208,10 +235,11 @@ double Link::variance_of(const Sample& sample) const {
 void Link::start(const Sample& sample, double excess) {
   estimator_->restart({sample.at, sample.offset, variance_of(sample) + square(excess / 2)});
   started_ = true;
-  measured_at_ = sample.at;
+  started_at_ = measured_at_ = sample.at;
   doubt_ = excess / 2;
   lately_ = surprise_ = skew_variance_ = 0;
   detour_.reset();
+  jump_.reset();
   passage_ = Passage(sample.round_trip, 0, doubt_);
 }
 
@@ -225,17 +253,27 @@ void Link::take_short(const Sample& sample, bool afresh) {
 void Link::take_direct(const Sample& sample, double excess) {
   if (doubt_ > delay_.tolerance()) estimator_->expect_shift(doubt_);
   estimator_->expect_shift(std::sqrt(std::exchange(skew_variance_, 0)));
+  // Among delayed exchanges, one with a bad stamp can look direct. If it moves the model far, the next must confirm it.
+  const double alone = detour_ && std::abs(residual(sample)) > kLockedNs ? 2 * std::abs(residual(sample)) : 0;
   if (detour_ && detour_->even) lately_ = 0;
   detour_.reset();
   lately_ += (excess - lately_) / 4;
-  const double beyond_noise =
+  const double misfit =
       std::max(excess - delay_.tolerance() / 2, 0.0) + delay_.shortfall(sample.round_trip + sample.slack);
-  measure(sample, 0, variance_of(sample) + square(beyond_noise / 2),
-          std::max(lately_ - delay_.tolerance() / 4, 0.0) / 2);
+  const double variance = variance_of(sample) + square(misfit / 2);
+  // A weak measurement cannot undo what heat may have done while the model coasted, so the model must allow for that.
+  const double heat = drift(sample.at - measured_at_, drift_ppb_) - drift(2 * kInterval, drift_ppb_);
+  if (variance > 2 * variance_ && heat > 0) estimator_->expect_shift(heat / 4);
+  // A rough shortest is well over the true one, so any excess over it is a delay, and only part of that delay.
+  const double rough = delay_.is_rough() && excess > 0 ? excess + delay_.tolerance() : 0;
+  measure(sample, 0, variance, std::max({lately_ - delay_.tolerance() / 4, rough, alone}) / 2);
 }
 
 /// Oscillators cannot jump. So when the round trip does, and holds still, what the offset did is the path's doing.
 void Link::take_delayed(const Sample& sample, double excess) {
+  // A young model takes its rate from whatever the offset does. If a delay was creeping in meanwhile, that rate is
+  // false.
+  if (!detour_ && lately_ > delay_.tolerance() / 4 && sample.at - started_at_ < kYouth) return start(sample, excess);
   follow_detour(sample);
   if (detour_->samples < kDetourProof) return take_stray(sample, excess);
 
@@ -293,7 +331,7 @@ void Link::take_on_trust(const Sample& sample, double excess) {
 void Link::take_stray(const Sample& sample, double excess) {
   const double hidden = excess / 2 + sample.slack + delay_.tolerance();
   if (hidden < error_at(sample.at) / 2) {
-    estimator_->add({sample.at, sample.offset, variance_ + square(2 * hidden)});
+    update({sample.at, sample.offset, variance_ + square(2 * hidden)});
     if (detour_) *detour_ = {detour_->round_trip, residual(sample), kUnknownNs, detour_->samples};
   }
   const double furthest = std::abs(residual(sample)) + hidden;
@@ -303,19 +341,45 @@ void Link::take_stray(const Sample& sample, double excess) {
 }
 
 void Link::measure(const Sample& sample, double skew, double variance, double doubt) {
-  const Fit& fit = estimator_->fit();
-  const double expected = fit.offset_variance + fit.rate_variance * square(seconds(sample.at - fit.at)) + variance;
+  const Measurement measurement{sample.at, sample.offset - skew, variance};
   // Heat beyond what the show declares is still seen, one sample late.
-  surprise_ = std::max(std::abs(residual(sample) - skew) - 5 * std::sqrt(expected), 0.0);
+  surprise_ = beyond_noise(fit(), measurement);
   // Bad stamps can cancel in the round trip and add in the offset. A jump is admitted, and followed once it holds.
   if (noise_.is_disturbed()) {
     surprise_ *= 3;  // a rate that has jumped adds as much again before the next measurement, or more
     return;
   }
   doubt_ = doubt;
-  estimator_->add({sample.at, sample.offset - skew, variance});
+  update(measurement);
   measured_at_ = sample.at;
   passage_ = Passage(sample.round_trip, skew, doubt);
+}
+
+/// The model follows a jump at once, in case it is heat. It may be noise that has just begun, so the course before it
+/// is kept, if it was any good, until a few measurements have borne the new one out.
+void Link::update(const Measurement& measurement) {
+  // Heat at the declared rate comes on gradually, so the model was already lagging. And it scatters no round trips.
+  const double heat = scatter_ < 2 * variance_ ? lag_ : 0;
+  if (beyond_noise(fit(), measurement) > heat && error_at(measurement.at) < kAdoptedNs) {
+    jump_ = Jump{jump_ ? jump_->from : fit()};
+  } else if (jump_ && ++jump_->confirmations == kJumpProof) {
+    jump_.reset();
+  }
+  const bool after_gap = measurement.at - fit().at > kLinkTimeout;
+  const double moved = std::abs(measurement.offset - fit().offset_at(measurement.at)) - 2 * stamp_error_;
+  estimator_->add(measurement);
+  // One measurement after a long gap gives the offset. Heat that has moved the offset has changed the rate too.
+  if (after_gap && moved > 0)
+    estimator_->doubt_rate(std::min(std::sqrt(2 * drift_ppb_ * moved) / 4, kMostRateDoubtPpb));
+  lag_ = std::min(std::abs(measurement.offset - fit().offset), drift({}, drift_ppb_));
+}
+
+/// How far the model will be from that course by the next exchange, beyond what its own variances allow for.
+double Link::unconfirmed_jump() const {
+  if (!jump_) return 0;
+  const LocalTime next = last_.at + kInterval;
+  const double allowed = 4 * (std::sqrt(fit().offset_variance) + std::sqrt(fit().rate_variance) * seconds(kInterval));
+  return std::max(std::abs(fit().offset_at(next) - jump_->from.offset_at(next)) - allowed, 0.0);
 }
 
 /// Of the model's offset, if both oscillators have only wandered since it last learned anything.
@@ -329,8 +393,8 @@ double Link::coasting_variance(LocalTime time) const {
 double Link::error_at(LocalTime time) const {
   const Fit& fit = estimator_->fit();
   const Uncertainty own{.doubt = doubt_,
-                        .offset_variance = fit.offset_variance + skew_variance_,
-                        .rate_variance = fit.rate_variance,
+                        .offset_variance = static_cast<float>(fit.offset_variance + skew_variance_),
+                        .rate_variance = static_cast<float>(fit.rate_variance),
                         .as_of = measured_at_ - heat_lag_};
   return own.distance_at(time, drift_ppb_);
 }
@@ -338,11 +402,39 @@ double Link::error_at(LocalTime time) const {
 /// How much even of the shortest round trip may be a delay that is all one way.
 double Link::unexplained(double round_trip) const {
   if (is_blind()) return round_trip;
-  return cabled_ && acceptances_ == 0 ? std::max(round_trip - *cabled_ - 4 * declared_error_, 0.0) : 0;
+  const double beyond = cabled_ && acceptances_ == 0 ? std::max(round_trip - *cabled_ - 4 * declared_error_, 0.0) : 0;
+  // A declared length is only the most that a cable may be, so beside a plain delay it explains nothing for certain.
+  return beyond > 2 * kAdoptedNs ? round_trip : beyond;
 }
 
-LocalTime Link::to_local(PeerTime theirs) const {
-  const Fit& fit = estimator_->fit();
+double Link::one_way() const { return std::max(last_.round_trip, delay_.least() - delay_.tolerance()) / 2; }
+
+/// The offset that a delay in the shortest round trip may hide. Until a round trip has repeated, it may be all delay.
+double Link::hidden_in_shortest() const {
+  const double unproven = std::max(one_way(), std::abs(delay_.least()) / 2);
+  return delay_.unresolved() + (delay_.shortest() ? unexplained(*delay_.shortest()) / 2 : unproven);
+}
+
+Link::Likely Link::likeliest(LocalTime now) const {
+  Likely best{fit(), kUnknownNs};
+  if (is_credible()) {
+    const Uncertainty own = translate(Estimate{.uncertainty = {.as_of = {PeerTime::never().ns / 2}}}).uncertainty;
+    best.error = own.distance_at(now, drift_ppb_) + own.surprise;
+  }
+  // Coarse stamps agree as coarsely, and a line through three of them is worse than the model that averages them all.
+  if (declared_error_ > kAgreeingNs) return best;
+  const auto line = agreeing_.line(now);
+  if (!line || std::abs(line->fit.rate) > kWidestRate * 1e9) return best;
+  // Such exchanges may all have been delayed alike, and then they are longer than the shortest.
+  const double error = kAgreeingNs + std::max(delay_.excess(line->round_trip), unexplained(line->round_trip)) / 2;
+  return error < best.error / 4 ? Likely{line->fit, error} : best;
+}
+
+Timeline Link::translate(const Timeline& theirs, const Fit& fit) const {
+  return {to_local({theirs.anchor.ns}, fit), theirs.reading, theirs.rate + fit.rate * 1e-9 * (1 + theirs.rate)};
+}
+
+LocalTime Link::to_local(PeerTime theirs, const Fit& fit) const {
   const double since_fit = static_cast<double>(theirs.ns - origin_ - fit.at.ns) - fit.offset;
   return fit.at + from_nanoseconds(since_fit / (1 + fit.rate * 1e-9));
 }
@@ -350,11 +442,13 @@ LocalTime Link::to_local(PeerTime theirs) const {
 bool Link::is_credible() const {
   const Fit& fit = estimator_->fit();
   const double their_reading = static_cast<double>(fit.at.ns + origin_) + fit.offset;
+  // A claim with a wider variance would be refused as malformed, and with it the Delay_Req that could narrow it.
+  if (fit.offset_variance + skew_variance_ > square(kUnknownNs / 10)) return false;
   return std::abs(fit.rate) < kWildRatePpb && their_reading > kEarliestNs && their_reading < kLatestNs;
 }
 
 Estimate Link::translate(const Estimate& theirs) const {
-  const auto local = [this](LocalTime reading) { return to_local({reading.ns}); };
+  const auto local = [this](LocalTime reading) { return to_local({reading.ns}, estimator_->fit()); };
   const Fit& fit = estimator_->fit();
   const LocalTime their_reading{fit.at.ns + origin_ + std::llround(fit.offset)};
 
@@ -363,14 +457,13 @@ Estimate Link::translate(const Estimate& theirs) const {
                    theirs.timeline.rate + fit.rate * 1e-9 * (1 + theirs.timeline.rate)};
   ours.heard_at = local(theirs.heard_at);
   ours.confirmed_at = local(theirs.confirmed_at);
-  const double one_way = std::max(last_.round_trip, delay_.least() - delay_.tolerance()) / 2;
-  const double unproven = std::max(one_way, std::abs(delay_.least()) / 2);
-  const double in_the_shortest = delay_.shortest() ? unexplained(*delay_.shortest()) / 2 : unproven;
-  ours.uncertainty.doubt += doubt_ + in_the_shortest + uncalibrated_ / 2 + nanoseconds(stamps_.bias);
-  ours.uncertainty.surprise += static_cast<float>(surprise_ + hidden_by_noise());
-  ours.uncertainty.offset_variance += fit.offset_variance + skew_variance_;
-  ours.uncertainty.rate_variance += fit.rate_variance;
-  ours.uncertainty.reach += static_cast<float>(std::max(one_way, 0.0) + std::abs(residual(last_)));
+  ours.uncertainty.doubt += doubt_ + hidden_in_shortest() +
+                            (delay_.kind() == FilterKind::levels ? noise_.unmeasured() : 0) + uncalibrated_ / 2 +
+                            nanoseconds(stamps_.bias);
+  ours.uncertainty.surprise += static_cast<float>(std::max(surprise_, unconfirmed_jump()) + hidden_by_noise());
+  ours.uncertainty.offset_variance += static_cast<float>(fit.offset_variance + skew_variance_);
+  ours.uncertainty.rate_variance += static_cast<float>(fit.rate_variance);
+  ours.uncertainty.reach += static_cast<float>(std::max(one_way(), 0.0) + std::abs(residual(last_)));
   ours.uncertainty.as_of = std::min(local(theirs.uncertainty.as_of), measured_at_ - heat_lag_);
   ours.uncertainty.linked_at = std::min(local(theirs.uncertainty.linked_at), measured_at_ - heat_lag_);
   return ours;

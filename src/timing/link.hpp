@@ -8,6 +8,7 @@
 #include <optional>
 #include <span>
 
+#include "timing/agreeing_exchanges.hpp"
 #include "timing/delay_filter.hpp"
 #include "timing/estimate.hpp"
 #include "timing/estimator.hpp"
@@ -41,6 +42,9 @@ class Link {
     noise_.forget_origin();
   }
 
+  /// True when the neighbour's time is further from the model than any delay or error could have put it.
+  bool has_stepped(const Exchange& exchange) const;
+
   /// Another neighbour altogether.
   void forget_everything(ClockIdentity neighbour);
 
@@ -57,6 +61,7 @@ class Link {
   /// By how much the round trip has grown, if it is steady and the growth is costing this link its trust. Else zero.
   Duration untrusted_growth() const;
 
+  double shortest_round_trip() const { return delay_.least(); }
   const Fit& fit() const { return estimator_->fit(); }
   DelayFilter& delay() { return delay_; }
   Reputation& reputation() { return reputation_; }
@@ -67,6 +72,21 @@ class Link {
 
   /// Turns an estimate that is in terms of the neighbour's oscillator into one in terms of ours.
   Estimate translate(const Estimate& theirs) const;
+
+  /// True when the link is by itself too uncertain for a lock.
+  bool is_poor(LocalTime now) const { return error_at(now) + hidden_in_shortest() > kLockedNs; }
+
+  /// A model of the link, and in nanoseconds how wrong it is likely to be at `now`. It is the main one, unless bad
+  /// stamps have made a simpler one better. Not for a bound.
+  struct Likely {
+    Fit fit;
+    double error = 0;
+  };
+  Likely likeliest(LocalTime now) const;
+
+  /// Turns a timeline that is in terms of the neighbour's oscillator into one in terms of ours, anchored at the same
+  /// instant.
+  Timeline translate(const Timeline& theirs, const Fit& fit) const;
 
   /// False when the stamps have told of an oscillator that cannot be. Nothing can be translated then.
   bool is_credible() const;
@@ -98,11 +118,15 @@ class Link {
   void take_on_trust(const Sample& sample, double excess);
   void take_stray(const Sample& sample, double excess);
   void measure(const Sample& sample, double skew, double variance, double doubt);
+  void update(const Measurement& measurement);
+  double unconfirmed_jump() const;
   double residual(const Sample& sample) const { return sample.offset - estimator_->fit().offset_at(sample.at); }
   double coasting_variance(LocalTime time) const;
   double error_at(LocalTime time) const;
+  double one_way() const;
+  double hidden_in_shortest() const;
   double unexplained(double round_trip) const;
-  LocalTime to_local(PeerTime theirs) const;
+  LocalTime to_local(PeerTime theirs, const Fit& fit) const;
 
   int switches_between_;
   Duration show_noise_;
@@ -124,16 +148,19 @@ class Link {
   std::unique_ptr<Estimator> estimator_;
   NoiseMeter noise_;
   DelayFilter delay_;
+  AgreeingExchanges agreeing_;
   std::uint32_t acceptances_ = 0;
   Reputation reputation_;
 
   bool started_ = false;
   std::int64_t origin_ = 0;  ///< the first offset, so that the rest fit a double
   Sample last_;
+  LocalTime started_at_;
   LocalTime measured_at_;
 
   double doubt_ = 0;          ///< the asymmetry that may have got into the model, as of then
   double surprise_ = 0;       ///< of the latest measurement
+  double lag_ = 0;            ///< of the model behind the latest measurement, as far as heat could explain that
   double lately_ = 0;         ///< a short average of the small excesses, which no single sample shows
   double skew_variance_ = 0;  ///< of the skews that even passages have left in the model
   Passage passage_;
@@ -147,6 +174,13 @@ class Link {
     bool even = false;  ///< it came the same both ways
   };
   std::optional<Detour> detour_;
+
+  /// A change of course that the model has followed, and that too few measurements have confirmed yet.
+  struct Jump {
+    Fit from;
+    int confirmations = 0;
+  };
+  std::optional<Jump> jump_;
 };
 
 }  // namespace corvane::timing

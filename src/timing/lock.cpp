@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace corvane::timing {
 namespace {
@@ -10,6 +11,11 @@ namespace {
 /// warrant.
 constexpr Duration kFarSight = kInterval + 25ms;
 constexpr Duration kNearSight = 10ms;
+
+/// A bound within this share of a state's limit gives that state at once. A wider one must last for kSteady.
+constexpr double kClear = 0.7;
+constexpr Duration kSteady = 1s;
+constexpr Duration kColdStart = 8s;
 
 LockState state_of(double bound) {
   if (bound <= kLockedNs) return LockState::locked;
@@ -21,7 +27,7 @@ double off_course(const Timeline& clock, const Estimate& estimate, LocalTime tim
 }
 
 /// A new leader's error is counted along its old path and then along ours. Our own old path is the shorter way round.
-double bound_until(const Election& election, const Timeline& clock, const Profile& profile, LocalTime now,
+double bound_until(const Election& election, const Timeline& clock, const Profile& profile, bool pledged, LocalTime now,
                    LocalTime until) {
   const auto stray = [&](const Estimate& from) {
     return std::max(off_course(clock, from, now), off_course(clock, from, until));
@@ -30,8 +36,10 @@ double bound_until(const Election& election, const Timeline& clock, const Profil
   const double by_leader = estimate.bound(until, profile) + stray(estimate);
   const std::optional<Estimate>& former = election.former();
   if (!former) return by_leader;
-  return std::min(by_leader, std::max(former->bound(until, profile) + stray(*former),
-                                      estimate.bound_from_leader(until, profile.drift_ppb) + stray(estimate)));
+  // Until it has pledged, this clock is as safe under the old warrant as if it had not heard the new leader.
+  const double from_leader =
+      pledged ? estimate.bound_from_leader(until, profile.drift_ppb) : estimate.uncertainty.distance();
+  return std::min(by_leader, std::max(former->bound(until, profile) + stray(*former), from_leader + stray(estimate)));
 }
 
 Reason reason_for(const Election& election, double off_course_ns, LocalTime until, Duration grace) {
@@ -46,16 +54,36 @@ Reason reason_for(const Election& election, double off_course_ns, LocalTime unti
 
 }  // namespace
 
+LockState Hysteresis::apply(LockState deserved, double ahead, LocalTime pulse_at, LocalTime now) {
+  if (!lock_at_once_until_) lock_at_once_until_ = now + kColdStart;
+  if (state_ == LockState::locked) lock_at_once_until_ = now + kSteady;
+  holdable_since_ = deserved == LockState::unlocked ? std::nullopt : std::optional(holdable_since_.value_or(now));
+  if (deserved == LockState::locked) {
+    // A lock is promised, so it waits only after a long loss, and then not for long. The pulse in hand may have been
+    // kept by a neighbour that has lost its source too, so the lock also waits for a newer one.
+    if (now - std::exchange(last_lockable_at_, now) > 2 * kSteady || !lockable_at_) lockable_at_ = now;
+    const Duration waited = now - *lockable_at_;
+    const bool steady = ahead <= (waited < 2 * kSteady ? kClear : 1) * kLockedNs || waited >= 5 * kSteady;
+    const bool fresh = now - pulse_at < kInterval / 2 || pulse_at > *lockable_at_;
+    if (now > *lock_at_once_until_ && !(steady && fresh)) return state_ = LockState::holdover;
+    lockable_at_.reset();
+  } else if (deserved > state_ && ahead > kClear * kHoldoverNs && now - *holdable_since_ < kSteady) {
+    return state_;
+  }
+  return state_ = deserved;
+}
+
 Lock judge_lock(const Election& election, const std::optional<Timeline>& clock, Standing standing,
-                const Profile& profile, LocalTime now) {
+                const Profile& profile, Hysteresis& hysteresis, LocalTime now) {
   ClockStatus status{.grandmaster = election.grandmaster(now), .steps_removed = election.claim().steps_removed};
   if (election.source()) status.source = election.source()->neighbour->port();
-  if (!clock && standing.has_time) status.reason = Reason::provisional_time;
+  if (!clock && standing.has_time)
+    status.reason = election.led_by_default() ? Reason::no_grandmaster : Reason::provisional_time;
   if (!clock) return {status, now + kFarSight};
 
   const Estimate& estimate = *election.estimate();
-  const double near = bound_until(election, *clock, profile, now, now + kNearSight);
-  const double far = bound_until(election, *clock, profile, now, now + kFarSight);
+  const double near = bound_until(election, *clock, profile, standing.pledged_here, now, now + kNearSight);
+  const double far = bound_until(election, *clock, profile, standing.pledged_here, now, now + kFarSight);
   const bool at_risk = state_of(near) != state_of(far) || estimate.rival_margin(now + kNearSight, profile.grace) !=
                                                               estimate.rival_margin(now + kFarSight, profile.grace);
   const LocalTime until = now + (at_risk ? kNearSight : kFarSight);
@@ -67,8 +95,12 @@ Lock judge_lock(const Election& election, const std::optional<Timeline>& clock, 
   if (!election.had_grandmaster() || standing.pledged_elsewhere)
     status.state = std::min(status.state, LockState::holdover);
   if (standing.needs_quorum && estimate.rival_margin(until, profile.grace) > 0) status.state = LockState::unlocked;
+  status.state = hysteresis.apply(status.state, far, estimate.heard_at, now);
   status.reason = reason_for(election, off_course(*clock, estimate, now), until, profile.grace);
-  if (status.state == LockState::locked) status.reason = Reason::in_step;
+  if (status.state == LockState::locked) {
+    status.reason = Reason::in_step;
+    status.grandmaster = election.last_leader();  // a lock outlasts its leader by a moment, and still rests on it
+  }
   if (standing.cut_off) status.reason = Reason::no_source;
   return {status, until};
 }

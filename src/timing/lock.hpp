@@ -11,6 +11,7 @@ struct Standing {
   bool pledged_elsewhere = false;  ///< to another leader than the one that it follows
   bool needs_quorum = false;       ///< it has pledged not to say holdover without one
   bool has_time = false;           ///< it may play, even if its clock is not set
+  bool pledged_here = false;       ///< to the leader that it follows
 };
 
 struct Lock {
@@ -18,8 +19,23 @@ struct Lock {
   LocalTime good_until;  ///< it is true until then even if nothing more is heard, and must be judged again by then
 };
 
+/// Holds a state back while a recovering bound is still near that state's limit, so that the state does not flicker.
+class Hysteresis {
+ public:
+  /// `deserved` is the state that the bound allows now, and `ahead` is the bound by the next pulse.
+  /// `pulse_at` is when the leader sent the latest.
+  LockState apply(LockState deserved, double ahead, LocalTime pulse_at, LocalTime now);
+
+ private:
+  LockState state_ = LockState::unlocked;
+  std::optional<LocalTime> lock_at_once_until_;  ///< after a cold start, or a brief loss
+  std::optional<LocalTime> lockable_at_;         ///< when a lock was first deserved, since it was lost
+  LocalTime last_lockable_at_;
+  std::optional<LocalTime> holdable_since_;  ///< without a break
+};
+
 /// `clock` is what drives the converters.
 Lock judge_lock(const Election& election, const std::optional<Timeline>& clock, Standing standing,
-                const Profile& profile, LocalTime now);
+                const Profile& profile, Hysteresis& hysteresis, LocalTime now);
 
 }  // namespace corvane::timing

@@ -19,13 +19,15 @@ Mandate::Mandate(const Estimate& inherited, double drift_ppb, Duration grace, st
 void Mandate::confirm(LocalTime sent, LocalTime now) {
   if (now >= sent + kLease + grace_) return;
   if (!held(now)) {
-    // Any rival's last confirmed pulse is at least a lease old, and its followers' warrants run from that.
+    // Any rival's last confirmed pulse is a lease old, or older than the release. Its followers' warrants run from
+    // that.
+    const LocalTime rival = std::max(now - kLease, released_at_ ? *released_at_ + grace_ : now - kLease);
     Uncertainty& error = estimate_.uncertainty;
     const double margin = estimate_.rival_margin(now, grace_);
     const bool close = margin < kUnknownNs && error.inherited + error.distance_at(now, drift_ppb_) <= kAdoptedNs;
     // With no room for a rival since the last confirmed pulse, a wait that began before that pulse goes on.
-    if (!rivals_end_ || margin > 0) rivals_end_ = close ? std::nullopt : std::optional(now + kHoldoverWarrant - kLease);
-    rival_locks_end_ = now + kLockWarrant - kLease;
+    if (!rivals_end_ || margin > 0) rivals_end_ = close ? std::nullopt : std::optional(rival + kHoldoverWarrant);
+    rival_locks_end_ = rival + kLockWarrant;
     clears_at_ = std::max(rival_locks_end_, rivals_end_.value_or(now));
     if (!close && pledges_ == Pledge::no_lock) pledges_.reset();
     error.inherited = std::min(error.inherited + margin, kUnknownNs);
@@ -38,7 +40,9 @@ bool Mandate::acclaim(LocalTime sent, LocalTime now) {
   if (!pledges_ || !held(now)) return false;
   // The pledges must outlast any rival's warrant.
   const bool small = pledges_ == Pledge::no_lock;
-  if (sent + (small ? kLease : kHoldoverWarrant) + grace_ < clears_at_) return false;
+  LocalTime pledged_until = sent + (small ? kLease : kHoldoverWarrant);
+  if (released_at_ && sent >= *released_at_) pledged_until = std::max(pledged_until, *released_at_ + kLockWarrant);
+  if (pledged_until + grace_ < clears_at_) return false;
   clears_at_ = small ? now : std::max(now, rival_locks_end_);
   return clears_at_ == now;
 }

@@ -26,6 +26,9 @@ class Mandate {
   /// Most voters have answered the pulse sent at `sent`.
   void confirm(LocalTime sent, LocalTime now);
 
+  /// The predecessor has stood down, and its voters may answer this leader without waiting for their leases.
+  void release(LocalTime now) { released_at_ = now; }
+
   /// Every device has answered it. True when that lets the inherited error go now.
   bool acclaim(LocalTime sent, LocalTime now);
 
@@ -51,6 +54,7 @@ class Mandate {
   std::optional<Pledge> pledges_;  ///< what a device's answer to any of its pulses so far has promised
   LocalTime rival_locks_end_;
   std::optional<LocalTime> rivals_end_;
+  std::optional<LocalTime> released_at_;
   std::optional<LocalTime> held_until_;
   LocalTime clears_at_ = LocalTime::never();
 };

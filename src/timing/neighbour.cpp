@@ -10,6 +10,13 @@ namespace {
 /// A live clock sends a claim with every pulse, so this allows for heavy loss.
 constexpr Duration kLongestWithoutClaim = 2s;
 
+/// A stock boundary clock does not tell its error. This is the constant error of G.8273.2's lowest class.
+constexpr double kStockStepNs = 50;
+
+/// A clock with no reference, which nobody has preferred either, has IEEE 1588's default dataset. A switch leads with
+/// that when no grandmaster reaches it, and every island has one.
+bool is_grandmaster(const Dataset& leader) { return leader < Dataset{.priority1 = 128, .priority2 = 128}; }
+
 }  // namespace
 
 Neighbour::Neighbour(const Settings& settings, PortId port)
@@ -60,6 +67,9 @@ void Neighbour::begin_life(Life life, LocalTime now) {
   proven_ = false;
   link_.forget_oscillator();
   written_at_.reset();
+  announced_at_.reset();
+  unanswered_ = poor_exchanges_ = 0;
+  stepped_at_.reset();
   stock_ = looped_ = false;
   patience_ = {};
   sync_interval_ = kInterval;
@@ -70,8 +80,10 @@ void Neighbour::begin_life(Life life, LocalTime now) {
 void Neighbour::hear(const wire::ptp::Message& message, const Extensions& said) {
   if (written_at_ && said.reading->oscillator < *written_at_) return;
   written_at_ = said.reading->oscillator;
-  const auto time = message.type == wire::ptp::Type::announce ? message.time_properties() : claim_.time;
-  if (!said.answer) serves_ = message.type == wire::ptp::Type::announce;
+  const bool announce = message.type == wire::ptp::Type::announce;
+  const auto time = announce ? message.time_properties() : said.serving.value_or(claim_.time);
+  if (!said.answer) serves_ = announce || said.serving;
+  if (announce) announced_at_ = seen_at_;
   claim_ = *said.claim;
   claim_.time = time;
   take_path(said.path_trace);
@@ -79,17 +91,18 @@ void Neighbour::hear(const wire::ptp::Message& message, const Extensions& said) 
   if (!said.ballot) return;
   ballot_.pulse = said.ballot->pulse;
   ballot_.has_device = said.ballot->has_device;
+  ballot_.released = said.ballot->released;
   ballot_.voters.merge(said.ballot->first, said.ballot->bits);
 }
 
 void Neighbour::hear_stock(const wire::ptp::Message& announce, Bytes path_trace, LocalTime arrived) {
-  // Behind a stock boundary clock, another grandmaster may be another time.
-  const ReignId id = announce.grandmaster.identity;
-  if (id != claim_.reign.id) link_.forget_oscillator();
+  const Dataset& leader = announce.grandmaster;
+  const Office office = is_grandmaster(leader) ? Office::grandmaster : Office::acting;
   stock_ = true;
   spoke_at_ = arrived;
-  patience_ = 3 * from_seconds(std::exp2(std::clamp<int>(announce.log_interval, kLogInterval, 4)));
-  claim_ = {.reign = {.id = id, .office = Office::grandmaster, .backed = true, .leader = announce.grandmaster},
+  patience_ =
+      3 * from_seconds(std::exp2(std::clamp<int>(announce.log_interval, kLogInterval, kLongestLogAnnounceInterval)));
+  claim_ = {.reign = {.id = leader.identity, .office = office, .backed = true, .leader = leader},
             .pulse = {arrived.ns},
             .steps_removed = announce.steps_removed,
             .cost = announce.steps_removed,
@@ -100,6 +113,17 @@ void Neighbour::hear_stock(const wire::ptp::Message& announce, Bytes path_trace,
 void Neighbour::hear_sync(const wire::ptp::Message& sync) {
   if (stock_ && sync.log_interval <= 4)
     sync_interval_ = from_seconds(std::exp2(std::max<int>(sync.log_interval, kLogInterval)));
+}
+
+// A stock clock does not show its oscillator, only the time that it serves, and it may step that for a new master.
+void Neighbour::measure(const Exchange& exchange) {
+  if (stock_ && link_.has_stepped(exchange)) {
+    link_.forget_oscillator();
+    stepped_at_ = exchange.we_received;
+  }
+  link_.add(exchange);
+  poor_exchanges_ = link_.is_poor(exchange.we_sent) ? poor_exchanges_ + 1 : 0;
+  unanswered_ = 0;
 }
 
 void Neighbour::take_path(Bytes path_trace) {
@@ -129,9 +153,10 @@ bool Neighbour::answers(LocalTime now) const {
 std::optional<Estimate> Neighbour::offer(LocalTime now) const {
   if (looped_ || claim_.reign.office == Office::vacant || !answers(now) || !link_.is_credible()) return std::nullopt;
   if (stock_) {
-    // It says nothing of its own error or of any vote, so all that can be bounded is the distance from it.
+    // It says nothing of its own error or of any vote, so the clocks above it get a fixed allowance each.
     const LocalTime always{PeerTime::never().ns / 2};
-    Estimate estimate = link_.translate({.uncertainty = {.as_of = always, .linked_at = always}});
+    Estimate estimate = link_.translate(
+        {.uncertainty = {.doubt = kStockStepNs * claim_.steps_removed, .as_of = always, .linked_at = always}});
     estimate.heard_at = estimate.confirmed_at = now;
     // A lock that would run out before each next Sync is not claimed at all, so that the state holds still.
     if (sync_interval_ > kInterval)

@@ -40,6 +40,12 @@ class Neighbour {
   /// Notes how often a stock clock sends its Syncs.
   void hear_sync(const wire::ptp::Message& sync);
 
+  /// Takes one of our exchanges with the neighbour, as its follower.
+  void measure(const Exchange& exchange);
+
+  /// When a stock clock last stepped the time that it serves.
+  std::optional<LocalTime> stepped_at() const { return stepped_at_; }
+
   void lose_carrier();
 
   /// Whether it is heard at all, which a one-way link allows.
@@ -50,8 +56,23 @@ class Neighbour {
     return spoke_at_ && now - *spoke_at_ < 2 * kInterval + grace_ + patience_;
   }
 
+  /// True while the neighbour's Announces arrive.
+  bool announces(LocalTime now) const {
+    return announced_at_ && speaks(now) && now - *announced_at_ < 2 * kInterval + 30ms + grace_;
+  }
+
   /// Whether it is heard and hears us.
   bool answers(LocalTime now) const;
+
+  /// Notes a Delay_Req that was meant for the neighbour.
+  void note_request() { ++unanswered_; }
+
+  /// True once several Delay_Reqs in a row have gone unanswered.
+  bool ignores_us() const { return unanswered_ * kInterval > kLeaderTimeout + 2 * grace_; }
+
+  /// True if the latest exchanges, however long ago, all left the link too uncertain for a lock. A new link's first
+  /// few always do.
+  bool measures_poorly() const { return poor_exchanges_ * kInterval > kLinkTimeout; }
 
   /// Its estimate in terms of our oscillator, if it answers, its leader is alive and its time did not come through us.
   std::optional<Estimate> offer(LocalTime now) const;
@@ -64,7 +85,7 @@ class Neighbour {
   Life life() const { return life_; }
   LocalTime last_seen() const { return seen_at_; }
   bool is_stock() const { return stock_; }
-  bool serves() const { return serves_; }  ///< its latest claim came in an Announce
+  bool serves() const { return serves_; }  ///< its latest claim came from a master port
   bool follows_us() const { return looped_; }
   const Claim& claim() const { return claim_; }
   const PathTrace& path() const { return path_; }
@@ -88,9 +109,13 @@ class Neighbour {
 
   LocalTime seen_at_;
   std::optional<LocalTime> spoke_at_;
+  std::optional<LocalTime> announced_at_;
   std::optional<PeerTime> written_at_;  ///< of the claim
   LocalTime claimed_at_;                ///< when a newer claim last came
+  std::int64_t unanswered_ = 0;
+  std::int64_t poor_exchanges_ = 0;
   bool stock_ = false;
+  std::optional<LocalTime> stepped_at_;
   Duration patience_{};  ///< for a stock clock with a slower profile
   Duration sync_interval_ = kInterval;
   Claim claim_;

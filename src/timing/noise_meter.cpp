@@ -30,6 +30,14 @@ void NoiseMeter::add(Point inward, Point outward) {
   add(outward_, outward);
 }
 
+// Any two points lie on a straight line, however noisy they are. A few more may do so by chance.
+double NoiseMeter::unmeasured() const {
+  const std::size_t errors = inward_.errors;
+  if (errors >= (ratio() > 1 ? 7 : 3)) return 0;
+  const bool seems_quiet = errors > 0 && std::max(inward_.ratio, outward_.ratio) < 2 * kSignificantRatio;
+  return seems_quiet ? kLockedNs / static_cast<double>(errors * errors) : kHoldoverNs;
+}
+
 double NoiseMeter::ratio() const {
   const double quieter = std::min(inward_.ratio, outward_.ratio);
   return quieter < kSignificantRatio ? 1 : kMargin * quieter;

@@ -27,6 +27,9 @@ class NoiseMeter {
   /// The next points have a new origin.
   void forget_origin() { inward_.points = outward_.points = 0; }
 
+  /// What to allow, in ns, for noise that so few points may not have shown yet.
+  double unmeasured() const;
+
   /// The variance of the stamps, as a multiple of the declared one. Never under 1.
   double ratio() const;
 

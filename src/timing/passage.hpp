@@ -52,7 +52,7 @@ class Passage {
   static constexpr double kDeviations = 4.5;
   static constexpr double kMostTilt = 0.02;
   static constexpr int kMostMisses = 1;  ///< the delay may come between a Sync and its answer
-  static constexpr Duration kLongestGap = 3 * kInterval + 25ms;
+  static constexpr Duration kLongestGap = kLinkTimeout;
 
   double from_ = 0;
   double to_ = 0;

@@ -18,14 +18,17 @@ Poll::Poll(const Settings& settings, LocalTime boot)
     : settings_(settings),
       lease_(boot, settings.profile.grace),
       pledged_until_(lease_.free_at()),
-      no_holdover_until_(pledged_until_ + kHoldoverWarrant - kLease),
+      no_lock_until_(lease_.free_at() + kLockWarrant - kLease),
+      no_holdover_until_(lease_.free_at() + kHoldoverWarrant - kLease),
       leader_heard_at_(boot - kLongAgo),
       ballot_{.voters = ballot_places(settings)} {}
 
 void Poll::vote(const Claim& claim, LocalTime now) {
   const double inherited = claim.estimate.uncertainty.inherited;
   const bool votes = settings_.voter && claim.reign.voter_list == settings_.voter_list;
-  const bool pledges = settings_.pledgers.own && claim.reign.pledger_list == settings_.pledgers.list && inherited > 0;
+  const bool pledges = settings_.pledgers.own && claim.reign.pledger_list == settings_.pledgers.list && inherited > 0 &&
+                       (claim.reign.id == pledged_to_ || now >= pledged_until_);
+  if (claim.reign.released) lease_.release(claim.reign.predecessor, now);
   // A device that has nothing to say takes the lease too, so that it is as slow as the voters to leave a leader.
   const bool free = lease_.vote(claim.reign.id, claim.pulse, now);
   waiting_ = !free && (votes || pledges);
@@ -35,12 +38,14 @@ void Poll::vote(const Claim& claim, LocalTime now) {
   if (!pledges) return;
   ballot_.voters.insert(static_cast<std::uint16_t>(8 * pledges_at(settings_.voters) + *settings_.pledgers.own));
   pledged_to_ = claim.reign.id;
-  pledged_until_ = lease_.free_at();
-  if (inherited > kAdoptedNs) no_holdover_until_ = pledged_until_ + kHoldoverWarrant - kLease;
+  // The predecessor of a released reign may have had a quorum a moment ago, so the first pledge lasts a whole warrant.
+  const bool first = claim.reign.released && std::exchange(pledged_for_warrant_, claim.reign.id) != claim.reign.id;
+  pledged_until_ = std::max(pledged_until_, lease_.free_at() + (first ? kLockWarrant - kLease : 0s));
+  if (inherited > kAdoptedNs) no_holdover_until_ = lease_.free_at() + kHoldoverWarrant - kLease;
 }
 
 bool Poll::is_pledged_against(ReignId reign, LocalTime now) const {
-  return may_have_pledged() && reign != pledged_to_ && now < pledged_until_;
+  return may_have_pledged() && (now < no_lock_until_ || (reign != pledged_to_ && now < pledged_until_));
 }
 
 bool Poll::needs_quorum(LocalTime now) const { return may_have_pledged() && now < no_holdover_until_; }
@@ -54,6 +59,7 @@ void Poll::collect(const Claim& claim, std::span<const Port> ports, Pulse since,
   waiting_ = false;
   if (claim.reign.office == Office::vacant || settings_.profile.election == ElectionKind::stock) return;
   ballot_.has_device = settings_.role == ClockRole::device && !claim.reign.has_time() && !abstaining_;
+  ballot_.released = last_led_ != 0 && claim.reign.predecessor == last_led_ && !claim.reign.released;
   if (!abstaining_) vote(claim, now);
   for (const Port& port : ports) {
     if (!port.serving()) continue;
@@ -68,13 +74,17 @@ bool Poll::gather(const Claim& claim, std::span<const Port> ports, LocalTime now
   collect(claim, ports, claim.pulse - kStraggler, now);
   const std::uint16_t voters = ballot_.voters.size();
   if (ballot_.has_device && (ballot_.reign != sent_.reign || !sent_.has_device)) return true;
+  if (ballot_.released && (ballot_.reign != sent_.reign || !sent_.released)) return true;
   return voters > 0 && (ballot_.reign != sent_.reign || ballot_.pulse > sent_.pulse || voters > sent_.voters);
 }
 
-void Poll::note_sent() { sent_ = {ballot_.reign, ballot_.pulse, ballot_.voters.size(), ballot_.has_device}; }
+void Poll::note_sent() {
+  sent_ = {ballot_.reign, ballot_.pulse, ballot_.voters.size(), ballot_.has_device, ballot_.released};
+}
 
 Poll::Result Poll::count(const Claim& claim, std::uint16_t electorate, std::span<const Port> ports, LocalTime now) {
   abstaining_ = false;
+  last_led_ = claim.reign.id;
   if (settings_.voters == 0) return {.confirmed = now, .unanimous = now, .has_device = true};
   Result result;
   for (Duration age = kLease + settings_.profile.grace - 1ms; age > Duration{}; age -= kInterval) {
@@ -83,6 +93,7 @@ Poll::Result Poll::count(const Claim& claim, std::uint16_t electorate, std::span
     const int pledges = ballot_.voters.size() - voters;
     result.support = std::max(result.support, voters);
     result.has_device |= ballot_.has_device;
+    result.released |= ballot_.released;
     if (2 * voters <= electorate || ballot_.pulse > claim.pulse) break;
     result.confirmed = LocalTime{ballot_.pulse.ns};
     if (voters == settings_.voters) result.unanimous = result.confirmed;

@@ -15,6 +15,9 @@ class Poll {
   /// A follower's ballot for the reign in `claim`. True when it says more than the last one that was sent.
   bool gather(const Claim& claim, std::span<const Port> ports, LocalTime now);
   const Ballot& ballot() const { return ballot_; }
+  /// After a change of the settings' voters. The lease stands.
+  void reset_ballot() { ballot_ = {.voters = ballot_places(settings_)}; }
+
   void note_sent();
 
   /// When a vote that is being held back by an earlier lease can be cast.
@@ -23,6 +26,7 @@ class Poll {
   /// What this device's pledges (see Pledge) forbid: to say locked under `reign`, and to say holdover without a quorum.
   /// A device may have given either just before it lost power.
   bool is_pledged_against(ReignId reign, LocalTime now) const;
+  bool has_pledged_to(ReignId reign) const { return reign == pledged_to_; }
   bool needs_quorum(LocalTime now) const;
 
   struct Result {
@@ -31,6 +35,7 @@ class Poll {
     std::optional<LocalTime> unanimous;  ///< and the latest that every voter did
     std::optional<LocalTime> pledged;    ///< and the latest that every device pledged to
     bool has_device = false;
+    bool released = false;
   };
 
   /// A leader's count, among `electorate` voters.
@@ -43,8 +48,11 @@ class Poll {
 
   const Settings& settings_;
   Lease lease_;
+  ReignId last_led_ = 0;
   ReignId pledged_to_ = 0;
+  ReignId pledged_for_warrant_ = 0;
   LocalTime pledged_until_;
+  LocalTime no_lock_until_;  ///< for the longest pledge that it may have given before it lost power
   LocalTime no_holdover_until_;
   LocalTime leader_heard_at_;
   LocalTime joined_at_;  ///< when it began to hear a leader, after a time of hearing none
@@ -57,6 +65,7 @@ class Poll {
     Pulse pulse;
     std::uint16_t voters = 0;
     bool has_device = false;
+    bool released = false;
   };
   Summary sent_;
 };

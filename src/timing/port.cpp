@@ -18,16 +18,29 @@ constexpr Duration kLongestCorrection = 1s;
 /// With more clocks than this behind one port, a message from each at once would hold up the sound on a slow link.
 constexpr std::size_t kCrowd = 8;
 
+/// Relays do not take turns, so on a large segment only the first few devices offer to be one.
+constexpr std::ptrdiff_t kMostRelays = 32;
+
+std::ptrdiff_t clocks_ahead(const Settings& settings, const PortSettings& port) {
+  return std::ranges::count_if(port.cabling, [&](const Cabling& to) { return to.to < settings.identity; });
+}
+
 /// Devices that share a segment lose their master together. They take turns to serve, in the order in which they would
 /// yield to one another, so the first to speak silences the rest. Grandmasters and switches go before them all.
 Duration qualification_of(const Settings& settings, const PortSettings& port) {
   if (settings.role != ClockRole::device || port.switches_between == 0) return {};
-  const auto ahead = std::ranges::count_if(port.cabling, [&](const Cabling& to) { return to.to < settings.identity; });
+  const std::ptrdiff_t ahead = clocks_ahead(settings, port);
   return 2ms + ahead * std::min<Duration>(500us, 2 * kInterval / std::max<std::int64_t>(std::ssize(port.cabling), 1));
 }
 
 /// Far longer than any round trip that is of use, and far shorter than sequence numbers take to come round.
 constexpr Duration kOldestAnswer = 3s;
+
+/// linuxptp believes a new master at its third Announce. In a stock election, a change is sent that many times at once.
+constexpr int kQualifyingAnnounces = 3;
+
+/// A stock follower may ask as seldom as once a second, at random within twice that. This allows for one lost request.
+constexpr Duration kStockRequestTimeout = 4s;
 
 PeerTime peer_time(const ptp::Message& message, const Extensions& said) {
   return said.reading ? said.reading->oscillator : PeerTime{message.timestamp.ns};
@@ -41,6 +54,10 @@ void recall_from(Neighbour& neighbour, const Extensions& said) {
   if (said.reading) neighbour.link().recall(said.reading->round_trip);
 }
 
+bool is_faulty(const Neighbour& neighbour, LocalTime now) {
+  return neighbour.measures_poorly() || neighbour.link().reputation().troubled(now);
+}
+
 RoundTrip round_trip_to(const Neighbour* neighbour) { return neighbour ? neighbour->link().round_trip() : RoundTrip{}; }
 
 }  // namespace
@@ -50,8 +67,10 @@ Port::Port(const Settings& settings, PortId id, Voice& voice)
       id_(id),
       voice_(voice),
       crowded_(settings.ports[id].cabling.size() > kCrowd),
+      may_relay_(settings.role != ClockRole::device || clocks_ahead(settings, settings.ports[id]) < kMostRelays),
       qualification_(qualification_of(settings, settings.ports[id])),
-      requester_(settings.profile.grace) {
+      master_{Requester(settings.profile.grace)},
+      relay_{Requester(settings.profile.grace)} {
   neighbours_.push_back(std::make_unique<Neighbour>(settings, id));
 }
 
@@ -63,7 +82,7 @@ News Port::receive(const ptp::Message& message, const Extensions& said, wire::Ip
 
   // Followers that share a port hear one another, and have no need to know one another.
   Neighbour* neighbour = find(message.source);
-  if (!neighbour && (stock || (ours && (announce || serving())))) neighbour = &admit(message.source);
+  if (!neighbour && (stock || (ours && (announce || said.serving || serving())))) neighbour = &admit(message.source);
   const bool believed = neighbour && believe(*neighbour, message, said, arrived);
 
   if (message.type == ptp::Type::delay_req) answer(neighbour, believed, message, said, from, arrived);
@@ -71,6 +90,7 @@ News Port::receive(const ptp::Message& message, const Extensions& said, wire::Ip
     voice_.prove(id_, message, *said.reading, arrived);
   }
   if (!believed) return {};
+  if (said.course && said.reading) return {.from = neighbour, .course = true};
   if ((ours || stock) && message.type != ptp::Type::delay_req)
     neighbour->link().set_stamps(voice_.stamps(id_), said.stamps);
   if (message.type == ptp::Type::sync) neighbour->hear_sync(message);
@@ -79,8 +99,9 @@ News Port::receive(const ptp::Message& message, const Extensions& said, wire::Ip
   if (ours || stock) return {.from = neighbour, .claim = true};
 
   // The Announce that makes a new master may have come in this same turn.
-  if (neighbour != master_ && message.type == ptp::Type::sync) decide_state(arrived);
-  return neighbour == master_ ? measure(message, said, arrived) : News{};
+  if (neighbour != master_.neighbour && message.type == ptp::Type::sync) decide_state(arrived);
+  Upstream& upstream = neighbour == relay_.neighbour ? relay_ : master_;
+  return neighbour == upstream.neighbour ? measure(upstream, message, said, arrived) : News{};
 }
 
 // A signature shows who wrote a message, but not when. So a clock, or a new life of one, displaces another that is
@@ -94,7 +115,9 @@ bool Port::believe(Neighbour& from, const ptp::Message& message, const Extension
     };
     if (crowded_ && !serving()) {
       // A crowd must not challenge a newcomer all at once. Its master does so, and stops serving if it is convinced.
-      if (!from.is_proven(life) && master_ && master_->serves() && displaced(master_)) return false;
+      Neighbour* master = master_.neighbour;
+      const bool relay = &from != master && master_fails(arrived);
+      if (!from.is_proven(life) && master && master->serves() && displaced(master) && !relay) return false;
     } else if (!from.is_proven(life) && std::ranges::any_of(neighbours_, displaced)) {
       // A follower's next Delay_Req will prove it unasked.
       const bool follower = message.type == ptp::Type::delay_req && serving();
@@ -120,50 +143,69 @@ void Port::answer(Neighbour* from, bool believed, const ptp::Message& request, c
     recall_from(*from, said);
     from->link().add(said.echo->exchange);
   }
-  if (serving()) voice_.delay_resp(id_, request, address, arrived, round_trip_to(from), said.reading);
+  const bool for_another = state_ == PortState::relaying && said.echo && said.echo->master != voice_.life(id_);
+  if (!serving() || for_another) return;
+  if (!said.reading && settings_.profile.election == ElectionKind::stock) {
+    if (!voice_.claim().reign.has_time()) return;  // for the reason given at may_sync()
+    if (announced_leader_) stock_request_at_ = arrived;
+  }
+  voice_.delay_resp(id_, request, address, arrived, round_trip_to(from), said.reading);
 }
 
-News Port::measure(const ptp::Message& message, const Extensions& said, LocalTime arrived) {
-  if (master_->life() != master_life_) follow(master_);
+News Port::measure(Upstream& upstream, const ptp::Message& message, const Extensions& said, LocalTime arrived) {
+  Neighbour& from = *upstream.neighbour;
+  Requester& requester = upstream.requester;
+  if (from.life() != upstream.life) upstream.follow(&from, arrived);
   const PeerTime stamp = peer_time(message, said);
   bool synced = false;
   switch (message.type) {
     case ptp::Type::sync:
-      if (!master_->is_recent(message.timestamp)) break;
-      synced = requester_.sync_arrived(message.sequence, arrived, message.corrected_by());
-      if ((message.flags & ptp::kTwoStep) == 0) synced = requester_.sync_left(message.sequence, stamp);
+      if (!from.is_recent(message.timestamp)) break;
+      synced = requester.sync_arrived(message.sequence, arrived, message.corrected_by());
+      if ((message.flags & ptp::kTwoStep) == 0) synced = requester.sync_left(message.sequence, stamp);
       break;
     case ptp::Type::follow_up:
-      synced = requester_.sync_left(message.sequence, stamp + message.corrected_by());
+      synced = requester.sync_left(message.sequence, stamp + message.corrected_by());
       break;
     case ptp::Type::delay_resp:
-      if (message.target != own_identity() || (!master_->is_stock() && !answers_ours(said, arrived))) break;
-      recall_from(*master_, said);
-      return finish(requester_.request_arrived(message.sequence, stamp - message.corrected_by()));
+      if (message.target != own_identity() || (!from.is_stock() && !answers_ours(said, arrived))) break;
+      recall_from(from, said);
+      return upstream.finish(requester.request_arrived(message.sequence, stamp - message.corrected_by()));
     default:
       break;
   }
-  return {.from = master_, .sync = synced};
+  return {.from = &from, .sync = synced};
 }
 
 News Port::departed(Ticket ticket, LocalTime at) {
   const auto sequence = static_cast<std::uint16_t>(ticket);
   if (ticket == ticket_of(ptp::Type::sync, sequence)) voice_.follow_up(id_, sequence, at);
-  if (ticket != ticket_of(ptp::Type::delay_req, sequence) || !master_) return {};
-  return finish(requester_.request_left(sequence, at));
+  if (ticket != ticket_of(ptp::Type::delay_req, sequence)) return {};
+  const News relayed = relay_.finish(relay_.requester.request_left(sequence, at));
+  return relayed.from ? relayed : master_.finish(master_.requester.request_left(sequence, at));
 }
 
-News Port::finish(const std::optional<Exchange>& exchange) {
-  if (!exchange || master_->life() != master_life_) return {};
-  master_->link().add(*exchange);
-  echo_ = Echo{master_life_, mirrored(*exchange)};
-  return {.from = master_, .exchange = true};
+News Port::Upstream::finish(const std::optional<Exchange>& exchange) {
+  if (!exchange || neighbour->life() != life) return {};
+  neighbour->measure(*exchange);
+  echo = Echo{life, mirrored(*exchange)};
+  return {.from = neighbour, .exchange = true};
+}
+
+void Port::Upstream::follow(Neighbour* other, LocalTime now) {
+  neighbour = other;
+  life = other ? other->life() : 0;
+  since = now;
+  requester.reset();
+  echo.reset();
 }
 
 void Port::set_carrier(bool up) {
-  if (!up) follow(nullptr);
+  if (!up) master_.follow(nullptr);
+  if (!up) relay_.follow(nullptr);
   dispatch(up ? PortEvent::link_up : PortEvent::link_down);
   if (up) return;
+  stock_request_at_.reset();
   for (const auto& neighbour : neighbours_) neighbour->lose_carrier();
 }
 
@@ -171,22 +213,66 @@ bool Port::decide_state(LocalTime now) {
   Neighbour* best = nullptr;
   for (const auto& neighbour : neighbours_) {
     if (!neighbour->speaks(now) || neighbour->follows_us()) continue;
-    const Claim& rival = best ? best->claim() : voice_.claim();
-    const ClockIdentity rival_clock = best ? best->identity().clock : settings_.identity;
-    if (precedes(neighbour->claim(), neighbour->identity().clock, rival, rival_clock)) best = neighbour.get();
+    if (best && !precedes(neighbour->claim(), neighbour->identity().clock, best->claim(), best->identity().clock))
+      continue;
+    if ((best && !best->is_stock() && !neighbour->is_stock()) || yields_to(*neighbour)) best = neighbour.get();
   }
-  const std::pair before(state_, master_);
-  if (best != master_) follow(best);
-  dispatch(best ? PortEvent::recommend_slave : PortEvent::recommend_master);
+  const std::pair before(state_, master_.neighbour);
+  if (best != master_.neighbour) master_.follow(best, now);
+  const PortEvent following = decide_relay(now) ? PortEvent::recommend_relay : PortEvent::recommend_slave;
+  dispatch(best ? following : PortEvent::recommend_master);
   if (state_ == PortState::pre_master) qualifies_at_ = std::min(qualifies_at_, now + qualification_);
   if (now >= qualifies_at_) dispatch(PortEvent::qualified);
-  return before != std::pair(state_, master_);
+  return before != std::pair(state_, master_.neighbour);
+}
+
+/// Behind transparent switches, a fault may lie between the master and only some of its followers.
+bool Port::master_fails(LocalTime now) const {
+  const PortSettings& port = settings_.ports[id_];
+  const Neighbour* master = master_.neighbour;
+  if (!master || port.switches_between == 0 || port.unaware_between) return false;
+  if (settings_.profile.election == ElectionKind::stock) return false;
+  if (master->ignores_us() || is_faulty(*master, now)) return true;
+  const bool tried = master->link().last_exchange() || now - master_.since > kLinkTimeout + settings_.profile.grace;
+  return tried && !master->answers(now);
+}
+
+bool Port::is_better_relay(const Neighbour& one, const Neighbour& other) const {
+  if (one.ignores_us() != other.ignores_us()) return other.ignores_us();
+  if (one.measures_poorly() != other.measures_poorly()) return other.measures_poorly();
+  return precedes(one.claim(), one.identity().clock, other.claim(), other.identity().clock);
+}
+
+/// While the master fails, the best of its followers that still have a good time serves the rest. All go on
+/// measuring the master too, and so see it recover. True when this port is to serve.
+bool Port::decide_relay(LocalTime now) {
+  const bool failing = master_fails(now);
+  Neighbour* best = nullptr;
+  for (const auto& other : failing ? neighbours() : neighbours().first(0)) {
+    if (other.get() == master_.neighbour || !other->announces(now) || other->follows_us()) continue;
+    if (!best || is_better_relay(*other, *best)) best = other.get();
+  }
+  const bool outranked = best && !best->ignores_us() && !is_faulty(*best, now) && yields_to(*best);
+  // A clock that could relay measures the one that it yields to, which may not hear this side of the segment either.
+  const bool rival = best && yields_to(*best) && (may_relay_ || best->claim().reign.id != voice_.claim().reign.id);
+  const bool needed = best && (!has_good_time_ || rival);
+  if (Neighbour* relay = needed ? best : nullptr; relay != relay_.neighbour) relay_.follow(relay, now);
+  return failing && has_good_time_ && !outranked && may_relay_;
 }
 
 void Port::dispatch(PortEvent event) {
   state_ = next_state(state_, event);
   if (state_ != PortState::pre_master) qualifies_at_ = LocalTime::never();
-  CORVANE_ASSERT((state_ == PortState::slave) == (master_ != nullptr));
+  if (!serving()) announced_leader_.reset();
+  CORVANE_ASSERT((state_ == PortState::slave || state_ == PortState::relaying) == (master_.neighbour != nullptr));
+}
+
+/// A stock neighbour decides by what this clock announces, so this port must decide by the same.
+bool Port::yields_to(const Neighbour& neighbour) const {
+  if (!neighbour.is_stock() || settings_.role == ClockRole::boundary)
+    return precedes(neighbour.claim(), neighbour.identity().clock, voice_.claim(), settings_.identity);
+  const std::optional<AnnouncedLeader> own = voice_.announced_leader();
+  return !own || neighbour.claim().reign.leader < own->dataset;
 }
 
 /// Figures 27 and 28: by leader first, then by topology.
@@ -197,17 +283,10 @@ bool Port::precedes(const Claim& one, ClockIdentity one_clock, const Claim& othe
   return std::pair(one.cost, one_clock) < std::pair(other.cost, other_clock);
 }
 
-void Port::follow(Neighbour* master) {
-  master_ = master;
-  master_life_ = master ? master->life() : 0;
-  requester_.reset();
-  echo_.reset();
-}
-
 void Port::pulse(LocalTime now) {
   if (serving()) {
     speak(now);
-    voice_.sync(id_, syncs_++, now);
+    if (may_sync(now)) voice_.sync(id_, syncs_++, now);
   } else if (!spoke_at_ || now - *spoke_at_ > kInterval * 3 / 2) {
     speak(now);  // no Sync has come to answer, perhaps because the other end thinks that we serve
   }
@@ -215,12 +294,36 @@ void Port::pulse(LocalTime now) {
 
 void Port::speak(LocalTime now) {
   if (serving()) {
-    spoke_at_ = announced_at_ = now;
-    voice_.announce(id_, announces_++, now);
+    announce(now);
   } else if (state_ == PortState::slave && may_signal(now)) {
     spoke_at_ = now;
     voice_.signal(id_, signals_++, now);
   }
+}
+
+/// Our own clocks need the claim with every pulse. Stock clocks get it at the profile's rate, if they may hear it.
+void Port::announce(LocalTime now) {
+  spoke_at_ = announced_at_ = now;
+  const std::optional<AnnouncedLeader> leader = voice_.announced_leader();
+  const bool changed = std::exchange(announced_leader_, leader) != leader;
+  const Duration interval = settings_.profile.announce_interval();
+  const bool due = interval == kInterval || changed || now >= next_announce_;
+  if (!leader || !due) return voice_.announce_privately(id_, signals_++, now);
+  next_announce_ = now + interval - kInterval / 2;
+  const int count = changed && settings_.profile.election == ElectionKind::stock ? kQualifyingAnnounces : 1;
+  for (int sent = 0; sent < count; ++sent) voice_.announce(id_, announces_++, *leader, now);
+}
+
+/// A stock clock goes on taking its master's Syncs until the Announces time out. After a quick restart, a grandmaster
+/// that has no show time yet would steer it by the calendar. So a port that may not announce serves only our own.
+bool Port::may_sync(LocalTime now) const {
+  const auto is_ours = [now](const auto& neighbour) { return neighbour->speaks(now) && !neighbour->is_stock(); };
+  return announced_leader_ || crowded_ || std::ranges::any_of(neighbours_, is_ours);
+}
+
+bool Port::is_answered(LocalTime now) const {
+  if (stock_request_at_ && now - *stock_request_at_ < kStockRequestTimeout) return true;
+  return std::ranges::any_of(neighbours_, [now](const auto& neighbour) { return neighbour->answers(now); });
 }
 
 /// In a crowd, news waits for the next Delay_Req, unless it is a vote or other clocks may still be following this one.
@@ -231,11 +334,14 @@ bool Port::may_signal(LocalTime now) const {
 
 void Port::request_delay(LocalTime now) {
   // ST 2059-2 allows 128 Syncs a second, and each exchange would become a pulse through the whole plant.
-  if (master_ && master_->is_stock() && requested_at_ && now - *requested_at_ < kInterval * 3 / 4) return;
-  const std::optional<std::uint16_t> sequence = master_ ? requester_.request(now) : std::nullopt;
-  if (!sequence) return;
-  spoke_at_ = requested_at_ = now;
-  voice_.delay_req(id_, *sequence, now, echo_, round_trip_to(master_));
+  const bool stock = master_.neighbour && master_.neighbour->is_stock();
+  if (stock && requested_at_ && now - *requested_at_ < kInterval * 3 / 4) return;
+  for (Upstream* upstream : {&master_, &relay_}) {
+    if (!upstream->requester.request(requests_, now)) continue;
+    spoke_at_ = requested_at_ = now;
+    upstream->neighbour->note_request();
+    voice_.delay_req(id_, requests_++, now, upstream->echo, round_trip_to(upstream->neighbour));
+  }
 }
 
 void Port::list_round_trips(std::vector<RememberedLink>& into) const {
@@ -278,8 +384,9 @@ Neighbour& Port::admit(PortIdentity identity) {
     place = neighbours_.emplace_back(std::make_unique<Neighbour>(settings_, id_)).get();
   }
   if (!place) place = std::ranges::min_element(neighbours_, {}, &Neighbour::last_seen)->get();
-  if (place == master_) {
-    follow(nullptr);
+  if (place == relay_.neighbour) relay_.follow(nullptr);
+  if (place == master_.neighbour) {
+    master_.follow(nullptr);
     dispatch(PortEvent::recommend_master);
   }
   place->become(identity);

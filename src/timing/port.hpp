@@ -22,6 +22,7 @@ struct News {
   bool claim = false;     ///< and ballot
   bool exchange = false;  ///< one of ours was completed
   bool sync = false;      ///< request_delay() should follow
+  bool course = false;
 };
 
 class Port {
@@ -32,10 +33,23 @@ class Port {
   News departed(Ticket ticket, LocalTime at);
   void set_carrier(bool up);
 
+  /// Whether this clock leads, or follows `source` with a time that is good enough to relay.
+  void set_good_time(bool good, const Neighbour* source) {
+    has_good_time_ = good && (!source || source != relay_.neighbour);
+  }
+
   /// The state decision. True when the state or the master changed.
   bool decide_state(LocalTime now);
+  PortState state() const { return state_; }
+  bool has_carrier() const { return state_ != PortState::disabled; }
   bool is_crowded() const { return crowded_; }
-  bool serving() const { return state_ == PortState::master; }
+  bool serving() const { return state_ == PortState::master || state_ == PortState::relaying; }
+
+  /// True while stock clocks, too, can take this port for their master.
+  bool is_announcing() const { return announced_leader_.has_value(); }
+
+  /// True while a clock beyond this port is heard, and hears this one.
+  bool is_answered(LocalTime now) const;
 
   /// When decide_state() is next needed, to leave PRE_MASTER.
   LocalTime qualifies_at() const { return qualifies_at_; }
@@ -46,6 +60,11 @@ class Port {
   /// Passes on a changed claim or ballot at once.
   void speak(LocalTime now);
   void request_delay(LocalTime now);
+
+  /// Sends a course for the sample clocks. In a crowd only the master does.
+  void tell(const Course& course, LocalTime now) {
+    if (!crowded_ || serving()) voice_.course(id_, signals_++, course, now);
+  }
 
   /// For the disk, and from it.
   void list_round_trips(std::vector<RememberedLink>& into) const;
@@ -58,39 +77,60 @@ class Port {
   std::span<const std::unique_ptr<Neighbour>> neighbours() const { return neighbours_; }
 
  private:
+  /// A neighbour that this port measures, if any.
+  struct Upstream {
+    Requester requester;
+    Neighbour* neighbour = nullptr;
+    Life life = 0;
+    LocalTime since;
+    std::optional<Echo> echo;
+
+    void follow(Neighbour* other, LocalTime now = {});
+    News finish(const std::optional<Exchange>& exchange);
+  };
+
   Neighbour* find(PortIdentity identity) const;
   Neighbour& admit(PortIdentity identity);
+  bool yields_to(const Neighbour& neighbour) const;
   bool precedes(const Claim& one, ClockIdentity one_clock, const Claim& other, ClockIdentity other_clock) const;
   PortIdentity own_identity() const { return {settings_.identity, static_cast<std::uint16_t>(id_ + 1)}; }
   bool believe(Neighbour& from, const wire::ptp::Message& message, const Extensions& said, LocalTime arrived);
   std::optional<LocalTime> answers_ours(const Extensions& said, LocalTime arrived) const;
   void answer(Neighbour* from, bool believed, const wire::ptp::Message& request, const Extensions& said,
               wire::Ipv4 address, LocalTime arrived);
-  News measure(const wire::ptp::Message& message, const Extensions& said, LocalTime arrived);
-  News finish(const std::optional<Exchange>& exchange);
-  void follow(Neighbour* master);
+  News measure(Upstream& upstream, const wire::ptp::Message& message, const Extensions& said, LocalTime arrived);
+  bool master_fails(LocalTime now) const;
+  bool is_better_relay(const Neighbour& one, const Neighbour& other) const;
+  bool decide_relay(LocalTime now);
   void dispatch(PortEvent event);
+  void announce(LocalTime now);
+  bool may_sync(LocalTime now) const;
   bool may_signal(LocalTime now) const;
 
   const Settings& settings_;
   PortId id_;
   Voice& voice_;
-  bool crowded_;            ///< many clocks hear each message that this port sends
+  bool crowded_;  ///< many clocks hear each message that this port sends
+  bool may_relay_;
   Duration qualification_;  ///< how long the port stays in PRE_MASTER
   PortState state_ = PortState::disabled;
   LocalTime qualifies_at_ = LocalTime::never();
   std::vector<std::unique_ptr<Neighbour>> neighbours_;  ///< one, unless the port leads to a switch that forwards PTP
   std::map<ClockIdentity, RoundTrip> unheard_;  ///< from the disk, of clocks that have not spoken since power-up
 
-  Neighbour* master_ = nullptr;  ///< in SLAVE, and only then
-  Life master_life_ = 0;
-  Requester requester_;
-  std::optional<Echo> echo_;
+  Upstream master_;  ///< the best clock, in SLAVE and RELAYING and only then
+  Upstream relay_;   ///< another that serves, while the master fails
+  bool has_good_time_ = false;
   std::optional<LocalTime> spoke_at_;
   std::optional<LocalTime> announced_at_;
   std::optional<LocalTime> requested_at_;
+  std::optional<LocalTime> stock_request_at_;  ///< when a stock follower's Delay_Req was last answered
+
+  std::optional<AnnouncedLeader> announced_leader_;  ///< what stock clocks have been told since the port began to serve
+  LocalTime next_announce_;
   std::uint16_t announces_ = 0;
   std::uint16_t syncs_ = 0;
+  std::uint16_t requests_ = 0;
   std::uint16_t signals_ = 0;
 };
 

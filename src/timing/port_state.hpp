@@ -14,6 +14,7 @@ enum class PortState : std::uint8_t {
   pre_master,  ///< hears no better clock, and stays silent until its turn to serve
   master,      ///< sends Announce and Sync, and answers Delay_Req
   slave,       ///< measures a better clock with Delay_Req
+  relaying,    ///< does both, as the better clock on a shared segment is failing for this side of that segment
 };
 
 enum class PortEvent : std::uint8_t {
@@ -21,18 +22,20 @@ enum class PortEvent : std::uint8_t {
   link_down,
   recommend_master,  ///< the state decision found no neighbour with a better claim
   recommend_slave,   ///< the state decision found one
+  recommend_relay,   ///< it found one that is failing, and this clock still has a good time
   qualified,         ///< the wait in PRE_MASTER is over
 };
 
 constexpr PortState next_state(PortState state, PortEvent event) {
   using enum PortState;
   // clang-format off
-  constexpr PortState kTransitions[4][5] = {
-      //                 link_up     link_down  recommend_master  recommend_slave  qualified
-      /* disabled   */ {pre_master, disabled,  disabled,         disabled,        disabled},
-      /* pre_master */ {pre_master, disabled,  pre_master,       slave,           master},
-      /* master     */ {master,     disabled,  master,           slave,           master},
-      /* slave      */ {slave,      disabled,  pre_master,       slave,           slave},
+  constexpr PortState kTransitions[5][6] = {
+      //                 link_up     link_down  recommend_master  recommend_slave  recommend_relay  qualified
+      /* disabled   */ {pre_master, disabled,  disabled,         disabled,        disabled,        disabled},
+      /* pre_master */ {pre_master, disabled,  pre_master,       slave,           relaying,        master},
+      /* master     */ {master,     disabled,  master,           slave,           relaying,        master},
+      /* slave      */ {slave,      disabled,  pre_master,       slave,           relaying,        slave},
+      /* relaying   */ {relaying,   disabled,  master,           slave,           relaying,        relaying},
   };
   // clang-format on
   return kTransitions[static_cast<std::size_t>(state)][static_cast<std::size_t>(event)];

@@ -18,6 +18,7 @@ constexpr Duration kCounting = 2ms;
 
 /// Enough to hear of a leader that is backed, if there is one.
 constexpr Duration kFirstWait = 6 * kInterval;
+constexpr Duration kLongestFirstWait = 3s;
 
 /// When a flap elsewhere swaps a sound link's roles in step with the pulses, neither end is ever serving as its pulse
 /// comes. Both would soon take themselves to be cut off.
@@ -39,6 +40,7 @@ PtpClock::PtpClock(Settings settings, LocalTime boot, ShowTime calendar, std::ui
       voice_(settings_, Random(entropy).next() | 1,
              {election_.claim(), election_.path(), poll_.ballot(), electorate_.declaration()}, transmitter),
       selection_(settings_),
+      management_(settings_, election_, ports_, steering_.timeline(), transmitter),
       pulse_at_(boot),
       due_(boot),
       pulsed_at_(boot),
@@ -52,8 +54,18 @@ PtpClock::PtpClock(Settings settings, LocalTime boot, ShowTime calendar, std::ui
 void PtpClock::reconfigure(const Settings& settings) {
   CORVANE_ASSERT(can_change_live(settings_, settings));
   if (settings.profile.venue != settings_.profile.venue) accept_cable(std::nullopt, ran_at_);
+  // A voter votes only for a leader with the same list, and keeps its one lease whichever seat it has. So a clock that
+  // started from a file with other voters can take the show's while it runs.
+  const bool has_other_seats = settings.voters != settings_.voters ||
+                               (settings.role == ClockRole::candidate && settings.voter_list != settings_.voter_list);
   // A copy reuses the ports' storage, to which their links refer.
   settings_ = settings;
+  if (!has_other_seats) return;
+  electorate_.reset();
+  poll_.reset_ballot();
+  // The votes for its term were cast in the old seats, so a leader stands down.
+  if (election_.leading()) election_.wake(ran_at_);
+  undecided_ = true;
 }
 
 bool PtpClock::on_message(PortId port, const wire::Datagram& datagram, LocalTime arrived) {
@@ -62,6 +74,10 @@ bool PtpClock::on_message(PortId port, const wire::Datagram& datagram, LocalTime
   if (!message || !parse_extensions(message->tlvs, said)) return false;
   const ClockIdentity sender = message->source.clock;
   if (message->domain != settings_.profile.domain || sender == settings_.identity || sender == 0) return true;
+  if (message->type == wire::ptp::Type::management) {
+    management_.on_message(port, *message, datagram.source.address, arrived);
+    return true;
+  }
   // All the show's identities share their first five bytes. A stock clock cannot sign, and is heard only as one.
   const bool poses_as_ours =
       said.reading || said.claim || said.echo || said.answer || sender >> 24 == settings_.identity >> 24;
@@ -71,6 +87,7 @@ bool PtpClock::on_message(PortId port, const wire::Datagram& datagram, LocalTime
     electorate_.hear(declared->serial, declared->first, declared->bits, arrived);
     undecided_ |= gist() != told_;
   }
+  if (news.course) common_course_.hear(*news.from, *said.course, arrived);
   take(news, arrived);
   return true;
 }
@@ -80,6 +97,7 @@ void PtpClock::on_departure(PortId port, Ticket ticket, LocalTime departed) {
 }
 
 void PtpClock::on_carrier(PortId port, bool up) {
+  if (up && std::ranges::none_of(ports_, &Port::has_carrier)) election_.listen_again(ran_at_);
   ports_[port].set_carrier(up);
   undecided_ = true;
 }
@@ -105,9 +123,15 @@ void PtpClock::order_set_clock() {
   undecided_ = true;
 }
 
-Duration PtpClock::best_time_error() const {
-  const std::optional<Estimate>& estimate = election_.estimate();
-  return from_nanoseconds(estimate ? estimate->uncertainty.distance(kInterval) : kUnknownNs);
+void PtpClock::steer_samples(SampleClock& samples, LocalTime now) {
+  if (!best_time_) return common_course_.wait(heard_time_at_ && now - *heard_time_at_ > kFirstWait / 2, ports_, now);
+  double error = kUnknownNs;
+  if (const std::optional<Estimate>& estimate = election_.estimate()) {
+    // Until the next pulse, since one exchange gives an offset but no rate.
+    const Estimate used = holdover_.better_than(*estimate, now).value_or(*estimate);
+    error = used.bound_from_leader(std::max(now, used.uncertainty.linked_at + kInterval), settings_.profile.drift_ppb);
+  }
+  common_course_.steer(samples, timeline(), {*best_time_, from_nanoseconds(error)}, ports_, now);
 }
 
 void PtpClock::list_round_trips(LinkMemory& into) const {
@@ -157,7 +181,11 @@ void PtpClock::take(const News& news, LocalTime at) {
 }
 
 PtpClock::Turn PtpClock::run(LocalTime now) {
-  if (now - std::exchange(ran_at_, now) > kLeaderTimeout + settings_.profile.grace) election_.wake(now);
+  if (const Duration stall = now - std::exchange(ran_at_, now); stall > kLeaderTimeout + settings_.profile.grace) {
+    election_.wake(now);
+    // Stock clocks give a master up three intervals after its last Announce, which may have been one interval old.
+    if (stall > 2 * settings_.profile.announce_interval()) election_.listen_again(now);
+  }
   if (now < std::min(due_, count_at_) && !undecided_ && synced_.empty()) return {std::min(due_, count_at_)};
 
   const bool judged = std::exchange(undecided_, false) || now >= due_;
@@ -168,13 +196,14 @@ PtpClock::Turn PtpClock::run(LocalTime now) {
   if (judged || now >= count_at_) count_votes(now);
   const bool changed = gist() != told_;
   talk(pulse, now);
+  if (pulse) management_.send_metadata(reference_status().state, now);
   if (!judged && !changed) return {std::min(due_, count_at_)};
 
   const bool steered = steer(now) || set_again_;
   set_again_ = false;
   const Standing standing{cut_off(now), poll_.is_pledged_against(election_.reign(), now), poll_.needs_quorum(now),
-                          best_time_.has_value()};
-  lock_ = judge_lock(election_, steering_.timeline(), standing, settings_.profile, now);
+                          best_time_.has_value(), poll_.has_pledged_to(election_.reign())};
+  lock_ = judge_lock(election_, steering_.timeline(), standing, settings_.profile, hysteresis_, now);
   due_ = std::min({pulse_at_, election_.next_decision(), election_.extra_pulse(), poll_.next_vote(),
                    steering_.arrives_at(), lock_.good_until});
   for (const Port& port : ports_) due_ = std::min(due_, port.qualifies_at());
@@ -185,7 +214,12 @@ PtpClock::Turn PtpClock::run(LocalTime now) {
 void PtpClock::decide(LocalTime now) {
   electorate_.update(now);
   election_.decide(selection_.choose(ports_, election_.deposed(), now), now);
+  voice_.set_candidacy(election_.candidacy());
+  const std::optional<Source>& source = election_.source();
+  const double error = source ? source->estimate.bound_from_leader(now, settings_.profile.drift_ppb) : kUnknownNs;
   for (Port& port : ports_) {
+    const double limit = source && &ports_[source->neighbour->port()] == &port ? kLockedNs : kAdoptedNs;
+    port.set_good_time(election_.leading() || error <= limit, source ? source->neighbour : nullptr);
     if (!port.decide_state(now)) continue;
     // A crowd has not measured its new master, and cannot follow it before a Sync.
     if (port.serving() && (port.is_crowded() || is_starving(port, now))) {
@@ -243,31 +277,32 @@ void PtpClock::talk(bool pulse, LocalTime now) {
 bool PtpClock::steer(LocalTime now) {
   const std::optional<Estimate>& estimate = election_.estimate();
   if (!estimate) return false;
+  if (!heard_time_at_) heard_time_at_ = now;
   const bool usable = timeline() || election_.leading() || time_to_set(*estimate, now);
   if (!usable && !best_time_) return false;
   Estimate target = *estimate;
-  if (election_.source()) target.timeline.reading += election_.source()->second_opinion;
+  // The opinion is of the source's offer, and the estimate may be an earlier and better one.
+  const Duration opinion = election_.source() ? election_.source()->second_opinion : 0ns;
+  if (nanoseconds(abs(opinion)) <= 2 * target.uncertainty.distance(kInterval)) target.timeline.reading += opinion;
   best_time_ = holdover_.course(target, now);
   if (!usable || election_.provisional()) return false;
+  if (!timeline() && !election_.may_set_clock(now)) return false;
   election_.note_clock_set();
+  if (inherited_ && !timeline()) steering_ = Steering(*inherited_);
   return steering_.steer(*best_time_, now);
 }
 
 /// The clock is set only once. So it waits for a better estimate for as long as it could take to slew this one's error.
 bool PtpClock::time_to_set(const Estimate& estimate, LocalTime now) const {
-  const double error = estimate.uncertainty.distance(kInterval);
+  const double error = estimate.uncertainty.distance(kInterval) + estimate.uncertainty.surprise;
   if (error <= kAdoptedNs && election_.claim().reign.backed) return true;
-  return election_.tenure(now) >= std::max(kFirstWait, from_nanoseconds(std::min(error, kUnknownNs) / kFastestSlew));
-}
-
-bool PtpClock::is_answered(PortId port, LocalTime now) const {
-  return std::ranges::any_of(ports_[port].neighbours(), [&](const auto& neighbour) { return neighbour->answers(now); });
+  // Where a flap changes the leader again and again, no tenure is ever long enough.
+  const Duration waited = std::max(election_.tenure(now), now - *heard_time_at_ - kLongestFirstWait);
+  return waited >= std::max(kFirstWait, from_nanoseconds(std::min(error, kUnknownNs) / kFastestSlew));
 }
 
 bool PtpClock::cut_off(LocalTime now) const {
-  const auto answers = [now](const auto& neighbour) { return neighbour->answers(now); };
-  return std::ranges::none_of(ports_,
-                              [&](const Port& port) { return std::ranges::any_of(port.neighbours(), answers); });
+  return std::ranges::none_of(ports_, [now](const Port& port) { return port.is_answered(now); });
 }
 
 PtpClock::Gist PtpClock::gist() const {
@@ -277,6 +312,7 @@ PtpClock::Gist PtpClock::gist() const {
           .office = claim.reign.office,
           .backed = claim.reign.backed,
           .held = claim.reign.held,
+          .released = claim.reign.released,
           .provisional = claim.reign.provisional,
           .inherits = error.inherited > 0,
           .disputed = error.dispute > 0,

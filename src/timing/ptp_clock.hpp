@@ -3,9 +3,11 @@
 
 #include <vector>
 
+#include "timing/common_course.hpp"
 #include "timing/election.hpp"
 #include "timing/holdover.hpp"
 #include "timing/lock.hpp"
+#include "timing/management.hpp"
 #include "timing/poll.hpp"
 #include "timing/reference.hpp"
 #include "timing/steering.hpp"
@@ -40,6 +42,9 @@ class PtpClock {
   /// An operator's order to any clock: to be set again, as at a restart, instead of slewing.
   void order_set_clock();
 
+  /// The hardware's clock has been set since power-up, and runs along `timeline`. So it is slewed onto show time.
+  void inherit(const Timeline& timeline) { inherited_ = timeline; }
+
   /// For the disk, and from it.
   void list_round_trips(LinkMemory& into) const;
   void recall_round_trips(const LinkMemory& stored);
@@ -60,17 +65,20 @@ class PtpClock {
   };
   Turn run(LocalTime now);
 
-  /// The best estimate of show time, which the clock is steered towards. It jumps when the leader's time does. Empty
-  /// until the node may play. A provisional time is here while timeline() is still empty.
-  const std::optional<Timeline>& best_time() const { return best_time_; }
-  Duration best_time_error() const;
+  /// Steers the converters' clock. It is due after a turn that was judged, and when a neighbour has sent a course.
+  void steer_samples(SampleClock& samples, LocalTime now);
+  bool has_heard_course() const { return common_course_.has_news(); }
+
+  /// False until the node may play. A provisional time counts, though timeline() is still empty.
+  bool has_time() const { return best_time_.has_value(); }
 
   const std::optional<Timeline>& timeline() const { return steering_.timeline(); }
 
+  const wire::ptp::TimeProperties& time_properties() const { return election_.claim().time; }
   const ClockStatus& status() const { return lock_.status; }
 
   /// Whether a clock beyond `port` hears this one, and is heard.
-  bool is_answered(PortId port, LocalTime now) const;
+  bool is_answered(PortId port, LocalTime now) const { return ports_[port].is_answered(now); }
 
  private:
   /// The parts of a claim that neighbours must hear of at once.
@@ -79,6 +87,7 @@ class PtpClock {
     Office office = Office::vacant;
     bool backed = false;
     bool held = false;
+    bool released = false;
     bool provisional = false;
     bool inherits = false;
     bool disputed = false;
@@ -112,8 +121,13 @@ class PtpClock {
   Selection selection_;
   std::optional<Reference> reference_;
   Steering steering_;
-  std::optional<Timeline> best_time_;
+  std::optional<Timeline> inherited_;
+  std::optional<Timeline> best_time_;  ///< which the clock is steered towards. It jumps when the leader's time does
+  std::optional<LocalTime> heard_time_at_;  ///< when the election first had an estimate
+  Hysteresis hysteresis_;
+  CommonCourse common_course_{settings_};
   Lock lock_;
+  Management management_;
 
   // What the next run() has to do.
   bool undecided_ = true;

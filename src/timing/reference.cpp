@@ -46,8 +46,9 @@ void Reference::add(const ReferenceReading& reading) {
   const double variance = square(nanoseconds(reading.error)) / 3 + 1;
   const auto offset = static_cast<double>(reading.time.ns - reading.at.ns - origin_);
   const Fit& fit = model_.fit();
-  const Uncertainty expected{
-      .offset_variance = fit.offset_variance + variance, .rate_variance = fit.rate_variance, .as_of = fit.at};
+  const Uncertainty expected{.offset_variance = static_cast<float>(fit.offset_variance + variance),
+                             .rate_variance = static_cast<float>(fit.rate_variance),
+                             .as_of = fit.at};
   const bool jumped = read_at_ && std::abs(offset - fit.offset_at(reading.at)) >
                                       expected.distance_at(reading.at, drift_ppb_) + kAgreesNs;
   if (jumped) jumped_at_ = reading.at;

@@ -33,8 +33,12 @@ struct Reign {
   std::uint32_t voter_list = 0;    ///< the leader's. Only a voter that has the same list votes for it
   std::uint32_t pledger_list = 0;  ///< the same for pledges
   Dataset leader;
+  ReignId predecessor = 0;  ///< the reign that it took over from by order
+  bool released = false;    ///< that reign's leader has stood down, so votes for it no longer bind against this one
 
   bool has_time() const { return office >= Office::acting; }
+  /// Led by a stock clock that nobody chose to lead, such as a switch. Only a stock leader's identity serves as an id.
+  bool is_led_by_default() const { return office == Office::acting && id == leader.identity; }
   bool has_quorum(std::uint16_t voters) const { return 2 * support > voters; }
 };
 

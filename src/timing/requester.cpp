@@ -34,14 +34,14 @@ bool Requester::complete(const Sync& sync) {
   if (!sync.arrived || !sync.left) return false;
   const bool replayed = latest_ && *sync.left <= *latest_->left && *sync.arrived - *latest_->arrived < kLinkTimeout;
   if (!replayed) latest_ = sync;
+  request_due_ |= !replayed;
   return !replayed;
 }
 
-std::optional<std::uint16_t> Requester::request(LocalTime now) {
-  if (!latest_ || now - *latest_->arrived > kInterval + grace_) return std::nullopt;
-  const std::uint16_t sequence = next_sequence_++;
+bool Requester::request(std::uint16_t sequence, LocalTime now) {
+  if (!std::exchange(request_due_, false) || !latest_ || now - *latest_->arrived > kInterval + grace_) return false;
   requests_[sequence % requests_.size()] = {.sequence = sequence, .sync = latest_};
-  return sequence;
+  return true;
 }
 
 std::optional<Exchange> Requester::request_left(std::uint16_t sequence, LocalTime left) {

@@ -18,8 +18,8 @@ class Requester {
   bool sync_arrived(std::uint16_t sequence, LocalTime arrived, Duration correction);
   bool sync_left(std::uint16_t sequence, PeerTime left);
 
-  /// Starts an exchange with the latest Sync, and gives the Delay_Req's sequence. Empty when that Sync is too old.
-  std::optional<std::uint16_t> request(LocalTime now);
+  /// Starts an exchange with the latest Sync. False when that Sync is too old, or has had its Delay_Req.
+  bool request(std::uint16_t sequence, LocalTime now);
 
   /// Each gives the exchange that it completes.
   std::optional<Exchange> request_left(std::uint16_t sequence, LocalTime left);
@@ -51,7 +51,7 @@ class Requester {
   std::vector<Request> requests_;
   std::optional<Sync> latest_;
   std::size_t next_slot_ = 0;
-  std::uint16_t next_sequence_ = 0;
+  bool request_due_ = false;
 };
 
 }  // namespace corvane::timing

@@ -23,6 +23,11 @@ class SampleClock {
   /// `clock` is empty while the time is provisional.
   void follow(const std::optional<Timeline>& clock, const Target& target, LocalTime now);
 
+  /// While estimates are poor: see CommonCourse.
+  void lead_neighbours(const Target& target, LocalTime now);
+  void follow_neighbour(const Timeline& course, const Target& own, LocalTime now);
+  void begin_on(const Timeline& course);
+
   /// It is steered by itself until the node's clock is with it again, so that clock may step.
   void separate() { separate_ = true; }
   bool is_separate() const { return separate_; }
@@ -39,6 +44,11 @@ class SampleClock {
   LocalTime arrives_at() const { return steering_.arrives_at(); }
 
  private:
+  Duration behind(const Timeline& time, LocalTime now) const;
+  double slew_towards(const Timeline& time, LocalTime now) const;
+  void renumber(const Target& target, LocalTime now);
+  void steer_separately(const Timeline& time, double slew, LocalTime now);
+
   Steering steering_;
   Duration renumbering_{};
   LocalTime off_course_until_{std::numeric_limits<std::int64_t>::min()};

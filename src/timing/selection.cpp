@@ -90,7 +90,8 @@ Source Selection::cross_check(const Offer& chosen, LocalTime now) const {
     const Uncertainty& theirs = other.estimate.uncertainty;
     if (std::abs(difference) > chosen.distance + other.distance) {
       dispute = std::max(dispute, std::abs(difference) + other.distance);
-    } else if (theirs.distance(now - theirs.as_of) < 1.5 * own.distance(now - own.as_of)) {
+    } else if (theirs.distance(now - theirs.as_of) + theirs.surprise <
+               1.5 * (own.distance(now - own.as_of) + own.surprise)) {
       source.second_opinion = from_nanoseconds(difference / 2);
     }
   }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "timing/limits.hpp"
 #include "timing/status.hpp"
 
 namespace corvane::timing {
@@ -22,6 +23,9 @@ enum class ElectionKind : std::uint8_t {
   show,   ///< a working leader stays, most voters must back it, and other people's clocks are ignored
   stock,  ///< IEEE 1588 alone: the best dataset leads, whoever made it
 };
+
+/// The published PTP profile that the plant's other clocks run.
+enum class Standard : std::uint8_t { none, aes67, st2059_2 };
 
 enum class ServoKind : std::uint8_t { kalman, pi };
 
@@ -46,6 +50,17 @@ struct Profile {
   double wander_ppb = 1;         ///< the random walk of an oscillator's rate that the servo expects, for each √s
   double drift_ppb = 500;        ///< the fastest that heat can move two oscillators' rates apart, for each second
   Duration grace{};              ///< added to each timeout, lease and warrant, where messages may be held up
+
+  Standard standard = Standard::none;
+  std::optional<std::int8_t> log_announce_interval;  ///< if absent, every pulse has an Announce
+
+  // For ST 2059-2's synchronization metadata.
+  std::int16_t time_zone_minutes = 0;  ///< ahead of UTC
+  std::uint32_t frame_rate_numerator = 0;
+  std::uint32_t frame_rate_denominator = 0;
+
+  std::int8_t log_announce() const { return log_announce_interval.value_or(kLogInterval); }
+  Duration announce_interval() const { return kInterval * (1 << (log_announce() - kLogInterval)); }
 };
 
 /// The longest round trip to another clock that the show's cables account for.
@@ -105,11 +120,8 @@ struct Settings {
 /// Whether a running clock can go from one to the other. If not, it must start again.
 inline bool can_change_live(const Settings& from, const Settings& to) {
   const auto fixed = [](const Settings& it) {
-    // A device votes only for a leader with the same list, and keeps its one lease whichever seat it has. So one that
-    // started from a file with other voters can take the show's without losing its clock.
-    const auto seat = it.role == ClockRole::device ? std::nullopt : std::optional(std::pair(it.voter, it.voter_list));
-    return std::tuple(it.identity, it.role, it.ports.size(), it.voters, seat, it.profile.election, it.profile.servo,
-                      it.profile.filter, it.profile.domain, it.profile.drift_ppb, it.has_reference);
+    return std::tuple(it.identity, it.role, it.ports.size(), it.profile.election, it.profile.servo, it.profile.filter,
+                      it.profile.domain, it.profile.drift_ppb, it.has_reference);
   };
   return fixed(from) == fixed(to);
 }

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "timing/limits.hpp"
-
 namespace corvane::timing {
 namespace {
 
@@ -19,7 +17,7 @@ constexpr double kLongestStretchNs = 1e12;
 
 }  // namespace
 
-bool Steering::steer(const Timeline& target, LocalTime now) {
+bool Steering::steer_at(double slew, const Timeline& target, LocalTime now) {
   if (!timeline_) {
     timeline_ = target.slewed(now, target.rate);
     return true;
@@ -31,8 +29,8 @@ bool Steering::steer(const Timeline& target, LocalTime now) {
 
   const double error = std::clamp(behind(now), -kLongestStretchNs, kLongestStretchNs);
   const bool gentle = std::abs(error) <= kNoiseNs;
-  const Duration span = gentle ? kGentle : std::max(kInterval, from_nanoseconds(std::abs(error) / kFastestSlew));
-  timeline_ = timeline_->slewed(now, std::clamp(target.rate, -kWidestRate, kWidestRate) + error / nanoseconds(span));
+  const Duration span = gentle ? kGentle : std::max(kInterval, from_nanoseconds(std::abs(error) / slew));
+  timeline_ = timeline_->slewed(now, target.rate + error / nanoseconds(span));
   arrives_at_ = gentle ? LocalTime::never() : now + span;
   return true;
 }

@@ -1,11 +1,18 @@
 // Brings a clock onto the estimate of show time: set once, and then only slewed.
 #pragma once
 
+#include <cmath>
 #include <optional>
 
 #include "base/timeline.hpp"
+#include "timing/limits.hpp"
 
 namespace corvane::timing {
+
+/// An estimate over a poor path may have a rate that no oscillator has.
+inline Timeline with_possible_rate(const Timeline& time, LocalTime now) {
+  return std::abs(time.rate) <= kWidestRate ? time : time.slewed(now, std::copysign(kWidestRate, time.rate));
+}
 
 class Steering {
  public:
@@ -15,7 +22,12 @@ class Steering {
   explicit Steering(const Timeline& timeline) : timeline_(timeline) {}
 
   /// Sets the clock if it has never been set, and otherwise changes its rate if that is due. True when it did either.
-  bool steer(const Timeline& target, LocalTime now);
+  bool steer(const Timeline& target, LocalTime now) {
+    return steer_at(kFastestSlew, with_possible_rate(target, now), now);
+  }
+
+  /// The same, at no more than `slew` from the target's rate, which is taken on trust.
+  bool steer_at(double slew, const Timeline& target, LocalTime now);
 
   const std::optional<Timeline>& timeline() const { return timeline_; }
 

@@ -4,17 +4,38 @@ namespace corvane::timing {
 
 namespace ptp = wire::ptp;
 
-void Voice::announce(PortId port, std::uint16_t sequence, LocalTime now) {
+// A stock boundary clock drops the path trace and the pulse's age. If a host passed another clock's identity from one
+// network to the other, a dead leader's dataset would circle through red and blue until stepsRemoved reached 255.
+// So where stock clocks are followed, a host is an ordinary clock on each network: it announces itself or nothing.
+std::optional<AnnouncedLeader> Voice::announced_leader() const {
+  const AnnouncedLeader followed{claim().reign.leader, claim().steps_removed};
+  if (settings_.profile.election == ElectionKind::show) return followed;
+  if (settings_.role == ClockRole::boundary) return claim().reign.has_time() ? std::optional(followed) : std::nullopt;
+  return candidacy_ ? std::optional(AnnouncedLeader{*candidacy_}) : std::nullopt;
+}
+
+void Voice::announce(PortId port, std::uint16_t sequence, const AnnouncedLeader& leader, LocalTime now) {
   ptp::Message announce = message(ptp::Type::announce, port, sequence);
+  announce.log_interval = settings_.profile.log_announce();
   announce.flags = claim().time.flags;
   announce.utc_offset = claim().time.utc_offset;
   announce.time_source = claim().time.source;
-  announce.grandmaster = claim().reign.leader;
-  announce.steps_removed = claim().steps_removed;
+  announce.grandmaster = leader.dataset;
+  announce.steps_removed = leader.steps_removed;
   ByteWriter out = begin(announce);
   write_stance(out, port, now, {});
   write(out, stamps_[port]);
   send(out, announce);
+}
+
+void Voice::announce_privately(PortId port, std::uint16_t sequence, LocalTime now) {
+  ptp::Message signal = message(ptp::Type::signaling, port, sequence);
+  signal.target = ptp::kEveryPort;
+  ByteWriter out = begin(signal);
+  write_stance(out, port, now, {});
+  write(out, claim().time);
+  write(out, stamps_[port]);
+  send(out, signal);
 }
 
 void Voice::sync(PortId port, std::uint16_t sequence, LocalTime now) {
@@ -58,11 +79,20 @@ void Voice::delay_resp(PortId port, const ptp::Message& request, wire::Ipv4 to, 
 
 void Voice::signal(PortId port, std::uint16_t sequence, LocalTime now) {
   ptp::Message signal = message(ptp::Type::signaling, port, sequence);
-  signal.target = {~std::uint64_t{0}, 0xffff};
+  signal.target = ptp::kEveryPort;
   ByteWriter out = begin(signal);
   write_stance(out, port, now, {});
   write(out, stance_.ballot);
   write(out, stamps_[port]);
+  send(out, signal);
+}
+
+void Voice::course(PortId port, std::uint16_t sequence, const Course& course, LocalTime now) {
+  ptp::Message signal = message(ptp::Type::signaling, port, sequence);
+  signal.target = {~std::uint64_t{0}, 0xffff};
+  ByteWriter out = begin(signal);
+  write(out, Reading{life(port), {now.ns}});
+  write(out, course);
   send(out, signal);
 }
 
@@ -110,8 +140,7 @@ void Voice::write_stance(ByteWriter& out, PortId port, LocalTime now, RoundTrip 
 void Voice::send(ByteWriter& out, const ptp::Message& message, wire::Ipv4 to) {
   const Bytes payload = keys_.empty() ? ptp::finish(out) : sign(out, keys_);
   const std::uint16_t udp_port = ptp::is_event(message.type) ? ptp::kEventPort : ptp::kGeneralPort;
-  transmitter_.transmit(message.source.number - 1,
-                        {{{}, udp_port}, {to, udp_port}, wire::dscp_of(wire::Traffic::timing), payload},
+  transmitter_.transmit(message.source.number - 1, {{{}, udp_port}, {to, udp_port}, 0, payload},
                         ticket_of(message.type, message.sequence));
 }
 

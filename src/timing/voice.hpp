@@ -15,6 +15,8 @@ using Ticket = std::uint32_t;
 class Transmitter {
  public:
   virtual ~Transmitter() = default;
+
+  /// The node fills in the source's address and the DSCP.
   virtual void transmit(PortId port, const wire::Datagram& datagram, Ticket ticket) = 0;
 };
 
@@ -30,6 +32,14 @@ struct Stance {
   const Declaration& declaration;
 };
 
+/// The fields of an Announce on which a stock clock bases its state decision.
+struct AnnouncedLeader {
+  Dataset dataset;
+  std::uint16_t steps_removed = 0;
+
+  bool operator==(const AnnouncedLeader&) const = default;
+};
+
 class Voice {
  public:
   Voice(const Settings& settings, Life life, const Stance& stance, Transmitter& transmitter)
@@ -40,6 +50,12 @@ class Voice {
   const Claim& claim() const { return stance_.claim; }
   const Ballot& ballot() const { return stance_.ballot; }
 
+  /// The dataset that this clock may put forward as its own in a stock election, if any.
+  void set_candidacy(const std::optional<Dataset>& dataset) { candidacy_ = dataset; }
+
+  /// What stock clocks may be told. Empty when they must hear no Announce from this clock.
+  std::optional<AnnouncedLeader> announced_leader() const;
+
   /// With no keys, nothing is signed.
   void set_keys(std::vector<Key> keys) { keys_ = std::move(keys); }
   std::span<const Key> keys() const { return keys_; }
@@ -47,7 +63,11 @@ class Voice {
   /// Of each port. The far end's bound must allow for them too.
   StampQuality& stamps(PortId port) { return stamps_[port]; }
 
-  void announce(PortId port, std::uint16_t sequence, LocalTime now);
+  void announce(PortId port, std::uint16_t sequence, const AnnouncedLeader& leader, LocalTime now);
+
+  /// All that an Announce would tell our own clocks, in a Signaling, which stock clocks ignore.
+  void announce_privately(PortId port, std::uint16_t sequence, LocalTime now);
+
   void sync(PortId port, std::uint16_t sequence, LocalTime now);
   void follow_up(PortId port, std::uint16_t sequence, LocalTime departed);
   void delay_req(PortId port, std::uint16_t sequence, LocalTime now, const std::optional<Echo>& echo,
@@ -57,6 +77,9 @@ class Voice {
 
   /// A follower's claim and ballot, when they cannot wait for its next Delay_Req.
   void signal(PortId port, std::uint16_t sequence, LocalTime now);
+
+  /// A Signaling that holds nothing but a course for the sample clocks.
+  void course(PortId port, std::uint16_t sequence, const Course& course, LocalTime now);
 
   /// Asks `whom` to prove that it is live, and the reply. A Signaling that is addressed to one port is one of these.
   void challenge(PortId port, std::uint16_t sequence, wire::ptp::PortIdentity whom, LocalTime now);
@@ -75,6 +98,7 @@ class Voice {
   Transmitter& transmitter_;
   std::vector<StampQuality> stamps_ = std::vector<StampQuality>(settings_.ports.size());
   std::vector<Key> keys_;
+  std::optional<Dataset> candidacy_;
   std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer_{};
 };
 

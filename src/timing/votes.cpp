@@ -33,12 +33,13 @@ void Ballot::open(ReignId id) {
   reign = id;
   pulse = Pulse::never();
   voters.clear();
-  has_device = false;
+  has_device = released = false;
 }
 
 void Ballot::count(const Ballot& other, Pulse since) {
   if (other.reign != reign) return;
   has_device |= other.has_device;
+  released |= other.released;
   if (other.pulse < since || other.voters.size() == 0) return;
   voters.merge(other.voters);
   pulse = std::min(pulse, other.pulse);
@@ -52,6 +53,10 @@ bool Lease::vote(ReignId reign, Pulse pulse, LocalTime now) {
     free_at_ = now + held_;
   }
   return true;
+}
+
+void Lease::release(ReignId reign, LocalTime now) {
+  if (reign == reign_ && reign != 0) free_at_ = std::min(free_at_, now);
 }
 
 }  // namespace corvane::timing

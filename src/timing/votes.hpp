@@ -50,6 +50,7 @@ struct Ballot {
   Pulse pulse;
   VoterSet voters;
   bool has_device = false;  ///< a device follows the reign, voter or not. Told only to a reign that has no time yet
+  bool released = false;    ///< the leader of the reign's predecessor has stood down
 
   void open(ReignId id);
 
@@ -65,6 +66,9 @@ class Lease {
 
   /// Whether the voter may answer this pulse. If so, it is bound by having done so.
   bool vote(ReignId reign, Pulse pulse, LocalTime now);
+
+  /// The leader of `reign` has stood down, so a vote for that reign binds no more.
+  void release(ReignId reign, LocalTime now);
 
   LocalTime free_at() const { return free_at_; }
 

@@ -4,22 +4,32 @@
 #include <optional>
 
 #include "wire/frame.hpp"
+#include "wire/ptp.hpp"
 
 namespace corvane::wire {
 
-/// Each class takes in the marks from its own up to the next class's.
-constexpr Traffic traffic_of(std::uint8_t dscp) {
-  if (dscp >= dscp_of(Traffic::timing)) return Traffic::timing;
-  if (dscp >= dscp_of(Traffic::control)) return Traffic::control;
-  if (dscp >= dscp_of(Traffic::audio)) return Traffic::audio;
-  return dscp >= dscp_of(Traffic::video) ? Traffic::video : Traffic::other;
+/// PTP and control are known by their ports, since a mark alone is ambiguous: AES67 gives 46 to the clock, and much
+/// installed gear gives it to audio. The rest go by the show's marks, or else by the default mark at or below theirs.
+constexpr Traffic traffic_of(std::uint8_t dscp, std::uint16_t udp_port, const Marks& marks = kDefaultMarks) {
+  if (udp_port == ptp::kEventPort || udp_port == ptp::kGeneralPort) return Traffic::timing;
+  if (udp_port == kControlPort) return Traffic::control;
+  if (dscp == marks.audio) return Traffic::audio;
+  if (dscp == marks.video) return Traffic::video;
+  if (dscp >= kDefaultMarks.control && dscp < kDefaultMarks.timing) return Traffic::control;
+  if (dscp >= kDefaultMarks.audio) return Traffic::audio;
+  return dscp >= kDefaultMarks.video ? Traffic::video : Traffic::other;
 }
 
-constexpr Traffic classify(Bytes frame) {
-  if (frame.size() < kEthernetHeaderSize + 2) return Traffic::other;
+constexpr Traffic classify(Bytes frame, const Marks& marks = kDefaultMarks) {
+  constexpr std::size_t kProtocolAt = 23;
+  constexpr std::uint8_t kIgmp = 2;
+  constexpr std::uint8_t kUdp = 17;
+  if (frame.size() < kUdpFrameOverhead) return Traffic::other;
   const auto ether_type = load_be<std::uint16_t>(&frame[12]);
-  if (ether_type == kEtherTypeIpv4) return traffic_of(frame[15] >> 2);
-  return ether_type == kEtherTypeArp ? Traffic::control : Traffic::other;
+  if (ether_type != kEtherTypeIpv4) return ether_type == kEtherTypeArp ? Traffic::control : Traffic::other;
+  if (frame[kProtocolAt] == kIgmp) return Traffic::control;
+  const bool has_port = frame[14] == 0x45 && frame[kProtocolAt] == kUdp;
+  return traffic_of(frame[15] >> 2, has_port ? load_be<std::uint16_t>(&frame[36]) : 0, marks);
 }
 
 /// Of a frame that is known to be laid out as build_udp_frame() does it.

@@ -30,9 +30,25 @@ enum class Traffic : std::uint8_t { timing, control, audio, video, other };
 
 constexpr bool is_media(Traffic traffic) { return traffic == Traffic::audio || traffic == Traffic::video; }
 
-/// AES67's marks for the clock and for audio, with ours between and below them.
+/// The DSCP of each class. By default they are AES67's for the clock and for audio, with ours between and below them.
+struct Marks {
+  std::uint8_t timing = 46;
+  std::uint8_t control = 40;
+  std::uint8_t audio = 34;
+  std::uint8_t video = 26;
+
+  bool operator==(const Marks&) const = default;
+};
+
+inline constexpr Marks kDefaultMarks;
+inline constexpr std::uint8_t kHighestDscp = 63;
+
+/// Of our own control messages.
+inline constexpr std::uint16_t kControlPort = 5320;
+
 constexpr std::uint8_t dscp_of(Traffic traffic) {
-  constexpr std::uint8_t kMarks[] = {46, 40, 34, 26, 0};
+  constexpr std::uint8_t kMarks[] = {kDefaultMarks.timing, kDefaultMarks.control, kDefaultMarks.audio,
+                                     kDefaultMarks.video, 0};
   return kMarks[static_cast<int>(traffic)];
 }
 

@@ -29,6 +29,8 @@ std::uint8_t control_of(Type type) {
       return 2;
     case Type::delay_resp:
       return 3;
+    case Type::management:
+      return 4;
     default:
       return 5;
   }
@@ -45,12 +47,15 @@ void header(auto& field, auto& message, Framing& framing) {
 }
 
 void body(auto& field, auto& message, Framing& framing) {
-  if (message.type != Type::signaling) {
+  const bool addressed = message.type == Type::signaling || message.type == Type::management;
+  if (!addressed) {
     field.template sized<6>(framing.seconds);
     field(framing.nanoseconds);
   }
-  if (message.type == Type::delay_resp || message.type == Type::signaling) {
-    field(message.target.clock, message.target.number);
+  if (message.type == Type::delay_resp || addressed) field(message.target.clock, message.target.number);
+  if (message.type == Type::management) {
+    field(message.starting_boundary_hops, message.boundary_hops, message.action);
+    field.skip(1);
   }
   if (message.type == Type::announce) {
     auto& leader = message.grandmaster;
@@ -77,6 +82,7 @@ std::optional<Message> parse(Bytes payload) {
     body(in, message, framing);
     message.tlvs = in.rest();
   }
+  message.action = static_cast<Action>(static_cast<std::uint8_t>(message.action) & 0x0f);
   if (!in.ok() || (framing.version & 0x0f) != kVersion) return std::nullopt;
   if (framing.seconds >= kLastSecond || framing.nanoseconds >= kSecond) return std::nullopt;
   message.timestamp = {framing.seconds * kSecond + framing.nanoseconds};

@@ -21,7 +21,10 @@ enum class Type : std::uint8_t {
   delay_resp = 9,
   announce = 11,
   signaling = 12,
+  management = 13,
 };
+
+enum class Action : std::uint8_t { get, set, response, command, acknowledge };
 
 /// An event message is stamped as it leaves and as it arrives.
 constexpr bool is_event(Type type) { return static_cast<std::uint8_t>(type) < 8; }
@@ -37,6 +40,9 @@ struct PortIdentity {
 
   auto operator<=>(const PortIdentity&) const = default;
 };
+
+/// As a target, each half stands for all.
+inline constexpr PortIdentity kEveryPort{~std::uint64_t{0}, 0xffff};
 
 /// What an Announce says of its grandmaster, in the order in which 9.3.4 compares it. Lower is better.
 struct Dataset {
@@ -66,12 +72,17 @@ struct Message {
   std::uint16_t sequence = 0;
   std::int8_t log_interval = 0x7f;
 
-  ShowTime timestamp;               ///< of all but Signaling
-  PortIdentity target;              ///< of Delay_Resp and Signaling
+  ShowTime timestamp;               ///< of all but Signaling and Management
+  PortIdentity target;              ///< of Delay_Resp, Signaling and Management
   Dataset grandmaster;              ///< of Announce
   std::uint16_t steps_removed = 0;  ///< of Announce
   std::int16_t utc_offset = 37;     ///< of Announce
   std::uint8_t time_source = 0xa0;  ///< of Announce
+
+  // Of Management.
+  std::uint8_t starting_boundary_hops = 0;
+  std::uint8_t boundary_hops = 0;
+  Action action = Action::get;
 
   Bytes tlvs;  ///< for next_tlv()
 
@@ -86,7 +97,12 @@ std::optional<Message> parse(Bytes payload);
 void begin(ByteWriter& out, const Message& message);
 Bytes finish(ByteWriter& out);
 
-enum class TlvType : std::uint16_t { organization_extension = 3, path_trace = 8 };
+enum class TlvType : std::uint16_t {
+  management = 1,
+  management_error_status = 2,
+  organization_extension = 3,
+  path_trace = 8
+};
 
 struct Tlv {
   TlvType type{};

@@ -1,10 +1,13 @@
 // The RTP header (RFC 3550, 5.1).
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <optional>
 
+#include "base/assert.hpp"
 #include "base/bytes.hpp"
 
 namespace corvane::wire {
@@ -64,29 +67,79 @@ inline MutableBytes write_rtp(const RtpHeader& header, MutableBytes packet) {
   return packet.subspan(kRtpHeaderSize);
 }
 
-// A sender that has been renumbered says by how much in every packet, in a header extension (RFC 8285, 4.2) with one
-// element: a signed count of milliseconds in seven bytes. Other people's receivers step over it.
-inline constexpr std::size_t kRenumberingSize = 12;
-inline constexpr std::uint32_t kRenumberingHeader = 0xbede'0002;
-inline constexpr std::uint8_t kRenumberingElement = 0x16;  // id 1, of seven bytes
+// ---- The header extension of RFC 8285, 4.2. Other people's receivers step over it.
 
-/// Extends the header that write_rtp() has put in `packet`, and returns where the payload now goes.
-inline MutableBytes write_renumbering(std::chrono::milliseconds by, MutableBytes packet) {
-  packet[0] |= 0x10;
-  store_be(&packet[kRtpHeaderSize], kRenumberingHeader);
-  store_be<std::int64_t>(&packet[kRtpHeaderSize + 4], by.count());
-  packet[kRtpHeaderSize + 4] = kRenumberingElement;
-  return packet.subspan(kRtpHeaderSize + kRenumberingSize);
+inline constexpr std::uint16_t kOneByteElements = 0xbede;
+
+struct RtpElement {
+  std::uint8_t id = 0;    ///< 1 to 14
+  std::uint8_t size = 0;  ///< 1 to 16
+};
+
+/// The elements of an extension that is being made.
+class RtpElements {
+ public:
+  /// Returns where the element's value goes.
+  MutableBytes add(RtpElement element) {
+    CORVANE_ASSERT(size_ + 1u + element.size <= bytes_.size());
+    bytes_[size_] = static_cast<std::uint8_t>(element.id << 4 | (element.size - 1));
+    size_ = static_cast<std::uint8_t>(size_ + 1 + element.size);
+    return MutableBytes(bytes_).subspan(size_ - element.size, element.size);
+  }
+
+  bool empty() const { return size_ == 0; }
+
+  /// Extends the header that write_rtp() has put in `packet`, and returns where the payload now goes.
+  MutableBytes write(MutableBytes packet) const {
+    const auto words = static_cast<std::uint16_t>((size_ + 3) / 4);
+    packet[0] |= 0x10;
+    store_be(&packet[kRtpHeaderSize], kOneByteElements);
+    store_be(&packet[kRtpHeaderSize + 2], words);
+    std::copy_n(bytes_.begin(), 4 * words, &packet[kRtpHeaderSize + 4]);
+    return packet.subspan(kRtpHeaderSize + 4 + 4u * words);
+  }
+
+ private:
+  std::array<std::uint8_t, 36> bytes_{};  ///< with these, the largest packet of video still fits an Ethernet frame
+  std::uint8_t size_ = 0;
+};
+
+/// The value of the element with that id and size. Empty if there is none.
+inline Bytes find_element(Bytes extension, RtpElement wanted) {
+  constexpr int kEndOfList = 15;
+  if (extension.size() < 4 || load_be<std::uint16_t>(extension.data()) != kOneByteElements) return {};
+  for (Bytes rest = extension.subspan(4); !rest.empty() && rest[0] >> 4 != kEndOfList;) {
+    const std::size_t size = rest[0] == 0 ? 0 : (rest[0] & 0x0fu) + 1;  // a zero is padding
+    if (size >= rest.size()) break;
+    if (rest[0] >> 4 == wanted.id && size == wanted.size) return rest.subspan(1, size);
+    rest = rest.subspan(1 + size);
+  }
+  return {};
 }
 
-/// Zero for a packet with no such extension.
+/// A sender that has been renumbered says by how much in every packet, as a signed count of milliseconds.
+inline constexpr RtpElement kRenumbering{.id = 1, .size = 7};
+/// Just after a change of that, it also gives the change's age in milliseconds.
+inline constexpr RtpElement kRenumberingAge{.id = 2, .size = 3};
+
+inline void add_renumbering(std::chrono::milliseconds by, std::optional<std::chrono::nanoseconds> age,
+                            RtpElements& elements) {
+  store_be<std::int64_t, 7>(elements.add(kRenumbering).data(), by.count());
+  if (age)
+    store_be<std::int64_t, 3>(elements.add(kRenumberingAge).data(), floor<std::chrono::milliseconds>(*age).count());
+}
+
+/// Zero for a packet with no such element.
 inline std::chrono::milliseconds renumbering_of(const RtpPacket& packet) {
-  const Bytes bytes = packet.extension;
-  if (bytes.size() != kRenumberingSize || load_be<std::uint32_t>(bytes.data()) != kRenumberingHeader ||
-      bytes[4] != kRenumberingElement) {
-    return {};
-  }
-  return std::chrono::milliseconds{static_cast<std::int64_t>(load_be<std::uint64_t>(&bytes[4]) << 8) >> 8};
+  const Bytes bytes = find_element(packet.extension, kRenumbering);
+  if (bytes.empty()) return {};
+  return std::chrono::milliseconds{static_cast<std::int64_t>(load_be<std::uint64_t, 7>(bytes.data()) << 8) >> 8};
+}
+
+inline std::optional<std::chrono::milliseconds> renumbering_age_of(const RtpPacket& packet) {
+  const Bytes bytes = find_element(packet.extension, kRenumberingAge);
+  if (bytes.empty()) return std::nullopt;
+  return std::chrono::milliseconds{load_be<std::uint32_t, 3>(bytes.data())};
 }
 
 }  // namespace corvane::wire

@@ -105,10 +105,18 @@ std::optional<SdpPtpClock> read_ptp(const Section& section) {
   return clock;
 }
 
-std::optional<std::uint32_t> read_clock_offset(const Section& section) {
+/// RFC 7273, 5.2 gives a ratio to the nominal rate. Some gear writes the nominal rate itself.
+bool is_nominal_rate(std::string_view rate, std::string_view clock_rate) {
+  const auto parts = split(rate, '/');
+  if (parts.size() == 1) return parts[0] == clock_rate;
+  return parts.size() == 2 && (parts[0] == parts[1] || (parts[0] == clock_rate && parts[1] == "1"));
+}
+
+std::optional<std::uint32_t> read_clock_offset(const Section& section, std::string_view clock_rate) {
   const auto line = section.find("a=mediaclk:direct");
   if (!line) return std::nullopt;
-  if (line->value.find("rate=") != line->value.npos && !line->value.ends_with("rate=1/1")) {
+  const std::size_t rate = line->value.find("rate=");
+  if (rate != line->value.npos && !is_nominal_rate(line->value.substr(rate + 5), clock_rate)) {
     line->reject("a media clock that is pulled up or down cannot be played");
   }
   if (!line->value.starts_with('=')) return 0;
@@ -153,7 +161,7 @@ std::pair<SdpMedia, SdpPath> read_section(const Section& section) {
     media.format = read_video(section, map, about_it("fmtp"));
   }
   media.ptp = read_ptp(section);
-  media.clock_offset = read_clock_offset(section);
+  media.clock_offset = read_clock_offset(section, words[0] == "audio" ? "48000" : "90000");
   return {media, read_path(section, words[1])};
 }
 

@@ -62,7 +62,8 @@ nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
           {show.nodes[node].uid, show.uid, nodes::AddressBook(controllers).peers()},
           controllers,
           serving_only,
-          guards};
+          guards,
+          show.marks()};
 }
 
 }  // namespace

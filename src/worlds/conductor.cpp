@@ -163,6 +163,11 @@ void Conductor::hear_answers() {
   answers_due_ = intercom_->collect(now_, answers);
   for (const Answer& answer : answers) {
     evidence_.write({now_, evidence::Told{key_of(answer.id), answer.outcome, answer.took}});
+    if (!crew_.insists(answer.id, answer.outcome)) continue;
+    schedule(now_ + 500ms, [this] {
+      intercom_->send(crew_.repeat(), std::nullopt, now_);
+      answers_due_ = now_;
+    });
   }
 }
 

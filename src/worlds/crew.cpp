@@ -40,11 +40,21 @@ std::vector<routing::Request> Crew::requests_for(const show::CrewEvent& event, c
     if (nodes.empty()) return requests;
   }
   for (routing::Action& action : std::visit([&](const auto& job) { return act(job, nodes); }, event.job)) {
-    requests.push_back({fmt::format("{}-{}", call_sign_, ++requests_), "crew", std::move(action), {}, event.emergency});
+    requests.push_back({next_id(), "crew", std::move(action), {}, event.emergency});
     if (event.ahead) armed_.push_back(requests.back().id);
+    const auto* replace = std::get_if<show::ReplaceWithSpare>(&event.job);
+    if (replace && replace->insist) insisted_.insert(requests.back().id);
   }
   return requests;
 }
+
+routing::Request Crew::repeat() { return {*insisted_.insert(next_id()).first, "crew", all_spares()}; }
+
+routing::ApplyShow Crew::all_spares() const {
+  return {.file = to_document(without_removed(show_)), .may_remove = {"*"}, .purpose = "replace with spares"};
+}
+
+std::string Crew::next_id() { return fmt::format("{}-{}", call_sign_, ++requests_); }
 
 std::vector<NodeId> Crew::in_show(const std::vector<NodeId>& targets) const {
   if (inventory_.files.empty()) return targets;
@@ -62,17 +72,18 @@ Crew::Actions Crew::act(const show::ApplyFile& job, const std::vector<NodeId>&) 
   const show::Show& file = inventory_.files[inventory_.find(job.file).value()].show;
   revise(show_, file).map([this](show::Show next) { follow(std::move(next)); });
   routing::ApplyShow request{.file = to_document(file)};
+  if (job.switched_off) request.switched_off = {"*"};
   if (job.remove_routes) request.may_remove = {"*"};
   return {request};
 }
 
-Crew::Actions Crew::act(const show::ReplaceWithSpare&, const std::vector<NodeId>& devices) {
+Crew::Actions Crew::act(const show::ReplaceWithSpare& job, const std::vector<NodeId>& devices) {
   Actions actions;
   for (const NodeId device : devices) {
     const auto spare = spares_.extract(device);
     if (!spare) continue;
     show_.nodes[device].box = spare.mapped();
-    actions = {routing::ApplyShow{.file = to_document(without_removed(show_))}};
+    actions = {job.insist ? all_spares() : routing::ApplyShow{.file = to_document(without_removed(show_))}};
   }
   return actions;
 }

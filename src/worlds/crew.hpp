@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/random.hpp"
@@ -20,6 +21,14 @@ class Crew {
   /// `targets` are nodes of the hardware.
   std::vector<routing::Request> requests_for(const show::CrewEvent& event, const std::vector<NodeId>& targets);
 
+  /// Whether the crew will not take this outcome of its request for an answer, and will send repeat().
+  bool insists(const std::string& id, routing::Outcome outcome) {
+    return insisted_.erase(id) > 0 && outcome != routing::Outcome::acknowledged;
+  }
+
+  /// Asks for every spare that the crew has named.
+  routing::Request repeat();
+
   /// A new box of this name has been put on the node's cables.
   void note_spare(NodeId node, const std::string& name) {
     for (const NodeId device : in_show({node})) spares_[device] = name;
@@ -37,6 +46,8 @@ class Crew {
   Actions act(const show::ApplyFile& job, const std::vector<NodeId>& receivers);
   Actions act(const show::ReplaceWithSpare& job, const std::vector<NodeId>& devices);
 
+  std::string next_id();
+  routing::ApplyShow all_spares() const;
   std::vector<NodeId> in_show(const std::vector<NodeId>& targets) const;
   void follow(show::Show next);
   std::optional<routing::Edit> edit(const show::EditRoutes& job, NodeId receiver);
@@ -61,6 +72,7 @@ class Crew {
   Patches live_;
   std::map<std::string, Patches> scenes_;
   std::vector<std::string> armed_;  ///< ids
+  std::set<std::string> insisted_;  ///< ids
   std::uint64_t requests_ = 0;
 };
 

@@ -28,6 +28,7 @@ Door::Door(const show::Show& hardware, const show::Inventory& inventory, routing
     : show_records_(hardware, inventory, evidence), desk_(desk), evidence_(evidence), now_(std::move(now)) {
   desk.subscribe([this](const routing::Event& event) {
     if (const auto* reply = std::get_if<routing::Reply>(&event)) record(*reply);
+    if (std::holds_alternative<routing::KeysRetired>(event)) write(evidence::KeysRetired{});
   });
 }
 
@@ -63,7 +64,7 @@ void Door::follow_show() const {
   if (std::exchange(stored_, stored) == stored) return;
   show_ = show::from_document(stored->document).value();
   for (const show::Node& node : show_.nodes) {
-    if (const auto number = show_records_.number_of(node); number && !node.removed) nodes_[node.name] = *number;
+    if (const auto number = show_records_.box_of(node, show_); number && !node.removed) nodes_[node.name] = *number;
   }
 }
 

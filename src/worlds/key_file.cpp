@@ -64,17 +64,6 @@ Result<> parse_line(std::vector<std::string_view> words, Keyring& ring) {
   return {};
 }
 
-std::string text_of(const Keyring& ring) {
-  std::string text = ring.box.empty() ? "# The keys of a corvane show. Only its controllers need this file.\n"
-                                      : "# The keys of one corvane box. They can command no other.\n";
-  for (const KeyGeneration& each : ring.generations) {
-    text += fmt::format("{} {} {:02x}", ring.box.empty() ? "show" : "box", each.number, fmt::join(each.secret, ""));
-    if (!ring.box.empty()) text += fmt::format(" {:02x} {}", fmt::join(each.plant, ""), ring.box);
-    text += each.retired ? " retired\n" : "\n";
-  }
-  return text;
-}
-
 class WatchedKeys final : public routing::KeyStore {
  public:
   WatchedKeys(fs::path file, Keyring read) : KeyStore(read), file_(std::move(file)), last_read_(std::move(read)) {}
@@ -136,13 +125,25 @@ class SavedKeys final : public routing::KeyStore {
 }  // namespace
 
 Result<Keyring> read_key_file(const fs::path& file) {
-  std::ifstream lines(file);
+  std::ifstream text(file);
+  if (!text) return refused("read " + file.string());
+  std::ostringstream whole;
+  whole << text.rdbuf();
+  return parse_keys(whole.str(), file);
+}
+
+Result<Keyring> parse_keys(std::string_view text, const fs::path& file) {
+  // systemd shows a service its credentials through an access list, which reads as the group's permission.
+  const char* credentials = std::getenv("CREDENTIALS_DIRECTORY");
+  std::error_code unknown;
+  const bool is_credential = credentials && fs::equivalent(fs::absolute(file).parent_path(), credentials, unknown);
   struct stat facts {};
-  if (!lines || stat(file.c_str(), &facts) != 0) return refused("read " + file.string());
-  if (S_ISREG(facts.st_mode) && (facts.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+  if (stat(file.c_str(), &facts) != 0) return refused("read " + file.string());
+  if (S_ISREG(facts.st_mode) && (facts.st_mode & (S_IRWXG | S_IRWXO)) != 0 && !is_credential) {
     return fail("{0} is open to other users; run `chmod 600 {0}`", file.string());
   }
   Keyring ring;
+  std::istringstream lines{std::string(text)};
   std::string line;
   for (int number = 1; std::getline(lines, line); ++number) {
     const auto words = split(std::string_view(line).substr(0, line.find_first_of("#\r")), ' ');
@@ -154,8 +155,18 @@ Result<Keyring> read_key_file(const fs::path& file) {
   return ring;
 }
 
-Result<> write_key_file(const fs::path& file, const Keyring& ring) {
-  const std::string text = text_of(ring);
+std::string text_of(const Keyring& ring) {
+  std::string text = ring.box.empty() ? "# The keys of a corvane show. Only its controllers need this file.\n"
+                                      : "# The keys of one corvane box. They can command no other.\n";
+  for (const KeyGeneration& each : ring.generations) {
+    text += fmt::format("{} {} {:02x}", ring.box.empty() ? "show" : "box", each.number, fmt::join(each.secret, ""));
+    if (!ring.box.empty()) text += fmt::format(" {:02x} {}", fmt::join(each.plant, ""), ring.box);
+    text += each.retired ? " retired\n" : "\n";
+  }
+  return text;
+}
+
+Result<> write_secret_file(const fs::path& file, const std::string& text) {
   std::string draft = file.string() + ".XXXXXX";
   const Descriptor out(mkostemp(draft.data(), O_CLOEXEC));  // with mode 600
   if (!out) return refused("write " + file.string());

@@ -13,8 +13,17 @@ namespace corvane::worlds {
 /// Refuses a file that other users can read or write, and a key that is too short or plainly not random.
 Result<routing::Keyring> read_key_file(const std::filesystem::path& file);
 
-/// Replaces the file in one step, and syncs it.
-Result<> write_key_file(const std::filesystem::path& file, const routing::Keyring& ring);
+/// The same for the `lines` of a key file that stand inside another `file`.
+Result<routing::Keyring> parse_keys(std::string_view lines, const std::filesystem::path& file);
+
+std::string text_of(const routing::Keyring& ring);
+
+/// Replaces the file in one step, with mode 600, and syncs it.
+Result<> write_secret_file(const std::filesystem::path& file, const std::string& text);
+
+inline Result<> write_key_file(const std::filesystem::path& file, const routing::Keyring& ring) {
+  return write_secret_file(file, text_of(ring));
+}
 
 routing::Key random_key();
 

@@ -15,7 +15,7 @@ namespace corvane::worlds {
 /// It writes to the disk, so a real-time world keeps it out of the nodes. Each sink may have a thread of its own.
 class Recorder {
  public:
-  /// `world` is "sim", "rig" or "lockstep".
+  /// `world` is "sim", "rig", "lockstep" or "native".
   static Result<std::unique_ptr<Recorder>> open(std::string_view world, const show::Show& show,
                                                 const show::Scenario& scenario, const RunOptions& options);
 

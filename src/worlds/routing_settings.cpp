@@ -7,6 +7,7 @@
 
 #include "show/addresses.hpp"
 #include "show/document.hpp"
+#include "show/identity.hpp"
 #include "show/revise.hpp"
 #include "show/traffic.hpp"
 #include "show/tree.hpp"
@@ -27,6 +28,7 @@ std::vector<routing::Member> members_of(const show::Show& show) {
     if (node.role == show::Role::grandmaster) member.role = Role::grandmaster;
     if (node.role == show::Role::controller) member.role = Role::controller;
     if (node.role == show::Role::network_switch) member.role = Role::network_switch;
+    member.is_undescribed = node.undescribed;
     if (!node.was.empty()) member.names.push_back(node.was);
     member.names.insert(member.names.end(), node.earlier_names.begin(), node.earlier_names.end());
     if (node.box.empty()) continue;
@@ -41,6 +43,7 @@ routing::Plant::Device device_of(const show::Show& show, NodeId node) {
   if (facts.removed) return {.node = node, .name = facts.name, .uid = facts.uid, .removed = true};
   routing::Plant::Device device{node, facts.name, facts.outputs, facts.delay_samples};
   device.uid = facts.uid;
+  device.was = facts.was;
   device.displays = {facts.first_display, facts.displays};
   for (const Leg leg : kLegs) {
     for (auto link = show::uplink_of(show, node, leg); link;
@@ -66,7 +69,8 @@ routing::Plant plant_of(const show::Show& show) {
     plant.streams.push_back({{stream.name, stream.media},
                              positions[stream.sender],
                              show::load_of(stream.media).bits_per_second,
-                             stream.removed});
+                             stream.removed,
+                             stream.was});
   }
   for (const auto& [name, route] : show.foreign_routes) plant.learn({{name, route.media.stream}});
   for (const show::Link& link : show.links) {
@@ -78,7 +82,11 @@ routing::Plant plant_of(const show::Show& show) {
 /// Gathers each node's streams and routes once, so that the settings of all the nodes cost one pass over them.
 class SettingsSource {
  public:
-  explicit SettingsSource(const show::Show& show) : show_(show), sent_(show.nodes.size()), feeds_(show.nodes.size()) {
+  explicit SettingsSource(const show::Show& show)
+      : show_(show), namings_(show::namings_of(show)), sent_(show.nodes.size()), feeds_(show.nodes.size()) {
+    std::ranges::copy_if(namings_, std::back_inserter(renamed_), [&](const media::Naming& it) {
+      return it.is_renamed() && !show.streams[static_cast<std::size_t>(&it - namings_.data())].removed;
+    });
     for (const show::Stream& stream : show.streams) {
       if (!stream.removed) sent_[stream.sender].push_back(stream.media.id);
     }
@@ -96,12 +104,31 @@ class SettingsSource {
                                    .name = node.name,
                                    .has_controller = std::ranges::any_of(show_.nodes, controls),
                                    .timing = timing_settings(show_, id),
+                                   .dscp = show_.dscp,
                                    .latency = show_.latency,
                                    .mute_when_unlocked = node.mute_when_unlocked,
-                                   .outputs = node.outputs,
+                                   .outputs = node.removed ? std::uint16_t{0} : node.outputs,
                                    .retired = node.removed && node.role == show::Role::grandmaster};
     for (const StreamId stream : sent_[id]) settings.inputs.push_back({source_of(stream), show_.streams[stream].wav});
     settings.first_table = routing::first_table(node.uid, feeds_[id], [this](StreamId it) { return source_of(it); });
+    settings.latency_change = show_.latency_change;
+    if (node.role == show::Role::device) settings.namings = renamed_;
+    return settings;
+  }
+
+  /// For a node that reads the show from a file, and so cannot be sure of any stream's uid.
+  routing::NodeSettings from_file(NodeId id) const {
+    routing::NodeSettings settings = of(id);
+    std::vector<StreamId> streams = sent_[id];
+    for (const routing::Feed& feed : feeds_[id]) streams.push_back(feed.stream);
+    std::erase_if(streams, media::is_foreign);
+    settings.namings.clear();
+    for (const StreamId stream : streams) {
+      media::NameFilter& siblings = settings.namings.emplace_back(namings_[stream]).siblings.emplace();
+      for (const StreamId sibling : sent_[show_.streams[stream].sender]) {
+        if (sibling != stream) siblings.add(namings_[sibling].name);
+      }
+    }
     return settings;
   }
 
@@ -114,6 +141,8 @@ class SettingsSource {
   }
 
   const show::Show& show_;
+  std::vector<media::Naming> namings_;  ///< by StreamId
+  std::vector<media::Naming> renamed_;
   std::vector<std::vector<StreamId>> sent_;
   std::vector<routing::Feeds> feeds_;
 };
@@ -121,8 +150,14 @@ class SettingsSource {
 routing::CompiledShow compile_with(show::Show given, Blob document) {
   const auto show = std::make_shared<const show::Show>(std::move(given));
   const auto source = std::make_shared<const SettingsSource>(*show);
-  return {show->uid,       show->name,        std::move(document),
-          plant_of(*show), members_of(*show), [show, source](NodeId node) { return source->of(node); }};
+  return {show->uid,
+          show->name,
+          std::move(document),
+          plant_of(*show),
+          members_of(*show),
+          [show, source](NodeId node) { return source->of(node); },
+          show->latency_change,
+          show->marks()};
 }
 
 Result<routing::CompiledShow> compile_document(Bytes document) {
@@ -131,7 +166,7 @@ Result<routing::CompiledShow> compile_document(Bytes document) {
   });
 }
 
-/// A sender that started from the file alone must not send one stream under the uid of another.
+/// A node that started from such a file alone would leave both streams silent, so the crew is told now.
 Result<> check_uids(const show::Show& next, const show::Show& file) {
   std::map<Uid, std::string_view> names;
   for (const show::Stream& stream : next.streams) {
@@ -140,6 +175,8 @@ Result<> check_uids(const show::Show& next, const show::Show& file) {
   for (const show::Stream& stream : file.streams) {
     const auto owner = names.find(stream.media.uid);
     if (owner == names.end() || owner->second == stream.name) continue;
+    // The file has not lost a `was`: it knows that the name's own uid is taken. Receivers tell the two apart by name.
+    if (stream.media.uid == show::uid_from(stream.name, file.uid + 1)) continue;
     return fail(
         "this file gives \"{0}\" the identity of \"{1}\", which once had that name; write id = {2:#010x} for \"{1}\"",
         stream.name, owner->second, stream.media.uid);
@@ -147,7 +184,8 @@ Result<> check_uids(const show::Show& next, const show::Show& file) {
   return {};
 }
 
-Result<routing::CompiledShow> compile_revision(Bytes current_document, Bytes file_document) {
+Result<routing::CompiledShow> compile_revision(Bytes current_document, Bytes file_document,
+                                               const media::LatencyChange& when) {
   const Result<show::Show> current = show::from_document(current_document);
   const Result<show::Show> file = show::from_document(file_document);
   if (!current || !file) return tl::unexpected(current ? file.error() : current.error());
@@ -156,6 +194,7 @@ Result<routing::CompiledShow> compile_revision(Bytes current_document, Bytes fil
   }
   Result<show::Show> next = show::revise(*current, *file);
   if (!next) return tl::unexpected(next.error());
+  if (next->latency != current->latency) next->latency_change = {when.version, when.from, current->latency};
   return check_uids(*next, *file).map([&] { return compile(std::move(*next)); });
 }
 
@@ -170,7 +209,9 @@ routing::CompiledShow compile(show::Show show) {
   return compile_with(std::move(show), std::move(document));
 }
 
-routing::NodeSettings node_settings(const show::Show& show, NodeId node) { return SettingsSource(show).of(node); }
+routing::NodeSettings node_settings(const show::Show& show, NodeId node) {
+  return SettingsSource(show).from_file(node);
+}
 
 nodes::Peers controllers_of(const show::Show& show) {
   nodes::Peers peers;

@@ -25,6 +25,16 @@ Boot boot_of(const show::Show& hardware, const show::Inventory& inventory, NodeI
   return {(listed ? *listed : hardware.nodes[node]).name, role, file};
 }
 
+Boot wired_to(physics::Converters& converters, Boot boot, const show::Inventory& inventory) {
+  const auto file = std::ranges::find(inventory.files, boot.file, [](const auto& it) { return &it.show; });
+  if (file == inventory.files.end() || file->meanings.empty()) return boot;
+  converters.set_meanings(file->meanings);
+  boot.on_settings = [&converters](const routing::NodeSettings& settings) {
+    if (settings.show.version > 0) converters.set_meanings({});
+  };
+  return boot;
+}
+
 routing::Keyring keys_given_to(const Boot& node, const routing::Keyring& show_keys) {
   return node.role == show::Role::controller ? show_keys : show_keys.for_box(node.name);
 }

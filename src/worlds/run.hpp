@@ -55,6 +55,9 @@ RunOptions with_keys_for(const show::Scenario& scenario, RunOptions options);
 Boot boot_of(const show::Show& hardware, const show::Inventory& inventory, NodeId node,
              const physics::PowerUp& power_up);
 
+/// Wires the converters for the streams that the node's file means, until the node has a controller's settings.
+Boot wired_to(physics::Converters& converters, Boot boot, const show::Inventory& inventory);
+
 /// What a node finds in its key file.
 routing::Keyring keys_given_to(const Boot& node, const routing::Keyring& show_keys);
 

@@ -42,6 +42,7 @@ std::optional<NodeId> ShowRecords::box_of(const show::Node& node, const show::Sh
 
 std::vector<evidence::Fact> ShowRecords::facts_of(const show::Show& version, evidence::NameKey key) const {
   std::vector<evidence::Fact> facts;
+  if (version.latency != hardware_.latency) facts.emplace_back(evidence::ShowLatency{key, version.latency});
   for (const show::Node& node : version.nodes) {
     const std::optional<NodeId> number = box_of(node, version);
     const evidence::NameKey box = key_of(node.box.empty() ? node.name : node.box);
@@ -53,6 +54,15 @@ std::vector<evidence::Fact> ShowRecords::facts_of(const show::Show& version, evi
     if (stream.removed) continue;
     const StreamId original = originals.emplace(stream.media.uid, stream.media.uid | media::kForeignBit).first->second;
     facts.emplace_back(evidence::ShowStream{key, number_of(stream.media), original});
+    facts.emplace_back(evidence::ShowStreamName{key, original, key_of(stream.name)});
+    if (!media::is_foreign(number_of(stream.media))) continue;
+    const auto* audio = std::get_if<media::AudioFormat>(&stream.media.format);
+    facts.emplace_back(evidence::ShowForm{number_of(stream.media), audio ? audio->channels : std::uint16_t{0}});
+  }
+  const auto file = std::ranges::find(inventory_.files, &version, [](const auto& it) { return &it.show; });
+  if (file != inventory_.files.end()) {
+    for (const show::Meaning& meaning : file->meanings)
+      facts.emplace_back(evidence::ShowMistake{key, meaning.numbered});
   }
   for (const auto& [receiver, route] : version.all_routes()) {
     const std::optional<NodeId> number = box_of(version.nodes[receiver], version);

@@ -19,8 +19,8 @@ class ShowRecords {
   ShowRecords(const show::Show& hardware, const show::Inventory& inventory, evidence::Sink& evidence)
       : hardware_(hardware), inventory_(inventory), evidence_(evidence), streams_(hardware) {}
 
-  /// Nothing for a node that the run has no hardware for.
-  std::optional<NodeId> number_of(const show::Node& node) const { return inventory_.node_with(node.uid, hardware_); }
+  /// Nothing for a node of `version` that the run has no hardware for.
+  std::optional<NodeId> box_of(const show::Node& node, const show::Show& version) const;
   StreamId number_of(const media::Stream& stream) const { return streams_.of(stream); }
 
   /// Each version is written only once, and the show that the run starts with before any other. Returns its key.
@@ -28,7 +28,7 @@ class ShowRecords {
   void write_first(TrueTime now);
 
  private:
-  std::optional<NodeId> box_of(const show::Node& node, const show::Show& version) const;
+  std::optional<NodeId> number_of(const show::Node& node) const { return inventory_.node_with(node.uid, hardware_); }
   std::vector<evidence::Fact> facts_of(const show::Show& version, evidence::NameKey key) const;
   void write_once(const show::Show& version, evidence::NameKey key, TrueTime now);
 

@@ -16,9 +16,11 @@ Json grandmaster_named(const show::Show& show, timing::ClockIdentity identity) {
   return node < show.nodes.size() ? show.nodes[node].name : fmt::format("{:016x}", identity);
 }
 
-Json neighbour_on(const show::Show& show, NodeId node, std::optional<PortId> port) {
-  if (!port || *port >= show.nodes[node].ports.size()) return nullptr;
-  const show::Link& link = show.links[show.nodes[node].ports.at(*port)];
+/// Another maker's switch does not say whom it follows, so the grandmaster is named in its place.
+Json source_of(const show::Show& show, NodeId node, const timing::ClockStatus& clock) {
+  if (!clock.source || *clock.source >= show.nodes[node].ports.size()) return nullptr;
+  const show::Link& link = show.links[show.nodes[node].ports.at(*clock.source)];
+  if (show.is_foreign_switch(link.upper.node)) return grandmaster_named(show, clock.grandmaster);
   return show.nodes[link.upper.node == node ? link.lower.node : link.upper.node].name;
 }
 
@@ -37,7 +39,7 @@ Json clock_json(const show::Show& show, NodeId node, const timing::ClockStatus& 
           {"reason", word(clock.reason)},
           {"bound_ns", clock.bound == Duration::max() ? Json() : Json(clock.bound.count())},
           {"grandmaster", grandmaster_named(show, clock.grandmaster)},
-          {"source", neighbour_on(show, node, clock.source)},
+          {"source", source_of(show, node, clock)},
           {"steps_removed", clock.steps_removed},
           {"slew_left_s", clock.slew_left / 1s}};
 }

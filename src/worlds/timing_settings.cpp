@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/random.hpp"
 #include "show/identity.hpp"
@@ -47,6 +48,7 @@ void explore(const show::Show& show, NodeId node, LinkId came_by, int depth, Dur
   }
   port.switches_between = std::max(port.switches_between, depth);
   port.unaware_between |= show.nodes[node].ptp == timing::SwitchKind::unaware;
+  if (show.nodes[node].undescribed) return;  // no length is known that a round trip could be held to
   for (const LinkId link : show.nodes[node].ports) {
     if (link != came_by) explore(show, far_end(show.links[link], node), link, depth + 1, round_trip, port);
   }
@@ -81,6 +83,17 @@ timing::Pledgers pledgers_of(const show::Show& show, const show::Node& self, int
   return 2 * voters + pledgers.count <= 2 * timing::kMostVotersToDeclare ? pledgers : timing::Pledgers{};
 }
 
+/// The frame rate of the show's first picture, in lowest terms, or 25 a second if it has none.
+std::pair<std::uint32_t, std::uint32_t> system_frame_rate(const show::Show& show) {
+  for (const show::Stream& stream : show.streams) {
+    const auto* video = std::get_if<media::VideoFormat>(&stream.media.format);
+    if (!video || stream.removed) continue;
+    const auto common = std::gcd(video->rate_numerator, video->rate_denominator);
+    return {video->rate_numerator / common, video->rate_denominator / common};
+  }
+  return {25, 1};
+}
+
 }  // namespace
 
 timing::Settings timing_settings(const show::Show& show, NodeId node) {
@@ -95,6 +108,8 @@ timing::Settings timing_settings(const show::Show& show, NodeId node) {
   // Stamps of another kind give other round trips too.
   settings.profile.venue =
       XXH3_64bits_withSeed(show.venue.data(), show.venue.size(), static_cast<int>(show.timing.filter));
+  if (show.timing.standard == timing::Standard::st2059_2 && self.role == show::Role::grandmaster)
+    std::tie(settings.profile.frame_rate_numerator, settings.profile.frame_rate_denominator) = system_frame_rate(show);
   for (const LinkId link : self.ports) settings.ports.push_back(port_settings(show, node, link));
   if (self.votes()) settings.voter = self.seat;
   for (const show::Node& other : show.nodes) {
@@ -127,7 +142,7 @@ show::Show allowing_for(physics::Stamps stamps, show::Show show) {
 }
 
 show::Scenario allowing_for(physics::Stamps stamps, show::Scenario scenario) {
-  for (auto& [path, show] : scenario.inventory.files) show = allowing_for(stamps, std::move(show));
+  for (auto& file : scenario.inventory.files) file.show = allowing_for(stamps, std::move(file.show));
   return scenario;
 }
 

@@ -65,6 +65,10 @@ class Machine:
         done = self.run("ip", "-batch", "-", input="\n".join(lines))
         assert done.returncode == 0, done.stderr
 
+    def tc(self, *lines):
+        done = self.run("/usr/sbin/tc", "-batch", "-", input="\n".join(lines))
+        assert done.returncode == 0, done.stderr
+
     def start(self, *command, keeps_time=True):
         """A program that never sleeps must not keep time, since the fake clock would wait for it for ever."""
         self.hall.programs += 1

@@ -12,17 +12,19 @@ PROFILES = {
 }
 
 
-def start_ptp4l(machine, profile, **settings):
+def start_ptp4l(machine, profile, ports=("red",), **settings):
+    """With several ports it is a boundary clock."""
+    name = f"{machine.name}.{ports[0]}"
     settings = {**PROFILES[profile], "summary_interval": -7, "freq_est_interval": 0, "tx_timestamp_timeout": 100, **settings}
     if not machine.hall.pace.strict:  # A stall must not pass for a faulty card.
         settings |= {"tx_timestamp_timeout": 10_000, "fault_reset_interval": "ASAP"}
-    settings |= {"free_running": 1, "time_stamping": "software", "uds_address": machine.name}
-    file = machine.hall.folder / f"{machine.name}.cfg"
+    settings |= {"free_running": 1, "time_stamping": "software", "uds_address": name}
+    file = machine.hall.folder / f"{name}.cfg"
     file.write_text("[global]\n" + "".join(f"{key} {value}\n" for key, value in settings.items()))
     # Its sockets are named from inside the folder, because a socket's path must be short.
     inside = ("env", "-C", machine.hall.folder, *POWERLESS)
-    ptp4l = machine.start(*inside, "/usr/sbin/ptp4l", "-f", file, "-i", "red", "-m", "-q")
-    pmc = (*inside, "/usr/sbin/pmc", "-f", file, "-u", "-b", 0, "-i", f"{machine.name}.pmc")
+    ptp4l = machine.start(*inside, "/usr/sbin/ptp4l", "-f", file, *(f"-i{port}" for port in ports), "-m", "-q")
+    pmc = (*inside, "/usr/sbin/pmc", "-f", file, "-u", "-b", 0, "-i", f"{name}.pmc")
     ptp4l.ask = lambda dataset: machine.run(*pmc, f"GET {dataset}").stdout
     return ptp4l
 

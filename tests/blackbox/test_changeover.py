@@ -132,6 +132,45 @@ def test_the_honest_run_holds(honest):
     assert honest.report["requests_acknowledged"] == 5
 
 
+def test_an_armed_change_that_never_happens_though_an_edit_came_near_its_time(tmp_path):
+    scenario = """duration = "9s"
+        event = [{ at = "4s", do = "add-route", node = "wedge-2", output = 2, stream = "bass", together = true, in = "2s" },
+                 { at = "5.9s", do = "swap-route", node = "wedge-2", output = 1, stream = "fills" }]"""
+    run = rehearse(tmp_path, CLUB, scenario, "--sim")
+    run.assert_holds("play", "ack")
+    forged = Forgery(run, tmp_path)
+    on_output_2 = [r for r in forged.records("wedge-2") if r[1] in ("started", "played", "stats", "gap") and r[2] == 1]
+    forged.remove("wedge-2", on_output_2)
+    assert_names(forged, ack="bass had not begun on output 2", play="route was not running", gaps="fell silent")
+
+
+def test_a_withdrawn_change_that_fires_while_an_edit_is_waiting(tmp_path):
+    scenario = """duration = "10s"
+        event = [{ at = "3s", do = "add-route", node = "wedge-2", output = 2, stream = "bass", together = true, in = "4s" },
+                 { at = "3.5s", do = "cut", link = "box-drums.*", traffic = "media" },
+                 { at = "4s", do = "swap-route", node = "wedge-2", output = 1, stream = "drums" }, %s]"""
+    for name in ("fired", "withdrawn"):
+        (tmp_path / name).mkdir()
+    fired = Forgery(rehearse(tmp_path / "fired", CLUB, scenario % "", "--sim"), tmp_path / "fired")
+    withdrawn = rehearse(tmp_path / "withdrawn", CLUB, scenario % '{ at = "5s", do = "withdraw" }', "--sim")
+    withdrawn.assert_holds("play")
+    forged = Forgery(withdrawn, tmp_path)
+    forged.records("wedge-2")[:] = fired.records("wedge-2")
+    assert "nobody asked for" in forged.check().stdout
+
+
+def test_an_unanswered_timed_recall_that_brings_a_form_which_its_scene_no_longer_had(tmp_path):
+    run = rehearse(tmp_path, CLUB, ARMED % "", "--sim")
+    forged = Forgery(run, tmp_path)
+    forged.remove("controller", forged.find("controller", "reply", 6) + forged.find("controller", "settled", 6))
+    forged.remove("conductor", forged.find("conductor", "told", 6))
+    assert forged.check().code == 0
+    scene = forged.find("controller", "request", 3, 4)[0][4]
+    forged.add("controller", round(3.5 * SECOND), "request", 1234, "save-live", scene, 0, "-")
+    forged.add("controller", round(3.5 * SECOND), "reply", 1234, 9, "acknowledged", "-", "-")
+    assert_names(forged, play="nobody asked for")
+
+
 def test_a_swap_acknowledged_while_one_network_was_cut(forged):
     cut_unseen(forged, "bar-amp.blue", 4.9, 5.5)
     assert_names(forged, ack="fills could not reach it on both networks at once")

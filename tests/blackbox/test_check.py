@@ -163,6 +163,26 @@ def test_a_false_locked(forged):
     assert_names(forged, time=r"camera: was 1\.\d+ µs ahead of")
 
 
+def test_a_bound_that_falls_short_while_a_new_leader_still_slews(tmp_path):
+    night = """
+    duration = "30s"
+    event = [
+      { at = "5s", for = "20s", do = "cut", node = "gm-backup" },
+      { at = "5s", do = "heat", node = "gm-backup", ppm = 24, ramp = "16s" },
+      { at = "25.12s", do = "take-over", node = "gm-backup" },
+    ]"""
+    honest = rehearse(tmp_path, CLUB, night, "--sim")
+    assert honest.report["bounds_exceeded"] == 0
+    forged = Forgery(honest, tmp_path / "forged")
+    forged.bend_clock("camera", 24, by_ns=20_000, over_s=1)
+    for status in forged.find("camera", "status", 0, 25.2) + forged.find("camera", "status", 25.5):
+        status[2] = "unlocked"
+    during = forged.find("camera", "status", 25.2, 25.5)
+    for status in during:
+        status[2], status[4] = "holdover", 10_000
+    assert forged.check().report["bounds_exceeded"] > 0
+
+
 def test_an_error_that_lasts_for_one_reading(forged):
     forged.find("camera", "clock", 9)[0][2] += 1100
     assert "time" in forged.check().report["violations"]

@@ -27,7 +27,7 @@ def help_of(*command):
 
 
 def commands_under(*command):
-    return re.findall(r"^  (\w+) ", help_of(*command).partition("Subcommands:")[2].partition("\n\n")[0], re.M)
+    return re.findall(r"^  (\w[\w-]*) ", help_of(*command).partition("Subcommands:")[2].partition("\n\n")[0], re.M)
 
 
 def every_command(*command):

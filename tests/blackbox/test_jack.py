@@ -1,6 +1,7 @@
 """Sound in and out through JACK's dummy backend, whose periods keep to the machine's clock."""
 
 import re
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -146,6 +147,118 @@ def test_a_tone_passes_from_jack_to_jack_over_each_leg_alone(hall, jackd):
     for device in (amp, box):
         device.interrupt()
     assert "gap: " not in amp.log.read_text()
+
+
+def test_an_apply_adds_and_renames_ports_and_the_new_ones_carry_sound(hall, jackd):
+    before = hall.pace.show(SHOW) + 'controller = [{ name = "control", switch = "core" }]\n'
+    after = before.replace("outputs = 2", "outputs = 4").replace('stream = "tone"', 'stream = "guest", output = 3')
+    after = after.replace('name = "tone"', 'name = "old", was = "tone", from = "box" }, { name = "guest"')
+    show = as_file(before, hall.folder / "show.toml")
+    machines = {name: hall.add_machine(name, number) for name, number in {**HOSTS, "control": 6}.items()}
+    machines["gm"].start_node("grandmaster", show)
+    machines["control"].start_node("controller", show, "--store", hall.folder / "control.db")
+    box, amp = (machines[name].start_node("device", show, "--jack", "--disk", hall.folder / name) for name in ("box", "amp"))
+    sine = hall.start("jack_simple_client", "sine")
+    amp.await_line("plays tone")
+
+    applied = machines["control"].run(CORVANE, "show", "apply", as_file(after, hall.folder / "after.toml"), "--remove-routes")
+    assert applied.returncode == 0, applied
+    box.await_line("JACK now has 4 inputs")
+    amp.await_line("JACK now has 0 inputs and 4 outputs")
+    assert "box:old_1" in hall.run("jack_lsp").stdout.split()
+    sine.await_that(lambda: hall.run("jack_connect", "sine:output1", "box:guest_1").returncode == 0, 0)
+    recorder = hall.start("jack_rec", "-f", hall.folder / "out.wav", "-d", 3600, "-b", 24, "-B", 1 << 20, "amp:output_3", "amp:output_4")
+
+    def has_come():
+        sound = read_so_far(hall.folder / "out.wav")[-RATE // 2 :]
+        return len(sound) == RATE // 2 and is_clean(levels(sound)[0], PITCHES[0])
+
+    recorder.await_that(has_come)
+
+
+TWO_RACKS = """
+name = "Two racks"
+latency = "100ms"
+switch = [{ name = "core" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+device = [
+  { name = "box", kind = "stage-box", switch = "core" },
+  { name = "near", kind = "amplifier", switch = "core", outputs = 1 },
+  { name = "far", kind = "amplifier", switch = "core", outputs = 1 },
+]
+stream = [{ name = "pulse", from = "box", channels = 1 }]
+route = [{ stream = "pulse", to = "near" }, { stream = "pulse", to = "far" }]
+"""
+
+
+class Rack:
+    """A JACK server, with a stopwatch beside its card."""
+
+    def __init__(self, hall, name, period):
+        self.hall, self.period, self.file = hall, period, hall.folder / f"{name}.stopwatch"
+        self.on = ("env", f"JACK_DEFAULT_SERVER=rack-{name}")
+        timeout_ms = hall.pace.timeout(2) * 1000
+        hall.start("jackd", "-n", f"rack-{name}", "--sync", "--timeout", timeout_ms, "-d", "dummy", "--rate", RATE, "--period", period)
+        assert hall.run(*self.on, "jack_wait", "--wait", "--timeout", hall.pace.timeout(20)).returncode == 0
+        self.stopwatch = hall.start(*self.on, Path(CORVANE).with_name("jack_stopwatch"), self.file)
+        self.delays = iter(("latent", "latent-01"))
+
+    def join(self, source, frames, sink):
+        """Through a client that really delays the sound by `frames`, and declares that. It joins itself to the card too."""
+        self.hall.start(*self.on, "jack_latent_client", frames)
+        delay = next(self.delays)
+        for ends in ((source, f"{delay}:input"), (f"{delay}:output", sink)):
+            self.stopwatch.await_that(lambda: self.hall.run(*self.on, "jack_connect", *ends).returncode == 0)
+
+    def pulses(self, which):
+        """When each was "played" into the card's input or "heard" at its output, in samples of the machine's clock."""
+        layout = np.dtype([("began", "<i8"), ("played", "<f4", self.period), ("heard", "<f4", self.period)])
+        periods = np.fromfile(self.file, layout, self.file.stat().st_size // layout.itemsize)
+        sound = periods[which].ravel()
+        # A period is only ever noticed late, so the earliest of its neighbours says best when it began.
+        # The dummy card keeps to a straight line, but on the wall clock it is woken 2 to 5 samples late.
+        lateness = periods["began"] * (RATE / 1e9) - np.arange(len(periods)) * self.period
+        lateness += self.period if which == "heard" else -self.period  # as the dummy card declares
+        reach, around = 8 * RATE // self.period, np.arange(-30, 31)
+        return np.array([
+            np.average(peak + around, weights=sound[peak + around]) + lateness[max(0, peak // self.period - reach) : peak // self.period + reach].min()
+            for peak in np.flatnonzero((sound[1:-1] > 0.4) & (sound[1:-1] > sound[:-2]) & (sound[1:-1] >= sound[2:])) + 1
+            if RATE // 4 < peak < len(sound) - RATE // 4
+        ])  # fmt: skip
+
+
+@at_real_limits
+def test_two_racks_with_different_periods_and_delays_put_a_sample_out_together_one_latency_after_it_came_in(hall):
+    show = as_file(TWO_RACKS, hall.folder / "show.toml")
+    racks = {"near": Rack(hall, "near", 256), "far": Rack(hall, "far", 1024)}
+    undeclared = 37  # samples in the far rack's converter
+
+    def start(name, number, rack, *options):
+        node = (CORVANE, "device", name, "--show", show, "--red", "red", "--blue", "blue", "--jack", "--verbose")
+        return hall.add_machine(name, number).start(*rack.on, *node, *options)
+
+    hall.add_machine("gm", 3).start_node("grandmaster", show, "--error-ppm", "20")
+    start("box", 4, racks["near"], "--error-ppm", "-20")
+    near = start("near", 5, racks["near"], "--error-ppm", "10")
+    far = start("far", 6, racks["far"], "--error-ppm", "-10", "--output-trim", undeclared)
+    racks["near"].join("stopwatch:out", 300, "box:pulse_1")
+    racks["near"].join("near:output_1", 128, "stopwatch:in")
+    racks["far"].join("far:output_1", 1500, "stopwatch:in")
+    for amplifier in (near, far):
+        amplifier.await_line("plays pulse")
+    hall.pace.sleep(20)
+
+    def since(earlier, later):
+        return later - earlier[np.abs(later[:, None] - earlier).argmin(axis=1)]
+
+    in_far = racks["far"].pulses("heard")[-22:-2] + undeclared
+    apart = since(racks["near"].pulses("heard"), in_far)
+    late = since(racks["near"].pulses("played") + RATE // 10, in_far)
+    bounds = [re.findall(r"clock [hul].*", amplifier.log.read_text())[-1] for amplifier in (near, far)]
+    print(f"{np.abs(apart).max():.2f} samples apart, and {np.abs(late).max():.2f} from the latency; {bounds}")
+    assert len(in_far) == 20 and np.diff(in_far) == pytest.approx(RATE / 4, abs=1)
+    assert np.abs(apart).max() < 1 and np.abs(late).max() < 1, (apart, late)
+    assert "takes 0.0 ms coming in and 76.7 ms going out" in far.log.read_text()
 
 
 def test_a_device_with_no_server_or_too_long_a_period_is_refused_with_the_fix(hall, request):

@@ -1,9 +1,9 @@
 """NMOS is another way to the same routes. What plays is judged by the receivers' own evidence."""
 
 import pytest
-from live import eventually, rig_module
+from live import eventually, rig_module, running
 from nmos import CONNECTION, NODE, NOW, Client, Registry
-from patching import Api, add, patchable, playing, remove
+from patching import Api, add, apis_of, patchable, playing, remove, show_file
 from product import as_file
 
 pytestmark = rig_module("nmos")
@@ -156,6 +156,18 @@ def test_a_foreign_sdp_with_one_leg_is_routed_and_is_not_acknowledged_while_noth
     assert client.monitor("wedge-3:5")["overallStatus"] == "Unhealthy"
     api.acknowledged(remove("wedge-3", 5))
     assert client.active("wedge-3:5")["master_enable"] is False
+
+
+def test_each_output_is_a_display_or_an_audio_channel_as_its_device_says(tmp_path):
+    screen = '{ name = "mixed", kind = "amplifier", switch = "core", outputs = 2, displays = 1, first_display = 2 },'
+    show = as_file(show_file(tmp_path).read_text().replace("device = [", "device = [" + screen), tmp_path / "mixed.toml")
+    with running("up", show, "--nmos", "serve") as plant:
+        api = apis_of(plant)["control"]
+        eventually(api.is_settled)
+        client = Client(api)
+        assert [client.resource("receivers", f"mixed:{n}")["format"].split(":")[-1] for n in (1, 2)] == ["audio", "video"]
+        assert "takes video" in client.patch("mixed:2", client.connection_to("main")).text
+        assert outcome_of(api, client.patch("mixed:1", client.connection_to("main"))) == "acknowledged"
 
 
 def test_a_bad_request_gets_a_clear_error_and_changes_nothing(room):

@@ -94,6 +94,75 @@ def test_a_route_that_stops_at_an_apply_which_left_its_stream_alone_breaks_keep(
     assert_names(forged, keep="wedge-1.*drums.*route was not running", play="not running", gaps="fell silent")
 
 
+def test_a_route_that_keeps_its_streams_old_format_after_an_apply_breaks_ack(tmp_path):
+    edited(tmp_path, ("[2, 1, 2, 8]", "[2, 1, 4, 8]"))
+    honest = rehearse(tmp_path, show_file(tmp_path), REMOVAL, "--sim")
+    honest.assert_holds("play", "ack")
+    forged = Forgery(honest, tmp_path)
+    old = forged.find("wedge-2", "started", 3, 4)[0][4]
+    forged.find("wedge-2", "started", 5)[0][4] = old
+    assert_names(forged, ack="wedge-2.*had not begun", play="wedge-2", gaps="")
+
+
+def test_a_route_that_falls_silent_when_its_stream_takes_an_unforeseen_form_breaks_ack(tmp_path):
+    edited(tmp_path, ("[2, 1, 2, 8]", "[2, 1, 4, 8]"))
+    forged = Forgery(rehearse(tmp_path, show_file(tmp_path), REMOVAL, "--sim"), tmp_path)
+    form, unforeseen = forged.find("wedge-2", "started", 5)[0][4], 2**31 + 1
+    [listed] = [record for record in forged.find("control", "show-stream", 5) if record[3] == form]
+    listed[3] = unforeseen
+    forged.add("control", listed[0], "show-form", unforeseen, 4)
+    field = {"started": 4, "played": 4, "stats": 3, "gap": 3}
+    forged.remove("wedge-2", [r for r in forged.records("wedge-2") if r[1] in field and r[field[r[1]]] == form])
+    assert_names(forged, ack="wedge-2.*had not begun", gaps="wedge-2.*fell silent")
+
+
+def test_a_route_that_plays_on_though_its_stream_was_removed_breaks_play(forged):
+    forged.remove("wedge-1", forged.find("wedge-1", "stopped", 5))
+    assert_names(forged, play="wedge-1.*taken away", ack="wedge-1", gaps="")
+
+
+def test_an_output_that_changes_its_latency_one_sample_from_the_recorded_one_breaks_play(tmp_path):
+    edited(tmp_path, ("switch = [", 'latency = "9ms"\nswitch = ['))
+    honest = rehearse(tmp_path, show_file(tmp_path), REMOVAL, "--sim")
+    honest.assert_holds("play", "align")
+    forged = Forgery(honest, tmp_path)
+    for reply in forged.find("control", "reply", 5):
+        reply[-1] = int(reply[-1]) - 1
+    assert_names(forged, play="latency of 4.00 ms, when the show's was 9.00 ms")
+
+
+def test_wrong_content_from_a_file_that_has_lost_its_was_breaks_play_where_the_receiver_knows_of_the_rename(tmp_path):
+    main = 'stream = [{ name = ["main", "vocal", "keys", "drums"], from = "box", channels = [2, 1, 2, 8] }'
+    renamed = main.replace('"main"', '"spare"') + ', { name = "support", was = "main", from = "box" }'
+    text = edited(tmp_path, (main, renamed), ('stream = "main"', 'stream = "support"')).read_text()
+    as_file(text.replace('was = "main", from = "box" }', 'from = "box" }, { name = "main", from = "box" }'), tmp_path / "tidied.toml")
+    night = """duration = "9s"
+    event = [
+      { at = "2s", do = "apply-show", file = "edited.toml" },
+      { at = "5s", do = "power-off", node = "control" },
+      { at = "6s", for = "100ms", do = "power-off", node = "box", show = "tidied.toml", disk = "empty" },
+    ]"""
+    honest = rehearse(tmp_path, show_file(tmp_path), night, "--sim")
+    honest.assert_holds("play")
+    forged = Forgery(honest, tmp_path)
+    forged.find("array", "played", 5)[-1][6] = "wrong"
+    assert_names(forged, play="array.*wrong content")
+
+
+def test_a_box_with_no_time_after_losing_its_disk_breaks_status_unless_its_keys_were_retired(tmp_path):
+    night = """duration = "20s"
+event = [
+  { at = "2s", do = "change-keys" },
+  { at = "8s", do = "power-off", node = "control" },
+  { at = "8s", for = "100ms", do = "power-off", node = "wedge-1", disk = "empty" },
+]"""
+    honest = rehearse(tmp_path, show_file(tmp_path), night, "--sim")
+    honest.assert_holds("status")
+    forged = Forgery(honest, tmp_path)
+    forged.remove("control", forged.find("control", "keys-retired"))
+    assert_names(forged, status="wedge-1")
+
+
 # ---- The commands
 
 
@@ -114,6 +183,8 @@ def test_a_controller_that_lost_its_store_answers_nothing_from_its_file(tmp_path
                 answers = [api.send("GET", path) for path in ("/show", "/export", "/routes?stream=piano")]
                 assert all(each.status in (409, 503) or b"piano" in each.body and each.status == 200 for each in answers[:2]), answers
                 assert answers[2].status != 404
+                diff = api.send("POST", "/show/diff", {"text": file.read_text()})
+                assert diff.status == 503 or diff.json["changes"] == [], diff
                 return all(each.status == 200 for each in answers)
 
         deadline = time.monotonic() + 120
@@ -121,7 +192,7 @@ def test_a_controller_that_lost_its_store_answers_nothing_from_its_file(tmp_path
             assert time.monotonic() < deadline
         retry = lambda: api.send("POST", "/routes", patch).json["outcome"]
         eventually(lambda: retry() not in ("unavailable", "pending"))
-        assert retry() == "superseded"
+        assert retry() == "acknowledged"
 
 
 @pytest.mark.rig

@@ -8,6 +8,7 @@ import pytest
 from namespaces import open_hall
 from pace import at_every_pace, at_paces
 from product import CORVANE, as_file, key_file
+from sound import await_sound
 from stock_clocks import (
     PROFILES,
     await_that,
@@ -41,12 +42,11 @@ OURS, LOWER, HIGHER = "020200fffe000003", "010000fffe000001", "030000fffe000001"
 TAI_MINUS_UTC = 37
 
 # Each field of IEEE 1588's comparison, in its order, with values better and worse than our grandmaster's.
-# Our variance is "not computed", and nothing is worse.
 FIELDS = {
     "priority1": (127, 128, 129),
     "clockClass": (247, 248, 249),
     "clockAccuracy": (0xFD, 0xFE, 0xFF),
-    "offsetScaledLogVariance": (0xFFFE, 0xFFFF, 0xFFFF),
+    "offsetScaledLogVariance": (0x5FFF, 0x6000, 0x6001),
     "priority2": (127, 128, 129),
     "clockIdentity": (LOWER, None, HIGHER),
 }
@@ -181,12 +181,23 @@ def test_in_a_stock_election_a_guest_leads_unless_its_socket_refuses_its_clock(h
     await_that(lambda: ptp4l_choice(served) == HIGHER and ptp4l_offsets(served), served)
 
 
+def test_we_play_on_the_time_of_a_ptp4l_that_has_its_default_dataset(halls, pace):
+    loop = 'stream = [{ name = "tone", from = "amp" }]\nroute = [{ stream = "tone", to = "amp" }]\n'
+    hall = halls("default", "st2059-2", "stock", loop)
+    hall.add_bridges()
+    start_ptp4l(hall.add_machine("ptp4l", 200), "st2059-2", clockIdentity=dotted(HIGHER))
+    amp = hall.add_machine("amp", AMP).start_node("device", hall.show, *hall.signed, "--listen", hall.folder)
+    amp.await_line("plays tone")
+    await_sound(pace, hall.folder / "amp.wav", 1)
+    assert our_choice(amp) == HIGHER
+
+
 @at_every_pace
 def test_we_follow_ptp4l_from_a_clock_that_starts_a_second_and_20_ppm_off(halls, pace):
     amps = {}
     for profile in PROFILES:
         hall = halls(profile, profile, "stock")
-        start_ptp4l(hall.add_machine("ptp4l", 200), profile, clockIdentity=dotted(HIGHER))
+        start_ptp4l(hall.add_machine("ptp4l", 200), profile, priority1=127, clockIdentity=dotted(HIGHER))
         wrong = ("--error-seconds", "1", "--error-ppm", "20", "--verbose")
         amps[profile] = hall.add_machine("amp", AMP).start_node("device", hall.show, *hall.signed, *wrong)
     for amp in amps.values():
@@ -209,8 +220,7 @@ def contests():
     for place, field in enumerate(FIELDS):
         for winner, (deciding, later) in {"ptp4l": (0, 2), "gm": (2, 0)}.items():
             picks = [1] * place + [deciding] + [later] * len(FIELDS)
-            if FIELDS[field][deciding] != FIELDS[field][1]:
-                yield f"{field}-{winner}", {key: values[pick] for (key, values), pick in zip(FIELDS.items(), picks)}, winner
+            yield f"{field}-{winner}", {key: values[pick] for (key, values), pick in zip(FIELDS.items(), picks)}, winner
 
 
 @on_the_real_clock

@@ -38,6 +38,11 @@ def test_nor_does_one_with_show_edits_spares_and_other_files_and_disks(first, se
     assert_all_hold(first, seeds, "--edits", voters=())
 
 
+@pytest.mark.parametrize("first, seeds", [(9_200_001, 40), pytest.param(500_001, 10_000, marks=pytest.mark.soak)])
+def test_nor_does_one_whose_controllers_boot_with_any_file_on_any_store(first, seeds):
+    assert_all_hold(first, seeds, "--edits", "--keys", "--stores", voters=())
+
+
 def test_an_apply_removes_the_files_route_though_a_pending_edit_seemed_to_have_replaced_it():
     assert_all_hold(694, 1, "--edits", voters=())
 
@@ -49,6 +54,21 @@ def test_a_rack_that_is_repatched_as_it_boots_begins_no_route_before_its_join_ca
 @pytest.mark.soak
 def test_nor_does_a_harsh_seed():
     assert_all_hold(1, 400, "--harsh")
+
+
+@pytest.mark.parametrize(
+    "seed, options",
+    [
+        pytest.param(251_620_067, ["--harsh"], id="a-bad-stamp-on-the-other-leg-renumbers-nothing"),
+        pytest.param(264_640_083, [], id="a-waiting-node-begins-on-its-neighbours-course"),
+        pytest.param(261_160_029, ["--harsh"], id="an-abandoned-course-is-not-followed"),
+        pytest.param(244_480_406, [], id="a-bad-arrival-stamp-fires-no-scene-early"),
+        pytest.param(234_320_463, [], id="a-saved-scene-waits-for-a-receiver-that-it-drops"),
+        pytest.param(264_240_458, [], id="an-output-that-waits-does-not-count-on-its-lag"),
+    ],
+)
+def test_outputs_stay_in_line_and_scenes_keep_their_sample(seed, options):
+    assert_all_hold(seed, 1, *options, voters=())
 
 
 def test_a_rack_that_has_no_show_time_yet_may_miss_a_scenes_sample():

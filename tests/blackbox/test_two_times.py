@@ -294,8 +294,66 @@ def test_a_marked_output_that_stays_out_of_line_breaks_align_and_is_counted_as_e
         reading[2] += round(min(reading[0] / SECOND - 10, 1) * 100_000)
     for run in played(forged, "far-amp-1", MAIN, 10):
         run[7] = 1
-    run = assert_names(forged, align=r"at 11\.0\d+ s, far-amp-1: fired main .* over 2 s after a sound timing path")
+    run = assert_names(forged, align=r"at 10\.2\d+ s, far-amp-1: fired main .* over 2 s after a sound timing path")
     assert 9 < run.report["echo_s"] < 11 and honest.report["echo_s"] < 1
+
+
+def stray(forged, node, start, marked=True):
+    """From `start` on, its sample clock gains 100 µs in a second."""
+    forged.bend_clock(node, start, by_ns=100_000, over_s=1)
+    for reading in (r for r in forged.records(node) if r[1] == "sample-clock" and r[0] >= start * SECOND):
+        reading[2] += round(min(reading[0] / SECOND - start, 1) * 100_000)
+    if marked:
+        forged.say(node, start - 1, 10**6, "unlocked")
+
+
+def test_neighbours_must_be_aligned_though_their_time_comes_by_a_faulty_path(tmp_path):
+    jitter = '{ at = "3s", do = "jitter", link = "far-*.up", traffic = "timing", by = "1ms" }'
+    forged = Forgery(play(tmp_path, f'duration = "12s"\nevent = [{jitter}]', listened=()), tmp_path)
+    stray(forged, "far-amp-1", 9)
+    assert_names(forged, align="far-amp-1: fired main .* before far-amp-.*, over 2 s after a sound timing path")
+
+
+def test_a_false_declaration_excuses_unmarked_outputs_only_under_different_leaders(tmp_path):
+    scenario = """
+        duration = "16s"
+        event = [
+          { at = "0s", do = "cut", link = "far-*.up", traffic = "timing" },
+          { at = "0s", for = "500ms", do = "power-off", node = "gm-far", clock_error = "1ms" },
+          { at = "2s", do = "declare-off", node = ["gm-far", "gm-main"] },
+        ]"""
+    run = play(tmp_path, scenario, listened=(), far_grandmaster=True)
+    assert run.report["clock_spread_ns"] > 500_000
+    forged = Forgery(run, tmp_path)
+    stray(forged, "near-amp-1", 13, marked=False)
+    assert "neither was marked unlocked" in forged.check().stdout
+
+
+def test_an_output_has_only_the_time_to_slew_and_only_if_it_sounded_before(sounded_across, tmp_path):
+    """Its 2 ms take 4.3 s, from 2 s after the renumbering at 29.1 s."""
+    forged = Forgery(sounded_across, tmp_path / "slow")
+    for run in played(forged, "far-amp-1", MAIN, 30):
+        run[7], run[13:] = 1, [played(forged, "far-amp-1", MAIN, 37)[-1][13], -2_000_000]
+    assert re.search(r"at 35\.\d+ s, .* fired main .* over 2 s after", forged.check().stdout)
+
+    forged = Forgery(sounded_across, tmp_path / "new")
+    for run in played(forged, "far-amp-1", MAIN, 20, 28.5):
+        forged.remove("far-amp-1", [run])
+    assert re.search(r"at 31\.0\d+ s, .* fired main .* over 2 s after", forged.check().stdout)
+
+
+def test_a_receiver_on_the_controllers_time_may_not_miss_a_scene_while_others_are_on_another(tmp_path):
+    swap = '{ at = "8s", do = "swap-route", output = 1, node = ["desk"], stream = "main", together = true }'
+    forged = Forgery(play(tmp_path, blackout("1h", swap, duration=12).replace('for = "4s"', 'for = "7s"'), listened=()), tmp_path)
+    forged.find("controller", "settled", 8)[0][4] = 1
+    assert_names(forged, ack="missed the scene's sample")
+
+
+def test_a_scene_is_judged_from_2_s_after_a_renumbering(tmp_path):
+    swap = '{ at = "12s", do = "swap-route", output = 1, node = ["far-amp-1"], stream = "crowd", together = true }'
+    forged = Forgery(play(tmp_path, blackout("1h", swap), listened=()), tmp_path)
+    forged.find("controller", "reply", 12)[-1][6] += 1
+    assert_names(forged, ack="switched 1 sample before the rest of its scene")
 
 
 def test_a_stream_that_sounded_throughout_may_lose_no_packet_to_a_renumbering(forged):

@@ -14,7 +14,7 @@ class TwoTimes : public testing::Test {
     for (std::int64_t n = first; n < end; ++n) {
       std::vector<std::uint8_t> bytes(wire::kMaxDatagramPayload);
       const PacketNumber packet = bench.origin + n + ahead / 1ms;
-      const auto blank = Packetiser(bench.route.stream).begin(packet, bytes, renumbering);
+      const auto blank = Packetiser(bench.route.stream).begin(packet, bytes, {renumbering, age_of(n)});
       store_be<std::int64_t, 3>(blank.content.data(), n);
       bytes.resize(blank.packet.size());
       bench.deliver(bench.sent(n) + kTransit, Leg::red, bench.route.stream, bytes);
@@ -32,7 +32,13 @@ class TwoTimes : public testing::Test {
     return late;
   }
 
+  std::optional<Duration> age_of(std::int64_t n) const {
+    const bool recent = sender_renumbered && n >= *sender_renumbered && n < *sender_renumbered + 1000;
+    return recent ? std::optional(1ms * (n - *sender_renumbered)) : std::nullopt;
+  }
+
   ReceiverBench bench;
+  std::optional<std::int64_t> sender_renumbered;  ///< at this packet, by little
 };
 
 TEST_F(TwoTimes, NothingIsHeardWhenBothEndsAreRenumberedAlikeThoughNotAtOnce) {
@@ -52,13 +58,50 @@ TEST_F(TwoTimes, NothingIsHeardWhenBothEndsAreRenumberedAlikeThoughNotAtOnce) {
 }
 
 TEST_F(TwoTimes, ASilentOutputWaitsOutPacketsThatComeBeforeTheirTimeAndThenBeginsOnTheRightSample) {
-  send(0, 1000, 0ms, 37ms);
+  send(0, 1675, 0ms, 37ms);
   bench.run_until(bench.sent(300));
-  EXPECT_THAT(bench.handed, IsEmpty());
   bench.renumbering = 37ms;
+  bench.run_until(bench.sent(975));  // a neighbour may be sounding them 37 ms late until now
+  EXPECT_THAT(bench.handed, IsEmpty());
+  bench.run_until(bench.sent(1677));
+  EXPECT_GE(lateness().size(), 699);
+  for (const auto& [packet, late] : lateness()) ASSERT_EQ(late, 0ns) << packet;
+}
+
+TEST_F(TwoTimes, ItBeginsAtOnceIfNoOutputCouldHaveSoundedAcrossThem) {
+  send(0, 1000, 0ms, 1h);
+  bench.run_until(bench.sent(300));
+  bench.renumbering = 1h;
   bench.run_until(bench.sent(1002));
   EXPECT_GE(lateness().size(), 699);
   for (const auto& [packet, late] : lateness()) ASSERT_EQ(late, 0ns) << packet;
+}
+
+TEST_F(TwoTimes, ItWaitsAfterASmallRenumberingOfTheSenderThatItDidNotSee) {
+  sender_renumbered = -100;
+  send(0, 1000, 1ms, -1ms);
+  bench.run_until(bench.sent(1002));
+  EXPECT_GE(lateness().begin()->first, 574);
+  EXPECT_GE(lateness().size(), 425);
+}
+
+TEST_F(TwoTimes, ItDoesNotWaitWhenBothEndsHaveJustBeenRenumbered) {
+  sender_renumbered = -300;
+  bench.renumbering = 1ms;
+  send(0, 1000, 1ms);
+  bench.run_until(bench.sent(1002));
+  EXPECT_EQ(lateness().size(), 1000);
+}
+
+TEST_F(TwoTimes, ItWaitsWhenBothHaveBeenButByDifferentAmounts) {
+  sender_renumbered = 300;
+  send(0, 300, 0ms, 3ms);
+  send(300, 1500, 1ms, 3ms);
+  bench.run_until(bench.sent(300));
+  bench.renumbering = 4ms;
+  bench.run_until(bench.sent(1502));
+  EXPECT_GE(lateness().begin()->first, 974);
+  EXPECT_GE(lateness().size(), 524);
 }
 
 TEST_F(TwoTimes, ItPlaysThemLateIfTheClocksNeverAgree) {
@@ -79,13 +122,101 @@ TEST_F(TwoTimes, AnOutputThatSoundedAcrossThemLosesNothingAndSlewsToItsPlace) {
   for (std::int64_t n = 2; n < 9000; ++n) ASSERT_LE(abs(late.at(n) - late.at(n - 1)), 466ns) << n;
 }
 
-TEST_F(TwoTimes, OneThatHasOnlyJustBegunPausesAndTakesItsPlaceAtOnce) {
+TEST_F(TwoTimes, OneThatHasOnlyJustBegunPausesUntilItsNeighboursHaveLeftTheOldPlaceToo) {
   send(0, 2000, 0ms, -1ms);
   bench.run_until(bench.sent(300));
   bench.renumbering = -1ms;
   bench.run_until(bench.sent(2002));
-  EXPECT_GE(lateness().size(), 1995);
-  EXPECT_EQ(lateness().at(750), 0ms);
+  EXPECT_GE(lateness().size(), 1720);
+  for (const auto& [packet, late] : lateness()) ASSERT_TRUE(packet <= 701 || (packet >= 974 && late == 0ns)) << packet;
+}
+
+TEST_F(TwoTimes, CopiesThatAreInTimeOnlyForTheOldPlaceDoNotKeepItThere) {
+  send(0, 2000, 0ms, 2ms);
+  for (std::int64_t n = 0; n < 3000; n += 5) {
+    bench.deliver(bench.sent(n) + 4ms, Leg::red, bench.route.stream,
+                  ReceiverBench::bytes_of(bench.route.stream, bench.origin + n + 2));
+  }
+  bench.run_until(bench.sent(1600));  // it has held them back for 1.5 s
+  bench.renumbering = 2ms;
+  send(2000, 3000, 0ms, 2ms);
+  bench.run_until(bench.sent(3002));
+  EXPECT_EQ(bench.handed.back().packet, bench.origin + 2999);
+  EXPECT_GT(bench.handed.size(), 1125);
+}
+
+TEST_F(TwoTimes, ABacklogThatCameTooLateToPlayGivesAnOutputNoPlaceToKeep) {
+  send(0, 100, 0ms);
+  send(1000, 2000, 1ms, -1ms);
+  bench.turn(bench.sent(1000));  // it was frozen
+  bench.run_until(bench.sent(2002));
+  EXPECT_EQ(lateness().size(), 1000);
+  for (const auto& [packet, late] : lateness()) ASSERT_EQ(late, 0ns) << packet;
+}
+
+TEST_F(TwoTimes, ItLeavesItsOldPlaceOnTimeThoughItIsBeingRepatched) {
+  send(0, 2000, 0ms, -1ms);
+  bench.run_until(bench.sent(300));
+  bench.renumbering = -1ms;
+  bench.run_until(bench.sent(680));
+  Route moved = bench.route;
+  moved.first_channel = 1;
+  bench.receiver.patch({&moved, 1});
+  bench.run_until(bench.sent(2002));
+  for (const auto& [packet, late] : lateness()) ASSERT_TRUE(packet <= 701 || late == 0ns) << packet;
+  EXPECT_GE(lateness().size(), 1720);
+}
+
+TEST_F(TwoTimes, AnOldCopyDoesNotCallANewRouteBackToThePlaceThatItIsLeaving) {
+  send(0, 300, 0ms, -1ms);
+  send(300, 2000, 1ms, -1ms);
+  bench.deliver(bench.sent(760), Leg::red, bench.route.stream,
+                ReceiverBench::bytes_of(bench.route.stream, bench.origin + 100));
+  bench.run_until(bench.sent(750));
+  Route moved = bench.route;
+  moved.first_channel = 1;
+  bench.receiver.patch({&moved, 1});
+  bench.run_until(bench.sent(2002));
+  for (const auto& [packet, late] : lateness()) ASSERT_TRUE(packet <= 701 || late == 0ns) << packet;
+}
+
+/// From packet 4,400 on, the output is slewing from 20 ms late.
+class LateOutput : public TwoTimes {
+ protected:
+  LateOutput() {
+    send(0, 4000, 0ms, 20ms);
+    send(4000, 4700, -20ms, 20ms);
+    bench.run_until(bench.sent(4600));
+  }
+};
+
+TEST_F(LateOutput, KeepsItsPlaceIfItsRouteIsBackBeforeItHasPaused) {
+  bench.receiver.patch({});
+  bench.run_until(bench.sent(4610));
+  bench.receiver.patch({&bench.route, 1});
+  bench.run_until(bench.sent(4702));
+  EXPECT_GT(bench.handed.back().lag, 19ms);
+}
+
+TEST_F(LateOutput, BeginsInItsRightPlaceIfItsRouteIsBackAfterAPause) {
+  bench.receiver.patch({});
+  bench.run_until(bench.sent(4630));
+  bench.receiver.patch({&bench.route, 1});
+  bench.run_until(bench.sent(4702));
+  EXPECT_EQ(bench.handed.back().lag, 0ms);
+}
+
+TEST_F(LateOutput, DoesNotWaitForTheLagOfARouteThatNeverPlayed) {
+  Route route = bench.route;
+  route.delay_samples = 4800;
+  bench.receiver.patch({&route, 1});
+  bench.run_until(bench.sent(4610));
+  route.delay_samples = 0;
+  bench.receiver.patch({&route, 1});
+  const SampleTime free_from = bench.started.at(0);
+  route.first_channel = 1;
+  bench.receiver.patch({&route, 1});
+  EXPECT_EQ(bench.started.at(0), free_from);
 }
 
 TEST(FractionalDelay, KeepsTheLevelAndCentresItOnTheLag) {

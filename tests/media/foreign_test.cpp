@@ -1,7 +1,9 @@
 // Other people's streams, cut and timed in their own ways.
 #include "base/random.hpp"
+#include "media/description.hpp"
 #include "media/receiver_bench.hpp"
 #include "wire/rtp.hpp"
+#include "wire/sap.hpp"
 
 namespace corvane::media {
 namespace {
@@ -13,7 +15,8 @@ const SampleTime kFirst = sample_at(kNoon) + 17;
 class Foreign : public testing::Test {
  protected:
   void play(Dialect dialect, Format format = AudioFormat{1}) {
-    stream = stream_of(kForeignBit | 9, format);
+    stream = stream_of(9, format);
+    stream.id |= kForeignBit;
     stream.dialect = dialect;
     const Route route{.stream = stream, .output = 1};
     bench.receiver.patch({&route, 1});
@@ -103,6 +106,73 @@ TEST_F(Foreign, PacketsOfAnyLengthPlayAtTheirStampsLessTheOffset) {
   for (const auto& [stamp, value] : samples) ASSERT_EQ(value, stamp << 8);
 }
 
+/// A sender on show time, which plays for a second, is away for half of one, and returns with another offset and SSRC.
+class ForeignRestart : public Foreign {
+ protected:
+  static constexpr std::uint32_t kNewOffset = 0x1234'5678;
+
+  ForeignRestart() { play({96, 24, kOffset}); }
+
+  void send_span(int from_ms, int to_ms, std::uint32_t offset, Duration extra = {}) {
+    for (int n = from_ms; n < to_ms; ++n) {
+      std::vector<std::uint8_t> bytes = packet(48 * n, 48, offset);
+      store_be(&bytes[8], offset);
+      bench.deliver(captured(48 * n + 48) + extra + Duration{random_.next() % 300'000}, Leg::red, stream, bytes);
+    }
+    bench.run_until(captured(48 * to_ms) + 1ms);
+  }
+
+  void announce(std::uint32_t offset) {
+    Stream restarted = stream;
+    restarted.dialect->clock_offset = offset;
+    const std::string sdp = wire::write_sdp(describe_foreign("desk", restarted));
+    ASSERT_TRUE(wire::parse_sdp(sdp)) << wire::parse_sdp(sdp).error().message << sdp;
+    bench.receiver.on_announcement(wire::write_sap({.sdp = sdp}));
+  }
+
+  /// How many samples late it plays at the end of its millisecond `ms`. Nothing if it is silent.
+  std::optional<std::int64_t> lateness_at(int ms) const {
+    const auto samples = heard();
+    return samples.contains(48 * ms) ? std::optional(48 * ms - samples.at(48 * ms)) : std::nullopt;
+  }
+
+ private:
+  Random random_{1};
+};
+
+TEST_F(ForeignRestart, IsFollowedOnTheSameSampleWithNoAnnouncement) {
+  send_span(0, 1000, kOffset);
+  send_span(1500, 2000, kNewOffset);
+  EXPECT_EQ(lateness_at(1710), 0);
+  EXPECT_EQ(breaks(), 1);
+}
+
+TEST_F(ForeignRestart, IsFollowedAtOnceByItsAnnouncementEvenIfTheOldOffsetWasNeverHeard) {
+  send_span(0, 500, kNewOffset);
+  EXPECT_TRUE(heard().empty());
+  announce(kNewOffset);
+  send_span(502, 600, kNewOffset);
+  EXPECT_EQ(lateness_at(510), 0);
+}
+
+TEST_F(ForeignRestart, AnAnnouncementCorrectsAnEstimate) {
+  send_span(0, 1000, kOffset);
+  send_span(1500, 2000, kNewOffset, 500us);
+  EXPECT_EQ(lateness_at(1900), 24);
+  announce(kNewOffset);
+  send_span(2001, 2100, kNewOffset, 500us);
+  EXPECT_EQ(lateness_at(2050), 0);
+}
+
+TEST_F(ForeignRestart, AForgedAnnouncementOrStrayPacketsMoveNothingThatPlays) {
+  send_span(0, 500, kOffset);
+  announce(kOffset - 10);
+  for (int n = 500; n < 1000; ++n) bench.deliver(captured(48 * n + 96), Leg::blue, stream, packet(48 * n, 48, 5));
+  send_span(500, 1000, kOffset);
+  EXPECT_EQ(lateness_at(990), 0);
+  EXPECT_EQ(breaks(), 0);
+}
+
 TEST_F(Foreign, EachLegMayLoseEveryOtherPacketThoughOursStraddleTwoOfTheirs) {
   play({96, 24, kOffset});
   for (int n = 0; n < 500; ++n) send(kLegs[n % 2], 48 * n, 48);
@@ -115,7 +185,7 @@ TEST_F(Foreign, ASenderThatClaimsShowTimeAndLacksItIsNotPlayed) {
   play({96, 24, kOffset + 48'000});
   send_free_running(2000, 0);
   EXPECT_TRUE(bench.handed.empty());
-  EXPECT_FALSE(bench.receiver.last_arrival(stream.id, Leg::red));
+  EXPECT_FALSE(bench.receiver.last_arrival(stream, Leg::red));
 }
 
 class OwnClock : public Foreign, public testing::WithParamInterface<std::pair<double, int>> {};

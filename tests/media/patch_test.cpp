@@ -201,8 +201,8 @@ TEST_F(Patch, ProofOfArrivalIsForOneLegAndIgnoresStaleCopies) {
   send(spare.stream, 990);
   bench.receiver.prepare({&spare, 1});
   bench.run_until(bench.sent(1100));
-  EXPECT_EQ(bench.receiver.last_arrival(1, Leg::blue), LocalTime{(bench.sent(999) + 2ms).ns});
-  EXPECT_EQ(bench.receiver.last_arrival(1, Leg::red), std::nullopt);
+  EXPECT_EQ(bench.receiver.last_arrival(spare.stream, Leg::blue), LocalTime{(bench.sent(999) + 2ms).ns});
+  EXPECT_EQ(bench.receiver.last_arrival(spare.stream, Leg::red), std::nullopt);
 }
 
 }  // namespace

@@ -68,8 +68,10 @@ class OneCable : public testing::Test, private Surroundings, private evidence::S
     const media::Stream& stream = show_.streams[0].media;
     wire::FrameBuffer payload{};
     wire::FrameBuffer frame{};
+    wire::Endpoint destination = stream.flows.red.group;
+    if (traffic == wire::Traffic::timing) destination.port = 319;
     const wire::Datagram datagram{{stream.flows.red.source, 5004},
-                                  stream.flows.red.group,
+                                  destination,
                                   wire::dscp_of(traffic),
                                   media::Packetiser(stream).begin(packet, payload).packet};
     return pool_.copy(wire::build_udp_frame(frame, datagram));

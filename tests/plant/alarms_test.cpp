@@ -307,6 +307,14 @@ TEST(Alarms, AReferenceThatIsLostOrLiesIsPointedOut) {
   EXPECT_THAT(night.keys(), UnorderedElementsAre("reference gm-main", "reference gm-backup"));
 }
 
+TEST(Alarms, AReceiverWhoseControlTrafficIsCutIsNamedForAsLongAsTheShowIsCalledFailing) {
+  const Night night = watch({"do = 'cut', node = 'bar-amp', traffic = 'control', for = '3s'"}, 10s);
+  EXPECT_THAT(night.keys(), ElementsAre("node-lost unheard"));
+  EXPECT_EQ(night.alarm(2s).title, "No reports from bar-amp");
+  for (const Duration since : {2s, 4s, 7s, 9s})
+    EXPECT_EQ(night.after(since).verdict == Verdict::failing, !night.after(since).alarms.empty());
+}
+
 TEST(Alarms, AControllerThatHearsNothingDoesNotCallTheShowSafeOrBlameItsDevices) {
   const Night night = watch({"do = 'cut', node = 'controller'"});
   EXPECT_THAT(night.keys(), ElementsAre("node-lost controller"));
@@ -335,6 +343,34 @@ TEST(Alarms, AmongSwitchesThatSendNoBulletinsACutIsStillPlacedByWhoFallsSilent) 
   }
   EXPECT_THAT(watch({"do = 'cut', link = 'field-blue.up'"}, 5s, show).after(4s).alarms,
               testing::Contains(testing::Field(&alarms::Alarm::key, "cable-cut field-blue.up")));
+}
+
+/// Club on real gear: no switch reports, and another maker's boundary clocks never answer as ours would.
+TEST(Alarms, BehindForeignBoundaryClocksAndUnderAForeignGrandmasterAQuietPlantRaisesNone) {
+  show::Show show = load_show("shows/club.toml");
+  show.timing.election = timing::ElectionKind::stock;
+  constexpr timing::ClockIdentity kForeign = 0x00'1d'c1'ff'fe'12'34'56;
+  alarms::Survey survey{{.leading = true}};
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (show.nodes[node].role != show::Role::device && show.nodes[node].role != show::Role::grandmaster) continue;
+    survey.notices.push_back({node, {0s, 0s}});
+    routing::Bulletin& bulletin = survey.notices.back().bulletin;
+    bulletin.clock = {timing::LockState::unlocked, timing::Reason::bound_too_wide, 40us, kForeign};
+    bulletin.software_stamps = true;
+    bulletin.ports.assign(2, {.carrier = true, .answered = false});
+  }
+  alarms::Monitor monitor(show, *find_node(show, "controller"));
+  Duration now{};
+  const auto settled = [&] {
+    for (const Duration until = now + 4s; now < until; now += 1s) monitor.observe(survey, now);
+    return monitor.assessment();
+  };
+  EXPECT_THAT(settled().alarms, IsEmpty());
+  EXPECT_EQ(settled().foreign_grandmaster, kForeign);
+  EXPECT_THAT(settled().notes, ElementsAre(HasSubstr("40.0 µs")));
+
+  survey.notices.back().bulletin.clock.bound = 1ms;
+  EXPECT_THAT(settled().alarms, ElementsAre(testing::Field(&alarms::Alarm::cause, alarms::Cause::clock_adrift)));
 }
 
 }  // namespace

@@ -29,6 +29,17 @@ TEST(Changeover, ADeskThatHearsItsOwnMixKeepsItThroughAControllerRestartAndAScen
   EXPECT_EQ(run.report().routes.acknowledged, 3);
 }
 
+TEST(Changeover, AReceiverWithASceneUnderWayIsConfirmedAfterABlackoutBeforeThereIsAnyShowTime) {
+  const Rehearsal run(kShow, R"(
+    duration = "12s"
+    event = [{ at = "4s", do = "save-scene", scene = "house" },
+             { at = "5s", do = "recall-scene", scene = "house" },
+             { at = "5.1s", for = "3s", do = "power-off", node = "gm" },
+             { at = "5.1s", for = "1s", do = "power-off", node = "*", except = "gm" },
+             { at = "8s", do = "power-off", node = "controller" }])");
+  EXPECT_TRUE(run.holds({Promise::play}));
+}
+
 TEST(Changeover, ARouteWhoseStreamComesJustBeforeASceneReplacesItIsPlayedUntilThen) {
   const Rehearsal run(kShow, R"(
     duration = "8s"

@@ -128,7 +128,7 @@ LocalTime Intruder::run() {
     if (uses(Attack::control)) forge_control();
     if (!uses(Attack::broadcast)) continue;
     for (const std::uint8_t host : {1, 251})
-      send(address_, {wire::Ipv4::of(224, 0, 0, host), 9}, Traffic::timing, Blob(300));
+      send(address_, {wire::Ipv4::of(224, 0, 0, host), ptp::kEventPort}, Traffic::timing, Blob(300));
   }
   return std::min(due_, rightful_->run());
 }

@@ -118,6 +118,33 @@ TEST_F(KeyChange, AfterRetirementANodeThatWasAwayOrLostItsDiskFetchesTheNewKey) 
   for (const char* name : {"amp-5", "amp-6"}) EXPECT_EQ(last_state_of(name), timing::LockState::locked);
 }
 
+TEST_F(KeyChange, ANodeThatLosesTheNewKeysWithItsDiskHasNoTimeUntilAControllerIsBack) {
+  rehearse(R"(
+    duration = "24s"
+    event = [{ at = "2s", do = "change-keys" }, { at = "8s", do = "power-off", node = "controller-*", for = "12s" },
+             { at = "8s", do = "power-off", node = "amp-5", for = "100ms", disk = "empty" }])");
+  EXPECT_EQ(last_state_of("amp-5"), timing::LockState::locked);
+}
+
+TEST_F(KeyChange, ASwitchThatWasAwayLocksOnItsOldKeyThoughTheControllersHadRestarted) {
+  rehearse(R"(
+    duration = "16s"
+    event = [{ at = "3s", do = "power-off", node = "foyer-red", for = "9s" },
+             { at = "4s", do = "power-off", node = "controller-*", for = "100ms" }, { at = "5s", do = "change-keys" },
+             { at = "11s", do = "power-off", node = "controller-*" }])");
+  EXPECT_EQ(last_state_of("foyer-red"), timing::LockState::locked);
+}
+
+TEST_F(KeyChange, ANodeThatLosesItsDiskBeforeTheOldKeysAreRetiredLocksWithNoController) {
+  rehearse(R"(
+    duration = "13s"
+    event = [{ at = "3s", do = "power-off", node = "amp-6" }, { at = "4s", do = "change-keys" },
+             { at = "9s", do = "power-off", node = "controller-*" },
+             { at = "9s", do = "power-off", node = "amp-5", for = "100ms", disk = "empty" }])");
+  EXPECT_EQ(last_state_of("amp-5"), timing::LockState::locked);
+  EXPECT_THAT(run->facts<evidence::KeysRetired>("controller-1"), testing::IsEmpty());
+}
+
 TEST_F(KeyChange, NodesThatTheControllersCouldNotReachKeepTheirLockWhileTheyCatchUp) {
   rehearse(R"(
     duration = "16s"

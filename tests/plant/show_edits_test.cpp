@@ -55,7 +55,13 @@ class ShowEdits : public testing::Test {
     return {show_, *night, std::move(options)};
   }
 
-  const show::Show show_ = show::parse_show(kShow).value();
+  /// The plant starts from that file.
+  void start_with(const std::string& name, const Replacements& replacements) {
+    write(name, replacements);
+    show_ = show::load_show(files_.path() / name).value();
+  }
+
+  show::Show show_ = show::parse_show(kShow).value();
   const evidence::Scratch files_;
 };
 
@@ -131,6 +137,26 @@ TEST_F(ShowEdits, AnApplyWaitsForItsRouteThoughAPendingEditAskedForTheSame) {
   for (const auto& told : run.facts<evidence::Told>("")) EXPECT_GE(told.took, 1s);
 }
 
+TEST_F(ShowEdits, AnApplyWaitsForItsRouteThoughAWiderOneIsAboutToSwitch) {
+  write("more.toml", {{"route = [", R"(route = [{ stream = "talkback", to = "wedge", output = 3, channels = 1 }, )"}});
+  const Rehearsal run = play(R"(
+    { at = "4s", do = "add-route", node = "wedge", stream = "talkback", output = 3, together = true },
+    { at = "4.01s", do = "apply-show", file = "more.toml" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
+  EXPECT_TRUE(played_throughout(run, "wedge"));
+}
+
+TEST_F(ShowEdits, WhenBothCopiesOfATableAreLostTheRoutesAreThoseOfTheLatestFile) {
+  write("none.toml",
+        {{R"(route = [{ stream = "mix", to = "amp" }])", R"(route = [{ stream = "mix", to = "wedge" }])"}});
+  const Rehearsal run = play(R"({ at = "2s", do = "swap-route", node = "amp", output = 1, stream = "talkback" },
+    { at = "3s", do = "apply-show", file = "none.toml" },
+    { at = "4s", for = "100ms", do = "power-off", node = ["control", "amp"], disk = "empty" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(ends_playing(run, "amp"), Names{});
+}
+
 TEST_F(ShowEdits, AnApplyWaitsToRemoveARouteThoughAPendingEditSeemsToHaveReplacedIt) {
   write("none.toml", {{R"(route = [{ stream = "mix", to = "amp" }])", ""}});
   const Rehearsal run = play(R"({ at = "3s", for = "3s", do = "freeze", node = "amp" },
@@ -185,6 +211,226 @@ TEST_F(ShowEdits, AnAmplifierWithAnotherLatencyInItsFilePlaysWithTheRest) {
   EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
 }
 
+TEST_F(ShowEdits, ANodeWhoseFileHasOtherVotersKeepsItsClockWhenItGetsTheShow) {
+  write("voters.toml", {{"switch = [", "voters = 'devices'\nswitch = ["},
+                        {R"(["amp", "wedge"])", R"(["amp", "wedge", "fill-{1..4}"])"}});
+  for (const char* node : {"amp", "gm"}) {
+    const Rehearsal run = play(fmt::format(R"({{ at = "2s", for = "5s", do = "power-off", node = "control" }},
+      {{ at = "2.5s", for = "100ms", do = "power-off", node = "{}", show = "voters.toml", disk = "empty" }})",
+                                           node));
+    EXPECT_TRUE(run.holds({Promise::play, Promise::time, Promise::slew})) << node;
+    for (const auto& stopped : run.facts<evidence::RouteStopped>("amp"))
+      ADD_FAILURE() << seconds(stopped.when - TrueTime{});
+    for (const auto& status : run.facts<timing::ClockStatus>(node)) {
+      EXPECT_TRUE(status.when < TrueTime{} + 6s || status.reason != timing::Reason::no_show_time) << node;
+    }
+    EXPECT_EQ(run.facts<timing::ClockStatus>("amp").back().state, timing::LockState::locked) << node;
+  }
+}
+
+// ---- A name that is used again
+
+const Replacements kRenamed{{R"(name = "mix")", R"(name = "support", was = "mix")"},
+                            {R"(stream = "mix")", R"(stream = "support")"}};
+const Replacements kReused{{R"(name = "mix")", R"(name = "support", was = "mix", from = "desk" }, { name = "mix")"},
+                           {R"(stream = "mix")", R"(stream = "support")"}};
+const Replacements kTidied{{R"(name = "mix")", R"(name = "support", from = "desk" }, { name = "mix")"}};
+
+/// With no controller and nothing on its disk.
+std::string boots_alone(std::string_view node, std::string_view file) {
+  return fmt::format(R"({{ at = "5s", do = "power-off", node = "control" }},
+    {{ at = "5.5s", for = "1s", do = "power-off", node = "{}", show = "{}", disk = "empty" }},)",
+                     node, file);
+}
+
+constexpr auto kApplied = R"({ at = "3s", do = "apply-show", file = "applied.toml" },)";
+
+TEST_F(ShowEdits, AFileThatHasLostItsWasNeverPlaysTheNewStreamForTheOld) {
+  write("tidied.toml", kTidied);
+  for (const Replacements& applied : {kReused, kRenamed}) {
+    write("applied.toml", applied);
+    for (const char* node : {"desk", "amp"}) {
+      SCOPED_TRACE(node);
+      const Rehearsal run = play(kApplied + boots_alone(node, "tidied.toml"));
+      EXPECT_TRUE(run.holds({Promise::play}));
+      EXPECT_EQ(ends_playing(run, "amp"), Names{});
+      EXPECT_EQ(run.facts<media::Gap>("amp").back().cause, media::GapCause::wrong_stream);
+    }
+  }
+}
+
+TEST_F(ShowEdits, TheLabHearsTheWrongStreamWhereNothingCanTellTheEndsApart) {
+  write("applied.toml", kRenamed);
+  write("tidied.toml", kTidied);
+  write("first.toml", {});
+  const Rehearsal run = play(kApplied + boots_alone("desk", "tidied.toml") + boots_alone("amp", "first.toml"));
+  EXPECT_EQ(run.facts<evidence::Played>("amp").back().outcome, evidence::Outcome::wrong);
+  EXPECT_EQ(run.report().verdict(Promise::play), audit::Verdict::broken);
+}
+
+TEST_F(ShowEdits, AWasThatMayMeanEitherHolderOfAReusedNameIsNotTrusted) {
+  write("applied.toml", kReused);
+  write("other.toml", {{R"(name = "mix")", R"(name = "lead", was = "mix", from = "desk" }, { name = "mix")"}});
+  const Rehearsal run = play(kApplied + boots_alone("desk", "other.toml"));
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(ends_playing(run, "amp"), Names{});
+}
+
+TEST_F(ShowEdits, TheControllersReturnEndsTheSilenceOfAMistakenFile) {
+  write("applied.toml", kReused);
+  write("tidied.toml", kTidied);
+  const Rehearsal run =
+      play(kApplied + boots_alone("desk", "tidied.toml") + R"({ at = "9s", do = "power-on", node = "control" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+}
+
+TEST_F(ShowEdits, AnEndWithAnHonestOlderOrNewerFileStillPlaysARenamedStream) {
+  for (const auto& [applied, booted] :
+       {std::pair(kRenamed, kClickFirst), std::pair(kClickFirst, kReused), std::pair(kReused, kReused)}) {
+    write("applied.toml", applied);
+    write("booted.toml", booted);
+    for (const char* node : {"desk", "amp"}) {
+      const Rehearsal run = play(kApplied + boots_alone(node, "booted.toml"));
+      EXPECT_TRUE(run.holds({Promise::play}));
+      EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"}) << node;
+    }
+  }
+}
+
+TEST_F(ShowEdits, AStreamThatWasRemovedAndAddedAgainCanBeRenamedAndItsNameReused) {
+  write("less.toml", kNoTalkback);
+  write("again.toml", {});
+  write("reused.toml",
+        {{R"(name = "talkback")", R"(name = "a", was = "talkback", from = "desk" }, { name = "talkback")"}});
+  const Rehearsal run = play(R"({ at = "3s", do = "apply-show", file = "less.toml" },
+    { at = "4s", do = "apply-show", file = "again.toml" },
+    { at = "5s", do = "apply-show", file = "reused.toml" })");
+  EXPECT_EQ(outcomes(run), std::vector(3, kAcknowledged));
+}
+
+TEST_F(ShowEdits, ALiveRenameThatReusesTheNameLosesNoSample) {
+  write("applied.toml", kReused);
+  const Rehearsal run = play(kApplied);
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_TRUE(played_throughout(run, "amp"));
+}
+
+// ---- The latency
+
+Replacements with_latency(std::string_view line) {
+  return {{"route = [", R"(route = [{ stream = "mix", to = "wedge" }, )"}, {"\n", line}};
+}
+
+Duration last_latency(const Rehearsal& run, const std::string& device) {
+  const evidence::Played last = run.facts<evidence::Played>(device).back();
+  return media::time_of({last.fire - last.stamp}) - ShowTime{};
+}
+
+constexpr auto kSlower = R"({ at = "3s", do = "apply-show", file = "same.toml" },
+  { at = "4s", do = "apply-show", file = "slow.toml" },)";
+
+class LatencyEdits : public ShowEdits {
+ protected:
+  LatencyEdits() {
+    write("same.toml", with_latency("\n"));
+    write("slow.toml", with_latency("latency = '54ms'\n"));
+  }
+};
+
+TEST_F(LatencyEdits, EveryOutputChangesOnTheSampleThatTheReplyNames) {
+  const Rehearsal run = play(std::string(kSlower) + R"({ at = "8s", do = "apply-show", file = "same.toml" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::align, Promise::slew}));
+  EXPECT_EQ(outcomes(run), std::vector(3, kAcknowledged));
+  std::set<std::int64_t> recorded;
+  for (const auto& reply : run.facts<evidence::Replied>("control")) {
+    if (reply.stamp) recorded.insert(*reply.stamp);
+  }
+  ASSERT_EQ(recorded.size(), 2u);
+  for (const char* device : {"amp", "wedge"}) {
+    std::set<std::int64_t> stops;
+    for (const auto& stopped : run.facts<evidence::RouteStopped>(device)) stops.insert(stopped.from.n);
+    EXPECT_EQ(stops, recorded);
+    EXPECT_TRUE(run.facts<media::Gap>(device).empty());
+  }
+}
+
+TEST_F(LatencyEdits, AnOutputThatWaitsOutALongDelayHoldsNoOtherOutputBack) {
+  const Rehearsal run =
+      play(R"({ at = "2s", do = "add-route", node = "amp", stream = "talkback", output = 3, delay_samples = 96000 },
+    { at = "3s", do = "add-route", node = "amp", stream = "talkback", output = 3, delay_samples = 0 },
+    { at = "3.1s", do = "apply-show", file = "slow.toml", switched_off = true })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+}
+
+TEST_F(LatencyEdits, AControllerThatRestartsStillAcknowledgesOnlyAfterTheSample) {
+  const Rehearsal run = play(R"({ at = "3s", do = "apply-show", file = "slow.toml", switched_off = true },
+    { at = "3.1s", for = "10ms", do = "power-off", node = "control" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(outcomes(run), std::vector{kAcknowledged});
+  EXPECT_GE(run.facts<evidence::Told>("").at(0).took, 600ms);
+}
+
+TEST_F(LatencyEdits, ADeviceThatMissedTheChangeLearnsItFromItsSenderInTime) {
+  // Its reports get out, so the apply is accepted, but nothing from the controller gets in.
+  const Rehearsal run = play(std::string(kSlower) + R"(
+    { at = "3.9s", do = "cut", link = "amp.*", direction = "down", traffic = "control" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  const auto changes = run.facts<evidence::LatencyChanged>("amp");
+  ASSERT_EQ(changes.size(), 1u);
+  EXPECT_TRUE(changes.front().by_sender);
+  EXPECT_EQ(changes.front().from, run.facts<evidence::LatencyChanged>("wedge").at(0).from);
+}
+
+TEST_F(LatencyEdits, ADeviceThatHeardNothingPlaysNoSampleAtTheOldLatencyOnItsReturn) {
+  const Rehearsal run = play(std::string(kSlower) + R"(
+    { at = "3.9s", do = "cut", link = "amp.*", direction = "down", traffic = "control" },
+    { at = "3.9s", for = "4s", do = "cut", link = "amp.*", direction = "down", traffic = "audio" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(last_latency(run, "amp"), 54ms);
+  for (const auto& played : run.facts<evidence::Played>("amp")) {
+    EXPECT_TRUE(played.when < TrueTime{} + 5s || played.fire - played.stamp == media::samples_in(54ms));
+  }
+}
+
+TEST_F(LatencyEdits, WhereASenderMissedTheChangeTooTheEchoIsMarkedAndCounted) {
+  const Rehearsal run = play(std::string(kSlower) + R"(
+    { at = "3.9s", for = "4s", do = "cut", link = ["amp.*", "desk.*"], direction = "down", traffic = "control" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::align}));
+  EXPECT_GT(run.report().clocks.echo, 2s);
+  EXPECT_TRUE(std::ranges::any_of(run.facts<evidence::Played>("wedge"),
+                                  [](const auto& played) { return played.unlocked && played.when > TrueTime{} + 6s; }));
+  EXPECT_FALSE(run.facts<evidence::Played>("wedge").back().unlocked);
+}
+
+TEST_F(LatencyEdits, AnAmplifierWithOnlyAWrongFileTakesTheLatencyFromItsSender) {
+  const std::string never_a_controller = R"({ at = "0s", do = "power-off", node = "control" },)";
+  for (const std::string& first : {std::string(), never_a_controller}) {
+    const Rehearsal run = play(first + boots_alone("amp", "slow.toml"));
+    EXPECT_TRUE(run.holds({Promise::play}));
+    EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+    for (const auto& played : run.facts<evidence::Played>("amp")) EXPECT_EQ(played.fire - played.stamp, 192);
+    EXPECT_TRUE(run.facts<evidence::LatencyChanged>("amp").back().by_sender);
+  }
+}
+
+TEST_F(LatencyEdits, AnAmplifierWithOnlyAWrongFileTakesTheOldLatencyUntilAChangesSample) {
+  write("wrong.toml", with_latency("latency = '9ms'\n"));
+  const Rehearsal run = play(R"({ at = "2s", do = "cut", link = "amp.*", traffic = "control" },
+    { at = "2.5s", for = "100ms", do = "power-off", node = "amp", show = "wrong.toml", disk = "empty" },
+    { at = "3.6s", do = "apply-show", file = "slow.toml", switched_off = true })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  std::vector<Duration> latencies;
+  for (const auto& change : run.facts<evidence::LatencyChanged>("amp")) latencies.push_back(change.latency);
+  EXPECT_THAT(latencies, testing::ElementsAre(9ms, 4ms, 54ms));
+}
+
+TEST_F(LatencyEdits, ASenderWithOnlyAWrongFileMovesNobodyWhomAControllerHasTold) {
+  const Rehearsal run = play(boots_alone("desk", "slow.toml"));
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(last_latency(run, "amp"), 4ms);
+}
+
 TEST_F(ShowEdits, ARemovedGrandmasterStopsLeading) {
   const Replacements two{{R"(name = "gm")", R"(name = ["gm", "backup"])"}};
   write("two.toml", two);
@@ -198,6 +444,211 @@ TEST_F(ShowEdits, ARemovedGrandmasterStopsLeading) {
   const auto last_leader = [&](const char* node) { return run.facts<timing::ClockStatus>(node).back().grandmaster; };
   EXPECT_EQ(last_leader("amp"), last_leader("backup"));
   EXPECT_NE(last_leader("amp"), last_leader("gm"));
+}
+
+TEST_F(ShowEdits, AStoreThatIsLostWhileAnApplyIsHandedOutLeavesThePlantOpenToEdits) {
+  write("click.toml", kClickFirst);
+  for (const int microseconds : {4'000, 5'000, 6'000, 7'000, 9'000}) {
+    const Rehearsal run = play(fmt::format(R"(
+      {{ at = "3s", do = "apply-show", file = "click.toml" }},
+      {{ at = "{}us", for = "100ms", do = "power-off", node = "control", disk = "empty" }},
+      {{ at = "6s", do = "add-route", node = "wedge", stream = "talkback" }})",
+                                           3'000'000 + microseconds));
+    EXPECT_TRUE(run.holds({Promise::play, Promise::ack})) << microseconds;
+    EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"}) << microseconds;
+  }
+}
+
+TEST_F(ShowEdits, AnApplyThatWasAcknowledgedWithNoShowTimeOutranksAnEarlierOneThatANodeBringsBack) {
+  write("click.toml", kClickFirst);
+  write("more.toml", {{"stream = [", R"(stream = [{ name = "fill", from = "desk" }, )"},
+                      {"route = [", R"(route = [{ stream = "fill", to = "wedge" }, )"}});
+  const Rehearsal run = play(R"({ at = "2s", do = "apply-show", file = "click.toml" },
+    { at = "3s", for = "4s", do = "power-off", node = ["gm", "desk", "amp"] },
+    { at = "3s", for = "100ms", do = "power-off", node = ["control", "wedge", "core*", "stage*"], disk = "empty" },
+    { at = "5s", do = "apply-show", file = "more.toml", remove_routes = true })");
+  EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"fill"});
+}
+
+TEST_F(ShowEdits, AnEmptyStoreThatHasJustCaughtUpSendsNoTableOfItsFile) {
+  write("wide.toml", {{R"(name = "mix")", R"(name = "mix", channels = 4)"}});
+  const Rehearsal run = play(R"({ at = "0s", for = "4s", do = "power-off", node = "amp" },
+    { at = "2s", do = "apply-show", file = "wide.toml" },
+    { at = "3s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
+    { at = "7s", do = "power-off", node = "wedge" },
+    { at = "8s", for = "100ms", do = "power-off", node = "control", disk = "empty" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_TRUE(played_throughout(run, "amp"));
+}
+
+TEST_F(ShowEdits, AnEmptyStoreFetchesTheShowFromWhicheverNodeAnswers) {
+  write("click.toml", kClickFirst);
+  const Rehearsal run = play(R"({ at = "3s", do = "apply-show", file = "click.toml" },
+    { at = "5s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
+    { at = "4s", do = "cut", node = ["gm", "desk", "amp"], direction = "down", traffic = "control" },
+    { at = "4s", for = "2s", do = "freeze", node = "wedge" },
+    { at = "7s", do = "add-route", node = "wedge", stream = "click" })");
+  EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
+}
+
+TEST_F(ShowEdits, ARemovedDeviceFallsSilentThoughAnotherControllerLeadsWhenItReturns) {
+  const Replacements::value_type two{R"(name = "control")", R"(name = ["control", "standby"])"};
+  start_with("two.toml", {two});
+  write("less.toml", {two, {R"(["amp", "wedge"])", R"("wedge")"}, {R"({ stream = "mix", to = "amp" })", ""}});
+  for (const char* fails : {"control", "standby"}) {
+    const Rehearsal run = play(fmt::format(R"(
+      {{ at = "2s", for = "7s", do = "cut", node = "amp", traffic = "control" }},
+      {{ at = "2.5s", do = "save-scene", scene = "one" }},
+      {{ at = "3s", do = "apply-show", file = "less.toml", remove_routes = true }},
+      {{ at = "4s", do = "power-off", node = "{}" }},
+      {{ at = "8s", do = "recall-scene", scene = "one" }})",
+                                           fails));
+    EXPECT_TRUE(run.holds({Promise::play})) << fails;
+    EXPECT_EQ(ends_playing(run, "amp"), Names{}) << fails;
+  }
+}
+
+TEST_F(ShowEdits, ADeviceThatIsCatchingUpDoesNotBeginAFilesRouteThatTheCrewRemoved) {
+  write("more.toml", {{"route = [", R"(route = [{ stream = "talkback", to = "wedge" }, )"}});
+  const Rehearsal run = play(R"({ at = "2s", do = "apply-show", file = "more.toml" },
+    { at = "3s", do = "remove-route", node = "wedge" },
+    { at = "4s", for = "4s", do = "power-off", node = "control" },
+    { at = "4s", for = "100ms", do = "power-off", node = "wedge", disk = "empty" },
+    { at = "7s", do = "delay", node = "control", by = "20ms" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::keep}));
+  EXPECT_EQ(run.facts<evidence::RouteStarted>("wedge").size(), 1);
+}
+
+TEST_F(ShowEdits, ADeviceLeavesItsOwnFilesRouteThoughTheShowsStreamDoesNotCome) {
+  start_with("guest.toml", kGuest);
+  Replacements draft = kGuest;
+  draft.emplace_back(R"(stream = "dj", to = "wedge")", R"(stream = "talkback", to = "wedge")");
+  write("draft.toml", draft);
+  const Rehearsal run = play(R"({ at = "3s", do = "power-off", node = "guest" },
+    { at = "3s", for = "4s", do = "power-off", node = "control" },
+    { at = "3s", for = "100ms", do = "power-off", node = "wedge", show = "draft.toml", disk = "empty" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{});
+}
+
+TEST_F(ShowEdits, AnEmptyStoreDoesNotPatchTheStreamThatOnceHadTheName) {
+  write("swapped.toml", {{R"(name = "mix")", R"(name = "talkback", was = "mix")"},
+                         {R"({ name = "talkback", from)", R"({ name = "mix", was = "talkback", from)"},
+                         {R"(stream = "mix")", R"(stream = "talkback")"}});
+  const Rehearsal run = play(R"({ at = "2s", do = "apply-show", file = "swapped.toml" },
+    { at = "4s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
+    { at = "4s", for = "1s", do = "cut", node = "control" },
+    { at = "4.5s", do = "add-route", node = "wedge", stream = "mix" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(outcomes(run).back(), routing::Outcome::superseded);
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{});
+}
+
+TEST_F(ShowEdits, ARouteIsNotProvedByTheStreamThatAnApplyPutsInItsPlace) {
+  write("moved.toml", {{R"(name = "talkback", from = "desk")", R"(name = "talkback", from = "amp")"},
+                       {"route = [", R"(route = [{ stream = "mix", to = "wedge", output = 4, channels = 1 }, )"}});
+  const Rehearsal run = play(R"({ at = "3s", do = "cut", node = "desk", traffic = "media" },
+    { at = "4s", do = "add-route", node = "wedge", stream = "talkback" },
+    { at = "4.15s", do = "apply-show", file = "moved.toml" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+}
+
+TEST_F(ShowEdits, AnApplyProvesAnAlteredRouteThoughAnEditThatWillNotFitWouldReplaceIt) {
+  const Replacements::value_type moved{R"(name = "mix", from = "desk")", R"(name = "mix", from = "wedge")"};
+  write("moved.toml", {moved});
+  write("mono.toml", {moved, {R"(name = "talkback")", R"(name = "talkback", channels = 1)"}});
+  const Rehearsal run = play(R"({ at = "2s", for = "5s", do = "power-off", node = "amp" },
+    { at = "2s", for = "100ms", do = "power-off", node = "control" },
+    { at = "4s", do = "add-route", node = "amp", stream = "talkback", output = 1 },
+    { at = "5s", do = "apply-show", file = "moved.toml" },
+    { at = "5.5s", do = "apply-show", file = "mono.toml", remove_routes = true },
+    { at = "6s", for = "4s", do = "cut", node = "wedge", traffic = "media" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  const auto after_the_cut = [](const auto& told) {
+    return told.outcome == kAcknowledged && told.when > TrueTime{} + 10s;
+  };
+  EXPECT_TRUE(std::ranges::any_of(run.facts<evidence::Told>(""), after_the_cut));
+}
+
+TEST_F(ShowEdits, TwoControllersThatHearOnlySparesStillGiveThemTheirPlaces) {
+  start_with("two.toml", {{R"(name = "control")", R"(name = ["control", "standby"])"}});
+  const Rehearsal run = play(R"({ at = "1s", do = "power-off", node = ["desk", "amp"] },
+    { at = "1s", for = "100ms", do = "power-off", node = ["control", "standby"] },
+    { at = "1s", for = "100ms", do = "power-off", node = "wedge", spare = "spare" },
+    { at = "3s", do = "replace", node = "wedge" })");
+  EXPECT_EQ(outcomes(run), std::vector{kAcknowledged});
+}
+
+TEST_F(ShowEdits, AFileFromBeforeARenameGivesNodesTheirNamesBack) {
+  write("first.toml", {});
+  write("renamed.toml", {{R"(name = "gm")", R"(name = "clock", was = "gm")"},
+                         {R"(name = ["amp", "wedge"])", R"(name = ["left", "right"], was = ["amp", "wedge"])"},
+                         {R"(to = "amp")", R"(to = "left")"}});
+  const Rehearsal run = play(std::string(kPatchAndSave) + R"(
+    { at = "4s", do = "apply-show", file = "renamed.toml" },
+    { at = "6s", do = "apply-show", file = "first.toml" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::keep}));
+  EXPECT_EQ(outcomes(run), std::vector(4, kAcknowledged));
+  EXPECT_TRUE(played_throughout(run, "amp") && played_throughout(run, "wedge"));
+}
+
+TEST_F(ShowEdits, ADeviceThatLeavesAnotherShowsFileDoesNotSetItsClockAgain) {
+  write("other.toml", {{R"(name = "Gig")", R"(name = "Another gig")"}});
+  const Rehearsal run = play(R"({ at = "3s", for = "4s", do = "power-off", node = "control" },
+    { at = "3s", for = "100ms", do = "power-off", node = "amp", show = "other.toml", disk = "empty" },
+    { at = "6.9s", do = "delay", node = "amp", direction = "down", traffic = "timing", by = "10us" })");
+  EXPECT_TRUE(run.holds({Promise::slew}));
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+}
+
+TEST_F(ShowEdits, ADeviceThatLeavesAnotherShowsFileLetsItsDelayedSamplesRunOut) {
+  write("other.toml",
+        {{R"(name = "Gig")", R"(name = "Another gig")"}, {R"(to = "amp")", R"(to = "amp", delay = "2s")"}});
+  const Rehearsal run = play(R"({ at = "3s", for = "4s", do = "power-off", node = "control" },
+    { at = "3s", for = "100ms", do = "power-off", node = "amp", show = "other.toml", disk = "empty" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+}
+
+TEST_F(ShowEdits, AnEditThatWaitsThroughANarrowingAndAWideningPlaysWhole) {
+  write("mono.toml", {{R"(name = "talkback")", R"(name = "talkback", channels = 1)"}});
+  write("wide.toml", {{R"(name = "talkback")", R"(name = "talkback", channels = 4)"}});
+  const Rehearsal run = play(R"({ at = "4s", for = "5s", do = "power-off", node = "wedge" },
+    { at = "4s", for = "100ms", do = "power-off", node = "control" },
+    { at = "6s", do = "add-route", node = "wedge", stream = "talkback" },
+    { at = "7s", do = "apply-show", file = "mono.toml", remove_routes = true },
+    { at = "8s", do = "apply-show", file = "wide.toml" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback-3"});
+}
+
+TEST_F(ShowEdits, ASwitchThatTheShowLacksHasNoTimeAfterAChangeOfKeysUntilItIsAdded) {
+  const Replacements::value_type two{R"(name = "gm")", R"(name = ["gm", "backup"])"};
+  start_with("two.toml", {two});
+  write("more.toml", {two, {"switch = [", R"(switch = [{ name = "foyer", uplink = "core" }, )"}});
+  const Rehearsal run = play(R"({ at = "0.5s", do = "power-on", node = "foyer*" },
+    { at = "1s", do = "change-keys" },
+    { at = "6.5s", do = "power-off", role = "grandmaster" },
+    { at = "10s", do = "apply-show", file = "more.toml" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::election}));
+  EXPECT_EQ(run.facts<timing::ClockStatus>("foyer-red").back().grandmaster,
+            run.facts<timing::ClockStatus>("amp").back().grandmaster);
+}
+
+TEST_F(ShowEdits, ASceneThatComesTooLateToJoinItsStreamSwitchesLateAndLosesNothing) {
+  for (int microseconds = 5'206'000; microseconds < 5'213'000; microseconds += 1'000) {
+    const Rehearsal run = play(fmt::format(R"(
+      {{ at = "3s", do = "add-route", node = "wedge", stream = "talkback" }},
+      {{ at = "3.5s", do = "save-scene", node = "wedge", scene = "one" }},
+      {{ at = "4s", do = "remove-route", node = "wedge" }},
+      {{ at = "4s", do = "delay", node = "wedge", direction = "up", traffic = "control", by = "2ms" }},
+      {{ at = "4.9s", for = "{}us", do = "freeze", node = "wedge" }},
+      {{ at = "5s", do = "recall-scene", scene = "one" }})",
+                                           microseconds - 4'900'000));
+    EXPECT_THAT(run.facts<media::Gap>("wedge"), testing::IsEmpty()) << microseconds;
+  }
 }
 
 TEST_F(ShowEdits, ADiskFromAnotherShowOverwritesNothing) {
@@ -215,6 +666,129 @@ TEST_F(ShowEdits, AnApplyOutlivesTheControllersStore) {
     { at = "9s", do = "add-route", node = "amp", stream = "dj", output = 3 })");
   EXPECT_TRUE(run.holds({Promise::play, Promise::keep}));
   EXPECT_EQ(ends_playing(run, "amp"), (Names{"mix", "dj"}));
+}
+
+const Replacements kOtherRoutes{
+    {R"({ stream = "mix", to = "amp" })", R"({ stream = "talkback", to = ["amp", "wedge"] })"}};
+
+TEST_F(ShowEdits, AControllerWithAnotherFileAndNoStoreTakesTheShowAndItsRoutesFromTheNodes) {
+  write("other.toml", kOtherRoutes);
+  const Rehearsal run = play(R"({ at = "5s", for = "1s", do = "power-off", node = "wedge", disk = "empty" },
+    { at = "5s", for = "2s", do = "power-off", node = "control", disk = "empty", show = "other.toml" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_TRUE(played_throughout(run, "amp"));
+  EXPECT_THAT(run.facts<evidence::RouteStarted>("wedge"), testing::IsEmpty());
+}
+
+TEST_F(ShowEdits, AFileThatNoNodeHasTakenDoesNotBecomeTheShowByARestartOfTheController) {
+  write("other.toml", kOtherRoutes);
+  const Rehearsal run = play(R"({ at = "4s", for = "4s", do = "cut", link = "control.*" },
+    { at = "5s", for = "100ms", do = "power-off", node = "control", disk = "empty", show = "other.toml" },
+    { at = "7s", for = "100ms", do = "power-off", node = "control" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_TRUE(played_throughout(run, "amp"));
+}
+
+TEST_F(ShowEdits, AControllersFileIsTheShowIfNoNodeHasMetAController) {
+  write("other.toml", kOtherRoutes);
+  const Rehearsal run = play(R"({ at = "0s", for = "5s", do = "power-off", node = "control", show = "other.toml" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"talkback"});
+}
+
+TEST_F(ShowEdits, AControllerWithTheFileOfAnotherShowTakesNoNodeOfARunningPlant) {
+  write("other.toml", {{R"(name = "Gig")", R"(name = "Other")"}});
+  const Rehearsal run =
+      play(R"({ at = "5s", for = "1s", do = "power-off", node = "control", disk = "empty", show = "other.toml" },
+    { at = "7s", for = "100ms", do = "power-off", node = "amp", disk = "empty" })");
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+}
+
+TEST_F(ShowEdits, NodesThatSuchAControllerTookReturnToTheShowOfTheirOwnFile) {
+  write("other.toml", {{R"(name = "Gig")", R"(name = "Other")"}});
+  const Rehearsal run = play(R"({ at = "0s", for = "10ms", do = "power-off", node = "control", show = "other.toml" },
+    { at = "5s", for = "100ms", do = "power-off", node = "control", disk = "empty" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+}
+
+TEST_F(ShowEdits, AControllerOnTheStoreOfAnotherShowDisturbsNothing) {
+  const Rehearsal run = play(std::string(kPatchAndSave) + R"(
+    { at = "5s", for = "1s", do = "power-off", node = "control", disk = "foreign" },
+    { at = "8s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
+    { at = "9s", do = "recall-scene", scene = "one" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::keep}));
+  EXPECT_EQ(outcomes(run), std::vector(3, kAcknowledged));
+  EXPECT_TRUE(played_throughout(run, "wedge"));
+}
+
+TEST_F(ShowEdits, AnArmedPatchLeavesAloneTheRouteThatAnApplyAddsWhileItWaits) {
+  write("click.toml", kClickFirst);
+  write("guest.toml", kGuest);
+  const Rehearsal run = play(
+      R"({ at = "3s", do = "add-route", node = "wedge", stream = "talkback", output = 3, together = true, in = "4s" },
+    { at = "4s", do = "apply-show", file = "click.toml" },
+    { at = "5s", do = "apply-show", file = "guest.toml" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(ends_playing(run, "wedge"), (Names{"dj", "talkback"}));
+}
+
+TEST_F(ShowEdits, AReplacementThatAnApplyFollowsAtOnceIsAcknowledged) {
+  write("click.toml", kClickFirst);
+  const Rehearsal run = play(R"({ at = "4s", for = "1s", do = "power-off", node = "wedge", spare = "spare" },
+    { at = "7s", do = "replace", node = "wedge" },
+    { at = "7.001s", do = "apply-show", file = "click.toml" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
+}
+
+TEST_F(ShowEdits, AnApplyThatIsRetriedAfterALossOfTheStoreReachesTheReceiverThatWasAway) {
+  write("more.toml", {{"route = [", R"(route = [{ stream = "talkback", to = "wedge", output = 3 }, )"}});
+  const Rehearsal run = play(R"({ at = "3s", do = "add-route", node = "wedge", stream = "mix", output = 1 },
+    { at = "4s", for = "4s", do = "power-off", node = "wedge" },
+    { at = "5s", do = "apply-show", file = "more.toml" },
+    { at = "6s", for = "100ms", do = "power-off", node = "control", disk = "empty" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
+  EXPECT_EQ(ends_playing(run, "wedge"), (Names{"mix", "talkback"}));
+}
+
+TEST_F(ShowEdits, AnApplyTakesNoOutputsFromAReceiverThatAnEmptyStoreHasNotHeard) {
+  write("fewer.toml", {{"outputs = 4", "outputs = 2"}});
+  const Rehearsal run = play(std::string(kPatchAndSave) + R"(
+    { at = "4s", for = "5s", do = "power-off", node = "wedge" },
+    { at = "5s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
+    { at = "7s", do = "apply-show", file = "fewer.toml" })");
+  EXPECT_EQ(outcomes(run).back(), routing::Outcome::refused);
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"});
+}
+
+TEST_F(ShowEdits, ANodeThatTheControllersFirstFileLacksGoesByItsOwn) {
+  write("less.toml", {{R"(["amp", "wedge"])", R"("wedge")"}, {R"(to = "amp")", R"(to = "wedge")"}});
+  const Rehearsal run = play(R"({ at = "0s", for = "2s", do = "power-off", node = "control", show = "less.toml" },
+    { at = "5s", do = "apply-show", file = "less.toml" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+}
+
+TEST_F(ShowEdits, AnApplyProvesAnAlteredStreamOnARouteThatAnEmptyStoreDidNotKnow) {
+  write("wide.toml", {{R"(name = "mix", from = "desk")", R"(name = "mix", from = "desk", channels = 4)"}});
+  const Rehearsal run = play(R"({ at = "3s", do = "delay-route", node = "amp", output = 1 },
+    { at = "4s", for = "4s", do = "freeze", node = "amp" },
+    { at = "4s", for = "6s", do = "cut", link = "desk.blue", traffic = "audio" },
+    { at = "4s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
+    { at = "6s", do = "apply-show", file = "wide.toml" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_GE(run.facts<evidence::Told>("").back().took, 4s);
+}
+
+TEST_F(ShowEdits, AnEmptyStoreThatHasHeardNobodyTakesNoApply) {
+  write("click.toml", kClickFirst);
+  const Rehearsal run = play(R"({ at = "2s", for = "8s", do = "cut", link = "control.*" },
+    { at = "2s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
+    { at = "3s", do = "apply-show", file = "click.toml", remove_routes = true })");
+  EXPECT_GT(run.facts<evidence::Requested>("control").at(0).when, TrueTime{} + 10s);
+  EXPECT_EQ(outcomes(run), std::vector{kAcknowledged});
 }
 
 TEST_F(ShowEdits, ASpareIsSilentUntilItIsGivenTheDeadBoxsPlace) {

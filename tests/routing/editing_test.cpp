@@ -227,7 +227,8 @@ TEST_F(Admitting, WhatWasAcceptedBeforeReconcilingIsVettedAfterwards) {
   model.run_for(100ms);
   const Reply third = ask(add(0, 4, 2));
   model.node(0).cut = {};
-  EXPECT_EQ(outcome_after(1s, third), Outcome::refused);
+  EXPECT_EQ(outcome_after(1s, third), Outcome::superseded);
+  EXPECT_THAT(desk().reply(third.id)->reason, HasSubstr("Mb/s"));
   EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(2, 1)}));
 }
 

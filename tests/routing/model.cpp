@@ -192,8 +192,8 @@ const Feeds& Model::Node::playing() {
 
 bool Model::Node::patched() const { return patches_.empty() || patches_.back().first <= model_.stamp(); }
 
-std::optional<LocalTime> Model::Node::last_arrival(StreamId stream, Leg leg) const {
-  return model_.silent_streams.contains(stream) ? std::nullopt : arrived_[leg];
+std::optional<LocalTime> Model::Node::last_arrival(const media::Stream& stream, Leg leg) const {
+  return model_.silent_streams.contains(stream.id) ? std::nullopt : arrived_[leg];
 }
 
 }  // namespace corvane::routing::test

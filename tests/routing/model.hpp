@@ -125,8 +125,8 @@ struct Model::Node final : private Outlet, private Playout {
   media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) override;
   void begin_regardless(const media::Route&) override {}
   bool patched() const override;
-  std::optional<LocalTime> last_arrival(StreamId stream, Leg leg) const override;
-  std::optional<LocalTime> last_refusal(StreamId) const override { return std::nullopt; }
+  std::optional<LocalTime> last_arrival(const media::Stream& stream, Leg leg) const override;
+  std::optional<LocalTime> last_refusal(const media::Stream&) const override { return std::nullopt; }
 
   Model& model_;
   Duration powered_at_{};

@@ -31,6 +31,17 @@ TEST_F(Recovery, ARackWithAnOlderDiskNeverPlaysItWhileAControllerAnswers) {
   EXPECT_EQ(playing(0), current);
 }
 
+TEST_F(Recovery, AQueuedEditThatAStoreBringsBackIsNotRefusedSinceItMayHaveRunOnce) {
+  model.node(0).power_off();
+  model.controller().reboot();
+  model.run_for(2s);
+  const Reply swapped = ask(swap(0, 6, 3));
+  ASSERT_EQ(swapped.outcome, Outcome::pending);
+  model.controller().reboot();
+  model.node(0).power_on();
+  EXPECT_EQ(outcome_after(1s, swapped), Outcome::superseded);
+}
+
 TEST_F(Recovery, ASpareTakesADeadRacksRoutesWhateverItsDiskHolds) {
   for (int i = 0; i < 5; ++i) ask(add(1, 2, i));
   for (const Contents& disk : {Contents{}, model.node(1).disk.contents, Contents{{"table", Blob(99, 1)}}}) {

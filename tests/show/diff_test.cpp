@@ -38,6 +38,16 @@ TEST(Diff, TheOrderOfBlocksIsNoChange) {
               ElementsAre());
 }
 
+TEST(Diff, TwoStreamsThatHaveOneWasAreBothNewAndNeitherGetsItsUid) {
+  const std::string_view two = R"(name = "a", was = "click", from = "desk" }, { name = "b", was = "click")";
+  EXPECT_THAT(after_replacing({{R"(name = "click")", two}}),
+              testing::Contains(testing::StartsWith("remove stream click")));
+  std::string text(kShow);
+  const Uid click = parse_show(text)->streams.back().media.uid;
+  const Show file = parse_show(text.replace(text.find("name = \"click\""), 14, two)).value();
+  for (const Stream& stream : file.streams) EXPECT_NE(stream.media.uid, click);
+}
+
 TEST(Diff, ARenameShowsOnceThoughOtherBlocksNameIt) {
   EXPECT_THAT(after_replacing({{R"(name = "desk")", R"(name = "foh", was = "desk")"},
                                {R"(from = "desk")", R"(from = "foh")"},

@@ -62,6 +62,23 @@ red = "core"
 blue = "spur"
 )";
 
+TEST(ShowFile, APtpProfileGivesDefaultsThatOtherKeysOverruleAndAllAreListed) {
+  const auto loaded = [](const std::string& keys) {
+    const Show show = parse_show(keys + "\ngrandmaster = [{ name = 'gm' }]", "show.toml", {}).value();
+    EXPECT_EQ(to_toml(parse_show(to_toml(show), "listed.toml", {}).value()), to_toml(show));
+    const timing::Profile& it = show.timing;
+    return std::tuple(int{it.domain}, it.announce_interval(), it.election, int{show.marks().audio});
+  };
+  using enum timing::ElectionKind;
+  EXPECT_EQ(loaded("dscp.audio = 46"), std::tuple(0, 125ms, show, 46));
+  EXPECT_EQ(loaded("ptp_profile = 'aes67'"), std::tuple(0, 2s, stock, 34));
+  EXPECT_EQ(loaded("ptp_profile = 'st2059-2'"), std::tuple(127, 250ms, stock, 34));
+  EXPECT_EQ(loaded("ptp_profile = 'st2059-2'\nptp_domain = 0\nlog_announce_interval = 0\nelection = 'show'"),
+            std::tuple(0, 1s, show, 34));
+  EXPECT_FALSE(
+      parse_show("ptp_profile = 'aes67'\nlog_announce_interval = -3\ngrandmaster = [{ name = 'gm' }]", "", {}));
+}
+
 TEST(ShowFile, TheTwoTreesMayDiffer) {
   const Show show = example(kUnevenTrees);
   const auto path = [&](Leg leg) {

@@ -81,7 +81,8 @@ class Tally {
 int sweep(const std::string& program, Draws draws, std::uint64_t first, std::uint64_t count, unsigned jobs) {
   Tally tally(program + (draws.temper == Temper::harsh ? " --harsh" : "") +
               (draws.all_devices_vote ? " --all-devices-vote" : "") + (draws.edits ? " --edits" : "") +
-              (draws.keys ? " --keys" : "") + (draws.armed ? " --armed" : "") +
+              (draws.stores ? " --stores" : "") + (draws.names ? " --names" : "") +
+              (draws.latency ? " --latency" : "") + (draws.keys ? " --keys" : "") + (draws.armed ? " --armed" : "") +
               (draws.meeting == Meeting::after_a_blackout ? " --meet blackout" : "") +
               (draws.meeting == Meeting::after_an_hour_apart ? " --meet hour" : ""));
   std::atomic<std::uint64_t> next = first;
@@ -134,6 +135,9 @@ int main(int count, char** arguments) {
       ->check(CLI::IsMember({"blackout", "hour"}));
   options.add_flag("--keys", draws.keys, "Also changes of keys");
   options.add_flag("--edits", draws.edits, "Also applies, spares, and boots with other files and disks");
+  options.add_flag("--names", draws.names, "Files lose their `was` lines, and reuse names")->needs("--edits");
+  options.add_flag("--latency", draws.latency, "Files have other latencies")->needs("--edits");
+  options.add_flag("--stores", draws.stores, "Controllers too boot with any file, on any store")->needs("--edits");
   CLI11_PARSE(options, count, arguments);
   using corvane::swarm::Meeting;
   if (!meet.empty()) draws.meeting = meet == "hour" ? Meeting::after_an_hour_apart : Meeting::after_a_blackout;

@@ -37,8 +37,13 @@ class Act {
   /// Returns when every clock can have arrived.
   Duration bring_clocks_in(Duration met) {
     if (abs(error_) <= kLongestSlew / 2 && dice_.chance(0.5)) return met + 2 * kLongestSlew * 2000;
-    const Duration at = met + 3s + dice_.span(100ms, 8s);
-    add(at, "do = \"set-clock\"\nnode = " + nodes([&](NodeId node) { return show::keeps_time(role(node)); }));
+    return set_clocks(met + 3s + dice_.span(100ms, 8s));
+  }
+
+  Duration set_clocks(Duration at) {
+    // By a pattern, so that it takes in the nodes that an apply adds.
+    const std::string others = nodes([&](NodeId node) { return !show::keeps_time(role(node)); });
+    add(at, "do = \"set-clock\"\nnode = \"*\"" + (others == "[]" ? "" : "\nexcept = " + others));
     return at;
   }
 
@@ -110,6 +115,9 @@ Schedule with_meeting(const show::Show& show, const Schedule& night, Meeting mee
   Schedule whole{night.text, met};
   if (dice.chance(0.4)) whole.healed = std::max(met, add_link_storm(show, dice, met - 2s, whole.text));
   whole.length = act.bring_clocks_in(whole.healed) + kCalm;
+  // A reference or a wrong calendar can put the two times any distance apart, further than clocks can slew in a night.
+  if (std::ranges::any_of(show.nodes, &show::Node::reference) || night.text.find("clock_error") != std::string::npos)
+    whole.length = act.set_clocks(whole.length) + kCalm;
   whole.text += act.text();
   whole.met = met;
   return whole;

@@ -11,8 +11,8 @@ namespace {
 
 class Night {
  public:
-  Night(const show::Show& show, Duration until, bool all_start, std::filesystem::path folder, Dice dice)
-      : until_(until), all_start_(all_start), folder_(std::move(folder)), dice_(dice), editor_(show), first_(editor_) {}
+  Night(const show::Show& show, Duration until, EditDraws draws, std::filesystem::path folder, Dice dice)
+      : until_(until), draws_(draws), folder_(std::move(folder)), dice_(dice), editor_(show), first_(editor_) {}
 
   std::string write() {
     for (Duration at = 1s + dice_.span(1ms, 3s); at < until_; at += dice_.span(20ms, 4s)) {
@@ -27,10 +27,12 @@ class Night {
         reboot(at);
       }
     }
+    if (draws_.stores == Stores::any) return text_;
     // Part of the healing. A spare whose command was refused or superseded has no place, so requests wait for it.
     for (const auto& [device, spare] : spares_) editor_.set_box(device, spare);
     if (!spares_.empty())
-      event(until_ + 3s, fmt::format("do = \"apply-show\"\nfile = \"{}\"\nremove_routes = true", save(editor_).name));
+      event(until_ + 3s, fmt::format("do = \"apply-show\"\nfile = \"{}\"\nremove_routes = true\nswitched_off = true",
+                                     save(editor_).name));
     return text_;
   }
 
@@ -51,33 +53,60 @@ class Night {
   }
 
   /// Returns when the power is back, unless it is too late for a power cut.
-  std::optional<Duration> power_cut(Duration at, const std::string& keys) {
-    const Duration length = dice_.span(10ms, 3s);
+  std::optional<Duration> power_cut(Duration at, const std::string& keys, Duration longest = 3s) {
+    const Duration length = dice_.span(longest > 3s ? 2s : 10ms, longest);
     if (at + length >= until_) return std::nullopt;
     event(at, fmt::format("do = \"power-off\"\nfor = {}\n{}", quoted(length), keys));
     return at + length;
   }
 
+  void edit(ShowEditor& editor) {
+    editor.edit(dice_);
+    if (draws_.names && dice_.chance(0.5)) editor.rename_and_reuse(dice_);
+    if (draws_.latency && dice_.chance(0.5))
+      editor.set("latency", dice_.one_of<std::string>({"4ms", "4ms", "4.5ms", "10ms", "54ms", "200ms"}));
+  }
+
+  /// An end of a renamed stream boots from a file that has lost its `was` lines, often with no controller to ask.
+  bool boot_tidied(Duration at) {
+    ShowEditor tidied = editor_;
+    const std::vector<std::string> ends = tidied.forget_renames(dice_);
+    if (ends.empty()) return false;
+    if (dice_.chance(0.7)) power_cut(at, "role = \"controller\"", 6s);
+    power_cut(at, fmt::format("node = \"{}\"\ndisk = \"empty\"\nshow = \"{}\"", dice_.one_of(ends), save(tidied).name),
+              1s);
+    return true;
+  }
+
   /// Often a node loses its power while the apply is on its way.
   void apply(Duration at) {
-    editor_.edit(dice_);
+    edit(editor_);
     applied_.push_back(save(editor_));
-    event(at, fmt::format("do = \"apply-show\"\nfile = \"{}\"\nremove_routes = {}", applied_.back().name,
-                          always_removes_ || dice_.chance(0.5)));
+    const bool removes = always_removes_ || dice_.chance(0.5);
+    event(at, fmt::format("do = \"apply-show\"\nfile = \"{}\"\nremove_routes = {}\nswitched_off = {}",
+                          applied_.back().name, removes, draws_.latency && dice_.chance(0.6)));
     if (dice_.chance(share_cut_)) reboot(at + dice_.span(500us, 300ms) - dice_.one_of<Duration>({0s, 0s, 300ms}));
   }
 
   /// With the file that it had, an older one, or one that was edited and never applied.
   void reboot(Duration at) {
     ShowEditor draft = editor_;
-    draft.edit(dice_);
-    const File file = dice_.chance(0.4) ? save(draft) : dice_.one_of(applied_);
+    edit(draft);
+    if (draws_.names && dice_.chance(0.5) && boot_tidied(at)) return;
+    const bool is_draft = dice_.chance(0.4);
+    const File file = is_draft ? save(draft) : dice_.one_of(applied_);
     const std::string show = dice_.chance(0.7) ? fmt::format("\nshow = \"{}\"", file.name) : "";
     if (dice_.chance(0.35)) {
       const auto disk = dice_.one_of<std::string>({"kept", "kept", "older", "empty"});
-      // With no store, a controller rightly takes its file for the show. Nobody applied a draft, so it gets none.
-      power_cut(at, fmt::format("role = \"controller\"\npick = \"any\"\ndisk = \"{}\"{}", disk,
-                                disk == "kept" && all_start_ && at > 4s ? show : ""));
+      const bool any_file =
+          draws_.stores == Stores::any || (draws_.stores == Stores::kept && disk == "kept" && at > 4s);
+      const bool is_cut = power_cut(at, fmt::format("role = \"controller\"\npick = \"any\"\ndisk = \"{}\"{}", disk,
+                                                    any_file ? show : ""))
+                              .has_value();
+      // The draft may become the show, and then requests wait for the boxes that only it has.
+      if (!is_cut || !is_draft || show.empty() || draws_.stores != Stores::any) return;
+      for (const std::string& node : draft.nodes_added_since(editor_))
+        event(until_, fmt::format("do = \"power-on\"\nnode = \"{}\"", node));
       return;
     }
     const std::string device = dice_.one_of(editor_.first_names_of_devices());
@@ -107,13 +136,14 @@ class Night {
     event(at,
           fmt::format("do = \"power-off\"\nfor = {}\nnode = \"{}\"\nspare = \"{}\"\ndisk = \"{}\"",
                       quoted(plugged_in - at), dead, spare, dice_.one_of<std::string>({"empty", "empty", "foreign"})));
-    event(command, fmt::format("do = \"replace\"\nnode = \"{}\"", dead));
+    event(command, fmt::format("do = \"replace\"\nnode = \"{}\"{}", dead,
+                               draws_.stores == Stores::any ? "\ninsist = true" : ""));
     spares_[dead] = spare;
     return command;
   }
 
   Duration until_;
-  bool all_start_;
+  EditDraws draws_;
   std::filesystem::path folder_;
   Dice dice_;
   ShowEditor editor_;
@@ -128,9 +158,37 @@ class Night {
 
 }  // namespace
 
-std::string random_show_changes(const show::Show& show, Duration until, bool all_start,
+std::string random_show_changes(const show::Show& show, Duration until, EditDraws draws,
                                 const std::filesystem::path& folder, Dice dice) {
-  return Night(show, until, all_start, folder, dice).write();
+  return Night(show, until, draws, folder, dice).write();
+}
+
+std::string random_wrong_controllers(const show::Show& show, Duration until, bool all_start,
+                                     const std::filesystem::path& folder, Dice dice) {
+  ShowEditor other(show);
+  other.set("name", "another show");
+  std::ofstream(folder / "other-show.toml") << other.text();
+  const std::string other_file = "show = \"other-show.toml\"\n";
+  const bool shared = std::ranges::count(show.nodes, show::Role::controller, &show::Node::role) > 1;
+
+  std::string text;
+  for (Duration at = 1s + from_seconds(dice.uniform(0, 40));; at += dice.span(1s, 60s)) {
+    const auto restart = [&](Duration off, std::string_view disk, const std::string& file = "") {
+      if (at + off >= until) return false;
+      text += fmt::format("\n[[event]]\nat = {}\nfor = {}\ndo = \"power-off\"\nnode = \"{}\"\ndisk = \"{}\"\n{}",
+                          quoted(at), quoted(off), shared ? "standby" : "controller", disk, file);
+      at += off + dice.span(100ms, 3s);
+      return true;
+    };
+    // No event can empty a shared store, so another show must never be the first in one.
+    if (shared && !all_start) return text;
+    const std::size_t before = text.size();
+    const auto disk = shared ? "kept" : dice.one_of<std::string>({"kept", "older", "empty", "foreign", "foreign"});
+    restart(dice.span(10ms, 3s), disk, disk != "foreign" || dice.chance(0.3) ? other_file : "");
+    restart(dice.span(10ms, 1s), "kept");
+    // The store may have been empty, and so have taken the other show. This cut is too short to overlap another.
+    if (!restart(1us, "empty")) return text.substr(0, before);
+  }
 }
 
 }  // namespace corvane::swarm

@@ -9,9 +9,23 @@
 
 namespace corvane::swarm {
 
+/// The stores on which a controller may boot with another file than the first. Only the seeds that tests name need
+/// the first two, whose nights also end with one more apply if they had a spare.
+enum class Stores { none, kept, any };
+
+struct EditDraws {
+  Stores stores = Stores::none;
+  bool names = false;    ///< files lose their `was` lines, and old names go to new streams
+  bool latency = false;  ///< files have other latencies
+};
+
 /// Events for a scenario, all over by `until`. The show files that they name are written into `folder`.
-/// `all_start` says that every node has power when the night begins.
-std::string random_show_changes(const show::Show& show, Duration until, bool all_start,
+std::string random_show_changes(const show::Show& show, Duration until, EditDraws draws,
                                 const std::filesystem::path& folder, Dice dice);
+
+/// More such events: a controller boots with the file or the store of another show, and the crew puts that right.
+/// `all_start` says that every node has power when the night begins.
+std::string random_wrong_controllers(const show::Show& show, Duration until, bool all_start,
+                                     const std::filesystem::path& folder, Dice dice);
 
 }  // namespace corvane::swarm

@@ -51,6 +51,46 @@ void ShowEditor::edit(Dice& dice) {
   for (const char* kind : {"device", "stream"}) shuffle(blocks(kind), dice);
 }
 
+void ShowEditor::rename_and_reuse(Dice& dice) {
+  toml::table& stream = any("stream", dice);
+  if (stream.contains("was")) return;
+  rename("stream", stream, new_name("name", dice));
+  if (dice.chance(0.5)) reuse_old_name(stream, dice);
+}
+
+std::vector<std::string> ShowEditor::forget_renames(Dice& dice) {
+  std::set<std::string> ends;
+  for (std::size_t each = 0, count = blocks("stream").size(); each < count; ++each) {
+    toml::table& stream = *blocks("stream")[each].as_table();
+    if (!stream.contains("was")) continue;
+    if (dice.chance(0.7)) reuse_old_name(stream, dice);
+    ends.insert(text_at(stream, "from"));
+    for (const toml::node& route : blocks("route")) {
+      const std::string name = text_at(route, "stream");
+      if (name == text_at(stream, "name") || name == text_at(stream, "was")) ends.insert(text_at(route, "to"));
+    }
+    stream.erase("was");
+  }
+  std::vector<std::string> devices;
+  for (const toml::node& device : blocks("device")) {
+    if (ends.contains(text_at(device, "name"))) devices.push_back(first_name(device));
+  }
+  return devices;
+}
+
+/// The new stream has the same sender and format, so its SSRC is the old stream's in a file that lacks the `was`.
+void ShowEditor::reuse_old_name(toml::table renamed, Dice& dice) {
+  const std::string name = text_at(renamed, "name");
+  const std::string old = text_at(renamed, "was");
+  if (std::ranges::any_of(blocks("stream"), [&](const toml::node& it) { return text_at(it, "name") == old; })) return;
+  renamed.insert_or_assign("name", old);
+  renamed.erase("was");
+  blocks("stream").push_back(std::move(renamed));
+  for (toml::node& route : blocks("route")) {
+    if (text_at(route, "stream") == name && dice.chance(0.3)) route.as_table()->insert_or_assign("stream", old);
+  }
+}
+
 void ShowEditor::set_box(const std::string& first_name_of_device, const std::string& box) {
   for (toml::node& device : blocks("device")) {
     if (first_name(device) == first_name_of_device) device.as_table()->insert_or_assign("box", box);
@@ -60,6 +100,17 @@ void ShowEditor::set_box(const std::string& first_name_of_device, const std::str
 std::vector<std::string> ShowEditor::first_names_of_devices() {
   std::vector<std::string> names;
   for (const toml::node& device : blocks("device")) names.push_back(first_name(device));
+  return names;
+}
+
+std::vector<std::string> ShowEditor::nodes_added_since(ShowEditor& earlier) {
+  std::vector<std::string> names;
+  for (const char* kind : {"switch", "device"}) {
+    for (const toml::node& node : blocks(kind)) {
+      const auto is_same = [&](const toml::node& other) { return first_name(other) == first_name(node); };
+      if (std::ranges::none_of(earlier.blocks(kind), is_same)) names.push_back(text_at(node, "name"));
+    }
+  }
   return names;
 }
 
@@ -126,6 +177,8 @@ void ShowEditor::add_stream(Dice& dice) {
     name = removed_streams_.back();
     removed_streams_.pop_back();
   }
+  const auto has_it = [&](const toml::node& stream) { return text_at(stream, "name") == name; };
+  if (std::ranges::any_of(blocks("stream"), has_it)) name += "-again";
   const std::string sender = text_at(any("device", dice), "name");
   blocks("stream").push_back(
       toml::table{{"name", name}, {"from", sender}, {"channels", dice.one_of<int>({1, 1, 2, 4})}});

@@ -20,6 +20,13 @@ class ShowEditor {
   /// A few changes of any kind. The blocks are shuffled too, since their order must not matter.
   void edit(Dice& dice);
 
+  /// Renames a stream, and often gives its old name to a new stream that is like it.
+  void rename_and_reuse(Dice& dice);
+
+  /// Deletes the `was` of every stream, and may reuse the names. Returns the first names of the devices that send or
+  /// play those streams.
+  std::vector<std::string> forget_renames(Dice& dice);
+
   void set(std::string_view key, const std::string& value) { file_.insert_or_assign(key, value); }
 
   void set_box(const std::string& first_name_of_device, const std::string& box);
@@ -27,12 +34,15 @@ class ShowEditor {
   /// Each device's name in the first file that had it.
   std::vector<std::string> first_names_of_devices();
 
+  std::vector<std::string> nodes_added_since(ShowEditor& earlier);
+
   std::string text() const;
 
  private:
   toml::array& blocks(std::string_view kind);
   toml::table& any(std::string_view kind, Dice& dice);
   void rename(std::string_view kind, toml::table& block, const std::string& to);
+  void reuse_old_name(toml::table renamed, Dice& dice);
   void remove_where(std::string_view kind, std::string_view key, const std::string& value);
 
   void add_device(Dice& dice);

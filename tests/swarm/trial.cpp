@@ -45,9 +45,15 @@ Result<audit::Report> run_trial(std::uint64_t seed, Draws draws, const std::file
     const Duration at = from_seconds(keys.uniform() * seconds(schedule.healed));
     schedule.text += fmt::format("\n[[event]]\nat = {}\ndo = \"change-keys\"\n", quoted(at));
   }
+  const Stores stores = draws.stores ? Stores::any : partial ? Stores::none : Stores::kept;
   if (draws.edits)
-    schedule.text += random_show_changes(*show, schedule.healed, !partial, folder, Dice(random.fork(15)));
+    schedule.text += random_show_changes(*show, schedule.healed, {stores, draws.names, draws.latency}, folder,
+                                         Dice(random.fork(15)));
+  if (draws.stores)
+    schedule.text += random_wrong_controllers(*show, schedule.healed, !partial, folder, Dice(random.fork(17)));
   if (has_crew && draws.armed) schedule.text += random_armed_changes(schedule.healed, Dice(random.fork(50)));
+  // Parts that start apart may each found a time, and need as long to slew as after a blackout.
+  if (partial && !meeting && voters == show::Voters::devices) schedule.length += 25s;
   if (meeting) schedule = with_meeting(*show, schedule, *meeting, Dice(random.fork(42), temper));
   if (meeting && has_crew) schedule.text += random_crew(schedule.met - 4s, schedule.met + 2s, Dice(random.fork(43)));
   const std::string night = fmt::format("duration = {}\n{}", quoted(schedule.length), schedule.text);

@@ -20,7 +20,10 @@ struct Draws {
 
   /// The show changes too, on top of all that the seed draws without this.
   bool edits = false;
-  bool armed = false;  ///< the crew also arms changes for a given time
+  bool stores = false;   ///< with `edits`: a controller may boot with any file on any store
+  bool names = false;    ///< with `edits`: files lose their `was` lines, and old names go to new streams
+  bool latency = false;  ///< with `edits`: files have other latencies
+  bool armed = false;    ///< the crew also arms changes for a given time
 
   /// Likewise, the plant has keys, and they are changed once or twice.
   bool keys = false;

@@ -26,15 +26,30 @@ class Cable {
   double error() const { return std::abs(static_cast<double>(estimate().timeline.show_time(now).ns - theirs(now).ns)); }
   double bound() const { return estimate().uncertainty.distance_at(now, Profile{}.drift_ppb); }
 
+  /// Of the model by which a neighbour's course is followed.
+  double likeliest_error() const {
+    const Timeline course = link.translate({{theirs(now).ns}, {theirs(now).ns}}, link.likeliest(now).fit);
+    return std::abs(static_cast<double>(course.show_time(now).ns - theirs(now).ns));
+  }
+
+  /// A clock reports a quarter more than this.
+  double whole_bound() const { return bound() + estimate().uncertainty.surprise; }
+
   Link link;
   LocalTime now;
   Duration inward = 10us;
   Duration outward = 10us;
   Duration turn = 1ms;  ///< from a Sync to its answer
+  double bad_by = 0;    ///< a bad stamp is out by up to this many ns
+  double bad_share = 1;
+  Random bad_stamps{0};
 
  private:
   static PeerTime theirs(LocalTime time) { return {1'800'000'000'000'000'000 + time.ns + time.ns / 25'000}; }
-  Duration noise() { return from_nanoseconds(random_.uniform(-20, 20)); }
+  Duration noise() {
+    const double bad = bad_stamps.chance(bad_share) ? bad_stamps.uniform(-bad_by, bad_by) : 0;
+    return from_nanoseconds(random_.uniform(-20, 20) + bad);
+  }
 
   Random random_{7};
 };
@@ -53,6 +68,17 @@ TEST(Link, IsGoodEnoughToLockByAfterFiveExchanges) {
   Cable cable;
   cable.exchange(5);
   EXPECT_LT(cable.bound(), 150);
+}
+
+// Software stamps agree only to tens of microseconds, so a line through three of them is no better than that.
+TEST(Link, DoesNotTakeSoftwareStampsThatAgreeForAccurate) {
+  Cable cable;
+  cable.link.set_stamps({.noise = 10us}, {.noise = 10us});
+  cable.bad_by = 10'000;
+  for (int exchange = 0; exchange < 100; ++exchange) {
+    cable.exchange(1);
+    ASSERT_LE(cable.likeliest_error(), cable.link.likeliest(cable.now).error) << "at exchange " << exchange;
+  }
 }
 
 TEST(Link, TakesOutACalibratedAsymmetry) {
@@ -125,6 +151,107 @@ TEST(Link, KeepsItsErrorWithinItsBoundWhateverTheDelayDoes) {
       }
     }
   }
+}
+
+TEST(Link, IsAsGoodAsNewSoonAfterHeavyNoiseEnds) {
+  for (const auto& [by, share] : {std::pair(2e3, 1.0), {1e8, 0.17}}) {
+    for (int seed = 0; seed < 100; ++seed) {
+      Cable cable;
+      cable.bad_stamps = Random(seed);
+      cable.bad_by = by;
+      cable.bad_share = share;
+      cable.exchange(80);
+      cable.bad_by = 0;
+      cable.exchange(48);
+      ASSERT_LT(cable.whole_bound(), 150) << "noise of " << by << " ns, seed " << seed;
+    }
+  }
+}
+
+TEST(Link, ClaimsNoFalseLockAsHeavyNoiseBegins) {
+  for (const int quiet : {0, 50}) {
+    for (int seed = 0; seed < 2000; ++seed) {
+      Cable cable;
+      cable.inward = cable.outward = 100ns;
+      cable.exchange(quiet);
+      cable.bad_stamps = Random(seed);
+      cable.bad_by = 300;
+      for (int noisy = 0; noisy < 6; ++noisy) {
+        cable.exchange(1);
+        cable.now += 100ms;
+        const bool honest = cable.whole_bound() > kLockedNs || cable.error() <= 1.25 * cable.whole_bound();
+        ASSERT_TRUE(honest) << quiet << " quiet exchanges, then " << noisy + 1 << ", seed " << seed;
+        cable.now += -100ms;
+      }
+    }
+  }
+}
+
+TEST(Link, StillAllowsForHeatAfterAMeasurementThatCountsForLittle) {
+  Cable cable;
+  cable.exchange(50);
+  cable.now += 2s;
+  cable.inward += 170ns;
+  cable.exchange(1);
+  EXPECT_GT(cable.bound(), 200);
+}
+
+TEST(Link, DoesNotTakeADelayThatCreepsInFromItsFirstExchangeForARate) {
+  for (const Duration step : {25ns, 35ns, 45ns, 60ns, 75ns}) {
+    Cable cable;
+    for (int exchange = 0; exchange < 40; ++exchange) {
+      cable.exchange(1);
+      cable.inward += step;
+      if (exchange < 10) continue;  // until then the delay can hide in the margin of the first shortest round trip
+      ASSERT_LE(cable.error(), 1.25 * cable.whole_bound()) << step.count() << " ns at a time, exchange " << exchange;
+    }
+  }
+}
+
+TEST(Link, HasARoundTripToRememberWithinTwoSecondsEvenUnderNoise) {
+  for (int seed = 0; seed < 200; ++seed) {
+    Cable cable;
+    cable.bad_stamps = Random(seed);
+    cable.bad_by = 100;
+    cable.exchange(14);
+    ASSERT_NE(cable.link.round_trip().shortest_ns, RoundTrip::kUnknown) << "seed " << seed;
+  }
+}
+
+TEST(Link, DoesNotKnowTheRateFromOneExchangeAfterALongGap) {
+  Cable cable;
+  cable.exchange(50);
+  cable.now += 3s;
+  cable.inward += 400ns;  // as if heat had moved the offset
+  cable.outward -= 400ns;
+  cable.inward += 1us;  // and these leave it in doubt, so that a direct exchange is no surprise
+  cable.exchange(2);
+  cable.inward -= 1us;
+  cable.exchange(1);
+  EXPECT_GT(cable.link.fit().rate_variance, square(100));
+}
+
+TEST(Link, DoesNotTrustOneExchangeWhoseBadStampCancelsADelay) {
+  Cable cable;
+  cable.link.delay().recall(20'000);
+  cable.inward = cable.outward = 18us;
+  cable.exchange(50);
+  cable.inward -= 16us;
+  cable.exchange(1);
+  cable.inward += 16us;
+  for (int exchange = 0; exchange < 10; ++exchange) {
+    ASSERT_LE(cable.error(), cable.whole_bound()) << exchange;
+    cable.exchange(1);
+  }
+}
+
+TEST(Link, CountsRoundTripsFromBeforeTheRateWasKnownAmongThoseThatAgree) {
+  Cable cable;
+  cable.turn = 3ms;
+  cable.exchange(3);
+  cable.inward += 7us;
+  cable.exchange(1);
+  EXPECT_NEAR(cable.link.round_trip().shortest_ns, 20'000, 300);
 }
 
 TEST(Link, WidensItsBoundWhileNothingIsMeasured) {

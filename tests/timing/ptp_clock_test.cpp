@@ -21,7 +21,9 @@ class Bench : private Transmitter {
   }
 
   /// The stranger's time: a second ahead of our calendar, and 20 ppm fast.
-  ShowTime their_time(LocalTime time) const { return kCalendar + 1s + Duration{time.ns + time.ns / 50'000}; }
+  ShowTime their_time(LocalTime time) const {
+    return kCalendar + 1s + their_step + Duration{time.ns + time.ns / 50'000};
+  }
 
   void hear(ptp::Message message) {
     std::array<std::uint8_t, 128> room{};
@@ -64,6 +66,7 @@ class Bench : private Transmitter {
 
   static constexpr ShowTime kCalendar{1'800'000'000'000'000'000};
   LocalTime now;
+  Duration their_step{};
   PtpClock clock;
 
  private:
@@ -128,6 +131,33 @@ TEST(AStockFollower, IsAnsweredInShowTimeWithItsCorrectionReturned) {
   EXPECT_EQ(response.sequence, 9);
   EXPECT_EQ(response.correction, 77);
   EXPECT_EQ(response.timestamp, bench.clock.timeline()->show_time(bench.now));
+}
+
+TEST(AStockMaster, IsFollowedAtOnceWhenItStepsItsTime) {
+  Bench bench(ClockRole::device, ElectionKind::stock);
+  for (std::uint16_t sequence = 0; sequence < 43; ++sequence) {
+    if (sequence == 40) bench.their_step = 37s;
+    bench.serve(sequence, true);
+  }
+  SampleClock samples;
+  bench.clock.steer_samples(samples, bench.now);
+  EXPECT_LT(abs(samples.show_time()->show_time(bench.now) - bench.their_time(bench.now)), 100ns);
+}
+
+TEST(ManagementRequests, AreAnsweredAHundredAtOnceAndThenTwentyASecond) {
+  Bench bench(ClockRole::device, ElectionKind::show);
+  const auto answers_to_a_flood = [&] {
+    std::array<std::uint8_t, 64> room{};
+    ByteWriter out(room);
+    ptp::begin(out, {.type = ptp::Type::management, .source = kStranger, .target = ptp::kEveryPort});
+    ptp::write_null_management(out);
+    for (int sent = 0; sent < 1000; ++sent) bench.clock.on_message(0, {.payload = ptp::finish(out)}, bench.now);
+    return std::ranges::count(bench.turn(), ptp::Type::management,
+                              [](const Payload& it) { return ptp::parse(it)->type; });
+  };
+  EXPECT_EQ(answers_to_a_flood(), 100);
+  bench.now += 1s;
+  EXPECT_EQ(answers_to_a_flood(), 20);
 }
 
 TEST(AMessage, CutShortAnywhereIsMalformed) {

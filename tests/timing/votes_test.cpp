@@ -102,6 +102,30 @@ TEST(Pledge, BindsAVoterFromPowerUpAndAfterAVoteForALeaderThatInherits) {
   EXPECT_FALSE(poll.is_pledged_against(1, at(2600ms)));
 }
 
+TEST(Mandate, WaitsAWholeWarrantAfterAReleaseUnlessEveryDevicePledgesSince) {
+  Mandate mandate({.uncertainty = {.doubt = 100, .as_of = at(0s)}, .confirmed_at = at(0s)}, 500);
+  mandate.release(at(10ms));
+  mandate.confirm(at(10ms), at(20ms));
+  EXPECT_EQ(mandate.clears_at(), at(10ms + kLockWarrant));
+  EXPECT_FALSE(mandate.acclaim(at(5ms), at(20ms)));
+  EXPECT_TRUE(mandate.acclaim(at(10ms), at(20ms)));
+}
+
+TEST(Lease, IsFreedOnlyForTheSuccessorOfALeaderThatHasStoodDown) {
+  const Settings settings{.voter = 0, .voters = 1, .pledgers = {.own = 0, .count = 1}};
+  Poll poll(settings, at(0s));
+  const auto votes_for = [&](const Reign& reign) {
+    poll.gather({.reign = reign, .estimate = {.uncertainty = {.inherited = 10}}}, {}, at(5s));
+    return poll.ballot().voters.size() > 0;
+  };
+  poll.gather({.reign = {.id = 1, .office = Office::grandmaster}}, {}, at(5s));
+  EXPECT_FALSE(votes_for({.id = 2, .office = Office::grandmaster, .predecessor = 1}));
+  EXPECT_FALSE(votes_for({.id = 2, .office = Office::grandmaster, .predecessor = 9, .released = true}));
+  EXPECT_TRUE(votes_for({.id = 2, .office = Office::grandmaster, .predecessor = 1, .released = true}));
+  EXPECT_FALSE(votes_for({.id = 3, .office = Office::grandmaster, .predecessor = 1, .released = true}));
+  EXPECT_TRUE(poll.is_pledged_against(1, at(5s + kLockWarrant)));
+}
+
 TEST(Mandate, IsNotGivenByVotesWhoseLeaseHasRunOut) {
   Mandate mandate({}, 500);
   mandate.confirm(at(1s), at(1s + kLease));

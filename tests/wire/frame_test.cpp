@@ -115,10 +115,24 @@ TEST(Frame, FromAGuestMayBePaddedAndHaveItsOwnAddressAndNoUdpChecksum) {
 }
 
 TEST(Classifier, KnowsEachClassByItsMark) {
-  for (const Traffic traffic : {Traffic::timing, Traffic::control, Traffic::audio, Traffic::video, Traffic::other}) {
+  for (const Traffic traffic : {Traffic::control, Traffic::audio, Traffic::video, Traffic::other}) {
     EXPECT_EQ(classify(udp_frame(kGroup, {}, traffic)), traffic);
   }
   EXPECT_EQ(classify(Buffer(5)), Traffic::other);
+}
+
+TEST(Classifier, TellsPtpFromAudioThatHasTheSameMark) {
+  for (const std::uint16_t port : {ptp::kEventPort, ptp::kGeneralPort})
+    EXPECT_EQ(classify(udp_frame({ptp::kGroup, port}, {}, Traffic::timing)), Traffic::timing);
+  EXPECT_EQ(classify(udp_frame(kGroup, {}, Traffic::timing)), Traffic::audio);
+}
+
+TEST(Classifier, GoesByTheShowsOwnMarks) {
+  const Marks marks{.timing = 56, .control = 8, .audio = 42, .video = 34};
+  EXPECT_EQ(traffic_of(56, ptp::kEventPort, marks), Traffic::timing);
+  EXPECT_EQ(traffic_of(8, kControlPort, marks), Traffic::control);
+  EXPECT_EQ(traffic_of(42, 5004, marks), Traffic::audio);
+  EXPECT_EQ(traffic_of(34, 5004, marks), Traffic::video);
 }
 
 }  // namespace

@@ -88,6 +88,16 @@ TEST(Sdp, WhatCannotBePlayedIsRefusedWithItsLine) {
   }
 }
 
+TEST(Sdp, AMediaClockAtTheNominalRateIsTakenHoweverThatIsWritten) {
+  for (const std::string rate : {"1/1", "48000/48000", "48000", "48000/1"}) {
+    std::string text = kTwoLegs;
+    for (int leg = 0; leg < 2; ++leg) text.replace(text.find("direct=0"), 8, "direct=7 rate=" + rate);
+    const Result<Sdp> sdp = parse_sdp(text);
+    ASSERT_TRUE(sdp) << sdp.error().message;
+    EXPECT_EQ(sdp->media.clock_offset, 7);
+  }
+}
+
 TEST(Sdp, AnyDamageGivesAPlainErrorOrSomethingThatSurvivesBeingWritten) {
   Random random(1);
   for (int trial = 0; trial < 50'000; ++trial) {

@@ -14,7 +14,7 @@ export function ClockState({ live, of }: { live: Live; of: string }) {
     const [tone, word] = fault ?? ["unknown", "not heard"];
     return <State tone={tone}>{word}</State>;
   }
-  const why = clock.state === "locked" ? "" : `: ${spaced(clock.reason)}`;
+  const why = clock.state === "locked" ? "" : `: ${clock.cannot_lock ? "cannot lock" : spaced(clock.reason)}`;
   return <State tone={toneOfClock(clock)}>{`${clock.state} ${bound(clock.bound_ns)}${why}`}</State>;
 }
 
@@ -23,6 +23,8 @@ export function CableState({ live, of, network }: { live: Live; of: string; netw
   if (fault) return <State tone={fault[0]}>{fault[1]}</State>;
   const [down, up] = live.telemetry.loads[live.plant.uplink(of, network)?.index ?? -1] ?? [];
   if (isBeyondBreak(live, of, network)) return <State tone="unprotected">beyond a break</State>;
+  if (live.telemetry.clocks[of] && live.plant.nodes.get(live.plant.uplink(of, network)?.upper ?? "")?.foreign)
+    return <State tone="good">heard</State>;
   if (down == null || up == null) return <State tone="unknown">switch not heard</State>;
   if (!live.telemetry.clocks[of]) return <State tone="unknown">not heard</State>;
   return (

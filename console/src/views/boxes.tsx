@@ -33,7 +33,7 @@ function Row({ live, box, changes }: { live: Live; box: Box; changes: Changes })
     .filter(({ role }) => role === box.role)
     .sort((one, other) => +isLost(other.name) - +isLost(one.name));
   const racks = live.plant.zones.flatMap((zone) => zone.racks).filter(({ red, blue }) => red && blue);
-  const { red, blue } = racks.find(({ name }) => name === rack) ?? { red: "", blue: "" };
+  const { red, blue } = racks.find(({ name }) => name === rack) ?? { red: undefined, blue: undefined };
   const isDevice = box.role === "device";
   const replace = () => changes.send({ label: `Replace ${node} with ${box.name}`, path: `${path}/replace`, body: { node } });
   const adopt = () =>
@@ -64,13 +64,15 @@ function Row({ live, box, changes }: { live: Live; box: Box; changes: Changes })
               onChoose={(value) => setChosen([node, value, rack])}
             />
           )}
-          <Choose
-            label="On switch"
-            options={racks.map(({ name }) => [name, name])}
-            value={rack}
-            onChoose={(value) => setChosen([node, kind, value])}
-          />
-          <button disabled={!rack || (isDevice && !kind)} onClick={adopt}>
+          {racks.length > 0 && (
+            <Choose
+              label="On switch"
+              options={racks.map(({ name }) => [name, name])}
+              value={rack}
+              onChoose={(value) => setChosen([node, kind, value])}
+            />
+          )}
+          <button disabled={(!rack && racks.length > 0) || (isDevice && !kind)} onClick={adopt}>
             Adopt
           </button>
         </div>

@@ -20,9 +20,12 @@ function hierarchy({ plant, telemetry: { clocks } }: Live): Followers {
   const sourceOf = (name: string) => {
     let above = clocks[name]?.source;
     for (let steps = 0; above && above !== name && steps < 64; ++steps) above = clocks[above]?.source;
-    return above === name ? null : clocks[name]?.source ?? null;
+    const source = clocks[name]?.source ?? null;
+    return above === name || !plant.nodes.has(source ?? "") ? null : source;
   };
-  const keepers = plant.topology.nodes.filter(({ role }) => role !== "controller" && role !== "wall-socket");
+  const keepers = plant.topology.nodes.filter(
+    ({ role, foreign }) => role !== "controller" && role !== "wall-socket" && !foreign,
+  );
   return groupBy(
     keepers.map(({ name }) => name),
     sourceOf,
@@ -104,6 +107,15 @@ function Grandmasters({ live }: { live: Live }) {
     name === live.grandmaster ? "Leads" : !clock ? "" : clock.grandmaster === name ? "Leads an island" : "Backup";
   return (
     <table class="list">
+      {live.grandmaster && !live.plant.nodes.has(live.grandmaster) && (
+        <tr class="leads">
+          <td>{live.grandmaster}</td>
+          <td>Leads</td>
+          <td class="dim" colSpan={2}>
+            another maker's clock
+          </td>
+        </tr>
+      )}
       {live.plant.topology.nodes
         .filter(({ role }) => role === "grandmaster")
         .map(({ name, zone }) => (

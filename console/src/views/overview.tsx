@@ -35,7 +35,7 @@ function Uplink({ live, name, network }: { live: Live; name?: string; network: N
       <td>
         <div class="gauge dark">
           <Icon tone="unknown" />
-          {isBeyondBreak(live, name, network) ? "cut off" : "not heard"}
+          {isBeyondBreak(live, name, network) ? "cut off" : live.plant.nodes.get(name)?.foreign ? "no reports" : "not heard"}
         </div>
       </td>
     );
@@ -138,7 +138,7 @@ function ZoneCard({ live, zone, toneOf }: { live: Live; zone: Zone; toneOf: (hos
         {zone.name}
         <State tone={tone}>{words}</State>
       </h2>
-      <table>
+      <table hidden={zone.racks.length === 0}>
         <tr>
           <th>Switches</th>
           {networks.map((network) => (
@@ -188,6 +188,9 @@ export function Overview({ live }: { live: Live }) {
   return (
     <>
       <Alarms live={live} />
+      {live.notes.map((note) => (
+        <p class="dim">{note}</p>
+      ))}
       {live.plant.zones.length > mostZonesInSight && <ZoneStrip live={live} toneOf={toneOf} />}
       <div class="zones">
         {live.plant.zones.map((zone) => (

@@ -168,9 +168,9 @@ void Catalogue::add_device(NodeId node, const std::string& url) {
        {"senders", Json::array()},
        {"receivers", Json::array()},
        {"controls", Json::array({control})}});
-  const bool pictures = shows_pictures(device);
-  const Json types = pictures ? Json::array({"video/raw"}) : Json::array({"audio/L24", "audio/L16"});
-  for (std::uint32_t output = 0; output < device.outputs; ++output) {
+  for (media::OutputId output = 0; output < device.outputs; ++output) {
+    const bool pictures = device.is_display(output);
+    const Json types = pictures ? Json::array({"video/raw"}) : Json::array({"audio/L24", "audio/L16"});
     add_terminal({Kind::receiver, node, output, id_of(Kind::receiver, device.uid, output)},
                  receiver_label(device, output),
                  {{"format", pictures ? kVideo : kAudio},

@@ -68,7 +68,4 @@ class Catalogue {
   std::int64_t version_ = 0;
 };
 
-/// An LED processor's outputs are displays. All others are audio channels.
-inline bool shows_pictures(const show::Node& node) { return node.kind == show::DeviceKind::led_processor; }
-
 }  // namespace corvane::api::nmos

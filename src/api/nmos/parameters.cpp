@@ -117,8 +117,8 @@ PerLeg<media::Flow> flows_in(const Json& parameters) {
 }
 
 /// For a group that is joined without an SDP: one channel of L24, as a receiver is one output, or the show's pictures.
-media::Stream presumed_stream(const show::Show& show, const show::Node& device) {
-  if (!shows_pictures(device)) return {.format = media::AudioFormat{1}, .dialect = {{media::Dialect::kPresumed, 24}}};
+media::Stream presumed_stream(const show::Show& show, bool for_display) {
+  if (!for_display) return {.format = media::AudioFormat{1}, .dialect = {{media::Dialect::kPresumed, 24}}};
   const auto camera = std::ranges::find_if(show.streams, [](const show::Stream& stream) {
     return std::holds_alternative<media::VideoFormat>(stream.media.format);
   });
@@ -136,7 +136,7 @@ media::Stream choose_stream(const show::Show& show, const show::Node& device, co
     return own.media;
   }
   const Json& file = parameters["transport_file"];
-  media::Stream stream = presumed_stream(show, device);
+  media::Stream stream = presumed_stream(show, device.is_display(edit.output));
   if (route && route->stream.dialect && route->stream.flows == flows) stream = route->stream;
   if (!file["data"].is_null()) stream = media::foreign_stream(sdp_in(file));
   stream.id = 0;
@@ -238,9 +238,11 @@ routing::Edit edit_for(const show::Show& show, const Terminal& receiver, const J
   edit.verb = routing::Verb::add;
   const media::Stream stream = choose_stream(show, device, parameters, route, edit);
   const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
-  require(shows_pictures(device) == !audio, "{} takes {}", device.name,
+  require(device.is_display(edit.output) == !audio, "output {} of {} takes {}", edit.output + 1, device.name,
           audio ? "video, not audio" : "audio, not video");
-  edit.channels = std::min<int>(audio ? audio->channels : 1, device.outputs - edit.output);
+  const bool displays_follow = device.displays > 0 && device.first_display > edit.output;
+  const int end = displays_follow ? std::min(device.first_display, device.outputs) : device.outputs;
+  edit.channels = std::min<int>(audio ? audio->channels : 1, end - edit.output);
   if (!route) return edit;
   // IS-05 has no words for a delay or a choice of channels, so it must not undo the crew's.
   edit.delay_samples = route->delay_samples;

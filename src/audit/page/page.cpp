@@ -25,10 +25,11 @@ path.limit { stroke: #8a4600; stroke-dasharray: 7 4; }
 using page::escaped;
 
 std::string row(std::string_view promise, Verdict verdict, std::string_view says, std::string_view figure,
-                const Finding& finding) {
+                const Finding& finding, std::string_view rest = "") {
   std::string list;
   for (const std::string& line : details(finding)) list += "<li>" + escaped(line);
-  return fmt::format("<tr><th>{0}<td class={1}>{1}<td>{2}<td>{3}{4}\n", promise, name(verdict), says, figure,
+  return fmt::format("<tr><th>{0}<td class={1}>{1}<td>{2}<td>{3}{4}{5}\n", promise, name(verdict), says,
+                     escaped(figure), rest.empty() ? "" : "<div class=untested>" + escaped(rest) + "</div>",
                      list.empty() ? "" : "<ul>" + list + "</ul>");
 }
 
@@ -51,15 +52,20 @@ std::string as_html(const Report& report, const std::filesystem::path& run) {
       "<!doctype html>\n<html lang=en>\n<meta charset=utf-8>\n<meta name=viewport "
       "content='width=device-width'>\n<title>{}</title>\n<style>{}</style>\n"
       "<h1 class={}>{}</h1>\n<p class=toll>{}</p>\n<p>{}</p>\n<h2>Promises</h2>\n<table>\n",
-      escaped(report.manifest.show.name), kStyle, report.any_broken() ? "broken" : "held", conclusion(report),
-      page::toll(report), escaped(headline(report)));
+      escaped(report.manifest.show.name), kStyle,
+      report.any_broken() ? "broken"
+      : report.field      ? "untested"
+                          : "held",
+      conclusion(report), page::toll(report), escaped(headline(report)));
   if (report.evidence.violations > 0)
-    html += row("evidence", Verdict::broken, "the record is complete", "", report.evidence);
+    html += row("evidence", report.evidence_verdict(), report.field ? "the record has holes" : "the record is complete",
+                "", report.evidence);
   for (const Promise promise : kPromises) {
-    html += row(name(promise), report.verdict(promise), meaning(promise), measure(report, promise), report[promise]);
+    html += row(name(promise), report.verdict(promise), meaning(promise), measure(report, promise), report[promise],
+                unjudged(report, promise));
   }
-  html += "</table>\n" + page::timeline(report) + page::dropouts(report) + page::player(report, run / "listen") +
-          "<h2>Figures</h2>\n<table>\n";
+  html += "</table>\n" + (report.field ? "" : page::timeline(report)) + page::dropouts(report) +
+          page::player(report, run / "listen") + "<h2>Figures</h2>\n<table>\n";
   for (const auto& [what, figure] : other_figures(report))
     html += fmt::format("<tr><th>{}<td>{}\n", what, escaped(figure));
   return html + "</table>\n";

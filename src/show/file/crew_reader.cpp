@@ -73,9 +73,14 @@ Action read_recall_scene(Table& table, const Show&) { return event_of(table, Rec
 Action read_apply_show(Table& table, const Show&) {
   ApplyFile job{read_path(table.need("file"))};
   table.read("remove_routes", job.remove_routes);
+  table.read("switched_off", job.switched_off);
   return event_of(table, job);
 }
 
-Action read_replace(Table& table, const Show&) { return event_of(table, ReplaceWithSpare{}); }
+Action read_replace(Table& table, const Show&) {
+  ReplaceWithSpare job;
+  table.read("insist", job.insist);
+  return event_of(table, job);
+}
 
 }  // namespace corvane::show::file

@@ -23,7 +23,9 @@ struct Draft {
 
 /// The blocks of one file: the show's own, or those of one of its sites.
 struct Part {
-  explicit Part(Table& top);
+  explicit Part(Table& top, timing::ElectionKind election = timing::ElectionKind::show);
+
+  bool has_switches() const;
 
   /// What a node starts from, and its links.
   struct Defaults {

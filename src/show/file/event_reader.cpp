@@ -258,8 +258,10 @@ void check_boot(Table& table, const Show& show, const Event& event, const NodeEv
     if (!on_node.boot.spare.empty() && show.nodes[node].role != Role::device) {
       table.reject("only a device can have a spare, and {} is none; name a device", show.nodes[node].name);
     }
-    if (show.nodes[node].role == Role::controller) {
-      table.reject("a controller does not start on another show's store; leave {} out", show.nodes[node].name);
+    if (show.nodes[node].role == Role::controller &&
+        std::ranges::count(show.nodes, Role::controller, &Node::role) > 1) {
+      table.reject("a store that controllers share cannot be swapped for another show's; leave {} out",
+                   show.nodes[node].name);
     }
   }
 }

@@ -33,8 +33,9 @@ void read_inventory(std::span<Table> events, const Show& first, const LoadOption
     const std::filesystem::path path = read_path(use.file);
     Result<Show> show = load_show(path, options);
     if (!show) use.file.reject("{}", show.error().message);
+    const auto applies = std::ranges::count_if(uses, [&](const Use& it) { return it.applied && it.at <= use.at; });
     const Result<> added =
-        use.applied ? builder.add_applied(path, std::move(*show)) : builder.add_booted(path, std::move(*show));
+        use.applied ? builder.add_applied(path, std::move(*show)) : builder.add_booted(path, std::move(*show), applies);
     if (!added) use.file.reject("{}: {}", use.file.text(), added.error().message);
   }
   scenario.inventory = builder.inventory();

@@ -47,6 +47,7 @@ class PlantReader {
   PlantReader(std::span<Part> parts, Draft& draft) : parts_(parts), draft_(draft), show_(draft.show) {}
 
   void read() {
+    if (std::ranges::none_of(parts_, &Part::has_switches)) add_undescribed_networks();
     for (const auto& role : kRoleWords) read_blocks(role.meaning);
     for (const Uncabled& group : uncabled_) cable(group);
     number_links();
@@ -58,6 +59,20 @@ class PlantReader {
   }
 
  private:
+  /// One switch stands for each whole network, and every host plugs into it.
+  void add_undescribed_networks() {
+    const Part& own = parts_.back();
+    undescribed_.emplace();
+    for (const Leg leg : kLegs) {
+      Node node = own.defaults.at("switch").node;
+      node.name = fmt::format("network-{}", name(leg));
+      node.network = leg;
+      node.undescribed = true;
+      (*undescribed_)[leg] = add_node(node, own.place);
+      roots_[leg].emplace_back((*undescribed_)[leg], own.place);
+    }
+  }
+
   /// Nodes are numbered role by role, whichever site they are in.
   void read_blocks(Role wanted) {
     for (Part& part : parts_) {
@@ -82,7 +97,8 @@ class PlantReader {
       const auto own = block.find(name(leg));
       if (only.value_or(leg) == leg) {
         groups.push_back({leg, block, own ? own : both, {}, part.uplink ? &*part.uplink : nullptr});
-        if (!is_switch && !groups.back().above) block.need(block.find(name(other(leg))) ? name(leg) : "switch");
+        if (!is_switch && !undescribed_ && !groups.back().above)
+          block.need(block.find(name(other(leg))) ? name(leg) : "switch");
       } else if (own) {
         own->reject("this cable would join red to blue; name a switch of its own network with `uplink`");
       }
@@ -144,7 +160,10 @@ class PlantReader {
 
   void cable(const Uncabled& group) {
     if (!group.above) {
-      for (const Link& link : group.links) cable_root(group, link.lower.node);
+      for (const Link& link : group.links) {
+        undescribed_ ? lay(link, group.network, (*undescribed_)[group.network], group.place)
+                     : cable_root(group, link.lower.node);
+      }
       return;
     }
     const std::vector<NodeId> above = switches_named(*group.above, group.network);
@@ -251,13 +270,14 @@ class PlantReader {
   Directory nodes_{"node"};
   PerLeg<Directory> switches_{Directory("red switch"), Directory("blue switch")};
   PerLeg<std::vector<std::pair<NodeId, Place>>> roots_;
+  std::optional<PerLeg<NodeId>> undescribed_;
   std::vector<Uncabled> uncabled_;
   std::vector<std::pair<Link, Place>> cabled_;
 };
 
 }  // namespace
 
-Part::Part(Table& top)
+Part::Part(Table& top, timing::ElectionKind election)
     : place(top), links(top.blocks("link")), streams(top.blocks("stream")), routes(top.blocks("route")) {
   for (const auto& kind : kKindWords) defaults[kind.name].node.kind = kind.meaning;
   for (const auto& role : kRoleWords) {
@@ -265,7 +285,14 @@ Part::Part(Table& top)
     for (const Table& block : top.blocks(role.name)) nodes.emplace_back(role.meaning, block);
   }
   defaults["switch"].link.bits_per_second = 10'000'000'000;
+  // Other makers' boundary clocks need a stock election. Without one, no more is assumed than that PTP gets through.
+  if (!has_switches() && election == timing::ElectionKind::show)
+    defaults["switch"].node.ptp = timing::SwitchKind::unaware;
   top.within("defaults", [&](Table& table) { read_defaults(table, defaults); });
+}
+
+bool Part::has_switches() const {
+  return std::ranges::any_of(nodes, [](const auto& block) { return block.first == Role::network_switch; });
 }
 
 void read_plant(std::span<Part> parts, Draft& draft) { PlantReader(parts, draft).read(); }

@@ -12,7 +12,7 @@
 namespace corvane::show::file {
 namespace {
 
-constexpr Duration kLongestLatency = 2s;
+using media::kLongestLatency;
 constexpr ShowTime kDefaultStart{1'800'000'000'000'000'000};
 
 void check_latency(Table& top, const Show& show, bool from_option) {
@@ -59,6 +59,35 @@ void check_loads(const Draft& draft) {
   }
 }
 
+/// A profile gives other keys their defaults, so it is read before them. Both profiles require IEEE 1588's election.
+void read_ptp_profile(Table& top, timing::Profile& timing) {
+  top.read("ptp_profile", timing.standard, kStandardWords);
+  int fastest = timing::kLogInterval;
+  int slowest = timing::kLongestLogAnnounceInterval;
+  if (timing.standard != timing::Standard::none) timing.election = timing::ElectionKind::stock;
+  if (timing.standard == timing::Standard::aes67) {
+    timing.log_announce_interval = 1;
+    fastest = 0;
+  } else if (timing.standard == timing::Standard::st2059_2) {
+    timing.domain = 127;
+    timing.log_announce_interval = -2;
+    slowest = 1;
+  }
+  top.read("log_announce_interval", timing.log_announce_interval, fastest, slowest);
+  top.read("time_zone_minutes", timing.time_zone_minutes, -12 * 60, 14 * 60);
+}
+
+void read_marks(Table& top, Show& show) {
+  wire::Marks marks;
+  top.within("dscp", [&](Table& table) {
+    table.read("timing", marks.timing, 0, wire::kHighestDscp);
+    table.read("control", marks.control, 0, wire::kHighestDscp);
+    table.read("audio", marks.audio, 0, wire::kHighestDscp);
+    table.read("video", marks.video, 0, wire::kHighestDscp);
+  });
+  if (marks != wire::kDefaultMarks) show.dscp = marks;
+}
+
 }  // namespace
 
 /// A key added here also needs a line in export.cpp and in docs/shows.md.
@@ -78,6 +107,8 @@ void read_settings(Table& top, Show& show) {
     top.read("rehearsal_latency", show.rehearsal_latency.emplace(), show.latency, kLongestLatency);
   top.read("skew_window", show.skew_window, 0s, 500ms);
   top.read("stamp_noise", show.stamp_noise, 0s, 100us);
+  read_marks(top, show);
+  read_ptp_profile(top, show.timing);
   top.read("election", show.timing.election, kElectionWords);
   top.read("servo", show.timing.servo, kServoWords);
   top.read("delay_filter", show.timing.filter, kFilterWords);
@@ -106,7 +137,7 @@ Show read_show(Table& top, const LoadOptions& options) {
   draft.show.latency = options.latency.value_or(draft.show.latency);
   Voters voters = Voters::few;
   top.read("voters", voters, kVotersWords);
-  Part own(top);
+  Part own(top, draft.show.timing.election);
   std::vector<Table> site_blocks = top.blocks("site");
   top.finish();  // before the parts, so that a mistyped heading is not reported as the names that it left undefined
 
@@ -128,8 +159,9 @@ Show read_show(Table& top, const LoadOptions& options) {
   read_routes(routes, draft);
   if (options.narrow) narrow(draft.show);
 
-  if (std::ranges::count(draft.show.nodes, Role::grandmaster, &Node::role) == 0) {
-    top.reject("the show has no clock; add a [[grandmaster]]");
+  const bool follows_others = draft.show.timing.election == timing::ElectionKind::stock;
+  if (!follows_others && std::ranges::count(draft.show.nodes, Role::grandmaster, &Node::role) == 0) {
+    top.reject("the show has no clock; add a [[grandmaster]], or follow another maker's with `ptp_profile`");
   }
   choose_voters(draft.show, options.voters.value_or(voters));
   check_voters(top, draft.show);

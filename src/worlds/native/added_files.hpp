@@ -23,6 +23,7 @@ class AddedFiles final : public platform::Converters {
   void follow(const routing::NodeSettings& settings);
 
   bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) override;
+  Duration capture_delay(const media::Stream& stream) const override { return rest_.capture_delay(stream); }
   bool play(const media::Block& block) override { return rest_.play(block); }
 
  private:

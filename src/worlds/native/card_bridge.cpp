@@ -1,5 +1,6 @@
 #include "worlds/native/card_bridge.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/assert.hpp"
@@ -24,51 +25,86 @@ std::uint32_t level_of(float sample) {
 
 }  // namespace
 
-CardBridge::CardBridge(double card_rate, std::size_t inputs, std::size_t outputs) : card_rate_(card_rate) {
+CardBridge::CardBridge(double card_rate, std::size_t period, std::size_t inputs, std::size_t outputs)
+    : card_rate_(card_rate), period_(period) {
+  for (std::size_t each = 0; each < inputs; ++each) add_input();
+  for (std::size_t each = 0; each < outputs; ++each) add_output();
+}
+
+void CardBridge::add_input() {
   int error = 0;
-  while (inputs_.size() < inputs && error == 0) {
-    inputs_.emplace_back(kInputRingBits).resampler.reset(src_new(kQuality, 1, &error));
-  }
-  while (outputs_.size() < outputs && error == 0) {
-    Channel& output = outputs_.emplace_back(kOutputRingBits);
-    output.resampler.reset(src_callback_new(pull, kQuality, 1, &error, &output));
-  }
+  Channel& input = *(*std::find(inputs_.begin(), inputs_.end(), nullptr) = std::make_unique<Channel>(kInputRingBits));
+  input.resampler.reset(src_new(kQuality, 1, &error));
   CORVANE_ASSERT(error == 0);
 }
 
-Duration CardBridge::slack(std::size_t frames) const {
-  return from_seconds(static_cast<double>(frames) / card_rate_) + kFilterSlack;
+void CardBridge::add_output() {
+  int error = 0;
+  Channel& output =
+      *(*std::find(outputs_.begin(), outputs_.end(), nullptr) = std::make_unique<Channel>(kOutputRingBits));
+  output.resampler.reset(src_callback_new(pull, kQuality, 1, &error, &output));
+  CORVANE_ASSERT(error == 0);
 }
 
-void CardBridge::exchange(ShowTime now, std::size_t frames, std::span<const float* const> in,
+Duration CardBridge::wait_of(const Channel& channel) const {
+  return Duration{1s} * channel.delay.load() / media::kSampleRate + period_time() + kFilterSlack;
+}
+
+std::int64_t CardBridge::take_change_of_delay(Channel& channel) {
+  const std::int64_t delay = channel.delay;
+  return delay - std::exchange(channel.delay_in_use, delay);
+}
+
+void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std::span<const float* const> in,
                           std::span<float* const> out) {
-  if (const std::optional<ShowTime> slipped_to = loop_.take_slip()) restart(*slipped_to, frames);
-  if (frames != period_ || std::abs(loop_.lag(now)) > seconds(slack(frames) - kFilterSlack / 2)) restart(now, frames);
+  if (const std::optional<TrueTime> slipped_to = loop_.take_slip()) restart(*slipped_to, ahead, frames);
+  const bool is_far_out = std::abs(loop_.lag(now)) > seconds(period_time() + kFilterSlack / 2) ||
+                          std::abs(offset_.lag(ahead)) > seconds(kFilterSlack / 2);
+  if (starts_ == 0 || frames != period_ || is_far_out) restart(now, ahead, frames);
   if (xrun_.exchange(false)) loop_.doubt();  // after any restart, which would cut its wait short
-  const double ratio = loop_.pace(now, static_cast<double>(frames) / card_rate_) * media::kSampleRate / card_rate_;
-  drift_ppm_ = loop_.drift_ppm();
+  const double span = static_cast<double>(frames) / card_rate_;
+  const double ratio = (loop_.pace(now, span) + offset_.gain(ahead, span)) * media::kSampleRate / card_rate_;
+  offset_.add_lag(loop_.take_correction());
+  drift_ppm_ = loop_.drift_ppm() + offset_.rate_ppm();
 
-  for (std::size_t channel = 0; channel < inputs_.size(); ++channel)
-    record(inputs_[channel], {in[channel], frames}, ratio);
-  for (std::size_t channel = 0; channel < outputs_.size(); ++channel) {
-    SRC_STATE* resampler = outputs_[channel].resampler.get();
-    src_set_ratio(resampler, 1 / ratio);  // at once, as the loop reckons, and not as a ramp
-    src_callback_read(resampler, 1 / ratio, static_cast<long>(frames), out[channel]);
-    horizon_ = outputs_[channel].next.n;
+  const double samples = ratio * static_cast<double>(frames);
+  for (std::size_t channel = 0; channel < in.size(); ++channel) {
+    Channel& input = *inputs_[channel];
+    input.next.n -= take_change_of_delay(input);
+    record(input, {in[channel], frames}, ratio * join(input, -input.delay_in_use, samples));
   }
+  for (std::size_t channel = 0; channel < out.size(); ++channel) {
+    Channel& output = *outputs_[channel];
+    output.next.n += take_change_of_delay(output);
+    const double frames_to_a_sample = 1 / (ratio * join(output, output.delay_in_use, samples));
+    SRC_STATE* resampler = output.resampler.get();
+    src_set_ratio(resampler, frames_to_a_sample);  // at once, as the loop reckons, and not as a ramp
+    src_callback_read(resampler, frames_to_a_sample, static_cast<long>(frames), out[channel]);
+    output.horizon = output.next.n;
+  }
+  const double whole = std::floor(fraction_ + samples);
+  fraction_ += samples - whole;
+  position_.n += static_cast<std::int64_t>(whole);
 }
 
-void CardBridge::restart(ShowTime now, std::size_t frames) {
-  if (std::exchange(period_, frames) != 0) ++jumps_;
+/// A channel begins on a whole sample. Returns by how much faster it must run through these `samples` to be level with
+/// the channels that were running.
+double CardBridge::join(Channel& channel, std::int64_t delay, double samples) const {
+  if (std::exchange(channel.begun_in, starts_) == starts_) return 1;
+  src_reset(channel.resampler.get());
+  channel.next = position_ + delay;
+  return 1 + fraction_ / samples;
+}
+
+void CardBridge::restart(TrueTime now, Duration ahead, std::size_t frames) {
+  if (starts_++ > 0) ++jumps_;
+  period_ = frames;
+  // The channels begin on a whole sample, and the offset loop steers away the fraction that is left.
+  const media::SampleTime nearest = media::sample_at(ShowTime{now.ns} + ahead + Duration{1s} / media::kSampleRate / 2);
   loop_.restart(now);
-  for (Channel& input : inputs_) {
-    src_reset(input.resampler.get());
-    input.next = media::sample_at(now + slack(frames));
-  }
-  for (Channel& output : outputs_) {
-    src_reset(output.resampler.get());
-    output.next = media::sample_at(now);
-  }
+  offset_.restart(Duration{media::time_of(nearest).ns - now.ns});
+  position_ = nearest;
+  fraction_ = 0;
 }
 
 long CardBridge::pull(void* output, float** samples) {

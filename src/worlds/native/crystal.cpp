@@ -14,7 +14,7 @@ namespace {
 constexpr double kFastestSlew = 1e-3;
 constexpr Duration kReadingNoise = 5us;
 
-/// After a step, stamps that were waiting in sockets have all been read by then.
+/// After a step back, stamps that were waiting in sockets have all been read by then.
 constexpr Duration kDoubt = 100ms;
 
 /// Two comparisons this far apart give a rate to about 1 ppm.
@@ -101,15 +101,22 @@ std::optional<StampClock::Comparison> StampClock::read_in_driver() const {
   return Comparison{before + window(best) / 2, ns_of(best[1]), window(best) + system->window};
 }
 
+// A stamp from before a step forward seems older than it is, by the whole step, so a younger one is sound. A stamp from
+// before a step back seems younger, and cannot be told from a sound one.
+bool StampClock::note_step(const Comparison& before, const Comparison& after) {
+  const Duration elapsed = after.machine - before.machine;
+  const Duration gained = Duration{after.reading_ns - before.reading_ns} - elapsed;
+  const Duration least_step = abs(gained) - kReadingNoise - share_of(elapsed, kFastestSlew);
+  if (least_step <= 0ns) return false;
+  if (gained > 0ns) sound_from_ = std::max(sound_from_, after.machine - least_step);
+  if (gained < 0ns) doubted_until_ = after.machine + kDoubt;
+  return true;
+}
+
 void StampClock::compare() {
   const std::optional<Comparison> before = std::exchange(latest_, read_both());
   if (!latest_) return;
-  if (before) {
-    const Duration elapsed = latest_->machine - before->machine;
-    const Duration parted = abs(Duration{latest_->reading_ns - before->reading_ns} - elapsed);
-    if (parted > kReadingNoise + share_of(elapsed, kFastestSlew)) doubted_until_ = latest_->machine + kDoubt;
-  }
-  if (!before || latest_->machine + kDoubt == doubted_until_) earlier_ = next_earlier_ = std::nullopt;
+  if (!before || note_step(*before, *latest_)) earlier_ = next_earlier_ = std::nullopt;
   if (!next_earlier_ || latest_->machine - next_earlier_->machine >= kRateSpan) {
     earlier_ = std::exchange(next_earlier_, latest_);
   }
@@ -118,7 +125,7 @@ void StampClock::compare() {
 std::optional<TrueTime> StampClock::translate(const timespec& stamp) const {
   if (!latest_ || latest_->machine < doubted_until_ || ns_of(stamp) == 0) return {};
   const Duration age{latest_->reading_ns - ns_of(stamp)};
-  if (age < 0ns || (!earlier_ && is_card() && age > kFreshStamp)) return {};
+  if (age < 0ns || latest_->machine - age < sound_from_ || (!earlier_ && is_card() && age > kFreshStamp)) return {};
   if (!earlier_ || latest_->reading_ns <= earlier_->reading_ns) return latest_->machine - age;
   // The age is in this clock's own nanoseconds, which may be 100 ppm from the crystal's.
   const double pace =

@@ -59,6 +59,7 @@ class StampClock {
  private:
   std::optional<Comparison> read_between(clockid_t clock) const;
   std::optional<Comparison> read_in_driver() const;
+  bool note_step(const Comparison& before, const Comparison& after);
 
   ClockCalls* calls_;
   Descriptor device_;
@@ -66,7 +67,8 @@ class StampClock {
   std::optional<Comparison> latest_;
   std::optional<Comparison> earlier_;  ///< long enough before the latest to give the clock's rate
   std::optional<Comparison> next_earlier_;
-  TrueTime doubted_until_;
+  TrueTime sound_from_;     ///< a stamp that seems older may date from before a step forward
+  TrueTime doubted_until_;  ///< after a step back
 };
 
 }  // namespace corvane::native

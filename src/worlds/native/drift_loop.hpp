@@ -1,4 +1,4 @@
-// Finds how fast a sound card's frames must be paced to keep step with show time.
+// Finds how fast a sound card's frames must be paced to keep step with the machine's crystal, and with show time.
 #pragma once
 
 #include <algorithm>
@@ -6,7 +6,7 @@
 #include <optional>
 #include <utility>
 
-#include "base/time.hpp"
+#include "evidence/true_time.hpp"
 
 namespace corvane::native {
 
@@ -15,9 +15,10 @@ namespace corvane::native {
 class DriftLoop {
  public:
   /// The card's next frame is taken to be at `now`. What is known of its rate is kept.
-  void restart(ShowTime now) {
+  void restart(TrueTime now) {
     origin_ = now;
     position_ = earliest_ = smoothed_ = age_ = watched_ = 0;
+    is_first_window_ = true;
   }
 
   /// The card may have lost time. Pacing would take a thousand times as long to make that up, out of step all the
@@ -28,17 +29,21 @@ class DriftLoop {
   }
 
   /// Where the card's next frame really is, once a doubt has proved right.
-  std::optional<ShowTime> take_slip() {
+  std::optional<TrueTime> take_slip() {
     const std::optional<double> slip = std::exchange(slip_, {});
     return slip ? std::optional(origin_ + from_seconds(position_ + *slip)) : std::nullopt;
   }
 
-  /// Of the card's next frame behind `now`, in seconds.
-  double lag(ShowTime now) const { return seconds(now - origin_) - position_; }
+  /// In seconds: by how much the first window showed the start to have been misjudged. The loop has left that out,
+  /// since to take it for drift would keep the card samples out for half a minute.
+  double take_correction() { return std::exchange(correction_, 0); }
 
-  /// For a period that begins at `now` and by the card lasts `span` seconds: how much show time passes in each of
-  /// those.
-  double pace(ShowTime now, double span) {
+  /// Of the card's next frame behind `now`, in seconds.
+  double lag(TrueTime now) const { return seconds(now - origin_) - position_; }
+
+  /// For a period that begins at `now` and by the card lasts `span` seconds: how much of the crystal's time passes in
+  /// each of those.
+  double pace(TrueTime now, double span) {
     const double bandwidth = std::max(kQuick / (1 + age_ / 2), kCalm);
     watch(lag(now), span);
     smoothed_ += (earliest_ - smoothed_) * std::min(8 * bandwidth * span, 1.0);
@@ -52,7 +57,7 @@ class DriftLoop {
     return pace;
   }
 
-  /// How much faster show time runs than the card.
+  /// How much faster the crystal runs than the card.
   double drift_ppm() const { return drift_ * 1e6; }
 
  private:
@@ -63,6 +68,8 @@ class DriftLoop {
     watched_ = 0;
     if (std::exchange(doubting_, false) && std::abs(least_ - smoothed_) > kLeastSlip) {
       slip_ = least_;
+    } else if (std::exchange(is_first_window_, false)) {
+      position_ += correction_ = least_;
     } else {
       earliest_ = least_;
     }
@@ -78,10 +85,10 @@ class DriftLoop {
   static constexpr double kQuick = 1;
   static constexpr double kCalm = 0.25;
 
-  /// Room for a slewing clock and a poor crystal together. It is under two cents of pitch.
+  /// Room for two poor crystals. It is under two cents of pitch.
   static constexpr double kWidest = 1e-3;
 
-  ShowTime origin_;
+  TrueTime origin_;
   double position_ = 0;  ///< seconds after the origin
   double least_ = 0;     ///< lag, in this window so far
   double earliest_ = 0;  ///< and in the last whole one
@@ -89,8 +96,45 @@ class DriftLoop {
   double smoothed_ = 0;
   double drift_ = 0;
   double age_ = 0;
+  double correction_ = 0;
+  bool is_first_window_ = true;
   bool doubting_ = false;
   std::optional<double> slip_;
+};
+
+/// Follows how far show time is ahead of the crystal. That is known without noise, so this loop can be quick, and a
+/// slewing clock is not left to the slow DriftLoop, which would be samples out for half a minute.
+class OffsetLoop {
+ public:
+  void restart(Duration ahead) {
+    origin_ = ahead;
+    position_ = 0;
+  }
+
+  /// Steers this many seconds away too.
+  void add_lag(double lag) { position_ -= lag; }
+
+  /// In seconds.
+  double lag(Duration ahead) const { return seconds(ahead - origin_) - position_; }
+
+  /// For a period of `span` seconds: how much show time gains on the crystal in each of those.
+  double gain(Duration ahead, double span) {
+    const double wanted = rate_ + 2 * kBandwidth * lag(ahead);
+    if (std::abs(wanted) < kWidest) rate_ += kBandwidth * kBandwidth * lag(ahead) * span;
+    const double gain = std::clamp(wanted, -kWidest, kWidest);
+    position_ += gain * span;
+    return gain;
+  }
+
+  double rate_ppm() const { return rate_ * 1e6; }
+
+ private:
+  static constexpr double kBandwidth = 4;  // radians a second
+  static constexpr double kWidest = 1e-3;  // twice the fastest slew
+
+  Duration origin_{};
+  double position_ = 0;
+  double rate_ = 0;
 };
 
 }  // namespace corvane::native

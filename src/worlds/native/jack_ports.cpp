@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <functional>
+
 #include "media/packetiser.hpp"
 #include "worlds/native/crystal.hpp"
 
@@ -9,8 +11,10 @@ namespace corvane::native {
 
 using media::kSampleBytes;
 
-Result<std::unique_ptr<JackPorts>> JackPorts::open(const show::Show& show, NodeId node) {
+Result<std::unique_ptr<JackPorts>> JackPorts::open(const show::Show& show, NodeId node, const CardOptions& options) {
   auto ports = std::make_unique<JackPorts>();
+  ports->options_ = options;
+  ports->latency_ = show.latency;
   const std::string& name = show.nodes[node].name;
   jack_set_error_function([](const char* text) { spdlog::debug("JACK: {}", text); });
   ports->client_.reset(jack_client_open(name.c_str(), JackOptions(JackNoStartServer | JackUseExactName), nullptr));
@@ -18,19 +22,33 @@ Result<std::unique_ptr<JackPorts>> JackPorts::open(const show::Show& show, NodeI
   if (!client) {
     return fail("--jack: no JACK server takes a client called \"{}\"; start jackd, or run this under pw-jack", name);
   }
-  if (const Result<> registered = ports->register_ports(show, node); !registered)
-    return tl::unexpected(registered.error());
-
   const jack_nframes_t rate = jack_get_sample_rate(client);
   const jack_nframes_t period = jack_get_buffer_size(client);
-  const Duration slack = ports->bridge_.emplace(rate, ports->inputs_.size(), ports->outputs_.size()).slack(period);
-  if (!ports->outputs_.empty() && slack + 1ms >= show.latency) {
+  const CardBridge& bridge = ports->bridge_.emplace(rate, period, 0, 0);
+  std::vector<routing::Input> inputs;
+  for (const show::Stream& stream : show.streams) {
+    if (stream.sender == node) inputs.push_back({{stream.name, stream.media}, stream.wav});
+  }
+  if (const Result<> made = ports->make_ports(ports->assign(inputs, show.nodes[node].outputs)); !made)
+    return tl::unexpected(made.error());
+
+  const Duration needed = 1ms + std::max(ports->inputs_.size() == 0 ? 0ns : bridge.input_wait(0),
+                                         ports->outputs_.size() == 0 ? 0ns : bridge.output_lead(0));
+  if (needed >= show.latency) {
     return fail(
         "--jack: a period of {} frames takes {:.1f} ms of the show's latency of {:.1f} ms; shorten the one or lengthen "
         "the other",
-        period, seconds(slack + 1ms) * 1e3, seconds(show.latency) * 1e3);
+        period, seconds(needed) * 1e3, seconds(show.latency) * 1e3);
   }
+  if (!ports->activate()) return fail("--jack: the server would not start the client \"{}\"", name);
+  if (options.connect) ports->connect_to_card(0, 0);
+  ports->thread_ = std::jthread(std::bind_front(&JackPorts::make_later_ports, ports.get()));
+  spdlog::info("JACK has {} inputs and {} outputs, at {} Hz in periods of {}", ports->inputs_.size(),
+               ports->outputs_.size(), rate, period);
+  return ports;
+}
 
+bool JackPorts::activate() {
   const auto process = [](jack_nframes_t frames, void* self) {
     static_cast<JackPorts*>(self)->process(frames);
     return 0;
@@ -39,56 +57,128 @@ Result<std::unique_ptr<JackPorts>> JackPorts::open(const show::Show& show, NodeI
     static_cast<CardBridge*>(bridge)->note_xrun();
     return 0;
   };
-  jack_set_process_callback(client, process, ports.get());
-  jack_set_xrun_callback(client, xrun, &*ports->bridge_);
-  jack_on_shutdown(
-      client, [](void* self) { static_cast<JackPorts*>(self)->server_left_ = true; }, ports.get());
-  if (jack_activate(client) != 0) return fail("--jack: the server would not start the client \"{}\"", name);
-  spdlog::info("JACK has {} inputs and {} outputs, at {} Hz in periods of {}", ports->inputs_.size(),
-               ports->outputs_.size(), rate, period);
-  return ports;
+  const auto latency = [](jack_latency_callback_mode_t, void* self) { static_cast<JackPorts*>(self)->read_delays(); };
+  const auto shutdown = [](void* self) { static_cast<JackPorts*>(self)->server_left_ = true; };
+  jack_client_t* client = client_.get();
+  jack_set_process_callback(client, process, this);
+  jack_set_xrun_callback(client, xrun, &*bridge_);
+  jack_set_latency_callback(client, latency, this);
+  jack_on_shutdown(client, shutdown, this);
+  return jack_activate(client) == 0;
 }
 
-Result<> JackPorts::register_ports(const show::Show& show, NodeId node) {
-  for (const show::Stream& stream : show.streams) {
-    const auto* format = std::get_if<media::AudioFormat>(&stream.media.format);
-    if (!stream.wav.empty()) files_.insert(stream.media.uid);
-    if (stream.sender != node || !format || !stream.wav.empty()) continue;
-    feeds_[stream.media.uid] = {inputs_.size(), *format};
-    for (int channel = 1; channel <= format->channels; ++channel) {
-      if (Result<> added = add_port(fmt::format("{}_{}", stream.name, channel), JackPortIsInput); !added) return added;
+void JackPorts::connect_to_card(std::size_t first_input, std::size_t first_output) {
+  const auto connect = [this](const PortList& ours, std::size_t first, JackPortFlags theirs, std::string_view what) {
+    const std::unique_ptr<const char*[], decltype(&jack_free)> card(
+        jack_get_ports(client_.get(), nullptr, JACK_DEFAULT_AUDIO_TYPE, JackPortIsPhysical | theirs), jack_free);
+    std::size_t joined = 0;
+    for (; joined < ours.size() && card && card[joined]; ++joined) {
+      const char* from = jack_port_name(ours[joined]);
+      const char* to = card[joined];
+      if (theirs == JackPortIsOutput) std::swap(from, to);
+      if (joined >= first && jack_connect(client_.get(), from, to) != 0) break;
+    }
+    if (joined < ours.size()) spdlog::warn("the sound card takes only {} of its {} {}", joined, ours.size(), what);
+  };
+  connect(inputs_, first_input, JackPortIsOutput, "inputs");
+  connect(outputs_, first_output, JackPortIsInput, "outputs");
+}
+
+// A port that is joined to nothing keeps its last delay, so that pulling it out drops no samples from its stream.
+void JackPorts::read_delays() {
+  const auto delay_of = [this](jack_port_t* port, jack_latency_callback_mode_t mode) {
+    jack_latency_range_t frames{};
+    jack_port_get_latency_range(port, mode, &frames);
+    return std::lround(static_cast<double>(frames.max) * media::kSampleRate / jack_get_sample_rate(client_.get()));
+  };
+  for (std::size_t channel = 0; channel < inputs_.size(); ++channel) {
+    if (jack_port_connected(inputs_[channel]) == 0) continue;
+    bridge_->set_input_delay(channel, delay_of(inputs_[channel], JackCaptureLatency) + options_.input_trim);
+  }
+  for (std::size_t channel = 0; channel < outputs_.size(); ++channel) {
+    if (jack_port_connected(outputs_[channel]) == 0) continue;
+    bridge_->set_output_delay(channel, delay_of(outputs_[channel], JackPlaybackLatency) + options_.output_trim);
+  }
+}
+
+JackPorts::Wanted JackPorts::assign(const std::vector<routing::Input>& inputs, std::size_t outputs) {
+  files_.clear();
+  std::vector<InputPorts::Stream> streams;
+  for (const auto& [source, wav] : inputs) {
+    const auto* format = std::get_if<media::AudioFormat>(&source.stream.format);
+    if (!wav.empty()) files_.insert(source.stream.uid);
+    if (format && wav.empty()) streams.push_back({source.stream.uid, source.name, format->channels});
+  }
+  std::vector<std::vector<std::size_t>> assigned = input_ports_.assign(streams, is_from_file_);
+  feeds_.clear();
+  for (std::size_t each = 0; each < streams.size(); ++each) feeds_[streams[each].uid] = std::move(assigned[each]);
+  return {input_ports_.names(), outputs};
+}
+
+void JackPorts::follow(const routing::NodeSettings& settings) {
+  latency_ = settings.latency;
+  // A node runs its file for a moment while it reads its disk, but its ports were made from the disk.
+  if (settings.show.version == 0) return;
+  wanted_.push(assign(settings.inputs, settings.outputs));
+  is_from_file_ = false;
+}
+
+void JackPorts::make_later_ports(const std::stop_token& stop) {
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(10ms)) {
+    wanted_.consume_all([this](const Wanted& wanted) {
+      const std::size_t inputs = inputs_.size();
+      const std::size_t outputs = outputs_.size();
+      if (const Result<> made = make_ports(wanted); !made) spdlog::error(made.error().message);
+      if (inputs == inputs_.size() && outputs == outputs_.size()) return;
+      if (options_.connect) connect_to_card(inputs, outputs);
+      spdlog::info("JACK now has {} inputs and {} outputs", inputs_.size(), outputs_.size());
+    });
+  }
+}
+
+Result<> JackPorts::make_ports(const Wanted& wanted) {
+  // Two ports may swap names, so each first gives its own up.
+  for (const bool finally : {false, true}) {
+    for (std::size_t input = 0; input < inputs_.size(); ++input) {
+      if (jack_port_short_name(inputs_[input]) == wanted.inputs[input]) continue;
+      const std::string name = finally ? wanted.inputs[input] : fmt::format("renaming.{}", input + 1);
+      jack_port_rename(client_.get(), inputs_[input], name.c_str());
     }
   }
-  for (int output = 1; output <= show.nodes[node].outputs; ++output) {
-    if (Result<> added = add_port(fmt::format("output_{}", output), JackPortIsOutput); !added) return added;
-  }
-  input_buffers_.resize(inputs_.size());
-  output_buffers_.resize(outputs_.size());
-  return {};
+  Result<> added;
+  while (added && inputs_.size() < wanted.inputs.size())
+    added = add_port(wanted.inputs[inputs_.size()], JackPortIsInput);
+  while (added && outputs_.size() < wanted.outputs)
+    added = add_port(fmt::format("output_{}", outputs_.size() + 1), JackPortIsOutput);
+  return added;
 }
 
 Result<> JackPorts::add_port(const std::string& name, JackPortFlags direction) {
+  PortList& list = direction == JackPortIsInput ? inputs_ : outputs_;
+  if (list.size() == CardBridge::kMostChannels) return fail("--jack: there is no room for a port \"{}\"", name);
   jack_port_t* port =
       jack_port_register(client_.get(), name.c_str(), JACK_DEFAULT_AUDIO_TYPE, direction | JackPortIsTerminal, 0);
   if (!port) return fail("--jack: the server refuses a port \"{}\"; if it has too few, raise its --port-max", name);
-  (direction == JackPortIsInput ? inputs_ : outputs_).push_back(port);
+  direction == JackPortIsInput ? bridge_->add_input() : bridge_->add_output();
+  list.add(port);
   return {};
 }
 
 void JackPorts::process(jack_nframes_t frames) {
   const auto buffer = [frames](jack_port_t* port) { return static_cast<float*>(jack_port_get_buffer(port, frames)); };
-  std::ranges::transform(inputs_, input_buffers_.begin(), buffer);
-  std::ranges::transform(outputs_, output_buffers_.begin(), buffer);
+  const std::span in(input_buffers_.begin(), std::ranges::transform(inputs_.all(), input_buffers_.begin(), buffer).out);
+  const std::span out(output_buffers_.begin(),
+                      std::ranges::transform(outputs_.all(), output_buffers_.begin(), buffer).out);
   const Duration ahead = show_ahead_;
   if (ahead == 0ns) {
-    for (float* output : output_buffers_) std::fill_n(output, frames, 0.0F);
+    for (float* output : out) std::fill_n(output, frames, 0.0F);
     return;
   }
 
   // Not the server's smoothed time: after one late period, that is out for seconds.
   const Duration since =
       Duration{1s} * jack_frames_since_cycle_start(client_.get()) / jack_get_sample_rate(client_.get());
-  bridge_->exchange(ShowTime{machine_now().ns} + ahead - since, frames, input_buffers_, output_buffers_);
+  bridge_->exchange(machine_now() - since, ahead, frames, in, out);
 }
 
 void JackPorts::set_time(physics::WordClock::Tick tick) {
@@ -99,11 +189,13 @@ void JackPorts::capture(const media::Stream& stream, media::PacketNumber packet,
   const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
   if (!audio || files_.contains(stream.uid)) return;
   const auto found = feeds_.find(stream.uid);
-  if (found == feeds_.end() || found->second.format != *audio) return void(std::ranges::fill(content, 0));
-  const auto& [first_input, format] = found->second;
+  if (found == feeds_.end() || found->second.size() != audio->channels ||
+      std::ranges::max(found->second) >= inputs_.size())
+    return void(std::ranges::fill(content, 0));
+  const media::AudioFormat& format = *audio;
   const media::SampleTime stamp{packet * format.samples_per_packet};
   for (std::size_t index = 0; index < content.size() / kSampleBytes; ++index) {
-    SoundRing& ring = bridge_->input(first_input + index % format.channels);
+    SoundRing& ring = bridge_->input(found->second[index % format.channels]);
     const std::optional<std::int32_t> level = ring.take(stamp + static_cast<std::int64_t>(index / format.channels));
     inputs_began_ = inputs_began_ || level;
     if (inputs_began_ && !level) ++missed_;
@@ -112,14 +204,28 @@ void JackPorts::capture(const media::Stream& stream, media::PacketNumber packet,
   }
 }
 
+Duration JackPorts::capture_delay(const media::Stream& stream) const {
+  const auto found = feeds_.find(stream.uid);
+  Duration longest{};
+  if (found == feeds_.end()) return longest;
+  for (const std::size_t input : found->second) {
+    if (input < inputs_.size()) longest = std::max(longest, bridge_->input_wait(input));
+  }
+  return longest;
+}
+
 bool JackPorts::play(const media::Block& block) {
   const media::Route& route = block.route;
   const auto* format = std::get_if<media::AudioFormat>(&route.stream.format);
   if (!format) return true;
   const Duration lag = block.displacement.lag;
-  if (lag < 0ns && block.fire + media::samples_in(lag) < bridge_->horizon()) return false;
-  if (block.fire < bridge_->horizon()) return false;
-  for (std::size_t channel = 0; channel < route.channels && route.output + channel < outputs_.size(); ++channel) {
+  const std::size_t outputs = outputs_.size();
+  const std::size_t channels =
+      std::min<std::size_t>(route.channels, outputs - std::min<std::size_t>(route.output, outputs));
+  for (std::size_t channel = 0; channel < channels; ++channel) {
+    if (block.fire + media::samples_in(std::min(lag, 0ns)) < bridge_->horizon(route.output + channel)) return false;
+  }
+  for (std::size_t channel = 0; channel < channels; ++channel) {
     SoundRing& ring = bridge_->output(route.output + channel);
     const auto add = [&](media::SampleTime sample, std::int32_t level) { ring.add(sample, level); };
     media::SampleTime sample = block.fire;
@@ -131,7 +237,23 @@ bool JackPorts::play(const media::Block& block) {
   return true;
 }
 
+void JackPorts::report_delays() {
+  Duration in{};
+  Duration out{};
+  for (std::size_t channel = 0; channel < inputs_.size(); ++channel) in = std::max(in, bridge_->input_wait(channel));
+  for (std::size_t channel = 0; channel < outputs_.size(); ++channel)
+    out = std::max(out, bridge_->output_lead(channel));
+  if (const std::array delays{in, out, latency_}; std::exchange(delays_told_, delays) == delays) return;
+  const bool fits = std::max(in, out) + 1ms < latency_;
+  spdlog::log(
+      fits ? spdlog::level::info : spdlog::level::err,
+      "of the show's latency of {:.1f} ms, the sound system takes {:.1f} ms coming in and {:.1f} ms going out{}",
+      seconds(latency_) * 1e3, seconds(in) * 1e3, seconds(out) * 1e3,
+      fits ? "" : "; that leaves no time to play, so shorten its period or lengthen the latency");
+}
+
 void JackPorts::report() {
+  report_delays();
   spdlog::debug("show time runs {:.1f} ppm faster than the sound card", bridge_->drift_ppm());
   if (server_left_.exchange(false))
     spdlog::error("the JACK server has gone, and its ports are silent until this device is restarted");

@@ -3,50 +3,94 @@
 
 #include <jack/jack.h>
 
+#include <boost/lockfree/spsc_queue.hpp>
 #include <map>
 #include <set>
+#include <thread>
 
 #include "base/result.hpp"
 #include "media/block.hpp"
 #include "physics/converters.hpp"
+#include "routing/show_messages.hpp"
 #include "show/show.hpp"
 #include "worlds/native/card_bridge.hpp"
+#include "worlds/native/input_ports.hpp"
 
 namespace corvane::native {
+
+struct CardOptions {
+  bool connect = false;  ///< joins the ports to the sound card's, in order
+  // In samples: the delay that the sound system does not report, such as its converters'.
+  int input_trim = 0;
+  int output_trim = 0;
+};
 
 /// An input for each channel of the device's audio streams that have no `wav`, and a port for each of its outputs.
 class JackPorts {
  public:
-  static Result<std::unique_ptr<JackPorts>> open(const show::Show& show, NodeId node);
+  static Result<std::unique_ptr<JackPorts>> open(const show::Show& show, NodeId node, const CardOptions& options);
 
   /// The ports are silent until the device's clock has been set.
   void set_time(physics::WordClock::Tick tick);
 
-  /// Leaves a picture or a file as it is. A stream that was added after the start is silent. Safe in real time.
+  /// Leaves a picture or a file as it is. A channel is silent until its port has been made. Safe in real time.
   void capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content);
+
+  Duration capture_delay(const media::Stream& stream) const;
 
   /// False when the server has taken the block's first sample already. Safe in real time.
   bool play(const media::Block& block);
 
-  /// Logs what has gone wrong since the last call.
+  /// Adds and renames ports to suit, on a thread of its own. The other ports lose no sample.
+  void follow(const routing::NodeSettings& settings);
+
+  /// Logs what has changed or gone wrong since the last call.
   void report();
 
  private:
-  struct Feed {
-    std::size_t first_input;
-    media::AudioFormat format;
+  struct Wanted {
+    std::vector<std::string> inputs;
+    std::size_t outputs = 0;
   };
 
-  Result<> register_ports(const show::Show& show, NodeId node);
+  /// Only grows, so that other threads can read it meanwhile.
+  class PortList {
+   public:
+    std::size_t size() const { return size_; }
+    jack_port_t* operator[](std::size_t index) const { return ports_[index]; }
+    std::span<jack_port_t* const> all() const { return std::span(ports_).first(size_); }
+    void add(jack_port_t* port) {
+      ports_[size_] = port;
+      ++size_;
+    }
+
+   private:
+    std::array<jack_port_t*, CardBridge::kMostChannels> ports_{};
+    std::atomic<std::size_t> size_ = 0;
+  };
+
+  Wanted assign(const std::vector<routing::Input>& inputs, std::size_t outputs);
+  Result<> make_ports(const Wanted& wanted);
   Result<> add_port(const std::string& name, JackPortFlags direction);
+  void make_later_ports(const std::stop_token& stop);
+  bool activate();
+  void connect_to_card(std::size_t first_input, std::size_t first_output);
+  void read_delays();
+  void report_delays();
   void process(jack_nframes_t frames);
 
-  std::map<Uid, Feed> feeds_;
+  CardOptions options_;
+  Duration latency_{};
+  std::array<Duration, 3> delays_told_{};  ///< the inputs' wait, the outputs' lead and the latency
+  InputPorts input_ports_;
+  bool is_from_file_ = true;
+  std::map<Uid, std::vector<std::size_t>> feeds_;  ///< the inputs of each stream's channels
   std::set<Uid> files_;
-  std::vector<jack_port_t*> inputs_;
-  std::vector<jack_port_t*> outputs_;
-  std::vector<const float*> input_buffers_;
-  std::vector<float*> output_buffers_;
+  PortList inputs_;
+  PortList outputs_;
+  std::array<const float*, CardBridge::kMostChannels> input_buffers_{};
+  std::array<float*, CardBridge::kMostChannels> output_buffers_{};
+  boost::lockfree::spsc_queue<Wanted> wanted_{64};
   std::optional<CardBridge> bridge_;
 
   std::atomic<Duration> show_ahead_{};  ///< of the crystal. Zero until the clock is set
@@ -55,8 +99,9 @@ class JackPorts {
   std::uint64_t missed_ = 0;
   std::uint64_t jumps_told_ = 0;
 
-  /// Last, so that its thread has ended before the rest goes.
+  /// Last, so that their threads have ended before the rest goes.
   std::unique_ptr<jack_client_t, decltype(&jack_client_close)> client_{nullptr, jack_client_close};
+  std::jthread thread_;
 };
 
 /// Converters whose sound comes from and goes to JACK, where there are `ports`. Pictures and files pass through.
@@ -68,6 +113,10 @@ class JackConverters final : public platform::Converters {
     if (!rest_.capture(stream, packet, content)) return false;
     if (ports_) ports_->capture(stream, packet, content);
     return true;
+  }
+
+  Duration capture_delay(const media::Stream& stream) const override {
+    return ports_ ? ports_->capture_delay(stream) : 0ns;
   }
 
   bool play(const media::Block& block) override { return (!ports_ || ports_->play(block)) && rest_.play(block); }

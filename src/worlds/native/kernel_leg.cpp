@@ -1,9 +1,10 @@
 #include "worlds/native/kernel_leg.hpp"
-#include "platform/network.hpp"
 
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+
+#include "routing/outlet.hpp"
 
 namespace corvane::native {
 namespace {
@@ -15,6 +16,9 @@ constexpr Duration kKernelNoise = 10us;
 
 /// About a tenth of a millisecond's work, so that a flood on one leg cannot keep the node from the other.
 constexpr std::size_t kRingBatch = 512;
+
+/// PTP and the controllers' beacons are often silent for longer than a stream may be.
+constexpr std::uint32_t kSilencesOfSlowGroups = 8;
 
 /// The kernel loops a host's own datagrams back to any member, and its address may change.
 wire::Membership membership(wire::Endpoint group, wire::Ipv4 source) {
@@ -28,6 +32,7 @@ KernelLeg::KernelLeg(Leg leg, Interface interface, std::size_t ring_frames)
       interface_(std::move(interface)),
       index_(interface_.state().index),
       ring_frames_(ring_frames),
+      memberships_(interface_.name()),
       counters_{.port = port_of(leg)} {
   reopen();
 }
@@ -55,7 +60,7 @@ void KernelLeg::send(const wire::Datagram& datagram, platform::StampTag tag) {
 void KernelLeg::join(wire::Endpoint group, wire::Ipv4 source) {
   if (!PacketRing::takes(group) || ring_frames_ == 0) socket_for({group.port, {}});
   joins_.add(group, source);
-  note(memberships_.join(membership(group, source)));
+  memberships_.join(membership(group, source));
 }
 
 void KernelLeg::leave(wire::Endpoint group, wire::Ipv4 source) {
@@ -88,11 +93,30 @@ void KernelLeg::note(const Result<>& outcome) {
 }
 
 bool KernelLeg::check_link() {
+  system_clock_.compare();  // so that two steps of that clock do not pass for one
   const LinkState state = interface_.state();
   const bool replaced = std::exchange(index_, state.index) != state.index;
   if (replaced) reopen();
   const bool up = state.carrier && interface_.address() != wire::Ipv4{};
-  return std::exchange(counters_.carrier, up) != up || replaced;
+  const bool changed = std::exchange(counters_.carrier, up) != up || replaced;
+  // A switch forgets a port's groups with its carrier, and Linux says nothing when the carrier returns.
+  if (changed && up) {
+    joins_.count_silences([&](wire::Endpoint group, wire::Ipv4 source, std::uint32_t /*silences*/) {
+      memberships_.report_again(membership(group, source));
+    });
+  }
+  return changed;
+}
+
+// The report may have been lost, or a switch further off may have forgotten it.
+void KernelLeg::repeat_silent_joins() {
+  if (!memberships_.catch_up() || !counters_.carrier) return;
+  joins_.count_silences([&](wire::Endpoint group, wire::Ipv4 source, std::uint32_t silences) {
+    const bool is_stream = PacketRing::takes(group) && group.port != routing::kUdpPort;
+    if (silences > 0 && (is_stream || silences % kSilencesOfSlowGroups == 0)) {
+      memberships_.report_again(membership(group, source));
+    }
+  });
 }
 
 void KernelLeg::open_card_clock() {
@@ -119,7 +143,7 @@ void KernelLeg::reopen() {
   if (ring_frames_ > 0 && index_ != 0) {
     note(PacketRing::open(index_, ring_frames_).map([&](PacketRing opened) { ring_ = std::move(opened); }));
   }
-  note(memberships_.move_to(index_));
+  memberships_.move_to(index_);
 }
 
 void KernelLeg::watch(std::vector<pollfd>& watched, bool with_media) const {

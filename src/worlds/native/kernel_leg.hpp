@@ -53,6 +53,10 @@ class KernelLeg {
   /// Notices a change of carrier, and an interface that has gone or come back. True when either happened.
   bool check_link();
 
+  /// To be called every kJoinCheckInterval. Asks the switches again for each group from which nothing is coming.
+  void repeat_silent_joins();
+  static constexpr Duration kJoinCheckInterval = 250ms;
+
   /// Adds its sockets to `watched`, PTP's event port before its general one.
   void watch(std::vector<pollfd>& watched, bool with_media) const;
 

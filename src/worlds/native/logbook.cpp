@@ -36,13 +36,16 @@ std::string stream_name(const show::Show& show, StreamId stream) {
   return stream < show.streams.size() ? show.streams[stream].name : "a foreign stream (or a new one)";
 }
 
+void tell_latency(const evidence::LatencyChanged& change) {
+  const double ms = seconds(change.latency) * 1e3;
+  if (!change.by_sender) return spdlog::info("the latency is now {:g} ms", ms);
+  spdlog::warn("the latency is now {:g} ms, as a sender's packets say; this node's file or disk has another", ms);
+}
+
 }  // namespace
 
-Logbook::Logbook(const show::Show& show, NodeId node, std::unique_ptr<evidence::Sink> listener)
-    : show_(show),
-      listener_(std::move(listener)),
-      queue_(room_for(show.nodes[node])),
-      fired_(show.nodes[node].outputs) {
+Logbook::Logbook(const show::Show& show, NodeId node, std::vector<std::unique_ptr<evidence::Sink>> sinks)
+    : show_(show), sinks_(std::move(sinks)), queue_(room_for(show.nodes[node])), fired_(show.nodes[node].outputs) {
   thread_ = std::jthread([this](const std::stop_token& stop) {
     for (TrueTime report_due = machine_now(); !stop.stop_requested();) {
       std::this_thread::sleep_for(kDrainInterval);
@@ -57,39 +60,42 @@ Logbook::Logbook(const show::Show& show, NodeId node, std::unique_ptr<evidence::
 }
 
 void Logbook::write(const evidence::Record& record) {
-  if (!queue_.push(record)) ++lost_;
+  if (lost_ > 0 && queue_.push({record.at, evidence::Lost{lost_}})) lost_ = 0;
+  if (lost_ > 0 || !queue_.push(record)) ++lost_;
 }
 
 void Logbook::drain() {
   queue_.consume_all([this](const evidence::Record& record) {
-    if (listener_) listener_->write(record);
+    for (const auto& sink : sinks_) sink->write(record);
     tell(record);
   });
-  if (const std::uint64_t lost = lost_.exchange(0)) spdlog::warn("{} records were lost: the disk is too slow", lost);
 }
 
 void Logbook::tell(const evidence::Record& record) {
-  std::visit(Overloaded{
-                 [&](const timing::ClockStatus& status) { tell_clock(status); },
-                 [&](const evidence::ClockReading& clock) {
-                   spdlog::debug("clock read {} when the crystal read {}", clock.reading.ns, record.at.ns);
-                 },
-                 [&](const evidence::PortCounters& counters) { tell_port(counters); },
-                 [&](const evidence::RouteStarted& route) {
-                   spdlog::info("output {} plays {}", route.output + 1, stream_name(show_, route.stream));
-                 },
-                 [&](const evidence::RouteStopped& route) { spdlog::info("output {} stops", route.output + 1); },
-                 [&](const evidence::Played& played) { fired_.add(played); },
-                 [&](const media::Gap& gap) {
-                   gap_packets_[{gap.stream, gap.cause == media::GapCause::wrong_stream}] += gap.packets;
-                 },
-                 [&](const media::RouteStats& stats) {
-                   spdlog::debug("output {}: played {}, gaps {}, lost on red {}, lost on blue {}", stats.output + 1,
-                                 stats.played, stats.gaps, stats.legs.red.lost, stats.legs.blue.lost);
-                 },
-                 [](const auto&) {},
-             },
-             record.fact);
+  std::visit(
+      Overloaded{
+          [&](const timing::ClockStatus& status) { tell_clock(status); },
+          [&](const evidence::ClockReading& clock) {
+            spdlog::debug("clock read {} when the crystal read {}", clock.reading.ns, record.at.ns);
+          },
+          [&](const evidence::PortCounters& counters) { tell_port(counters); },
+          [&](const evidence::RouteStarted& route) {
+            spdlog::info("output {} plays {}", route.output + 1, stream_name(show_, route.stream));
+          },
+          [&](const evidence::RouteStopped& route) { spdlog::info("output {} stops", route.output + 1); },
+          [](const evidence::LatencyChanged& change) { tell_latency(change); },
+          [&](const evidence::Played& played) { fired_.add(played); },
+          [&](const media::Gap& gap) {
+            gap_packets_[{gap.stream, gap.cause == media::GapCause::wrong_stream}] += gap.packets;
+          },
+          [&](const media::RouteStats& stats) {
+            spdlog::debug("output {}: played {}, gaps {}, lost on red {}, lost on blue {}", stats.output + 1,
+                          stats.played, stats.gaps, stats.legs.red.lost, stats.legs.blue.lost);
+          },
+          [](const evidence::Lost& lost) { spdlog::warn("{} records were lost: the disk is too slow", lost.records); },
+          [](const auto&) {},
+      },
+      record.fact);
 }
 
 void Logbook::tell_clock(const timing::ClockStatus& status) {
@@ -121,7 +127,9 @@ void Logbook::tell_gaps() {
   }
   for (const auto& [gap, packets] : std::exchange(gap_packets_, {})) {
     spdlog::warn("gap: {} packets of {} were not played{}", packets, stream_name(show_, gap.first),
-                 gap.second ? ", because its group carries another stream, sender or format" : "");
+                 gap.second ? ", because its group carries another stream, sender or format, or one end's show file "
+                              "gives the name to another stream"
+                            : "");
   }
 }
 

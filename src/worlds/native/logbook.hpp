@@ -1,12 +1,12 @@
-// Takes a native node's records off its thread, and there tells people what changed and writes what it played.
+// Takes a native node's records off its thread, and there tells people what changed and passes them on to be written.
 #pragma once
 
-#include <atomic>
 #include <boost/lockfree/spsc_queue.hpp>
 #include <map>
 #include <memory>
 #include <optional>
 #include <thread>
+#include <vector>
 
 #include "evidence/records.hpp"
 #include "show/show.hpp"
@@ -16,10 +16,10 @@ namespace corvane::native {
 
 class Logbook final : public evidence::Sink {
  public:
-  /// `listener` may be null.
-  Logbook(const show::Show& show, NodeId node, std::unique_ptr<evidence::Sink> listener);
+  /// Each of `sinks` gets every record, on the logbook's own thread.
+  Logbook(const show::Show& show, NodeId node, std::vector<std::unique_ptr<evidence::Sink>> sinks);
 
-  /// Safe in real time. A record that finds no room is counted, and that is logged.
+  /// Safe in real time. Records that find no room are counted, and a Lost record takes their place.
   void write(const evidence::Record& record) override;
 
  private:
@@ -30,9 +30,9 @@ class Logbook final : public evidence::Sink {
   void tell_gaps();
 
   const show::Show& show_;
-  std::unique_ptr<evidence::Sink> listener_;
+  std::vector<std::unique_ptr<evidence::Sink>> sinks_;
   boost::lockfree::spsc_queue<evidence::Record> queue_;
-  std::atomic<std::uint64_t> lost_ = 0;
+  std::uint64_t lost_ = 0;  ///< only the node's thread uses this
   std::optional<timing::ClockStatus> clock_;
   PerLeg<std::optional<bool>> carrier_;
   /// Since they were last told, by stream and by whether a wrong one came in its place.

@@ -16,6 +16,7 @@
 #include "worlds/native/logbook.hpp"
 #include "worlds/native/own_show.hpp"
 #include "worlds/native/pacer.hpp"
+#include "worlds/native/request_recorder.hpp"
 #include "worlds/native/software_clock.hpp"
 #include "worlds/rig/file_disk.hpp"
 #include "worlds/rig/scheduling.hpp"
@@ -24,11 +25,21 @@ namespace corvane::native {
 namespace {
 
 constexpr Duration kLinkCheckInterval = 50ms;
+constexpr Duration kDeadLinkCheckInterval = 5ms;
 constexpr Duration kCountersInterval = 1s;
 
 std::uint64_t entropy() {
   std::random_device source;
   return std::uint64_t{source()} << 32 | source();
+}
+
+/// A node touches all its memory before it starts, and each of its threads would otherwise have 8 MiB.
+void use_small_stacks() {
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, 512 * 1024);
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
 }
 
 std::unique_ptr<platform::Disk> mount_disk(const Options& options) {
@@ -56,6 +67,19 @@ Result<std::optional<ReferenceClock>> open_reference(const Options& options) {
   });
 }
 
+/// The node's records go to its log, and in a rehearsal to the probe as well.
+struct Records final : evidence::Sink {
+  Records(Logbook& log, Probe* attached) : logbook(log), probe(attached) {}
+
+  void write(const evidence::Record& record) override {
+    if (probe) probe->write(record);
+    if (!probe || !std::holds_alternative<evidence::Tapped>(record.fact)) logbook.write(record);
+  }
+
+  Logbook& logbook;
+  Probe* probe;
+};
+
 class Life final : platform::Network, physics::DiscardCounter, Turn {
  public:
   Life(worlds::Boot boot, const show::Show& show, const physics::Sources& sources, PerLeg<KernelLeg>& legs,
@@ -65,9 +89,11 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
         jack_(jack),
         addresses_(options.interfaces, {legs.red.interface().address(), legs.blue.interface().address()}),
         pacer_(show.latency),
-        witness_(logbook, machine_now()),
+        records_(logbook, options.probe),
+        witness_(records_, machine_now()),
         clock_(Crystal(options.error_ppm), from_seconds(options.error_seconds), witness_),
-        converters_(sources, clock_, witness_, options.listen.has_value()),
+        converters_(sources, clock_, witness_,
+                    options.probe ? options.probe->wants_samples() : options.listen.has_value()),
         through_jack_(converters_, jack),
         with_files_(through_jack_, show),
         testimony_(show, sources.numbers(), witness_, *this),
@@ -75,13 +101,15 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
         link_disk_(mount_link_disk(options)),
         keys_(mount_keys(options)),
         platform_{clock_, with_files_, testimony_, office ? office->store() : *disk_,
-                  *keys_, entropy(),   nullptr,    link_disk_.get()} {
+                  *keys_, entropy(),   &panel_,    link_disk_.get()} {
     boot.on_settings = [this, tell = boot.on_settings](const routing::NodeSettings& settings) {
-      pacer_ = Pacer(settings.latency);
       with_files_.follow(settings);
+      if (jack_) jack_->follow(settings);
       if (tell) tell(settings);
     };
     host_ = worlds::assemble_host(boot, platform_, *this, worlds::Guests::possible, &desk_);
+    if (desk_ && !options.evidence.folder.empty()) requests_.emplace(*desk_, logbook);
+    if (desk_ && options.probe) desk_ = &options.probe->watch(*desk_, witness_);
   }
 
   /// What the kernel refuses in the first turn is an error. Later, the show goes on without it.
@@ -105,6 +133,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
  private:
   /// True if it left the media alone.
   bool wait() {
+    pacer_.set_latency(testimony_.latency());
     const LocalTime rest_ends = pacer_.rest_ends(clock_.now());
     const bool resting = rest_ends != LocalTime::never();
     watched_.clear();
@@ -132,13 +161,16 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
     end_turn();
     clock_.begin_turn();
     if (clock_.now() >= links_due_) check_links();
+    if (records_.probe) records_.probe->before_turn(panel_);
     if (office_) office_->attend(*desk_);
     wake_ = host_->run();
+    if (requests_) requests_->record(witness_.now());
     if (jack_) jack_->set_time(clock_.tick());
   }
 
   void check_links() {
-    links_due_ = clock_.now() + kLinkCheckInterval;
+    const bool joins_due = clock_.now() >= joins_due_;
+    if (joins_due) joins_due_ = clock_.now() + KernelLeg::kJoinCheckInterval;
     const bool counters_due = clock_.now() >= counters_due_;
     if (counters_due) counters_due_ = clock_.now() + kCountersInterval;
     if (counters_due && jack_) jack_->report();
@@ -148,7 +180,10 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
       clock_.set_stamp_quality(leg, legs_[leg].stamp_quality());
       if (changed) host_->on_carrier(leg, legs_[leg].counters().carrier);
       if (changed || counters_due) witness_.write(legs_[leg].counters());
+      if (joins_due && !changed) legs_[leg].repeat_silent_joins();
     }
+    const bool both_up = legs_.red.counters().carrier && legs_.blue.counters().carrier;
+    links_due_ = clock_.now() + (both_up ? kLinkCheckInterval : kDeadLinkCheckInterval);
   }
 
   std::optional<Error> take_trouble() {
@@ -192,6 +227,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
   AddressWatch addresses_;
   Pacer pacer_;
   routing::Desk* desk_ = nullptr;
+  Records records_;
   physics::Witness witness_;
   SoftwareClock clock_;
   physics::Converters converters_;
@@ -201,13 +237,16 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
   std::unique_ptr<platform::Disk> disk_;
   std::unique_ptr<platform::Disk> link_disk_;
   std::unique_ptr<routing::KeyStore> keys_;
+  platform::Panel panel_;
   platform::Platform platform_;
   std::unique_ptr<Inbox> inbox_ = std::make_unique<Inbox>();
   std::vector<pollfd> watched_;
   bool in_turn_ = false;
   LocalTime wake_;
   LocalTime links_due_;
+  LocalTime joins_due_;
   LocalTime counters_due_;
+  std::optional<RequestRecorder> requests_;
   std::unique_ptr<platform::Host> host_;
 };
 
@@ -220,9 +259,30 @@ std::size_t ring_frames(const show::Node& node, const Options& options) {
   return permitted ? std::max<std::size_t>(8192, 50 * std::size_t{node.outputs}) : 0;
 }
 
+using Sinks = std::vector<std::unique_ptr<evidence::Sink>>;
+
+Result<Sinks> open_sinks(const OwnShow& own, evidence::SegmentHeader header, const Options& options) {
+  Sinks sinks;
+  if (options.listen) {
+    Result<std::unique_ptr<evidence::Sink>> listener = physics::open_listener(own.show, own.node, *options.listen);
+    if (!listener) return tl::unexpected(listener.error());
+    sinks.push_back(std::move(*listener));
+  }
+  if (options.evidence.folder.empty()) return sinks;
+  spdlog::info("it keeps up to {:g} MiB of evidence in {}",
+               static_cast<double>(options.evidence.most_bytes) / (1 << 20), options.evidence.folder.string());
+  header.boot_id = entropy();
+  header.booted = machine_now();
+  header.booted_calendar = machine_calendar() + from_seconds(options.error_seconds);
+  sinks.push_back(std::make_unique<EvidenceKeeper>(own.show, options.evidence, std::move(header)));
+  return sinks;
+}
+
 Result<> run_as(const worlds::Boot& boot, const OwnShow& own, const Options& options,
                 const std::function<bool()>& stop) {
-  const auto& [show, node] = own;
+  const OwnShow& numbered = options.probe ? options.probe->hardware() : own;
+  const show::Show& show = numbered.show;
+  const NodeId node = numbered.node;
   Result<Interface> red = Interface::find(options.interfaces.red, show.nodes[node].addresses.red);
   if (!red) return fail("--red: {}", red.error().message);
   Result<Interface> blue = Interface::find(options.interfaces.blue, show.nodes[node].addresses.blue);
@@ -231,9 +291,6 @@ Result<> run_as(const worlds::Boot& boot, const OwnShow& own, const Options& opt
   PerLeg<KernelLeg> legs{KernelLeg(Leg::red, std::move(*red), frames), KernelLeg(Leg::blue, std::move(*blue), frames)};
   const Result<physics::Sources> sources = physics::Sources::load(show);
   if (!sources) return tl::unexpected(sources.error());
-  Result<std::unique_ptr<evidence::Sink>> listener = nullptr;
-  if (options.listen) listener = physics::open_listener(show, node, *options.listen);
-  if (!listener) return tl::unexpected(listener.error());
 
   for (const Leg leg : kLegs) {
     const KernelLeg& each = legs[leg];
@@ -246,11 +303,13 @@ Result<> run_as(const worlds::Boot& boot, const OwnShow& own, const Options& opt
   if (show.nodes[node].role == show::Role::controller) office = options.open_office(show, node, {});
   if (!office) return tl::unexpected(office.error());
   Result<std::unique_ptr<JackPorts>> jack = nullptr;
-  if (options.jack) jack = JackPorts::open(show, node);
+  if (options.jack) jack = JackPorts::open(show, node, options.card);
   if (!jack) return tl::unexpected(jack.error());
   const Result<std::optional<ReferenceClock>> reference = open_reference(options);
   if (!reference) return fail("--reference: {}", reference.error().message);
-  Logbook logbook(show, node, std::move(*listener));
+  Result<Sinks> sinks = open_sinks(numbered, segment_header(own, numbered), options);
+  if (!sinks) return tl::unexpected(sinks.error());
+  Logbook logbook(show, node, std::move(*sinks));
   return Life(boot, show, *sources, legs, options, logbook, office->get(), jack->get())
       .live(*reference ? &**reference : nullptr, stop);
 }
@@ -267,6 +326,7 @@ Result<std::optional<routing::NodeSettings>> ask_for_settings(worlds::Boot boot,
     ends = machine_now() + kTimeToSave;
   };
   options.listen.reset();
+  options.evidence.folder.clear();
   options.jack = false;
   return run_as(boot, own_show(boot, {}), options, [&] { return stop() || machine_now() >= ends; }).map([&] {
     return given;
@@ -277,6 +337,7 @@ Result<std::optional<routing::NodeSettings>> ask_for_settings(worlds::Boot boot,
 
 Result<> run_node(const worlds::Boot& boot, const Options& options, const std::function<bool()>& stop) {
   if (boot.role == show::Role::controller) return run_as(boot, own_show(boot, {}), options, stop);
+  use_small_stacks();
   Result<std::optional<routing::NodeSettings>> settings = starting_settings(boot, options.disk);
   if (!*settings) settings = ask_for_settings(boot, options, stop);
   if (!settings) return tl::unexpected(settings.error());

@@ -9,6 +9,9 @@
 #include "base/result.hpp"
 #include "routing/keyring.hpp"
 #include "worlds/assemble.hpp"
+#include "worlds/native/evidence_keeper.hpp"
+#include "worlds/native/jack_ports.hpp"
+#include "worlds/native/probe.hpp"
 #include "worlds/office.hpp"
 
 namespace corvane::native {
@@ -21,10 +24,13 @@ struct Options {
   routing::Keyring keys = routing::Keyring::none();  ///< a controller's are the show's, and any other node's its own
   std::string reference;                             ///< of a grandmaster: "system", or a card's clock
   bool jack = false;                                 ///< sound comes from and goes to JACK ports
-  bool sockets = false;            ///< media comes through UDP sockets, even where a packet ring is permitted
-  double error_ppm = 0;            ///< added to the crystal's own
-  double error_seconds = 0;        ///< added to the calendar
+  CardOptions card;
+  bool sockets = false;      ///< media comes through UDP sockets, even where a packet ring is permitted
+  double error_ppm = 0;      ///< added to the crystal's own
+  double error_seconds = 0;  ///< added to the calendar
+  EvidenceOptions evidence;
   worlds::OpenOffice open_office;  ///< for a controller
+  Probe* probe = nullptr;          ///< only in a rehearsal
 };
 
 /// Runs until `stop` says so, which it is asked at least ten times a second.

@@ -6,6 +6,7 @@
 
 #include "nodes/managed_host.hpp"
 #include "platform/disk_log.hpp"
+#include "show/identity.hpp"
 #include "show/tree.hpp"
 #include "worlds/routing_settings.hpp"
 
@@ -23,8 +24,30 @@ std::optional<routing::NodeSettings> starting_settings(const worlds::Boot& boot,
   return stored ? stored : given.from_file;
 }
 
+evidence::SegmentHeader segment_header(const OwnShow& own, const OwnShow& numbered) {
+  const show::Show& show = numbered.show;
+  const auto listed = [](const show::Node& it) {
+    return evidence::SegmentNode{it.name, it.role, it.uid, show::identity_of(it)};
+  };
+  evidence::SegmentHeader header{show.name, show.uid, show.latency, show.timing.election == timing::ElectionKind::stock,
+                                 listed(show.nodes[numbered.node])};
+  if (const auto& settings = own.settings) {
+    header.show_name = settings->show_name;
+    header.show_uid = settings->show.uid;
+    header.stock_election = settings->timing.profile.election == timing::ElectionKind::stock;
+    header.node = {settings->name, header.node.role, settings->uid, settings->timing.identity};
+  }
+  if (own.has_file) {
+    std::ranges::transform(show.nodes, std::back_inserter(header.nodes), listed);
+    header.nodes[numbered.node] = header.node;
+  }
+  for (const show::Stream& stream : show.streams)
+    header.streams.push_back({stream.name, evidence::key_of(stream.media), stream.media.format});
+  return header;
+}
+
 OwnShow own_show(const worlds::Boot& boot, const std::optional<routing::NodeSettings>& settings) {
-  OwnShow own{boot.file ? *boot.file : show::Show{}};
+  OwnShow own{boot.file ? *boot.file : show::Show{}, 0, boot.file != nullptr, settings};
   show::Show& show = own.show;
   own.node = show::find_box(show, boot.name).value_or(show.nodes.size());
   if (own.node == show.nodes.size()) show.nodes.push_back({.name = boot.name, .role = boot.role});

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <optional>
 
+#include "evidence/segment.hpp"
 #include "routing/show_messages.hpp"
 #include "worlds/assemble.hpp"
 
@@ -16,9 +17,15 @@ std::optional<routing::NodeSettings> starting_settings(const worlds::Boot& boot,
 struct OwnShow {
   show::Show show;
   NodeId node = 0;
+  bool has_file = false;
+  std::optional<routing::NodeSettings> settings{};
 };
 
 /// The file, or else a show of one node, with the node's latency, outputs and streams as `settings` has them.
 OwnShow own_show(const worlds::Boot& boot, const std::optional<routing::NodeSettings>& settings);
+
+/// For the evidence of a node whose records number nodes and streams as `numbered` does. It lacks what is new at each
+/// start.
+evidence::SegmentHeader segment_header(const OwnShow& own, const OwnShow& numbered);
 
 }  // namespace corvane::native

@@ -10,7 +10,9 @@ namespace corvane::native {
 /// A device with few streams is woken by each packet. One that has many sleeps to the end of the tick.
 class Pacer {
  public:
-  explicit Pacer(Duration latency) : tick_(std::min<Duration>(latency / 16, 2ms)) {}
+  explicit Pacer(Duration latency) { set_latency(latency); }
+
+  void set_latency(Duration latency) { tick_ = std::min<Duration>(latency / 16, 2ms); }
 
   /// After a wait that watched for media. `drained` is whether there may be none left to read.
   void note(LocalTime now, std::size_t packets, bool drained) {
@@ -28,7 +30,7 @@ class Pacer {
  private:
   static constexpr std::size_t kBusy = 16;
 
-  Duration tick_;
+  Duration tick_{};
   LocalTime tick_ends_;
   std::size_t packets_ = 0;
   bool resting_ = false;

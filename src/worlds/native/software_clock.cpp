@@ -4,14 +4,18 @@
 
 namespace corvane::native {
 
-ShowTime SoftwareClock::calendar() const {
+ShowTime machine_calendar() {
   timespec utc{};
   timespec tai{};
   clock_gettime(CLOCK_REALTIME, &utc);
   clock_gettime(CLOCK_TAI, &tai);
   // Until a daemon tells the kernel of the leap seconds, its TAI is UTC, and followers would take them off again.
   if (tai.tv_sec - utc.tv_sec <= 1) tai.tv_sec += wire::ptp::TimeProperties{}.utc_offset;
-  return ShowTime{tai.tv_sec * 1'000'000'000 + tai.tv_nsec} + calendar_error_ - (machine_now() - witness_.now());
+  return ShowTime{tai.tv_sec * 1'000'000'000 + tai.tv_nsec};
+}
+
+ShowTime SoftwareClock::calendar() const {
+  return machine_calendar() + calendar_error_ - (machine_now() - witness_.now());
 }
 
 void SoftwareClock::steer(const Timeline& timeline) {

@@ -9,6 +9,9 @@
 
 namespace corvane::native {
 
+/// What the machine believes TAI to be.
+ShowTime machine_calendar();
+
 class SoftwareClock final : public platform::Clock, public physics::WordClock {
  public:
   SoftwareClock(Crystal crystal, Duration calendar_error, physics::Witness& witness)

@@ -12,6 +12,13 @@
 
 namespace corvane::rig {
 
+/// Descriptors that a child is to use in place of its parent's, where they are not -1.
+struct Redirections {
+  int input = -1;
+  int output = -1;   ///< for errors too
+  int network = -1;  ///< a network namespace
+};
+
 class Child {
  public:
   /// With the same addresses, processes that share a core also share its branch predictions: a fifth of their time.
@@ -19,7 +26,7 @@ class Child {
 
   /// The descriptors in `inherited` keep their numbers. No `program` means this one.
   static Result<Child> start(const std::vector<std::string>& arguments, std::span<const int> inherited, Layout layout,
-                             const char* program = nullptr);
+                             const char* program = nullptr, const Redirections& redirections = {});
 
   Child(Child&& other) noexcept : id_(std::exchange(other.id_, 0)) {}
   Child& operator=(Child&&) = delete;
@@ -36,6 +43,9 @@ class Child {
 
   /// Never waits. Says how it ended, such as "exit code 2", on the first call after it has; else nothing.
   std::optional<std::string> reap();
+
+  /// Waits until it has ended. True if its exit code was 0.
+  bool wait();
 
  private:
   explicit Child(pid_t id) : id_(id) {}

@@ -131,7 +131,8 @@ class Life final : physics::Surroundings, FrameSink {
     routing::Desk* desk = nullptr;
     chassis_.seat(node.role == show::Role::wall_socket
                       ? std::make_unique<native::WallSocket>(node.name, chassis_.platform(), chassis_.ports())
-                      : worlds::boot_node(show, briefing.node, boot, chassis_.platform(), chassis_.ports(), &desk));
+                      : worlds::boot_node(show, briefing.node, worlds::wired_to(chassis_.converters(), boot, inventory),
+                                          chassis_.platform(), chassis_.ports(), &desk));
     if (desk) door_.emplace(show, inventory, *desk, evidence_, [this] { return clock_.now(); });
   }
 

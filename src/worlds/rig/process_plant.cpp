@@ -159,6 +159,8 @@ void ProcessPlant::make_foreign_disks() {
 }
 
 void ProcessPlant::mount_foreign_disk(NodeId node) {
+  if (show_.nodes[node].role == show::Role::controller)
+    return report(node, "only the sim can give a controller another show's store; use --sim");
   make_foreign_disks();
   const std::filesystem::path path = disks_ / (show_.nodes[node].name + ".disk");
   std::error_code shown_below;

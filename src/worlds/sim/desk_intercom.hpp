@@ -3,6 +3,8 @@
 
 #include <list>
 
+#include "show/document.hpp"
+#include "show/revise.hpp"
 #include "worlds/intercom.hpp"
 #include "worlds/sim/virtual_plant.hpp"
 
@@ -21,9 +23,13 @@ class DeskIntercom final : public Intercom {
     // Each file builds on the one before, so a later apply must not reach a controller first.
     const bool applying =
         std::ranges::any_of(calls_, [&](const Call& call) { return call.due <= now && call.is_apply(); });
+    // A crew that insists on a replacement waits until its earlier files are in, since one of those could undo it.
+    bool earlier_waits = false;
     std::erase_if(calls_, [&](Call& call) {
       if (call.due <= now || (applying && call.is_apply())) {
-        const routing::Outcome outcome = try_each_controller(call);
+        const bool holds_back = earlier_waits && call.is_insisted_on();
+        const routing::Outcome outcome = holds_back ? routing::Outcome::unavailable : try_each_controller(call);
+        earlier_waits |= call.is_apply() && outcome == routing::Outcome::unavailable;
         if (is_last_word(outcome)) {
           answers.push_back({call.request.id, outcome, now - call.sent});
           return true;
@@ -44,7 +50,24 @@ class DeskIntercom final : public Intercom {
     std::optional<Duration> ahead;
 
     bool is_apply() const { return std::holds_alternative<routing::ApplyShow>(request.action); }
+    bool is_insisted_on() const { return is_apply() && !std::get<routing::ApplyShow>(request.action).purpose.empty(); }
   };
+
+  /// As `corvane box replace` does, a crew that insists builds its replacement on the show that is running.
+  static routing::Request rebased(routing::Request request, const routing::Desk& desk) {
+    auto* apply = std::get_if<routing::ApplyShow>(&request.action);
+    if (!apply || apply->purpose.empty() || desk.reply(request.id)) return request;
+    const show::Show asked = show::from_document(apply->file).value();
+    show::Show file = without_removed(show::from_document(desk.show()->document).value());
+    if (file.uid != asked.uid) return request;
+    for (show::Node& node : file.nodes) {
+      for (const show::Node& other : asked.nodes) {
+        if (!other.box.empty() && (other.uid == node.uid || other.name == node.name)) node.box = other.box;
+      }
+    }
+    apply->file = to_document(file);
+    return request;
+  }
 
   routing::Outcome try_each_controller(Call& call) {
     auto outcome = routing::Outcome::unavailable;
@@ -52,7 +75,7 @@ class DeskIntercom final : public Intercom {
       plant_.at_desk(controller, [&](routing::Desk& desk) {
         if (const auto time = desk.show_time(); time && call.ahead)
           call.request.at = *time + *std::exchange(call.ahead, {});
-        if (!call.ahead) outcome = desk.submit(call.request).outcome;
+        if (!call.ahead) outcome = desk.submit(rebased(call.request, desk)).outcome;
       });
       if (outcome != routing::Outcome::unavailable) break;
     }

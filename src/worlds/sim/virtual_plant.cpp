@@ -207,7 +207,8 @@ void VirtualPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
   chassis.ports().offer_from(now_, now_);
   routing::Desk* desk = nullptr;
   chassis.seat(boot.file == &show_ ? options_.assemble(show_, node, chassis.platform(), chassis.ports(), &desk)
-                                   : boot_node(show_, node, boot, chassis.platform(), chassis.ports(), &desk));
+                                   : boot_node(show_, node, wired_to(chassis.converters(), boot, inventory_),
+                                               chassis.platform(), chassis.ports(), &desk));
   if (desk) berth.door.emplace(show_, inventory_, *desk, berth, [&chassis] { return chassis.now(); });
   plug_in(berth);
 }

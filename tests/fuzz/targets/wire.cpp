@@ -33,7 +33,7 @@ void check_frame(Bytes bytes) {
     CORVANE_ASSERT(is_arp(build_arp_reply_frame(buffer, *request).subspan(kEthernetHeaderSize)));
   }
   if (frame->content != Content::udp) return;
-  CORVANE_ASSERT(traffic == traffic_of(frame->datagram.dscp));
+  CORVANE_ASSERT(traffic == traffic_of(frame->datagram.dscp, glance ? glance->destination.port : 0));
   CORVANE_ASSERT(!glance || glance->destination == frame->datagram.destination);
   if (frame->datagram.source.address.is_multicast()) return;
   CORVANE_ASSERT(same(parse_frame(build_udp_frame(buffer, frame->datagram)).value().datagram, frame->datagram));
@@ -143,7 +143,8 @@ Inputs announcements() {
 }
 
 Inputs timing_messages() {
-  return sample_payloads([](const Frame& it) { return traffic_of(it.datagram.dscp) == Traffic::timing; });
+  return sample_payloads(
+      [](const Frame& it) { return traffic_of(it.datagram.dscp, it.datagram.destination.port) == Traffic::timing; });
 }
 
 Inputs igmp_messages() {

@@ -170,6 +170,52 @@ TEST(TheSwarmFound, AFoundingThatMostVotersNeverHearOfSetsNoClock) {
   }
 }
 
+TEST(TheSwarmFound, ALockThatReturnsAfterJitterStays) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "14s"
+    event = [{ at = "3s", for = "3s", do = "jitter", link = ["near-{1..3}.*", "far-{1..2}.*"], traffic = "timing", by = "30us" }])");
+  for (const std::string& node : kAmplifiers) {
+    const auto said = statuses(run, node, 6s, 14s);
+    const auto is_locked = [](const ClockStatus& status) { return status.state == LockState::locked; };
+    EXPECT_TRUE(is_locked(said.back()) && std::ranges::is_sorted(said, {}, is_locked)) << node;
+  }
+}
+
+TEST(TheSwarmFound, AHandoverOrderedInAColdStartIsNotLeftUntilTheFirstLock) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "6s"
+    event = [
+      { at = "0s", do = "power-off", node = "far-2" },
+      { at = "1.2s", do = "take-over", node = "gm-backup" },
+    ])");
+  EXPECT_EQ(status_at(run, "near-2", 2s).grandmaster, identity(run, "gm-backup"));
+  EXPECT_TRUE(stayed(run, "near-2", LockState::locked, 4s, 6s));
+}
+
+TEST(TheSwarmFound, BehindTransparentSwitchesANeighbourRelaysTimeWhileThePathToTheMasterFails) {
+  for (const char* fault : {R"(do = "jitter", by = "500us")", R"(do = "cut", direction = "up")",
+                            R"(do = "delay", direction = "down", by = "100us", ramp = "8s")"}) {
+    const Rehearsal run(kTwoRooms + "defaults.switch.ptp = 'transparent'", fmt::format(R"(
+      duration = "32s"
+      event = [
+        {{ at = "3s", do = "cut", link = "far-1.blue", traffic = "timing" }},
+        {{ at = "4s", for = "12s", link = "far-red.up", traffic = "timing", {} }},
+      ])",
+                                                                                       fault));
+    EXPECT_TRUE(run.holds({status, time})) << fault;
+    EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 7s, 32s)) << fault;
+    EXPECT_EQ(status_at(run, "far-1", 32s).steps_removed, 1) << "it should have gone back to the master";
+  }
+}
+
+TEST(TheSwarmFound, ALockedClockNamesItsGrandmasterEvenAfterThatHasDied) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "6s"
+    event = [{ at = "4s", do = "power-off", node = "gm-*" }])");
+  for (const ClockStatus& said : statuses(run, "far-1", 3s, 6s))
+    EXPECT_TRUE(said.state != LockState::locked || said.grandmaster == identity(run, "gm-main"));
+}
+
 TEST(TheSwarmFound, BoundsAreTrueOfTheTimeThatANewLeaderServesWhileItsOwnClockStillSlews) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "30s"

@@ -109,6 +109,18 @@ TEST(Takeover, CanBeOrderedByTheOperator) {
   EXPECT_TRUE(stayed(run, "near-2", LockState::locked, 5s, 20s));
 }
 
+TEST(Takeover, OrderedInHeatCostsNoLock) {
+  const Rehearsal run(silenced(load_show("shows/towers.toml")), R"(
+    duration = "12s"
+    event = [
+      { at = "5s", do = "heat", node = "gm-*", ppm = 1.2, ramp = "5s" },
+      { at = "7s", do = "take-over", role = "backup", pick = 1 },
+    ])");
+  EXPECT_EQ(leaders(run, "amp-10-01", 5s, 12s).size(), 2);
+  for (const char* node : {"amp-01-01", "amp-10-01"})
+    EXPECT_TRUE(stayed(run, node, LockState::locked, 5s, 12s)) << node;
+}
+
 TEST(Takeover, OrderedAgainAndAgainDoesNotKeepADeepPlantOutOfLock) {
   const Rehearsal run(silenced(load_show("shows/towers.toml")), R"(
     duration = "30s"

@@ -24,13 +24,15 @@ class EmulatedCard final : public ClockCalls {
 
   timespec stamp(TrueTime at) const { return to_timespec(reading(at)); }
 
+  timespec system_stamp() const { return to_timespec(system_reading()); }
+
   int open_to_read(const char*) override {
     errno = EACCES;
     return permitted ? ::open("/dev/null", O_RDONLY | O_CLOEXEC) : -1;
   }
   int clock_gettime(clockid_t clock, timespec* time) override {
     now_ += clock < 0 ? kSystemCall + kBusRead : 10ns;
-    *time = to_timespec(clock < 0 ? reading(now_) : clock == CLOCK_REALTIME ? kUtc + now_.ns : now_.ns);
+    *time = to_timespec(clock < 0 ? reading(now_) : clock == CLOCK_REALTIME ? system_reading() : now_.ns);
     now_ += 10ns;
     return 0;
   }
@@ -55,12 +57,14 @@ class EmulatedCard final : public ClockCalls {
   static constexpr std::int64_t kUtc = 1'800'000'000'000'000'000;
   bool permitted = true;
   bool disciplined = true;
+  Duration system_steps{};
 
  private:
   static constexpr Duration kSystemCall = 2us;
   static constexpr Duration kBusRead = 300ns;
 
   std::int64_t reading(TrueTime at) const { return kUtc + at.ns + share_of(Duration{at.ns}, ppm_ / 1e6).count(); }
+  std::int64_t system_reading() const { return kUtc + now_.ns + system_steps.count(); }
   static timespec to_timespec(std::int64_t ns) { return {ns / 1'000'000'000, ns % 1'000'000'000}; }
   static ptp_clock_time to_ptp(std::int64_t ns) {
     return {ns / 1'000'000'000, static_cast<std::uint32_t>(ns % 1'000'000'000)};
@@ -94,6 +98,38 @@ TEST(ACardsStamp, IsReadInTheDriverWhereItCanBeAndItsBiasIsDeclared) {
   for (const Driver driver : {Driver::extended, Driver::plain}) {
     const Duration error = error_of_old_stamp(driver, bias);
     EXPECT_LE(error, bias + 2ns);
+  }
+}
+
+TEST(AKernelStamp, IsUsedRightAfterAStepForwardUnlessItDatesFromBeforeIt) {
+  TrueTime now = TrueTime{} + 1s;
+  EmulatedCard machine(now, Driver::plain, 0);
+  StampClock clock(machine);
+  clock.compare();
+  for (int step = 0; step < 10; ++step) {
+    now += 50ms;
+    const timespec before = machine.system_stamp();
+    machine.system_steps += 500us;
+    const TrueTime arrived = now += 10us;
+    const timespec after = machine.system_stamp();
+    now += 30us;
+    clock.compare();
+    EXPECT_FALSE(clock.translate(before));
+    EXPECT_LE(abs(clock.translate(after).value() - arrived), 20ns);
+  }
+}
+
+TEST(AKernelStamp, FromBeforeAStepBackIsNeverUsed) {
+  TrueTime now = TrueTime{} + 1s;
+  EmulatedCard machine(now, Driver::plain, 0);
+  StampClock clock(machine);
+  clock.compare();
+  const timespec before = machine.system_stamp();
+  machine.system_steps -= 500us;
+  for (int look = 0; look < 10; ++look) {
+    now += 1ms;
+    clock.compare();
+    EXPECT_FALSE(clock.translate(before));
   }
 }
 

@@ -10,10 +10,11 @@ namespace corvane::rig {
 namespace {
 
 Buffer frame_of(wire::Traffic traffic) {
-  Buffer frame(200);
-  frame[12] = wire::kEtherTypeIpv4 >> 8;
-  frame[15] = static_cast<std::uint8_t>(wire::dscp_of(traffic) << 2);
-  return frame;
+  const std::uint16_t port = traffic == wire::Traffic::timing ? 319 : 5004;
+  wire::FrameBuffer buffer;
+  const Buffer payload(200 - wire::kUdpFrameOverhead);
+  const Bytes frame = wire::build_udp_frame(buffer, {{}, {.port = port}, wire::dscp_of(traffic), payload});
+  return {frame.begin(), frame.end()};
 }
 
 struct BusyCable : testing::Test {

@@ -1,0 +1,46 @@
+#include "audit/reused_names.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "audit/absences.hpp"
+
+namespace corvane::audit {
+namespace {
+
+using Names = std::set<evidence::NameKey>;
+
+Names names_in(const std::vector<const ShowVersion*>& versions, StreamId original) {
+  Names names;
+  for (const ShowVersion* version : versions) {
+    if (version->names.contains(original)) names.insert(version->names.at(original));
+  }
+  return names;
+}
+
+/// Whether a file that has the stream gives another stream a name that this one has elsewhere.
+bool is_contested(const std::vector<const ShowVersion*>& versions, StreamId original) {
+  const Names names = names_in(versions, original);
+  const auto is_rival = [&](const auto& entry) { return entry.first != original && names.contains(entry.second); };
+  return std::ranges::any_of(versions, [&](const ShowVersion* version) {
+    return version->names.contains(original) && std::ranges::any_of(version->names, is_rival);
+  });
+}
+
+}  // namespace
+
+Spans doubtful_name(const Hearing& hearing, StreamId stream, NodeId receiver) {
+  const StreamId original = hearing.versions.original_of(stream);
+  if (media::is_foreign(stream) || !is_contested(hearing.versions.all(), original)) return {};
+  const NodeId sender = hearing.show.streams[stream].sender;
+  Spans differing;
+  for (const auto& [sent_under, sending] : hearing.running.at(sender)) {
+    for (const auto& [played_under, playing] : hearing.running.at(receiver)) {
+      const Names names = names_in({&hearing.versions.at(sent_under), &hearing.versions.at(played_under)}, original);
+      if (names.size() > 1) differing += sending & playing;
+    }
+  }
+  return differing & (hearing.uninformed.at(sender) + hearing.uninformed.at(receiver));
+}
+
+}  // namespace corvane::audit

@@ -1,0 +1,10 @@
+// `corvane network-test`: is a venue's network fit for a show?
+#pragma once
+
+#include "cli/command.hpp"
+
+namespace corvane::cli {
+
+Action declare_network_test(CLI::App& options);
+
+}  // namespace corvane::cli

@@ -1,0 +1,46 @@
+// Keeps one node's records in a folder of segments, and deletes the oldest to stay within a set size.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+
+#include "evidence/segment.hpp"
+#include "evidence/text_file.hpp"
+
+namespace corvane::evidence {
+
+/// It writes files, so it is not for a real-time thread.
+class RotatingLog {
+ public:
+  /// Segments that are in `folder` already are kept, and count towards `most_bytes`.
+  RotatingLog(std::filesystem::path folder, std::uintmax_t most_bytes, SegmentHeader header);
+
+  /// Writes and seals the records, so that they outlive a kill. After an error the next batch begins a new segment.
+  Result<> append(std::span<const Record> batch);
+
+  /// Waits until all that was appended would outlive a power cut.
+  void sync();
+
+ private:
+  Result<> begin_segment();
+  void make_room() const;
+  void remember(const Fact& fact);
+  std::vector<Fact> in_force() const;
+
+  std::filesystem::path folder_;
+  std::uintmax_t most_bytes_;
+  SegmentHeader header_;
+  SegmentFiles files_;
+  std::optional<FileSink> sink_;
+  TrueTime last_;
+
+  // What a reader must know if the earlier segments have gone.
+  std::map<media::OutputId, RouteStarted> routes_;
+  std::map<StreamId, Described> formats_;
+  std::optional<routing::TableStatus> table_;
+  std::int64_t renumbering_ = 0;
+  bool lost_records_ = false;
+};
+
+}  // namespace corvane::evidence

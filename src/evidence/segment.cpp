@@ -1,0 +1,62 @@
+#include "evidence/segment.hpp"
+
+#include <algorithm>
+#include <charconv>
+#include <fstream>
+
+#include "evidence/json_forms.hpp"
+#include "media/packetiser.hpp"
+#include "routing/sense.hpp"
+
+namespace corvane::evidence {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentNode, name, role, uid, clock)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentStream, name, key, format)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentHeader, show_name, show_uid, latency, stock_election, node, nodes, streams,
+                                   boot_id, booted, booted_calendar, previous_end, carried)
+
+StreamId key_of(const media::Stream& stream) {
+  return media::is_foreign(stream.id) ? stream.id : media::ssrc_of(stream) | media::kForeignBit;
+}
+
+Result<> save(const SegmentHeader& header, const std::filesystem::path& file) {
+  std::ofstream out(file);
+  out << nlohmann::json(header).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) << std::endl;
+  if (!out) return fail("cannot write {}", file.string());
+  return {};
+}
+
+Result<SegmentHeader> load_segment_header(const std::filesystem::path& file) {
+  try {
+    const auto header = nlohmann::json::parse(std::ifstream(file)).get<SegmentHeader>();
+    const auto is_sound = [](const SegmentStream& it) {
+      return routing::makes_sense(media::Stream{.format = it.format});
+    };
+    const bool sound = std::ranges::all_of(header.streams, is_sound) && routing::makes_sense(header.latency) &&
+                       routing::makes_sense(header.booted_calendar) && routing::makes_sense(Duration{header.booted.ns});
+    if (sound) return header;
+    return fail("{} is damaged: it has an impossible value", file.string());
+  } catch (const std::exception& error) {
+    return fail("{} is damaged: {}", file.string(), error.what());
+  }
+}
+
+SegmentFiles SegmentFiles::numbered(const std::filesystem::path& folder, std::uint64_t number) {
+  return {number, folder / fmt::format("{:08}.segment.json", number), folder / fmt::format("{:08}.txt.gz", number)};
+}
+
+std::vector<SegmentFiles> segments_in(const std::filesystem::path& folder) {
+  std::vector<SegmentFiles> segments;
+  std::error_code error;
+  for (std::filesystem::directory_iterator each(folder, error), end; each != end; each.increment(error)) {
+    const std::string name = each->path().filename();
+    std::uint64_t number = 0;
+    std::from_chars(name.data(), name.data() + name.size(), number);
+    SegmentFiles files = SegmentFiles::numbered(folder, number);
+    if (files.header.filename() == name) segments.push_back(std::move(files));
+  }
+  std::ranges::sort(segments, {}, &SegmentFiles::number);
+  return segments;
+}
+
+}  // namespace corvane::evidence

@@ -1,0 +1,101 @@
+#include "media/foreign_clock.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace corvane::media {
+namespace {
+
+constexpr Duration kLeastEarly = 20ms;
+constexpr Duration kMostEarlyInStep = 200ms;
+/// A stalled switch or a stray packet must not move the offset, so all that comes for this long must be out of step.
+constexpr Duration kPatience = 200ms;
+/// After this long without a packet in step, the next one is from a sender that has started again.
+constexpr Duration kSilence = 1s;
+/// A packet from a sender on show time that is further than this from its time has another offset, and is not just
+/// late.
+constexpr Duration kOtherOffset = 1s;
+
+/// The RTP timestamp of the nearest sample to `time`.
+std::uint32_t timestamp_at(const Cadence& cadence, ShowTime time) {
+  const std::int64_t sample = sample_at(time + Duration{1s} / kSampleRate / 2).n;
+  return static_cast<std::uint32_t>(cadence.is_video() ? sample * 90 / 48 : sample);
+}
+
+}  // namespace
+
+ForeignClock::ForeignClock(const Stream& stream, Duration latency)
+    : cadence_(stream.format), latency_(latency), described_(stream.dialect->clock_offset), offset_(described_) {}
+
+bool ForeignClock::hear(const wire::RtpHeader& header, ShowTime arrival) {
+  const bool slipped = described_ ? follow_show_time(header, arrival) : follow_own_clock(header.timestamp, arrival);
+  if (slipped) {
+    last_in_step_ = arrival;
+    adrift_since_.reset();
+  }
+  return slipped;
+}
+
+bool ForeignClock::follow_own_clock(std::uint32_t timestamp, ShowTime arrival) {
+  const Duration latest = cadence_.deadline(0, latency_ / 2) - ShowTime{};
+  const Duration age = offset_ ? age_by(*offset_, timestamp, arrival) : 0ns;
+  if (age >= -std::min(latest + kLeastEarly, kMostEarlyInStep) && age <= latest) {
+    last_in_step_ = arrival;
+    adrift_since_.reset();
+    if (offset_) return false;
+  } else {
+    if (!adrift_since_) adrift_since_ = arrival;
+    if (arrival - *adrift_since_ < kPatience && arrival - last_in_step_ < kSilence) return false;
+  }
+  const std::uint32_t now = cadence_.place_of(cadence_.first_from(sample_at(arrival))).timestamp;
+  return std::exchange(offset_, timestamp - now).has_value();
+}
+
+bool ForeignClock::follow_show_time(const wire::RtpHeader& header, ShowTime arrival) {
+  const Duration age = age_by(*offset_, header.timestamp, arrival);
+  if (std::chrono::abs(age) >= kOtherOffset) {
+    if (arrival - last_in_step_ < kPatience) return false;
+    return take_exact_offset(header.timestamp, arrival) || estimate_offset(header, arrival);
+  }
+  last_in_step_ = arrival;
+  adrift_since_.reset();
+  ssrc_ = header.ssrc;
+  if (offset_ != described_ && offset_ != announced_) return take_exact_offset(header.timestamp, arrival);
+  note_age(age, arrival);
+  return false;
+}
+
+bool ForeignClock::take_exact_offset(std::uint32_t timestamp, ShowTime arrival) {
+  for (const std::optional<std::uint32_t> offset : {described_, announced_}) {
+    const Duration age = offset ? age_by(*offset, timestamp, arrival) : -1ns;
+    if (age < 0ns || age > cadence_.deadline(0, latency_) - ShowTime{}) continue;
+    offset_ = offset;
+    return true;
+  }
+  return false;
+}
+
+// The path is the same after a restart, so the quickest packets are as old as the quickest were before. Each receiver
+// knows its own path, so they all find the same offset, to within the network's jitter.
+bool ForeignClock::estimate_offset(const wire::RtpHeader& header, ShowTime arrival) {
+  if (!usual_age_ || header.ssrc == ssrc_) return false;
+  const std::uint32_t offset = header.timestamp - timestamp_at(cadence_, arrival - *usual_age_);
+  if (!adrift_since_ || std::chrono::abs(age_by(estimate_, header.timestamp, arrival)) >= kOtherOffset) {
+    adrift_since_ = arrival;
+    estimate_ = offset;
+  }
+  if (static_cast<std::int32_t>(offset - estimate_) > 0) estimate_ = offset;
+  if (arrival - *adrift_since_ < kPatience) return false;
+  offset_ = estimate_;
+  return true;
+}
+
+void ForeignClock::note_age(Duration age, ShowTime arrival) {
+  if (!window_began_) window_began_ = arrival;
+  least_age_ = std::min(least_age_, age);
+  if (std::chrono::abs(arrival - *window_began_) < kPatience) return;
+  window_began_ = arrival;
+  usual_age_ = std::exchange(least_age_, Duration::max());
+}
+
+}  // namespace corvane::media

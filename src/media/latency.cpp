@@ -1,0 +1,38 @@
+#include "media/latency.hpp"
+
+#include <algorithm>
+
+namespace corvane::media {
+namespace {
+
+/// Packets are not authenticated, so a claim gives way to the true senders' once nobody has repeated it for this long.
+constexpr Duration kLapse = 1s;
+
+}  // namespace
+
+void LatencyTracker::configure(Duration latency, const LatencyChange& change, std::uint64_t show_version) {
+  show_version_ = show_version;
+  own_ = {latency, std::max(change.version, std::min(show_version, LatencyClaim::kNeverChanged)), change.from};
+  if (change.version > 0) own_.before = change.before;
+  if (heard_ && show_version > 0 && heard_->version <= show_version) heard_.reset();
+}
+
+bool LatencyTracker::hear(const LatencyClaim& theirs, LocalTime now) {
+  const bool is_from_file = theirs.version == LatencyClaim::kFromFile;
+  if (heard_ && heard_->version == theirs.version) heard_at_ = now;
+  const bool lapses = heard_ && !is_from_file && now - heard_at_ > kLapse;
+  if (lapses) heard_.reset();
+
+  bool outranks = theirs.version > std::max(best().version, show_version_);
+  // Between files there is no authority. The receivers of one sender stay together if each follows it, so a device
+  // follows the first that it hears, unless some sender bears its own file out.
+  if (is_from_file && best().version == LatencyClaim::kFromFile)
+    outranks = !heard_ || (is_overruled() && samples_in(theirs.latency) == samples_in(own_.latency));
+  if (outranks) {
+    heard_ = theirs;
+    heard_at_ = now;
+  }
+  return outranks || lapses;
+}
+
+}  // namespace corvane::media

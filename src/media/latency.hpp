@@ -1,0 +1,58 @@
+// The latency that a device plays at: what its settings say, unless its senders' packets show that they know better.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/time.hpp"
+#include "media/sample_time.hpp"
+
+namespace corvane::media {
+
+inline constexpr Duration kLongestLatency = 2s;
+
+/// The last live change of a latency. All zeros if there has been none.
+struct LatencyChange {
+  std::uint64_t version = 0;  ///< of the show that made it
+  ShowTime from{};            ///< the first stamp with the new latency, a whole millisecond
+  Duration before{};
+
+  bool operator==(const LatencyChange&) const = default;
+};
+
+/// A latency, and on whose authority. A later version of the show outranks an earlier one.
+struct LatencyClaim {
+  static constexpr std::uint64_t kFromFile = 0;
+  static constexpr std::uint64_t kNeverChanged = 1;  ///< the first version that a controller stores
+
+  Duration latency{};
+  std::uint64_t version = kFromFile;
+  ShowTime from{};
+  std::optional<Duration> before{};  ///< if it has ever been changed
+};
+
+class LatencyTracker {
+ public:
+  explicit LatencyTracker(Duration latency) : own_{latency} {}
+
+  /// From settings of `show_version`, which is zero for a file.
+  void configure(Duration latency, const LatencyChange& change, std::uint64_t show_version);
+
+  /// From a sender's packet. True if best() may have changed.
+  bool hear(const LatencyClaim& theirs, LocalTime now);
+
+  /// What the settings say. A device passes on only this, so a forged packet cannot spread.
+  const LatencyClaim& own() const { return own_; }
+  const LatencyClaim& best() const { return heard_ ? *heard_ : own_; }
+
+  /// Whether a sender has overruled the settings.
+  bool is_overruled() const { return samples_in(best().latency) != samples_in(own_.latency); }
+
+ private:
+  LatencyClaim own_;
+  std::uint64_t show_version_ = 0;
+  std::optional<LatencyClaim> heard_;
+  LocalTime heard_at_;
+};
+
+}  // namespace corvane::media

@@ -1,0 +1,58 @@
+// A device's renumbering, and how recently that changed. Outputs that are silent wait for a change to settle.
+#pragma once
+
+#include <algorithm>
+#include <limits>
+#include <optional>
+
+#include "base/time.hpp"
+
+namespace corvane::media {
+
+/// How far a sender's clock may be ahead of the receiver's. Copies stamped further ahead are strays.
+inline constexpr Duration kMostEarly = 250ms;
+
+/// When one end of a route is renumbered, the other has this long to follow, though it has missed two pulses.
+inline constexpr Duration kAgreement = 400ms;
+
+/// By then every output has left its old place or is marked, and what it had handed over has fired.
+inline constexpr Duration kOldPlaceLeft = kAgreement + kMostEarly + 25ms;
+
+struct Renumbering {
+  Duration total{};
+
+  /// Since the last change, if that is recent, and was small enough for an output to have sounded across it.
+  std::optional<Duration> age;
+};
+
+/// Whether one end has just been renumbered and the other has not. Outputs on other devices may then still be sounding
+/// the stream in its old place, so an output that began in the new place would echo them.
+/// The same holds if both have been, but by different amounts. `old_shift` is from before either was, if that is known.
+inline bool is_unsettled(const Renumbering& sender, const Renumbering& receiver, std::optional<Duration> old_shift) {
+  if (!sender.age && !receiver.age) return false;
+  const Duration one = sender.age.value_or(Duration::max());
+  const Duration other = receiver.age.value_or(Duration::max());
+  const bool has_moved = old_shift && *old_shift != sender.total - receiver.total;
+  return std::min(one, other) < kOldPlaceLeft && (abs(one - other) > kAgreement || has_moved);
+}
+
+class RenumberingTracker {
+ public:
+  void set(Duration total, Duration latency, LocalTime now) {
+    if (total != total_) recent_until_ = abs(total - total_) <= kMostEarly + latency ? now + kRecent : now;
+    total_ = total;
+  }
+
+  Renumbering at(LocalTime now) const {
+    if (now >= recent_until_) return {total_, std::nullopt};
+    return {total_, kRecent - (recent_until_ - now)};
+  }
+
+ private:
+  static constexpr Duration kRecent = kOldPlaceLeft + kAgreement;
+
+  Duration total_{};
+  LocalTime recent_until_{std::numeric_limits<std::int64_t>::min()};
+};
+
+}  // namespace corvane::media

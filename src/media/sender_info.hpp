@@ -1,0 +1,33 @@
+// What a sender's packets say of the show as the sender knows it: its name for the stream, and the latency.
+//
+// In the usual case, a stream that has its first name and a latency that has never changed, this takes no bytes.
+// docs/media.md gives the layout.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "media/latency.hpp"
+#include "media/naming.hpp"
+#include "wire/rtp.hpp"
+
+namespace corvane::media {
+
+struct SenderInfo {
+  /// RFC 3550 leaves the first sequence number to the sender. This is the latency when the sender began, or
+  /// zero if that does not fit.
+  std::uint16_t sequence_offset = 0;
+  wire::RtpElements elements;
+};
+
+std::uint16_t sequence_offset_for(Duration latency);
+
+/// In a show that has no controller every sender goes by its file, so none needs to say so.
+SenderInfo sender_info(std::uint16_t sequence_offset, const Naming& naming, const LatencyClaim& claim,
+                       bool has_controller);
+
+/// What a packet of `stream` says, or implies by saying nothing.
+Naming naming_in(Bytes extension, Uid stream, bool has_controller);
+std::optional<LatencyClaim> latency_in(Bytes extension, std::uint16_t sequence_offset, bool has_controller);
+
+}  // namespace corvane::media

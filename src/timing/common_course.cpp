@@ -1,0 +1,129 @@
+#include "timing/common_course.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace corvane::timing {
+namespace {
+
+/// A quarter of a sample: of a good estimate, and of the links that a course may cross.
+constexpr double kAccurateNs = 5'000;
+
+/// A course is issued again when it is this old, or when the sample clock is about to be this far from it.
+constexpr Duration kReissue = kInterval * 3 / 4;
+constexpr Duration kDeviation = 1us;
+
+/// More than the paths can disagree on when one course was issued.
+constexpr Duration kSameIssue = 20us;
+
+/// The grade of a node that only asks for a course.
+constexpr std::uint8_t kNoTime = 255;
+
+std::uint8_t grade_of(Duration error) {
+  return static_cast<std::uint8_t>(std::ceil(std::log2(std::max(nanoseconds(error) / kAccurateNs, 1.0)) / 2));
+}
+
+/// What the link to `neighbour` may add to a time that crosses it.
+double link_error(const Neighbour& neighbour, LocalTime now) {
+  return neighbour.is_stock() || !neighbour.answers(now) ? kUnknownNs : neighbour.link().likeliest(now).error;
+}
+
+/// The neighbour's course in terms of our oscillator, if the links that it has crossed are accurate enough.
+std::optional<Course> translated(const Neighbour& from, Course course, LocalTime now) {
+  course.error += static_cast<float>(link_error(from, now));
+  const auto reading = static_cast<double>(course.time.reading.ns);
+  if (course.error > kAccurateNs || reading < kEarliestNs || reading > kLatestNs) return std::nullopt;
+  course.time = from.link().translate(course.time, from.link().likeliest(now).fit);
+  return course;
+}
+
+bool has_accurate_link(const Port& port, LocalTime now) {
+  return std::ranges::any_of(port.neighbours(),
+                             [&](const auto& each) { return link_error(*each, now) <= kAccurateNs; });
+}
+
+void tell(std::span<Port> ports, const Course& course, LocalTime now) {
+  for (Port& port : ports) {
+    if (port.is_answered(now)) port.tell(course, now);
+  }
+}
+
+}  // namespace
+
+void CommonCourse::hear(const Neighbour& from, const Course& theirs, LocalTime now) {
+  const std::optional<Course> course = translated(from, theirs, now);
+  if (!course || !is_fresh(*course, now)) return;
+  const ClockIdentity neighbour = from.identity().clock;
+  const bool is_needed = course->rank.grade > 0 || course->rank.clock != neighbour;
+  if (is_needed) needed_at_ = now;
+  heard_ = true;
+  if (course_ && !is_fresh(*course_, now)) course_.reset();
+  if (course->rank.clock == settings_.identity) return;
+  if (!good_ && course->rank.grade != kNoTime && displaces_ours(*course, neighbour)) return hold(*course, neighbour);
+  challenged_ |=
+      is_own() && course->rank.grade > 0 && course->rank > course_->rank && course->time.anchor > course_->time.anchor;
+}
+
+bool CommonCourse::displaces_ours(const Course& course, ClockIdentity told_by) const {
+  if (!course_) return true;
+  if (course.rank.clock == course_->rank.clock) return course.serial > course_->serial;
+  if (course.rank < course_->rank) return !worsened_at_ || course.time.anchor > *worsened_at_;
+  // The neighbour has left the course that it brought, and will pass on no more of it.
+  return told_by == told_by_ && course.time.anchor > course_->time.anchor - kInterval;
+}
+
+void CommonCourse::hold(const Course& course, ClockIdentity told_by) {
+  if (course_ && course.rank > course_->rank)
+    worsened_at_ = std::max(course.time.anchor, course_->time.anchor + kSameIssue);
+  course_ = course;
+  told_by_ = told_by;
+  unsent_ = true;
+}
+
+void CommonCourse::steer(SampleClock& samples, const std::optional<Timeline>& clock, const SampleClock::Target& own,
+                         std::span<Port> ports, LocalTime now) {
+  heard_ = false;
+  if (course_ && !is_fresh(*course_, now)) course_.reset();
+  const Course::Rank rank{grade_of(own.error), settings_.identity};
+  good_ = rank.grade == 0;
+  if (course_ && !samples.count()) samples.begin_on(course_->time);
+
+  const auto is_accurate = [&](const Port& port) { return has_accurate_link(port, now); };
+  if (!good_ && course_ && !is_own() && course_->rank < rank) {
+    samples.follow_neighbour(course_->time, own, now);
+  } else if (!good_ && std::ranges::any_of(ports, is_accurate)) {
+    samples.lead_neighbours(own, now);
+    issue(rank, *samples.show_time(), now);
+  } else {
+    samples.follow(clock, own, now);
+    if (!good_ || !needed_at_ || now - *needed_at_ >= kLeaderTimeout) return course_.reset();
+    issue(rank, *samples.show_time(), now);
+  }
+  if (std::exchange(unsent_, false)) tell(ports, *course_, now);
+}
+
+void CommonCourse::wait(bool asks, std::span<Port> ports, LocalTime now) {
+  heard_ = false;
+  if (course_ && !is_fresh(*course_, now)) course_.reset();
+  if (std::exchange(unsent_, false) && course_) return tell(ports, *course_, now);
+  if (!asks || course_ || (asked_at_ && now - *asked_at_ < kReissue)) return;
+  asked_at_ = now;
+  tell(ports, {.rank = {kNoTime, settings_.identity}, .time = {.anchor = now}}, now);
+}
+
+bool CommonCourse::is_fresh(const Course& course, LocalTime now) const {
+  return abs(now - course.time.anchor) < kLeaderTimeout + settings_.profile.grace;
+}
+
+void CommonCourse::issue(const Course::Rank& rank, const Timeline& time, LocalTime now) {
+  const auto deviates = [&](LocalTime at) {
+    return abs(time.show_time(at) - course_->time.show_time(at)) > kDeviation;
+  };
+  const bool stands = course_ && course_->rank == rank && now - course_->time.anchor < kReissue && !deviates(now) &&
+                      !deviates(now + kInterval);
+  if (std::exchange(challenged_, false) || !stands)
+    hold({rank, ++serial_, time.slewed(now, time.rate)}, settings_.identity);
+}
+
+}  // namespace corvane::timing

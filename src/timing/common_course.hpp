@@ -1,0 +1,58 @@
+// Keeps the sample clocks of well-connected neighbours together while their estimates of show time are poor.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "timing/course.hpp"
+#include "timing/port.hpp"
+#include "timing/sample_clock.hpp"
+
+namespace corvane::timing {
+
+/// Behind a faulty path each node has its own noisy estimate, and neighbouring outputs that followed those would echo.
+/// So among the nodes that accurate links join, the one with the best estimate steers by it, and issues the course of
+/// its sample clock at every change. The others pass each issue on at once, and follow it.
+///
+/// A node with a good estimate follows nobody, and issues its course only while a neighbour needs one. So a healthy
+/// plant sends nothing.
+class CommonCourse {
+ public:
+  explicit CommonCourse(const Settings& settings) : settings_(settings) {}
+
+  void hear(const Neighbour& from, const Course& theirs, LocalTime now);
+
+  /// Whether a course has come since the last steer().
+  bool has_news() const { return heard_; }
+
+  /// Steers `samples` by the node's `own` estimate or by the common course, and tells the neighbours.
+  void steer(SampleClock& samples, const std::optional<Timeline>& clock, const SampleClock::Target& own,
+             std::span<Port> ports, LocalTime now);
+
+  /// For a node that may not play yet. It passes courses on, and if it `asks` it gets one to begin on.
+  void wait(bool asks, std::span<Port> ports, LocalTime now);
+
+ private:
+  bool is_fresh(const Course& course, LocalTime now) const;
+  bool is_own() const { return course_ && course_->rank.clock == settings_.identity; }
+  bool displaces_ours(const Course& course, ClockIdentity told_by) const;
+  void issue(const Course::Rank& rank, const Timeline& time, LocalTime now);
+  void hold(const Course& course, ClockIdentity told_by);
+
+  const Settings& settings_;
+  std::optional<Course> course_;  ///< the latest from the best rank, which may be this node's own
+  ClockIdentity told_by_ = 0;     ///< the neighbour that course_ came from
+  std::uint32_t serial_ = 0;
+  bool good_ = false;  ///< this node's estimate
+  bool heard_ = false;
+  bool unsent_ = false;
+  bool challenged_ = false;  ///< a node that should follow this one's course has issued its own since
+
+  /// When course_ last gave way to a worse one. Copies of the better one may still be on their way, and would go round
+  /// for ever if they were taken again. So only a course that was issued since may displace it.
+  std::optional<LocalTime> worsened_at_;
+  std::optional<LocalTime> needed_at_;  ///< when a neighbour with a poor estimate was last heard
+  std::optional<LocalTime> asked_at_;
+};
+
+}  // namespace corvane::timing

@@ -1,0 +1,27 @@
+// How one node's sample clock is running, as told to the nodes that follow it. See CommonCourse.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+
+#include "base/timeline.hpp"
+#include "timing/settings.hpp"
+
+namespace corvane::timing {
+
+struct Course {
+  /// The lowest sets the course for the rest.
+  struct Rank {
+    std::uint8_t grade = 0;   ///< of the node's estimate of show time: 0 is good, and each step is four times worse
+    ClockIdentity clock = 0;  ///< switches have the lowest
+
+    auto operator<=>(const Rank&) const = default;
+  };
+
+  Rank rank;
+  std::uint32_t serial = 0;
+  Timeline time;    ///< anchored at the moment of issue
+  float error = 0;  ///< in nanoseconds: what the links that it has crossed may have added
+};
+
+}  // namespace corvane::timing

@@ -1,0 +1,50 @@
+#include "venue/responder.hpp"
+
+#include "venue/message.hpp"
+#include "wire/classify.hpp"
+#include "wire/ptp.hpp"
+
+namespace corvane::venue {
+namespace {
+
+using enum Message::Kind;
+
+/// A transparent clock may have passed it on from its own address, so the answer goes to everybody.
+void answer_ptp(const ProbePort& port, Leg leg, Bytes payload) {
+  const std::optional<wire::ptp::Message> ptp = wire::ptp::parse(payload);
+  if (!ptp || ptp->source.clock >> 32 != kTestClock >> 32) return;
+  const Message answer{.kind = heard_ptp,
+                       .session = static_cast<std::uint32_t>(ptp->source.clock),
+                       .corrected = ptp->correction != 0,
+                       .sent_on = leg};
+  port.send(Station::everybody(), kProbePort, 0, answer.bytes());
+}
+
+void answer_frame(const ProbePort& port, Leg leg, Bytes frame) {
+  const std::optional<wire::Datagram> datagram = wire::peek_udp(frame);
+  if (!datagram || source_mac(frame).is_group()) return;
+  if (datagram->destination.port != kProbePort) return answer_ptp(port, leg, datagram->payload);
+  const std::optional<Message> asked = Message::parse(datagram->payload);
+  if (!asked) return;
+  const Station asker{source_mac(frame), datagram->source.address};
+  Message answer{.session = asked->session, .tag = asked->tag, .sent_on = leg};
+  if (asked->kind == hello) {
+    answer.kind = here;
+    port.send(asker, kProbePort, 0, answer.bytes());
+  } else if (asked->kind == probe) {
+    answer.kind = heard;
+    answer.dscp = datagram->dscp;
+    port.send(asker, kProbePort, asked->dscp, answer.bytes());
+  } else if (asked->kind == send_probe) {
+    answer.kind = probe;
+    port.send(Station::group(test_group(asked->group)), kProbePort, 0, answer.bytes());
+  }
+}
+
+}  // namespace
+
+void respond(PerLeg<ProbePort>& ports, const std::function<bool()>& stop) {
+  while (!stop()) receive_for(ports, 100ms, [&](Leg leg, Bytes frame) { answer_frame(ports[leg], leg, frame); });
+}
+
+}  // namespace corvane::venue

@@ -1,0 +1,39 @@
+// Which of a sound system's input ports feeds each channel of a device's streams, as the show changes.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+
+namespace corvane::native {
+
+/// The crew wires a port, so a port is never removed and stays with its stream through a rename.
+class InputPorts {
+ public:
+  struct Stream {
+    Uid uid = 0;
+    std::string name;
+    int channels = 0;
+  };
+
+  /// Returns the ports of each stream's channels. `after_file` says that the last streams came from a file, whose uids
+  /// may have been wrong.
+  std::vector<std::vector<std::size_t>> assign(std::span<const Stream> streams, bool after_file);
+
+  /// Of every port, in order. No two are the same.
+  std::vector<std::string> names() const;
+
+ private:
+  struct Port {
+    Uid stream = 0;
+    std::string name;  ///< of that stream
+    int channel = 0;
+    bool in_use = false;
+  };
+
+  std::vector<Port> ports_;
+};
+
+}  // namespace corvane::native

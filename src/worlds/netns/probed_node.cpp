@@ -1,0 +1,71 @@
+#include "worlds/netns/probed_node.hpp"
+
+#include <sched.h>
+#include <sys/prctl.h>
+
+#include "show/tree.hpp"
+#include "worlds/door.hpp"
+#include "worlds/native/crystal.hpp"
+#include "worlds/netns/node_channel.hpp"
+#include "worlds/rig/briefing.hpp"
+#include "worlds/rig/record_ring.hpp"
+#include "worlds/rig/snapshot.hpp"
+
+namespace corvane::netns {
+namespace {
+
+class ChannelProbe final : public native::Probe {
+ public:
+  ChannelProbe(const NodeChannel& channel, rig::SharedShows shows)
+      : wants_samples_(channel.header().wants_samples),
+        hardware_{std::move(shows.hardware), channel.header().node},
+        inventory_(std::move(shows.inventory)),
+        presses_(channel.presses()),
+        records_(channel.evidence()) {}
+
+  void write(const evidence::Record& record) override { records_.write(record); }
+  const native::OwnShow& hardware() const override { return hardware_; }
+  bool wants_samples() const override { return wants_samples_; }
+
+  routing::Desk& watch(routing::Desk& desk, evidence::Sink& records) override {
+    return door_.emplace(hardware_.show, inventory_, desk, records, native::machine_now);
+  }
+
+  void before_turn(platform::Panel& panel) override {
+    presses_.read([&](Bytes message) { panel.press(rig::take_value<platform::Press>(message)); });
+  }
+
+ private:
+  bool wants_samples_;
+  native::OwnShow hardware_;
+  show::Inventory inventory_;
+  rig::Ring presses_;
+  rig::RecordWriter records_;
+  std::optional<worlds::Door> door_;
+};
+
+}  // namespace
+
+Result<> run_probed_node(Descriptor inherited, const worlds::Boot& boot, native::Options options,
+                         const std::function<bool()>& stop) {
+  prctl(PR_SET_NAME, "corvane");
+  const Result<NodeChannel> channel = NodeChannel::attach(std::move(inherited));
+  if (!channel) return tl::unexpected(channel.error());
+  const NodeChannel::Header& header = channel->header();
+  const Result<rig::SharedMemory> snapshot = rig::SharedMemory::map(Descriptor(header.shows));
+  if (!snapshot) return tl::unexpected(snapshot.error());
+  ChannelProbe probe(*channel, rig::restore<rig::SharedShows>(snapshot->bytes()));
+  options.probe = &probe;
+
+  // The API's and the store's threads start first, and so stay on the machine's loopback, as on a management network.
+  Result<std::unique_ptr<worlds::Office>> office = nullptr;
+  if (boot.role == show::Role::controller) {
+    office = options.open_office(*boot.file, show::find_box(*boot.file, boot.name).value(), header.store);
+    if (!office) return tl::unexpected(office.error());
+    options.open_office = [&](const show::Show&, NodeId, worlds::DiskFate) { return std::move(office); };
+  }
+  if (setns(header.network, CLONE_NEWNET) != 0) return refused("enter the node's network namespace");
+  return native::run_node(boot, options, [&] { return header.run_is_over || stop(); });
+}
+
+}  // namespace corvane::netns

@@ -1,0 +1,194 @@
+"""`corvane rehearse --native`: the installed nodes on kernel bridges, under a scenario and judged by the checker."""
+
+import collections
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+from forgery import SECOND, Forgery
+from namespaces import UNSHARE
+from product import BAD_NIGHT, CLUB, rehearse
+from show_edits import write_edit
+from test_changeover import cut_unseen
+from test_listen import RIFF, Speaker, read_wav
+from test_pcap import tshark
+
+SHOW = f"""
+latency = "100ms"
+switch = [{{ name = "core" }}, {{ name = "stage", uplink = "core" }}]
+grandmaster = [{{ name = "gm", switch = "core", priority1 = 100 }}]
+controller = [{{ name = "control", switch = "core" }}]
+device = [
+  {{ name = "box", kind = "stage-box", switch = "core" }},
+  {{ name = ["array", "wedge"], kind = "amplifier", switch = "stage", outputs = 2 }},
+]
+stream = [{{ name = "main", from = "box", wav = "{RIFF}" }}, {{ name = "vocal", from = "box" }}]
+route = [{{ stream = "main", to = "array" }}]
+"""
+
+NIGHT = """
+duration = "22s"
+event = [
+  { at = "4s", for = "2s", do = "loss", link = "stage-red.up", traffic = "audio", pattern = "xx.." },
+  { at = "4s", for = "2s", do = "loss", link = "stage-blue.up", traffic = "audio", pattern = "x..x" },
+  { at = "4s", for = "2s", do = "corrupt", link = "array.red", direction = "down", share = 0.1 },
+  { at = "6s", do = "heat", node = "array", ppm = 1 },
+  { at = "6s", do = "add-route", node = "wedge", stream = "vocal" },
+  { at = "8s", for = "1s", do = "cut", node = "array", carrier_down = true },
+  { at = "10s", for = "1s", do = "power-off", node = "wedge", disk = "empty" },
+  { at = "13s", for = "500ms", do = "freeze", node = "box" },
+  { at = "14s", for = "1s", do = "power-off", node = "stage-red" },
+  { at = "16s", for = "1s", do = "power-off", node = "control", disk = "older" },
+]
+"""
+
+# The bridge forgets both amplifiers' groups, and no query is due for half a minute. The array's carrier just returns.
+# The wedge boots while nothing can leave it, for longer than Linux repeats a join.
+LOST_JOINS = """
+duration = "18s"
+event = [
+  { at = "3s", do = "add-route", node = "wedge", stream = "vocal" },
+  { at = "5s", for = "1s", do = "cut", node = "array", carrier_down = true },
+  { at = "5s", for = "4s", do = "cut", node = "wedge", direction = "up" },
+  { at = "5.1s", for = "500ms", do = "power-off", node = "wedge" },
+]
+"""
+
+
+@pytest.fixture(scope="module", autouse=True)
+def kernel():
+    build = "ip link add x type veth && ip link add y type bridge && tc qdisc add dev x ingress && "
+    build += "tc filter add dev x ingress u32 match u32 0 0 action mirred egress mirror dev y"
+    done = subprocess.run([*UNSHARE, "sh", "-c", f"PATH=$PATH:/usr/sbin; {build}"], capture_output=True, text=True)
+    if done.returncode != 0:
+        pytest.skip(f"this machine gives no namespaces with bridges and tc: {done.stderr.strip()}")
+
+
+def assert_right_however_late(run, *exercised):
+    """A host that stalls may cost packets, and time in an election. It may never cost a right answer."""
+    assert run.code in (0, 1) and run.report["world"] == "native", run.stderr + run.stdout
+    violations = run.report["violations"]
+    assert set(violations) <= {"play", "rejoin", "election"}, run.stdout
+    assert all(each["count"] == each["for_gaps"] for name, each in violations.items() if name != "election"), run.stdout
+    assert run.report["gaps_reported"] == run.report["gaps_true"]
+    assert all(run.report["promises"][name] == "held" for name in ("gaps", *exercised)), run.stdout
+
+
+def records(run, node, word):
+    lines = (run.out / "evidence" / "nodes" / f"{node}.txt").read_text().splitlines()
+    return [line.split() for line in lines if line.split()[1] == word]
+
+
+def plays_after(run, node, seconds):
+    """A run of played packets is dated up to 4 s after it began."""
+    return any(int(each[0]) > seconds * SECOND and each[6] == "intact" for each in records(run, node, "played"))
+
+
+@pytest.fixture(scope="module")
+def night(tmp_path_factory):
+    options = "--native", "--skip-unsupported", "--listen", "array", "--pcap", "array.red"
+    return rehearse(tmp_path_factory.mktemp("native"), SHOW, NIGHT, *options)
+
+
+shares_the_night = pytest.mark.xdist_group("native-night")
+
+
+@shares_the_night
+def test_a_night_of_faults_plays_no_wrong_sample_reports_every_gap_and_keeps_its_route(night):
+    assert_right_however_late(night, "ack", "keep")
+    assert night.report["gaps_true"] > 0 and night.report["timestamps"] == "kernel"
+    assert plays_after(night, "wedge", 17)
+
+
+@shares_the_night
+def test_each_packet_that_a_fault_harms_is_recorded_where_it_left(night):
+    harms = collections.Counter(each[3] for node in ("core-red", "stage-red") for each in records(night, node, "harmed"))
+    assert harms["dropped"] > 0 and harms["corrupted"] > 0
+    assert tshark(night.out / "pcap" / "array.red.pcap", "rtp && udp.checksum.status == 0", "frame.number")
+
+
+@shares_the_night
+def test_the_report_lists_what_was_skipped_and_claims_no_lock(night):
+    assert any("heat at 6 s" in warning for warning in night.report["warnings"])
+    assert night.report["promises"]["time"] == "untested" and "Software stamps" in night.stdout
+
+
+@shares_the_night
+def test_what_the_listened_device_fired_is_its_file(night):
+    heard = Speaker(night, "array").samples[:, :2]
+    assert heard.any() and {*map(tuple, heard[::50])} <= {*map(tuple, read_wav(RIFF))} | {(0, 0)}
+
+
+@shares_the_night
+def test_no_process_is_left_behind(night):
+    def command(process):
+        try:
+            return (process / "cmdline").read_bytes()
+        except OSError:
+            return b""
+
+    assert not any(os.fsencode(night.out) in command(process) for process in Path("/proc").glob("[0-9]*"))
+
+
+@shares_the_night
+def test_coarse_stamps_excuse_no_device_from_having_a_time(night, tmp_path):
+    forged = Forgery(night, tmp_path)
+    for status in forged.find("box", "status"):
+        status[2:4] = "unlocked", "no-show-time"
+    assert "had no time to play by" in forged.check().stdout
+
+
+@shares_the_night
+@pytest.mark.parametrize("made_late", [False, True])
+def test_an_acknowledgement_across_a_cut_is_wrong_unless_the_kernel_had_not_made_the_cut_yet(night, tmp_path, made_late):
+    forged = Forgery(night, tmp_path)
+    until = next(reply[0] for reply in forged.find("control", "reply") if reply[4] == "acknowledged") + SECOND // 10
+    cut_unseen(forged, "wedge.blue", 5, until / SECOND)
+    forged.manifest["measured"]["late_changes"] = [[5 * SECOND, until] if made_late else [0, 4 * SECOND]]
+    (forged.out / "evidence" / "manifest.json").write_text(json.dumps(forged.manifest))
+    assert ("could not reach it on both networks" in forged.check().stdout) != made_late
+
+
+def test_joins_that_a_switch_forgot_or_never_got_are_repeated_without_a_query(tmp_path):
+    run = rehearse(tmp_path, SHOW, LOST_JOINS, "--native")
+    assert_right_however_late(run)
+    assert [name for name in ("array", "wedge") if plays_after(run, name, 13)] == ["array", "wedge"]
+
+
+def test_a_fault_that_needs_modelled_hardware_is_refused_by_name_before_the_run(tmp_path):
+    run = rehearse(tmp_path, SHOW, NIGHT, "--native")
+    assert run.code == 2 and "heat at 6 s" in run.stderr and "--skip-unsupported" in run.stderr
+    assert not run.out.exists()
+
+
+@pytest.mark.parametrize("kind", ["boundary", "transparent"])
+def test_devices_play_behind_ptp4l_on_the_bridges(tmp_path, kind):
+    run = rehearse(tmp_path, SHOW, 'duration = "9s"', "--native", "--switch-ptp", kind)
+    assert_right_however_late(run)
+    assert plays_after(run, "array", 0)
+    assert "selected best master clock 0202" in (run.out / "logs" / "stage-red.log").read_text()
+
+
+@pytest.mark.soak
+@pytest.mark.parametrize("switches", ["unaware", "transparent", "boundary"])
+@pytest.mark.parametrize(
+    "scenario, exercised",
+    [
+        pytest.param(BAD_NIGHT, (), id="bad-night"),
+        pytest.param(BAD_NIGHT.with_name("changeover.toml"), ("ack", "keep"), id="changeover"),
+        pytest.param(Path(__file__).with_name("every-native-fault.toml"), ("ack", "keep"), id="every-fault"),
+    ],
+)
+def test_the_club_gives_no_wrong_answer(tmp_path, scenario, exercised, switches):
+    run = rehearse(tmp_path, CLUB, scenario, "--native", "--skip-unsupported", "--switch-ptp", switches)
+    assert_right_however_late(run, *exercised)
+
+
+@pytest.mark.soak
+def test_the_club_is_edited_given_a_spare_and_given_new_keys(tmp_path):
+    scenario, _ = write_edit(CLUB, tmp_path, devices=3, streams=5, renames=10)
+    run = rehearse(tmp_path, CLUB, scenario, "--native")
+    assert_right_however_late(run, "ack", "keep")
+    assert run.report["requests_acknowledged"] == run.report["requests"]

@@ -1,0 +1,96 @@
+"""The systemd units, and a rack that is run as they run it: from one file, with readiness and a watchdog."""
+
+import os
+import re
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+from namespaces import open_hall
+from product import CORVANE, REPOSITORY, as_file
+
+SHOW = """
+name = "One rack"
+latency = "100ms"
+switch = [{ name = "core" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+controller = [{ name = "control", switch = "core" }]
+device = [{ name = "amp", kind = "amplifier", switch = "core", outputs = 2 }, { name = "box", kind = "stage-box", switch = "core" }]
+stream = [{ name = "tone", from = "box" }]
+route = [{ stream = "tone", to = "amp" }]
+"""
+
+
+def corvane(*words, folder):
+    return subprocess.run([CORVANE, *words], cwd=folder, capture_output=True, text=True)
+
+
+@pytest.mark.parametrize("role", ["device", "grandmaster", "controller"])
+def test_systemd_rates_each_unit_3_or_better(role):
+    unit = REPOSITORY / "deploy" / f"corvane-{role}.service"
+    rated = subprocess.run(["systemd-analyze", "security", "--offline=yes", unit], capture_output=True, text=True)
+    assert float(re.search(r"exposure level for \S+: ([\d.]+)", rated.stdout)[1]) <= 3, rated.stdout
+    assert "Unknown" not in rated.stderr and "Failed" not in rated.stderr, rated.stderr
+
+
+class Service:
+    """Given what the unit gives it."""
+
+    def __init__(self, hall, role, name, number):
+        self.state = hall.folder / f"state-{name}"
+        self.state.mkdir()
+        self.notices = hall.cleanup.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK))
+        # A socket's path must be short.
+        state = os.open(self.state, os.O_PATH)
+        self.notices.bind(f"/proc/self/fd/{state}/notify")
+        os.close(state)
+        given = ("env", "-C", hall.folder, f"STATE_DIRECTORY={self.state}", f"NOTIFY_SOCKET=/proc/self/cwd/state-{name}/notify")
+        self.machine = hall.add_machine(name, number)
+        self.program = self.machine.start(*given, CORVANE, role, "--config", f"{name}.toml")
+
+    def next_notice(self):
+        try:
+            return self.notices.recv(100).decode()
+        except BlockingIOError:
+            return ""
+
+
+def test_a_rack_plays_from_one_file_says_that_it_is_ready_and_ends_if_its_sound_server_does(tmp_path, pace):
+    as_file(pace.show(SHOW), tmp_path / "show.toml")
+    as_file('name = "control"\nred = "red"\nblue = "blue"\nshow = "show.toml"\nkey = "show.key"', tmp_path / "control.toml")
+    corvane("key", "new", "show.key", folder=tmp_path)
+    boxes = ("key", "box", "show.key", "--red", "red", "--blue", "blue")
+    corvane(*boxes, "gm", "box", folder=tmp_path)
+    assert corvane(*boxes, "amp", "--card", "dummy", folder=tmp_path).stdout == "Made ./amp.toml\n"
+
+    with open_hall(tmp_path, pace, own_mounts=True) as hall:
+        if (mounted := hall.run("mount", "-t", "tmpfs", "jack", "/dev/shm")).returncode != 0:
+            pytest.skip(f"this machine gives no private /dev/shm: {mounted.stderr.strip()}")
+        hall.add_bridges()
+        nodes = (("device", "amp"), ("device", "box"), ("grandmaster", "gm"), ("controller", "control"))
+        amp, *_, control = services = [Service(hall, *node, number) for number, node in enumerate(nodes, 3)]
+        for service in services:
+            assert service.program.await_that(service.next_notice) == "READY=1\nWATCHDOG=1"
+        amp.program.await_line("plays tone")
+        assert "system:playback_2\n   amp:output_2" in hall.run("jack_lsp", "--server", "corvane-amp", "--connections").stdout
+        control.program.await_that(lambda: "Time comes from gm" in control.machine.run(CORVANE, "status").stdout)
+        assert (amp.state / "disk").exists() and (control.state / "store.db").exists()
+
+        process = amp.program.process.pid
+        (jackd,) = Path(f"/proc/{process}/task/{process}/children").read_text().split()
+        os.kill(int(jackd), signal.SIGKILL)
+        assert amp.program.wait() == 2 and "jackd has ended" in amp.program.log.read_text()
+
+
+@pytest.mark.parametrize("text, mode, complaint", [
+    ('name = "amp"\nblu = "eth1"', 0o600, 'amp.toml:2: a device has no setting "blu"; did you mean "blue"?'),
+    ('name = "amp"\noutput-trim = 9999', 0o600, "amp.toml:2: --output-trim: Value 9999 not in range"),
+    ('red = eth0', 0o600, "amp.toml:1: "),
+    ('name = "amp"\nred = "a"\nblue = "b"\nkeys = "box"', 0o644, "amp.toml is open to other users; run `chmod 600"),
+])  # fmt: skip
+def test_a_bad_file_is_refused_with_its_line_and_the_fix(tmp_path, text, mode, complaint):
+    as_file(text, tmp_path / "amp.toml").chmod(mode)
+    refused = corvane("device", "--config", "amp.toml", folder=tmp_path)
+    assert refused.returncode == 2 and complaint in refused.stderr, refused.stderr

@@ -1,0 +1,246 @@
+"""The evidence that native nodes keep on a real show, and what `corvane check` makes of it without true time."""
+
+import gzip
+import json
+import shutil
+
+import pytest
+from namespaces import open_hall
+from pace import at_paces, open_pace
+from product import BAD_NIGHT, CLUB, Run, corvane, rehearse
+from venue import ROLES, SHOW, Venue
+
+NEVER_HELD = ("play", "time", "align", "election", "status", "rejoin", "ack")
+shares_a_night = pytest.mark.xdist_group("show-evidence")
+
+
+def check(*folders):
+    done = corvane("check", *folders)
+    assert done.returncode in (0, 1), done.stderr
+    return Run(folders[0], done.returncode, done.stdout, done.stderr)
+
+
+def patch(venue, *words):
+    done = venue.ask("route", *words, "--wait", venue.hall.pace.limit(30))
+    assert "acknowledged" in done.stdout, done.stdout + done.stderr
+
+
+@pytest.fixture(scope="module")
+def night(tmp_path_factory):
+    """Two patches, a cut on both networks, a pause of the sender, and clean restarts of a receiver and the leader."""
+    folder = tmp_path_factory.mktemp("night")
+    with open_pace("deadlines", folder) as pace, open_hall(folder, pace) as hall:
+        hall.add_bridges()
+        venue = Venue(hall)
+        venue.await_quiet()
+        patch(venue, "add", "music", "amp-1:3")
+        patch(venue, "remove", "amp-1:1")
+        for master in ("nomaster", "master {}"):
+            hall.ip(*(f"link set dev amp-2-{leg} {master.format(leg)}" for leg in ("red", "blue")))
+            pace.sleep(0.5)
+        pace.stop(2.5, venue.nodes["box"].process.pid)
+        pace.sleep(1)
+        for name in ("amp-1", "gm-main"):
+            venue.nodes[name].interrupt()
+        venue.start("amp-1", with_file=False)
+        pace.sleep(9)
+        for name in ROLES.keys() - {"gm-main"}:
+            venue.nodes[name].interrupt()
+    for name in ROLES:
+        shutil.copytree(folder / f"{name}.evidence", folder / "collected" / name)
+    return folder / "collected"
+
+
+@pytest.fixture
+def copy(night, tmp_path):
+    return shutil.copytree(night, tmp_path / "copy")
+
+
+def read_records(file):
+    records = [line.split() for line in gzip.decompress(file.read_bytes()).decode().splitlines()]
+    return [[int(field) if field.lstrip("-").isdigit() else field for field in each] for each in records if each[1] != "sealed"]
+
+
+def write_records(file, records):
+    lines = [" ".join(map(str, each)) + "\n" for each in [*records, [records[-1][0], "sealed", len(records)]]]
+    file.write_bytes(b"".join(gzip.compress("".join(lines[at : at + 50]).encode()) for at in range(0, len(lines), 50)))
+
+
+def nth(records, word, index):
+    return [each for each in records if each[1] == word][index]
+
+
+@shares_a_night
+def test_a_night_is_judged_as_far_as_it_can_be_and_the_rest_is_never_called_held(copy):
+    run = check(copy)
+    report = run.report
+    assert run.code == 0 and report["evidence_complete"], run.stdout
+    assert report["promises"] == dict.fromkeys(NEVER_HELD, "untested") | dict.fromkeys(("gaps", "slew", "keep"), "held"), run.stdout
+    assert set(report["not_judged"]) == set(NEVER_HELD)
+    assert all(why in run.stdout and why in (copy / "report.html").read_text() for why in report["not_judged"].values())
+    assert report["gaps_true"] == report["gaps_reported"] >= report["gaps_sent"] + report["gaps_not_sent"]
+    assert report["gaps_sent"] >= 400 and report["gaps_not_sent"] >= 400
+    assert (report["world"], report["requests_acknowledged"], report["avoidable_gaps"]) == ("show", 2, None)
+
+
+def hide_a_gap(records):
+    records.remove(max((each for each in records if each[1] == "gap"), key=lambda gap: gap[5]))
+
+
+def invent_a_gap(records):
+    played = nth(records, "played", 2)
+    records.insert(records.index(played), [played[0], "gap", played[2], played[4], played[9] // 48 + 5, 1, "lost"])
+
+
+def play_twice(records):
+    played = nth(records, "played", 2)
+    records.insert(records.index(played), played)
+
+
+def send_less(records):
+    records.remove(nth(records, "captured", 3))
+
+
+def step_the_clock(records, *before):
+    at = [at for at, each in enumerate(records) if each[1] == "clock"][-20]
+    records.insert(at + 1, list(records[at]))
+    for each in records[at + 1 :]:
+        if each[1] == "clock":
+            each[2] += 2000
+    records[at:at] = [[records[at][0], *words] for words in before]
+
+
+def start_another_channel(records):
+    for each in records:
+        if each[1] == "started" and each[2] == 2:
+            each[5] = 1
+
+
+def forget_the_routes(records):
+    records[:] = [each for each in records if each[1] not in ("started", "played", "gap")]
+
+
+def lead_all_night(records):
+    for each in records:
+        if each[1] == "status":
+            each[2], each[5] = "locked", nth(records, "status", -1)[5]
+
+
+def stay_locked_to_the_first_leader(records):
+    first = next(each[5] for each in records if each[1] == "status" and each[5] != 0)
+    for each in records:
+        if each[1] == "status":
+            each[2], each[5] = "locked", first
+
+
+@shares_a_night
+@pytest.mark.parametrize(
+    "promise, node, segment, plant",
+    [
+        ("gaps", "amp-2", 1, hide_a_gap),
+        ("gaps", "amp-2", 1, invent_a_gap),
+        ("play", "amp-2", 1, play_twice),
+        ("play", "box", 1, send_less),
+        ("slew", "amp-2", 1, step_the_clock),
+        ("ack", "amp-1", 1, start_another_channel),
+        ("keep", "amp-1", 2, forget_the_routes),
+        ("election", "gm-backup", 1, lead_all_night),
+        ("status", "amp-2", 1, stay_locked_to_the_first_leader),
+    ],
+)
+def test_a_planted_violation_breaks_its_promise_and_no_other(copy, promise, node, segment, plant):
+    file = copy / node / f"{segment:08}.txt.gz"
+    plant(records := read_records(file))
+    write_records(file, records)
+    run = check(copy)
+    assert run.code == 1 and list(run.report["violations"]) == [promise], run.stdout
+
+
+@shares_a_night
+def test_a_step_that_an_operator_ordered_breaks_nothing(copy):
+    file = copy / "gm-backup" / "00000001.txt.gz"
+    step_the_clock(records := read_records(file), ("obeyed", "set-clock"))
+    write_records(file, records)
+    assert check(copy).code == 0
+
+
+@shares_a_night
+@pytest.mark.parametrize(
+    "harm, said",
+    [
+        (lambda copy: shutil.rmtree(copy / "box"), "box: no evidence was given"),
+        (lambda copy: (copy / "amp-1" / "00000001.segment.json").unlink(), "amp-1: its earlier starts were rotated away"),
+        (lambda copy: (copy / "amp-2" / "00000001.segment.json").write_text("{"), "is damaged"),
+        (lambda copy: (file := copy / "amp-1" / "00000001.txt.gz").write_bytes(file.read_bytes()[:-999]), "without a clean stop"),
+    ],
+)
+def test_missing_evidence_is_said_and_leaves_nothing_held_and_nothing_broken(copy, harm, said):
+    harm(copy)
+    run = check(copy)
+    assert run.code == 0 and said in run.stdout and not run.report["evidence_complete"], run.stdout
+    assert set(run.report["promises"].values()) == {"untested"}
+
+
+@at_paces("deadlines")
+def test_evidence_outlives_kills_and_what_is_left_after_rotation_is_judged_by_itself(hall):
+    venue = Venue(hall, SHOW, "--evidence-mib", 0.125)
+    folder = hall.folder / "amp-1.evidence"
+    venue.await_quiet()
+    patch(venue, "add", "music", "amp-1:3")
+    hall.pace.sleep(1)
+    for name in ("amp-1", "control"):
+        venue.nodes[name].process.kill()
+        venue.nodes[name].wait()
+        venue.start(name)
+    hall.pace.sleep(7)
+    run = check(hall.folder)
+    assert run.code == 0 and "amp-1: it ends without a clean stop" in run.stdout, run.stdout
+    assert "1 acknowledged table met a restart" in run.stdout and run.report["promises"]["keep"] == "untested"
+
+    with (folder / "00000002.txt.gz").open("ab") as present_segment:
+        present_segment.write(bytes(128 << 10))
+    hall.pace.sleep(5)
+    assert sorted(file.name for file in folder.iterdir()) == ["00000003.segment.json", "00000003.txt.gz"]
+    run = check(hall.folder)
+    assert "1 acknowledged table met a restart" in run.stdout, run.stdout
+    assert run.code == 0 and "since it started were rotated away" in run.stdout, run.stdout
+
+
+@at_paces("deadlines")
+def test_a_node_that_cannot_write_its_evidence_says_so_and_plays_on(hall):
+    (hall.folder / "amp-1.evidence").write_text("a file, where the folder should be")
+    venue = Venue(hall)
+    venue.await_quiet()
+    venue.nodes["amp-1"].await_line("evidence is being lost")
+    (hall.folder / "amp-1.evidence").unlink()
+    venue.nodes["amp-1"].await_line("evidence is being kept again")
+    assert "amp-1: the " in check(hall.folder).stdout
+
+
+def as_on_a_real_show(run, folder):
+    """A rehearsal's records of its hosts, without the conductor's, as the nodes themselves would have kept them."""
+    show = json.loads((run / "evidence" / "manifest.json").read_text())["show"]
+    nodes = [{"name": it["name"], "role": it["role"], "uid": 1 + at, "clock": 0x020000FFFE000001 + at} for at, it in enumerate(show["nodes"])]
+    streams = [{"name": it["name"], "key": at, "format": it["format"]} for at, it in enumerate(show["streams"])]
+    for node in (node for node in nodes if node["role"] in ("device", "grandmaster")):
+        (folder / node["name"]).mkdir(parents=True)
+        starts = []
+        for line in (run / "evidence" / "nodes" / f"{node['name']}.txt").read_text().splitlines():
+            starts += [[]] * line.endswith(" boot")
+            starts[-1] += [line.split()] * (" sealed " not in line)
+        for number, records in enumerate(starts, 1):
+            header = {"show_name": show["name"], "show_uid": 1, "latency": show["latency"], "stock_election": False}
+            header |= {"node": node, "nodes": nodes, "streams": streams, "boot_id": number, "previous_end": 0, "carried": 0}
+            header |= {"booted": int(records[0][0]), "booted_calendar": show["start"] + int(records[0][0])}
+            (folder / node["name"] / f"{number:08}.segment.json").write_text(json.dumps(header))
+            write_records(folder / node["name"] / f"{number:08}.txt.gz", records)
+    return folder
+
+
+def test_a_bad_night_that_holds_against_true_time_breaks_nothing_without_it(tmp_path):
+    rehearsal = rehearse(tmp_path, CLUB, BAD_NIGHT, "--sim")
+    rehearsal.assert_holds()
+    run = check(as_on_a_real_show(rehearsal.out, tmp_path / "show"))
+    assert run.code == 0, run.stdout
+    for figure in ("packets_played", "gaps_true"):
+        assert run.report[figure] == pytest.approx(rehearsal.report[figure], rel=0.01)

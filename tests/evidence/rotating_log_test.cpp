@@ -1,0 +1,62 @@
+#include "evidence/rotating_log.hpp"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include "base/random.hpp"
+
+namespace corvane::evidence {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uintmax_t kMostBytes = 256 << 10;
+
+class ARotatingLog : public testing::Test {
+ protected:
+  ~ARotatingLog() override { fs::remove_all(folder); }
+
+  /// A second of clock readings, which pack badly.
+  void append_second(RotatingLog& log) {
+    std::vector<Record> batch;
+    for (int reading = 0; reading < 100; ++reading)
+      batch.push_back({now += 10ms, ClockReading{ShowTime{static_cast<std::int64_t>(random.next() >> 4)}}});
+    ASSERT_TRUE(log.append(batch));
+  }
+
+  std::uintmax_t size() const {
+    std::uintmax_t bytes = 0;
+    for (const auto& file : fs::directory_iterator(folder)) bytes += file.file_size();
+    return bytes;
+  }
+
+  fs::path folder = fs::path(testing::TempDir()) / ("rotating-log-" + std::to_string(getpid()));
+  TrueTime now;
+  Random random{1};
+};
+
+TEST_F(ARotatingLog, NeverOutgrowsItsSizeThroughManyStartsAndUsesMostOfIt) {
+  for (int start = 0; start < 5; ++start) {
+    RotatingLog log(folder, kMostBytes, {});
+    for (int second = 0; second < 150; ++second) {
+      append_second(log);
+      ASSERT_LE(size(), kMostBytes);
+    }
+  }
+  EXPECT_GT(segments_in(folder).front().number, 1);
+  EXPECT_GT(size(), kMostBytes / 2);
+}
+
+TEST_F(ARotatingLog, BeginsEachSegmentWithTheRoutesThatAreStillInForce) {
+  RotatingLog log(folder, kMostBytes, {});
+  ASSERT_TRUE(log.append(
+      std::vector<Record>{{now, RouteStarted{.output = 1}}, {now, RouteStarted{.output = 4}}, {now, RouteStopped{1}}}));
+  while (segments_in(folder).size() < 3) append_second(log);
+
+  const SegmentFiles last = segments_in(folder).back();
+  EXPECT_EQ(load_segment_header(last.header)->carried, 1);
+  EXPECT_EQ(std::get<RouteStarted>(FileReader(last.records).next_before(TrueTime::never())->fact).output, 4);
+}
+
+}  // namespace
+}  // namespace corvane::evidence

@@ -1,0 +1,112 @@
+// Whose word a device takes for the latency, and how a sender's packets carry it.
+#include "media/latency.hpp"
+
+#include <gtest/gtest.h>
+
+#include "media/packetiser.hpp"
+#include "media/receiver_bench.hpp"
+
+namespace corvane::media {
+namespace {
+
+constexpr std::uint64_t kFromFile = LatencyClaim::kFromFile;
+constexpr std::uint64_t kNeverChanged = LatencyClaim::kNeverChanged;
+
+TEST(LatencyTracker, OnlyAChangeThatIsLaterThanItsSettingsOverrulesThem) {
+  LatencyTracker tracker(4ms);
+  tracker.configure(4ms, {}, 100);
+  for (const std::uint64_t version : {kFromFile, kNeverChanged, std::uint64_t{100}}) tracker.hear({9ms, version}, {});
+  EXPECT_EQ(tracker.best().latency, 4ms);
+  tracker.hear({9ms, 101}, {});
+  EXPECT_EQ(tracker.best().latency, 9ms);
+  EXPECT_EQ(tracker.own().latency, 4ms);
+  tracker.configure(5ms, {102, kNoon, 9ms}, 102);
+  EXPECT_EQ(tracker.best().latency, 5ms);
+}
+
+TEST(LatencyTracker, AForgedClaimLapsesOnceOnlyTheTrueSenderIsHeard) {
+  LatencyTracker tracker(4ms);
+  tracker.configure(4ms, {}, 100);
+  tracker.hear({900ms, 1ull << 55}, {});
+  tracker.hear({4ms, kNeverChanged}, LocalTime{} + 900ms);
+  EXPECT_TRUE(tracker.is_overruled());
+  tracker.hear({4ms, kNeverChanged}, LocalTime{} + 1100ms);
+  EXPECT_FALSE(tracker.is_overruled());
+}
+
+TEST(LatencyTracker, AmongFilesItFollowsTheFirstSenderUntilOneBearsItsOwnOut) {
+  LatencyTracker tracker(4ms);
+  for (const Duration heard : {9ms, 20ms}) tracker.hear({heard, kFromFile}, {});
+  EXPECT_EQ(tracker.best().latency, 9ms);
+  for (const Duration heard : {4ms, 9ms}) tracker.hear({heard, kFromFile}, {});
+  EXPECT_EQ(tracker.best().latency, 4ms);
+}
+
+TEST(LatencyChange, OneThatComesLateLeavesNoGapReportedBeyondTheEndOfAWaitingRoute) {
+  ReceiverBench bench;
+  const std::array routes{bench.route, Route{.stream = stream_of(1), .output = 1}};
+  bench.receiver.patch(routes);
+  bench.run_until(kNoon + 150ms);
+  bench.receiver.set_latency(200ms, {2, kNoon + 20ms, kLatency}, 2);
+  bench.run_until(kNoon + 2s);
+  std::map<OutputId, PacketNumber> reported_until;
+  for (const Gap& gap : bench.gaps) {
+    EXPECT_GE(gap.first, reported_until[gap.output]) << "reported twice";
+    reported_until[gap.output] = gap.first + gap.packets;
+  }
+}
+
+TEST(LatencyChange, IsMadeOnceThoughShowTimeGoesBackAndComesToItsStampAgain) {
+  ReceiverBench bench;
+  bench.receiver.set_latency(9ms, {2, kNoon + 20ms, kLatency}, 2);
+  bench.run_until(kNoon + 100ms);
+  bench.renumbering = -3s;
+  for (Duration since = 100ms; since < 4s; since += 100ms) {
+    bench.run_until(kNoon + since);
+    ASSERT_EQ(bench.receiver.latency(), 9ms);
+  }
+}
+
+TEST(LatencyChange, AfterALongFreezeIsNotDatedBackToItsStamp) {
+  ReceiverBench bench;
+  bench.receiver.set_latency(1ms + kLatency / 2, {2, kNoon + 20ms, kLatency}, 2);
+  bench.turn(kNoon + 10s);
+  bench.run_until(kNoon + 11s);
+  PacketNumber reported_until = bench.origin;
+  for (const Gap& gap : bench.gaps) {
+    if (gap.first == reported_until) reported_until += gap.packets;
+  }
+  EXPECT_GT(reported_until - bench.origin, 9'000);
+}
+
+TEST(LatencyChange, TheLastPacketsBeforeItAreInTimeByTheOldLatency) {
+  for (const Duration latency : {1500us + 0ns, 50ms + 0ns}) {
+    ReceiverBench bench;
+    bench.receiver.set_latency(latency, {2, kNoon + 20ms, kLatency}, 2);
+    bench.arrive(19, Leg::red, bench.sent(19) + 1ms);
+    bench.run_until(kNoon + 18ms);
+    bench.run_until(kNoon + 100ms);
+    EXPECT_THAT(bench.played(), testing::ElementsAre(19));
+  }
+}
+
+TEST(SenderInfo, TheUsualPacketHasNoExtensionAndStillTellsTheLatency) {
+  const SenderInfo info = sender_info(sequence_offset_for(4ms), {7, 7}, {4ms, kNeverChanged}, true);
+  EXPECT_TRUE(info.elements.empty());
+  EXPECT_EQ(latency_in({}, info.sequence_offset, true).value().latency, 4ms);
+}
+
+TEST(SenderInfo, EveryElementAtOnceFitsBesideTheLargestPicturePacket) {
+  const Packetiser packetiser(stream_of(0, VideoFormat{.width = 186, .height = 6}));
+  const SenderInfo info = sender_info(192, {7, 8, true}, {2s, 1'800'000'000'000'000, kNoon, 4ms}, true);
+  std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer{};
+  const auto opened = packetiser.open(packetiser.begin(1'000'000, buffer, {-5ms, 20ms}, info).packet).value();
+  EXPECT_EQ(opened.renumbering.total, -5ms);
+  EXPECT_EQ(naming_in(opened.extension, 7, true).name, 8u);
+  const LatencyClaim claim = latency_in(opened.extension, 192, true).value();
+  EXPECT_EQ(claim.before, 4ms);
+  EXPECT_EQ(std::tuple(claim.latency, claim.version, claim.from), std::tuple(2s, 1'800'000'000'000'000u, kNoon));
+}
+
+}  // namespace
+}  // namespace corvane::media

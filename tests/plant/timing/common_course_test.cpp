@@ -1,0 +1,75 @@
+// Neighbours whose time comes over a faulty path. Their outputs must still fire together.
+#include "plant/timing/witness.hpp"
+
+namespace corvane::test {
+namespace {
+
+using enum audit::Promise;
+
+/// The far room has no grandmaster. far-1 has only red and far-2 only blue, and far-3 joins the two networks.
+const std::string kFarRoom = R"(
+  switch = [{ name = "near" }, { name = "far", uplink = "near" }]
+  grandmaster = [{ name = "gm", switch = "near" }]
+  device = [
+    { name = "near-{1..4}", kind = "amplifier", switch = "near" },
+    { name = "far-{1..3}", kind = "amplifier", switch = "far", error_ppm = [20, -20, 3] },
+  ]
+  stream = [{ name = "main", from = "far-3", channels = 1 }]
+  route = [{ stream = "main", to = "far-{1..2}" }]
+)";
+
+std::string jitter_and(std::string_view more) {
+  return fmt::format(R"(
+    duration = "16s"
+    event = [
+      {{ at = "0s", do = "cut", link = ["far-1.blue", "far-2.red"], traffic = "timing" }},
+      {{ at = "0s", for = "12s", do = "jitter", link = "far-*.up", traffic = "timing", by = "1ms" }},
+      {}
+    ])",
+                     more);
+}
+
+TEST(CommonCourse, KeepsNeighboursWithinASampleBehindHeavyJitter) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) EXPECT_TRUE(Rehearsal(kFarRoom, jitter_and(""), seed).holds({align}));
+}
+
+TEST(CommonCourse, OutlivesTheNodeThatSetsIt) {
+  for (const char* node : {"far-red", "far-blue"}) {
+    const auto reboot = fmt::format(R"({{ at = "5s", for = "100ms", do = "power-off", node = "{}" }})", node);
+    EXPECT_TRUE(Rehearsal(kFarRoom, jitter_and(reboot)).holds({align, slew}));
+  }
+}
+
+TEST(CommonCourse, CrossesLinksOnWhichAQuarterOfTheStampsAreBad) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    const Rehearsal run(kFarRoom, R"(
+      duration = "24s"
+      event = [{ at = "0s", for = "20s", do = "bad-stamps", node = "*", by = "5ms", share = 0.25 }])",
+                        seed);
+    EXPECT_TRUE(run.holds({align}));
+    EXPECT_LT(run.report().clocks.echo, 5s);
+  }
+}
+
+// When red's root dies, the devices under it begin to measure each other, over links that know no rate yet.
+TEST(CommonCourse, DoesNotCrossNewLinksWithStampsAsCoarseAsSoftwareMakes) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    const Rehearsal run(kTwoRooms + "stamp_noise = '10us'\ndefaults.switch.ptp = 'transparent'", R"(
+      duration = "36s"
+      event = [{ at = "28s", for = "6s", do = "power-off", node = "near-red" }])",
+                        seed);
+    // Not holds(), since the simulator also asks for a lock, which such stamps cannot give.
+    for (const audit::Promise promise : {play, align, slew})
+      EXPECT_EQ(run.report().verdict(promise), audit::Verdict::held) << "seed " << seed;
+  }
+}
+
+TEST(CommonCourse, LeavesTheSampleClocksWithTheClocksInAHealthyPlantOrIsland) {
+  const Rehearsal run(kFarRoom, R"(
+    duration = "20s"
+    event = [{ at = "5s", do = "cut", link = "far-*.up" }])");
+  for (const auto& reading : run.facts<evidence::SampleClockReading>("far-1")) EXPECT_LT(reading.when, TrueTime{} + 5s);
+}
+
+}  // namespace
+}  // namespace corvane::test
