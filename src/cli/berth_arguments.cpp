@@ -6,6 +6,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/log.hpp"
 #include "show/export.hpp"
 #include "show/load.hpp"
 #include "show/names.hpp"
@@ -34,7 +35,7 @@ Result<std::optional<fleet::Berth>> BerthArguments::find(const show::Show& show,
   const Result<show::Placement> placement = place(show, *all);
   if (!placement) return fail("{}: {}", machines, placement.error().message);
   if (!keys.is_secret()) {
-    fmt::print(stderr, "corvane: warning: with no --key, anyone who knows the show's name can join its cables\n");
+    print_log("corvane: warning: with no --key, anyone who knows the show's name can join its cables\n");
   }
 
   show::Show portable = show;

@@ -1,11 +1,13 @@
 #include "cli/native.hpp"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <memory>
 
+#include "base/log.hpp"
 #include "cli/json_lines.hpp"
 #include "cli/service_notifier.hpp"
 #include "show/load.hpp"
@@ -39,7 +41,9 @@ volatile std::sig_atomic_t interrupted = 0;
 /// Ends the device as a power cut would, since closing a JACK client whose server has died can hang.
 void exit_without_sound_server(int /*signal*/) {
   constexpr std::string_view kWhy = "corvane: --card: jackd has ended, so this device has no sound\n";
-  [[maybe_unused]] const ssize_t written = write(STDERR_FILENO, kWhy.data(), kWhy.size());
+  if (pollfd log{STDERR_FILENO, POLLOUT, 0}; poll(&log, 1, 0) == 1) {
+    [[maybe_unused]] const ssize_t written = write(STDERR_FILENO, kWhy.data(), kWhy.size());
+  }
   _exit(static_cast<int>(Exit::bad_input));
 }
 
@@ -138,7 +142,8 @@ Result<Exit> run_native(const std::string& name, const std::filesystem::path& st
     boot.file = &*file;
   }
 
-  spdlog::set_pattern("%T.%e %^%l%$ " + name + ": %v");
+  start_log();
+  spdlog::set_pattern("%T.%e %l " + name + ": %v");
   if (arguments.log_json) spdlog::set_formatter(std::make_unique<JsonLines>(name));
   spdlog::set_level(arguments.verbose ? spdlog::level::debug : spdlog::level::info);
   native::Options options = arguments.options;

@@ -2,9 +2,11 @@
 
 #include <unistd.h>
 
+#include <csignal>
 #include <memory>
 
 #include "cli/config_file.hpp"
+#include "cli/log_sink.hpp"
 #include "cli/native.hpp"
 #include "cli/office.hpp"
 #include "worlds/rig/node_process.hpp"
@@ -31,6 +33,9 @@ Action declare_node(CLI::App& options) {
         ->configurable(false);
   }
   return [name, umbilical, native, office, open_office, config, &options]() -> Result<Exit> {
+    // Libraries write their own complaints to the standard error, whose reader may have gone.
+    std::signal(SIGPIPE, SIG_IGN);
+    LogSink::install();
     if (const Result<> read = config->empty() ? Result<>() : read_config_file(*config, options); !read) {
       return tl::unexpected(read.error());
     }

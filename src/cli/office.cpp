@@ -6,6 +6,7 @@
 
 #include "api/nmos/node.hpp"
 #include "api/service.hpp"
+#include "base/log.hpp"
 #include "base/text.hpp"
 #include "store/etcd.hpp"
 #include "store/sqlite.hpp"
@@ -39,7 +40,7 @@ class Office final : public worlds::Office {
  private:
   void complain(const routing::Leadership& leadership) {
     const std::string trouble = leadership.trouble.empty() ? store_->notice().warning : leadership.trouble;
-    if (!trouble.empty() && !troubled_) fmt::print(stderr, "\ncorvane: {}: {}\n", name_, trouble);
+    if (!trouble.empty() && !troubled_) print_log("\ncorvane: {}: {}\n", name_, trouble);
     troubled_ = !trouble.empty();
   }
 

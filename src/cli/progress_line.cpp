@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include "base/log.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -34,20 +35,22 @@ std::size_t terminal_width() {
 ProgressLine::ProgressLine(const show::Show& show, std::optional<Duration> duration)
     : show_(show), duration_(duration), terminal_(isatty(STDERR_FILENO) != 0) {
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, ask_to_stop);
+  start_log();
 }
 
 ProgressLine::~ProgressLine() {
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, SIG_DFL);
-  if (terminal_) fmt::print(stderr, "\r\033[K");
+  if (terminal_) print_log("\r\033[K");
+  flush_log();
 }
 
 bool ProgressLine::update(const worlds::Progress& progress) {
   if (progress.waiting) return stop_asked == 0;
   const auto now = std::chrono::steady_clock::now();
   if (terminal_) {
-    fmt::print(stderr, "\r{:.{}}\033[K", describe(progress), terminal_width() - 1);
+    print_log("\r{:.{}}\033[K", describe(progress), terminal_width() - 1);
   } else if (progress.event != logged_event_ || now - logged_at_ >= kLongestSilence) {
-    fmt::print(stderr, "{}\n", describe(progress));
+    print_log("{}\n", describe(progress));
     logged_event_ = progress.event;
     logged_at_ = now;
   }

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/log.hpp"
 #include "cli/check.hpp"
 #include "cli/control_room.hpp"
 #include "cli/progress_line.hpp"
@@ -33,7 +34,7 @@ Result<worlds::RunOutcome> play(const Arguments& arguments, const show::Show& sh
   if (arguments.sim) return worlds::simulate(show, scenario, options);
   const auto room = ControlRoom::open(arguments, show, options, settings);
   if (!room) return tl::unexpected(room.error());
-  for (const auto& [node, post] : settings.controllers) fmt::print(stderr, "Watch it at {}\n", post.api);
+  for (const auto& [node, post] : settings.controllers) print_log("Watch it at {}\n", post.api);
   options = worlds::with_keys_for(scenario, options);
   if (!arguments.native) return worlds::run_rig(show, scenario, options, settings);
   options.stamps = physics::Stamps::kernel;
@@ -66,8 +67,8 @@ Result<Exit> rehearse(const Arguments& arguments) {
       settings->berth ? hand_over(*settings->berth, options->out, outcome->failures) : judge({options->out});
   if (!verdict || outcome->duration >= scenario->duration) return verdict;
 
-  fmt::print(stderr, "corvane: stopped after {:.1f} s of {:.1f} s, so the rest of the scenario is not shown\n",
-             seconds(outcome->duration), seconds(scenario->duration));
+  print_log("corvane: stopped after {:.1f} s of {:.1f} s, so the rest of the scenario is not shown\n",
+            seconds(outcome->duration), seconds(scenario->duration));
   return Exit::interrupted;
 }
 

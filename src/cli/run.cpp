@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "base/log.hpp"
 #include "cli/armed.hpp"
 #include "cli/box.hpp"
 #include "cli/check.hpp"
@@ -52,7 +53,8 @@ const std::vector<Command> kCommands = {
 };
 
 int finish(const Result<Exit>& result) {
-  if (!result) fmt::print(stderr, "corvane: {}\n", result.error().message);
+  if (!result) print_log("corvane: {}\n", result.error().message);
+  flush_log();
   return static_cast<int>(result.value_or(Exit::bad_input));
 }
 

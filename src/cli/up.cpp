@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "base/log.hpp"
 #include "cli/check.hpp"
 #include "cli/control_room.hpp"
 #include "cli/progress_line.hpp"
@@ -42,24 +43,25 @@ Result<show::Scenario> live_scenario(const Arguments& arguments, const show::Sho
 void announce(const Arguments& arguments, const show::Show& show, const rig::Settings& settings) {
   const auto processes =
       settings.berth ? std::ranges::count(settings.berth->placement, settings.berth->here) : std::ssize(show.nodes);
+  std::string text;
   if (arguments.json) {
     const Json line{{"show", show.name},
                     {"plant", getpid()},
                     {"processes", processes},
                     {"controllers", rig::controllers_json(show, settings.controllers)}};
-    fmt::print("{}\n", line.dump());
+    text = line.dump() + '\n';
   } else {
-    fmt::print(
+    text = fmt::format(
         "{} is up, as {} processes. Try `corvane status`, `corvane route list` and `corvane fault --help`. "
         "Ctrl-C ends it.\n",
         show.name, processes);
     for (const auto& [node, post] : settings.controllers)
-      fmt::print("{} serves the console and the API at {}\n", show.nodes[node].name, post.api);
+      text += fmt::format("{} serves the console and the API at {}\n", show.nodes[node].name, post.api);
     if (!settings.controllers.empty() && arguments.disks.empty() && arguments.office.store.empty()) {
-      fmt::print("Changes last as long as this plant. To keep them for the next, start it with --disks DIR.\n");
+      text += "Changes last as long as this plant. To keep them for the next, start it with --disks DIR.\n";
     }
   }
-  std::fflush(stdout);
+  write_log(STDOUT_FILENO, std::move(text));
 }
 
 Result<worlds::RunOutcome> run(const Arguments& arguments, const show::Show& show, const show::Scenario& scenario,

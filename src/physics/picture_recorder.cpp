@@ -7,6 +7,7 @@
 #include <cmath>
 #include <fstream>
 
+#include "base/log.hpp"
 #include "media/raster.hpp"
 
 namespace corvane::physics {
@@ -61,7 +62,7 @@ void PictureRecorder::save(const Picture& picture, media::OutputId display, True
   png_image image{
       .version = PNG_IMAGE_VERSION, .width = picture.width, .height = picture.height, .format = PNG_FORMAT_RGB};
   if (!png_image_write_to_file(&image, file.c_str(), 0, picture.rgb.data(), 0, nullptr)) {
-    fmt::print(stderr, "corvane: cannot write {}: {}\n", file.string(), image.message);
+    print_log("corvane: cannot write {}: {}\n", file.string(), image.message);
   }
   std::ofstream(std::filesystem::path(file).replace_extension("uyvp"), std::ios::binary)
       .write(reinterpret_cast<const char*>(picture.groups.data()), std::ssize(picture.groups));

@@ -5,6 +5,7 @@
 
 #include <cmath>
 
+#include "base/log.hpp"
 #include "evidence/layout.hpp"
 
 namespace corvane::fleet {
@@ -83,7 +84,7 @@ Result<rig::HostTime> Fleet::await_epoch(const worlds::RunOptions& options) cons
     }
     if (rig::host_now() < remind) continue;
     remind = rig::host_now() + kBetweenReminders;
-    fmt::print(stderr, "corvane: {} is waiting for {}\n", berth_.machine().name, absentees(outlook));
+    print_log("corvane: {} is waiting for {}\n", berth_.machine().name, absentees(outlook));
   }
 }
 

@@ -1,4 +1,5 @@
 #include "worlds/native/wall_socket.hpp"
+#include "base/log.hpp"
 
 namespace corvane::native {
 namespace {
@@ -35,7 +36,7 @@ void WallSocket::look_for(Plug& plug) {
   if (Result<RawPort> opened = RawPort::open(plug.interface, index)) {
     plug.port = std::move(*opened);
   } else {
-    fmt::print(stderr, "\ncorvane: {}\n", opened.error().message);
+    print_log("\ncorvane: {}\n", opened.error().message);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/log.hpp"
 #include "base/overloaded.hpp"
 #include "physics/draws.hpp"
 #include "show/export.hpp"
@@ -268,7 +269,7 @@ void NativePlant::report(NodeId node, const Result<>& outcome) {
   if (outcome) return;
   failures_.push_back(fmt::format("{} at {:.3f} s: {}", parts_.show.nodes[node].name,
                                   seconds(parts_.clock.now() - TrueTime{}), outcome.error().message));
-  fmt::print(stderr, "\ncorvane: {}\n", failures_.back());
+  print_log("\ncorvane: {}\n", failures_.back());
 }
 
 }  // namespace corvane::netns

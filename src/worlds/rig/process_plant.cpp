@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/log.hpp"
 #include "worlds/rig/roaming.hpp"
 #include "worlds/rig/snapshot.hpp"
 #include "worlds/rig/split_cables.hpp"
@@ -279,7 +280,7 @@ void ProcessPlant::finish() {
 void ProcessPlant::report(NodeId node, std::string_view what) {
   failures_.push_back(
       fmt::format("{} at {:.3f} s: {}", show_.nodes[node].name, seconds(clock().now() - TrueTime{}), what));
-  fmt::print(stderr, "\ncorvane: {}\n", failures_.back());
+  print_log("\ncorvane: {}\n", failures_.back());
 }
 
 }  // namespace corvane::rig

@@ -1,5 +1,6 @@
 #include "worlds/rig/run_rig.hpp"
 
+#include "base/log.hpp"
 #include "show/census.hpp"
 #include "worlds/rig/launcher.hpp"
 #include "worlds/rig/machine.hpp"
@@ -54,7 +55,7 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& as_writ
   const rig::HostTime began = rig::host_now();
   const std::vector<rig::Core> cores = rig::allowed_cores();
   const std::optional<std::string> warning = settings.berth || settings.lockstep ? std::nullopt : rig::too_small(show);
-  if (warning) fmt::print(stderr, "corvane: warning: {}\n", *warning);
+  if (warning) print_log("corvane: warning: {}\n", *warning);
   rig::raise_descriptor_limit();
 
   // A bad WAV file is reported once from here, rather than by every node.

@@ -1,0 +1,29 @@
+// Sends spdlog's lines to the standard output through the log's queue, so that no thread waits for their reader.
+#pragma once
+
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
+
+#include <memory>
+#include <mutex>
+
+#include "base/log.hpp"
+
+namespace corvane::cli {
+
+class LogSink final : public spdlog::sinks::base_sink<std::mutex> {
+ public:
+  static void install() {
+    spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<LogSink>()));
+  }
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t line;
+    formatter_->format(message, line);
+    write_log(STDOUT_FILENO, fmt::to_string(line));
+  }
+  void flush_() override {}
+};
+
+}  // namespace corvane::cli
