@@ -22,6 +22,9 @@ class Service {
   /// Once every endpoint has been added.
   void start() { server->start(reads_); }
 
+  /// Where every request must enter, so that reads take their turn.
+  http::Site& site() { return reads_; }
+
   /// As Hatch::ask(), but a controller that does not lead sends the caller to the one that does.
   template <class Question, class Use>
   void ask_leader(const Call& call, Question question, Use use) {

@@ -5,14 +5,17 @@
 
 #include <fstream>
 
+#include "api/nmos/node.hpp"
+#include "api/service.hpp"
 #include "evidence/scratch.hpp"
+#include "show/example.hpp"
 
 namespace corvane::api {
 namespace {
 
 struct ManualServer final : http::Server {
   http::Address address() const override { return {}; }
-  void start(http::Site&) override {}
+  void start(http::Site& served) override { site = &served; }
   void stop() override {}
   void post(std::function<void()> work) override { due.push_back(std::move(work)); }
   void after(Duration, std::function<void()> work) override { due.push_back(std::move(work)); }
@@ -21,6 +24,7 @@ struct ManualServer final : http::Server {
     for (; !due.empty(); due.pop_front()) due.front()();
   }
 
+  http::Site* site = nullptr;
   std::deque<std::function<void()>> due;
 };
 
@@ -80,6 +84,20 @@ TEST_F(AFloodOfReads, IsRefusedBeyondALimitThatIsOnlyItsCallers) {
   for (std::size_t i = 0; i <= ReadQueue::kMostWaiting; ++i) ASSERT_EQ(send("ben", "GET", "/page"), 0);
   EXPECT_EQ(send("ben", "GET", "/page"), 429);
   EXPECT_EQ(send("anna", "GET", "/page"), 0);
+}
+
+TEST(AFloodOfReadsWithNmos, IsQueuedAndRefusedAllTheSame) {
+  const evidence::Scratch folder;
+  const show::Show show = show::example("[[controller]]\nname = 'control'\nswitch = 'core'");
+  auto listener = std::make_unique<ManualServer>();
+  ManualServer& server = *listener;
+  Service service(show, show::find_node(show, "control").value(), std::move(listener), anna_and_ben(),
+                  ShowLog::open(folder.path() / "log").value(), [] { return worlds::StoreNotice{}; });
+  const nmos::Node node(service, {}, {});
+  const auto client = std::make_shared<Client>();
+  for (std::size_t i = 0; i < ReadQueue::kMostWaiting + 2; ++i)
+    server.site->handle({"GET", "/api/v1/log", {{"authorization", "Bearer ben-0123456789abcdef"}}}, client);
+  EXPECT_EQ(client->status, 429);
 }
 
 }  // namespace

@@ -24,13 +24,13 @@ http::Response dressed(http::Response response) {
 }  // namespace
 
 std::optional<http::Response> Door::screen(const http::Request& head) {
-  const std::optional<http::Response> refusal = router_.screen(head);
+  const std::optional<http::Response> refusal = site_.screen(head);
   return refusal && is_nmos(head) ? dressed(*refusal) : refusal;
 }
 
 void Door::handle(http::Request request, std::shared_ptr<http::Responder> responder) {
   if (is_nmos(request)) responder = std::make_shared<http::Dresser>(std::move(responder), dressed);
-  router_.handle(std::move(request), std::move(responder));
+  site_.handle(std::move(request), std::move(responder));
 }
 
 }  // namespace corvane::api::nmos

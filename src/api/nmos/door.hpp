@@ -1,4 +1,4 @@
-// Stands before the router, and gives the NMOS paths the manners that IS-04 and IS-05 ask for, with the same access
+// Stands before the API, and gives the NMOS paths the manners that IS-04 and IS-05 ask for, with the same access
 // rules.
 #pragma once
 
@@ -10,14 +10,14 @@ inline constexpr char kMonitorsRoot[] = "/x-manufacturer";
 
 class Door final : public http::Site {
  public:
-  explicit Door(Router& router) : router_(router) {}
+  explicit Door(http::Site& site) : site_(site) {}
 
   std::optional<http::Response> screen(const http::Request& head) override;
   void handle(http::Request request, std::shared_ptr<http::Responder> responder) override;
-  http::Response error(int status, std::string_view why) override { return router_.error(status, why); }
+  http::Response error(int status, std::string_view why) override { return site_.error(status, why); }
 
  private:
-  Router& router_;
+  http::Site& site_;
 };
 
 }  // namespace corvane::api::nmos

@@ -62,7 +62,7 @@ Node::Node(Service& service, const http::Address& address, Discovery discovery)
       registrar_(std::move(discovery)),
       catalogue_(service.show, address, [this](Kind kind, const Json& resource) { registrar_.offer(kind, resource); }),
       connections_(service, catalogue_),
-      door_(service.router) {
+      door_(service.site()) {
   add_listing("/x-nmos", Json::array({"connection/", "node/"}));
   add_listing("/x-nmos/node", Json::array({"v1.3/"}));
   add_listing("/x-nmos/connection", Json::array({"v1.1/"}));
