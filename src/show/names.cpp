@@ -12,8 +12,13 @@ namespace {
 
 constexpr std::size_t kMostListed = 24;
 
+/// Far longer than any lawful name. It bounds the work that is done on a text before the name is checked.
+constexpr std::size_t kLongestText = 255;
+
 /// Levenshtein's: the fewest insertions, deletions and changes that turn one into the other.
 std::size_t edit_distance(std::string_view from, std::string_view to) {
+  from = from.substr(0, kLongestText);
+  to = to.substr(0, kLongestText);
   std::vector<std::size_t> row(to.size() + 1);
   std::iota(row.begin(), row.end(), 0);
   for (const char letter : from) {
@@ -45,9 +50,13 @@ std::vector<std::string> alternatives(std::string_view inside, std::size_t most)
   }
   const auto first = whole_number(inside.substr(0, dots));
   const auto last = whole_number(inside.substr(dots + 2));
-  if (!first || !last || *last < *first || *last - *first >= most) return {};
+  if (!first || !last || *last < *first || *last - *first >= most || dots > kLongestText) return {};
   for (std::uint64_t n = *first; n <= *last; ++n) all.push_back(fmt::format("{:0{}}", n, dots));
   return all;
+}
+
+std::size_t longest(const std::vector<std::string>& texts) {
+  return std::ranges::max_element(texts, {}, &std::string::size)->size();
 }
 
 }  // namespace
@@ -69,6 +78,7 @@ std::optional<std::vector<std::string>> expand_braces(std::string_view text, std
     if (close == std::string_view::npos) return std::nullopt;
     const auto endings = alternatives(text.substr(open + 1, close - open - 1), most);
     if (endings.empty() || names.size() * endings.size() > most) return std::nullopt;
+    if (longest(names) + open + longest(endings) > kLongestText) return std::nullopt;
     std::vector<std::string> longer;
     for (const std::string& name : names) {
       for (const std::string& ending : endings)
@@ -77,6 +87,7 @@ std::optional<std::vector<std::string>> expand_braces(std::string_view text, std
     names = std::move(longer);
     text.remove_prefix(close + 1);
   }
+  if (names.size() > 1 && text.size() > kLongestText) return std::nullopt;
   for (std::string& name : names) name += text;
   return names;
 }

@@ -216,5 +216,34 @@ TEST(ShowFile, AMangledFileLoadsOrNamesItsLine) {
   }
 }
 
+std::string complaint_about(const std::string& text) {
+  const Result<Show> show = parse_show(text);
+  return show ? "" : show.error().message;
+}
+
+TEST(ShowFile, AKeyOfManyPartsIsRefusedBeforeItIsParsed) {
+  for (const char* part : {"a.", "\"=\".", "',#'.", "\"\\\"\"."}) {
+    std::string key;
+    for (int n = 0; n < 1000; ++n) key += part;
+    for (const char* before : {"", "[", "x = { y = \"\"\"\"z\"\"\"\", ", "# it's\n"})
+      EXPECT_THAT(complaint_about(before + key + "a = 1"), testing::HasSubstr("dots outside quotes")) << before << part;
+  }
+  EXPECT_EQ(complaint_about(kExample + ("# " + std::string(100, '.'))), "");
+}
+
+TEST(Names, BracesAreNotExpandedIntoLongTexts) {
+  const std::string tail(1000, 'x');
+  for (const std::string& bad :
+       {"{1..3}" + tail, tail + "{1..3}", "{1..3}{" + tail + "}", "{" + std::string(1000, '0') + "..3}"})
+    EXPECT_FALSE(expand_braces(bad, 9));
+}
+
+TEST(ShowFile, AChainOfSwitchesThatPtpCannotCrossIsRefused) {
+  std::string text = kExample;
+  for (int n = 0; n < 300; ++n)
+    text += fmt::format("[[switch]]\nname = 's{}'\nuplink = '{}'\n", n, n == 0 ? "core" : fmt::format("s{}", n - 1));
+  EXPECT_THAT(complaint_about(text), testing::HasSubstr("a chain of 255 switches"));
+}
+
 }  // namespace
 }  // namespace corvane::show

@@ -6,6 +6,9 @@
 namespace corvane::show::file {
 namespace {
 
+/// PTP drops an Announce that has passed this many clocks (IEEE 1588, 9.3.2.5).
+constexpr std::size_t kLongestChain = 255;
+
 using Defaults = Part::Defaults;
 
 void read_node_and_link(Table& table, Defaults& settings) {
@@ -237,6 +240,10 @@ class PlantReader {
         draft_.link_places[*link].reject(
             "these uplinks make a loop: {}; a network is a tree, so leave its root without one",
             fmt::join(climbed, " -> "));
+      }
+      if (climbed.size() > kLongestChain) {
+        draft_.link_places[*link].reject("\"{}\" is below a chain of {} switches or more; hang it nearer to the root",
+                                         climbed.front(), kLongestChain);
       }
       link = uplink_of(show_, above, network);
     }

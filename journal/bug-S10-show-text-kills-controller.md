@@ -1,0 +1,15 @@
+# A show's text killed the controller, even in a diff
+
+**Seen.** 200 KB of `a.a.a…=1` overflowed the stack. A 10 KB name with braces took 1.2 GiB. A long unknown name, or a
+chain of 20,000 switches, held the API for seconds.
+
+**Cause.** The TOML parser bounds nested values but not keys, and names were expanded and compared before their length
+was checked.
+
+**Fix.** A key has 16 dots at most, which is checked before parsing. Braces are not expanded beyond 255 letters, and
+only that many are compared for a suggestion. A chain has 255 switches at most, as PTP requires.
+
+**Test.** `ShowFile.AKeyOfManyPartsIsRefusedBeforeItIsParsed`, `Names.BracesAreNotExpandedIntoLongTexts` and
+`ShowFile.AChainOfSwitchesThatPtpCannotCrossIsRefused`.
+
+**Cost.** None for a show that could run.
