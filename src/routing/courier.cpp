@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/assert.hpp"
 #include "routing/stored.hpp"
@@ -16,7 +17,13 @@ constexpr std::uint32_t kMagic = 0x43'56'52'02;
 constexpr std::size_t kHeaderSize = 36;
 constexpr std::size_t kTagSize = crypto_verify_16_BYTES;
 constexpr std::size_t kPieceSize = wire::kMaxDatagramPayload - kHeaderSize - kTagSize;
-constexpr std::size_t kMostAssemblies = 4;
+
+/// A datagram chooses its own sender, and in a plant without keys its signer too, so each level needs a bound.
+constexpr std::size_t kMostAssembliesOfSender = 4;
+constexpr std::size_t kMostAssembliesOfSigner = 32;
+constexpr std::size_t kMostBytesOfSigner = 32 << 20;
+constexpr std::size_t kMostBytes = 128 << 20;
+constexpr std::size_t kBookkeepingOfPiece = 256;
 
 /// Keyed BLAKE2b.
 void write_tag(Bytes bytes, const Key& key, std::uint8_t* tag) {
@@ -139,16 +146,46 @@ Courier::Delivery Courier::receive(Bytes datagram) {
   return delivery;
 }
 
-std::optional<Blob> Courier::assemble(const Header& header, Bytes piece, Delivery& delivery) {
-  std::vector<Assembly>& unfinished = assemblies_[{header.signer.holder, header.from}];
-  if (const auto found = std::ranges::find(unfinished, header.digest, &Assembly::digest); found != unfinished.end()) {
-    std::rotate(found, found + 1, unfinished.end());
-  } else {
-    if (unfinished.size() == kMostAssemblies) unfinished.erase(unfinished.begin());
-    unfinished.push_back({header.digest});
+/// Forgets the oldest messages of the datagram's signer, and then those of the signers that have been silent longest.
+void Courier::make_room(const Header& header) {
+  std::vector<Assembly>& own = assemblies_[header.signer.holder].messages;
+  const auto bytes_in = [](const std::vector<Assembly>& messages) {
+    std::size_t bytes = 0;
+    for (const Assembly& each : messages) bytes += each.bytes;
+    return bytes;
+  };
+  const auto forget = [&](std::vector<Assembly>::iterator oldest) {
+    assembled_bytes_ -= oldest->bytes;
+    own.erase(oldest);
+  };
+  if (std::cmp_greater(std::ranges::count(own, header.from, &Assembly::from), kMostAssembliesOfSender))
+    forget(std::ranges::find(own, header.from, &Assembly::from));
+  while (own.size() > kMostAssembliesOfSigner || bytes_in(own) > kMostBytesOfSigner) forget(own.begin());
+  while (assembled_bytes_ > kMostBytes) {
+    const auto silent = assemblies_.extract(by_last_piece_.extract(by_last_piece_.begin()).mapped());
+    assembled_bytes_ -= bytes_in(silent.mapped().messages);
   }
-  auto& pieces = unfinished.back().pieces;
-  const bool is_new = pieces.try_emplace(header.index, piece.begin(), piece.end()).second;
+}
+
+std::optional<Blob> Courier::assemble(const Header& header, Bytes piece, Delivery& delivery) {
+  auto& [messages, last_piece] = assemblies_[header.signer.holder];
+  by_last_piece_.erase(std::exchange(last_piece, ++pieces_received_));
+  by_last_piece_[last_piece] = header.signer.holder;
+  const auto found = std::ranges::find_if(
+      messages, [&](const Assembly& each) { return each.from == header.from && each.digest == header.digest; });
+  if (found != messages.end()) {
+    std::rotate(found, found + 1, messages.end());
+  } else {
+    messages.push_back({header.from, header.digest});
+  }
+  const bool is_new = messages.back().pieces.try_emplace(header.index, piece.begin(), piece.end()).second;
+  if (is_new) {
+    messages.back().bytes += piece.size() + kBookkeepingOfPiece;
+    assembled_bytes_ += piece.size() + kBookkeepingOfPiece;
+    make_room(header);
+  }
+  if (messages.empty()) return std::nullopt;
+  const auto& pieces = messages.back().pieces;
   delivery.lacks_pieces = pieces.size() < header.count;
   if (delivery.lacks_pieces || (!is_new && header.index + 1 < header.count)) return std::nullopt;
 

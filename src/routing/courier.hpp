@@ -57,12 +57,21 @@ class Courier {
  private:
   struct Header;
   struct Assembly {
+    Uid from = 0;
     std::uint64_t digest = 0;
-    std::map<std::uint16_t, Blob> pieces;
+    std::map<std::uint16_t, Blob> pieces{};
+    std::size_t bytes = 0;  ///< of memory, roughly
+  };
+
+  /// The messages that one key has signed. The one that grew last comes last.
+  struct Assemblies {
+    std::vector<Assembly> messages;
+    std::uint64_t last_piece = 0;  ///< its key in `by_last_piece_`
   };
 
   std::optional<Key> key_for(const Header& header) const;
   std::optional<Blob> assemble(const Header& header, Bytes piece, Delivery& delivery);
+  void make_room(const Header& header);
   void open(const Header& header, Bytes encoded, Delivery& delivery);
   void apply(const KeyUpdate& update, const Key& key);
 
@@ -70,8 +79,11 @@ class Courier {
   std::uint32_t show_;
   Outlet& outlet_;
   Blob encoded_;
-  /// By signer and sender, so that no box can add a piece to another's message. The one that grew last comes last.
-  std::map<std::pair<Holder, Uid>, std::vector<Assembly>> assemblies_;
+  /// By signer, so that no box can add a piece to another's message.
+  std::map<Holder, Assemblies> assemblies_;
+  std::map<std::uint64_t, Holder> by_last_piece_;
+  std::uint64_t pieces_received_ = 0;
+  std::size_t assembled_bytes_ = 0;
 };
 
 }  // namespace corvane::routing

@@ -26,5 +26,44 @@ TEST(Courier, ALongMessageArrivesOnceByEachLegThoughItsPiecesAlternate) {
   EXPECT_EQ(whole, (std::vector{false, false, true, true}));
 }
 
+class AFloodOfPieces : public testing::Test {
+ protected:
+  /// The datagrams of a long message, on one leg.
+  static std::vector<Blob> pieces(const std::string& box, Uid from, std::size_t bytes = 2000, char letter = 'x') {
+    Cables cables;
+    cables.key_store.replace(Keyring::none().for_box(box));
+    const Handover message{.table = {.shares = {{std::string(bytes, letter)}}}};
+    Courier(from, cables).send(2, message, {holder_of(box)}, Leg::red);
+    return cables.sent;
+  }
+
+  void begin(const std::vector<Blob>& message) {
+    for (std::size_t i = 0; i + 1 < message.size(); ++i) receiver.receive(message[i]);
+  }
+  bool completes(const std::vector<Blob>& message) { return receiver.receive(message.back()).message.has_value(); }
+
+  void SetUp() override { controller.key_store.replace(Keyring::none()); }
+
+  Cables controller;
+  Courier receiver{2, controller};
+};
+
+TEST_F(AFloodOfPieces, UnderManySendersCostsItsOwnKeyItsOldestMessagesAndNoOtherKeyAny) {
+  begin(pieces("honest", 1));
+  for (Uid from = 100; from < 200; ++from) begin(pieces("box", from));
+  EXPECT_TRUE(completes(pieces("honest", 1)));
+  EXPECT_TRUE(completes(pieces("box", 199)));
+  EXPECT_FALSE(completes(pieces("box", 100)));
+}
+
+TEST_F(AFloodOfPieces, IsBoundedInBytesForOneKeyAndForAll) {
+  constexpr std::size_t kHuge = 15 << 20;
+  for (const char letter : {'a', 'b'}) begin(pieces("box", 1, kHuge, letter));
+  EXPECT_FALSE(completes(pieces("box", 1, kHuge, 'a')));
+  for (int box = 0; box < 8; ++box) begin(pieces(std::to_string(box), 1, kHuge));
+  EXPECT_TRUE(completes(pieces("7", 1, kHuge)));
+  EXPECT_FALSE(completes(pieces("0", 1, kHuge)));
+}
+
 }  // namespace
 }  // namespace corvane::routing
