@@ -31,7 +31,7 @@ void Controller::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime 
   if (!announces) {
     const Uid sender = routing::Courier::sender_of(datagram.payload);
     outlet_.answering = {sender, leg, datagram.source.address};
-    const bool accepted = controller_.on_datagram(leg, datagram.payload, arrived);
+    const bool accepted = controller_.on_datagram(leg, datagram.payload, arrived, datagram.source.address);
     outlet_.answering.reset();
     if (accepted) return addresses_.learn(sender, leg, datagram.source.address, clock_.now());
   }
@@ -41,6 +41,7 @@ void Controller::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime 
 LocalTime Controller::run() {
   outlet_.poll_disk(controller_);
   network_.set_marks(controller_.marks());
+  controller_.set_addresses({network_.address(Leg::red), network_.address(Leg::blue)});
   const LocalTime due = controller_.run();
   store_.set_deaf(controller_.is_deaf());
   return std::min(due, outlet_.poll_due());

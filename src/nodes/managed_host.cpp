@@ -53,10 +53,13 @@ bool ManagedHost::on_beacon(Leg leg, const wire::Datagram& datagram, LocalTime a
   const auto heard = client_.open_beacon(datagram.payload);
   if (!heard) return false;
   const auto& [controller, beacon] = *heard;
-  const bool is_new = !controller_lives_.contains(controller);
-  if (is_new && controller_lives_.size() == kMostControllers) return false;
+  const bool is_new = !beacons_.contains(controller);
+  if (beacon.is_replayed(leg, datagram.source.address.bits)) return false;
+  if (is_new && beacons_.size() == kMostControllers) return false;
+  // A recording of an earlier build's beacon could come from anywhere.
+  if (beacons_[controller].has_addresses() && !beacon.has_addresses()) return false;
   addresses_.learn(controller, leg, datagram.source.address, std::min(arrived, platform_.clock.now()));
-  if (std::exchange(controller_lives_[controller], beacon.life) != beacon.life) client_.prompt(platform_.clock.now());
+  if (std::exchange(beacons_[controller], beacon).life != beacon.life) client_.prompt(platform_.clock.now());
   if (!is_new) return true;
   client_.set_controllers(addresses_.peers());
   if (running_) follow(*running_);

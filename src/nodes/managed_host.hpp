@@ -48,7 +48,7 @@ class ManagedHost final : public platform::Host {
   std::optional<SharedDisk> link_disk_;  ///< shared by one clock after another, as the node is started again
   platform::Platform platform_;          ///< with the part of the disk that holds the routes
   AddressBook addresses_;
-  std::map<Uid, std::uint64_t> controller_lives_;
+  std::map<Uid, routing::Beacon> beacons_;  ///< the last from each controller
   RouteOutlet outlet_;
   routing::ShowClient client_;
 

@@ -7,6 +7,11 @@
 #include "routing/term.hpp"
 
 namespace corvane::routing {
+namespace {
+
+constexpr Duration kLongestDoubt = 10s;
+
+}  // namespace
 
 Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outlet& outlet,
                        std::function<LocalTime()> now)
@@ -49,7 +54,9 @@ void Controller::index_show() {
     if (member.uid == uid_ || (controls && member.removed)) continue;
     if (controls) colleagues_.push_back(member.uid);
     KeyServer::Member& speaker = speakers[member.uid];
-    speaker.is_optional = member.removed || member.is_undescribed;
+    // Where addresses are not fixed the switches are other makers', and have no keys.
+    speaker.is_optional = member.is_undescribed || (sends_beacons_ && member.role == Member::Role::network_switch);
+    speaker.is_removed = member.removed;
     for (const std::string& name : member.names) speaker.holders.push_back(controls ? kControllers : holder_of(name));
   }
   key_server_.set_members(speakers);
@@ -105,12 +112,12 @@ bool Controller::hear(Leg leg, Courier::Signer signer, ShowReport&& report, Loca
   return true;
 }
 
-bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived) {
+bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::Ipv4 source) {
   Courier::Delivery delivery = courier_.receive(datagram);
   if (delivery.dropped) note_drop(delivery, arrived);
   if (!delivery.authentic) return false;
-  if (delivery.message && std::holds_alternative<Beacon>(*delivery.message)) {
-    return std::ranges::count(colleagues_, delivery.from) > 0;
+  if (const auto* beacon = delivery.message ? std::get_if<Beacon>(&*delivery.message) : nullptr) {
+    return std::ranges::count(colleagues_, delivery.from) > 0 && !beacon->is_replayed(leg, source.bits);
   }
   // A box reports on its settings under its own name, since it may have no place in the show.
   if (delivery.from == delivery.signer.holder && !nodes_.contains(delivery.from)) {
@@ -186,10 +193,23 @@ void Controller::on_failed(std::string why) {
 
 void Controller::on_fenced() {
   term_.reset();
+  key_server_.set_serving(false);
   trouble_.clear();
 }
 
+/// A standby knows only its file's show, and an old store may still list a box that was stolen. The wait for a later
+/// show is bounded, since a box that only claims to have one must not prevent the change of keys that shuts it out.
+bool Controller::knows_members() {
+  if (!term_ || !may_have_old_show()) {
+    doubting_since_.reset();
+    return term_ != nullptr;
+  }
+  if (!doubting_since_) doubting_since_ = now_();
+  return now_() - *doubting_since_ > kLongestDoubt;
+}
+
 LocalTime Controller::run() {
+  key_server_.set_serving(knows_members());
   key_server_.run(now_());
   if (key_server_.take_retirement()) events_.emplace_back(KeysRetired{});
   const LocalTime next = term_ ? term_->run(now_()) : LocalTime::never();
@@ -208,7 +228,9 @@ LocalTime Controller::greet() {
   ++greeting_.sequence;
   const Keyring& ring = outlet_.keys().ring();
   greeting_.keys = {ring.oldest().number, ring.newest().number, ring.newest().number};
-  if (sends_beacons_) key_server_.send(Courier::kEveryone, Beacon{greeting_.life, greeting_.sequence});
+  if (sends_beacons_)
+    key_server_.send(Courier::kEveryone,
+                     Beacon{greeting_.life, greeting_.sequence, addresses_.red.bits, addresses_.blue.bits});
   for (const Uid colleague : colleagues_) key_server_.send(colleague, greeting_);
   return greet_at_ = now_() + kBulletinInterval;
 }

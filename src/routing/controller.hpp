@@ -34,7 +34,10 @@ class Controller final : public Desk {
   ~Controller() override;
 
   /// False if it is not from the show's nodes.
-  bool on_datagram(Leg leg, Bytes datagram, LocalTime arrived);
+  bool on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::Ipv4 source = {});
+
+  /// This controller's own, which its beacons state.
+  void set_addresses(PerLeg<wire::Ipv4> addresses) { addresses_ = addresses; }
 
   /// A SAP packet, from anyone. False if it is refused.
   bool on_announcement(const wire::Datagram& datagram) { return directory_.hear(datagram, now_()); }
@@ -84,6 +87,7 @@ class Controller final : public Desk {
   void index_show();
   const Member* member_at(NodeId node) const;
   std::vector<Notice> placed(std::vector<Notice> notices) const;
+  bool knows_members();
   LocalTime greet();
 
   Uid uid_;
@@ -106,13 +110,15 @@ class Controller final : public Desk {
   TroubleLog troubles_;
 
   bool sends_beacons_;
+  PerLeg<wire::Ipv4> addresses_;
   std::vector<Uid> colleagues_;
   Noticeboard staff_board_;
   Bulletin greeting_;
   LocalTime greet_at_;
 
   std::unique_ptr<Term> term_;
-  std::string trouble_;  ///< why the store does not open
+  std::string trouble_;                      ///< why the store does not open
+  std::optional<LocalTime> doubting_since_;  ///< that its show is the latest
   LocalTime heard_;
   Leadership announced_;
   std::vector<Event> events_;

@@ -58,7 +58,7 @@ void KeyServer::update(Uid node, const Peer& peer, Generation oldest) {
   const Keyring& ring = keys_.ring();
   const std::optional<Key> present = ring.key_of(peer.signer.holder, peer.signer.generation);
   const std::optional<Key> next = ring.key_of(peer.signer.holder, in_use_);
-  if (peer.member.is_controller() || !present || !next) return;
+  if (!serving_ || peer.member.is_removed || peer.member.is_controller() || !present || !next) return;
   const Blob offer = encode(KeyGeneration{in_use_, *next, ring.find(in_use_)->plant});
   courier_.send(node, KeyUpdate{encrypt(offer, *present), oldest}, peer.signer, peer.leg);
 }

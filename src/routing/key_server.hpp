@@ -12,12 +12,13 @@
 
 namespace corvane::routing {
 
-/// Nothing here is stored: it all follows from the key file and from the nodes' bulletins. Standbys serve keys too.
+/// Nothing here is stored: it all follows from the key file and from the nodes' bulletins.
 class KeyServer {
  public:
   struct Member {
     std::vector<Holder> holders;  ///< the boxes that may speak for it, the likeliest first
     bool is_optional = false;     ///< it may never speak, so it is waited for only once it has been heard
+    bool is_removed = false;      ///< it may have been stolen, so it is neither sent new keys nor waited for
 
     bool is_controller() const { return holders.front() == kControllers; }
   };
@@ -28,9 +29,14 @@ class KeyServer {
   /// Every other node of the show.
   void set_members(const Members& members);
 
+  /// Keys are handed out only while the members are known to be those of the latest show.
+  void set_serving(bool serving) { serving_ = serving; }
+
+  Generation oldest_accepted() const { return oldest_accepted_; }
+
   enum class Standing : std::uint8_t {
     member,    ///< the signer may speak for the node that it names
-    retired,   ///< the same, but with a retired key. It has been sent the new one
+    retired,   ///< the same, but with a retired key. It is sent the new one, unless it was removed
     stranger,  ///< the box has a key of this show, but fills no such place in it
   };
 
@@ -59,13 +65,16 @@ class KeyServer {
   void use(Generation generation);
   Generation common_to_controllers(LocalTime now) const;
   void update(Uid node, const Peer& peer, Generation oldest);
-  static bool is_waited_for(const Peer& peer) { return peer.heard || !peer.member.is_optional; }
+  static bool is_waited_for(const Peer& peer) {
+    return !peer.member.is_removed && (peer.heard || !peer.member.is_optional);
+  }
 
   KeyStore& keys_;
   Courier& courier_;
   std::map<Uid, Peer> peers_;
   Generation in_use_;
   Generation oldest_accepted_ = 0;
+  bool serving_ = false;
   bool has_retired_ = false;
   LocalTime started_;
   LocalTime review_at_;

@@ -123,10 +123,19 @@ struct ShowDirective {
   bool release = false;         ///< its place has gone to a spare, so the box is to stop and forget its settings
 };
 
-/// From each controller to every node, where addresses are not fixed. Its source address is what it says.
+/// From each controller to every node, where addresses are not fixed. It tells where that controller is.
 struct Beacon {
   std::uint64_t life = 0;
   std::uint64_t sequence = 0;
+  std::uint32_t red_address = 0;  ///< both are zero from an earlier build
+  std::uint32_t blue_address = 0;
+
+  bool has_addresses() const { return red_address != 0 || blue_address != 0; }
+
+  /// True for a copy that somebody else has sent.
+  bool is_replayed(Leg leg, std::uint32_t source) const {
+    return has_addresses() && source != (leg == Leg::red ? red_address : blue_address);
+  }
 };
 
 }  // namespace corvane::routing

@@ -33,6 +33,10 @@ constexpr std::size_t kCopiesNeeded = 3;
 
 constexpr std::size_t kMostStrangers = 1024;
 
+/// Versions are microseconds of show time, so none is near this. A claim far beyond it could only make them wrap.
+constexpr ShowVersion kLatestHonestVersion = ShowVersion{1} << 62;
+constexpr ShowVersion kLongestStep = 1 << 20;
+
 ShowId id_of(const StoredShow& stored) { return {stored.uid, stored.version, digest_of(stored.document)}; }
 
 std::optional<Key> copy_key(const KeyStore& keys, Generation generation) {
@@ -114,13 +118,39 @@ bool ShowServer::is_ahead(const ShowId& theirs) const {
 }
 
 bool ShowServer::offers_newer_copy(const Box& box) const {
-  return is_ahead(box.report.copy.show) && box.report.copy.digest != box.fetched;
+  return is_ahead(box.report.copy.show) && box.report.copy.digest != box.fetched && may_claim(box.signer);
 }
 
-void ShowServer::note(const ShowId& theirs, std::string_view node, LocalTime now) {
+/// A retired key counts only for a node of the show, which is about to be sent the new key.
+bool ShowServer::may_claim(Courier::Signer signer) const {
+  if (!keys_.ring().find(signer.generation)) return false;
+  const auto box = boxes_.find(signer.holder);
+  return signer.generation >= oldest_accepted_ || box == boxes_.end() ||
+         (box->second.member && !box->second.member->removed);
+}
+
+void ShowServer::review_claim(Generation oldest_accepted, LocalTime now) {
+  oldest_accepted_ = oldest_accepted;
+  if (!newest_ || may_claim(claimant_)) return;
+  newest_.reset();
+  source_.reset();
+  // The dropped claim may have hidden a true one.
+  for (const auto& [holder, box] : boxes_) {
+    note(box.report.show, box.report.box, now, holder);
+    if (offers_newer_copy(box)) note(box.report.copy.show, box.report.box, now, holder);
+  }
+}
+
+void ShowServer::note(const ShowId& theirs, std::string_view node, LocalTime now, std::optional<Holder> box) {
   poll_ends_ = std::min(poll_ends_, now + kPoll);
   if (!newest_) lagging_since_ = now;
-  if (is_ahead(theirs) && (!newest_ || theirs.version > newest_->first.version)) newest_ = {theirs, std::string(node)};
+  if (!is_ahead(theirs) || (newest_ && theirs.version <= newest_->first.version)) return;
+  const Courier::Signer signer =
+      box ? boxes_.at(*box).signer : Courier::Signer{kControllers, keys_.ring().newest().number};
+  const ShowVersion base = std::max(id_.version, kLatestHonestVersion);
+  if (!may_claim(signer) || (theirs.version > base && theirs.version - base > kLongestStep)) return;
+  newest_ = {theirs, std::string(node)};
+  claimant_ = signer;
 }
 
 void ShowServer::weigh_provisional(const Box& box) {
@@ -168,14 +198,14 @@ std::optional<StoredShow> ShowServer::hear(Courier::Signer signer, ShowReport&& 
   if (box.backoff == 0ns || box.due == LocalTime::never()) schedule(signer.holder, box, now);
 
   weigh_provisional(box);
-  note(box.report.show, box.report.box, now);
+  note(box.report.show, box.report.box, now, signer.holder);
   choose_keepers(box, now);
   if (!is_copied_ && has_enough_copies()) {
     is_copied_ = true;
     schedule_all(now);
   }
   if (offers_newer_copy(box)) {
-    note(box.report.copy.show, box.report.box, now);
+    note(box.report.copy.show, box.report.box, now, signer.holder);
     if (!source_ || now - fetched_at_ > kSlowestSource || !offers_newer_copy(boxes_.at(*source_))) {
       source_ = signer.holder;
       fetched_at_ = now;

@@ -39,7 +39,12 @@ class ShowServer {
 
   /// Whether the store is behind a node that has this version.
   bool is_ahead(const ShowId& theirs) const;
-  void note(const ShowId& theirs, std::string_view node, LocalTime now);
+
+  /// A node claims to have that version. `box` is empty if the claim came in a device's status.
+  void note(const ShowId& theirs, std::string_view node, LocalTime now, std::optional<Holder> box = {});
+
+  /// Drops a claim whose key has lost its right to make one.
+  void review_claim(Generation oldest_accepted, LocalTime now);
 
   /// True while the store's show may be the wrong one: the first nodes are still reporting, or lag() has a reason.
   /// A node that does not run that show already is then given neither settings nor a table.
@@ -111,6 +116,7 @@ class ShowServer {
 
   static bool is_reachable(const Box& box, LocalTime now);
   bool offers_newer_copy(const Box& box) const;
+  bool may_claim(Courier::Signer signer) const;
   bool has_heard_all() const;
   void weigh_provisional(const Box& box);
   void index_members();
@@ -152,6 +158,8 @@ class ShowServer {
   bool is_copied_ = false;  ///< enough of the keepers have saved the present version
 
   std::optional<std::pair<ShowId, std::string>> newest_;  ///< that is ahead of the store's, and who runs it
+  Courier::Signer claimant_;                              ///< of `newest_`
+  Generation oldest_accepted_ = 0;
   LocalTime lagging_since_;
   std::optional<Holder> source_;  ///< of the copy that is being fetched
   CopyId fetching_;

@@ -210,6 +210,7 @@ std::string Station::lacks_proof(const Awaited& awaited, const Switch& made) con
     const Source* one_legged = one_legged_in({playing.feed});
     const Serial proved = awaited.ticket.emergency || one_legged ? playing.proved_on_one : playing.proved_on_both;
     if (proved >= made.serial || !awaited.change.touches(playing.feed.outputs)) continue;
+    if (!plant_.knows(playing.feed.stream)) return kSwitching;
     if (playing.wrong_stream && !playing.arriving.red && !playing.arriving.blue) {
       return plant_.stream(playing.feed.stream).source.name + kWrongStream;
     }

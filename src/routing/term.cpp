@@ -9,6 +9,11 @@ namespace {
 
 constexpr char kEpochKey[] = "epoch";
 
+/// Beyond this, one status raises the epoch by one step at most, so that no box can make it wrap. A store that has lost
+/// such an epoch still climbs back to it.
+constexpr std::uint64_t kHighestHonestEpoch = std::uint64_t{1} << 62;
+constexpr std::uint64_t kLongestEpochStep = 1 << 20;
+
 /// To reach every receiver despite some loss, join the streams, and arm the switch.
 constexpr Duration kSceneLead = 200ms;
 /// One receiver's outcome can be proved again after a crash, so it can wait for the others'.
@@ -128,7 +133,8 @@ void Term::hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived,
   }
   // Either another controller leads, or this store is old. The next commit shows which.
   const bool outranked = latest.leader.life != leader_.life && latest.leader.epoch >= epoch_wanted_;
-  if (outranked) epoch_wanted_ = latest.leader.epoch + 1;
+  if (outranked)
+    epoch_wanted_ = std::min(latest.leader.epoch, std::max(epoch_wanted_, kHighestHonestEpoch) + kLongestEpochStep) + 1;
   if (news == Session::News::new_life) unsaved_.insert(device);
   if (news == Session::News::new_life || outranked) save_at_ = std::min(save_at_, arrived);
 }
@@ -233,6 +239,7 @@ void Term::keep_memo(const std::string& name, std::optional<std::string> text, L
 }
 
 LocalTime Term::run(LocalTime now) {
+  show_server_.review_claim(sender_.oldest_accepted(), now);
   if (show_server_.run(now)) {
     for (std::size_t device = 0; device < stations_.size(); ++device) stirred_.insert(device);
     if (show_server_.has_unsaved_changes()) save_at_ = std::min(save_at_, now);

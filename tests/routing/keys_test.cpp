@@ -92,5 +92,34 @@ TEST_F(Keys, NoKeyCrossesTheNetworkInTheClear) {
   }
 }
 
+TEST_F(Keys, OneDevicesEpochCannotMakeTheControllersWrap) {
+  Status status = overheard();
+  status.sequence += 1000;
+  status.leader = {~std::uint64_t{1}, 1};
+  Forger forger(model, show_keys().for_box(rack(0)));
+  Courier(0, forger).send(model.controller().id, status);
+  model.run_for(1s);
+  model.controller().reboot();
+  model.run_for(2s);
+  EXPECT_EQ(ask(add(1, 2, 1)).outcome, Outcome::acknowledged);
+
+  reboot_with(model.controller(), {});
+  model.run_for(5s);
+  EXPECT_EQ(ask(add(1, 4, 1)).outcome, Outcome::acknowledged) << "an empty store climbs back to that epoch";
+}
+
+TEST_F(Keys, AStatusThatNamesAnUnknownStreamAcknowledgesNothingAndCrashesNothing) {
+  model.silent_streams = {1};
+  const Reply reply = ask(add(0, 2, 1));
+  ASSERT_EQ(reply.outcome, Outcome::pending);
+  Status status = overheard();
+  status.sequence += 1000;
+  status.playing.push_back({.feed = stereo(2, 1), .proved_on_both = 1000});
+  status.playing.insert(status.playing.begin(), {.feed = stereo(2, ~StreamId{1})});
+  Forger forger(model, show_keys().for_box(rack(0)));
+  Courier(0, forger).send(model.controller().id, status);
+  EXPECT_EQ(outcome_after(50ms, reply), Outcome::pending);
+}
+
 }  // namespace
 }  // namespace corvane::routing::test

@@ -1,0 +1,138 @@
+// What a controller gives to, and believes of, a box whose key is old.
+#include <gmock/gmock.h>
+
+#include "routing/model.hpp"
+
+namespace corvane::routing::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr Uid kShow = 1, kController = 10, kMember = 11, kStolen = 12, kSwitch = 13;
+
+struct Host final : Outlet {
+  explicit Host(Keyring ring) : key_store(std::move(ring)) {}
+  void send(Leg, Uid to, Bytes datagram) override { sent.emplace_back(to, Blob(datagram.begin(), datagram.end())); }
+  void commit(Transaction) override { is_committing = true; }
+  KeyStore& keys() override { return key_store; }
+
+  KeyStore key_store;
+  std::vector<std::pair<Uid, Blob>> sent;
+  bool is_committing = false;
+};
+
+/// Two grandmasters, of which one has been removed, and another maker's switch.
+class OldKeys : public testing::Test {
+ protected:
+  static ControllerSettings settings() {
+    using enum Member::Role;
+    CompiledShow show{.uid = kShow, .settings_of = [](NodeId) { return NodeSettings{}; }};
+    show.members = {{kMember, 0, grandmaster, {"gm"}},
+                    {kStolen, 1, grandmaster, {"stolen"}, true},
+                    {kSwitch, 2, network_switch, {"core-red"}}};
+    return {kController, std::move(show), {}, true};
+  }
+
+  void run_for(Duration span) {
+    for (const LocalTime end = now + span; now < end; now += 10ms) {
+      if (std::exchange(host.is_committing, false)) controller.on_committed();
+      controller.run();
+    }
+  }
+
+  void say(Host& box, Uid as, const Message& message) {
+    Courier courier(as, box);
+    courier.send(kController, message);
+    for (const auto& [to, datagram] : std::exchange(box.sent, {})) controller.on_datagram(Leg::red, datagram, now);
+    for (const auto& [to, datagram] : std::exchange(host.sent, {})) courier.receive(datagram);
+    run_for(300ms);
+  }
+
+  void send_bulletins(Host& box, Uid as, int count = 10) {
+    for (int n = 0; n < count; ++n) {
+      const Keyring& ring = box.key_store.ring();
+      Bulletin bulletin{.life = 1, .sequence = ++sequence};
+      bulletin.keys = {ring.oldest().number, ring.newest().number, ring.newest().number};
+      say(box, as, bulletin);
+    }
+  }
+
+  void claim(Host& box, ShowVersion version) {
+    const std::string name = box.key_store.ring().box;
+    say(box, holder_of(name),
+        ShowReport{.life = 1, .sequence = ++sequence, .box = name, .is_grandmaster = true, .show = {kShow, version}});
+  }
+
+  void change_keys(bool retire = false) {
+    Keyring ring = show_keys({"secret", "another"});
+    ring.generations.front().retired = retire;
+    host.key_store.replace(ring);
+    run_for(300ms);
+  }
+
+  static Generation newest(const Host& box) { return box.key_store.ring().newest().number; }
+  std::string trouble() const { return controller.leadership().trouble; }
+
+  LocalTime now{};
+  std::uint64_t sequence = 0;
+  Host host{show_keys()};
+  Host member{show_keys().for_box("gm")};
+  Host stolen{show_keys().for_box("stolen")};
+  Controller controller{settings(), 1, host, [this] { return now; }};
+};
+
+TEST_F(OldKeys, ARemovedBoxIsNeitherSentNewKeysNorWaitedFor) {
+  controller.on_opened({});
+  send_bulletins(stolen, kStolen);
+  change_keys();
+  send_bulletins(member, kMember);
+  send_bulletins(stolen, kStolen);
+  EXPECT_EQ(newest(member), 2);
+  EXPECT_EQ(newest(stolen), 1);
+  EXPECT_EQ(controller.keys().oldest_accepted, 2);
+}
+
+TEST_F(OldKeys, AStandbyHandsOutNoKeySinceItsShowMayBeOld) {
+  change_keys();
+  send_bulletins(member, kMember);
+  EXPECT_EQ(newest(member), 1);
+  controller.on_opened({});
+  send_bulletins(member, kMember);
+  EXPECT_EQ(newest(member), 2);
+}
+
+TEST_F(OldKeys, AClaimToALaterShowDelaysNewKeysButDoesNotPreventThem) {
+  controller.on_opened({});
+  claim(stolen, 1000);
+  change_keys();
+  send_bulletins(member, kMember);
+  EXPECT_EQ(newest(member), 1);
+  send_bulletins(member, kMember, 40);
+  EXPECT_EQ(newest(member), 2);
+  EXPECT_THAT(trouble(), IsEmpty()) << "the claim has gone with its key";
+}
+
+TEST_F(OldKeys, ARetiredKeyClaimsALaterShowOnlyForANodeOfTheShowAndUntilItIsForgotten) {
+  controller.on_opened({});
+  change_keys(true);
+  Host stranger{show_keys().for_box("stranger")};
+  claim(stranger, 1000);
+  claim(stolen, 1000);
+  EXPECT_THAT(trouble(), IsEmpty());
+  claim(member, 1000);
+  EXPECT_THAT(trouble(), HasSubstr("gm has a later version"));
+
+  host.key_store.replace({"", {host.key_store.ring().newest()}});
+  run_for(300ms);
+  EXPECT_THAT(trouble(), IsEmpty());
+}
+
+TEST_F(OldKeys, AVersionThatWouldWrapIsNotBelieved) {
+  controller.on_opened({});
+  claim(member, ~ShowVersion{1});
+  EXPECT_THAT(trouble(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace corvane::routing::test
