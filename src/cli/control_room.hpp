@@ -6,6 +6,7 @@
 #include "cli/api_intercom.hpp"
 #include "cli/plant_arguments.hpp"
 #include "store/local_etcd.hpp"
+#include "worlds/rig/held_port.hpp"
 
 namespace corvane::cli {
 

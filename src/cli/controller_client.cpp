@@ -89,6 +89,16 @@ std::size_t ControllerClient::position_of(const http::Address& address) {
   return position;
 }
 
+/// A redirection repeats what the store says, so a token follows it only to one of --controller, or of their --peers.
+bool ControllerClient::may_ask(const http::Address& leader, http::Client& standby, Duration patience) const {
+  if (token_.empty() || std::ranges::count(controllers_, leader, &http::Client::address) > 0) return true;
+  const Result<http::Response> response =
+      standby.send({"GET", "/api/v1/health", {{"authorization", "Bearer " + token_}}}, patience);
+  const Json health = response ? Json::parse(response->body, nullptr, false) : Json();
+  if (!health.contains("peers")) return false;
+  return std::count(health["peers"].begin(), health["peers"].end(), Json(leader.url())) > 0;
+}
+
 /// The first answer that is final; or when the time is up, the one that says most.
 Result<http::Response> ControllerClient::persist(http::Request request) {
   if (const Result<> found = find_controllers(); !found) return tl::unexpected(found.error());
@@ -110,9 +120,12 @@ Result<http::Response> ControllerClient::persist(http::Request request) {
                   response.error().message);
     const auto leader = http::Address::parse(status == 307 ? http::field(response->headers, "location") : "");
     // A token that was sent over TLS must not follow a redirection out of it.
-    if (leader && leader->tls >= controllers_[next].address().tls) {
+    const bool is_as_safe = leader && leader->tls >= controllers_[next].address().tls;
+    if (is_as_safe && may_ask(*leader, controllers_[next], patience)) {
       next = position_of(*leader);
     } else if (status != 202) {
+      if (is_as_safe && !best)
+        best = fail("the leader is said to be at {}; to send your token there, add it to --controller", leader->url());
       next = (next + 1) % controllers_.size();
     }
     if (status != 202 && tries > 0) std::this_thread::sleep_for(kBetweenTries);

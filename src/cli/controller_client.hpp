@@ -51,6 +51,7 @@ class ControllerClient {
   Result<Json> parsed(const Result<std::string>& body) const;
   Result<> find_controllers();
   std::size_t position_of(const http::Address& address);
+  bool may_ask(const http::Address& leader, http::Client& standby, Duration patience) const;
   Result<http::Response> persist(http::Request request);
   tl::unexpected<Error> report(Error error) const;
 

@@ -7,8 +7,10 @@
 
 namespace corvane::evidence {
 
-Scratch::Scratch() {
-  std::string name = std::filesystem::temp_directory_path() / "corvane-XXXXXX";
+Scratch::Scratch() : Scratch(std::filesystem::temp_directory_path()) {}
+
+Scratch::Scratch(const std::filesystem::path& parent) {
+  std::string name = parent / "corvane-XXXXXX";
   CORVANE_ASSERT(::mkdtemp(name.data()) != nullptr);
   path_ = name;
 }

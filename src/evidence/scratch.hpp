@@ -8,6 +8,7 @@ namespace corvane::evidence {
 class Scratch {
  public:
   Scratch();
+  explicit Scratch(const std::filesystem::path& parent);
   Scratch(const Scratch&) = delete;
   Scratch& operator=(const Scratch&) = delete;
   ~Scratch();

@@ -118,7 +118,7 @@ Result<EtcdSettings> EtcdSettings::parse(std::string_view url) {
   for (const std::string_view member : split(url.substr(0, slash), ',')) {
     const Result<http::Address> address = http::Address::parse(member);
     if (!address) return tl::unexpected(address.error());
-    settings.members.push_back(*address);
+    settings.members.push_back({http::percent_decoded(address->host), address->port, address->tls});
   }
   if (settings.members.empty()) return fail("name etcd's members, as in etcd://10.0.0.1:2379,10.0.0.2:2379");
   return settings;

@@ -1,80 +1,128 @@
 #include "store/local_etcd.hpp"
 
+#include <fcntl.h>
+
 #include <fstream>
+#include <span>
 #include <thread>
 
 #include "store/etcd.hpp"
 #include "store/etcd_gateway.hpp"
+#include "worlds/descriptor.hpp"
 
 namespace corvane::store {
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr std::size_t kMembers = 3;
 constexpr char kProgram[] = "/usr/bin/etcd";
-constexpr char kHost[] = "127.0.0.1";
 constexpr Duration kLongestStart = 30s;
 
-}  // namespace
+/// The path of a Unix socket holds 107 bytes.
+constexpr std::size_t kLongestTemporaryFolder = 80;
 
-Result<LocalEtcd> LocalEtcd::start(const std::filesystem::path& folder) {
-  if (access(kProgram, X_OK) != 0) return fail("there is no {}: install etcd-server, or name a cluster", kProgram);
-  std::error_code shown_by_etcd;
-  std::filesystem::create_directories(folder, shown_by_etcd);
-  LocalEtcd etcd;
-  if (const Result<> held = etcd.hold_ports(folder / "ports"); !held) return tl::unexpected(held.error());
+/// Earlier builds listened on loopback, and kept each member's port for clients and then each one's for peers here.
+constexpr char kPortsFile[] = "ports";
 
-  const auto url = [&](std::size_t port) { return fmt::format("http://{}:{}", kHost, etcd.ports_[port].number); };
-  std::string cluster = "--initial-cluster";
-  for (std::size_t i = 0; i < kMembers; ++i)
-    cluster += fmt::format("{}m{}={}", i ? ',' : '=', i + 1, url(kMembers + i));
-  for (std::size_t i = 0; i < kMembers; ++i) {
-    const std::string name = fmt::format("m{}", i + 1);
-    const std::string place = folder / name;
-    Result<rig::Child> member =
-        rig::Child::start({"--name=" + name, "--data-dir=" + place, "--logger=zap", "--log-outputs=" + place + ".log",
-                           "--pre-vote", "--auto-compaction-retention=1m", cluster, "--listen-client-urls=" + url(i),
-                           "--advertise-client-urls=" + url(i), "--listen-peer-urls=" + url(kMembers + i),
-                           "--initial-advertise-peer-urls=" + url(kMembers + i)},
-                          {}, rig::Child::Layout::random, kProgram);
-    if (!member) return tl::unexpected(member.error());
-    etcd.members_.push_back(std::move(*member));
-  }
-  return etcd.await_quorum(folder).map([&] { return std::move(etcd); });
+/// etcd makes a socket with the name that follows the scheme, in its working folder.
+std::string socket_url(std::string_view purpose, std::size_t member) {
+  return fmt::format("unix://{}:{}", purpose, member + 1);
 }
 
-/// A member remembers its peers' addresses, so a cluster that starts again needs the same ones.
-Result<> LocalEtcd::hold_ports(const std::filesystem::path& record) {
-  std::ifstream earlier(record);
-  std::string numbers;
-  while (ports_.size() < 2 * kMembers) {
-    std::uint16_t number = 0;
-    earlier >> number;
-    Result<rig::HeldPort> port = rig::HeldPort::hold(kHost, number);
-    if (!port) return fail("etcd: {}", port.error().message);
-    numbers += fmt::format("{}\n", port->number);
-    ports_.push_back(std::move(*port));
-  }
-  std::ofstream(record) << numbers;
-  return {};
-}
-
-Result<> LocalEtcd::await_quorum(const std::filesystem::path& folder) {
-  EtcdGateway gateway(EtcdSettings::parse(url())->members, "launcher");
+/// Repeats a call until it succeeds.
+Result<Json> insist(EtcdGateway& gateway, std::string_view method, const Json& request, std::span<rig::Child> members,
+                    const fs::path& folder) {
   const auto deadline = std::chrono::steady_clock::now() + kLongestStart;
-  while (!gateway.call("kv/range", {{"key", base64("corvane")}})) {
-    for (rig::Child& member : members_) {
+  for (;;) {
+    if (const auto reply = gateway.call(method, request)) return *reply;
+    for (rig::Child& member : members) {
       if (const auto how = member.reap()) return fail("etcd ended ({}); its logs are in {}", *how, folder.string());
     }
     if (std::chrono::steady_clock::now() > deadline)
       return fail("etcd did not start; its logs are in {}", folder.string());
     std::this_thread::sleep_for(50ms);
   }
+}
+
+}  // namespace
+
+Result<LocalEtcd> LocalEtcd::start(const fs::path& folder) {
+  if (access(kProgram, X_OK) != 0) return fail("there is no {}: install etcd-server, or name a cluster", kProgram);
+  std::error_code shown_by_etcd;
+  fs::create_directories(folder, shown_by_etcd);
+  LocalEtcd etcd;
+  return (fs::exists(folder / kPortsFile, shown_by_etcd) ? etcd.leave_loopback(folder) : Result<>())
+      .and_then([&] { return etcd.start_members(folder, {}); })
+      .map([&] { return std::move(etcd); });
+}
+
+Result<> LocalEtcd::start_members(const fs::path& folder, const std::vector<std::string>& old_peer_urls) {
+  // A member that was killed leaves its sockets behind, so each start has a new folder.
+  std::error_code unusable;
+  const fs::path temporary = fs::absolute(fs::temp_directory_path(unusable), unusable);
+  const bool fits = !temporary.empty() && temporary.native().size() <= kLongestTemporaryFolder;
+  sockets_ = std::make_unique<evidence::Scratch>(fits ? temporary : "/tmp");
+  const Descriptor sockets(open(sockets_->path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!sockets) return refused("make a folder for etcd's sockets");
+  std::string cluster = "--initial-cluster";
+  for (std::size_t i = 0; i < kMembers; ++i)
+    cluster += fmt::format("{}m{}={}", i ? ',' : '=', i + 1, socket_url("peer", i));
+  for (std::size_t i = 0; i < kMembers; ++i) {
+    const std::string name = fmt::format("m{}", i + 1);
+    const std::string place = fs::absolute(folder / name);
+    const std::string client = socket_url("client", i);
+    const std::string peer = socket_url("peer", i);
+    Result<rig::Child> member =
+        rig::Child::start({"--name=" + name, "--data-dir=" + place, "--logger=zap", "--log-outputs=" + place + ".log",
+                           "--pre-vote", "--auto-compaction-retention=1m", cluster, "--listen-client-urls=" + client,
+                           "--advertise-client-urls=" + client,
+                           "--listen-peer-urls=" + peer + (old_peer_urls.empty() ? "" : "," + old_peer_urls[i]),
+                           "--initial-advertise-peer-urls=" + peer},
+                          {}, rig::Child::Layout::random, kProgram, {.folder = sockets.number()});
+    if (!member) return tl::unexpected(member.error());
+    members_.push_back(std::move(*member));
+  }
+  EtcdGateway gateway(EtcdSettings::parse(url())->members, "launcher");
+  return insist(gateway, "kv/range", {{"key", base64("corvane")}}, members_, folder).map([](const Json&) {});
+}
+
+/// A member remembers its peers' addresses, so an earlier build's cluster runs once more on those, to be told the new.
+Result<> LocalEtcd::leave_loopback(const fs::path& folder) {
+  std::ifstream ports(folder / kPortsFile);
+  std::vector<std::string> old_urls;
+  for (std::uint16_t port = 0; ports >> port;) old_urls.push_back(fmt::format("http://127.0.0.1:{}", port));
+  if (old_urls.size() != 2 * kMembers) return {};
+  old_urls.erase(old_urls.begin(), old_urls.begin() + kMembers);
+  if (Result<> started = start_members(folder, old_urls); !started) return started;
+
+  const std::vector<http::Address> addresses = EtcdSettings::parse(url())->members;
+  const auto ask = [&](std::size_t member, std::string_view method, const Json& request) {
+    EtcdGateway gateway({addresses[member]}, "launcher");
+    return insist(gateway, method, request, members_, folder);
+  };
+  for (std::size_t i = 0; i < kMembers; ++i) {
+    const Result<Json> moved = ask(i, "maintenance/status", Json::object()).and_then([&](const Json& status) {
+      const Json id = status.value("header", Json::object()).value("member_id", Json());
+      return ask(i, "cluster/member/update", {{"ID", id}, {"peerURLs", Json::array({socket_url("peer", i)})}});
+    });
+    if (!moved) return tl::unexpected(moved.error());
+  }
+  // A member that has synced a later entry has also synced that the changes above are committed.
+  for (std::size_t i = 0; i < kMembers; ++i) {
+    const Result<Json> synced = ask(i, "kv/deleterange", {{"key", base64("corvane")}});
+    if (!synced) return tl::unexpected(synced.error());
+  }
+  members_.clear();
+  std::error_code tried_again_at_next_start;
+  fs::remove(folder / kPortsFile, tried_again_at_next_start);
   return {};
 }
 
 std::string LocalEtcd::url() const {
   std::string url(EtcdSettings::kScheme);
-  for (std::size_t i = 0; i < kMembers; ++i) url += fmt::format("{}{}:{}", i ? "," : "", kHost, ports_[i].number);
+  const std::string path = http::percent_encoded((sockets_->path() / "client").native());
+  for (std::size_t i = 0; i < kMembers; ++i) url += fmt::format("{}{}:{}", i ? "," : "", path, i + 1);
   return url;
 }
 

@@ -1,11 +1,13 @@
-// Three members of the machine's own etcd on loopback, for a rig whose controllers share a show.
+// Three members of the machine's own etcd, for a rig whose controllers share a show. Only this user can reach them.
 #pragma once
 
 #include <filesystem>
+#include <memory>
+#include <string>
 #include <vector>
 
+#include "evidence/scratch.hpp"
 #include "worlds/rig/child.hpp"
-#include "worlds/rig/held_port.hpp"
 
 namespace corvane::store {
 
@@ -18,10 +20,10 @@ class LocalEtcd {
   std::string url() const;
 
  private:
-  Result<> hold_ports(const std::filesystem::path& record);
-  Result<> await_quorum(const std::filesystem::path& folder);
+  Result<> start_members(const std::filesystem::path& folder, const std::vector<std::string>& old_peer_urls);
+  Result<> leave_loopback(const std::filesystem::path& folder);
 
-  std::vector<rig::HeldPort> ports_;  ///< each member's for clients, then each one's for its peers
+  std::unique_ptr<evidence::Scratch> sockets_;  ///< a folder of mode 700
   std::vector<rig::Child> members_;
 };
 

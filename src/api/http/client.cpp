@@ -1,5 +1,7 @@
 #include "api/http/client.hpp"
 
+#include <boost/asio/local/stream_protocol.hpp>
+
 #include "api/http/beast.hpp"
 
 namespace corvane::http {
@@ -30,7 +32,21 @@ class Client::Connection {
   }
 
  private:
+  bool is_local() const { return address_.host.starts_with('/'); }
+
+  /// Once it is connected, a Unix socket is read and written as a TCP socket is.
+  void connect_locally() {
+    const asio::local::stream_protocol::endpoint server(fmt::format("{}:{}", address_.host, address_.port));
+    asio::local::stream_protocol::socket socket(context_, server.protocol());
+    // Asio's own connect() would wait for a server whose backlog is full.
+    socket.native_non_blocking(true);
+    if (::connect(socket.native_handle(), server.data(), static_cast<socklen_t>(server.size())) != 0)
+      throw system_error(errno, boost::system::system_category());
+    wire_->plain.socket().assign(tcp::v4(), socket.release());
+  }
+
   awaitable<void> connect() {
+    if (is_local()) co_return connect_locally();
     const auto endpoints = tcp::resolver(context_).resolve(address_.host, std::to_string(address_.port));
     co_await wire_->plain.async_connect(endpoints, use_awaitable);
     wire_->plain.socket().set_option(tcp::no_delay(true));
@@ -39,9 +55,10 @@ class Client::Connection {
 
   awaitable<void> exchange(const Request& request, Response& response) {
     if (!wire_->plain.socket().is_open()) co_await connect();
+    const std::string host = is_local() ? "localhost" : address_.authority();
     const std::string text =
         fmt::format("{} {} HTTP/1.1\r\nhost: {}\r\n{}content-length: {}\r\n\r\n{}", request.method, request.target,
-                    address_.authority(), lines_of(request.headers), request.body.size(), request.body);
+                    host, lines_of(request.headers), request.body.size(), request.body);
     co_await asio::async_write(*wire_, asio::buffer(text), use_awaitable);
 
     beast::http::response_parser<beast::http::string_body> parser;

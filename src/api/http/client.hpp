@@ -12,6 +12,7 @@ namespace corvane::http {
 class Client {
  public:
   /// With TLS, the server's certificate must be signed by `authority`, or if that is empty by one of the system's.
+  /// A host that begins with a slash means the Unix socket at the path HOST:PORT, as etcd names them.
   explicit Client(Address address, std::filesystem::path authority = {});
   Client(Client&&) noexcept;
   ~Client();

@@ -17,6 +17,7 @@ struct Redirections {
   int input = -1;
   int output = -1;   ///< for errors too
   int network = -1;  ///< a network namespace
+  int folder = -1;   ///< to work in
 };
 
 class Child {
