@@ -657,7 +657,7 @@ components:
       type: object
       properties:
         key: { type: string, description: The same for as long as the cause is }
-        cause: { enum: [cable-cut, switch-down, path-down, node-lost, loss, skew, margin, gaps, no-grandmaster, no-backup, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk, round-trip, reference] }
+        cause: { enum: [cable-cut, switch-down, path-down, node-lost, loss, skew, margin, gaps, out-of-place, no-grandmaster, no-backup, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk, round-trip, reference] }
         severity: { enum: [warning, unprotected, failing] }
         title: *text
         effect: *text
@@ -777,5 +777,5 @@ components:
         stream: *maybe
         first_packet: { type: integer }
         packets: *count
-        cause: { enum: [lost, late, overrun, muted, wrong-stream] }
+        cause: { enum: [lost, late, overrun, muted, wrong-stream, realigned] }
         count: *count

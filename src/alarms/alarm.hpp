@@ -28,6 +28,7 @@ enum class Cause : std::uint8_t {
   skew,
   margin,
   gaps,  ///< that no other alarm explains
+  out_of_place,
   no_grandmaster,
   no_backup,
   clock_adrift,  ///< in holdover, or unlocked
@@ -87,10 +88,10 @@ constexpr std::string_view name(Severity severity) {
 }
 
 constexpr std::string_view name(Cause cause) {
-  constexpr std::string_view kNames[] = {"cable-cut",    "switch-down", "path-down", "node-lost",      "loss",
-                                         "skew",         "margin",      "gaps",      "no-grandmaster", "no-backup",
-                                         "clock-adrift", "wrong-time",  "store",     "duplicate",      "not-understood",
-                                         "wrong-key",    "other-show",  "disk",      "round-trip",     "reference"};
+  constexpr std::string_view kNames[] = {
+      "cable-cut", "switch-down",    "path-down",      "node-lost",  "loss",         "skew",       "margin",
+      "gaps",      "out-of-place",   "no-grandmaster", "no-backup",  "clock-adrift", "wrong-time", "store",
+      "duplicate", "not-understood", "wrong-key",      "other-show", "disk",         "round-trip", "reference"};
   return kNames[static_cast<int>(cause)];
 }
 

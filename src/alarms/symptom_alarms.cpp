@@ -102,7 +102,7 @@ Alarm thin_margin(const Scene& scene) {
 }
 
 Alarm gaps(const Scene& scene) {
-  const Test is_sick = [](const Trace& trace) { return trace.is_failing() && !is_excused(trace); };
+  const Test is_sick = [](const Trace& trace) { return trace.has_gaps() && !is_excused(trace); };
   Alarm alarm = gather(scene, Cause::gaps, is_sick, [](const Trace&) {});
   if (alarm.routes == 0) return alarm;
   alarm.severity = Severity::failing;
@@ -110,6 +110,19 @@ Alarm gaps(const Scene& scene) {
   alarm.effect = fmt::format("Packets went unplayed on {}.", victims_in_words(scene.show, alarm));
   alarm.advice =
       "Nothing on their way is known to be down. Each device's list of gaps says whether they were lost or late.";
+  return alarm;
+}
+
+Alarm out_of_place(const Scene& scene) {
+  const Test is_sick = [](const Trace& trace) { return trace.out_of_place; };
+  Alarm alarm = gather(scene, Cause::out_of_place, is_sick, [](const Trace&) {});
+  if (alarm.routes == 0) return alarm;
+  alarm.severity = Severity::failing;
+  alarm.title = "Sound is out of place " + common_end(scene, is_sick, alarm);
+  alarm.effect = fmt::format("There may be an echo on {}.", victims_in_words(scene.show, alarm));
+  alarm.advice =
+      "Each output moves once its packets come in time for its right place. Look at the sender's clock, and for a "
+      "delay on both networks.";
   return alarm;
 }
 
@@ -133,8 +146,8 @@ Alarm no_reports(const Scene& scene, const std::vector<Alarm>& found) {
 
 void find_symptoms(const Scene& scene, std::vector<Alarm>& alarms) {
   for (const Alarm& alarm :
-       {no_reports(scene, alarms), gaps(scene), loss_on(scene, Leg::red), loss_on(scene, Leg::blue),
-        skew_on(scene, Leg::red), skew_on(scene, Leg::blue), thin_margin(scene)}) {
+       {no_reports(scene, alarms), gaps(scene), out_of_place(scene), loss_on(scene, Leg::red),
+        loss_on(scene, Leg::blue), skew_on(scene, Leg::red), skew_on(scene, Leg::blue), thin_margin(scene)}) {
     if (alarm.routes > 0) alarms.push_back(alarm);
   }
 }

@@ -22,7 +22,7 @@ const media::RouteStats* stats_of(const routing::ListedDevice& device, const med
 
 }  // namespace
 
-bool Trace::is_failing() const {
+bool Trace::has_gaps() const {
   return unseen || (blocked.red && blocked.blue) || gaps > 0 || standing == routing::Standing::silent;
 }
 
@@ -91,6 +91,7 @@ void Tracer::remember(Memory& memory, const media::RouteStats& stats, Duration n
 
 void Tracer::summarise(const Memory& memory, Duration now, Trace& trace) {
   if (now - memory.seconds[0].reported >= kSymptomLasts) return;
+  trace.out_of_place = memory.stats->out_of_place;
   trace.skew = memory.seconds[0].beat.skew;
   trace.margin = memory.seconds[0].beat.margin;
   for (const auto& [reported, beat] : memory.seconds) {

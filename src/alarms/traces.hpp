@@ -23,6 +23,7 @@ struct Trace {
   std::uint64_t gaps = 0;
   std::optional<Duration> skew;    ///< the least of the last three seconds' means, so that one hiccup is no trend
   std::optional<Duration> margin;  ///< likewise the most
+  bool out_of_place = false;
 
   bool unseen = false;   ///< its receiver is silent
   PerLeg<bool> blocked;  ///< it crosses a break
@@ -33,7 +34,8 @@ struct Trace {
     return loss[leg] - (gaps > 0 && !excused[other(leg)] ? std::min(loss.red, loss.blue) : 0);
   }
 
-  bool is_failing() const;
+  bool has_gaps() const;  ///< or may have, unseen
+  bool is_failing() const { return has_gaps() || out_of_place; }
   bool is_unprotected() const;
 };
 

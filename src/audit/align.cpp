@@ -6,8 +6,6 @@
 namespace corvane::audit {
 
 void AlignJudge::hear(NodeId node, std::size_t life, const evidence::Played& played, std::int64_t slip) {
-  // An output that slews by itself, and says so, is compared only with the others of its stream.
-  if (played.unlocked && played.displacement.lag != 0ns) return;
   slip += media::samples_in(played.displacement.lag);
   const Span fired{media::time_of(played.fire).ns, media::time_of(played.fire + played.samples).ns};
   devices_[node].all[{life, slip}] += fired;

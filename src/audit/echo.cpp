@@ -80,7 +80,7 @@ void EchoJudge::judge_pairs(const std::vector<Position>& positions, TrueTime at,
   std::vector<const Position*> hindmost;
   for (const Position& position : positions) {
     const NodeId node = position.output.first;
-    if (may_slew(position, at)) continue;
+    if (may_yet_move(position, at)) continue;
     const auto other = std::ranges::find_if(
         hindmost, [&](const Position* each) { return hearing_.meetings.agreed(node, each->output.first, at); });
     if (other == hindmost.end()) {
@@ -99,25 +99,18 @@ void EchoJudge::judge_pairs(const std::vector<Position>& positions, TrueTime at,
   apart(false);
 }
 
-/// A marked output that a renumbering has displaced has the time to slew, if it sounded on both sides of the fault or
-/// plays a foreign stream.
-bool EchoJudge::may_slew(const Position& position, TrueTime at) {
+/// A marked output that a renumbering has displaced has 2 s to move, if it sounded on both sides of the fault or plays
+/// a foreign stream.
+bool EchoJudge::may_yet_move(const Position& position, TrueTime at) const {
   const Sound& sound = *position.sound;
   const NodeId node = position.output.first;
   const bool foreign = media::is_foreign(sound.stream);
   const NodeId sender = foreign ? node : hearing_.show.streams[sound.stream].sender;
-  const Duration distance =
-      abs(sound.lag + (foreign ? 0ns : sound.shift - hearing_.right_shift(sound.stream, node, at)));
+  const Duration distance = foreign ? behind(position, at) : sound.shift - hearing_.right_shift(sound.stream, node, at);
   const TrueTime displaced =
       std::max(hearing_.sample_clocks[sender].last_renumbered(at), hearing_.sample_clocks[node].last_renumbered(at));
   if (!sound.marked || distance == 0ns || (!foreign && displaced - sound.unbroken_since < kSoundedBefore)) return false;
-
-  Allowance& allowance = allowances_[position.output];
-  if (std::exchange(allowance.displaced, displaced) != displaced) {
-    const Duration slewing = from_seconds(std::min(seconds(distance) / kSlewRate, seconds(24h * 365)));
-    allowance.until = std::max(at, displaced + kMeeting) + slewing;
-  }
-  return at < allowance.until;
+  return at < displaced + kMeeting;
 }
 
 }  // namespace corvane::audit

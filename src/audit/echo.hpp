@@ -26,23 +26,16 @@ class EchoJudge {
     Duration ahead{};
   };
 
-  /// Until when an output may go on slewing.
-  struct Allowance {
-    TrueTime displaced;  ///< by the renumbering that this allowance is for
-    TrueTime until;
-  };
-
   bool is_ever_apart(const std::vector<Entry>& entries, Span time);
   void judge(StreamId stream, std::vector<Entry>& entries, Span time, Spans& echo);
   void judge_pairs(const std::vector<Position>& positions, TrueTime at, Onset& apart);
-  bool may_slew(const Position& position, TrueTime at);
+  bool may_yet_move(const Position& position, TrueTime at) const;
   Duration behind(const Entry& entry, TrueTime at) const;
 
   Hearing& hearing_;
   TrueTime judged_until_;
   Spread spread_;
   std::map<StreamId, Onset> apart_;
-  std::map<OutputKey, Allowance> allowances_;
 };
 
 }  // namespace corvane::audit

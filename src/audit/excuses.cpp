@@ -108,33 +108,11 @@ Spans Excuses::between_two_times(const Delivery& delivery) const {
   return delivery.stamped_in(apart - agreed, in_flight);
 }
 
-Spans Excuses::delayed(const Delivery& delivery) {
-  Spans packets;
-  if (media::is_foreign(delivery.stream)) return packets;
-  for (const Leg leg : kLegs) {
-    for (const show::Hop& hop : paths_of(delivery).legs[leg].hops) {
-      const show::LinkEnd& from = hearing_.show.links[hop.link].from(hop.direction);
-      const auto log = harmed_.find({from.node, from.port, delivery.stream});
-      if (log == harmed_.end()) continue;
-      for (const auto& [at, harmed] : log->second) {
-        if (harmed.harm == evidence::Harm::delayed) packets += packets_named(harmed, delivery);
-      }
-    }
-  }
-  return packets;
-}
-
-Spans Excuses::slewing(const Delivery& delivery) const {
-  const auto found = hearing_.slewing.find({delivery.receiver, delivery.stream});
-  return found == hearing_.slewing.end() ? Spans{} : found->second;
-}
-
 bool Excuses::only_renumbering_near(const Delivery& delivery, TrueTime at) {
   const NodeId sender = hearing_.show.streams[delivery.stream].sender;
   const Span lately = between(at - kMeeting, at + kLongestPause);
   if (!intersects(hearing_.sample_clocks[sender].renumbered(), lately) &&
-      !intersects(hearing_.sample_clocks[delivery.receiver].renumbered(), lately) &&
-      !intersects(slewing(delivery), lately)) {
+      !intersects(hearing_.sample_clocks[delivery.receiver].renumbered(), lately)) {
     return false;
   }
   const Paths& paths = paths_of(delivery);

@@ -43,13 +43,7 @@ class Excuses {
   /// The packets of `delivery` that were sent while faults had its two ends on two times, or just after.
   Spans between_two_times(const Delivery& delivery) const;
 
-  /// The packets of `delivery` that a fault delayed on either network, by however little.
-  Spans delayed(const Delivery& delivery);
-
-  /// When an output of its stream, at its receiver, was slewing by itself.
-  Spans slewing(const Delivery& delivery) const;
-
-  /// Whether an end was renumbered just before `at`, or an output was slewing, with one path free of harm.
+  /// Whether an end was renumbered just before `at`, with one path free of harm.
   bool only_renumbering_near(const Delivery& delivery, TrueTime at);
 
   /// In the receiver's count.

@@ -91,7 +91,6 @@ struct Hearing {
   std::vector<SampleTrack> sample_clocks;
   Meetings meetings;
   std::set<std::pair<const Request*, NodeId>> on_another_time;  ///< late for a scene, and not on its time
-  std::map<std::pair<NodeId, StreamId>, Spans> slewing;  ///< when an output of a receiver's stream slewed by itself
   std::vector<Spans> without_time;              ///< when each device had good reason neither to send nor to play
   std::vector<Spans> may_mute;                  ///< when one that is set to mute said unlocked
   std::vector<std::vector<Join>> joins_of_all;  ///< by receiver: when it had all its streams to join, lives first

@@ -43,6 +43,7 @@ void Ledger::continue_from(Ledger& former, const evidence::RouteRenumbered& rout
       std::min(former.last_stamp_,
                former.time_of(former.packets_of(former.spells_.back().units).upper(), former.judged_until_) + 1s);
   is_sequel_ = true;
+  shifts_[-kForever] = former.shift_before(kForever);
   deliveries_ = former.deliveries_;
   unbroken_from_ = -kForever;
 }
@@ -63,8 +64,8 @@ void Ledger::stop(media::SampleTime from) {
 std::optional<std::int64_t> Ledger::play(TrueTime at, const evidence::Played& played) {
   const Span units{played.stamp.n, played.stamp.n + played.samples};
   const Duration latency = latency_at(played.stamp);
-  if (played.outcome == Outcome::late && played.unlocked && played.displacement.lag < 0ns && played.ready < latency)
-    late_while_early_ += packets_of(units);
+  if (played.outcome != Outcome::late && played.displacement.packets != shift_before(units.upper()))
+    shifts_[units.lower()] = played.displacement.packets;
   if (played.singled_out) singled_out_.push_back({packets_of(units), played.ready});
   if (played.ready > latency + played.displacement.lag - kTwoTimes / 2) near_deadline_ += units;
   const Spell* spell = spell_of(units);
@@ -173,8 +174,6 @@ void Ledger::judge(const Delivery& delivery) {
 
 void Ledger::judge_missing(const Delivery& delivery, const Spans& gaps) {
   Spans excused = books_.excuses.excused(delivery);
-  // An output that is still early has less than the latency, so a packet that a fault delays may miss it.
-  if (!late_while_early_.empty()) excused += late_while_early_ & books_.excuses.delayed(delivery);
   if (!contains(excused, gaps)) excused += excused_by_two_times(delivery, gaps);
   const Spans avoidable = gaps - excused;
   MediaFigures& figures = books_.hearing.report.media;
@@ -194,15 +193,24 @@ void Ledger::judge_missing(const Delivery& delivery, const Spans& gaps) {
   books_.rejoin.hear_gap(receiver_, time_of(first(avoidable), judged_until_), count(avoidable));
 }
 
-/// A stream that sounded throughout loses nothing to a renumbering, so the gap that ends such a run has no excuse.
+/// A stream that sounded throughout loses only what its output must to take its place, and nothing if it is in place.
 Spans Ledger::excused_by_two_times(const Delivery& delivery, const Spans& gaps) {
   Spans excused = books_.excuses.between_two_times(delivery);
   if (excused.empty() || cadence_.is_video()) return excused;
   for (const Span gap : gaps) {
     const TrueTime at = time_of(gap.lower(), judged_until_);
-    if (sounded_until(gap.lower(), gaps) && books_.excuses.only_renumbering_near(delivery, at)) excused -= gap;
+    if (!sounded_until(gap.lower(), gaps) || !books_.excuses.only_renumbering_near(delivery, at)) continue;
+    const std::int64_t right = cadence_.packets_in(books_.hearing.right_shift(stream_, receiver_, at + playout_));
+    const std::int64_t distance = std::abs(right - shift_before(gap.lower() * units_per_packet_));
+    const std::int64_t move = distance > 0 ? distance + cadence_.packets_in(kMovePause) : 0;
+    excused -= Span{std::min(gap.lower() + move, gap.upper()), gap.upper()};
   }
   return excused;
+}
+
+std::int64_t Ledger::shift_before(std::int64_t unit) const {
+  const auto next = shifts_.lower_bound(unit);
+  return next == shifts_.begin() ? 0 : std::prev(next)->second;
 }
 
 /// Whether the route had long played unbroken, and with time in hand, when it came to `packet`.

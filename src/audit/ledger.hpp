@@ -77,6 +77,7 @@ class Ledger {
   void judge(const Delivery& delivery);
   void judge_missing(const Delivery& delivery, const Spans& gaps);
   Spans excused_by_two_times(const Delivery& delivery, const Spans& gaps);
+  std::int64_t shift_before(std::int64_t unit) const;
   bool sounded_until(media::PacketNumber packet, const Spans& gaps) const;
   void count_damaged_frames(const Spans& gaps);
   void tally_latency(const Delivery& delivery, const Spans& excused, Spans avoidable);
@@ -103,10 +104,9 @@ class Ledger {
   TrueTime last_stamp_;  ///< whose deadline falls within the life
 
   std::vector<Spell> spells_;
-  Spans played_;            ///< in units, and not judged yet
-  Spans late_;              ///< in packets
-  Spans late_while_early_;  ///< those that were ready within the latency, at an output that was slewing from before its
-                            ///< place
+  Spans played_;                                 ///< in units, and not judged yet
+  Spans late_;                                   ///< in packets
+  std::map<std::int64_t, std::int64_t> shifts_;  ///< in packets, from each unit at which the output's shift changed
   std::deque<SingledOut> singled_out_;
   GapAccount gaps_;
   media::PacketNumber shared_packet_ = -1;  ///< the last that two routes both reported

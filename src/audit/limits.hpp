@@ -35,13 +35,16 @@ inline constexpr Duration kRealigning = 1s;
 /// A route that has played unbroken for this long has sounded throughout, and a renumbering may cost it nothing.
 inline constexpr Duration kThroughout = 2500ms;
 
+/// An output that must move loses the distance, and this pause.
+inline constexpr Duration kMovePause = 2ms;
+
 /// An output that had sounded for this long when it was displaced did so before the fault ended.
 inline constexpr Duration kSoundedBefore = 1500ms;
 
 /// An output that pauses for less than this has not stopped sounding, and may not move.
 inline constexpr Duration kShortestPause = 1ms;
 
-/// One that pauses for less than this has sounded on both sides of a fault, and may slew.
+/// One that pauses for less than this has sounded on both sides of a fault, and may keep its place for a while.
 inline constexpr Duration kLongestPause = 400ms;
 
 /// A route that has had power and a whole path for this long on end must have played.

@@ -32,9 +32,6 @@ void OutputJudge::hear(const Testimony& testimony, const evidence::Played& playe
                      .slip = length_of(slip),
                      .setting = (played.fire - played.stamp - slip) * media::kMaxChannels + played.first_channel,
                      .marked = played.unlocked}});
-  if (played.displacement.lag != 0ns)
-    hearing_.slewing[{testimony.node, played.stream}] +=
-        between(testimony.at - kLongestPause, testimony.at + kLongestPause);
 }
 
 void OutputJudge::hear(const Testimony& testimony, const evidence::Shown& shown) {
@@ -105,8 +102,7 @@ void OutputJudge::judge_place(const OutputKey& key, const Sound& sound, Duration
     }
   }
   const bool excused = sound.marked && may_keep_its_place(key.first, sound);
-  const bool lingers = sound.lag != 0ns && (!sound.marked || end_of(sound.time) - start_of(sound.time) > 2ms);
-  if (!outputs_[key].misplaced((!right && !excused) || lingers)) return;
+  if (!outputs_[key].misplaced((!right && !excused) || sound.lag != 0ns)) return;
   const Duration late = sound.shift + sound.lag - hearing_.right_shift(sound.stream, key.first, captured);
   complain(Promise::play, key, sound, fmt::format("played {} {}", in_words(abs(late)), late > 0ns ? "late" : "early"));
 }

@@ -52,14 +52,6 @@ void PatchJudge::set_latency(Duration latency) {
   for (Spell* spell : spells_) spell->next_latency = std::min(spell->next_latency, latency);
 }
 
-void PatchJudge::hear(const evidence::Played& played) {
-  const Duration lag = std::max(played.displacement.lag, 0ns);
-  for (Spell* spell : spells_) {
-    if (spell->feed.first == played.output && spell->until >= played.stamp.n && spell->from <= played.stamp.n)
-      spell->lag = media::samples_in(ceil<std::chrono::milliseconds>(lag));
-  }
-}
-
 void PatchJudge::hear(TrueTime at, const routing::TableStatus& table) {
   table.confirmed ? unconfirmed_ -= between(at, TrueTime::never()) : unconfirmed_ += between(at, TrueTime::never());
 }
@@ -97,7 +89,7 @@ void PatchJudge::judge(TrueTime until) {
     if (hearing_.sample_clocks[rack_.node].count.offset_near(end, life_)) next_ = stamps.upper();
     judged_until_ = end;
   }
-  std::erase_if(spells_, [&](const Spell* spell) { return next_ && silent_from(*spell) + spell->lag < *next_; });
+  std::erase_if(spells_, [&](const Spell* spell) { return next_ && silent_from(*spell) < *next_; });
 }
 
 /// True if all is well, and will stay so until a route or the stage changes.
@@ -181,7 +173,7 @@ Spans PatchJudge::uncovered(const Feed& feed, std::int64_t output, Span stamps) 
     if (spell->until == kForever) continue;
     // Under a shorter delay or latency, these stamps would have fired while the old route was still sounding.
     const std::int64_t from = spell->until > spell->from ? spell->until : stamp_at(spell->started);
-    holes -= Span{from, silent_from(*spell) + spell->lag - fire_offset(feed, spell->next_latency)};
+    holes -= Span{from, silent_from(*spell) - fire_offset(feed, spell->next_latency)};
   }
   return holes;
 }

@@ -16,7 +16,6 @@ class PatchJudge {
 
   void start(TrueTime at, const evidence::RouteStarted& started);
   void stop(TrueTime at, media::OutputId output, media::SampleTime from);
-  void hear(const evidence::Played& played);
   void set_latency(Duration latency);
   void hear(TrueTime at, const routing::TableStatus& table);
 

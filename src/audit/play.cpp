@@ -27,8 +27,6 @@ void PlayJudge::hear_patch(const Testimony& testimony) {
     if (hearing_.knows(started->stream)) with_patch([&](PatchJudge& it) { it.start(testimony.at, *started); });
   } else if (const auto* stopped = testimony.as<evidence::RouteStopped>()) {
     with_patch([&](PatchJudge& it) { it.stop(testimony.at, stopped->output, stopped->from); });
-  } else if (const auto* played = testimony.as<evidence::Played>()) {
-    with_patch([&](PatchJudge& it) { it.hear(*played); });
   } else if (testimony.as<evidence::LatencyChanged>()) {
     latency_.hear(testimony);
     with_patch([&](PatchJudge& it) { it.set_latency(latency_.claimed_by(testimony)); });

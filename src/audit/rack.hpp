@@ -16,7 +16,6 @@ struct Rack {
     std::int64_t until = kForever;
     TrueTime started;  ///< when it said so
     TrueTime stopped = TrueTime::never();
-    std::int64_t lag = 0;  ///< samples by which its output, while it slewed, last sounded behind its place
     Duration latency{};
     Duration next_latency{};  ///< the shortest that a route which follows it may have
   };

@@ -15,7 +15,7 @@ struct Sound {
   Span time;                 ///< true: when they fired, less the output's set delay
   Span captured;             ///< the same samples, in their sender's count
   Duration shift{};          ///< the receiver's count, less the sender's
-  Duration lag{};            ///< by which they fired after their stamps said, while the output slewed
+  Duration lag{};            ///< by which they fired after their stamps said, which sound never may
   Duration slip{};           ///< by which they were misplaced besides
   std::int64_t setting = 0;  ///< changes when the crew gives the output another delay or channel
   bool marked = false;

@@ -107,7 +107,7 @@ constexpr auto words(timing::Reason)     { return std::array{"in-step", "no-show
                                                              "bound-too-wide", "slewing", "no-grandmaster",
                                                              "legs-disagree", "provisional-time"}; }
 constexpr auto words(platform::Button)   { return platform::kButtonWords; }
-constexpr auto words(media::GapCause)    { return std::array{"lost", "late", "overrun", "muted", "wrong-stream"}; }
+constexpr auto words(media::GapCause)    { return std::array{"lost", "late", "overrun", "muted", "wrong-stream", "realigned"}; }
 constexpr auto words(Deed)               { return std::array{"patch", "save-live", "save-routes", "recall", "delete",
                                                              "apply", "apply-removing", "withdraw"}; }
 constexpr auto words(BootKind)           { return std::array{"file", "other-show", "spare"}; }

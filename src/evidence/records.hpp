@@ -93,7 +93,6 @@ struct Tapped {
   std::uint16_t height = 0;
   std::uint16_t size = 0;
   std::uint32_t offset = 0;  ///< of these bytes within the picture
-  std::int32_t lag_ns = 0;   ///< of audio's first sample, after `fire`
   std::array<std::uint8_t, 75> bytes{};
 };
 

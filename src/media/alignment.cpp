@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "media/fractional_delay.hpp"
-
 namespace corvane::media {
 namespace {
 
@@ -14,28 +12,20 @@ constexpr Duration kLongestHold = 1500ms;
 
 }  // namespace
 
-Alignment::Move Alignment::decide(bool playable, bool can_slew, ShowTime now) {
+Alignment::Move Alignment::decide(bool playable, ShowTime now) {
   leaving_ &= is_sounding(now) && wanted_ != shift_;
   if (leaving_) return Move::leave;  // or a late copy would keep it sounding
   if (!is_sounding(now)) return playable ? Move::restart : Move::stay;
   if (wanted_ == shift_ || !playable || now - wanted_since_ < kAgreement) return Move::stay;
   leaving_ = wanted_since_ - sounding_since_ < kJustBegun;
-  if (leaving_) return Move::leave;
-  return can_slew ? Move::slew : Move::restart;
+  return leaving_ ? Move::leave : Move::restart;
 }
 
-void Alignment::restart(Duration right) {
+void Alignment::restart(Duration right, ShowTime now) {
+  // A late output sounds on while it fires what it has already been handed.
+  if (is_sounding(now)) last_sound_ += std::max(shift_ - right, 0ns);
   wanted_ = shift_ = right;
-  lag_ = {};
 }
-
-void Alignment::slew(Duration right, SampleTime from) {
-  lag_ = lag(from - samples_in(right - shift_)) + shift_ - right;
-  shift_ = right;
-  slewing_from_ = from;
-}
-
-Duration Alignment::lag(SampleTime stamp) const { return lag_ == 0ns ? lag_ : lag_after(lag_, stamp - slewing_from_); }
 
 bool Alignment::holds_back_early_packet(ShowTime now) {
   if (is_sounding(now)) return false;

@@ -12,14 +12,14 @@ namespace corvane::media {
 
 /// A *shift* is what must be added to the sender's count to get the receiver's. The right one is the sender's
 /// renumbering less the receiver's. A silent output takes the right one at once. One that is sounding keeps its own,
-/// so nothing is heard when both ends are renumbered alike. If the right one then stays different, the output slews.
+/// so nothing is heard when both ends are renumbered alike. If the right one then stays different, the output pauses
+/// and takes it. Shifts are whole milliseconds, and to slew even one would echo for over 2 s.
 class Alignment {
  public:
   enum class Move : std::uint8_t {
     stay,     ///< it keeps its shift
     leave,    ///< it has only just begun: it falls silent, and then begins again as any silent output does
-    restart,  ///< it is silent, or cannot slew: it takes the right shift after a pause
-    slew,     ///< it takes the right shift, with a lag that keeps the sound where it was and then shrinks
+    restart,  ///< it takes the right shift after a pause
   };
 
   Duration shift() const { return shift_; }
@@ -32,7 +32,7 @@ class Alignment {
   bool is_steady(Duration right) const { return right == shift_ && !is_astray(); }
 
   /// Whether the output is not where its stamps say.
-  bool is_astray() const { return wanted_ != shift_ || lag_ != 0ns; }
+  bool is_astray() const { return wanted_ != shift_; }
 
   /// Takes the right shift from a packet that is newer than any played.
   void want(Duration right, ShowTime now) {
@@ -40,23 +40,12 @@ class Alignment {
   }
 
   /// What to do about that packet. `playable` says if it is in time under the right shift.
-  Move decide(bool playable, bool can_slew, ShowTime now);
+  Move decide(bool playable, ShowTime now);
 
-  /// Whether a slew has been wanted for so long that it may wait no more for a good moment.
-  bool is_overdue(ShowTime now) const { return now - wanted_since_ > 2 * kAgreement; }
+  /// Whether a move has been wanted for so long that it may wait no more for a good moment.
+  bool is_overdue(ShowTime now) const { return now - wanted_since_ > kAgreement + 100ms; }
 
-  void restart(Duration right);
-
-  /// `from` is the stamp, under the right shift, of the first packet that is to have it.
-  void slew(Duration right, SampleTime from);
-
-  /// How much later than its sample the packet with this stamp fires.
-  Duration lag(SampleTime stamp) const;
-
-  /// Whole samples that cover any lag at `stamp`. None for an output that is early.
-  std::int64_t samples_behind(SampleTime stamp) const {
-    return samples_in(ceil<std::chrono::milliseconds>(std::max(lag(stamp), 0ns)));
-  }
+  void restart(Duration right, ShowTime now);
 
   /// Whether a silent output should leave a packet unplayed, because it came before it can have been captured. Its
   /// sender is then on another time, and the clocks will soon agree. If they do not, late sound is better than none.
@@ -66,7 +55,6 @@ class Alignment {
     if (!is_sounding(now)) sounding_since_ = now;
     last_sound_ = now;
     last_stamp_ = stamp;
-    if (lag_ != 0ns && lag(stamp) == 0ns) lag_ = {};
   }
 
  private:
@@ -76,12 +64,10 @@ class Alignment {
   bool leaving_ = false;
   Duration shift_{};
   Duration wanted_{};  ///< the right shift, as the newest packet had it
-  Duration lag_{};     ///< at slewing_from_
   ShowTime last_sound_;
   ShowTime sounding_since_;
   ShowTime wanted_since_;
   SampleTime last_stamp_;
-  SampleTime slewing_from_;
   ShowTime early_since_;
   ShowTime last_early_;
 };

@@ -10,7 +10,7 @@ namespace corvane::media {
 /// How a block lies apart from its stamp. All zero, unless its sender or its receiver has been renumbered.
 struct Displacement {
   std::int64_t packets = 0;  ///< its packet's number in the receiver's count, less that in the sender's
-  Duration lag{};  ///< it fires this much later than its sample, which for sound then shrinks: see lag_after()
+  Duration lag{};            ///< a picture is shown this much later than its sample
 
   bool operator==(const Displacement&) const = default;
 };

@@ -13,9 +13,6 @@ constexpr Duration kLateMemory = 500ms;
 /// Two clocks that are further apart than this will be renumbered. What is less, the sample clock slews within 2 s.
 constexpr Duration kPlainlyEarly = 750us;
 
-/// An output that is early, and has less than this in hand, would miss packets while it slewed.
-constexpr Duration kLeastMargin = 50us;
-
 /// A route keeps its place for this long after it has begun, by when any that it replaced has ended.
 constexpr Duration kHandOver = 100ms;
 
@@ -56,7 +53,7 @@ SampleTime Playout::stop(SampleTime from) {
   until_ = std::max(from, from_);
   end_ = *until_ == from_ ? first_ : cadence_.first_from(*until_);
   actions_->route_stopped(route_.output, *until_);
-  return *until_ + fire_offset() + (is_empty() ? 0 : alignment_.samples_behind(*until_));
+  return *until_ + fire_offset();
 }
 
 ShowTime Playout::try_to_retire(ShowTime now) {
@@ -83,33 +80,34 @@ bool Playout::offer_while_astray(const Copy& copy, ShowTime now) {
   if (sounding && (is_old || kept.is_stray(now))) return merge(kept, now);
   if (sounding) alignment_.want(copy.shift, now);
   const bool playable = copy.margin > 0ns && !copy.is_stray(now);
-  const bool can_slew = !cadence_.is_video() && kept.margin > kLeastMargin;
-  const Alignment::Move move = alignment_.decide(playable, can_slew, now);
+  const Alignment::Move move = alignment_.decide(playable, now);
   if (move == Alignment::Move::leave) return false;
   if (sounding && (stopped() || kept.stamp < from_ + samples_in(kHandOver))) return merge(kept, now);
-  if (move == Alignment::Move::restart) restart(copy, kept, now);
-  if (move == Alignment::Move::slew && (merge_.has_all_in_time_before(kept.packet) || alignment_.is_overdue(now)))
-    slew(copy, kept);
+  // A packet that one leg has yet to bring would be lost to the move.
+  const bool may_move =
+      !sounding || cadence_.is_video() || merge_.has_all_in_time_before(kept.packet) || alignment_.is_overdue(now);
+  if (move == Alignment::Move::restart && may_move) restart(copy, kept, now);
   return merge(sounding && alignment_.shift() != copy.shift ? kept : copy, now);
 }
 
 // Nothing may be played twice, nor land on what has yet to fire.
 void Playout::restart(const Copy& copy, const Copy& kept, ShowTime now) {
-  if (newest_ >= 0) {
-    const Duration lag = time_of({alignment_.samples_behind(cadence_.stamp(newest_))}) - ShowTime{};
-    resume_from_ = newest_ + 1 + cadence_.packets_in(lag + kRestartPause);
+  if (newest_ >= 0) resume_from_ = newest_ + 1 + cadence_.packets_in(kRestartPause);
+  if (alignment_.is_sounding(now)) {
+    resume_from_ = std::max(resume_from_, newest_ + 1 + copy.packet - kept.packet);
+    // A late output counts again from its right place, so that the packets which it skips are reported.
+    if (copy.packet < kept.packet && !cadence_.is_video()) count_again(copy, kept);
+    moved_from_ = std::min(newest_ + 1, copy.packet);
+    newest_ = resume_from_ - 1;  // so that no route that follows begins in the pause
   }
-  if (alignment_.is_sounding(now)) resume_from_ = std::max(resume_from_, newest_ + 1 + copy.packet - kept.packet);
-  alignment_.restart(copy.shift);
+  alignment_.restart(copy.shift, now);
 }
 
-void Playout::slew(const Copy& copy, const Copy& kept) {
+void Playout::count_again(const Copy& copy, const Copy& kept) {
   settle_before(kept.packet);
   actions_->route_renumbered(route_, kept.stamp, copy.stamp);
-  alignment_.slew(copy.shift, copy.stamp);
   earliest_ = from_ = copy.stamp;
-  resume_from_ = first_ = copy.packet;
-  newest_ = first_ - 1;
+  first_ = copy.packet;
   merge_.start_again(first_);
 }
 
@@ -148,13 +146,12 @@ HandOver Playout::hand_over(const Copy& copy, ShowTime now) {
       stamp = from_;
     }
   }
-  Block block{route_, copy.packet, stamp, stamp + fire_offset(), content, alignment_.is_astray()};
+  Block block{route_, copy.packet, stamp, stamp + fire_offset(), content, alignment_.is_astray() || copy.unsettled};
   // Some of that sender's other receivers may have its latency, and so echo this output.
   if (copy.senders_latency != 0ns) [[unlikely]]
     block.unlocked |= samples_in(copy.senders_latency) != samples_in(latency_);
   if (copy.shift != 0ns || block.unlocked) [[unlikely]] {
-    block.displacement = {cadence_.packets_in(copy.shift),
-                          alignment_.lag(copy.stamp) - cadence_.excess_over(copy.shift)};
+    block.displacement = {cadence_.packets_in(copy.shift), -cadence_.excess_over(copy.shift)};
   }
   newest_ = std::max(newest_, copy.packet);
   const HandOver outcome = actions_->play(block);
@@ -174,6 +171,7 @@ void Playout::settle_before(PacketNumber end) {
     gap->output = route_.output;
     gap->stream = route_.stream.id;
     if (gap->cause == GapCause::lost && gap->first <= wrong_until_) gap->cause = GapCause::wrong_stream;
+    if (gap->first >= moved_from_ && gap->first < resume_from_) gap->cause = GapCause::realigned;
     actions_->gap(*gap);
     if (cadence_.is_video()) {
       const std::int64_t first_frame = std::max(gap->first / cadence_.packets_per_frame(), last_damaged_frame_ + 1);
@@ -189,6 +187,7 @@ void Playout::report_stats() {
   stats.output = route_.output;
   stats.stream = route_.stream.id;
   stats.damaged_frames = damaged_frames_;
+  stats.out_of_place = alignment_.is_astray() && newest_ >= merge_.unsettled();
   actions_->route_stats(stats);
 }
 

@@ -85,7 +85,7 @@ class Playout {
   const Alignment& alignment() const { return alignment_; }
   void inherit(const Alignment& alignment) { alignment_ = alignment; }
 
-  /// The latest packet that it has handed over.
+  /// The latest packet that it has handed over, or passed over in a move.
   PacketNumber newest() const { return newest_; }
 
   /// The earliest stamp of which it has neither reported a gap nor given up waiting.
@@ -99,7 +99,7 @@ class Playout {
   bool offer_while_astray(const Copy& copy, ShowTime now);
   bool merge(const Copy& copy, ShowTime now);
   void restart(const Copy& copy, const Copy& kept, ShowTime now);
-  void slew(const Copy& copy, const Copy& kept);
+  void count_again(const Copy& copy, const Copy& kept);
   bool may_begin_sooner() const;
   HandOver hand_over(const Copy& copy, ShowTime now);
   void settle_before(PacketNumber end);
@@ -107,8 +107,9 @@ class Playout {
   PacketNumber first_ = std::numeric_limits<PacketNumber>::max();
   PacketNumber end_ = std::numeric_limits<PacketNumber>::max();
   PacketNumber newest_ = -1;
-  PacketNumber resume_from_ = 0;  ///< after a restart
-  Duration longest_margin_;       ///< that a packet from a sender on the same time can have
+  PacketNumber resume_from_ = 0;                                        ///< after a restart
+  PacketNumber moved_from_ = std::numeric_limits<PacketNumber>::max();  ///< the first that a move left unplayed
+  Duration longest_margin_;  ///< that a packet from a sender on the same time can have
   Alignment alignment_;
   SampleTime earliest_;
   SampleTime from_;

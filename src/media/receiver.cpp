@@ -472,9 +472,7 @@ void Receiver::add(const Route& route, SampleTime from) {
   const std::int64_t fire_offset = subscription.packetiser.cadence().playout_offset(latency_) + route.delay_samples;
   std::optional<Alignment> kept = alignment_before(subscription, route, now_);
   if (!kept) kept = place_just_left(route, from + fire_offset);
-  const SampleTime goes_on = from + fire_offset + (kept ? kept->samples_behind(from) : 0);
-  // The lag is shrinking, so an output that must wait does not count on it.
-  const auto free_from = [&](SampleTime silent) { return silent <= goes_on ? from : silent - fire_offset; };
+  const auto free_from = [&](SampleTime silent) { return std::max(from, silent - fire_offset); };
   for (auto first = silences.begin(), end = first; first != silences.end(); first = end) {
     end = std::find_if(first, silences.end(), [&](SampleTime each) { return free_from(each) != free_from(*first); });
     const Route part = part_of(route, first - silences.begin(), end - first);

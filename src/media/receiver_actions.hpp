@@ -26,7 +26,7 @@ class ReceiverActions {
   virtual void route_started(const Route& route, SampleTime from) = 0;
   virtual void route_stopped(OutputId output, SampleTime from) = 0;
 
-  /// The route's samples go on unbroken, and the one that would have been stamped `from` is stamped `to`.
+  /// A late output moves to its place: the sample that would have been stamped `from` is stamped `to`.
   virtual void route_renumbered(const Route&, SampleTime /*from*/, SampleTime /*to*/) {}
 
   /// Routes that start from now on have this latency, and the others stop at `from`.

@@ -36,6 +36,7 @@ enum class GapCause : std::uint8_t {
   overrun,       ///< a copy came in time, but this device handed it over late
   muted,         ///< a copy came in time, but this device was unlocked and is set to mute
   wrong_stream,  ///< packets came to the stream's group, but of another stream, format or sender
+  realigned,     ///< the output was out of place after two times met, and paused or skipped to take its place
 };
 
 /// A running receiver reports each gap within this long of its deadline. It waits a little, to tell late from lost.
@@ -72,6 +73,7 @@ struct RouteStats {
   Duration skew{};                   ///< positive when blue comes later than red
   Duration margin{};                 ///< from the first copy's arrival to its deadline
   Duration mean_skew{};              ///< since the last report
+  bool out_of_place = false;         ///< it is sounding, and not where its stamps say
 };
 
 }  // namespace corvane::media

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/assert.hpp"
-#include "media/fractional_delay.hpp"
 #include "media/packetiser.hpp"
 #include "physics/test_signal.hpp"
 
@@ -124,8 +123,6 @@ void Converters::tap_audio(const media::Block& block, const media::AudioFormat& 
       piece.size += kSampleBytes;
       from += stride;
       if (piece.size < piece.bytes.size() && from < block.content.size()) continue;
-      piece.lag_ns =
-          static_cast<std::int32_t>(media::lag_after(block.displacement.lag, piece.fire - block.fire).count());
       evidence_.write({at, piece});
       piece.fire = piece.fire + static_cast<std::int64_t>(std::exchange(piece.size, 0) / kSampleBytes);
     }

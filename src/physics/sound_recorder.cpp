@@ -1,6 +1,6 @@
 #include "physics/sound_recorder.hpp"
 
-#include "media/fractional_delay.hpp"
+#include "base/bytes.hpp"
 #include "media/packetiser.hpp"
 
 namespace corvane::physics {
@@ -22,14 +22,11 @@ Result<SoundRecorder> SoundRecorder::open(const std::filesystem::path& stem, std
 
 void SoundRecorder::load(const evidence::Tapped& piece) {
   if (piece.output >= outputs_) return;
-  const auto add = [&](media::SampleTime sample, std::int32_t level) {
-    std::vector<int>& samples = loaded_.try_emplace(sample.n / kSamples, kSamples * outputs_).first->second;
-    int& slot = samples[static_cast<std::size_t>(sample.n % kSamples) * outputs_ + piece.output];
-    slot = media::mix(slot >> 8, level) << 8;  // libsndfile takes the top 24 bits
-  };
   media::SampleTime sample = piece.fire;
   for (std::size_t at = 0; at < piece.size; at += media::kSampleBytes, ++sample.n) {
-    media::spread(&piece.bytes[at], sample, media::lag_after(Duration{piece.lag_ns}, sample - piece.fire), add);
+    std::vector<int>& samples = loaded_.try_emplace(sample.n / kSamples, kSamples * outputs_).first->second;
+    samples[static_cast<std::size_t>(sample.n % kSamples) * outputs_ + piece.output] =
+        static_cast<int>(load_be<std::uint32_t, 3>(&piece.bytes[at]) << 8);  // libsndfile takes the top 24 bits
   }
 }
 

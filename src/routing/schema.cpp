@@ -27,7 +27,8 @@ CORVANE_FIELDS(Page, number, requests);
 
 CORVANE_FIELDS(timing::ClockStatus, state, reason, bound, grandmaster, source, steps_removed, slew_left);
 CORVANE_FIELDS(media::LegStats, received, lost, late, duplicates, strays);
-CORVANE_FIELDS(media::RouteStats, output, stream, legs, played, gaps, damaged_frames, skew, margin, mean_skew);
+CORVANE_FIELDS(media::RouteStats, output, stream, legs, played, gaps, damaged_frames, skew, margin, mean_skew,
+               out_of_place);
 CORVANE_FIELDS(media::Gap, output, stream, first, packets, cause);
 CORVANE_FIELDS(media::Thumbnail, width, height, pixels);
 CORVANE_FIELDS(media::Reading, output, peaks, picture);

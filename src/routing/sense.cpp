@@ -60,7 +60,7 @@ bool makes_sense(Outcome outcome) {
 
 bool makes_sense(media::GapCause cause) {
   using enum media::GapCause;
-  switch (cause) { case lost: case late: case overrun: case muted: case wrong_stream: return true; }
+  switch (cause) { case lost: case late: case overrun: case muted: case wrong_stream: case realigned: return true; }
   return false;
 }
 

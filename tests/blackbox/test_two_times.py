@@ -146,19 +146,37 @@ def sounded_across(tmp_path_factory):
     return play(tmp_path_factory.mktemp("across"), drift("timing"))
 
 
-def test_an_output_that_slews_by_itself_plays_a_tone_without_a_click(tmp_path):
-    """A sample that was dropped or repeated would leave an error of 13% of the tone."""
-    turn, level = 2 * np.pi / 48, 1 << 21
-    run = play(tmp_path, drift("timing"), listened=["far-amp-4"], sound=level * (2 + np.sin(turn * np.arange(LOOP))))
-    tone = heard(run, "far-amp-4", MAIN, 28, 37.5)[0] / level - 2
-    assert records(run, "far-amp-4", "restamped")
-    assert np.abs(tone[2:] + tone[:-2] - 2 * np.cos(turn) * tone[1:-1]).max() < 0.002
-
-
-def test_an_output_that_sounded_across_the_split_slews_while_its_neighbour_stays(sounded_across):
+def test_an_early_output_that_sounded_across_the_split_pauses_and_repeats_nothing_while_its_neighbour_stays(sounded_across):
     assert_unbroken(heard(sounded_across, "far-amp-4", CROWD, 3, 37.5)[0])
-    assert_aligned(sounded_across, 35, 37.5)
-    assert sounded_across.report["gaps_true"] == 0 and sounded_across.report["echo_s"] > 20
+    assert_aligned(sounded_across, 31, 37.5)
+    samples = heard(sounded_across, "far-amp-4", MAIN, 28, 37.5)[0]
+    assert_unbroken(samples[samples != 0])
+    [gap] = [each for each in records(sounded_across, "far-amp-4", "gap") if int(each[0]) > 28 * SECOND]
+    assert (int(gap[5]) * 48, gap[6]) == ((samples == 0).sum(), "realigned") and int(gap[5]) == 2
+
+
+LATE = """
+    duration = "16s"
+    event = [
+      { at = "4s", for = "8s", do = "cut", node = "far-amp-1", traffic = "timing" },
+      { at = "5s", for = "1s", do = "power-off", node = "*", except = ["far-amp-1", "controller"], clock_error = "150ms" },
+    ]"""
+
+
+@pytest.fixture(scope="module")
+def late(tmp_path_factory):
+    return play(tmp_path_factory.mktemp("late"), LATE)
+
+
+def test_a_late_output_is_in_line_2_s_after_the_repair_and_reports_the_samples_that_it_skipped(late):
+    assert apart_ns(*(heard(late, name, MAIN, 11, 11.9) for name in ("near-amp-1", "far-amp-1"))) > 100e6
+    assert_aligned(late, 14, 15.5)
+    samples = heard(late, "far-amp-1", MAIN, 11, 15.5)[0]
+    steps = np.diff(samples[samples != 0]) % LOOP
+    gaps = [each for each in records(late, "far-amp-1", "gap") if int(each[0]) > 12.1 * SECOND]
+    assert list(steps[steps != 1] - 1) == [sum(int(gap[5]) for gap in gaps) * 48]
+    assert {gap[6] for gap in gaps} == {"realigned"}
+    assert (samples == 0).sum() == 2 * 48
 
 
 SET_CLOCKS = '{ at = "12s", do = "set-clock", zone = "far" }'
@@ -329,17 +347,12 @@ def test_a_false_declaration_excuses_unmarked_outputs_only_under_different_leade
     assert "neither was marked unlocked" in forged.check().stdout
 
 
-def test_an_output_has_only_the_time_to_slew_and_only_if_it_sounded_before(sounded_across, tmp_path):
-    """Its 2 ms take 4.3 s, from 2 s after the renumbering at 29.1 s."""
-    forged = Forgery(sounded_across, tmp_path / "slow")
+def test_a_displaced_output_has_only_2_s_to_move(sounded_across, tmp_path):
+    """The far field is renumbered at 29.1 s."""
+    forged = Forgery(sounded_across, tmp_path)
     for run in played(forged, "far-amp-1", MAIN, 30):
-        run[7], run[13:] = 1, [played(forged, "far-amp-1", MAIN, 37)[-1][13], -2_000_000]
-    assert re.search(r"at 35\.\d+ s, .* fired main .* over 2 s after", forged.check().stdout)
-
-    forged = Forgery(sounded_across, tmp_path / "new")
-    for run in played(forged, "far-amp-1", MAIN, 20, 28.5):
-        forged.remove("far-amp-1", [run])
-    assert re.search(r"at 31\.0\d+ s, .* fired main .* over 2 s after", forged.check().stdout)
+        run[7], run[13:] = 1, [0, 0]
+    assert re.search(r"at 31\.\d+ s, .* fired main .* over 2 s after", forged.check().stdout)
 
 
 def test_a_receiver_on_the_controllers_time_may_not_miss_a_scene_while_others_are_on_another(tmp_path):
@@ -391,22 +404,33 @@ def test_a_clock_that_is_set_again_without_an_order_breaks_slew(forged):
     assert_names(forged, slew=r"its clock moved [34]\d\.\d+ ms")
 
 
-def test_an_output_that_slews_too_fast_or_unmarked_is_named(sounded_across, tmp_path):
+def test_an_output_that_fires_between_its_samples_is_named_though_it_is_marked(sounded_across, tmp_path):
     forged = Forgery(sounded_across, tmp_path)
-    slewing = [run for run in played(forged, "far-amp-1", MAIN, 30) if len(run) > 13 and run[14]]
-    slewing[100][14] += 1500
-    slewing[200][7] = 0
+    run = played(forged, "far-amp-1", MAIN, 33)[0]
+    run[7], run[14] = 1, -1500
     assert_names(forged, slew="far-amp-1 output 1 .* moved 1", play="played .* early")
 
 
-def test_an_output_that_slews_excuses_no_gap_on_its_own_route_or_on_another(sounded_across, tmp_path):
+def lose_first_packet(forged, node, run):
+    forged.add(node, run[0], "gap", run[2], run[4], run[9] // 48, 1, "lost")
+    run[8:11] = run[8] - 48, run[9] + 48, run[10] + 48
+
+
+@pytest.mark.parametrize("night, node", [("sounded_across", "far-amp-4"), ("late", "far-amp-1")])
+def test_an_output_that_moves_may_lose_the_distance_and_2_ms_and_no_more(request, tmp_path, night, node):
+    forged = Forgery(request.getfixturevalue(night), tmp_path)
+    gap = [each for each in forged.find(node, "gap") if each[6] == "realigned"][-1]
+    after = next(run for run in played(forged, node, MAIN, 11) if run[9] == (gap[4] + gap[5]) * 48)
+    for _ in range(3 if night == "sounded_across" else 1):
+        lose_first_packet(forged, node, after)
+    assert re.search(rf"{node} output 1 \(main\): 1 packet owed", forged.check().stdout)
+
+
+def test_an_output_that_moves_excuses_no_gap_on_another_route(sounded_across, tmp_path):
     forged = Forgery(sounded_across, tmp_path)
-    slewing = [run for run in played(forged, "far-amp-4", MAIN, 32, 33) if len(run) > 13 and run[14]]
-    for run in slewing[100], slewing[200], *played(forged, "far-amp-4", CROWD, 33, 37):
-        forged.remove("far-amp-4", [run])
-        forged.add("far-amp-4", run[0], "gap", run[2], run[4], run[9] // 48, run[8] // 48, "lost")
-    said = forged.check().stdout
-    assert "far-amp-4 output 1 (main): 2 packets owed" in said and "far-amp-4 output 2 (crowd)" in said
+    [gap] = [each for each in forged.find("far-amp-4", "gap") if each[6] == "realigned"]
+    lose_first_packet(forged, "far-amp-4", next(run for run in played(forged, "far-amp-4", CROWD, 29) if run[9] >= gap[4] * 48 - 24_000))
+    assert "far-amp-4 output 2 (crowd): 1 packet owed" in forged.check().stdout
 
 
 def test_a_night_on_which_nothing_played_is_no_pass(tmp_path):

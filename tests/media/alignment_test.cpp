@@ -1,5 +1,4 @@
 // A receiver whose sender, or whose own sample clock, is renumbered. Packets are counted as the sender captured them.
-#include "media/fractional_delay.hpp"
 #include "media/receiver_bench.hpp"
 
 namespace corvane::media {
@@ -30,6 +29,15 @@ class TwoTimes : public testing::Test {
       EXPECT_TRUE(late.emplace(n, time_of(block.fire) + block.lag - bench.deadline(n)).second) << n << " twice";
     }
     return late;
+  }
+
+  std::int64_t reported_as_realigned() const {
+    std::int64_t packets = 0;
+    for (const Gap& gap : bench.gaps) {
+      EXPECT_EQ(gap.cause, GapCause::realigned);
+      packets += gap.packets;
+    }
+    return packets;
   }
 
   std::optional<Duration> age_of(std::int64_t n) const {
@@ -110,16 +118,31 @@ TEST_F(TwoTimes, ItPlaysThemLateIfTheClocksNeverAgree) {
   EXPECT_EQ(lateness().size(), 501);  // from 1.5 s on, and one more that blue still brings
 }
 
-TEST_F(TwoTimes, AnOutputThatSoundedAcrossThemLosesNothingAndSlewsToItsPlace) {
-  send(0, 9000, 0ms, -1ms);
+TEST_F(TwoTimes, AnEarlyOutputThatSoundedAcrossThemPausesForTheDistanceAndLosesNoSample) {
+  bench.receiver.set_latency(40ms, {}, 1);
+  send(0, 5000, 0ms, -20ms);
   bench.run_until(bench.sent(3000));
-  bench.renumbering = -1ms;
-  bench.run_until(bench.sent(9002));
+  bench.gaps.clear();
+  bench.renumbering = -20ms;
+  bench.run_until(bench.sent(5002));
   const auto late = lateness();
-  ASSERT_EQ(late.size(), 8999);
-  EXPECT_EQ(late.at(3000), -1ms);
-  EXPECT_EQ(late.at(6000), 0ms);
-  for (std::int64_t n = 2; n < 9000; ++n) ASSERT_LE(abs(late.at(n) - late.at(n - 1)), 466ns) << n;
+  EXPECT_EQ(std::distance(late.find(3000), late.end()), 2000);
+  EXPECT_EQ(late.at(3300), late.at(4999) - 20ms);
+  for (std::int64_t n = 3500; n < 5000; ++n) ASSERT_EQ(late.at(n), late.at(4999)) << n;
+  EXPECT_EQ(reported_as_realigned(), 20);
+}
+
+TEST_F(TwoTimes, ALateOneSkipsToItsPlaceAndReportsWhatItSkipped) {
+  send(0, 6000, 0ms, 200ms);
+  bench.run_until(bench.sent(4000));
+  bench.gaps.clear();  // of the time for which it held the packets back
+  bench.renumbering = 200ms;
+  bench.run_until(bench.sent(6002));
+  const auto late = lateness();
+  EXPECT_EQ(late.at(4300), 200ms);
+  for (std::int64_t n = 4700; n < 6000; ++n) ASSERT_EQ(late.at(n), 0ms) << n;
+  EXPECT_EQ(std::distance(late.find(4000), late.end()), 2000 - 202);
+  EXPECT_EQ(reported_as_realigned(), 202);
 }
 
 TEST_F(TwoTimes, OneThatHasOnlyJustBegunPausesUntilItsNeighboursHaveLeftTheOldPlaceToo) {
@@ -180,55 +203,53 @@ TEST_F(TwoTimes, AnOldCopyDoesNotCallANewRouteBackToThePlaceThatItIsLeaving) {
   for (const auto& [packet, late] : lateness()) ASSERT_TRUE(packet <= 701 || late == 0ns) << packet;
 }
 
-/// From packet 4,400 on, the output is slewing from 20 ms late.
+/// From packet 4,000 on the output is 20 ms from its place, and at 4,400 it moves.
 class LateOutput : public TwoTimes {
  protected:
   LateOutput() {
     send(0, 4000, 0ms, 20ms);
     send(4000, 4700, -20ms, 20ms);
-    bench.run_until(bench.sent(4600));
+  }
+
+  void assert_pauses_before_it_moves() const {
+    for (std::size_t next = 1; next < bench.handed.size(); ++next) {
+      const auto& before = bench.handed[next - 1];
+      const auto& after = bench.handed[next];
+      const auto captured = [](const auto& block) { return load_be<std::uint32_t, 3>(block.content.data()); };
+      if (captured(after) > 4000 && captured(after) != captured(before) + 1) {
+        ASSERT_GE(after.fire - before.fire, samples_in(3ms)) << captured(after);
+      }
+    }
   }
 };
 
 TEST_F(LateOutput, KeepsItsPlaceIfItsRouteIsBackBeforeItHasPaused) {
+  bench.run_until(bench.sent(4100));
   bench.receiver.patch({});
-  bench.run_until(bench.sent(4610));
+  bench.run_until(bench.sent(4110));
   bench.receiver.patch({&bench.route, 1});
   bench.run_until(bench.sent(4702));
-  EXPECT_GT(bench.handed.back().lag, 19ms);
+  EXPECT_EQ(lateness().at(4200), 20ms);
+  EXPECT_EQ(lateness().at(4699), 0ms);
 }
 
 TEST_F(LateOutput, BeginsInItsRightPlaceIfItsRouteIsBackAfterAPause) {
+  bench.run_until(bench.sent(4100));
   bench.receiver.patch({});
-  bench.run_until(bench.sent(4630));
+  bench.run_until(bench.sent(4130));
   bench.receiver.patch({&bench.route, 1});
   bench.run_until(bench.sent(4702));
-  EXPECT_EQ(bench.handed.back().lag, 0ms);
+  EXPECT_EQ(lateness().at(4200), 0ms);
 }
 
-TEST_F(LateOutput, DoesNotWaitForTheLagOfARouteThatNeverPlayed) {
-  Route route = bench.route;
-  route.delay_samples = 4800;
-  bench.receiver.patch({&route, 1});
-  bench.run_until(bench.sent(4610));
-  route.delay_samples = 0;
-  bench.receiver.patch({&route, 1});
-  const SampleTime free_from = bench.started.at(0);
-  route.first_channel = 1;
-  bench.receiver.patch({&route, 1});
-  EXPECT_EQ(bench.started.at(0), free_from);
-}
-
-TEST(FractionalDelay, KeepsTheLevelAndCentresItOnTheLag) {
-  const Shares shares = shares_at({1000}, -26us);
-  double level = 0;
-  double moment = 0;
-  for (std::size_t tap = 0; tap < shares.weights.size(); ++tap) {
-    level += shares.weights[tap];
-    moment += shares.weights[tap] * static_cast<double>(shares.first.n + static_cast<std::int64_t>(tap) - 1000);
-  }
-  EXPECT_NEAR(level, 1, 1e-3);
-  EXPECT_NEAR(moment, -26e-6 * kSampleRate, 0.02);
+TEST_F(LateOutput, PausesThoughItIsRepatchedAsItMoves) {
+  bench.run_until(bench.sent(4410));
+  Route moved = bench.route;
+  moved.first_channel = 1;
+  bench.receiver.patch({&moved, 1});
+  bench.run_until(bench.sent(4702));
+  assert_pauses_before_it_moves();
+  EXPECT_EQ(lateness().at(4699), 0ms);
 }
 
 }  // namespace

@@ -131,6 +131,20 @@ TEST(Alarms, AnUnlockedReceiverFailsTheShowAtOnceThoughItsAlarmWaitsToBeSure) {
   EXPECT_EQ(monitor.assessment().verdict, Verdict::failing);
 }
 
+TEST(Alarms, AnOutputThatCannotMoveToItsPlaceFailsTheShowAndIsNamed) {
+  // The bar's amplifier is 50 ms late when its timing returns, and then its packets are too slow for the right place.
+  const Night night = watch({"do = 'cut', node = 'bar-amp', traffic = 'timing', for = '8s'",
+                             "do = 'power-off', node = '*', except = ['bar-amp', 'controller'], clock_error = '50ms', for = '1s'",
+                             "do = 'delay', node = 'bar-amp', traffic = 'media', by = '10ms'"},
+                            20s);
+  const auto& alarms = night.after(19s).alarms;
+  const auto alarm = std::ranges::find(alarms, alarms::Cause::out_of_place, &alarms::Alarm::cause);
+  ASSERT_NE(alarm, alarms.end());
+  EXPECT_EQ(alarm->title, "Sound is out of place at bar-amp");
+  EXPECT_EQ(night.after(19s).verdict, Verdict::failing);
+  EXPECT_EQ(night.after(19s).routes.failing, alarm->routes);
+}
+
 TEST(Alarms, ACutUplinkIsOneAlarmAtOnceAndClearsOnlyWhenItHasStayedMended) {
   const Night night = watch({"do = 'cut', link = 'field-blue.up', for = '4s'"}, 15s);
   EXPECT_THAT(night.keys(), ElementsAre("cable-cut field-blue.up"));

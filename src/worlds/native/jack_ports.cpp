@@ -218,19 +218,17 @@ bool JackPorts::play(const media::Block& block) {
   const media::Route& route = block.route;
   const auto* format = std::get_if<media::AudioFormat>(&route.stream.format);
   if (!format) return true;
-  const Duration lag = block.displacement.lag;
   const std::size_t outputs = outputs_.size();
   const std::size_t channels =
       std::min<std::size_t>(route.channels, outputs - std::min<std::size_t>(route.output, outputs));
   for (std::size_t channel = 0; channel < channels; ++channel) {
-    if (block.fire + media::samples_in(std::min(lag, 0ns)) < bridge_->horizon(route.output + channel)) return false;
+    if (block.fire < bridge_->horizon(route.output + channel)) return false;
   }
   for (std::size_t channel = 0; channel < channels; ++channel) {
     SoundRing& ring = bridge_->output(route.output + channel);
-    const auto add = [&](media::SampleTime sample, std::int32_t level) { ring.add(sample, level); };
     media::SampleTime sample = block.fire;
     for (std::size_t at = (route.first_channel + channel) * kSampleBytes; at < block.content.size(); ++sample.n) {
-      media::spread(&block.content[at], sample, media::lag_after(lag, sample - block.fire), add);
+      ring.put(sample, load_be<std::uint32_t, 3>(&block.content[at]));
       at += format->channels * kSampleBytes;
     }
   }

@@ -5,7 +5,6 @@
 #include <optional>
 #include <vector>
 
-#include "media/fractional_delay.hpp"
 #include "media/sample_time.hpp"
 
 namespace corvane::native {
@@ -20,13 +19,6 @@ class SoundRing {
   /// `level` is in the low 24 bits.
   void put(media::SampleTime sample, std::uint32_t level) {
     slot(sample).store(level << 8 | lap(sample), std::memory_order_relaxed);
-  }
-
-  /// Adds to what has been put there. Only one thread may put or add.
-  void add(media::SampleTime sample, std::int32_t level) {
-    const std::uint32_t held = slot(sample).load(std::memory_order_relaxed);
-    const std::int32_t before = (held & 0xff) == lap(sample) ? static_cast<std::int32_t>(held) >> 8 : 0;
-    put(sample, static_cast<std::uint32_t>(media::mix(before, level)));
   }
 
   std::optional<std::int32_t> take(media::SampleTime sample) {
