@@ -41,6 +41,7 @@ class Claim {
       if (std::ranges::none_of(forms, [&](const Feed& it) { return could_carry(it.stream); }))
         complain(stream + " could not reach it on both networks at once");
     }
+    if (step_.came_early) judge_early_switch();
     if (!adds && !could_leave()) complain("its removal could not reach both networks at once");
     if (witnessed && request_.reply.stamp && !request_.is_apply() && request_.settled.contains(rack_.node) &&
         is_alone())
@@ -117,6 +118,19 @@ class Claim {
     };
     return request_.first_asked == request_.accepted && !intersects(outages_of(hearing_, rack_.node), around) &&
            !intersects(rack_.intent.behind(), around) && std::ranges::none_of(rack_.intent.steps(), meddles);
+  }
+
+  /// For a change that was acknowledged before true time had come to it, which only a jump of show time explains.
+  void judge_early_switch() const {
+    const auto reached = [&](const Spell& spell, TrueTime at, std::int64_t stamp) {
+      const Duration renumbering = hearing_.sample_clocks[rack_.node].renumbering_at(at);
+      return spell.until > spell.from && at >= request_.accepted && at <= request_.closed &&
+             stamp + media::samples_in(renumbering) >= request_.reply.stamp.value_or(kForever);
+    };
+    const auto in_time = [&](const Spell& spell) {
+      return reached(spell, spell.started, spell.from) || reached(spell, spell.stopped, spell.until);
+    };
+    if (!step_.touched.empty() && std::ranges::none_of(rack_.spells, in_time)) complain("its time had not come");
   }
 
   /// A scene's sample is in show time, which means nothing while two times meet.

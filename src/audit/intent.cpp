@@ -124,6 +124,10 @@ void Intent::list_requests() {
     });
     Step& step = steps_.emplace_back(Step{&request, request.accepted});
     if (head.ahead && !denied) step.may += std::max(*head.ahead - kCueDoubt, 0ns);
+    // Show time may jump past a change's time. The judge of `ack` then holds the switch to its receiver's show time.
+    step.came_early =
+        (outcome == Outcome::acknowledged || outcome == Outcome::unprotected) && request.closed < step.may;
+    if (step.came_early) step.may = request.accepted;
     // A request leaves out a device that the show no longer has, which plays on until it is told so.
     const bool left_out = elsewhere && contains(hearing_.history.node(receiver_).not_in_show, request.accepted.ns);
     if (!unordered && !left_out && (outcome == Outcome::acknowledged || outcome == Outcome::unprotected))

@@ -17,7 +17,8 @@ class Intent {
     const Request* request = nullptr;  ///< else both copies of the table were lost, and any earlier one may return
     TrueTime may;
     TrueTime must = TrueTime::never();
-    bool withdrawn = false;  ///< and then it must be out of force from `must` on
+    bool withdrawn = false;   ///< and then it must be out of force from `must` on
+    bool came_early = false;  ///< it was acknowledged before true time had come to its given time
 
     // As they were when it had to be in force. Streams are named by their original forms.
     Spans touched;

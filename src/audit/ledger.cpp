@@ -120,7 +120,9 @@ void Ledger::report(TrueTime at, const media::Gap& gap) {
   // A switch at a given time can fall inside a packet. The routes before and after it then each miss a part.
   for (const Spell& spell : spells_) {
     const std::int64_t seam = spell.units.upper();
-    const auto follows = [&](const Spell& next) { return next.units.lower() == seam; };
+    const auto follows = [&](const Spell& next) {
+      return next.units.lower() >= seam && next.units.lower() / units_per_packet_ == seam / units_per_packet_;
+    };
     if (seam % units_per_packet_ == 0 || std::ranges::none_of(spells_, follows)) continue;
     const media::PacketNumber packet = seam / units_per_packet_;
     if (contains(surplus, packet) && std::exchange(shared_packet_, packet) != packet)

@@ -82,8 +82,9 @@ std::optional<Moment> Moments::next(TrueTime limit) {
     review_at_ = TrueTime::never();
     allow_for_slewing(true);
   }
+  if (now_ >= narrow_at_) narrow_slewing();
   if (reach_changed || declarations_.next_change() <= now_) declarations_.update(reach_, now_);
-  TrueTime until = std::min({limit, reach_.next_change(), declarations_.next_change()});
+  TrueTime until = std::min({limit, narrow_at_, reach_.next_change(), declarations_.next_change()});
   for (; !sayings_.empty() && sayings_.front().at < until; sayings_.pop_front()) {
     const Saying& saying = sayings_.front();
     const Claim claim = claim_after(saying);
@@ -112,7 +113,7 @@ void Moments::change_reach() {
   hearing_.meetings.note(now_, reach_.sound());
 }
 
-// The error is the widest between any two clocks of a part, since a device can lock no sooner than its source.
+// Until it is known whose time a part will take, the error is the widest between any two of its clocks.
 void Moments::allow_for_slewing(bool afresh) {
   std::vector<std::optional<std::pair<Duration, Duration>>> extremes(claims_.size());
   for (NodeId node = 0; node < claims_.size(); ++node) {
@@ -130,6 +131,29 @@ void Moments::allow_for_slewing(bool afresh) {
     if (afresh) slewed_by_[node] = std::min(slewed_by_[node], now_);
     if (!part || part->second - part->first <= (afresh ? kMostMisalignment : kMostSpread)) continue;
     const double slewing = std::min(seconds(part->second - part->first) / kSlewRate, seconds(24h * 365));
+    slewed_by_[node] = now_ + from_seconds(slewing);
+    narrow_at_ = now_ + kMeeting + kRealigning;
+  }
+}
+
+// By now the part has taken its leader's time, and each clock needs only to slew its own distance from that.
+void Moments::narrow_slewing() {
+  narrow_at_ = TrueTime::never();
+  std::vector<std::pair<NodeId, Duration>> leaders;
+  for (NodeId node = 0; node < claims_.size(); ++node) {
+    if (!claims_[node].speaks || !claims_[node].has_time) continue;
+    const auto served = hearing_.sample_clocks[node].show_offset_at(now_);
+    if (served && claims_[node].grandmaster == evidence::clock_number(node)) leaders.emplace_back(node, *served);
+  }
+  for (NodeId node = 0; node < claims_.size(); ++node) {
+    const auto own = hearing_.clocks[node].offset_at(now_);
+    std::optional<Duration> distance;
+    for (const auto& [leader, served] : leaders) {
+      if (reach_.possible()[leader] == reach_.possible()[node])
+        distance = std::max(distance.value_or(0ns), abs(own.value_or(served) - served));
+    }
+    if (!distance || slewed_by_[node] <= now_) continue;
+    const double slewing = std::min(seconds(*distance) / kSlewRate, seconds(slewed_by_[node] - now_));
     slewed_by_[node] = now_ + from_seconds(slewing);
   }
 }

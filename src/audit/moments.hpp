@@ -33,7 +33,7 @@ struct Moment {
   bool reach_changed = false;  ///< at `from`
   TrueTime calm_since;         ///< the last fault on timing, or the end of one
 
-  /// By node: when the clocks that it may be joined to can have slewed away the error that the faults left.
+  /// By node: when its clock can have slewed away the error that the faults left.
   const std::vector<TrueTime>& slewed_by;
 
   bool leads(NodeId node) const;
@@ -60,6 +60,7 @@ class Moments {
 
   void change_reach();
   void allow_for_slewing(bool afresh);
+  void narrow_slewing();
   Claim claim_after(const Saying& saying) const;
   void compare_bound(const Saying& saying);
 
@@ -73,6 +74,7 @@ class Moments {
   bool sorted_ = true;
   TrueTime now_;
   TrueTime review_at_ = TrueTime::never();  ///< some clock may have been set by then
+  TrueTime narrow_at_ = TrueTime::never();  ///< the times that the last fault left have met by then
   TrueTime calm_since_;
 };
 

@@ -30,6 +30,7 @@ class StatusJudge {
     TrueTime had_no_time;
     TrueTime unserved;  ///< when it last had no sound path to a grandmaster, with or without a quorum
     std::optional<TrueTime> first_lock;
+    std::optional<std::size_t> life_with_time;
     bool could_lock = false;
     Onset boasting;
     Onset idling;

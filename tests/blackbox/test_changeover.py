@@ -144,6 +144,34 @@ def test_an_armed_change_that_never_happens_though_an_edit_came_near_its_time(tm
     assert_names(forged, ack="bass had not begun on output 2", play="route was not running", gaps="fell silent")
 
 
+def test_an_armed_change_may_come_early_by_true_time_but_not_by_show_time(tmp_path):
+    scenario = """duration = "14s"
+        event = [{ at = "4s", do = "swap-route", node = "bar-amp", stream = "fills", in = "1h" },
+                 { at = "5s", for = "1s", do = "power-off", node = "*", except = "controller", clock_error = "2h" }]"""
+    run = rehearse(tmp_path, CLUB, scenario, "--sim")
+    run.assert_holds("ack", "play", "gaps")
+    assert run.report["requests_acknowledged"] == 1
+    forged = Forgery(run, tmp_path)
+    forged.find("controller", "reply")[-1][6] += 2 * 3600 * 48_000
+    assert_names(forged, ack="its time had not come")
+
+
+def test_a_packet_that_two_routes_share_may_be_reported_by_each_and_no_more(tmp_path):
+    scenario = """duration = "8s"
+        event = [{ at = "3s", do = "delay-route", node = "bar-amp", output = 1, delay_samples = 10 },
+                 { at = "4s", do = "power-off", node = "foh-desk" },
+                 { at = "5s", do = "add-route", node = "bar-amp", output = 1, stream = "bar", in = "1s" }]"""
+    run = rehearse(tmp_path, CLUB, scenario, "--sim")
+    run.assert_holds("gaps")
+    forged = Forgery(run, tmp_path)
+    gaps = forged.find("bar-amp", "gap", 5)
+    [shared] = {one[4] + one[5] - 1 for one in gaps} & {other[4] for other in gaps if other[5] > 1} & {
+        forged.find("bar-amp", "stopped", 5)[0][3] // 48
+    }
+    forged.add("bar-amp", 7 * SECOND, "gap", 0, gaps[0][3], shared, 1, "lost")
+    assert_names(forged, gaps="1 packet reported as a gap once too often")
+
+
 def test_a_withdrawn_change_that_fires_while_an_edit_is_waiting(tmp_path):
     scenario = """duration = "10s"
         event = [{ at = "3s", do = "add-route", node = "wedge-2", output = 2, stream = "bass", together = true, in = "4s" },

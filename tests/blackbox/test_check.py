@@ -270,6 +270,33 @@ def test_a_lock_dropped_in_calm(forged):
     assert_names(forged, status="camera: was not locked")
 
 
+def test_a_clock_that_has_far_to_slew_excuses_only_itself(tmp_path):
+    scenario = """duration = "32s"
+    event = [{ at = "4s", for = "6s", do = "cut", node = "bar-amp", carrier_down = true },
+             { at = "5s", for = "1s", do = "power-off", node = "*", except = "bar-amp", clock_error = "-60s" }]"""
+    run = rehearse(tmp_path, CLUB, scenario, "--sim")
+    run.assert_holds("status")
+    forged = Forgery(run, tmp_path)
+    assert forged.find("bar-amp", "status")[-1][2:4] == ["unlocked", "slewing"]
+    forged.say("camera", 26, 32, "unlocked")
+    assert_names(forged, status="camera: was not locked")
+
+
+def test_a_device_that_drops_its_show_time_with_no_power_cut_still_owes_its_sound(tmp_path):
+    forged = Forgery(rehearse(tmp_path, CLUB, 'duration = "9s"', "--sim"), tmp_path)
+    stop, resume = (stamp_at(forged.manifest, at) for at in (5, 5.4))
+    for packet in range(400):
+        forged.remove("bar-amp", [forged.single_out("bar-amp", 5 + packet / 1000)])
+    [started] = forged.find("bar-amp", "started")
+    locked = forged.find("bar-amp", "status")[-1]
+    forged.remove("bar-amp", [r for r in forged.records("bar-amp") if r[1] == "status" and 4.9 <= r[0] / SECOND <= 5.4])
+    forged.add("bar-amp", 4_998_000_000, "stopped", 0, stop)
+    forged.add("bar-amp", 4_990_000_000, "status", "unlocked", "no-show-time", 2**63 - 1, 0, "-", 0)
+    forged.add("bar-amp", 5_400_000_000, *locked[1:])
+    forged.add("bar-amp", 5_400_000_000, *started[1:7], resume)
+    assert {"play", "gaps"} <= forged.check().report["violations"].keys()
+
+
 def test_a_handover_excuses_no_lost_lock_where_every_device_votes(tmp_path):
     scenario = 'duration = "20s"\nevent = [{ at = "15s", do = "take-over", node = "gm-backup" }]'
     forged = Forgery(rehearse(tmp_path, CLUB, scenario, "--sim"), tmp_path)
