@@ -31,6 +31,8 @@ class FileDisk final : public platform::Disk {
   enum class Turn : std::uint32_t { idle, writing, answered, closing };
 
   Result<platform::DiskOpened> open(show::DiskState state, Random random);
+  Result<> open_and_lock();
+  Result<> open_for_writing();
   Result<> start_thread();
   void serve();
   Result<> append(const Blob& record);
@@ -40,10 +42,13 @@ class FileDisk final : public platform::Disk {
   Descriptor file_;
   std::size_t size_ = 0;  ///< of the sound records
   std::size_t compacted_size_ = 0;
+  bool tries_again_ = true;  ///< it is not open, and may yet open
+  bool is_read_only_ = false;
   bool write_failed_ = false;
   bool name_is_new_ = true;  ///< its folder has not been synced since
   Transaction transaction_;
-  platform::DiskEvent answer_;
+  std::optional<platform::DiskEvent> answer_;  ///< empty after another try at opening has failed
+  LocalTime retry_at_ = LocalTime::never();    ///< only the node's thread uses this
   std::atomic<Turn> turn_ = Turn::answered;
   std::optional<pthread_t> thread_;
 };

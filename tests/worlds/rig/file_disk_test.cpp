@@ -1,7 +1,10 @@
 #include "worlds/rig/file_disk.hpp"
 
 #include <gmock/gmock.h>
+#include <linux/capability.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <fstream>
@@ -50,6 +53,56 @@ class RealDisk : public testing::Test {
   std::filesystem::path path = folder.path() / "disks" / "rack.disk";
   DiskEvent last;
 };
+
+TEST_F(RealDisk, IsRefusedToASecondNodeAlsoAfterItHasBeenRewritten) {
+  FileDisk first(path);
+  await(first);
+  for (std::uint8_t value = 0; value < 20; ++value) {
+    first.commit({{"value", Blob(10'000, value)}}, {});
+    await(first);
+  }
+  FileDisk second(path);
+  const DiskEvent answer = await(second);
+  ASSERT_TRUE(std::holds_alternative<DiskFailed>(answer));
+  EXPECT_THAT(std::get<DiskFailed>(answer).why, testing::HasSubstr("another node has it open"));
+}
+
+TEST_F(RealDisk, IsReadWhileItIsReadOnlyAndWrittenOnceItIsNot) {
+  using enum std::filesystem::perms;
+  session({1});
+  // Root may write any file. Only this thread, and the disk's that it starts, give that up.
+  std::jthread([&] {
+    __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
+    __user_cap_data_struct nothing[2] = {};
+    ASSERT_EQ(syscall(SYS_capset, &header, nothing), 0);
+    permissions(path, owner_read);
+    FileDisk disk(path);
+    const DiskEvent opened = await(disk);
+    ASSERT_TRUE(std::holds_alternative<DiskOpened>(opened));
+    EXPECT_EQ(std::get<DiskOpened>(opened).contents.at("value").at(0), 1);
+    disk.commit({{"value", Blob{2}}}, {});
+    EXPECT_TRUE(std::holds_alternative<DiskFailed>(await(disk)));
+    permissions(path, owner_read | owner_write);
+    disk.commit({{"value", Blob{3}}}, {});
+    EXPECT_TRUE(std::holds_alternative<DiskCommitted>(await(disk)));
+  }).join();
+  EXPECT_EQ(session({}), 3);
+}
+
+TEST_F(RealDisk, OpensByItselfOnceItCan) {
+  create_directories(path);
+  FileDisk disk(path);
+  ASSERT_TRUE(std::holds_alternative<DiskFailed>(await(disk)));
+  remove(path);
+  write(log_record({{"value", Blob{1}}}));
+  std::optional<DiskEvent> event;
+  for (LocalTime now; !event; std::this_thread::sleep_for(100us)) {
+    now = disk.next_poll(now);
+    ASSERT_NE(now, LocalTime::never());
+    event = disk.poll(now);
+  }
+  EXPECT_EQ(std::get<DiskOpened>(*event).contents.at("value"), Blob{1});
+}
 
 TEST_F(RealDisk, ComesBackKeptOlderOrEmpty) {
   session({1, 2});
