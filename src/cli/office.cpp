@@ -8,11 +8,14 @@
 #include "api/service.hpp"
 #include "base/log.hpp"
 #include "base/text.hpp"
+#include "show/identity.hpp"
 #include "store/etcd.hpp"
 #include "store/sqlite.hpp"
 
 namespace corvane::cli {
 namespace {
+
+std::string alias_of(Uid show) { return fmt::format("{:08x}", show); }
 
 class Office final : public worlds::Office {
  public:
@@ -25,6 +28,7 @@ class Office final : public worlds::Office {
     service_.hatch.subscribe([this](const routing::Event& event) {
       if (const auto* leadership = std::get_if<routing::Leadership>(&event)) complain(*leadership);
     });
+    service_.on_new_show([this] { store_->set_alias(alias_of(show::uid_from(service_.show.name, 0))); });
     service_.launcher = launcher;
   }
 
@@ -172,7 +176,9 @@ Result<std::unique_ptr<worlds::Office>> OfficeArguments::open(const show::Show& 
   std::unique_ptr<store::Store> kept;
   if (is_etcd(store)) {
     store::EtcdSettings settings = *store::EtcdSettings::parse(store);
-    if (settings.folder.empty()) settings.folder = show.name;
+    settings.names = {show.name};
+    if (!show.was.empty()) settings.names.push_back(show.was);
+    settings.aliases = {alias_of(show.uid), alias_of(show::uid_from(show.name, 0))};
     settings.controller = show.nodes[node].name;
     settings.address = reached_at;
     kept = store::open_etcd(std::move(settings));

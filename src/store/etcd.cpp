@@ -16,6 +16,11 @@ constexpr int kFailuresWorthTelling = 3;
 /// After making way, long enough for a standby to notice.
 constexpr Duration kCourtesy = 1s;
 
+std::string path_of(std::string_view folder) { return fmt::format("corvane/{}/", folder); }
+
+/// Its value is the folder of the show that has this alias. A show keeps its folder through any rename.
+std::string alias_key(std::string_view alias) { return fmt::format("corvane/.aliases/{}", alias); }
+
 /// Under the show's folder:
 ///   leader           the leader's API, for as long as its lease lasts
 ///   standby/NAME     the same for each controller that would like to lead
@@ -25,7 +30,8 @@ class EtcdKeeper final : public Store::Keeper {
  public:
   explicit EtcdKeeper(EtcdSettings settings)
       : settings_(std::move(settings)),
-        folder_(fmt::format("corvane/{}/", settings_.folder)),
+        folder_(settings_.folder.empty() ? "" : path_of(settings_.folder)),
+        has_aliases_(settings_.folder.empty()),
         etcd_(settings_.members, settings_.controller),
         lease_(etcd_) {}
 
@@ -48,9 +54,49 @@ class EtcdKeeper final : public Store::Keeper {
     return etcd_.call("kv/txn", request).map_error([](const auto& failure) { return Error{failure.why}; });
   }
 
+  /// Returns the folder that the alias stands for, which is `folder` unless it stood for another already.
+  Result<std::string> claim_alias(const std::string& alias, const std::string& folder) {
+    const std::string key = alias_key(alias);
+    return transact({{"compare", Json::array({is_absent(key)})},
+                     {"success", Json::array({put(key, folder)})},
+                     {"failure", Json::array({get(key)})}})
+        .map([&](const Json& reply) {
+          return found_by(reply, 0).empty() ? folder : bytes_in(found_by(reply, 0)[0], "value");
+        });
+  }
+
+  /// With no alias in etcd, the folder is whichever of the show's names was written last.
+  Result<> find_folder() {
+    Json look = Json::array();
+    for (const std::string& alias : settings_.aliases) look.push_back(get(alias_key(alias)));
+    for (const std::string& name : settings_.names) look.push_back(get(EtcdLog::fence_key(path_of(name))));
+    const Result<Json> seen = transact({{"success", look}});
+    if (!seen) return tl::unexpected(seen.error());
+
+    Result<std::string> folder = settings_.names.front();
+    std::int64_t latest = 0;
+    for (std::size_t name = 0; name < settings_.names.size(); ++name) {
+      const Json& fence = found_by(*seen, settings_.aliases.size() + name);
+      if (fence.empty() || number_in(fence[0], "mod_revision") <= latest) continue;
+      latest = number_in(fence[0], "mod_revision");
+      folder = settings_.names[name];
+    }
+    for (std::size_t alias = settings_.aliases.size(); alias-- > 0;) {
+      if (const Json& found = found_by(*seen, alias); !found.empty()) folder = bytes_in(found[0], "value");
+    }
+    // Of two controllers that start at once, the first to claim decides.
+    folder = claim_alias(settings_.aliases.front(), *folder);
+    if (!folder) return tl::unexpected(folder.error());
+    if (const auto other = claim_alias(settings_.aliases.back(), *folder); !other) return tl::unexpected(other.error());
+    settings_.folder = *folder;
+    folder_ = path_of(*folder);
+    return {};
+  }
+
   /// Leads if nobody else does, and returns when that is over.
   Result<> campaign(Store& store, const std::stop_token& stop) {
     if (!lease_.holds()) return {};
+    if (const Result<> found = folder_.empty() ? find_folder() : Result<>(); !found) return found;
     Json look = Json::array({get(leader_key())});
     if (enrolled_ != lease_.id())
       look.push_back(put(standby_key(settings_.controller), settings_.address, lease_.id()));
@@ -75,11 +121,13 @@ class EtcdKeeper final : public Store::Keeper {
   Result<> lead(const std::string& term, Store& store, const std::stop_token& stop) {
     EtcdLog log(etcd_, lease_, folder_, term);
     Result<Contents> contents = log.read();
+    if (!contents && has_standby()) make_way(store, stop);
     if (!contents) return tl::unexpected(contents.error());
     store.set_deaf(false);
     store.tell(platform::DiskOpened{std::move(*contents)});
 
     bool making_way = false;
+    std::string claimed;
     for (lease_.maintain(); lease_.holds() && !stop.stop_requested(); lease_.maintain()) {
       if (const std::optional<Transaction> transaction = store.await_commit(kPoll / 2, stop)) {
         platform::DiskEvent outcome = log.commit(*transaction);
@@ -87,14 +135,18 @@ class EtcdKeeper final : public Store::Keeper {
         store.tell(std::move(outcome));
         if (!log.tidy()) break;
       }
+      if (std::string alias = store.alias(); has_aliases_ && alias != claimed && claim_alias(alias, settings_.folder))
+        claimed = std::move(alias);
       if ((making_way = store.is_deaf() && has_standby())) break;
     }
     store.tell(platform::DiskFenced{});
-    if (making_way) {
-      lease_.give_up();
-      store.await_commit(kCourtesy, stop);
-    }
+    if (making_way) make_way(store, stop);
     return {};
+  }
+
+  void make_way(Store& store, const std::stop_token& stop) {
+    lease_.give_up();
+    store.await_commit(kCourtesy, stop);
   }
 
   bool has_standby() {
@@ -103,7 +155,8 @@ class EtcdKeeper final : public Store::Keeper {
   }
 
   EtcdSettings settings_;
-  std::string folder_;
+  std::string folder_;  ///< empty until it has been found
+  bool has_aliases_;    ///< no folder was given
   EtcdGateway etcd_;
   EtcdLease lease_;
   std::int64_t enrolled_ = 0;  ///< the lease under which it is listed as a standby

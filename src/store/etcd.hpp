@@ -1,6 +1,7 @@
 // The shared store: controllers take turns to lead through an etcd cluster, and only the latest leader can write.
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "api/http/message.hpp"
@@ -13,6 +14,11 @@ struct EtcdSettings {
   std::string folder;      ///< of this show's keys
   std::string controller;  ///< its name
   std::string address;     ///< of its API, where a standby sends clients while it leads
+
+  /// If `folder` is empty: the show's name, and then any former name. One of these is its folder, unless etcd knows
+  /// the show by one of its `aliases`.
+  std::vector<std::string> names{};
+  std::vector<std::string> aliases{};  ///< the most telling first
 
   static constexpr std::string_view kScheme = "etcd://";
 

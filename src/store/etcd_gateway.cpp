@@ -78,6 +78,8 @@ Json value_is(std::string_view key, std::string_view value) {
   return {{"key", base64(key)}, {"target", "VALUE"}, {"value", base64(value)}};
 }
 
+Json is_absent(std::string_view key) { return {{"key", base64(key)}, {"target", "CREATE"}, {"create_revision", "0"}}; }
+
 Json lease_is(std::string_view key, std::int64_t lease) {
   return {{"key", base64(key)}, {"target", "LEASE"}, {"lease", std::to_string(lease)}};
 }

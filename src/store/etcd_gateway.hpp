@@ -38,6 +38,7 @@ std::int64_t number_in(const Json& object, const char* name);
 
 // The parts of a transaction. A range ends before `end`.
 Json value_is(std::string_view key, std::string_view value);
+Json is_absent(std::string_view key);
 Json lease_is(std::string_view key, std::int64_t lease);
 Json put(std::string_view key, std::string_view value, std::int64_t lease = 0);
 Json get(std::string_view key, std::string_view end = {});

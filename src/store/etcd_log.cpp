@@ -1,5 +1,8 @@
 #include "store/etcd_log.hpp"
 
+#include <algorithm>
+#include <future>
+#include <map>
 #include <thread>
 
 #include "base/text.hpp"
@@ -10,10 +13,33 @@ namespace {
 
 /// A stock etcd takes 128 operations and 1.5 MiB in a transaction, and a festival's scene has more of both.
 constexpr std::size_t kPieceBytes = 256 << 10;
-constexpr Duration kTimeToRead = 600ms;
+/// Pieces are read a few at a time, so that the lease can be renewed in between. Small ones come in greater numbers.
+constexpr std::size_t kBytesInARead = 2 << 20;
+constexpr std::size_t kMostPiecesInARead = 128;
+constexpr Duration kTimeToRead = 200ms;
 constexpr Duration kBetweenTries = 20ms;
 
 bool is_committed(const platform::DiskEvent& event) { return std::holds_alternative<platform::DiskCommitted>(event); }
+
+/// For work on the whole log, which can take longer than the lease lasts.
+template <class Work>
+auto while_renewing(EtcdLease& lease, Work work) {
+  auto done = std::async(std::launch::async, std::move(work));
+  while (done.wait_for(kBetweenTries) != std::future_status::ready) lease.maintain();
+  return done.get();
+}
+
+/// A leader that fell between two pieces left a torn record, which the next write replaces. etcd damages nothing, so
+/// there is no need to search that for a sound one.
+Bytes without_torn_end(Bytes log) {
+  Bytes rest = log;
+  while (rest.size() > sizeof(std::uint32_t)) {
+    const std::size_t size = sizeof(std::uint32_t) + load_be<std::uint32_t>(rest.data());
+    if (size > rest.size()) break;
+    rest = rest.subspan(size);
+  }
+  return log.first(log.size() - rest.size());
+}
 
 }  // namespace
 
@@ -25,24 +51,53 @@ EtcdLog::EtcdLog(EtcdGateway& etcd, EtcdLease& lease, const std::string& folder,
       term_(std::move(term)),
       fence_(term_) {}
 
-Result<Contents> EtcdLog::read() {
-  const auto reply = etcd_.call("kv/txn", {{"success", Json::array({get(prefix_, end_key())})}}, kTimeToRead);
-  if (!reply) return fail("{}", reply.error().why);
-  Blob log;
-  std::map<std::size_t, std::uint64_t> piece_after;  // by where in the log a piece ends
-  for (const Json& piece : found_by(*reply, 0)) {
-    const std::string bytes = bytes_in(piece, "value");
-    log.insert(log.end(), bytes.begin(), bytes.end());
-    piece_after[log.size()] =
-        whole_number<std::uint64_t>(bytes_in(piece, "key").substr(prefix_.size())).value_or(0) + 1;
+Result<EtcdLog::Pieces> EtcdLog::read_pieces() {
+  Pieces pieces;
+  std::string from = prefix_;
+  std::string why = "the lease lapsed while the store was read";
+  std::size_t limit = kBytesInARead / kPieceBytes;
+  for (lease_.maintain(); lease_.holds(); lease_.maintain()) {
+    Json range = get(from, end_key());
+    range["request_range"]["limit"] = std::to_string(limit);
+    // Pieces that were read on both sides of another leader's write might not fit together.
+    const auto reply = etcd_.call(
+        "kv/txn", {{"compare", Json::array({value_is(fence_key_, fence_)})}, {"success", Json::array({range})}},
+        kTimeToRead);
+    if (!reply && (reply.error().refused || limit == 1)) return fail("{}", reply.error().why);
+    if (!reply) {
+      why = reply.error().why;
+      limit = std::max<std::size_t>(limit / 4, 1);
+      continue;
+    }
+    if (!succeeded(*reply)) return fail("another controller took the store while it was read");
+    const std::size_t before = pieces.log.size();
+    for (const Json& piece : found_by(*reply, 0)) {
+      const std::string bytes = bytes_in(piece, "value");
+      pieces.log.insert(pieces.log.end(), bytes.begin(), bytes.end());
+      from = bytes_in(piece, "key");
+      pieces.after[pieces.log.size()] = whole_number<std::uint64_t>(from.substr(prefix_.size())).value_or(0) + 1;
+    }
+    if (found_by(*reply, 0).size() < limit) return pieces;
+    from.push_back('\0');
+    limit = pieces.log.size() - before < kBytesInARead ? std::min(2 * limit, kMostPiecesInARead)
+                                                       : kBytesInARead / kPieceBytes;
   }
-  // A leader that fell between two pieces left a torn record, which the next write replaces.
-  platform::Replayed replayed = platform::replay_log(log);
+  return fail("{}", why);
+}
+
+Result<Contents> EtcdLog::read() {
+  Result<Pieces> pieces = read_pieces();
+  if (!pieces) return tl::unexpected(pieces.error());
+  platform::Replayed replayed = while_renewing(lease_, [&] {
+    platform::Replayed found = platform::replay_log(without_torn_end(pieces->log));
+    contents_ = found.contents;
+    return found;
+  });
   if (!replayed.format) return fail("etcd's {}: {}", prefix_, replayed.format.error().message);
   size_ = replayed.ends.back();
   compacted_size_ = replayed.ends.size() > 1 ? replayed.ends[1] : 0;
-  next_piece_ = piece_after[size_];
-  return contents_ = std::move(replayed.contents);
+  next_piece_ = pieces->after[size_];
+  return std::move(replayed.contents);
 }
 
 platform::DiskEvent EtcdLog::commit(const Transaction& transaction) {
@@ -55,7 +110,9 @@ platform::DiskEvent EtcdLog::commit(const Transaction& transaction) {
 bool EtcdLog::tidy() {
   if (!platform::wants_compacting(size_, compacted_size_)) return true;
   const std::string first = key_of(next_piece_);
-  const Blob record = platform::log_record({contents_.begin(), contents_.end()}, platform::Copies::one);
+  const Blob record = while_renewing(lease_, [&] {
+    return platform::log_record({contents_.begin(), contents_.end()}, platform::Copies::one);
+  });
   platform::DiskEvent outcome = append(record);
   if (is_committed(outcome)) outcome = write(Json::array({drop(prefix_, first)}));
   if (is_committed(outcome)) size_ = record.size();

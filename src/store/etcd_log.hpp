@@ -2,6 +2,8 @@
 // own.
 #pragma once
 
+#include <map>
+
 #include "platform/disk.hpp"
 #include "store/etcd_lease.hpp"
 
@@ -24,6 +26,12 @@ class EtcdLog {
   bool tidy();
 
  private:
+  struct Pieces {
+    Blob log;
+    std::map<std::size_t, std::uint64_t> after;  ///< the next piece's number, by where in the log a piece ends
+  };
+
+  Result<Pieces> read_pieces();
   platform::DiskEvent append(const Blob& record);
   platform::DiskEvent write(Json operations);
   std::string key_of(std::uint64_t piece) const { return fmt::format("{}{:020}", prefix_, piece); }

@@ -33,6 +33,16 @@ Store::Notice Store::notice() const {
   return notice_;
 }
 
+void Store::set_alias(std::string alias) {
+  const std::scoped_lock lock(mutex_);
+  alias_ = std::move(alias);
+}
+
+std::string Store::alias() const {
+  const std::scoped_lock lock(mutex_);
+  return alias_;
+}
+
 std::optional<Transaction> Store::await_commit(Duration longest, const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   work_.wait_for(lock, stop, longest, [this] { return waiting_.has_value(); });

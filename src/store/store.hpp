@@ -34,6 +34,10 @@ class Store final : public platform::Disk {
   // From any thread.
   Notice notice() const;
 
+  /// A controller whose file has this name for the show is to find this store. Only a shared store needs to know.
+  void set_alias(std::string alias);
+  std::string alias() const;
+
   // The keeper's own.
   std::optional<Transaction> await_commit(Duration longest, const std::stop_token& stop);
   void tell(platform::DiskEvent event);
@@ -47,6 +51,7 @@ class Store final : public platform::Disk {
   std::optional<Transaction> waiting_;
   std::deque<platform::DiskEvent> untold_;
   Notice notice_;
+  std::string alias_;
   std::atomic<bool> deaf_ = false;
   std::jthread thread_;
 };

@@ -3,8 +3,10 @@
 #include "base/random.hpp"
 #include "base/synced_folder.hpp"
 #include "evidence/scratch.hpp"
+#include "platform/disk_log.hpp"
 #include "store/await.hpp"
 #include "store/etcd.hpp"
+#include "store/etcd_log.hpp"
 #include "store/local_etcd.hpp"
 #include "store/sqlite.hpp"
 
@@ -135,6 +137,79 @@ TEST_F(Stores, EtcdHandsCommitsBeyondItsOwnLimitsFromEachLeaderToTheNext) {
     leader = std::move(standby);
     ASSERT_TRUE(await<DiskOpened>(*leader).contents == expected);
   }
+}
+
+class Etcd : public Stores {
+ protected:
+  void SetUp() override { ASSERT_TRUE(etcd) << etcd.error().message; }
+
+  /// As a controller whose file has that name, and that `was`. Names stand for uids.
+  std::unique_ptr<Store> open(const std::string& name, const std::string& was = "") const {
+    EtcdSettings settings = *EtcdSettings::parse(etcd->url());
+    settings.controller = settings.address = "controller";
+    settings.names = {name};
+    if (!was.empty()) settings.names.push_back(was);
+    settings.aliases = {settings.names.back(), name};
+    return open_etcd(settings);
+  }
+
+  /// Leaves `log` in the folder "Friday", as a leader with no aliases would.
+  void plant(const Blob& log, std::size_t piece_bytes) {
+    const std::string_view bytes(reinterpret_cast<const char*>(log.data()), log.size());
+    for (std::size_t done = 0; done < bytes.size(); done += piece_bytes) {
+      const Json piece =
+          put(fmt::format("corvane/Friday/log/{:020}", done / piece_bytes), bytes.substr(done, piece_bytes));
+      ASSERT_TRUE(gateway.call("kv/txn", {{"success", Json::array({piece, put("corvane/Friday/fence", "old")})}}, 60s));
+    }
+  }
+
+  const Result<LocalEtcd> etcd = LocalEtcd::start(folder);
+  const std::vector<http::Address> members = etcd ? EtcdSettings::parse(etcd->url())->members : decltype(members){};
+  EtcdGateway gateway{members, "test"};
+};
+
+TEST_F(Etcd, AShowKeepsItsFolderThroughTwoRenames) {
+  expected = {{"key", Blob{1}}};
+  plant(platform::log_record({expected.begin(), expected.end()}, platform::Copies::one), 1000);
+  auto leader = open("Saturday", "Friday");
+  ASSERT_EQ(await<DiskOpened>(*leader).contents, expected);
+  leader.reset();
+  EXPECT_EQ(await<DiskOpened>(*open("Sunday", "Saturday")).contents, expected);
+  EXPECT_EQ(await<DiskOpened>(*open("Friday")).contents, expected);
+  EXPECT_EQ(await<DiskOpened>(*open("Another")).contents, Contents{});
+}
+
+TEST_F(Etcd, ATornRecordIsDroppedWithoutBeingSearched) {
+  expected = {{"key", Blob{1}}};
+  Blob log = platform::log_record({expected.begin(), expected.end()}, platform::Copies::one);
+  // A search would come upon the record inside this one.
+  const Blob inner = platform::log_record({{"key", Blob{2}}}, platform::Copies::one);
+  const Blob torn = platform::log_record({{"other", inner}}, platform::Copies::one);
+  const std::size_t piece_bytes = log.size();
+  log.insert(log.end(), torn.begin(), torn.end() - 1);
+  plant(log, piece_bytes);
+  EXPECT_EQ(await<DiskOpened>(*open("Friday")).contents, expected);
+}
+
+TEST_F(Etcd, ALargeStoreIsReadInPartsBetweenWhichTheLeaseCanBeRenewed) {
+  const auto transactions_served = [&] {
+    const std::string metrics = http::Client(members.front()).send({"GET", "/metrics"}, 60s).value().body;
+    const std::size_t line = metrics.find(R"(grpc_server_started_total{grpc_method="Txn")");
+    return std::stoi(metrics.substr(metrics.find('}', line) + 1, 12));
+  };
+  expected = {{"key", Blob(10 << 20, 7)}};
+  plant(platform::log_record({expected.begin(), expected.end()}, platform::Copies::one), 256 << 10);
+  EtcdLease lease(gateway);
+  EtcdLog log(gateway, lease, "corvane/Friday/", "old");
+  // A host that stalls fails a read, as it would a controller's, which tries again.
+  Result<Contents> contents = fail("not read yet");
+  int before = 0;
+  for (int tries = 0; tries < 100 && !contents; ++tries) {
+    before = transactions_served();
+    contents = log.read();
+  }
+  EXPECT_TRUE(contents == expected);
+  EXPECT_GE(transactions_served() - before, 5);
 }
 
 TEST(Store, DropsACommitWhoseAuthorHasNotYetHeardThatItWasFenced) {
