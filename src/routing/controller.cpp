@@ -27,6 +27,7 @@ Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outle
       courier_(uid_, outlet),
       key_server_(outlet.keys(), courier_, now_()),
       duplicates_(Random(entropy).fork(1)),
+      duplicates_by_node_(Random(entropy).fork(2)),
       sends_beacons_(settings.sends_beacons),
       greeting_{.life = Random(~entropy).next() | 1},
       greet_at_(now_()) {
@@ -91,7 +92,10 @@ void Controller::note_drop(const Courier::Delivery& delivery, LocalTime now) {
 /// False for a second box of the same name, whose address must not be taken for the first's.
 bool Controller::hear(Leg leg, Courier::Signer signer, ShowReport&& report, LocalTime arrived) {
   const Uid node = node_of(signer.holder);
-  const DuplicateDetector::Verdict verdict = duplicates_.judge(signer.holder, report, arrived);
+  DuplicateDetector::Verdict verdict = duplicates_.judge(signer.holder, report, arrived);
+  // A node that has been renamed answers to each of its names.
+  const std::optional<Uid> place = term_->show_server().place_of(report);
+  if (verdict.has_the_place && place) verdict = duplicates_by_node_.judge(*place, report, arrived);
   if (verdict.answer) courier_.send(signer.holder, *verdict.answer, signer, leg);
   if (verdict.is_duplicate) troubles_.count(Trouble::Kind::duplicate, node, arrived);
   if (!verdict.has_the_place) return false;
@@ -134,7 +138,7 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
   if (!term_) return true;
   const auto device = positions_.find(delivery.from);
   if (device == positions_.end()) return false;
-  heard_ = arrived;
+  heard_ = std::max(heard_, arrived);
   term_->note_pieces(device->second, delivery.lacks_pieces);
   if (!delivery.message) return true;
 
@@ -149,6 +153,7 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
 
 void Controller::on_opened(const Contents& contents) {
   trouble_.clear();
+  has_store_ = true;
   for (const auto& [key, value] : contents) {
     Result<> readable = check_format(value);
     if (readable && key.starts_with(Ledger::kPrefix)) readable = check_understood<Ledger::Record>(value);
@@ -164,10 +169,10 @@ void Controller::on_opened(const Contents& contents) {
   if (!stored) return on_failed(stored.error().message);
 
   if (stored->document != stored_->document) events_.emplace_back(ShowChanged{stored->version});
-  heard_ = now_();
   const Term::Context context{show_, compiler_, courier_, key_server_, outlet_, events_};
   term_ = std::make_unique<Term>(context, std::move(*stored), origin, random_.next() | 1, contents, now_());
   follow_term();
+  heard_ = now_();  // a large store takes a while to load, and nothing is heard meanwhile
 }
 
 /// The store outranks the file, which counts only when it is applied.
@@ -194,6 +199,7 @@ void Controller::on_failed(std::string why) {
 void Controller::on_fenced() {
   term_.reset();
   key_server_.set_serving(false);
+  has_store_ = false;
   trouble_.clear();
 }
 

@@ -51,8 +51,8 @@ class Controller final : public Desk {
 
   const wire::Marks& marks() const { return show_.marks; }
 
-  /// It leads, but has missed two reports from every device on both networks.
-  bool is_deaf() const { return term_ && now_() - heard_ > 2s; }
+  /// It has the store, but cannot use it, or has missed two reports from every device on both networks.
+  bool is_deaf() const { return term_ ? now_() - heard_ > 2s : has_store_; }
 
   Reply submit(const Request& request) override;
   std::optional<Reply> reply(std::string_view id) const override;
@@ -106,7 +106,8 @@ class Controller final : public Desk {
   KeyServer key_server_;
   Noticeboard noticeboard_;
   Directory directory_;
-  DuplicateDetector duplicates_;
+  DuplicateDetector duplicates_;  ///< by the name on the box
+  DuplicateDetector duplicates_by_node_;
   TroubleLog troubles_;
 
   bool sends_beacons_;
@@ -119,6 +120,7 @@ class Controller final : public Desk {
   std::unique_ptr<Term> term_;
   std::string trouble_;                      ///< why the store does not open
   std::optional<LocalTime> doubting_since_;  ///< that its show is the latest
+  bool has_store_ = false;
   LocalTime heard_;
   Leadership announced_;
   std::vector<Event> events_;

@@ -11,6 +11,9 @@ namespace {
 /// Several times what a proof takes while both networks are whole.
 constexpr Duration kHold = 150ms;
 
+/// A device that is further behind than this is asked for its table, which costs a round trip.
+constexpr std::size_t kMostAncestors = 16;
+
 constexpr char kOutOfDate[] = "the controller's store was out of date: check the patch, and edit again";
 
 std::string store_key(const Plant::Device& device) { return fmt::format("{}{:08x}", Ledger::kPrefix, device.uid); }
@@ -73,6 +76,9 @@ Ledger::Ledger(const Plant& plant, const Plant::Device& device) : plant_(plant),
 void Ledger::hold(Table table) {
   record_.table = std::move(table);
   id_ = record_.table.id();
+  if (!ancestors_.empty() && ancestors_.back() == record_.table.parent) return;
+  if (ancestors_.size() == kMostAncestors) ancestors_.erase(ancestors_.begin());
+  ancestors_.push_back(record_.table.parent);
 }
 
 void Ledger::hold_fitted(const Table& table) {
@@ -157,6 +163,7 @@ bool Ledger::load(Bytes stored) {
       return false;
     }
     saved_ = {found->table, found->table.id()};
+    record_.unacknowledged = std::move(found->unacknowledged);
   }
   if (found->fingerprint != plant_.fingerprint(found->streams)) return true;
 
@@ -170,7 +177,70 @@ bool Ledger::load(Bytes stored) {
   return true;
 }
 
+bool Ledger::descends_from(TableId theirs) const {
+  return theirs.version == 0 || theirs == id_ || theirs == held_ || std::ranges::count(ancestors_, theirs) > 0;
+}
+
+void Ledger::note_held(TableId theirs) {
+  if (descends_from(theirs)) held_ = theirs;
+  if (theirs == id_) in_service_ = id_.version;
+}
+
+/// Whether a request of the table may have been acknowledged, or has been seen to reach the device.
+bool Ledger::counts(RequestKey request) const {
+  const auto is_its = [&](const Awaited& awaited) {
+    return awaited.ticket.request == request && awaited.version > in_service_.value_or(0);
+  };
+  return std::ranges::none_of(record_.awaited, is_its) && std::ranges::count(record_.unacknowledged, request) == 0;
+}
+
+/// Show time can go back, so the two are ordered by the requests that each has taken in. Their versions decide only
+/// where those cannot.
+void Ledger::meet(const Table& theirs, const std::vector<Page>& pages) {
+  Archive their_archive(device_.uid);
+  their_archive.merge(pages);
+  const bool they_have_more = std::ranges::any_of(theirs.recent, [&](RequestKey it) { return !took(it); });
+  const bool we_have_more = std::ranges::any_of(
+      record_.table.recent, [&](RequestKey it) { return !theirs.took(it) && !their_archive.has(it) && counts(it); });
+  // An archive forgets, so a table that is very far behind looks like a fork.
+  const auto [fewer, more] = std::minmax({archive_.end(), their_archive.end()});
+  const bool can_tell = more - fewer < Archive::kMostPages;
+  const bool is_fork = they_have_more && we_have_more;
+
+  // The store's copy may never have been acknowledged, so a tie goes to the device.
+  bool theirs_wins = theirs.version >= id_.version;
+  if (can_tell && they_have_more != we_have_more) theirs_wins = they_have_more;
+  if (is_fork && in_service_ && !is_adopted_) theirs_wins = false;
+  if (is_fork && can_tell) set_aside_ = untold_fork_ = theirs_wins ? record_.table : theirs;
+
+  archive_.merge(pages);
+  const Revision met = touch();
+  const Version ours = id_.version;
+  if (theirs_wins) adopt(theirs);
+  if (is_fork) chosen_ = met;
+  held_ = theirs.id();
+  if (theirs_wins && theirs.version < ours) outrank(ours);
+  if (!theirs_wins && (they_have_more || theirs.version >= ours)) outrank(theirs.version);
+}
+
+/// Numbers the table again, above one of another history. What the device says of that one then proves nothing.
+void Ledger::outrank(Version version) {
+  Table next = record_.table;
+  next.parent = id_;
+  next.version = std::max(version, id_.version) + 1;
+  hold(std::move(next));
+  chosen_ = touch();
+  for (Awaited& awaited : record_.awaited) {
+    if (awaited.version > 0) awaited.version = id_.version;
+    awaited.settled = 0;
+    awaited.revision = revision_;
+  }
+}
+
 void Ledger::adopt(const Table& table) {
+  ancestors_.clear();
+  record_.unacknowledged.clear();
+  is_adopted_ = true;
   hold_fitted(table);
   touch();
   for (Awaited& awaited : record_.awaited) {
@@ -381,7 +451,19 @@ bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Resul
   return true;
 }
 
-void Ledger::retire(const std::function<bool(const Awaited&)>& done) { std::erase_if(record_.awaited, done); }
+void Ledger::retire(const std::function<bool(const Awaited&)>& done) {
+  const auto is_old = [&](RequestKey request) { return !record_.table.took(request); };
+  std::erase_if(record_.awaited, [&](const Awaited& awaited) {
+    if (!done(awaited)) return false;
+    if (awaited.verdict == Outcome::pending) {
+      is_adopted_ = false;
+    } else if (awaited.version > 0) {
+      record_.unacknowledged.push_back(awaited.ticket.request);
+      std::erase_if(record_.unacknowledged, is_old);
+    }
+    return true;
+  });
+}
 
 void Ledger::begin_save(Transaction& transaction) {
   saving_ = {record_.table, id_, revision_};
@@ -391,11 +473,13 @@ void Ledger::begin_save(Transaction& transaction) {
   record_.fingerprint = plant_.fingerprint(record_.streams);
   transaction[store_key(device_)] = to_stored(record_);
   archive_.begin_save(transaction);
+  if (set_aside_) transaction[fmt::format("set-aside/{:08x}", device_.uid)] = to_stored(*set_aside_);
 }
 
 void Ledger::end_save() {
   saved_ = std::move(saving_);
   archive_.end_save();
+  if (has_saved_choice()) set_aside_.reset();
 }
 
 Table Ledger::outlook(std::optional<ShowTime> time) const {

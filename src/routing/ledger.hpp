@@ -43,6 +43,7 @@ class Ledger {
     std::vector<Awaited> awaited;
     std::uint64_t fingerprint = 0;  ///< of the first so many `streams`, which give the two lists their meaning
     std::uint64_t streams = 0;
+    std::vector<RequestKey> unacknowledged{};  ///< the table's recent requests that were superseded
   };
 
   Ledger(const Plant& plant, const Plant::Device& device);
@@ -50,8 +51,20 @@ class Ledger {
   /// Returns how many of its records were damaged. Each counts as missing.
   std::size_t load(const Contents& store);
 
-  /// Takes the device's table, which is newer.
-  void adopt(const Table& table);
+  /// Whether a device's table is known to be this ledger's, or one that led to it. Any other must be fetched.
+  bool descends_from(TableId theirs) const;
+
+  /// The device says that it holds this table.
+  void note_held(TableId theirs);
+
+  /// Decides between the ledger's table and the device's, which comes with the whole of the device's archive.
+  void meet(const Table& theirs, const std::vector<Page>& pages);
+
+  /// False until the table that meet() chose is in the store. The saved one must not be sent meanwhile.
+  bool has_saved_choice() const { return saved(chosen_); }
+
+  /// The table that lost, if meet() has found a fork since the last call.
+  std::optional<Table> take_fork() { return std::exchange(untold_fork_, std::nullopt); }
 
   /// The plant has changed. Unless its streams `kept_their_positions`, whatever waits here has lost its meaning.
   /// Returns whether there is anything to save.
@@ -126,6 +139,9 @@ class Ledger {
 
   bool load(Bytes stored);
   bool took(RequestKey request, const Table& table) const { return table.took(request) || archive_.has(request); }
+  bool counts(RequestKey request) const;
+  void adopt(const Table& table);
+  void outrank(Version version);
   void hold(Table table);
   void hold_fitted(const Table& table);
   void abandon(const std::string& reason);
@@ -143,6 +159,13 @@ class Ledger {
   Revision revision_ = 0;
   bool misfit_ = false;
   std::set<RequestKey> queued_in_store_;  ///< as of the last begin_save()
+  std::vector<TableId> ancestors_;        ///< the last few tables that led to this one
+  TableId held_;                          ///< the last table of this history, or older than it, that the device had
+  bool is_adopted_ = false;               ///< the table came from the device, and nothing has been acknowledged since
+  std::optional<Version> in_service_;     ///< the last version that this leader has seen the device hold
+  Revision chosen_ = 0;
+  std::optional<Table> set_aside_;  ///< the table that lost the last fork, until it is saved
+  std::optional<Table> untold_fork_;
   Snapshot saving_;
   Snapshot saved_;
 };

@@ -117,7 +117,7 @@ CORVANE_FIELDS(Ticket, request, part, at, scheduled, emergency, show);
 CORVANE_CHOICES(decltype(Operation::deed), steps, save_share, recall_scene, delete_scene, withdrawal, lost);
 CORVANE_FIELDS(Operation, deed, ticket, admitted, inherited, foreign, id);
 CORVANE_FIELDS(Awaited, ticket, change, version, settled, held_until, verdict, reason, revision, deadline);
-CORVANE_FIELDS(Ledger::Record, table, queued, awaited, fingerprint, streams);
+CORVANE_FIELDS(Ledger::Record, table, queued, awaited, fingerprint, streams, unacknowledged);
 CORVANE_FIELDS(History::Entry, reply, time, who, what, digest);
 CORVANE_FIELDS(Refusals::Entry, number, request, digest, reply);
 

@@ -40,14 +40,20 @@ class DevicePlan {
       : current_(current), next_(next), old_(old), device_(device), losses_(losses) {}
 
   /// Leaves in `table` what will play. Returns the steps that make it so, unless nothing of the table is touched.
-  std::optional<Steps> plan(Table& table, const Ledger& ledger) {
+  std::optional<Steps> plan(Table& table, const Station& station) {
     keep_what_fits(table.feeds, {});
     for (Cue& cue : table.cues) keep_what_fits(cue.change.added, {.armed = true});
     for (Share& share : table.shares) keep_what_fits(share.feeds, {.scene = share.scene});
     if (device_.removed) return std::nullopt;
 
     // The receiver's own table may prove to have other routes of these streams.
-    for (const StreamId stream : streams_named_in(ledger)) {
+    Streams streams = streams_named_in(station.ledger);
+    // One that has not been heard may play any stream.
+    for (const Plant::Stream& each : current_.streams) {
+      const StreamId id = each.source.stream.id;
+      if (!station.reconciled() && device_.outputs > 0 && !next_.stream(id).removed) streams.insert(id);
+    }
+    for (const StreamId stream : streams) {
       if (is_altered(stream)) steps_.list.push_back({Verb::add, {kAllOutputs, stream}, true});
     }
     follow_the_file(table.feeds);
@@ -154,8 +160,7 @@ ShowChange plan_change(const CompiledShow& current, const CompiledShow& next, co
     const Station& station = stations[old->second];
     Table table = station.ledger.outlook(station.session.device_time(now));
     const std::optional<Steps> steps =
-        DevicePlan(current.plant, next.plant, station.ledger.device(), device, change.losses)
-            .plan(table, station.ledger);
+        DevicePlan(current.plant, next.plant, station.ledger.device(), device, change.losses).plan(table, station);
     if (device.removed) continue;
     admission.claim(position, streams_of(table));
     const Plant::Device& before = station.ledger.device();

@@ -55,7 +55,7 @@ std::optional<StoredShow> decrypt_copy(Bytes copy, const KeyStore& keys) {
 
 ShowServer::ShowServer(const CompiledShow& show, StoredShow stored, Origin origin, Courier& courier,
                        const KeyStore& keys, LocalTime now)
-    : show_(show), courier_(courier), keys_(keys), opened_(now) {
+    : show_(show), courier_(courier), keys_(keys), opened_(now), store_was_empty_(origin == Origin::file) {
   replace(std::move(stored));
   provisional_ = origin != Origin::store;
   if (origin != Origin::file) saved_ = {id_, provisional_};
@@ -104,6 +104,12 @@ const Member* ShowServer::member_for(const ShowReport& report) const {
   return named != by_name_.end() && fits(*named->second) ? named->second : nullptr;
 }
 
+std::optional<Uid> ShowServer::place_of(const ShowReport& report) const {
+  const Member* member = member_for(report);
+  if (!member || member->removed || provisional_ || is_ahead(report.show)) return std::nullopt;
+  return member->uid;
+}
+
 bool ShowServer::is_replaced(const ShowReport& report) const {
   const auto own = by_uid_.find(report.uid);
   return own != by_uid_.end() && report.show.uid == id_.uid && report.show.version < id_.version &&
@@ -115,6 +121,11 @@ bool ShowServer::is_reachable(const Box& box, LocalTime now) { return now - box.
 bool ShowServer::is_ahead(const ShowId& theirs) const {
   if (theirs.uid != id_.uid) return false;
   return theirs.version > id_.version || (provisional_ && theirs.version == id_.version && theirs != id_);
+}
+
+bool ShowServer::is_run_by_most() const {
+  const auto runs_it = [&](const auto& each) { return each.second.report.show == id_; };
+  return std::cmp_greater(2 * std::ranges::count_if(boxes_, runs_it), by_uid_.size());
 }
 
 bool ShowServer::offers_newer_copy(const Box& box) const {
@@ -257,6 +268,12 @@ bool ShowServer::can_catch_up(LocalTime now) const {
   if (now - lagging_since_ < kListening) return true;
   return std::ranges::any_of(
       boxes_, [&](const auto& each) { return is_reachable(each.second, now) && offers_newer_copy(each.second); });
+}
+
+std::string ShowServer::names_wait_for(LocalTime now) const {
+  if (newest_ && can_catch_up(now)) return lag() + ", which is catching up";
+  const bool has_only_a_file = store_was_empty_ && poll_ends_ == LocalTime::never();
+  return has_only_a_file && now - opened_ < kListeningForMost ? "the controller has not heard from the nodes yet" : "";
 }
 
 bool ShowServer::has_heard_all() const {

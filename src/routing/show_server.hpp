@@ -51,6 +51,7 @@ class ShowServer {
   bool is_in_doubt() const { return polling_ || newest_ || rival_; }
   bool may_be_another_show() const { return rival_.has_value(); }
   bool is_provisional() const { return provisional_; }
+  bool is_run_by_most() const;
 
   /// Returns true if any of those has changed since the last call.
   bool run(LocalTime now);
@@ -58,6 +59,9 @@ class ShowServer {
   /// Why the store is known to be old or wrong, for people. Empty if it is not.
   std::string lag() const;
   bool can_catch_up(LocalTime now) const;
+
+  /// Why the names in a request cannot be resolved just yet. Empty if they can, or if waiting would not help.
+  std::string names_wait_for(LocalTime now) const;
 
   /// Whether every node that is running has had time to say what it holds.
   bool has_listened(LocalTime now) const;
@@ -75,6 +79,9 @@ class ShowServer {
   std::string waits_for(LocalTime now) const;
 
   std::vector<Stranger> strangers(LocalTime now) const;
+
+  /// The node that a box fills. Empty if there is none, or if the show may be the wrong one.
+  std::optional<Uid> place_of(const ShowReport& report) const;
 
   /// Whether the box still runs as a node whose place has since been given to a spare.
   bool is_replaced(const ShowReport& report) const;
@@ -133,6 +140,7 @@ class ShowServer {
   Courier& courier_;
   const KeyStore& keys_;
   LocalTime opened_;
+  bool store_was_empty_;
 
   std::shared_ptr<const StoredShow> stored_;
   ShowId id_;

@@ -27,21 +27,16 @@ const Feed* defers(const Switch& made, const Change& change) {
 
 }  // namespace
 
-bool Station::device_is_ahead() const {
-  const TableId theirs = session.status()->table;
-  // The store's copy may never have been acknowledged, so a tie goes to the device.
-  return theirs.version > 0 && theirs != ledger.id() && theirs.version >= ledger.id().version;
-}
-
 Session::News Station::hear(Leg leg, Status&& status, LocalTime arrived, LocalTime now) {
   const Session::News news = session.hear(leg, std::move(status), arrived, now);
   if (news != Session::News::fresh && news != Session::News::new_life) return news;
   if (news == Session::News::new_life) {
     confirming_ = ledger.touch();
-    fetched_ = 0;
+    fetched_.clear();
   }
 
   const Status& latest = *session.status();
+  ledger.note_held(latest.table);
   const Serial last_switch = latest.switches.empty() ? 0 : latest.switches.back().serial;
   news_ |= std::exchange(last_switch_, last_switch) != last_switch || news == Session::News::new_life;
   return news;
@@ -51,11 +46,15 @@ bool Station::hear(Handover&& handover) {
   const auto& status = session.status();
   if (!status || handover.controller != controller_ || handover.device != status->device) return false;
   if (reconciled() || awaits_show() || handover.table.id() != status->table) return false;
-  ledger.adopt(handover.pages);
-  if (!handover.pages.empty()) fetched_ = std::max(fetched_, handover.pages.back().number + 1);
-  // The table comes last, so that a store which has it has its pages too.
-  if (!device_is_ahead() || fetched_ < status->pages) return true;
-  ledger.adopt(handover.table);
+  for (const Page& page : handover.pages) {
+    if (page.number >= next_page()) fetched_.push_back(page);
+  }
+  if (!handover.pages.empty() && next_page() < status->pages) return true;
+  if (has_unknown_table()) {
+    ledger.meet(handover.table, std::exchange(fetched_, {}));
+  } else {
+    ledger.adopt(std::exchange(fetched_, {}));
+  }
   news_ = true;
   confirming_ = ledger.touch();
   return true;
@@ -64,14 +63,16 @@ bool Station::hear(Handover&& handover) {
 Session::Wish Station::wish(Leader leader) const {
   Session::Wish wish{.leader = leader};
   if (!session.status() || awaits_show()) return wish;
-  if (!reconciled()) return {.leader = leader, .wants_table = true, .wants_pages = fetched_};
+  if (!reconciled()) return {.leader = leader, .wants_table = true, .wants_pages = next_page()};
 
   const TableId theirs = session.status()->table;
   const TableId saved = ledger.saved_id();
   // Settings come first. They bring the latency, and they tell an old store that this table is of a later show.
   // Until the store has that show, the saved table is of the show before.
-  if (session.status()->show == show_.id() && show_.is_saved()) {
-    if (theirs != saved && (theirs.version < saved.version || theirs.version == 0)) wish.offered = saved;
+  if (session.status()->show == show_.id() && show_.is_saved() && ledger.has_saved_choice()) {
+    // Until it obeys this leader, it may take a table from a controller with another store, which this would overwrite.
+    const bool obeys = session.status()->leader == leader;
+    if (obeys && theirs != saved && (theirs.version < saved.version || theirs.version == 0)) wish.offered = saved;
     if (ledger.saved(confirming_)) wish.current = saved;
   }
   wish.pages_end = ledger.archive().saved_end();
@@ -94,6 +95,7 @@ const char* Station::queue_waits_for(LocalTime now) const {
   if (!session.reachable(now)) return kUnreachable;
   if (session.status() && has_later_show()) return "it has a later version of the show than the controller's store";
   if (!reconciled()) return kCatchingUp;
+  if (show_.is_in_doubt()) return "the controller is catching up with the show";
   if (!session.device_time(now)) return kNoShowTime;
   return ledger.awaited().empty() ? kUnsaved : "an earlier change is under way";
 }

@@ -25,7 +25,7 @@ class Station {
   bool hear(Handover&& handover);
 
   /// The ledger is at least as new as the device's table and archive, by a status that is fresh for both their lives.
-  bool reconciled() const { return session.status() && !awaits_show() && !device_is_ahead() && !lacks_pages(); }
+  bool reconciled() const { return session.status() && !awaits_show() && !has_unknown_table() && !lacks_pages(); }
 
   Session::Wish wish(Leader leader) const;
 
@@ -50,7 +50,8 @@ class Station {
   ListedDevice list(LocalTime now) const;
 
  private:
-  bool device_is_ahead() const;
+  bool has_unknown_table() const { return !ledger.descends_from(session.status()->table); }
+  PageNumber next_page() const { return fetched_.empty() ? 0 : fetched_.back().number + 1; }
   /// Its table may name streams that the store has not heard of, so nothing is done with that until the show is
   /// fetched.
   bool has_later_show() const { return show_.is_ahead(session.status()->show); }
@@ -70,8 +71,8 @@ class Station {
   Life controller_;
   bool news_ = true;
   Serial last_switch_ = 0;
-  PageNumber fetched_ = 0;   ///< all are fetched, since an old store's may be of a history that the device never saw
-  Revision confirming_ = 0;  ///< its commit shows that this controller still led after the device powered up
+  std::vector<Page> fetched_;  ///< of the device's archive. All are, since the store's may be of another history
+  Revision confirming_ = 0;    ///< its commit shows that this controller still led after the device powered up
 };
 
 }  // namespace corvane::routing

@@ -72,8 +72,8 @@ struct Table {
   static constexpr std::size_t kMostRecent = 128;
 
   Uid receiver = 0;
-  /// Show time in microseconds when it was issued, or else its parent's plus one. A count would let a table from
-  /// an abandoned history, on a disk that comes back, outrank a later one.
+  /// Show time in microseconds when it was issued, or else its parent's plus one. It orders two histories only where
+  /// their requests cannot: see Ledger::meet().
   Version version = 0;
   TableId parent;
   Feeds feeds;

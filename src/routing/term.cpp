@@ -20,6 +20,8 @@ constexpr Duration kSceneLead = 200ms;
 constexpr Duration kOutcomeSaveDelay = 200ms;
 constexpr Duration kSaveRetry = 500ms;
 constexpr Duration kQueuePoll = 10ms;
+/// In characters, of the routes that an alarm names.
+constexpr std::size_t kLongestList = 400;
 
 /// Control traffic outranks audio in every queue, so a scene's tables leave at 200 Mb/s and not in one burst.
 constexpr Duration kByteTime = 40ns;
@@ -142,9 +144,22 @@ void Term::hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived,
 void Term::hear(std::size_t device, Handover&& handover) {
   if (!stations_[device].hear(std::move(handover))) return;
   note_misfit(stations_[device]);
+  note_fork(stations_[device]);
   stirred_.insert(device);
   unsaved_.insert(device);
   save_at_ = retry_at_;
+}
+
+void Term::note_fork(Station& station) {
+  const std::optional<Table> lost = station.ledger.take_fork();
+  if (!lost) return;
+  std::string routes;
+  for (const Feed& feed : lost->feeds) {
+    if (routes.size() > kLongestList) break;
+    routes += fmt::format(", {} on output {}", lost->source(feed.stream).name, feed.outputs.first + 1);
+  }
+  damage_ = fmt::format("the store and the disk of {} had different histories: check the patch. One was set aside{}",
+                        station.ledger.device().name, routes.empty() ? "" : ", with" + routes.substr(1));
 }
 
 void Term::note_pieces(std::size_t device, bool lacking) {
@@ -174,6 +189,9 @@ Reply Term::submit(const Request& request, LocalTime now) {
   if (!failure_.empty()) return {request.id, Outcome::unavailable, {}, "the controller cannot save: " + failure_};
   if (show_server_.may_be_another_show()) return {request.id, Outcome::unavailable, {}, show_server_.lag()};
   if (std::holds_alternative<ApplyShow>(request.action)) return apply(request, digest, now);
+  if (std::string wait = show_server_.names_wait_for(now);
+      !wait.empty() && !std::holds_alternative<Withdraw>(request.action))
+    return {request.id, Outcome::unavailable, {}, std::move(wait)};
 
   auto operations = check(request, now);
   if (!operations && operations.error().refusal == Refusal::unknown_name) {
@@ -300,10 +318,19 @@ void Term::attend(std::size_t device, LocalTime now) {
   if (station.ledger.has_work(station.session.device_time(now))) issuable_.insert(device);
 }
 
+/// A receiver that missed an apply agrees with an old store about names that the crew has since given to others.
+/// A scene would miss its sample while the first nodes report, so it waits only for a store that is known to be old.
+bool Term::queue_awaits_show(const Ledger& ledger) const {
+  if (!show_server_.is_in_doubt() || ledger.queued().empty()) return false;
+  const auto is_imminent = [](const Operation& it) { return it.ticket.at && !it.ticket.scheduled; };
+  return !show_server_.lag().empty() || std::ranges::none_of(ledger.queued(), is_imminent);
+}
+
 void Term::issue(std::size_t device, LocalTime now) {
   Station& station = stations_[device];
   const auto time = station.session.device_time(now);
   if (!station.reconciled() || !time || roll_call_.waits_for(device)) return;
+  if (queue_awaits_show(station.ledger)) return;
 
   const bool patient = station.session.reachable(Leg::red, now) && station.session.reachable(Leg::blue, now);
   Streams admitted;

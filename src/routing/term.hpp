@@ -66,6 +66,7 @@ class Term {
   void load(const Contents& store);
   void enqueue(std::size_t device, Operation operation, LocalTime now);
   void abandon_orphans();
+  void note_fork(Station& station);
   Duration scene_lead() const;
   void save_now(const std::set<std::size_t>& devices, LocalTime now);
   Reply reject(const Request& request, const Rejection& rejection, LocalTime now);
@@ -75,6 +76,7 @@ class Term {
   void call_the_roll(LocalTime now);
   void attend(std::size_t device, LocalTime now);
   void schedule(std::size_t device, LocalTime when);
+  bool queue_awaits_show(const Ledger& ledger) const;
   void issue(std::size_t device, LocalTime now);
   LocalTime save(LocalTime now);
   LocalTime send(LocalTime now);
@@ -96,7 +98,9 @@ class Term {
   tl::expected<void, Rejection> check_unheard(const Plant& next, const ApplyShow& apply) const;
   void note_misfit(Station& station);
   std::string apply_waits_for(LocalTime now) const;
+  const History::Entry* acknowledged_apply_lacked_by(const StoredShow& other) const;
   void keep_own_version_latest(LocalTime now);
+  void number_show_again(LocalTime now);
   LocalTime attend_apply(LocalTime now);
   void end_apply(Ticket ticket, Outcome outcome, std::string reason, LocalTime now);
 

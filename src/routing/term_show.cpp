@@ -113,10 +113,14 @@ tl::expected<void, Rejection> Term::check_unheard(const Plant& next, const Apply
     if (!is_unheard(station)) continue;
     const Plant::Device& old = station.ledger.device();
     const auto later = std::ranges::find(next.devices, old.uid, &Plant::Device::uid);
-    if (later != next.devices.end() && later->outputs >= old.outputs) continue;
-    return unavailable(old.name +
-                       " has not been heard, and may have routes on the outputs that it loses; switch it on, or allow "
-                       "their removal");
+    const auto is_new = [&](const Feed& feed) { return std::ranges::count(old.feeds, feed) == 0; };
+    const bool keeps_outputs =
+        later != next.devices.end() && later->outputs >= old.outputs && later->displays == old.displays;
+    if (keeps_outputs && std::ranges::none_of(later->feeds, is_new)) continue;
+    return unavailable(
+        fmt::format("{} has not been heard, and may have routes on the outputs that {}; switch it on, or allow their "
+                    "removal",
+                    old.name, keeps_outputs ? "the file patches" : "it loses"));
   }
   const auto width = [](const Plant::Stream& stream) {
     const auto* audio = std::get_if<media::AudioFormat>(&stream.source.stream.format);
@@ -254,6 +258,11 @@ void Term::hear(Courier::Signer signer, ShowReport&& report, LocalTime arrived) 
   const bool was_provisional = show_server_.is_provisional();
   std::optional<StoredShow> later = show_server_.hear(signer, std::move(report), arrived);
   if (!later) return;
+  if (const History::Entry* lacked = acknowledged_apply_lacked_by(*later)) {
+    damage_ = "the store and the nodes had different histories of the show: compare it with its file";
+    // With no show time, or one that has gone back since, the later apply can have the lower number.
+    if (!lacked->time || show_server_.is_run_by_most()) return number_show_again(arrived);
+  }
   Result<CompiledShow> next = compiler_.compile(later->document);
   if (!next) return;
   own_version_.reset();
@@ -268,6 +277,19 @@ void Term::hear(Courier::Signer signer, ShowReport&& report, LocalTime arrived) 
     if (stations_[device].ledger.take_first_table(was_provisional)) unsaved_.insert(device);
     note_misfit(stations_[device]);
   }
+}
+
+/// The last apply that this store has acknowledged, if `other` does not build on it.
+const History::Entry* Term::acknowledged_apply_lacked_by(const StoredShow& other) const {
+  if (other.recent.size() == kMostRecentApplies) return nullptr;
+  const std::vector<RequestKey>& recent = show_server_.stored()->recent;
+  for (auto request = recent.rbegin(); request != recent.rend(); ++request) {
+    if (std::ranges::count(other.recent, *request) > 0) break;
+    const History::Entry* entry = history_.find(*request);
+    if (entry && !entry->reply.receivers.empty() && entry->reply.receivers.front().outcome == Outcome::acknowledged)
+      return entry;
+  }
+  return nullptr;
 }
 
 /// The show and every table that it alters go into the store in one commit.
@@ -326,8 +348,12 @@ void Term::keep_own_version_latest(LocalTime now) {
   const std::optional<ShowTime> time = show_time(now);
   if (show_server_.lag().empty() && (own_version_->has_time || !time)) return;
   own_version_->has_time = time.has_value();
+  number_show_again(now);
+}
+
+void Term::number_show_again(LocalTime now) {
   StoredShow stored = *show_server_.stored();
-  stored.version = show_server_.next_version(time);
+  stored.version = show_server_.next_version(show_time(now));
   show_server_.replace(std::move(stored));
   for (std::size_t device = 0; device < stations_.size(); ++device) stirred_.insert(device);
   save_at_ = now;

@@ -72,6 +72,12 @@ class TwoBoxes : public testing::Test {
     if (strangers == std::vector<std::string>{"spare"} && desk.show_time() > show.start + 6s) {
       desk.submit({"replace", "", routing::ApplyShow{to_document(with_spare(show, "desk", "spare").value())}});
     }
+    if (!renamed.empty() && desk.show_time() > show.start + 3s) {
+      show::Show file = load_show(renamed);
+      file.any_address = true;
+      desk.submit({"rename", "", routing::ApplyShow{to_document(file)}});
+      renamed.clear();
+    }
     std::vector<alarms::Alarm> found;
     find_control_trouble(show, {.troubles = desk.troubles()}, found);
     for (const alarms::Alarm& each : found) alarms.insert(each.title);
@@ -88,6 +94,7 @@ class TwoBoxes : public testing::Test {
     return packets;
   }
 
+  std::string renamed;  ///< a show to apply at 3 s
   routing::KeyStore bench_keys;
   std::vector<std::string> strangers;
   std::set<std::string> alarms;
@@ -109,6 +116,16 @@ TEST_F(TwoBoxes, TheCopyTakesThePlaceOnlyOnceTheOneInServiceIsGone) {
   rehearse("desk", false, std::string(kBenchComesLate) + R"({ at = "8s", do = "power-off", node = "desk" })");
   EXPECT_EQ(sent_by("bench", 0s, 10s), 0);
   EXPECT_EQ(sent_by("bench", 14s, 15s), 1000);
+}
+
+TEST_F(TwoBoxes, ABoxWithTheNewNameOfARenamedNodeIsASecondBox) {
+  renamed = kHall;
+  renamed.replace(renamed.find(R"(name = "desk")"), 13, R"(name = "foh", was = "desk")");
+  renamed.replace(renamed.find(R"(from = "desk")"), 13, R"(from = "foh")");
+  rehearse("foh", false, kBenchComesLate);
+  EXPECT_THAT(alarms, ElementsAre("A second box claims to be desk"));
+  EXPECT_EQ(sent_by("desk", 5s, 15s), 10000);
+  EXPECT_EQ(sent_by("bench", 8s), 0);
 }
 
 TEST_F(TwoBoxes, ARestartOrARecordingOfAnEarlierLifeIsNoSecondBox) {

@@ -472,6 +472,19 @@ TEST_F(ShowEdits, AnApplyThatWasAcknowledgedWithNoShowTimeOutranksAnEarlierOneTh
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"fill"});
 }
 
+TEST_F(ShowEdits, AnApplyThatWasAcknowledgedWithNoShowTimeStillOutranksItAfterARestartOfTheController) {
+  write("click.toml", kClickFirst);
+  write("more.toml", {{"stream = [", R"(stream = [{ name = "fill", from = "desk" }, )"},
+                      {"route = [", R"(route = [{ stream = "fill", to = "wedge" }, )"}});
+  const Rehearsal run = play(R"({ at = "1.5s", do = "apply-show", file = "click.toml" },
+    { at = "2s", for = "6.5s", do = "power-off", node = ["gm", "desk"] },
+    { at = "2s", for = "100ms", do = "power-off", node = ["control", "amp", "core*", "stage*"], disk = "empty" },
+    { at = "2s", for = "100ms", do = "power-off", node = "wedge", disk = "empty" },
+    { at = "3s", do = "apply-show", file = "more.toml", remove_routes = true },
+    { at = "8.2s", for = "100ms", do = "power-off", node = "control" })");
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"fill"});
+}
+
 TEST_F(ShowEdits, AnEmptyStoreThatHasJustCaughtUpSendsNoTableOfItsFile) {
   write("wide.toml", {{R"(name = "mix")", R"(name = "mix", channels = 4)"}});
   const Rehearsal run = play(R"({ at = "0s", for = "4s", do = "power-off", node = "amp" },
@@ -544,6 +557,20 @@ TEST_F(ShowEdits, AnEmptyStoreDoesNotPatchTheStreamThatOnceHadTheName) {
   EXPECT_TRUE(run.holds({Promise::play}));
   EXPECT_EQ(outcomes(run).back(), routing::Outcome::superseded);
   EXPECT_EQ(ends_playing(run, "wedge"), Names{});
+}
+
+TEST_F(ShowEdits, NorDoesItPatchThatStreamAtAReceiverThatMissedTheRename) {
+  write("swapped.toml", {{R"(name = "mix")", R"(name = "talkback", was = "mix")"},
+                         {R"({ name = "talkback", from)", R"({ name = "mix", was = "talkback", from)"},
+                         {R"(stream = "mix")", R"(stream = "talkback")"}});
+  const Rehearsal run = play(R"({ at = "1.5s", for = "5s", do = "cut", node = "wedge", traffic = "control" },
+    { at = "5s", do = "apply-show", file = "swapped.toml" },
+    { at = "6s", for = "1s", do = "power-off", node = "control", disk = "empty" },
+    { at = "6s", for = "3s", do = "cut", node = ["gm", "desk", "amp"], direction = "down", traffic = "control" },
+    { at = "8s", do = "add-route", node = "wedge", stream = "mix" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"mix"}) << "by its first name";
 }
 
 TEST_F(ShowEdits, ARouteIsNotProvedByTheStreamThatAnApplyPutsInItsPlace) {
@@ -761,6 +788,26 @@ TEST_F(ShowEdits, AnApplyTakesNoOutputsFromAReceiverThatAnEmptyStoreHasNotHeard)
     { at = "7s", do = "apply-show", file = "fewer.toml" })");
   EXPECT_EQ(outcomes(run).back(), routing::Outcome::refused);
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"});
+}
+
+TEST_F(ShowEdits, AnApplyPutsNoRouteOverThoseOfAReceiverThatAnEmptyStoreHasNotHeard) {
+  write("over.toml", {{"route = [", R"(route = [{ stream = "mix", to = "wedge", output = 3 }, )"}});
+  const Rehearsal run = play(std::string(kPatchAndSave) + R"(
+    { at = "4s", for = "5s", do = "power-off", node = "wedge" },
+    { at = "5s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
+    { at = "7s", do = "apply-show", file = "over.toml" })");
+  EXPECT_EQ(outcomes(run).back(), routing::Outcome::refused);
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"});
+}
+
+TEST_F(ShowEdits, AnApplyThatAltersAStreamWaitsForAnUnheardReceiverThatMayPlayIt) {
+  write("wide.toml", {{R"(name = "talkback")", R"(name = "talkback", channels = 4)"}});
+  const Rehearsal run = play(std::string(kPatchAndSave) + R"(
+    { at = "4s", for = "6s", do = "cut", node = "wedge", traffic = "control" },
+    { at = "5s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
+    { at = "7s", do = "apply-show", file = "wide.toml" })");
+  EXPECT_EQ(outcomes(run).back(), kAcknowledged);
+  EXPECT_GT(run.facts<evidence::Told>("").back().when, TrueTime{} + 10s);
 }
 
 TEST_F(ShowEdits, ANodeThatTheControllersFirstFileLacksGoesByItsOwn) {

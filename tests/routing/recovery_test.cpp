@@ -83,6 +83,14 @@ TEST_F(Recovery, AStoreOfAnotherFormatIsNamedAndLeftAsItIs) {
   EXPECT_EQ(model.store().contents, other);
 }
 
+TEST_F(Recovery, AControllerThatRefusesTheStoreMakesWayForAStandby) {
+  Contents other = model.store().contents;
+  for (auto& [key, value] : other) value = corvane::test::in_format(1, value);
+  reboot_with(model.controller(), other);
+  model.run_for(10ms);
+  EXPECT_TRUE(model.controller().desk->is_deaf());
+}
+
 TEST_F(Recovery, AnEmptyOlderOrCorruptStoreCatchesUpAndUndoesNothing) {
   Contents corrupt = model.store().contents;
   for (auto& [key, value] : corrupt) value[value.size() / 2] ^= 1;

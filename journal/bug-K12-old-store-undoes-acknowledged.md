@@ -1,0 +1,16 @@
+# An old store's pending patch overwrote an acknowledged route on a current disk
+
+**Seen.** A patch was left `pending` in one store. On an earlier show time, a controller with an empty store had another
+route acknowledged. The first store returned, and its patch replaced that route.
+
+**Cause.** As in [K11](bug-K11-old-disk-undoes-acknowledged.md). A device's table with a lower version was taken for an
+ancestor, and never looked at.
+
+**Fix.** The controller fetches any table that it does not know for an ancestor. If that has requests which the store
+lacks, and the store has only unacknowledged ones to set against them, the device's table wins and the store's requests
+are `superseded`.
+
+**Test.** `routing.Forks.EditsThatAnOldStoreNeverAcknowledgedDoNotUndoOneThatARackHolds`.
+
+**Cost.** That of K11. A ledger's record has a new field, which lists its recent requests that were superseded. Older
+records open as they are.

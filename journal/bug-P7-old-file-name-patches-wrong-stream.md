@@ -1,0 +1,17 @@
+# A controller with an old file and an empty store patched the wrong stream
+
+**Seen.** A name had gone to a new stream. A patch of that name in the controller's first moments was acknowledged, and
+played the old stream. After a first fix it was `superseded`, though brand new, and a receiver that had missed the
+rename was still given the old stream.
+
+**Cause.** Names were resolved, and tables issued, before the nodes had said which show they run.
+
+**Fix.** Edits are `unavailable` while the controller fetches a later show, and for up to 5 s while an empty store has
+heard no node. No queued edit is issued while the show is in doubt. Resolving a queued request's names again was tried
+and dropped: the log and the evidence had already recorded its first meaning.
+
+**Test.** `plant.ShowEdits.AnEmptyStoreDoesNotPatchTheStreamThatOnceHadTheName`, and
+`NorDoesItPatchThatStreamAtAReceiverThatMissedTheRename`.
+
+**Cost.** Those waits. After any start, an edit waits up to 150 ms for the nodes to report. An edit that was accepted
+before the store proved old is still `superseded` if names have moved, and never takes effect.
