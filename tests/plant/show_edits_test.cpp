@@ -488,7 +488,7 @@ TEST_F(ShowEdits, AnApplyThatWasAcknowledgedWithNoShowTimeStillOutranksItAfterAR
 TEST_F(ShowEdits, AnEmptyStoreThatHasJustCaughtUpSendsNoTableOfItsFile) {
   write("wide.toml", {{R"(name = "mix")", R"(name = "mix", channels = 4)"}});
   const Rehearsal run = play(R"({ at = "0s", for = "4s", do = "power-off", node = "amp" },
-    { at = "2s", do = "apply-show", file = "wide.toml" },
+    { at = "2s", do = "apply-show", file = "wide.toml", remove_routes = true },
     { at = "3s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
     { at = "7s", do = "power-off", node = "wedge" },
     { at = "8s", for = "100ms", do = "power-off", node = "control", disk = "empty" })");
@@ -555,8 +555,8 @@ TEST_F(ShowEdits, AnEmptyStoreDoesNotPatchTheStreamThatOnceHadTheName) {
     { at = "4s", for = "1s", do = "cut", node = "control" },
     { at = "4.5s", do = "add-route", node = "wedge", stream = "mix" })");
   EXPECT_TRUE(run.holds({Promise::play}));
-  EXPECT_EQ(outcomes(run).back(), routing::Outcome::superseded);
-  EXPECT_EQ(ends_playing(run, "wedge"), Names{});
+  EXPECT_EQ(outcomes(run).back(), kAcknowledged);
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"mix"}) << "by its first name";
 }
 
 TEST_F(ShowEdits, NorDoesItPatchThatStreamAtAReceiverThatMissedTheRename) {
@@ -824,7 +824,7 @@ TEST_F(ShowEdits, AnApplyProvesAnAlteredStreamOnARouteThatAnEmptyStoreDidNotKnow
     { at = "4s", for = "4s", do = "freeze", node = "amp" },
     { at = "4s", for = "6s", do = "cut", link = "desk.blue", traffic = "audio" },
     { at = "4s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
-    { at = "6s", do = "apply-show", file = "wide.toml" })");
+    { at = "6s", do = "apply-show", file = "wide.toml", remove_routes = true })");
   EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
   EXPECT_GE(run.facts<evidence::Told>("").back().took, 4s);
 }
