@@ -17,6 +17,13 @@ constexpr Duration kDeviation = 1us;
 /// More than the paths can disagree on when one course was issued.
 constexpr Duration kSameIssue = 20us;
 
+/// Late stamps make a sound link look inaccurate for a pulse or two. A node that then chased its own noise would leave
+/// its neighbours at full speed, and later draw some of them after it.
+constexpr Duration kBriefDoubt = 5s;
+
+/// For proposals to cross the plant.
+constexpr Duration kAgreeing = kInterval * 3 / 4;
+
 /// The grade of a node that only asks for a course.
 constexpr std::uint8_t kNoTime = 255;
 
@@ -87,12 +94,15 @@ void CommonCourse::steer(SampleClock& samples, const std::optional<Timeline>& cl
   if (course_ && !is_fresh(*course_, now)) course_.reset();
   const Course::Rank rank{grade_of(own.error), settings_.identity};
   good_ = rank.grade == 0;
-  if (course_ && !samples.count()) samples.begin_on(course_->time);
 
   const auto is_accurate = [&](const Port& port) { return has_accurate_link(port, now); };
+  if (!good_ && std::ranges::any_of(ports, is_accurate)) joined_at_ = now;
+  if (!samples.count() && !clock && joined_at_ == now && is_agreeing(rank, own.time, ports, now)) return;
+  if (course_ && !samples.count()) samples.begin_on(course_->time);
+
   if (!good_ && course_ && !is_own() && course_->rank < rank) {
     samples.follow_neighbour(course_->time, own, now);
-  } else if (!good_ && std::ranges::any_of(ports, is_accurate)) {
+  } else if (!good_ && joined_at_ && now - *joined_at_ < kBriefDoubt) {
     samples.lead_neighbours(own, now);
     issue(rank, *samples.show_time(), now);
   } else {
@@ -101,6 +111,18 @@ void CommonCourse::steer(SampleClock& samples, const std::optional<Timeline>& cl
     issue(rank, *samples.show_time(), now);
   }
   if (std::exchange(unsent_, false)) tell(ports, *course_, now);
+}
+
+// Neighbours that come by a time in the same pulse would each begin on their own, up to a millisecond apart. So each
+// proposes a course unless it has heard one, and all begin a moment later on the best.
+bool CommonCourse::is_agreeing(const Course::Rank& rank, const Timeline& own, std::span<Port> ports, LocalTime now) {
+  if (!begins_at_) {
+    begins_at_ = now + kAgreeing;
+    if (!course_) issue(rank, with_possible_rate(own, now), now);
+  }
+  if (now >= *begins_at_) return false;
+  if (std::exchange(unsent_, false) && course_) tell(ports, *course_, now);
+  return true;
 }
 
 void CommonCourse::wait(bool asks, std::span<Port> ports, LocalTime now) {
@@ -116,14 +138,14 @@ bool CommonCourse::is_fresh(const Course& course, LocalTime now) const {
   return abs(now - course.time.anchor) < kLeaderTimeout + settings_.profile.grace;
 }
 
-void CommonCourse::issue(const Course::Rank& rank, const Timeline& time, LocalTime now) {
+void CommonCourse::issue(const Course::Rank& rank, const Timeline& samples, LocalTime now) {
+  const Timeline time = samples.slewed(now, samples.rate);
   const auto deviates = [&](LocalTime at) {
     return abs(time.show_time(at) - course_->time.show_time(at)) > kDeviation;
   };
   const bool stands = course_ && course_->rank == rank && now - course_->time.anchor < kReissue && !deviates(now) &&
                       !deviates(now + kInterval);
-  if (std::exchange(challenged_, false) || !stands)
-    hold({rank, ++serial_, time.slewed(now, time.rate)}, settings_.identity);
+  if (std::exchange(challenged_, false) || !stands) hold({rank, ++serial_, time}, settings_.identity);
 }
 
 }  // namespace corvane::timing

@@ -36,7 +36,8 @@ class CommonCourse {
   bool is_fresh(const Course& course, LocalTime now) const;
   bool is_own() const { return course_ && course_->rank.clock == settings_.identity; }
   bool displaces_ours(const Course& course, ClockIdentity told_by) const;
-  void issue(const Course::Rank& rank, const Timeline& time, LocalTime now);
+  bool is_agreeing(const Course::Rank& rank, const Timeline& own, std::span<Port> ports, LocalTime now);
+  void issue(const Course::Rank& rank, const Timeline& samples, LocalTime now);
   void hold(const Course& course, ClockIdentity told_by);
 
   const Settings& settings_;
@@ -53,6 +54,8 @@ class CommonCourse {
   std::optional<LocalTime> worsened_at_;
   std::optional<LocalTime> needed_at_;  ///< when a neighbour with a poor estimate was last heard
   std::optional<LocalTime> asked_at_;
+  std::optional<LocalTime> begins_at_;
+  std::optional<LocalTime> joined_at_;  ///< when this node last had a poor estimate and an accurate link
 };
 
 }  // namespace corvane::timing

@@ -279,7 +279,8 @@ bool PtpClock::steer(LocalTime now) {
   if (!estimate) return false;
   if (!heard_time_at_) heard_time_at_ = now;
   const bool usable = timeline() || election_.leading() || time_to_set(*estimate, now);
-  if (!usable && !best_time_) return false;
+  // Sound does not wait for the clock to be set, since the sample clock can be renumbered when a better estimate comes.
+  if (!usable && !best_time_ && time_waited(now) < kFirstWait) return false;
   Estimate target = *estimate;
   // The opinion is of the source's offer, and the estimate may be an earlier and better one.
   const Duration opinion = election_.source() ? election_.source()->second_opinion : 0ns;
@@ -296,9 +297,12 @@ bool PtpClock::steer(LocalTime now) {
 bool PtpClock::time_to_set(const Estimate& estimate, LocalTime now) const {
   const double error = estimate.uncertainty.distance(kInterval) + estimate.uncertainty.surprise;
   if (error <= kAdoptedNs && election_.claim().reign.backed) return true;
-  // Where a flap changes the leader again and again, no tenure is ever long enough.
-  const Duration waited = std::max(election_.tenure(now), now - *heard_time_at_ - kLongestFirstWait);
-  return waited >= std::max(kFirstWait, from_nanoseconds(std::min(error, kUnknownNs) / kFastestSlew));
+  return time_waited(now) >= std::max(kFirstWait, from_nanoseconds(std::min(error, kUnknownNs) / kFastestSlew));
+}
+
+/// Where a flap changes the leader again and again, no tenure is ever long enough.
+Duration PtpClock::time_waited(LocalTime now) const {
+  return std::max(election_.tenure(now), now - *heard_time_at_ - kLongestFirstWait);
 }
 
 bool PtpClock::cut_off(LocalTime now) const {

@@ -107,6 +107,7 @@ class PtpClock {
   void talk(bool pulse, LocalTime now);
   bool steer(LocalTime now);
   bool time_to_set(const Estimate& estimate, LocalTime now) const;
+  Duration time_waited(LocalTime now) const;
   bool cut_off(LocalTime now) const;
   Gist gist() const;
   void check_invariants() const;

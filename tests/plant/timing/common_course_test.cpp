@@ -33,6 +33,47 @@ TEST(CommonCourse, KeepsNeighboursWithinASampleBehindHeavyJitter) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) EXPECT_TRUE(Rehearsal(kFarRoom, jitter_and(""), seed).holds({align}));
 }
 
+TEST(ADeviceThatBootsBehindASlowPath, PlaysWithoutWaitingForItsClockToBeSet) {
+  const Rehearsal run(kFarRoom, R"(
+    duration = "18s"
+    event = [
+      { at = "4s", for = "1s", do = "power-off", node = "far-*" },
+      { at = "4.5s", do = "delay", link = "far-*.up", traffic = "timing", by = "10ms" },
+    ])");
+  EXPECT_TRUE(run.holds({play, align}));
+  const auto played = run.facts<evidence::Played>("far-1");
+  const auto first = std::ranges::find_if(played, [](const auto& each) { return each.when > TrueTime{} + 5s; });
+  ASSERT_NE(first, played.end());
+  EXPECT_LT(first->when, TrueTime{} + 9s);
+  EXPECT_TRUE(first->unlocked);
+  EXPECT_LT(run.facts<evidence::ClockReading>("far-1").back().when, TrueTime{} + 5s);
+}
+
+TEST(CommonCourse, IsAgreedBeforeNeighboursThatStartTogetherPlay) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    const Rehearsal run(load_show(kFarRoom, 20ms), R"(
+      duration = "6s"
+      event = [{ at = "0s", do = "jitter", link = ["far-*.up", "far-{1..3}.blue"], traffic = "timing", by = "6ms" }])",
+                        {.seed = seed});
+    EXPECT_EQ(run.report().verdict(play), audit::Verdict::held) << "seed " << seed;
+    EXPECT_EQ(run.report().clocks.echo, 0s) << "seed " << seed;
+  }
+}
+
+TEST(CommonCourse, IsNotLeftAtFullSpeedWhenALinkIsBrieflyNoisy) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    const Rehearsal run(load_show(kFarRoom, 20ms), R"(
+      duration = "20s"
+      event = [
+        { at = "0s", do = "jitter", link = ["far-*.up", "far-{1..3}.blue"], traffic = "timing", by = "6ms" },
+        { at = "6s", every = "3s", for = "600ms", do = "jitter", link = "far-1.red", traffic = "timing", by = "1ms" },
+      ])",
+                        {.seed = seed});
+    EXPECT_GT(run.report().media.packets_played, 30'000) << "seed " << seed;
+    EXPECT_EQ(run.report().clocks.echo, 0s) << "seed " << seed;
+  }
+}
+
 TEST(CommonCourse, OutlivesTheNodeThatSetsIt) {
   for (const char* node : {"far-red", "far-blue"}) {
     const auto reboot = fmt::format(R"({{ at = "5s", for = "100ms", do = "power-off", node = "{}" }})", node);
