@@ -244,7 +244,8 @@ TEST(TheSwarmFound, AClockIsNotSetOverAPathThatWouldTakeMinutesToSlewAway) {
       { at = "5s", for = "5s", do = "delay", node = "far-1", direction = "up", traffic = "timing", by = "220ms" },
       { at = "5s", for = "200ms", do = "power-off", node = "far-1" },
     ])");
-  EXPECT_EQ(status_at(run, "far-1", 9s).reason, Reason::no_show_time);
+  for (const auto& reading : run.facts<evidence::ClockReading>("far-1"))
+    EXPECT_TRUE(reading.when <= TrueTime{} + 5s || reading.when > TrueTime{} + 10s);
   EXPECT_TRUE(run.report().clocks.all_locked_at_end);
 }
 
