@@ -85,10 +85,16 @@ bool Chassis::deliver_in_place(PortId port, Bytes frame, TrueTime arrives, TrueT
   return true;
 }
 
+void Chassis::lapse_lock(TrueTime at) {
+  if (at > witness_.now()) clock_.move_to(at);
+  testimony_.lapse_lock();
+}
+
 void Chassis::run_node() {
   const TrueTime now = witness_.now();
   // A turn at least once a second, even for a node that wants none, keeps its counters fresh.
   wanted_ = std::clamp(node_->run(), clock_.now(), clock_.now() + 1s);
+  testimony_.renew_lock();
   wake_ = std::max(now + 1ns, oscillator_.when(wanted_));
   if (now >= counters_due_) {
     ports_.write_counters();

@@ -58,6 +58,10 @@ class Chassis final : private WordClock {
   /// Returns when the next turn is wanted if nothing more comes. `now` never goes back, nor is `horizon` before it.
   TrueTime turn(TrueTime now, TrueTime horizon);
 
+  /// For a world whose host can stall: the node had had no turn for kLockLapse `at` that time. To be called before the
+  /// chassis is given any later time.
+  void lapse_lock(TrueTime at);
+
   /// Of its latest turn.
   TrueTime now() const { return witness_.now(); }
 

@@ -1,6 +1,7 @@
 // A node's clock and its sample clock as they are steered, and the records that they leave.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/timeline.hpp"
@@ -33,6 +34,14 @@ class ClockPair {
         evidence::Renumbered{sample + media::samples_in(renumbering_), sample + media::samples_in(renumbering)});
     renumbering_ = renumbering;
     return true;
+  }
+
+  /// When either clock next ends a slew by itself. A clock must be straight between its readings, so one is due then.
+  LocalTime next_slew_end(LocalTime now) const {
+    const auto end_of = [now](const std::optional<Timeline>& clock) {
+      return clock && clock->slew_ends > now ? clock->slew_ends : LocalTime::never();
+    };
+    return std::min(end_of(clock_), end_of(samples_));
   }
 
   void write_readings(LocalTime now) {

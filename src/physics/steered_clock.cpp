@@ -5,6 +5,9 @@ namespace {
 
 constexpr Duration kReadingInterval = 250ms;
 
+/// A node that is on time steers again as its slew ends, and that gives a reading anyway.
+constexpr Duration kAfterSlew = 1us;
+
 }  // namespace
 
 std::optional<timing::ReferenceReading> SteeredClock::read_reference() {
@@ -14,17 +17,22 @@ std::optional<timing::ReferenceReading> SteeredClock::read_reference() {
 
 void SteeredClock::steer(const Timeline& timeline) {
   clocks_.steer(timeline, now_);
-  reading_due_ = turn() + kReadingInterval;
+  reading_due_ = next_reading();
 }
 
 void SteeredClock::steer_samples(const std::optional<Timeline>& count, Duration renumbering) {
-  if (clocks_.steer_samples(count, renumbering, now_)) reading_due_ = turn() + kReadingInterval;
+  if (clocks_.steer_samples(count, renumbering, now_)) reading_due_ = next_reading();
 }
 
 void SteeredClock::write_reading() {
   clocks_.write_readings(now_);
   // A node that leaves the show may give up a sample clock that was the only one that it had set.
-  reading_due_ = is_set() ? turn() + kReadingInterval : TrueTime::never();
+  reading_due_ = is_set() ? next_reading() : TrueTime::never();
+}
+
+TrueTime SteeredClock::next_reading() const {
+  const LocalTime slew_end = clocks_.next_slew_end(now_);
+  return slew_end < now_ + kReadingInterval ? oscillator_.when(slew_end) + kAfterSlew : turn() + kReadingInterval;
 }
 
 void SteeredClock::write_due_readings(TrueTime now) {

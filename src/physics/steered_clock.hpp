@@ -51,6 +51,7 @@ class SteeredClock final : public platform::Clock {
 
  private:
   void write_due_readings(TrueTime now);
+  TrueTime next_reading() const;
 
   Oscillator& oscillator_;
   Gnss& gnss_;

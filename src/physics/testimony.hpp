@@ -11,8 +11,18 @@
 #include "physics/witness.hpp"
 #include "platform/reporter.hpp"
 #include "show/identity.hpp"
+#include "timing/limits.hpp"
 
 namespace corvane::physics {
+
+/// A device's hardware shows a lock or holdover only while its program renews that. So a device whose host has stopped
+/// it for this long says what it would have said if it had run and heard nothing.
+inline constexpr Duration kLockLapse = timing::kLeaderTimeout;
+
+inline timing::ClockStatus lapsed(const timing::ClockStatus& status) {
+  return status.state == timing::LockState::unlocked ? status
+                                                     : timing::ClockStatus{.reason = timing::Reason::no_source};
+}
 
 class Testimony final : public platform::Reporter {
  public:
@@ -24,9 +34,19 @@ class Testimony final : public platform::Reporter {
   }
 
   void clock_status(const timing::ClockStatus& status) override {
-    timing::ClockStatus numbered = status;
-    numbered.grandmaster = number_of(status.grandmaster);
-    witness_.write(numbered);
+    status_ = status;
+    status_.grandmaster = number_of(status.grandmaster);
+    has_lapsed_ = false;
+    witness_.write(status_);
+  }
+  void lapse_lock() {
+    has_lapsed_ = lapsed(status_) != status_;
+    if (has_lapsed_) witness_.write(lapsed(status_));
+  }
+
+  /// The node has run. If it has said nothing new since a lapse, its last status stands again.
+  void renew_lock() {
+    if (std::exchange(has_lapsed_, false)) witness_.write(status_);
   }
   void route_started(const media::Route& route, media::SampleTime from) override {
     const StreamId stream = streams_.of(route.stream);
@@ -64,6 +84,8 @@ class Testimony final : public platform::Reporter {
   }
 
   std::map<timing::ClockIdentity, NodeId> grandmasters_;  ///< a copy, because a process of the rig frees its show
+  timing::ClockStatus status_;
+  bool has_lapsed_ = false;
   Duration latency_;
   const evidence::StreamNumbers& streams_;
   RouteNumbers routes_;

@@ -47,6 +47,8 @@ void SampleClock::lead_neighbours(const Target& target, LocalTime now) {
   const Timeline time = with_possible_rate(target.time, now);
   const bool may_be_noise = target.error > kNoisy && abs(behind(time, now)) <= target.error;
   steer_separately(time, may_be_noise ? kCautiousSlew : slew_towards(time, now), now);
+  // The neighbours are told a straight course, and would part from a stalled node that did not keep to it.
+  steering_.keep_slewing();
 }
 
 void SampleClock::follow_neighbour(const Timeline& course, const Target& own, LocalTime now) {

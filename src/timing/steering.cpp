@@ -31,6 +31,8 @@ bool Steering::steer_at(double slew, const Timeline& target, LocalTime now) {
   const bool gentle = std::abs(error) <= kNoiseNs;
   const Duration span = gentle ? kGentle : std::max(kInterval, from_nanoseconds(std::abs(error) / slew));
   timeline_ = timeline_->slewed(now, target.rate + error / nanoseconds(span));
+  timeline_->slew_ends = now + span;
+  timeline_->final_rate = target.rate;
   arrives_at_ = gentle ? LocalTime::never() : now + span;
   return true;
 }

@@ -31,7 +31,10 @@ class Steering {
 
   const std::optional<Timeline>& timeline() const { return timeline_; }
 
-  /// When a slew will have arrived, and must be ended.
+  /// The present slew goes on until the clock is next steered, even if that comes late.
+  void keep_slewing() { timeline_->slew_ends = LocalTime::never(); }
+
+  /// When a slew will have arrived. It ends by itself, and the clock is then due to be steered again.
   LocalTime arrives_at() const { return arrives_at_; }
 
  private:

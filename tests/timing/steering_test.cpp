@@ -24,6 +24,18 @@ TEST(Steering, SlewsALargeErrorAwayAt500PpmWithoutAStepOrAnOvershoot) {
   EXPECT_NEAR(steering.timeline()->rate, target.rate, 10e-9);
 }
 
+TEST(Steering, ASlewEndsByItselfIfTheClockIsNotSteeredAgain) {
+  for (const Duration error : {Duration{20ns}, Duration{-350ns}, Duration{1ms}}) {
+    Steering steering;
+    steering.steer({.rate = 20e-6}, {});
+    const Timeline target{.reading = ShowTime{} + error, .rate = 20e-6};
+    steering.steer(target, LocalTime{} + 1s);
+    const LocalTime later = LocalTime{} + 10s;
+    EXPECT_LE(abs(steering.timeline()->show_time(later) - target.show_time(later)), 2ns);
+    EXPECT_LE(abs(steering.timeline()->local_time(target.show_time(later)) - later), 2ns);
+  }
+}
+
 TEST(Steering, ALeaderThatIsYearsAwayIsStillOnlySlewedTowards) {
   Steering steering;
   steering.steer({}, {});

@@ -22,6 +22,10 @@ class Crystal {
   LocalTime read(TrueTime at) const {
     return LocalTime{} + (at - origin_) + from_seconds(seconds(at - origin_) * error_);
   }
+  TrueTime when(LocalTime reading) const {
+    const Duration elapsed = reading - LocalTime{};
+    return origin_ + elapsed - from_seconds(seconds(elapsed) * error_ / (1 + error_));
+  }
 
  private:
   TrueTime origin_;
@@ -59,7 +63,10 @@ class StampClock {
  private:
   std::optional<Comparison> read_between(clockid_t clock) const;
   std::optional<Comparison> read_in_driver() const;
-  bool note_step(const Comparison& before, const Comparison& after);
+  std::optional<Duration> read_steps() const;
+  void compare_system();
+  void compare_card();
+  void note_step(Duration step, TrueTime found_at);
 
   ClockCalls* calls_;
   Descriptor device_;
@@ -67,8 +74,9 @@ class StampClock {
   std::optional<Comparison> latest_;
   std::optional<Comparison> earlier_;  ///< long enough before the latest to give the clock's rate
   std::optional<Comparison> next_earlier_;
-  TrueTime sound_from_;     ///< a stamp that seems older may date from before a step forward
-  TrueTime doubted_until_;  ///< after a step back
+  Duration steps_{};        ///< of the system's clock, as of the latest comparison
+  TrueTime sound_from_;     ///< a stamp that seems older may date from before a step
+  TrueTime doubted_until_;  ///< after a step back of unknown size, or a long one
 };
 
 }  // namespace corvane::native

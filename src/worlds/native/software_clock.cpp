@@ -1,5 +1,7 @@
 #include "worlds/native/software_clock.hpp"
 
+#include <algorithm>
+
 #include "wire/ptp.hpp"
 
 namespace corvane::native {
@@ -39,7 +41,13 @@ std::optional<timing::ReferenceReading> SoftwareClock::read_reference() {
 }
 
 void SoftwareClock::begin_turn() {
-  witness_.move_to(machine_now());
+  const TrueTime present = machine_now();
+  const LocalTime local = crystal_.read(present);
+  for (LocalTime end = clocks_.next_slew_end(now()); end < local; end = clocks_.next_slew_end(end)) {
+    witness_.move_to(std::clamp(crystal_.when(end), witness_.now(), present));
+    write_reading();
+  }
+  witness_.move_to(present);
   if (witness_.now() >= reading_due_) write_reading();
 }
 

@@ -4,6 +4,7 @@
 
 #include <optional>
 #include <thread>
+#include <utility>
 
 #include "base/overloaded.hpp"
 #include "physics/chassis.hpp"
@@ -106,7 +107,7 @@ class Life final : physics::Surroundings, FrameSink {
        const Start& start, const Commons& commons, worlds::Office* office)
       : briefing_(briefing),
         office_(office),
-        plays_in_place_(show.nodes[briefing.node].role == show::Role::device),
+        is_device_(show.nodes[briefing.node].role == show::Role::device),
         only_listens_(Settings::only_listens(show, briefing.node)),
         lockstep_(kit.lockstep),
         clock_(lockstep_ ? RigClock(*lockstep_) : RigClock(start.epoch, &commons.correction)),
@@ -141,7 +142,10 @@ class Life final : physics::Surroundings, FrameSink {
     take_seat();
     if (lockstep_) lockstep_->await_turn(briefing_.node, due_);
     while (obey_cues()) take_turn(forecast);
-    chassis_.finish(clock_.now());
+    read_time();
+    // A receiver that the host kept waiting over the end of the run has gaps still to report.
+    if (is_device_ && !lockstep_) chassis_.turn(now_, now_);
+    chassis_.finish(now_);
   }
 
  private:
@@ -176,22 +180,29 @@ class Life final : physics::Surroundings, FrameSink {
   bool obey_cues() {
     bool over = false;
     cues_.read([&](Bytes message) {
-      std::visit(Overloaded{[&](const physics::Order& order) { chassis_.obey(order, clock_.now()); },
+      std::visit(Overloaded{[&](const physics::Order& order) { chassis_.obey(order, read_time()); },
                             [&](Finish) { over = true; }, [](const Start&) {}},
                  take_value<Cue>(message));
     });
     return !over;
   }
 
-  void take_turn(const Forecast& forecast) {
+  TrueTime read_time() {
     now_ = clock_.now();
+    if (now_ > lock_lapses_at_) chassis_.lapse_lock(std::exchange(lock_lapses_at_, TrueTime::never()));
+    return now_;
+  }
+
+  void take_turn(const Forecast& forecast) {
+    read_time();
     vitals_.ran.store(now_, std::memory_order_relaxed);
     if (now_ - due_ > kLateTurn) allow_for_stall(std::min(now_ - due_, kLongestCatchUp));
     if (briefing_.roams) roaming_.note_turn(due_, now_);
     const bool more = sieve_.receive(*cables_, clock_);
-    now_ = clock_.now();
+    read_time();
     const TrueTime next = next_call();
     TrueTime wanted = chassis_.turn(now_, next);
+    if (is_device_ && !lockstep_) lock_lapses_at_ = now_ + physics::kLockLapse;
     if (office_) {
       office_->attend(*door_);
       wanted = chassis_.turn(now_, next);
@@ -261,7 +272,7 @@ class Life final : physics::Surroundings, FrameSink {
   }
 
   void arrive(PortId port, Bytes bytes, TrueTime arrival) override {
-    if (plays_in_place_ && chassis_.deliver_in_place(port, bytes, arrival, now_)) return;
+    if (is_device_ && chassis_.deliver_in_place(port, bytes, arrival, now_)) return;
     chassis_.receive(port, freight_ ? freight_->receive(frames_, port, bytes, now_) : frames_.copy(bytes), arrival);
   }
   void arrive_by_docket(PortId port, Bytes outline, physics::Docket docket, TrueTime arrival) override {
@@ -297,7 +308,7 @@ class Life final : physics::Surroundings, FrameSink {
 
   const Briefing& briefing_;
   worlds::Office* office_;  ///< a controller's
-  bool plays_in_place_;
+  bool is_device_;
   bool only_listens_;
   std::optional<worlds::Door> door_;
   std::optional<Lockstep> lockstep_;
@@ -306,6 +317,7 @@ class Life final : physics::Surroundings, FrameSink {
   TrueTime due_;
   TrueTime lenient_until_;
   TrueTime now_;
+  TrueTime lock_lapses_at_ = TrueTime::never();
   std::optional<TrueTime> running_since_;
   Sieve sieve_;
   Roaming roaming_{briefing_.seat};

@@ -1,5 +1,6 @@
 #include "worlds/rig/plant_status.hpp"
 
+#include "physics/testimony.hpp"
 #include "worlds/status_json.hpp"
 
 namespace corvane::rig {
@@ -52,6 +53,8 @@ Json plant_status(const show::Show& show, const worlds::Conductor& conductor, co
     // Until a new process has spoken, the board still holds the words of the last.
     if (power != "on" || latest.booted < plant.powered_at(node)) latest = {};
     const Vitals& vitals = plant.umbilical(node).vitals();
+    const bool stalled = !plant.lockstep() && TrueTime{} + so_far.duration > vitals.ran.load() + physics::kLockLapse;
+    if (stalled && show.nodes[node].role == show::Role::device) latest.clock = physics::lapsed(latest.clock);
     nodes.push_back({{"name", show.nodes[node].name},
                      {"role", command_of(show.nodes[node].role)},
                      {"power", power},

@@ -87,6 +87,18 @@ TEST(Holdover, KeepsOscillators40PpmApartWithinAMicrosecondThroughTwoSecondsWith
   }
 }
 
+TEST(AFrozenDevice, EndsTheSlewThatItHadBegun) {
+  const Rehearsal run(silenced(load_show(kTwoRooms)), R"(
+    duration = "32s"
+    event = [
+      { at = "5s", for = "22s", do = "cut", node = "far-1" },
+      { at = "5s", do = "heat", node = "far-1", ppm = 20, ramp = "1s" },
+      { at = "27.7s", for = "3s", do = "freeze", node = "far-1" },
+    ])");
+  EXPECT_GT(spread(run, {"far-1", "far-2"}, 27700ms), 50us);
+  for (Duration at = 28700ms; at < 30700ms; at += 50ms) ASSERT_LT(spread(run, {"far-1", "far-2"}, at), 10us);
+}
+
 TEST(AFrozenDevice, DoesNotSayLockedOnWakingUntilItHasMeasuredAgain) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "24s"
