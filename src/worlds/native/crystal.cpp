@@ -10,7 +10,7 @@
 namespace corvane::native {
 namespace {
 
-/// A clock that parts from the crystal faster than any daemon slews has been stepped.
+/// A card's clock that parts from the crystal faster than this has been stepped.
 constexpr double kFastestSlew = 1e-3;
 constexpr Duration kReadingNoise = 5us;
 
@@ -101,23 +101,61 @@ std::optional<StampClock::Comparison> StampClock::read_in_driver() const {
   return Comparison{before + window(best) / 2, ns_of(best[1]), window(best) + system->window};
 }
 
+// The two coarse clocks stand still between the kernel's ticks, and a daemon that slews moves both alike, however fast.
+// So their difference is exact, and only a step changes it.
+std::optional<Duration> StampClock::read_steps() const {
+  const auto read = [this](clockid_t clock) {
+    timespec now{};
+    calls_->clock_gettime(clock, &now);
+    return ns_of(now);
+  };
+  const std::int64_t monotonic = read(CLOCK_MONOTONIC_COARSE);
+  const Duration steps{read(CLOCK_REALTIME_COARSE) - monotonic};
+  return read(CLOCK_MONOTONIC_COARSE) == monotonic ? std::optional(steps) : std::nullopt;
+}
+
 // A stamp from before a step forward seems older than it is, by the whole step, so a younger one is sound. A stamp from
-// before a step back seems younger, and cannot be told from a sound one.
-bool StampClock::note_step(const Comparison& before, const Comparison& after) {
-  const Duration elapsed = after.machine - before.machine;
-  const Duration gained = Duration{after.reading_ns - before.reading_ns} - elapsed;
-  const Duration least_step = abs(gained) - kReadingNoise - share_of(elapsed, kFastestSlew);
-  if (least_step <= 0ns) return false;
-  if (gained > 0ns) sound_from_ = std::max(sound_from_, after.machine - least_step);
-  if (gained < 0ns) doubted_until_ = after.machine + kDoubt;
-  return true;
+// before a step back seems younger, so none is sound until the clock has made up the step.
+void StampClock::note_step(Duration step, TrueTime found_at) {
+  if (step > -kDoubt) {
+    sound_from_ = std::max(sound_from_, found_at - step + kReadingNoise);
+  } else {
+    doubted_until_ = found_at + kDoubt;
+  }
+}
+
+void StampClock::compare_system() {
+  latest_.reset();
+  for (int attempt = 0; attempt < kTries && !latest_; ++attempt) {
+    const std::optional<Duration> steps = read_steps();
+    const std::optional<Comparison> read = read_both();
+    if (!steps || !read || steps != read_steps()) continue;
+    latest_ = read;
+    const Duration step = *steps - std::exchange(steps_, *steps);
+    if (!next_earlier_ || step == 0ns) return;
+    note_step(step, read->machine);
+    next_earlier_->reading_ns += step.count();
+    if (earlier_) earlier_->reading_ns += step.count();
+  }
+}
+
+// Nothing says when a card's clock is stepped, so that is told from how far it has parted from the crystal.
+void StampClock::compare_card() {
+  const std::optional<Comparison> before = std::exchange(latest_, read_both());
+  if (!latest_) return;
+  if (before) {
+    const Duration elapsed = latest_->machine - before->machine;
+    const Duration gained = Duration{latest_->reading_ns - before->reading_ns} - elapsed;
+    const Duration least_step = abs(gained) - share_of(elapsed, kFastestSlew);
+    if (least_step <= kReadingNoise) return;
+    note_step(gained > 0ns ? least_step : -kDoubt, latest_->machine);
+  }
+  earlier_ = next_earlier_ = std::nullopt;
 }
 
 void StampClock::compare() {
-  const std::optional<Comparison> before = std::exchange(latest_, read_both());
-  if (!latest_) return;
-  if (!before || note_step(*before, *latest_)) earlier_ = next_earlier_ = std::nullopt;
-  if (!next_earlier_ || latest_->machine - next_earlier_->machine >= kRateSpan) {
+  is_card() ? compare_card() : compare_system();
+  if (latest_ && (!next_earlier_ || latest_->machine - next_earlier_->machine >= kRateSpan)) {
     earlier_ = std::exchange(next_earlier_, latest_);
   }
 }

@@ -31,6 +31,11 @@ class EmulatedCard final : public ClockCalls {
     return permitted ? ::open("/dev/null", O_RDONLY | O_CLOEXEC) : -1;
   }
   int clock_gettime(clockid_t clock, timespec* time) override {
+    if (clock == CLOCK_MONOTONIC_COARSE || clock == CLOCK_REALTIME_COARSE) {
+      const std::int64_t ticked = slewed(TrueTime{now_.ns / 4'000'000 * 4'000'000});
+      *time = to_timespec(ticked + (clock == CLOCK_REALTIME_COARSE ? kUtc + system_steps.count() : 0));
+      return 0;
+    }
     now_ += clock < 0 ? kSystemCall + kBusRead : 10ns;
     *time = to_timespec(clock < 0 ? reading(now_) : clock == CLOCK_REALTIME ? system_reading() : now_.ns);
     now_ += 10ns;
@@ -58,13 +63,15 @@ class EmulatedCard final : public ClockCalls {
   bool permitted = true;
   bool disciplined = true;
   Duration system_steps{};
+  double system_slew = 0;
 
  private:
   static constexpr Duration kSystemCall = 2us;
   static constexpr Duration kBusRead = 300ns;
 
   std::int64_t reading(TrueTime at) const { return kUtc + at.ns + share_of(Duration{at.ns}, ppm_ / 1e6).count(); }
-  std::int64_t system_reading() const { return kUtc + now_.ns + system_steps.count(); }
+  std::int64_t slewed(TrueTime at) const { return at.ns + share_of(Duration{at.ns}, system_slew).count(); }
+  std::int64_t system_reading() const { return kUtc + slewed(now_) + system_steps.count(); }
   static timespec to_timespec(std::int64_t ns) { return {ns / 1'000'000'000, ns % 1'000'000'000}; }
   static ptp_clock_time to_ptp(std::int64_t ns) {
     return {ns / 1'000'000'000, static_cast<std::uint32_t>(ns % 1'000'000'000)};
@@ -131,6 +138,35 @@ TEST(AKernelStamp, FromBeforeAStepBackIsNeverUsed) {
     clock.compare();
     EXPECT_FALSE(clock.translate(before));
   }
+}
+
+/// Stamps that wait 2 ms in their socket, one every 10 ms for 2 s, with a `step` every 100 ms. Returns the share used.
+double share_of_stamps_used(double slew, Duration step) {
+  TrueTime now = TrueTime{} + 1s;
+  EmulatedCard machine(now, Driver::plain, 0);
+  machine.system_slew = slew;
+  StampClock clock(machine);
+  int used = 0;
+  for (int look = -10; look < 200; ++look) {
+    const TrueTime arrived = now += 8ms;
+    const timespec stamp = machine.system_stamp();
+    now += 2ms;
+    if (look % 10 == 0) machine.system_steps += step;
+    clock.compare();
+    const std::optional<TrueTime> translated = clock.translate(stamp);
+    if (look < 0 || !translated) continue;
+    ++used;
+    EXPECT_LE(abs(*translated - arrived), 50ns);
+  }
+  return used / 200.0;
+}
+
+TEST(AKernelStamp, IsUsedHoweverFastADaemonSlewsTheSystemsClock) {
+  for (const double slew : {0.002, -0.002, 0.083, -0.083}) EXPECT_EQ(share_of_stamps_used(slew, 0ns), 1) << slew;
+}
+
+TEST(AKernelStamp, IsUsedBetweenFrequentSteps) {
+  for (const Duration step : {500us, -500us}) EXPECT_GE(share_of_stamps_used(0.002, step), 0.9);
 }
 
 TEST(ACardsClock, ThatMayNotBeReadSaysHowToBeLetIn) {
