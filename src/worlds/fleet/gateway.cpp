@@ -29,7 +29,7 @@ constexpr PortId kNoPort = 0xffff;
 }  // namespace
 
 Gateway::Gateway(const show::Show& show, const Berth& berth, TieSocket socket, PlugIn plug_in,
-                 std::atomic<Duration>& correction, const rig::Seat& seat, Duration tick)
+                 rig::Correction& correction, const rig::Seat& seat, Duration tick)
     : show_(show),
       berth_(berth),
       socket_(std::move(socket)),
@@ -90,19 +90,17 @@ void Gateway::work(const std::stop_token& stop, const rig::Seat& seat) {
   if (rig::keep_to(seat.cores)) rig::set_priority(seat.priority);
   while (!stop.stop_requested()) {
     if (take_turn()) continue;
-    const rig::HostTime phase = epoch_.value_or(made_) - correction_.load() + tick_ * 3 / 4;
     const rig::HostTime now = rig::host_now();
+    const rig::HostTime phase = epoch_.value_or(made_) - correction_.at(now) + tick_ * 3 / 4;
     rig::sleep_until(now + tick_ - ((now - phase) % tick_ + tick_) % tick_);
   }
 }
 
 bool Gateway::take_turn() {
   bool more = receive();
-  const rig::HostTime host = rig::host_now();
-  const MachineTime now = own_time(host);
+  const MachineTime now = own_time(rig::host_now());
   if (!epoch_) muster(now);
   if (epoch_) {
-    correction_ = time_.at(now) - TrueTime{} - (host - *epoch_);
     cables_->flush(time_.at(now) + 2 * tick_);
     more |= empty_cables();
   }
@@ -112,10 +110,16 @@ bool Gateway::take_turn() {
   if (now >= steering_due_) {
     steering_due_ = now + kBetweenSteerings;
     time_.steer(now);
+    if (epoch_) publish_time(rig::host_now());
     for (Peer& peer : peers_) peer.compare_time(now);
   }
   if (now >= letterbox_due_ && !more) use_letterbox(now);
   return more;
+}
+
+void Gateway::publish_time(rig::HostTime host) {
+  const auto wanted = [this](rig::HostTime at) { return time_.at(own_time(at)) - TrueTime{} - (at - *epoch_); };
+  correction_.follow(host, wanted(host), seconds(wanted(host + 1s) - wanted(host)));
 }
 
 bool Gateway::empty_cables() {
@@ -209,7 +213,9 @@ void Gateway::muster(MachineTime now) {
     time_.begin(now, TrueTime{} - kCountdown);
   }
   if (run_ == 0) return;
-  epoch_ = rig::host_now() - (time_.at(now) - TrueTime{});
+  const rig::HostTime host = rig::host_now();
+  epoch_ = host - (time_.at(own_time(host)) - TrueTime{});
+  publish_time(host);
   cables_ = plug_in_(*epoch_);
 }
 

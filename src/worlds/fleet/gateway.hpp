@@ -28,8 +28,8 @@ class Gateway final : rig::FrameSink {
 
   /// To be made once this machine's nodes stand by. It keeps `correction`, by
   /// which rig time is ahead of the host's clock counted from the epoch. The references outlive it.
-  Gateway(const show::Show& show, const Berth& berth, TieSocket socket, PlugIn plug_in,
-          std::atomic<Duration>& correction, const rig::Seat& seat, Duration tick);
+  Gateway(const show::Show& show, const Berth& berth, TieSocket socket, PlugIn plug_in, rig::Correction& correction,
+          const rig::Seat& seat, Duration tick);
 
   // These are for any thread. None makes the gateway wait.
   Outlook outlook() const;
@@ -58,6 +58,7 @@ class Gateway final : rig::FrameSink {
   void arrive(PortId port, Bytes frame, TrueTime arrival) override;
   void send_notes(MachineTime now);
   void muster(MachineTime now);
+  void publish_time(rig::HostTime host);
   void use_letterbox(MachineTime now);
   Note own_note() const;
   MachineTime own_time(rig::HostTime host) const;
@@ -67,7 +68,7 @@ class Gateway final : rig::FrameSink {
   TieSocket socket_;
   PlugIn plug_in_;
   std::unique_ptr<rig::Cables> cables_;
-  std::atomic<Duration>& correction_;
+  rig::Correction& correction_;
   Duration tick_;
   std::vector<Crossing> crossings_;
   std::vector<PortId> port_of_link_;

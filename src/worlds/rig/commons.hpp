@@ -1,4 +1,4 @@
-// What the launcher tells all of a machine's nodes at once. Each reads it at every turn, so it is one cache line.
+// What the launcher tells all of a machine's nodes at once. On one machine, each turn reads only its first cache line.
 #pragma once
 
 #include "worlds/rig/lockstep.hpp"
@@ -8,8 +8,8 @@
 namespace corvane::rig {
 
 struct alignas(64) Commons {
-  Correction correction;
   Vigil vigil;
+  Correction correction;
 };
 
 /// The barrier follows the Commons in their shared memory.

@@ -9,13 +9,11 @@
 #include <ctime>
 
 #include "evidence/true_time.hpp"
+#include "worlds/rig/correction.hpp"
 #include "worlds/rig/forecast.hpp"
 #include "worlds/rig/lockstep.hpp"
 
 namespace corvane::rig {
-
-/// The same in every process of one machine.
-using HostTime = Instant<struct HostBase>;
 
 inline HostTime host_now() {
   timespec now{};
@@ -43,9 +41,6 @@ inline const bool kLibraryIsPreloaded = std::getenv("LD_PRELOAD") != nullptr;
   clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr);
 }
 
-/// How far the time that several machines have agreed is ahead of this host's. It moves by under a microsecond at once.
-using Correction = std::atomic<Duration>;
-
 /// Nothing else in the rig converts between the two. Each thread needs its own copy.
 class RigClock {
  public:
@@ -57,16 +52,21 @@ class RigClock {
   /// It never goes back.
   TrueTime now() const {
     if (stepped_) return stepped_->load(std::memory_order_relaxed);
-    return latest_ = std::max(latest_, TrueTime{} + (host_now() - epoch_) + correction());
+    return latest_ = std::max(latest_, at(host_now()));
   }
-  void sleep_until(TrueTime time) const { rig::sleep_until(epoch_ + Duration{time.ns} - correction()); }
+  TrueTime at(HostTime host) const { return TrueTime{} + (host - epoch_) + correction(host); }
+  void sleep_until(TrueTime time) const {
+    const HostTime nearly = epoch_ + Duration{time.ns};
+    rig::sleep_until(nearly - correction(nearly - correction(nearly)));
+  }
 
   void foresee(Forecast& forecast) const { forecast.will_read(correction_); }
 
   HostTime epoch() const { return epoch_; }
-  Duration correction() const { return correction_ ? correction_->load(std::memory_order_relaxed) : 0ns; }
 
  private:
+  Duration correction(HostTime host) const { return correction_ ? correction_->at(host) : 0ns; }
+
   HostTime epoch_;
   const Correction* correction_ = nullptr;
   const std::atomic<TrueTime>* stepped_ = nullptr;

@@ -53,7 +53,7 @@ std::optional<TrueTime> WallClock::exactly(std::optional<WallTime> stamp) const 
 TrueTime WallClock::roughly(std::optional<WallTime> stamp, TrueTime now) const {
   if (!stamp) return now;
   const TrueTime as_is = translate(*stamp);
-  const TrueTime as_was = doubted_ ? as_is + (origin_ - former_) : as_is;
+  const TrueTime as_was = doubted_ ? translate(*stamp + (origin_ - former_)) : as_is;
   const auto [earlier, later] = std::minmax(as_is, as_was);
   return later <= now ? later : std::min(earlier, now);
 }

@@ -41,7 +41,7 @@ class WallClock {
   void end_pass(bool emptied) { doubted_ = doubted_ && (stepped_in_pass_ || !emptied); }
 
   /// For a stamp that is known to be later than the last step.
-  TrueTime translate(WallTime stamp) const { return TrueTime{} + (stamp - origin_) + rig_.correction(); }
+  TrueTime translate(WallTime stamp) const { return rig_.at(rig_.epoch() + (stamp - origin_)); }
 
   /// Nothing while a stamp may be from before a step.
   std::optional<TrueTime> exactly(std::optional<WallTime> stamp) const;

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <thread>
+#include <vector>
 
 #include "worlds/rig/arrivals.hpp"
 #include "worlds/rig/socket_cables.hpp"
@@ -40,6 +41,26 @@ TEST(WallClock, AfterAStepNoStampIsExactUntilTheSocketsHaveBeenEmptied) {
       EXPECT_LE(abs(wall.roughly(after, TrueTime{} + 7s) - (TrueTime{} + 6s)), 300ns);
     }
     EXPECT_EQ(wall.exactly(after), TrueTime{} + 6s);
+  }
+}
+
+TEST(WallClock, AStampMeansTheSameHoweverLateItIsReadWhileTheMachinesAgreeTheirTime) {
+  Correction correction;
+  const WallTime origin = WallTime{} + 1000h;
+  const WallClock wall([&] { return origin; }, RigClock({}, &correction));
+  std::vector<TrueTime> when_fresh;
+  for (int tenth = 0; tenth < 200; ++tenth) {
+    // A triangle of 200 ppm each way.
+    const double rate = tenth / 10 % 2 == 0 ? 200e-6 : -200e-6;
+    const Duration value = 20us * (rate > 0 ? tenth % 10 : 10 - tenth % 10);
+    correction.follow(HostTime{} + tenth * 100ms, value, rate);
+    when_fresh.push_back(wall.translate(origin + tenth * 100ms + 50ms));
+    EXPECT_LT(abs(correction.at(HostTime{} + tenth * 100ms) - value), 60us);
+  }
+  for (int tenth = 0; tenth < 200; ++tenth) {
+    const WallTime stamp = origin + tenth * 100ms;
+    ASSERT_EQ(wall.translate(stamp + 50ms), when_fresh[tenth]);
+    ASSERT_LE(abs(wall.translate(stamp + 1us) - wall.translate(stamp - 1us) - 2us), 2ns);
   }
 }
 
