@@ -66,7 +66,10 @@ void ContinuityJudge::expect_heard(NodeId node, TrueTime until) {
   if (is_switch && has_free_running_switches(hearing_.report.manifest)) return;
   Witness& witness = witnesses_[node];
   if (too_long(node, witness.spoke, until)) {
-    complain(node, witness.spoke, fmt::format("has no evidence for {}", in_words(until - witness.spoke)));
+    hearing_.report.evidence.add({.at = witness.spoke,
+                                  .who = hearing_.name(node),
+                                  .what = fmt::format("has no evidence for {}", in_words(until - witness.spoke)),
+                                  .is_overdue = true});
     witness.clock_known.reset();
   } else if (witness.clock_known && too_long(node, *witness.clock_known, until)) {
     complain(node, *witness.clock_known, "has no readings of its clock");

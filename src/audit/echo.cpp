@@ -93,7 +93,8 @@ void EchoJudge::judge_pairs(const std::vector<Position>& positions, TrueTime at,
           {at, hearing_.name(node),
            fmt::format("fired {} {} before {}, over 2 s after a sound timing path had joined them",
                        hearing_.show.name_of(position.sound->stream), in_words(distance),
-                       hearing_.name((*other)->output.first))});
+                       hearing_.name((*other)->output.first)),
+           false, position.sound->marked || (*other)->sound->marked});
     }
   }
   apart(false);

@@ -139,7 +139,8 @@ void add_field_account(Json& out, const FieldAccount& field) {
 
 void add_violations(Json& all, std::string_view name, const Finding& finding) {
   if (finding.violations == 0) return;
-  Json& entry = all[std::string(name)] = {{"count", finding.violations}, {"for_gaps", finding.for_gaps}};
+  Json& entry = all[std::string(name)] = {
+      {"count", finding.violations}, {"for_gaps", finding.for_gaps}, {"overdue", finding.overdue}};
   for (const Violation& each : finding.first) {
     entry["first"].push_back({{"at_s", in_s(each.at - TrueTime{})}, {"who", each.who}, {"what", each.what}});
   }

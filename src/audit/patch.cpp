@@ -35,6 +35,7 @@ void PatchJudge::start(TrueTime at, const evidence::RouteStarted& started) {
     if (overlaps) complain(feed, at, "began before the route that it replaced had ended");
   }
   stop(at, started.output, started.from);
+  first_stamps_.try_emplace(feed.first, started.from.n);
   spells_.push_back(&rack_.spells.emplace_back(Spell{feed, life_, started.from.n, kForever, at}));
   spells_.back()->latency = spells_.back()->next_latency = latency_;
 }
@@ -142,7 +143,8 @@ bool PatchJudge::judge_missing(const Piece& piece) {
     hearing_.report.media.avoidable_gaps += count(packets);
     if (!cadence.is_video()) books_.ready.add(hearing_.longest_latency() + 1us, count(packets));
     books_.rejoin.hear_gap(rack_.node, at, count(packets));
-    complain(feed, at, "owed, but the route was not running", count(packets));
+    complain(feed, at, "owed, but the route was not running", count(packets),
+             is_before_first_route(feed, cadence.stamp(last(packets)).n));
   }
   return covered;
 }
@@ -159,9 +161,16 @@ void PatchJudge::judge_silence(const Piece& piece) {
     for (const Feed& any : piece.allowed.feeds) {
       if (any.feeds(feed.first)) holes &= uncovered(any, feed.first, piece.stamps);
     }
-    unreported_ = !holes.empty();
-    if (unreported_) blame(Promise::gaps, feed, start_of(piece.time), "fell silent with no route to report the gap");
+    if (holes.empty()) continue;
+    const bool is_overdue = is_before_first_route(feed, last(holes));
+    if (std::exchange(is_overdue ? began_late_ : unreported_, true)) continue;
+    blame(Promise::gaps, feed, start_of(piece.time), "fell silent with no route to report the gap", is_overdue);
   }
+}
+
+bool PatchJudge::is_before_first_route(const Feed& feed, std::int64_t stamp) const {
+  const auto first = first_stamps_.find(feed.first);
+  return first == first_stamps_.end() || stamp < first->second;
 }
 
 /// The stamps for which `output` had no route, though `feed` could have been playing.
@@ -203,8 +212,11 @@ Spans PatchJudge::without_table() const {
 
 // ---- Complaints
 
-void PatchJudge::complain(const Feed& feed, TrueTime at, std::string_view what, std::uint64_t packets) {
-  complaints_.try_emplace({feed, what}, Complaint{at}).first->second.packets += packets;
+void PatchJudge::complain(const Feed& feed, TrueTime at, std::string_view what, std::uint64_t packets,
+                          bool is_overdue) {
+  Complaint& complaint = complaints_.try_emplace({feed, what}, Complaint{at}).first->second;
+  complaint.packets += packets;
+  complaint.is_overdue &= is_overdue;
 }
 
 void PatchJudge::close() {
@@ -212,7 +224,7 @@ void PatchJudge::close() {
     const auto& [feed, what] = kind;
     const std::string text =
         complaint.packets > 0 ? fmt::format("{} {}", counted(complaint.packets, "packet"), what) : std::string(what);
-    blame(Promise::play, feed, complaint.from, text);
+    blame(Promise::play, feed, complaint.from, text, complaint.is_overdue);
 
     std::optional<TrueTime> promised;
     for (const Intent::Step& step : rack_.intent.steps()) {
@@ -225,10 +237,10 @@ void PatchJudge::close() {
   }
 }
 
-void PatchJudge::blame(Promise promise, const Feed& feed, TrueTime at, std::string what) {
+void PatchJudge::blame(Promise promise, const Feed& feed, TrueTime at, std::string what, bool is_overdue) {
   const std::string stream = hearing_.show.name_of(feed.stream);
-  hearing_.report[promise].add(
-      {at, fmt::format("{} output {} ({})", hearing_.name(rack_.node), feed.first + 1, stream), std::move(what)});
+  hearing_.report[promise].add({at, fmt::format("{} output {} ({})", hearing_.name(rack_.node), feed.first + 1, stream),
+                                std::move(what), false, is_overdue});
 }
 
 // ---- Time

@@ -43,6 +43,7 @@ class PatchJudge {
   struct Complaint {
     TrueTime from;
     std::uint64_t packets = 0;
+    bool is_overdue = true;
   };
 
   bool judge(const Piece& piece);
@@ -51,8 +52,10 @@ class PatchJudge {
   void judge_silence(const Piece& piece);
   Spans uncovered(const Feed& feed, std::int64_t output, Span stamps) const;
   Spans unexcused(const Feed& feed, const Spans& stamps, const Piece& piece);
-  void complain(const Feed& feed, TrueTime at, std::string_view what, std::uint64_t packets = 0);
-  void blame(Promise promise, const Feed& feed, TrueTime at, std::string what);
+  void complain(const Feed& feed, TrueTime at, std::string_view what, std::uint64_t packets = 0,
+                bool is_overdue = false);
+  void blame(Promise promise, const Feed& feed, TrueTime at, std::string what, bool is_overdue = false);
+  bool is_before_first_route(const Feed& feed, std::int64_t stamp) const;
 
   Spans stale() const;
   Spans without_table() const;
@@ -72,8 +75,10 @@ class PatchJudge {
   std::optional<std::int64_t> next_;  ///< the stamp to be judged, once the receiver has a clock
   std::vector<Spell*> spells_;        ///< those that may still matter
   Spans unconfirmed_;
-  bool unreported_ = false;          ///< it has been blamed for a silence
-  const Patchwork* calm_ = nullptr;  ///< the stage that the spells are known to satisfy for good
+  bool unreported_ = false;                            ///< it has been blamed for a silence
+  bool began_late_ = false;                            ///< likewise, for one before an output's first route
+  std::map<std::int64_t, std::int64_t> first_stamps_;  ///< of each output's first route in this life
+  const Patchwork* calm_ = nullptr;                    ///< the stage that the spells are known to satisfy for good
   std::map<std::pair<Feed, std::string_view>, Complaint> complaints_;
 };
 

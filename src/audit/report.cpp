@@ -9,6 +9,7 @@ void Finding::add(Violation violation) {
   exercised = true;
   ++violations;
   if (violation.is_gap) ++for_gaps;
+  if (violation.is_overdue) ++overdue;
   first.insert(std::ranges::upper_bound(first, violation.at, {}, &Violation::at), std::move(violation));
   if (first.size() > kKept) first.pop_back();
 }

@@ -28,7 +28,8 @@ struct Violation {
   TrueTime at;
   std::string who;
   std::string what;
-  bool is_gap = false;  ///< a running route was silent, and nothing else was wrong
+  bool is_gap = false;      ///< a running route was silent, and nothing else was wrong
+  bool is_overdue = false;  ///< something came later than a limit allows, and nothing false was said or played
 };
 
 /// One promise's account. It counts every violation and keeps the first few.
@@ -36,6 +37,7 @@ struct Finding {
   bool exercised = false;
   std::uint64_t violations = 0;
   std::uint64_t for_gaps = 0;  ///< of those
+  std::uint64_t overdue = 0;   ///< likewise
   std::vector<Violation> first;
 
   void add(Violation violation);
