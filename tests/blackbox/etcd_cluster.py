@@ -118,6 +118,10 @@ class Cluster:
             with urllib.request.urlopen(url, json.dumps(request).encode(), timeout=1) as response:
                 return json.load(response)
 
+    def ask(self, name, method, request):
+        """Until it answers, which it does not while the members elect a leader. The request may be made twice."""
+        return eventually(lambda: self.call(name, method, request), seconds=30)
+
     def leader(self):
         """Waits until all three agree."""
 

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from product import CORVANE, corvane
+from product import CORVANE, Run, corvane
 
 # A test marked `rig` runs in lockstep at the plant's own latency, and under `make realtime` on the wall clock.
 WALL_CLOCK = bool(os.environ.get("WALL_CLOCK"))
@@ -19,6 +19,8 @@ RIG = ON_THE_WALL_CLOCK if WALL_CLOCK else IN_LOCKSTEP
 
 # For waits that rig time cannot measure, because no plant is running.
 PATIENCE_S = 120
+
+INTERRUPTED = 128 + signal.SIGINT
 
 plants = []  # that are running, the newest last
 
@@ -122,6 +124,13 @@ class Plant:
         """As a terminal does it: to every process of the group."""
         os.killpg(self.launcher.pid, signal.SIGINT)
         return self.wait()
+
+    def interrupt_and_check(self, out):
+        """For a rehearsal, whose own exit code then says only that it was cut short."""
+        code, output = self.interrupt()
+        assert code in (1, INTERRUPTED), output
+        done = corvane("check", out)
+        return Run(out, done.returncode, done.stdout, done.stderr)
 
     def wait(self):
         """Returns the exit code and all that it printed."""

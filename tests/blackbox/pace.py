@@ -47,6 +47,10 @@ class Pace:
     def time(self):
         return time.time()
 
+    def elapsed(self):
+        """For waits, which a step of the time of day must not use up."""
+        return time.monotonic()
+
     def sleep(self, seconds):
         time.sleep(max(0, seconds))
 
@@ -71,9 +75,9 @@ class Pace:
 
     def wait_for(self, probe, seconds, explain=lambda: ""):
         """The first true answer of `probe`, which is due within `seconds`."""
-        deadline = self.time() + self.limit(seconds)
+        deadline = self.elapsed() + self.limit(seconds)
         while True:
-            overdue = self.time() >= deadline
+            overdue = self.elapsed() >= deadline
             if answer := probe():
                 return answer
             assert not overdue, explain()
@@ -130,6 +134,8 @@ class FakeClock(Pace):
 
     def time(self):
         return self.fields[self.NOW] / 1e9
+
+    elapsed = time
 
     def sleep(self, seconds):
         until = self.fields[self.NOW] + round(max(0, seconds) * 1e9)

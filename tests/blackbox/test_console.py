@@ -217,9 +217,10 @@ def test_a_cut_blue_uplink_is_one_alarm_that_names_it_within_two_seconds(plant, 
     took = now() - began
     print(f"named after {took:.2f} s")
     assert took < 2
-    while now() < began + 5:
-        assert len(page.texts(".alarm")) == 1 and page.texts("#verdict") == ["Unprotected"]
     page.shows(".alarm", "Only red now carries 4 routes")
+    # The time is read after the page, so that whatever was seen was seen during the cut.
+    while (seen := (len(page.texts(".alarm")), page.texts("#verdict"))) and now() < began + 5:
+        assert seen == (1, ["Unprotected"])
     page.shows("#verdict", "Protected")
     page.go("overview")
     page.shows("#last-alarm", "Cable field-blue.up is cut")
@@ -261,9 +262,12 @@ def test_killing_the_grandmaster_with_a_click_shows_its_successor(plant, page):
 def test_without_its_controller_the_page_looks_stale_and_it_recovers_by_itself(plant, page):
     page.choose_crosspoint("vocal", "wedge")
     page.run("window.neverReloaded = true")
-    plant.fault("power-off", "node=control", "for=4s")
+    began = now()
+    plant.fault("power-off", "node=control")
     page.shows("#verdict", "No contact", seconds=3.5)
     assert page.texts("main.stale") and not page.find("button.act").is_enabled()
+    eventually(lambda: now() >= began + 4)
+    plant.fault("power-on", "node=control")
 
     page.shows("#verdict", "Protected")
     assert not page.texts("main.stale") and page.run("return window.neverReloaded")

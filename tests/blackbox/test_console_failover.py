@@ -12,6 +12,15 @@ CONTROLLERS = ("control-a", "control-b")
 TOKEN = "anna-0123456789abcdef"
 
 
+# The page's changes wait on their way out until the test lets them go.
+HOLD_CHANGES = """
+  const real = fetch, released = new Promise((resolve) => (window.release = resolve));
+  window.fetch = async (path, options) => {
+    if (options.method && options.method != "GET") (window.held = true), await released;
+    return real(path, options);
+  };"""
+
+
 def other(controller):
     return next(name for name in CONTROLLERS if name != controller)
 
@@ -28,8 +37,11 @@ def test_the_page_follows_the_lead_and_a_change_under_way_is_made_once(tmp_path)
         page.run("window.neverReloaded = true")
         page.go("patch")
 
-        plant.fault("freeze", f"node={first}", "for=5s")
+        page.run(HOLD_CHANGES)
         page.type("[aria-label='Scene name']", "encore\n")
+        page.until(lambda: page.run("return window.held"))
+        plant.fault("freeze", f"node={first}", "for=5s")
+        page.run("window.release()")
         page.shows("#controller", other(first), seconds=5)
         page.shows("#news", "Save encore: acknowledged")
         assert sum("encore" in entry["what"] for entry in apis[other(first)].get("/log")["entries"]) == 1

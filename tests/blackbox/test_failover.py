@@ -7,9 +7,10 @@ import json
 import threading
 import time
 
+import numpy as np
 import pytest
 from etcd_cluster import NAMES, Cluster
-from live import eventually, rig_module, running, sleep
+from live import PATIENCE_S, eventually, now, rig_module, running, sleep
 from patching import add, apis_of, playing, show_file
 from product import Run, corvane, key_file
 
@@ -39,9 +40,36 @@ class Editor(threading.Thread):
             edit = {"id": f"edit-{number}", "output": 1 + number % 8, "stream": STREAMS[number % 3], "delay": number}
             where = f"{edit['stream']}:1", f"{self.wedge}:{edit['output']}"
             edit["sent"] = time.monotonic()
-            done = self.plant.ask("route", "add", *where, "--delay", number, "--id", edit["id"], "--json", "--wait", 20)
+            done = self.plant.ask("route", "add", *where, "--delay", number, "--id", edit["id"], "--json", "--wait", PATIENCE_S)
             self.edits.append(edit | {"answered": time.monotonic(), "reply": json.loads(done.stdout)})
             time.sleep(0.03)
+
+
+class PlantClock(threading.Thread):
+    """Notes the plant's time beside the host's. In lockstep they keep pace, except while the host starves the plant."""
+
+    def __init__(self):
+        super().__init__()
+        self.stopping, self.readings = False, []
+        self.note()
+        self.start()
+
+    def note(self):
+        self.readings.append((now(), time.monotonic()))
+
+    def run(self):
+        while not self.stopping:
+            time.sleep(0.1)
+            self.note()
+
+    def stop(self):
+        self.stopping = True
+        self.join()
+        self.note()
+
+    def between(self, earlier, later):
+        plant, host = zip(*self.readings)
+        return np.interp(later, host, plant) - np.interp(earlier, host, plant)
 
 
 class Venue:
@@ -119,6 +147,7 @@ THE_REST += itertools.product(("standby", "etcd-follower-1", "etcd-follower-2"),
 )
 def test_edits_resume_within_5_s_none_is_lost_and_the_audio_never_notices(venue, role, fault):
     victim = venue.victim(role)
+    clock = PlantClock()
     editors = [Editor(venue.plant, wedge, venue.numbers) for wedge in WEDGES]
     try:
         time.sleep(0.5)
@@ -130,9 +159,10 @@ def test_edits_resume_within_5_s_none_is_lost_and_the_audio_never_notices(venue,
         for editor in editors:
             editor.stopping = True
             editor.join()
+        clock.stop()
 
     edits = [edit for editor in editors for edit in editor.edits]
-    longest = max(edit["answered"] - edit["sent"] for edit in edits)
+    longest = max(clock.between(edit["sent"], edit["answered"]) for edit in edits)
     print(f"\n{fault} {role}: {len(edits)} edits, the longest took {longest:.2f} s")
     assert [edit for edit in edits if edit["reply"].get("outcome") != "acknowledged"] == []
     assert longest < PROMISED_S
@@ -159,11 +189,11 @@ def test_a_paused_old_leader_cannot_overwrite_a_newer_change_even_with_a_write_o
 
     def stored():
         span = {"key": base64.b64encode(b"corvane/").decode(), "range_end": base64.b64encode(b"corvane0").decode()}
-        keys = venue.etcd.call(NAMES[0], "kv/range", span)["kvs"]
+        keys = venue.etcd.ask(NAMES[0], "kv/range", span)["kvs"]
         return [each for each in keys if b"/standby/" not in base64.b64decode(each["key"])]
 
     def proposals():
-        return int(venue.etcd.call(NAMES[0], "maintenance/status", {})["raftIndex"])
+        return int(venue.etcd.ask(NAMES[0], "maintenance/status", {})["raftIndex"])
 
     sleep(0.5)  # The last outcomes are saved a little late.
     venue.etcd.delays = is_a_write_of_the_old
@@ -200,25 +230,25 @@ def test_without_a_quorum_nothing_is_acknowledged_and_the_show_plays_on(venue):
         assert ("array", 7, "keys") not in playing(venue.plant)
     finally:
         venue.etcd.cut.clear()
-    assert venue.plant.ask("route", "add", "keys", "array:7", "--id", "no-quorum", "--wait", 20).returncode == 0
+    assert venue.plant.ask("route", "add", "keys", "array:7", "--id", "no-quorum", "--wait", PATIENCE_S).returncode == 0
     assert venue.plant.route_to("array") and not venue.plant.harmed("array")
 
 
 def test_a_full_etcd_acknowledges_nothing_says_so_and_recovers_when_it_has_room(venue):
     api = venue.apis[venue.leader()]
     alarm = {"alarm": "NOSPACE", "memberID": "1"}
-    assert venue.etcd.call(NAMES[0], "maintenance/alarm", alarm | {"action": "ACTIVATE"})
+    assert venue.etcd.ask(NAMES[0], "maintenance/alarm", alarm | {"action": "ACTIVATE"})
     try:
         answer = api.patch(add("vocal", "array", 3), id="no-room", wait_ms=1000)
         assert answer.status == 202 and "space exceeded" in answer.json["reason"]
     finally:
-        venue.etcd.call(NAMES[0], "maintenance/alarm", alarm | {"action": "DEACTIVATE"})
+        venue.etcd.ask(NAMES[0], "maintenance/alarm", alarm | {"action": "DEACTIVATE"})
     assert api.get("/requests/no-room?wait_ms=10000")["outcome"] == "acknowledged"
 
 
 def test_up_starts_its_own_etcd_for_two_controllers_and_again_on_the_same_disks(tmp_path):
     for words in (["add", "keys", "wedge-1"], ["swap", "main", "wedge-1"]):
         with running("up", show_file(tmp_path, CONTROLLERS), "--key", key_file(tmp_path), "--disks", tmp_path / "disks") as plant:
-            assert plant.ask("route", *words, "--wait", 30).returncode == 0
+            assert plant.ask("route", *words, "--wait", PATIENCE_S).returncode == 0
             log = json.loads(plant.ask("log", "--json").stdout)["entries"]
     assert [entry["what"].split()[0] for entry in log] == ["add", "swap"]

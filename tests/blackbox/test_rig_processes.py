@@ -13,11 +13,12 @@ from product import CLUB, CLUB_TEXT, Run, as_file, corvane
 
 pytestmark = pytest.mark.rig
 
-SHORT = 'duration = "12s"'
+# Each test ends it, so that a quick plant cannot end before a slow test is done.
+NIGHT = 'duration = "9m"'
 
 
 def rehearsal(folder, under=(), show=CLUB):
-    return running("rehearse", show, as_file(SHORT, folder / "short.toml"), "--out", folder / "out", under=under)
+    return running("rehearse", show, as_file(NIGHT, folder / "night.toml"), "--out", folder / "out", under=under)
 
 
 def with_one_frozen(plant):
@@ -82,7 +83,8 @@ def test_two_runs_at_once_do_not_collide_and_junk_does_no_harm(tmp_path):
         throw_junk_at(first)
         eventually(lambda: all(node["junk_datagrams"] >= 21 for node in first.status()["nodes"]))
         assert not any(node["junk_datagrams"] for node in second.status()["nodes"])
-        runs = [Run(tmp_path / name / "out", *plant.wait(), "") for name, plant in zip("ab", (first, second))]
+        eventually(lambda: min(plant.status()["running_s"] for plant in (first, second)) >= 12, seconds=120)
+        runs = [plant.interrupt_and_check(tmp_path / name / "out") for name, plant in zip("ab", (first, second))]
     for run in runs:
         run.assert_holds("play")
         assert run.report["gaps_true"] == 0
