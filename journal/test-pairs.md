@@ -54,7 +54,7 @@ They were taken from `3085183`, the last commit before these tests had excuses, 
 | machines: paused, and returning | every promise | by the twin (4) | same |
 | machines: other options | named within 30 s | by the twin | same |
 | machines: each controller's killed (`soak`) | acknowledgements in three windows | **none**, because of etcd | **none** |
-| `kernel` stamps between machines | no avoidable gap; locked under half the time | no false lock or wrong packet (5) | same |
+| `kernel` stamps between machines | no avoidable gap; locked under half the time | no false lock or bound, wrong packet or unreported gap, until every route has played (5, 6) | same; and every promise with a third of the clocks locked |
 | `kernel` stamps, bad night (`soak`) | every promise; no bound exceeded | no false lock or bound and no wrong packet, on the short night (5) | same; and the short night in `make test` |
 | outside audit on machines (`soak`) | every promise, at 300 ms | by the twin (4) | same |
 | NMOS by mDNS | the better registry within 30 s | by the twin | same |
@@ -68,6 +68,7 @@ We expected a latency of 2 s to shield every content test. It does not, and the 
 4. Under stops of 300 ms, three machines missed 76,837 and 131,450 packets at a latency of 2 s. The gateway's rings were full.
 5. One machine missed 412 packets at 2 s in one such run of two, to full socket buffers. Both broke `election` and `status`,
    which have time limits. So no content test judges those two, or `rejoin`.
+6. Nor do these two judge what the report counts as `overdue`: see [the test that failed on a busy host](bug-real-stamps-test-fails-on-a-busy-host.md).
 
 The C++ tests needed no change. Those of `worlds`, `store` and `api`, which alone read a real clock, passed three times
 under the conditions below. Two of them need two users, and say that they are skipped without root.

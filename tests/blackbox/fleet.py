@@ -5,9 +5,10 @@ import os
 import signal
 import subprocess
 import time
+from pathlib import Path
 
-from live import Plant
-from pace import TETHER
+from live import INTERRUPTED, Plant
+from pace import TETHER, awake_children
 from product import CLUB, CORVANE, Run, as_file, corvane
 
 
@@ -21,25 +22,26 @@ class Fleet:
 
     NAMES = ("ash", "beech", "cedar")
 
-    def __init__(self, folder, pace, scenario, *options, loss=0.01, show=CLUB):
+    def __init__(self, folder, pace, scenario, *options, loss=0.01, show=CLUB, holds=(), errors_ppm=(0, 80, -70)):
         self.show, self.pace = show, pace
         self.folder, self.options, self.launchers, self.outs = folder, options, {}, []
         self.scenario = as_file(scenario, folder / "scenario.toml")
         self.host, self.ports = own_loopback_address(), [7400, 7401, 7402]
-        self.file = as_file(
+        machines = [
             f"""
-            mtu = 1500
             [[machine]]
-            name = {list(self.NAMES)}
+            name = "{name}"
             host = "{self.host}"
-            port = {self.ports}
+            port = {port}
             cores = 2
-            clock_offset = ["0s", "3h", "-1234567us"]
-            clock_error_ppm = [0, 80, -70]
+            clock_offset = "{offset}"
+            clock_error_ppm = {ppm}
             loss = {loss}
-            """,
-            folder / "machines.toml",
-        )
+            {f"holds = {holds[name]}" if name in holds else ""}
+            """
+            for name, port, offset, ppm in zip(self.NAMES, self.ports, ("0s", "3h", "-1234567us"), errors_ppm)
+        ]
+        self.file = as_file("mtu = 1500\n" + "".join(machines), folder / "machines.toml")
         self.faults = as_file("", folder / "faults.toml")
 
     def __enter__(self):
@@ -67,6 +69,12 @@ class Fleet:
     def plant(self, name):
         return Plant(self.launchers[name])
 
+    def processes(self, name, role):
+        """Of that machine's nodes, by name. Unlike `status`, this works while the fake clock is held."""
+        children = awake_children([self.launchers[name].pid])
+        commands = {child: Path(f"/proc/{child}/cmdline").read_text().split("\0") for child in children}
+        return {words[2]: child for child, words in commands.items() if words[1:2] == [role]}
+
     def wait_until(self, seconds):
         """Of rig time."""
         log = self.outs[0] / "evidence" / "machine.json"
@@ -90,10 +98,16 @@ class Fleet:
             self.record("pause", name, seconds)
             self.pace.stop(seconds, self.launchers[name].pid)
 
-    def finish(self):
+    def interrupt(self):
+        with self.pace.held():
+            for launcher in self.launchers.values():
+                launcher.send_signal(signal.SIGINT)
+        self.finish(INTERRUPTED)
+
+    def finish(self, code=0):
         for launcher in self.launchers.values():
             output, _ = launcher.communicate(timeout=self.pace.timeout(120))
-            assert launcher.returncode == 0, output
+            assert launcher.returncode == code, output
 
     def check(self, *options, outs=None):
         outs = outs or self.outs

@@ -1,14 +1,20 @@
 """Nights in the rig on the kernel's own stamps, which lockstep cannot give."""
 
+import json
+import random
 import subprocess
 from pathlib import Path
 
 import pytest
 from fleet import Fleet
-from pace import TETHER, at_real_limits
-from product import BAD_NIGHT, CLUB, CORVANE, PLANT_PROMISES, Run
+from forgery import SECOND, Forgery
+from live import running
+from pace import PROMISES_WITH_DEADLINES, TETHER, at_paces, at_real_limits, open_pace, paces
+from product import BAD_NIGHT, CLUB, CORVANE, PLANT_PROMISES, Run, as_file
 
 SHORT_NIGHT = Path(__file__).with_name("short-night.toml")
+OPEN_ENDED = 'duration = "9m"'
+CLUB_ROUTES = 32
 
 
 def night_on_one_machine(folder, pace, scenario):
@@ -23,6 +29,19 @@ def quiet_night_on_three_machines(folder, pace):
         fleet.start()
         fleet.finish()
         return fleet.check()
+
+
+def fleet_that_can_lock(folder, pace, scenario, **options):
+    """Stamps between machines give no lock. But here the leader is on cedar, with its switch and a third of the devices."""
+    holds = {"cedar": ["gm-main", "core-red", "foh-red", "field-red", "bar-amp", "field-array"]}
+    return Fleet(folder, pace, scenario, "--timestamps", "kernel", loss=0, holds=holds, **options)
+
+
+def run_out(fleet):
+    """While the fake clock is held."""
+    fleet.pace.wait_for(lambda: all(launcher.poll() is not None for launcher in fleet.launchers.values()), 60)
+    fleet.finish()
+    return fleet.check()
 
 
 @at_real_limits
@@ -42,23 +61,125 @@ def test_with_kernel_stamps_media_flows_between_machines_and_no_lock_is_false(tm
     assert run.report["avoidable_gaps"] == 0 and run.report["locked_share"] < 0.5
 
 
-# The fake clock's stamps have no noise, so the next two use the real ones. A stall may fill the kernel's socket buffers
-# at any latency, so whether a packet is missed is for the tests above.
+@at_paces("deadlines")
+def test_clocks_between_machines_lock_truly_though_their_stamps_are_read_late(tmp_path, pace):
+    dice = random.Random(1)
+    with pace.held(), fleet_that_can_lock(tmp_path, pace, 'duration = "15s"', errors_ppm=(-200, -200, -200)) as fleet:
+        fleet.start()
+        fleet.wait_until(4)
+        devices = sorted(fleet.processes("cedar", "device").items())
+        for _ in range(150):
+            pace.stop(dice.uniform(0.002, 0.03), *(process for _, process in dice.sample(devices, len(devices) // 2)))
+            pace.sleep(0.002)
+        run = run_out(fleet)
+    run.assert_holds("play", "gaps", "time", "align", "slew")
+    assert 0.25 < run.report["locked_share"] < 0.5
+    assert run.report["bounds_claimed"] > 100 and run.report["bounds_exceeded"] == 0
+
+
+@at_paces("deadlines")
+def test_a_device_that_its_host_keeps_waiting_does_not_go_on_saying_locked(tmp_path, pace):
+    night = 'duration = "12s"\nevent = [{ at = "5s", do = "heat", node = "bar-amp", ppm = 2, ramp = "5s" }]'
+    with pace.held(), fleet_that_can_lock(tmp_path, pace, night) as fleet:
+        fleet.start()
+        fleet.wait_until(5.1)
+        pace.stop(2.6, fleet.processes("cedar", "device")["bar-amp"])
+        run = run_out(fleet)
+    assert run.report["promises"]["time"] == "held", run.stdout
+    statuses = Forgery(Run(fleet.outs[2], 0, "", ""), tmp_path).find("bar-amp", "status")
+    states = [[state for at, _, state, *_ in statuses if at <= seconds * SECOND][-1] for seconds in (5, 5.7, 7.6, 12)]
+    assert states == ["locked", "unlocked", "unlocked", "locked"]
+
+
+@at_paces("deadlines")
+def test_a_receiver_that_is_kept_waiting_over_the_end_reports_its_gaps(tmp_path, pace):
+    with pace.held(), fleet_that_can_lock(tmp_path, pace, 'duration = "6s"') as fleet:
+        fleet.start()
+        fleet.wait_until(5)
+        pace.stop(1.5, fleet.processes("cedar", "device")["bar-amp"])
+        run = run_out(fleet)
+    assert run.report["promises"]["gaps"] == "held", run.stdout
+    assert run.report["gaps_reported"] == run.report["gaps_true"] > 500
+
+
+# The fake clock's stamps have no noise, so the rest use the real ones, and ask only that nothing false is said or played.
+# A starved host can make anything late, and can fill the kernel's socket buffers at any latency. So whether a packet is
+# missed, and whether a limit in time is kept, is for the tests above.
 def assert_nothing_is_false(run):
     assert run.code in (0, 1), run.stderr
-    violations = run.report["violations"]
-    assert violations.keys() <= {"play", "election", "status", "rejoin"}, run.stdout
-    assert "play" not in violations or violations["play"]["count"] == violations["play"]["for_gaps"], run.stdout
-    assert run.report["promises"]["play"] != "untested" and run.report["gaps_reported"] == run.report["gaps_true"]
+    report = run.report
+    for name, found in report["violations"].items():
+        assert name in PROMISES_WITH_DEADLINES or found["count"] == found["for_gaps"] + found["overdue"], f"{name}:\n{run.stdout}"
+    assert report["packets_played"] > 0 and report["bounds_exceeded"] == 0, run.stdout
+    began_late = report["violations"].get("play", {}).get("overdue")
+    assert began_late or report["gaps_reported"] == report["gaps_true"], run.stdout
+
+
+def play_until_all_is_heard(plants, pace, seconds):
+    """For at least that long, and until each of the club's routes has played."""
+
+    def heard():
+        answers = [plant.ask("status", "--json") for plant in plants]
+        assert all(plant.launcher.poll() is None for plant in plants), "a launcher has ended"
+        statuses = [json.loads(answer.stdout) for answer in answers if answer.returncode == 0]
+        playing = [route for status in statuses for route in status["routes"] if route["played"]]
+        return len(playing) == CLUB_ROUTES and all(status["running_s"] >= seconds for status in statuses)
+
+    pace.sleep(seconds)
+    pace.wait_for(heard, seconds)
 
 
 def test_real_stamps_give_no_false_lock_or_bound_and_no_wrong_packet(tmp_path, pace):
-    run = night_on_one_machine(tmp_path, pace, SHORT_NIGHT)
-    assert_nothing_is_false(run)
-    assert run.report["bounds_exceeded"] == 0
+    night = as_file(SHORT_NIGHT.read_text().replace('duration = "32s"', OPEN_ENDED), tmp_path / "night.toml")
+    options = ("--timestamps", "kernel", "--latency-ms", str(pace.latency_ms))
+    with running("rehearse", CLUB, night, "--out", tmp_path / "out", under=TETHER, rig=options) as plant:
+        play_until_all_is_heard([plant], pace, 32)
+        assert_nothing_is_false(plant.interrupt_and_check(tmp_path / "out"))
 
 
-def test_real_stamps_between_machines_give_no_false_lock_and_no_wrong_packet(tmp_path, pace):
-    run = quiet_night_on_three_machines(tmp_path, pace)
+@pytest.fixture(scope="module", params=paces("content", group="real-stamps"))
+def between_machines(request, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("real-stamps")
+    with open_pace(request.param, folder) as pace, fleet_that_can_lock(folder, pace, OPEN_ENDED) as fleet:
+        fleet.start()
+        play_until_all_is_heard([fleet.plant(name) for name in fleet.NAMES], pace, 15)
+        fleet.interrupt()
+        return fleet
+
+
+def test_real_stamps_between_machines_give_no_false_lock_and_no_wrong_packet(between_machines):
+    run = between_machines.check()
     assert_nothing_is_false(run)
     assert run.report["locked_share"] < 0.5
+
+
+def plant_a_false_lock(forged):
+    """Two neighbours say locked all night, 2 µs apart. A starved clock may never have been set, so both are made up."""
+    start = forged.manifest["show"]["start"]
+    for node, ahead in ("bar-amp", 0), ("field-array", 2000):
+        forged.remove(node, [record for record in forged.records(node) if record[1] in ("clock", "status")])
+        for at in range(forged.find(node, "boot")[0][0], forged.find(node, "end")[0][0], SECOND // 4):
+            forged.add(node, at, "clock", start + at + ahead)
+            forged.add(node, at, "status", "locked", "in-step", 400, forged.identity("gm-main"), 0, 2)
+
+
+def plant_a_wrong_packet(forged):
+    next(run for run in forged.find("bar-amp", "played") if run[6] == "intact")[6] = "wrong"
+
+
+def plant_an_unreported_gap(forged):
+    forged.remove("bar-amp", [next(run for run in forged.find("bar-amp", "played") if run[6] == "intact")])
+
+
+@pytest.mark.parametrize(
+    "plant, promise", [(plant_a_false_lock, "time"), (plant_a_wrong_packet, "play"), (plant_an_unreported_gap, "gaps")]
+)
+def test_that_test_would_notice(between_machines, tmp_path, plant, promise):
+    *others, cedar = between_machines.outs
+    forged = Forgery(Run(cedar, 0, "", ""), tmp_path)
+    plant(forged)
+    run = forged.check(*others)
+    found = run.report["violations"][promise]
+    assert found["count"] > found["for_gaps"] + found["overdue"], run.stdout
+    with pytest.raises(AssertionError):
+        assert_nothing_is_false(run)
