@@ -64,18 +64,43 @@ class Driver {
     return limit != 0 && clock_.now >= limit;
   }
 
-  // A woken thread may never sleep again: it may end, be killed, or wait for another thread. The second look is for a
-  // thread that was woken by another during the first.
+  // A woken thread may never sleep again: it may end, be killed, or wait for another thread. The count of those that
+  // are awake only says when to look, since a thread can be held up between going to sleep and counting itself out.
   void await_woken_threads() {
-    for (int awake = 0; (awake = clock_.awake) > 0;) {
+    const auto is_awake = [](const Sleeper& sleeper) { return sleeper.state == State::awake; };
+    for (int awake = clock_.awake; std::ranges::any_of(sleepers(), is_awake); awake = clock_.awake) {
       wait_while(clock_.awake, awake, 2 * kMillisecond);
-      if (clock_.awake != awake || is_anyone_busy() || is_anyone_busy()) continue;
+      if (clock_.awake != awake || !is_everyone_idle()) continue;
       for (Sleeper& sleeper : sleepers()) {
         State expected = State::awake;
         sleeper.state.compare_exchange_strong(expected, State::elsewhere);
       }
-      clock_.awake = 0;
     }
+    clock_.awake = 0;
+  }
+
+  /// Threads that wake one another can each be idle when it is looked at. So none may have run during the look.
+  bool is_everyone_idle() {
+    if (is_anyone_busy()) return false;
+    const std::uint64_t before = times_run();
+    return !is_anyone_busy() && times_run() == before;
+  }
+
+  /// Leaves out the test's script, which polls in real time.
+  std::uint64_t times_run() const {
+    std::uint64_t total = 0;
+    for (const Process& process : std::span(clock_.processes).first(clock_.process_count).subspan(1)) {
+      std::error_code error;
+      std::filesystem::directory_iterator thread(folder_of(process.id).parent_path(), error);
+      for (; !error && thread != std::filesystem::directory_iterator(); thread.increment(error)) {
+        std::uint64_t running_ns = 0;
+        std::uint64_t waiting_ns = 0;
+        std::uint64_t times = 0;
+        std::ifstream(thread->path() / "schedstat") >> running_ns >> waiting_ns >> times;
+        total += times;
+      }
+    }
+    return total;
   }
 
   bool is_anyone_busy() {
