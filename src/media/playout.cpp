@@ -93,8 +93,11 @@ bool Playout::offer_while_astray(const Copy& copy, ShowTime now) {
 // Nothing may be played twice, nor land on what has yet to fire.
 void Playout::restart(const Copy& copy, const Copy& kept, ShowTime now) {
   if (newest_ >= 0) resume_from_ = newest_ + 1 + cadence_.packets_in(kRestartPause);
-  if (alignment_.is_sounding(now)) {
+  // A silent output too may yet get copies of what it has played. A count from long before is a restarted sender's.
+  const bool may_repeat = newest_ >= 0 && newest_ - kept.packet < cadence_.packets_in(latency_ + kLateMemory);
+  if (may_repeat || alignment_.is_sounding(now))
     resume_from_ = std::max(resume_from_, newest_ + 1 + copy.packet - kept.packet);
+  if (alignment_.is_sounding(now)) {
     // A late output counts again from its right place, so that the packets which it skips are reported.
     if (copy.packet < kept.packet && !cadence_.is_video()) count_again(copy, kept);
     moved_from_ = std::min(newest_ + 1, copy.packet);

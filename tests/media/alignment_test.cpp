@@ -76,6 +76,20 @@ TEST_F(TwoTimes, ASilentOutputWaitsOutPacketsThatComeBeforeTheirTimeAndThenBegin
   for (const auto& [packet, late] : lateness()) ASSERT_EQ(late, 0ns) << packet;
 }
 
+TEST_F(TwoTimes, AnOutputThatFellSilentRepeatsNothingWhenItBeginsAgainInALaterPlace) {
+  send(0, 300, 0ms);
+  // From its packet 290 on, a second copy comes 200 ms late, and says that its sender is 200 ms ahead.
+  for (std::int64_t n = 290; n < 400; ++n) {
+    std::vector<std::uint8_t> bytes(wire::kMaxDatagramPayload);
+    const auto blank = Packetiser(bench.route.stream).begin(bench.origin + n, bytes, {200ms});
+    store_be<std::int64_t, 3>(blank.content.data(), n);
+    bytes.resize(blank.packet.size());
+    bench.deliver(bench.sent(n + 200) + kTransit, Leg::red, bench.route.stream, bytes);
+  }
+  bench.run_until(bench.sent(602));
+  EXPECT_EQ(lateness().size(), 400);
+}
+
 TEST_F(TwoTimes, ItBeginsAtOnceIfNoOutputCouldHaveSoundedAcrossThem) {
   send(0, 1000, 0ms, 1h);
   bench.run_until(bench.sent(300));
