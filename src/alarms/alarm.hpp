@@ -41,6 +41,7 @@ enum class Cause : std::uint8_t {
   disk,        ///< of a device or a grandmaster
   round_trip,  ///< has grown, and waits for the crew to accept it
   reference,   ///< a grandmaster's is lost or distrusted
+  input,       ///< a sender cannot read the file of a stream
 };
 
 struct Alarm {
@@ -89,9 +90,10 @@ constexpr std::string_view name(Severity severity) {
 
 constexpr std::string_view name(Cause cause) {
   constexpr std::string_view kNames[] = {
-      "cable-cut", "switch-down",    "path-down",      "node-lost",  "loss",         "skew",       "margin",
-      "gaps",      "out-of-place",   "no-grandmaster", "no-backup",  "clock-adrift", "wrong-time", "store",
-      "duplicate", "not-understood", "wrong-key",      "other-show", "disk",         "round-trip", "reference"};
+      "cable-cut",  "switch-down", "path-down",    "node-lost",      "loss",      "skew",
+      "margin",     "gaps",        "out-of-place", "no-grandmaster", "no-backup", "clock-adrift",
+      "wrong-time", "store",       "duplicate",    "not-understood", "wrong-key", "other-show",
+      "disk",       "round-trip",  "reference",    "input"};
   return kNames[static_cast<int>(cause)];
 }
 

@@ -137,6 +137,8 @@ class Inquest {
   /// From home, a dead switch and a cut in the cable to it look alike. Those on its far side can tell.
   Word switch_lives(NodeId node) const {
     const Leg leg = show_.nodes[node].network;
+    // A controller that the show no longer has may be cabled only to what has been removed too.
+    if (!homeward_[leg][node]) return Word::none;
     const LinkId homeward = *homeward_[leg][node];
     Word word = Word::none;
     for (const LinkId link : show_.nodes[node].ports) {

@@ -42,6 +42,9 @@ Wording wording_of(Kind kind) {
       return {"", Cause::duplicate, "A second box claims to be {}",
               "The box in service keeps the place. The other has been silenced.",
               "Switch the second box off, or give it a name and a key of its own."};
+    case Kind::input:
+      return {"", Cause::input, "A stream's file cannot be read by {}", "That stream is not being sent.",
+              "Put the file on that machine, beside its show file, or apply a show without it."};
     case Kind::disk:
       break;
   }
@@ -67,7 +70,7 @@ void find_control_trouble(const show::Show& show, const Survey& survey, std::vec
     }
     alarm.title = fmt::format(fmt::runtime(words.title),
                               alarm.nodes.empty() ? "a node that is not in the show" : some_names(show, alarm.nodes));
-    const bool drops = words.cause != Cause::duplicate && words.cause != Cause::disk;
+    const bool drops = words.cause != Cause::duplicate && words.cause != Cause::disk && words.cause != Cause::input;
     const std::string detail = drops ? counted(dropped, "message") + " dropped" : troubles.front()->detail;
     alarm.advice = detail.empty() ? words.advice : fmt::format("{}. {}", detail, words.advice);
     alarms.push_back(std::move(alarm));

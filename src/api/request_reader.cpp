@@ -8,6 +8,7 @@
 #include "show/document.hpp"
 #include "show/load.hpp"
 #include "show/names.hpp"
+#include "worlds/timing_settings.hpp"
 
 namespace corvane::api {
 namespace {
@@ -161,11 +162,13 @@ Value parse(std::string_view body) {
 
 show::Show read_show(Object& object, const show::Show& running) {
   const std::string file = object.text("file").value_or("show.toml").substr(0, routing::kLongestName);
-  const show::LoadOptions options{.wall_clock_rehearsal = running.rehearsal_latency == running.latency,
-                                  .sent_to = &running};
+  const show::LoadOptions options{.wall_clock_rehearsal = running.is_wall_clock_rehearsal,
+                                  .sent_to = &running,
+                                  .sent_from = object.text("folder").value_or("")};
   Result<show::Show> show = show::parse_show(object.need("text", object.text("text")), file, options);
   if (!show) throw BadRequest{show.error().message};
-  return std::move(*show);
+  return worlds::allowing_for(running.has_kernel_stamps ? physics::Stamps::kernel : physics::Stamps::phy,
+                              std::move(*show));
 }
 
 template <class ReadRest>

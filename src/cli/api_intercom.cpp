@@ -69,6 +69,7 @@ http::Request http_of(const routing::Request& request, const char* query) {
                  [&](const routing::DeleteScene& deletion) { return to("DELETE", scene(deletion)); },
                  [&](const routing::ApplyShow& apply) {
                    body.update({{"text", text_of_file(apply)}, {"may_remove", apply.may_remove}});
+                   if (!apply.switched_off.empty()) body["switched_off"] = apply.switched_off;
                    return to("PUT", "show");
                  }},
       request.action);

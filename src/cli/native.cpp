@@ -140,6 +140,7 @@ Result<Exit> run_native(const std::string& name, const std::filesystem::path& st
     const Result<NodeId> node = file.and_then([&](const show::Show& it) { return find_node(it, name, arguments); });
     if (!node) return tl::unexpected(node.error());
     boot.file = &*file;
+    boot.folder = std::filesystem::absolute(arguments.show).parent_path();
   }
 
   start_log();

@@ -20,8 +20,15 @@ struct Arguments {
 
   /// The file is read here, where its sites and its WAV files are.
   Result<Json> body() const {
-    return show::load_show(file, reading).map([&](const show::Show& show) {
-      return Json{{"file", std::filesystem::path(file).filename().string()}, {"text", show::to_toml(show)}};
+    return show::load_show(file, reading).map([&](show::Show show) {
+      const std::filesystem::path path = std::filesystem::absolute(file);
+      Json body{{"file", path.filename().string()}};
+      for (show::Stream& stream : show.streams) {
+        stream.wav = stream.wav_name;
+        if (!stream.wav.empty()) body["folder"] = path.parent_path().string();
+      }
+      body["text"] = show::to_toml(show);
+      return body;
     });
   }
 };

@@ -24,7 +24,13 @@ class Joins {
     CORVANE_ASSERT(found != joins_.end());
     if (--found->second.count == 0) joins_.erase(found);
     covered_ = {};
-    return std::none_of(joins_.begin(), joins_.end(), [&](auto& join) { return join.first.first == gone.first; });
+    return !has(group.address, source);
+  }
+
+  /// On any UDP port.
+  bool has(wire::Ipv4 group, wire::Ipv4 source) const {
+    const std::uint64_t wanted = wire::Membership{group, source}.key();
+    return std::any_of(joins_.begin(), joins_.end(), [&](auto& join) { return join.first.first == wanted; });
   }
 
   /// A host hears its own datagrams only if it names itself as their source.

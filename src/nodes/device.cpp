@@ -11,6 +11,9 @@ namespace {
 /// The soonest that a device asks for its next turn, should its converter's clock be a rounding behind its own.
 constexpr Duration kShortestSleep = 100ns;
 
+/// Between looks for a source that is missing.
+constexpr Duration kSourceWait = 1ms;
+
 /// Metering reads every sample, so a device does it only while somebody looks.
 constexpr Duration kGlanceLasts = 3s;
 constexpr Duration kMeterInterval = 100ms;
@@ -179,6 +182,7 @@ ShowTime Device::send_due(media::Sender& sender, ShowTime now) {
   const std::uint8_t dscp = video ? network_.marks().video : network_.marks().audio;
   std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
 
+  if (!platform_.converters.has_source(stream)) return now + kSourceWait;
   const Duration delay = platform_.converters.capture_delay(stream);
   while (const auto packet = sender.due(now - delay)) {
     const media::Packetiser::Blank blank =

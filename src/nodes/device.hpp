@@ -35,7 +35,7 @@ class Device final : public platform::Host, private media::ReceiverActions {
  public:
   Device(const DeviceConfig& config, const platform::Platform& platform, platform::Network& network);
 
-  /// Touches only what differs. Its uid is the same, and timing::can_change_live() is true.
+  /// Touches only what differs. Its uid is the same, and timing::keeps_same_time() is true.
   void reconfigure(const DeviceConfig& config);
 
   /// Silences its outputs and leaves its streams, before it is replaced on the same network.

@@ -60,6 +60,9 @@ bool Herald::on_datagram(const wire::Datagram& datagram, Timekeeper* timekeeper)
   const auto* order =
       delivery.authentic && delivery.message ? std::get_if<routing::Order>(&*delivery.message) : nullptr;
   if (order && timekeeper && std::ranges::count(controllers_, delivery.from) > 0) obey(*order, *timekeeper);
+  const auto* settings =
+      delivery.authentic && delivery.message ? std::get_if<routing::SwitchSettings>(&*delivery.message) : nullptr;
+  if (settings && std::ranges::count(controllers_, delivery.from) > 0) settings_ = *settings;
   return delivery.authentic;
 }
 

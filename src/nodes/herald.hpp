@@ -1,7 +1,9 @@
 // The part of a switch, a grandmaster or a device that sends the controllers its bulletins, and takes their orders.
 #pragma once
 
+#include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "nodes/route_outlet.hpp"
@@ -26,8 +28,16 @@ class Herald {
   /// Has `timekeeper` carry out an order, unless it is old or a repeat. The next bulletin confirms it.
   void obey(const routing::Order& order, Timekeeper& timekeeper);
 
-  /// For a node to which controllers send nothing but keys and orders. False if the datagram is not authentic.
+  /// For a node to which controllers send nothing but keys, orders and a switch's settings.
+  /// False if the datagram is not authentic.
   bool on_datagram(const wire::Datagram& datagram, Timekeeper* timekeeper);
+
+  std::optional<routing::SwitchSettings> take_settings() { return std::exchange(settings_, std::nullopt); }
+
+  /// Has the next bulletin go at once, unless the node has only just started.
+  void hurry() {
+    if (bulletin().sequence > 0) look_at_ = send_at_ = clock_.now();
+  }
 
   /// Whether a bulletin should go now. It looks at the ports in the turns that PTP takes anyway, so it needs few more.
   bool has_news(const Timekeeper& timekeeper) { return clock_.now() >= look_at_ && look(timekeeper); }
@@ -49,6 +59,7 @@ class Herald {
   std::vector<Uid> controllers_;
   routing::Courier courier_;
   routing::Message message_ = routing::Bulletin{};
+  std::optional<routing::SwitchSettings> settings_;
   std::vector<LocalTime> dark_since_;
   std::uint64_t obeyed_after_ = 0;  ///< the last bulletin that was sent before the last order
   LocalTime send_at_ = LocalTime::never();

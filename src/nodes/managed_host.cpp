@@ -82,6 +82,7 @@ LocalTime ManagedHost::run() {
   if (link_disk_) link_disk_->poll(now);
   outlet_.poll_disk(client_);
   if (auto trouble = disk_.take_trouble()) client_.note_disk_trouble(std::move(*trouble));
+  client_.note_input_trouble(platform_.converters.source_trouble());
   if (client_.take_news()) client_.settings() && !client_.stands_by() ? follow(*client_.settings()) : stop();
   const LocalTime host_due = host_ ? host_->run() : LocalTime::never();
   const LocalTime client_due = client_.run(now);
@@ -118,7 +119,8 @@ void ManagedHost::follow(routing::NodeSettings settings) {
   }
   const bool is_same_node = running_ && running_->show.uid == settings.show.uid && running_->uid == settings.uid &&
                             running_->has_controller == settings.has_controller;
-  if (!is_same_node || !timing::can_change_live(running_->timing, settings.timing)) {
+  if (!is_same_node || running_->timing.identity != settings.timing.identity ||
+      !timing::keeps_same_time(running_->timing.profile, settings.timing.profile)) {
     start(settings);
   } else if (device_) {
     device_->reconfigure(device_config(settings));
@@ -154,9 +156,7 @@ void ManagedHost::start(const routing::NodeSettings& settings) {
   } else {
     host_ = (device_ = std::make_unique<Device>(device_config(settings), platform_, network_)).get();
   }
-  // Another domain or election may keep another time, which could take days to slew to.
-  const timing::Profile& profile = settings.timing.profile;
-  if (former_ && former_->profile.domain == profile.domain && former_->profile.election == profile.election)
+  if (former_ && timing::keeps_same_time(former_->profile, settings.timing.profile))
     device_ ? device_->inherit(former_->hardware) : grandmaster_->timekeeper().inherit(former_->hardware.clocks);
   for (const Leg leg : kLegs) {
     if (carrier_[leg]) host_->on_carrier(leg, true);

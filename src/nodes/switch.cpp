@@ -1,6 +1,7 @@
 #include "nodes/switch.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/assert.hpp"
 #include "wire/classify.hpp"
@@ -56,13 +57,16 @@ Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, p
       gauged_at_(clock_.now()),
       network_(config.network),
       controllers_(config.controllers),
-      herald_(config.herald, ports.count(), platform, *this) {
+      herald_(config.herald, ports.count(), platform, *this),
+      timing_(config.timing),
+      neighbours_(config.neighbours),
+      store_(platform.disk) {
   CORVANE_ASSERT(config.ports.size() == ports.count());
   guards_.resize(ports.count());
   TimingPorts& own = *this;
   timing::Transmitter& passed_on = *this;
   if (config.ptp == timing::SwitchKind::boundary) boundary_.emplace(config.timing, platform, own);
-  if (config.ptp == timing::SwitchKind::transparent) transparent_.emplace(config.skews, passed_on);
+  if (config.ptp == timing::SwitchKind::transparent) transparent_.emplace(config.ports.size(), passed_on);
 }
 
 void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
@@ -94,6 +98,29 @@ void Switch::on_own_datagram(PortId port, const wire::Frame& frame) {
   if (!RouteOutlet::wants(frame.datagram) || !herald_.on_datagram(frame.datagram, boundary_ ? &*boundary_ : nullptr)) {
     reporter_.discarded(port, Discard::unwanted);
   }
+  if (auto settings = herald_.take_settings()) store_.offer(std::move(*settings));
+}
+
+LocalTime Switch::keep_settings() {
+  const LocalTime due = store_.run(clock_.now());
+  if (const routing::SwitchSettings* settings = store_.take_news()) follow(*settings);
+  if (std::exchange(herald_.bulletin().saved_settings, store_.saved()) != store_.saved()) herald_.hurry();
+  return due;
+}
+
+void Switch::follow(const routing::SwitchSettings& settings) {
+  audio_lifetime_ = std::max(audio_lifetime_, settings.latency);
+  timing_.stamp_noise = settings.timing.stamp_noise;
+  // The switch starts in its file's venue, and must not take each restart for a move.
+  const std::uint64_t venue = timing_.profile.venue;
+  timing_.profile = settings.timing.profile;
+  timing_.profile.venue = venue;
+  for (PortId port = 0; port < neighbours_.size(); ++port) {
+    const auto found = std::ranges::find(settings.neighbours, neighbours_[port]);
+    if (found != settings.neighbours.end())
+      timing_.ports[port] = settings.timing.ports[static_cast<std::size_t>(found - settings.neighbours.begin())];
+  }
+  boundary_->reconfigure(timing_);
 }
 
 // This is the only place where the switch treats PTP unlike other traffic.
@@ -154,12 +181,13 @@ void Switch::on_carrier(PortId port, bool up) {
 }
 
 LocalTime Switch::run() {
+  const LocalTime disk_due = boundary_ ? keep_settings() : LocalTime::never();
   const LocalTime timing_due = boundary_ ? boundary_->run() : LocalTime::never();
   if (boundary_ && herald_.has_news(*boundary_)) {
     gauge_ports();
     herald_.send();
   }
-  return std::min({timing_due, multicast_.run(clock_.now()), boundary_ ? herald_.due() : LocalTime::never()});
+  return std::min({disk_due, timing_due, multicast_.run(clock_.now()), boundary_ ? herald_.due() : LocalTime::never()});
 }
 
 void Switch::gauge_ports() {

@@ -8,6 +8,7 @@
 #include "fabric/port_guard.hpp"
 #include "fabric/stations.hpp"
 #include "nodes/herald.hpp"
+#include "nodes/switch_store.hpp"
 #include "nodes/timekeeper.hpp"
 #include "platform/platform.hpp"
 #include "platform/ports.hpp"
@@ -22,7 +23,7 @@ struct SwitchConfig {
   timing::Settings timing;
   Duration audio_lifetime = 1s;  ///< audio that has waited longer than this in the switch is of no use to anyone
   timing::SwitchKind ptp = timing::SwitchKind::boundary;
-  std::vector<timing::Skew> skews;  ///< of a transparent clock's ports
+  std::vector<Uid> neighbours;  ///< by PortId
   Leg network = Leg::red;
   HeraldConfig herald;  ///< only a boundary clock knows who answers on its ports, so only that sends bulletins
   Peers controllers;
@@ -60,6 +61,8 @@ class Switch final : public platform::Node,
   void pass_on(PortId port, Bytes frame);
   bool is_taken(PortId port) const { return kinds_[port] == fabric::PortKind::host && stations_.any_on(port); }
   void gauge_ports();
+  LocalTime keep_settings();
+  void follow(const routing::SwitchSettings& settings);
 
   wire::Ipv4 address_;
   Duration audio_lifetime_;
@@ -88,6 +91,9 @@ class Switch final : public platform::Node,
   Leg network_;
   Peers controllers_;
   Herald herald_;
+  timing::Settings timing_;
+  std::vector<Uid> neighbours_;
+  SwitchStore store_;
 };
 
 }  // namespace corvane::nodes

@@ -1,7 +1,9 @@
 #include "nodes/timekeeper.hpp"
 
 #include <algorithm>
+#include <memory>
 
+#include "base/random.hpp"
 #include "timing/limits.hpp"
 
 namespace corvane::nodes {
@@ -26,10 +28,35 @@ Timekeeper::Timekeeper(const timing::Settings& settings, const platform::Platfor
       panel_(platform.panel),
       keys_(platform.keys),
       ports_(ports),
+      entropy_(platform.entropy),
+      carrier_(settings.ports.size()),
       protocol_(settings, clock_.now(), clock_.calendar(), platform.entropy, *this),
       link_store_(platform.link_disk, clock_.now()),
       reference_due_(settings.has_reference ? clock_.now() : LocalTime::never()) {
   take_keys();
+}
+
+void Timekeeper::reconfigure(const timing::Settings& settings) {
+  timing::can_change_live(protocol_.settings(), settings) ? protocol_.reconfigure(settings) : restart(settings);
+}
+
+void Timekeeper::restart(const timing::Settings& settings) {
+  const Clocks former = timing::keeps_same_time(protocol_.settings().profile, settings.profile) ? clocks() : Clocks{};
+  timing::LinkMemory round_trips;
+  protocol_.list_round_trips(round_trips);
+  entropy_ = Random(entropy_).next();
+  // The protocol's parts refer to one another, so it cannot be assigned.
+  timing::Transmitter& transmitter = *this;
+  std::destroy_at(&protocol_);
+  std::construct_at(&protocol_, settings, clock_.now(), clock_.calendar(), entropy_, transmitter);
+  protocol_.recall_round_trips(round_trips);
+  take_keys();
+  inherit(former);
+  samples_ = former.samples;
+  reference_due_ = settings.has_reference ? clock_.now() : LocalTime::never();
+  for (PortId port = 0; port < carrier_.size(); ++port) {
+    if (carrier_[port]) on_carrier(port, true);
+  }
 }
 
 void Timekeeper::take_keys() {
@@ -52,6 +79,7 @@ void Timekeeper::on_departure(PortId port, platform::StampTag tag, LocalTime dep
 }
 
 void Timekeeper::on_carrier(PortId port, bool up) {
+  carrier_[port] = up;
   protocol_.set_stamp_quality(port, clock_.stamp_quality(port));
   protocol_.on_carrier(port, up);
 }
@@ -94,7 +122,7 @@ LocalTime Timekeeper::run() {
   const timing::PtpClock::Turn turn = protocol_.run(now);
   if (turn.judged || protocol_.has_heard_course() || now >= samples_.arrives_at()) steer(now, turn.steered);
   if (turn.judged) report(now);
-  return std::min({turn.next, samples_.arrives_at(), disk_due});
+  return std::min({turn.next, protocol_.has_time() ? samples_.arrives_at() : LocalTime::never(), disk_due});
 }
 
 // The sample clock leaves the clock before that is stepped, and returns to it only after.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "nodes/link_store.hpp"
 #include "platform/network.hpp"
@@ -32,7 +33,9 @@ class Timekeeper : private timing::Transmitter {
   void on_datagram(PortId port, const wire::Datagram& datagram, LocalTime arrived);
   void on_departure(PortId port, platform::StampTag tag, LocalTime departed);
   void on_carrier(PortId port, bool up);
-  void reconfigure(const timing::Settings& settings) { protocol_.reconfigure(settings); }
+
+  /// Settings that cannot change live start the protocol again. The sample clock runs on meanwhile.
+  void reconfigure(const timing::Settings& settings);
   LocalTime run();
 
   /// An operator's order, from the panel or from a controller.
@@ -68,6 +71,7 @@ class Timekeeper : private timing::Transmitter {
   void read_reference(LocalTime now);
   void report(LocalTime now);
   void take_keys();
+  void restart(const timing::Settings& settings);
 
   platform::Clock& clock_;
   platform::Reporter& reporter_;
@@ -75,6 +79,8 @@ class Timekeeper : private timing::Transmitter {
   const routing::KeyStore& keys_;
   std::uint32_t keys_taken_ = 0;
   TimingPorts& ports_;
+  std::uint64_t entropy_;
+  std::vector<bool> carrier_;
   timing::PtpClock protocol_;
   timing::SampleClock samples_;
   Clocks inherited_;

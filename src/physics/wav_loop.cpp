@@ -18,6 +18,9 @@ std::int32_t to_l24(double sample) {
 }  // namespace
 
 Result<WavLoop> WavLoop::load(const std::filesystem::path& file, std::uint16_t channels, media::SampleTime start) {
+  // Opening a pipe could wait for ever.
+  if (std::error_code unreadable; !std::filesystem::is_regular_file(file, unreadable))
+    return fail("cannot read {} as sound: there is no such file", file.string());
   SndfileHandle sound(file.string());
   if (sound.error()) return fail("cannot read {} as sound: {}", file.string(), sound.strError());
   if (sound.samplerate() != media::kSampleRate) {

@@ -1,6 +1,8 @@
 // Where media enters and leaves a device. Converters run on the sample clock, whether or not the node is awake.
 #pragma once
 
+#include <string_view>
+
 #include "base/bytes.hpp"
 #include "media/block.hpp"
 #include "media/route.hpp"
@@ -14,6 +16,12 @@ class Converters {
 
   /// Fills in a packet's samples or pixels. False when they are not all captured yet, or have been overwritten.
   virtual bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) = 0;
+
+  /// False while the stream has no source to capture from. Nothing is sent then, so that its receivers report the gap.
+  virtual bool has_source(const media::Stream& /*stream*/) const { return true; }
+
+  /// For people: why some stream has no source. Empty if none is known to be at fault.
+  virtual std::string_view source_trouble() const { return {}; }
 
   /// How long after their time this stream's samples can be captured. A sound card delivers them late.
   virtual Duration capture_delay(const media::Stream& /*stream*/) const { return {}; }

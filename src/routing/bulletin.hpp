@@ -49,7 +49,8 @@ struct Bulletin {
   KeyState keys{};
   std::uint64_t last_order = 0;  ///< the id of the latest Order that the node obeyed
   timing::ReferenceStatus reference{};
-  bool software_stamps = false;  ///< on every port, so that the clock cannot lock
+  bool software_stamps = false;      ///< on every port, so that the clock cannot lock
+  std::uint64_t saved_settings = 0;  ///< of a switch: the version of its SwitchSettings. Zero if it has only its file
 };
 
 /// From a controller to a device: somebody is looking at its meters.

@@ -35,6 +35,7 @@ struct CompiledShow {
   std::function<NodeSettings(NodeId)> settings_of;  ///< but for the show's version and digest
   media::LatencyChange latency_change{};
   wire::Marks marks{};
+  std::function<SwitchSettings(NodeId)> switch_settings_of{};  ///< but for the version
 
   /// Becomes `next`, but for the positions in Plant::devices.
   void follow(CompiledShow next) {
@@ -44,6 +45,7 @@ struct CompiledShow {
     document = std::move(next.document);
     members = std::move(next.members);
     settings_of = std::move(next.settings_of);
+    switch_settings_of = std::move(next.switch_settings_of);
     latency_change = next.latency_change;
     marks = next.marks;
   }

@@ -107,6 +107,8 @@ bool Controller::hear(Leg leg, Courier::Signer signer, ShowReport&& report, Loca
   if (node != 0) troubles_.note_total(Trouble::Kind::settings_not_understood, node, report.not_understood, arrived);
   if (node != 0 && !report.disk_trouble.empty())
     troubles_.count(Trouble::Kind::disk, node, arrived, report.disk_trouble);
+  if (node != 0 && !report.input_trouble.empty())
+    troubles_.count(Trouble::Kind::input, node, arrived, report.input_trouble);
   // The network may have been down when this controller started, so the rest of the plant is asked to report too.
   if (sends_beacons_ && !term_->show_server().has_heard_any()) greet_at_ = now_();
   // If spares are all that a leader hears, it must lead for long enough to give them their places.
@@ -132,6 +134,7 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
   if (key_server_.hear(leg, delivery, arrived) != KeyServer::Standing::member) return false;
   if (auto* bulletin = delivery.message ? std::get_if<Bulletin>(&*delivery.message) : nullptr) {
     Noticeboard& board = std::ranges::count(colleagues_, delivery.from) > 0 ? staff_board_ : noticeboard_;
+    if (term_) term_->hear(delivery.from, *bulletin, arrived);
     board.pin(delivery.from, leg, std::move(*bulletin), arrived);
     return true;
   }
@@ -169,7 +172,7 @@ void Controller::on_opened(const Contents& contents) {
   if (!stored) return on_failed(stored.error().message);
 
   if (stored->document != stored_->document) events_.emplace_back(ShowChanged{stored->version});
-  const Term::Context context{show_, compiler_, courier_, key_server_, outlet_, events_};
+  const Term::Context context{show_, compiler_, courier_, key_server_, outlet_, events_, uid_};
   term_ = std::make_unique<Term>(context, std::move(*stored), origin, random_.next() | 1, contents, now_());
   follow_term();
   heard_ = now_();  // a large store takes a while to load, and nothing is heard meanwhile

@@ -127,6 +127,7 @@ struct Trouble {
     settings_not_understood,
     duplicate,  ///< a second box claims the node's place
     disk,
+    input,  ///< a sender cannot read the file of a stream
   };
 
   Kind kind = Kind::other_protocol;

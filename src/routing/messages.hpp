@@ -111,8 +111,8 @@ struct KeyUpdate {
   Generation oldest = 0;  ///< the box is to drop the generations before this one
 };
 
-using Message =
-    std::variant<Directive, Status, Handover, Bulletin, Glance, KeyUpdate, Order, ShowReport, ShowDirective, Beacon>;
+using Message = std::variant<Directive, Status, Handover, Bulletin, Glance, KeyUpdate, Order, ShowReport, ShowDirective,
+                             Beacon, SwitchSettings>;
 
 /// Whether it may be sent to Courier::kEveryone, and so be forged by any box of the plant.
 inline bool is_for_everyone(const Message& message) { return std::holds_alternative<Beacon>(message); }

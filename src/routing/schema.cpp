@@ -54,7 +54,7 @@ CORVANE_FIELDS(KeyState, oldest, newest, saved);
 
 // ---- The show
 
-CORVANE_FIELDS(timing::Cabling, to, round_trip);
+CORVANE_FIELDS(timing::Cabling, to, round_trip, further_calibration);
 CORVANE_FIELDS(timing::PortSettings, calibration, switches_between, unaware_between, cabling, tie);
 CORVANE_FIELDS(timing::Pledgers, own, count, list);
 CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, has_reference, ports, voter, voters, voter_list,
@@ -64,13 +64,14 @@ CORVANE_FIELDS(AppliedPart, receiver, operation);
 CORVANE_FIELDS(StoredShow, uid, version, document, recent, parts);
 CORVANE_FIELDS(media::NameFilter, low, high);
 CORVANE_FIELDS(media::Naming, stream, name, reused, siblings);
-CORVANE_FIELDS(Input, source, wav);
+CORVANE_FIELDS(Input, source, wav, wav_name);
 CORVANE_FIELDS(NodeSettings, show, show_name, uid, name, has_controller, timing, latency, mute_when_unlocked, outputs,
-               inputs, first_table, retired, latency_change, namings, dscp);
+               inputs, first_table, retired, latency_change, namings, dscp, start);
+CORVANE_FIELDS(SwitchSettings, version, timing, neighbours, latency);
 CORVANE_FIELDS(CopyId, show, digest, size);
 CORVANE_FIELDS(CopyChunk, copy, offset, bytes);
 CORVANE_FIELDS(ShowReport, life, sequence, box, is_grandmaster, uid, show, saved, has_disk, answered, copy, receiving,
-               received, chunk, in_service, stands_by, echo, not_understood, disk_trouble, file_show);
+               received, chunk, in_service, stands_by, echo, not_understood, disk_trouble, file_show, input_trouble);
 CORVANE_FIELDS(ShowDirective, life, show, settings, chunk, wants_chunk, sequence, challenge, stand_by, release);
 CORVANE_FIELDS(Beacon, life, sequence, red_address, blue_address);
 CORVANE_FIELDS(ShowClient::Record, box, settings);
@@ -87,11 +88,11 @@ CORVANE_FIELDS(Status, echo, device, sequence, leader, time, table, synced, disk
                playing, health, first_incident, incidents, show, saved_show, not_understood);
 CORVANE_FIELDS(Handover, controller, device, table, pages);
 CORVANE_FIELDS(Bulletin, life, sequence, clock, calendar_error, ports, readings, keys, last_order, reference,
-               software_stamps);
+               software_stamps, saved_settings);
 CORVANE_FIELDS(Order, id, button, port, life, sequence);
 CORVANE_FIELDS(KeyUpdate, encrypted, oldest);
 CORVANE_CHOICES(Message, directive, status, handover, bulletin, glance, key_update, order, show_report, show_directive,
-                beacon);
+                beacon, switch_settings);
 
 // ---- Requests
 
@@ -137,6 +138,7 @@ CORVANE_CODEC(Request, proto::Request);
 CORVANE_CODEC(Ledger::Record, proto::LedgerRecord);
 CORVANE_CODEC(History::Entry, proto::LogEntry);
 CORVANE_CODEC(Refusals::Entry, proto::RefusalEntry);
+CORVANE_CODEC(SwitchSettings, proto::SwitchSettings);
 CORVANE_CODEC(StoredShow, proto::StoredShow);
 CORVANE_CODEC(ShowClient::Record, proto::SettingsRecord);
 CORVANE_CODEC(ShowClient::Copy, proto::CopyRecord);

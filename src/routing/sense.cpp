@@ -138,6 +138,12 @@ bool makes_sense(const NodeSettings& settings) {
          std::ranges::all_of(settings.inputs, is_own);
 }
 
+bool makes_sense(const SwitchSettings& settings) {
+  const std::int8_t log_announce = settings.timing.profile.log_announce();
+  return log_announce >= timing::kLogInterval && log_announce <= timing::kLongestLogAnnounceInterval &&
+         settings.neighbours.size() == settings.timing.ports.size();
+}
+
 bool makes_sense(const Page& page) { return !page.requests.empty() && page.number < 1ull << 40; }
 
 }  // namespace corvane::routing

@@ -34,6 +34,7 @@ bool makes_sense(const Change& change);
 bool makes_sense(const Table& table);
 bool makes_sense(const Page& page);
 bool makes_sense(const NodeSettings& settings);
+bool makes_sense(const SwitchSettings& settings);
 bool makes_sense(Refusal refusal);
 bool makes_sense(const Keyring& ring);
 

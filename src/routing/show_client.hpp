@@ -44,6 +44,9 @@ class ShowClient {
 
   /// For the controller to raise an alarm.
   void note_disk_trouble(std::string trouble) { report().disk_trouble = std::move(trouble); }
+  void note_input_trouble(std::string_view trouble) {
+    if (report().input_trouble != trouble) report().input_trouble = trouble;
+  }
   void on_failed(const std::string& why);
   void on_fenced() { on_failed({}); }
 

@@ -39,7 +39,8 @@ struct StoredShow {
 /// A stream that a device sends.
 struct Input {
   Source source;
-  std::string wav;  ///< a file that stands in for the converter, if any
+  std::string wav;         ///< a file that stands in for the converter, if any
+  std::string wav_name{};  ///< that file's path from the show file's folder, which is the same on every machine
 };
 
 /// All that a device or a grandmaster needs to know of the show.
@@ -64,6 +65,16 @@ struct NodeSettings {
   media::LatencyChange latency_change{};
   /// From a controller, every stream that has been renamed. From a file, every stream that the device sends or plays.
   std::vector<media::Naming> namings{};
+
+  ShowTime start{};  ///< of the show. WAV files loop from here. Zero if the node has none
+};
+
+/// What an apply can change in one of our own boundary switches. Real switches are other makers', and are set by hand.
+struct SwitchSettings {
+  ShowVersion version = 0;
+  timing::Settings timing;
+  std::vector<Uid> neighbours;  ///< for each of `timing.ports`, which the switch may number otherwise. Zero if unused
+  Duration latency{};
 };
 
 /// Names a copy of a StoredShow that a node keeps for the controllers. It is encrypted, so no node can forge one.
@@ -107,6 +118,7 @@ struct ShowReport {
   std::uint64_t not_understood = 0;  ///< messages, since power-up
   std::string disk_trouble{};        ///< for people
   Uid file_show = 0;                 ///< the show of the file that it was started with, if any
+  std::string input_trouble{};       ///< for people: why a stream is not being sent
 };
 
 /// From the leading controller. A node takes only one that names its life.

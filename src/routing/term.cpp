@@ -46,6 +46,7 @@ Term::Term(const Context& context, StoredShow stored, ShowServer::Origin origin,
       sender_(context.sender),
       outlet_(context.outlet),
       events_(context.events),
+      own_uid_(context.own_uid),
       show_server_(show_, std::move(stored), origin, context.courier, outlet_.keys(), now),
       apply_due_(now),
       admission_(plant_),
@@ -269,10 +270,11 @@ LocalTime Term::run(LocalTime now) {
     schedule(agenda_.begin()->second, LocalTime::never());
   }
   for (const std::size_t device : std::exchange(stirred_, {})) attend(device, now);
+  const LocalTime next_switch = serve_switches(now);
   const LocalTime next_apply = attend_apply(now);
   const LocalTime next_save = save(now);
   const LocalTime next_send = send(now);
-  return std::min({next_apply, next_save, next_send, roll_call_.due(), show_server_.poll_ends(),
+  return std::min({next_switch, next_apply, next_save, next_send, roll_call_.due(), show_server_.poll_ends(),
                    agenda_.empty() ? LocalTime::never() : agenda_.begin()->first});
 }
 

@@ -17,6 +17,7 @@
 #include "routing/roll_call.hpp"
 #include "routing/show_change.hpp"
 #include "routing/station.hpp"
+#include "routing/switch_server.hpp"
 #include "routing/time_teller.hpp"
 
 namespace corvane::routing {
@@ -32,6 +33,7 @@ class Term {
     KeyServer& sender;
     Outlet& outlet;
     std::vector<Event>& events;
+    Uid own_uid = 0;
   };
 
   /// The context's show was compiled from `stored`.
@@ -41,6 +43,7 @@ class Term {
   void hear(Courier::Signer signer, ShowReport&& report, LocalTime arrived);
   void hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived, LocalTime now);
   void hear(std::size_t device, Handover&& handover);
+  void hear(Uid node, const Bulletin& bulletin, LocalTime arrived);
   void note_pieces(std::size_t device, bool lacking);
   void on_committed(LocalTime now);
   void on_failed(std::string why, LocalTime now);
@@ -90,6 +93,8 @@ class Term {
   tl::expected<Proposal, Rejection> propose(const Request& request, LocalTime now);
   bool latency_is_changing(LocalTime now) const;
   tl::expected<void, Rejection> check_latency(const CompiledShow& next, const Request& request, LocalTime now);
+  tl::expected<void, Rejection> check_clocks(const CompiledShow& next, const ApplyShow& apply, LocalTime now) const;
+  LocalTime serve_switches(LocalTime now);
   Reply apply(const Request& request, std::uint64_t digest, LocalTime now);
   Reply await_apply(const Request& request, std::uint64_t digest, LocalTime now);
   void follow(CompiledShow next, StoredShow stored, LocalTime now);
@@ -110,7 +115,9 @@ class Term {
   KeyServer& sender_;
   Outlet& outlet_;
   std::vector<Event>& events_;
+  Uid own_uid_;
   ShowServer show_server_;
+  SwitchServer switch_server_{show_, sender_};
   std::vector<Ticket> applying_;  ///< the applies that wait for the show to be stored and handed out
   LocalTime apply_due_;
   struct OwnVersion {

@@ -35,6 +35,10 @@ Result<> check_heard(const std::string& box, const std::vector<Stranger>& heard)
       heard.empty() ? "none is waiting" : heard.front().name + (heard.size() == 1 ? " can" : " and others can"));
 }
 
+bool has_node(const CompiledShow& show, Uid uid) {
+  return std::ranges::any_of(show.members, [&](const Member& member) { return member.uid == uid && !member.removed; });
+}
+
 /// Whether some name of `current` means another stream or device in `next`.
 bool gives_a_name_away(const Plant& current, const Plant& next) {
   std::map<std::string_view, Uid> streams;
@@ -178,6 +182,32 @@ tl::expected<void, Rejection> Term::check_latency(const CompiledShow& next, cons
                                                fmt::join(away, ", ")));
 }
 
+/// Clocks that all start again at once leave no time to play by, so that is for between shows.
+tl::expected<void, Rejection> Term::check_clocks(const CompiledShow& next, const ApplyShow& apply,
+                                                 LocalTime now) const {
+  if (next.marks != show_.marks && switch_server_.has_heard_any()) {
+    return refused(Refusal::invalid,
+                   "a rehearsal's switches keep the `dscp` that they were started with; start it again from this file");
+  }
+  if (plant_.devices.empty()) return {};
+  const NodeId any = plant_.devices.front().node;
+  const auto keys =
+      timing::keys_that_restart(show_.settings_of(any).timing.profile, next.settings_of(any).timing.profile);
+  if (keys.empty()) return {};
+  const auto is_named = [&](std::string_view name) { return std::ranges::count(apply.switched_off, name) > 0; };
+  for (const Station& station : stations_) {
+    const Plant::Device& device = station.ledger.device();
+    if (device.outputs == 0 || (station.reconciled() && station.streams(now).empty())) continue;
+    if (!station.session.reachable(now) && (is_named(device.name) || is_named(ApplyShow::kEverything))) continue;
+    return refused(
+        Refusal::invalid,
+        fmt::format("a change of `{}` restarts every clock, and {} may be playing; between shows, switch off "
+                    "every device that has routes, and apply this file with --switched-off '*'",
+                    fmt::join(keys, "`, `"), device.name));
+  }
+  return {};
+}
+
 tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, LocalTime now) {
   const ApplyShow& apply = std::get<ApplyShow>(request.action);
   if (const auto named = check_names(request); !named) return tl::unexpected(named.error());
@@ -193,6 +223,12 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
   const ShowTime from = time ? media::time_of(whole_millisecond_after(*time + kLatencyLead)) : ShowTime{};
   Result<CompiledShow> next = compiler_.revise(show_.document, apply.file, {show_server_.next_version(time), from});
   if (!next) return refused(Refusal::invalid, next.error().message);
+  if (has_node(show_, own_uid_) && !has_node(*next, own_uid_)) {
+    return refused(Refusal::invalid,
+                   "this file removes the controller that leads; add the new controller first, and remove this one "
+                   "once the new one leads");
+  }
+  if (const auto quiet = check_clocks(*next, apply, now); !quiet) return tl::unexpected(quiet.error());
 
   ShowChange change = plan_change(show_, *next, stations_, now);
   if (std::vector<Loss> losses = not_allowed(std::move(change.losses), apply.may_remove); !losses.empty()) {
@@ -292,6 +328,15 @@ const History::Entry* Term::acknowledged_apply_lacked_by(const StoredShow& other
   return nullptr;
 }
 
+void Term::hear(Uid node, const Bulletin& bulletin, LocalTime arrived) {
+  switch_server_.hear(node, bulletin.saved_settings, arrived);
+}
+
+LocalTime Term::serve_switches(LocalTime now) {
+  switch_server_.follow(show_server_.id().version);
+  return show_server_.is_saved() && !show_server_.is_in_doubt() ? switch_server_.send(now) : LocalTime::never();
+}
+
 /// The show and every table that it alters go into the store in one commit.
 void Term::follow(CompiledShow next, StoredShow stored, LocalTime now) {
   // A version that builds on an apply answers for it.
@@ -333,6 +378,7 @@ void Term::note_misfit(Station& station) {
 
 std::string Term::apply_waits_for(LocalTime now) const {
   if (std::string reason = show_server_.waits_for(now); !reason.empty()) return reason;
+  if (std::string reason = switch_server_.waits_for(now); !reason.empty()) return reason;
   if (latency_is_changing(now)) return "the change of latency waits for its sample";
   for (const Station& station : stations_) {
     if (!station.ledger.device().removed || !station.session.reachable(now)) continue;

@@ -171,6 +171,22 @@ Positions erase_removed(std::vector<Thing>& things) {
   return positions;
 }
 
+/// A removed grandmaster stops, and keeps its seat. A removed device still votes, but may be taken away at any time.
+Result<> check_quorum(const Show& current, const Show& next) {
+  const auto still_votes = [](const Node& node) { return node.voter && !node.removed; };
+  const auto left = std::ranges::count_if(next.nodes, still_votes);
+  const auto seats = std::ranges::count_if(next.nodes, &Node::voter);
+  if (2 * left > seats || next.timing.election == timing::ElectionKind::stock) return {};
+  for (NodeId id = 0; id < current.nodes.size(); ++id) {
+    if (!still_votes(current.nodes[id]) || !next.nodes[id].removed) continue;
+    return fail(
+        "this file leaves {1} of the show's {2} voters, too few for a lock; keep \"{0}\", or write was = \"{0}\" on "
+        "the node that takes its place",
+        current.nodes[id].name, left, seats);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<Show> revise(const Show& current, const Show& file) {
@@ -178,12 +194,15 @@ Result<Show> revise(const Show& current, const Show& file) {
     return fail("this file is of the show \"{0}\", and the plant runs \"{1}\"; to rename the show, write was = \"{1}\"",
                 file.name, current.name);
   }
+  if (file.start != current.start)
+    return fail("`start` cannot change in a show that has begun; put back the one that `corvane route export` gives");
   Show next = file;
   next.uid = current.uid;
   next.was = current.name == file.name ? current.was : current.name;
-  next.start = current.start;
   next.latency_change = current.latency_change;
   next.any_address = current.any_address;
+  next.is_wall_clock_rehearsal = current.is_wall_clock_rehearsal;
+  next.has_kernel_stamps = current.has_kernel_stamps;
   next.nodes = all_removed(current.nodes);
   next.links = all_removed(current.links);
   next.streams = all_removed(current.streams);
@@ -204,6 +223,7 @@ Result<Show> revise(const Show& current, const Show& file) {
         "was = \"{0}\" on the node that takes its place",
         voter.name);
   }
+  if (const Result<> enough = check_quorum(current, next); !enough) return tl::unexpected(enough.error());
   move_routes(nodes, streams, next);
   return next;
 }

@@ -12,12 +12,13 @@ CORVANE_FIELDS(show::Node, name, role, kind, network, zone, ports, oscillator, p
 CORVANE_FIELDS(show::LinkEnd, node, port);
 CORVANE_FIELDS(show::Link, name, network, upper, lower, length_m, bits_per_second, buffer_bytes, asymmetry, calibration,
                tunnelled, removed);
-CORVANE_FIELDS(show::Stream, name, sender, media, wav, was, removed);
+CORVANE_FIELDS(show::Stream, name, sender, media, wav, was, removed, wav_name);
 CORVANE_FIELDS(media::Route, stream, first_channel, channels, output, delay_samples);
 CORVANE_FIELDS(show::Route, receiver, media);
 CORVANE_FIELDS(show::ForeignRoute, name, route);
 CORVANE_FIELDS(show::Show, name, start, latency, rehearsal_latency, skew_window, stamp_noise, venue, surveyed, timing,
-               nodes, links, streams, routes, foreign_routes, uid, was, any_address, latency_change, dscp);
+               nodes, links, streams, routes, foreign_routes, uid, was, any_address, latency_change, dscp,
+               is_wall_clock_rehearsal, has_kernel_stamps);
 
 CORVANE_CODEC(show::Show, show::proto::Show);
 

@@ -96,6 +96,7 @@ struct Stream {
   std::filesystem::path wav;  ///< looped; empty for the test signal
   std::string was;
   bool removed = false;
+  std::string wav_name{};  ///< `wav` as the show file writes it. `wav` is where the file's reader would find that
 };
 
 struct Route {
@@ -129,6 +130,10 @@ struct Show {
   std::string was;
   bool any_address = false;  ///< each node has whatever address its interface has, and not address_of() its position
   media::LatencyChange latency_change{};
+
+  // How a rehearsal was started. A file that a client sends is adjusted as the first file was.
+  bool is_wall_clock_rehearsal = false;
+  bool has_kernel_stamps = false;
 
   wire::Marks marks() const { return dscp.value_or(wire::kDefaultMarks); }
 

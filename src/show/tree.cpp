@@ -10,6 +10,8 @@ namespace {
 std::vector<LinkId> links_to_root(const Show& show, NodeId node, Leg network) {
   std::vector<LinkId> links;
   while (const auto link = uplink_of(show, node, network)) {
+    // Removed switches can make a ring, if one of them had become the root over the other.
+    if (show.links[*link].removed && std::ranges::count(links, *link) > 0) break;
     links.push_back(*link);
     node = show.links[*link].upper.node;
   }

@@ -77,16 +77,36 @@ Link::Link(const Settings& settings, const PortSettings& port)
       calibration_(nanoseconds(port.calibration)),
       uncalibrated_((port.switches_between + 1) * nanoseconds(settings.profile.uncalibrated)),
       blind_(hides_delay(settings.profile, port)),
-      cabling_(port.cabling),
       drift_ppb_(settings.profile.drift_ppb),
       wander_ppb_(settings.profile.wander_ppb),
       estimator_(make_estimator(settings.profile)),
       noise_(declared_variance_, drift_ppb_),
       delay_(stamp_error_, settings.profile.filter) {}
 
-void Link::forget_everything(ClockIdentity neighbour) {
-  const auto cabling = std::ranges::find(cabling_, neighbour, &Cabling::to);
-  cabled_ = cabling == cabling_.end() ? std::nullopt : std::optional(nanoseconds(cabling->round_trip));
+void Link::reconfigure(const Settings& settings, const PortSettings& port, ClockIdentity neighbour) {
+  uncalibrated_ = (port.switches_between + 1) * nanoseconds(settings.profile.uncalibrated);
+  blind_ = hides_delay(settings.profile, port);
+  take_cabling(port, neighbour);
+  if (switches_between_ == port.switches_between && show_noise_ == settings.stamp_noise) return;
+  switches_between_ = port.switches_between;
+  show_noise_ = settings.stamp_noise;
+  declare_noise();
+}
+
+void Link::take_cabling(const PortSettings& port, ClockIdentity neighbour) {
+  const auto cabling = std::ranges::find(port.cabling, neighbour, &Cabling::to);
+  const bool is_listed = cabling != port.cabling.end();
+  cabled_ = is_listed ? std::optional(nanoseconds(cabling->round_trip)) : std::nullopt;
+  const double calibration = nanoseconds(port.calibration + (is_listed ? cabling->further_calibration : 0ns));
+  if (calibration == calibration_) return;
+  // Every offset moves by half the change. Moving the origin instead leaves the model as good as it was.
+  origin_ += std::llround((calibration - calibration_) / 2);
+  calibration_ = calibration;
+  noise_.forget_origin();
+}
+
+void Link::forget_everything(const PortSettings& port, ClockIdentity neighbour) {
+  take_cabling(port, neighbour);
   forget_oscillator();
   noise_ = NoiseMeter(declared_variance_, drift_ppb_);
   forget_delay(0);
@@ -95,9 +115,12 @@ void Link::forget_everything(ClockIdentity neighbour) {
 void Link::set_stamps(const StampQuality& ours, const StampQuality& theirs) {
   const StampQuality both{std::max(ours.noise, theirs.noise), ours.bias + theirs.bias,
                           ours.far_from_wire || theirs.far_from_wire};
-  if (std::exchange(stamps_, both).noise == both.noise) return;
-  stamp_error_ = declared_error_ = stamp_error(std::max(show_noise_, both.noise), switches_between_);
-  variance_ = declared_variance_ = offset_variance(std::max(show_noise_, both.noise), switches_between_);
+  if (std::exchange(stamps_, both).noise != both.noise) declare_noise();
+}
+
+void Link::declare_noise() {
+  stamp_error_ = declared_error_ = stamp_error(std::max(show_noise_, stamps_.noise), switches_between_);
+  variance_ = declared_variance_ = offset_variance(std::max(show_noise_, stamps_.noise), switches_between_);
   noise_ = NoiseMeter(declared_variance_, drift_ppb_);
   const RoundTrip known = round_trip();
   forget_delay(known.acceptances);

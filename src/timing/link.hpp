@@ -6,7 +6,6 @@
 
 #include <memory>
 #include <optional>
-#include <span>
 
 #include "timing/agreeing_exchanges.hpp"
 #include "timing/delay_filter.hpp"
@@ -34,6 +33,9 @@ class Link {
  public:
   Link(const Settings& settings, const PortSettings& port);
 
+  /// Takes the settings of an edited show. What has been measured stays.
+  void reconfigure(const Settings& settings, const PortSettings& port, ClockIdentity neighbour);
+
   void add(const Exchange& exchange);
 
   /// The neighbour's oscillator has a new origin. What is known of the cable stays.
@@ -46,7 +48,7 @@ class Link {
   bool has_stepped(const Exchange& exchange) const;
 
   /// Another neighbour altogether.
-  void forget_everything(ClockIdentity neighbour);
+  void forget_everything(const PortSettings& port, ClockIdentity neighbour);
 
   /// What the hardware at the two ends does to the stamps.
   void set_stamps(const StampQuality& ours, const StampQuality& theirs);
@@ -101,6 +103,8 @@ class Link {
     NoiseMeter::Point outward;
   };
 
+  void take_cabling(const PortSettings& port, ClockIdentity neighbour);
+  void declare_noise();
   void forget_delay(std::uint32_t acceptances);
   bool is_blind() const { return blind_ || stamps_.far_from_wire; }
   double growth() const;
@@ -140,8 +144,7 @@ class Link {
   Duration heat_lag_{};    ///< how much longer heat can hide in that noise than in the declared one
   double calibration_;
   double uncalibrated_;
-  bool blind_;  ///< even the shortest round trip may be all one way
-  std::span<const Cabling> cabling_;
+  bool blind_;                    ///< even the shortest round trip may be all one way
   std::optional<double> cabled_;  ///< the round trip that the show accounts for, if this link is held to it
   double drift_ppb_;
   double wander_ppb_;

@@ -26,10 +26,15 @@ Neighbour::Neighbour(const Settings& settings, PortId port)
       link_(settings, settings.ports[port]),
       ballot_{.voters = ballot_places(settings)} {}
 
-void Neighbour::become(PortIdentity identity) {
+void Neighbour::reconfigure(const Settings& settings) {
+  grace_ = settings.profile.grace;
+  link_.reconfigure(settings, settings.ports[port_], identity_.clock);
+}
+
+void Neighbour::become(PortIdentity identity, const Settings& settings) {
   identity_ = identity;
   spoke_at_.reset();
-  link_.forget_everything(identity.clock);
+  link_.forget_everything(settings.ports[port_], identity.clock);
   begin_life(0, {});
 }
 

@@ -14,7 +14,9 @@ class Neighbour {
   Neighbour(const Settings& settings, PortId port);
 
   /// Makes this the record of a clock that has not been heard before.
-  void become(PortIdentity identity);
+  void become(PortIdentity identity, const Settings& settings);
+
+  void reconfigure(const Settings& settings);
 
   /// Whether the neighbour, in this life, has shown that it is live and not a recording.
   bool is_proven(Life life) const { return proven_ && life == life_; }

@@ -66,12 +66,21 @@ Port::Port(const Settings& settings, PortId id, Voice& voice)
     : settings_(settings),
       id_(id),
       voice_(voice),
-      crowded_(settings.ports[id].cabling.size() > kCrowd),
-      may_relay_(settings.role != ClockRole::device || clocks_ahead(settings, settings.ports[id]) < kMostRelays),
-      qualification_(qualification_of(settings, settings.ports[id])),
       master_{Requester(settings.profile.grace)},
       relay_{Requester(settings.profile.grace)} {
   neighbours_.push_back(std::make_unique<Neighbour>(settings, id));
+  reconfigure();
+}
+
+void Port::reconfigure() {
+  const PortSettings& port = settings_.ports[id_];
+  crowded_ = port.cabling.size() > kCrowd;
+  may_relay_ = settings_.role != ClockRole::device || clocks_ahead(settings_, port) < kMostRelays;
+  qualification_ = qualification_of(settings_, port);
+  for (Requester* requester : {&master_.requester, &relay_.requester}) {
+    if (requester->grace() != settings_.profile.grace) *requester = Requester(settings_.profile.grace);
+  }
+  for (const auto& neighbour : neighbours_) neighbour->reconfigure(settings_);
 }
 
 News Port::receive(const ptp::Message& message, const Extensions& said, wire::Ipv4 from, LocalTime arrived) {
@@ -389,7 +398,7 @@ Neighbour& Port::admit(PortIdentity identity) {
     master_.follow(nullptr);
     dispatch(PortEvent::recommend_master);
   }
-  place->become(identity);
+  place->become(identity, settings_);
   place->link().set_stamps(voice_.stamps(id_), {});
   if (const auto remembered = unheard_.extract(identity.clock)) place->link().recall(remembered.mapped());
   return *place;

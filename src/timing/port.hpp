@@ -29,6 +29,9 @@ class Port {
  public:
   Port(const Settings& settings, PortId id, Voice& voice);
 
+  /// To be called when the settings have changed.
+  void reconfigure();
+
   News receive(const wire::ptp::Message& message, const Extensions& said, wire::Ipv4 from, LocalTime arrived);
   News departed(Ticket ticket, LocalTime at);
   void set_carrier(bool up);
@@ -110,9 +113,9 @@ class Port {
   const Settings& settings_;
   PortId id_;
   Voice& voice_;
-  bool crowded_;  ///< many clocks hear each message that this port sends
-  bool may_relay_;
-  Duration qualification_;  ///< how long the port stays in PRE_MASTER
+  bool crowded_ = false;  ///< many clocks hear each message that this port sends
+  bool may_relay_ = false;
+  Duration qualification_{};  ///< how long the port stays in PRE_MASTER
   PortState state_ = PortState::disabled;
   LocalTime qualifies_at_ = LocalTime::never();
   std::vector<std::unique_ptr<Neighbour>> neighbours_;  ///< one, unless the port leads to a switch that forwards PTP

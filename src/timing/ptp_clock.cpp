@@ -58,8 +58,8 @@ void PtpClock::reconfigure(const Settings& settings) {
   // started from a file with other voters can take the show's while it runs.
   const bool has_other_seats = settings.voters != settings_.voters ||
                                (settings.role == ClockRole::candidate && settings.voter_list != settings_.voter_list);
-  // A copy reuses the ports' storage, to which their links refer.
   settings_ = settings;
+  for (Port& port : ports_) port.reconfigure();
   if (!has_other_seats) return;
   electorate_.reset();
   poll_.reset_ballot();

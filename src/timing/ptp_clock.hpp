@@ -29,6 +29,8 @@ class PtpClock {
   /// Only with settings for which can_change_live() is true.
   void reconfigure(const Settings& settings);
 
+  const Settings& settings() const { return settings_; }
+
   /// With keys, it signs what it sends, and takes nothing unsigned for a clock of the show's.
   void set_keys(std::vector<Key> keys) { voice_.set_keys(std::move(keys)); }
 

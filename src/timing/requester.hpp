@@ -14,6 +14,8 @@ class Requester {
  public:
   explicit Requester(Duration grace);
 
+  Duration grace() const { return grace_; }
+
   /// Each is true when it completes a Sync, so that a Delay_Req should follow.
   bool sync_arrived(std::uint16_t sequence, LocalTime arrived, Duration correction);
   bool sync_left(std::uint16_t sequence, PeerTime left);

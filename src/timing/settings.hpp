@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <string_view>
 #include <tuple>
 #include <vector>
 
@@ -67,6 +68,7 @@ struct Profile {
 struct Cabling {
   ClockIdentity to = 0;
   Duration round_trip{};
+  Duration further_calibration{};  ///< of the cables after the port's own. It adds to PortSettings::calibration
 };
 
 /// Which end of a link serves when neither has the better claim. Between switches it is the one nearer the root, so
@@ -117,13 +119,28 @@ struct Settings {
   Profile profile;
 };
 
+/// The show file's keys that differ between two profiles, and that a clock can change only by starting again.
+inline std::vector<std::string_view> keys_that_restart(const Profile& from, const Profile& to) {
+  std::vector<std::string_view> keys;
+  if (from.election != to.election) keys.emplace_back("election");
+  if (from.servo != to.servo) keys.emplace_back("servo");
+  if (from.filter != to.filter) keys.emplace_back("delay_filter");
+  if (from.domain != to.domain) keys.emplace_back("ptp_domain");
+  if (from.drift_ppb != to.drift_ppb) keys.emplace_back("drift_ppb");
+  return keys;
+}
+
+/// Another domain or election may keep another time, which could take days to slew to.
+inline bool keeps_same_time(const Profile& from, const Profile& to) {
+  return from.domain == to.domain && from.election == to.election;
+}
+
 /// Whether a running clock can go from one to the other. If not, it must start again.
 inline bool can_change_live(const Settings& from, const Settings& to) {
   const auto fixed = [](const Settings& it) {
-    return std::tuple(it.identity, it.role, it.ports.size(), it.profile.election, it.profile.servo, it.profile.filter,
-                      it.profile.domain, it.profile.drift_ppb, it.has_reference);
+    return std::tuple(it.identity, it.role, it.ports.size(), it.has_reference);
   };
-  return fixed(from) == fixed(to);
+  return fixed(from) == fixed(to) && keys_that_restart(from.profile, to.profile).empty();
 }
 
 }  // namespace corvane::timing

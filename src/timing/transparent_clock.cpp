@@ -23,10 +23,8 @@ constexpr Duration kMasterMemory = 5s;
 
 }  // namespace
 
-TransparentClock::TransparentClock(const std::vector<Skew>& ports, Transmitter& transmitter)
-    : transmitter_(transmitter), passages_(kPassages) {
-  for (const Skew& skew : ports) ports_.push_back({skew});
-}
+TransparentClock::TransparentClock(std::size_t ports, Transmitter& transmitter)
+    : ports_(ports), transmitter_(transmitter), passages_(kPassages) {}
 
 bool TransparentClock::on_message(PortId port, const wire::Datagram& datagram, LocalTime arrived) {
   const std::optional<ptp::Message> message = ptp::parse(datagram.payload);
@@ -66,10 +64,10 @@ void TransparentClock::pass_event(const Key& key, PortId ingress, const wire::Da
   transmitter_.transmit(key.egress, datagram, ticket);
 }
 
-void TransparentClock::on_departure(PortId port, Ticket ticket, LocalTime departed) {
+void TransparentClock::on_departure(PortId /*port*/, Ticket ticket, LocalTime departed) {
   Passage& passage = passages_[ticket % kPassages];
   if (passage.ticket != ticket || std::chrono::abs(departed - passage.arrived) > kLongestResidence) return;
-  passage.residence = departed - passage.arrived + ports_[passage.ingress].skew.inward + ports_[port].skew.outward;
+  passage.residence = departed - passage.arrived;
   if (passage.reported) send_report(passage);
 }
 

@@ -10,15 +10,9 @@
 
 namespace corvane::timing {
 
-/// What a port's calibration adds to an event message that comes in by it, and to one that goes out.
-struct Skew {
-  Duration inward{};
-  Duration outward{};
-};
-
 class TransparentClock {
  public:
-  TransparentClock(const std::vector<Skew>& ports, Transmitter& transmitter);
+  TransparentClock(std::size_t ports, Transmitter& transmitter);
 
   /// False when the message is malformed.
   bool on_message(PortId port, const wire::Datagram& datagram, LocalTime arrived);
@@ -49,7 +43,6 @@ class TransparentClock {
   };
 
   struct Port {
-    Skew skew;
     bool carrier = false;
     std::optional<LocalTime> heard_sync;
   };

@@ -57,7 +57,7 @@ nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
           timing_settings(show, node),
           show.latency,
           show.nodes[node].ptp,
-          transparent_skews(show, node),
+          neighbours_of(show, node),
           show.nodes[node].network,
           {show.nodes[node].uid, show.uid, nodes::AddressBook(controllers).peers()},
           controllers,

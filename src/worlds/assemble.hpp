@@ -1,6 +1,7 @@
 // The one place where a node of a show becomes a running node, for every world.
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <memory>
 
@@ -22,6 +23,7 @@ struct Boot {
   show::Role role = show::Role::device;
   const show::Show* file = nullptr;  ///< only a controller must have one. Without one, addresses are not fixed
   std::function<void(const routing::NodeSettings&)> on_settings{};  ///< its first, and each new version
+  std::filesystem::path folder{};                                   ///< of its show file, if it read one
 };
 
 routing::ShowClientSettings client_settings(const Boot& boot);

@@ -109,7 +109,10 @@ class SettingsSource {
                                    .mute_when_unlocked = node.mute_when_unlocked,
                                    .outputs = node.removed ? std::uint16_t{0} : node.outputs,
                                    .retired = node.removed && node.role == show::Role::grandmaster};
-    for (const StreamId stream : sent_[id]) settings.inputs.push_back({source_of(stream), show_.streams[stream].wav});
+    for (const StreamId stream : sent_[id])
+      settings.inputs.push_back({source_of(stream), show_.streams[stream].wav, show_.streams[stream].wav_name});
+    if (std::ranges::any_of(settings.inputs, [](const auto& it) { return !it.wav.empty(); }))
+      settings.start = show_.start;
     settings.first_table = routing::first_table(node.uid, feeds_[id], [this](StreamId it) { return source_of(it); });
     settings.latency_change = show_.latency_change;
     if (node.role == show::Role::device) settings.namings = renamed_;
@@ -147,6 +150,14 @@ class SettingsSource {
   std::vector<routing::Feeds> feeds_;
 };
 
+routing::SwitchSettings switch_settings(const show::Show& show, NodeId node) {
+  if (show.nodes[node].forwards_ptp()) return {};
+  timing::Settings all = timing_settings(show, node);
+  return {.timing = {.ports = std::move(all.ports), .stamp_noise = all.stamp_noise, .profile = all.profile},
+          .neighbours = neighbours_of(show, node),
+          .latency = show.latency};
+}
+
 routing::CompiledShow compile_with(show::Show given, Blob document) {
   const auto show = std::make_shared<const show::Show>(std::move(given));
   const auto source = std::make_shared<const SettingsSource>(*show);
@@ -157,7 +168,8 @@ routing::CompiledShow compile_with(show::Show given, Blob document) {
           members_of(*show),
           [show, source](NodeId node) { return source->of(node); },
           show->latency_change,
-          show->marks()};
+          show->marks(),
+          [show](NodeId node) { return switch_settings(*show, node); }};
 }
 
 Result<routing::CompiledShow> compile_document(Bytes document) {

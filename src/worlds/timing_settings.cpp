@@ -36,29 +36,40 @@ Duration declared_round_trip(const show::Link& link) {
   return from_seconds(2 * link.length_m * show::kSecondsPerMetre) + std::chrono::abs(link.calibration);
 }
 
+/// A removed host goes on keeping time, so its last cables count. Any other removed cable could close a ring.
+bool carries_time(const show::Show& show, LinkId id) {
+  const show::Link& link = show.links[id];
+  const show::Node& lower = show.nodes[link.lower.node];
+  return !link.removed ||
+         (lower.removed && lower.role != show::Role::network_switch && lower.ports[port_of(link.network)] == id);
+}
+
 /// Follows every path from `node`, which was reached by `came_by`, for as long as the switches forward PTP.
-void explore(const show::Show& show, NodeId node, LinkId came_by, int depth, Duration round_trip,
+/// `path` adds up the cables so far.
+void explore(const show::Show& show, NodeId node, LinkId came_by, int depth, timing::Cabling path,
              timing::PortSettings& port) {
   port.unaware_between |= show.links[came_by].tunnelled;
-  round_trip += declared_round_trip(show.links[came_by]) + show.timing.uncalibrated;
+  path.round_trip += declared_round_trip(show.links[came_by]) + show.timing.uncalibrated;
+  if (depth > 1) path.further_calibration -= inward_calibration(show.links[came_by], node);
   if (!show.nodes[node].forwards_ptp()) {
     // Two clocks with a switch between them may first meet in mid-show, under a delay that came long before.
-    if (depth > 1 || show.surveyed) port.cabling.push_back({show::identity_of(show.nodes[node]), round_trip});
+    path.to = show::identity_of(show.nodes[node]);
+    if (depth > 1 || show.surveyed) port.cabling.push_back(path);
     return;
   }
   port.switches_between = std::max(port.switches_between, depth);
   port.unaware_between |= show.nodes[node].ptp == timing::SwitchKind::unaware;
   if (show.nodes[node].undescribed) return;  // no length is known that a round trip could be held to
   for (const LinkId link : show.nodes[node].ports) {
-    if (link != came_by) explore(show, far_end(show.links[link], node), link, depth + 1, round_trip, port);
+    if (link != came_by && carries_time(show, link))
+      explore(show, far_end(show.links[link], node), link, depth + 1, path, port);
   }
 }
 
 timing::PortSettings port_settings(const show::Show& show, NodeId node, LinkId link) {
   timing::PortSettings port;
-  explore(show, far_end(show.links[link], node), link, 1, 0ns, port);
-  // Through a switch, the two ends have different cables. A transparent one corrects for both itself.
-  if (port.switches_between == 0) port.calibration = inward_calibration(show.links[link], node);
+  explore(show, far_end(show.links[link], node), link, 1, {}, port);
+  port.calibration = inward_calibration(show.links[link], node);
   const NodeId lower = show.links[link].lower.node;
   if (port.switches_between == 0 && show.nodes[lower].role == show::Role::network_switch) {
     port.tie = lower == node ? timing::Tie::follow : timing::Tie::serve;
@@ -121,19 +132,16 @@ timing::Settings timing_settings(const show::Show& show, NodeId node) {
   return settings;
 }
 
-// Between two transparent clocks, each corrects only what comes in.
-std::vector<timing::Skew> transparent_skews(const show::Show& show, NodeId node) {
-  std::vector<timing::Skew> skews;
-  for (const LinkId id : show.nodes[node].ports) {
-    const Duration half = inward_calibration(show.links[id], node) / 2;
-    const bool shared = show.nodes[far_end(show.links[id], node)].ptp == timing::SwitchKind::transparent;
-    skews.push_back({half, shared ? 0ns : -half});
-  }
-  return skews;
+std::vector<Uid> neighbours_of(const show::Show& show, NodeId node) {
+  std::vector<Uid> neighbours;
+  for (const LinkId id : show.nodes[node].ports)
+    neighbours.push_back(show.links[id].removed ? 0 : show.nodes[far_end(show.links[id], node)].uid);
+  return neighbours;
 }
 
 show::Show allowing_for(physics::Stamps stamps, show::Show show) {
   if (stamps == physics::Stamps::phy) return show;
+  show.has_kernel_stamps = true;
   show.stamp_noise = kKernelNoise;
   show.timing.wander_ppb = std::max(show.timing.wander_ppb, kKernelWanderPpb);
   show.timing.uncalibrated += kKernelAsymmetry;

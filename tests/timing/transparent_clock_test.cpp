@@ -38,7 +38,7 @@ struct Transparent : testing::Test, Transmitter {
 
   const ptp::Message sync{.type = ptp::Type::sync, .flags = ptp::kTwoStep, .source = kMaster, .sequence = 9};
   const ptp::Message follow_up{.type = ptp::Type::follow_up, .correction = 5 << 16, .source = kMaster, .sequence = 9};
-  TransparentClock clock{std::vector<Skew>(3), *this};
+  TransparentClock clock{3, *this};
   std::vector<Sent> sent;
 };
 

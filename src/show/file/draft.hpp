@@ -1,6 +1,7 @@
 // A show while it is being read, and the readers that fill it in, in the order in which they run.
 #pragma once
 
+#include <filesystem>
 #include <span>
 #include <unordered_map>
 #include <vector>
@@ -14,6 +15,7 @@ namespace corvane::show::file {
 struct Draft {
   Show show;
   const Show* sent_to = nullptr;  ///< see LoadOptions
+  std::filesystem::path folder;   ///< of the show file, from which WAV files are named
   Directory devices{"device"};
   Directory streams{"stream"};
   std::unordered_set<Uid> node_uids;  ///< that the file gives

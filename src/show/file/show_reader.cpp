@@ -133,6 +133,7 @@ Show read_show(Table& top, const LoadOptions& options) {
   Draft draft;
   read_settings(top, draft.show);
   draft.show.timing.grace = options.grace.value_or(draft.show.timing.grace);
+  draft.show.is_wall_clock_rehearsal = options.wall_clock_rehearsal;
   if (options.wall_clock_rehearsal) draft.show.latency = draft.show.rehearsal_latency.value_or(draft.show.latency);
   draft.show.latency = options.latency.value_or(draft.show.latency);
   Voters voters = Voters::few;
@@ -142,6 +143,8 @@ Show read_show(Table& top, const LoadOptions& options) {
   top.finish();  // before the parts, so that a mistyped heading is not reported as the names that it left undefined
 
   draft.sent_to = options.sent_to;
+  draft.folder =
+      options.sent_to ? options.sent_from : std::filesystem::absolute(top.file).parent_path().lexically_normal();
   if (options.sent_to && !site_blocks.empty()) {
     site_blocks.front().reject("the controller cannot open a site's file; send this show with `corvane show apply`");
   }

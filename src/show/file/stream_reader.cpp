@@ -30,13 +30,31 @@ int check_wav(const Value& value, const std::filesystem::path& path) {
   return wav.channels();
 }
 
+/// Whether the running stream plays the file of that name. An export names a file by its whole path.
+bool plays(const Stream& running, const std::filesystem::path& name) {
+  if (running.wav.empty()) return false;
+  if (running.wav == name || running.wav_name == name.string()) return true;
+  // A show that an earlier build stored has only whole paths.
+  return running.wav_name.empty() && running.wav.string().ends_with("/" + name.string());
+}
+
 /// A controller opens no file for a client, so it knows only those that the running show plays.
-void recognise_wav(Table& block, const Value& wav, const Show& running, Stream& stream, media::AudioFormat& format) {
-  stream.wav = wav.text();
-  const auto known = std::ranges::find_if(running.streams, [&](const Stream& each) {
-    return !each.wav.empty() && each.wav.filename() == stream.wav.filename();
-  });
-  if (known != running.streams.end()) stream.wav = known->wav;
+void recognise_wav(Table& block, const Value& wav, const Draft& draft, Stream& stream, media::AudioFormat& format) {
+  const Show& running = *draft.sent_to;
+  const std::filesystem::path name = stream.wav_name;
+  const auto is_itself = [&](const Stream& each) { return each.name == stream.name && !each.removed; };
+  auto known =
+      std::ranges::find_if(running.streams, [&](const Stream& it) { return is_itself(it) && plays(it, name); });
+  if (known == running.streams.end()) {
+    known = std::ranges::find_if(running.streams, [&](const Stream& it) {
+      return plays(it, name) && (!it.wav_name.empty() || it.wav == name || it.name == stream.was);
+    });
+  }
+  stream.wav = (draft.folder / name).lexically_normal();
+  if (known != running.streams.end()) {
+    stream.wav = known->wav;
+    if (name.is_absolute()) stream.wav_name = known->wav_name;
+  }
   if (block.find("channels")) return;
   if (known == running.streams.end())
     wav.reject("the controller cannot open {}; give the stream its `channels`", wav.text());
@@ -46,8 +64,12 @@ void recognise_wav(Table& block, const Value& wav, const Show& running, Stream& 
 void read_wav(Table& block, const Draft& draft, Stream& stream, media::AudioFormat& format) {
   const auto wav = block.find("wav");
   if (!wav) return;
-  if (draft.sent_to) return recognise_wav(block, *wav, *draft.sent_to, stream, format);
+  stream.wav_name = std::filesystem::path(wav->text()).lexically_normal();
+  if (draft.sent_to) return recognise_wav(block, *wav, draft, stream, format);
   stream.wav = (std::filesystem::absolute(block.file).parent_path() / wav->text()).lexically_normal();
+  // A site's file may lie in another folder than the show's.
+  if (std::filesystem::path(stream.wav_name).is_relative())
+    stream.wav_name = stream.wav.lexically_relative(draft.folder);
   const int channels = check_wav(*wav, stream.wav);
   if (const auto given = block.find("channels"); given && channels != format.channels) {
     given->reject("{} has {} channels, not {}; leave `channels` out", wav->text(), channels, format.channels);

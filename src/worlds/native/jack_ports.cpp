@@ -11,7 +11,8 @@ namespace corvane::native {
 
 using media::kSampleBytes;
 
-Result<std::unique_ptr<JackPorts>> JackPorts::open(const show::Show& show, NodeId node, const CardOptions& options) {
+Result<std::unique_ptr<JackPorts>> JackPorts::open(const show::Show& show, NodeId node, const CardOptions& options,
+                                                   bool must_start) {
   auto ports = std::make_unique<JackPorts>();
   ports->options_ = options;
   ports->latency_ = show.latency;
@@ -29,17 +30,18 @@ Result<std::unique_ptr<JackPorts>> JackPorts::open(const show::Show& show, NodeI
   for (const show::Stream& stream : show.streams) {
     if (stream.sender == node) inputs.push_back({{stream.name, stream.media}, stream.wav});
   }
-  if (const Result<> made = ports->make_ports(ports->assign(inputs, show.nodes[node].outputs)); !made)
-    return tl::unexpected(made.error());
+  Result<> fits = ports->make_ports(ports->assign(inputs, show.nodes[node].outputs));
 
   const Duration needed = 1ms + std::max(ports->inputs_.size() == 0 ? 0ns : bridge.input_wait(0),
                                          ports->outputs_.size() == 0 ? 0ns : bridge.output_lead(0));
-  if (needed >= show.latency) {
-    return fail(
+  if (fits && needed >= show.latency) {
+    fits = fail(
         "--jack: a period of {} frames takes {:.1f} ms of the show's latency of {:.1f} ms; shorten the one or lengthen "
         "the other",
         period, seconds(needed) * 1e3, seconds(show.latency) * 1e3);
   }
+  if (!fits && !must_start) return tl::unexpected(fits.error());
+  if (!fits) spdlog::error(fits.error().message);
   if (!ports->activate()) return fail("--jack: the server would not start the client \"{}\"", name);
   if (options.connect) ports->connect_to_card(0, 0);
   ports->thread_ = std::jthread(std::bind_front(&JackPorts::make_later_ports, ports.get()));
@@ -104,7 +106,7 @@ void JackPorts::read_delays() {
 JackPorts::Wanted JackPorts::assign(const std::vector<routing::Input>& inputs, std::size_t outputs) {
   files_.clear();
   std::vector<InputPorts::Stream> streams;
-  for (const auto& [source, wav] : inputs) {
+  for (const auto& [source, wav, wav_name] : inputs) {
     const auto* format = std::get_if<media::AudioFormat>(&source.stream.format);
     if (!wav.empty()) files_.insert(source.stream.uid);
     if (format && wav.empty()) streams.push_back({source.stream.uid, source.name, format->channels});

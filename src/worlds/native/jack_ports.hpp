@@ -28,7 +28,9 @@ struct CardOptions {
 /// An input for each channel of the device's audio streams that have no `wav`, and a port for each of its outputs.
 class JackPorts {
  public:
-  static Result<std::unique_ptr<JackPorts>> open(const show::Show& show, NodeId node, const CardOptions& options);
+  /// With `must_start`, a show that the server cannot meet is logged, and is no error.
+  static Result<std::unique_ptr<JackPorts>> open(const show::Show& show, NodeId node, const CardOptions& options,
+                                                 bool must_start);
 
   /// The ports are silent until the device's clock has been set.
   void set_time(physics::WordClock::Tick tick);

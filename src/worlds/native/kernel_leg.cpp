@@ -64,7 +64,11 @@ void KernelLeg::join(wire::Endpoint group, wire::Ipv4 source) {
 }
 
 void KernelLeg::leave(wire::Endpoint group, wire::Ipv4 source) {
-  if (joins_.remove(group, source)) memberships_.leave(membership(group, source));
+  if (!joins_.remove(group, source)) return;
+  // A join of the host's own stream and a join from any source are one membership in the kernel.
+  const wire::Membership held = membership(group, source);
+  if (held.any_source() && (joins_.has(held.group, {}) || joins_.has(held.group, platform::kThisHost))) return;
+  memberships_.leave(held);
 }
 
 void KernelLeg::listen(std::uint16_t udp_port) {

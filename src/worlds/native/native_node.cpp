@@ -95,7 +95,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
         converters_(sources, clock_, witness_,
                     options.probe ? options.probe->wants_samples() : options.listen.has_value()),
         through_jack_(converters_, jack),
-        with_files_(through_jack_, show),
+        with_files_(through_jack_, show, boot.folder, jack != nullptr),
         testimony_(show, sources.numbers(), witness_, *this),
         disk_(mount_disk(options)),
         link_disk_(mount_link_disk(options)),
@@ -259,11 +259,24 @@ std::size_t ring_frames(const show::Node& node, const Options& options) {
   return permitted ? std::max<std::size_t>(8192, 50 * std::size_t{node.outputs}) : 0;
 }
 
+/// If a file that a controller named cannot be read, the node's own files are taken out of `show` and left to
+/// AddedFiles.
+Result<physics::Sources> load_sources(show::Show& show, NodeId node, bool is_told) {
+  Result<physics::Sources> sources = physics::Sources::load(show);
+  if (sources || !is_told) return sources;
+  for (show::Stream& stream : show.streams) {
+    if (stream.sender == node) stream.wav.clear();
+  }
+  return physics::Sources::load(show);
+}
+
 using Sinks = std::vector<std::unique_ptr<evidence::Sink>>;
 
 Result<Sinks> open_sinks(const OwnShow& own, evidence::SegmentHeader header, const Options& options) {
   Sinks sinks;
-  if (options.listen) {
+  if (options.listen && own.is_told() && own.show.nodes[own.node].outputs == 0) {
+    spdlog::warn("--listen: the show gives it no outputs, so nothing is recorded");
+  } else if (options.listen) {
     Result<std::unique_ptr<evidence::Sink>> listener = physics::open_listener(own.show, own.node, *options.listen);
     if (!listener) return tl::unexpected(listener.error());
     sinks.push_back(std::move(*listener));
@@ -289,7 +302,8 @@ Result<> run_as(const worlds::Boot& boot, const OwnShow& own, const Options& opt
   if (!blue) return fail("--blue: {}", blue.error().message);
   const std::size_t frames = ring_frames(show.nodes[node], options);
   PerLeg<KernelLeg> legs{KernelLeg(Leg::red, std::move(*red), frames), KernelLeg(Leg::blue, std::move(*blue), frames)};
-  const Result<physics::Sources> sources = physics::Sources::load(show);
+  show::Show loaded = show;
+  const Result<physics::Sources> sources = load_sources(loaded, node, own.is_told());
   if (!sources) return tl::unexpected(sources.error());
 
   for (const Leg leg : kLegs) {
@@ -303,14 +317,14 @@ Result<> run_as(const worlds::Boot& boot, const OwnShow& own, const Options& opt
   if (show.nodes[node].role == show::Role::controller) office = options.open_office(show, node, {});
   if (!office) return tl::unexpected(office.error());
   Result<std::unique_ptr<JackPorts>> jack = nullptr;
-  if (options.jack) jack = JackPorts::open(show, node, options.card);
+  if (options.jack) jack = JackPorts::open(show, node, options.card, own.is_told());
   if (!jack) return tl::unexpected(jack.error());
   const Result<std::optional<ReferenceClock>> reference = open_reference(options);
   if (!reference) return fail("--reference: {}", reference.error().message);
   Result<Sinks> sinks = open_sinks(numbered, segment_header(own, numbered), options);
   if (!sinks) return tl::unexpected(sinks.error());
   Logbook logbook(show, node, std::move(*sinks));
-  return Life(boot, show, *sources, legs, options, logbook, office->get(), jack->get())
+  return Life(boot, loaded, *sources, legs, options, logbook, office->get(), jack->get())
       .live(*reference ? &**reference : nullptr, stop);
 }
 

@@ -8,6 +8,7 @@
 #include "platform/disk_log.hpp"
 #include "show/identity.hpp"
 #include "show/tree.hpp"
+#include "worlds/native/added_files.hpp"
 #include "worlds/routing_settings.hpp"
 
 namespace corvane::native {
@@ -54,6 +55,7 @@ OwnShow own_show(const worlds::Boot& boot, const std::optional<routing::NodeSett
   if (!settings || settings->show.version == 0) return own;
 
   show.latency = settings->latency;
+  if (settings->start != ShowTime{}) show.start = settings->start;
   show.nodes[own.node].outputs = settings->outputs;
   const auto put = [&](const routing::Source& source) -> show::Stream& {
     const auto known = std::ranges::find(show.streams, source.stream.uid, [](auto& it) { return it.media.uid; });
@@ -72,7 +74,7 @@ OwnShow own_show(const worlds::Boot& boot, const std::optional<routing::NodeSett
   for (const routing::Input& input : settings->inputs) {
     show::Stream& stream = put(input.source);
     stream.sender = own.node;
-    stream.wav = input.wav;
+    stream.wav = first_found(places_of(input, boot.folder));
   }
   return own;
 }

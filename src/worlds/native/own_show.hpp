@@ -19,6 +19,10 @@ struct OwnShow {
   NodeId node = 0;
   bool has_file = false;
   std::optional<routing::NodeSettings> settings{};
+
+  /// True if a controller gave the settings. They must not stop the node from starting, or it could never get better
+  /// ones.
+  bool is_told() const { return settings && settings->show.version > 0; }
 };
 
 /// The file, or else a show of one node, with the node's latency, outputs and streams as `settings` has them.

@@ -1,0 +1,67 @@
+#include "routing/switch_server.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "routing/stored.hpp"
+
+namespace corvane::routing {
+namespace {
+
+constexpr Duration kRepeat = 200ms;
+constexpr Duration kSilence = 3 * kBulletinInterval + 100ms;
+
+}  // namespace
+
+void SwitchServer::follow(ShowVersion version) {
+  if (std::exchange(version_, version) == version) return;
+  std::map<Uid, Entry> before = std::exchange(switches_, {});
+  for (const Member& member : show_.members) {
+    if (member.role != Member::Role::network_switch || member.removed || !show_.switch_settings_of) continue;
+    Entry& entry = switches_[member.uid] = std::move(before[member.uid]);
+    entry.name = member.names.front();
+    entry.settings = show_.switch_settings_of(member.node);
+    const std::uint64_t digest = digest_of(encode(entry.settings));
+    if (std::exchange(entry.digest, digest) != digest) entry.changed_in = version;
+    entry.settings.version = version;
+    if (entry.heard) send_at_ = std::min(send_at_, *entry.heard);
+  }
+}
+
+void SwitchServer::hear(Uid node, ShowVersion saved, LocalTime now) {
+  const auto found = switches_.find(node);
+  if (found == switches_.end()) return;
+  found->second.saved = saved;
+  found->second.heard = now;
+  if (send_at_ == LocalTime::never() && lacks(found->second, version_, now)) send_at_ = now;
+}
+
+/// A switch starts with the show's first version.
+bool SwitchServer::lacks(const Entry& entry, ShowVersion version, LocalTime now) const {
+  const bool is_in_reach = entry.heard && now - *entry.heard < kSilence;
+  return is_in_reach && !entry.settings.neighbours.empty() && version > std::max(entry.saved, kFirstShowVersion);
+}
+
+LocalTime SwitchServer::send(LocalTime now) {
+  if (now < send_at_) return send_at_;
+  send_at_ = LocalTime::never();
+  for (const auto& [node, entry] : switches_) {
+    if (!lacks(entry, version_, now)) continue;
+    sender_.send(node, entry.settings);
+    send_at_ = now + kRepeat;
+  }
+  return send_at_;
+}
+
+std::string SwitchServer::waits_for(LocalTime now) const {
+  for (const auto& [node, entry] : switches_) {
+    if (lacks(entry, entry.changed_in, now)) return entry.name + " has not saved it yet";
+  }
+  return {};
+}
+
+bool SwitchServer::has_heard_any() const {
+  return std::ranges::any_of(switches_, [](const auto& each) { return each.second.heard.has_value(); });
+}
+
+}  // namespace corvane::routing
