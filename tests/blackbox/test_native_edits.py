@@ -1,0 +1,126 @@
+"""Edits of the show on native nodes, which do not share the controller's or the crew's files."""
+
+import json
+import shutil
+
+import numpy as np
+from guests import API, GEAR, HOSTS
+from product import CORVANE, as_file
+from sound import RATE, read_so_far, write_noise
+
+MUSIC = '{ name = "music", from = "box", wav = "music.wav" }'
+
+
+class EditedPlant:
+    def __init__(self, hall, streams, routes):
+        self.hall, self.folder = hall, hall.folder
+        self.noise = write_noise(hall.folder / "music.wav")
+        self.show = self.write("show.toml", streams, routes)
+        self.machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
+        self.machines["gm"].start_node("grandmaster", self.show)
+
+    def write(self, name, streams, routes):
+        gear = self.hall.pace.show(GEAR.replace('"stage-box",', '"stage-box", outputs = 2,'))
+        return as_file(f"{gear}stream = [{streams}]\nroute = [{routes}]\n", self.folder / name)
+
+    def start_controller(self, show=None):
+        options = ("--store", self.folder / "control.db", "--api", API)
+        self.controller = self.machines["control"].start_node("controller", show or self.show, *options)
+        self.controller.await_that(lambda: self.ask("route", "list").returncode == 0)
+
+    def start_device(self, name):
+        options = ("--listen", self.folder, "--disk", self.folder / f"{name}.disk")
+        return self.machines[name].start_node("device", self.show, *options)
+
+    def ask(self, *words):
+        return self.machines["control"].run(CORVANE, *words, "--controller", API)
+
+    def apply(self, show):
+        applied = self.ask("show", "apply", show, "--wait", self.hall.pace.limit(30))
+        assert applied.returncode == 0, applied.stdout + applied.stderr
+
+    def get(self, path):
+        return json.loads(self.machines["control"].run("curl", "-s", f"http://{API}/api/v1/{path}").stdout)
+
+    def await_noise(self, device, name, noise, outputs=slice(0, 2)):
+        """Until `device` has played a tenth of a second of `noise` since this call."""
+        wav = self.folder / f"{name}.wav"
+        began = len(read_so_far(wav)) + RATE // 2
+        frames = {frame.tobytes() for frame in noise}
+
+        def has_come():
+            latest = read_so_far(wav)[began:][-RATE // 10 :, outputs]
+            return len(latest) == RATE // 10 and all(frame.tobytes() in frames for frame in latest)
+
+        device.await_that(has_come)
+
+
+def test_a_sender_that_lacks_a_file_starts_raises_an_alarm_and_sends_the_file_once_it_has_it(hall):
+    route = '{ stream = "music", to = "amp" }'
+    plant = EditedPlant(hall, MUSIC, route)
+    plant.start_controller()
+    box, amp = plant.start_device("box"), plant.start_device("amp")
+    laptop = hall.folder / "laptop"
+    laptop.mkdir()
+    shutil.copy(hall.folder / "music.wav", laptop)
+    jingle = write_noise(laptop / "jingle.wav")
+    streams = MUSIC + ', { name = "jingle", from = "box", wav = "jingle.wav" }'
+    plant.apply(plant.write("laptop/show.toml", streams, route + ', { stream = "jingle", to = "amp" }'))
+
+    box.interrupt()
+    gone = laptop.rename(hall.folder / "gone")
+    box = plant.start_device("box")
+    box.await_that(lambda: "input" in {alarm["cause"] for alarm in plant.get("health")["alarms"]})
+    plant.await_noise(amp, "amp", plant.noise)
+    box.await_that(lambda: plant.get("health")["verdict"] == "failing")
+
+    (gone / "jingle.wav").rename(hall.folder / "jingle.wav")
+    plant.await_noise(amp, "amp", jingle, slice(2, 4))
+
+
+def test_a_sender_plays_the_file_beside_its_own_show_file_wherever_the_controller_has_that(hall):
+    route = '{ stream = "music", to = "amp" }'
+    plant = EditedPlant(hall, MUSIC, route)
+    office = hall.folder / "office"
+    office.mkdir()
+    write_noise(office / "music.wav")
+    plant.start_controller(plant.write("office/show.toml", MUSIC, route))
+    shutil.rmtree(office)
+    box, amp = plant.start_device("box"), plant.start_device("amp")
+    box.await_that(lambda: "1 acknowledged" in plant.ask("route", "list").stdout)
+    plant.await_noise(amp, "amp", plant.noise)
+
+
+def test_a_box_without_a_show_file_loops_its_file_in_step_with_one_that_has(hall):
+    streams = MUSIC + ', { name = "twin", from = "amp", wav = "music.wav" }'
+    plant = EditedPlant(hall, streams, '{ stream = ["music", "twin"], to = "amp" }')
+    plant.start_controller()
+    plant.machines["box"].start(CORVANE, "device", "box", "--red", "red", "--blue", "blue")
+    amp = plant.start_device("amp")
+    plant.await_noise(amp, "amp", plant.noise, slice(0, 2))
+    plant.await_noise(amp, "amp", plant.noise, slice(2, 4))
+    heard = read_so_far(hall.folder / "amp.wav")
+    both = heard[heard[:, 0].any(axis=1) & heard[:, 2].any(axis=1)]
+    assert len(both) > 0 and np.array_equal(both[:, 0:2], both[:, 2:4])
+
+
+def test_a_device_that_played_its_own_stream_plays_it_on_from_the_sender_that_it_moves_to(hall):
+    route = '{ stream = "music", to = "box" }'
+    plant = EditedPlant(hall, MUSIC, route)
+    plant.start_controller()
+    box, _ = plant.start_device("box"), plant.start_device("amp")
+    plant.await_noise(box, "box", plant.noise)
+    plant.apply(plant.write("moved.toml", MUSIC.replace('"box"', '"amp"'), route))
+    plant.await_noise(box, "box", plant.noise)
+    assert "239.1." in plant.machines["box"].run("ip", "maddress", "show", "dev", "red").stdout
+
+
+def test_real_gear_takes_an_applied_latency_though_its_old_one_was_the_rehearsal_latency(hall):
+    text = GEAR.replace('"100ms"', '"100ms"\nrehearsal_latency = "100ms"')
+    control = hall.add_machine("control", HOSTS["control"])
+    show = as_file(text, hall.folder / "show.toml")
+    controller = control.start_node("controller", show, "--store", hall.folder / "control.db", "--api", API)
+    controller.await_that(lambda: control.run(CORVANE, "route", "list", "--controller", API).returncode == 0)
+    tight = as_file(text.replace('"100ms"', '"50ms"', 1), hall.folder / "tight.toml")
+    controller.await_that(lambda: control.run(CORVANE, "show", "diff", tight, "--controller", API).returncode == 0)
+    assert "latency from 100ms to 50ms" in control.run(CORVANE, "show", "diff", tight, "--controller", API).stdout

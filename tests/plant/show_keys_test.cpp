@@ -1,0 +1,301 @@
+// An apply does what it says, or is refused and changes nothing: the clocks' settings, and then every key in turn.
+#include <gmock/gmock.h>
+#include <toml++/toml.h>
+
+#include <fstream>
+#include <set>
+
+#include "plant/timing/witness.hpp"
+#include "show/export.hpp"
+#include "show/load.hpp"
+
+namespace corvane::test {
+namespace {
+
+using audit::Promise;
+using routing::Outcome;
+using Replacements = std::vector<std::pair<std::string, std::string>>;
+
+constexpr std::string_view kShow = R"(
+name = "Gig"
+switch = [{ name = "core" }, { name = "stage", uplink = "core" }]
+grandmaster = [{ name = "gm-1", switch = "core", priority1 = 10 }, { name = "gm-2", switch = "stage" }]
+controller = [{ name = "control", switch = "core" }]
+device = [{ name = "desk", kind = "console", switch = "core" },
+          { name = "amp", kind = "amplifier", switch = "stage", outputs = 4 },
+          { name = "wedge", kind = "amplifier", switch = "stage", outputs = 8 }]
+stream = [{ name = "mix", from = "desk", channels = 1 }, { name = "talk", from = "desk" }]
+route = [{ stream = "mix", to = "amp" }, { stream = "talk", to = "wedge" }]
+)";
+
+std::string edited(const Replacements& replacements, std::string text = std::string(kShow)) {
+  for (const auto& [old, with] : replacements) text.replace(text.find(old), old.size(), with);
+  return text;
+}
+
+Replacements::value_type on_top(const std::string& line) { return {"\n", line + "\n"}; }
+
+const Replacements::value_type kTransparent = on_top(R"(defaults.switch.ptp = "transparent")");
+
+/// The plant starts from `first`. The files that `events` can name are "1.toml", "2.toml" and so on.
+Rehearsal play(const std::string& first, const std::vector<std::string>& files, int seconds, std::string_view events) {
+  const evidence::Scratch folder;
+  for (int number = 0; const std::string& text : files)
+    std::ofstream(folder.path() / fmt::format("{}.toml", ++number)) << text;
+  const Result<show::Show> show = show::parse_show(first);
+  const Result<show::Scenario> night = show.and_then([&](const show::Show& it) {
+    return show::parse_scenario(fmt::format("duration = '{}s'\nevent = [{}]", seconds, events), it,
+                                folder.path() / "night.toml");
+  });
+  if (!night) throw std::runtime_error(night.error().message);
+  return {*show, *night};
+}
+
+constexpr std::string_view kApply = R"({ at = "4s", do = "apply-show", file = "1.toml" },)";
+
+std::vector<Outcome> outcomes(const Rehearsal& run) {
+  std::vector<Outcome> all;
+  for (const auto& told : run.facts<evidence::Told>("")) all.push_back(told.outcome);
+  return all;
+}
+
+/// By its converters, and not by its own count of gaps.
+testing::AssertionResult played_unbroken(const Rehearsal& run, const std::string& device, Duration from,
+                                         Duration until) {
+  const media::SampleTime first = media::sample_at(run.show().start + from);
+  media::SampleTime next = first;
+  for (const auto& played : run.facts<evidence::Played>(device)) {
+    if (played.stamp + played.samples <= first) continue;
+    if (played.stamp > next) break;
+    next = played.stamp + played.samples;
+  }
+  if (next >= media::sample_at(run.show().start + until)) return testing::AssertionSuccess();
+  return testing::AssertionFailure() << device << " stopped at " << seconds(media::time_of(next) - run.show().start);
+}
+
+void expect_locked_together(const Rehearsal& run, Duration at) {
+  for (const char* device : {"desk", "amp", "wedge"}) EXPECT_EQ(status_at(run, device, at).state, LockState::locked);
+  EXPECT_LT(spread(run, {"desk", "amp", "wedge"}, at), 200ns);
+}
+
+class AppliedCalibration : public testing::TestWithParam<std::tuple<std::string, std::string>> {
+ protected:
+  static std::string with(std::string_view keys) {
+    const auto [links, switches] = GetParam();
+    return edited({on_top(fmt::format("defaults.switch.ptp = '{}'\nlink = [{{ name = '{}', asymmetry = '6us'{} }}]",
+                                      switches, links, keys))});
+  }
+};
+
+TEST_P(AppliedCalibration, TakesEffectAndOutlivesARestartWithNoController) {
+  const Rehearsal run = play(with(""), {with(", calibration = '6us'")}, 22, std::string(kApply) + R"(
+    { at = "12s", do = "power-off", node = "control" },
+    { at = "13s", for = "1s", do = "power-off", node = ["stage-red", "stage-blue", "amp"] })");
+  EXPECT_EQ(outcomes(run), std::vector{Outcome::acknowledged});
+  EXPECT_GT(spread(run, {"desk", "amp"}, 3900ms), 2us);
+  expect_locked_together(run, 11s);
+  expect_locked_together(run, 21s);
+  EXPECT_TRUE(played_unbroken(run, "amp", 3s, 12s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Cables, AppliedCalibration,
+                         testing::Combine(testing::Values("amp.*", "stage-*.up"),
+                                          testing::Values("boundary", "transparent")));
+
+TEST(AnApplyThatAddsDevices, LeavesAClockThatHasHeardNobodyHeldToItsCables) {
+  const std::string first = edited({kTransparent});
+  const std::string more = edited({{R"(name = "wedge")", R"(name = ["wedge", "fill-1", "fill-2", "fill-3"])"}}, first);
+  const Rehearsal run = play(first, {more}, 12, std::string(kApply) + R"(
+    { at = "0s", for = "6s", do = "cut", node = "amp", traffic = "timing" },
+    { at = "0s", do = "delay", node = "amp", traffic = "timing", direction = "down", by = "100us" })");
+  EXPECT_EQ(run.report().verdict(Promise::time), audit::Verdict::held);
+  EXPECT_TRUE(stayed(run, "amp", LockState::unlocked, 0s, 12s));
+}
+
+class ClockSetting : public testing::TestWithParam<const char*> {};
+
+TEST_P(ClockSetting, ChangesBetweenShowsAndKeepsTheRoutes) {
+  const Rehearsal run = play(edited({}), {edited({on_top(GetParam())})}, 26, R"(
+    { at = "3s", do = "add-route", node = "amp", stream = "talk", output = 3 },
+    { at = "4s", for = "8s", do = "power-off", node = ["amp", "wedge"] },
+    { at = "9s", do = "apply-show", file = "1.toml", switched_off = true })");
+  EXPECT_EQ(outcomes(run), std::vector(2, Outcome::acknowledged));
+  expect_locked_together(run, 25s);
+  std::set<media::OutputId> outputs;
+  for (const auto& played : run.facts<evidence::Played>("amp")) {
+    if (played.when > TrueTime{} + 24s) outputs.insert(played.output);
+  }
+  EXPECT_THAT(outputs, testing::ElementsAre(0, 2));
+}
+
+INSTANTIATE_TEST_SUITE_P(Keys, ClockSetting,
+                         testing::Values("drift_ppb = 400", "servo = 'pi'", "ptp_domain = 5", "election = 'stock'"));
+
+TEST(ADeviceWhoseFileHasOtherClockSettings, PlaysOnWhileItsClockStartsAgain) {
+  const Rehearsal run = play(edited({}), {edited({on_top("drift_ppb = 400")})}, 14, R"(
+    { at = "2s", for = "6s", do = "power-off", node = "control" },
+    { at = "3s", for = "100ms", do = "power-off", node = "amp", show = "1.toml", disk = "empty" })");
+  EXPECT_TRUE(played_unbroken(run, "amp", 7s, 13s));
+  EXPECT_TRUE(run.holds({Promise::slew, Promise::align}));
+  expect_locked_together(run, 13s);
+}
+
+TEST(AnApply, ThatLeavesNoMajorityOfTheVotersIsRefused) {
+  const std::string four = edited({{"grandmaster = [", R"(grandmaster = [{ name = "gm-3", switch = "core" },
+      { name = "gm-4", switch = "stage" }, )"}});
+  const std::string fresh = edited({{"gm-1", "gm-3"}, {"gm-2", "gm-4"}});
+  const Rehearsal run =
+      play(edited({}), {four, fresh}, 12, std::string(kApply) + R"({ at = "7s", do = "apply-show", file = "2.toml" })");
+  EXPECT_EQ(outcomes(run), (std::vector{Outcome::acknowledged, Outcome::refused}));
+  expect_locked_together(run, 11s);
+}
+
+TEST(AnApply, ThatRemovesTheControllerWhichTakesItIsRefused) {
+  const Rehearsal run = play(edited({}), {edited({{R"("control")", R"("another")"}})}, 6, kApply);
+  EXPECT_EQ(outcomes(run), std::vector{Outcome::refused});
+}
+
+// ---- Every key
+
+struct Change {
+  std::string key;  ///< as "block.key", or the key alone at the top of the file
+  Replacements replacements;
+  Outcome outcome = Outcome::acknowledged;
+};
+
+void PrintTo(const Change& change, std::ostream* out) { *out << change.key; }
+
+Change at_top(const std::string& key, const std::string& value, Outcome outcome = Outcome::acknowledged) {
+  return {key, {on_top(key + " = " + value)}, outcome};
+}
+
+/// Adds a key to the block that has `mark`.
+Change beside(const std::string& mark, const std::string& key, const std::string& value) {
+  return {key, {{mark, fmt::format("{}, {} = {}", mark, key.substr(key.find('.') + 1), value)}}};
+}
+
+Change of_link(const std::string& key, const std::string& value) {
+  return {"link." + key, {on_top(fmt::format("link = [{{ name = 'stage-*.up', {} = {} }}]", key, value))}};
+}
+
+std::vector<Change> changes() {
+  const std::string wedge = R"(name = "wedge")";
+  const std::string talk = R"(name = "talk")";
+  const std::string route = R"(to = "wedge")";
+  const std::string backup = R"(name = "gm-2")";
+  return {
+      {"name", {{R"(name = "Gig")", "name = 'Encore'\nwas = 'Gig'"}}},
+      at_top("start", "2027-02-01T08:00:00Z", Outcome::refused),
+      at_top("latency", "'6ms'"),
+      at_top("rehearsal_latency", "'50ms'"),
+      at_top("skew_window", "'1ms'"),
+      at_top("stamp_noise", "'2us'"),
+      at_top("uncalibrated", "'3us'"),
+      at_top("venue", "'Stenholt'"),
+      at_top("surveyed", "true"),
+      at_top("grace", "'100ms'"),
+      {"ptp_profile", {on_top("ptp_profile = 'aes67'\nelection = 'show'\nlog_announce_interval = 0")}},
+      at_top("log_announce_interval", "-2"),
+      at_top("time_zone_minutes", "60"),
+      at_top("dscp", "{ timing = 56, audio = 46 }", Outcome::refused),
+      at_top("ptp_domain", "5", Outcome::refused),
+      at_top("election", "'stock'", Outcome::refused),
+      at_top("servo", "'pi'", Outcome::refused),
+      at_top("delay_filter", "'lucky'", Outcome::refused),
+      at_top("drift_ppb", "400", Outcome::refused),
+      {"node.name", {{wedge, "name = 'fill', was = 'wedge'"}, {route, "to = 'fill'"}}},
+      {"node.kind", {{R"("console")", R"("stage-box")"}}},
+      {"node.outputs", {{"outputs = 8", "outputs = 6"}}},
+      beside(wedge, "node.zone", "'pit'"),
+      beside(wedge, "node.delay_samples", "96"),
+      beside(wedge, "node.mute_when_unlocked", "true"),
+      {"node.displays", {{wedge, wedge + ", displays = 1, first_display = 8"}}},
+      beside(backup, "node.priority1", "1"),
+      beside(backup, "node.priority2", "1"),
+      beside(backup, "node.reference", "true"),
+      of_link("length_m", "20"),
+      of_link("rate", "'1G'"),
+      of_link("buffer", "'256KiB'"),
+      of_link("calibration", "'40ns'"),
+      {"stream.name", {{talk, "name = 'cue', was = 'talk'"}, {R"(stream = "talk")", "stream = 'cue'"}}},
+      {"stream.from", {{talk + R"(, from = "desk")", talk + R"(, from = "amp")"}}},
+      beside(talk, "stream.channels", "4"),
+      beside(talk, "stream.packet_samples", "24"),
+      {"route.stream", {{R"(stream = "talk")", "stream = 'mix'"}}},
+      {"route.to", {{route, "to = 'desk'"}}},
+      beside(route, "route.first_channel", "2"),
+      beside(route, "route.channels", "1"),
+      beside(route, "route.output", "3"),
+      beside(route, "route.delay_samples", "480"),
+  };
+}
+
+/// What a crew would see and hear of a plant at `at`.
+std::set<std::string> behaviour(const Rehearsal& run, Duration at) {
+  std::set<std::string> seen;
+  for (const std::string device : {"desk", "amp", show::find_node(run.show(), "fill") ? "fill" : "wedge"}) {
+    seen.insert(fmt::format("{} is in state {}", device[0] == 'f' ? "wedge" : device,
+                            static_cast<int>(status_at(run, device, at).state)));
+    for (const auto& it : run.facts<evidence::Played>(device)) {
+      if (it.stamp + it.samples < media::sample_at(run.show().start + at)) continue;
+      seen.insert(fmt::format("{} plays {} channels from {} on {}, {} samples late",
+                              device[0] == 'f' ? "wedge" : device, it.channels, it.first_channel, it.output,
+                              it.fire - it.stamp));
+    }
+  }
+  return seen;
+}
+
+class EveryKey : public testing::TestWithParam<Change> {};
+
+TEST_P(EveryKey, EndsAsAPlantThatStartedFromTheFileOrIsRefusedAndChangesNothing) {
+  const auto& [key, replacements, outcome] = GetParam();
+  const std::string file = edited(replacements);
+  const Rehearsal run = play(edited({}), {file}, 9, kApply);
+  EXPECT_EQ(outcomes(run), std::vector{outcome});
+  EXPECT_TRUE(played_unbroken(run, "amp", 3s, 8500ms));
+  for (const Promise promise : {Promise::play, Promise::time, Promise::align, Promise::slew, Promise::gaps})
+    EXPECT_NE(run.report().verdict(promise), audit::Verdict::broken) << run.holds().message();
+  const Rehearsal fresh = play(outcome == Outcome::refused ? edited({}) : file, {}, 9, "");
+  EXPECT_EQ(behaviour(run, 8s), behaviour(fresh, 8s));
+}
+
+INSTANTIATE_TEST_SUITE_P(ShowFile, EveryKey, testing::ValuesIn(changes()));
+
+// An export writes every key. Whoever adds one must decide here what an apply does with it.
+TEST(ShowFile, HasNoKeyThatAnApplyIsNotTestedWith) {
+  // These describe hardware, which no apply can change, or say which thing a block is.
+  std::set<std::string> known{"node.error_ppm",
+                              "node.wander_ppb",
+                              "node.ptp",
+                              "node.timing_priority",
+                              "node.network",
+                              "node.uplink",
+                              "node.red",
+                              "node.blue",
+                              "link.asymmetry",
+                              "link.name",
+                              "was",
+                              "node.was",
+                              "stream.was",
+                              "node.voter",
+                              "node.first_display"};
+  for (const Change& change : changes()) known.insert(change.key);
+  for (const Change& change : changes()) {
+    for (const auto& [top, value] : toml::parse(show::to_toml(show::parse_show(edited(change.replacements)).value()))) {
+      const std::string name(top.str());
+      if (!value.is_array_of_tables()) {
+        EXPECT_THAT(known, testing::Contains(name));
+        continue;
+      }
+      const std::string kind = name == "link" || name == "stream" || name == "route" ? name : "node";
+      for (const toml::node& block : *value.as_array()) {
+        for (const auto& [key, ignored] : *block.as_table())
+          EXPECT_THAT(known, testing::Contains(kind + "." + std::string(key.str())));
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace corvane::test
