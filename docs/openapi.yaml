@@ -389,6 +389,7 @@ components:
       properties:
         text: &toml { type: string, description: "The file's content. The controller opens no file that it names: see api.md" }
         file: &file { type: string, description: "The file's name, for error messages" }
+        folder: &folder { type: string, description: "Where the client read the file. A sender looks there for a WAV that is not beside its own show file" }
     Apply:
       type: object
       required: [text]
@@ -398,8 +399,9 @@ components:
         emergency: *emergency
         text: *toml
         file: *file
+        folder: *folder
         may_remove: { type: array, items: *text, description: "The streams and receivers whose routes it may remove, in scenes too; or *" }
-        switched_off: { type: array, items: *text, description: "Receivers that are off, and need not be heard for a change of latency; or *" }
+        switched_off: { type: array, items: *text, description: "Receivers that are off, and need not be heard for a change of latency or of the clocks' settings; or *" }
         if_version: { type: integer, minimum: 0, description: It is refused unless this version is running }
     Adopt:
       type: object
@@ -657,7 +659,7 @@ components:
       type: object
       properties:
         key: { type: string, description: The same for as long as the cause is }
-        cause: { enum: [cable-cut, switch-down, path-down, node-lost, loss, skew, margin, gaps, out-of-place, no-grandmaster, no-backup, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk, round-trip, reference] }
+        cause: { enum: [cable-cut, switch-down, path-down, node-lost, loss, skew, margin, gaps, out-of-place, no-grandmaster, no-backup, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk, round-trip, reference, input] }
         severity: { enum: [warning, unprotected, failing] }
         title: *text
         effect: *text

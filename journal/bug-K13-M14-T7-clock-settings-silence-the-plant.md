@@ -1,0 +1,15 @@
+# An apply of the clocks' settings silenced the plant
+
+**Seen.** A change of `drift_ppb`, `servo`, `delay_filter` or `election` silenced every output for up to 2.5 s with no gap
+reported, and could step clocks. A change of `ptp_domain` silenced them for good.
+
+**Cause.** Every device was destroyed and made again, all at once, and the switches were not told.
+
+**Fix.** Such an apply is refused while a receiver may be playing, and the refusal says how to make it between shows. Our switches
+follow it. A single device that comes with other settings now restarts only its PTP clock, and plays on meanwhile, marked
+unlocked. With another `election` or `ptp_domain` it still starts afresh, since that may be another time.
+
+**Test.** `EveryKey`, `ClockSetting.ChangesBetweenShowsAndKeepsTheRoutes` and
+`ADeviceWhoseFileHasOtherClockSettings.PlaysOnWhileItsClockStartsAgain`.
+
+**Cost.** Those five keys can be changed only with the receivers off.
