@@ -3,6 +3,7 @@
 
 #include "api/request_reader.hpp"
 #include "api/service.hpp"
+#include "routing/table.hpp"
 #include "show/names.hpp"
 #include "show/tree.hpp"
 
@@ -12,19 +13,53 @@ namespace {
 constexpr Duration kBetweenTries = 100ms;
 constexpr int kTries = 20;
 
+/// The store keeps a line for each of the last orders that were obeyed: its id's digest, its contents' and its node.
+/// A node forgets them when it restarts, and an order that names no node may find another by then.
+constexpr char kMemo[] = "orders";
+constexpr std::size_t kMostKept = 256;
+constexpr Duration kBetweenLooks = 5ms;
+constexpr int kLooks = 400;
+
 struct Delivery {
   Call call;
   OrderRequest request;
   std::vector<NodeId> nodes;
 };
 
-void answer(const Delivery& delivery, bool obeyed) {
-  const OrderRequest& request = delivery.request;
-  delivery.call.answer({{"id", request.id},
-                        {"outcome", obeyed ? "acknowledged" : "pending"},
-                        {"reason", fmt::format("{} {} the order", request.node, obeyed ? "took" : "has not confirmed")},
-                        {"node", request.node}},
-                       obeyed ? 200 : 202);
+void answer(const Call& call, const OrderRequest& request, bool obeyed) {
+  call.answer({{"id", request.id},
+               {"outcome", obeyed ? "acknowledged" : "pending"},
+               {"reason", fmt::format("{} {} the order", request.node, obeyed ? "took" : "has not confirmed")},
+               {"node", request.node}},
+              obeyed ? 200 : 202);
+}
+
+Json obeyed_orders(const routing::Desk& desk) {
+  const Json kept = Json::parse(desk.memos()[kMemo], nullptr, false);
+  return kept.is_array() ? kept : Json::array();
+}
+
+/// The node remembers the order too, so a store that cannot save delays the answer only for a while.
+void answer_when_saved(Service& service, const Delivery& delivery, int looks_left) {
+  service.hatch.ask([](routing::Desk& desk) { return !desk.leadership().leading || desk.has_saved_memo(kMemo); },
+                    [=, &service](bool saved) {
+                      if (saved || looks_left == 0) return answer(delivery.call, delivery.request, true);
+                      service.server->after(kBetweenLooks,
+                                            [=, &service] { answer_when_saved(service, delivery, looks_left - 1); });
+                    });
+}
+
+void finish(Service& service, const Delivery& delivery, bool obeyed) {
+  if (!obeyed) return answer(delivery.call, delivery.request, false);
+  service.hatch.ask(
+      [request = delivery.request](routing::Desk& desk) {
+        Json kept = obeyed_orders(desk);
+        if (kept.size() >= kMostKept) kept.erase(0);
+        kept.push_back(Json::array({routing::key_of(request.id), request.digest, request.node}));
+        desk.keep_memo(kMemo, text_of(kept));
+        return true;
+      },
+      [=, &service](bool) { answer_when_saved(service, delivery, kLooks); });
 }
 
 void deliver(Service& service, const Delivery& delivery, int tries_left) {
@@ -39,7 +74,7 @@ void deliver(Service& service, const Delivery& delivery, int tries_left) {
         return obeyed;
       },
       [&service, delivery, tries_left](bool obeyed) {
-        if (obeyed || tries_left == 0) return answer(delivery, obeyed);
+        if (obeyed || tries_left == 0) return finish(service, delivery, obeyed);
         service.server->after(kBetweenTries, [=, &service] { deliver(service, delivery, tries_left - 1); });
       });
 }
@@ -50,11 +85,11 @@ void deliver_in_rig(Service& service, const Delivery& delivery) {
   for (const NodeId node : delivery.nodes) names.push_back(service.show.nodes[node].name);
   const std::string target =
       names.size() == 1 ? std::string(names.front()) : fmt::format("{{{}}}", fmt::join(names, ","));
-  Json event = Json::array({"fault", name(delivery.request.button), "node=" + target});
+  Json event = Json::array({"order", delivery.request.id, name(delivery.request.button), "node=" + target});
   if (delivery.request.button == platform::Button::accept_cable)
     event.push_back(fmt::format("port={}", delivery.request.port));
   service.ask_launcher(delivery.call, event,
-                       [delivery](const Json& reply) { answer(delivery, reply["targets"] != 0); });
+                       [&service, delivery](const Json& reply) { finish(service, delivery, reply["targets"] != 0); });
 }
 
 void give(Service& service, const Delivery& delivery) {
@@ -86,8 +121,6 @@ void post_order(Service& service, const Call& call, OrderRequest request) {
     return set_slewing_clocks(service, call, std::move(request));
   if (request.node.empty()) {
     const std::optional<NodeId> leader = service.lookout.monitor().assessment().grandmaster;
-    if (request.button != platform::Button::declare_off && request.button != platform::Button::found)
-      throw BadRequest{"`node` in the body is missing"};
     if (!leader) return call.refuse(409, "no grandmaster is known to lead; name the node that is to take the order");
     request.node = service.show.nodes[*leader].name;
   }
@@ -104,11 +137,28 @@ void post_order(Service& service, const Call& call, OrderRequest request) {
   give(service, {call, std::move(request), {*node}});
 }
 
+void post_order_once(Service& service, const Call& call, const OrderRequest& asked) {
+  service.hatch.ask(obeyed_orders, [&service, call, request = asked](const Json& kept) mutable {
+    for (const Json& each : kept) {
+      if (each[0] != routing::key_of(request.id)) continue;
+      if (each[1] != request.digest) return call.refuse(409, "another order had that id");
+      request.node = each[2];
+      return answer(call, request, true);
+    }
+    post_order(service, call, request);
+  });
+}
+
 }  // namespace
 
 void serve_orders(Service& service) {
   service.router.add({"POST", "/api/v1/orders", Role::operator_, [&service](const Call& call, std::string_view body) {
-                        post_order(service, call, read_order(call, body));
+                        using enum platform::Button;
+                        const OrderRequest request = read_order(call, body);
+                        const bool needs_node =
+                            request.button != declare_off && request.button != found && request.button != set_clock;
+                        if (request.node.empty() && needs_node) throw BadRequest{"`node` in the body is missing"};
+                        post_order_once(service, call, request);
                       }});
 }
 

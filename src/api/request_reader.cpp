@@ -5,6 +5,7 @@
 #include <random>
 
 #include "media/description.hpp"
+#include "routing/table.hpp"
 #include "show/document.hpp"
 #include "show/load.hpp"
 #include "show/names.hpp"
@@ -232,6 +233,7 @@ OrderRequest read_order(const Call& call, std::string_view body) {
   });
   order.id = request.id.substr(0, routing::kLongestName);
   order.who = request.who.substr(0, routing::kLongestName);
+  order.digest = routing::key_of(fmt::format("{} {} {}", name(order.button), order.port, order.node));
   return order;
 }
 

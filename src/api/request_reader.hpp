@@ -29,6 +29,7 @@ struct OrderRequest {
   platform::Button button{};
   std::string node;  ///< empty for the grandmaster that leads
   PortId port = 0;
+  std::uint64_t digest = 0;  ///< of the three above, as they were asked
 };
 OrderRequest read_order(const Call& call, std::string_view body);
 

@@ -52,6 +52,9 @@ void Herald::obey(const routing::Order& order, Timekeeper& timekeeper) {
   bulletin().last_order = order.id;
   obeyed_after_ = bulletin().sequence;
   look_at_ = send_at_ = clock_.now();
+  if (std::ranges::count(obeyed_, order.id) > 0) return;
+  std::shift_right(obeyed_.begin(), obeyed_.end(), 1);
+  obeyed_.front() = order.id;
   timekeeper.obey({static_cast<platform::Button>(order.button), order.port});
 }
 

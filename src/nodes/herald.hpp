@@ -1,6 +1,7 @@
 // The part of a switch, a grandmaster or a device that sends the controllers its bulletins, and takes their orders.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <span>
 #include <utility>
@@ -61,7 +62,8 @@ class Herald {
   routing::Message message_ = routing::Bulletin{};
   std::optional<routing::SwitchSettings> settings_;
   std::vector<LocalTime> dark_since_;
-  std::uint64_t obeyed_after_ = 0;  ///< the last bulletin that was sent before the last order
+  std::uint64_t obeyed_after_ = 0;          ///< the last bulletin that was sent before the last order
+  std::array<std::uint64_t, 64> obeyed_{};  ///< the ids of the last orders, since a copy of one may come after another
   LocalTime send_at_ = LocalTime::never();
   LocalTime look_at_ = LocalTime::never();
 };

@@ -1,8 +1,13 @@
-"""An operator's order reaches a clock through the controller, on real interfaces."""
+"""An operator's order reaches a clock through the controller, on real interfaces, and is obeyed once."""
 
+import contextlib
+import http.client
 import json
 
+import pytest
 from guests import API, GEAR
+from live import eventually, running, sleep
+from patching import apis_of
 from product import CORVANE, as_file
 
 SHOW = GEAR.replace('name = "gm"', 'name = ["gm", "gm-backup", "gm-truck"]').replace('voters = "devices"', "")
@@ -24,3 +29,37 @@ def test_one_command_gives_a_quorum_to_a_plant_whose_other_voters_are_off(hall):
 
     assert control.run(CORVANE, "order", "declare-off", "amp", "--wait", "300", "--controller", API).returncode == 0
     assert "gm-truck" in control.run(CORVANE, "order", "take-over", "gm-truk", "--wait", "300", "--controller", API).stderr
+
+
+TWO_GRANDMASTERS = """name = "Orders"
+latency = "12ms"
+switch = [{ name = "core" }]
+grandmaster = [{ name = ["gm-1", "gm-2"], switch = "core", priority1 = [100, 110] }]
+controller = [{ name = "control", switch = "core" }]
+device = [{ name = "desk", kind = "console", switch = "core" }, { name = "amp", kind = "amplifier", switch = "core", outputs = 2 }]
+stream = [{ name = "mix", from = "desk" }]
+route = [{ stream = "mix", to = "amp" }]
+"""
+
+
+@pytest.mark.rig
+def test_a_late_copy_of_an_order_is_not_obeyed_again_though_the_store_is_lost(tmp_path):
+    with running("up", as_file(TWO_GRANDMASTERS, tmp_path / "show.toml")) as plant:
+        api = apis_of(plant)["control"]
+        eventually(api.is_settled)
+
+        def order(name, node):
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                return api.send("POST", "/orders", {"order": "take-over", "node": node, "id": name}).status
+
+        for name, node in (("first", "gm-2"), ("second", "gm-1")):
+            assert order(name, node) == 200
+            eventually(lambda: plant.status()["grandmaster"] == node and plant.is_playing())
+            sleep(2)
+        assert order("first", "gm-2") == 200
+        assert order("first", "gm-1") == 409
+        plant.fault("power-off", "node=control", "for=300ms", "disk=empty")
+        sleep(1)
+        eventually(lambda: order("first", "gm-2") == 200)
+        sleep(3)
+        assert plant.status()["grandmaster"] == "gm-1"

@@ -148,6 +148,11 @@ std::string Launcher::answer(const std::string& request) {
   } else if (words.is_array() && words.size() > 1 && words[0] == "fault" &&
              std::ranges::all_of(words, &Json::is_string)) {
     reply = inject({words.begin() + 1, words.end()});
+  } else if (words.is_array() && words.size() > 2 && words[0] == "order" &&
+             std::ranges::all_of(words, &Json::is_string)) {
+    const auto id = words[1].get<std::string>();
+    reply = orders_.contains(id) ? Json{{"targets", 1}} : inject({words.begin() + 2, words.end()});
+    if (reply.contains("targets") && reply["targets"] != 0) orders_.insert(id);
   }
   return reply.dump(-1, ' ', false, Json::error_handler_t::replace);
 }

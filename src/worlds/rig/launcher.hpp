@@ -1,6 +1,7 @@
 // The launcher's main thread while a plant runs: it conducts the scenario, answers the crew, and measures the cost.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "worlds/conductor.hpp"
@@ -69,6 +70,7 @@ class Launcher {
   Errands errands_;
   TrueTime next_progress_;
   std::size_t weighed_ = 0;
+  std::set<std::string> orders_;  ///< the ids of those obeyed. The launcher presses the buttons, so it remembers them
 };
 
 }  // namespace corvane::rig
