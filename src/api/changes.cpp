@@ -22,13 +22,6 @@ int status_of(const Reply& reply) {
   return reply.refusal == routing::Refusal::invalid ? 422 : kByOutcome[static_cast<int>(reply.outcome)];
 }
 
-void answer(const Call& call, const Reply& reply) {
-  Json view = view_of(reply);
-  const int status = status_of(reply);
-  if (status >= 400) view["error"] = reply.reason;
-  call.answer(view, status);
-}
-
 /// The controller knows only that a name is not its own.
 std::string with_suggestion(const show::Show& show, const std::string& reason) {
   const std::size_t open = reason.find(" named \"");
@@ -60,11 +53,9 @@ class Changes {
   }
 
   void submit_with(const Call& call, std::function<Reply(routing::Desk&)> submission) {
-    service_.ask_leader(call, std::move(submission), [this, call, wait = wait_of(call, kUsualWaitMs)](Reply reply) {
-      if (reply.refusal == routing::Refusal::unknown_name)
-        reply.reason = with_suggestion(service_.listed, reply.reason);
-      answer_or_hold(call, reply, wait);
-    });
+    service_.ask_leader(
+        call, std::move(submission),
+        [this, call, wait = wait_of(call, kUsualWaitMs)](const Reply& reply) { answer_or_hold(call, reply, wait); });
   }
 
   /// `unknown` is the status for a request that the leader does not have.
@@ -90,6 +81,14 @@ class Changes {
 
  private:
   using Key = std::pair<std::string, std::uint64_t>;
+
+  void answer(const Call& call, Reply reply) const {
+    if (reply.refusal == routing::Refusal::unknown_name) reply.reason = with_suggestion(service_.listed, reply.reason);
+    Json view = view_of(reply);
+    const int status = status_of(reply);
+    if (status >= 400) view["error"] = reply.reason;
+    call.answer(view, status);
+  }
 
   void answer_or_hold(const Call& call, const Reply& reply, Duration wait) {
     if (reply.outcome != Outcome::pending || wait == 0s) return answer(call, reply);

@@ -49,10 +49,16 @@ void Archive::advance_to(PageNumber end) {
 }
 
 void Archive::relieve(Table& table) {
-  while (table.recent.size() > Table::kMostRecent) {
-    const auto rest = table.recent.begin() + Page::kLength;
-    merge({{end_, {table.recent.begin(), rest}}});
-    table.recent.erase(table.recent.begin(), rest);
+  std::vector<RequestKey>& recent = table.recent;
+  while (recent.size() - open_receipts(recent).size() > Table::kMostRecent) {
+    Page page{end_};
+    auto rest = recent.begin();
+    for (; page.requests.size() < Page::kLength; ++rest) {
+      // A receipt is not open on a page, so its bare key stays behind.
+      if (!is_same_request(rest[0], rest[1])) page.requests.push_back(*rest);
+    }
+    merge({page});
+    recent.erase(recent.begin(), rest);
   }
 }
 
@@ -63,13 +69,18 @@ void Archive::merge(const std::vector<Page>& pages) {
   }
 }
 
-bool Archive::has(RequestKey request) const {
+std::span<const RequestKey> Archive::entries_of(RequestKey request) const {
   if (index_.empty()) {
     for (const auto& [number, requests] : pages_) index_.insert(index_.end(), requests.begin(), requests.end());
-    std::ranges::sort(index_);
+    std::ranges::sort(index_, {}, request_bits);
   }
-  return std::ranges::binary_search(index_, request);
+  return {std::ranges::lower_bound(index_, request_bits(request), {}, request_bits),
+          std::ranges::upper_bound(index_, request_bits(request), {}, request_bits)};
 }
+
+bool Archive::has(RequestKey request) const { return !entries_of(request).empty(); }
+
+std::optional<Receipt> Archive::receipt(RequestKey request) const { return find_receipt(entries_of(request), request); }
 
 std::vector<Page> Archive::pages(PageNumber from, PageNumber until) const {
   std::vector<Page> few;

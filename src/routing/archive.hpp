@@ -3,7 +3,9 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -40,6 +42,7 @@ class Archive {
   void merge(const std::vector<Page>& pages);
 
   bool has(RequestKey request) const;
+  std::optional<Receipt> receipt(RequestKey request) const;
 
   /// The first few, for one message.
   std::vector<Page> pages(PageNumber from, PageNumber until) const;
@@ -56,6 +59,7 @@ class Archive {
 
  private:
   void advance_to(PageNumber end);
+  std::span<const RequestKey> entries_of(RequestKey request) const;
 
   std::string prefix_;
   std::map<PageNumber, std::vector<RequestKey>> pages_;  ///< each in order of key

@@ -149,7 +149,7 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
     troubles_.note_total(Trouble::Kind::directive_not_understood, delivery.from, status->not_understood, arrived);
     term_->hear(leg, device->second, std::move(*status), arrived, now_());
   } else if (auto* handover = std::get_if<Handover>(&*delivery.message)) {
-    term_->hear(device->second, std::move(*handover));
+    term_->hear(device->second, std::move(*handover), now_());
   }
   return true;
 }

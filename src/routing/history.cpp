@@ -39,11 +39,18 @@ void sum_up(Reply& reply) {
   for (const Outcome worse : {Outcome::unprotected, Outcome::superseded, Outcome::refused, Outcome::pending}) {
     if (std::ranges::count(reply.receivers, worse, &Progress::outcome) > 0) reply.outcome = worse;
   }
+  // A refusal says that no part has taken effect.
+  const auto is_refused = [](const Progress& each) { return each.outcome == Outcome::refused; };
+  if (reply.outcome == Outcome::refused && !std::ranges::all_of(reply.receivers, is_refused))
+    reply.outcome = Outcome::superseded;
   if (reply.has_cue() && reply.outcome != Outcome::pending) correct_sample(reply);
   if (reply.outcome == Outcome::refused) reply.refusal = Refusal::invalid;
   reply.reason = some_of(
       reply.receivers, "; ",
-      [&](const Progress& each) { return each.outcome == reply.outcome && !each.reason.empty(); },
+      [&](const Progress& each) {
+        const bool failed_too = reply.outcome == Outcome::superseded && is_refused(each);
+        return (each.outcome == reply.outcome || failed_too) && !each.reason.empty();
+      },
       [](const Progress& each) { return each.receiver + ": " + each.reason; });
   if (!reply.reason.empty()) return;
 
@@ -98,6 +105,8 @@ bool History::complete(const Ticket& ticket, Progress progress) {
   if (reply.has_cue()) {
     std::erase_if(reply.receivers,
                   [](const Progress& each) { return each.outcome == Outcome::acknowledged && !each.from; });
+    // A retry that every receiver answered from its receipt switched nothing.
+    if (reply.receivers.empty()) reply.at.reset();
   }
   sum_up(reply);
   return true;

@@ -9,7 +9,6 @@
 namespace corvane::routing {
 namespace {
 
-constexpr std::size_t kMostWaiting = 1000;
 constexpr Duration kFurthestAhead = 96h;
 
 template <class... Args>
@@ -114,6 +113,23 @@ Request Intake::with_present_names(Request request) const {
     if (save->routes) rename_in(*save->routes);
   }
   return request;
+}
+
+Operations Intake::receivers_of(const Request& request) const {
+  Operations operations;
+  const auto add = [&](const std::string& name) {
+    if (const auto device = receiver_named(name)) operations[*device];
+  };
+  const Request renamed = with_present_names(request);
+  if (const auto* patch = std::get_if<Patch>(&renamed.action)) {
+    for (const Edit& edit : patch->edits) add(edit.receiver);
+  } else if (const auto* save = std::get_if<SaveScene>(&renamed.action)) {
+    for (const Edit& edit : save->routes.value_or(std::vector<Edit>{})) add(edit.receiver);
+    std::ranges::for_each(save->receivers, add);
+  } else if (const auto* recall = std::get_if<RecallScene>(&renamed.action)) {
+    return holders_of(recall->name, {*recall});
+  }
+  return operations;
 }
 
 Intake::Checked<std::size_t> Intake::receiver_named(const std::string& name) const {
@@ -318,8 +334,8 @@ Rejection Intake::unless_taken(Rejection rejection, const Operations& operations
                                      rejection.reason, plant_.devices[unheard->first].name)};
 }
 
-/// Those for a receiver that is not reconciled cannot be judged yet, and are vetted when they leave its queue. So are
-/// those of a retry, which it is too late to refuse as a whole.
+/// Those for a receiver that is not reconciled are vetted when they leave its queue. By then the other receivers have
+/// carried out theirs, so if there are any, the store's table must allow it too. A retry is too late to refuse.
 Intake::Checked<void> Intake::vet(Operations& operations, std::optional<ShowTime> time) const {
   std::map<std::size_t, Streams> streams;
   const bool retried = is_retry(operations.begin()->second.ticket.request, operations);
@@ -329,7 +345,7 @@ Intake::Checked<void> Intake::vet(Operations& operations, std::optional<ShowTime
       return reject(Refusal::none, "{} has {} requests pending already", ledger.device().name, kMostWaiting);
     }
     operation.admitted = stations_[device].reconciled() && !retried;
-    if (!operation.admitted) continue;
+    if (retried || (!operation.admitted && operations.size() == 1)) continue;
     const Result<Change> change = resolve(operation, ledger.outlook(time), ledger.device(), plant_);
     if (!change) return reject(Refusal::invalid, "{}", change.error().message);
     for (const Feed& feed : change->added) streams[device].insert(feed.stream);
@@ -353,7 +369,7 @@ tl::expected<Operations, Rejection> Intake::check(const Request& request, std::o
                      [&](const auto& of_scene) { return split(of_scene.name, {of_scene}, key).map_error(for_now); },
                  },
                  request.action);
-  if (!operations) return operations;
+  if (!operations) return tl::unexpected(unless_taken(operations.error(), receivers_of(request)));
   if (operations->empty()) return reject(Refusal::invalid, "the request names no receiver");
 
   const auto at = sample_for(request, *operations, time, lead);

@@ -12,10 +12,13 @@ namespace corvane::routing {
 /// By position in Plant::devices.
 using Operations = std::map<std::size_t, Operation>;
 
+/// Requests that one receiver can have pending.
+inline constexpr std::size_t kMostWaiting = 1000;
+
 struct Rejection {
   Refusal refusal = Refusal::invalid;  ///< none, if it is only unavailable for now
   std::string reason;
-  bool for_ever = true;  ///< it does not fit the show, whatever the patch and the time
+  bool for_ever = true;  ///< no patch, time or version of the show could grant it
   std::vector<Loss> losses{};
 };
 
@@ -31,6 +34,9 @@ class Intake {
 
   /// The same request, with each unknown name replaced by that of the node or stream that last had it.
   Request with_present_names(Request request) const;
+
+  /// The receivers that `request` names, or that are in its scene, whether or not it makes sense.
+  Operations receivers_of(const Request& request) const;
 
   std::optional<std::size_t> device_named(std::string_view name) const;
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <algorithm>
+#include <span>
 
 #include "routing/stored.hpp"
 
@@ -14,6 +15,10 @@ constexpr Duration kHold = 150ms;
 /// A device that is further behind than this is asked for its table, which costs a round trip.
 constexpr std::size_t kMostAncestors = 16;
 
+/// Of the receipts that wait for a receiver that is away.
+constexpr std::size_t kMostReceipts = 1000;
+
+constexpr char kOvertaken[] = "a later change overtook it";
 constexpr char kOutOfDate[] = "the controller's store was out of date: check the patch, and edit again";
 
 std::string store_key(const Plant::Device& device) { return fmt::format("{}{:08x}", Ledger::kPrefix, device.uid); }
@@ -62,6 +67,32 @@ Change with_unproved_changes(Change change, const Operation& operation, const Ta
   return change;
 }
 
+/// Makes `awaited` end as its receipt says. One that took effect needs only a table of this leader's on both disks.
+void repeat(const Receipt& receipt, Awaited& awaited) {
+  awaited.change = {};
+  awaited.deadline.reset();
+  awaited.ticket.at.reset();
+  awaited.ticket.emergency |= receipt.outcome == Outcome::unprotected;
+  awaited.verdict = receipt.has_failed() ? receipt.outcome : Outcome::pending;
+  awaited.reason = receipt.has_failed() ? fmt::format("an earlier try was {}", name(receipt.outcome)) : "";
+}
+
+/// Whether `later` leaves nothing of `earlier`, given the operations `between` them.
+bool makes_void(const Operation& later, const Operation& earlier, std::span<const Operation> between) {
+  if (earlier.ticket.scheduled || later.ticket.scheduled || later.deed.index() != earlier.deed.index()) return false;
+  const auto scene_of = [](const Operation& it) -> std::string_view {
+    if (const auto* recall = std::get_if<RecallScene>(&it.deed)) return recall->name;
+    if (const auto* deletion = std::get_if<DeleteScene>(&it.deed)) return deletion->name;
+    return {};
+  };
+  const auto stands_between = [&](const Operation& it) {
+    return std::holds_alternative<SaveShare>(it.deed) ||
+           (scene_of(it) == scene_of(earlier) && it.deed.index() != earlier.deed.index());
+  };
+  return !scene_of(earlier).empty() && scene_of(later) == scene_of(earlier) &&
+         std::ranges::none_of(between, stands_between);
+}
+
 bool can_settle(const Awaited& awaited, const Table& table) {
   return awaited.verdict == Outcome::pending && awaited.settled == 0 && !table.cue(awaited.ticket.request);
 }
@@ -89,8 +120,12 @@ void Ledger::hold_fitted(const Table& table) {
     });
     return outputs;
   };
-  const std::optional<Table> fitted = plant_.refit(table, device_);
-  misfit_ |= fitted && outputs_in(*fitted) < outputs_in(table);
+  std::optional<Table> fitted = plant_.refit(table, device_);
+  if (fitted && outputs_in(*fitted) < outputs_in(table)) {
+    misfit_ = true;
+    for (const Receipt& open : open_receipts(table.recent)) close_receipt(fitted->recent, open);
+  }
+  has_orphans_ = true;
   hold(fitted.value_or(table));
 }
 
@@ -117,22 +152,23 @@ bool Ledger::take_first_table(bool was_provisional) {
 }
 
 void Ledger::abandon(const std::string& reason) {
-  const auto may_be_armed = [&](const Ticket& ticket) { return ticket.at && !device_.removed; };
+  // The receiver may be armed for it, or may have carried it out.
+  const auto table_may_tell = [&](const Ticket& ticket) { return (ticket.at || ticket.parts > 0) && !device_.removed; };
   const auto queue_as_lost = [&](Ticket ticket) {
     ticket.at.reset();
     enqueue({Lost{}, ticket});
   };
   for (const Operation& operation : std::exchange(record_.queued, {})) {
-    if (may_be_armed(operation.ticket)) {
-      queue_as_lost(operation.ticket);
-    } else if (!device_.removed && (is_withdrawal(operation) || std::holds_alternative<Lost>(operation.deed))) {
+    if (!device_.removed && (is_withdrawal(operation) || std::holds_alternative<Lost>(operation.deed))) {
       enqueue(operation);
+    } else if (table_may_tell(operation.ticket)) {
+      queue_as_lost(operation.ticket);
     } else {
       turn_away(operation.ticket, Outcome::superseded, reason);
     }
   }
   std::erase_if(record_.awaited, [&](const Awaited& awaited) {
-    if (awaited.verdict != Outcome::pending || !may_be_armed(awaited.ticket)) return false;
+    if (awaited.verdict != Outcome::pending || !table_may_tell(awaited.ticket)) return false;
     queue_as_lost(awaited.ticket);
     return true;
   });
@@ -165,6 +201,7 @@ bool Ledger::load(Bytes stored) {
     saved_ = {found->table, found->table.id()};
     record_.unacknowledged = std::move(found->unacknowledged);
   }
+  record_.receipts = std::move(found->receipts);
   if (found->fingerprint != plant_.fingerprint(found->streams)) return true;
 
   record_.queued = std::move(found->queued);
@@ -189,9 +226,9 @@ void Ledger::note_held(TableId theirs) {
 /// Whether a request of the table may have been acknowledged, or has been seen to reach the device.
 bool Ledger::counts(RequestKey request) const {
   const auto is_its = [&](const Awaited& awaited) {
-    return awaited.ticket.request == request && awaited.version > in_service_.value_or(0);
+    return is_same_request(awaited.ticket.request, request) && awaited.version > in_service_.value_or(0);
   };
-  return std::ranges::none_of(record_.awaited, is_its) && std::ranges::count(record_.unacknowledged, request) == 0;
+  return std::ranges::none_of(record_.awaited, is_its) && !find_receipt(record_.unacknowledged, request);
 }
 
 /// Show time can go back, so the two are ordered by the requests that each has taken in. Their versions decide only
@@ -199,9 +236,11 @@ bool Ledger::counts(RequestKey request) const {
 void Ledger::meet(const Table& theirs, const std::vector<Page>& pages) {
   Archive their_archive(device_.uid);
   their_archive.merge(pages);
-  const bool they_have_more = std::ranges::any_of(theirs.recent, [&](RequestKey it) { return !took(it); });
-  const bool we_have_more = std::ranges::any_of(
-      record_.table.recent, [&](RequestKey it) { return !theirs.took(it) && !their_archive.has(it) && counts(it); });
+  const bool they_have_more =
+      std::ranges::any_of(not_failed(theirs.recent, plant_.devices.size()), [&](RequestKey it) { return !took(it); });
+  const bool we_have_more =
+      std::ranges::any_of(not_failed(record_.table.recent, plant_.devices.size()),
+                          [&](RequestKey it) { return !theirs.took(it) && !their_archive.has(it) && counts(it); });
   // An archive forgets, so a table that is very far behind looks like a fork.
   const auto [fewer, more] = std::minmax({archive_.end(), their_archive.end()});
   const bool can_tell = more - fewer < Archive::kMostPages;
@@ -243,12 +282,16 @@ void Ledger::adopt(const Table& table) {
   is_adopted_ = true;
   hold_fitted(table);
   touch();
+  // What took effect only in a history that has been abandoned may be tried again.
+  std::erase_if(record_.receipts,
+                [&](const Receipt& it) { return !it.has_failed() && it.parts > 0 && !took(it.request); });
   for (Awaited& awaited : record_.awaited) {
     awaited.revision = revision_;
     if (took(awaited.ticket.request)) {
       awaited.version = id_.version;
       awaited.settled = 0;
       if (record_.table.cue(awaited.ticket.request)) awaited.verdict = Outcome::pending;
+      if (const auto known = receipt(awaited.ticket.request); known && known->is_final()) repeat(*known, awaited);
     } else if (awaited.verdict == Outcome::pending) {
       awaited.verdict = Outcome::superseded;
       awaited.reason = kOutOfDate;
@@ -270,6 +313,98 @@ void Ledger::adopt(const std::vector<Page>& pages) {
 void Ledger::enqueue(Operation operation) {
   record_.queued.push_back(std::move(operation));
   touch();
+}
+
+void Ledger::date_queue(ShowTime time) {
+  for (Operation& operation : record_.queued) operation.accepted = operation.accepted.value_or(time);
+}
+
+void Ledger::make_room() {
+  std::vector<Awaited>& awaited = record_.awaited;
+  const auto is_in_feeds = [&](const Awaited& it) {
+    return it.verdict == Outcome::pending && it.ticket.show == 0 && !it.change.cleared.empty() &&
+           !record_.table.cue(it.ticket.request);
+  };
+  for (auto earlier = awaited.begin(); earlier != awaited.end(); ++earlier) {
+    const auto repeats_it = [&](const Awaited& later) { return later.change == earlier->change && is_in_feeds(later); };
+    if (!is_in_feeds(*earlier) || std::none_of(earlier + 1, awaited.end(), repeats_it)) continue;
+    supersede([&](const Awaited& it) { return &it == &*earlier; });
+    return;
+  }
+  std::vector<Operation>& queued = record_.queued;
+  for (auto earlier = queued.begin(); earlier != queued.end(); ++earlier) {
+    const auto later = std::find_if(earlier + 1, queued.end(), [&, end = earlier + 1](const Operation& it) mutable {
+      return makes_void(it, *earlier, {earlier + 1, end++});
+    });
+    if (later == queued.end()) continue;
+    turn_away(earlier->ticket, Outcome::superseded, kOvertaken);
+    queued.erase(earlier);
+    return;
+  }
+}
+
+bool Ledger::is_armed(RequestKey request) const {
+  bool armed = record_.table.cue(request) != nullptr;
+  for (const Operation& operation : record_.queued) {
+    const auto* withdrawal = std::get_if<Withdrawal>(&operation.deed);
+    if (withdrawal && withdrawal->request == request) return false;
+    armed |= operation.ticket.request == request && operation.ticket.scheduled && !took(request);
+  }
+  return armed && !record_.table.withdrawal(request);
+}
+
+/// The first outcome stands, so the table's comes before one that waits for it.
+std::optional<Receipt> Ledger::receipt(RequestKey request, const Table& table) const {
+  const auto noted = std::ranges::find(record_.receipts, request, &Receipt::request);
+  std::optional<Receipt> found;
+  for (const auto& each : {find_receipt(table.recent, request), archive_.receipt(request),
+                           noted == record_.receipts.end() ? std::nullopt : std::optional(*noted)}) {
+    if (each && (!found || !found->is_final())) found = each;
+  }
+  return found;
+}
+
+void Ledger::note(const Receipt& receipt) {
+  if (const auto known = this->receipt(receipt.request); known && known->is_final()) return;
+  if (record_.receipts.size() >= kMostReceipts) record_.receipts.erase(record_.receipts.begin());
+  record_.receipts.push_back(receipt);
+}
+
+void Ledger::acknowledge_orphans() {
+  has_orphans_ = false;
+  for (Receipt open : open_receipts(record_.table.recent)) {
+    const auto awaited =
+        std::ranges::find(record_.awaited, open.request, [](const Awaited& it) { return it.ticket.request; });
+    if (awaited != record_.awaited.end()) continue;
+    if (record_.table.cue(open.request)) {
+      has_orphans_ = true;
+      continue;
+    }
+    open.outcome = record_.table.withdrawal(open.request) ? Outcome::superseded : Outcome::acknowledged;
+    note(open);
+  }
+}
+
+bool Ledger::owes_receipts() const {
+  return std::ranges::any_of(record_.receipts, [&](const Receipt& it) { return !took(it.request); });
+}
+
+/// Leaves open only the receipts of what `next` has not overwritten.
+void Ledger::write_receipts(Table& next) {
+  for (const Awaited& awaited : record_.awaited) {
+    if (awaited.verdict != Outcome::pending && awaited.ticket.parts > 0) note(awaited.ticket.receipt(awaited.verdict));
+  }
+  for (const Receipt& receipt : std::exchange(record_.receipts, {})) {
+    const auto known = this->receipt(receipt.request, next);
+    if (!known || !known->is_final()) close_receipt(next.recent, receipt);
+  }
+  if (!has_orphans_ || next.feeds == record_.table.feeds) return;
+  for (const Receipt& open : open_receipts(next.recent)) {
+    const Cue* folded = record_.table.cue(open.request);
+    const bool is_whole = next.cue(open.request) || (folded && holds(folded->change, next.feeds));
+    const auto is_its = [&](const Awaited& it) { return it.ticket.request == open.request; };
+    if (!is_whole && std::ranges::none_of(record_.awaited, is_its)) close_receipt(next.recent, open);
+  }
 }
 
 bool Ledger::is_open(RequestKey request) const {
@@ -298,29 +433,43 @@ void Ledger::postpone(RequestKey request, media::SampleTime at, std::int64_t sam
   hold(std::move(next));
 }
 
-void Ledger::turn_away(const Ticket& ticket, Outcome verdict, std::string reason) {
-  record_.awaited.push_back({.ticket = ticket, .verdict = verdict, .reason = std::move(reason), .revision = touch()});
+void Ledger::turn_away(const Ticket& ticket, Outcome verdict, std::string reason, Version version) {
+  record_.awaited.push_back(
+      {.ticket = ticket, .version = version, .verdict = verdict, .reason = std::move(reason), .revision = touch()});
 }
 
 /// A retry of something that the table has taken in, though the store has forgotten it: prove it, but do not redo it.
 void Ledger::await_again(const Operation& operation, const Table& table, ShowTime device_time) {
+  const RequestKey request = operation.ticket.request;
   Awaited awaited{.ticket = operation.ticket, .version = table.version, .held_until = device_time + kHold};
   awaited.ticket.at.reset();
   awaited.ticket.scheduled = false;
-  if (const Cue* cue = table.cue(operation.ticket.request)) {
+  const std::optional<Receipt> known = receipt(request, table);
+  // The table that an old operation met is gone, unless that was the last, so there is no telling what it did.
+  const bool is_last = !table.recent.empty() && is_same_request(table.recent.back(), request);
+  const bool can_tell =
+      !std::holds_alternative<Lost>(operation.deed) && (!operation.inherited || !is_relative(operation) || is_last);
+  if (known && known->digest != 0 && operation.ticket.parts > 0 &&
+      known->digest != short_digest(operation.ticket.digest)) {
+    awaited.ticket.parts = 0;  // the receipt is the other request's
+    return turn_away(awaited.ticket, Outcome::refused, "another request had that id");
+  }
+  if (const Cue* cue = table.cue(request)) {
     awaited.ticket.at = cue->at;
     awaited.ticket.scheduled = cue->scheduled;
     awaited.change = cue->change;
-  } else if (std::holds_alternative<Lost>(operation.deed)) {
-    return turn_away(operation.ticket, Outcome::superseded, "the store lost track of it");
-  } else if (operation.inherited && is_relative(operation) &&
-             (table.recent.empty() || table.recent.back() != operation.ticket.request)) {
-    // The table that it met is gone, so there is no telling what would prove it.
-    return turn_away(operation.ticket, Outcome::superseded, kOutOfDate);
-  } else if (auto change = resolve({operation.deed}, table, device_, plant_); change && holds(*change, table.feeds)) {
+  } else if (known && known->is_final()) {
+    repeat(*known, awaited);
+  } else if (auto change = resolve({operation.deed}, table, device_, plant_);
+             can_tell && change && holds(*change, table.feeds)) {
     awaited.change = std::move(*change);
+  } else if (std::ranges::count(open_receipts(table.recent), request, &Receipt::request) > 0 &&
+             table.feeds == record_.table.feeds) {
+    // All that it did is still in the table, so a proof of the whole table will do.
+    awaited.change = {{kAllOutputs}, table.feeds};
   } else {
-    return turn_away(operation.ticket, Outcome::superseded, "it was applied once, and has been changed since");
+    const char* reason = can_tell ? "it was applied once, and has been changed since" : kOutOfDate;
+    return turn_away(operation.ticket, Outcome::superseded, reason);
   }
   awaited.revision = touch();
   record_.awaited.push_back(std::move(awaited));
@@ -328,6 +477,8 @@ void Ledger::await_again(const Operation& operation, const Table& table, ShowTim
 
 void Ledger::withdraw(const Operation& operation, Table& next, ShowTime device_time) {
   const auto& [request, at] = std::get<Withdrawal>(operation.deed);
+  if (const auto known = receipt(operation.ticket.request, next); known && known->is_final())
+    return await_again(operation, next, device_time);
   if (!took(operation.ticket.request, next)) {
     // An empty change has no cue, so only the time tells a cue that has been folded from one that never was.
     const bool folded =
@@ -376,7 +527,7 @@ bool Ledger::would_overtake(const Change& change, const Table& table, ShowTime d
 
 bool Ledger::has_work(std::optional<ShowTime> device_time) const {
   const auto is_due = [&](const Cue& cue) { return device_time && cue.is_due(media::sample_at(*device_time)); };
-  return !record_.queued.empty() || std::ranges::any_of(record_.table.cues, is_due) ||
+  return !record_.queued.empty() || owes_receipts() || std::ranges::any_of(record_.table.cues, is_due) ||
          std::ranges::any_of(record_.awaited,
                              [&](const Awaited& awaited) { return can_settle(awaited, record_.table); });
 }
@@ -386,11 +537,61 @@ bool Ledger::supersede(const std::function<bool(const Awaited&)>& overtaken) {
   for (Awaited& awaited : record_.awaited) {
     if (awaited.verdict != Outcome::pending || !overtaken(awaited)) continue;
     awaited.verdict = Outcome::superseded;
-    awaited.reason = "a later change overtook it";
+    awaited.reason = kOvertaken;
     awaited.revision = touch();
     any = true;
   }
   return any;
+}
+
+/// Folds the cues that come before a request that was `accepted` then, and brings the rest up to date.
+void Ledger::fold(Table& next, ShowTime device_time, std::optional<ShowTime> accepted) {
+  const std::vector<RequestKey> incomplete = resolve_cues(next, device_, plant_);
+  for (const Cue& cue : next.cues) {
+    if (cue.steps.empty()) continue;
+    for (Awaited& awaited : record_.awaited) {
+      if (awaited.ticket.request == cue.request) awaited.change = cue.change;
+    }
+  }
+  next.fold_cues(media::sample_at(device_time), accepted);
+  for (const RequestKey request : incomplete) {
+    if (next.cue(request)) continue;
+    supersede([&](const Awaited& awaited) { return awaited.ticket.request == request; });
+    Receipt overtaken = receipt(request, next).value_or(Receipt{request});
+    overtaken.outcome = Outcome::superseded;
+    note(overtaken);
+  }
+}
+
+/// False if `operation` must wait.
+bool Ledger::take(const Operation& operation, Table& next, ShowTime device_time, bool patient,
+                  const std::function<Result<>(const Change&)>& admit, const Feeds& playing) {
+  const Ticket& ticket = operation.ticket;
+  if (took(ticket.request, next) || receipt(ticket.request, next)) {
+    await_again(operation, next, device_time);
+    return true;
+  }
+  if (ticket.parts > 0 && receipt(refusal_key(ticket.request, ticket.digest), next)) {
+    turn_away(ticket, Outcome::refused, kRefusedBefore);
+    return true;
+  }
+  const Result<Change> change = resolve(operation, next, device_, plant_);
+  const Result<> allowed =
+      change.and_then([&](const Change& it) { return operation.admitted ? Result<>() : admit(it); });
+  if (!allowed) {
+    // An earlier leader may have run it, in a history that is lost. The receipt keeps any later one from doing so.
+    const Outcome verdict = operation.inherited ? Outcome::superseded : Outcome::refused;
+    turn_away(ticket, verdict, allowed.error().message, next.version);
+    return true;
+  }
+  if (would_switch_too_soon(ticket, *change, next)) return false;
+  const Change to_prove = with_unproved_changes(*change, operation, next, record_.awaited, playing);
+  if (!ticket.at && would_overtake(to_prove, next, device_time, patient)) return false;
+  enact(operation, *change, next);
+  const ShowTime due = std::max(device_time, media::time_of(ticket.at.value_or(media::SampleTime{})));
+  record_.awaited.push_back(
+      {.ticket = ticket, .change = to_prove, .version = next.version, .held_until = due + kHold, .revision = touch()});
+  return true;
 }
 
 bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Result<>(const Change&)>& admit,
@@ -398,39 +599,20 @@ bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Resul
   Table next = record_.table;
   next.parent = id_;
   next.version = std::max(id_.version + 1, static_cast<Version>(std::max<std::int64_t>(device_time.ns, 0) / 1000));
-  const bool urgent = issue_urgent(next, device_time);
-  next.fold_cues(media::sample_at(device_time));
+  const bool urgent = issue_urgent(next, device_time) || owes_receipts();
+  // A receiver that was away takes its requests and its cues in the order in which the others took them.
+  auto operation = record_.queued.begin();
+  const auto fold_until_next = [&] {
+    fold(next, device_time, operation == record_.queued.end() ? std::nullopt : operation->accepted);
+  };
+  fold_until_next();
   // Before the queue can happen to restore one, and so lend it a proof from when it was not in force.
   const bool dismissed = supersede(
       [&](const Awaited& awaited) { return can_settle(awaited, next) && !holds(awaited.change, next.feeds); });
 
-  auto operation = record_.queued.begin();
-  for (; operation != record_.queued.end(); ++operation) {
-    const Ticket& ticket = operation->ticket;
-    if (took(ticket.request, next)) {
-      await_again(*operation, next, device_time);
-      continue;
-    }
-    const Result<Change> change = resolve(*operation, next, device_, plant_);
-    const Result<> allowed =
-        change.and_then([&](const Change& it) { return operation->admitted ? Result<>() : admit(it); });
-    if (!allowed) {
-      // A refusal says that nothing changes, but any copy of the store that has the operation queued may run it.
-      const bool was_stored = operation->inherited || queued_in_store_.contains(ticket.request);
-      turn_away(ticket, was_stored ? Outcome::superseded : Outcome::refused, allowed.error().message);
-      continue;
-    }
-    if (would_switch_too_soon(ticket, *change, next)) break;
-    const Change to_prove = with_unproved_changes(*change, *operation, next, record_.awaited, playing);
-    if (!ticket.at && would_overtake(to_prove, next, device_time, patient)) break;
-    enact(*operation, *change, next);
-    next.fold_cues(media::sample_at(device_time));
-    const ShowTime due = std::max(device_time, media::time_of(ticket.at.value_or(media::SampleTime{})));
-    record_.awaited.push_back({.ticket = ticket,
-                               .change = to_prove,
-                               .version = next.version,
-                               .held_until = due + kHold,
-                               .revision = touch()});
+  while (operation != record_.queued.end() && take(*operation, next, device_time, patient, admit, playing)) {
+    ++operation;
+    fold_until_next();
   }
   const bool moved = urgent || operation != record_.queued.begin();
   record_.queued.erase(record_.queued.begin(), operation);
@@ -439,6 +621,10 @@ bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Resul
       std::ranges::none_of(record_.awaited, settles))
     return false;
 
+  // The table that overwrites a request says so itself, or it could later pass for acknowledged.
+  supersede(
+      [&](const Awaited& awaited) { return !next.cue(awaited.ticket.request) && !holds(awaited.change, next.feeds); });
+  write_receipts(next);
   touch();
   for (Awaited& awaited : record_.awaited) {
     if (!settles(awaited)) continue;
@@ -467,8 +653,6 @@ void Ledger::retire(const std::function<bool(const Awaited&)>& done) {
 
 void Ledger::begin_save(Transaction& transaction) {
   saving_ = {record_.table, id_, revision_};
-  queued_in_store_.clear();
-  for (const Operation& operation : record_.queued) queued_in_store_.insert(operation.ticket.request);
   record_.streams = record_.queued.empty() && record_.awaited.empty() ? 0 : plant_.streams.size();
   record_.fingerprint = plant_.fingerprint(record_.streams);
   transaction[store_key(device_)] = to_stored(record_);
@@ -487,11 +671,18 @@ Table Ledger::outlook(std::optional<ShowTime> time) const {
   for (const Operation& operation : record_.queued) {
     if (is_withdrawal(operation) && !took(operation.ticket.request, table)) enact(operation, {}, table);
   }
-  if (time) table.fold_cues(media::sample_at(*time));
+  const auto fold_until = [&](std::size_t next) {
+    resolve_cues(table, device_, plant_);
+    if (!time) return;
+    table.fold_cues(media::sample_at(*time), next < record_.queued.size() ? record_.queued[next].accepted : time);
+  };
+  fold_until(0);
   table.feeds = table.feeds_soon();
   std::erase_if(table.cues, [](const Cue& cue) { return !cue.scheduled; });
-  for (Operation operation : record_.queued) {
+  for (std::size_t next = 0; next < record_.queued.size(); fold_until(++next)) {
+    Operation operation = record_.queued[next];
     if (took(operation.ticket.request, table) || table.withdrawal(operation.ticket.request)) continue;
+    if (std::holds_alternative<Lost>(operation.deed)) continue;
     if (!operation.ticket.scheduled) operation.ticket.at.reset();
     if (const auto change = resolve(operation, table, device_, plant_)) enact(operation, *change, table);
   }
@@ -517,7 +708,12 @@ Streams Ledger::streams(std::optional<ShowTime> time) const {
   Table table = record_.table;
   if (time) table.fold_cues(media::sample_at(*time));
   add(table.feeds);
-  for (const Cue& cue : table.cues) add(cue.change.added);
+  for (const Cue& cue : table.cues) {
+    add(cue.change.added);
+    for (const Step& step : cue.steps) {
+      if (step.names_stream()) streams.insert(step.feed.stream);
+    }
+  }
   for (const Operation& operation : record_.queued) {
     const auto change = resolve(operation, table, device_, plant_);
     if (!change) continue;

@@ -3,7 +3,6 @@
 
 #include <functional>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -44,6 +43,7 @@ class Ledger {
     std::uint64_t fingerprint = 0;  ///< of the first so many `streams`, which give the two lists their meaning
     std::uint64_t streams = 0;
     std::vector<RequestKey> unacknowledged{};  ///< the table's recent requests that were superseded
+    std::vector<Receipt> receipts{};           ///< that go into the next version of the table
   };
 
   Ledger(const Plant& plant, const Plant::Device& device);
@@ -83,7 +83,28 @@ class Ledger {
   /// Whether a request has gone into the table, now or long ago.
   bool took(RequestKey request) const { return took(request, record_.table); }
 
+  /// What is known here of a request, even if it is not in the table yet.
+  std::optional<Receipt> receipt(RequestKey request) const { return receipt(request, record_.table); }
+
+  /// Keeps a request's outcome. That is worth a version of its own only if the table has not met the request.
+  void note(const Receipt& receipt);
+
+  /// Whether the table has open receipts that an earlier leader may have left.
+  bool has_orphans() const { return has_orphans_; }
+
+  /// The device has saved the whole table and proved all its routes, so those requests have taken effect.
+  void acknowledge_orphans();
+
   void enqueue(Operation operation);
+
+  /// Gives `time` to the operations that were accepted before the controller knew the time.
+  void date_queue(ShowTime time);
+
+  /// Supersedes one request that a later one makes void, if there is any.
+  void make_room();
+
+  /// Whether the table or the queue has a scheduled cue of `request`, which is not being withdrawn.
+  bool is_armed(RequestKey request) const;
 
   /// Whether a request is queued or awaited.
   bool is_open(RequestKey request) const;
@@ -142,10 +163,16 @@ class Ledger {
   bool counts(RequestKey request) const;
   void adopt(const Table& table);
   void outrank(Version version);
+  std::optional<Receipt> receipt(RequestKey request, const Table& table) const;
+  bool owes_receipts() const;
+  void write_receipts(Table& next);
+  void fold(Table& next, ShowTime device_time, std::optional<ShowTime> accepted);
+  bool take(const Operation& operation, Table& next, ShowTime device_time, bool patient,
+            const std::function<Result<>(const Change&)>& admit, const Feeds& playing);
   void hold(Table table);
   void hold_fitted(const Table& table);
   void abandon(const std::string& reason);
-  void turn_away(const Ticket& ticket, Outcome verdict, std::string reason);
+  void turn_away(const Ticket& ticket, Outcome verdict, std::string reason, Version version = 0);
   bool issue_urgent(Table& next, ShowTime device_time);
   void withdraw(const Operation& operation, Table& next, ShowTime device_time);
   void await_again(const Operation& operation, const Table& table, ShowTime device_time);
@@ -158,14 +185,14 @@ class Ledger {
   TableId id_;
   Revision revision_ = 0;
   bool misfit_ = false;
-  std::set<RequestKey> queued_in_store_;  ///< as of the last begin_save()
-  std::vector<TableId> ancestors_;        ///< the last few tables that led to this one
-  TableId held_;                          ///< the last table of this history, or older than it, that the device had
-  bool is_adopted_ = false;               ///< the table came from the device, and nothing has been acknowledged since
-  std::optional<Version> in_service_;     ///< the last version that this leader has seen the device hold
+  std::vector<TableId> ancestors_;     ///< the last few tables that led to this one
+  TableId held_;                       ///< the last table of this history, or older than it, that the device had
+  bool is_adopted_ = false;            ///< the table came from the device, and nothing has been acknowledged since
+  std::optional<Version> in_service_;  ///< the last version that this leader has seen the device hold
   Revision chosen_ = 0;
   std::optional<Table> set_aside_;  ///< the table that lost the last fork, until it is saved
   std::optional<Table> untold_fork_;
+  bool has_orphans_ = false;
   Snapshot saving_;
   Snapshot saved_;
 };

@@ -1,6 +1,8 @@
 #include "routing/operation.hpp"
 
 #include <algorithm>
+#include <tuple>
+#include <utility>
 
 #include "base/overloaded.hpp"
 
@@ -10,6 +12,12 @@ namespace {
 // These bound a table, which travels whole.
 constexpr std::size_t kMostShares = 256;
 constexpr std::size_t kMostCues = 256;
+
+/// A route that a later apply has narrowed or removed still replaces whatever fed its outputs.
+Change add_what_fits(const Feed& feed, const Plant::Device& device, const Plant& plant) {
+  const std::optional<Feed> part = plant.part_that_fits(feed, plant.stream(feed.stream).source.stream.format, device);
+  return {{feed.outputs}, part ? Feeds{*part} : Feeds{}};
+}
 
 Result<Change> resolve_step(const Step& step, const Feeds& feeds, const Plant::Device& device, const Plant& plant) {
   const Span asked = step.feed.outputs;
@@ -31,13 +39,29 @@ Result<Change> resolve_step(const Step& step, const Feeds& feeds, const Plant::D
     feed.first_channel = step.feed.first_channel;
   }
   if (step.verb == Verb::delay) feed.delay_samples = step.feed.delay_samples;
+  if (step.cut) return add_what_fits(feed, device, plant);
   return check_fit(feed, device, plant).map([&] { return Change{{feed.outputs}, {feed}}; });
 }
 
-/// A route that a later apply has narrowed or removed still replaces whatever fed its outputs.
-Change add_what_fits(const Feed& feed, const Plant::Device& device, const Plant& plant) {
-  const std::optional<Feed> part = plant.part_that_fits(feed, plant.stream(feed.stream).source.stream.format, device);
-  return {{feed.outputs}, part ? Feeds{*part} : Feeds{}};
+/// Carries out one step's change on `feeds`, and adds it to `whole`.
+void take_step(const Change& change, Feeds& feeds, Change& whole) {
+  routing::apply(change, feeds);
+  routing::apply(change, whole.added);
+  const Span cleared = change.cleared.front();
+  if (std::ranges::count(whole.cleared, cleared) == 0) whole.cleared.push_back(cleared);
+}
+
+/// Leaves out the steps that cannot be carried out on `feeds`. The flag is true if there are none, and none is cut.
+std::pair<Change, bool> resolve_what_can_be(const std::vector<Step>& steps, Feeds feeds, const Plant::Device& device,
+                                            const Plant& plant) {
+  Change whole;
+  bool in_full = true;
+  for (const Step& step : steps) {
+    const Result<Change> change = resolve_step(step, feeds, device, plant);
+    if (change) take_step(*change, feeds, whole);
+    in_full &= change && !step.cut;
+  }
+  return {whole, in_full};
 }
 
 /// An apply has changed the show already, so it cannot be refused here.
@@ -53,10 +77,7 @@ Result<Change> resolve_steps(const Steps& steps, bool of_apply, Feeds feeds, con
       Result<Change> change = resolve_step(step, feeds, device, plant);
       if (!change && of_apply) change = add_what_fits(step.feed, device, plant);
       if (!change) return change;
-      routing::apply(*change, feeds);
-      routing::apply(*change, whole.added);
-      const Span cleared = change->cleared.front();
-      if (std::ranges::count(whole.cleared, cleared) == 0) whole.cleared.push_back(cleared);
+      take_step(*change, feeds, whole);
     }
   }
   return whole;
@@ -70,11 +91,16 @@ Result<Change> check_unarmed(const std::string& scene, const Table& table) {
               cue->id);
 }
 
-Cue cue_of(const Operation& operation, const Change& change) {
+Cue cue_of(const Operation& operation, const Change& change, const Table& table) {
   const Ticket& ticket = operation.ticket;
   const auto* recall = std::get_if<RecallScene>(&operation.deed);
-  return {*ticket.at, ticket.scheduled, ticket.request,
+  Cue cue{*ticket.at, ticket.scheduled, ticket.request,
           change,     operation.id,     recall && ticket.scheduled ? recall->name : ""};
+  // Only a scheduled cue can come before one for the earliest safe sample: all other changes wait for that.
+  const bool may_be_overtaken = ticket.scheduled || std::ranges::any_of(table.cues, &Cue::scheduled);
+  const auto* steps = std::get_if<Steps>(&operation.deed);
+  if (steps && may_be_overtaken && is_relative(operation)) cue.steps = steps->list;
+  return cue;
 }
 
 }  // namespace
@@ -132,7 +158,10 @@ Result<Change> resolve(const Operation& operation, const Table& table, const Pla
   if (ticket.at && table.cues.size() >= kMostCues)
     return fail("{} has {} cues waiting already", device.name, kMostCues);
   return std::visit(Overloaded{
-                        [&](const Steps& steps) {
+                        [&](const Steps& steps) -> Result<Change> {
+                          // Others are armed for it, and by its time it may be possible here too.
+                          if (ticket.scheduled && ticket.parts > 1 && operation.accepted && is_relative(operation))
+                            return resolve_what_can_be(steps.list, table.feeds_at(*ticket.at), device, plant).first;
                           return resolve_steps(steps, ticket.show > 0,
                                                ticket.scheduled ? table.feeds_at(*ticket.at) : table.feeds_soon(),
                                                device, plant);
@@ -157,6 +186,19 @@ Result<Change> resolve(const Operation& operation, const Table& table, const Pla
                     operation.deed);
 }
 
+std::vector<RequestKey> resolve_cues(Table& table, const Plant::Device& device, const Plant& plant) {
+  std::vector<RequestKey> incomplete;
+  if (std::ranges::all_of(table.cues, [](const Cue& cue) { return cue.steps.empty(); })) return incomplete;
+  Feeds feeds = table.feeds;
+  for (Cue& cue : table.cues) {
+    bool in_full = true;
+    if (!cue.steps.empty()) std::tie(cue.change, in_full) = resolve_what_can_be(cue.steps, feeds, device, plant);
+    if (!in_full) incomplete.push_back(cue.request);
+    routing::apply(cue.change, feeds);
+  }
+  return incomplete;
+}
+
 void enact(const Operation& operation, const Change& change, Table& table) {
   const Ticket& ticket = operation.ticket;
   const auto forget = [&](const std::string& scene) {
@@ -173,10 +215,11 @@ void enact(const Operation& operation, const Change& change, Table& table) {
     table.withdrawn.push_back(*withdrawal);
   } else if (!ticket.at) {
     apply(change, table.feeds);
-  } else if (!change.cleared.empty()) {
-    table.cues.insert(std::ranges::upper_bound(table.cues, *ticket.at, {}, &Cue::at), cue_of(operation, change));
+  } else if (Cue cue = cue_of(operation, change, table); !change.cleared.empty() || !cue.steps.empty()) {
+    table.cues.insert(std::ranges::upper_bound(table.cues, *ticket.at, {}, &Cue::at), std::move(cue));
   }
-  table.recent.push_back(ticket.request);
+  if (ticket.parts == 0) return close_receipt(table.recent, {ticket.request});
+  add_open_receipt(table.recent, ticket.receipt(Outcome::pending));
 }
 
 }  // namespace corvane::routing

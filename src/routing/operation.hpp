@@ -11,17 +11,6 @@
 
 namespace corvane::routing {
 
-/// An Edit with its names looked up. No outputs means the whole route that feeds the first.
-struct Step {
-  Verb verb = Verb::add;
-  Feed feed;
-
-  /// An addition or a removal that acts only on those outputs that play `feed` when its turn comes. An apply plans its
-  /// steps on the table that it expects, which may prove to be out of date. With kAllOutputs it acts on every route of
-  /// the stream.
-  bool only_if_playing = false;
-};
-
 struct Steps {
   std::vector<Step> list;
 };
@@ -31,8 +20,8 @@ struct SaveShare {
   std::optional<Feeds> feeds;  ///< else the live patch
 };
 
-/// Stands for a timed request whose own operation the store has lost. The receiver may be armed for that request, so
-/// only its table can give the outcome.
+/// Stands for a request whose own operation the store has lost, or can no longer read. It changes nothing: the
+/// receiver's table gives the outcome, by its cue or its receipt.
 struct Lost {};
 
 /// Where a request stands in the log, and how it is to be judged.
@@ -42,16 +31,21 @@ struct Ticket {
   std::optional<media::SampleTime> at;
   bool scheduled = false;
   bool emergency = false;
-  ShowVersion show = 0;  ///< of an apply: the receiver must have saved its settings of this version
+  ShowVersion show = 0;      ///< of an apply: the receiver must have saved its settings of this version
+  std::uint64_t digest = 0;  ///< of what was asked
+  std::uint32_t parts = 0;   ///< how many receivers the request has. Zero for an apply, whose receipt gets no outcome
+
+  Receipt receipt(Outcome outcome) const { return {request, outcome, short_digest(digest), parts}; }
 };
 
 struct Operation {
   std::variant<Steps, SaveShare, RecallScene, DeleteScene, Withdrawal, Lost> deed;
   Ticket ticket;
-  bool admitted = false;          ///< against a table that had been reconciled
-  bool inherited = false;         ///< it was found in the store, rather than accepted by this leader
-  std::vector<Source> foreign{};  ///< the foreign streams that it names, for a leader that finds it in the store
-  std::string id{};               ///< of its request, if that is scheduled
+  bool admitted = false;               ///< against a table that had been reconciled
+  bool inherited = false;              ///< it was found in the store, rather than accepted by this leader
+  std::vector<Source> foreign{};       ///< the foreign streams that it names, for a leader that finds it in the store
+  std::string id{};                    ///< of its request, if that is scheduled
+  std::optional<ShowTime> accepted{};  ///< gives it its place among the scheduled cues, however long it waits
 };
 
 /// What `step` comes to on these routes.
@@ -65,6 +59,10 @@ Result<> check_fit(const Feed& feed, const Plant::Device& device, const Plant& p
 
 /// What `operation` would do to the outputs, given this table. Nothing, if it only saves or deletes a scene.
 Result<Change> resolve(const Operation& operation, const Table& table, const Plant::Device& device, const Plant& plant);
+
+/// Works out afresh what each cue's steps come to, on what plays at its time. Returns the requests that have a step
+/// which cannot be carried out in full.
+std::vector<RequestKey> resolve_cues(Table& table, const Plant::Device& device, const Plant& plant);
 
 /// Makes the change that resolve() gave, now or as a cue.
 void enact(const Operation& operation, const Change& change, Table& table);

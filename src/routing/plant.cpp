@@ -11,6 +11,27 @@
 #include "wire/frame.hpp"
 
 namespace corvane::routing {
+namespace {
+
+/// A step whose stream is gone still silences the outputs that it was to feed.
+void refit_step(Step& step, const media::Format& old, std::optional<StreamId> successor, const Plant::Device& device,
+                const Plant& plant) {
+  const auto channels = [](const media::Format& format) {
+    const auto* audio = std::get_if<media::AudioFormat>(&format);
+    return audio ? audio->channels : 1;
+  };
+  const Plant::Stream* present = successor ? &plant.stream(*successor) : nullptr;
+  if (!present || present->removed || present->source.stream.format.index() != old.index()) {
+    const Span outputs = step.verb == Verb::add ? step.feed.outputs : Span{step.feed.outputs.first, 0};
+    step = {.verb = Verb::remove, .feed = {outputs}, .cut = true};
+    return;
+  }
+  step.feed.stream = *successor;
+  step.cut |= step.verb == Verb::add ? !check_fit(step.feed, device, plant)
+                                     : channels(present->source.stream.format) < channels(old);
+}
+
+}  // namespace
 
 Source foreign_source(std::string name, media::Stream stream) {
   Source source{std::move(name), stream};
@@ -73,6 +94,13 @@ std::optional<Table> Plant::refit(const Table& table, const Device& device) cons
       if (const auto part = part_that_fits(feed, old.format, device)) feeds.push_back(*part);
     }
   });
+  for (Cue& cue : fitted.cues) {
+    for (Step& step : cue.steps) {
+      if (!step.names_stream()) continue;
+      const media::Stream& old = table.source(step.feed.stream).stream;
+      refit_step(step, old.format, successor_of(old), device, *this);
+    }
+  }
   if (device.outputs == 0) fitted.shares.clear();
   fitted.describe_sources(source_of());
 

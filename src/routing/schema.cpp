@@ -16,7 +16,8 @@ CORVANE_FIELDS(Source, name, stream);
 CORVANE_FIELDS(Span, first, count);
 CORVANE_FIELDS(Feed, outputs, stream, first_channel, delay_samples);
 CORVANE_FIELDS(Change, cleared, added);
-CORVANE_FIELDS(Cue, at, scheduled, request, change, id, scene);
+CORVANE_FIELDS(Step, verb, feed, only_if_playing, cut);
+CORVANE_FIELDS(Cue, at, scheduled, request, change, id, scene, steps);
 CORVANE_FIELDS(Withdrawal, request, at);
 CORVANE_FIELDS(Share, scene, feeds);
 CORVANE_FIELDS(TableId, version, hash);
@@ -61,7 +62,7 @@ CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, has_refer
                has_devices, pledgers, stamp_noise, profile);
 CORVANE_FIELDS(ShowId, uid, version, digest);
 CORVANE_FIELDS(AppliedPart, receiver, operation);
-CORVANE_FIELDS(StoredShow, uid, version, document, recent, parts);
+CORVANE_FIELDS(StoredShow, uid, version, document, recent, parts, acknowledged);
 CORVANE_FIELDS(media::NameFilter, low, high);
 CORVANE_FIELDS(media::Naming, stream, name, reused, siblings);
 CORVANE_FIELDS(Input, source, wav, wav_name);
@@ -111,14 +112,14 @@ CORVANE_FIELDS(Reply, id, outcome, refusal, reason, order, at, receivers, losses
 
 // ---- The controller's store
 
-CORVANE_FIELDS(Step, verb, feed, only_if_playing);
+CORVANE_FIELDS(Receipt, request, outcome, digest, parts);
 CORVANE_FIELDS(Steps, list);
 CORVANE_FIELDS(SaveShare, scene, feeds);
-CORVANE_FIELDS(Ticket, request, part, at, scheduled, emergency, show);
+CORVANE_FIELDS(Ticket, request, part, at, scheduled, emergency, show, digest, parts);
 CORVANE_CHOICES(decltype(Operation::deed), steps, save_share, recall_scene, delete_scene, withdrawal, lost);
-CORVANE_FIELDS(Operation, deed, ticket, admitted, inherited, foreign, id);
+CORVANE_FIELDS(Operation, deed, ticket, admitted, inherited, foreign, id, accepted);
 CORVANE_FIELDS(Awaited, ticket, change, version, settled, held_until, verdict, reason, revision, deadline);
-CORVANE_FIELDS(Ledger::Record, table, queued, awaited, fingerprint, streams, unacknowledged);
+CORVANE_FIELDS(Ledger::Record, table, queued, awaited, fingerprint, streams, unacknowledged, receipts);
 CORVANE_FIELDS(History::Entry, reply, time, who, what, digest);
 CORVANE_FIELDS(Refusals::Entry, number, request, digest, reply);
 

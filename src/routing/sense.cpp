@@ -118,6 +118,11 @@ bool makes_sense(const Table& table) {
     return are_described(feeds, table.sources) &&
            std::ranges::none_of(feeds, [](const Feed& feed) { return feed.outputs.count == 0; });
   };
+  for (const Cue& cue : table.cues) {
+    for (const Step& step : cue.steps) {
+      if (step.names_stream() && !are_described({{{}, step.feed.stream}}, table.sources)) return false;
+    }
+  }
   return std::ranges::is_sorted(table.sources, {}, [](const Source& it) { return it.stream.id; }) &&
          described(table.feeds) && std::ranges::all_of(table.shares, described, &Share::feeds) &&
          std::ranges::all_of(table.cues, described, [](const Cue& cue) { return cue.change.added; });

@@ -31,9 +31,10 @@ struct AppliedPart {
 struct StoredShow {
   Uid uid = 0;
   ShowVersion version = 0;
-  Blob document;                     ///< for show::from_document()
-  std::vector<RequestKey> recent;    ///< the last requests that were applied, oldest first
-  std::vector<AppliedPart> parts{};  ///< of the very last, so that a store which has lost it can finish its retry
+  Blob document;                           ///< for show::from_document()
+  std::vector<RequestKey> recent;          ///< the last requests that were applied, oldest first
+  std::vector<AppliedPart> parts{};        ///< of the very last, so that a store which has lost it can finish its retry
+  std::vector<RequestKey> acknowledged{};  ///< those of `recent` that had been by the time of the last
 };
 
 /// A stream that a device sends.

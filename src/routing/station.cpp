@@ -119,6 +119,10 @@ Progress Station::judge(const Awaited& awaited, LocalTime now) const {
     progress.reason = session.reachable(now) ? "it is being withdrawn" : kUnreachable;
     return progress;
   }
+  if (awaited.verdict == Outcome::refused && can_save(now) && session.status()->synced < awaited.version) {
+    progress.reason = "it has not saved the answer yet";
+    return progress;
+  }
   if (awaited.verdict != Outcome::pending) return {progress.receiver, awaited.verdict, awaited.reason};
 
   progress.reason = reconciled() ? lacks(awaited, progress) : kCatchingUp;
@@ -146,6 +150,23 @@ bool Station::has_saved(RequestKey request) const {
   const auto awaited =
       std::ranges::find(ledger.awaited(), request, [](const Awaited& it) { return it.ticket.request; });
   return session.status()->synced >= (awaited == ledger.awaited().end() ? ledger.id().version : awaited->version);
+}
+
+bool Station::can_save(LocalTime now) const {
+  return reconciled() && !ledger.device().removed && session.reachable(now) && session.device_time(now) &&
+         session.status()->disk_trouble.empty();
+}
+
+bool Station::has_proved_table() const {
+  if (!reconciled()) return false;
+  const Status& status = *session.status();
+  const Version version = ledger.id().version;
+  if (status.synced != version || status.switches.empty()) return false;
+  const Switch& last = status.switches.back();
+  const auto is_proved = [&](const Playing& it) { return it.proved_on_both >= last.serial; };
+  return last.version == version && session.heard_on_both() >= last.serial && last.deferred.empty() &&
+         std::ranges::all_of(status.playing, is_proved) &&
+         std::ranges::equal(status.playing, ledger.table().feeds, {}, &Playing::feed);
 }
 
 const Source* Station::one_legged_in(const Feeds& feeds) const {

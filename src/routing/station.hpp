@@ -47,6 +47,12 @@ class Station {
   /// Whether the device's disk holds a table that has taken `request` in.
   bool has_saved(RequestKey request) const;
 
+  /// Whether a new version of its table can be expected on its disk in a moment.
+  bool can_save(LocalTime now) const;
+
+  /// Whether the device has saved the ledger's table, and has proved each of its routes on both networks.
+  bool has_proved_table() const;
+
   ListedDevice list(LocalTime now) const;
 
  private:

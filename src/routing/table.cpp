@@ -12,7 +12,7 @@ RequestKey key_of(std::string_view request_id) { return digest_of(encode(std::st
 
 TableId Table::id() const { return {version, digest_of(encode(*this))}; }
 
-bool Table::took(RequestKey request) const { return std::ranges::count(recent, request) > 0 || cue(request); }
+bool Table::took(RequestKey request) const { return find_receipt(recent, request) || cue(request); }
 
 const Cue* Table::cue(RequestKey request) const {
   const auto found = std::ranges::find(cues, request, &Cue::request);
@@ -40,11 +40,17 @@ Feeds Table::feeds_soon() const {
   return then;
 }
 
-void Table::fold_cues(media::SampleTime stamp) {
+void Table::fold_cues(media::SampleTime stamp, std::optional<ShowTime> accepted) {
   // A cue that is due for being too far ahead must not overtake the ones before it.
   const bool time_went_back =
       std::ranges::any_of(cues, [&](const Cue& cue) { return cue.at > stamp && cue.is_due(stamp); });
-  const auto is_due = [&](const Cue& cue) { return cue.is_due(stamp) || (time_went_back && !cue.scheduled); };
+  media::SampleTime until = accepted ? std::min(stamp, media::sample_at(*accepted)) : stamp;
+  for (const Cue& cue : cues) {
+    if (!cue.scheduled && cue.at <= stamp) until = std::max(until, cue.at);
+  }
+  const auto is_due = [&](const Cue& cue) {
+    return cue.scheduled ? cue.at <= until : cue.is_due(stamp) || time_went_back;
+  };
   for (const Cue& cue : cues) {
     if (is_due(cue)) apply(cue.change, feeds);
   }
@@ -73,6 +79,11 @@ void Table::describe_sources(const SourceOf& source_of) {
   for_each_list([&](const Feeds& list) {
     for (const Feed& feed : list) named.insert(feed.stream);
   });
+  for (const Cue& cue : cues) {
+    for (const Step& step : cue.steps) {
+      if (step.names_stream()) named.insert(step.feed.stream);
+    }
+  }
   sources.clear();
   for (const StreamId stream : named) sources.push_back(source_of(stream));
 }

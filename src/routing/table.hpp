@@ -3,17 +3,17 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "routing/feed.hpp"
+#include "routing/receipt.hpp"
 #include "routing/request.hpp"
 
 namespace corvane::routing {
 
-/// The digest of a request's id.
-using RequestKey = std::uint64_t;
 RequestKey key_of(std::string_view request_id);
 
 /// Switches fall on whole milliseconds where they can, because packets do.
@@ -25,6 +25,21 @@ constexpr media::SampleTime whole_millisecond_after(ShowTime time) {
 /// The earliest safe sample is never this far ahead, unless show time has since been founded afresh, and earlier.
 inline constexpr Duration kLongestLead = 10s;
 
+/// An Edit with its names looked up. No outputs means the whole route that feeds the first.
+struct Step {
+  Verb verb = Verb::add;
+  Feed feed;
+
+  /// An addition or a removal that acts only on those outputs that play `feed` when its turn comes. An apply plans its
+  /// steps on the table that it expects, which may prove to be out of date. With kAllOutputs it acts on every route of
+  /// the stream.
+  bool only_if_playing = false;
+
+  bool cut = false;  ///< in a cue: an apply has since taken away some or all of what the step was to play
+
+  bool names_stream() const { return verb == Verb::add || verb == Verb::swap; }
+};
+
 /// A change that waits for its sample.
 struct Cue {
   media::SampleTime at;
@@ -33,6 +48,9 @@ struct Cue {
   Change change;
   std::string id{};     ///< of a scheduled request, so that it can be listed and withdrawn even if the log is lost
   std::string scene{};  ///< that a scheduled request recalls
+
+  /// The request's edits, if they turn on what the outputs play at `at`. `change` is what they come to in this table.
+  std::vector<Step> steps{};
 
   bool is_due(media::SampleTime now) const {
     return at <= now || (!scheduled && at > now + media::samples_in(kLongestLead));
@@ -80,7 +98,7 @@ struct Table {
   std::vector<Cue> cues;  ///< in order of time
   std::vector<Share> shares;
   std::vector<Source> sources;          ///< every stream that is named above, in order of id
-  std::vector<RequestKey> recent;       ///< the last requests that it took in. The Archive has those before
+  std::vector<RequestKey> recent;       ///< a Receipt for each of its last requests. The Archive has those before
   std::vector<Withdrawal> withdrawn{};  ///< the latest, so that neither an old store nor a retry arms one again
 
   TableId id() const;
@@ -94,8 +112,9 @@ struct Table {
   /// What plays once the cues for the earliest safe sample have passed.
   Feeds feeds_soon() const;
 
-  /// Moves the cues that are due at `stamp` into `feeds`.
-  void fold_cues(media::SampleTime stamp);
+  /// Moves the cues that are due at `stamp` into `feeds`. It leaves scheduled ones that are later than `accepted`,
+  /// which is when the next request in the queue was accepted: that request comes first.
+  void fold_cues(media::SampleTime stamp, std::optional<ShowTime> accepted = {});
 
   const Share* share(std::string_view scene) const;
   const Source& source(StreamId stream) const;

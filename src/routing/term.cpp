@@ -22,6 +22,8 @@ constexpr Duration kSaveRetry = 500ms;
 constexpr Duration kQueuePoll = 10ms;
 /// In characters, of the routes that an alarm names.
 constexpr std::size_t kLongestList = 400;
+/// With more requests pending, a receiver that is away would soon hold up the scenes of all the others.
+constexpr std::size_t kCrowded = kMostWaiting * 9 / 10;
 
 /// Control traffic outranks audio in every queue, so a scene's tables leave at 200 Mb/s and not in one burst.
 constexpr Duration kByteTime = 40ns;
@@ -112,8 +114,10 @@ void Term::abandon_orphans() {
       }
       const auto device = intake_.device_named(progress.receiver);
       if (device && stations_[*device].judge(request, {})) continue;
-      if (device && entry.reply.has_cue()) {
-        stations_[*device].ledger.enqueue({Lost{}, {request, part}});
+      if (device && entry.reply.receivers.front().receiver != Progress::kTheShow) {
+        const auto parts = static_cast<std::uint32_t>(entry.reply.receivers.size());
+        stations_[*device].ledger.enqueue(
+            {Lost{}, {.request = request, .part = part, .digest = entry.digest, .parts = parts}});
         unsaved_.insert(*device);
         continue;
       }
@@ -142,10 +146,11 @@ void Term::hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived,
   if (news == Session::News::new_life || outranked) save_at_ = std::min(save_at_, arrived);
 }
 
-void Term::hear(std::size_t device, Handover&& handover) {
+void Term::hear(std::size_t device, Handover&& handover, LocalTime now) {
   if (!stations_[device].hear(std::move(handover))) return;
   note_misfit(stations_[device]);
   note_fork(stations_[device]);
+  compare_receipts(device, now);
   stirred_.insert(device);
   unsaved_.insert(device);
   save_at_ = retry_at_;
@@ -169,24 +174,10 @@ void Term::note_pieces(std::size_t device, bool lacking) {
 
 Duration Term::scene_lead() const { return kSceneLead + 2 * commit_took_; }
 
-/// A retry may use names that have changed since its receivers took the first try.
-tl::expected<Operations, Rejection> Term::check(const Request& request, LocalTime now) const {
-  const std::optional<ShowTime> time = roll_call_.is_open() ? std::nullopt : show_time(now);
-  auto operations = intake_.check(request, time, scene_lead());
-  if (operations || operations.error().refusal != Refusal::unknown_name) return operations;
-  const auto renamed = intake_.check(intake_.with_present_names(request), time, scene_lead());
-  const auto took_it = [&](const auto& each) { return stations_[each.first].ledger.took(key_of(request.id)); };
-  return renamed && std::ranges::all_of(*renamed, took_it) ? renamed : operations;
-}
-
 Reply Term::submit(const Request& request, LocalTime now) {
   const RequestKey key = key_of(request.id);
   const std::uint64_t digest = digest_of_request(request);
-  if (const History::Entry* earlier = history_.find(key)) {
-    if (earlier->digest == digest) return *reply(key, now);
-    return {request.id, Outcome::refused, Refusal::id_reused, "another request had that id: " + earlier->what};
-  }
-  if (auto refusal = refusals_.find(key, digest)) return *refusal;
+  if (auto answer = earlier_answer(request, digest, now)) return *answer;
   if (!failure_.empty()) return {request.id, Outcome::unavailable, {}, "the controller cannot save: " + failure_};
   if (show_server_.may_be_another_show()) return {request.id, Outcome::unavailable, {}, show_server_.lag()};
   if (std::holds_alternative<ApplyShow>(request.action)) return apply(request, digest, now);
@@ -194,18 +185,24 @@ Reply Term::submit(const Request& request, LocalTime now) {
       !wait.empty() && !std::holds_alternative<Withdraw>(request.action))
     return {request.id, Outcome::unavailable, {}, std::move(wait)};
 
-  auto operations = check(request, now);
-  if (!operations && operations.error().refusal == Refusal::unknown_name) {
-    if (auto answer = answer_unknown_name(request, digest, operations.error().reason, now)) return *answer;
-  }
-  if (!operations) return reject(request, operations.error(), now);
-  Reply accepted{.id = request.id, .at = operations->begin()->second.ticket.at};
+  auto plan = check(request, now);
+  if (!plan) return reject(request, digest, plan.error(), now);
+  Operations& operations = plan->operations;
+  Reply accepted{.id = request.id, .at = operations.begin()->second.ticket.at};
   std::vector<std::size_t> devices;
-  for (const auto& [device, operation] : *operations) devices.push_back(device);
-  pencil_.add(operations->begin()->second.ticket, {devices.begin(), devices.end()});
-  for (auto& [device, operation] : *operations) {
+  for (const auto& [device, operation] : operations) devices.push_back(device);
+  pencil_.add(operations.begin()->second.ticket, {devices.begin(), devices.end()});
+  if (const auto* save = std::get_if<SaveScene>(&request.action)) tell_newcomers(save->name, operations, now);
+  for (auto& [device, operation] : operations) {
+    operation.ticket.part = static_cast<std::uint32_t>(accepted.receivers.size());
+    operation.ticket.parts = static_cast<std::uint32_t>(operations.size()) + plan->is_cut_short;
+    operation.ticket.digest = digest;
     accepted.receivers.push_back({plant_.devices[device].name});
     enqueue(device, std::move(operation), now);
+  }
+  if (plan->is_cut_short) {
+    accepted.receivers.push_back({std::string(Progress::kTheShow), Outcome::superseded,
+                                  "it was changed before the request had reached every receiver"});
   }
   save_at_ = now;
   history_.add({std::move(accepted), show_time(now), request.who, describe(request), digest});
@@ -213,25 +210,22 @@ Reply Term::submit(const Request& request, LocalTime now) {
 }
 
 void Term::enqueue(std::size_t device, Operation operation, LocalTime now) {
-  stations_[device].ledger.enqueue(std::move(operation));
+  Ledger& ledger = stations_[device].ledger;
+  operation.accepted = show_time(now);
+  ledger.enqueue(std::move(operation));
+  if (ledger.queued().size() + ledger.awaited().size() > kCrowded) ledger.make_room();
   admission_.claim(device, stations_[device].streams(now));
   stirred_.insert(device);
   unsaved_.insert(device);
 }
 
-Reply Term::reject(const Request& request, const Rejection& rejection, LocalTime now) {
-  if (rejection.refusal == Refusal::none) return {request.id, Outcome::unavailable, {}, rejection.reason};
-  Reply refusal{request.id, Outcome::refused, rejection.refusal, rejection.reason};
-  refusal.losses = rejection.losses;
-  if (rejection.for_ever) return refusal;
-  refusals_.add(refusal, digest_of_request(request));
-  save_at_ = now;
-  return *refusals_.find(key_of(request.id));
-}
-
 std::optional<Reply> Term::reply(RequestKey request, LocalTime now) const {
   const History::Entry* entry = history_.find(request);
   std::optional<Reply> reply = entry ? history_.as_told(*entry) : refusals_.find(request);
+  for (const Refusing& each : refusing_) {
+    if (!entry && key_of(each.reply.id) == request)
+      reply = Reply{.id = each.reply.id, .reason = "the controller is saving its answer"};
+  }
   if (!reply || reply->outcome != Outcome::pending) return reply;
   if (entry && entry->reply.outcome == Outcome::pending) explain_wait(*reply, now);
   if (!failure_.empty()) reply->reason = "the controller cannot save: " + failure_;
@@ -271,6 +265,7 @@ LocalTime Term::run(LocalTime now) {
   }
   for (const std::size_t device : std::exchange(stirred_, {})) attend(device, now);
   const LocalTime next_switch = serve_switches(now);
+  attend_refusals(now);
   const LocalTime next_apply = attend_apply(now);
   const LocalTime next_save = save(now);
   const LocalTime next_send = send(now);
@@ -300,11 +295,14 @@ void Term::attend(std::size_t device, LocalTime now) {
   station.ledger.retire([&](const Awaited& awaited) {
     Progress progress = station.judge(awaited, now);
     if (progress.outcome == Outcome::pending) return false;
+    if (awaited.ticket.parts > 0) station.ledger.note(awaited.ticket.receipt(progress.outcome));
     const bool last = history_.complete(awaited.ticket, std::move(progress));
     unsaved_.insert(device);
     save_at_ = std::min(save_at_, last ? now : now + kOutcomeSaveDelay);
     return true;
   });
+  if (station.ledger.has_orphans() && station.has_proved_table()) station.ledger.acknowledge_orphans();
+  if (const auto time = show_time(now)) station.ledger.date_queue(*time);
   if (station.give_up_overtaken(now)) save_now({device}, now);
   if (station.take_news()) admission_.claim(device, station.streams(now));
 

@@ -42,8 +42,8 @@ class Term {
 
   void hear(Courier::Signer signer, ShowReport&& report, LocalTime arrived);
   void hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived, LocalTime now);
-  void hear(std::size_t device, Handover&& handover);
   void hear(Uid node, const Bulletin& bulletin, LocalTime arrived);
+  void hear(std::size_t device, Handover&& handover, LocalTime now);
   void note_pieces(std::size_t device, bool lacking);
   void on_committed(LocalTime now);
   void on_failed(std::string why, LocalTime now);
@@ -72,8 +72,6 @@ class Term {
   void note_fork(Station& station);
   Duration scene_lead() const;
   void save_now(const std::set<std::size_t>& devices, LocalTime now);
-  Reply reject(const Request& request, const Rejection& rejection, LocalTime now);
-  tl::expected<Operations, Rejection> check(const Request& request, LocalTime now) const;
   void explain_wait(Reply& reply, LocalTime now) const;
   Session::Wish wish_for(std::size_t device) const;
   void call_the_roll(LocalTime now);
@@ -83,6 +81,19 @@ class Term {
   void issue(std::size_t device, LocalTime now);
   LocalTime save(LocalTime now);
   LocalTime send(LocalTime now);
+
+  // In term_retries.cpp.
+  struct Plan {
+    Operations operations;
+    bool is_cut_short = false;  ///< a retry that can no longer be given to the receivers that its first try missed
+  };
+  tl::expected<Plan, Rejection> check(const Request& request, LocalTime now) const;
+  std::optional<Reply> earlier_answer(const Request& request, std::uint64_t digest, LocalTime now);
+  Reply reject(const Request& request, std::uint64_t digest, const Rejection& rejection, LocalTime now);
+  void attend_refusals(LocalTime now);
+  void note(std::size_t device, const Receipt& receipt, LocalTime now);
+  void tell_newcomers(const std::string& scene, const Operations& operations, LocalTime now);
+  void compare_receipts(std::size_t device, LocalTime now);
 
   // In term_show.cpp.
   struct Proposal {
@@ -98,8 +109,7 @@ class Term {
   Reply apply(const Request& request, std::uint64_t digest, LocalTime now);
   Reply await_apply(const Request& request, std::uint64_t digest, LocalTime now);
   void follow(CompiledShow next, StoredShow stored, LocalTime now);
-  std::optional<Reply> answer_unknown_name(const Request& request, std::uint64_t digest, const std::string& reason,
-                                           LocalTime now);
+  bool may_know_name(LocalTime now) const;
   tl::expected<void, Rejection> check_unheard(const Plant& next, const ApplyShow& apply) const;
   void note_misfit(Station& station);
   std::string apply_waits_for(LocalTime now) const;
@@ -132,6 +142,13 @@ class Term {
   Memos memos_;
   History history_;
   Refusals refusals_;
+  struct Refusing {
+    Reply reply;
+    std::uint64_t digest = 0;
+    std::vector<std::size_t> devices;  ///< that are to keep its receipt
+    LocalTime until;                   ///< it waits for them no longer
+  };
+  std::vector<Refusing> refusing_;  ///< refusals that wait for those devices' disks
   Pencil pencil_{stations_, history_};
   RollCall roll_call_{stations_, history_, pencil_};
 

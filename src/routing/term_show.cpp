@@ -86,23 +86,13 @@ bool Term::may_lack_names(LocalTime now) const {
   return !show_server_.has_listened(now) && !std::ranges::all_of(stations_, &Station::reconciled);
 }
 
-/// Empty if it is safe to refuse. A retry may use a name that has changed since the receivers took its first try.
-std::optional<Reply> Term::answer_unknown_name(const Request& request, std::uint64_t digest, const std::string& reason,
-                                               LocalTime now) {
+/// Whether a node that is about to be heard may know a name that the store does not, or a request that used it.
+bool Term::may_know_name(LocalTime now) const {
   const auto is_awaited = [&](const Station& station) {
     if (station.reconciled() || station.ledger.device().outputs == 0) return false;
     return show_server_.has_just_opened(now) || station.session.reachable(now);
   };
-  if (may_lack_names(now) || std::ranges::any_of(stations_, is_awaited)) {
-    return Reply{request.id, Outcome::unavailable, {}, reason + ", unless the controller's store is old"};
-  }
-  const RequestKey key = key_of(request.id);
-  if (std::ranges::none_of(stations_, [&](const Station& station) { return station.ledger.took(key); })) return {};
-  Reply told{.id = request.id, .receivers = {{std::string(Progress::kTheShow)}}};
-  history_.add({std::move(told), show_time(now), request.who, describe(request), digest});
-  end_apply({key}, Outcome::superseded, "it was carried out once, but the store lost track of it: check the patch",
-            now);
-  return std::get<Reply>(events_.emplace_back(*reply(key, now)));
+  return may_lack_names(now) || std::ranges::any_of(stations_, is_awaited);
 }
 
 /// A receiver that this leader has not heard may hold routes that the store has lost, from any stream.
@@ -249,16 +239,26 @@ Reply Term::apply(const Request& request, std::uint64_t digest, LocalTime now) {
   if (std::ranges::count(recent, key) > 0) {
     Reply told{.id = request.id, .receivers = {{std::string(Progress::kTheShow)}}};
     history_.add({std::move(told), show_time(now), request.who, describe(request), digest});
-    end_apply({key}, Outcome::superseded, "it was applied once, and a later apply has followed it", now);
+    if (std::ranges::count(show_server_.stored()->acknowledged, key) > 0) {
+      end_apply({key}, Outcome::acknowledged, {}, now);
+    } else {
+      end_apply({key}, Outcome::superseded, "it was applied once, and a later apply has followed it", now);
+    }
     return std::get<Reply>(events_.emplace_back(*reply(key, now)));
   }
   auto proposal = propose(request, now);
-  if (!proposal) return reject(request, proposal.error(), now);
+  if (!proposal) return reject(request, digest, proposal.error(), now);
 
   if (recent.size() == kMostRecentApplies) recent.erase(recent.begin());
   recent.push_back(key);
   StoredShow stored{proposal->next.uid, show_server_.next_version(show_time(now)), proposal->next.document,
                     std::move(recent)};
+  for (const RequestKey earlier : stored.recent) {
+    const History::Entry* entry = history_.find(earlier);
+    if ((entry && entry->reply.outcome == Outcome::acknowledged) ||
+        std::ranges::count(show_server_.stored()->acknowledged, earlier) > 0)
+      stored.acknowledged.push_back(earlier);
+  }
   for (auto& [device, operation] : proposal->operations)
     stored.parts.push_back({plant_.devices[device].uid, std::move(operation)});
   follow(std::move(proposal->next), std::move(stored), now);

@@ -33,7 +33,8 @@ Door::Door(const show::Show& hardware, const show::Inventory& inventory, routing
 }
 
 routing::Reply Door::submit(const routing::Request& request) {
-  const routing::Reply earlier = desk_.reply(request.id).value_or(routing::Reply{});
+  const std::optional<routing::Reply> before = desk_.reply(request.id);
+  const routing::Reply earlier = before.value_or(routing::Reply{});
   routing::Reply reply = desk_.submit(request);
   follow_show();
   // A refusal that the desk remembers was judged when it was first given, and says nothing of how things stand now.
@@ -41,8 +42,18 @@ routing::Reply Door::submit(const routing::Request& request) {
       earlier.order > 0 || (earlier.outcome == routing::Outcome::refused && earlier.reason == reply.reason);
   if (reply.outcome == routing::Outcome::unavailable) return reply;
   if (is_being_refused(reply)) {
-    refusing_.insert_or_assign(request.id, request);
+    if (!before || !is_being_refused(*before)) refusing_.insert_or_assign(request.id, request);
     return reply;
+  }
+  // A recall that was refused before this save was judged on how things stood then, though it is told only later.
+  if (const auto* save = std::get_if<routing::SaveScene>(&request.action); save && !known) {
+    std::erase_if(refusing_, [&](const auto& each) {
+      const auto* recall = std::get_if<routing::RecallScene>(&each.second.action);
+      if (!recall || recall->name != save->name) return false;
+      record(each.second, false);
+      write(evidence::Replied{key_of(each.first), 0, routing::Outcome::pending, routing::Refusal::none, std::nullopt});
+      return true;
+    });
   }
   if (!known) {
     refusing_.erase(request.id);
@@ -103,7 +114,16 @@ void Door::record(const routing::Request& request, bool accepted) const {
              request.action);
 }
 
-void Door::record(const routing::Edit& edit) const {
+void Door::record(routing::Edit edit) const {
+  // A retry may be accepted under the names of its first try.
+  const auto renamed_node = std::ranges::find(show_.nodes, edit.receiver, &show::Node::was);
+  if (!show::find_node(show_, edit.receiver) && renamed_node != show_.nodes.end()) edit.receiver = renamed_node->name;
+  const auto has_the_name = [&](const show::Stream& own) { return !own.removed && own.name == edit.stream; };
+  const auto renamed = std::ranges::find(show_.streams, edit.stream, &show::Stream::was);
+  if (!edit.foreign && !edit.stream.empty() && renamed != show_.streams.end() &&
+      std::ranges::none_of(show_.streams, has_the_name))
+    edit.stream = renamed->name;
+
   const std::optional<NodeId> receiver = show::find_node(show_, edit.receiver);
   if (!receiver || !nodes_.contains(edit.receiver)) return;
   const auto is_meant = [&](const show::Stream& own) {
@@ -137,7 +157,9 @@ void Door::forget_before(std::uint64_t newest) const {
 void Door::record(const routing::Reply& reply) const {
   if (is_being_refused(reply)) return;
   follow_show();
-  if (const auto asked = refusing_.extract(reply.id); asked && reply.order == 0) record(asked.mapped(), false);
+  if (const auto asked = refusing_.extract(reply.id);
+      asked && reply.order == 0 && reply.reason != routing::kRefusedBefore)
+    record(asked.mapped(), false);
   const evidence::NameKey request = key_of(reply.id);
   const auto [said, first] = said_.try_emplace({request, reply.order}, reply.outcome);
   if (!first && std::exchange(said->second, reply.outcome) == reply.outcome) return;

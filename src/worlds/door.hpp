@@ -51,7 +51,7 @@ class Door final : public routing::Desk {
  private:
   void follow_show() const;
   void record(const routing::Request& request, bool accepted) const;
-  void record(const routing::Edit& edit) const;
+  void record(routing::Edit edit) const;
   void record(const routing::Reply& reply) const;
   void forget_before(std::uint64_t newest) const;
   void write(const evidence::Fact& fact) const { evidence_.write({now_(), fact}); }

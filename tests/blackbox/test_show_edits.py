@@ -7,7 +7,7 @@ import time
 
 import pytest
 from forgery import SECOND, Forgery
-from live import RIG, eventually, running
+from live import RIG, eventually, running, sleep
 from patching import add, apis_of, playing, show_file
 from product import CLUB, Run, as_file, rehearse
 from show_edits import ShowFile, write_edit
@@ -193,6 +193,24 @@ def test_a_controller_that_lost_its_store_answers_nothing_from_its_file(tmp_path
         retry = lambda: api.send("POST", "/routes", patch).json["outcome"]
         eventually(lambda: retry() not in ("unavailable", "pending"))
         assert retry() == "acknowledged"
+
+
+@pytest.mark.rig
+def test_an_acknowledged_apply_stays_so_after_another_and_a_loss_of_the_store(tmp_path):
+    with running("up", show_file(tmp_path)) as plant:
+        api = apis_of(plant)["control"]
+        eventually(api.is_settled)
+
+        def apply(name, channels):
+            text = edited(tmp_path, ("[2, 1, 2, 8]", f"[2, {channels}, 2, 8]")).read_text()
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                outcome = api.send("PUT", "/show", {"id": name, "text": text}).json.get("outcome")
+                return outcome not in ("unavailable", "pending") and outcome
+
+        assert eventually(lambda: apply("first", 2)) == eventually(lambda: apply("second", 3)) == "acknowledged"
+        plant.fault("power-off", "node=control", "for=300ms", "disk=empty")
+        sleep(1)
+        assert eventually(lambda: apply("first", 2)) == eventually(lambda: apply("second", 3)) == "acknowledged"
 
 
 @pytest.mark.rig

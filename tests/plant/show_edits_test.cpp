@@ -760,6 +760,16 @@ TEST_F(ShowEdits, AnArmedPatchLeavesAloneTheRouteThatAnApplyAddsWhileItWaits) {
   EXPECT_EQ(ends_playing(run, "wedge"), (Names{"dj", "talkback"}));
 }
 
+TEST_F(ShowEdits, AnArmedSwapDoesNotBringBackAStreamThatAnApplyHasRemoved) {
+  write("less.toml", kNoTalkback);
+  const Rehearsal run = play(
+      R"({ at = "3s", do = "swap-route", node = "amp", stream = "talkback", output = 1, in = "4s" },
+    { at = "4s", do = "apply-show", file = "less.toml", remove_routes = true },
+    { at = "5s", do = "delay-route", node = "amp", output = 1, delay = "1ms" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(ends_playing(run, "amp"), Names{});
+}
+
 TEST_F(ShowEdits, AReplacementThatAnApplyFollowsAtOnceIsAcknowledged) {
   write("click.toml", kClickFirst);
   const Rehearsal run = play(R"({ at = "4s", for = "1s", do = "power-off", node = "wedge", spare = "spare" },

@@ -1,0 +1,14 @@
+# A refused request took effect later
+
+**Seen.** A swap was refused. After the store was lost, a late copy was judged afresh, and replaced an acknowledged route.
+
+**Cause.** Refusals were kept in the store alone. Those for an unknown name were not kept at all, though an apply can create the
+name.
+
+**Fix.** Every refusal that any later moment could grant gets a receipt in its receivers' tables, or in those of two other
+devices. It is said once their disks have that, or after 1 s.
+
+**Test.** `Words.ARefusalOutlivesTheStoreHoweverSoonItsCopyComes`, and the two after it.
+
+**Cost.** A refusal takes about as long as an acknowledgement, and is `pending` meanwhile. It gives its receivers a new version of
+the same routes. A request that was refused for a name needs a new id once the name exists.

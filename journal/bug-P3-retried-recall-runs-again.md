@@ -1,0 +1,15 @@
+# A late copy of a recall ran again
+
+**Seen.** After the store was lost, a late copy of a finished recall switched a receiver that had since been saved into the scene,
+over its acknowledged route.
+
+**Cause.** The copy went to the receivers that the scene had by then. Nothing said which it had had at first.
+
+**Fix.** Each receiver's receipt says how many receivers the request had. If that many remember it, it goes to no other. If fewer
+do and some are unheard, the answer is `unavailable`. A receiver that joins a scene is also given receipts for the scene's last 64
+requests in the log, in case the others are away.
+
+**Test.** `ARecallBeforeItsSceneGrew.*`. `Words.ARetryOfARecallReachesTheRackThatItsFirstTryMissed` guards the other side.
+
+**Cost.** A receipt takes 20 bits from the 64 of the id, so that tables keep their format. About one new request in ten million,
+in a plant of 600 with full archives, is taken for an old id. An older controller does not recognise the receipts.

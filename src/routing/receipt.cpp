@@ -1,0 +1,71 @@
+#include "routing/receipt.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+namespace corvane::routing {
+namespace {
+
+// From the top, an entry has 3 bits of outcome, 7 of digest and 10 of parts.
+constexpr int kOutcomeShift = 61;
+constexpr int kDigestShift = 54;
+constexpr int kPartsShift = 44;
+
+RequestKey entry_of(const Receipt& receipt) {
+  return RequestKey{static_cast<std::uint8_t>(receipt.outcome)} << kOutcomeShift |
+         RequestKey{receipt.digest & 127} << kDigestShift |
+         RequestKey{std::min(receipt.parts, Receipt::kMostParts)} << kPartsShift | request_bits(receipt.request);
+}
+
+Receipt receipt_in(RequestKey entry, RequestKey request) {
+  const auto outcome = static_cast<Outcome>(entry >> kOutcomeShift);
+  if (entry == request || outcome > Outcome::refused) return {request};
+  return {request, outcome, static_cast<std::uint32_t>(entry >> kDigestShift & 127),
+          static_cast<std::uint32_t>(entry >> kPartsShift & Receipt::kMostParts)};
+}
+
+}  // namespace
+
+std::optional<Receipt> find_receipt(std::span<const RequestKey> entries, RequestKey request) {
+  const auto worth = [](const Receipt& it) { return std::tuple(it.is_final(), !it.has_failed(), it.parts); };
+  std::optional<Receipt> best;
+  for (const RequestKey entry : entries) {
+    if (!is_same_request(entry, request)) continue;
+    const Receipt receipt = receipt_in(entry, request);
+    if (!best || worth(receipt) > worth(*best)) best = receipt;
+  }
+  return best;
+}
+
+std::vector<RequestKey> not_failed(std::span<const RequestKey> entries, std::size_t devices) {
+  // One more for a retry that was cut short, and a refusal keeps its kind there.
+  const std::size_t most_parts = std::max<std::size_t>(devices + 1, static_cast<std::size_t>(Refusal::would_remove));
+  std::vector<RequestKey> kept;
+  for (const RequestKey entry : entries) {
+    const Receipt receipt = receipt_in(entry, ~entry);
+    if (!receipt.has_failed() || receipt.parts > most_parts) kept.push_back(entry);
+  }
+  return kept;
+}
+
+std::vector<Receipt> open_receipts(std::span<const RequestKey> entries) {
+  std::vector<Receipt> open;
+  for (std::size_t i = 1; i < entries.size(); ++i) {
+    if (is_same_request(entries[i - 1], entries[i])) open.push_back(receipt_in(entries[i], entries[i - 1]));
+  }
+  return open;
+}
+
+void add_open_receipt(std::vector<RequestKey>& entries, const Receipt& receipt) {
+  entries.push_back(receipt.request);
+  entries.push_back(entry_of(receipt));
+}
+
+void close_receipt(std::vector<RequestKey>& entries, const Receipt& receipt) {
+  const auto is_its = [&](RequestKey entry) { return is_same_request(entry, receipt.request); };
+  const auto place = std::ranges::find_if(entries, is_its) - entries.begin();
+  std::erase_if(entries, is_its);
+  entries.insert(entries.begin() + place, entry_of(receipt));
+}
+
+}  // namespace corvane::routing

@@ -1,0 +1,219 @@
+// The part of a Term that keeps a last word true: a request is looked up by its id, in the store and at the receivers,
+// and a refusal or a withdrawal is kept where the request could take effect.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "routing/sense.hpp"
+#include "routing/term.hpp"
+
+namespace corvane::routing {
+namespace {
+
+/// The devices that keep a refusal which names no receiver that can.
+constexpr std::size_t kWitnesses = 2;
+
+/// A device counts as reachable for a while after it has gone, and the crew is not kept waiting for that.
+constexpr Duration kLongestRefusing = 1s;
+
+/// Of a scene's earlier requests, those that a receiver is told of when it joins the scene.
+constexpr std::size_t kMostTold = 64;
+
+/// What the receivers know of a request's earlier tries.
+struct Tries {
+  std::vector<std::size_t> devices;  ///< that have met one
+  std::uint32_t parts = 0;           ///< how many they went to, if that is known
+  bool reached_all = false;
+};
+
+Tries tries_of(RequestKey request, const std::vector<Station>& stations) {
+  Tries tries;
+  bool is_over = false;
+  for (std::size_t device = 0; device < stations.size(); ++device) {
+    const Ledger& ledger = stations[device].ledger;
+    const std::optional<Receipt> receipt = ledger.receipt(request);
+    if (!receipt && !ledger.took(request)) continue;
+    tries.devices.push_back(device);
+    if (receipt) tries.parts = std::max(tries.parts, receipt->parts);
+    // This is the receipt of a newcomer to the scene, which is given only for a request that has ended.
+    is_over |= receipt && receipt->is_final() && receipt->parts == 0;
+  }
+  tries.reached_all = is_over || (tries.parts > 0 && tries.devices.size() >= tries.parts);
+  return tries;
+}
+
+}  // namespace
+
+std::optional<Reply> Term::earlier_answer(const Request& request, std::uint64_t digest, LocalTime now) {
+  const RequestKey key = key_of(request.id);
+  if (const History::Entry* earlier = history_.find(key)) {
+    if (earlier->digest == digest) return reply(key, now);
+    return Reply{request.id, Outcome::refused, Refusal::id_reused, "another request had that id: " + earlier->what};
+  }
+  if (auto refusal = refusals_.find(key, digest)) return refusal;
+  if (std::ranges::count(refusing_, digest, &Refusing::digest) > 0) return reply(key, now);
+  for (const Station& station : stations_) {
+    if (const auto refused = station.ledger.receipt(refusal_key(key, digest))) {
+      const auto refusal = static_cast<Refusal>(refused->parts);
+      refusing_.push_back(
+          {{request.id, Outcome::refused, makes_sense(refusal) ? refusal : Refusal::invalid, kRefusedBefore},
+           digest,
+           {},
+           now});
+      return reply(key, now);
+    }
+    const std::optional<Receipt> receipt = station.ledger.receipt(key);
+    if (receipt && receipt->digest != 0 && receipt->digest != short_digest(digest))
+      return Reply{request.id, Outcome::refused, Refusal::id_reused, "another request had that id"};
+  }
+  return std::nullopt;
+}
+
+/// A retry's names and its scene may have changed since the first try, so what its receivers remember comes first.
+tl::expected<Term::Plan, Rejection> Term::check(const Request& request, LocalTime now) const {
+  const RequestKey key = key_of(request.id);
+  const std::optional<ShowTime> time = roll_call_.is_open() ? std::nullopt : show_time(now);
+  const Tries tries = tries_of(key, stations_);
+  auto operations = intake_.check(request, time, scene_lead());
+  const bool lacks_name = !operations && operations.error().refusal == Refusal::unknown_name;
+  if (lacks_name && !tries.reached_all && may_know_name(now))
+    return tl::unexpected(
+        Rejection{Refusal::none, operations.error().reason + ", unless the controller's store is old"});
+  if (tries.devices.empty()) return operations.map([](const Operations& all) { return Plan{all}; });
+
+  if (!operations) {
+    auto renamed = intake_.check(intake_.with_present_names(request), time, scene_lead());
+    const auto took_it = [&](const auto& each) { return std::ranges::count(tries.devices, each.first) > 0; };
+    if (renamed && (tries.parts > 0 || std::ranges::all_of(*renamed, took_it))) operations = std::move(renamed);
+  }
+  if (!operations && operations.error().refusal == Refusal::none && (!time || !tries.reached_all))
+    return tl::unexpected(operations.error());
+
+  // Until all have been heard, a receiver that has not met the request may be one that it was never meant for.
+  const auto is_unheard = [](const Station& it) { return it.ledger.device().outputs > 0 && !it.reconciled(); };
+  const auto unheard = std::ranges::find_if(stations_, is_unheard);
+  const bool is_short = !tries.reached_all && tries.parts > 0;
+  const bool names_receivers =
+      std::holds_alternative<Patch>(request.action) || std::holds_alternative<Withdraw>(request.action);
+  if (is_short && unheard != stations_.end() && (!operations || !names_receivers)) {
+    return tl::unexpected(Rejection{
+        Refusal::none,
+        fmt::format("{} may have taken an earlier try, and has not been heard yet", unheard->ledger.device().name)});
+  }
+
+  Plan plan{operations.value_or(Operations{}), is_short && !operations};
+  if (tries.reached_all)
+    std::erase_if(plan.operations,
+                  [&](const auto& each) { return std::ranges::count(tries.devices, each.first) == 0; });
+  for (const std::size_t device : tries.devices) {
+    if (plant_.devices[device].removed) continue;
+    Operation lost{Lost{}, {.request = key, .emergency = request.emergency}};
+    if (const Cue* cue = stations_[device].ledger.table().cue(key); cue && cue->scheduled) {
+      lost.ticket.at = cue->at;
+      lost.ticket.scheduled = true;
+    }
+    plan.operations.try_emplace(device, std::move(lost));
+  }
+  if (plan.operations.empty())
+    return tl::unexpected(
+        Rejection{Refusal::none, "an earlier try was taken by a receiver that has since been removed"});
+  return plan;
+}
+
+/// A refusal is said only once the devices hold it too, so that no late copy takes effect after the store is lost.
+Reply Term::reject(const Request& request, std::uint64_t digest, const Rejection& rejection, LocalTime now) {
+  if (rejection.refusal == Refusal::none) return {request.id, Outcome::unavailable, {}, rejection.reason};
+  Reply refusal{request.id, Outcome::refused, rejection.refusal, rejection.reason};
+  refusal.losses = rejection.losses;
+  if (rejection.for_ever) return refusal;
+
+  std::vector<std::size_t> devices;
+  for (const auto& each : intake_.receivers_of(request)) devices.push_back(each.first);
+  const auto can_save = [&](std::size_t device) { return stations_[device].can_save(now); };
+  if (std::ranges::none_of(devices, can_save)) {
+    const std::size_t enough = devices.size() + kWitnesses;
+    for (const bool has_outputs : {false, true}) {
+      for (std::size_t device = 0; device < stations_.size() && devices.size() < enough; ++device) {
+        if (can_save(device) && (plant_.devices[device].outputs > 0) == has_outputs) devices.push_back(device);
+      }
+    }
+  }
+  // A refusal has no parts, so that member says which kind it was.
+  const Receipt receipt{refusal_key(key_of(request.id), digest), Outcome::refused, 0,
+                        static_cast<std::uint32_t>(rejection.refusal)};
+  for (const std::size_t device : devices) note(device, receipt, now);
+  refusing_.push_back({std::move(refusal), digest, std::move(devices), now + kLongestRefusing});
+  return *reply(key_of(request.id), now);
+}
+
+/// A device that is away or cannot save holds up no refusal. Its receipt waits in the store.
+void Term::attend_refusals(LocalTime now) {
+  std::erase_if(refusing_, [&](const Refusing& each) {
+    const RequestKey receipt = refusal_key(key_of(each.reply.id), each.digest);
+    const auto is_awaited = [&](std::size_t device) {
+      return stations_[device].can_save(now) && !stations_[device].has_saved(receipt);
+    };
+    if (std::ranges::any_of(each.devices, is_awaited) && now < each.until) return false;
+    refusals_.add(each.reply, each.digest);
+    save_at_ = std::min(save_at_, now);
+    return true;
+  });
+}
+
+void Term::note(std::size_t device, const Receipt& receipt, LocalTime now) {
+  stations_[device].ledger.note(receipt);
+  stirred_.insert(device);
+  save_now({device}, now);
+}
+
+/// A late copy of a request for this scene may come while the receivers that remember it cannot be heard.
+void Term::tell_newcomers(const std::string& scene, const Operations& operations, LocalTime now) {
+  std::vector<std::size_t> newcomers;
+  for (const auto& [device, operation] : operations) {
+    const bool joins =
+        std::holds_alternative<SaveShare>(operation.deed) && !stations_[device].ledger.table().share(scene);
+    if (joins) newcomers.push_back(device);
+  }
+  if (newcomers.empty()) return;
+  const std::string kinds[] = {describe({.action = RecallScene{scene}}), describe({.action = SaveScene{scene}}),
+                               describe({.action = DeleteScene{scene}})};
+  std::size_t told = 0;
+  for (auto each = history_.entries().rbegin(); each != history_.entries().rend() && told < kMostTold; ++each) {
+    const History::Entry& entry = each->second;
+    const auto is_its = [&](const std::string& kind) { return entry.what.ends_with(kind); };
+    if (entry.reply.outcome == Outcome::pending || std::ranges::none_of(kinds, is_its)) continue;
+    ++told;
+    const RequestKey request = key_of(entry.reply.id);
+    for (const std::size_t device : newcomers) {
+      if (!stations_[device].ledger.receipt(request))
+        note(device, {request, entry.reply.outcome, short_digest(entry.digest)}, now);
+    }
+  }
+}
+
+/// The ledger of `device` has caught up. It may know that a request which others hold was refused or withdrawn, and
+/// they may know the same of its own cues.
+void Term::compare_receipts(std::size_t device, LocalTime now) {
+  const auto pass_on = [&](const Withdrawal* withdrawal, std::size_t to) {
+    if (!withdrawal || !stations_[to].ledger.is_armed(withdrawal->request)) return;
+    enqueue(to, {*withdrawal, {.request = ~withdrawal->request}}, now);
+    save_now({to}, now);
+  };
+  const Ledger& news = stations_[device].ledger;
+  for (std::size_t other = 0; other < stations_.size(); ++other) {
+    if (other == device || plant_.devices[other].removed) continue;
+    const Ledger& ledger = stations_[other].ledger;
+    for (const Cue& cue : news.table().cues) pass_on(ledger.table().withdrawal(cue.request), device);
+    std::vector<RequestKey> waiting;
+    for (const Cue& cue : ledger.table().cues) waiting.push_back(cue.request);
+    for (const Operation& operation : ledger.queued()) {
+      const Ticket& ticket = operation.ticket;
+      if (ticket.scheduled) waiting.push_back(ticket.request);
+      if (ticket.parts == 0) continue;
+      if (const auto refused = news.receipt(refusal_key(ticket.request, ticket.digest))) note(other, *refused, now);
+    }
+    for (const RequestKey request : waiting) pass_on(news.table().withdrawal(request), other);
+  }
+}
+
+}  // namespace corvane::routing

@@ -1,0 +1,284 @@
+// A last word is true when it is said, and stays so after the store is lost.
+#include "routing/desk_fixture.hpp"
+
+namespace corvane::routing::test {
+namespace {
+
+Edit delay(int at, media::OutputId output, std::int32_t samples) {
+  return {.verb = Verb::delay, .receiver = rack(at), .output = output, .delay_samples = samples};
+}
+Feed delayed(Feed feed, std::int32_t samples) { return feed.delay_samples = samples, feed; }
+
+class Words : public AtTheDesk {
+ protected:
+  Request timed(Duration ahead, std::vector<Edit> edits) {
+    Request armed = request(Patch{std::move(edits)});
+    armed.at = model.show_time() + ahead;
+    return armed;
+  }
+  void lose_the_store(Duration then_wait = 2s) {
+    reboot_with(model.controller(), {});
+    model.run_for(then_wait);
+  }
+  void restart_without(NodeId node) {
+    model.node(node).power_off();
+    model.controller().reboot();
+    model.run_for(2s);
+  }
+  void cut(NodeId node) { model.node(node).cut = {true, true}; }
+  void mend(NodeId node) {
+    model.node(node).cut = {};
+    model.run_for(2s);
+  }
+  void rename_stream(StreamId stream, std::string name) { model.plant().streams[stream].source.name = std::move(name); }
+};
+
+// ---- An armed change acts on what the output plays at its time
+
+TEST_F(Words, AnArmedDelayKeepsTheStreamThatALaterSwapBrought) {
+  const Reply armed = ask(timed(3s, {delay(0, 0, 480)}));
+  ASSERT_EQ(ask(swap(0, 0, 1)).outcome, Outcome::acknowledged);
+  EXPECT_EQ(outcome_after(3s, armed), Outcome::acknowledged);
+  EXPECT_EQ(playing(0), Feeds{delayed(stereo(0, 1), 480)});
+}
+
+TEST_F(Words, AnArmedDelayDoesNotBringBackARouteThatWasRemoved) {
+  const Reply armed = ask(timed(3s, {delay(0, 0, 480)}));
+  ASSERT_EQ(ask(remove(0, 0)).outcome, Outcome::acknowledged);
+  EXPECT_EQ(outcome_after(1s, armed), Outcome::pending) << "the output may be fed again by its time";
+  EXPECT_EQ(outcome_after(2s, armed), Outcome::superseded);
+  EXPECT_EQ(playing(0), Feeds{});
+}
+
+TEST_F(Words, AnArmedSwapKeepsALaterDelayThoughTheStoreIsLostAndNoControllerRuns) {
+  ask(timed(5s, {swap(0, 0, 1)}));
+  lose_the_store();
+  ASSERT_EQ(ask(delay(0, 0, 480)).outcome, Outcome::acknowledged);
+  model.controller().power_off();
+  model.run_for(3s);
+  EXPECT_EQ(playing(0), Feeds{delayed(stereo(0, 1), 480)});
+}
+
+TEST_F(Words, AnArmedDelayDoesNotCarryOutASwapThatWasWithdrawn) {
+  const Reply swapped = ask(timed(3s, {swap(0, 0, 1)}));
+  ask(timed(3s, {delay(0, 0, 480)}));
+  ASSERT_EQ(ask(Withdraw{swapped.id}).outcome, Outcome::acknowledged);
+  model.run_for(3s);
+  EXPECT_EQ(playing(0), Feeds{delayed(stereo(0, 0), 480)});
+}
+
+TEST_F(Words, ARackThatWasAwayTakesArmedChangesInOrderOfTime) {
+  restart_without(1);
+  ask(timed(4s, {add(0, 0, 1), add(1, 0, 1)}));
+  ask(timed(1s, {add(0, 0, 2), add(1, 0, 2)}));
+  model.run_for(4s);
+  model.node(1).power_on();
+  model.run_for(2s);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 1)});
+  EXPECT_EQ(playing(1), playing(0));
+}
+
+TEST_F(Words, ARackThatWasAwayTakesEachEditOnTheSameSideOfAnArmedChangeAsItsTwin) {
+  ask(timed(5s, {add(0, 4, 5), add(1, 4, 5)}));
+  restart_without(1);
+  ask(timed(2s, {add(0, 0, 1), add(1, 0, 1)}));
+  for (const int mix : {2, 3}) ask(Patch{{add(0, 0, mix), add(1, 0, mix), add(0, 4, mix), add(1, 4, mix)}});
+  model.run_for(2s);
+  ask(Patch{{delay(0, 0, 48), delay(1, 0, 48)}});
+  model.node(1).power_on();
+  model.run_for(2s);
+  EXPECT_EQ(playing(0), (Feeds{delayed(stereo(0, 1), 48), stereo(4, 5)}));
+  EXPECT_EQ(playing(1), playing(0));
+}
+
+// ---- Refusals
+
+TEST_F(Words, NoRackCarriesOutAPatchThatAnUnheardRackMayHaveToRefuse) {
+  restart_without(0);
+  const Request patch = request(Patch{{delay(0, 4, 7), add(1, 4, 1)}});
+  EXPECT_EQ(ask(patch).outcome, Outcome::unavailable);
+  model.node(0).power_on();
+  model.run_for(1s);
+  EXPECT_EQ(ask(patch).outcome, Outcome::refused);
+  EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
+}
+
+TEST_F(Words, APatchThatOneRackHasCarriedOutIsNotRefused) {
+  cut(1);
+  const Request both = request(Patch{{swap(0, 0, 3), swap(1, 0, 3)}});
+  ask(both);
+  lose_the_store(0s);
+  mend(1);
+  ask(remove(1, 0));
+  EXPECT_EQ(ask(both).outcome, Outcome::superseded);
+}
+
+TEST_F(Words, ARefusalOutlivesTheStoreHoweverSoonItsCopyComes) {
+  const Request refused = request(Patch{{swap(0, 4, 1)}});
+  ASSERT_EQ(ask(refused).outcome, Outcome::refused);
+  ask(add(0, 4, 2));
+  lose_the_store();
+  EXPECT_EQ(ask(refused).outcome, Outcome::refused);
+
+  cut(0);
+  lose_the_store();
+  const Reply early = ask(refused);
+  mend(0);
+  EXPECT_EQ(outcome_after(0s, early), Outcome::refused);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 2)}));
+}
+
+TEST_F(Words, ARefusalIsOnTheRacksDiskBeforeItIsSaid) {
+  const Request refused = request(Patch{{swap(0, 4, 1)}});
+  const Reply reply = desk().submit(refused);
+  while (outcome_after(1ms, reply) == Outcome::pending) continue;
+  model.node(0).reboot();
+  lose_the_store();
+  ask(add(0, 4, 2));
+  EXPECT_EQ(ask(refused).outcome, Outcome::refused);
+}
+
+TEST_F(Words, ARequestThatWasRefusedForAnUnknownNameStaysRefusedOnceTheNameExists) {
+  const Request recall = request(RecallScene{"act"});
+  const Request patch = request(Edit{Verb::add, rack(0), 4, "tick"});
+  ASSERT_EQ(ask(recall).outcome, Outcome::refused);
+  ASSERT_EQ(ask(patch).outcome, Outcome::refused);
+  ask(SaveScene{"act", {}, std::vector{add(0, 2, 1)}});
+  rename_stream(1, "tick");
+  lose_the_store();
+  EXPECT_EQ(ask(recall).outcome, Outcome::refused);
+  EXPECT_EQ(ask(patch).outcome, Outcome::refused);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
+}
+
+// ---- Retries
+
+class ARecallBeforeItsSceneGrew : public Words {
+ protected:
+  ARecallBeforeItsSceneGrew() {
+    ask(save);
+    ask(recall);
+  }
+  void grow() { ask(SaveScene{"act", {}, std::vector{add(0, 0, 1), add(1, 0, 1)}}); }
+  void expect_nothing_runs_again() {
+    EXPECT_EQ(ask(recall).outcome, Outcome::acknowledged);
+    EXPECT_EQ(ask(save).outcome, Outcome::acknowledged);
+    EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
+    EXPECT_THAT(desk().scenes().at(0).receivers, testing::Contains(rack(1)));
+  }
+  const Request save = request(SaveScene{"act", {}, std::vector{add(0, 0, 1)}});
+  const Request recall = request(RecallScene{"act"});
+};
+
+TEST_F(ARecallBeforeItsSceneGrew, DoesNotRunAtTheNewRackThoughTheLogNeverHadItWhenThatJoined) {
+  lose_the_store();
+  grow();
+  expect_nothing_runs_again();
+}
+
+TEST_F(ARecallBeforeItsSceneGrew, DoesNotRunAtTheNewRackWhileTheOldOneIsAway) {
+  grow();
+  cut(0);
+  lose_the_store();
+  expect_nothing_runs_again();
+}
+
+TEST_F(Words, ARetryOfARecallReachesTheRackThatItsFirstTryMissed) {
+  ask(SaveScene{"act", {}, std::vector{add(0, 0, 1), add(1, 0, 1)}});
+  const Request recall = request(RecallScene{"act"});
+  cut(1);
+  ask(recall);
+  lose_the_store(0s);
+  mend(1);
+  EXPECT_EQ(ask(recall).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(1), Feeds{stereo(0, 1)});
+}
+
+TEST_F(Words, AnAcknowledgedPatchStaysSoWhenItsNamesMeanNothingAnyMore) {
+  const Request patch = request(add(0, 4, 1));
+  ask(patch);
+  rename_stream(1, "tick");
+  cut(0);
+  lose_the_store(5s);
+  EXPECT_EQ(ask(patch).outcome, Outcome::unavailable);
+  mend(0);
+  EXPECT_EQ(ask(patch).outcome, Outcome::acknowledged);
+}
+
+TEST_F(Words, AnAcknowledgedPatchStaysSoWhenItsStreamHasBeenNarrowed) {
+  const Request patch = request(Edit{Verb::add, rack(0), 4, "mix-1", 1, 1});
+  ask(patch);
+  ask(remove(0, 4));
+  std::get<media::AudioFormat>(model.plant().streams[1].source.stream.format).channels = 1;
+  lose_the_store();
+  EXPECT_EQ(ask(patch).outcome, Outcome::acknowledged);
+}
+
+TEST_F(Words, AnArmedPatchWhoseNamesMeanNothingAnyMoreIsPendingUntilItSwitches) {
+  const Request armed = timed(5s, {add(0, 4, 1)});
+  ask(armed);
+  rename_stream(1, "tick");
+  lose_the_store();
+  const Reply again = ask(armed);
+  EXPECT_EQ(again.outcome, Outcome::pending);
+  EXPECT_EQ(outcome_after(3s, again), Outcome::acknowledged);
+}
+
+TEST_F(Words, AnAcknowledgedPatchStaysSoThoughItIsOverwrittenOnlyAfterTheStoreWasLost) {
+  const Request patch = request(add(0, 4, 1));
+  ask(patch);
+  lose_the_store();
+  ask(add(0, 4, 2));
+  EXPECT_EQ(ask(patch).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 2)}));
+}
+
+TEST_F(Words, ASupersededPatchStaysSoThoughAnotherHasPutTheSameRouteBack) {
+  model.silent_streams = {1};
+  const Request patch = request(add(0, 4, 1));
+  ask(patch);
+  ask(add(0, 4, 2));
+  ASSERT_EQ(desk().reply(patch.id)->outcome, Outcome::superseded);
+  model.silent_streams = {};
+  ask(add(0, 4, 1));
+  lose_the_store();
+  EXPECT_EQ(ask(patch).outcome, Outcome::superseded);
+}
+
+TEST_F(Words, AnIdIsNotFreeForOtherContentsAfterTheStoreIsLost) {
+  Request patch = request(add(0, 4, 1));
+  ask(patch);
+  lose_the_store();
+  patch.action = Patch{{add(1, 4, 2)}};
+  EXPECT_EQ(ask(patch).refusal, Refusal::id_reused);
+}
+
+// ---- Withdrawals and absent racks
+
+TEST_F(Words, AWithdrawalThatOneRackRemembersDisarmsTheRackThatARetryArmed) {
+  const Request armed = timed(10s, {add(0, 4, 1), add(1, 4, 1)});
+  cut(1);
+  ask(armed);
+  ask(Withdraw{armed.id});
+  cut(0);
+  lose_the_store(0s);
+  mend(1);
+  const Reply again = ask(armed);
+  mend(0);
+  EXPECT_EQ(outcome_after(6s, again), Outcome::superseded);
+  EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
+}
+
+TEST_F(Words, ARackThatIsAwayNeverStopsTheOthersScenes) {
+  model.store().keeps_past = model.node(0).disk.keeps_past = false;
+  ask(SaveScene{"song", {rack(0), rack(2)}});
+  restart_without(1);
+  model.node(2).power_off();
+  for (int recalls = 0; recalls < 1010; ++recalls) {
+    ASSERT_EQ(ask(RecallScene{"song"}, 210ms).outcome, Outcome::pending) << recalls;
+    model.wiretap.clear();
+  }
+}
+
+}  // namespace
+}  // namespace corvane::routing::test
