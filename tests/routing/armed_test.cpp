@@ -139,11 +139,14 @@ TEST_F(Armed, ALateRetryOfAWithdrawalThatTheStoreLostNamesTheRackThatSwitched) {
   const Request withdrawal = request(Withdraw{recall.id});
   model.node(1).cut = {true, true};
   ask(withdrawal);
+  model.node(0).cut = model.node(2).cut = {true, true};
   reboot_with(model.controller(), older);
   model.node(1).cut = {};
   run_past_its_time();
+  model.node(0).cut = model.node(2).cut = {};
+  model.run_for(2s);
   const Reply reply = ask(withdrawal);
-  EXPECT_EQ(reply.outcome, Outcome::refused);
+  EXPECT_EQ(reply.outcome, Outcome::superseded) << "the other racks did take it";
   EXPECT_EQ(reply.reason, "rack-1: it has switched already");
 }
 

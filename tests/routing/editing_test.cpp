@@ -209,8 +209,11 @@ TEST_F(Admitting, ARefusalIsInTheStoreBeforeItIsGivenAndOutlivesTheController) {
 
 TEST_F(Admitting, TheStoreKeepsOnlyTheLatestRefusals) {
   for (int i = 0; i < 2500; ++i) ask(swap(0, 6, 1), 1ms);
-  model.run_for(20ms);
-  EXPECT_LT(model.store().contents.size(), 1010);
+  model.run_for(50ms);
+  const auto is_page = [](const auto& record) { return record.first.starts_with("archive/"); };
+  const auto pages = static_cast<std::size_t>(std::ranges::count_if(model.store().contents, is_page));
+  EXPECT_LE(pages, 2500 / Page::kLength) << "they hold the rack's own copy";
+  EXPECT_LT(model.store().contents.size() - pages, 1010);
 }
 
 TEST_F(Admitting, ASwapCountsTheOldStreamAndTheNew) {
@@ -227,7 +230,7 @@ TEST_F(Admitting, WhatWasAcceptedBeforeReconcilingIsVettedAfterwards) {
   model.run_for(100ms);
   const Reply third = ask(add(0, 4, 2));
   model.node(0).cut = {};
-  EXPECT_EQ(outcome_after(1s, third), Outcome::superseded);
+  EXPECT_EQ(outcome_after(1s, third), Outcome::refused);
   EXPECT_THAT(desk().reply(third.id)->reason, HasSubstr("Mb/s"));
   EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(2, 1)}));
 }

@@ -130,7 +130,7 @@ TEST_F(Recovery, APendingEditCompletesAcrossARestartOfBothEnds) {
 TEST_F(Recovery, ARetryTakesEffectOnceEvenAfterTheStoreIsLost) {
   reboot_with(model.controller(), {});
   model.run_for(10ms);
-  EXPECT_EQ(ask(first).outcome, Outcome::superseded);
+  EXPECT_EQ(ask(first).outcome, Outcome::acknowledged);
   EXPECT_EQ(playing(0), current);
 }
 

@@ -31,8 +31,8 @@ class LateRetries : public AtTheDesk {
   }
 
   void expect_both_are_known(Duration wait = 500ms) {
-    EXPECT_EQ(ask(swapped, wait).outcome, Outcome::superseded) << "a refusal would say that it had changed nothing";
-    EXPECT_EQ(ask(added, wait).outcome, Outcome::superseded);
+    EXPECT_EQ(ask(swapped, wait).outcome, Outcome::acknowledged) << "that was its last word";
+    EXPECT_EQ(ask(added, wait).outcome, Outcome::acknowledged);
     EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
   }
 
