@@ -22,6 +22,16 @@ bool may_recall_older_scene(const Intent::Step& step) {
   return step.must == TrueTime::never() && request.first_asked < request.accepted;
 }
 
+/// Two armed changes switch in the order of their samples, however late a receiver hears of them.
+bool switch_in_order(const Intent::Step& earlier, const Intent::Step& later) {
+  const auto is_plain = [](const Intent::Step& step) {
+    return is_scheduled(step) && !step.withdrawn && !step.came_early && step.request->reply.stamp &&
+           step.request->first_asked == step.request->accepted;
+  };
+  return is_plain(earlier) && is_plain(later) && *earlier.request->reply.stamp < *later.request->reply.stamp &&
+         earlier.request->accepted + 2 * kCueDoubt < later.may;
+}
+
 /// A save that names nobody takes in every device that the show has at that time.
 bool saves_everyones(const Hearing& hearing, const Request& request, NodeId receiver) {
   return request.head.deed == Deed::save_live && request.included.empty() &&
@@ -114,12 +124,14 @@ void Intent::list_requests() {
     const Outcome outcome = settled == request.settled.end() ? request.reply.outcome : settled->second.outcome;
     const bool elsewhere = settled == request.settled.end() && request.reply.order > 0;
     const bool denied = request.reply.refusal == routing::Refusal::unknown_name && head.deed == Deed::recall;
-    if (outcome == Outcome::refused && !elsewhere && !denied) continue;
+    if ((outcome == Outcome::refused || request.reply.order == 0) && !elsewhere && !denied) continue;
 
     // The receiver may have taken it in at its first try, and so before whatever has been accepted since. And an old
     // store may have read a name in the retry as another stream.
     const bool unordered = std::ranges::any_of(steps_, [&](const Step& other) {
-      return request.first_asked < request.accepted && other.request->accepted >= request.first_asked &&
+      const bool fell_due = other.may + 2 * kCueDoubt >= request.first_asked && other.may <= request.closed;
+      return request.first_asked < request.accepted &&
+             (other.request->accepted >= request.first_asked || (is_scheduled(other) && fell_due)) &&
              (other.request->head.request != head.request || streams_of(*other.request) != streams_of(request));
     });
     Step& step = steps_.emplace_back(Step{&request, request.accepted});
@@ -241,7 +253,7 @@ void Intent::allow_either_order() {
     for (auto earlier = steps_.begin(); earlier != step; ++earlier) {
       if (step->request && !is_scheduled(*step) && !is_scheduled(*earlier)) continue;
       const Request* request = earlier->request;
-      if (!request) continue;
+      if (!request || switch_in_order(*earlier, *step)) continue;
       const bool may_return =
           !step->request && request->reply.order > 0 && contains(store_behind_, request->accepted.ns);
       if (earlier->withdrawn) {
@@ -396,7 +408,6 @@ void Intent::allow_other_orders(const Request& request, const Table& table, True
 }
 
 Spans Intent::edit(const Request& request, Patchwork& patch, TrueTime now, TrueTime since) const {
-  if (request.head.ahead) since = std::min(since, request.accepted);
   Spans touched;
   if (!request.edits.contains(receiver_)) return touched;
   for (evidence::Edited each : request.edits.at(receiver_)) {
