@@ -11,6 +11,9 @@ namespace {
 
 using show::Direction;
 
+/// A delay that comes sooner after the plant's start is in a link's first round trips, like one that was always there.
+constexpr Duration kFirstMeasured = 1s;
+
 bool delays_timing(const LinkEpisode& episode, Direction direction) {
   return std::holds_alternative<show::Delay>(episode.fault.impairment) &&
          episode.touches(direction, wire::Traffic::timing);
@@ -37,15 +40,12 @@ bool stands_out_of_the_noise(const show::Delay& delay) {
          (delay.from == 0ns || delay.from >= kPlainDelay);
 }
 
-/// When the oscillator of `node` bears no witness. Heat that the show declares matters only while the delay `comes`.
-Spans unwitnessed_by(const show::Show& show, const History& history, NodeId node, Span comes) {
+/// When the oscillator of `node` bears no witness. Heat looks like a delay that passes from one direction to the other.
+Spans unwitnessed_by(const History& history, NodeId node, Span comes) {
   Spans spans = history.node(node).off() + history.node(node).frozen;
   for (const auto& [hot, heat, span] : history.heats()) {
     if (hot != node) continue;
-    for (const TrueTime bend : {start_of(span), end_of(span)}) {
-      const Span moving = between(bend, bend + heat.ramp + kWitnessing);
-      if (outruns_drift(show, heat) || intersects(moving, comes)) spans += moving;
-    }
+    for (const TrueTime bend : {start_of(span), end_of(span)}) spans += between(bend, bend + heat.ramp + kWitnessing);
   }
   for (const auto& [noisy, bad, span] : history.bad_stamps()) {
     if (noisy == node) spans += bad.share <= kRareBadStamps ? span & comes : span;
@@ -64,15 +64,13 @@ Spans evenly_delayed(const show::Show& show, const History& history, LinkId link
   const std::array ends{show.links[link].upper.node, show.links[link].lower.node};
   if (std::ranges::any_of(ends, [&](NodeId end) { return show.nodes[end].forwards_ptp(); })) return {};
 
-  // One that was there from the start is only a longer cable.
   const TrueTime start = start_of(episode.span);
-  if (start == TrueTime{} && delay.ramp == 0ns) return Spans(episode.span);
 
   // While it moves, a Sync and its answer meet different delays.
   const TrueTime steady = start + delay.ramp;
   const auto sound_from = [&](TrueTime from, Span comes) {
     Spans blind;
-    for (const NodeId end : ends) blind += unwitnessed_by(show, history, end, comes);
+    for (const NodeId end : ends) blind += unwitnessed_by(history, end, comes);
     for (const LinkEpisode& other : history.link(link)) {
       if (&other == &episode || &other == twin || !other.troubles_timing()) continue;
       // Once it has come, the ends go on measuring each other through light loss.
@@ -85,7 +83,8 @@ Spans evenly_delayed(const show::Show& show, const History& history, LinkId link
 
   // It is sound if the ends watched it come, or once the crew has accepted it.
   Spans sound;
-  if (stands_out_of_the_noise(delay)) sound += sound_from(steady, between(start - kWitnessing, steady + kWitnessing));
+  const bool watched = start >= TrueTime{} + kFirstMeasured && stands_out_of_the_noise(delay);
+  if (watched) sound += sound_from(steady, between(start - kWitnessing, steady + kWitnessing));
   for (const TrueTime at : acceptances_of(show, history, link)) {
     if (at >= steady + kShortestUptime) sound += sound_from(at, between(at, at + kWitnessing));
   }

@@ -121,6 +121,9 @@ TEST_F(EvenDelay, IsNotWhenAnEndWasAsleepAsItCame) {
   history_.add_outside(id("bar-amp"), show::Freeze{}, between(TrueTime{} + 4s, TrueTime{} + 6s));
   EXPECT_EQ(way_with({50us, 50us}, 20s), "possible");
 }
+TEST_F(EvenDelay, IsNotWhenItWasThereFromTheStart) {
+  EXPECT_EQ(way_over_red_with({show::Delay{25us, 25us}}, 5s), "possible");
+}
 TEST_F(EvenDelay, IsStillSoundAfterALaterSpellOfLightLoss) {
   history_.add_outside(show::find_link(show_, "bar-amp.red").value(), {show::RandomLoss{0.05}},
                        between(TrueTime{} + 10s, TrueTime{} + 12s));
