@@ -173,7 +173,9 @@ TEST(AFixedAsymmetry, ThatIsDeclaredButNotCalibratedWidensTheBound) {
 }
 
 TEST(AFixedAsymmetry, ThatSetsTheLegsApartIsAdmittedWhenEitherCouldBeToBlame) {
-  const Rehearsal run(with_link(R"(name = "far-red.up", asymmetry = "4us")"), R"(duration = "6s")");
+  const Rehearsal run(with_link(R"(name = "far-red.up", asymmetry = "4us")"), R"(
+    duration = "6s"
+    event = [{ at = "2s", do = "accept-cable", node = "far-red" }])");
   EXPECT_EQ(run.report().verdict(time), audit::Verdict::held);
   EXPECT_EQ(status_at(run, "far-1", 5s).reason, Reason::legs_disagree);
 }

@@ -71,7 +71,8 @@ TEST(AcceptingACable, ThatHasNotGrownCostsNoLock) {
 TEST(ANewVenue, ForgetsEveryRoundTrip) {
   std::map<NodeId, int> lives;
   worlds::RunOptions options{.threads = 1};
-  const show::Show moved = load_show("venue = \"the next town\"\n" + kTwoRooms);
+  show::Show moved = load_show("venue = \"the next town\"\n" + kTwoRooms);
+  for (show::Link& link : moved.links) link.length_m += 6e-6 / show::kSecondsPerMetre;
   options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& platform,
                          platform::Ports& ports, routing::Desk** desk) {
     return worlds::assemble_node(++lives[node] == 1 ? show : moved, node, platform, ports, desk);
