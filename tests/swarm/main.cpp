@@ -83,6 +83,7 @@ int sweep(const std::string& program, Draws draws, std::uint64_t first, std::uin
               (draws.all_devices_vote ? " --all-devices-vote" : "") + (draws.edits ? " --edits" : "") +
               (draws.stores ? " --stores" : "") + (draws.names ? " --names" : "") +
               (draws.latency ? " --latency" : "") + (draws.keys ? " --keys" : "") + (draws.armed ? " --armed" : "") +
+              (draws.unseen_delays ? " --unseen-delays" : "") + (draws.pi_servo ? " --pi" : "") +
               (draws.meeting == Meeting::after_a_blackout ? " --meet blackout" : "") +
               (draws.meeting == Meeting::after_an_hour_apart ? " --meet hour" : ""));
   std::atomic<std::uint64_t> next = first;
@@ -134,6 +135,8 @@ int main(int count, char** arguments) {
   options.add_option("--meet", meet, "Two times meet in every night, after a blackout or an hour apart")
       ->check(CLI::IsMember({"blackout", "hour"}));
   options.add_flag("--keys", draws.keys, "Also changes of keys");
+  options.add_flag("--unseen-delays", draws.unseen_delays, "Also delays that neither end of a link saw come");
+  options.add_flag("--pi", draws.pi_servo, "The clocks use the PI servo");
   options.add_flag("--edits", draws.edits, "Also applies, spares, and boots with other files and disks");
   options.add_flag("--names", draws.names, "Files lose their `was` lines, and reuse names")->needs("--edits");
   options.add_flag("--latency", draws.latency, "Files have other latencies")->needs("--edits");

@@ -118,10 +118,11 @@ std::string text_of(const Event& event) {
 
 }  // namespace
 
-Schedule random_schedule(const show::Show& show, Dice dice, std::optional<Dice> partial, std::optional<Dice> clocks) {
+Schedule random_schedule(const show::Show& show, Dice dice, std::optional<Dice> partial, std::optional<Dice> clocks,
+                         bool unseen_delays) {
   const std::vector<Mischief> repertoire = draw_repertoire(dice);
   std::vector<Event> events;
-  Duration healed = dice.chance(0.15) ? 0s : kMeasured + dice.span(100ms, 4s);
+  Duration healed = dice.chance(unseen_delays ? 0.6 : 0.15) ? 0s : kMeasured + dice.span(100ms, 4s);
   for (int storms = dice.between(1, 3); storms > 0; --storms) {
     healed = add_storm(show, repertoire, dice, healed, events) + dice.span(10ms, 3s);
   }
@@ -131,7 +132,7 @@ Schedule random_schedule(const show::Show& show, Dice dice, std::optional<Dice> 
   std::ranges::stable_sort(events, {}, &Event::at);
   std::string text;
   for (const Event& event : events) {
-    if (!is_unseeable(show, event, events, clocks.has_value())) text += text_of(event);
+    if (unseen_delays || !is_unseeable(show, event, events, clocks.has_value())) text += text_of(event);
   }
   return {text, healed, healed + kCalm + std::ranges::max(events, {}, &Event::aftermath).aftermath};
 }

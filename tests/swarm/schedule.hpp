@@ -21,7 +21,8 @@ struct Schedule {
 
 /// With `partial`, some of the plant has no power from the start, and the crew may declare its voters off.
 /// With `clocks`, stamps may be bad, references may lie, and a cable may be swapped for a longer one.
-Schedule random_schedule(const show::Show& show, Dice dice, std::optional<Dice> partial, std::optional<Dice> clocks);
+Schedule random_schedule(const show::Show& show, Dice dice, std::optional<Dice> partial, std::optional<Dice> clocks,
+                         bool unseen_delays = false);
 
 /// Adds a few faults that leave every clock running and every link measurable. Returns when the last ends.
 Duration add_link_storm(const show::Show& show, Dice& dice, Duration start, std::string& text);

@@ -33,12 +33,12 @@ Result<audit::Report> run_trial(std::uint64_t seed, Draws draws, const std::file
   const bool has_crew = random.fork(3).chance(0.5);
   std::optional<Meeting> meeting = draws.meeting;
   if (!meeting && !draws.all_devices_vote) meeting = draw_meeting(Dice(random.fork(40)));
-  const std::string plant = random_plant(Dice(random.fork(1), temper), voters, referenced) +
-                            (has_crew ? more_to_patch(Dice(random.fork(4))) : "") +
-                            (meeting ? more_to_align(Dice(random.fork(41))) : "");
+  const std::string plant =
+      (draws.pi_servo ? "servo = \"pi\"\n" : "") + random_plant(Dice(random.fork(1), temper), voters, referenced) +
+      (has_crew ? more_to_patch(Dice(random.fork(4))) : "") + (meeting ? more_to_align(Dice(random.fork(41))) : "");
   const auto show = show::load_show(saved(folder / "show.toml", plant));
   if (!show) return tl::unexpected(show.error());
-  Schedule schedule = random_schedule(*show, Dice(random.fork(2), temper), partial, clocks);
+  Schedule schedule = random_schedule(*show, Dice(random.fork(2), temper), partial, clocks, draws.unseen_delays);
   if (has_crew) schedule.text += random_crew(1s, schedule.healed, Dice(random.fork(5)));
   Dice keys(random.fork(16));
   for (int changes = draws.keys ? keys.between(1, 2) : 0; changes > 0; --changes) {

@@ -27,6 +27,10 @@ struct Draws {
 
   /// Likewise, the plant has keys, and they are changed once or twice.
   bool keys = false;
+
+  /// Delays also come before a link is first measured, or after both its ends have lost their disks.
+  bool unseen_delays = false;
+  bool pi_servo = false;
 };
 
 /// Leaves show.toml, scenario.toml and the evidence in `folder`, which exists and is empty.
