@@ -37,7 +37,7 @@ void DelayFilter::note_repeats(double round_trip, double slack) {
   run_.sum += round_trip;
   if (++run_.count < kProof) return;
   const double level = std::max(run_.at_most, run_.sum / run_.count);
-  repeated_ = std::min(repeated_.value_or(level), level);
+  if (is_possible(level + widest_tolerance_)) repeated_ = std::min(repeated_.value_or(level), level);
 }
 
 /// A link whose round trip grows before it has settled may never see the short one again. It settles on that at once,
@@ -46,7 +46,7 @@ void DelayFilter::settle_if_grown(double round_trip) {
   if (settled_ || !repeated_ || began_noisy()) return;
   // Any margin over the true shortest hides half as much of a later delay, so this one is small.
   const double at_most = *repeated_ + tolerance_ / 2;
-  if (excess(at_most) > tolerance_ || round_trip < at_most + 4 * tolerance_) return;
+  if (!is_possible(at_most) || excess(at_most) > tolerance_ || round_trip < at_most + 4 * tolerance_) return;
   least_ = at_most;
   proven_ = settled_ = true;
 }
@@ -78,7 +78,7 @@ bool DelayFilter::add_by_levels() {
   if (count_ >= (spread > 2 * declared_tolerance_ ? kNoisyProof : kLastingProof)) {
     const double margin = spread / std::sqrt(count_);
     if (level_ - margin <= *least_ + 2 * tolerance_) margin_ = std::min(margin_, margin);
-    least_ = std::min(*least_, level_ + margin);
+    if (is_possible(level_ + margin)) least_ = std::min(*least_, level_ + margin);
   }
   return std::abs(*least_ - before) > leeway;
 }
@@ -89,13 +89,14 @@ bool DelayFilter::add_by_luck(double round_trip) {
   const double lately = shortest_lately();
   const bool supported = kind_ == FilterKind::none || round_trip + kLuckyNs / 4 >= lately;
   const double at_most = (supported ? std::min(round_trip, lately) : lately) + tolerance_;
-  least_ = added_ <= 2 && !settled_ ? at_most : std::min(*least_, at_most);
+  const bool afresh = !settled_ && (added_ <= 2 || !is_possible(*least_));
+  if (afresh || is_possible(at_most)) least_ = afresh ? at_most : std::min(*least_, at_most);
   const bool moved = kind_ == FilterKind::lucky && std::abs(*least_ - before) > kLuckyNs / 2;
   if (moved) {
     proven_ = false;
     count_ = 0;
   }
-  if (!proven_ && excess(round_trip) <= kLuckyNs) proven_ = ++count_ >= kLuckyProof;
+  if (!proven_ && is_possible(*least_) && excess(round_trip) <= kLuckyNs) proven_ = ++count_ >= kLuckyProof;
   settled_ = proven_;
   return moved;
 }
@@ -119,6 +120,7 @@ double DelayFilter::lasting_excess() const {
 }
 
 void DelayFilter::recall(double shortest) {
+  if (!is_possible(shortest)) return;
   settle_if_grown(shortest);
   // A shorter round trip of our own that has not repeated may be a bad stamp. If not, it will lower this one again.
   if ((settled_ || (proven_ && began_noisy())) && shortest >= *least_) return;

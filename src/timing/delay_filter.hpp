@@ -66,6 +66,10 @@ class DelayFilter {
   bool began_noisy() const { return widest_tolerance_ > 3 * declared_tolerance_; }
   /// The first round trips are measured before the rate is known, so a guess that rests on them may fall by this much.
   double early_slack() const { return proven_ || added_ > 6 ? 0 : 1.5 * first_slack_; }
+  /// Only bad stamps give a round trip below zero, however well they agree.
+  bool is_possible(double round_trip) const {
+    return round_trip >= -declared_tolerance_ - (kind_ == FilterKind::levels ? 0 : kLuckyNs);
+  }
   void note_repeats(double round_trip, double slack);
   void settle_if_grown(double round_trip);
   void add_to_level(double round_trip);

@@ -19,6 +19,8 @@ void Pi::restart(const Measurement& first) {
 }
 
 void Pi::add(const Measurement& measurement) {
+  // Two exchanges that come a moment apart say next to nothing of the rate.
+  if (!seeded_ && measurement.at - fit_.at < kInterval / 2) return;
   const double elapsed = std::max(seconds(measurement.at - fit_.at), seconds(kInterval) / 8);
   const double error = measurement.offset - fit_.offset_at(measurement.at);
   if (seeded_ && measurement.variance > 16 * error_variance_) return;  // it cannot weigh, so it can only refuse
