@@ -20,7 +20,7 @@ constexpr Duration kAfterFailure = 5s;
 constexpr std::int64_t kNegligibleNs = 25;
 
 bool is_saved(const timing::RememberedLink& saved, const timing::RememberedLink& present) {
-  return saved.port == present.port && saved.neighbour == present.neighbour &&
+  return saved.port == present.port && saved.neighbour == present.neighbour && saved.conviction == present.conviction &&
          saved.round_trip.acceptances == present.round_trip.acceptances &&
          std::abs(std::int64_t{saved.round_trip.shortest_ns} - present.round_trip.shortest_ns) <= kNegligibleNs;
 }
@@ -44,7 +44,8 @@ LocalTime LinkStore::serve(timing::PtpClock& clock, LocalTime now) {
   if (state_ != State::idle || due_ > now + kLookInterval) return LocalTime::never();
 
   clock.list_round_trips(present_);
-  if (std::ranges::equal(saved_.links, present_.links, is_saved)) return LocalTime::never();
+  const bool moved = saved_.venue != present_.venue && !present_.links.empty();
+  if (!moved && std::ranges::equal(saved_.links, present_.links, is_saved)) return LocalTime::never();
   saved_ = present_;
   state_ = State::writing;
   disk_->commit({{kKey, routing::to_stored(saved_)}}, now);

@@ -111,10 +111,7 @@ LocalTime Switch::keep_settings() {
 void Switch::follow(const routing::SwitchSettings& settings) {
   audio_lifetime_ = std::max(audio_lifetime_, settings.latency);
   timing_.stamp_noise = settings.timing.stamp_noise;
-  // The switch starts in its file's venue, and must not take each restart for a move.
-  const std::uint64_t venue = timing_.profile.venue;
   timing_.profile = settings.timing.profile;
-  timing_.profile.venue = venue;
   for (PortId port = 0; port < neighbours_.size(); ++port) {
     const auto found = std::ranges::find(settings.neighbours, neighbours_[port]);
     if (found != settings.neighbours.end())

@@ -44,7 +44,8 @@ CORVANE_FIELDS(timing::ReferenceStatus, state, ahead);
 // ---- Round trips
 
 CORVANE_FIELDS(timing::RoundTrip, acceptances, shortest_ns);
-CORVANE_FIELDS(timing::RememberedLink, port, neighbour, round_trip);
+CORVANE_FIELDS(timing::Conviction, error_ns, reach_ns);
+CORVANE_FIELDS(timing::RememberedLink, port, neighbour, round_trip, conviction);
 CORVANE_FIELDS(timing::LinkMemory, venue, links);
 
 // ---- Keys
@@ -55,7 +56,7 @@ CORVANE_FIELDS(KeyState, oldest, newest, saved);
 
 // ---- The show
 
-CORVANE_FIELDS(timing::Cabling, to, round_trip, further_calibration);
+CORVANE_FIELDS(timing::Cabling, to, round_trip, further_calibration, allowance);
 CORVANE_FIELDS(timing::PortSettings, calibration, switches_between, unaware_between, cabling, tie);
 CORVANE_FIELDS(timing::Pledgers, own, count, list);
 CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, has_reference, ports, voter, voters, voter_list,

@@ -22,7 +22,8 @@ enum class Tag : std::uint64_t {
 constexpr std::size_t kTagSize = 6;
 
 void reading_fields(auto& field, auto& reading) {
-  field(reading.life, reading.oscillator, reading.round_trip.acceptances, reading.round_trip.shortest_ns);
+  field(reading.life, reading.oscillator, reading.venue, reading.round_trip.acceptances,
+        reading.round_trip.shortest_ns);
 }
 
 void claim_fields(auto& field, auto& claim) {

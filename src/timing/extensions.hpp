@@ -18,8 +18,11 @@ using Life = std::uint64_t;
 struct Reading {
   Life life = 0;
   PeerTime oscillator;
-  RoundTrip round_trip;  ///< to the one addressed
+  RoundTrip round_trip;     ///< to the one addressed
+  std::uint16_t venue = 0;  ///< where that round trip was measured: see short_venue()
 };
+
+inline std::uint16_t short_venue(const Profile& profile) { return static_cast<std::uint16_t>(profile.venue); }
 
 /// A follower's last exchange, sent back so that its master has a model of the link too.
 struct Echo {

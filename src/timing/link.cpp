@@ -20,6 +20,13 @@ constexpr int kDetourProof = 3;
 constexpr int kJumpProof = 3;
 constexpr double kWildRatePpb = 1e7;
 
+/// A settled shortest round trip is kept over the true one by about this many errors of a stamp.
+constexpr double kShortestMargin = 0.8;
+
+/// A change of rate is looked for over one or two of these, and must be so many standard deviations.
+constexpr Duration kWitnessSpan = 3s;
+constexpr double kDeparture = 6;
+
 /// Where most exchanges are late, only one that is this late says that something is wrong with the link.
 constexpr double kAlarmingNs = 5'000;
 
@@ -94,9 +101,11 @@ void Link::reconfigure(const Settings& settings, const PortSettings& port, Clock
 }
 
 void Link::take_cabling(const PortSettings& port, ClockIdentity neighbour) {
-  const auto cabling = std::ranges::find(port.cabling, neighbour, &Cabling::to);
+  // A single cable has its length whoever is at the far end, such as a stock switch or a spare.
+  const auto cabling =
+      port.switches_between == 0 ? port.cabling.begin() : std::ranges::find(port.cabling, neighbour, &Cabling::to);
   const bool is_listed = cabling != port.cabling.end();
-  cabled_ = is_listed ? std::optional(nanoseconds(cabling->round_trip)) : std::nullopt;
+  cabled_ = is_listed ? std::optional(*cabling) : std::nullopt;
   const double calibration = nanoseconds(port.calibration + (is_listed ? cabling->further_calibration : 0ns));
   if (calibration == calibration_) return;
   // Every offset moves by half the change. Moving the origin instead leaves the model as good as it was.
@@ -107,6 +116,7 @@ void Link::take_cabling(const PortSettings& port, ClockIdentity neighbour) {
 
 void Link::forget_everything(const PortSettings& port, ClockIdentity neighbour) {
   take_cabling(port, neighbour);
+  conviction_ = {};
   forget_oscillator();
   noise_ = NoiseMeter(declared_variance_, drift_ppb_);
   forget_delay(0);
@@ -127,7 +137,7 @@ void Link::declare_noise() {
   recall(known);
 }
 
-void Link::forget_delay(std::uint32_t acceptances) {
+void Link::forget_delay(std::uint16_t acceptances) {
   acceptances_ = acceptances;
   delay_ = DelayFilter(declared_error_, delay_.kind());
   reputation_ = {};
@@ -146,9 +156,20 @@ void Link::recall(RoundTrip remembered) {
   }
 }
 
+bool Link::is_at_shortest(LocalTime now) const {
+  return started_ && now - last_.at < kLinkTimeout && growth() + delay_.excess(last_.round_trip) <= delay_.tolerance();
+}
+
 void Link::accept(LocalTime now) {
-  const bool measured = started_ && now - last_.at < kLinkTimeout;
-  if (!measured || growth() + delay_.excess(last_.round_trip) > delay_.tolerance()) forget_delay(acceptances_ + 1);
+  conviction_ = {};
+  if (!is_at_shortest(now)) forget_delay(round_trip().accepted().acceptances);
+}
+
+void Link::change_venue(LocalTime now) {
+  acceptances_ = 0;
+  if (is_at_shortest(now)) return;
+  conviction_ = {};
+  forget_delay(0);
 }
 
 /// Of the latest round trips, over the shortest, and of that over what the show's cables account for.
@@ -260,7 +281,8 @@ void Link::start(const Sample& sample, double excess) {
   started_ = true;
   started_at_ = measured_at_ = sample.at;
   doubt_ = excess / 2;
-  lately_ = surprise_ = skew_variance_ = 0;
+  lately_ = lasting_ = surprise_ = skew_variance_ = 0;
+  witness_.reset();
   detour_.reset();
   jump_.reset();
   passage_ = Passage(sample.round_trip, 0, doubt_);
@@ -280,7 +302,11 @@ void Link::take_direct(const Sample& sample, double excess) {
   const double alone = detour_ && std::abs(residual(sample)) > kLockedNs ? 2 * std::abs(residual(sample)) : 0;
   if (detour_ && detour_->even) lately_ = 0;
   detour_.reset();
+  witness_.reset();
   lately_ += (excess - lately_) / 4;
+  // Delays that each hide in the noise add up along a path, so what outlasts the noise counts in full.
+  const double over = sample.round_trip - sample.slack - delay_.least() + kShortestMargin * declared_error_;
+  lasting_ = std::clamp(lasting_ + (over - lasting_) / 16, -delay_.tolerance(), lately_ + delay_.tolerance() / 4);
   const double misfit =
       std::max(excess - delay_.tolerance() / 2, 0.0) + delay_.shortfall(sample.round_trip + sample.slack);
   const double variance = variance_of(sample) + square(misfit / 2);
@@ -289,7 +315,7 @@ void Link::take_direct(const Sample& sample, double excess) {
   if (variance > 2 * variance_ && heat > 0) estimator_->expect_shift(heat / 4);
   // A rough shortest is well over the true one, so any excess over it is a delay, and only part of that delay.
   const double rough = delay_.is_rough() && excess > 0 ? excess + delay_.tolerance() : 0;
-  measure(sample, 0, variance, std::max({lately_ - delay_.tolerance() / 4, rough, alone}) / 2);
+  measure(sample, 0, variance, std::max({lately_ - delay_.tolerance() / 4, lasting_, rough, alone}) / 2);
 }
 
 /// Oscillators cannot jump. So when the round trip does, and holds still, what the offset did is the path's doing.
@@ -308,7 +334,26 @@ void Link::take_delayed(const Sample& sample, double excess) {
   const double skew = std::clamp(detour_->skew, -excess / 2 - stamp_error_, excess / 2 + stamp_error_);
   estimator_->expect_shift(detour_->skew - skew);
   detour_->skew = skew;
+  detour_->doubt += unwitnessed_shift();
   measure(sample, skew, variance_, std::min(detour_->doubt + crept, excess / 2 + std::abs(skew) + stamp_error_));
+}
+
+/// A delay can pass from one direction to the other while the round trip holds still, and that looks just like heat. So
+/// once the rate has changed by more than wander, all that the change does to the offset is doubted. Returns what is
+/// new.
+double Link::unwitnessed_shift() {
+  const Fit& now = fit();
+  if (!witness_) witness_ = Witness{now, now};
+  auto& [older, newer, departed, shift] = *witness_;
+  const double wandered = 2 * square(wander_ppb_) * seconds(now.at - older.at);
+  const double noise = older.rate_variance + std::min(now.rate_variance, older.rate_variance);
+  departed |= std::abs(now.rate - older.rate) > kDeparture * std::sqrt(noise + wandered);
+  if (!departed) {
+    if (now.at - newer.at >= kWitnessSpan) older = std::exchange(newer, now);
+    return 0;
+  }
+  const double before = std::exchange(shift, std::max(shift, std::abs(now.offset - older.offset_at(now.at))));
+  return shift - before;
 }
 
 void Link::follow_detour(const Sample& sample) {
@@ -425,7 +470,9 @@ double Link::error_at(LocalTime time) const {
 /// How much even of the shortest round trip may be a delay that is all one way.
 double Link::unexplained(double round_trip) const {
   if (is_blind()) return round_trip;
-  const double beyond = cabled_ && acceptances_ == 0 ? std::max(round_trip - *cabled_ - 4 * declared_error_, 0.0) : 0;
+  if (!cabled_ || acceptances_ > 0) return 0;
+  const double beyond = round_trip - nanoseconds(cabled_->round_trip) - 4 * declared_error_;
+  if (beyond <= nanoseconds(cabled_->allowance)) return 0;
   // A declared length is only the most that a cable may be, so beside a plain delay it explains nothing for certain.
   return beyond > 2 * kAdoptedNs ? round_trip : beyond;
 }

@@ -60,6 +60,9 @@ class Link {
   /// The crew's word that the cable is sound. Unless the link is being measured at its shortest, it is learned afresh.
   void accept(LocalTime now);
 
+  /// The plant has moved. What was learnt or accepted of the cable elsewhere no longer holds.
+  void change_venue(LocalTime now);
+
   /// By how much the round trip has grown, if it is steady and the growth is costing this link its trust. Else zero.
   Duration untrusted_growth() const;
 
@@ -68,6 +71,7 @@ class Link {
   DelayFilter& delay() { return delay_; }
   Reputation& reputation() { return reputation_; }
   const Reputation& reputation() const { return reputation_; }
+  Conviction& conviction() { return conviction_; }
 
   /// When something last made the round trip. Empty when nothing has, and then there is no model.
   std::optional<LocalTime> last_exchange() const { return started_ ? std::optional(last_.at) : std::nullopt; }
@@ -105,7 +109,8 @@ class Link {
 
   void take_cabling(const PortSettings& port, ClockIdentity neighbour);
   void declare_noise();
-  void forget_delay(std::uint32_t acceptances);
+  void forget_delay(std::uint16_t acceptances);
+  bool is_at_shortest(LocalTime now) const;
   bool is_blind() const { return blind_ || stamps_.far_from_wire; }
   double growth() const;
   Sample sample_of(const Exchange& exchange) const;
@@ -118,6 +123,7 @@ class Link {
   void take_direct(const Sample& sample, double excess);
   void take_delayed(const Sample& sample, double excess);
   void follow_detour(const Sample& sample);
+  double unwitnessed_shift();
   void take_by_luck(const Sample& sample, double excess);
   void take_on_trust(const Sample& sample, double excess);
   void take_stray(const Sample& sample, double excess);
@@ -144,15 +150,16 @@ class Link {
   Duration heat_lag_{};    ///< how much longer heat can hide in that noise than in the declared one
   double calibration_;
   double uncalibrated_;
-  bool blind_;                    ///< even the shortest round trip may be all one way
-  std::optional<double> cabled_;  ///< the round trip that the show accounts for, if this link is held to it
+  bool blind_;                     ///< even the shortest round trip may be all one way
+  std::optional<Cabling> cabled_;  ///< what the show accounts for, if it knows the way to this neighbour
   double drift_ppb_;
   double wander_ppb_;
   std::unique_ptr<Estimator> estimator_;
   NoiseMeter noise_;
   DelayFilter delay_;
   AgreeingExchanges agreeing_;
-  std::uint32_t acceptances_ = 0;
+  std::uint16_t acceptances_ = 0;
+  Conviction conviction_;
   Reputation reputation_;
 
   bool started_ = false;
@@ -165,6 +172,7 @@ class Link {
   double surprise_ = 0;       ///< of the latest measurement
   double lag_ = 0;            ///< of the model behind the latest measurement, as far as heat could explain that
   double lately_ = 0;         ///< a short average of the small excesses, which no single sample shows
+  double lasting_ = 0;        ///< a long average of the same, in which noise has cancelled
   double skew_variance_ = 0;  ///< of the skews that even passages have left in the model
   Passage passage_;
 
@@ -177,6 +185,15 @@ class Link {
     bool even = false;  ///< it came the same both ways
   };
   std::optional<Detour> detour_;
+
+  /// The course that the oscillators have kept since the round trip was last at its shortest.
+  struct Witness {
+    Fit older;
+    Fit newer;
+    bool departed = false;  ///< the model has left `older` by more than wander explains
+    double shift = 0;       ///< the furthest that it has gone since, in ns
+  };
+  std::optional<Witness> witness_;
 
   /// A change of course that the model has followed, and that too few measurements have confirmed yet.
   struct Jump {

@@ -50,8 +50,14 @@ Exchange mirrored(const Exchange& ours) {
   return {{ours.we_sent.ns}, {ours.they_received.ns}, {ours.they_sent.ns}, {ours.we_received.ns}};
 }
 
-void recall_from(Neighbour& neighbour, const Extensions& said) {
-  if (said.reading) neighbour.link().recall(said.reading->round_trip);
+/// Venues have no order, so an end that names another may as well have an old file as a new one.
+void recall_from(Neighbour& neighbour, const Extensions& said, const Profile& profile) {
+  if (said.reading && said.reading->venue == short_venue(profile)) neighbour.link().recall(said.reading->round_trip);
+}
+
+void recall_into(Link& link, const RememberedLink& remembered) {
+  link.recall(remembered.round_trip);
+  if (link.conviction() == Conviction{}) link.conviction() = remembered.conviction;
 }
 
 bool is_faulty(const Neighbour& neighbour, LocalTime now) {
@@ -149,7 +155,7 @@ std::optional<LocalTime> Port::answers_ours(const Extensions& said, LocalTime ar
 void Port::answer(Neighbour* from, bool believed, const ptp::Message& request, const Extensions& said,
                   wire::Ipv4 address, LocalTime arrived) {
   if (believed && said.echo && said.echo->master == voice_.life(id_)) {
-    recall_from(*from, said);
+    recall_from(*from, said, settings_.profile);
     from->link().add(said.echo->exchange);
   }
   const bool for_another = state_ == PortState::relaying && said.echo && said.echo->master != voice_.life(id_);
@@ -178,7 +184,7 @@ News Port::measure(Upstream& upstream, const ptp::Message& message, const Extens
       break;
     case ptp::Type::delay_resp:
       if (message.target != own_identity() || (!from.is_stock() && !answers_ours(said, arrived))) break;
-      recall_from(from, said);
+      recall_from(from, said, settings_.profile);
       return upstream.finish(requester.request_arrived(message.sequence, stamp - message.corrected_by()));
     default:
       break;
@@ -356,14 +362,15 @@ void Port::request_delay(LocalTime now) {
 void Port::list_round_trips(std::vector<RememberedLink>& into) const {
   for (const auto& neighbour : neighbours_) {
     const RoundTrip known = neighbour->link().round_trip();
-    if (known != RoundTrip{}) into.push_back({id_, neighbour->identity().clock, known});
+    if (known != RoundTrip{}) into.push_back({id_, neighbour->identity().clock, known, neighbour->link().conviction()});
   }
-  for (const auto& [clock, known] : unheard_) into.push_back({id_, clock, known});
+  for (const auto& [clock, known] : unheard_) into.push_back(known);
 }
 
-void Port::recall(ClockIdentity clock, RoundTrip remembered) {
+void Port::recall(const RememberedLink& remembered) {
+  const ClockIdentity clock = remembered.neighbour;
   const auto heard = std::ranges::find(neighbours_, clock, [](const auto& each) { return each->identity().clock; });
-  if (heard != neighbours_.end()) return (*heard)->link().recall(remembered);
+  if (heard != neighbours_.end()) return recall_into((*heard)->link(), remembered);
   unheard_[clock] = remembered;
 }
 
@@ -371,7 +378,12 @@ void Port::accept_cable(LocalTime now) {
   for (const auto& neighbour : neighbours_) {
     if (neighbour->identity() != PortIdentity{}) neighbour->link().accept(now);
   }
-  for (auto& [clock, known] : unheard_) known = known.accepted();
+  for (auto& [clock, known] : unheard_) known = {id_, clock, known.round_trip.accepted()};
+}
+
+void Port::change_venue(LocalTime now) {
+  for (const auto& neighbour : neighbours_) neighbour->link().change_venue(now);
+  unheard_.clear();
 }
 
 Duration Port::untrusted_growth(LocalTime now) const {
@@ -400,7 +412,7 @@ Neighbour& Port::admit(PortIdentity identity) {
   }
   place->become(identity, settings_);
   place->link().set_stamps(voice_.stamps(id_), {});
-  if (const auto remembered = unheard_.extract(identity.clock)) place->link().recall(remembered.mapped());
+  if (const auto remembered = unheard_.extract(identity.clock)) recall_into(place->link(), remembered.mapped());
   return *place;
 }
 

@@ -71,10 +71,11 @@ class Port {
 
   /// For the disk, and from it.
   void list_round_trips(std::vector<RememberedLink>& into) const;
-  void recall(ClockIdentity clock, RoundTrip remembered);
+  void recall(const RememberedLink& remembered);
 
   /// The crew's word that the way to every neighbour on this port is sound, and the growth that is waiting for it.
   void accept_cable(LocalTime now);
+  void change_venue(LocalTime now);
   Duration untrusted_growth(LocalTime now) const;
 
   std::span<const std::unique_ptr<Neighbour>> neighbours() const { return neighbours_; }
@@ -119,7 +120,7 @@ class Port {
   PortState state_ = PortState::disabled;
   LocalTime qualifies_at_ = LocalTime::never();
   std::vector<std::unique_ptr<Neighbour>> neighbours_;  ///< one, unless the port leads to a switch that forwards PTP
-  std::map<ClockIdentity, RoundTrip> unheard_;  ///< from the disk, of clocks that have not spoken since power-up
+  std::map<ClockIdentity, RememberedLink> unheard_;  ///< from the disk, of clocks that have not spoken since power-up
 
   Upstream master_;  ///< the best clock, in SLAVE and RELAYING and only then
   Upstream relay_;   ///< another that serves, while the master fails

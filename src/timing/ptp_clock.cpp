@@ -53,13 +53,17 @@ PtpClock::PtpClock(Settings settings, LocalTime boot, ShowTime calendar, std::ui
 
 void PtpClock::reconfigure(const Settings& settings) {
   CORVANE_ASSERT(can_change_live(settings_, settings));
-  if (settings.profile.venue != settings_.profile.venue) accept_cable(std::nullopt, ran_at_);
+  const bool moved = settings.profile.venue != settings_.profile.venue;
   // A voter votes only for a leader with the same list, and keeps its one lease whichever seat it has. So a clock that
   // started from a file with other voters can take the show's while it runs.
   const bool has_other_seats = settings.voters != settings_.voters ||
                                (settings.role == ClockRole::candidate && settings.voter_list != settings_.voter_list);
   settings_ = settings;
   for (Port& port : ports_) port.reconfigure();
+  if (moved) {
+    for (Port& port : ports_) port.change_venue(ran_at_);
+    recall_round_trips(std::exchange(elsewhere_, {}));
+  }
   if (!has_other_seats) return;
   electorate_.reset();
   poll_.reset_ballot();
@@ -140,11 +144,13 @@ void PtpClock::list_round_trips(LinkMemory& into) const {
   for (const Port& port : ports_) port.list_round_trips(into.links);
 }
 
-// A move counts as an acceptance, and not as mere forgetting, so that it overrules a neighbour that has not moved yet.
 void PtpClock::recall_round_trips(const LinkMemory& stored) {
-  const bool moved = stored.venue != settings_.profile.venue;
-  for (const auto& [port, neighbour, round_trip] : stored.links) {
-    if (port < ports_.size()) ports_[port].recall(neighbour, moved ? round_trip.accepted() : round_trip);
+  if (stored.venue != settings_.profile.venue) {
+    elsewhere_ = stored;
+    return;
+  }
+  for (const RememberedLink& link : stored.links) {
+    if (link.port < ports_.size()) ports_[link.port].recall(link);
   }
 }
 

@@ -121,6 +121,7 @@ class PtpClock {
   Poll poll_;
   Voice voice_;
   std::vector<Port> ports_;
+  LinkMemory elsewhere_;  ///< from the disk, of another venue. This clock may have started from an old file
   Selection selection_;
   std::optional<Reference> reference_;
   Steering steering_;

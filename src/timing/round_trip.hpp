@@ -1,9 +1,10 @@
-// What is remembered of a link through a loss of power: its shortest round trip.
+// What is remembered of a link through a loss of power: its shortest round trip, and what was proved against it.
 //
 // An asymmetry shows only as a longer round trip, and nothing else tells it from a longer cable. So a round trip that
 // has grown is not trusted until the crew accepts it.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 #include <vector>
@@ -12,21 +13,34 @@
 
 namespace corvane::timing {
 
-/// Of two memories of one link, the one with more acceptances is right. With as many, the shorter is.
+/// Of two memories of one link at one venue, the one with more acceptances is right. With as many, the shorter is.
 struct RoundTrip {
   static constexpr std::int32_t kUnknown = std::numeric_limits<std::int32_t>::max();
 
-  std::uint32_t acceptances = 0;  ///< how often the crew has had the link measured afresh
+  std::uint16_t acceptances = 0;  ///< how often the crew has had the link measured afresh, at this venue
   std::int32_t shortest_ns = kUnknown;
 
-  RoundTrip accepted() const { return {acceptances + 1}; }
+  RoundTrip accepted() const { return {static_cast<std::uint16_t>(acceptances + 1)}; }
   bool operator==(const RoundTrip&) const = default;
+};
+
+/// Time that came through a neighbour was proved to be `error_ns` out, while that path's whole delay was `reach_ns`.
+struct Conviction {
+  std::int32_t error_ns = 0;
+  std::int32_t reach_ns = 0;
+
+  /// A delay one way that ends takes as much off the path's delay as off its error.
+  double error_at(double reach) const {
+    return std::clamp<double>(error_ns + reach - reach_ns, 0, std::max(error_ns, 0));
+  }
+  bool operator==(const Conviction&) const = default;
 };
 
 struct RememberedLink {
   PortId port = 0;
   ClockIdentity neighbour = 0;
   RoundTrip round_trip;
+  Conviction conviction;
 };
 
 /// What a clock keeps on its disk.

@@ -16,6 +16,11 @@ constexpr double kComfortableNs = 350;
 constexpr double kStepCost = 10;
 constexpr double kLoyalty = 60;
 
+/// A sudden heat or a bad stamp can put a path out for less than this, and is not held against it afterwards.
+constexpr Duration kLastingError = 1s;
+
+std::int32_t whole_ns(double span) { return static_cast<std::int32_t>(std::min(span, 1e9)); }
+
 }  // namespace
 
 Selection::Selection(const Settings& settings) : settings_(settings) { offers_.reserve(settings.ports.size()); }
@@ -24,6 +29,7 @@ std::optional<Source> Selection::choose(std::span<const Port> ports, const Depos
   gather(ports, deposed, now);
   if (offers_.empty()) return std::nullopt;
   keep_best_reign();
+  review_convictions(now);
   convict(now);
   const Offer& chosen = best();
   last_choice_ = chosen.neighbour;
@@ -38,8 +44,9 @@ void Selection::gather(std::span<const Port> ports, const Deposed& deposed, Loca
       const std::optional<Estimate> estimate = neighbour->offer(now);
       const Reign& reign = neighbour->claim().reign;
       if (!estimate || deposed.bars(reign, now)) continue;
+      // What the leader came into office with is common to every path, and would make them all look alike.
       const double distance =
-          estimate->uncertainty.distance_at(now, settings_.profile.drift_ppb) + estimate->uncertainty.surprise;
+          estimate->bound_from_leader(now, settings_.profile.drift_ppb) - estimate->uncertainty.dispute;
       offers_.push_back(
           {neighbour.get(), *estimate, distance, neighbour->cost(now), now - estimate->heard_at < kFresh});
     }
@@ -71,12 +78,44 @@ const Selection::Offer& Selection::best() const {
   });
 }
 
+/// A conviction outlasts the path that proved it. It ends when the delay does, or when a good path agrees again.
+void Selection::review_convictions(LocalTime now) {
+  for (Offer& offer : offers_) {
+    Conviction& conviction = offer.neighbour->link().conviction();
+    if (conviction == Conviction{}) continue;
+    const auto agrees = [&](const Offer& other) {
+      return other.fresh && other.distance <= kLockedNs && other.neighbour->link().conviction() == Conviction{} &&
+             std::abs(apart(offer.estimate, other.estimate, now)) <= offer.distance + other.distance;
+    };
+    const double error = conviction.error_at(offer.estimate.uncertainty.reach);
+    if (offer.distance <= kComfortableNs && (error <= offer.distance || std::ranges::any_of(offers_, agrees))) {
+      conviction = {};
+    } else {
+      offer.proved_error = error;
+    }
+  }
+}
+
 /// When two paths disagree by more than the whole delay of one of them, the other is certainly at fault.
 void Selection::convict(LocalTime now) {
-  const auto innocence = [](const Offer& offer) { return offer.estimate.uncertainty.reach + offer.distance; };
+  const auto innocence = [](const Offer& offer) {
+    return offer.estimate.uncertainty.reach + offer.distance + offer.proved_error;
+  };
   const Offer& witness = *std::ranges::min_element(offers_, {}, innocence);
+  bool convicting = false;
   for (Offer& offer : offers_) {
-    offer.convicted = std::abs(apart(witness.estimate, offer.estimate, now)) > innocence(witness) + offer.distance;
+    const double error = std::abs(apart(witness.estimate, offer.estimate, now));
+    offer.convicted = error > innocence(witness) + offer.distance;
+    if (!offer.convicted || offer.distance > kLockedNs || witness.distance > kLockedNs) continue;
+    convicting = true;
+    if (now - convicting_since_.value_or(now) < kLastingError || error <= offer.proved_error + offer.distance) continue;
+    offer.neighbour->link().conviction() = {whole_ns(error), whole_ns(offer.estimate.uncertainty.reach)};
+    offer.proved_error = error;
+  }
+  convicting_since_ = convicting ? std::optional(convicting_since_.value_or(now)) : std::nullopt;
+  for (Offer& offer : offers_) {
+    offer.estimate.uncertainty.doubt += offer.proved_error;
+    offer.distance += offer.proved_error;
   }
 }
 
@@ -90,8 +129,8 @@ Source Selection::cross_check(const Offer& chosen, LocalTime now) const {
     const Uncertainty& theirs = other.estimate.uncertainty;
     if (std::abs(difference) > chosen.distance + other.distance) {
       dispute = std::max(dispute, std::abs(difference) + other.distance);
-    } else if (theirs.distance(now - theirs.as_of) + theirs.surprise <
-               1.5 * (own.distance(now - own.as_of) + own.surprise)) {
+    } else if (theirs.distance(now - theirs.linked_at) + theirs.surprise <
+               1.5 * (own.distance(now - own.linked_at) + own.surprise)) {
       source.second_opinion = from_nanoseconds(difference / 2);
     }
   }

@@ -39,12 +39,13 @@ class Selection {
 
  private:
   struct Offer {
-    const Neighbour* neighbour;
+    Neighbour* neighbour;
     Estimate estimate;
     double distance;  ///< from the leader's time, now
     std::uint16_t cost;
     bool fresh;
     bool convicted = false;
+    double proved_error = 0;  ///< by which it was out when another path could still show that
 
     const Reign& reign() const { return neighbour->claim().reign; }
   };
@@ -53,11 +54,13 @@ class Selection {
   void keep_best_reign();
   const Offer& best() const;
   void convict(LocalTime now);
+  void review_convictions(LocalTime now);
   Source cross_check(const Offer& chosen, LocalTime now) const;
 
   const Settings& settings_;
   std::vector<Offer> offers_;
   const Neighbour* last_choice_ = nullptr;
+  std::optional<LocalTime> convicting_since_;  ///< since when some path that looks good has been proved wrong
 };
 
 }  // namespace corvane::timing

@@ -69,6 +69,7 @@ struct Cabling {
   ClockIdentity to = 0;
   Duration round_trip{};
   Duration further_calibration{};  ///< of the cables after the port's own. It adds to PortSettings::calibration
+  Duration allowance{};  ///< a round trip may be this much longer and still be believed, where the show is not exact
 };
 
 /// Which end of a link serves when neither has the better claim. Between switches it is the one nearer the root, so
@@ -83,7 +84,7 @@ struct PortSettings {
   int switches_between = 0;
   bool unaware_between = false;  ///< so that nothing is known of a round trip but its length
 
-  /// To the clocks whose first round trip cannot be taken on trust.
+  /// To each clock that the show places behind this port.
   std::vector<Cabling> cabling;
   Tie tie = Tie::by_identity;
 };

@@ -72,7 +72,7 @@ void Voice::delay_resp(PortId port, const ptp::Message& request, wire::Ipv4 to, 
   response.timestamp = served(arrived);
   response.target = request.source;
   ByteWriter out = begin(response);
-  write(out, Reading{life(port), {arrived.ns}, round_trip});
+  write(out, Reading{life(port), {arrived.ns}, round_trip, short_venue(settings_.profile)});
   if (asked) write(out, Answer{asked->life, {asked->oscillator.ns}});
   send(out, response, response.flags != 0 ? to : ptp::kGroup);
 }
@@ -132,7 +132,7 @@ ByteWriter Voice::begin(const ptp::Message& message) {
 
 void Voice::write_stance(ByteWriter& out, PortId port, LocalTime now, RoundTrip round_trip) const {
   write(out, stance_.path);
-  write(out, Reading{life(port), {now.ns}, round_trip});
+  write(out, Reading{life(port), {now.ns}, round_trip, short_venue(settings_.profile)});
   write(out, stance_.claim);
   write(out, stance_.declaration);
 }

@@ -18,6 +18,12 @@ constexpr Duration kKernelAsymmetry = 10ns;
 /// Heat is slow to stand out of their noise, so the servo is kept loose enough to follow it without being surprised.
 constexpr double kKernelWanderPpb = 12;
 
+/// A cable that is left at the default length may be as long as any copper Ethernet cable.
+constexpr double kLongestUnstatedMetres = 100;
+
+/// What the way through the kernel may add to a round trip, between the stamps.
+constexpr Duration kKernelRoundTrip = 6us;
+
 timing::ClockRole clock_role(show::Role role) {
   if (role == show::Role::grandmaster) return timing::ClockRole::candidate;
   return role == show::Role::network_switch ? timing::ClockRole::boundary : timing::ClockRole::device;
@@ -44,6 +50,14 @@ bool carries_time(const show::Show& show, LinkId id) {
          (lower.removed && lower.role != show::Role::network_switch && lower.ports[port_of(link.network)] == id);
 }
 
+/// How far over its declared round trip a cable between two clocks may be.
+Duration allowance_for(const show::Show& show, const show::Link& link) {
+  if (show.surveyed) return {};
+  const double metres = link.length_m == show::Link{}.length_m ? kLongestUnstatedMetres - link.length_m : 0;
+  return from_seconds(2 * metres * show::kSecondsPerMetre) +
+         (show.timing.filter == timing::FilterKind::levels ? 0ns : kKernelRoundTrip);
+}
+
 /// Follows every path from `node`, which was reached by `came_by`, for as long as the switches forward PTP.
 /// `path` adds up the cables so far.
 void explore(const show::Show& show, NodeId node, LinkId came_by, int depth, timing::Cabling path,
@@ -52,9 +66,9 @@ void explore(const show::Show& show, NodeId node, LinkId came_by, int depth, tim
   path.round_trip += declared_round_trip(show.links[came_by]) + show.timing.uncalibrated;
   if (depth > 1) path.further_calibration -= inward_calibration(show.links[came_by], node);
   if (!show.nodes[node].forwards_ptp()) {
-    // Two clocks with a switch between them may first meet in mid-show, under a delay that came long before.
     path.to = show::identity_of(show.nodes[node]);
-    if (depth > 1 || show.surveyed) port.cabling.push_back(path);
+    if (depth == 1) path.allowance = allowance_for(show, show.links[came_by]);
+    port.cabling.push_back(path);
     return;
   }
   port.switches_between = std::max(port.switches_between, depth);

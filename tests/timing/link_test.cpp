@@ -261,5 +261,46 @@ TEST(Link, WidensItsBoundWhileNothingIsMeasured) {
   EXPECT_GT(cable.bound(), kLockedNs);
 }
 
+TEST(Link, TakesNoRoundTripBelowZeroForItsShortest) {
+  Cable measured;
+  measured.inward = -30us;
+  measured.exchange(40);
+  measured.inward = 10us;
+  Cable told;
+  told.link.recall({.shortest_ns = -82'000'000});
+  for (Cable* cable : {&measured, &told}) {
+    cable->exchange(80);
+    EXPECT_NEAR(cable->link.round_trip().shortest_ns, 20'000, 300);
+    EXPECT_LT(cable->whole_bound(), 150);
+  }
+}
+
+// Along a path these add up, where noise would not.
+TEST(Link, DoubtsInFullALastingDelayThatIsSmallerThanItsNoise) {
+  Cable cable;
+  cable.link.set_stamps({.noise = 100ns}, {});
+  cable.exchange(100);
+  const double before = cable.estimate().uncertainty.doubt;
+  for (int exchange = 0; exchange < 300; ++exchange) {
+    cable.inward += 1ns;
+    cable.exchange(1);
+  }
+  cable.exchange(50);
+  EXPECT_GT(cable.estimate().uncertainty.doubt - before, 0.75 * 300 / 2);
+}
+
+TEST(Link, TakesNoRateFromTwoExchangesAMomentApartWithEitherServo) {
+  for (const ServoKind servo : {ServoKind::kalman, ServoKind::pi}) {
+    Cable cable(servo);
+    cable.link.delay().recall(20'000);
+    cable.turn = 10us;
+    cable.exchange(1);
+    cable.now += 1ms - kInterval;
+    cable.exchange(1);
+    const Fit& fit = cable.link.fit();
+    EXPECT_LE(std::abs(fit.rate - 40'000), 5 * std::sqrt(fit.rate_variance));
+  }
+}
+
 }  // namespace
 }  // namespace corvane::timing

@@ -116,5 +116,39 @@ TEST(ASurvivorOfAnEarlierFounding, PlaysAgainAsSoonAsItIsRestarted) {
   for (const auto& gap : run.facts<media::Gap>("far-2")) EXPECT_LT(gap.when, TrueTime{} + 22s);
 }
 
+TEST(ADelayBothWays, ThatPassesToOneDirectionUnderASteadyRoundTripCostsTheLock) {
+  for (const auto& [half, whole] : {std::pair("25us", "50us"), {"3us", "6us"}}) {
+    const Rehearsal run(silenced(load_show(kTwoRooms)), fmt::format(R"(
+      duration = "80s"
+      event = [
+        {{ at = "6s", for = "10s", do = "delay", link = "far-*.up", by = "{0}" }},
+        {{ at = "16s", do = "delay", link = "far-*.up", direction = "down", from = "{0}", by = "0us", ramp = "60s" }},
+        {{ at = "16s", do = "delay", link = "far-*.up", direction = "up", from = "{0}", by = "{1}", ramp = "60s" }},
+      ])",
+                                                                    half, whole));
+    EXPECT_TRUE(run.holds({time})) << half;
+    EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 8s, 16s)) << half;
+  }
+}
+
+TEST(ADelayBothWays, KeepsTheLockForAsLongAsTheOscillatorsOnlyWander) {
+  const Rehearsal run(silenced(load_show(kTwoRooms)), R"(
+    duration = "600s"
+    event = [{ at = "6s", do = "delay", link = "*", by = "25us" }])");
+  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 8s, 600s));
+}
+
+TEST(WithoutAQuorumForLong, ABadLegIsStillNotAveragedWithAGoodOne) {
+  const Rehearsal run(silenced(load_show(kTwoRooms)), R"(
+    duration = "1900s"
+    event = [
+      { at = "5s", do = "power-off", node = ["gm-backup", "near-{1..3}"] },
+      { at = "10s", for = "3s", do = "power-off", node = "gm-main" },
+      { at = "1800s", do = "delay", link = "far-1.red", direction = "down", traffic = "timing", by = "400us", ramp = "90s" },
+      { at = "1810s", do = "heat", node = "far-1", ppm = 2 },
+    ])");
+  for (Duration at = 1800s; at < 1900s; at += 5s) ASSERT_LT(spread(run, {"far-1", "far-2"}, at), 500ns) << seconds(at);
+}
+
 }  // namespace
 }  // namespace corvane::test

@@ -87,5 +87,114 @@ TEST(ANewVenue, ForgetsEveryRoundTrip) {
   for (const std::string& amplifier : kAmplifiers) EXPECT_TRUE(stayed(run, amplifier, LockState::locked, 13s, 16s));
 }
 
+/// At each of its power-ups, far-1 starts from the next of `files`.
+Rehearsal with_files(const show::Show& plant, const std::string& scenario, const std::vector<show::Show>& files) {
+  std::size_t lives = 0;
+  worlds::RunOptions options{.threads = 1};
+  options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& platform,
+                         platform::Ports& ports, routing::Desk** desk) {
+    return worlds::assemble_node(show.nodes[node].name == "far-1" ? files.at(lives++) : show, node, platform, ports,
+                                 desk);
+  };
+  return {plant, scenario, options};
+}
+
+/// The show as a crew would write it that allows for 6 km more than any of its cables has.
+show::Show overstated(show::Show show) {
+  for (show::Link& link : show.links) link.length_m += 6000;
+  return show;
+}
+
+TEST(ARoundTripThatTheCableCannotHave, IsNotBelievedThoughItWasNeverShorter) {
+  for (const char* where : {R"(node = "far-1")", R"(link = "far-*.up")"}) {
+    for (const char* by : {"1500ns", "50us"}) {
+      const Rehearsal run(kTwoRooms, fmt::format(R"(
+        duration = "10s"
+        event = [{{ at = "0s", do = "delay", {}, direction = "down", by = "{}" }}])",
+                                                 where, by));
+      EXPECT_TRUE(run.holds({time})) << where << by;
+      EXPECT_EQ(run.report().clocks.bounds_exceeded, 0) << where << by;
+      EXPECT_NE(status_at(run, "far-1", 9s).state, LockState::locked) << where << by;
+      EXPECT_TRUE(stayed(run, "near-1", LockState::locked, 5s, 10s)) << where << by;
+    }
+  }
+}
+
+TEST(ARoundTripThatTheCableCannotHave, IsBelievedOnceTheCrewAcceptsIt) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "12s"
+    event = [{ at = "0s", do = "delay", node = "far-1", by = "3us" }, { at = "6s", do = "accept-cable", node = "far-1" }])");
+  EXPECT_TRUE(stayed(run, "far-1", LockState::holdover, 4s, 6s));
+  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 8s, 12s));
+}
+
+TEST(ACableOfNoStatedLength, MayBeAHundredMetresLong) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "6s"
+    event = [{ at = "0s", do = "delay", link = ["far-1.*", "gm-*"], by = "440ns" }])");
+  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 3s, 6s));
+}
+
+TEST(ANewVenue, StillHoldsEveryCableToItsLengthEvenOneThatWasAcceptedAtTheLast) {
+  const show::Show friday = load_show("surveyed = true\n" + kTwoRooms);
+  const show::Show saturday = load_show("surveyed = true\nvenue = 'Saturday'\n" + kTwoRooms);
+  const Rehearsal run = with_files(friday, R"(
+    duration = "20s"
+    event = [
+      { at = "0s", for = "9s", do = "delay", node = "far-1", by = "3us" },
+      { at = "3s", do = "accept-cable", node = "far-1" },
+      { at = "8s", for = "2s", do = "power-off", node = "far-1" },
+      { at = "9s", do = "delay", node = "far-1", direction = "down", by = "6us" },
+    ])",
+                                   {friday, saturday});
+  EXPECT_TRUE(run.holds({time}));
+  EXPECT_TRUE(stayed(run, "far-1", LockState::holdover, 14s, 20s));
+}
+
+// Its own files allow for the delay, so only its switches' memory can tell.
+TEST(ABoxWithAnotherVenuesFile, LeavesItsSwitchesMemoryOfABadCableAlone) {
+  const show::Show plant = load_show(kTwoRooms);
+  const Rehearsal run = with_files(plant, R"(
+    duration = "20s"
+    event = [
+      { at = "5s", do = "delay", node = "far-1", direction = "down", by = "6us" },
+      { at = "7s", for = "1s", do = "power-off", node = "far-1" },
+      { at = "12s", for = "1s", do = "power-off", node = "far-1" },
+    ])",
+                                   {plant, load_show("venue = 'last week'\n" + kTwoRooms), overstated(plant)});
+  EXPECT_TRUE(run.holds({time}));
+  EXPECT_TRUE(stayed(run, "far-1", LockState::holdover, 16s, 20s));
+}
+
+/// The red trunk is 50 µs slower one way until `until`, which its declared length allows. Blue dies at 6 s.
+Rehearsal with_a_convicted_leg(std::string_view until, std::string_view more = {}) {
+  const show::Show plant = load_show(kTwoRooms);
+  const show::Show told = overstated(plant);
+  worlds::RunOptions options{.threads = 1};
+  options.assemble = [&](const show::Show&, NodeId node, const platform::Platform& platform, platform::Ports& ports,
+                         routing::Desk** desk) { return worlds::assemble_node(told, node, platform, ports, desk); };
+  return {plant,
+          fmt::format(R"(
+    duration = "25s"
+    event = [
+      {{ at = "0s", for = "{}", do = "delay", link = "far-red.up", direction = "down", by = "50us" }},
+      {{ at = "6s", do = "power-off", role = "switch", network = "blue" }},
+      {}
+    ])",
+                      until, more),
+          options};
+}
+
+TEST(ALegThatWasProvedWrong, GivesNoLockWhenItIsAloneNorAfterARestart) {
+  const Rehearsal run = with_a_convicted_leg("1h", R"({ at = "15s", for = "1s", do = "power-off", node = "far-1" })");
+  EXPECT_EQ(run.report().verdict(time), audit::Verdict::held);
+  for (const char* node : {"far-1", "far-2"}) EXPECT_TRUE(stayed(run, node, LockState::unlocked, 17s, 25s)) << node;
+}
+
+TEST(ALegThatWasProvedWrong, GivesALockAgainWhenItsDelayEnds) {
+  const Rehearsal run = with_a_convicted_leg("12s");
+  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 18s, 25s));
+}
+
 }  // namespace
 }  // namespace corvane::test
