@@ -102,6 +102,18 @@ INSTANTIATE_TEST_SUITE_P(Cables, AppliedCalibration,
                          testing::Combine(testing::Values("amp.*", "stage-*.up"),
                                           testing::Values("boundary", "transparent")));
 
+TEST(AnAppliedVenue, EndsTheAcceptancesOfSwitchesTooAndIsNoMoveAtTheirNextRestart) {
+  const Rehearsal run = play(std::string(kShow), {edited({on_top("venue = 'Saturday'")})}, 24, R"(
+    { at = "0s", do = "delay", link = "stage-*.up", by = "3us" },
+    { at = "2s", do = "accept-cable", node = ["stage-red", "stage-blue"] },
+    { at = "6s", do = "apply-show", file = "1.toml" },
+    { at = "11s", do = "accept-cable", node = ["stage-red", "stage-blue"] },
+    { at = "16s", for = "1s", do = "power-off", role = "switch" })");
+  EXPECT_TRUE(stayed(run, "amp", LockState::locked, 5s, 6s));
+  EXPECT_TRUE(stayed(run, "amp", LockState::holdover, 9s, 11s));
+  EXPECT_TRUE(stayed(run, "amp", LockState::locked, 22s, 24s));
+}
+
 TEST(AnApplyThatAddsDevices, LeavesAClockThatHasHeardNobodyHeldToItsCables) {
   const std::string first = edited({kTransparent});
   const std::string more = edited({{R"(name = "wedge")", R"(name = ["wedge", "fill-1", "fill-2", "fill-3"])"}}, first);

@@ -72,16 +72,16 @@ TEST(ASmallDelayOneWay, OnOneLegCostsNoLockBesideADelayBothWaysOnTheOther) {
 }
 
 TEST(AClockWithAGoodEstimate, IsNotMovedByTheDifferenceBetweenTwoBadLegs) {
-  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 15; ++seed) {
     const Rehearsal run(kTwoRooms, R"(
       duration = "7s"
       event = [
         { at = "4.1s", do = "freeze", role = "grandmaster" },
-        { at = "4.3s", do = "jitter", node = "near-2", traffic = "timing", by = "49ms" },
+        { at = "4.3s", do = "jitter", node = "near-2", traffic = "timing", by = "5ms" },
       ])",
                         seed);
     EXPECT_TRUE(run.holds({audit::Promise::align})) << seed;
-    for (Duration at = 4300ms; at < 6s; at += 100ms) EXPECT_LT(spread(run, {"near-2", "near-3"}, at), 10us) << seed;
+    for (Duration at = 4300ms; at < 6s; at += 100ms) EXPECT_LT(spread(run, {"near-2", "near-3"}, at), 1us) << seed;
   }
 }
 
