@@ -176,13 +176,27 @@ Result<> check_quorum(const Show& current, const Show& next) {
   const auto still_votes = [](const Node& node) { return node.voter && !node.removed; };
   const auto left = std::ranges::count_if(next.nodes, still_votes);
   const auto seats = std::ranges::count_if(next.nodes, &Node::voter);
-  if (2 * left > seats || next.timing.election == timing::ElectionKind::stock) return {};
+  if (2 * left > seats) return {};
   for (NodeId id = 0; id < current.nodes.size(); ++id) {
     if (!still_votes(current.nodes[id]) || !next.nodes[id].removed) continue;
     return fail(
         "this file leaves {1} of the show's {2} voters, too few for a lock; keep \"{0}\", or write was = \"{0}\" on "
         "the node that takes its place",
         current.nodes[id].name, left, seats);
+  }
+  return {};
+}
+
+/// A file need not know of a replacement, and so may give that spare another place.
+Result<> check_boxes(const Show& show) {
+  std::unordered_map<std::string_view, std::string_view> filled;
+  for (const Node& node : show.nodes) {
+    if (node.removed) continue;
+    const auto [earlier, is_new] = filled.try_emplace(node.box.empty() ? node.name : node.box, node.name);
+    if (!is_new) {
+      return fail("the box {} would be both {} and {}; give one of them another `box`", earlier->first, earlier->second,
+                  node.name);
+    }
   }
   return {};
 }
@@ -224,6 +238,7 @@ Result<Show> revise(const Show& current, const Show& file) {
         voter.name);
   }
   if (const Result<> enough = check_quorum(current, next); !enough) return tl::unexpected(enough.error());
+  if (const Result<> apart = check_boxes(next); !apart) return tl::unexpected(apart.error());
   move_routes(nodes, streams, next);
   return next;
 }

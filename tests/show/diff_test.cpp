@@ -80,5 +80,15 @@ TEST(Diff, AChangedKeyIsGivenWithItsOldAndNewValues) {
                           "change stream click: channels from 1 to 2"));
 }
 
+TEST(Revision, IsRefusedIfItGivesASecondPlaceToASpareThatItDoesNotKnowOf) {
+  Show current = parse_show(kShow).value();
+  current.nodes.back().box = "spare";
+  std::string text(kShow);
+  text.replace(text.find("kind = \"console\""), 0, "box = 'spare', ");
+  const Result<Show> next = revise(current, parse_show(text).value());
+  ASSERT_FALSE(next);
+  EXPECT_THAT(next.error().message, testing::HasSubstr("the box spare would be both"));
+}
+
 }  // namespace
 }  // namespace corvane::show
