@@ -9,7 +9,8 @@ could hear a better show.
 for JACK. A stream without its file is not sent, so its routes fail with gaps. The `input` alarm names the file, which is tried
 again every second. Only regular files are opened.
 
-**Test.** `test_a_sender_that_lacks_a_file_starts_raises_an_alarm_and_sends_the_file_once_it_has_it`. `--listen` and JACK have no
-test of this.
+**Test.** `test_a_sender_that_lacks_a_file_starts_raises_an_alarm_and_sends_the_file_once_it_has_it` and
+`test_a_listening_device_starts_again_after_an_apply_has_taken_its_outputs`.
+A latency too short for JACK has no test.
 
 **Cost.** A new field in `ShowReport`, and a new alarm. The time that a changed file takes to load is now a reported gap.

@@ -8,7 +8,7 @@ import pytest
 from namespaces import open_hall
 from pace import at_real_limits
 from product import CORVANE, as_file
-from sound import RATE, read_so_far, read_sound
+from sound import RATE, read_so_far, read_sound, write_noise
 
 SHOW = """
 name = "Sound cards"
@@ -174,6 +174,40 @@ def test_an_apply_adds_and_renames_ports_and_the_new_ones_carry_sound(hall, jack
         return len(sound) == RATE // 2 and is_clean(levels(sound)[0], PITCHES[0])
 
     recorder.await_that(has_come)
+
+
+@pytest.mark.parametrize(
+    "first, later",
+    [
+        pytest.param('wav = "music.wav"', "channels = 2", id="loses-its-file"),
+        pytest.param("channels = 2", "packet_samples = 24", id="has-shorter-packets"),
+        pytest.param("channels = 2", "channels = 4", id="is-widened"),
+    ],
+)
+def test_a_stream_that_an_apply_alters_carries_what_jack_gives_it(hall, jackd, first, later):
+    write_noise(hall.folder / "music.wav")
+    text = hall.pace.show(SHOW).replace('to = "amp"', 'to = "amp", channels = 2')
+    text += 'controller = [{ name = "control", switch = "core" }]\n'
+    before, after = (text.replace('from = "box"', f'from = "box", {keys}') for keys in (first, later))
+    show = as_file(before, hall.folder / "show.toml")
+    machines = {name: hall.add_machine(name, number) for name, number in {**HOSTS, "control": 6}.items()}
+    machines["gm"].start_node("grandmaster", show)
+    machines["control"].start_node("controller", show, "--store", hall.folder / "control.db")
+    machines["box"].start_node("device", show, "--jack", "--disk", hall.folder / "box")
+    amp = machines["amp"].start_node("device", show, "--listen", hall.folder, "--disk", hall.folder / "amp")
+    sine = hall.start("jack_simple_client", "sine")
+    amp.await_line("plays tone")
+
+    wait = ("--wait", hall.pace.limit(30))
+    applied = machines["control"].run(CORVANE, "show", "apply", as_file(after, hall.folder / "after.toml"), *wait)
+    assert applied.returncode == 0, applied
+    sine.await_that(lambda: hall.run("jack_connect", "sine:output1", "box:tone_1").returncode == 0, 0)
+
+    def has_come():
+        sound = read_so_far(hall.folder / "amp.wav")[-TENTH:]
+        return len(sound) == TENTH and is_clean(levels(sound)[0], PITCHES[0]) and not levels(sound)[1].any()
+
+    amp.await_that(has_come)
 
 
 TWO_RACKS = """

@@ -124,3 +124,15 @@ def test_real_gear_takes_an_applied_latency_though_its_old_one_was_the_rehearsal
     tight = as_file(text.replace('"100ms"', '"50ms"', 1), hall.folder / "tight.toml")
     controller.await_that(lambda: control.run(CORVANE, "show", "diff", tight, "--controller", API).returncode == 0)
     assert "latency from 100ms to 50ms" in control.run(CORVANE, "show", "diff", tight, "--controller", API).stdout
+
+
+def test_a_listening_device_starts_again_after_an_apply_has_taken_its_outputs(hall):
+    plant = EditedPlant(hall, MUSIC, "")
+    plant.start_controller()
+    amp = plant.start_device("amp")
+    amp.await_line("grandmaster gm")
+    bare = as_file(plant.show.read_text().replace("outputs = 8", "outputs = 0"), hall.folder / "bare.toml")
+    applied = plant.ask("show", "apply", bare, "--remove-routes", "--wait", hall.pace.limit(30))
+    assert applied.returncode == 0, applied.stdout + applied.stderr
+    amp.interrupt()
+    plant.start_device("amp").await_line("grandmaster gm")

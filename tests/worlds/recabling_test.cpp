@@ -54,7 +54,7 @@ void use_as_a_controller_does(const show::Show& show) {
 }
 
 TEST(Recabling, LeavesAShowThatOpensAgainAndGivesEveryNodeItsSettings) {
-  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+  for (std::uint64_t seed = 0; seed < 2000; ++seed) {
     SCOPED_TRACE(seed);
     Random random(seed);
     show::Show show = random_show(random);
