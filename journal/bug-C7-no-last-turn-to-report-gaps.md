@@ -4,8 +4,10 @@
 
 **Cause.** The process left its loop at the order to finish, and closed its evidence at once.
 
-**Fix.** A device takes one more turn, and ends at the instant of that turn.
+**Fix.** A device takes one more turn, and ends at the instant of that turn. It first waits the 50 ms that a gap takes to settle, or a
+machine that is stopped up to 100 ms before the others would leave its last gaps unreported.
 
-**Test.** `test_a_receiver_that_is_kept_waiting_over_the_end_reports_its_gaps`.
+**Test.** `test_a_receiver_that_is_kept_waiting_over_the_end_reports_its_gaps` and
+`test_gaps_are_reported_to_the_end_by_a_machine_that_is_stopped_a_moment_before_the_others`.
 
-**Cost.** None.
+**Cost.** A run on the wall clock ends 50 ms later.

@@ -2,13 +2,14 @@
 
 import json
 import random
+import signal
 import subprocess
 from pathlib import Path
 
 import pytest
 from fleet import Fleet
 from forgery import SECOND, Forgery
-from live import running
+from live import INTERRUPTED, running
 from pace import PROMISES_WITH_DEADLINES, TETHER, at_paces, at_real_limits, open_pace, paces
 from product import BAD_NIGHT, CLUB, CORVANE, PLANT_PROMISES, Run, as_file
 
@@ -37,10 +38,10 @@ def fleet_that_can_lock(folder, pace, scenario, **options):
     return Fleet(folder, pace, scenario, "--timestamps", "kernel", loss=0, holds=holds, **options)
 
 
-def run_out(fleet):
+def run_out(fleet, code=0):
     """While the fake clock is held."""
     fleet.pace.wait_for(lambda: all(launcher.poll() is not None for launcher in fleet.launchers.values()), 60)
-    fleet.finish()
+    fleet.finish(code)
     return fleet.check()
 
 
@@ -100,6 +101,19 @@ def test_a_receiver_that_is_kept_waiting_over_the_end_reports_its_gaps(tmp_path,
         run = run_out(fleet)
     assert run.report["promises"]["gaps"] == "held", run.stdout
     assert run.report["gaps_reported"] == run.report["gaps_true"] > 500
+
+
+@at_paces("deadlines")
+def test_gaps_are_reported_to_the_end_by_a_machine_that_is_stopped_a_moment_before_the_others(tmp_path, pace):
+    night = OPEN_ENDED + '\nevent = [{ at = "3s", do = "cut", role = "amplifier", traffic = "media" }]'
+    with pace.held(), fleet_that_can_lock(tmp_path, pace, night) as fleet:
+        fleet.start()
+        fleet.wait_until(4)
+        for name, then in ("cedar", 0.02), ("beech", 0.07), ("ash", 0):
+            fleet.launchers[name].send_signal(signal.SIGINT)
+            pace.sleep(then)
+        run = run_out(fleet, INTERRUPTED)
+    assert run.report["promises"]["gaps"] == "held" and run.report["gaps_true"] > 0, run.stdout
 
 
 # The fake clock's stamps have no noise, so the rest use the real ones, and ask only that nothing false is said or played.

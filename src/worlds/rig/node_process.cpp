@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/overloaded.hpp"
+#include "media/playout.hpp"
 #include "physics/chassis.hpp"
 #include "physics/draws.hpp"
 #include "platform/absent_disk.hpp"
@@ -143,12 +144,18 @@ class Life final : physics::Surroundings, FrameSink {
     if (lockstep_) lockstep_->await_turn(briefing_.node, due_);
     while (obey_cues()) take_turn(forecast);
     read_time();
-    // A receiver that the host kept waiting over the end of the run has gaps still to report.
-    if (is_device_ && !lockstep_) chassis_.turn(now_, now_);
+    if (is_device_ && !lockstep_) take_last_turn();
     chassis_.finish(now_);
   }
 
  private:
+  /// A receiver reports a gap only some time after its deadline, and the host may have kept it waiting besides.
+  void take_last_turn() {
+    clock_.sleep_until(now_ + media::kSettleAfter);
+    read_time();
+    chassis_.turn(now_, now_);
+  }
+
   Forecast foresee_turns() const {
     Forecast forecast;
     forecast.will_write(&vitals_);
