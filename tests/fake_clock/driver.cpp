@@ -18,6 +18,8 @@ constexpr Nanoseconds kBetweenFullChecks = 10 * kMillisecond;
 /// After a slow stretch, the clock makes up no more than this.
 constexpr Nanoseconds kLongestCatchUp = 5 * kMillisecond;
 
+constexpr int kMostRestlessLooks = 20;
+
 void sleep_real(Nanoseconds span) { wait_while(std::atomic(0), 0, span); }
 
 std::filesystem::path folder_of(pid_t thread) {
@@ -67,7 +69,10 @@ class Driver {
   // A woken thread may never sleep again: it may end, be killed, or wait for another thread. The count of those that
   // are awake only says when to look, since a thread can be held up between going to sleep and counting itself out.
   void await_woken_threads() {
-    const auto is_awake = [](const Sleeper& sleeper) { return sleeper.state == State::awake; };
+    const auto is_awake = [this](const Sleeper& sleeper) {
+      return sleeper.state == State::awake && !clock_.processes[sleeper.process].frozen;
+    };
+    restless_looks_ = 0;
     for (int awake = clock_.awake; std::ranges::any_of(sleepers(), is_awake); awake = clock_.awake) {
       wait_while(clock_.awake, awake, 2 * kMillisecond);
       if (clock_.awake != awake || !is_everyone_idle()) continue;
@@ -80,10 +85,11 @@ class Driver {
   }
 
   /// Threads that wake one another can each be idle when it is looked at. So none may have run during the look.
+  /// But a thread in a timed wait on a condition wakes in real time, and does so during every look that is slow.
   bool is_everyone_idle() {
     if (is_anyone_busy()) return false;
     const std::uint64_t before = times_run();
-    return !is_anyone_busy() && times_run() == before;
+    return !is_anyone_busy() && (times_run() == before || ++restless_looks_ >= kMostRestlessLooks);
   }
 
   /// Leaves out the test's script, which polls in real time.
@@ -159,6 +165,7 @@ class Driver {
   }
 
   SharedClock& clock_;
+  int restless_looks_ = 0;
   Nanoseconds real_due_ = read_real(CLOCK_MONOTONIC);
 };
 
