@@ -24,6 +24,7 @@ Agent::Agent(const AgentSettings& settings, std::uint64_t entropy, Outlet& outle
       switcher_(playout),
       logbook_(settings.outputs),
       archive_(settings.first_table.receiver) {
+  courier_.pace_long_messages();
   status().device = random_.next() | 1;
   reconfigure(settings);
 }
@@ -142,7 +143,7 @@ LocalTime Agent::run(LocalTime now, const std::optional<Timeline>& clock) {
   changed_ |= switcher_.take_news();
   mark_table();
   if (disk_ != Disk::opening) next_run_ = std::min(next_run_, report(now, clock));
-  return next_run_;
+  return next_run_ = std::min(next_run_, courier_.run(now));
 }
 
 void Agent::renumber(Duration by) {

@@ -1,6 +1,7 @@
 #include "routing/controller.hpp"
 
 #include <algorithm>
+#include <limits>
 
 #include "routing/armed.hpp"
 #include "routing/stored.hpp"
@@ -31,6 +32,7 @@ Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outle
       sends_beacons_(settings.sends_beacons),
       greeting_{.life = Random(~entropy).next() | 1},
       greet_at_(now_()) {
+  courier_.pace_long_messages();
   index_show();
   key_server_.run(now_());
 }
@@ -41,6 +43,14 @@ void Controller::index_show() {
   courier_.set_show(show_.uid);
   positions_.clear();
   for (std::size_t i = 0; i < show_.plant.devices.size(); ++i) positions_[show_.plant.devices[i].uid] = i;
+  for (const Plant::Device& device : show_.plant.devices) {
+    double slowest = std::numeric_limits<double>::max();
+    for (const Leg leg : kLegs) {
+      for (const LinkId link : device.to_root[leg])
+        slowest = std::min(slowest, show_.plant.links[link].bits_per_second);
+    }
+    courier_.set_link_rate(device.uid, slowest);
+  }
 
   nodes_.clear();
   boxes_.clear();
@@ -227,7 +237,7 @@ LocalTime Controller::run() {
   for (const Event& event : std::exchange(events_, {})) {
     for (const auto& listener : listeners_) listener(event);
   }
-  return std::min(next, greet());
+  return std::min({next, greet(), courier_.run(now_())});
 }
 
 /// A standby has nothing else to send, and its link lights stay on if it hangs.

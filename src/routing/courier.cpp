@@ -25,6 +25,13 @@ constexpr std::size_t kMostBytesOfSigner = 32 << 20;
 constexpr std::size_t kMostBytes = 128 << 20;
 constexpr std::size_t kBookkeepingOfPiece = 256;
 
+/// In pieces. It holds up audio for 0.1 ms on a link of 1 Gb/s, and is enough for a chunk of the show.
+constexpr int kLongestBurst = 8;
+/// One recipient is sent this share of its slowest link, and at most 100 Mb/s. All together are sent 200 Mb/s.
+constexpr double kShareOfLink = 0.15;
+constexpr Duration kLeastPieceTime = 125us;
+constexpr Duration kPieceTimeForAll = 60us;
+
 /// Keyed BLAKE2b.
 void write_tag(Bytes bytes, const Key& key, std::uint8_t* tag) {
   crypto_generichash(tag, kTagSize, bytes.data(), bytes.size(), key.data(), key.size());
@@ -38,37 +45,27 @@ bool has_tag(Bytes datagram, const Key& key) {
 
 }  // namespace
 
-struct Courier::Header {
-  Uid from = 0;
-  Uid to = 0;
-  std::uint32_t show = 0;
-  Signer signer;
-  std::uint64_t digest = 0;  ///< of the whole message
-  std::uint16_t index = 0;
-  std::uint16_t count = 0;
+Courier::Header Courier::Header::read(const std::uint8_t* at) {
+  return {load_be<Uid>(at + 4),
+          load_be<Uid>(at + 8),
+          load_be<std::uint32_t>(at + 12),
+          {load_be<Holder>(at + 16), load_be<Generation>(at + 20)},
+          load_be<std::uint64_t>(at + 24),
+          load_be<std::uint16_t>(at + 32),
+          load_be<std::uint16_t>(at + 34)};
+}
 
-  static Header read(const std::uint8_t* at) {
-    return {load_be<Uid>(at + 4),
-            load_be<Uid>(at + 8),
-            load_be<std::uint32_t>(at + 12),
-            {load_be<Holder>(at + 16), load_be<Generation>(at + 20)},
-            load_be<std::uint64_t>(at + 24),
-            load_be<std::uint16_t>(at + 32),
-            load_be<std::uint16_t>(at + 34)};
-  }
-
-  void write(std::uint8_t* at) const {
-    store_be(at, kMagic);
-    store_be(at + 4, from);
-    store_be(at + 8, to);
-    store_be(at + 12, show);
-    store_be(at + 16, signer.holder);
-    store_be(at + 20, signer.generation);
-    store_be(at + 24, digest);
-    store_be(at + 32, index);
-    store_be(at + 34, count);
-  }
-};
+void Courier::Header::write(std::uint8_t* at) const {
+  store_be(at, kMagic);
+  store_be(at + 4, from);
+  store_be(at + 8, to);
+  store_be(at + 12, show);
+  store_be(at + 16, signer.holder);
+  store_be(at + 20, signer.generation);
+  store_be(at + 24, digest);
+  store_be(at + 32, index);
+  store_be(at + 34, count);
+}
 
 Courier::Courier(Uid self, Outlet& outlet, std::uint32_t show) : self_(self), show_(show), outlet_(outlet) {
   encoded_.reserve(4 * kPieceSize);
@@ -103,18 +100,69 @@ std::size_t Courier::send(Uid to, const Message& message, Signer signer, std::op
   Header header{self_, to, show_, signer, digest_of(encoded_), 0, static_cast<std::uint16_t>(count)};
   const std::optional<Key> key = key_for(header);
   if (!key) return 0;
-  for (Bytes rest = encoded_; !rest.empty(); ++header.index) {
-    const Bytes piece = rest.first(std::min(rest.size(), kPieceSize));
-    rest = rest.subspan(piece.size());
-    std::array<std::uint8_t, wire::kMaxDatagramPayload> datagram;
-    header.write(datagram.data());
-    std::uint8_t* tag = copy_bytes(piece, datagram.data() + kHeaderSize);
-    write_tag({datagram.data(), tag}, *key, tag);
-    for (const Leg leg : kLegs) {
-      if (leg == only.value_or(leg)) outlet_.send(leg, to, {datagram.data(), tag + kTagSize});
-    }
+  if (paces_ && count > kLongestBurst) {
+    enqueue({header, *key, only, message.index(), encoded_});
+    return 0;
   }
+  if (const auto queue = queues_.find(to); queue != queues_.end()) {
+    std::erase_if(queue->second.messages, [&](const Outgoing& older) { return older.kind == message.index(); });
+  }
+  for (; header.index < count; ++header.index) send_piece(header, encoded_, *key, only);
   return encoded_.size() + count * (kHeaderSize + kTagSize);
+}
+
+void Courier::send_piece(const Header& header, Bytes encoded, const Key& key, std::optional<Leg> only) {
+  const Bytes rest = encoded.subspan(header.index * kPieceSize);
+  std::array<std::uint8_t, wire::kMaxDatagramPayload> datagram;
+  header.write(datagram.data());
+  std::uint8_t* tag = copy_bytes(rest.first(std::min(rest.size(), kPieceSize)), datagram.data() + kHeaderSize);
+  write_tag({datagram.data(), tag}, key, tag);
+  for (const Leg leg : kLegs) {
+    if (leg == only.value_or(leg)) outlet_.send(leg, header.to, {datagram.data(), tag + kTagSize});
+  }
+}
+
+// A message that has begun is finished, or a stream of edits would keep every one of them from arriving.
+void Courier::enqueue(Outgoing&& message) {
+  const Header& header = message.header;
+  Queue& queue = queues_[header.to];
+  if (std::ranges::count(busy_, header.to) == 0) busy_.push_back(header.to);
+  const auto is_same = [&](const Outgoing& each) { return each.header.digest == header.digest; };
+  if (std::ranges::any_of(queue.messages, is_same)) return;
+  std::erase_if(queue.messages, [&](const Outgoing& older) {
+    return older.kind == message.kind && (older.header.index == 0 || older.is_repeat);
+  });
+  message.is_repeat = header.digest == queue.last_digest;
+  queue.messages.push_back(std::move(message));
+}
+
+void Courier::set_link_rate(Uid to, double bits_per_second) {
+  const double share = kShareOfLink * std::max(bits_per_second, 1e6);
+  queues_[to].piece_time = std::max(kLeastPieceTime, from_seconds(8 * wire::kMaxDatagramPayload / share));
+}
+
+LocalTime Courier::run(LocalTime now) {
+  std::erase_if(busy_, [&](Uid to) { return queues_[to].messages.empty(); });
+  while (!busy_.empty()) {
+    // The oldest first, so that a few recipients have their whole messages before many have a part.
+    const auto due_of = [&](Uid to) { return std::max({now, line_free_, queues_[to].due}); };
+    const auto next = std::ranges::min_element(busy_, {}, due_of);
+    if (const LocalTime due = due_of(*next); due > now) return due;
+    Queue& queue = queues_[*next];
+    Outgoing& message = queue.messages.front();
+    Header& header = message.header;
+    const int burst = std::max(1, static_cast<int>(kLongestBurst * kLeastPieceTime / queue.piece_time));
+    const int pieces = std::min(burst, header.count - header.index);
+    for (int sent = 0; sent < pieces; ++sent, ++header.index)
+      send_piece(header, message.encoded, message.key, message.only);
+    queue.due = now + pieces * queue.piece_time;
+    line_free_ = std::max(line_free_, now - kLongestBurst * kLeastPieceTime) + pieces * kPieceTimeForAll;
+    if (header.index < header.count) continue;
+    queue.last_digest = header.digest;
+    queue.messages.erase(queue.messages.begin());
+    if (queue.messages.empty()) busy_.erase(next);
+  }
+  return LocalTime::never();
 }
 
 Courier::Delivery Courier::receive(Bytes datagram) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/time.hpp"
 #include "routing/keyring.hpp"
 #include "routing/messages.hpp"
 #include "routing/outlet.hpp"
@@ -40,6 +41,17 @@ class Courier {
   /// From a box, with its newest key.
   std::size_t send(Uid to, const Message& message);
 
+  /// Control traffic outranks audio in every queue. From now on a long message only joins a queue for its recipient,
+  /// and counts as no bytes sent. A repeat of one in that queue is dropped, and a later one of its kind replaces any
+  /// that has not begun.
+  void pace_long_messages() { paces_ = true; }
+
+  /// Of the slowest link on the way. A recipient that has none is paced for a link of 100 Mb/s.
+  void set_link_rate(Uid to, double bits_per_second);
+
+  /// Sends the pieces that are due, and says when more will be.
+  LocalTime run(LocalTime now);
+
   struct Delivery {
     bool authentic = false;
     Uid from = 0;                    ///< as claimed. A controller must check that `signer` may speak for it
@@ -55,7 +67,35 @@ class Courier {
   Delivery receive(Bytes datagram);
 
  private:
-  struct Header;
+  struct Header {
+    Uid from = 0;
+    Uid to = 0;
+    std::uint32_t show = 0;
+    Signer signer;
+    std::uint64_t digest = 0;  ///< of the whole message
+    std::uint16_t index = 0;
+    std::uint16_t count = 0;
+
+    static Header read(const std::uint8_t* at);
+    void write(std::uint8_t* at) const;
+  };
+
+  struct Outgoing {
+    Header header;  ///< of its next piece
+    Key key;
+    std::optional<Leg> only;
+    std::size_t kind = 0;
+    Blob encoded;
+    bool is_repeat = false;  ///< all of it has been sent before
+  };
+
+  struct Queue {
+    std::vector<Outgoing> messages;
+    std::uint64_t last_digest = 0;  ///< of the last message that was sent to its end
+    LocalTime due;
+    Duration piece_time = 500us;
+  };
+
   struct Assembly {
     Uid from = 0;
     std::uint64_t digest = 0;
@@ -69,6 +109,8 @@ class Courier {
     std::uint64_t last_piece = 0;  ///< its key in `by_last_piece_`
   };
 
+  void send_piece(const Header& header, Bytes encoded, const Key& key, std::optional<Leg> only);
+  void enqueue(Outgoing&& message);
   std::optional<Key> key_for(const Header& header) const;
   std::optional<Blob> assemble(const Header& header, Bytes piece, Delivery& delivery);
   void make_room(const Header& header);
@@ -84,6 +126,10 @@ class Courier {
   std::map<std::uint64_t, Holder> by_last_piece_;
   std::uint64_t pieces_received_ = 0;
   std::size_t assembled_bytes_ = 0;
+  bool paces_ = false;
+  std::map<Uid, Queue> queues_;  ///< by recipient
+  std::vector<Uid> busy_;        ///< the recipients whose queues are not empty
+  LocalTime line_free_;
 };
 
 }  // namespace corvane::routing

@@ -95,11 +95,12 @@ LocalTime Switcher::advance(LocalTime now, const Timeline& clock, bool taking_ho
     if (ready || (to_cue <= kCueLatest && has_joined)) patch(cue->at, now);
     return now + kPoll;
   }
-  const auto has_come = [&](const Feed& feed) { return arriving(feed, now); };
-  if (table_is_new_ || to_cue <= 0ns || std::ranges::any_of(last_.deferred, has_come)) {
+  const auto is_here = [&](const Feed& feed) { return has_come(feed, now); };
+  if (table_is_new_ || to_cue <= 0ns || std::ranges::any_of(last_.deferred, is_here)) {
     const Feeds target = table_->feeds_at(earliest);
     if (!joining_since_) join(target, now);
-    if (!taking_hold && new_streams_arrive(target, now)) patch(earliest, now);
+    if (!taking_hold && new_streams_arrive(target, now) && !awaits_next_packet(target, earliest, now))
+      patch(earliest, now);
     return now + kPoll;
   }
   if (!last_.deferred.empty()) return now + std::clamp<Duration>(to_cue - kCueAhead, kPoll, kSecondLegWait);
@@ -109,6 +110,7 @@ LocalTime Switcher::advance(LocalTime now, const Timeline& clock, bool taking_ho
 void Switcher::join(const Feeds& target, LocalTime now) {
   prepare(target);
   joining_since_ = now;
+  if (table_is_new_) changed_at_ = now;
   one_leg_since_.reset();
 }
 
@@ -145,10 +147,16 @@ Feeds Switcher::must_wait(const Feeds& target, media::SampleTime from, LocalTime
       return route.stream.id != feed.stream && feed_of(route).outputs.overlaps(feed.outputs);
     };
     const auto cued = [&](const Cue& cue) { return cue.at <= from && cue.change.touches(feed.outputs); };
-    if (!arriving(feed, now) && std::ranges::any_of(patched_, replaces) && std::ranges::none_of(table_->cues, cued))
+    if (!has_come(feed, now) && std::ranges::any_of(patched_, replaces) && std::ranges::none_of(table_->cues, cued))
       waiting.push_back(feed);
   }
   return waiting;
+}
+
+/// A stream that was arriving a moment ago is about to show whether its sender is still there.
+bool Switcher::awaits_next_packet(const Feeds& target, media::SampleTime from, LocalTime now) const {
+  if (!keeps_old_ || now - *joining_since_ >= kFirstLegWait) return false;
+  return std::ranges::any_of(must_wait(target, from, now), [&](const Feed& feed) { return arriving(feed, now); });
 }
 
 /// The table may no longer describe the streams that are kept, so they are taken from the last patch.
@@ -233,6 +241,13 @@ bool Switcher::arriving(const media::Stream& stream, Leg leg, LocalTime now) con
 bool Switcher::arriving(const Feed& feed, LocalTime now) const {
   const media::Stream& stream = table_->source(feed.stream).stream;
   return arriving(stream, Leg::red, now) || arriving(stream, Leg::blue, now);
+}
+
+/// Its sender may have died just before the change, so only a later packet counts.
+bool Switcher::has_come(const Feed& feed, LocalTime now) const {
+  const media::Stream& stream = table_->source(feed.stream).stream;
+  const auto last = std::max(playout_.last_arrival(stream, Leg::red), playout_.last_arrival(stream, Leg::blue));
+  return last >= changed_at_ && now - *last <= kLately;
 }
 
 std::vector<media::Route> Switcher::routes_of(const Feeds& feeds) const {

@@ -75,6 +75,8 @@ class Switcher {
   LocalTime prove(LocalTime now);
   bool arriving(const media::Stream& stream, Leg leg, LocalTime now) const;
   bool arriving(const Feed& feed, LocalTime now) const;
+  bool has_come(const Feed& feed, LocalTime now) const;
+  bool awaits_next_packet(const Feeds& target, media::SampleTime from, LocalTime now) const;
   std::vector<media::Route> routes_of(const Feeds& feeds) const;
   const Cue* next_cue() const;
 
@@ -86,6 +88,7 @@ class Switcher {
   bool keeps_old_ = false;
   std::optional<LocalTime> joining_since_;
   std::optional<LocalTime> one_leg_since_;
+  LocalTime changed_at_;  ///< when it began to follow the present table
 
   Switch last_;  ///< the last patch, which may not have taken hold
   std::vector<media::Route> patched_;

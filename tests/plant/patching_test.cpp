@@ -119,5 +119,57 @@ TEST_P(Patching, ASceneOf400EditsSwitchesOnOneSampleWithinASecond) {
 INSTANTIATE_TEST_SUITE_P(AtALatencyOf, Patching, testing::Values(3500us, 100ms),
                          [](const auto& latency) { return fmt::format("{}us", latency.param / 1us); });
 
+TEST(ASwap, ToAStreamWhoseSenderHasJustDiedKeepsTheOldRoute) {
+  for (const int after_ms : {10, 100}) {
+    const Rehearsal run(R"(
+      grandmaster = [{ name = "gm", switch = "core" }]
+      controller = [{ name = "controller", switch = "core" }]
+      switch = [{ name = "core" }]
+      device = [{ name = ["desk", "guest"], kind = "console", switch = "core" },
+                { name = "amp", kind = "amplifier", switch = "core", outputs = 2 }]
+      stream = [{ name = "mix", from = "desk", channels = 1 }, { name = "other", from = "guest", channels = 1 }]
+      route = [{ stream = "mix", to = "amp", output = 1 }, { stream = "other", to = "amp", output = 2 }])",
+                        fmt::format(R"(
+      duration = "4s"
+      event = [{{ at = "3s", do = "power-off", node = "guest" }},
+               {{ at = "{}ms", do = "swap-route", node = "amp", output = 1, stream = "other" }}])",
+                                    3000 + after_ms));
+    EXPECT_TRUE(run.holds());
+    const auto gaps = run.facts<media::Gap>("amp");
+    EXPECT_GT(std::ranges::count(gaps, 1, &media::Gap::output), 0);
+    EXPECT_EQ(std::ranges::count(gaps, 0, &media::Gap::output), 0) << after_ms;
+  }
+}
+
+/// A console with a route for each channel, whose table is some hundreds of kilobytes once the scenes are saved.
+class LargeTable : public testing::TestWithParam<const char*> {};
+
+TEST_P(LargeTable, GoesToItsReceiverAndBackAndCostsNoSample) {
+  std::string show = fmt::format(R"(
+    grandmaster = [{{ name = "gm", switch = "core" }}]
+    controller = [{{ name = "controller", switch = "core", link = {{ rate = "10G" }} }}]
+    switch = [{{ name = "core" }}]
+    device = [{{ name = "box", kind = "stage-box", switch = "core" }},
+              {{ name = "desk", kind = "console", switch = "core", outputs = 448, link = {{ rate = "{}" }} }},
+              {{ name = "amp", kind = "amplifier", switch = "core" }}]
+    stream = [{{ name = "in", from = "box", channels = 8 }}, {{ name = "mix", from = "desk" }}]
+    route = [{{ stream = "mix", to = "amp" }})",
+                                 GetParam());
+  for (int n = 0; n < 448; ++n)
+    show += fmt::format(", {{ stream = 'in', to = 'desk', first_channel = {}, channels = 1 }}", n % 8 + 1);
+  std::string events;
+  for (int n = 0; n < 60; ++n)
+    events += fmt::format("{{ at = '{}ms', do = 'save-scene', scene = 'song {}' }},", 2000 + 5 * n, n);
+  const Rehearsal run(show + "]", "duration = '6500ms'\nevent = [" + events + R"(
+    { at = "3500ms", for = "100ms", do = "power-off", node = "controller", disk = "empty" },
+    { at = "5500ms", do = "remove-route", node = "desk", output = 1 }])");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(run.report().media.gaps_true, 0);
+  const auto replies = run.facts<evidence::Replied>("controller");
+  EXPECT_EQ(std::ranges::count(replies, routing::Outcome::acknowledged, &evidence::Replied::outcome), 61);
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, LargeTable, testing::Values("1G", "100M"));
+
 }  // namespace
 }  // namespace corvane::test
