@@ -14,8 +14,9 @@ namespace {
 using evidence::Outcome;
 using media::kSampleBytes;
 
-/// An input overwrites what its node has not collected within this long.
-constexpr Duration kCaptureBuffer = 2s;
+/// An input overwrites what its node has not collected within this long, and one picture's time. A sender catches up on
+/// whatever can still meet its deadline, so this is more than the longest latency.
+constexpr Duration kCaptureBuffer = 2100ms;
 
 evidence::Played played(const media::Block& block, StreamId stream, const media::AudioFormat& format, Outcome outcome,
                         ShowTime now) {
@@ -68,7 +69,7 @@ bool Converters::capture(const media::Stream& sent, media::PacketNumber packet, 
   const media::Cadence cadence = media::is_foreign(stream) ? media::Cadence(sent.format) : sources_.cadence(stream);
   const WordClock::Tick now = clock_.tick();
   const Duration age = now.reading - cadence.send_time(packet);
-  if (age < 0ns || age > kCaptureBuffer) return false;
+  if (age < 0ns || age > cadence.deadline(0, kCaptureBuffer) - ShowTime{}) return false;
 
   if (media::is_foreign(stream)) {
     render_unlisted(stream, sent.format, cadence.stamp(packet), content);

@@ -1,6 +1,7 @@
 #include "physics/sound_recorder.hpp"
 
 #include "base/bytes.hpp"
+#include "base/log.hpp"
 #include "media/packetiser.hpp"
 
 namespace corvane::physics {
@@ -12,6 +13,7 @@ constexpr std::int64_t kSamples = media::samples_in(1ms);
 
 Result<SoundRecorder> SoundRecorder::open(const std::filesystem::path& stem, std::uint16_t outputs) {
   SoundRecorder recorder;
+  recorder.stem_ = stem.string();
   recorder.outputs_ = outputs;
   recorder.wav_ = {stem.string() + ".wav", SFM_WRITE, SF_FORMAT_WAV | SF_FORMAT_PCM_24, outputs, media::kSampleRate};
   if (recorder.wav_.error()) return fail("cannot write {}.wav: {}", stem.string(), recorder.wav_.strError());
@@ -48,8 +50,14 @@ void SoundRecorder::lose_power() {
 
 void SoundRecorder::write(const Firing& firing) {
   const auto samples = loaded_.try_emplace(firing.millisecond, kSamples * outputs_).first;
-  wav_.writef(samples->second.data(), kSamples);
+  // Nothing is written after a failure, since a hole would put every later sample out of place.
+  if (!has_failed_ && (wav_.writef(samples->second.data(), kSamples) != kSamples || !csv_)) {
+    has_failed_ = true;
+    print_log("corvane: cannot write {}.{}, so the recording ends after {:.1f} s; is the disk full?\n", stem_,
+              csv_ ? "wav" : "csv", static_cast<double>(samples_written_) / media::kSampleRate);
+  }
   loaded_.erase(loaded_.begin(), std::next(samples));
+  if (has_failed_) return;
   csv_ << samples_written_ << ',' << firing.began.ns << '\n';
   samples_written_ += kSamples;
 }

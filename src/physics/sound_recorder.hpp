@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <sndfile.hh>
+#include <string>
 #include <vector>
 
 #include "base/result.hpp"
@@ -36,6 +37,8 @@ class SoundRecorder {
 
   void write(const Firing& firing);
 
+  std::string stem_;
+  bool has_failed_ = false;
   SndfileHandle wav_;
   std::ofstream csv_;
   std::size_t outputs_ = 0;

@@ -1,12 +1,13 @@
 """Judges what the speakers really fired, from the --listen files."""
 
 import struct
+import subprocess
 import wave
 
 import numpy as np
 import pytest
 from live import RIG
-from product import BAD_NIGHT, CLUB, REPOSITORY, rehearse
+from product import BAD_NIGHT, CLUB, CORVANE, REPOSITORY, rehearse
 
 RATE = 48_000
 SAMPLE_NS = 1e9 / RATE
@@ -140,3 +141,12 @@ def test_a_64_channel_feed_stays_sample_aligned_and_a_screen_saves_a_new_picture
     pictures = [path.read_bytes() for path in (run.out / "listen" / "screen").glob("*.png")]
     assert len(set(pictures)) >= 5
     assert all(picture[1:4] == b"PNG" and struct.unpack(">II", picture[16:24]) == (256, 144) for picture in pictures)
+
+
+def test_a_recording_that_cannot_be_written_says_so(tmp_path):
+    (tmp_path / "night.toml").write_text('duration = "4s"')
+    # A file that may not grow fails as one on a full disk does. The evidence is far smaller than the sound.
+    command = [CORVANE, "rehearse", CLUB, tmp_path / "night.toml", "--sim", "--listen", "stage-array", "--out", tmp_path / "out"]
+    limited = ["sh", "-c", 'trap "" XFSZ; ulimit -f 1000; exec "$@"', "sh", *map(str, command)]
+    done = subprocess.run(limited, capture_output=True, text=True)
+    assert "stage-array.wav, so the recording ends after" in done.stderr

@@ -1,0 +1,11 @@
+# A frozen camera never sent again at a latency of 2 s
+
+**Seen.** After the thaw it sent nothing.
+
+**Cause.** It always chose the oldest picture that could meet its deadline, which its input had overwritten.
+
+**Fix.** An input keeps more than the longest latency and a picture's time.
+
+**Test.** `Video.ACameraSendsAgainAfterAFreezeAtTheLongestLatency`.
+
+**Cost.** None.
