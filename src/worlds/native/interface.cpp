@@ -7,6 +7,7 @@
 #include <linux/sockios.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
+#include <sys/un.h>
 
 #include <memory>
 
@@ -29,14 +30,31 @@ wire::Ipv4 Interface::choose_address(const std::string& name, wire::Ipv4 preferr
 
 Result<Interface> Interface::find(const std::string& name, wire::Ipv4 fixed) {
   if (if_nametoindex(name.c_str()) == 0) return fail("there is no interface \"{}\"; `ip link` lists them", name);
-  const wire::Ipv4 address = choose_address(name, fixed);
-  if (fixed != wire::Ipv4{} && address != fixed) {
+  if (fixed != wire::Ipv4{} && choose_address(name, fixed) != fixed) {
     return fail("{0} lacks the address that the show gives this node; add it with: ip address add {1}/16 dev {0}", name,
                 dotted(fixed));
   }
+  return named(name, fixed);
+}
+
+Result<Interface> Interface::named(const std::string& name, wire::Ipv4 fixed) {
   Descriptor control(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   if (!control) return refused("open a socket");
-  return Interface(name, address, std::move(control));
+  return Interface(name, choose_address(name, fixed), std::move(control));
+}
+
+// A name in the abstract namespace belongs to the network namespace, and goes with the process however that ends.
+Result<Descriptor> Interface::claim(Leg leg) const {
+  Descriptor holder(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sockaddr_un where{.sun_family = AF_UNIX};
+  fmt::format_to_n(&where.sun_path[1], sizeof where.sun_path - 1, "corvane {} {} {}", corvane::name(leg), name_,
+                   dotted(address_));
+  const bool is_bound = holder && bind(holder.number(), reinterpret_cast<const sockaddr*>(&where), sizeof where) == 0;
+  if (is_bound || errno != EADDRINUSE) return holder;
+  return fail(
+      "another node is running on {} with the same address; give each node a machine, a network namespace or "
+      "fixed addresses of its own",
+      name_);
 }
 
 LinkState Interface::state() const {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/ids.hpp"
 #include "base/result.hpp"
 #include "wire/address_text.hpp"
 #include "wire/datagram.hpp"
@@ -21,6 +22,9 @@ class Interface {
   /// Fails unless it exists and has the `fixed` address. If that is zero, it may have any address, or none yet.
   static Result<Interface> find(const std::string& name, wire::Ipv4 fixed);
 
+  /// It need not exist yet.
+  static Result<Interface> named(const std::string& name, wire::Ipv4 fixed);
+
   /// `preferred` if the interface has it, or else a configured address before a link-local one. Zero if it has none.
   /// It takes a lock in the kernel, so it is not safe in real time.
   static wire::Ipv4 choose_address(const std::string& name, wire::Ipv4 preferred);
@@ -28,6 +32,10 @@ class Interface {
   const std::string& name() const { return name_; }
   wire::Ipv4 address() const { return address_; }
   void set_address(wire::Ipv4 address) { address_ = address; }
+
+  /// Fails if another node has this interface and address, since the kernel would give each control message to only one
+  /// of the two. The claim lasts as long as the descriptor.
+  Result<Descriptor> claim(Leg leg) const;
 
   /// Takes no lock in the kernel, so it is safe in real time.
   LinkState state() const;

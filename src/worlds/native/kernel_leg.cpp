@@ -143,10 +143,9 @@ void KernelLeg::open_card_clock() {
 void KernelLeg::reopen() {
   open_card_clock();
   for (const auto& [name, old] : std::exchange(sockets_, {})) socket_for(name);
-  ring_.reset();
-  if (ring_frames_ > 0 && index_ != 0) {
-    note(PacketRing::open(index_, ring_frames_).map([&](PacketRing opened) { ring_ = std::move(opened); }));
-  }
+  if (ring_frames_ > 0 && !ring_)
+    note(PacketRing::open(ring_frames_).map([&](PacketRing opened) { ring_ = std::move(opened); }));
+  if (ring_ && index_ != 0) note(ring_->move_to(index_));
   memberships_.move_to(index_);
 }
 

@@ -83,11 +83,11 @@ struct Records final : evidence::Sink {
 class Life final : platform::Network, physics::DiscardCounter, Turn {
  public:
   Life(worlds::Boot boot, const show::Show& show, const physics::Sources& sources, PerLeg<KernelLeg>& legs,
-       const Options& options, Logbook& logbook, worlds::Office* office, JackPorts* jack)
+       const Options& options, Logbook& logbook, worlds::Office* office, JackPorts* jack, PerLeg<wire::Ipv4> fixed)
       : legs_(legs),
         office_(office),
         jack_(jack),
-        addresses_(options.interfaces, {legs.red.interface().address(), legs.blue.interface().address()}),
+        addresses_(options.interfaces, {legs.red.interface().address(), legs.blue.interface().address()}, fixed),
         pacer_(show.latency),
         records_(logbook, options.probe),
         witness_(records_, machine_now()),
@@ -105,6 +105,9 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
     boot.on_settings = [this, tell = boot.on_settings](const routing::NodeSettings& settings) {
       with_files_.follow(settings);
       if (jack_) jack_->follow(settings);
+      for (const routing::Input& input : settings.inputs) {
+        for (const Leg leg : kLegs) addresses_.set_fixed(leg, input.source.stream.flows[leg].source);
+      }
       if (tell) tell(settings);
     };
     host_ = worlds::assemble_host(boot, platform_, *this, worlds::Guests::possible, &desk_);
@@ -270,6 +273,27 @@ Result<physics::Sources> load_sources(show::Show& show, NodeId node, bool is_tol
   return physics::Sources::load(show);
 }
 
+/// One network is enough. The other is taken up when it comes.
+Result<PerLeg<Interface>> find_interfaces(const PerLeg<std::string>& names, PerLeg<wire::Ipv4> fixed) {
+  PerLeg<Result<Interface>> found{Interface::find(names.red, fixed.red), Interface::find(names.blue, fixed.blue)};
+  if (!found.red && !found.blue)
+    return fail("--red: {}; --blue: {}", found.red.error().message, found.blue.error().message);
+  for (const Leg leg : kLegs) {
+    if (found[leg]) continue;
+    spdlog::warn("it starts on {} alone; --{}: {}", name(other(leg)), name(leg), found[leg].error().message);
+    found[leg] = Interface::named(names[leg], fixed[leg]);
+    if (!found[leg]) return tl::unexpected(found[leg].error());
+  }
+  return PerLeg<Interface>{std::move(*found.red), std::move(*found.blue)};
+}
+
+Result<PerLeg<Descriptor>> claim(const PerLeg<Interface>& interfaces) {
+  Result<Descriptor> red = interfaces.red.claim(Leg::red);
+  Result<Descriptor> blue = interfaces.blue.claim(Leg::blue);
+  if (!red || !blue) return tl::unexpected((red ? blue : red).error());
+  return PerLeg<Descriptor>{std::move(*red), std::move(*blue)};
+}
+
 using Sinks = std::vector<std::unique_ptr<evidence::Sink>>;
 
 Result<Sinks> open_sinks(const OwnShow& own, evidence::SegmentHeader header, const Options& options) {
@@ -296,12 +320,13 @@ Result<> run_as(const worlds::Boot& boot, const OwnShow& own, const Options& opt
   const OwnShow& numbered = options.probe ? options.probe->hardware() : own;
   const show::Show& show = numbered.show;
   const NodeId node = numbered.node;
-  Result<Interface> red = Interface::find(options.interfaces.red, show.nodes[node].addresses.red);
-  if (!red) return fail("--red: {}", red.error().message);
-  Result<Interface> blue = Interface::find(options.interfaces.blue, show.nodes[node].addresses.blue);
-  if (!blue) return fail("--blue: {}", blue.error().message);
+  Result<PerLeg<Interface>> interfaces = find_interfaces(options.interfaces, show.nodes[node].addresses);
+  if (!interfaces) return tl::unexpected(interfaces.error());
+  const Result<PerLeg<Descriptor>> claims = claim(*interfaces);
+  if (!claims) return tl::unexpected(claims.error());
   const std::size_t frames = ring_frames(show.nodes[node], options);
-  PerLeg<KernelLeg> legs{KernelLeg(Leg::red, std::move(*red), frames), KernelLeg(Leg::blue, std::move(*blue), frames)};
+  PerLeg<KernelLeg> legs{KernelLeg(Leg::red, std::move(interfaces->red), frames),
+                         KernelLeg(Leg::blue, std::move(interfaces->blue), frames)};
   show::Show loaded = show;
   const Result<physics::Sources> sources = load_sources(loaded, node, own.is_told());
   if (!sources) return tl::unexpected(sources.error());
@@ -324,7 +349,7 @@ Result<> run_as(const worlds::Boot& boot, const OwnShow& own, const Options& opt
   Result<Sinks> sinks = open_sinks(numbered, segment_header(own, numbered), options);
   if (!sinks) return tl::unexpected(sinks.error());
   Logbook logbook(show, node, std::move(*sinks));
-  return Life(boot, loaded, *sources, legs, options, logbook, office->get(), jack->get())
+  return Life(boot, loaded, *sources, legs, options, logbook, office->get(), jack->get(), show.nodes[node].addresses)
       .live(*reference ? &**reference : nullptr, stop);
 }
 

@@ -51,8 +51,7 @@ bool attach_filter(const Descriptor& socket) {
 
 bool PacketRing::takes(wire::Endpoint group) { return group.port >= kLowestMediaPort && group.port != wire::kSapPort; }
 
-// Bound to all protocols, since only then does it also see what this machine sends to itself.
-Result<PacketRing> PacketRing::open(int interface_index, std::size_t frames) {
+Result<PacketRing> PacketRing::open(std::size_t frames) {
   PacketRing ring;
   ring.socket_ = Descriptor(socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const auto blocks = static_cast<unsigned>(frames / kFramesInBlock + 1);
@@ -66,10 +65,15 @@ Result<PacketRing> PacketRing::open(int interface_index, std::size_t frames) {
   void* memory = mmap(nullptr, blocks * kBlockBytes, PROT_READ | PROT_WRITE, MAP_SHARED, it.number(), 0);
   if (memory == MAP_FAILED) return refused("map a packet ring");
   ring.memory_ = {static_cast<std::uint8_t*>(memory), Unmap{blocks * kBlockBytes}};
-  const sockaddr_ll address{.sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_ALL), .sll_ifindex = interface_index};
-  if (bind(it.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
-    return refused("bind a packet ring");
   return ring;
+}
+
+// Bound to all protocols, since only then does it also see what this machine sends to itself.
+Result<> PacketRing::move_to(int interface_index) const {
+  const sockaddr_ll address{.sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_ALL), .sll_ifindex = interface_index};
+  if (bind(number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
+    return refused("bind a packet ring");
+  return {};
 }
 
 void PacketRing::Unmap::operator()(std::uint8_t* memory) const { munmap(memory, bytes); }

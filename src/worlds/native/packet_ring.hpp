@@ -12,8 +12,12 @@ namespace corvane::native {
 /// It takes every multicast datagram but PTP's and SAP's, in or out. The kernel still holds the memberships.
 class PacketRing {
  public:
-  static Result<PacketRing> open(int interface_index, std::size_t frames);
+  /// Making a ring and closing one each take tens of milliseconds, so a node keeps its rings for life.
+  static Result<PacketRing> open(std::size_t frames);
   static bool takes(wire::Endpoint group);
+
+  /// It takes nothing until it has an interface, or after that has been removed.
+  Result<> move_to(int interface_index) const;
 
   int number() const { return socket_.number(); }
 
