@@ -38,7 +38,8 @@ Action declare_new(CLI::App& options) {
     if (std::error_code unknown; fs::exists(*file, unknown)) {
       return fail("{0} exists already; to change its key, use `corvane key change {0}`", file->string());
     }
-    return save(*file, {"", {routing::KeyGeneration::of_show(1, worlds::random_key())}},
+    const auto plant_id = load_be<std::uint32_t>(worlds::random_key().data()) | 1;
+    return save(*file, {"", {routing::KeyGeneration::of_show(1, worlds::random_key())}, plant_id},
                 fmt::format("Made {}. Give it to the controllers, and `corvane key box` to the rest.", file->string()));
   };
 }

@@ -10,7 +10,7 @@ Merge::Merge(std::size_t packets)
 
 void Merge::start_again(PacketNumber first) {
   std::ranges::fill(slots_, Slot{});
-  newest_ = -1;
+  newest_ = newest_on_both_ = -1;
   start(first);
 }
 
@@ -45,6 +45,17 @@ std::optional<Gap> Merge::settle(PacketNumber end) {
     unsettled_ += packets;
   }
   return gap;
+}
+
+bool Merge::take_back(PacketNumber packet) {
+  if (Slot& slot = slot_of(packet); slot.packet <= packet) {
+    if (slot.packet < packet || cause_of(slot)) return false;
+    slot.hand_over = HandOver::too_late;
+  }
+  if (packet >= unsettled_ || stats_.played == 0) return false;
+  --stats_.played;
+  ++stats_.gaps;
+  return true;
 }
 
 RouteStats Merge::take_stats() {

@@ -32,6 +32,8 @@ class Merge {
   /// The first packet whose fate is still open.
   PacketNumber unsettled() const { return unsettled_; }
 
+  PacketNumber newest_on_both() const { return newest_on_both_; }
+
   /// What must be settled before `packet` may be offered.
   PacketNumber room_for(PacketNumber packet) const { return packet - mask_; }
 
@@ -58,6 +60,10 @@ class Merge {
   /// the outage. The gap's output and stream are left for the caller.
   std::optional<Gap> settle(PacketNumber end);
 
+  /// A packet that was handed over did not sound after all. True if it has been settled as played, and so is now a gap
+  /// for the caller to report. One that the ring has forgotten is taken to have been played.
+  bool take_back(PacketNumber packet);
+
   /// Begins a new period for the worst skew and margin.
   RouteStats take_stats();
 
@@ -81,6 +87,7 @@ class Merge {
   PacketNumber mask_;
   PacketNumber unsettled_ = 0;
   PacketNumber newest_ = -1;
+  PacketNumber newest_on_both_ = -1;
   Duration least_margin_ = Duration::max();
   Duration total_skew_{};
   std::int64_t pairs_ = 0;
@@ -121,6 +128,7 @@ inline void Merge::measure(Slot& slot, Leg leg, Duration margin) {
     if (abs(skew) > abs(stats_.skew)) stats_.skew = skew;
     total_skew_ += skew;
     ++pairs_;
+    newest_on_both_ = slot.packet;
     // A turn may deliver the later copy first.
     margin = std::max(margin, Duration{slot.first_margin_ns});
   }

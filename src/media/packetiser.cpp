@@ -56,11 +56,11 @@ Packetiser::Blank Packetiser::begin(PacketNumber packet, MutableBytes buffer, co
   CORVANE_ASSERT(buffer.size() >= wire::kRtpHeaderSize + audio_bytes_);
   const Place place = cadence_.moved(cadence_.place_of(packet), renumbering.total);
   const PacketNumber sequence = packet + info.sequence_offset;
-  MutableBytes payload = wire::write_rtp({.marker = raster_ && place.position == raster_->packets() - 1,
+  MutableBytes payload = wire::write_rtp({.marker = raster_ ? place.position == raster_->packets() - 1 : info.is_first,
                                           .payload_type = raster_ ? kVideoPayloadType : kAudioPayloadType,
                                           .sequence = static_cast<std::uint16_t>(sequence),
                                           .timestamp = place.timestamp,
-                                          .ssrc = ssrc_},
+                                          .ssrc = ssrc_ ^ info.plant_id},
                                          buffer);
   const bool is_renumbered = renumbering.total != 0ns || renumbering.age;
   if (is_renumbered || !info.elements.empty()) [[unlikely]] {
@@ -86,8 +86,8 @@ std::optional<Packetiser::Opened> Packetiser::open(Bytes packet) const {
   }
   if (!raster_) {
     if (rtp->payload.size() != audio_bytes_) return std::nullopt;
-    return Opened{{rtp->header.timestamp}, rtp->payload, rtp->header.ssrc,
-                  rtp->header.sequence,    renumbering,  rtp->extension};
+    return Opened{{rtp->header.timestamp}, rtp->payload,       rtp->header.ssrc, rtp->header.sequence, renumbering,
+                  rtp->extension,          !rtp->header.marker};
   }
   const auto video = wire::parse_raw_video(rtp->payload);
   const auto position = video ? raster_->position_of(video->segments) : std::nullopt;

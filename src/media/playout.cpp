@@ -16,6 +16,9 @@ constexpr Duration kPlainlyEarly = 750us;
 /// A route keeps its place for this long after it has begun, by when any that it replaced has ended.
 constexpr Duration kHandOver = 100ms;
 
+/// A stream may have been joined only just before its receiver got show time.
+constexpr Duration kJoinTime = 5ms;
+
 Duration longest_margin(const Stream& stream, Duration latency) {
   const Cadence cadence(stream.format);
   return cadence.is_video() || stream.dialect ? Duration::max()
@@ -121,16 +124,24 @@ inline bool Playout::merge(const Copy& copy, ShowTime now) {
     return false;
   }
   const bool in_time = copy.margin > 0ns;
+  if (!in_time) last_late_ = now;
   if (copy.packet < resume_from_) return in_time;
-  // A picture from a sender that is ahead must not leave its display without a route until then.
-  if (copy.packet < first_ && in_time && may_begin_sooner())
-    begin(cadence_.is_video() ? std::min(copy.stamp, sample_at(now)) : copy.stamp);
+  if (copy.packet < first_ && in_time && may_begin_sooner()) begin(first_owed(copy, now));
   if (copy.packet < first_ || copy.packet >= end_) return in_time;
   if (merge_.room_for(copy.packet) > merge_.unsettled()) [[unlikely]] {
     settle_before(merge_.room_for(copy.packet));
   }
   merge_.offer(copy.packet, copy.leg, copy.margin, [&] { return hand_over(copy, now); });
   return in_time;
+}
+
+SampleTime Playout::first_owed(const Copy& copy, ShowTime now) const {
+  // A picture from a sender that is ahead must not leave its display without a route until then.
+  if (cadence_.is_video()) return std::min(copy.stamp, sample_at(now));
+  // A sender that has only just started owed nothing before. Any other's earlier packets have been lost.
+  const std::int64_t waited = std::min(copy.stamp, sample_at(now)) - earliest_;
+  const bool has_lost = has_joined_ && !begun_ && copy.follows_others && waited > samples_in(kJoinTime);
+  return has_lost && waited <= samples_in(kRoutePatience) ? earliest_ : copy.stamp;
 }
 
 // The first packet to arrive need not be the first that was sent: the other leg may be bringing older ones.
@@ -162,8 +173,32 @@ HandOver Playout::hand_over(const Copy& copy, ShowTime now) {
   return outcome;
 }
 
+void Playout::note_outage(SampleSpan outage) {
+  if (!begun_ || cadence_.is_video()) return;
+  const PacketNumber end = std::min({end_, newest_ + 1, cadence_.first_from(outage.until - fire_offset())});
+  const PacketNumber first = std::max({first_, taken_back_until_, cadence_.first_heard(outage.from - fire_offset())});
+  Gap gap{route_.output, route_.stream.id, first, 0, GapCause::overrun};
+  for (PacketNumber packet = first; packet <= end; ++packet) {
+    if (packet < end && merge_.take_back(packet)) {
+      ++gap.packets;
+      continue;
+    }
+    if (gap.packets > 0) actions_->gap(gap);
+    gap.first = packet + 1;
+    gap.packets = 0;
+  }
+  taken_back_until_ = std::max(taken_back_until_, end);
+}
+
 void Playout::settle(ShowTime time) {
   if (begun_) settle_before(cadence_.first_from(sample_at(time) - cadence_.playout_offset(latency_) + 1));
+}
+
+// When a delay ends, the packets that it still holds are overtaken too, and are late and not lost.
+void Playout::settle_overtaken(ShowTime time) {
+  if (begun_ && time - last_late_ > kSettleAfter)
+    settle_before(std::min(merge_.newest_on_both(),
+                           cadence_.first_from(sample_at(time) - cadence_.playout_offset(latency_) + 1)));
 }
 
 void Playout::settle_before(PacketNumber end) {

@@ -13,6 +13,8 @@ namespace corvane::media {
 
 /// How long after its deadline a packet is settled. A copy that comes within this makes its gap late and not lost.
 inline constexpr Duration kSettleAfter = 50ms;
+/// The same, once both legs have brought a later packet. What is not reported before a power cut never is.
+inline constexpr Duration kSettleOvertakenAfter = 10ms;
 
 /// The least silence between two positions of an output.
 inline constexpr Duration kRestartPause = 2ms;
@@ -28,7 +30,9 @@ struct Copy {
   Duration shift{};        ///< that placed it: see Alignment
   bool unsettled = false;  ///< no output may begin to sound with it: see is_unsettled()
 
-  Duration senders_latency{};  ///< zero if the packet does not tell, or is known to agree
+  Duration senders_latency{};   ///< zero if the packet does not tell, or is known to agree
+  Duration excess{};            ///< by which `stamp` was rounded up to a whole picture
+  bool follows_others = false;  ///< its sender is known to have sent packets before it
 
   /// `packet` is in the sender's count.
   static Copy place(const Cadence& cadence, Duration latency, Leg leg, PacketNumber packet, Duration shift,
@@ -37,10 +41,11 @@ struct Copy {
       packet += cadence.packets_in(shift);
     const SampleTime stamp = cadence.stamp(packet);
     const Duration margin = time_of(stamp + cadence.playout_offset(latency)) - arrived;
-    return {leg, packet, stamp, shift == 0ns ? margin : margin - cadence.excess_over(shift), content, arrived, shift};
+    const Duration excess = shift == 0ns ? 0ns : cadence.excess_over(shift);
+    return {leg, packet, stamp, margin - excess, content, arrived, shift, false, 0ns, excess};
   }
 
-  bool is_stray(ShowTime now) const { return time_of(stamp) > now + kMostEarly || content.empty(); }
+  bool is_stray(ShowTime now) const { return time_of(stamp) - excess > now + kMostEarly || content.empty(); }
 };
 
 class Playout {
@@ -60,7 +65,12 @@ class Playout {
 
   /// The earliest stamp that it may play.
   SampleTime earliest() const { return earliest_; }
-  void hold_until(SampleTime not_before) { earliest_ = std::max(earliest_, not_before); }
+
+  /// For a route that has waited for show time. Its stream has long been joined, so it is owed from `not_before` on.
+  void hold_until(SampleTime not_before) {
+    earliest_ = std::max(earliest_, not_before);
+    has_joined_ = true;
+  }
 
   /// Plays from `from`, or from its earliest stamp if that is later.
   void begin(SampleTime from);
@@ -91,8 +101,12 @@ class Playout {
   /// The earliest stamp of which it has neither reported a gap nor given up waiting.
   SampleTime first_open() const { return begun_ ? cadence_.stamp(merge_.unsettled()) : earliest_; }
 
+  /// The audio outputs fired nothing in this time, so the packets that should have sounded then are gaps.
+  void note_outage(SampleSpan outage);
+
   /// Reports the gaps whose deadlines are at or before `time`.
   void settle(ShowTime time);
+  void settle_overtaken(ShowTime time);
   void report_stats();
 
  private:
@@ -101,6 +115,7 @@ class Playout {
   void restart(const Copy& copy, const Copy& kept, ShowTime now);
   void count_again(const Copy& copy, const Copy& kept);
   bool may_begin_sooner() const;
+  SampleTime first_owed(const Copy& copy, ShowTime now) const;
   HandOver hand_over(const Copy& copy, ShowTime now);
   void settle_before(PacketNumber end);
 
@@ -115,6 +130,7 @@ class Playout {
   SampleTime from_;
   std::optional<SampleTime> until_;
   bool begun_ = false;
+  bool has_joined_ = false;
   bool retired_ = false;
   Route asked_;
   Route route_;
@@ -123,6 +139,8 @@ class Playout {
   ReceiverActions* actions_;
   Merge merge_;
   PacketNumber wrong_until_ = std::numeric_limits<PacketNumber>::min();
+  PacketNumber taken_back_until_ = 0;
+  ShowTime last_late_;  ///< when a copy last came after its deadline
   std::int64_t last_damaged_frame_ = -1;
   std::uint64_t damaged_frames_ = 0;
 };

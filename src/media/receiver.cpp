@@ -12,11 +12,9 @@
 namespace corvane::media {
 namespace {
 
-constexpr Duration kSweepInterval = 40ms;
+constexpr Duration kSweepInterval = 10ms;
 constexpr Duration kStatsInterval = 1s;
 constexpr Duration kPrefetchInterval = 700us;
-/// A stream keeps its sender's address until that has been silent for this long, so two senders are never mixed.
-constexpr Duration kSenderTimeout = 100ms;
 /// A change of latency cannot be taken back, and holds up later patches, so it is made only this far ahead.
 constexpr Duration kLatencyChangeAhead = 3ms;
 /// No change is set further ahead. One that seems to be was made before show time went back.
@@ -25,6 +23,8 @@ constexpr Duration kFurthestLatencyChange = 1s;
 constexpr Duration kLongestFrame = 100ms;
 /// A place is taken up again only if it will still be kept when the stream has had this long to arrive.
 constexpr Duration kLongestJoin = 50ms;
+/// A turn that is later than this was frozen.
+constexpr Duration kLongestStall = 80ms;
 constexpr ShowTime kLastCount = ShowTime{} + 24h * 365 * 97;
 static_assert(kSettleAfter + kSweepInterval < kGapNotice);
 
@@ -60,6 +60,16 @@ std::optional<Duration> shift_in_use(const Subscription& subscription, ShowTime 
     if (playout.alignment().is_sounding(now)) return playout.alignment().shift();
   }
   return std::nullopt;
+}
+
+/// For a packet that is sound RTP. Other makers' audio may be numbered differently on each leg.
+bool is_from_its_sender(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
+  const wire::RtpPacket rtp = *wire::parse_rtp(datagram.payload);
+  const bool is_foreign_audio = subscription.recutter && !subscription.packetiser.cadence().is_video();
+  const std::uint64_t sequence = is_foreign_audio ? 0 : rtp.header.sequence;
+  const std::uint64_t key = std::uint64_t{rtp.header.timestamp} << 32 | sequence << 16 | rtp.payload.size();
+  return subscription.sources->takes({leg, {datagram.source.address, rtp.header.ssrc}, key, rtp.payload, arrived},
+                                     subscription.last_arrival);
 }
 
 }  // namespace
@@ -114,15 +124,13 @@ Receiver::Verdict Receiver::on_datagram(Leg leg, const wire::Datagram& datagram,
 [[gnu::always_inline]] inline Receiver::Verdict Receiver::take(Subscription& subscription, Leg leg,
                                                                const wire::Datagram& datagram, LocalTime arrived) {
   const auto opened = subscription.packetiser.open(datagram.payload);
-  const bool is_rival = datagram.source.address != subscription.sender[leg] && subscription.last_arrival[leg] &&
-                        arrived - *subscription.last_arrival[leg] < kSenderTimeout;
-  if (!opened || opened->ssrc != subscription.packetiser.ssrc() || is_rival ||
-      !(opened->extension.empty() ? subscription.takes_plain_packets : is_named_alike(subscription, opened->extension)))
-      [[unlikely]] {
+  if (!opened || (opened->ssrc ^ plant_id_) != subscription.packetiser.ssrc() ||
+      !(opened->extension.empty() ? subscription.takes_plain_packets
+                                  : is_named_alike(subscription, opened->extension)) ||
+      (subscription.sources && !is_from_its_sender(subscription, leg, datagram, arrived))) [[unlikely]] {
     refuse(subscription, datagram.payload, arrived);
     return opened ? Verdict::unwanted : Verdict::malformed;
   }
-  subscription.sender[leg] = datagram.source.address;
   if (!clock_) {
     subscription.last_arrival[leg] = arrived;
     return Verdict::taken;
@@ -146,6 +154,7 @@ Receiver::Verdict Receiver::on_datagram(Leg leg, const wire::Datagram& datagram,
   if (!opened->renumbering.age && !own.age) subscription.settled_shift = shift;
   copy.unsettled = is_unsettled(opened->renumbering, own, subscription.settled_shift);
   copy.senders_latency = senders_latency;
+  copy.follows_others = opened->follows_others;
   offer(subscription, copy, arrived);
   return Verdict::taken;
 }
@@ -173,7 +182,11 @@ void Receiver::refuse(Subscription& subscription, Bytes packet, LocalTime arrive
 
 Receiver::Verdict Receiver::take_foreign(Subscription& subscription, Leg leg, const wire::Datagram& datagram,
                                          LocalTime arrived) {
-  if (!subscription.recutter->is_sound(datagram.payload)) return Verdict::malformed;
+  const bool is_sound = subscription.recutter->is_sound(datagram.payload);
+  if (!is_sound || !is_from_its_sender(subscription, leg, datagram, arrived)) {
+    refuse(subscription, datagram.payload, arrived);
+    return is_sound ? Verdict::unwanted : Verdict::malformed;
+  }
   if (!clock_) {
     subscription.last_arrival[leg] = arrived;
     return Verdict::taken;
@@ -185,7 +198,9 @@ Receiver::Verdict Receiver::take_foreign(Subscription& subscription, Leg leg, co
   for (const auto& [packet, content] : subscription.recutter->take(leg, datagram.payload, at_sender)) {
     offer(subscription, Copy::place(cadence, latency_, leg, packet, shift, show_time_of(arrived), content), arrived);
   }
-  return Verdict::taken;
+  if (!subscription.recutter->has_wrong_format(leg)) return Verdict::taken;
+  refuse(subscription, datagram.payload, arrived);
+  return Verdict::malformed;
 }
 
 void Receiver::on_announcement(Bytes packet) {
@@ -263,6 +278,11 @@ ShowTime Receiver::run() {
 }
 
 void Receiver::sweep() {
+  while (const std::optional<SampleSpan> outage = actions_.take_outage(sample_at(now_))) {
+    for (const auto& subscription : subscriptions_) {
+      for (Playout& playout : subscription->playouts) playout.note_outage(*outage);
+    }
+  }
   const bool stats_due = now_ >= next_stats_;
   ShowTime patience_ends = ShowTime::never();
   for (const auto& subscription : subscriptions_) {
@@ -270,6 +290,7 @@ void Receiver::sweep() {
       if (!playout.begun() && now_ >= time_of(playout.earliest()) + kRoutePatience) stop_waiting(playout, now_);
       if (!playout.begun()) patience_ends = std::min(patience_ends, time_of(playout.earliest()) + kRoutePatience);
       playout.settle(now_ - kSettleAfter);
+      playout.settle_overtaken(now_ - kSettleOvertakenAfter);
       if (stats_due) playout.report_stats();
     }
   }
@@ -281,7 +302,7 @@ void Receiver::sweep() {
 
 /// Its silence so far, up to `until`, becomes a gap. Only after a freeze can there be more of that than its patience.
 void Receiver::stop_waiting(Playout& playout, ShowTime until) const {
-  playout.begin(whole_millisecond(sample_at(now_ - kRoutePatience - 2 * kSweepInterval)));
+  playout.begin(whole_millisecond(sample_at(now_ - kRoutePatience - kLongestStall)));
   playout.settle(std::min(now_ - kSettleAfter, until));
 }
 

@@ -39,6 +39,9 @@ class Receiver {
   /// What this device calls the streams. One that is not listed has its first name, on a controller's word.
   void set_namings(std::vector<Naming> namings, bool has_controller);
 
+  /// The show's own streams are played only if their SSRCs differ from ssrc_of() by these bits.
+  void set_plant_id(std::uint32_t plant_id) { plant_id_ = plant_id; }
+
   /// Stops every route at once, and leaves every group.
   void leave_all();
 
@@ -135,6 +138,7 @@ class Receiver {
   std::uint64_t changed_in_ = 0;            ///< the version of the last change of latency whose stamp has come
   std::uint16_t last_sequence_offset_ = 0;  ///< of a plain packet that agreed, so that the like need no thought
   bool has_controller_ = true;
+  std::uint32_t plant_id_ = 0;
   ReceiverActions& actions_;
   std::optional<Timeline> clock_;
   RenumberingTracker renumbering_;

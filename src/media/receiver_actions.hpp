@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "media/block.hpp"
 #include "media/route.hpp"
@@ -22,6 +23,9 @@ class ReceiverActions {
   virtual void route_added(const Route&) {}
 
   virtual HandOver play(Block block) = 0;
+
+  /// See platform::Converters.
+  virtual std::optional<SampleSpan> take_outage(SampleTime /*now*/) { return std::nullopt; }
 
   virtual void route_started(const Route& route, SampleTime from) = 0;
   virtual void route_stopped(OutputId output, SampleTime from) = 0;

@@ -1,6 +1,7 @@
 #include "media/recutter.hpp"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "media/packetiser.hpp"
 #include "media/playout.hpp"
@@ -10,6 +11,15 @@ namespace {
 
 /// More of our packets than one of theirs can touch.
 constexpr std::size_t kMostTouched = 256;
+
+/// In ticks of the RTP clock. A leg whose timestamps go back further has a sender that has started again.
+constexpr std::int64_t kMostReordered = samples_in(50ms);
+/// No leg is further behind the other.
+constexpr std::int64_t kMostBehind = samples_in(10s);
+
+std::int64_t ticks_between(const wire::RtpHeader& from, const wire::RtpHeader& to) {
+  return static_cast<std::int32_t>(to.timestamp - from.timestamp);
+}
 
 }  // namespace
 
@@ -54,39 +64,85 @@ bool Recutter::fits(wire::RowSegment segment) const {
 
 std::span<const Recutter::Whole> Recutter::take(Leg leg, Bytes packet, ShowTime arrival) {
   const wire::RtpPacket rtp = *wire::parse_rtp(packet);
-  leg_ = leg;
   arrival_ = arrival;
   completed_.clear();
-  if (dialect_.is_presumed() && !raster_ && !bears_out(rtp)) return {};
-
-  // A slip leaves out a whole frame, so that it is always reported as a gap and never passes for unbroken sound.
-  const std::int64_t frame = cadence_.packets_per_frame();
-  if (clock_.hear(rtp.header, arrival)) resume_from_ = (newest_ / frame + 2) * frame;
-
-  const SampleTime stamp = clock_.stamp(rtp.header.timestamp, arrival);
-  if (stamp.n < 0) return {};
-  if (time_of(stamp) > arrival + kMostEarly) {
-    completed_.push_back({cadence_.first_from(stamp)});
-  } else if (raster_) {
-    const PacketNumber first = cadence_.first_from(stamp);
-    wire::for_each_segment(rtp.payload, [&](wire::RowSegment segment, Bytes pixels) {
-      take_pixels(first, segment, pixels);
-      return true;
-    });
-  } else {
-    take_samples(stamp, rtp.payload);
-  }
+  if (raster_ || bears_out(leg, rtp)) cut(leg, rtp.header, rtp.payload, arrival);
   return completed_;
 }
 
-/// A wrong guess would be noise in the loudspeakers. It is right if each packet lasts until the next one's timestamp.
-bool Recutter::bears_out(const wire::RtpPacket& rtp) {
-  std::optional<wire::RtpHeader>& expected = expected_[leg_];
-  if (expected && expected->sequence == rtp.header.sequence) borne_out_ = expected->timestamp == rtp.header.timestamp;
-  expected = rtp.header;
-  ++expected->sequence;
-  expected->timestamp += static_cast<std::uint32_t>(rtp.payload.size() / their_unit_bytes_);
-  return borne_out_;
+// After a loss, a packet of half the format's width would seem to last until the next one that comes.
+bool Recutter::follows(const FormatProof& proof, const wire::RtpHeader& next) const {
+  return proof.last && proof.last->ssrc == next.ssrc &&
+         static_cast<std::uint16_t>(next.sequence - proof.last->sequence) <= 1 &&
+         next.timestamp - proof.last->timestamp == proof.last_size / their_unit_bytes_;
+}
+
+void Recutter::release_if_followed(Leg leg, const wire::RtpHeader& next) {
+  FormatProof& proof = proofs_[leg];
+  if (proof.is_proved || !follows(proof, next)) return;
+  proof.is_proved = true;
+  proof.size_varies |= proof.proved_size != 0 && proof.proved_size != proof.last_size;
+  proof.proved_size = proof.last_size;
+  if (!dialect_.is_presumed()) cut(leg, *proof.last, Bytes(proof.held).first(proof.last_size), proof.held_since);
+}
+
+bool Recutter::bears_out(Leg leg, const wire::RtpPacket& rtp) {
+  for (const Leg each : kLegs) release_if_followed(each, rtp.header);
+  FormatProof& proof = proofs_[leg];
+  const bool is_same_sender = proof.last && proof.last->ssrc == rtp.header.ssrc;
+  const bool is_next = is_same_sender && static_cast<std::uint16_t>(rtp.header.sequence - proof.last->sequence) == 1;
+  const bool goes_on = follows(proof, rtp.header);
+  const bool has_new_size = rtp.payload.size() != proof.proved_size && !(proof.size_varies && goes_on);
+  proof.is_wrong = !proof.is_proved && is_next;
+  if (!is_same_sender || has_new_size || (is_next && !goes_on)) proof.is_proved = false;
+  if (!is_same_sender) {
+    proof.proved_size = 0;
+    proof.size_varies = false;
+  }
+  proof.last = rtp.header;
+  proof.last_size = rtp.payload.size();
+  if (proof.is_proved) return true;
+  std::ranges::copy(rtp.payload, proof.held.begin());
+  proof.held_since = arrival_;
+  return false;
+}
+
+void Recutter::cut(Leg leg, const wire::RtpHeader& header, Bytes payload, ShowTime arrived) {
+  leg_ = leg;
+  if (clock_.hear(header, arrived)) slip(header);
+  const SampleTime stamp = clock_.stamp(header.timestamp, arrived);
+  if (stamp.n < 0) return;
+  if (time_of(stamp) > arrived + kMostEarly) return completed_.push_back({cadence_.first_from(stamp)});
+
+  const auto samples = raster_ ? 1 : static_cast<std::uint32_t>(payload.size() / their_unit_bytes_);
+  if (cadence_.deadline(cadence_.first_heard(stamp + (samples - 1)), latency_) > arrival_) {
+    std::optional<wire::RtpHeader>& latest = latest_[leg];
+    const wire::RtpHeader end{.timestamp = header.timestamp + samples - 1, .ssrc = header.ssrc};
+    if (!latest || latest->ssrc != end.ssrc || ticks_between(*latest, end) > 0) latest = end;
+  }
+  if (!raster_) return take_samples(stamp, payload);
+  const PacketNumber first = cadence_.first_from(stamp);
+  wire::for_each_segment(payload, [&](wire::RowSegment segment, Bytes pixels) {
+    take_pixels(first, segment, pixels);
+    return true;
+  });
+}
+
+// A slip leaves out a whole frame, so that it is always reported as a gap and never passes for unbroken sound.
+// What has been played has new stamps now, and the later leg may still bring its copies.
+void Recutter::slip(const wire::RtpHeader& header) {
+  const std::int64_t frame = cadence_.packets_per_frame();
+  resume_from_ = (newest_ / frame + 2) * frame;
+  const bool has_started_again = latest_[leg_] && ticks_between(header, *latest_[leg_]) > kMostReordered;
+  for (const Leg leg : kLegs) {
+    std::optional<wire::RtpHeader>& latest = latest_[leg];
+    if (!latest) continue;
+    if (has_started_again || latest->ssrc != header.ssrc || std::abs(ticks_between(header, *latest)) > kMostBehind) {
+      latest.reset();
+    } else {
+      resume_from_ = std::max(resume_from_, cadence_.first_from(clock_.stamp(latest->timestamp, arrival_) + 1));
+    }
+  }
 }
 
 void Recutter::take_samples(SampleTime stamp, Bytes samples) {

@@ -1,6 +1,7 @@
 // Cuts a foreign stream's packets into ours, so that from the merge on it is a stream like any other.
 #pragma once
 
+#include <array>
 #include <bitset>
 #include <memory>
 #include <optional>
@@ -30,6 +31,9 @@ class Recutter {
   /// The packets of ours that a sound one completes on `leg`. They last until the next call.
   std::span<const Whole> take(Leg leg, Bytes packet, ShowTime arrival);
 
+  /// Whether the last packet on `leg` did not follow on from the one before, if both had the route's format.
+  bool has_wrong_format(Leg leg) const { return proofs_[leg].is_wrong; }
+
   void hear_announced(std::uint32_t clock_offset) { clock_.hear_announced(clock_offset); }
 
  private:
@@ -41,7 +45,24 @@ class Recutter {
     PerLeg<Units> brought;
   };
 
-  bool bears_out(const wire::RtpPacket& rtp);
+  /// Nothing in an audio packet tells its format, and a wrong one would be noise in the loudspeakers. The format is
+  /// right if a packet lasts until the next one's timestamp, so a packet that is in doubt waits for the next.
+  struct FormatProof {
+    std::optional<wire::RtpHeader> last;
+    std::size_t last_size = 0;
+    bool is_proved = false;
+    bool is_wrong = false;
+    bool size_varies = false;  ///< a new size has proved to be in the same format
+    std::size_t proved_size = 0;
+    ShowTime held_since;
+    std::array<std::uint8_t, wire::kMaxDatagramPayload> held;  ///< the last payload, while it is not proved
+  };
+
+  bool follows(const FormatProof& proof, const wire::RtpHeader& next) const;
+  void release_if_followed(Leg leg, const wire::RtpHeader& next);
+  bool bears_out(Leg leg, const wire::RtpPacket& rtp);
+  void cut(Leg leg, const wire::RtpHeader& header, Bytes payload, ShowTime arrived);
+  void slip(const wire::RtpHeader& header);
   void take_samples(SampleTime stamp, Bytes samples);
   void take_pixels(PacketNumber frame, wire::RowSegment segment, Bytes pixels);
   void place(PacketNumber packet, std::size_t units, std::size_t first, Bytes piece);
@@ -60,9 +81,10 @@ class Recutter {
   std::vector<Slot> slots_;
   std::unique_ptr<std::uint8_t[]> contents_;
   PacketNumber newest_ = 0;
-  PacketNumber resume_from_ = 0;                     ///< after a slip
-  PerLeg<std::optional<wire::RtpHeader>> expected_;  ///< of the next packet, if a presumed format is right
-  bool borne_out_ = false;
+  PacketNumber resume_from_ = 0;  ///< after a slip
+  PerLeg<FormatProof> proofs_;
+  /// The SSRC and the timestamp of the last sample or picture that each leg has brought in time.
+  PerLeg<std::optional<wire::RtpHeader>> latest_;
 
   // Of the packet that is being taken.
   Leg leg_ = Leg::red;

@@ -20,6 +20,12 @@ struct SampleTime {
   constexpr std::int64_t operator-(SampleTime earlier) const { return n - earlier.n; }
 };
 
+/// The samples [from, until).
+struct SampleSpan {
+  SampleTime from;
+  SampleTime until;
+};
+
 // Three samples last exactly 62,500 ns, which keeps these in 64-bit integers until the year 2067.
 
 /// The last sample that begins at or before `time`.

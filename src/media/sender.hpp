@@ -12,7 +12,10 @@ namespace corvane::media {
 class Sender {
  public:
   Sender(const Stream& stream, Duration latency)
-      : stream_(stream), packetiser_(stream), latency_(latency), info_{sequence_offset_for(latency)} {}
+      : stream_(stream),
+        packetiser_(stream),
+        latency_(latency),
+        info_{.sequence_offset = sequence_offset_for(latency), .is_first = true} {}
 
   /// For a description of the stream that has the same SSRC. It goes on with the next packet.
   void reconfigure(const Stream& stream, const Naming& naming) {
@@ -20,10 +23,13 @@ class Sender {
     naming_ = naming;
   }
 
-  /// Brings what its packets say of the latency and of the stream's name up to date.
-  void set_latency(Duration in_force, const LatencyClaim& claim, bool has_controller) {
+  /// Brings what its packets say of the latency, the stream's name and the plant up to date.
+  void set_latency(Duration in_force, const LatencyClaim& claim, bool has_controller, std::uint32_t plant_id = 0) {
     latency_ = in_force;
+    const bool is_first = info_.is_first;
     info_ = sender_info(info_.sequence_offset, naming_, claim, has_controller);
+    info_.plant_id = plant_id;
+    info_.is_first = is_first;
   }
 
   const Stream& stream() const { return stream_; }
@@ -51,7 +57,10 @@ class Sender {
   }
 
   /// The packet that due() named has gone.
-  void sent() { move_to(*next_ + 1); }
+  void sent() {
+    info_.is_first = false;
+    move_to(*next_ + 1);
+  }
 
   ShowTime next_time() const { return next_time_ < burst_ends_ ? next_time_ : std::max(next_time_, next_burst_); }
 

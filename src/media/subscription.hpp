@@ -8,20 +8,27 @@
 #include "media/packetiser.hpp"
 #include "media/playout.hpp"
 #include "media/recutter.hpp"
+#include "media/source_filter.hpp"
 
 namespace corvane::media {
 
 struct Subscription {
   Subscription(const Stream& joined, Duration latency)
       : recutter(joined.dialect ? std::make_unique<Recutter>(joined, latency) : nullptr),
+        sources(has_one_sender(joined) ? nullptr : std::make_unique<SourceFilter>(joined, latency)),
         packetiser(joined),
         stream(joined) {}
 
+  /// The show fixes both addresses and the SSRC, so no other sender's packets get this far.
+  static bool has_one_sender(const Stream& stream) {
+    return !stream.dialect && stream.flows.red.source != wire::Ipv4{} && stream.flows.blue.source != wire::Ipv4{};
+  }
+
   std::unique_ptr<Recutter> recutter;  ///< of a foreign stream
+  std::unique_ptr<SourceFilter> sources;
   Packetiser packetiser;
   std::vector<Playout> playouts;
   PerLeg<std::optional<LocalTime>> last_arrival;
-  PerLeg<wire::Ipv4> sender;              ///< of the last packet that was taken
   std::optional<PacketNumber> newest;     ///< content is not kept, so no route can begin or end at or before this
   std::optional<Duration> settled_shift;  ///< of the last packet that came while neither end had just been renumbered
   bool prepared = false;

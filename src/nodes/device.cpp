@@ -29,6 +29,7 @@ Device::Device(const DeviceConfig& config, const platform::Platform& platform, p
       timekeeper_(config.timing, platform, network),
       receiver_(config.latency, *this) {
   platform_.reporter.latency_changed(receiver_.latency(), {}, false);
+  receiver_.set_plant_id(platform_.keys.ring().plant_id);
   reconfigure(config);
 }
 
@@ -75,7 +76,8 @@ void Device::set_senders(const DeviceConfig& config) {
 
 void Device::tell_senders() {
   const media::LatencyClaim& claim = receiver_.latency_tracker().own();
-  for (media::Sender& sender : senders_) sender.set_latency(receiver_.latency(), claim, has_controller_);
+  for (media::Sender& sender : senders_)
+    sender.set_latency(receiver_.latency(), claim, has_controller_, platform_.keys.ring().plant_id);
 }
 
 /// A host hears its own stream only if it asks for it by source.

@@ -73,6 +73,9 @@ class Device final : public platform::Host, private media::ReceiverActions {
   void leave(const media::Stream& stream) override;
   void route_added(const media::Route& route) override { meter_.fit(route); }
   media::HandOver play(media::Block block) override;
+  std::optional<media::SampleSpan> take_outage(media::SampleTime now) override {
+    return platform_.converters.take_outage(now);
+  }
   void route_started(const media::Route& route, media::SampleTime from) override;
   void route_stopped(media::OutputId output, media::SampleTime from) override;
   void route_renumbered(const media::Route& route, media::SampleTime from, media::SampleTime to) override;

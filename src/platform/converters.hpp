@@ -1,6 +1,7 @@
 // Where media enters and leaves a device. Converters run on the sample clock, whether or not the node is awake.
 #pragma once
 
+#include <optional>
 #include <string_view>
 
 #include "base/bytes.hpp"
@@ -28,6 +29,10 @@ class Converters {
 
   /// Writes into the outputs' ring, in any order. False when the block's time has come already: it is not played.
   virtual bool play(const media::Block& block) = 0;
+
+  /// A time before `now` in which the audio outputs fired nothing of what they were given, as when a sound card has
+  /// stalled or gone. Each is told once, in order.
+  virtual std::optional<media::SampleSpan> take_outage(media::SampleTime /*now*/) { return std::nullopt; }
 };
 
 }  // namespace corvane::platform

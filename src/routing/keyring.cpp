@@ -56,7 +56,7 @@ std::optional<Key> Keyring::key_of(Holder holder, Generation number) const {
 
 Keyring Keyring::for_box(std::string_view name) const {
   CORVANE_ASSERT(box.empty() && !name.empty());
-  Keyring ring{std::string(name)};
+  Keyring ring{.box = std::string(name), .plant_id = plant_id};
   for (const KeyGeneration& each : generations) {
     if (each.retired && each.number != newest().number) continue;
     if (ring.generations.size() == kMostInABox) ring.generations.erase(ring.generations.begin());

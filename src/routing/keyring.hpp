@@ -40,6 +40,10 @@ struct Keyring {
   std::string box;                         ///< the name that the keys were made for. Empty if they are the show's
   std::vector<KeyGeneration> generations;  ///< oldest first, and never empty
 
+  /// Tells this plant's streams from those of another show of the same name. It is no secret, and outlives every
+  /// generation. Zero in a key file that has no such line.
+  std::uint32_t plant_id = 0;
+
   /// The show keys of a plant that was given none. Anyone can derive them.
   static Keyring none();
 

@@ -51,7 +51,7 @@ CORVANE_FIELDS(timing::LinkMemory, venue, links);
 // ---- Keys
 
 CORVANE_FIELDS(KeyGeneration, number, secret, plant, retired);
-CORVANE_FIELDS(Keyring, box, generations);
+CORVANE_FIELDS(Keyring, box, generations, plant_id);
 CORVANE_FIELDS(KeyState, oldest, newest, saved);
 
 // ---- The show

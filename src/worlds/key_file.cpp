@@ -41,7 +41,14 @@ Result<Key> parse_key(std::string_view hex) {
 }
 
 /// "show GENERATION KEY [retired]", "box GENERATION KEY PLANT-KEY NAME", or only a key, as `openssl rand` prints it.
+/// Or "plant NUMBER".
 Result<> parse_line(std::vector<std::string_view> words, Keyring& ring) {
+  if (words.size() == 2 && words[0] == "plant") {
+    const auto id = whole_number<std::uint32_t>(words[1]);
+    if (!id) return fail("this is not a plant's number");
+    ring.plant_id = *id;
+    return {};
+  }
   if (words.size() == 1) words.insert(words.begin(), {"show", "1"});
   const bool of_box = words[0] == "box" && words.size() == 5;
   const bool of_show = words[0] == "show" && (words.size() == 3 || (words.size() == 4 && words[3] == "retired"));
@@ -92,7 +99,10 @@ class SavedKeys final : public routing::KeyStore {
     if (!opened) disk_.reset();
     if (!opened || !opened->contents.contains(kRecord)) return;
     const std::optional<Blob> fields = routing::decrypt(opened->contents.at(kRecord), cipher_);
-    if (auto saved = fields ? routing::decode<Keyring>(*fields) : std::nullopt) KeyStore::replace(std::move(*saved));
+    if (auto saved = fields ? routing::decode<Keyring>(*fields) : std::nullopt) {
+      saved->plant_id = given.plant_id;
+      KeyStore::replace(std::move(*saved));
+    }
     saved_ = revision();
   }
 
@@ -158,6 +168,7 @@ Result<Keyring> parse_keys(std::string_view text, const fs::path& file) {
 std::string text_of(const Keyring& ring) {
   std::string text = ring.box.empty() ? "# The keys of a corvane show. Only its controllers need this file.\n"
                                       : "# The keys of one corvane box. They can command no other.\n";
+  if (ring.plant_id != 0) text += fmt::format("plant {}\n", ring.plant_id);
   for (const KeyGeneration& each : ring.generations) {
     text += fmt::format("{} {} {:02x}", ring.box.empty() ? "show" : "box", each.number, fmt::join(each.secret, ""));
     if (!ring.box.empty()) text += fmt::format(" {:02x} {}", fmt::join(each.plant, ""), ring.box);

@@ -232,3 +232,87 @@ def test_a_wrong_interface_or_role_is_refused_with_its_fix(hall):
     ]:
         done = machine.run(CORVANE, role, "amp", "--show", show, "--red", red, "--blue", "blue")
         assert done.returncode == 2 and fix in done.stderr, done.stderr
+
+
+@at_paces("deadlines")
+@pytest.mark.parametrize("fault", ["link delete red", "address delete 10.1.0.{}/16 dev red"])
+def test_a_device_starts_on_one_network_and_takes_up_the_other_when_it_comes(hall, fault):
+    show, noise = write_show(hall, SHOW.replace('name = "box",', 'name = "box", ' + at_addresses(HOSTS["box"])))
+    machines = {name: hall.add_machine(name, HOSTS[name]) for name in ("gm", "box")}
+    machines["box"].ip(fault.format(HOSTS["box"]))
+    machines["gm"].start_node("grandmaster", show)
+    box = machines["box"].start_node("device", show, "--listen", hall.folder)
+    box.await_line("plays music")
+    await_sound(hall.pace, hall.folder / "box.wav")
+
+    if fault.startswith("link"):
+        hall.plug_in(machines["box"], "red")
+    else:
+        machines["box"].ip(fault.format(HOSTS["box"]).replace("delete", "add"))
+    box.await_line("red is up")
+    hall.pace.sleep(1)
+    hall.ip("link delete box-blue")
+    hall.pace.sleep(1)
+    assert_unbroken(stop_and_listen(hall, box, "box"), noise, seconds=1.5)
+
+
+@at_paces("deadlines")
+def test_a_sender_goes_back_to_its_fixed_address(hall):
+    show, _ = write_show(hall, SHOW.replace('name = "box",', 'name = "box", ' + at_addresses(HOSTS["box"])))
+    machine = hall.add_machine("box", HOSTS["box"])
+    machine.ip("address add 169.254.7.7/16 dev red")
+    box = machine.start_node("device", show)
+    box.await_line("red is up")
+    machine.ip(f"address delete {machine.addresses['red']}/16 dev red")
+    box.await_line("red now has 169.254.7.7")
+    machine.ip(f"address add {machine.addresses['red']}/16 dev red")
+    box.await_line(f"red now has {machine.addresses['red']}", seconds=5)
+
+
+@at_paces("deadlines")
+def test_a_device_keeps_its_packet_rings_when_an_interface_is_replaced(hall):
+    """To close a ring or make one takes tens of milliseconds, which the other network's packets would wait for."""
+    show, _ = write_show(hall)
+    machine = hall.add_machine("box", HOSTS["box"])
+    box = machine.start_node("device", show)
+    box.await_line("red is up")
+
+    def rings():
+        return {line.split()[-1] for line in machine.run("cat", "/proc/net/packet").stdout.splitlines()[1:]}
+
+    before = rings()
+    hall.ip("link delete box-red")
+    box.await_line("red is down")
+    hall.plug_in(machine, "red")
+    box.await_line("red is up", times=2)
+    assert len(before) == 2 and rings() == before
+
+
+@at_paces("deadlines")
+def test_a_second_node_on_the_same_addresses_refuses_to_start(hall):
+    show, _ = write_show(hall)
+    machine = hall.add_machine("box", HOSTS["box"])
+    machine.start_node("device", show).await_line("red is up")
+    second = machine.start(CORVANE, "grandmaster", "gm", "--show", show, "--red", "red", "--blue", "blue")
+    second.await_line("another node is running on red", seconds=5)
+    assert second.wait() == 2
+
+
+@at_paces("deadlines")
+def test_a_device_does_not_play_another_plant_that_has_the_same_show_file(hall):
+    show, _ = write_show(hall, SHOW.replace('to = "box"', 'to = ["box", "amp"]'))
+    started = {}
+    for plant, nodes in (("ours", ("gm", "amp")), ("theirs", ("gm", "box"))):
+        folder = hall.folder / plant
+        folder.mkdir()
+        assert hall.run(CORVANE, "key", "new", folder / "show.key").returncode == 0
+        for name in nodes:
+            machine = hall.add_machine(f"{name}{len(plant)}", HOSTS[name] + 20 * len(plant))
+            options = ("--show", show, "--key", folder / "show.key", "--red", "red", "--blue", "blue")
+            listen = () if name == "gm" else ("--listen", hall.folder)
+            started[name] = machine.start(CORVANE, "grandmaster" if name == "gm" else "device", name, *options, *listen)
+    for name in ("box", "amp"):
+        started[name].await_line("plays music")
+    hall.pace.sleep(3)
+    assert stop_and_listen(hall, started["box"], "box").any()
+    assert not stop_and_listen(hall, started["amp"], "amp").any()

@@ -224,6 +224,78 @@ TEST_F(Foreign, AFreeRunningSenderThatStartsAgainIsTakenUpAgain) {
   EXPECT_EQ(heard().size(), 800 * 48);
 }
 
+/// Senders whose packets are numbered, as RFC 3550 says, and last for 1 ms.
+class ForeignSenders : public Foreign {
+ protected:
+  /// A packet of `samples` in the route's format has that many bytes, whatever the sender means by them.
+  void send_from(std::uint32_t ssrc, Leg leg, int n, ShowTime at, int samples = 48) {
+    std::vector<std::uint8_t> bytes = packet(48 * n, samples);
+    store_be(&bytes[2], static_cast<std::uint16_t>(n));
+    store_be(&bytes[8], ssrc);
+    if (ssrc == kWrong) std::fill(bytes.begin() + wire::kRtpHeaderSize, bytes.end(), 0xff);
+    bench.deliver(at, leg, stream, bytes);
+  }
+
+  void expect_no_sample_wrong_or_repeated() const {
+    std::int64_t last = -1;
+    for (const auto& [stamp, value] : heard()) {
+      ASSERT_LT(value, 0xff'ff00);
+      ASSERT_LT(std::exchange(last, value), value);
+    }
+  }
+
+  static constexpr std::uint32_t kWrong = 8;
+};
+
+TEST_F(ForeignSenders, NoPacketInAnotherFormatIsPlayedAndTheGapSaysWhy) {
+  play({96, 24, kOffset});
+  for (const Leg leg : kLegs) {
+    for (int n = 0; n < 300; ++n) send_from(7, leg, n, captured(48 * n + 48));
+    for (int n = 500; n < 800; ++n) send_from(kWrong, leg, n, captured(48 * n + 48), 96);
+    for (int n = 1000; n < 1300; ++n) send_from(9, leg, n, captured(48 * n + 48));
+  }
+  bench.run_until(captured(48 * 1301));
+  expect_no_sample_wrong_or_repeated();
+  EXPECT_EQ(heard().size(), 2 * 299 * 48);
+  EXPECT_GE(std::ranges::count(bench.gaps, GapCause::wrong_stream, &Gap::cause), 1);
+}
+
+TEST_F(ForeignSenders, AFormatThatChangesInMidStreamIsNotPlayed) {
+  play({96, 24, kOffset});
+  for (int n = 0; n < 600; ++n) send_from(7, Leg::red, n, captured(48 * n + 48), n < 300 ? 48 : 32);
+  bench.run_until(captured(48 * 601));
+  EXPECT_EQ(heard().size(), 299 * 48);
+}
+
+TEST_F(ForeignSenders, ASecondSenderOnTheGroupIsNotMixedIn) {
+  play({96, 24, kOffset});
+  for (const Leg leg : kLegs) {
+    for (int n = 0; n < 600; ++n) send_from(7, leg, n, captured(48 * n + 48));
+    for (int n = 200; n < 600; ++n) send_from(kWrong, leg, n, captured(48 * n + 48) - kTransit / 2);
+  }
+  bench.run_until(captured(48 * 601));
+  expect_no_sample_wrong_or_repeated();
+  EXPECT_EQ(heard().size(), 599 * 48);
+}
+
+TEST_F(ForeignSenders, ASlipDoesNotPlayTheLaterLegsCopiesAgain) {
+  play({96, 24});
+  for (int n = 0; n < 1000; ++n) {
+    if (n < 400) send_from(7, Leg::red, n, kNoon + n * 1ms);
+    send_from(7, Leg::blue, n, kNoon + n * 1ms + (n < 50 ? 1ms : 290ms));
+  }
+  bench.run_until(kNoon + 1300ms);
+  expect_no_sample_wrong_or_repeated();
+  EXPECT_GE(heard().size(), 995 * 48);
+}
+
+TEST_F(ForeignSenders, ASenderThatStartsAgainFromItsFirstTimestampIsPlayed) {
+  play({96, 24});
+  for (int n = 0; n < 2000; ++n) send_from(7, Leg::red, n % 1000, kNoon + n * 1ms);
+  bench.run_until(kNoon + 2s);
+  EXPECT_GE(heard().size(), 1790 * 48);
+}
+
 TEST_F(Foreign, RowsMayBeCutAnywhereAndDamagedHeadersNeverReachOutsideThePicture) {
   const VideoFormat format{.width = 1284, .height = 5};
   play({96, 10, kOffset}, format);

@@ -243,5 +243,20 @@ TEST(Merge, CountsEachDamagedPictureOnceAndNamesItsMissingPackets) {
   EXPECT_EQ(bench.stats.back().damaged_frames, 2);
 }
 
+TEST(Merge, WhatASoundCardDidNotFireIsAGapThoughItWasHandedOver) {
+  ReceiverBench bench;
+  bench.arrive_on_both(0, 150);
+  bench.arrive_on_both(160, 500);
+  bench.run_until(bench.deadline(300));
+  bench.outage = {sample_at(bench.deadline(100)), sample_at(bench.deadline(300))};
+  bench.run_until(bench.sent(490));
+  bench.finish(500);
+  std::ranges::sort(bench.gaps, {}, &Gap::first);
+  EXPECT_THAT(bench.missed(),
+              ElementsAre(Missed{100, 50, GapCause::overrun}, Missed{150, 10}, Missed{160, 140, GapCause::overrun}));
+  EXPECT_EQ(bench.stats.back().played, 300);
+  EXPECT_EQ(bench.stats.back().gaps, 200);
+}
+
 }  // namespace
 }  // namespace corvane::media

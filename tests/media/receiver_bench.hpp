@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <map>
 #include <ostream>
+#include <utility>
 #include <vector>
 
 #include "media/packetiser.hpp"
@@ -140,7 +141,8 @@ class ReceiverBench : private ReceiverActions {
   PacketNumber origin;
   ShowTime now;
   bool muted = false;
-  Duration renumbering{};  ///< of the receiver
+  std::optional<SampleSpan> outage;  ///< that the converters have yet to tell
+  Duration renumbering{};            ///< of the receiver
   Receiver receiver{kLatency, *this};
 
   std::vector<Handed> handed;
@@ -168,6 +170,8 @@ class ReceiverBench : private ReceiverActions {
     gaps.push_back(gap);
     longest_notice = std::max(longest_notice, now - deadline(gap.first - origin));
   }
+
+  std::optional<SampleSpan> take_outage(SampleTime) override { return std::exchange(outage, std::nullopt); }
 
   HandOver play(Block block) override {
     if (muted) return HandOver::muted;

@@ -161,5 +161,42 @@ TEST_P(PlantMerge, AnUnlockedDeviceThatIsSetToMuteReportsWhatItWithheld) {
   EXPECT_EQ(gap_seconds(GapCause::muted), seconds_of(figures().gaps_true));
 }
 
+constexpr auto kOneAmp = R"(
+  grandmaster = [{ name = "gm", switch = "core" }]
+  switch = [{ name = "core" }]
+  device = [{ name = "desk", kind = "console", switch = "core" }, { name = "amp", kind = "amplifier", switch = "core" }]
+  stream = [{ name = "mix", from = "desk" }]
+  route = [{ stream = "mix", to = "amp" }])";
+
+std::int64_t reported_gaps(const Rehearsal& run) {
+  std::int64_t packets = 0;
+  for (const auto& gap : run.facts<media::Gap>("amp")) packets += gap.packets;
+  return packets;
+}
+
+TEST(Gaps, InARoutesFirstMomentsAfterARestartAreReported) {
+  const std::string restart = "duration = '6s'\nevent = [{ at = '3s', for = '1s', do = 'power-off', node = 'amp' }";
+  const Rehearsal quiet(kOneAmp, restart + "]");
+  EXPECT_EQ(reported_gaps(quiet), 0);
+  const auto blocks = quiet.facts<evidence::Played>("amp");
+  const auto first = std::ranges::find_if(blocks, [](const auto& block) { return block.when > TrueTime{} + 4s; });
+  ASSERT_NE(first, blocks.end());
+
+  const Duration cut = first->when - (TrueTime{} + 3900ms) + 100ms;
+  const Rehearsal run(kOneAmp, restart + fmt::format(", {{ at = '3900ms', for = '{}us', do = 'cut', node = 'desk', "
+                                                     "traffic = 'audio' }}]",
+                                                     cut / 1us));
+  EXPECT_TRUE(run.holds());
+  EXPECT_NEAR(static_cast<double>(reported_gaps(run)), 100, 3);
+}
+
+TEST(Gaps, JustBeforeAPowerCutAreReported) {
+  const Rehearsal run(kOneAmp, R"(
+    duration = "4s"
+    event = [{ at = "3s", for = "20ms", do = "cut", node = "amp", traffic = "audio" },
+             { at = "3055ms", do = "power-off", node = "amp" }])");
+  EXPECT_GE(reported_gaps(run), 20);
+}
+
 }  // namespace
 }  // namespace corvane::test

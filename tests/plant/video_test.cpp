@@ -59,5 +59,27 @@ TEST(Video, DamagedPicturesAreCountedAndNamedByTheirMissingPackets) {
   EXPECT_EQ(run.report().media.damaged_frames, pictures.size());
 }
 
+TEST(Video, ACameraSendsAgainAfterAFreezeAtTheLongestLatency) {
+  const Rehearsal run(load_show(two_screens("picture = '16x6'"), 2s),
+                      "duration = '11s'\nevent = [{ at = '3s', for = '3s', do = 'freeze', node = 'camera' }]");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps}));
+}
+
+TEST(Video, OnePictureASecondIsShownAgainAfterTwoTimesMeet) {
+  const Rehearsal run(load_show(R"(
+    switch = [{ name = "core" }, { name = "far", uplink = "core" }]
+    grandmaster = [{ name = "gm", count = 2, switch = "core" }]
+    device = [{ name = "cam", kind = "camera", switch = "far" }, { name = "wall", kind = "led-processor", switch = "core" },
+              { name = "desk", kind = "console", switch = "core" }]
+    stream = [{ name = "slides", from = "cam", picture = "16x6", rate = 1, pacing = "burst" }]
+    route = [{ stream = "slides", to = "wall" }])",
+                                4ms),
+                      R"(
+    duration = "25s"
+    event = [{ at = "3s", for = "1s", do = "power-off", node = ["gm-*", "core-*", "desk", "wall"], clock_error = "40ms" },
+             { at = "3s", for = "5s", do = "cut", node = "far-*" }])");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps}));
+}
+
 }  // namespace
 }  // namespace corvane::test

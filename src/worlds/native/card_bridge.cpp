@@ -76,6 +76,8 @@ void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std:
   for (std::size_t channel = 0; channel < out.size(); ++channel) {
     Channel& output = *outputs_[channel];
     output.next.n += take_change_of_delay(output);
+    if (channel == 0 && output.begun_in != starts_ && output.begun_in != 0)
+      skipped_.push({output.next, position_ + output.delay_in_use});
     const double frames_to_a_sample = 1 / (ratio * join(output, output.delay_in_use, samples));
     SRC_STATE* resampler = output.resampler.get();
     src_set_ratio(resampler, frames_to_a_sample);  // at once, as the loop reckons, and not as a ramp
@@ -85,6 +87,22 @@ void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std:
   const double whole = std::floor(fraction_ + samples);
   fraction_ += samples - whole;
   position_.n += static_cast<std::int64_t>(whole);
+}
+
+std::optional<media::SampleSpan> CardBridge::take_outage(media::SampleTime now) {
+  media::SampleTime& told = outages_told_until_ ? *outages_told_until_ : outages_told_until_.emplace(now);
+  // A card that is later than this does not catch up, but jumps.
+  const media::SampleSpan overdue{horizon(0), now - media::samples_in(period_time() + kFilterSlack)};
+  for (bool more = true; more;) {
+    media::SampleSpan span;
+    more = skipped_.pop(span);
+    if (!more) span = overdue;
+    span.from = std::max(span.from, told);
+    if (span.from >= span.until) continue;
+    told = span.until;
+    return span;
+  }
+  return std::nullopt;
 }
 
 /// A channel begins on a whole sample. Returns by how much faster it must run through these `samples` to be level with

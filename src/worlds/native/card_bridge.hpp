@@ -4,7 +4,9 @@
 #include <samplerate.h>
 
 #include <array>
+#include <boost/lockfree/spsc_queue.hpp>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -47,6 +49,9 @@ class CardBridge {
   /// The first sample of this output that the card has not yet been given.
   media::SampleTime horizon(std::size_t channel) const { return {outputs_[channel]->horizon.load()}; }
 
+  /// Samples that the card has jumped over, or is too late for by `now`. Each is told once. There must be an output.
+  std::optional<media::SampleSpan> take_outage(media::SampleTime now);
+
   double drift_ppm() const { return drift_ppm_; }
 
   /// How often the card was so far out of step that it had to jump, which is heard.
@@ -86,6 +91,8 @@ class CardBridge {
   std::atomic<bool> xrun_ = false;
   std::atomic<double> drift_ppm_ = 0;
   std::atomic<std::uint64_t> jumps_ = 0;
+  boost::lockfree::spsc_queue<media::SampleSpan, boost::lockfree::capacity<256>> skipped_;
+  std::optional<media::SampleTime> outages_told_until_;
 };
 
 }  // namespace corvane::native

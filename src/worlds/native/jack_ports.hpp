@@ -43,6 +43,10 @@ class JackPorts {
   /// False when the server has taken the block's first sample already. Safe in real time.
   bool play(const media::Block& block);
 
+  std::optional<media::SampleSpan> take_outage(media::SampleTime now) {
+    return outputs_.size() == 0 ? std::nullopt : bridge_->take_outage(now);
+  }
+
   /// Adds and renames ports to suit, on a thread of its own. The other ports lose no sample.
   void follow(const routing::NodeSettings& settings);
 
@@ -122,6 +126,10 @@ class JackConverters final : public platform::Converters {
   }
 
   bool play(const media::Block& block) override { return (!ports_ || ports_->play(block)) && rest_.play(block); }
+
+  std::optional<media::SampleSpan> take_outage(media::SampleTime now) override {
+    return ports_ ? ports_->take_outage(now) : std::nullopt;
+  }
 
  private:
   platform::Converters& rest_;

@@ -175,5 +175,26 @@ TEST(ASampleThatCameLate, IsNotHeardALapLater) {
   EXPECT_FALSE(ring.take({3 + 16}));
 }
 
+TEST(ACardThatStalls, TellsEachSampleThatItMissedOnce) {
+  Card card(48'000, 0);
+  EXPECT_FALSE(card.bridge.take_outage(card.carried));
+  card.run(1s);
+  EXPECT_FALSE(card.bridge.take_outage(card.carried));
+
+  const media::SampleTime stopped = card.bridge.horizon(0);
+  const auto so_far = card.bridge.take_outage(card.carried + 24'000);
+  ASSERT_TRUE(so_far);
+  EXPECT_EQ(so_far->from, stopped);
+  EXPECT_FALSE(card.bridge.take_outage(card.carried + 24'000));
+
+  card.lost = 1s;
+  card.run(100ms);
+  const auto rest = card.bridge.take_outage(card.carried);
+  ASSERT_TRUE(rest);
+  EXPECT_EQ(rest->from, so_far->until);
+  EXPECT_NEAR(static_cast<double>(rest->until - stopped), 48'000, 100);
+  EXPECT_FALSE(card.bridge.take_outage(card.carried));
+}
+
 }  // namespace
 }  // namespace corvane::native

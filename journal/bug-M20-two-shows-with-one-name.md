@@ -1,0 +1,13 @@
+# Two shows with one name played each other's sound
+
+**Seen.** Each stage had its own keys, and the second's amplifier played the first's mix.
+
+**Cause.** Groups and SSRCs followed from names alone.
+
+**Fix.** `key new` writes a random `plant` number, which outlives changes of keys. Senders and receivers mix it into the
+SSRC. Key files from before have no number, and behave as before.
+
+**Test.** `test_a_device_does_not_play_another_plant_that_has_the_same_show_file`.
+
+**Cost.** New key files have a line that older builds refuse. A node with no keys, or another plant's, does not play a
+keyed plant's streams.

@@ -1,0 +1,78 @@
+// Keeps a stream to one sender on both legs, where more than one may send to its groups.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "base/bytes.hpp"
+#include "base/ids.hpp"
+#include "base/time.hpp"
+#include "media/stream.hpp"
+
+namespace corvane::media {
+
+/// Nothing in a packet ties a sender's red address to its blue one, except that both legs carry the same content.
+/// So a new source on one leg is played only once it agrees with the other leg, and only for as long as it does.
+/// docs/media.md gives the rules. Safe in real time.
+class SourceFilter {
+ public:
+  SourceFilter(const Stream& stream, Duration latency);
+
+  struct Source {
+    wire::Ipv4 address;
+    std::uint32_t ssrc = 0;
+
+    bool operator==(const Source&) const = default;
+  };
+
+  struct Packet {
+    Leg leg = Leg::red;
+    Source source;
+    std::uint64_t key = 0;  ///< equal in the two copies of a packet
+    Bytes content;
+    LocalTime arrived;
+  };
+
+  /// When each leg last brought a packet that could be played.
+  using Arrivals = PerLeg<std::optional<LocalTime>>;
+
+  bool takes(const Packet& packet, const Arrivals& playable);
+
+ private:
+  /// A packet that waits to be compared with the other leg's copy.
+  struct Probe {
+    std::uint64_t key = 0;
+    std::uint64_t digest = 0;
+    std::optional<LocalTime> expires;
+    Source source;
+  };
+
+  /// A source whose content has differed from the other leg's.
+  struct Ban {
+    Source source;
+    LocalTime ends;
+  };
+
+  bool consider(const Packet& packet, const Arrivals& playable);
+  bool may_take_over(LocalTime now, LocalTime last_heard);
+  LocalTime last_heard(Leg leg, const Arrivals& playable) const;
+  void choose(Leg leg, Source source, LocalTime now);
+  void compare(const Packet& packet);
+  void judge(const PerLeg<Source>& pair, bool agrees, LocalTime now);
+
+  Duration timeout_;
+  Duration probe_life_;
+  PerLeg<wire::Ipv4> fixed_;  ///< by the show or the SDP
+  PerLeg<std::optional<Source>> chosen_;
+  PerLeg<LocalTime> chosen_at_;
+  Leg newer_ = Leg::blue;                 ///< whose source was chosen last, and so gives way if the legs differ
+  PerLeg<std::optional<Source>> proved_;  ///< the last pair that agreed
+  PerLeg<std::optional<Ban>> banned_;
+  std::optional<LocalTime> last_stranger_;  ///< a packet from a source that was not chosen
+  LocalTime strangers_since_;               ///< without a pause
+  bool has_rival_ = false;
+  PerLeg<std::array<Probe, 8>> probes_;
+};
+
+}  // namespace corvane::media
