@@ -253,7 +253,7 @@ void Intent::allow_either_order() {
     for (auto earlier = steps_.begin(); earlier != step; ++earlier) {
       if (step->request && !is_scheduled(*step) && !is_scheduled(*earlier)) continue;
       const Request* request = earlier->request;
-      if (!request || switch_in_order(*earlier, *step)) continue;
+      if (!request || request->reply.order == 0 || switch_in_order(*earlier, *step)) continue;
       const bool may_return =
           !step->request && request->reply.order > 0 && contains(store_behind_, request->accepted.ns);
       if (earlier->withdrawn) {
