@@ -7,8 +7,11 @@ name.
 
 **Fix.** Every refusal that any later moment could grant gets a receipt in its receivers' tables, or in those of two other
 devices. It is said once their disks have that, or after 1 s.
+A late copy of a `superseded` request could run in the same way, so that word now waits for the receiver's disk too.
 
 **Test.** `Words.ARefusalOutlivesTheStoreHoweverSoonItsCopyComes`, and the two after it.
+`Words.APatchIsNotCalledSupersededBeforeItsRackCouldStopALateCopy`.
 
 **Cost.** A refusal takes about as long as an acknowledgement, and is `pending` meanwhile. It gives its receivers a new version of
 the same routes. A request that was refused for a name needs a new id once the name exists.
+An overwritten request stays `pending` for as long as its receiver is away.

@@ -94,7 +94,8 @@ bool makes_void(const Operation& later, const Operation& earlier, std::span<cons
 }
 
 bool can_settle(const Awaited& awaited, const Table& table) {
-  return awaited.verdict == Outcome::pending && awaited.settled == 0 && !table.cue(awaited.ticket.request);
+  const bool needs_version = awaited.verdict == Outcome::pending || awaited.ticket.parts > 0;
+  return needs_version && awaited.settled == 0 && !table.cue(awaited.ticket.request);
 }
 
 }  // namespace
@@ -287,9 +288,9 @@ void Ledger::adopt(const Table& table) {
                 [&](const Receipt& it) { return !it.has_failed() && it.parts > 0 && !took(it.request); });
   for (Awaited& awaited : record_.awaited) {
     awaited.revision = revision_;
+    awaited.settled = 0;
     if (took(awaited.ticket.request)) {
       awaited.version = id_.version;
-      awaited.settled = 0;
       if (record_.table.cue(awaited.ticket.request)) awaited.verdict = Outcome::pending;
       if (const auto known = receipt(awaited.ticket.request); known && known->is_final()) repeat(*known, awaited);
     } else if (awaited.verdict == Outcome::pending) {
@@ -320,6 +321,15 @@ void Ledger::date_queue(ShowTime time) {
 }
 
 void Ledger::make_room() {
+  const auto waits_for_disk = [](const Awaited& it) { return it.verdict != Outcome::pending && it.ticket.parts > 0; };
+  if (std::ranges::none_of(record_.awaited, waits_for_disk)) supersede_a_repeat();
+  const auto failed = std::ranges::find_if(record_.awaited, waits_for_disk);
+  if (failed == record_.awaited.end()) return;
+  note(failed->ticket.receipt(failed->verdict));
+  failed->ticket.parts = 0;
+}
+
+void Ledger::supersede_a_repeat() {
   std::vector<Awaited>& awaited = record_.awaited;
   const auto is_in_feeds = [&](const Awaited& it) {
     return it.verdict == Outcome::pending && it.ticket.show == 0 && !it.change.cleared.empty() &&
@@ -433,9 +443,8 @@ void Ledger::postpone(RequestKey request, media::SampleTime at, std::int64_t sam
   hold(std::move(next));
 }
 
-void Ledger::turn_away(const Ticket& ticket, Outcome verdict, std::string reason, Version version) {
-  record_.awaited.push_back(
-      {.ticket = ticket, .version = version, .verdict = verdict, .reason = std::move(reason), .revision = touch()});
+void Ledger::turn_away(const Ticket& ticket, Outcome verdict, std::string reason) {
+  record_.awaited.push_back({.ticket = ticket, .verdict = verdict, .reason = std::move(reason), .revision = touch()});
 }
 
 /// A retry of something that the table has taken in, though the store has forgotten it: prove it, but do not redo it.
@@ -538,6 +547,7 @@ bool Ledger::supersede(const std::function<bool(const Awaited&)>& overtaken) {
     if (awaited.verdict != Outcome::pending || !overtaken(awaited)) continue;
     awaited.verdict = Outcome::superseded;
     awaited.reason = kOvertaken;
+    awaited.settled = 0;
     awaited.revision = touch();
     any = true;
   }
@@ -581,7 +591,7 @@ bool Ledger::take(const Operation& operation, Table& next, ShowTime device_time,
   if (!allowed) {
     // An earlier leader may have run it, in a history that is lost. The receipt keeps any later one from doing so.
     const Outcome verdict = operation.inherited ? Outcome::superseded : Outcome::refused;
-    turn_away(ticket, verdict, allowed.error().message, next.version);
+    turn_away(ticket, verdict, allowed.error().message);
     return true;
   }
   if (would_switch_too_soon(ticket, *change, next)) return false;

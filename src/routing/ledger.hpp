@@ -100,7 +100,7 @@ class Ledger {
   /// Gives `time` to the operations that were accepted before the controller knew the time.
   void date_queue(ShowTime time);
 
-  /// Supersedes one request that a later one makes void, if there is any.
+  /// Lets one request end without waiting for the receiver: one that has failed, or else one that a later one repeats.
   void make_room();
 
   /// Whether the table or the queue has a scheduled cue of `request`, which is not being withdrawn.
@@ -165,6 +165,7 @@ class Ledger {
   void outrank(Version version);
   std::optional<Receipt> receipt(RequestKey request, const Table& table) const;
   bool owes_receipts() const;
+  void supersede_a_repeat();
   void write_receipts(Table& next);
   void fold(Table& next, ShowTime device_time, std::optional<ShowTime> accepted);
   bool take(const Operation& operation, Table& next, ShowTime device_time, bool patient,
@@ -172,7 +173,7 @@ class Ledger {
   void hold(Table table);
   void hold_fitted(const Table& table);
   void abandon(const std::string& reason);
-  void turn_away(const Ticket& ticket, Outcome verdict, std::string reason, Version version = 0);
+  void turn_away(const Ticket& ticket, Outcome verdict, std::string reason);
   bool issue_urgent(Table& next, ShowTime device_time);
   void withdraw(const Operation& operation, Table& next, ShowTime device_time);
   void await_again(const Operation& operation, const Table& table, ShowTime device_time);

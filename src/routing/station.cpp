@@ -119,8 +119,10 @@ Progress Station::judge(const Awaited& awaited, LocalTime now) const {
     progress.reason = session.reachable(now) ? "it is being withdrawn" : kUnreachable;
     return progress;
   }
-  if (awaited.verdict == Outcome::refused && can_save(now) && session.status()->synced < awaited.version) {
-    progress.reason = "it has not saved the answer yet";
+  // Until the device has the receipt, a loss of the store would let a late copy take effect.
+  if (awaited.verdict != Outcome::pending && awaited.ticket.parts > 0 && !ledger.device().removed &&
+      !(reconciled() && awaited.settled > 0 && session.status()->synced >= awaited.settled)) {
+    progress.reason = session.reachable(now) ? "it has not saved the answer yet" : kUnreachable;
     return progress;
   }
   if (awaited.verdict != Outcome::pending) return {progress.receiver, awaited.verdict, awaited.reason};

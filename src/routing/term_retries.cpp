@@ -114,6 +114,14 @@ tl::expected<Term::Plan, Rejection> Term::check(const Request& request, LocalTim
     }
     plan.operations.try_emplace(device, std::move(lost));
   }
+  // The sample on which it switched is not known any more, and a new one would not be true.
+  const auto has_switched = [&](std::size_t device) {
+    return stations_[device].reconciled() && !stations_[device].ledger.table().cue(key);
+  };
+  if (tries.reached_all && std::ranges::all_of(tries.devices, has_switched)) {
+    for (auto& [device, operation] : plan.operations)
+      operation.ticket = {.request = key, .emergency = request.emergency};
+  }
   if (plan.operations.empty())
     return tl::unexpected(
         Rejection{Refusal::none, "an earlier try was taken by a receiver that has since been removed"});

@@ -183,6 +183,17 @@ TEST_F(ARecallBeforeItsSceneGrew, DoesNotRunAtTheNewRackWhileTheOldOneIsAway) {
   expect_nothing_runs_again();
 }
 
+TEST_F(Words, ARetryOfASceneThatHasSwitchedNamesNoOtherSample) {
+  const Request together = request(Patch{{add(0, 4, 1), add(1, 4, 1)}, true});
+  const Reply first = ask(together);
+  model.silent_streams = {0};  // so that the racks cannot prove their whole tables
+  lose_the_store();
+  ask(SaveScene{"act"});
+  const Reply again = ask(together);
+  EXPECT_EQ(again.outcome, Outcome::acknowledged);
+  EXPECT_EQ(again.at.value_or(*first.at), first.at);
+}
+
 TEST_F(Words, ARetryOfARecallReachesTheRackThatItsFirstTryMissed) {
   ask(SaveScene{"act", {}, std::vector{add(0, 0, 1), add(1, 0, 1)}});
   const Request recall = request(RecallScene{"act"});
@@ -243,6 +254,15 @@ TEST_F(Words, ASupersededPatchStaysSoThoughAnotherHasPutTheSameRouteBack) {
   ask(add(0, 4, 1));
   lose_the_store();
   EXPECT_EQ(ask(patch).outcome, Outcome::superseded);
+}
+
+TEST_F(Words, APatchIsNotCalledSupersededBeforeItsRackCouldStopALateCopy) {
+  cut(0);
+  const Reply first = ask(add(0, 4, 1));
+  ask(add(0, 4, 2));
+  EXPECT_EQ(outcome_after(3s, first), Outcome::pending);
+  mend(0);
+  EXPECT_EQ(outcome_after(0s, first), Outcome::superseded);
 }
 
 TEST_F(Words, AnIdIsNotFreeForOtherContentsAfterTheStoreIsLost) {
