@@ -7,9 +7,10 @@
 
 **Fix.** The venue travels with the round trip, and an end takes a memory only of its own venue. So the box changes nothing at its
 switches, and learns from them once it is corrected. It also keeps its own disk's memory of the other venue until then.
+Meanwhile it doubts any round trip that is longer than its switches remember, whatever lengths its file states.
 
-**Test.** `ABoxWithAnotherVenuesFile.LeavesItsSwitchesMemoryOfABadCableAlone`.
+**Test.** `ABoxWithAnotherVenuesFile.LeavesItsSwitchesMemoryOfABadCableAlone` and `DoubtsARoundTripThatItsSwitchesHaveSeenShorter`.
 
 **Cost.** In the reading TLV, the 32-bit count of acceptances is now 16 bits of venue and a 16-bit count. Clocks of different
-versions misread each other's counts, so update all together. An end that has not heard of a move keeps its old round trips until
-it does, or until it is told to accept the cable.
+versions misread each other's counts, so update all together. A cable that is longer at a new venue gives no lock until both its ends
+have heard of the move, or both are told to accept it.

@@ -117,6 +117,7 @@ void Link::take_cabling(const PortSettings& port, ClockIdentity neighbour) {
 void Link::forget_everything(const PortSettings& port, ClockIdentity neighbour) {
   take_cabling(port, neighbour);
   conviction_ = {};
+  shortest_elsewhere_ = RoundTrip::kUnknown;
   forget_oscillator();
   noise_ = NoiseMeter(declared_variance_, drift_ppb_);
   forget_delay(0);
@@ -470,11 +471,12 @@ double Link::error_at(LocalTime time) const {
 /// How much even of the shortest round trip may be a delay that is all one way.
 double Link::unexplained(double round_trip) const {
   if (is_blind()) return round_trip;
-  if (!cabled_ || acceptances_ > 0) return 0;
+  const double grown = std::max(round_trip - shortest_elsewhere_ - 4 * declared_error_, 0.0);
+  if (!cabled_ || acceptances_ > 0) return grown;
   const double beyond = round_trip - nanoseconds(cabled_->round_trip) - 4 * declared_error_;
-  if (beyond <= nanoseconds(cabled_->allowance)) return 0;
+  if (beyond <= nanoseconds(cabled_->allowance)) return grown;
   // A declared length is only the most that a cable may be, so beside a plain delay it explains nothing for certain.
-  return beyond > 2 * kAdoptedNs ? round_trip : beyond;
+  return beyond > 2 * kAdoptedNs ? round_trip : std::max(beyond, grown);
 }
 
 double Link::one_way() const { return std::max(last_.round_trip, delay_.least() - delay_.tolerance()) / 2; }

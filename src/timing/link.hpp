@@ -57,6 +57,9 @@ class Link {
   RoundTrip round_trip() const;
   void recall(RoundTrip remembered);
 
+  /// What the far end remembers, while it names another venue. That may be this one, so a longer round trip is doubted.
+  void set_other_venues_memory(RoundTrip remembered) { shortest_elsewhere_ = remembered.shortest_ns; }
+
   /// The crew's word that the cable is sound. Unless the link is being measured at its shortest, it is learned afresh.
   void accept(LocalTime now);
 
@@ -159,6 +162,7 @@ class Link {
   DelayFilter delay_;
   AgreeingExchanges agreeing_;
   std::uint16_t acceptances_ = 0;
+  std::int32_t shortest_elsewhere_ = RoundTrip::kUnknown;
   Conviction conviction_;
   Reputation reputation_;
 

@@ -52,7 +52,10 @@ Exchange mirrored(const Exchange& ours) {
 
 /// Venues have no order, so an end that names another may as well have an old file as a new one.
 void recall_from(Neighbour& neighbour, const Extensions& said, const Profile& profile) {
-  if (said.reading && said.reading->venue == short_venue(profile)) neighbour.link().recall(said.reading->round_trip);
+  if (!said.reading) return;
+  const bool same_venue = said.reading->venue == short_venue(profile);
+  if (same_venue) neighbour.link().recall(said.reading->round_trip);
+  neighbour.link().set_other_venues_memory(same_venue ? RoundTrip{} : said.reading->round_trip);
 }
 
 void recall_into(Link& link, const RememberedLink& remembered) {

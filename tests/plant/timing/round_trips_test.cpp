@@ -166,6 +166,19 @@ TEST(ABoxWithAnotherVenuesFile, LeavesItsSwitchesMemoryOfABadCableAlone) {
   EXPECT_TRUE(stayed(run, "far-1", LockState::holdover, 16s, 20s));
 }
 
+TEST(ABoxWithAnotherVenuesFile, DoubtsARoundTripThatItsSwitchesHaveSeenShorter) {
+  const show::Show plant = load_show(kTwoRooms);
+  const Rehearsal run = with_files(plant, R"(
+    duration = "14s"
+    event = [
+      { at = "5s", do = "delay", node = "far-1", direction = "down", by = "6us" },
+      { at = "7s", for = "1s", do = "power-off", node = "far-1", disk = "empty" },
+    ])",
+                                   {plant, overstated(load_show("venue = 'last week'\n" + kTwoRooms))});
+  EXPECT_TRUE(run.holds({time}));
+  EXPECT_TRUE(stayed(run, "far-1", LockState::holdover, 11s, 14s));
+}
+
 /// The red trunk is 50 µs slower one way until `until`, which its declared length allows. Blue dies at 6 s.
 Rehearsal with_a_convicted_leg(std::string_view until, std::string_view more = {}) {
   const show::Show plant = load_show(kTwoRooms);
