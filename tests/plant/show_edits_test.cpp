@@ -459,6 +459,22 @@ TEST_F(ShowEdits, AStoreThatIsLostWhileAnApplyIsHandedOutLeavesThePlantOpenToEdi
   }
 }
 
+TEST_F(ShowEdits, NoTableGoesOutAheadOfItsShowWhenTwoAppliesComeAtOnce) {
+  Replacements moved{{R"(name = "mix", from = "desk")", R"(name = "mix", from = "amp")"},
+                     {R"(to = "amp")", R"(to = "wedge")"}};
+  write("first.toml", moved);
+  moved.emplace_back("outputs = 4", "outputs = 6");
+  write("second.toml", moved);
+  for (int microseconds = 2'000; microseconds <= 9'000; microseconds += 500) {
+    const Rehearsal run = play(fmt::format(R"(
+      {{ at = "3s", do = "apply-show", file = "first.toml" }},
+      {{ at = "3.0005s", do = "apply-show", file = "second.toml" }},
+      {{ at = "{}us", for = "100ms", do = "power-off", node = "control", disk = "empty" }})",
+                                           3'000'000 + microseconds));
+    EXPECT_TRUE(run.holds({Promise::play})) << microseconds;
+  }
+}
+
 TEST_F(ShowEdits, AnApplyThatWasAcknowledgedWithNoShowTimeOutranksAnEarlierOneThatANodeBringsBack) {
   write("click.toml", kClickFirst);
   write("more.toml", {{"stream = [", R"(stream = [{ name = "fill", from = "desk" }, )"},
