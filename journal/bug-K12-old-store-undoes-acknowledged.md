@@ -10,7 +10,11 @@ ancestor, and never looked at.
 lacks, and the store has only unacknowledged ones to set against them, the device's table wins and the store's requests
 are `superseded`.
 
-**Test.** `routing.Forks.EditsThatAnOldStoreNeverAcknowledgedDoNotUndoOneThatARackHolds`.
+The same could happen to the show. A stored show now lists the versions that it builds on. Until its apply is
+acknowledged, it gives way to a version that is not among them, which is then numbered above it.
+
+**Test.** `plant.ShowEdits.AnApplyThatIsNotAcknowledgedYetGivesWayToAnAcknowledgedOneThatItsStoreLacked`, and
+`routing.Forks.EditsThatAnOldStoreNeverAcknowledgedDoNotUndoOneThatARackHolds`.
 
 **Cost.** That of K11. A ledger's record has a new field, which lists its recent requests that were superseded. Older
-records open as they are.
+records open as they are. A stored show has a new field too.

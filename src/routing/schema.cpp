@@ -63,7 +63,7 @@ CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, has_refer
                has_devices, pledgers, stamp_noise, profile);
 CORVANE_FIELDS(ShowId, uid, version, digest);
 CORVANE_FIELDS(AppliedPart, receiver, operation);
-CORVANE_FIELDS(StoredShow, uid, version, document, recent, parts, acknowledged);
+CORVANE_FIELDS(StoredShow, uid, version, document, recent, parts, acknowledged, builds_on);
 CORVANE_FIELDS(media::NameFilter, low, high);
 CORVANE_FIELDS(media::Naming, stream, name, reused, siblings);
 CORVANE_FIELDS(Input, source, wav, wav_name);

@@ -35,6 +35,8 @@ struct StoredShow {
   std::vector<RequestKey> recent;          ///< the last requests that were applied, oldest first
   std::vector<AppliedPart> parts{};        ///< of the very last, so that a store which has lost it can finish its retry
   std::vector<RequestKey> acknowledged{};  ///< those of `recent` that had been by the time of the last
+  /// The versions that led to this one, from the last that was not waiting for its acknowledgement.
+  std::vector<ShowId> builds_on{};
 };
 
 /// A stream that a device sends.

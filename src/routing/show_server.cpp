@@ -64,7 +64,7 @@ ShowServer::ShowServer(const CompiledShow& show, StoredShow stored, Origin origi
 void ShowServer::replace(StoredShow stored) {
   id_ = id_of(stored);
   stored_ = std::make_shared<const StoredShow>(std::move(stored));
-  provisional_ = false;
+  provisional_ = unacknowledged_ = false;
   is_copied_ = false;
   if (newest_ && !is_ahead(newest_->first)) newest_.reset();
   source_.reset();
@@ -119,8 +119,11 @@ bool ShowServer::is_replaced(const ShowReport& report) const {
 bool ShowServer::is_reachable(const Box& box, LocalTime now) { return now - box.heard < kSilence; }
 
 bool ShowServer::is_ahead(const ShowId& theirs) const {
-  if (theirs.uid != id_.uid) return false;
-  return theirs.version > id_.version || (provisional_ && theirs.version == id_.version && theirs != id_);
+  if (theirs.uid != id_.uid || theirs == id_) return false;
+  const std::vector<ShowId>& line = stored_->builds_on;
+  if (unacknowledged_ && !line.empty() && theirs.version > line.front().version)
+    return std::ranges::count(line, theirs) == 0;
+  return theirs.version > id_.version || (provisional_ && theirs.version == id_.version);
 }
 
 bool ShowServer::is_run_by_most() const {

@@ -37,6 +37,10 @@ class ShowServer {
   /// Returns a newer show than the store's, when this report completes a copy of one.
   std::optional<StoredShow> hear(Courier::Signer signer, ShowReport&& report, LocalTime now);
 
+  /// Until an apply is acknowledged, it gives way to any version that has left its line, whatever their numbers are.
+  /// replace() ends that too.
+  void set_unacknowledged(bool unacknowledged) { unacknowledged_ = unacknowledged; }
+
   /// Whether the store is behind a node that has this version.
   bool is_ahead(const ShowId& theirs) const;
 
@@ -147,6 +151,7 @@ class ShowServer {
   Saved saving_;
   Saved saved_;
   bool provisional_ = false;
+  bool unacknowledged_ = false;
   std::set<Holder> holders_;     ///< of the provisional show
   std::optional<Holder> rival_;  ///< a node of the provisional show that is in service in another
   bool polling_ = true;

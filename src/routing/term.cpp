@@ -60,6 +60,7 @@ Term::Term(const Context& context, StoredShow stored, ShowServer::Origin origin,
   add_stations();
   load(store);
   abandon_orphans();
+  show_server_.set_unacknowledged(!applying_.empty());
   roll_call_.open();
   epoch_wanted_ = leader_.epoch;
   for (std::size_t device = 0; device < stations_.size(); ++device) stirred_.insert(device);

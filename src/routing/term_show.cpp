@@ -261,7 +261,12 @@ Reply Term::apply(const Request& request, std::uint64_t digest, LocalTime now) {
   }
   for (auto& [device, operation] : proposal->operations)
     stored.parts.push_back({plant_.devices[device].uid, std::move(operation)});
+  if (!applying_.empty()) stored.builds_on = show_server_.stored()->builds_on;
+  stored.builds_on.push_back(show_server_.id());
+  // The crew has overruled a later version that could not be fetched.
+  if (!show_server_.lag().empty()) stored.builds_on.clear();
   follow(std::move(proposal->next), std::move(stored), now);
+  show_server_.set_unacknowledged(true);
   for (Station& station : stations_) station.ledger.take_misfit();  // it was told to remove those
   own_version_ = {.has_time = show_time(now).has_value(), .acknowledged = own_version_ && own_version_->acknowledged};
   return await_apply(request, digest, now);
@@ -298,6 +303,12 @@ void Term::hear(Courier::Signer signer, ShowReport&& report, LocalTime arrived) 
     damage_ = "the store and the nodes had different histories of the show: compare it with its file";
     // With no show time, or one that has gone back since, the later apply can have the lower number.
     if (!lacked->time || show_server_.is_run_by_most()) return number_show_again(arrived);
+  }
+  const ShowVersion ours = show_server_.id().version;
+  if (later->version <= ours && !was_provisional) {
+    // An old copy of the store may not know that its apply went on to be acknowledged.
+    if (show_server_.is_run_by_most()) return number_show_again(arrived);
+    later->version = ours + 1;
   }
   Result<CompiledShow> next = compiler_.compile(later->document);
   if (!next) return;
@@ -411,6 +422,7 @@ LocalTime Term::attend_apply(LocalTime now) {
   if (now < apply_due_) return apply_due_;
   if (!apply_waits_for(now).empty()) return apply_due_ = now + kApplyPoll;
   for (const Ticket& ticket : std::vector(applying_)) end_apply(ticket, Outcome::acknowledged, {}, now);
+  show_server_.set_unacknowledged(false);
   if (own_version_) own_version_->acknowledged = true;
   return LocalTime::never();
 }

@@ -469,9 +469,15 @@ TEST_F(ShowEdits, NoTableGoesOutAheadOfItsShowWhenTwoAppliesComeAtOnce) {
     const Rehearsal run = play(fmt::format(R"(
       {{ at = "3s", do = "apply-show", file = "first.toml" }},
       {{ at = "3.0005s", do = "apply-show", file = "second.toml" }},
+      {{ at = "3.05s", for = "3s", do = "cut", node = ["gm", "amp"], traffic = "control" }},
       {{ at = "{}us", for = "100ms", do = "power-off", node = "control", disk = "empty" }})",
                                            3'000'000 + microseconds));
     EXPECT_TRUE(run.holds({Promise::play})) << microseconds;
+    // No version routes the desk's mix to the wedge, which must therefore play nothing from before the amp sent it.
+    const auto sent = run.facts<evidence::Captured>("amp");
+    const auto played = run.facts<evidence::Played>("wedge");
+    ASSERT_FALSE(sent.empty() || played.empty()) << microseconds;
+    EXPECT_GE(played.front().stamp.n, sent.front().first * media::samples_in(1ms)) << microseconds;
   }
 }
 
@@ -499,6 +505,21 @@ TEST_F(ShowEdits, AnApplyThatWasAcknowledgedWithNoShowTimeStillOutranksItAfterAR
     { at = "3s", do = "apply-show", file = "more.toml", remove_routes = true },
     { at = "8.2s", for = "100ms", do = "power-off", node = "control" })");
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"fill"});
+}
+
+TEST_F(ShowEdits, AnApplyThatIsNotAcknowledgedYetGivesWayToAnAcknowledgedOneThatItsStoreLacked) {
+  write("click.toml", kClickFirst);
+  write("fill.toml", {{"stream = [", R"(stream = [{ name = "fill", from = "desk" }, )"}});
+  for (const char* restart : {"", R"({ at = "9s", for = "100ms", do = "power-off", node = "control" },)"}) {
+    const Rehearsal run = play(std::string(restart) + R"({ at = "1.5s", do = "apply-show", file = "click.toml" },
+      { at = "2s", do = "add-route", node = "wedge", stream = "click" },
+      { at = "3s", for = "6.5s", do = "cut", node = ["gm", "desk", "wedge"], traffic = "control" },
+      { at = "3s", for = "100ms", do = "power-off", node = ["control", "amp"], disk = "empty" },
+      { at = "8s", do = "power-off", node = "amp" },
+      { at = "8.5s", do = "apply-show", file = "fill.toml" })");
+    EXPECT_EQ(ends_playing(run, "wedge"), Names{"click"}) << restart;
+    EXPECT_TRUE(played_throughout(run, "wedge")) << restart;
+  }
 }
 
 TEST_F(ShowEdits, AnEmptyStoreThatHasJustCaughtUpSendsNoTableOfItsFile) {
