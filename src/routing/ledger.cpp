@@ -70,7 +70,6 @@ Change with_unproved_changes(Change change, const Operation& operation, const Ta
 /// Makes `awaited` end as its receipt says. One that took effect needs only a table of this leader's on both disks.
 void repeat(const Receipt& receipt, Awaited& awaited) {
   awaited.change = {};
-  awaited.deadline.reset();
   awaited.ticket.at.reset();
   awaited.ticket.emergency |= receipt.outcome == Outcome::unprotected;
   awaited.verdict = receipt.has_failed() ? receipt.outcome : Outcome::pending;
@@ -486,7 +485,8 @@ void Ledger::await_again(const Operation& operation, const Table& table, ShowTim
 
 void Ledger::withdraw(const Operation& operation, Table& next, ShowTime device_time) {
   const auto& [request, at] = std::get<Withdrawal>(operation.deed);
-  if (const auto known = receipt(operation.ticket.request, next); known && known->is_final())
+  // A receipt does not say whether the withdrawal came late, so one that took effect is judged by its time again.
+  if (const auto known = receipt(operation.ticket.request, next); known && known->has_failed())
     return await_again(operation, next, device_time);
   if (!took(operation.ticket.request, next)) {
     // An empty change has no cue, so only the time tells a cue that has been folded from one that never was.

@@ -289,6 +289,18 @@ TEST_F(Words, AWithdrawalThatOneRackRemembersDisarmsTheRackThatARetryArmed) {
   EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
 }
 
+TEST_F(Words, ARetryOfAWithdrawalStillNamesTheRackThatItReachedTooLate) {
+  const Request armed = timed(2s, {add(0, 4, 1)});
+  const Request withdrawal = request(Withdraw{armed.id});
+  ask(armed);
+  cut(0);
+  ask(withdrawal, 2s);
+  mend(0);
+  ask(add(0, 6, 2));
+  lose_the_store();
+  EXPECT_THAT(ask(withdrawal).reason, HasSubstr("too late"));
+}
+
 TEST_F(Words, ARackThatIsAwayNeverStopsTheOthersScenes) {
   model.store().keeps_past = model.node(0).disk.keeps_past = false;
   ask(SaveScene{"song", {rack(0), rack(2)}});
