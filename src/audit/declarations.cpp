@@ -8,6 +8,9 @@ namespace {
 /// For news to cross a sound part, and for a lock that rested on older news to run out.
 constexpr Duration kSpreading = 2s;
 
+/// A clock keeps a declaration for 4 s without a quorum, and a grandmaster that restarts needs over 2 s to have one.
+constexpr Duration kLongestOutage = 1500ms;
+
 }  // namespace
 
 Declarations::Declarations(const show::Show& show, const History& history) : pending_(history.declarations()) {
@@ -23,6 +26,7 @@ void Declarations::update(const Reach& reach, TrueTime now) {
     if (!reach.has_power(node)) continue;
     informed_.assign(reach.sound().size(), false);
     informed_[node] = true;
+    outages_.assign(informed_.size(), {});
     parts_.clear();
     for (Voter& voter : voters_) {
       const bool hears = reach.is_awake(node) && reach.sound()[voter.node] == reach.sound()[node];
@@ -33,6 +37,27 @@ void Declarations::update(const Reach& reach, TrueTime now) {
   next_change_ = TrueTime::never();
   for (Voter& voter : voters_) follow(voter, reach, now);
   spread(reach, now);
+  lapse(reach, now);
+}
+
+void Declarations::lapse(const Reach& reach, TrueTime now) {
+  const Parts& parts = reach.sound();
+  std::vector<std::size_t> present(parts.size());
+  std::vector<std::size_t> candidates(parts.size());
+  for (const Voter& voter : voters_) present[parts[voter.node]] += reach.is_awake(voter.node);
+  for (const NodeId node : grandmasters_) candidates[parts[node]] += reach.is_awake(node);
+  const auto counting = static_cast<std::size_t>(std::ranges::count(voters_, true, &Voter::counts));
+  for (NodeId node = 0; node < parts.size(); ++node) {
+    auto& [began, ended] = outages_[node];
+    if (ended != TrueTime::never() && now >= ended + kSpreading) outages_[node] = {};
+    const bool renewed = candidates[parts[node]] > 0 && 2 * present[parts[node]] > counting;
+    if (!renewed) began = std::min(began, now);
+    if (began == TrueTime::never()) continue;
+    ended = renewed ? std::min(ended, now) : TrueTime::never();
+    if (std::min(ended, now) - began > kLongestOutage) informed_[node] = false;
+    const TrueTime review = renewed ? ended + kSpreading : began + kLongestOutage + 1ns;
+    if (review > now) next_change_ = std::min(next_change_, review);
+  }
 }
 
 void Declarations::follow(Voter& voter, const Reach& reach, TrueTime now) {

@@ -33,8 +33,15 @@ class Declarations {
     TrueTime since;  ///< when `settling` or `powered` last changed
   };
 
+  /// A spell in which a node's part lacked a grandmaster or a quorum. It lasts until both have been back for a while.
+  struct Outage {
+    TrueTime began = TrueTime::never();
+    TrueTime ended = TrueTime::never();
+  };
+
   void follow(Voter& voter, const Reach& reach, TrueTime now);
   void spread(const Reach& reach, TrueTime now);
+  void lapse(const Reach& reach, TrueTime now);
 
   std::multimap<TrueTime, NodeId> pending_;
   std::vector<NodeId> grandmasters_;
@@ -42,6 +49,7 @@ class Declarations {
   std::vector<bool> informed_;  ///< by node: it has certainly heard the latest declaration. Empty before the first
   Parts parts_;                 ///< the sound ones, as they have been since `parts_since_`
   TrueTime parts_since_;
+  std::vector<Outage> outages_;  ///< by node
   TrueTime next_change_ = TrueTime::never();
 };
 
