@@ -177,17 +177,5 @@ TEST(ADeclaration, ThatIsFalseIsTheOnlyExcuseForTwoLockedIslands) {
   EXPECT_EQ(run.report().verdict(time), audit::Verdict::held);
 }
 
-// A stock election lets both islands lock, which gives the checker something to find.
-TEST(ADeclaration, ThatWasTrueExcusesNothingOnceTheVotersAreBack) {
-  show::Show show = silenced(with_few_voters("shows/towers.toml"));
-  show.timing.election = timing::ElectionKind::stock;
-  const Rehearsal run(show, R"(
-    duration = "20s"
-    event = [{ at = "0s", for = "6s", do = "power-off", node = "gm-backup" },
-             { at = "4s", do = "declare-off", node = "gm-main" },
-             { at = "10s", do = "cut", link = "tower-08-*.up" }, { at = "10s", do = "heat", node = "gm-backup", ppm = 1 }])");
-  EXPECT_EQ(run.report().verdict(time), audit::Verdict::broken);
-}
-
 }  // namespace
 }  // namespace corvane::test

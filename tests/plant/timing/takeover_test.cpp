@@ -146,16 +146,17 @@ TEST(WithoutAnyGrandmaster, ThePlantStaysInStepSaysHowAndTeachesTheOneThatReturn
   EXPECT_TRUE(run.report().clocks.all_locked_at_end);
 }
 
-TEST(StockElection, GivesTheLeadBackToTheBestDatasetAndNeedsNoVotes) {
+TEST(StockElection, GivesTheLeadBackToTheBestDatasetWithoutVotesAndLocksOnceTheyCome) {
   const Rehearsal run("election = \"stock\"\n" + kTwoRooms, R"(
-    duration = "16s"
+    duration = "22s"
     event = [
-      { at = "0s", do = "power-off", node = ["near-3", "far-{1..2}"] },
+      { at = "0s", for = "16s", do = "power-off", node = ["near-3", "far-{1..2}"] },
       { at = "6s", for = "3s", do = "power-off", node = "gm-main" },
     ])");
   const timing::ClockIdentity main = identity(run, "gm-main");
   EXPECT_THAT(leaders(run, "near-2", 2s, 16s), ElementsAre(main, identity(run, "gm-backup"), main));
-  EXPECT_EQ(status_at(run, "near-2", 15s).state, LockState::locked);
+  EXPECT_NE(status_at(run, "near-2", 15s).state, LockState::locked);
+  EXPECT_EQ(status_at(run, "near-2", 21s).state, LockState::locked);
 }
 
 TEST(Takeover, CostsTheClubNoLockEvenUnderKernelStamps) {
