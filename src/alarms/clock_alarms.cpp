@@ -153,9 +153,8 @@ void find_adrift(const Scene& scene, std::vector<Alarm>& alarms) {
                alarm.nodes};
     }
     assess(scene, alarm);
-    const bool votes_count = scene.show.timing.election == timing::ElectionKind::show;
     const bool lacks_quorum = reason == Reason::provisional_time || reason == Reason::no_majority;
-    if (const auto missing = missing_voters(scene); votes_count && lacks_quorum && !missing.empty())
+    if (const auto missing = missing_voters(scene); lacks_quorum && !missing.empty())
       alarm.effect += fmt::format(" Voters that are missing: {}.", some_names(scene.show, missing));
     alarms.push_back(std::move(alarm));
   }

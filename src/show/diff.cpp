@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "show/export.hpp"
+#include "show/voters.hpp"
 #include "show/words.hpp"
 
 namespace corvane::show {
@@ -117,7 +118,7 @@ class Comparison {
       if (each >= before.size()) {
         found_.push_back({Change::add, kind_of(thing), thing.name, in_words(next_, thing)});
       } else if (!thing.removed) {
-        compare_survivor(kind_of(thing), before[each].name, thing.name);
+        compare_survivor(kind_of(thing), before[each].name, thing.name, warning(before[each], thing));
       } else if (!before[each].removed) {
         found_.push_back(
             {Change::remove, kind_of(thing), thing.name, in_words(current_, before[each]) + warning(before[each])});
@@ -126,6 +127,12 @@ class Comparison {
   }
 
   static std::string warning(const Stream&) { return {}; }
+  static std::string warning(const Stream&, const Stream&) { return {}; }
+
+  static std::string warning(const Node& before, const Node& after) {
+    if (!gives_vote_to_spare(before, after)) return {};
+    return "; WARNING: it votes, so switch the old box off, and then run `corvane order declare-off`";
+  }
 
   std::string warning(const Node& removed) const {
     if (!removed.voter) return {};
@@ -134,10 +141,11 @@ class Comparison {
                        left == 1 ? " is" : "s are");
   }
 
-  void compare_survivor(std::string_view kind, const std::string& old_name, const std::string& name) {
+  void compare_survivor(std::string_view kind, const std::string& old_name, const std::string& name,
+                        const std::string& caution = {}) {
     if (old_name != name) found_.push_back({Change::rename, kind, name, "was " + old_name});
     const std::string changes = changes_in(before_.of(kind, name), after_.of(kind, name));
-    if (!changes.empty()) found_.push_back({Change::change, kind, name, changes});
+    if (!changes.empty()) found_.push_back({Change::change, kind, name, changes + caution});
   }
 
   /// The routes that `show`'s file has and `other`'s lacks.

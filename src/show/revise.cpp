@@ -90,6 +90,7 @@ void revise_nodes(const Show& file, const Positions& positions, std::vector<Node
       next.ports = old.ports;
       next.voter = old.voter;
       next.seat = old.seat;
+      next.replacement = old.replacement;
       old = std::move(next);
       continue;
     }

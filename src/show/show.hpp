@@ -54,8 +54,9 @@ struct Node {
   std::string box;                         ///< the name on the box that fills it, if that is none of its own: a spare's
   bool removed = false;  ///< by an edit of the show. It keeps its position and its uid, so that nothing else gets them
   std::uint16_t first_display = 0;
-  std::uint16_t displays = 0;    ///< so many outputs take video. All others take audio
-  PerLeg<wire::Ipv4> addresses;  ///< on real gear, if the file fixes them
+  std::uint16_t displays = 0;     ///< so many outputs take video. All others take audio
+  PerLeg<wire::Ipv4> addresses;   ///< on real gear, if the file fixes them
+  std::uint64_t replacement = 0;  ///< of a voter: names the last apply that gave its place to another box
 
   bool is_display(int output) const { return output >= first_display && output < first_display + displays; }
   bool forwards_ptp() const { return ptp != timing::SwitchKind::boundary; }

@@ -81,13 +81,16 @@ std::optional<NodeId> best_witness(const Show& show) {
 }
 
 /// Witnesses make the number of voters odd. They stay fewer than the other voters, so that no lock rests on them.
+/// With one fewer than the grandmasters, any one grandmaster and the witnesses are a quorum.
 void add_witnesses(Show& show) {
   const auto count = [&](bool devices) {
     return std::ranges::count_if(
         show.nodes, [&](const Node& node) { return node.voter && (node.role == Role::device) == devices; });
   };
   const std::int64_t others = count(false);
-  const std::int64_t wanted = others == 0 ? 1 : std::min(others - 1, 1 + others % 2);
+  const bool has_voting_switch =
+      std::ranges::any_of(show.nodes, [](const Node& node) { return node.voter && node.role == Role::network_switch; });
+  const std::int64_t wanted = others == 0 ? 1 : std::min(others - 1, has_voting_switch ? 1 + others % 2 : others);
   while (count(true) < wanted) {
     const std::optional<NodeId> witness = best_witness(show);
     if (!witness) return;
@@ -189,12 +192,11 @@ LockLoss lock_loss(const Show& show, const Failure& failure) {
     voters[part_of(id)] += show.nodes[id].voter;
     if (show.nodes[id].role == Role::grandmaster) has_grandmaster[part_of(id)] = true;
   }
-  const bool needs_votes = show.timing.election == timing::ElectionKind::show;
   LockLoss loss;
   for (const NodeId id : nodes_of(show, Role::device)) {
     if (!cabled[id]) continue;
     ++loss.powered;
-    loss.unlocked += !has_grandmaster[part_of(id)] || (needs_votes && 2 * voters[part_of(id)] <= all_voters);
+    loss.unlocked += !has_grandmaster[part_of(id)] || 2 * voters[part_of(id)] <= all_voters;
   }
   return loss;
 }

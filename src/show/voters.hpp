@@ -17,6 +17,11 @@ enum class Voters : std::uint8_t {
 /// Sets `voter` and `seat` on every node. The result does not depend on the order of the show's lists.
 void choose_voters(Show& show, Voters rule);
 
+/// Whether an edit of a node puts another box in a voter's place.
+inline bool gives_vote_to_spare(const Node& before, const Node& after) {
+  return after.voter && after.box != before.box && !(before.box.empty() && after.box == before.name);
+}
+
 /// Something that can go wrong, with all else working.
 struct Failure {
   std::string name;

@@ -40,6 +40,10 @@ constexpr Duration kPatientOrder = 3s;
 /// A handover waits less, so that it and the successor's own wait are over within an election's 2 s of the order.
 constexpr Duration kPatientTakeover = 1200ms;
 
+/// A leader whose links have all been poor for this long has failed. A sound link that is new, or has met a step of
+/// delay, recovers sooner.
+constexpr Duration kFailing = 1s;
+
 constexpr double kWorthKeepingNs = 50;
 
 /// A plant that followed a leader this far out would slew for seconds, and lose sound if it were much more.
@@ -68,8 +72,18 @@ Election::Election(const Settings& settings, const Holdover& holdover, LocalTime
   stand_by();
 }
 
+void Election::note_links(LinkQuality links, LocalTime now) {
+  links_ = links;
+  if (links == LinkQuality::good || !leading_) links_poor_since_.reset();
+  if (links == LinkQuality::good) has_failed_ = false;
+  if (!leading_) return;
+  if (links == LinkQuality::poor && !links_poor_since_) links_poor_since_ = now;
+  if (links == LinkQuality::unknown && !claim_.reign.failing) links_poor_since_.reset();
+  claim_.reign.failing = links_poor_since_ && now - *links_poor_since_ >= kFailing;
+}
+
 void Election::decide(const std::optional<Source>& best, LocalTime now) {
-  if (leading_ && estimate_ && !is_stock()) claim_.reign.backed = now - estimate_->confirmed_at <= graced(kLockWarrant);
+  if (leading_ && estimate_) claim_.reign.backed = now - estimate_->confirmed_at <= graced(kLockWarrant);
   if (!estimate_ || only_guesses() || claim_.reign.office == Office::grandmaster) had_grandmaster_at_ = now;
   path_lost_at_ = best ? std::nullopt : std::optional(path_lost_at_.value_or(now));
   proposal_heard_ =
@@ -79,12 +93,7 @@ void Election::decide(const std::optional<Source>& best, LocalTime now) {
     if (is_stock() && settings_.role == ClockRole::candidate && estimate_ && !only_guesses() && source_has_settled(now))
       qualified_ |= tenure(now) >= (led_by_default() ? listening() : apprenticeship());
     if (!should_succeed(now)) return;
-    // Just senior enough that the present leader gives way.
-    seniority_ = claim_.reign.seniority + (claim_.reign.backed ? kSenioritySlack : 1ns);
-    const bool handed_over = claim_.reign.held && takeover_is_ordered(now);
-    const ReignId predecessor = handed_over ? claim_.reign.id : 0;
-    lead(now);
-    claim_.reign.predecessor = predecessor;
+    succeed(now);
   } else if (!leading_) {
     stand_by();
     if (only_guesses()) estimate_.reset();
@@ -95,6 +104,15 @@ void Election::decide(const std::optional<Source>& best, LocalTime now) {
     found(now);
   if (leading_ && now - founding_ordered_at_ < kPatientOrder) end_provisional();
   qualified_ |= is_stock() && leading_ && claim_.reign.office == Office::grandmaster;
+}
+
+void Election::succeed(LocalTime now) {
+  // Just senior enough that the present leader gives way.
+  seniority_ = claim_.reign.seniority + (claim_.reign.backed ? kSenioritySlack : 1ns);
+  const bool handed_over = claim_.reign.failing || (claim_.reign.held && (takeover_is_ordered(now) || is_stock()));
+  const ReignId predecessor = handed_over ? claim_.reign.id : 0;
+  lead(now);
+  claim_.reign.predecessor = predecessor;
 }
 
 bool Election::accepts(const Source& source) const {
@@ -110,8 +128,12 @@ bool Election::accepts(const Source& source) const {
   if (leading_) return outranks(offered, claim_.reign, settings_.profile.election);
   if (is_stock() || provisional()) return true;
   // A stale leader is refused. If no better one comes, this clock will lead, and the stale one will learn from it.
-  return !estimate_ || offered.backed || offered.id == last_reign_.id || !patience() ||
-         offered.seniority + kSenioritySlack >= seniority_;
+  if (!estimate_ || offered.backed || offered.id == last_reign_.id || !patience()) return true;
+  const Reign own{.office = Office::acting,
+                  .seniority = seniority_,
+                  .pulsed_at = estimate_->timeline.show_time(source.estimate.heard_at)};
+  const int younger = compare_ages(offered, own);
+  return younger != 0 ? younger > 0 : offered.seniority + kSenioritySlack >= seniority_;
 }
 
 /// A switch that leads by default may be holding show time over, and then a grandmaster must adopt that. It is taken
@@ -148,8 +170,18 @@ bool Election::should_succeed(LocalTime now) const {
     if (estimate_->uncertainty.as_of > takeover_ordered_at_ || now - takeover_ordered_at_ > kApprenticeship)
       return true;
   }
-  if (is_stock()) return qualified_ && own_dataset() < claim_.reign.leader;
+  // A successor that was not backed would at once give way again to a leader that is.
+  const bool would_win = !claim_.reign.backed || now - estimate_->confirmed_at <= graced(kLease);
+  if (would_win && should_replace_failing_leader()) return true;
+  if (is_stock()) return would_win && qualified_ && !has_failed_ && own_dataset() < claim_.reign.leader;
   return claim_.reign.office == Office::acting && now - had_grandmaster_at_ >= apprenticeship();
+}
+
+/// A backup must have reason to think that it would do better. Behind switches that forward PTP, its only link is the
+/// one to the leader, and then it is enough that this link was good before.
+bool Election::should_replace_failing_leader() const {
+  if (!claim_.reign.failing) return false;
+  return links_ == LinkQuality::good || (claim_.steps_removed == 1 && well_followed_ == claim_.reign.id);
 }
 
 /// A successor's rate must be good too, as the whole plant will take that on.
@@ -204,6 +236,9 @@ void Election::follow(const Source& source, LocalTime now) {
   const Claim& upstream = source.neighbour->claim();
   const bool same_time = estimate_ && upstream.reign.id == last_reign_.id;
   const bool confirmed = same_time && !provisional();  // a slower path may not know that yet
+  has_failed_ |= leading_ && claim_.reign.failing && upstream.reign.predecessor == claim_.reign.id;
+  // A grandmaster that gives up a time of its own must learn the running one, as it does at power-up.
+  if (provisional() && !same_time && !upstream.reign.provisional) qualified_ = false;
   enter(upstream.reign, now);
   leading_ = false;
   mandate_.reset();
@@ -213,6 +248,10 @@ void Election::follow(const Source& source, LocalTime now) {
   claim_ = upstream;
   if (confirmed) end_provisional();
   claim_.estimate = same_time ? better_of(*estimate_, source.estimate, now) : source.estimate;
+  // A quorum of other voters rules out no rival. A switch may not have the show's latest list, and only passes it on.
+  if (settings_.role != ClockRole::boundary && !upstream.reign.is_stock() &&
+      upstream.reign.voter_list != settings_.voter_list)
+    claim_.estimate.confirmed_at = now - kLongAgo;
   claim_.steps_removed += 1;
   claim_.cost = source.cost + relay_cost();
   if (same_time) keep_course(now);
@@ -222,6 +261,7 @@ void Election::follow(const Source& source, LocalTime now) {
 
   estimate_ = claim_.estimate;
   if (estimate_->uncertainty.inherited > 0) inherited_heard_at_ = now;
+  if (links_ == LinkQuality::good) well_followed_ = upstream.reign.id;
   // A clock behind a bad path must not pass its poor copy off as the plant's time.
   seniority_ = upstream.reign.seniority - (has_adopted(*estimate_) ? Duration{} : 2 * kSenioritySlack);
 }
@@ -295,7 +335,9 @@ void Election::lead(LocalTime now) {
                   .leader = own_dataset()};
   if (estimate_) {
     // The whole plant will follow, so it leads with the course that its clock has kept, not with a poor path's guess.
+    const LocalTime confirmed_at = estimate_->confirmed_at;
     estimate_ = holdover_.to_lead_with(*estimate_, now);
+    if (last_reign_.failing) estimate_->confirmed_at = std::max(estimate_->confirmed_at, confirmed_at);
     claim_.reign.office = settings_.role == ClockRole::candidate ? Office::grandmaster : Office::acting;
     claim_.reign.seniority = seniority_;
     claim_.reign.provisional = last_reign_.provisional;
@@ -316,7 +358,7 @@ void Election::found(LocalTime now) {
                .uncertainty = {.inherited = kUnknownNs, .as_of = now},
                .confirmed_at = now - kLongAgo};
   claim_.reign.office = Office::grandmaster;
-  claim_.reign.provisional = !is_stock();
+  claim_.reign.provisional = true;
   mandate_.emplace(*estimate_, settings_.profile.drift_ppb, settings_.profile.grace);
   enter(claim_.reign, now);
   pulse(now);
@@ -327,11 +369,8 @@ void Election::pulse(LocalTime now) {
   claim_.estimate.heard_at = leader_heard_at_ = now;
   if (!mandate_) return;
   estimate_ = mandate_->pulse(now);
-  if (is_stock()) {
-    estimate_->uncertainty = {.steered = estimate_->uncertainty.steered, .as_of = now, .linked_at = now};
-    estimate_->confirmed_at = now;
-  }
   claim_.estimate = *estimate_;
+  claim_.reign.pulsed_at = estimate_->timeline.show_time(now);
 
   if (estimate_->uncertainty.inherited == 0) end_provisional();
   const std::optional<LocalTime> rivals_end = mandate_->rivals_end();

@@ -11,10 +11,16 @@
 
 namespace corvane::timing {
 
+/// Of the best of a clock's links: whether it is certain enough for a lock. Unknown while no neighbour answers.
+enum class LinkQuality : std::uint8_t { unknown, poor, good };
+
 class Election {
  public:
   /// `calendar` is the time of day at `boot`, and serves only to found show time.
   Election(const Settings& settings, const Holdover& holdover, LocalTime boot, ShowTime calendar, Random random);
+
+  /// For a grandmaster, before each decision.
+  void note_links(LinkQuality links, LocalTime now);
 
   /// Given the best that any neighbour offers.
   void decide(const std::optional<Source>& best, LocalTime now);
@@ -92,11 +98,13 @@ class Election {
   bool would_demote(const Reign& offered) const;
   bool takeover_is_ordered(LocalTime now) const;
   bool should_succeed(LocalTime now) const;
+  bool should_replace_failing_leader() const;
   Duration apprenticeship() const;
   Duration listening() const;
   bool source_has_settled(LocalTime now) const;
   bool only_guesses() const;
   std::optional<Duration> patience() const;
+  void succeed(LocalTime now);
   void follow(const Source& source, LocalTime now);
   Estimate better_of(const Estimate& kept, const Estimate& offered, LocalTime now) const;
   void keep_course(LocalTime now);
@@ -126,6 +134,10 @@ class Election {
   bool proposal_heard_ = false;
   bool qualified_ = false;  ///< see candidacy()
   LocalTime listens_until_;
+  LinkQuality links_ = LinkQuality::unknown;
+  std::optional<LocalTime> links_poor_since_;
+  bool has_failed_ = false;         ///< it led while failing, and has had no good link since
+  ReignId well_followed_ = 0;       ///< the last reign from which it had a good estimate
   std::optional<Mandate> mandate_;  ///< while it leads with show time
   ShowTime seniority_;              ///< of the time that this clock holds
   Reign last_reign_;                ///< that this clock followed or led

@@ -1,14 +1,24 @@
 #include "timing/electorate.hpp"
 
+#include <algorithm>
+
 namespace corvane::timing {
 namespace {
 
 /// Long enough for a declaration to cross the plant and for the voters' answers to come back, with some loss.
 constexpr Duration kRollCall = 1s;
 
+/// Without a quorum: enough for a takeover or a leader's quick restart, with its roll call. It is too short for a
+/// voter to come back unseen, and for the clocks that did see it to lose their power and return.
+constexpr Duration kLifetime = 4s;
+
+/// Two orders must not get one serial, even if the second is given to a clock that never heard of the first.
+constexpr std::uint32_t kLargestStep = 1 << 20;
+
 }  // namespace
 
-Electorate::Electorate(const Settings& settings) : settings_(settings), declaration_{.on = VoterSet(settings.voters)} {}
+Electorate::Electorate(const Settings& settings, Random random)
+    : settings_(settings), random_(random), declaration_{.on = VoterSet(settings.voters)} {}
 
 void Electorate::reset() {
   declaration_ = {.on = VoterSet(settings_.voters)};
@@ -16,29 +26,64 @@ void Electorate::reset() {
   in_force_.reset();
 }
 
-void Electorate::declare(LocalTime now) { open(declaration_.serial + 1, now); }
+Duration Electorate::lifetime() const { return kLifetime + 4 * settings_.profile.grace; }
 
-void Electorate::open(std::uint32_t serial, LocalTime now) {
+void Electorate::declare(LocalTime now) {
+  update(now);
+  open(std::max(declaration_.serial, lapsed_) + 1 + random_.next() % kLargestStep, now, now);
+}
+
+void Electorate::open(std::uint32_t serial, LocalTime renewed_at, LocalTime now) {
   if (settings_.voters > kMostVotersToDeclare) return;
   declaration_.serial = serial;
+  declaration_.renewed_at = renewed_at;
   declaration_.on.clear();
-  if (settings_.voter) declaration_.on.insert(*settings_.voter);
+  add_own_seat();
   grew_at_ = now;
 }
 
-void Electorate::hear(std::uint32_t serial, std::size_t first, Bytes bits, LocalTime now) {
-  if (serial > declaration_.serial) open(serial, now);
-  if (serial == 0 || serial != declaration_.serial) return;
+void Electorate::add_own_seat() {
+  if (declaration_.serial == 0 || !settings_.voter || !may_vote()) return;
+  declaration_.on.insert(*settings_.voter);
+  if (in_force_) in_force_->insert(*settings_.voter);
+}
+
+void Electorate::hear(const DeclarationView& heard, bool is_live, LocalTime now) {
+  // Neighbours must not keep a lapsed declaration alive by handing it back and forth.
+  const Duration oldest = heard.serial == lapsed_ ? kHoldoverWarrant + settings_.profile.grace : lifetime();
+  const Duration age = std::chrono::milliseconds(heard.age_ms);
+  if (heard.serial > declaration_.serial && is_live && age < oldest) open(heard.serial, now - age, now);
+  if (heard.serial == 0 || heard.serial != declaration_.serial) return;
   const std::uint16_t before = declaration_.on.size();
-  declaration_.on.merge(first, bits);
+  declaration_.on.merge(heard.first, heard.bits);
   if (grew_at_ && declaration_.on.size() > before) grew_at_ = now;
   if (in_force_) in_force_->merge(declaration_.on);
 }
 
+void Electorate::renew(LocalTime confirmed_at) {
+  declaration_.renewed_at = std::max(declaration_.renewed_at, confirmed_at);
+}
+
 void Electorate::update(LocalTime now) {
-  if (!grew_at_ || now - *grew_at_ < kRollCall + 2 * settings_.profile.grace) return;
+  if (declaration_.serial == 0) return;
+  if (now - declaration_.renewed_at >= lifetime()) {
+    lapsed_ = declaration_.serial;
+    return reset();
+  }
+  if (grew_at_ && now - *grew_at_ < kRollCall + 2 * settings_.profile.grace) return;
+  if (grew_at_) in_force_ = declaration_.on;
   grew_at_.reset();
-  in_force_ = declaration_.on;
+  if (settings_.voter && !may_vote() && !declaration_.on.contains(*settings_.voter)) complete_replacement();
+}
+
+void Electorate::complete_replacement() {
+  completed_replacement_ = settings_.replacement;
+  add_own_seat();
+}
+
+void Electorate::recall(std::uint64_t completed_replacement) {
+  if (completed_replacement_ == 0) completed_replacement_ = completed_replacement;
+  add_own_seat();
 }
 
 }  // namespace corvane::timing

@@ -1,23 +1,34 @@
 // The voters that a quorum is counted among: all of the show's, until an operator declares the missing ones off.
 //
 // A declaration spreads from clock to clock, and each voter that hears it adds itself. So a voter that comes back
-// counts again, and every message that carries its vote also says so.
+// counts again, and every message that carries its vote also says so. A clock that is out of touch with the quorum
+// would miss that news, so its copy lapses.
 #pragma once
 
 #include <optional>
 
+#include "base/random.hpp"
 #include "timing/votes.hpp"
 
 namespace corvane::timing {
 
 struct Declaration {
-  std::uint32_t serial = 0;  ///< zero when there is none. A later declaration replaces an earlier one
+  std::uint32_t serial = 0;  ///< zero when there is none. Each order raises it by a random step, and the highest counts
   VoterSet on;               ///< the voters that have heard it
+  LocalTime renewed_at{};    ///< when it was made, or when a quorum last answered this clock's leader
+};
+
+/// A neighbour's copy. The bits are those of VoterSet::merge().
+struct DeclarationView {
+  std::uint32_t serial = 0;
+  std::uint16_t age_ms = 0;  ///< since `renewed_at`
+  std::uint16_t first = 0;
+  Bytes bits;
 };
 
 class Electorate {
  public:
-  explicit Electorate(const Settings& settings);
+  Electorate(const Settings& settings, Random random);
 
   /// Forgets any declaration, after a change of the settings' voters.
   void reset();
@@ -25,22 +36,40 @@ class Electorate {
   /// An operator says that every voter which does not hear of this order has no power.
   void declare(LocalTime now);
 
-  /// Merges a neighbour's copy of a declaration. The bits are those of VoterSet::merge().
-  void hear(std::uint32_t serial, std::size_t first, Bytes bits, LocalTime now);
+  /// `is_live` is false for a message that may be a recording. That can add voters, and never begins a declaration.
+  void hear(const DeclarationView& heard, bool is_live, LocalTime now);
 
-  /// Puts a declaration in force once it has stopped growing.
+  /// A quorum answered this clock's leader at `confirmed_at`.
+  void renew(LocalTime confirmed_at);
+
+  /// Puts a declaration in force once it has stopped growing, and drops one that has lapsed.
   void update(LocalTime now);
 
   std::uint16_t size() const { return in_force_ ? in_force_->size() : settings_.voters; }
   const Declaration& declaration() const { return declaration_; }
 
+  /// False for a spare while the box that it replaced may still be voting.
+  bool may_vote() const { return settings_.replacement == 0 || settings_.replacement == completed_replacement_; }
+
+  /// That box has been declared off, or this one has both its cables.
+  void complete_replacement();
+
+  /// For the disk, and from it: the last Settings::replacement that was completed.
+  std::uint64_t completed_replacement() const { return completed_replacement_; }
+  void recall(std::uint64_t completed_replacement);
+
  private:
-  void open(std::uint32_t serial, LocalTime now);
+  void open(std::uint32_t serial, LocalTime renewed_at, LocalTime now);
+  void add_own_seat();
+  Duration lifetime() const;
 
   const Settings& settings_;
+  Random random_;
   Declaration declaration_;
   std::optional<LocalTime> grew_at_;  ///< while the declaration is not yet in force
   std::optional<VoterSet> in_force_;
+  std::uint32_t lapsed_ = 0;  ///< the serial of the last declaration that lapsed here
+  std::uint64_t completed_replacement_ = 0;
 };
 
 }  // namespace corvane::timing

@@ -1,5 +1,6 @@
 #include "timing/extensions.hpp"
 
+#include <algorithm>
 #include <cmath>
 
 namespace corvane::timing {
@@ -28,10 +29,10 @@ void reading_fields(auto& field, auto& reading) {
 
 void claim_fields(auto& field, auto& claim) {
   auto& [id, office, backed, held, provisional, seniority, rivals_end, support, voter_list, pledger_list, leader,
-         predecessor, released] = claim.reign;
+         predecessor, released, failing, pulsed_at] = claim.reign;
   field(id, office, backed, held, provisional, seniority, rivals_end, support, voter_list, pledger_list);
   field(leader.priority1, leader.clock_class, leader.accuracy, leader.variance, leader.priority2, leader.identity);
-  field(predecessor, released);
+  field(predecessor, released, failing);
   field(claim.pulse, claim.steps_removed, claim.cost);
   auto& [timeline, error, heard_at, confirmed_at, pull_ppb] = claim.estimate;
   field(timeline.anchor, timeline.reading, timeline.rate, heard_at, confirmed_at);
@@ -113,7 +114,7 @@ bool parse_ours(Tag tag, ByteReader& in, Extensions& into) {
     }
     case Tag::declaration: {
       DeclarationView& declaration = into.declaration.emplace();
-      in(declaration.serial, declaration.first);
+      in(declaration.serial, declaration.age_ms, declaration.first);
       declaration.bits = in.rest();
       return true;
     }
@@ -179,10 +180,11 @@ void write(ByteWriter& out, const Ballot& ballot) {
   });
 }
 
-void write(ByteWriter& out, const Declaration& declaration) {
+void write(ByteWriter& out, const Declaration& declaration, LocalTime now) {
   if (declaration.serial == 0) return;
+  const auto age_ms = std::clamp<std::int64_t>((now - declaration.renewed_at) / 1ms, 0, 0xffff);
   write_ours(out, Tag::declaration, [&] {
-    out(declaration.serial, static_cast<std::uint16_t>(declaration.on.first()));
+    out(declaration.serial, static_cast<std::uint16_t>(age_ms), static_cast<std::uint16_t>(declaration.on.first()));
     out.append(declaration.on.bits());
   });
 }

@@ -45,12 +45,6 @@ struct BallotView {
   Bytes bits;
 };
 
-struct DeclarationView {
-  std::uint32_t serial = 0;
-  std::uint16_t first = 0;
-  Bytes bits;
-};
-
 /// What one message carried. A stock clock's has none of it, but for a path trace.
 struct Extensions {
   std::optional<Reading> reading;
@@ -77,7 +71,7 @@ void write(ByteWriter& out, const Echo& echo);
 void write(ByteWriter& out, const Answer& answer);
 void write(ByteWriter& out, const StampQuality& stamps);
 void write(ByteWriter& out, const Ballot& ballot);
-void write(ByteWriter& out, const Declaration& declaration);
+void write(ByteWriter& out, const Declaration& declaration, LocalTime now);
 void write(ByteWriter& out, const PathTrace& path);
 void write(ByteWriter& out, const wire::ptp::TimeProperties& serving);
 

@@ -91,6 +91,7 @@ void Neighbour::hear(const wire::ptp::Message& message, const Extensions& said) 
   if (announce) announced_at_ = seen_at_;
   claim_ = *said.claim;
   claim_.time = time;
+  claim_.reign.pulsed_at = claim_.estimate.timeline.show_time(claim_.estimate.heard_at);
   take_path(said.path_trace);
   ballot_.open(said.ballot ? said.ballot->reign : 0);
   if (!said.ballot) return;

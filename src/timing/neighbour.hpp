@@ -50,6 +50,11 @@ class Neighbour {
 
   void lose_carrier();
 
+  /// Whether `said` is the latest that a neighbour which hears us has written, and so is no recording.
+  bool has_just_said(const Extensions& said, LocalTime now) const {
+    return answers(now) && said.reading && written_at_ == said.reading->oscillator;
+  }
+
   /// Whether it is heard at all, which a one-way link allows.
   bool speaks(LocalTime now) const { return spoke_at_ && now - *spoke_at_ < kLeaderTimeout + grace_ + patience_; }
 

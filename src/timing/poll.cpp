@@ -1,5 +1,6 @@
 #include "timing/poll.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace corvane::timing {
@@ -11,6 +12,13 @@ constexpr Duration kStraggler = 2 * kInterval + 30ms;
 /// As a plant is joined up again, a proposal or a provisional time may come a moment before news of the show time that
 /// is running.
 constexpr Duration kSecondThoughts = 3 * kInterval;
+
+/// Other makers' boundary clocks pass no ballots on, and tell no device whether a leader has a quorum.
+bool serves_only_stock_clocks(std::span<const Port> ports, LocalTime now) {
+  const auto is_ours = [now](const auto& neighbour) { return neighbour->speaks(now) && !neighbour->is_stock(); };
+  return std::ranges::any_of(ports, [now](const Port& port) { return port.is_answered(now); }) &&
+         std::ranges::none_of(ports, [&](const Port& port) { return std::ranges::any_of(port.neighbours(), is_ours); });
+}
 
 }  // namespace
 
@@ -25,7 +33,7 @@ Poll::Poll(const Settings& settings, LocalTime boot)
 
 void Poll::vote(const Claim& claim, LocalTime now) {
   const double inherited = claim.estimate.uncertainty.inherited;
-  const bool votes = settings_.voter && claim.reign.voter_list == settings_.voter_list;
+  const bool votes = settings_.voter && may_vote_ && claim.reign.voter_list == settings_.voter_list;
   const bool pledges = settings_.pledgers.own && claim.reign.pledger_list == settings_.pledgers.list && inherited > 0 &&
                        (claim.reign.id == pledged_to_ || now >= pledged_until_);
   if (claim.reign.released) lease_.release(claim.reign.predecessor, now);
@@ -50,14 +58,10 @@ bool Poll::is_pledged_against(ReignId reign, LocalTime now) const {
 
 bool Poll::needs_quorum(LocalTime now) const { return may_have_pledged() && now < no_holdover_until_; }
 
-bool Poll::may_have_pledged() const {
-  return settings_.pledgers.own && settings_.profile.election == ElectionKind::show;
-}
-
 void Poll::collect(const Claim& claim, std::span<const Port> ports, Pulse since, LocalTime now) {
   ballot_.open(claim.reign.id);
   waiting_ = false;
-  if (claim.reign.office == Office::vacant || settings_.profile.election == ElectionKind::stock) return;
+  if (claim.reign.office == Office::vacant) return;
   ballot_.has_device = settings_.role == ClockRole::device && !claim.reign.has_time() && !abstaining_;
   ballot_.released = last_led_ != 0 && claim.reign.predecessor == last_led_ && !claim.reign.released;
   if (!abstaining_) vote(claim, now);
@@ -85,7 +89,9 @@ void Poll::note_sent() {
 Poll::Result Poll::count(const Claim& claim, std::uint16_t electorate, std::span<const Port> ports, LocalTime now) {
   abstaining_ = false;
   last_led_ = claim.reign.id;
-  if (settings_.voters == 0) return {.confirmed = now, .unanimous = now, .has_device = true};
+  const bool has_no_vote = settings_.profile.election == ElectionKind::stock && serves_only_stock_clocks(ports, now);
+  if (has_no_vote || (settings_.voters == 0 && !settings_.has_devices))
+    return {.confirmed = now, .unanimous = now, .has_device = true};
   Result result;
   for (Duration age = kLease + settings_.profile.grace - 1ms; age > Duration{}; age -= kInterval) {
     collect(claim, ports, Pulse{now.ns} - age, now);

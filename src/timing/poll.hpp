@@ -20,6 +20,9 @@ class Poll {
 
   void note_sent();
 
+  /// See Electorate::may_vote().
+  void allow_vote(bool allowed) { may_vote_ = allowed; }
+
   /// When a vote that is being held back by an earlier lease can be cast.
   LocalTime next_vote() const { return waiting_ ? lease_.free_at() : LocalTime::never(); }
 
@@ -42,7 +45,7 @@ class Poll {
   Result count(const Claim& claim, std::uint16_t electorate, std::span<const Port> ports, LocalTime now);
 
  private:
-  bool may_have_pledged() const;
+  bool may_have_pledged() const { return settings_.pledgers.own.has_value(); }
   void vote(const Claim& claim, LocalTime now);
   void collect(const Claim& claim, std::span<const Port> ports, Pulse since, LocalTime now);
 
@@ -56,6 +59,7 @@ class Poll {
   LocalTime no_holdover_until_;
   LocalTime leader_heard_at_;
   LocalTime joined_at_;  ///< when it began to hear a leader, after a time of hearing none
+  bool may_vote_ = true;
   bool abstaining_ = false;
   bool waiting_ = false;
   Ballot ballot_;

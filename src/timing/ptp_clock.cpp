@@ -28,6 +28,29 @@ bool is_starving(const Port& port, LocalTime now) {
   });
 }
 
+/// True if each port leads to the very switch port that the show gives it. No other box can then be plugged in there.
+bool has_cables_of_its_place(const Settings& settings, std::span<const Port> ports, LocalTime now) {
+  for (PortId id = 0; id < ports.size(); ++id) {
+    const PortIdentity expected{settings.ports[id].far_clock, settings.ports[id].far_port};
+    const auto is_expected = [&](const auto& it) { return it->identity() == expected && it->answers(now); };
+    if (std::ranges::none_of(ports[id].neighbours(), is_expected)) return false;
+  }
+  return true;
+}
+
+/// The best of the links to clocks that answer.
+LinkQuality quality_of_links(std::span<const Port> ports, LocalTime now) {
+  LinkQuality best = LinkQuality::unknown;
+  for (const Port& port : ports) {
+    for (const auto& neighbour : port.neighbours()) {
+      if (!neighbour->answers(now)) continue;
+      if (!neighbour->link().is_poor(*neighbour->link().last_exchange())) return LinkQuality::good;
+      best = LinkQuality::poor;
+    }
+  }
+  return best;
+}
+
 }  // namespace
 
 PtpClock::PtpClock(Settings settings, LocalTime boot, ShowTime calendar, std::uint64_t entropy,
@@ -35,7 +58,7 @@ PtpClock::PtpClock(Settings settings, LocalTime boot, ShowTime calendar, std::ui
     : settings_(std::move(settings)),
       holdover_(settings_.profile.drift_ppb),
       election_(settings_, holdover_, boot, calendar, Random(entropy).fork(settings_.identity)),
-      electorate_(settings_),
+      electorate_(settings_, Random(entropy).fork(~settings_.identity)),
       poll_(settings_, boot),
       voice_(settings_, Random(entropy).next() | 1,
              {election_.claim(), election_.path(), poll_.ballot(), electorate_.declaration()}, transmitter),
@@ -86,9 +109,11 @@ bool PtpClock::on_message(PortId port, const wire::Datagram& datagram, LocalTime
   const bool poses_as_ours =
       said.reading || said.claim || said.echo || said.answer || sender >> 24 == settings_.identity >> 24;
   if (!voice_.keys().empty() && poses_as_ours && !is_signed(datagram.payload, voice_.keys())) return false;
+  // After a stall, a declaration must lapse before any answer repeats it.
+  electorate_.update(arrived);
   const News news = ports_[port].receive(*message, said, datagram.source.address, arrived);
   if (const auto& declared = said.declaration; declared && news.claim) {
-    electorate_.hear(declared->serial, declared->first, declared->bits, arrived);
+    electorate_.hear(*declared, news.from->has_just_said(said, arrived), arrived);
     undecided_ |= gist() != told_;
   }
   if (news.course) common_course_.hear(*news.from, *said.course, arrived);
@@ -140,11 +165,13 @@ void PtpClock::steer_samples(SampleClock& samples, LocalTime now) {
 
 void PtpClock::list_round_trips(LinkMemory& into) const {
   into.venue = settings_.profile.venue;
+  into.completed_replacement = electorate_.completed_replacement();
   into.links.clear();
   for (const Port& port : ports_) port.list_round_trips(into.links);
 }
 
 void PtpClock::recall_round_trips(const LinkMemory& stored) {
+  electorate_.recall(stored.completed_replacement);
   if (stored.venue != settings_.profile.venue) {
     elsewhere_ = stored;
     return;
@@ -219,7 +246,11 @@ PtpClock::Turn PtpClock::run(LocalTime now) {
 
 void PtpClock::decide(LocalTime now) {
   electorate_.update(now);
+  if (!electorate_.may_vote() && has_cables_of_its_place(settings_, ports_, now)) electorate_.complete_replacement();
+  poll_.allow_vote(electorate_.may_vote());
+  if (settings_.role == ClockRole::candidate) election_.note_links(quality_of_links(ports_, now), now);
   election_.decide(selection_.choose(ports_, election_.deposed(), now), now);
+  if (election_.estimate()) electorate_.renew(election_.estimate()->confirmed_at);
   voice_.set_candidacy(election_.candidacy());
   const std::optional<Source>& source = election_.source();
   const double error = source ? source->estimate.bound_from_leader(now, settings_.profile.drift_ppb) : kUnknownNs;
@@ -250,7 +281,7 @@ bool PtpClock::take_pulse(LocalTime now) {
 void PtpClock::follow_reference(LocalTime now) {
   const Estimate& estimate = *election_.estimate();
   if (!election_.leading()) return reference_->follow(estimate, ports_, now);
-  const bool has_quorum = settings_.profile.election == ElectionKind::stock || election_.claim().reign.backed;
+  const bool has_quorum = election_.claim().reign.backed;
   if (const auto steer = reference_->lead(estimate, has_quorum, ports_, now)) election_.steer(*steer, now);
 }
 
@@ -324,6 +355,7 @@ PtpClock::Gist PtpClock::gist() const {
           .held = claim.reign.held,
           .released = claim.reign.released,
           .provisional = claim.reign.provisional,
+          .failing = claim.reign.failing,
           .inherits = error.inherited > 0,
           .disputed = error.dispute > 0,
           .parent = election_.source() ? election_.source()->neighbour->identity().clock : 0,

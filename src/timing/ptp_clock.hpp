@@ -91,6 +91,7 @@ class PtpClock {
     bool held = false;
     bool released = false;
     bool provisional = false;
+    bool failing = false;
     bool inherits = false;
     bool disputed = false;
     ClockIdentity parent = 0;

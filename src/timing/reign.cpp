@@ -1,18 +1,48 @@
 #include "timing/reign.hpp"
 
+#include <cmath>
 #include <tuple>
+#include <utility>
 
 namespace corvane::timing {
+namespace {
+
+/// An age is known only as of a reign's latest pulse, which may be as old as a leader's timeout.
+constexpr Duration kAgeMargin = kLeaderTimeout + kLongestGrace + kInterval;
+
+/// The seniority of a time that no quorum ever answered stays near zero.
+bool was_answered(const Reign& reign) { return abs(reign.seniority - ShowTime{}) > 2s; }
+
+}  // namespace
+
+int compare_ages(const Reign& one, const Reign& other) {
+  if (!one.has_time() || !other.has_time() || !was_answered(one) || !was_answered(other)) return 0;
+  const double younger_by = seconds(other.pulsed_at - other.seniority) - seconds(one.pulsed_at - one.seniority);
+  if (std::abs(younger_by) <= seconds(kAgeMargin)) return 0;
+  return younger_by > 0 ? 1 : -1;
+}
 
 bool outranks(const Reign& one, const Reign& other, ElectionKind election) {
   // Even in a stock election, a grandmaster adopts the running time before its dataset counts.
   if (one.has_time() != other.has_time() || one.office == Office::vacant || other.office == Office::vacant)
     return one.office > other.office;
-  if (election == ElectionKind::show) {
+  if (election == ElectionKind::stock && (one.is_stock() || other.is_stock())) return one.leader < other.leader;
+  const auto quorum = [](const Reign& reign) {
+    return std::pair(reign.has_time() && !reign.provisional, reign.backed);
+  };
+  if (quorum(one) != quorum(other)) return quorum(one) > quorum(other);
+  if (const int younger = compare_ages(one, other); younger != 0) return younger > 0;
+  if (election == ElectionKind::stock) {
+    // A failing leader gives way to the successor that names it, whatever their datasets.
+    const auto replaces = [](const Reign& next, const Reign& last) {
+      return last.failing && next.predecessor == last.id;
+    };
+    if (replaces(one, other) != replaces(other, one)) return replaces(one, other);
+  } else {
     const auto standing = [](const Reign& reign) {
       // Proposals are compared by dataset alone, so that the preferred grandmaster founds the show.
       const int support = reign.has_time() ? reign.support : 0;
-      return std::tuple(reign.has_time() && !reign.provisional, reign.backed, reign.seniority, reign.office, support);
+      return std::tuple(reign.seniority, reign.office, support);
     };
     if (standing(one) != standing(other)) return standing(one) > standing(other);
   }

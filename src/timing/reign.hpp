@@ -35,12 +35,20 @@ struct Reign {
   Dataset leader;
   ReignId predecessor = 0;  ///< the reign that it took over from by order
   bool released = false;    ///< that reign's leader has stood down, so votes for it no longer bind against this one
+  bool failing = false;     ///< none of its leader's links is good enough for a lock, so a backup should take over
+  ShowTime pulsed_at{};     ///< when its latest pulse was sent. It is not on the wire, as a claim's estimate gives it
 
   bool has_time() const { return office >= Office::acting; }
-  /// Led by a stock clock that nobody chose to lead, such as a switch. Only a stock leader's identity serves as an id.
-  bool is_led_by_default() const { return office == Office::acting && id == leader.identity; }
+  /// Only a stock leader's identity serves as an id.
+  bool is_stock() const { return id == leader.identity; }
+  /// Led by a stock clock that nobody chose to lead, such as a switch.
+  bool is_led_by_default() const { return office == Office::acting && is_stock(); }
   bool has_quorum(std::uint16_t voters) const { return 2 * support > voters; }
 };
+
+/// Above zero if a quorum answered `one` clearly more recently than `other`, and below zero for the reverse.
+/// Two reigns may keep different times, so their seniorities can be compared only as ages.
+int compare_ages(const Reign& one, const Reign& other);
 
 /// Under the show's rules the time that the plant has been using wins, and priorities only break ties.
 bool outranks(const Reign& one, const Reign& other, ElectionKind election);

@@ -47,6 +47,7 @@ struct RememberedLink {
 struct LinkMemory {
   std::uint64_t venue = 0;
   std::vector<RememberedLink> links;
+  std::uint64_t completed_replacement = 0;  ///< see Electorate. It holds at any venue
 };
 
 }  // namespace corvane::timing

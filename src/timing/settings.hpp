@@ -87,6 +87,10 @@ struct PortSettings {
   /// To each clock that the show places behind this port.
   std::vector<Cabling> cabling;
   Tie tie = Tie::by_identity;
+
+  // For a spare that has a voter's place: the clock at the far end of that place's cable, and its PTP port number.
+  ClockIdentity far_clock = 0;
+  std::uint16_t far_port = 0;
 };
 
 /// As many as one datagram can name, beside the longest path trace.
@@ -113,6 +117,7 @@ struct Settings {
   std::optional<std::uint16_t> voter;  ///< this clock's place among the voters
   std::uint16_t voters = 0;            ///< how many the show has
   std::uint32_t voter_list = 0;        ///< a digest of who has which place. Another file may list other voters
+  std::uint64_t replacement = 0;       ///< names the apply that gave this voter's place to a spare. Zero if none did
   bool has_devices = false;
   Pledgers pledgers;
 

@@ -134,7 +134,7 @@ void Voice::write_stance(ByteWriter& out, PortId port, LocalTime now, RoundTrip 
   write(out, stance_.path);
   write(out, Reading{life(port), {now.ns}, round_trip, short_venue(settings_.profile)});
   write(out, stance_.claim);
-  write(out, stance_.declaration);
+  write(out, stance_.declaration, now);
 }
 
 void Voice::send(ByteWriter& out, const ptp::Message& message, wire::Ipv4 to) {

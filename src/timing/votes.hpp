@@ -17,6 +17,9 @@ class VoterSet {
 
   void clear();
   void insert(std::uint16_t voter);
+  bool contains(std::uint16_t voter) const {
+    return voter / 8u < bits_.size() && (bits_[voter / 8] >> voter % 8 & 1) != 0;
+  }
 
   /// Adds the voters in `bits`, which start at byte `first`. Any beyond the show's number are left out.
   void merge(std::size_t first, Bytes bits);

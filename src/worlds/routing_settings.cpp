@@ -5,12 +5,14 @@
 #include <memory>
 #include <span>
 
+#include "base/random.hpp"
 #include "show/addresses.hpp"
 #include "show/document.hpp"
 #include "show/identity.hpp"
 #include "show/revise.hpp"
 #include "show/traffic.hpp"
 #include "show/tree.hpp"
+#include "show/voters.hpp"
 #include "worlds/timing_settings.hpp"
 
 namespace corvane::worlds {
@@ -196,6 +198,14 @@ Result<> check_uids(const show::Show& next, const show::Show& file) {
   return {};
 }
 
+/// The box that a spare replaces may still be voting beyond a cut, so the spare must know that it is one.
+void mark_replaced_voters(const show::Show& current, const media::LatencyChange& when, show::Show& next) {
+  for (NodeId id = 0; id < current.nodes.size(); ++id) {
+    if (show::gives_vote_to_spare(current.nodes[id], next.nodes[id]))
+      next.nodes[id].replacement = Random(when.version).fork(when.from.ns).fork(next.nodes[id].uid).next() | 1;
+  }
+}
+
 Result<routing::CompiledShow> compile_revision(Bytes current_document, Bytes file_document,
                                                const media::LatencyChange& when) {
   const Result<show::Show> current = show::from_document(current_document);
@@ -206,6 +216,7 @@ Result<routing::CompiledShow> compile_revision(Bytes current_document, Bytes fil
   }
   Result<show::Show> next = show::revise(*current, *file);
   if (!next) return tl::unexpected(next.error());
+  mark_replaced_voters(*current, when, *next);
   if (next->latency != current->latency) next->latency_change = {when.version, when.from, current->latency};
   return check_uids(*next, *file).map([&] { return compile(std::move(*next)); });
 }

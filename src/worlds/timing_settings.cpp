@@ -88,6 +88,10 @@ timing::PortSettings port_settings(const show::Show& show, NodeId node, LinkId l
   if (port.switches_between == 0 && show.nodes[lower].role == show::Role::network_switch) {
     port.tie = lower == node ? timing::Tie::follow : timing::Tie::serve;
   }
+  if (show.nodes[node].replacement != 0 && lower == node) {
+    port.far_clock = show::identity_of(show.nodes[show.links[link].upper.node]);
+    port.far_port = static_cast<std::uint16_t>(show.links[link].upper.port + 1);
+  }
   return port;
 }
 
@@ -137,6 +141,7 @@ timing::Settings timing_settings(const show::Show& show, NodeId node) {
     std::tie(settings.profile.frame_rate_numerator, settings.profile.frame_rate_denominator) = system_frame_rate(show);
   for (const LinkId link : self.ports) settings.ports.push_back(port_settings(show, node, link));
   if (self.votes()) settings.voter = self.seat;
+  settings.replacement = self.replacement;
   for (const show::Node& other : show.nodes) {
     settings.voters += other.votes();
     if (other.votes()) settings.voter_list += Random(show::identity_of(other)).fork(other.seat).next();

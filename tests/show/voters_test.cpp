@@ -58,6 +58,15 @@ TEST(Voters, HaveAQuorumWithoutAnyDeviceAndWithoutTheLeaderAndOneNetwork) {
   }
 }
 
+TEST(Voters, CannotAllBeRuledOutByTheFile) {
+  const Result<Show> show = parse_show(R"(
+    switch = [{ name = "core" }]
+    grandmaster = [{ name = "gm-{1..2}", switch = "core", voter = false }]
+    device = [{ name = "amp", kind = "amplifier", switch = "core", voter = false }])");
+  ASSERT_FALSE(show);
+  EXPECT_THAT(show.error().message, testing::HasSubstr("no node votes"));
+}
+
 TEST(Voters, StayTheSameThroughAnEditThatAddsGrandmasters) {
   EXPECT_THAT(voters_of(revise(plant(2), plant(3)).value()), UnorderedElementsAre("gm-1", "gm-2", "desk"));
 }

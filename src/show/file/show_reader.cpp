@@ -39,6 +39,9 @@ void check_voters(Table& top, const Show& show) {
       top.reject("\"{}\" is not a boundary clock, so it cannot vote; take away its `voter = true`", node.name);
   }
   const auto voters = std::ranges::count_if(show.nodes, &Node::votes);
+  const auto has = [&](Role role) { return std::ranges::count(show.nodes, role, &Node::role) > 0; };
+  if (voters == 0 && has(Role::grandmaster) && has(Role::device))
+    top.reject("no node votes, so no device could lock; take away a `voter = false`");
   if (voters <= timing::kMostVoters) return;
   top.reject("{} nodes vote, and a ballot holds {}; set `voter = false` on the rest", voters, timing::kMostVoters);
 }

@@ -1,0 +1,11 @@
+# An old `declare-off` came back with a box that had been unplugged
+
+**Seen** A box heard a true declaration and was unplugged. The missing voters came back. Later its stale copy gave a restarted island a quorum of one: two locked halves, 42 µs apart (T1). Or it was merged into a newer declaration, and every lock was lost (T21).
+
+**Cause** A declaration had no age, and serials began again at 1 after a restart.
+
+**Fix** A clock drops its copy after 4 s without a leader that has a quorum, and the age travels with the copy. Each order raises the serial by a random step. Only the latest message of a neighbour that answers can begin a declaration, so a recording cannot.
+
+**Test** `ADeclaration.ThatAnUnpluggedBoxKeptGivesNoQuorumOnceTheVotersHaveBeenBack`, `ADeclaration.IsNotUndoneByABoxThatComesBackWithAnEarlierOne`, `ADeclaration.LapsesWhileNoGrandmasterHasAQuorumAndMayBeGivenAgain`.
+
+**Cost** If the only running grandmaster is away for over about 1.5 s, the plant stays unlocked until the crew gives the order again. A box cannot tell that night from the one above: in both it loses its leader, and later meets a grandmaster that has just started. The checker no longer demands a lock there. The declaration TLV has two more bytes, so older builds cannot read it.

@@ -1,0 +1,13 @@
+# A leader with another list of voters was believed
+
+**Seen** In a split, a grandmaster restarted from an earlier file in which it was the only voter. Devices that knew of three took its word: two locked halves, 33 µs apart.
+
+**Cause** The list was checked for votes, but not for locks.
+
+**Fix** A device or a grandmaster takes no quorum from a leader whose list differs from its own. It still follows that leader and plays. Switches pass the leader's word on as it is.
+
+**Test** `ALeader.WithAnotherListOfVotersGivesNoLock`.
+
+**Cost** A box that starts from a file with other voters is unlocked until a controller gives it the show.
+
+**Open** An island in which the grandmaster and the devices all start from the other file, with empty disks and no controller, knows of no other voters, and locks.

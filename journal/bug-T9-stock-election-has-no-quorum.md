@@ -1,0 +1,13 @@
+# In a stock election two islands both locked, and a restarted grandmaster moved the plant
+
+**Seen** Both sides of a split said locked, at any distance. And a grandmaster that restarted out of reach forced its calendar on the plant when it came back (T9). That had been mended only where its own cables went dark; it still happened behind a silent cut or a cut trunk.
+
+**Cause** A stock election counted no votes, so every leader vouched for its own time, and only datasets were compared.
+
+**Fix** Our clocks vote in a stock election too, wherever our TLVs pass. A new time is provisional, and a lock needs a quorum. Between two leaders of ours the confirmed, backed and more recent time wins first. The best dataset then takes the lead with that time. A leader that serves only stock clocks can get no ballots, and confirms itself as before.
+
+**Test** `AStockElection.LetsOnlyOneSideOfASplitLock`, `AStockElection.KeepsTheRunningTimeWhenAGrandmasterRestartsOutOfReach`.
+
+**Cost** A part with no quorum no longer locks without `declare-off`. With a device off, the first lock comes 2 s later.
+
+**Open** Behind other makers' boundary clocks, or under their grandmasters, two islands can still both say locked. Those clocks drop our TLVs, and no node can tell a dead leader from a cut trunk without a count. Ballots would have to travel outside PTP, as multicast that the switches forward. That is not built.

@@ -1,0 +1,220 @@
+// No vote counts twice, no declaration outlives what it described, and the time in use stays in use.
+#include <fstream>
+
+#include "plant/timing/witness.hpp"
+
+namespace corvane::test {
+namespace {
+
+using enum audit::Promise;
+
+/// The voters are gm-main in the east, and gm-backup and west-desk in the west.
+const std::string kEastAndWest = R"(
+  name = "East and west"
+  switch = [{ name = "east", zone = "east" }, { name = "west", zone = "west", uplink = "east", link = { length_m = 2000 } }]
+  grandmaster = [{ name = "gm-main", switch = "east", priority1 = 100 }, { name = "gm-backup", switch = "west" }]
+  controller = [{ name = "controller", switch = "east" }]
+  device = [{ name = "west-desk", kind = "console", switch = "west", voter = true },
+            { name = "east-{1..2}", kind = "amplifier", switch = "east" },
+            { name = "west-{1..2}", kind = "amplifier", switch = "west" }]
+)";
+
+const std::string kStock = "election = 'stock'\n" + kEastAndWest;
+
+show::Show plant(const std::string& text = kEastAndWest) { return load_show(text, 4ms, show::Voters::few); }
+
+std::string edited(std::string text, std::string_view from, std::string_view to) {
+  return text.replace(text.find(from), from.size(), to);
+}
+
+/// Another version of the show, for a scenario to name.
+class ShowFile {
+ public:
+  explicit ShowFile(const std::string& text) { std::ofstream(path()) << "latency = '4ms'\n" << text; }
+  std::string path() const { return folder_.path() / "other.toml"; }
+
+ private:
+  evidence::Scratch folder_;
+};
+
+bool never_locked(const Rehearsal& run, const std::string& node, Duration from, Duration until) {
+  return std::ranges::count(statuses(run, node, from, until), LockState::locked, &ClockStatus::state) == 0;
+}
+
+TEST(ADeclaration, ThatAnUnpluggedBoxKeptGivesNoQuorumOnceTheVotersHaveBeenBack) {
+  for (const char* away : {"do = 'cut', carrier_down = true", "do = 'freeze'"}) {
+    const Rehearsal run(plant(), fmt::format(R"(
+      duration = "30s"
+      event = [{{ at = "3s", for = "6s", do = "power-off", node = ["gm-backup", "west-desk"] }},
+               {{ at = "4s", do = "declare-off", node = "gm-main" }},
+               {{ at = "8s", for = "10s", {}, node = "east-2" }},
+               {{ at = "14s", do = "cut", link = "west-*.up" }},
+               {{ at = "14s", for = "2s", do = "power-off", zone = "east", except = "east-2" }}])",
+                                             away));
+    EXPECT_TRUE(never_locked(run, "east-1", 16s, 30s)) << away;
+    EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 18s, 30s)) << away;
+  }
+}
+
+TEST(ADeclaration, LapsesWhileNoGrandmasterHasAQuorumAndMayBeGivenAgain) {
+  const Rehearsal run(plant(), R"(
+    duration = "40s"
+    event = [{ at = "3s", do = "power-off", node = ["gm-backup", "west-desk"] },
+             { at = "4s", do = "declare-off", node = "gm-main" }, { at = "8s", for = "5s", do = "power-off", node = "gm-main" },
+             { at = "30s", do = "declare-off", node = "gm-main" }])");
+  EXPECT_TRUE(run.holds({status}));
+  EXPECT_TRUE(never_locked(run, "east-1", 9s, 30s));
+  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 35s, 40s));
+}
+
+TEST(ADeclaration, IsNotUndoneByABoxThatComesBackWithAnEarlierOne) {
+  const Rehearsal run(plant(), R"(
+    duration = "25s"
+    event = [{ at = "3s", do = "power-off", node = "west-desk" }, { at = "4s", do = "declare-off", node = "gm-main" },
+             { at = "7s", for = "11s", do = "cut", node = "east-2", carrier_down = true },
+             { at = "8s", for = "1s", do = "power-off", node = "*", except = ["east-2", "gm-backup", "west-desk"] },
+             { at = "8s", do = "power-off", node = "gm-backup" }, { at = "11s", do = "declare-off", node = "gm-main" }])");
+  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 17s, 25s));
+}
+
+/// With its controller in the west, so that nothing corrects a file in the east.
+const std::string kLedFromTheWest =
+    edited(kEastAndWest, R"("controller", switch = "east")", R"("controller", switch = "west")");
+
+ShowFile with_one_voter() {
+  const std::string text = edited(kLedFromTheWest, R"(, { name = "gm-backup", switch = "west" })", "");
+  return ShowFile(edited(text, "voter = true", "voter = false"));
+}
+
+TEST(ALeader, WithAnotherListOfVotersGivesNoLock) {
+  const ShowFile earlier = with_one_voter();
+  const Rehearsal run(plant(kLedFromTheWest), fmt::format(R"(
+    duration = "15s"
+    event = [{{ at = "4s", do = "cut", link = "west-*.up" }},
+             {{ at = "4s", for = "2s", do = "power-off", node = "gm-main", show = "{}", disk = "empty" }}])",
+                                                          earlier.path()));
+  EXPECT_TRUE(stayed(run, "east-1", LockState::unlocked, 7s, 15s));
+  EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 8s, 15s));
+}
+
+// A whole island that starts from a file with other voters locks by itself, which gives the checker something to find.
+TEST(ADeclaration, ThatWasTrueExcusesNothingOnceTheVotersAreBack) {
+  const ShowFile earlier = with_one_voter();
+  const Rehearsal run(plant(kLedFromTheWest), fmt::format(R"(
+    duration = "20s"
+    event = [{{ at = "0s", for = "6s", do = "power-off", node = "gm-backup" }},
+             {{ at = "4s", do = "declare-off", node = "gm-main" }}, {{ at = "10s", do = "cut", link = "west-*.up" }},
+             {{ at = "10s", for = "1s", do = "power-off", zone = "east", show = "{}", disk = "empty", clock_error = "1ms" }}])",
+                                                          earlier.path()));
+  EXPECT_EQ(run.report().verdict(time), audit::Verdict::broken);
+}
+
+/// The spare has the cables of east-2, and takes the witness's place at 7 s.
+Rehearsal with_a_spare_witness(const std::string& events) {
+  const ShowFile replaced(edited(kEastAndWest, "voter = true", "voter = true, box = 'spare'"));
+  return {plant(), fmt::format(R"(
+    duration = "32s"
+    event = [{{ at = "4s", for = "1s", do = "power-off", node = "east-2", spare = "spare" }},
+             {{ at = "7s", do = "apply-show", file = "{}" }}, {}])",
+                               replaced.path(), events)};
+}
+
+TEST(ASpare, DoesNotVoteWhileTheBoxThatItReplacedMayBeRunning) {
+  const Rehearsal run = with_a_spare_witness(R"({ at = "4s", do = "cut", link = "west-*.up" })");
+  EXPECT_TRUE(never_locked(run, "east-1", 5s, 32s));
+  EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 8s, 32s));
+}
+
+TEST(ASpare, DoesNotVoteOnADeclarationThatTheOldBoxAnswered) {
+  const Rehearsal run = with_a_spare_witness(R"({ at = "3s", do = "declare-off", node = "gm-main" },
+                                                { at = "6.9s", do = "cut", link = "west-*.up" })");
+  EXPECT_TRUE(never_locked(run, "east-1", 8s, 32s));
+}
+
+TEST(ASpare, VotesOnceTheOldBoxIsDeclaredOffAndStillDoesAfterABlackout) {
+  const Rehearsal run = with_a_spare_witness(R"(
+    { at = "4s", do = "power-off", node = "west-desk" }, { at = "12s", do = "declare-off", node = "gm-main" },
+    { at = "17s", do = "power-off", node = "gm-backup" },
+    { at = "17s", for = "1s", do = "power-off", node = "*", except = ["gm-backup", "west-desk"] })");
+  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 26s, 32s));
+}
+
+TEST(ASpare, OnBothCablesOfTheOldBoxVotesAtOnce) {
+  const Rehearsal run(plant(), R"(
+    duration = "16s"
+    event = [{ at = "4s", for = "1s", do = "power-off", node = "west-desk", spare = "spare" },
+             { at = "7s", do = "replace", node = "west-desk" }, { at = "11s", do = "power-off", node = "gm-main" }])");
+  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 13s, 16s));
+}
+
+TEST(ABoxThatReturns, WithAnOlderTimeThatIsAheadDoesNotMoveAPlantThatLacksItsQuorum) {
+  for (const std::string& text : {kEastAndWest, kStock}) {
+    const Rehearsal run(plant(text), R"(
+      duration = "30s"
+      event = [{ at = "7s", for = "13s", do = "cut", node = "east-2", carrier_down = true },
+               { at = "8s", for = "1s", do = "power-off", node = "*", except = "east-2", clock_error = "-60s" },
+               { at = "17s", for = "6s", do = "power-off", node = ["gm-backup", "west-desk"] }])");
+    EXPECT_LT(bump(run, "east-1", 17s, 29s), 10us);
+    EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 28s, 30s));
+  }
+}
+
+TEST(ALeader, WhoseStampsOrCablesGoBadIsReplacedWithinTwoSeconds) {
+  for (const std::string& text : {kEastAndWest, kStock}) {
+    for (const char* fault :
+         {"do = 'bad-stamps', by = '1ms'", "do = 'bad-stamps', by = '20us'", "do = 'jitter', by = '1ms'"}) {
+      const Rehearsal run(plant(text),
+                          fmt::format("duration = '20s'\nevent = [{{ at = '8s', node = 'gm-main', {} }}]", fault));
+      EXPECT_EQ(leaders(run, "east-1", 10s, 20s), std::vector{identity(run, "gm-backup")}) << fault;
+      EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 14s, 20s)) << fault;
+      EXPECT_LT(bump(run, "east-1", 8s, 19s), 5us) << fault;
+      EXPECT_TRUE(run.holds({time})) << fault;
+    }
+  }
+}
+
+TEST(ALeader, IsNotReplacedForTheBackupsBadStampsNorForOneBadCableNorWhenEveryClockIsAsBad) {
+  for (const char* where : {"do = 'bad-stamps', node = 'gm-backup'", "do = 'jitter', link = 'gm-main.red'",
+                            "do = 'bad-stamps', node = '*'"}) {
+    const Rehearsal run(plant(), fmt::format("duration = '12s'\nevent = [{{ at = '5s', by = '20us', {} }}]", where));
+    EXPECT_EQ(leaders(run, "east-1", 4s, 12s), std::vector{identity(run, "gm-main")}) << where;
+  }
+}
+
+TEST(AStockElection, LetsOnlyOneSideOfASplitLock) {
+  const Rehearsal run(plant(kStock), R"(
+    duration = "30s"
+    event = [{ at = "8s", for = "12s", do = "cut", link = "west-*.up" }, { at = "8s", do = "heat", node = "gm-main", ppm = 2 }])");
+  EXPECT_TRUE(run.holds({time}));
+  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 5s, 8s));
+  EXPECT_TRUE(never_locked(run, "east-1", 9s, 20s));
+  EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 12s, 20s));
+  EXPECT_TRUE(run.report().clocks.all_locked_at_end);
+  EXPECT_EQ(status_at(run, "west-1", 29s).grandmaster, identity(run, "gm-main"));
+}
+
+TEST(AStockElection, KeepsTheRunningTimeWhenAGrandmasterRestartsOutOfReach) {
+  for (const char* cut : {"node = 'gm-main', carrier_down = true", "node = 'gm-main'", "link = 'west-*.up'"}) {
+    const Rehearsal run(plant(kStock), fmt::format(R"(
+      duration = "26s"
+      event = [{{ at = "7s", for = "10s", do = "cut", {} }},
+               {{ at = "7s", for = "1s", do = "power-off", {}, clock_error = "2s" }}])",
+                                                   cut, *cut == 'n' ? "node = 'gm-main'" : "zone = 'east'"));
+    EXPECT_LT(bump(run, "west-1", 16s, 25s), 10us) << cut;
+    EXPECT_TRUE(run.report().clocks.all_locked_at_end) << cut;
+  }
+}
+
+TEST(FewVoters, LetTheLastOfFourGrandmastersLockAWholePlant) {
+  const Rehearsal run(plant(R"(
+    switch = [{ name = "core" }]
+    grandmaster = [{ name = "gm-{1..4}", switch = "core" }]
+    device = [{ name = "amp-{1..5}", kind = "amplifier", switch = "core" }])"),
+                      R"(
+    duration = "10s"
+    event = [{ at = "4s", do = "power-off", node = "gm-{1..3}" }])");
+  EXPECT_TRUE(stayed(run, "amp-1", LockState::locked, 8s, 10s));
+}
+
+}  // namespace
+}  // namespace corvane::test
