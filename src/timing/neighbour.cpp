@@ -17,6 +17,13 @@ constexpr double kStockStepNs = 50;
 /// that when no grandmaster reaches it, and every island has one.
 bool is_grandmaster(const Dataset& leader) { return leader < Dataset{.priority1 = 128, .priority2 = 128}; }
 
+/// With room for a bound that is still settling.
+bool holds_a_lock(const Link& link, LocalTime now) {
+  if (!link.is_credible()) return false;
+  const Uncertainty own = link.translate(Estimate{.uncertainty = {.as_of = {PeerTime::never().ns / 2}}}).uncertainty;
+  return own.distance(now + kInterval - own.as_of) + own.surprise <= kLockedNs / 2;
+}
+
 }  // namespace
 
 Neighbour::Neighbour(const Settings& settings, PortId port)
@@ -128,7 +135,9 @@ void Neighbour::measure(const Exchange& exchange) {
     stepped_at_ = exchange.we_received;
   }
   link_.add(exchange);
-  poor_exchanges_ = link_.is_poor(exchange.we_sent) ? poor_exchanges_ + 1 : 0;
+  // A follower leaves its relay when the link recovers, so the link must by then hold a lock from pulse to pulse.
+  const bool poor = link_.is_poor(exchange.we_sent) || (measures_poorly() && !holds_a_lock(link_, exchange.we_sent));
+  poor_exchanges_ = poor ? poor_exchanges_ + 1 : 0;
   unanswered_ = 0;
 }
 
