@@ -28,7 +28,9 @@ struct Phrases {
 Phrases phrases_for(Reason reason, timing::ElectionKind election) {
   const bool stock = election == timing::ElectionKind::stock;
   if (stock && reason == Reason::provisional_time)
-    return {"Clock not set yet", "They play in step, and set their clocks once the switches' time has held for 3 s."};
+    return {"Clock not set yet",
+            "They play in step, and set their clocks once the switches' time has held for 3 s. Behind our own "
+            "switches, most of the voters must be on too, or declared off with `corvane order declare-off`."};
   if (stock && reason == Reason::no_grandmaster) {
     return {"No grandmaster is heard",
             "A switch or another clock with default settings keeps them in step. Bring a grandmaster back. If that "

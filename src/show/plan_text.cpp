@@ -120,12 +120,10 @@ std::string lock_table(const Plan& plan) {
   constexpr std::size_t kMostNames = 9;
   constexpr std::size_t kMostRows = 16;
   std::string text = "Lock\n";
-  if (plan.show.timing.election == timing::ElectionKind::show) {
-    text += fmt::format("  needs a grandmaster and {} of {} voters", plan.voters.size() / 2 + 1, plan.voters.size());
-    text += plan.voters.size() > kMostNames ? "\n" : fmt::format(": {}\n", fmt::join(plan.voters, ", "));
-  } else {
-    text += "  needs no votes in a stock election, so two islands that each have a grandmaster may both say locked\n";
-  }
+  text += fmt::format("  needs a grandmaster and {} of {} voters", plan.voters.size() / 2 + 1, plan.voters.size());
+  text += plan.voters.size() > kMostNames ? "\n" : fmt::format(": {}\n", fmt::join(plan.voters, ", "));
+  if (plan.show.timing.election == timing::ElectionKind::stock)
+    text += "  other makers' grandmasters and boundary clocks count no votes: behind them two islands may both lock\n";
   if (std::ranges::count(plan.show.nodes, Role::grandmaster, &Node::role) == 0)
     return text + "  needs another maker's grandmaster, as the show has none\n";
   text += fmt::format("  {:<56} {}\n", "a failure that costs it", "devices that lose it, of those still on");
