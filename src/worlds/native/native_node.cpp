@@ -274,24 +274,14 @@ Result<physics::Sources> load_sources(show::Show& show, NodeId node, bool is_tol
 }
 
 /// One network is enough. The other is taken up when it comes.
-Result<PerLeg<Interface>> find_interfaces(const PerLeg<std::string>& names, PerLeg<wire::Ipv4> fixed) {
-  PerLeg<Result<Interface>> found{Interface::find(names.red, fixed.red), Interface::find(names.blue, fixed.blue)};
-  if (!found.red && !found.blue)
-    return fail("--red: {}; --blue: {}", found.red.error().message, found.blue.error().message);
-  for (const Leg leg : kLegs) {
-    if (found[leg]) continue;
-    spdlog::warn("it starts on {} alone; --{}: {}", name(other(leg)), name(leg), found[leg].error().message);
-    found[leg] = Interface::named(names[leg], fixed[leg]);
-    if (!found[leg]) return tl::unexpected(found[leg].error());
-  }
-  return PerLeg<Interface>{std::move(*found.red), std::move(*found.blue)};
-}
-
-Result<PerLeg<Descriptor>> claim(const PerLeg<Interface>& interfaces) {
-  Result<Descriptor> red = interfaces.red.claim(Leg::red);
-  Result<Descriptor> blue = interfaces.blue.claim(Leg::blue);
-  if (!red || !blue) return tl::unexpected((red ? blue : red).error());
-  return PerLeg<Descriptor>{std::move(*red), std::move(*blue)};
+Result<Interface> find_interface(Leg leg, const PerLeg<std::string>& names, PerLeg<wire::Ipv4> fixed) {
+  Result<Interface> found = Interface::find(names[leg], fixed[leg]);
+  if (found) return found;
+  const std::string trouble = fmt::format("--{}: {}", name(leg), found.error().message);
+  if (const Result<Interface> rest = Interface::find(names[other(leg)], fixed[other(leg)]); !rest)
+    return fail("{}; --{}: {}", trouble, name(other(leg)), rest.error().message);
+  spdlog::warn("it starts on {} alone; {}", name(other(leg)), trouble);
+  return Interface::named(names[leg], fixed[leg]);
 }
 
 using Sinks = std::vector<std::unique_ptr<evidence::Sink>>;
@@ -320,13 +310,16 @@ Result<> run_as(const worlds::Boot& boot, const OwnShow& own, const Options& opt
   const OwnShow& numbered = options.probe ? options.probe->hardware() : own;
   const show::Show& show = numbered.show;
   const NodeId node = numbered.node;
-  Result<PerLeg<Interface>> interfaces = find_interfaces(options.interfaces, show.nodes[node].addresses);
-  if (!interfaces) return tl::unexpected(interfaces.error());
-  const Result<PerLeg<Descriptor>> claims = claim(*interfaces);
-  if (!claims) return tl::unexpected(claims.error());
+  Result<Interface> red = find_interface(Leg::red, options.interfaces, show.nodes[node].addresses);
+  if (!red) return tl::unexpected(red.error());
+  Result<Interface> blue = find_interface(Leg::blue, options.interfaces, show.nodes[node].addresses);
+  if (!blue) return tl::unexpected(blue.error());
+  const std::array claims{red->claim(Leg::red), blue->claim(Leg::blue)};
+  for (const Result<Descriptor>& claim : claims) {
+    if (!claim) return tl::unexpected(claim.error());
+  }
   const std::size_t frames = ring_frames(show.nodes[node], options);
-  PerLeg<KernelLeg> legs{KernelLeg(Leg::red, std::move(interfaces->red), frames),
-                         KernelLeg(Leg::blue, std::move(interfaces->blue), frames)};
+  PerLeg<KernelLeg> legs{KernelLeg(Leg::red, std::move(*red), frames), KernelLeg(Leg::blue, std::move(*blue), frames)};
   show::Show loaded = show;
   const Result<physics::Sources> sources = load_sources(loaded, node, own.is_told());
   if (!sources) return tl::unexpected(sources.error());
