@@ -10,7 +10,10 @@ rename was still given the old stream.
 heard no node. No queued edit is issued while the show is in doubt. Resolving a queued request's names again was tried
 and dropped: the log and the evidence had already recorded its first meaning.
 
-**Test.** `plant.ShowEdits.AnEmptyStoreDoesNotPatchTheStreamThatOnceHadTheName`, and
+`GET /show` and the other listings answer 503 for as long, and while the first nodes report. They had served the old file.
+
+**Test.** `routing.Recovery.AnEmptyStoreThatHasHeardNobodyDoesNotVouchForItsFile`,
+`plant.ShowEdits.AnEmptyStoreDoesNotPatchTheStreamThatOnceHadTheName`, and
 `NorDoesItPatchThatStreamAtAReceiverThatMissedTheRename`.
 
 **Cost.** Those waits. After any start, an edit waits up to 150 ms for the nodes to report. An edit that was accepted

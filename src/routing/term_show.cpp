@@ -83,7 +83,10 @@ tl::expected<void, Rejection> Term::check_ready(const ApplyShow& apply, LocalTim
 /// Whether a node may yet show that the store lacks an edit of the show.
 bool Term::may_lack_names(LocalTime now) const {
   if (!show_server_.lag().empty()) return true;
-  return !show_server_.has_listened(now) && !std::ranges::all_of(stations_, &Station::reconciled);
+  const bool first_are_reporting = show_server_.poll_ends() != LocalTime::never();
+  const bool is_listening =
+      !show_server_.has_listened(now) || first_are_reporting || !show_server_.names_wait_for(now).empty();
+  return is_listening && !std::ranges::all_of(stations_, &Station::reconciled);
 }
 
 /// Whether a node that is about to be heard may know a name that the store does not, or a request that used it.

@@ -104,6 +104,16 @@ TEST_F(Recovery, AnEmptyOlderOrCorruptStoreCatchesUpAndUndoesNothing) {
   EXPECT_THAT(desk().leadership().trouble, HasSubstr("corrupt"));
 }
 
+TEST_F(Recovery, AnEmptyStoreThatHasHeardNobodyDoesNotVouchForItsFile) {
+  model.controller().cut = {true, true};
+  reboot_with(model.controller(), {});
+  model.run_for(2s);
+  EXPECT_TRUE(desk().may_have_old_show());
+  model.controller().cut = {};
+  model.run_for(1s);
+  EXPECT_FALSE(desk().may_have_old_show());
+}
+
 TEST_F(Recovery, AnEditWaitsUnnumberedUntilTheStoreHasCaughtUp) {
   model.node(0).cut = {true, true};
   reboot_with(model.controller(), older_store);
