@@ -13,3 +13,12 @@ lock unless the host is starved, and no bound may fall short.
 `test_clocks_between_machines_lock_truly_though_their_stamps_are_read_late` demands the locks.
 
 **Cost.** A new field, `overdue`, in each of the report's `violations`. On a starved host the test takes longer.
+
+Four fleets at once and four busy loops, on four cores of a machine that was loaded besides:
+
+| Build | Passed | The failures |
+|---|---|---|
+| First | 7 of 8 | [Samples played twice](bug-silent-output-repeats-samples-in-a-later-place.md), a bug of the product |
+| Second | 15 of 16 | The last gaps of a machine that stopped just before the others went unreported ([C7](bug-C7-no-last-turn-to-report-gaps.md)) |
+| With the first mended | 30 of 32 | The same |
+| With both mended | 48 of 48 | The last 16 also ran the sibling and the three planted faults, which all passed |
