@@ -7,7 +7,7 @@ another apply followed at once (K5).
 
 **Fix.** The stored show keeps the last apply's parts, so a retry is proved again, and a version that builds on an apply answers
 for it. That left the retry of any earlier apply. The show now also lists the applies that had been acknowledged when the last
-was made. One that was still pending then, or that the log had already lost, is still `superseded` on a retry.
+was made. One that the log had lost by then counts if its receivers have proved their tables. Any other is still `superseded` on a retry.
 
 **Test.** `ShowEdits.AnApplyThatIsRetriedAfterALossOfTheStoreReachesTheReceiverThatWasAway`,
 `ShowEdits.AReplacementThatAnApplyFollowsAtOnceIsAcknowledged`,

@@ -395,6 +395,8 @@ void Ledger::acknowledge_orphans() {
 }
 
 bool Ledger::owes_receipts() const {
+  // An armed change can overwrite a request with no further version, while no controller runs.
+  if (!record_.receipts.empty() && std::ranges::any_of(record_.table.cues, &Cue::scheduled)) return true;
   return std::ranges::any_of(record_.receipts, [&](const Receipt& it) { return !took(it.request); });
 }
 
@@ -641,6 +643,8 @@ bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Resul
     awaited.settled = next.version;
     awaited.revision = revision_;
   }
+  const bool only_receipts = next.feeds == record_.table.feeds && next.cues.size() == record_.table.cues.size();
+  same_routes_ = {only_receipts ? oldest_with_same_routes() : next.version, next.version};
   archive_.relieve(next);
   next.describe_sources(plant_.source_of());
   hold(std::move(next));

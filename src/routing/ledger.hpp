@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/key_value.hpp"
@@ -86,7 +87,8 @@ class Ledger {
   /// What is known here of a request, even if it is not in the table yet.
   std::optional<Receipt> receipt(RequestKey request) const { return receipt(request, record_.table); }
 
-  /// Keeps a request's outcome. That is worth a version of its own only if the table has not met the request.
+  /// Keeps a request's outcome. That is worth a version of its own only if the table has not met the request, or is
+  /// armed.
   void note(const Receipt& receipt);
 
   /// Whether the table has open receipts that an earlier leader may have left.
@@ -136,6 +138,9 @@ class Ledger {
   const Plant::Device& device() const { return device_; }
   const Table& table() const { return record_.table; }
   TableId id() const { return id_; }
+  Version oldest_with_same_routes() const {
+    return same_routes_.second == id_.version ? same_routes_.first : id_.version;
+  }
   const Archive& archive() const { return archive_; }
   const Table& saved_table() const { return saved_.table; }
   TableId saved_id() const { return saved_.id; }
@@ -194,6 +199,7 @@ class Ledger {
   std::optional<Table> set_aside_;  ///< the table that lost the last fork, until it is saved
   std::optional<Table> untold_fork_;
   bool has_orphans_ = false;
+  std::pair<Version, Version> same_routes_;  ///< the first and the last of a run of versions that changed no route
   Snapshot saving_;
   Snapshot saved_;
 };

@@ -269,7 +269,8 @@ ListedRoute Station::list(const Feed& feed, LocalTime now) const {
   const Status& status = *session.status();
   const auto playing = std::ranges::find(status.playing, feed, &Playing::feed);
   if (playing == status.playing.end()) return listed(Standing::pending, status.time ? kSwitching : kNoShowTime);
-  if (ledger.awaited().empty() && status.synced != ledger.id().version) {
+  if (ledger.awaited().empty() &&
+      (status.synced < ledger.oldest_with_same_routes() || status.synced > ledger.id().version)) {
     return listed(Standing::pending,
                   status.disk_trouble.empty() ? "it has not saved its table yet" : status.disk_trouble);
   }

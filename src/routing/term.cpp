@@ -189,6 +189,7 @@ Reply Term::submit(const Request& request, LocalTime now) {
   auto plan = check(request, now);
   if (!plan) return reject(request, digest, plan.error(), now);
   Operations& operations = plan->operations;
+  if (operations.empty()) return answer_without_receivers(request, digest, plan->is_cut_short, now);
   Reply accepted{.id = request.id, .at = operations.begin()->second.ticket.at};
   std::vector<std::size_t> devices;
   for (const auto& [device, operation] : operations) devices.push_back(device);

@@ -90,6 +90,7 @@ class Term {
   tl::expected<Plan, Rejection> check(const Request& request, LocalTime now) const;
   std::optional<Reply> earlier_answer(const Request& request, std::uint64_t digest, LocalTime now);
   Reply reject(const Request& request, std::uint64_t digest, const Rejection& rejection, LocalTime now);
+  Reply answer_without_receivers(const Request& request, std::uint64_t digest, bool is_cut_short, LocalTime now);
   void attend_refusals(LocalTime now);
   void note(std::size_t device, const Receipt& receipt, LocalTime now);
   void tell_newcomers(const std::string& scene, const Operations& operations, LocalTime now);
@@ -109,6 +110,7 @@ class Term {
   Reply apply(const Request& request, std::uint64_t digest, LocalTime now);
   Reply await_apply(const Request& request, std::uint64_t digest, LocalTime now);
   void follow(CompiledShow next, StoredShow stored, LocalTime now);
+  bool has_acknowledged_apply(RequestKey request, LocalTime now) const;
   bool may_know_name(LocalTime now) const;
   tl::expected<void, Rejection> check_unheard(const Plant& next, const ApplyShow& apply) const;
   void note_misfit(Station& station);

@@ -122,10 +122,23 @@ tl::expected<Term::Plan, Rejection> Term::check(const Request& request, LocalTim
     for (auto& [device, operation] : plan.operations)
       operation.ticket = {.request = key, .emergency = request.emergency};
   }
+  const auto took_effect = [&](std::size_t device) {
+    const std::optional<Receipt> receipt = stations_[device].ledger.receipt(key);
+    return receipt && receipt->outcome == Outcome::acknowledged;
+  };
   if (plan.operations.empty())
-    return tl::unexpected(
-        Rejection{Refusal::none, "an earlier try was taken by a receiver that has since been removed"});
+    plan.is_cut_short = !tries.reached_all || !std::ranges::all_of(tries.devices, took_effect);
   return plan;
+}
+
+/// Every receiver that took the first try has since been removed from the show.
+Reply Term::answer_without_receivers(const Request& request, std::uint64_t digest, bool is_cut_short, LocalTime now) {
+  const RequestKey key = key_of(request.id);
+  Reply told{.id = request.id, .receivers = {{std::string(Progress::kTheShow)}}};
+  history_.add({std::move(told), show_time(now), request.who, describe(request), digest});
+  end_apply({key}, is_cut_short ? Outcome::superseded : Outcome::acknowledged,
+            is_cut_short ? "its receivers have been removed from the show" : "", now);
+  return std::get<Reply>(events_.emplace_back(*reply(key, now)));
 }
 
 /// A refusal is said only once the devices hold it too, so that no late copy takes effect after the store is lost.

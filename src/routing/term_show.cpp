@@ -235,6 +235,19 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
   return Proposal{std::move(*next), std::move(change.operations)};
 }
 
+/// The last apply, if the log has lost it, counts when all that its retry would wait for is so already.
+bool Term::has_acknowledged_apply(RequestKey request, LocalTime now) const {
+  const StoredShow& stored = *show_server_.stored();
+  if (std::ranges::count(stored.acknowledged, request) > 0) return true;
+  if (const History::Entry* entry = history_.find(request)) return entry->reply.outcome == Outcome::acknowledged;
+  if (stored.recent.empty() || stored.recent.back() != request || !apply_waits_for(now).empty()) return false;
+  return std::ranges::all_of(stored.parts, [&](const AppliedPart& part) {
+    const auto is_its = [&](const Station& station) { return station.ledger.device().uid == part.receiver; };
+    const auto station = std::ranges::find_if(stations_, is_its);
+    return station != stations_.end() && station->ledger.took(request) && station->has_proved_table();
+  });
+}
+
 Reply Term::apply(const Request& request, std::uint64_t digest, LocalTime now) {
   const RequestKey key = key_of(request.id);
   std::vector<RequestKey> recent = show_server_.stored()->recent;
@@ -257,10 +270,7 @@ Reply Term::apply(const Request& request, std::uint64_t digest, LocalTime now) {
   StoredShow stored{proposal->next.uid, show_server_.next_version(show_time(now)), proposal->next.document,
                     std::move(recent)};
   for (const RequestKey earlier : stored.recent) {
-    const History::Entry* entry = history_.find(earlier);
-    if ((entry && entry->reply.outcome == Outcome::acknowledged) ||
-        std::ranges::count(show_server_.stored()->acknowledged, earlier) > 0)
-      stored.acknowledged.push_back(earlier);
+    if (has_acknowledged_apply(earlier, now)) stored.acknowledged.push_back(earlier);
   }
   for (auto& [device, operation] : proposal->operations)
     stored.parts.push_back({plant_.devices[device].uid, std::move(operation)});

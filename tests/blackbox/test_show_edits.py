@@ -209,8 +209,9 @@ def test_an_acknowledged_apply_stays_so_after_another_and_a_loss_of_the_store(tm
 
         assert eventually(lambda: apply("first", 2)) == eventually(lambda: apply("second", 3)) == "acknowledged"
         plant.fault("power-off", "node=control", "for=300ms", "disk=empty")
-        sleep(1)
-        assert eventually(lambda: apply("first", 2)) == eventually(lambda: apply("second", 3)) == "acknowledged"
+        sleep(4)
+        for name, channels in (("third", 4), ("first", 2), ("second", 3)):
+            assert eventually(lambda: apply(name, channels)) == "acknowledged", name
 
 
 @pytest.mark.rig

@@ -244,6 +244,16 @@ TEST_F(Words, AnAcknowledgedPatchStaysSoThoughItIsOverwrittenOnlyAfterTheStoreWa
   EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 2)}));
 }
 
+TEST_F(Words, AnAcknowledgedPatchStaysSoThoughAnArmedChangeOverwritesItWhileTheStoreIsAway) {
+  ask(timed(2s, {add(0, 4, 2)}));
+  const Request patch = request(add(0, 4, 1));
+  ask(patch);
+  model.controller().power_off();
+  model.run_for(2s);
+  lose_the_store();
+  EXPECT_EQ(ask(patch).outcome, Outcome::acknowledged);
+}
+
 TEST_F(Words, ASupersededPatchStaysSoThoughAnotherHasPutTheSameRouteBack) {
   model.silent_streams = {1};
   const Request patch = request(add(0, 4, 1));
