@@ -31,6 +31,7 @@ Duration Electorate::lifetime() const { return kLifetime + 4 * settings_.profile
 void Electorate::declare(LocalTime now) {
   update(now);
   open(std::max(declaration_.serial, lapsed_) + 1 + random_.next() % kLargestStep, now, now);
+  ordered_ = declaration_.serial;
 }
 
 void Electorate::open(std::uint32_t serial, LocalTime renewed_at, LocalTime now) {

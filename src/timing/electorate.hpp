@@ -46,6 +46,11 @@ class Electorate {
   void update(LocalTime now);
 
   std::uint16_t size() const { return in_force_ ? in_force_->size() : settings_.voters; }
+
+  /// True if the order was given to this clock, and no voter has answered it. Only one clock can have that word from
+  /// the crew, so it stands for the quorum until a voter returns.
+  bool stands_alone() const { return in_force_ && in_force_->size() == 0 && ordered_ == declaration_.serial; }
+
   const Declaration& declaration() const { return declaration_; }
 
   /// False for a spare while the box that it replaced may still be voting.
@@ -68,7 +73,8 @@ class Electorate {
   Declaration declaration_;
   std::optional<LocalTime> grew_at_;  ///< while the declaration is not yet in force
   std::optional<VoterSet> in_force_;
-  std::uint32_t lapsed_ = 0;  ///< the serial of the last declaration that lapsed here
+  std::uint32_t ordered_ = 0;  ///< the serial of the last declaration that was made here
+  std::uint32_t lapsed_ = 0;   ///< the serial of the last declaration that lapsed here
   std::uint64_t completed_replacement_ = 0;
 };
 

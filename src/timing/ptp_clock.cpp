@@ -292,7 +292,9 @@ void PtpClock::count_votes(LocalTime now) {
     ballot_grew_ = poll_.gather(election_.claim(), ports_, now) && counting;
     return;
   }
-  election_.take_votes(poll_.count(election_.claim(), electorate_.size(), ports_, now), now);
+  Poll::Result votes = poll_.count(election_.claim(), electorate_.size(), ports_, now);
+  if (electorate_.stands_alone()) votes.confirmed = now;
+  election_.take_votes(votes, now);
 }
 
 void PtpClock::talk(bool pulse, LocalTime now) {

@@ -162,6 +162,32 @@ TEST(AnApply, ThatLeavesNoMajorityOfTheVotersIsRefused) {
   expect_locked_together(run, 11s);
 }
 
+class AnAddedBackup : public testing::Test {
+ protected:
+  /// The show's only voter dies at 7 s.
+  static Rehearsal with(std::string_view events) {
+    const std::string first = edited({{R"(, { name = "gm-2", switch = "stage" })", ""}});
+    const std::string more = edited({{"grandmaster = [", R"(grandmaster = [{ name = "gm-3", switch = "core" }, )"}});
+    return play(first, {more}, 26,
+                fmt::format(R"({}{{ at = "7s", for = "13s", do = "power-off", node = "gm-1" }}, {})", kApply, events));
+  }
+};
+
+TEST_F(AnAddedBackup, GivesALockOnceTheOnlyVoterIsDeclaredOffAndKeepsItWhenThatReturns) {
+  const Rehearsal run = with(R"({ at = "7s", for = "13s", do = "power-off", node = "gm-3" },
+    { at = "11s", do = "declare-off", node = "gm-2" })");
+  EXPECT_NE(status_at(run, "amp", 10s).state, LockState::locked);
+  expect_locked_together(run, 19s);
+  expect_locked_together(run, 25s);
+  EXPECT_TRUE(run.holds({Promise::time, Promise::slew}));
+}
+
+TEST_F(AnAddedBackup, ThatOnlyHeardOfTheOrderGivesNoLockOnItsSideOfASplit) {
+  const Rehearsal run = with(R"({ at = "11s", do = "declare-off", node = "gm-2" },
+    { at = "14s", do = "cut", link = "stage-*.up" })");
+  EXPECT_NE(status_at(run, "desk", 19s).state, LockState::locked);
+}
+
 TEST(AnApply, ThatRemovesTheControllerWhichTakesItIsRefused) {
   const Rehearsal run = play(edited({}), {edited({{R"("control")", R"("another")"}})}, 6, kApply);
   EXPECT_EQ(outcomes(run), std::vector{Outcome::refused});
