@@ -1,6 +1,7 @@
 // What a controller works from: one version of the show, with all that follows from it.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <string>
 #include <vector>
@@ -36,6 +37,18 @@ struct CompiledShow {
   media::LatencyChange latency_change{};
   wire::Marks marks{};
   std::function<SwitchSettings(NodeId)> switch_settings_of{};  ///< but for the version
+
+  /// The switch of the present show that `member` is, if any. A switch that was removed and added again has a new uid
+  /// in the show, and goes on speaking under its first.
+  const Member* switch_behind(const Member& member) const {
+    if (member.role != Member::Role::network_switch) return nullptr;
+    if (!member.removed) return &member;
+    for (const Member& other : members) {
+      if (other.role != member.role || other.removed) continue;
+      if (std::ranges::count(other.names, member.names.front()) > 0) return &other;
+    }
+    return nullptr;
+  }
 
   /// Becomes `next`, but for the positions in Plant::devices.
   void follow(CompiledShow next) {

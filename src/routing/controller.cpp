@@ -67,7 +67,7 @@ void Controller::index_show() {
     KeyServer::Member& speaker = speakers[member.uid];
     // Where addresses are not fixed the switches are other makers', and have no keys.
     speaker.is_optional = member.is_undescribed || (sends_beacons_ && member.role == Member::Role::network_switch);
-    speaker.is_removed = member.removed;
+    speaker.is_removed = member.removed && !show_.switch_behind(member);
     for (const std::string& name : member.names) speaker.holders.push_back(controls ? kControllers : holder_of(name));
   }
   key_server_.set_members(speakers);

@@ -17,10 +17,11 @@ void SwitchServer::follow(ShowVersion version) {
   if (std::exchange(version_, version) == version) return;
   std::map<Uid, Entry> before = std::exchange(switches_, {});
   for (const Member& member : show_.members) {
-    if (member.role != Member::Role::network_switch || member.removed || !show_.switch_settings_of) continue;
+    const Member* present = show_.switch_behind(member);
+    if (!present || !show_.switch_settings_of) continue;
     Entry& entry = switches_[member.uid] = std::move(before[member.uid]);
-    entry.name = member.names.front();
-    entry.settings = show_.switch_settings_of(member.node);
+    entry.name = present->names.front();
+    entry.settings = show_.switch_settings_of(present->node);
     const std::uint64_t digest = digest_of(encode(entry.settings));
     if (std::exchange(entry.digest, digest) != digest) entry.changed_in = version;
     entry.settings.version = version;

@@ -188,6 +188,13 @@ TEST_F(AnAddedBackup, ThatOnlyHeardOfTheOrderGivesNoLockOnItsSideOfASplit) {
   EXPECT_NE(status_at(run, "desk", 19s).state, LockState::locked);
 }
 
+TEST(ASwitch, ThatWasRemovedAndAddedAgainIsGivenNewKeys) {
+  const std::string more = edited({{"switch = [", R"(switch = [{ name = "foyer", uplink = "core" }, )"}});
+  const Rehearsal run = play(more, {edited({}), more}, 16, std::string(kApply) + R"(
+    { at = "6s", do = "apply-show", file = "2.toml" }, { at = "8s", do = "change-keys" })");
+  EXPECT_EQ(status_at(run, "foyer-red", 15s).state, LockState::locked);
+}
+
 TEST(AnApply, ThatRemovesTheControllerWhichTakesItIsRefused) {
   const Rehearsal run = play(edited({}), {edited({{R"("control")", R"("another")"}})}, 6, kApply);
   EXPECT_EQ(outcomes(run), std::vector{Outcome::refused});
