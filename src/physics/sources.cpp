@@ -24,8 +24,9 @@ Result<std::shared_ptr<const Source>> source_of(const show::Stream& stream, medi
 
 }  // namespace
 
-Result<Sources> Sources::load(const show::Show& show) {
+Result<Sources> Sources::load(const show::Show& show, std::uint32_t plant_id) {
   Sources sources(show);
+  sources.plant_id_ = plant_id;
   for (const show::Stream& stream : show.streams) {
     const media::Format& format = stream.media.format;
     const auto alike = std::ranges::find_if(

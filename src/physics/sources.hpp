@@ -15,14 +15,17 @@ namespace corvane::physics {
 /// Read once at start-up and never changed, so one serves every node of a process.
 class Sources {
  public:
-  /// Fails when a stream's WAV file cannot be used.
-  static Result<Sources> load(const show::Show& show);
+  /// Fails when a stream's WAV file cannot be used. `plant_id` is that of the plant's keys.
+  static Result<Sources> load(const show::Show& show, std::uint32_t plant_id = 0);
 
   std::size_t count() const { return kind_of_.size(); }
   const media::Format& format(StreamId stream) const { return kind(stream).format; }
   const media::Cadence& cadence(StreamId stream) const { return kind(stream).cadence; }
 
   const evidence::StreamNumbers& numbers() const { return numbers_; }
+
+  /// For an SSRC as it is in a packet.
+  StreamId stream_sent_as(std::uint32_t ssrc) const { return numbers_.of(ssrc ^ plant_id_); }
 
   void render(StreamId stream, media::PacketNumber packet, media::SampleTime stamp, MutableBytes content) const {
     kind(stream).source->render(stream, packet, stamp, content);
@@ -45,6 +48,7 @@ class Sources {
   std::vector<Kind> kinds_;
   std::vector<std::uint32_t> kind_of_;  ///< by StreamId
   evidence::StreamNumbers numbers_;
+  std::uint32_t plant_id_ = 0;
 };
 
 }  // namespace corvane::physics

@@ -4,9 +4,9 @@ import json
 import stat
 
 import pytest
-from live import eventually
+from live import RIG, eventually
 from patching import add, patchable, show_file
-from product import QUIET, as_file, corvane, key_file, rehearse
+from product import CLUB, QUIET, as_file, corvane, key_file, rehearse
 
 GOOD = "8c1f5e0b7a9d4e63b2f0a7c5d913e84f6b20c7d1a5e9384f0d6b72c1e8a94f35"
 
@@ -68,3 +68,10 @@ def test_a_running_plant_follows_its_key_file_and_each_node_keeps_the_new_key_th
             plant.fault("power-off", f"node={node}", "for=200ms")
         eventually(lambda: json.loads(plant.ask("key", "status", "--json").stdout).get("waiting_for") == [])
         assert api.patch(add("keys", "wedge-3"), wait_ms=14000).status == 200
+
+
+@pytest.mark.parametrize("world", [pytest.param(["--sim"], id="sim"), pytest.param(RIG, id="rig", marks=pytest.mark.rig)])
+def test_a_cut_in_a_plant_with_keys_excuses_what_it_took(tmp_path, world):
+    night = 'duration = "5s"\nevent = [{ at = "4s", for = "200ms", do = "cut", node = "stage-array", traffic = "audio" }]'
+    run = rehearse(tmp_path, CLUB, night, *world, "--key", key_file(tmp_path))
+    assert json.loads((run.out / "report.json").read_text())["promises"]["play"] == "held"

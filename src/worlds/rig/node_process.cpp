@@ -366,7 +366,7 @@ Result<> run_node(Descriptor inherited, const worlds::OpenOffice& open_office) {
   });
   if (!shows) return tl::unexpected(shows.error());
   show::Show* const show = &shows->hardware;
-  const Result<physics::Sources> sources = physics::Sources::load(*show);
+  const Result<physics::Sources> sources = physics::Sources::load(*show, briefing.options.keys.plant_id);
   if (!sources) return tl::unexpected(sources.error());
   const Result<SharedMemory> commons = SharedMemory::map(Descriptor(briefing.commons));
   if (!commons) return tl::unexpected(commons.error());
