@@ -105,6 +105,7 @@ tl::expected<Term::Plan, Rejection> Term::check(const Request& request, LocalTim
   if (tries.reached_all)
     std::erase_if(plan.operations,
                   [&](const auto& each) { return std::ranges::count(tries.devices, each.first) == 0; });
+  std::erase_if(plan.operations, [&](const auto& each) { return plant_.devices[each.first].removed; });
   for (const std::size_t device : tries.devices) {
     if (plant_.devices[device].removed) continue;
     Operation lost{Lost{}, {.request = key, .emergency = request.emergency}};
