@@ -32,7 +32,7 @@ class Claim {
       if (touched.empty()) continue;
       std::tie(feed.first, feed.end) = std::pair(hull(touched).lower(), hull(touched).upper());
       adds = true;
-      if (!step_.after.is_certain(feed) || may_be_unknown(feed)) continue;
+      if (!step_.after.is_certain(feed) || may_be_unknown(feed) || may_have_met_another(feed)) continue;
       const std::string stream = hearing_.show.name_of(feed.stream);
       const std::vector<Feed> forms = forms_of(feed);
       if (forms.empty()) continue;
@@ -56,6 +56,21 @@ class Claim {
     if (!request_.is_apply() || request_.settled.contains(rack_.node)) return false;
     return contains(rack_.intent.store_behind(), step_.may.ns) &&
            !contains(change_made_by(hearing_, request_, rack_.node).file_routes().allowing(feed), feed.outputs());
+  }
+
+  /// An armed swap or delay acts on the route of its time. A change that came close to that time, and touched these
+  /// outputs or may have, is listed after it and yet may have come first.
+  bool may_have_met_another(const Feed& feed) const {
+    const auto edits = request_.edits.find(rack_.node);
+    const auto is_relative = [](const evidence::Edited& edit) {
+      return edit.verb == routing::Verb::swap || edit.verb == routing::Verb::delay;
+    };
+    if (!request_.head.ahead || edits == request_.edits.end() || std::ranges::none_of(edits->second, is_relative))
+      return false;
+    return std::ranges::any_of(rack_.intent.steps(), [&](const Step& other) {
+      return other.request && other.request != &request_ && other.may >= step_.may && other.may <= request_.closed &&
+             (other.touched.empty() || intersects(other.touched, feed.outputs()));
+    });
   }
 
   /// What may stand for `feed`. None if it need not have played.

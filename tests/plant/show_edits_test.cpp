@@ -797,6 +797,14 @@ TEST_F(ShowEdits, AnArmedPatchLeavesAloneTheRouteThatAnApplyAddsWhileItWaits) {
   EXPECT_EQ(ends_playing(run, "wedge"), (Names{"dj", "talkback"}));
 }
 
+TEST_F(ShowEdits, AnArmedSwapKeepsTheDelayThatItsOutputIsGivenJustBeforeItsTime) {
+  const Rehearsal run =
+      play(R"({ at = "3s", do = "swap-route", node = "amp", stream = "talkback", output = 1, in = "2s" },
+    { at = "4.8s", do = "delay-route", node = "amp", output = 1, delay = "1ms" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(run.facts<evidence::RouteStarted>("amp").back().delay_samples, 48);
+}
+
 TEST_F(ShowEdits, AnArmedSwapDoesNotBringBackAStreamThatAnApplyHasRemoved) {
   write("less.toml", kNoTalkback);
   const Rehearsal run = play(
