@@ -11,7 +11,7 @@ ROOMY = $(shell [ $(JOBS) -ge 8 ] && echo yes)
 BUILT = --no-print-directory --assume-old=everything
 SOURCES = $(shell find src tests $(wildcard bench) -name '*.[ch]pp')
 
-.PHONY: corvane everything packages install deb demo test lint tidy unit blackbox realtime soak defects audit fuzz sanitize format clean
+.PHONY: corvane everything packages install deb demo test lint tidy unit blackbox realtime soak defects audit promises fuzz sanitize format clean
 ifndef SIDE_BY_SIDE
 .NOTPARALLEL:
 endif
@@ -74,6 +74,9 @@ soak: everything
 
 audit: corvane
 	cd tests/audit && CORVANE_VOTERS=devices CORVANE=$(abspath $(BUILD))/corvane $(PYTHON) -m outside all
+
+promises: corvane
+	cd tests/audit && CORVANE=$(abspath $(BUILD))/corvane $(PYTHON) -m promises all
 
 # Instrumented builds, by clang: build-address (with undefined behaviour, and libFuzzer's counters) and build-thread.
 $(BUILD)-%/build.ninja: | packages

@@ -1,0 +1,230 @@
+"""Episodes of overlapping faults, with calm between. No episode takes both copies of anything that was acknowledged."""
+import time
+
+from .shows import WITNESS, ZONES
+
+DEVICES = list(ZONES)
+MIXES = {
+    "routes": ["store"] * 4 + ["devices"] * 3 + ["network", "blackout"],
+    "time": ["split", "split", "blackout", "survivors", "leader", "asymmetry", "asymmetry", "declare_off", "network"],
+    "mixed": ["store", "store", "devices", "devices", "network", "split", "blackout", "survivors", "leader",
+              "asymmetry", "declare_off"],
+    "pairs": ["blackout_and_store", "blackout_and_disks", "split_and_store", "split_and_disks", "leader_and_store"],
+    "calm": ["network"],
+}
+
+
+class Faults:
+    reaches_disks = True
+
+    def __init__(self, night, mix):
+        self.night, self.crew, self.mix, self.rng, self.spares = night, night.crew, mix, night.rng("faults"), 0
+
+    def fault(self, do, lasts=None, **keys):
+        words = [do] + [f"{key}={value}" for key, value in keys.items()] + [f"for={lasts:.2f}s"] * bool(lasts)
+        reply = self.night.command("fault", *words)
+        assert "targets" in reply, (words, reply)
+        self.episode["events"].append({"words": words, **reply})
+        self.until = max(self.until, reply["at_s"] + (lasts or 0))
+
+    def wait(self, more=0):
+        self.night.sleep(self.until + more - self.night.now)
+
+    def lasts(self):
+        return self.rng.uniform(0.3, 3)
+
+    def other_file(self, *more):
+        """A file that was applied some time, or is yet to be."""
+        return self.night.shows.file(self.rng.choice([0, self.rng.randint(0, self.crew.version), *more]))
+
+    def damage(self, name, count):
+        """Inverts so many bytes in a row, in the files of a node that is off."""
+        self.night.sleep(0.2)
+        for path in (self.night.folder / "disks").glob(name + "*" * name.endswith(".db")):
+            data = bytearray(path.read_bytes())
+            if len(data) > 200 and "corrupt" not in path.name:
+                at = self.rng.randrange(100, len(data))
+                data[at:at + count] = bytes(255 - byte for byte in data[at:at + count])
+                path.write_bytes(data)
+                self.episode["events"].append({"words": ["damage", path.name, str(at)], "at_s": self.night.now})
+
+    def stop(self, node, lasts):
+        """A fault that leaves the disk alone."""
+        harm = self.rng.choice(["freeze", "cut", "control", "power-off", "power-off"])
+        if harm == "control":
+            self.fault("cut", lasts, node=node, traffic="control", **self.rng.choice([{}, {"direction": "up"}]))
+        elif harm == "power-off":
+            self.fault(harm, lasts, node=node, show=self.other_file(*["draft"] * (node not in DEVICES)))
+        else:
+            self.fault(harm, lasts, node=node)
+
+    def store(self):
+        rng, night, lasts, disk = self.rng, self.night, self.lasts(), self.rng.choice(["older", "empty"])
+        for device in rng.sample(DEVICES, rng.choice([0, 1, 2, 4])):
+            self.stop(device, lasts + rng.uniform(0.5, 4))
+        night.sleep(rng.choice([0, 0.5]))
+        self.episode["store"], corrupt = disk, rng.random() < 0.2 and self.reaches_disks and lasts > 1
+        if night.etcd:
+            night.restore_etcd(disk)
+        for name in night.shows.controllers if not night.etcd or rng.random() < 0.6 else ():
+            self.fault("power-off", lasts, node=name, show=self.other_file("draft"),
+                       disk="kept" if night.etcd or corrupt else disk)
+            if corrupt and not night.etcd:
+                self.damage(f"{name}.db", 600)
+            if rng.random() < 0.3:
+                self.fault("cut", lasts + rng.uniform(0.5, 2.5), node=name, traffic="control")
+        if rng.random() < 0.25:
+            night.sleep(lasts + rng.uniform(0.1, 1))
+            self.fault("power-off", 0.3, node=night.shows.controllers[0], show=self.other_file("draft"))
+
+    def devices(self):
+        rng, spared = self.rng, None
+        if self.night.etcd and rng.random() < 0.5:
+            self.night.harm_etcd_member(rng)
+        if rng.random() < 0.5:
+            self.stop(rng.choice(self.night.shows.controllers), self.lasts() + rng.uniform(0, 2))
+        for device in rng.sample(DEVICES, rng.randint(1, 3)):
+            harm = rng.choice(["stop", "older", "older", "empty", "empty", "foreign", "spare", "damage"])
+            if harm == "spare" and not spared and self.night.edits:
+                self.spares, spared = self.spares + 1, device
+                self.fault("power-off", self.lasts(), node=device, spare=f"spare-{self.spares}")
+            elif harm == "damage" and self.reaches_disks:
+                self.fault("power-off", 1 + self.lasts(), node=device)
+                self.damage(f"{device}.disk", 1)
+                continue
+            elif harm in ("stop", "spare", "damage"):
+                self.stop(device, self.lasts())
+                continue
+            else:
+                self.fault("power-off", self.lasts(), node=device, disk=harm, show=self.other_file())
+            self.episode["lost"].append(device)
+        if spared:
+            self.replace(spared)
+
+    def replace(self, device):
+        self.wait(1.2)
+        self.episode["spare"] = device
+        for _ in range(30):
+            words = ["box", "replace", self.night.shows.names[self.crew.version][device], f"spare-{self.spares}"]
+            if self.crew.ask("replace", "command", words, {})["outcome"] in ("acknowledged", None):
+                break
+            self.night.sleep(0.5)
+
+    def network(self):
+        """Nothing here takes a packet from both networks."""
+        rng, lasts = self.rng, self.lasts() + 2
+        leg, other = rng.sample(["red", "blue"], 2)
+        zone, harm = rng.choice(["near", "far"]), rng.choice(["cut", "switch", "turns", "skew", "replay", "loss"])
+        if harm == "turns":
+            self.fault("loss", lasts, link=f"{zone}-{leg}.up", traffic="audio", pattern="x.")
+            self.fault("loss", lasts, link=f"{zone}-{other}.up", traffic="audio", pattern=".x")
+        elif harm == "switch":
+            self.fault(rng.choice(["power-off", "freeze"]), lasts, node=f"{rng.choice([zone, 'core'])}-{leg}")
+        elif harm == "replay":
+            self.fault("replay", lasts, link=f"{zone}-{leg}.up", after=rng.choice(["3ms", "400ms", "1500ms"]))
+        elif harm == "loss":
+            self.fault(rng.choice(["loss", "corrupt"]), lasts, link=f"{zone}-{leg}.up", share=0.3)
+        else:
+            self.fault("cut", lasts, link=f"{zone}-{leg}.up")
+            if harm == "skew":
+                self.fault("delay", lasts, link=f"{zone}-{other}.up", traffic="audio", by="1900us")
+
+    def split(self):
+        rng, lasts = self.rng, self.lasts() + self.rng.choice([0, 4])
+        self.fault("cut", lasts, link="far-{red,blue}.up", **rng.choice([{}, {}, {"traffic": "timing"}]))
+        if rng.random() < 0.4:
+            self.fault("power-off", self.lasts(), node=rng.choice(["gm-1", "gm-2", WITNESS]),
+                       clock_error=rng.choice(["3ms", "-2s"]))
+
+    def blackout(self):
+        """Show time is founded afresh, often earlier than it was."""
+        self.fault("power-off", self.lasts(), node="*", clock_error=self.rng.choice(["-1h", "-5s", "-5s", "3s", "0s"]))
+
+    def blackout_with(self, losers):
+        """Some nodes come back from it with another disk and another file, and some devices come back late."""
+        rng, lasts, error = self.rng, self.lasts(), self.rng.choice(["-1h", "-1h", "-5s", "-20s", "3s"])
+        late = rng.sample([each for each in DEVICES if each not in losers], rng.choice([0, 1, 2]))
+        self.fault("power-off", lasts, node="*", clock_error=error,
+                   **{"except": "{" + ",".join([*losers, *late, "gm-1"]) + "}"})
+        self.fault("power-off", lasts + rng.choice([0, 0, 2]), node="gm-1", clock_error=error)
+        for node in late:
+            self.fault("power-off", lasts + rng.uniform(1, 6), node=node, clock_error=error)
+        for node, disk in losers.items():
+            self.fault("power-off", lasts + rng.choice([0, 0, 1.5]), node=node, disk=disk, clock_error=error,
+                       show=self.other_file(*["draft"] * (node not in DEVICES)))
+
+    def blackout_and_store(self):
+        disk = self.episode["store"] = self.rng.choice(["older", "empty"])
+        self.blackout_with({name: "kept" if self.night.etcd else disk for name in self.night.shows.controllers})
+        if self.night.etcd:
+            self.night.restore_etcd(disk)
+
+    def blackout_and_disks(self):
+        self.episode["lost"] = self.rng.sample(DEVICES, self.rng.randint(1, 4))
+        self.blackout_with({name: self.rng.choice(["older", "older", "empty"]) for name in self.episode["lost"]})
+
+    def split_and_store(self):
+        self.fault("cut", self.lasts() + 4, link="far-{red,blue}.up")
+        self.night.sleep(self.rng.choice([0, 1.5]))
+        self.store()
+
+    def split_and_disks(self):
+        self.fault("cut", self.lasts() + 2, link="far-{red,blue}.up")
+        self.devices()
+
+    def leader_and_store(self):
+        self.fault("power-off", self.lasts() + 2, node="gm-*", clock_error=self.rng.choice(["-1h", "0s"]))
+        self.store()
+
+    def survivors(self):
+        lasts = self.lasts()
+        self.fault("cut", lasts + self.rng.uniform(1, 6), link="far-{red,blue}.up")
+        self.fault("power-off", lasts, zone="near", clock_error=self.rng.choice(["2ms", "37ms", "-300ms", "-1h"]))
+        self.wait(3)
+        self.crew.order("set-clock")
+
+    def leader(self):
+        self.fault(self.rng.choice(["power-off", "freeze", "cut"]), self.lasts() + 2, role="grandmaster")
+
+    def asymmetry(self):
+        rng, lasts = self.rng, self.lasts() + 3
+        node, legs = rng.choice(["far", *DEVICES]), rng.choice([["red"], ["blue"], ["red", "blue"]])
+        links = [f"far-{leg}.up" if node == "far" else f"{node}.{leg}" for leg in legs]
+        if node != "far" and rng.random() < 0.5:
+            self.fault("power-off", 0.5, node=node, disk="empty")
+            self.episode["lost"].append(node)
+        by, direction = rng.choice(["3us", "50us", "50us", "400us"]), rng.choice(["up", "down"])
+        for link in links:
+            self.fault("delay", lasts, link=link, traffic="timing", by=by, direction=direction)
+        if len(legs) == 1 and rng.random() < 0.6:
+            self.night.sleep(2)
+            self.fault("cut", lasts - 2, link=f"far-{'blue' if legs == ['red'] else 'red'}.up")
+
+    def declare_off(self):
+        """The declaration is true. Once the voters are back, a split must leave one side unlocked."""
+        self.fault("power-off", 4.5, node="{gm-1," + WITNESS + "}")
+        self.night.sleep(1.5)
+        self.crew.order("declare-off", "gm-2")
+        self.wait(self.rng.uniform(2.5, 4))
+        self.fault("cut", 5, link="far-{red,blue}.up")
+
+    def reconciled(self):
+        status = self.crew.http("GET", "/status")[1]
+        return status.get("show_confirmed") and all(
+            each["reconciled"] and (each["heard_ms_ago"] or 0) < 1200 for each in status["devices"])
+
+    def run(self):
+        night = self.night
+        while night.working(3):
+            self.until, kind = night.now, self.rng.choice(MIXES[self.mix])
+            self.episode = {"kind": kind, "begin": time.monotonic(), "events": [], "lost": []}
+            night.record["episodes"].append(self.episode)
+            getattr(self, kind)()
+            self.wait(1.2)
+            self.episode["end"] = time.monotonic()
+            while not self.reconciled() and night.now < self.until + 20 and not night.over:
+                night.sleep(0.2)
+            self.episode["stuck"] = night.now >= self.until + 20
+            night.sleep(1.5)
+            self.episode["settled"] = time.monotonic()
+            night.sleep(self.rng.uniform(0.2, 1.5))
