@@ -19,3 +19,7 @@ Its two allowances for a slewing output are gone.
 `test_two_times.py` the late and early outputs' recordings, with planted gaps that are one packet too long.
 
 **Cost.** The distance plus 2 ms of sound at a late output, and a pause of the distance at an early one. A new gap cause, a new alarm, and a new field in a route's statistics.
+
+**Checked.** An independent reader played 900 nights with distances of 1 to 450 ms either way, latencies up to 500 ms, video, delays, two routes of one stream, edits amid the move,
+and loss, skew, replays and freezes. The sound held. Foreign streams and `mute` were not tried. The checker had two faults, both mended: any gap soon after a move was excused, and the gaps
+of a route that had just ended were booked to its successor. See [the review](test-changes-checker.md).

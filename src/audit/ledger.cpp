@@ -55,6 +55,13 @@ bool Ledger::has_played(const evidence::RouteStarted& route) const {
   return whole.sounds_like(part) && whole.first <= part.first && part.end <= whole.end;
 }
 
+bool Ledger::is_of_ended_route(const media::Gap& gap) const {
+  const auto holds_it = [&](const Spell& spell) {
+    return contains(packets_of(spell.units), Span{gap.first, gap.first + gap.packets});
+  };
+  return !spells_.empty() && std::any_of(spells_.begin(), spells_.end() - 1, holds_it);
+}
+
 void Ledger::stop(media::SampleTime from) {
   if (spells_.empty()) return;
   Span& units = spells_.back().units;
@@ -168,7 +175,7 @@ void Ledger::judge(const Delivery& delivery) {
 
   complain(Promise::gaps, judged_until_, gaps_.settle(gaps, delivery.packets.upper()),
            "reported as a gap that did not happen");
-  if (!gaps.empty()) unbroken_from_ = last(gaps) + 1;
+  if (const Spans breaks = gaps - moves_; !breaks.empty()) unbroken_from_ = last(breaks) + 1;
   forget_before(played_, units.upper());
   forget_before(near_deadline_, units.lower());
   forget_before(late_, delivery.packets.upper());
@@ -201,11 +208,21 @@ Spans Ledger::excused_by_two_times(const Delivery& delivery, const Spans& gaps) 
   if (excused.empty() || cadence_.is_video()) return excused;
   for (const Span gap : gaps) {
     const TrueTime at = time_of(gap.lower(), judged_until_);
-    if (!sounded_until(gap.lower(), gaps) || !books_.excuses.only_renumbering_near(delivery, at)) continue;
+    if (!sounded_until(gap.lower(), gaps - moves_) || !books_.excuses.only_renumbering_near(delivery, at)) continue;
     const std::int64_t right = cadence_.packets_in(books_.hearing.right_shift(stream_, receiver_, at + playout_));
-    const std::int64_t distance = std::abs(right - shift_before(gap.lower() * units_per_packet_));
-    const std::int64_t move = distance > 0 ? distance + cadence_.packets_in(kMovePause) : 0;
-    excused -= Span{std::min(gap.lower() + move, gap.upper()), gap.upper()};
+    const std::int64_t early_by = right - shift_before(gap.lower() * units_per_packet_);
+    const auto next = shifts_.lower_bound(gap.lower() * units_per_packet_);
+    // A late output skips only under its new stamps, and so before the first sound in their ledger.
+    const bool may_skip = is_sequel_ && next == std::next(shifts_.begin());
+    const std::int64_t distance = early_by > 0 || may_skip ? std::abs(early_by) : 0;
+    // All the gaps since the output took its present place share one allowance.
+    const std::int64_t placed = next == shifts_.begin() ? 0 : std::prev(next)->first / units_per_packet_;
+    const Span lately{std::max(placed, gap.lower() - cadence_.packets_in(kThroughout)), gap.lower()};
+    const std::int64_t spent = static_cast<std::int64_t>(count(moves_ & lately));
+    const std::int64_t move = distance > 0 ? distance + cadence_.packets_in(kMovePause) - spent : 0;
+    const media::PacketNumber end = std::clamp(gap.lower() + move, gap.lower(), gap.upper());
+    moves_ += Span{gap.lower(), end};
+    excused -= Span{end, gap.upper()};
   }
   return excused;
 }

@@ -51,6 +51,9 @@ class Ledger {
   /// Whether what it first played included all that `route` puts on its outputs.
   bool has_played(const evidence::RouteStarted& route) const;
 
+  /// Whether the gap lies in one of the routes before the last.
+  bool is_of_ended_route(const media::Gap& gap) const;
+
   bool is_done() const { return judged_until_ >= last_stamp_ && life_heard_; }
   std::optional<TrueTime> first_played() const { return first_played_; }
 
@@ -107,6 +110,7 @@ class Ledger {
   Spans played_;                                 ///< in units, and not judged yet
   Spans late_;                                   ///< in packets
   std::map<std::int64_t, std::int64_t> shifts_;  ///< in packets, from each unit at which the output's shift changed
+  Spans moves_;  ///< the packets that the output was allowed to lose as it moved, which do not count as breaks
   std::deque<SingledOut> singled_out_;
   GapAccount gaps_;
   media::PacketNumber shared_packet_ = -1;  ///< the last that two routes both reported

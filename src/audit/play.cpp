@@ -69,7 +69,10 @@ void PlayJudge::hear(const Testimony& testimony) {
             });
           },
           [&](const evidence::RouteRenumbered& route) { renumber(testimony, route); },
-          [&](const media::Gap& gap) { with_ledger(gap, [&](Ledger& to) { to.report(at, gap); }); },
+          [&](const media::Gap& gap) {
+            if (Ledger* former = ledger_before_move(testimony, gap)) return former->report(at, gap);
+            with_ledger(gap, [&](Ledger& to) { to.report(at, gap); });
+          },
           [&](const media::RouteStats& stats) { with_ledger(stats, [&](Ledger& to) { to.count_deliveries(stats); }); },
           [&](const evidence::ReadyTally& tally) { books_.ready.add(tally.ready, tally.packets); },
           [&](const auto&) { books_.excuses.hear(testimony); },
@@ -107,6 +110,15 @@ void PlayJudge::renumber(const Testimony& testimony, const evidence::RouteRenumb
   if (!former) return;
   ledger_of(testimony, route.output, route.stream)->continue_from(former.mapped(), route);
   superseded_.emplace_back(key, std::move(former.mapped()));
+}
+
+/// A route that has ended may report its last gaps after its successor has moved, and so under the stamps of before.
+Ledger* PlayJudge::ledger_before_move(const Testimony& testimony, const media::Gap& gap) {
+  if (gap.cause == media::GapCause::realigned) return nullptr;
+  const Key key{testimony.node, testimony.life, gap.output, gap.stream};
+  const auto former = std::ranges::find_if(
+      superseded_, [&](const auto& each) { return each.first == key && each.second.is_of_ended_route(gap); });
+  return former == superseded_.end() ? nullptr : &former->second;
 }
 
 void PlayJudge::note_remnant(const Testimony& testimony, const evidence::RouteStarted& started) {

@@ -35,6 +35,7 @@ class PlayJudge {
   void learn(const evidence::Described& described);
   void hear_patch(const Testimony& testimony);
   void stop(const Testimony& testimony, media::OutputId output, media::SampleTime from);
+  Ledger* ledger_before_move(const Testimony& testimony, const media::Gap& gap);
   void note_remnant(const Testimony& testimony, const evidence::RouteStarted& started);
   void renumber(const Testimony& testimony, const evidence::RouteRenumbered& route);
   void close(const Key& key, Ledger& ledger);

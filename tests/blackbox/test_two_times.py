@@ -426,6 +426,36 @@ def test_an_output_that_moves_may_lose_the_distance_and_2_ms_and_no_more(request
     assert re.search(rf"{node} output 1 \(main\): 1 packet owed", forged.check().stdout)
 
 
+def lose_packets(forged, node, first, packets):
+    """They are not played, and their gap is duly reported. Of two runs with those stamps, it takes the later."""
+    start, end = first * 48, (first + packets) * 48
+    run = [run for run in played(forged, node, MAIN, 11) if run[9] < start and end < run[9] + run[8]][-1]
+    forged.add(node, run[0] - 1, *run[1:8], run[9] + run[8] - end, end, run[10] + end - run[9], *run[11:])
+    forged.add(node, run[0] - 1, "gap", MAIN, run[4], first, packets, "lost")
+    run[0], run[8] = run[0] - 2, start - run[9]
+
+
+@pytest.mark.parametrize("night, node", [("sounded_across", "far-amp-4"), ("late", "far-amp-1")])
+@pytest.mark.parametrize("later", [-200, 200], ids=["before", "after"])
+def test_an_output_that_moves_has_that_allowance_only_once(request, tmp_path, night, node, later):
+    forged = Forgery(request.getfixturevalue(night), tmp_path)
+    gaps = [each for each in forged.find(node, "gap") if each[6] == "realigned"]
+    lose_packets(forged, node, gaps[0][4] + later, 3)
+    assert re.search(rf"{node} output 1 \(main\): \d packets? owed", forged.check().stdout)
+
+
+def test_a_route_that_has_ended_may_report_its_gaps_after_the_next_has_moved(tmp_path):
+    more = """
+      { at = "12300ms", do = "delay-route", node = "far-amp-1", output = 1, delay_samples = 48 },
+      { at = "11s", for = "2s", do = "loss", node = "far-amp-1", traffic = "media", pattern = "x........." },
+    ]"""
+    run = play(tmp_path, LATE.replace("150ms", "240ms").removesuffix("]") + more, listened=())
+    [moved] = records(run, "far-amp-1", "restamped")
+    skipped = range(int(moved[5]) // 48, int(moved[4]) // 48)
+    gaps = [each for each in records(run, "far-amp-1", "gap") if int(each[0]) > int(moved[0])]
+    assert any(int(gap[4]) in skipped and gap[6] == "lost" for gap in gaps)
+
+
 def test_an_output_that_moves_excuses_no_gap_on_another_route(sounded_across, tmp_path):
     forged = Forgery(sounded_across, tmp_path)
     [gap] = [each for each in forged.find("far-amp-4", "gap") if each[6] == "realigned"]
