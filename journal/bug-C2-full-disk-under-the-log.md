@@ -12,3 +12,5 @@ it and ignores failures.
 
 **Cost.** One more thread. Lines are lost, without a count, while the log cannot be written. A crash loses the lines
 that were still queued. A program whose reader has stalled takes up to 2 s longer to end.
+
+**Checked.** An independent reader ran 750 commands that end with an error on a loaded host, 150 of them at the lowest priority, and some with a closed or full output. None lost its message or hung.

@@ -7,3 +7,5 @@
 **Fix.** It is given only until a life's first show time, or a box's first in this show.
 
 **Test.** `test_check.py::test_a_device_that_drops_its_show_time_with_no_power_cut_still_owes_its_sound`. **Cost.** None.
+
+**Checked.** An independent reader read the rule, which is only stricter, and saw no false alarm from it in 600 nights of the swarm.

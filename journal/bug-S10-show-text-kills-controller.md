@@ -13,3 +13,7 @@ only that many are compared for a suggestion. A chain has 255 switches at most, 
 `ShowFile.AChainOfSwitchesThatPtpCannotCrossIsRefused`.
 
 **Cost.** None for a show that could run.
+
+**Checked.** An independent reader tried 24 more texts. None crashed the parser, got past the count of dots, or took over 130 MiB.
+
+**Open.** The TOML parser's time still grows with the square of the number of tables: 4 MB of dotted keys take 7 s, and 3 MB of nested `[[a.a]]` over 10 s. No fix was tried.

@@ -16,3 +16,5 @@ follows a redirection only to an address in `--controller`, or in the `--peers` 
 **Cost.** An earlier build cannot start these members again, since they remember the new addresses. The first start on
 old disks takes a few seconds more. With tokens, a standby that has no `--peers` is not followed unless `--controller`
 names the leader too.
+
+**Checked.** An independent reader ran two controllers with a `TMPDIR` of 80, 81 and 200 letters, a relative one, and one with spaces, commas, colons and percent signs; it held, and left nothing behind.

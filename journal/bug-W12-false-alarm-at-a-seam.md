@@ -7,3 +7,5 @@
 **Fix.** Two routes may each report a packet that they share. A third report still breaks `gaps`.
 
 **Test.** `test_changeover.py::test_a_packet_that_two_routes_share_may_be_reported_by_each_and_no_more`. **Cost.** None.
+
+**Checked.** An independent reader read the rule and ran its planted third report; it held.

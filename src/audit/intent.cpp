@@ -12,6 +12,11 @@ namespace {
 using evidence::Deed;
 using routing::Outcome;
 
+/// The open steps are replayed at every turn. With more than these, that work would grow with their square. So a new
+/// step is then only added, and those that come into force within the wait share one replay.
+constexpr std::ptrdiff_t kMostAlwaysReplayed = 100;
+constexpr Duration kLongestReplayWait = 100ms;
+
 bool is_scheduled(const Intent::Step& step) { return step.request && step.request->head.ahead; }
 
 /// A recall keeps the scene as it was when armed. The scene can change after a withdrawal, or before a retry.
@@ -278,19 +283,29 @@ void Intent::work_out_stages(Table table) {
   }
 
   auto open = steps_.begin();  // the first whose part may yet change
-  for (const TrueTime now : turns) {
+  auto next = open;            // the first that `present` lacks
+  Table present;
+  TrueTime replay_by = TrueTime::never();
+  for (auto turn = turns.begin(); turn != turns.end(); ++turn) {
+    const TrueTime now = *turn;
     while (open != steps_.end() && (open->must == TrueTime::never() ? open->may : open->must) <= now) {
       take(*open++, table, now);
     }
-    Table present = table;
-    for (auto step = open; step != steps_.end() && step->may <= now; ++step) take(*step, present, now);
+    if (std::ranges::count(steps_, now, &Step::must) > 0) replay_by = std::min(replay_by, now + kLongestReplayWait);
+    const bool is_due = std::next(turn) == turns.end() || *std::next(turn) > replay_by;
+    if (is_due || next - open <= kMostAlwaysReplayed) {
+      present = table;
+      next = open;
+      replay_by = TrueTime::never();
+    }
+    for (; next != steps_.end() && next->may <= now; ++next) take(*next, present, now);
     ever_ += present;
     for (auto& [recall, forms] : scenes_met_) {
       const bool waits = recall->first_asked <= now && now <= recall->accepted + recall->head.ahead.value_or(0ns);
       const auto share = present.scenes.find(recall->head.scene);
       if (waits && share != present.scenes.end()) forms += share->second.patch;
     }
-    asked_[now] = std::move(present.patch);
+    asked_[now] = present.patch;
   }
 }
 

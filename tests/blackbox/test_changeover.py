@@ -1,9 +1,11 @@
 """Live patching keeps its promises through a changeover, and the checker names each violation that is planted."""
 
+import subprocess
+
 import pytest
 from forgery import SECOND, Forgery, stamp_at
 from live import RIG, eventually, running
-from product import CLUB, REPOSITORY, Run, rehearse
+from product import CLUB, CORVANE, REPOSITORY, Run, rehearse
 from turn_probe import clean_turns
 from test_check import assert_names
 
@@ -142,6 +144,51 @@ def test_an_armed_change_that_never_happens_though_an_edit_came_near_its_time(tm
     on_output_2 = [r for r in forged.records("wedge-2") if r[1] in ("started", "played", "stats", "gap") and r[2] == 1]
     forged.remove("wedge-2", on_output_2)
     assert_names(forged, ack="bass had not begun on output 2", play="route was not running", gaps="fell silent")
+
+
+SMALL = """name = "Small"
+latency = "4ms"
+switch = [{ name = "core" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+controller = [{ name = "control", switch = "core" }]
+device = [{ name = ["desk", "guest"], kind = "console", switch = "core" }, { name = "amp", kind = "amplifier", switch = "core", outputs = 4 }]
+stream = [{ name = "mix", from = "desk", channels = 1 }, { name = "click", from = "desk", channels = 1 }]
+route = [{ stream = "mix", to = "amp", output = 1 }]
+"""
+MOVED = SMALL.replace('"click", from = "desk"', '"click", from = "guest"')
+
+
+def test_a_route_that_was_made_ready_for_a_cue_and_never_sounded_breaks_no_promise(tmp_path):
+    (tmp_path / "moved.toml").write_text(MOVED)
+    scenario = """duration = "9s"
+        event = [{ at = "5s", do = "add-route", node = "amp", output = 2, stream = "click", in = "2s" },
+                 { at = "6970ms", do = "apply-show", file = "moved.toml" }]"""
+    run = rehearse(tmp_path, SMALL, scenario, "--sim")
+    run.assert_holds("play", "gaps", "ack")
+    forged = Forgery(run, tmp_path)
+    made_ready, sounded = ({each[4] for each in forged.find("amp", word, 6) if each[2] == 1} for word in ("started", "played"))
+    assert len(made_ready) == 2 and len(sounded) == 1
+
+
+def test_the_checker_finishes_though_a_receiver_is_away_through_many_edits_cues_and_applies(tmp_path):
+    """It needs a few seconds of processor time. When every open request was replayed at every turn, it needed minutes."""
+    show, moved = (text.replace("channels = 1", "channels = 4") for text in (SMALL, MOVED))
+    scenario = """duration = "30s"
+        event = [{ at = "2s", for = "23s", do = "power-off", node = "amp" },
+                 { at = "3s", do = "edit-routes", node = "amp", every = "83ms", times = 240 },
+                 { at = "3.1s", do = "add-route", node = "amp", in = "1s", every = "1s", times = 20 },
+                 { at = "3.2s", do = "apply-show", file = "moved.toml", every = "4s", times = 5 },
+                 { at = "5.2s", do = "apply-show", file = "show.toml", every = "4s", times = 5 },
+                 { at = "24.9s", do = "add-route", node = "amp", output = 1, stream = "click", delay_samples = 0 }]"""
+    for name, text in ("show", show), ("moved", moved), ("night", scenario):
+        (tmp_path / f"{name}.toml").write_text(text)
+    command = "prlimit", "--cpu=75", CORVANE, "rehearse", "show.toml", "night.toml", "--sim", "--threads=1", "--out=out"
+    done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+    forged = Forgery(Run(tmp_path / "out", 0, done.stdout, done.stderr), tmp_path)
+    forged.find("control", "edit", 24.9)[0][-1] = 7
+    assert "click had not begun" in forged.check().stdout
 
 
 def test_an_armed_change_may_come_early_by_true_time_but_not_by_show_time(tmp_path):
