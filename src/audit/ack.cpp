@@ -59,16 +59,18 @@ class Claim {
   }
 
   /// An armed swap or delay acts on the route of its time. A change that came close to that time, and touched these
-  /// outputs or may have, is listed after it and yet may have come first.
+  /// outputs or may have, is listed after it and yet may have come first. One that only waits for its sample can be
+  /// overtaken in that way by an armed change alone.
   bool may_have_met_another(const Feed& feed) const {
     const auto edits = request_.edits.find(rack_.node);
     const auto is_relative = [](const evidence::Edited& edit) {
       return edit.verb == routing::Verb::swap || edit.verb == routing::Verb::delay;
     };
-    if (!request_.head.ahead || edits == request_.edits.end() || std::ranges::none_of(edits->second, is_relative))
-      return false;
+    const bool waits = request_.head.ahead || request_.reply.stamp;
+    if (!waits || edits == request_.edits.end() || std::ranges::none_of(edits->second, is_relative)) return false;
     return std::ranges::any_of(rack_.intent.steps(), [&](const Step& other) {
       return other.request && other.request != &request_ && other.may >= step_.may && other.may <= request_.closed &&
+             (request_.head.ahead || other.request->head.ahead) &&
              (other.touched.empty() || intersects(other.touched, feed.outputs()));
     });
   }
