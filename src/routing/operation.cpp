@@ -91,15 +91,14 @@ Result<Change> check_unarmed(const std::string& scene, const Table& table) {
               cue->id);
 }
 
-Cue cue_of(const Operation& operation, const Change& change, const Table& table) {
+Cue cue_of(const Operation& operation, const Change& change) {
   const Ticket& ticket = operation.ticket;
   const auto* recall = std::get_if<RecallScene>(&operation.deed);
   Cue cue{*ticket.at, ticket.scheduled, ticket.request,
           change,     operation.id,     recall && ticket.scheduled ? recall->name : ""};
-  // Only a scheduled cue can come before one for the earliest safe sample: all other changes wait for that.
-  const bool may_be_overtaken = ticket.scheduled || std::ranges::any_of(table.cues, &Cue::scheduled);
+  // Even a cue for the earliest safe sample may be overtaken, by a later request that is armed for sooner.
   const auto* steps = std::get_if<Steps>(&operation.deed);
-  if (steps && may_be_overtaken && is_relative(operation)) cue.steps = steps->list;
+  if (steps && is_relative(operation)) cue.steps = steps->list;
   return cue;
 }
 
@@ -215,7 +214,7 @@ void enact(const Operation& operation, const Change& change, Table& table) {
     table.withdrawn.push_back(*withdrawal);
   } else if (!ticket.at) {
     apply(change, table.feeds);
-  } else if (Cue cue = cue_of(operation, change, table); !change.cleared.empty() || !cue.steps.empty()) {
+  } else if (Cue cue = cue_of(operation, change); !change.cleared.empty() || !cue.steps.empty()) {
     table.cues.insert(std::ranges::upper_bound(table.cues, *ticket.at, {}, &Cue::at), std::move(cue));
   }
   if (ticket.parts == 0) return close_receipt(table.recent, {ticket.request});

@@ -170,6 +170,17 @@ def test_a_route_that_was_made_ready_for_a_cue_and_never_sounded_breaks_no_promi
     assert len(made_ready) == 2 and len(sounded) == 1
 
 
+def test_a_delay_that_waits_for_its_sample_keeps_the_stream_that_a_cue_brought_meanwhile(tmp_path):
+    scenario = """duration = "8s"
+        event = [{ at = "5s", do = "delay-route", node = "amp", output = 1, delay_samples = 100, together = true },
+                 { at = "5010ms", do = "add-route", node = "amp", output = 1, stream = "click", in = "100ms" }]"""
+    run = rehearse(tmp_path, SMALL, scenario, "--sim")
+    streams_and_delays = [(each[4], each[6]) for each in Forgery(run, tmp_path).find("amp", "started")]
+    assert streams_and_delays == [(0, 0), (1, 0), (1, 100)]
+    assert run.report["requests_acknowledged"] == 2
+    run.assert_holds("play", "gaps", "ack")
+
+
 def test_the_checker_finishes_though_a_receiver_is_away_through_many_edits_cues_and_applies(tmp_path):
     """It needs a few seconds of processor time. When every open request was replayed at every turn, it needed minutes."""
     show, moved = (text.replace("channels = 1", "channels = 4") for text in (SMALL, MOVED))
