@@ -516,7 +516,7 @@ TEST_F(ShowEdits, AnApplyThatIsNotAcknowledgedYetGivesWayToAnAcknowledgedOneThat
       { at = "3s", for = "6.5s", do = "cut", node = ["gm", "desk", "wedge"], traffic = "control" },
       { at = "3s", for = "100ms", do = "power-off", node = ["control", "amp"], disk = "empty" },
       { at = "8s", do = "power-off", node = "amp" },
-      { at = "8.5s", do = "apply-show", file = "fill.toml" })");
+      { at = "8.5s", do = "apply-show", file = "fill.toml", remove_routes = true })");
     EXPECT_EQ(ends_playing(run, "wedge"), Names{"click"}) << restart;
     EXPECT_TRUE(played_throughout(run, "wedge")) << restart;
   }
