@@ -92,6 +92,17 @@ bool makes_void(const Operation& later, const Operation& earlier, std::span<cons
          std::ranges::none_of(between, stands_between);
 }
 
+/// The last requests of a history that did not fail. Refusals may have pushed them all onto a page, which will do if it
+/// is not too old for an archive that ends at `furthest` to have kept.
+std::vector<RequestKey> last_requests(const Table& table, const Archive& archive, PageNumber furthest,
+                                      std::size_t devices) {
+  std::vector<RequestKey> requests = not_failed(table.recent, devices);
+  for (PageNumber end = archive.end(); requests.empty() && end > 0 && end + Archive::kMostPages > furthest; --end) {
+    for (const Page& page : archive.pages(end - 1, end)) requests = not_failed(page.requests, devices);
+  }
+  return requests;
+}
+
 bool can_settle(const Awaited& awaited, const Table& table) {
   const bool needs_version = awaited.verdict == Outcome::pending || awaited.ticket.parts > 0;
   return needs_version && awaited.settled == 0 && !table.cue(awaited.ticket.request);
@@ -151,6 +162,15 @@ bool Ledger::take_first_table(bool was_provisional) {
   return true;
 }
 
+bool Ledger::keep_only_parts_of(const std::vector<RequestKey>& applies) {
+  const std::size_t dropped = std::erase_if(record_.queued, [&](const Operation& operation) {
+    if (operation.ticket.show == 0 || std::ranges::count(applies, operation.ticket.request) > 0) return false;
+    turn_away(operation.ticket, Outcome::superseded, kOutOfDate);
+    return true;
+  });
+  return dropped > 0;
+}
+
 void Ledger::abandon(const std::string& reason) {
   // The receiver may be armed for it, or may have carried it out.
   const auto table_may_tell = [&](const Ticket& ticket) { return (ticket.at || ticket.parts > 0) && !device_.removed; };
@@ -200,6 +220,7 @@ bool Ledger::load(Bytes stored) {
     }
     saved_ = {found->table, found->table.id()};
     record_.unacknowledged = std::move(found->unacknowledged);
+    record_.in_service_under = found->in_service_under;
   }
   record_.receipts = std::move(found->receipts);
   if (found->fingerprint != plant_.fingerprint(found->streams)) return true;
@@ -223,6 +244,12 @@ void Ledger::note_held(TableId theirs) {
   if (theirs == id_) in_service_ = id_.version;
 }
 
+bool Ledger::note_earlier_leader(std::uint64_t life) {
+  if (in_service_ || life == 0 || life != record_.in_service_under) return false;
+  in_service_ = 0;
+  return true;
+}
+
 /// Whether a request of the table may have been acknowledged, or has been seen to reach the device.
 bool Ledger::counts(RequestKey request) const {
   const auto is_its = [&](const Awaited& awaited) {
@@ -236,14 +263,15 @@ bool Ledger::counts(RequestKey request) const {
 void Ledger::meet(const Table& theirs, const std::vector<Page>& pages) {
   Archive their_archive(device_.uid);
   their_archive.merge(pages);
-  const bool they_have_more =
-      std::ranges::any_of(not_failed(theirs.recent, plant_.devices.size()), [&](RequestKey it) { return !took(it); });
-  const bool we_have_more =
-      std::ranges::any_of(not_failed(record_.table.recent, plant_.devices.size()),
-                          [&](RequestKey it) { return !theirs.took(it) && !their_archive.has(it) && counts(it); });
   // An archive forgets, so a table that is very far behind looks like a fork.
   const auto [fewer, more] = std::minmax({archive_.end(), their_archive.end()});
   const bool can_tell = more - fewer < Archive::kMostPages;
+  const std::size_t devices = plant_.devices.size();
+  const bool they_have_more = std::ranges::any_of(last_requests(theirs, their_archive, more, devices),
+                                                  [&](RequestKey it) { return !took(it); });
+  const bool we_have_more =
+      std::ranges::any_of(last_requests(record_.table, archive_, more, devices),
+                          [&](RequestKey it) { return !theirs.took(it) && !their_archive.has(it) && counts(it); });
   const bool is_fork = they_have_more && we_have_more;
 
   // The store's copy may never have been acknowledged, so a tie goes to the device.
@@ -665,7 +693,9 @@ void Ledger::retire(const std::function<bool(const Awaited&)>& done) {
   });
 }
 
-void Ledger::begin_save(Transaction& transaction) {
+void Ledger::begin_save(Transaction& transaction, std::uint64_t leader_life) {
+  if (in_service_) record_.in_service_under = leader_life;
+  if (is_adopted_) record_.in_service_under = 0;
   saving_ = {record_.table, id_, revision_};
   record_.streams = record_.queued.empty() && record_.awaited.empty() ? 0 : plant_.streams.size();
   record_.fingerprint = plant_.fingerprint(record_.streams);

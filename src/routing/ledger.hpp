@@ -45,6 +45,7 @@ class Ledger {
     std::uint64_t streams = 0;
     std::vector<RequestKey> unacknowledged{};  ///< the table's recent requests that were superseded
     std::vector<Receipt> receipts{};           ///< that go into the next version of the table
+    std::uint64_t in_service_under = 0;        ///< the life of the last leader that knew the table to be in service
   };
 
   Ledger(const Plant& plant, const Plant::Device& device);
@@ -57,6 +58,10 @@ class Ledger {
 
   /// The device says that it holds this table.
   void note_held(TableId theirs);
+
+  /// Some device obeyed the leader of this life last. If that leader knew the table to be in service, so does this one.
+  /// Returns whether that is news.
+  bool note_earlier_leader(std::uint64_t life);
 
   /// Decides between the ledger's table and the device's, which comes with the whole of the device's archive.
   void meet(const Table& theirs, const std::vector<Page>& pages);
@@ -74,6 +79,9 @@ class Ledger {
   /// The store's show was not the plant's. If no version has been issued, the table becomes the routes of the plant's
   /// own file. Returns whether it did.
   bool take_first_table(bool was_provisional);
+
+  /// Supersedes the queued parts of every apply that is not among `applies`. Returns whether there were any.
+  bool keep_only_parts_of(const std::vector<RequestKey>& applies);
 
   /// Whether a table has lost routes to a plant that it was not checked against, since the last call.
   bool take_misfit() { return std::exchange(misfit_, false); }
@@ -131,7 +139,7 @@ class Ledger {
 
   /// Asks for a commit, and says which revision will show that it has happened.
   Revision touch() { return ++revision_; }
-  void begin_save(Transaction& transaction);
+  void begin_save(Transaction& transaction, std::uint64_t leader_life);
   void end_save();
   bool saved(Revision revision) const { return revision <= saved_.revision; }
 

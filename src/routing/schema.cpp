@@ -120,7 +120,8 @@ CORVANE_FIELDS(Ticket, request, part, at, scheduled, emergency, show, digest, pa
 CORVANE_CHOICES(decltype(Operation::deed), steps, save_share, recall_scene, delete_scene, withdrawal, lost);
 CORVANE_FIELDS(Operation, deed, ticket, admitted, inherited, foreign, id, accepted);
 CORVANE_FIELDS(Awaited, ticket, change, version, settled, held_until, verdict, reason, revision, deadline);
-CORVANE_FIELDS(Ledger::Record, table, queued, awaited, fingerprint, streams, unacknowledged, receipts);
+CORVANE_FIELDS(Ledger::Record, table, queued, awaited, fingerprint, streams, unacknowledged, receipts,
+               in_service_under);
 CORVANE_FIELDS(History::Entry, reply, time, who, what, digest);
 CORVANE_FIELDS(Refusals::Entry, number, request, digest, reply);
 

@@ -288,12 +288,14 @@ bool ShowServer::has_heard_all() const {
 
 bool ShowServer::has_listened(LocalTime now) const { return !has_just_opened(now) || has_heard_all(); }
 
-bool ShowServer::awaits_most_nodes(LocalTime now) const {
+bool ShowServer::has_heard_most() const {
   const auto is_expected = [](const Member& member) { return member.has_settings() && !member.removed; };
-  const bool has_heard_most =
-      std::cmp_greater(2 * (boxes_.size() - strangers_), std::ranges::count_if(show_.members, is_expected));
+  return std::cmp_greater(2 * (boxes_.size() - strangers_), std::ranges::count_if(show_.members, is_expected));
+}
+
+bool ShowServer::awaits_most_nodes(LocalTime now) const {
   if (polling_) return true;
-  return (provisional_ || !has_heard_most) && has_heard_any() && now - poll_ends_ < kListeningForMost;
+  return (provisional_ || !has_heard_most()) && has_heard_any() && now - poll_ends_ < kListeningForMost;
 }
 
 bool ShowServer::has_just_opened(LocalTime now) const { return now - opened_ < kListening; }

@@ -74,6 +74,7 @@ class ShowServer {
   /// An apply would outrank a later version, which nodes that are still out of reach may hold.
   bool awaits_most_nodes(LocalTime now) const;
   bool has_heard_any() const { return !boxes_.empty(); }
+  bool has_heard_most() const;
   bool has_just_opened(LocalTime now) const;
 
   /// Later than any that a node has told of.

@@ -29,6 +29,19 @@ constexpr std::size_t kCrowded = kMostWaiting * 9 / 10;
 constexpr Duration kByteTime = 40ns;
 constexpr Duration kLongestBurst = 1ms;
 
+/// The streams of the show that a patch has named, in the sense that the store gave to their names.
+std::vector<StreamId> named_streams(const Operation& operation) {
+  std::vector<StreamId> streams;
+  const auto* steps = std::get_if<Steps>(&operation.deed);
+  if (!steps || operation.ticket.show > 0) return streams;
+  for (const Step& step : steps->list) {
+    if (step.names_stream() && !media::is_foreign(step.feed.stream)) streams.push_back(step.feed.stream);
+  }
+  return streams;
+}
+
+bool is_imminent(const Operation& operation) { return operation.ticket.at && !operation.ticket.scheduled; }
+
 /// Not its author, so that a colleague's retry is still a retry.
 std::uint64_t digest_of_request(Request request) {
   request.who.clear();
@@ -137,14 +150,22 @@ void Term::hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived,
   time_.hear(latest, arrived);
   show_server_.note(latest.show, plant_.devices[device].name, arrived);
   for (Incident& incident : station.session.take_incidents()) {
-    if (!plant_.devices[device].removed) events_.push_back(DeviceIncident{plant_.devices[device].node, incident});
+    if (!plant_.devices[device].removed) events_.emplace_back(DeviceIncident{plant_.devices[device].node, incident});
   }
+  if (latest.leader.life != leader_.life) note_earlier_leader(latest.leader.life, now);
   // Either another controller leads, or this store is old. The next commit shows which.
   const bool outranked = latest.leader.life != leader_.life && latest.leader.epoch >= epoch_wanted_;
   if (outranked)
     epoch_wanted_ = std::min(latest.leader.epoch, std::max(epoch_wanted_, kHighestHonestEpoch) + kLongestEpochStep) + 1;
   if (news == Session::News::new_life) unsaved_.insert(device);
   if (news == Session::News::new_life || outranked) save_at_ = std::min(save_at_, arrived);
+}
+
+void Term::note_earlier_leader(Life life, LocalTime now) {
+  if (life == 0 || std::exchange(earlier_leader_, life) == life) return;
+  for (std::size_t device = 0; device < stations_.size(); ++device) {
+    if (stations_[device].ledger.note_earlier_leader(life)) save_now({device}, now);
+  }
 }
 
 void Term::hear(std::size_t device, Handover&& handover, LocalTime now) {
@@ -190,6 +211,8 @@ Reply Term::submit(const Request& request, LocalTime now) {
   if (!plan) return reject(request, digest, plan.error(), now);
   Operations& operations = plan->operations;
   if (operations.empty()) return answer_without_receivers(request, digest, plan->is_cut_short, now);
+  if (std::string wait = names_wait_for(operations, now); !wait.empty())
+    return {request.id, Outcome::unavailable, {}, std::move(wait)};
   Reply accepted{.id = request.id, .at = operations.begin()->second.ticket.at};
   std::vector<std::size_t> devices;
   for (const auto& [device, operation] : operations) devices.push_back(device);
@@ -320,12 +343,44 @@ void Term::attend(std::size_t device, LocalTime now) {
   if (station.ledger.has_work(station.session.device_time(now))) issuable_.insert(device);
 }
 
+/// A few nodes may all have missed a rename. So until most are heard, a stream's name counts only once its sender is.
+std::string Term::unheard_sender(const Operation& operation) const {
+  if (!show_server_.has_heard_any() || show_server_.has_heard_most()) return {};
+  for (const StreamId stream : named_streams(operation)) {
+    const std::optional<std::size_t> sender = plant_.stream(stream).sender;
+    if (sender && !stations_[*sender].session.status()) return plant_.devices[*sender].name;
+  }
+  return {};
+}
+
+/// In the queue, such a patch would miss its sample, or hold up a receiver that can take other changes.
+std::string Term::names_wait_for(const Operations& operations, LocalTime now) const {
+  for (const auto& [device, operation] : operations) {
+    if (stations_[device].ledger.took(operation.ticket.request)) continue;
+    if (show_server_.poll_ends() != LocalTime::never() && is_imminent(operation) && !named_streams(operation).empty())
+      return "the controller has not heard from the nodes yet";
+    if (const std::string sender = unheard_sender(operation);
+        !sender.empty() && stations_[device].session.reachable(now))
+      return fmt::format("the controller has heard neither {} nor most nodes, so its names may be old", sender);
+  }
+  return {};
+}
+
 /// A receiver that missed an apply agrees with an old store about names that the crew has since given to others.
 /// A scene would miss its sample while the first nodes report, so it waits only for a store that is known to be old.
 bool Term::queue_awaits_show(const Ledger& ledger) const {
-  if (!show_server_.is_in_doubt() || ledger.queued().empty()) return false;
-  const auto is_imminent = [](const Operation& it) { return it.ticket.at && !it.ticket.scheduled; };
-  return !show_server_.lag().empty() || std::ranges::none_of(ledger.queued(), is_imminent);
+  const std::vector<Operation>& queued = ledger.queued();
+  const auto lacks_sender = [&](const Operation& it) { return !unheard_sender(it).empty(); };
+  const auto is_emergency = [](const Operation& it) { return it.ticket.emergency; };
+  if (show_server_.is_provisional() && std::ranges::any_of(queued, lacks_sender) &&
+      std::ranges::none_of(queued, is_emergency))
+    return true;
+  if (!show_server_.is_in_doubt() || queued.empty()) return false;
+  const auto has_new_names = [&](const Operation& it) {
+    return !it.inherited && !ledger.took(it.ticket.request) && !named_streams(it).empty();
+  };
+  return !show_server_.lag().empty() || std::ranges::none_of(queued, is_imminent) ||
+         std::ranges::any_of(queued, has_new_names);
 }
 
 void Term::issue(std::size_t device, LocalTime now) {
@@ -369,7 +424,7 @@ LocalTime Term::save(LocalTime now) {
   Transaction transaction{{kEpochKey, to_stored(epoch_wanted_)}};
   show_server_.begin_save(transaction);
   memos_.begin_save(transaction);
-  for (const std::size_t device : commit_->devices) stations_[device].ledger.begin_save(transaction);
+  for (const std::size_t device : commit_->devices) stations_[device].ledger.begin_save(transaction, leader_.life);
   pencil_.begin_save();
   history_.begin_save(transaction);
   refusals_.begin_save(transaction);
@@ -390,7 +445,7 @@ void Term::on_committed(LocalTime now) {
     const TableId before = ledger.saved_id();
     ledger.end_save();
     if (ledger.saved_id() != before && !ledger.device().removed)
-      events_.push_back(TableChanged{ledger.device().node, ledger.saved_id().version});
+      events_.emplace_back(TableChanged{ledger.device().node, ledger.saved_id().version});
     stirred_.insert(device);
   }
   show_server_.end_save(now);

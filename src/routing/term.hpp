@@ -69,6 +69,7 @@ class Term {
   void load(const Contents& store);
   void enqueue(std::size_t device, Operation operation, LocalTime now);
   void abandon_orphans();
+  void note_earlier_leader(Life life, LocalTime now);
   void note_fork(Station& station);
   Duration scene_lead() const;
   void save_now(const std::set<std::size_t>& devices, LocalTime now);
@@ -77,6 +78,8 @@ class Term {
   void call_the_roll(LocalTime now);
   void attend(std::size_t device, LocalTime now);
   void schedule(std::size_t device, LocalTime when);
+  std::string unheard_sender(const Operation& operation) const;
+  std::string names_wait_for(const Operations& operations, LocalTime now) const;
   bool queue_awaits_show(const Ledger& ledger) const;
   void issue(std::size_t device, LocalTime now);
   LocalTime save(LocalTime now);
@@ -112,10 +115,11 @@ class Term {
   void follow(CompiledShow next, StoredShow stored, LocalTime now);
   bool has_acknowledged_apply(RequestKey request, LocalTime now) const;
   bool may_know_name(LocalTime now) const;
-  tl::expected<void, Rejection> check_unheard(const Plant& next, const ApplyShow& apply) const;
+  tl::expected<void, Rejection> check_unheard(const Plant& next, const ApplyShow& apply, LocalTime now) const;
   void note_misfit(Station& station);
   std::string apply_waits_for(LocalTime now) const;
   const History::Entry* acknowledged_apply_lacked_by(const StoredShow& other) const;
+  bool lacks_unlogged_apply(const StoredShow& other) const;
   void keep_own_version_latest(LocalTime now);
   void number_show_again(LocalTime now);
   LocalTime attend_apply(LocalTime now);
@@ -155,6 +159,7 @@ class Term {
   RollCall roll_call_{stations_, history_, pencil_};
 
   Leader leader_;
+  Life earlier_leader_ = 0;         ///< the last other leader that a device was found to obey
   std::uint64_t epoch_wanted_ = 0;  ///< above any other leader's that a device obeys. A commit makes it this one's
   TimeTeller time_;
 

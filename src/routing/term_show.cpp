@@ -99,13 +99,20 @@ bool Term::may_know_name(LocalTime now) const {
 }
 
 /// A receiver that this leader has not heard may hold routes that the store has lost, from any stream.
-tl::expected<void, Rejection> Term::check_unheard(const Plant& next, const ApplyShow& apply) const {
+tl::expected<void, Rejection> Term::check_unheard(const Plant& next, const ApplyShow& apply, LocalTime now) const {
   const auto allows = [&](std::string_view name) { return std::ranges::count(apply.may_remove, name) > 0; };
   const auto is_unheard = [&](const Station& station) {
     return station.ledger.device().outputs > 0 && !station.reconciled() && !allows(station.ledger.device().name);
   };
   const auto unheard = std::ranges::find_if(stations_, is_unheard);
   if (unheard == stations_.end() || allows(ApplyShow::kEverything)) return {};
+  // A spare must not wait for the rest of the plant, if the store has a show of its own.
+  if (!show_server_.has_heard_most() && (show_server_.is_provisional() || show_server_.strangers(now).empty())) {
+    return unavailable(
+        fmt::format("most nodes have not been heard, and {} may have routes from a later version of the show; switch "
+                    "them on, or allow the removal of its routes",
+                    unheard->ledger.device().name));
+  }
   for (const Station& station : stations_) {
     if (!is_unheard(station)) continue;
     const Plant::Device& old = station.ledger.device();
@@ -229,7 +236,7 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
     losses.resize(std::min(losses.size(), kMostLossesTold));
     return refused(Refusal::would_remove, std::move(reason), std::move(losses));
   }
-  if (const auto heard = check_unheard(next->plant, apply); !heard) return tl::unexpected(heard.error());
+  if (const auto heard = check_unheard(next->plant, apply, now); !heard) return tl::unexpected(heard.error());
   if (!change.room) return refused(Refusal::overload, change.room.error().message);
   if (const auto heard = check_latency(*next, request, now); !heard) return tl::unexpected(heard.error());
   return Proposal{std::move(*next), std::move(change.operations)};
@@ -312,10 +319,10 @@ void Term::hear(Courier::Signer signer, ShowReport&& report, LocalTime arrived) 
   const bool was_provisional = show_server_.is_provisional();
   std::optional<StoredShow> later = show_server_.hear(signer, std::move(report), arrived);
   if (!later) return;
-  if (const History::Entry* lacked = acknowledged_apply_lacked_by(*later)) {
+  if (const History::Entry* lacked = acknowledged_apply_lacked_by(*later); lacked || lacks_unlogged_apply(*later)) {
     damage_ = "the store and the nodes had different histories of the show: compare it with its file";
     // With no show time, or one that has gone back since, the later apply can have the lower number.
-    if (!lacked->time || show_server_.is_run_by_most()) return number_show_again(arrived);
+    if ((lacked && !lacked->time) || show_server_.is_run_by_most()) return number_show_again(arrived);
   }
   const ShowVersion ours = show_server_.id().version;
   if (later->version <= ours && !was_provisional) {
@@ -333,7 +340,10 @@ void Term::hear(Courier::Signer signer, ShowReport&& report, LocalTime arrived) 
     }
   }
   follow(std::move(*next), std::move(*later), arrived);
+  const std::vector<RequestKey>& applies = show_server_.stored()->recent;
   for (std::size_t device = 0; device < stations_.size(); ++device) {
+    if (applies.size() < kMostRecentApplies && stations_[device].ledger.keep_only_parts_of(applies))
+      unsaved_.insert(device);
     if (stations_[device].ledger.take_first_table(was_provisional)) unsaved_.insert(device);
     note_misfit(stations_[device]);
   }
@@ -350,6 +360,13 @@ const History::Entry* Term::acknowledged_apply_lacked_by(const StoredShow& other
       return entry;
   }
   return nullptr;
+}
+
+/// Whether `other` lacks this show's last apply, which may have been acknowledged from a store that is lost.
+bool Term::lacks_unlogged_apply(const StoredShow& other) const {
+  const std::vector<RequestKey>& recent = show_server_.stored()->recent;
+  return !recent.empty() && !history_.find(recent.back()) && other.recent.size() < kMostRecentApplies &&
+         std::ranges::count(other.recent, recent.back()) == 0;
 }
 
 void Term::hear(Uid node, const Bulletin& bulletin, LocalTime arrived) {

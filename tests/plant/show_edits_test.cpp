@@ -32,6 +32,18 @@ const Replacements kGuest{
     {"route = [", R"(route = [{ stream = "dj", to = "wedge" }, { stream = "mix", to = "guest" }, )"}};
 const Replacements kNoTalkback{{R"(, { name = "talkback", from = "desk" })", ""}};
 
+const Replacements kSwappedNames{{R"(name = "mix")", R"(name = "talkback", was = "mix")"},
+                                 {R"({ name = "talkback", from)", R"({ name = "mix", was = "talkback", from)"},
+                                 {R"(stream = "mix")", R"(stream = "talkback")"}};
+
+/// The controller is back at 7 s, with that `disk`.
+std::string wedge_misses_the_rename(std::string_view disk) {
+  return fmt::format(R"({{ at = "1.5s", for = "4.5s", do = "cut", node = "wedge", traffic = "control" }},
+    {{ at = "5s", do = "apply-show", file = "swapped.toml" }},
+    {{ at = "5.9s", for = "1.1s", do = "power-off", node = "control", disk = "{}" }},)",
+                     disk);
+}
+
 constexpr std::string_view kPatchAndSave = R"(
   { at = "3s", do = "add-route", node = "wedge", stream = "talkback", output = 3 },
   { at = "3.5s", do = "save-scene", node = ["amp", "wedge"], scene = "one" },)";
@@ -608,6 +620,89 @@ TEST_F(ShowEdits, NorDoesItPatchThatStreamAtAReceiverThatMissedTheRename) {
   EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
   EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"mix"}) << "by its first name";
+}
+
+TEST_F(ShowEdits, NorDoesItWhileThatReceiverIsAllThatItHasHeard) {
+  write("swapped.toml", kSwappedNames);
+  for (const char* disk : {"empty", "older"}) {
+    const Rehearsal run = play(wedge_misses_the_rename(disk) + R"(
+      { at = "6s", for = "4s", do = "cut", node = ["gm", "desk", "amp"], traffic = "control" },
+      { at = "8s", do = "add-route", node = "wedge", stream = "mix" })");
+    EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged)) << disk;
+    EXPECT_EQ(ends_playing(run, "wedge"), Names{"mix"}) << "by its first name";
+  }
+}
+
+TEST_F(ShowEdits, NorDoesItWhenThatReceiverReturnsFirstToAPatchThatWasQueued) {
+  write("swapped.toml", kSwappedNames);
+  const Rehearsal run = play(R"({ at = "1.5s", for = "7s", do = "cut", node = "wedge", traffic = "control" },
+    { at = "1.5s", for = "5s", do = "cut", node = "gm", traffic = "control" },
+    { at = "5s", do = "apply-show", file = "swapped.toml" },
+    { at = "6s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
+    { at = "6s", for = "4.5s", do = "cut", node = ["desk", "amp"], traffic = "control" },
+    { at = "8s", do = "add-route", node = "wedge", stream = "mix" })");
+  EXPECT_EQ(outcomes(run).size(), 2);
+  for (const auto& played : run.facts<evidence::Played>("wedge")) ASSERT_EQ(played.stream, 0);
+}
+
+TEST_F(ShowEdits, NorDoesItForEditsThatSwitchTogetherWhileTheFirstNodesReport) {
+  write("swapped.toml", kSwappedNames);
+  const Rehearsal run = play(wedge_misses_the_rename("empty") + R"(
+    { at = "6s", for = "2s", do = "delay", by = "100ms", node = ["gm", "desk", "amp"], traffic = "control" },
+    { at = "7.02s", do = "add-route", node = "wedge", stream = "mix", together = true })");
+  EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"mix"}) << "by its first name";
+}
+
+TEST_F(ShowEdits, AStoreThatHasHeardOnlyAFewNodesRemovesNoStreamThatItDoesNotKnow) {
+  write("click.toml", kClickFirst);
+  write("fill.toml", {{"stream = [", R"(stream = [{ name = "fill", from = "desk" }, )"}});
+  const Rehearsal run = play(R"({ at = "1.5s", do = "apply-show", file = "click.toml" },
+    { at = "2s", do = "add-route", node = "wedge", stream = "click" },
+    { at = "3s", for = "7s", do = "cut", node = ["gm", "desk", "wedge"], traffic = "control" },
+    { at = "3s", for = "100ms", do = "power-off", node = ["control", "amp"], disk = "empty" },
+    { at = "8.5s", do = "apply-show", file = "fill.toml" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::keep}));
+  EXPECT_EQ(outcomes(run).back(), routing::Outcome::refused);
+  EXPECT_TRUE(played_throughout(run, "wedge"));
+}
+
+TEST_F(ShowEdits, AnApplyThatHasGivenWayDoesNotGoOnToPatchAReceiverThatWasAway) {
+  write("click.toml", kClickFirst);
+  write("bare.toml", {{R"({ stream = "mix", to = "amp" })", ""}});
+  const Rehearsal run = play(R"({ at = "1.5s", do = "apply-show", file = "click.toml" },
+    { at = "3s", for = "6.5s", do = "cut", node = ["gm", "desk", "amp"], traffic = "control" },
+    { at = "3s", for = "100ms", do = "power-off", node = ["control", "wedge"], disk = "empty" },
+    { at = "8s", do = "power-off", node = "wedge" },
+    { at = "8.5s", do = "apply-show", file = "bare.toml", remove_routes = true })");
+  EXPECT_EQ(outcomes(run).back(), routing::Outcome::superseded);
+  EXPECT_THAT(run.facts<evidence::RouteStopped>("amp"), testing::IsEmpty());
+}
+
+TEST_F(ShowEdits, AQueuedPatchThatAnApplyVoidsGetsNoLastWordThatAnOlderStoreCouldBelie) {
+  write("less.toml", kNoTalkback);
+  const Rehearsal run = play(R"({ at = "3s", for = "2s", do = "cut", node = "control" },
+    { at = "3.01s", do = "remove-route", node = "amp" },
+    { at = "3.03s", do = "add-route", node = "amp", stream = "talkback" },
+    { at = "3.1s", do = "apply-show", file = "less.toml", remove_routes = true },
+    { at = "4s", for = "100ms", do = "power-off", node = "control", disk = "older" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(outcomes(run).size(), 3);
+  for (const auto& told : run.facts<evidence::Told>("")) EXPECT_GT(told.took, 1900ms) << "before amp was in reach";
+}
+
+TEST_F(ShowEdits, AnApplyThatMostNodesRunOutranksOneOfAnotherHistoryThoughTheStoreIsLostAgain) {
+  write("click.toml", kClickFirst);
+  write("speech.toml", {{R"(name = "talkback")", R"(name = "speech", was = "talkback")"}});
+  const Rehearsal run = play(R"({ at = "1.5s", do = "apply-show", file = "click.toml" },
+    { at = "2s", for = "6s", do = "power-off", node = "gm" },
+    { at = "2s", for = "100ms", do = "power-off", node = ["control", "desk", "amp", "core*", "stage*"], disk = "empty" },
+    { at = "2s", for = "100ms", do = "power-off", node = "wedge", disk = "empty" },
+    { at = "3.5s", do = "apply-show", file = "speech.toml", remove_routes = true },
+    { at = "6s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
+    { at = "10s", do = "add-route", node = "wedge", stream = "talkback" })");
+  EXPECT_EQ(outcomes(run), std::vector(3, kAcknowledged));
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"}) << "by its first name";
 }
 
 TEST_F(ShowEdits, ARouteIsNotProvedByTheStreamThatAnApplyPutsInItsPlace) {

@@ -48,6 +48,45 @@ TEST_F(Forks, NorWhatAControllerHasFoundBothInItsStoreAndAtTheRack) {
   expect_settled_on(2);
 }
 
+TEST_F(Forks, NorWhatAnEarlierLeaderAcknowledgedIfOtherRacksObeyedThatLeader) {
+  const Contents first_night = fork();
+  model.node(0).power_off();
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    model.run_for(500ms);
+    model.controller().reboot();
+  }
+  reboot_with(model.node(0), first_night);
+  model.on_tick = [&] { ASSERT_NE(playing(0), Feeds{stereo(0, 1)}); };
+  expect_settled_on(2);
+  EXPECT_THAT(desk().leadership().trouble, HasSubstr("mix-1"));
+}
+
+TEST_F(Forks, AStoreOfAnEarlierNightIsNotVouchedForByARestart) {
+  ASSERT_EQ(ask(add(0, 0, 1)).outcome, Outcome::acknowledged);
+  const Contents first_store = model.store().contents;
+  model.node(0).power_off();
+  reboot_with(model.controller(), {});
+  reboot_with(model.node(0), {});
+  model.run_for(500ms);
+  ASSERT_EQ(ask(add(0, 0, 2)).outcome, Outcome::acknowledged);
+
+  model.node(0).power_off();
+  reboot_with(model.controller(), first_store);
+  model.run_for(500ms);
+  model.controller().reboot();
+  model.node(0).power_on();
+  expect_settled_on(2);
+}
+
+TEST_F(Forks, RefusalsThatFillTheTableDoNotHideWhatWasAcknowledgedBeforeThem) {
+  const Contents first_night = fork();
+  for (std::size_t i = 0; i < 2 * Table::kMostRecent; ++i)
+    ASSERT_EQ(ask(swap(0, 6, 1), 50ms).outcome, Outcome::refused);
+  reboot_with(model.node(0), first_night);
+  expect_settled_on(2);
+  EXPECT_THAT(desk().leadership().trouble, HasSubstr("mix-1"));
+}
+
 TEST_F(Forks, AForkThatWasDecidedStaysDecided) {
   const Contents first_night = fork();
   reboot_with(model.node(0), first_night);
