@@ -16,5 +16,15 @@ have changed the table's format and cost every device a write at each takeover.
 **Cost.** A device that returns more than one version behind a new leader, or 16 behind the same one, hands over its
 table and archive before it is confirmed: one to nine round trips.
 
-**Open.** If the controller restarts just as the old disk returns, the two histories are alike in every respect but show
+**Checked.** An independent reader broke it in two ways, both mended.
+
+- The controller restarted at any time while the rack was off. A ledger's record now names the last leader that knew its
+  table to be in service, and a device that obeyed that leader vouches for the store. That is one new stored field.
+  Test: `Forks.NorWhatAnEarlierLeaderAcknowledgedIfOtherRacksObeyedThatLeader`.
+- The receipts of refusals had pushed every other request out of `Table::recent`, so the old disk won with no alarm. The
+  archive is now searched too. Test: `Forks.RefusalsThatFillTheTableDoNotHideWhatWasAcknowledgedBeforeThem`.
+
+Stores and disks that 1477d47 and d874639 wrote kept every route and scene, also with an older or empty one at either end.
+
+**Open.** If the whole plant restarts as the old disk returns, the two histories are alike in every respect but show
 time. The higher version wins, and the alarm is raised.

@@ -18,3 +18,10 @@ acknowledged, it gives way to a version that is not among them, which is then nu
 
 **Cost.** That of K11. A ledger's record has a new field, which lists its recent requests that were superseded. Older
 records open as they are. A stored show has a new field too.
+
+**Checked.** An independent reader found that an apply which had given way still had its parts in the queues, and they
+removed a route when the receiver returned. They are now dropped with it.
+Test: `ShowEdits.AnApplyThatHasGivenWayDoesNotGoOnToPatchAReceiverThatWasAway`.
+
+**Open.** A part that was already in the store's table is not undone, though its apply is `superseded`. To patch the
+difference between the two files could overwrite the crew's own edits, so that was not tried.

@@ -18,3 +18,14 @@ and dropped: the log and the evidence had already recorded its first meaning.
 
 **Cost.** Those waits. After any start, an edit waits up to 150 ms for the nodes to report. An edit that was accepted
 before the store proved old is still `superseded` if names have moved, and never takes effect.
+
+**Checked.** An independent reader got the wrong stream at a receiver that had missed the rename in three ways: when that
+receiver was all that an empty or old store had heard; when it came back first to a queued patch; and with edits that switch
+together, in the first 150 ms. Now, until most nodes are heard, a stream's name counts only once its sender is. Such a
+patch is `unavailable` if its receiver is in reach, and else waits in an empty store's queue. Edits that switch together
+are `unavailable` while the first nodes report. Tests: `ShowEdits.NorDoesItWhileThatReceiverIsAllThatItHasHeard`, and the
+two after it.
+
+**Open.** If the sender or most nodes missed the rename too, and no node that has it is heard, the old names still count.
+So they do for a patch that an old store queues. And an empty store that has heard nobody for 5 s lists its file as the show.
+Answering 503 until a node is heard was tried, and undone: a controller could then not compare files before the plant is on.

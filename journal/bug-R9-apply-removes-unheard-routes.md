@@ -13,3 +13,11 @@ changes its displays.
 
 **Cost.** Such an apply needs `--remove-routes` for a receiver that has been off since the controller started, even if
 the store is current.
+
+**Checked.** An independent reader broke it. A store that had heard only a few nodes for 5 s acknowledged an apply that
+removed a stream which it did not know, with its route. Until most nodes are heard, an apply now needs consent for every
+unheard receiver, unless the store has a show of its own and a spare is waiting.
+Test: `ShowEdits.AStoreThatHasHeardOnlyAFewNodesRemovesNoStreamThatItDoesNotKnow`.
+
+**Open.** An apply can be acknowledged while most nodes are away. If the store is then lost, and hears only those, the next
+apply still undoes it.

@@ -14,5 +14,9 @@ store's show wins if that apply had no show time or if most nodes run it.
 
 **Cost.** None.
 
-**Open.** If the store is lost again before the version is renumbered, the nodes' copies are ordered by their numbers
-alone.
+**Checked.** An independent reader lost the store again before the version was renumbered, and the older show won. Now a
+show that most nodes run also wins, with the alarm, when the log knows nothing of its last apply.
+Test: `ShowEdits.AnApplyThatMostNodesRunOutranksOneOfAnotherHistoryThoughTheStoreIsLostAgain`.
+
+**Open.** If that second empty store fetches the older show first, it takes the nodes with the lower number to be behind,
+and never looks at their copy.
