@@ -12,3 +12,5 @@ is in doubt.
 `AnEmptyStoreThatHasJustCaughtUpSendsNoTableOfItsFile`.
 
 **Cost.** After a start, a node's settings wait up to 150 ms for the others to report.
+
+**Checked.** An independent reader ran the case again, and 270 fresh swarm nights with `--edits --stores`; it held.

@@ -10,3 +10,5 @@ replay and while a compaction is encoded. The time that a leader spends loading 
 **Test.** `store.Etcd.ALargeStoreIsReadInPartsBetweenWhichTheLeaseCanBeRenewed`.
 
 **Cost.** One call to etcd for every 2 MiB or 128 records, at each takeover.
+
+**Checked.** An independent reader read the change and ran the case again, but did not vary it; it held.

@@ -11,3 +11,5 @@ first restarts.
 **Test.** `worlds.RealDisk.IsRefusedToASecondNodeAlsoAfterItHasBeenRewritten`.
 
 **Cost.** A node that is refused waits a second for each of its files at start-up.
+
+**Checked.** An independent reader read the change and ran the case again, but did not vary it; it held.

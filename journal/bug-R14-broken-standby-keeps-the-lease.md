@@ -11,3 +11,5 @@ standby.
 **Test.** `routing.Recovery.AControllerThatRefusesTheStoreMakesWayForAStandby`.
 
 **Cost.** None.
+
+**Checked.** An independent reader ran the case again, but did not vary it; it held.

@@ -9,3 +9,5 @@
 **Test.** `plant.TwoBoxes.ABoxWithTheNewNameOfARenamedNodeIsASecondBox`.
 
 **Cost.** None.
+
+**Checked.** An independent reader ran the case again, but did not vary it; it held.

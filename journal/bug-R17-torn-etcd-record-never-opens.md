@@ -11,3 +11,5 @@ during the replay.
 **Test.** `store.Etcd.ATornRecordIsDroppedWithoutBeingSearched`.
 
 **Cost.** None.
+
+**Checked.** An independent reader read the change and ran the case again, but did not vary it; it held.

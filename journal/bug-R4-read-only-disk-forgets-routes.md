@@ -12,3 +12,5 @@ it runs out of room.
 **Test.** `worlds.RealDisk.IsReadWhileItIsReadOnlyAndWrittenOnceItIsNot`, and `OpensByItselfOnceItCan`.
 
 **Cost.** None.
+
+**Checked.** An independent reader read the change and ran the case again, but did not vary it; it held.

@@ -14,3 +14,5 @@ store is compared as in [K12](bug-K12-old-store-undoes-acknowledged.md).
 
 **Cost.** Three more calls to etcd at start-up, and one more round trip before a device's first table from each leader.
 A name that a show has had stays its own in that etcd: another show with it needs a `/FOLDER`.
+
+**Checked.** An independent reader read the change and ran the case again, but did not vary it; it held.

@@ -11,3 +11,5 @@ a node has.
 **Test.** `plant.ShowEdits.AFileThatNoNodeHasTakenDoesNotBecomeTheShowByARestartOfTheController`.
 
 **Cost.** One more key in the store.
+
+**Checked.** An independent reader ran the case again, and 270 fresh swarm nights with `--edits --stores`; it held.

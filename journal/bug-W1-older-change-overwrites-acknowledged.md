@@ -10,3 +10,5 @@ the first fired over it ten seconds later.
 **Test.** `routing.TwoTimes.ACueThatIsTooFarAheadTakesTheNearerOnesWithItButNotThoseForAGivenTime`.
 
 **Cost.** None.
+
+**Checked.** An independent reader ran the case again, and 270 fresh swarm nights with `--edits --stores`; it held.

@@ -12,3 +12,5 @@ every stream that the apply alters.
 
 **Cost.** An apply that alters a stream stays `pending` on every receiver that has been off since the controller
 started. It takes effect at the others.
+
+**Checked.** An independent reader ran the case again, and 270 fresh swarm nights with `--edits --stores`; it held.

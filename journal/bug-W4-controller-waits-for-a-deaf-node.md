@@ -9,3 +9,5 @@
 **Test.** `plant.ShowEdits.AnEmptyStoreFetchesTheShowFromWhicheverNodeAnswers`.
 
 **Cost.** None.
+
+**Checked.** An independent reader ran the case again, and 270 fresh swarm nights with `--edits --stores`; it held.

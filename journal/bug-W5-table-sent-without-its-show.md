@@ -11,3 +11,5 @@ controller did not see that the device was ahead.
 **Test.** `plant.ShowEdits.NoTableGoesOutAheadOfItsShowWhenTwoAppliesComeAtOnce`.
 
 **Cost.** An apply's tables follow its settings by a round trip.
+
+**Checked.** An independent reader ran the case again, and 270 fresh swarm nights with `--edits --stores`; it held.
