@@ -11,3 +11,5 @@ a write. Nodes ignore SIGPIPE.
 **Test.** `test_logs.py::test_installed_nodes_take_a_route_whatever_becomes_of_their_logs`.
 
 **Cost.** As for C2. A line's level is no longer coloured on a terminal.
+
+**Checked.** An independent reader read the change and reran the case, and tried no new attack.

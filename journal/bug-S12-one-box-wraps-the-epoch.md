@@ -11,3 +11,5 @@ claim just below the limit, and a controller with an empty store would then igno
 **Test.** `Keys.OneDevicesEpochCannotMakeTheControllersWrap`.
 
 **Cost.** None.
+
+**Checked.** An independent reader read the change and reran the case, and tried no new attack.

@@ -10,3 +10,5 @@
 `AFloodOfPieces.IsBoundedInBytesForOneKeyAndForAll`.
 
 **Cost.** No control message can be longer than about 27 MiB.
+
+**Checked.** An independent reader read the change and reran the case, and tried no new attack.

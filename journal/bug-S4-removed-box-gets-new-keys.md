@@ -15,3 +15,5 @@ switches are not waited for, since they have no keys.
 
 **Cost.** A removed device loses show time at the next change of keys. A node that has only a retired key has no time
 until a controller leads: a standby no longer helps it.
+
+**Checked.** An independent reader read the change and reran the case, and tried no new attack.

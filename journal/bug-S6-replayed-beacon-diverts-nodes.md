@@ -12,3 +12,5 @@ elsewhere. A beacon of an earlier build has none, and is taken only until that c
 
 **Cost.** Two more fields in `Beacon`, which earlier builds skip. If a controller is put back to an earlier build and to
 a new address at once, the nodes find it only when they restart.
+
+**Checked.** An independent reader read the change and reran the case, and tried no new attack.

@@ -14,3 +14,5 @@ still be listed and given a place.
 
 **Cost.** A controller with an old store does not learn of a later show from a box that has only a retired key and that
 its own show lacks.
+
+**Checked.** An independent reader read the change and reran the case, and tried no new attack.

@@ -9,3 +9,5 @@
 **Test.** `AFloodOfReadsWithNmos.IsQueuedAndRefusedAllTheSame`.
 
 **Cost.** NMOS reads take turns too, and a caller with 128 waiting gets 429.
+
+**Checked.** An independent reader read the change and reran the case, and tried no new attack.

@@ -21,5 +21,8 @@ Its two allowances for a slewing output are gone.
 **Cost.** The distance plus 2 ms of sound at a late output, and a pause of the distance at an early one. A new gap cause, a new alarm, and a new field in a route's statistics.
 
 **Checked.** An independent reader played 900 nights with distances of 1 to 450 ms either way, latencies up to 500 ms, video, delays, two routes of one stream, edits amid the move,
-and loss, skew, replays and freezes. The sound held. Foreign streams and `mute` were not tried. The checker had two faults, both mended: any gap soon after a move was excused, and the gaps
+and loss, skew, replays and freezes. The sound held. So it did in 120 more with `mute_when_unlocked`. Foreign streams were not tried. The checker had two faults, both mended: any gap soon after a move was excused, and the gaps
 of a route that had just ended were booked to its successor. See [the review](test-changes-checker.md).
+
+**Open.** A late output whose packets are also delayed beyond the latency, on both networks, echoes for as long as that delay lasts. The alarm says so, and `align` breaks.
+Its receiver sees the same packets as from a sender that is still on another time, where moving would only silence a stream that has no echo. No fix was tried.

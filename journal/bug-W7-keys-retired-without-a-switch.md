@@ -11,3 +11,5 @@ and those on real interfaces.
 **Test.** `KeyChange.ASwitchThatWasAwayLocksOnItsOldKeyThoughTheControllersHadRestarted`.
 
 **Cost.** A switch that never returns holds up retirement until `corvane key retire`.
+
+**Checked.** An independent reader read the rule and reran the case, and tried no new attack.
