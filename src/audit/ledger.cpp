@@ -10,6 +10,12 @@ namespace {
 
 using evidence::Outcome;
 
+constexpr std::string_view kUnreported = "missed, and never reported as a gap";
+constexpr std::string_view kUnreportedInAStall = "missed, and never reported as a gap, in a stall that ended in a kill";
+
+/// A node that is running writes a reading of its clock more often than this.
+constexpr Duration kBetweenReadings = 300ms;
+
 }  // namespace
 
 Ledger::Ledger(Books& books, NodeId receiver, std::size_t life, media::OutputId output, StreamId stream)
@@ -269,8 +275,13 @@ void Ledger::await_reports(TrueTime heard) {
   const Spans& frozen = books_.hearing.history.node(receiver_).frozen;
   const TrueTime stamped = last_clear(frozen, life_heard_ ? life_ends_ : complete, notice) - playout_;
   const ShowTime reading = ShowTime{stamped.ns} + clock_offset(stamped).value_or(0ns);
-  complain(Promise::gaps, judged_until_, gaps_.give_up(cadence_.first_from(media::sample_at(reading))),
-           "missed, and never reported as a gap");
+  const bool killed = books_.hearing.history.node(receiver_).lives[life_].upper() != kForever;
+  const ClockTrack& clock = books_.hearing.sample_clocks[receiver_].count;
+  for (const Span run : gaps_.give_up(cadence_.first_from(media::sample_at(reading)))) {
+    const TrueTime due = time_of(run.lower(), judged_until_) + playout_ + kGapReport;
+    const bool stalled = killed && !clock.offset_at(std::min(due, life_ends_ - kBetweenReadings));
+    complain(Promise::gaps, judged_until_, Spans(run), stalled ? kUnreportedInAStall : kUnreported);
+  }
 }
 
 void Ledger::close() {
@@ -301,8 +312,10 @@ void Ledger::complain(Promise promise, TrueTime near, const Spans& packets, std:
 void Ledger::complain(Promise promise, TrueTime at, std::string what, bool is_gap) {
   const Hearing& hearing = books_.hearing;
   const std::string stream = hearing.show.name_of(stream_);
-  books_.hearing.report[promise].add(
-      {at, fmt::format("{} output {} ({})", hearing.name(receiver_), output_ + 1, stream), std::move(what), is_gap});
+  const bool is_overdue = what.ends_with(kUnreportedInAStall);
+  books_.hearing.report[promise].add({at,
+                                      fmt::format("{} output {} ({})", hearing.name(receiver_), output_ + 1, stream),
+                                      std::move(what), is_gap, is_overdue});
 }
 
 // ---- Units

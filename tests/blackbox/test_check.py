@@ -55,6 +55,17 @@ def test_the_honest_run_holds_and_is_judged_the_same_again(honest, forged):
     assert forged.check().report == honest.report
 
 
+@pytest.mark.parametrize("stalled", [True, False])
+def test_an_unreported_gap_before_a_kill_is_only_overdue_if_the_receiver_never_ran_again(forged, stalled):
+    *_, last = forged.find("wedge-2", "played", 0, 12.1)
+    last[8] = stamp_at(forged.manifest, 11.3) - last[9]
+    assert last[8] > 0
+    if stalled:
+        forged.remove("wedge-2", forged.find("wedge-2", "clock", 11.3, 12.1))
+    found = forged.check().report["violations"]["gaps"]
+    assert (found["count"], found["overdue"]) == (1, stalled)
+
+
 def test_the_latency_needed_counts_a_packet_2_ms_late_and_none_later(honest):
     assert 3.0 < honest.report["latency_needed_ms"]["max"] < 3.1
 

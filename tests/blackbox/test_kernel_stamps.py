@@ -125,8 +125,8 @@ def assert_nothing_is_false(run):
     for name, found in report["violations"].items():
         assert name in PROMISES_WITH_DEADLINES or found["count"] == found["for_gaps"] + found["overdue"], f"{name}:\n{run.stdout}"
     assert report["packets_played"] > 0 and report["bounds_exceeded"] == 0, run.stdout
-    began_late = report["violations"].get("play", {}).get("overdue")
-    assert began_late or report["gaps_reported"] == report["gaps_true"], run.stdout
+    could_not_report = any(report["violations"].get(name, {}).get("overdue") for name in ("play", "gaps"))
+    assert could_not_report or report["gaps_reported"] == report["gaps_true"], run.stdout
 
 
 def play_until_all_is_heard(plants, pace, seconds):
