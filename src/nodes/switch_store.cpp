@@ -27,8 +27,9 @@ LocalTime SwitchStore::serve(LocalTime now) {
       is_open_ = true;
       const auto found = opened->contents.find(kKey);
       if (found == opened->contents.end()) continue;
-      const auto stored =
-          routing::from_stored<routing::SwitchSettings>(found->second).value_or(routing::SwitchSettings{});
+      auto stored = routing::from_stored<routing::SwitchSettings>(found->second).value_or(routing::SwitchSettings{});
+      // Under an earlier number, outdated settings serve until the controller has sent the same version again.
+      if (stored.version > 0 && routing::is_outdated(stored.timing)) --stored.version;
       saved_ = stored.version;
       offer(stored);
     } else {

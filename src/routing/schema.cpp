@@ -73,7 +73,8 @@ CORVANE_FIELDS(SwitchSettings, version, timing, neighbours, latency);
 CORVANE_FIELDS(CopyId, show, digest, size);
 CORVANE_FIELDS(CopyChunk, copy, offset, bytes);
 CORVANE_FIELDS(ShowReport, life, sequence, box, is_grandmaster, uid, show, saved, has_disk, answered, copy, receiving,
-               received, chunk, in_service, stands_by, echo, not_understood, disk_trouble, file_show, input_trouble);
+               received, chunk, in_service, stands_by, echo, not_understood, disk_trouble, file_show, input_trouble,
+               outdated);
 CORVANE_FIELDS(ShowDirective, life, show, settings, chunk, wants_chunk, sequence, challenge, stand_by, release);
 CORVANE_FIELDS(Beacon, life, sequence, red_address, blue_address);
 CORVANE_FIELDS(ShowClient::Record, box, settings);

@@ -38,7 +38,7 @@ ShowClient::ShowClient(ShowClientSettings settings, std::uint64_t entropy, Outle
 void ShowClient::hold(NodeSettings settings) {
   report().uid = settings.uid;
   report().show = settings.show;
-  report().saved = false;
+  report().saved = report().outdated = false;
   settings_ = std::move(settings);
   news_ = true;
 }
@@ -67,6 +67,7 @@ void ShowClient::on_opened(const Contents& contents) {
   if (auto stored = stored_settings({report().box, report().is_grandmaster, settings_}, contents)) {
     hold(std::move(*stored));
     report().saved = true;
+    report().outdated = is_outdated(settings_->timing);
   }
   if (auto copy = read<Copy>(contents, kCopyKey); copy && copy->bytes.size() == copy->id.size) {
     copy_ = std::move(*copy);
@@ -136,7 +137,8 @@ bool ShowClient::may_take(const ShowId& offered) const {
 void ShowClient::obey(ShowDirective&& directive) {
   const ShowId own = report().show;
   const bool is_behind = directive.show.uid == own.uid && directive.show.version < own.version;
-  if (directive.settings && !is_behind && (directive.show != own || directive.settings->uid != report().uid)) {
+  if (directive.settings && !is_behind &&
+      (directive.show != own || directive.settings->uid != report().uid || report().outdated)) {
     hold(std::move(*directive.settings));
   }
   report().answered |= directive.show.uid == report().show.uid;

@@ -1,6 +1,7 @@
 // The show as versioned data: its stored form, each node's part of it, and the messages that carry both.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,6 +13,12 @@
 #include "timing/settings.hpp"
 
 namespace corvane::routing {
+
+/// Earlier builds told most clocks nothing of their cables, and such a clock believes any first round trip.
+inline bool is_outdated(const timing::Settings& stored) {
+  return std::ranges::any_of(
+      stored.ports, [](const timing::PortSettings& port) { return port.cabling.empty() && !port.unaware_between; });
+}
 
 /// Tells one version of one show from every other.
 struct ShowId {
@@ -122,6 +129,7 @@ struct ShowReport {
   std::string disk_trouble{};        ///< for people
   Uid file_show = 0;                 ///< the show of the file that it was started with, if any
   std::string input_trouble{};       ///< for people: why a stream is not being sent
+  bool outdated = false;             ///< an earlier build made its settings, so it wants this version's again
 };
 
 /// From the leading controller. A node takes only one that names its life.

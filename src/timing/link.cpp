@@ -101,9 +101,11 @@ void Link::reconfigure(const Settings& settings, const PortSettings& port, Clock
 }
 
 void Link::take_cabling(const PortSettings& port, ClockIdentity neighbour) {
-  // A single cable has its length whoever is at the far end, such as a stock switch or a spare.
-  const auto cabling =
-      port.switches_between == 0 ? port.cabling.begin() : std::ranges::find(port.cabling, neighbour, &Cabling::to);
+  // A single cable has its length whoever is at the far end, such as a stock switch or a spare. So has the way into an
+  // undescribed network, which names no clock.
+  const auto cabling = std::ranges::find_if(port.cabling, [&](const Cabling& each) {
+    return port.switches_between == 0 || each.to == neighbour || each.to == 0;
+  });
   const bool is_listed = cabling != port.cabling.end();
   cabled_ = is_listed ? std::optional(*cabling) : std::nullopt;
   const double calibration = nanoseconds(port.calibration + (is_listed ? cabling->further_calibration : 0ns));
@@ -168,7 +170,9 @@ void Link::accept(LocalTime now) {
 
 void Link::change_venue(LocalTime now) {
   acceptances_ = 0;
-  if (is_at_shortest(now)) return;
+  // A cable that has been measured ever since a delay came both ways is the same cable, unless its length now says not.
+  const bool watched = started_ && now - last_.at < kLinkTimeout && detour_ && detour_->even;
+  if (is_at_shortest(now) || (watched && unexplained(last_.round_trip) > 0)) return;
   conviction_ = {};
   forget_delay(0);
 }

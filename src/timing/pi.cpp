@@ -11,6 +11,8 @@ namespace {
 constexpr double kProportional = 1.31;
 constexpr double kIntegral = 0.131;
 
+constexpr Duration kLongestRefusal = 1s;
+
 }  // namespace
 
 void Pi::restart(const Measurement& first) {
@@ -23,7 +25,9 @@ void Pi::add(const Measurement& measurement) {
   if (!seeded_ && measurement.at - fit_.at < kInterval / 2) return;
   const double elapsed = std::max(seconds(measurement.at - fit_.at), seconds(kInterval) / 8);
   const double error = measurement.offset - fit_.offset_at(measurement.at);
-  if (seeded_ && measurement.variance > 16 * error_variance_) return;  // it cannot weigh, so it can only refuse
+  // The loop cannot weigh a measurement, so it can only refuse it. Its variances say nothing of a long time without
+  // one.
+  if (seeded_ && measurement.variance > 16 * error_variance_ && measurement.at - fit_.at < kLongestRefusal) return;
   fit_.offset = fit_.offset_at(measurement.at);
   fit_.at = measurement.at;
   if (!seeded_) {

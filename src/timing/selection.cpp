@@ -127,7 +127,8 @@ Source Selection::cross_check(const Offer& chosen, LocalTime now) const {
     if (&other == &chosen || other.convicted || !other.fresh) continue;
     const double difference = apart(chosen.estimate, other.estimate, now);
     const Uncertainty& theirs = other.estimate.uncertainty;
-    if (std::abs(difference) > chosen.distance + other.distance) {
+    // A delay is measured by one oscillator and acts on another's time, which tells when it is of milliseconds.
+    if (std::abs(difference) > (chosen.distance + other.distance) * (1 + kWidestRate)) {
       dispute = std::max(dispute, std::abs(difference) + other.distance);
     } else if (theirs.distance(now - theirs.linked_at) + theirs.surprise <
                1.5 * (own.distance(now - own.linked_at) + own.surprise)) {

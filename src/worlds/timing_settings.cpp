@@ -21,6 +21,9 @@ constexpr double kKernelWanderPpb = 12;
 /// A cable that is left at the default length may be as long as any copper Ethernet cable.
 constexpr double kLongestUnstatedMetres = 100;
 
+/// Beyond a host's own cable, the way through a network that the show does not describe may cross a large site.
+constexpr double kLongestUndescribedMetres = 4000;
+
 /// What the way through the kernel may add to a round trip, between the stamps.
 constexpr Duration kKernelRoundTrip = 6us;
 
@@ -58,6 +61,14 @@ Duration allowance_for(const show::Show& show, const show::Link& link) {
          (show.timing.filter == timing::FilterKind::levels ? 0ns : kKernelRoundTrip);
 }
 
+/// Continues `path` to whichever clock may be in an undescribed network.
+timing::Cabling across_undescribed(const show::Show& show, NodeId network, timing::Cabling path) {
+  path.allowance = from_seconds(2 * kLongestUndescribedMetres * show::kSecondsPerMetre);
+  for (const LinkId link : show.nodes[network].ports)
+    path.allowance = std::max(path.allowance, declared_round_trip(show.links[link]));
+  return path;
+}
+
 /// Follows every path from `node`, which was reached by `came_by`, for as long as the switches forward PTP.
 /// `path` adds up the cables so far.
 void explore(const show::Show& show, NodeId node, LinkId came_by, int depth, timing::Cabling path,
@@ -73,7 +84,7 @@ void explore(const show::Show& show, NodeId node, LinkId came_by, int depth, tim
   }
   port.switches_between = std::max(port.switches_between, depth);
   port.unaware_between |= show.nodes[node].ptp == timing::SwitchKind::unaware;
-  if (show.nodes[node].undescribed) return;  // no length is known that a round trip could be held to
+  if (show.nodes[node].undescribed) return port.cabling.push_back(across_undescribed(show, node, path));
   for (const LinkId link : show.nodes[node].ports) {
     if (link != came_by && carries_time(show, link))
       explore(show, far_end(show.links[link], node), link, depth + 1, path, port);

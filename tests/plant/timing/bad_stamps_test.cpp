@@ -85,5 +85,18 @@ TEST(AClockWithAGoodEstimate, IsNotMovedByTheDifferenceBetweenTwoBadLegs) {
   }
 }
 
+TEST(ThePiServo, GivesNoFalseLockWhenALongSpellOfBadStampsEnds) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    const Rehearsal run(silenced(load_show("servo = 'pi'\ndefaults.switch.ptp = 'transparent'\n" + kTwoRooms)), R"(
+      duration = "16s"
+      event = [
+        { at = "0.763s", do = "delay", link = "gm-main.red", traffic = "timing", direction = "down", by = "50us" },
+        { at = "1.422s", for = "9.292s", do = "bad-stamps", node = "near-blue", by = "30us" },
+      ])",
+                        {.seed = seed, .threads = 1});
+    EXPECT_NE(run.report().verdict(audit::Promise::time), audit::Verdict::broken) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace corvane::test

@@ -1,7 +1,13 @@
 // Each link's round trip outlives the power at both its ends. One that grew meanwhile waits for the crew's word.
 #include <fmt/core.h>
 
+#include <fstream>
+#include <list>
+
+#include "nodes/switch_store.hpp"
 #include "plant/timing/witness.hpp"
+#include "routing/show_client.hpp"
+#include "routing/stored.hpp"
 #include "worlds/assemble.hpp"
 
 namespace corvane::test {
@@ -126,6 +132,114 @@ TEST(ARoundTripThatTheCableCannotHave, IsBelievedOnceTheCrewAcceptsIt) {
     event = [{ at = "0s", do = "delay", node = "far-1", by = "3us" }, { at = "6s", do = "accept-cable", node = "far-1" }])");
   EXPECT_TRUE(stayed(run, "far-1", LockState::holdover, 4s, 6s));
   EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 8s, 12s));
+}
+
+TEST(ARoundTripThatTheCableCannotHave, CostsNoLockOverTheOtherLegHoweverLongItIs) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    const Rehearsal run(kTwoRooms, R"(
+      duration = "6s"
+      event = [{ at = "0s", do = "delay", link = "*-?.blue", traffic = "timing", direction = "down", by = "100ms" }])",
+                        seed);
+    for (const std::string& amplifier : kAmplifiers)
+      EXPECT_TRUE(stayed(run, amplifier, LockState::locked, 4s, 6s)) << amplifier << " with seed " << seed;
+  }
+}
+
+TEST(ANetworkOfUndescribedTransparentClocks, MayCrossALargeSiteButHidesNoLongerDelay) {
+  const Rehearsal run(R"(
+    defaults.switch.ptp = "transparent"
+    grandmaster = [{ name = "gm" }]
+    device = [{ name = ["near", "far", "delayed"], kind = "amplifier" }])",
+                      R"(
+    duration = "6s"
+    event = [
+      { at = "0s", do = "delay", node = "far", by = "15us" },
+      { at = "0s", do = "delay", node = "delayed", direction = "down", by = "50us" },
+    ])");
+  EXPECT_EQ(run.report().verdict(time), audit::Verdict::held);
+  for (const char* node : {"near", "far"}) EXPECT_TRUE(stayed(run, node, LockState::locked, 3s, 6s)) << node;
+}
+
+const std::string kWithController =
+    "name = 'Tour'\ncontroller = [{ name = 'controller', switch = 'near' }]\n" + kTwoRooms;
+
+TEST(ANewVenue, KeepsTheLockUnderADelayBothWaysThatBothEndsWatchedCome) {
+  const evidence::Scratch folder;
+  const std::string saturday = folder.path() / "saturday.toml";
+  std::ofstream(saturday) << "latency = '4ms'\nvenue = 'Saturday'\n" << kWithController;
+  const Rehearsal run(load_show(kWithController, 4ms), fmt::format(R"(
+    duration = "12s"
+    event = [{{ at = "4s", do = "delay", link = "far-*.up", by = "50us" }}, {{ at = "6s", do = "apply-show", file = "{}" }}])",
+                                                                   saturday));
+  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 5500ms, 12s));
+}
+
+/// Opens as a disk whose settings are from a build that held no link to its length.
+class EarlierBuildsDisk final : public platform::Disk {
+ public:
+  explicit EarlierBuildsDisk(Disk& disk) : disk_(disk) {}
+  void commit(Transaction transaction, LocalTime now) override { disk_.commit(std::move(transaction), now); }
+  LocalTime next_poll(LocalTime now) const override { return disk_.next_poll(now); }
+
+  std::optional<platform::DiskEvent> poll(LocalTime now) override {
+    std::optional<platform::DiskEvent> event = disk_.poll(now);
+    auto* opened = event ? std::get_if<platform::DiskOpened>(&*event) : nullptr;
+    if (!opened || !opened->contents.contains("node/settings")) return event;
+    Blob& stored = opened->contents["node/settings"];
+    auto record = routing::from_stored<routing::ShowClient::Record>(stored).value();
+    for (timing::PortSettings& port : record.settings.timing.ports) port.cabling.clear();
+    stored = routing::to_stored(record);
+    return event;
+  }
+
+ private:
+  Disk& disk_;
+};
+
+TEST(SettingsThatAnEarlierBuildStored, AreReplacedSoThatEveryCableIsHeldToItsLength) {
+  std::list<EarlierBuildsDisk> disks;
+  worlds::RunOptions options{.threads = 1};
+  options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& given, platform::Ports& ports,
+                         routing::Desk** desk) {
+    const platform::Platform earlier{given.clock, given.converters, given.reporter, disks.emplace_back(given.disk),
+                                     given.keys,  given.entropy,    given.panel,    given.link_disk};
+    return worlds::assemble_node(show, node, earlier, ports, desk);
+  };
+  const Rehearsal run(load_show(kWithController), R"(
+    duration = "12s"
+    event = [
+      { at = "0s", do = "delay", node = "far-1", direction = "down", by = "6us" },
+      { at = "5s", for = "1s", do = "power-off", node = "far-1" },
+    ])",
+                      options);
+  EXPECT_TRUE(stayed(run, "far-1", LockState::holdover, 9s, 12s));
+}
+
+class DiskThatHolds final : public platform::Disk {
+ public:
+  explicit DiskThatHolds(Contents contents) : opened_(platform::DiskOpened{std::move(contents)}) {}
+  void commit(Transaction /*transaction*/, LocalTime /*now*/) override {}
+  std::optional<platform::DiskEvent> poll(LocalTime /*now*/) override { return std::exchange(opened_, std::nullopt); }
+  LocalTime next_poll(LocalTime /*now*/) const override { return LocalTime::never(); }
+
+ private:
+  std::optional<platform::DiskEvent> opened_;
+};
+
+TEST(SettingsThatAnEarlierBuildStored, GiveWayInASwitchToThoseOfTheSameVersion) {
+  routing::SwitchSettings settings;
+  settings.version = 7;
+  settings.timing.ports.resize(1);
+  settings.neighbours.resize(1);
+  DiskThatHolds disk({{"switch-settings", routing::to_stored(settings)}});
+  nodes::SwitchStore store(disk);
+  store.run({});
+  ASSERT_NE(store.take_news(), nullptr);
+  EXPECT_LT(store.saved(), settings.version);
+
+  settings.timing.ports[0].cabling.emplace_back();
+  store.offer(settings);
+  EXPECT_NE(store.take_news(), nullptr);
 }
 
 TEST(ACableOfNoStatedLength, MayBeAHundredMetresLong) {
