@@ -13,3 +13,5 @@ Each new piece begins 100 ms after it is made, so a gateway that is held up chan
 
 **Cost.** The nodes' rig time trails a change of the gateway's rate by up to 200 ms, which is tens of microseconds that the report's figure
 for the machines' disagreement leaves out.
+
+**Checked.** An independent reader tried the tests of real stamps six times with random stops, and three times on starved cores; no bound fell short.

@@ -13,3 +13,5 @@ holdover lapses once it has had no turn for 440 ms. A node that sets a common co
 
 **Cost.** One comparison more in each reading of a clock. A stall of over 440 ms costs the lock, whatever the show's `grace`. Blocks that
 were handed over before the stall keep their marks, and a native node's evidence shows no lapse.
+
+**Checked.** An independent reader tried the tests of real stamps six times, with processes stopped at random for up to 4 s; no lock or bound was found false.

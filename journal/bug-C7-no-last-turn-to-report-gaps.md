@@ -11,3 +11,5 @@ machine that is stopped up to 100 ms before the others would leave its last gaps
 `test_gaps_are_reported_to_the_end_by_a_machine_that_is_stopped_a_moment_before_the_others`.
 
 **Cost.** A run on the wall clock ends 50 ms later.
+
+**Checked.** An independent reader tried random stops of up to 4 s; it held at the end of the run. See [a stall across a kill](bug-stall-across-a-kill-fails-the-real-stamps-test.md).

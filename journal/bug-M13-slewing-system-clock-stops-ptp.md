@@ -11,3 +11,5 @@ across a step. A step back costs only as many stamps as it is long, up to 100 ms
 **Test.** `AKernelStamp.IsUsedHoweverFastADaemonSlewsTheSystemsClock` (up to 8.3% each way) and `AKernelStamp.IsUsedBetweenFrequentSteps`.
 
 **Cost.** Six more readings of a coarse clock in each comparison, with no system call.
+
+**Checked.** An independent reader read the change and ran the case again; it held. No other slew was tried.

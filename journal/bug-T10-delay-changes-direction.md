@@ -17,3 +17,5 @@ an even delay once an end has warmed.
 **Open.** A passage of under about 30 ns a second is within wander, and still gives a false lock. To doubt wander too would end
 every lock under an even delay within half a minute, which `status` forbids on nights that look the same.
 `test_a_delay_that_passes_to_one_direction_as_slowly_as_wander_gives_no_false_lock` shows it, and is expected to fail.
+
+**Checked.** An independent reader tried the case again, and delays among heat; it held. A cable that the crew has accepted is not watched in this way.

@@ -11,3 +11,5 @@ without a quorum until they look alike.
 **Test.** `WithoutAQuorumForLong.ABadLegIsStillNotAveragedWithAGoodOne`.
 
 **Cost.** None.
+
+**Checked.** An independent reader tried 20 more seeds, in both directions; it held.

@@ -10,3 +10,5 @@ Later changes had hidden that on the night that showed it.
 **Test.** `Link.TakesNoRateFromTwoExchangesAMomentApartWithEitherServo`; `swarm --pi`.
 
 **Cost.** At most one more interval before a lock.
+
+**Checked.** An independent reader tried about 300 nights with this servo. It held, but [another false lock](bug-pi-servo-coasts-through-bad-stamps.md) showed, and is mended. Under heat this servo often breaks `status`.

@@ -10,3 +10,5 @@ taken back. On that night the locks end at 630 ns.
 **Test.** `Link.DoubtsInFullALastingDelayThatIsSmallerThanItsNoise`.
 
 **Cost.** Up to about 5 ns of bound for each link at the default noise, and more for a second or two after a delay.
+
+**Checked.** An independent reader tried 20 more seeds; it held. Such delays from power-up still hide in cables of default length.

@@ -11,3 +11,5 @@ that, and so its lock.
 
 **Cost.** A cable that is longer than stated must be accepted at each venue. Older disks open and keep their round trips, but
 their count of acceptances is dropped, since it may be a count of moves.
+
+**Checked.** An independent reader tried about 1,500 random nights of delays, restarts with old and empty disks and files, new venues, heat and bad stamps; no lock was false. A [watched delay lost its lock](bug-new-venue-forgets-a-watched-delay.md), which is mended.

@@ -12,3 +12,5 @@ shortens the path, and may end it too soon.
 **Test.** `ALegThatWasProvedWrong.GivesNoLockWhenItIsAloneNorAfterARestart` and `GivesALockAgainWhenItsDelayEnds`.
 
 **Cost.** No lock over such a leg. The stored round trips have one more field.
+
+**Checked.** An independent reader tried about 1,500 random nights of delays, restarts with old and empty disks and files, new venues, heat and bad stamps; it held. The lengths caught those nights first, so a kept conviction was not tried.

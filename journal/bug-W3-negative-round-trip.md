@@ -11,3 +11,5 @@ that agreed, the far end or an older disk could still bring one.
 **Test.** `Link.TakesNoRoundTripBelowZeroForItsShortest`.
 
 **Cost.** None.
+
+**Checked.** An independent reader tried 20 more seeds, and bad stamps among restarts; it held.

@@ -9,3 +9,5 @@
 **Test.** `AClockWithAGoodEstimate.IsNotMovedByTheDifferenceBetweenTwoBadLegs`.
 
 **Cost.** None.
+
+**Checked.** An independent reader tried 20 more seeds; it held.
