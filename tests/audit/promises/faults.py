@@ -1,7 +1,7 @@
 """Episodes of overlapping faults, with calm between. No episode takes both copies of anything that was acknowledged."""
 import time
 
-from .shows import WITNESS, ZONES
+from .shows import VERSIONS, WITNESS, ZONES
 
 DEVICES = list(ZONES)
 MIXES = {
@@ -104,8 +104,9 @@ class Faults:
     def replace(self, device):
         self.wait(1.2)
         self.episode["spare"] = device
-        for _ in range(30):
-            words = ["box", "replace", self.night.shows.names[self.crew.version][device], f"spare-{self.spares}"]
+        for turn in range(30):  # An apply that waits for this very device may have renamed it.
+            names = self.night.shows.names[min(self.crew.version + turn % 2, VERSIONS - 1)]
+            words = ["box", "replace", names[device], f"spare-{self.spares}"]
             if self.crew.ask("replace", "command", words, {})["outcome"] in ("acknowledged", None):
                 break
             self.night.sleep(0.5)
