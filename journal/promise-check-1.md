@@ -88,7 +88,7 @@ A breach that a limit admits is a breach. *Held* means on these nights and this 
 | D62, D71 | Held. Growth was not judged |
 | D68, D69 | Held for a damaged byte on a device's disk, and for a damaged store. No disk was full |
 | D73, D83, D85 | The native nights held the same promises, but as said above, and with alignment judged only to 0.5 ms |
-| D76 | Held: a host at a load of 100 to 200 cost no sample, and a node that a hang-up ended was named |
+| D76 | Held: a host at a load of 100 to 200 cost no sample. No node ended unbidden or hung |
 | D9, D10, D15, D18, D47, D48, D50, D53, D54, D56, D57, D63 to D67, D70, D72, D74, D75, D77 to D82, D84, D86 to D97 | Not exercised, or not judged by a rule of their own |
 
 ## The earlier audits
