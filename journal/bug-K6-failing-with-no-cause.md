@@ -9,3 +9,7 @@
 **Test.** `Alarms.AReceiverWhoseControlTrafficIsCutIsNamedForAsLongAsTheShowIsCalledFailing`.
 
 **Cost.** None.
+
+**Checked.** An independent reader took the fix out, and saw its test fail. A box that was cut off for 4 s still left a
+verdict of failing with no failing route and no alarm, since its alarm cleared first. The alarm `gaps recent` now stands
+for that time, and is not logged: `Alarms.AVerdictOfFailingAlwaysHasAFailingRouteOrAnAlarm`.

@@ -1,5 +1,7 @@
 #include "alarms/monitor.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -107,7 +109,29 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
   // A plant that is only just powering up would otherwise begin every night with five seconds of red.
   const bool waking = assessment_.verdict == Verdict::unknown && assessment_.alarms.empty() &&
                       now - *listening_since_ < Hearsay::kSilent + kBenefitOfDoubt;
-  return waking && present != Verdict::protected_ ? Verdict::unknown : steadied(present, now);
+  if (waking && present != Verdict::protected_) return Verdict::unknown;
+  const Verdict verdict = steadied(present, now);
+  if (verdict == Verdict::failing) name_recent_failure(now);
+  return verdict;
+}
+
+/// A failure may end before its alarm is raised, or outlast it. The verdict that stands on it must still say why.
+void Monitor::name_recent_failure(Duration now) {
+  if (failing_at_ == now) {
+    last_failure_ = {
+        .key = "gaps recent", .cause = Cause::gaps, .severity = Severity::failing, .raised = now, .gone = now};
+    for (const Trace& trace : traces_) {
+      if (trace.is_failing()) add_victim(last_failure_, trace);
+    }
+    return;
+  }
+  std::vector<Alarm>& alarms = assessment_.alarms;
+  if (last_failure_.routes == 0 || (!alarms.empty() && alarms.front().severity > Severity::warning)) return;
+  last_failure_.title = "Routes were failing a moment ago";
+  last_failure_.effect =
+      fmt::format("Sound was missing or out of place on {}.", victims_in_words(show_, last_failure_));
+  last_failure_.advice = "All is well now. The show log says what happened.";
+  alarms.insert(alarms.begin(), last_failure_);
 }
 
 void Monitor::mark_breaks(std::span<const Break> breaks, Duration now) {

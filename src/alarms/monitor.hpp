@@ -30,6 +30,7 @@ class Monitor {
  private:
   Verdict assess(const Survey& survey, const Hearsay& hearsay, Duration now, std::vector<Change>& changes);
   void mark_breaks(std::span<const Break> breaks, Duration now);
+  void name_recent_failure(Duration now);
   Verdict steadied(Verdict present, Duration now);
 
   const show::Show& show_;
@@ -43,6 +44,7 @@ class Monitor {
   std::optional<NodeId> last_grandmaster_;
   Duration unprotected_at_ = -1h;
   Duration failing_at_ = -1h;
+  Alarm last_failure_;  ///< the routes that were failing then
 };
 
 }  // namespace corvane::alarms

@@ -330,6 +330,17 @@ TEST(Alarms, AReceiverWhoseControlTrafficIsCutIsNamedForAsLongAsTheShowIsCalledF
     EXPECT_EQ(night.after(since).verdict == Verdict::failing, !night.after(since).alarms.empty());
 }
 
+TEST(Alarms, AVerdictOfFailingAlwaysHasAFailingRouteOrAnAlarm) {
+  for (const char* fault : {"do = 'cut', node = 'bar-amp', for = '4s'", "do = 'cut', node = 'bar-amp', for = '300ms'",
+                            "do = 'cut', node = 'bar-amp', traffic = 'audio', for = '20ms'"}) {
+    const Night night = watch({fault}, 14s);
+    const auto is_unexplained = [](const alarms::Assessment& it) {
+      return it.at > kFault && it.verdict == Verdict::failing && it.routes.failing == 0 && it.alarms.empty();
+    };
+    EXPECT_EQ(std::ranges::count_if(night.surveys, is_unexplained), 0) << fault;
+  }
+}
+
 TEST(Alarms, AControllerThatHearsNothingDoesNotCallTheShowSafeOrBlameItsDevices) {
   const Night night = watch({"do = 'cut', node = 'controller'"});
   EXPECT_THAT(night.keys(), ElementsAre("node-lost controller"));
