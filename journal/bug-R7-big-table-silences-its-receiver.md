@@ -9,5 +9,10 @@ dropped while it is queued, and a later message of its kind replaces one that ha
 
 **Test.** `LargeTable.GoesToItsReceiverAndBackAndCostsNoSample`, on links of 1G and 100M.
 
-**Cost.** A table of 1 MB takes about 0.1 s to a device on 1G, 0.7 s on 100M, and 0.35 s back. A scene's 200 ms of lead
-do not allow for that, so such a receiver can switch late, and the reply says so.
+**Cost.** A table of 1 MB takes about 0.1 s to a device on 1G, 0.7 s on 100M, and 0.35 s back. A scene's lead grows by
+twice that time, less 50 ms.
+
+**Checked.** An independent reader recalled a scene on a console with 448 routes and 80 scenes, on 100M. It switched 172 ms
+after the amplifier, because the lead did not allow for pacing. The lead of a scene, and of a withdrawal, now does:
+`AScene.WaitsForTheLargestTableToCrossItsLink`. A scene that is moved after a slow commit or a failover still has only the
+usual lead.

@@ -42,6 +42,10 @@ Wording wording_of(Kind kind) {
       return {"", Cause::duplicate, "A second box claims to be {}",
               "The box in service keeps the place. The other has been silenced.",
               "Switch the second box off, or give it a name and a key of its own."};
+    case Kind::rival:
+      return {"rival", Cause::duplicate, "A second sender is on a stream that is played by {}",
+              "The second sender is refused, and one sender plays.",
+              "Find what else sends to that stream's group, and switch it off or give it another group."};
     case Kind::input:
       return {"", Cause::input, "A stream's file cannot be read by {}", "That stream is not being sent.",
               "Put the file on that machine, beside its show file, or apply a show without it."};

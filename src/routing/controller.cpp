@@ -1,7 +1,6 @@
 #include "routing/controller.hpp"
 
 #include <algorithm>
-#include <limits>
 
 #include "routing/armed.hpp"
 #include "routing/stored.hpp"
@@ -43,14 +42,8 @@ void Controller::index_show() {
   courier_.set_show(show_.uid);
   positions_.clear();
   for (std::size_t i = 0; i < show_.plant.devices.size(); ++i) positions_[show_.plant.devices[i].uid] = i;
-  for (const Plant::Device& device : show_.plant.devices) {
-    double slowest = std::numeric_limits<double>::max();
-    for (const Leg leg : kLegs) {
-      for (const LinkId link : device.to_root[leg])
-        slowest = std::min(slowest, show_.plant.links[link].bits_per_second);
-    }
-    courier_.set_link_rate(device.uid, slowest);
-  }
+  for (const Plant::Device& device : show_.plant.devices)
+    courier_.set_link_rate(device.uid, show_.plant.slowest_link_to(device));
 
   nodes_.clear();
   boxes_.clear();
@@ -157,11 +150,26 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
 
   if (auto* status = std::get_if<Status>(&*delivery.message)) {
     troubles_.note_total(Trouble::Kind::directive_not_understood, delivery.from, status->not_understood, arrived);
+    note_rivals(delivery.from, *status, arrived);
     term_->hear(leg, device->second, std::move(*status), arrived, now_());
   } else if (auto* handover = std::get_if<Handover>(&*delivery.message)) {
     term_->hear(device->second, std::move(*handover), now_());
   }
   return true;
+}
+
+/// A sender's own second leg, or its spare, is refused for a moment too.
+void Controller::note_rivals(Uid node, const Status& status, LocalTime arrived) {
+  constexpr Duration kRivalAfter = 2500ms;
+  const auto rivalled = std::ranges::find_if(status.playing, [&](const Playing& it) {
+    return it.wrong_stream && (it.arriving.red || it.arriving.blue) && show_.plant.knows(it.feed.stream);
+  });
+  if (rivalled == status.playing.end()) {
+    rivals_since_.erase(node);
+  } else if (arrived - rivals_since_.try_emplace(node, arrived).first->second >= kRivalAfter) {
+    troubles_.count(Trouble::Kind::rival, node, arrived,
+                    "The stream is " + show_.plant.stream(rivalled->feed.stream).source.name);
+  }
 }
 
 void Controller::on_opened(const Contents& contents) {

@@ -81,6 +81,7 @@ class Controller final : public Desk {
  private:
   Result<StoredShow> open_show(std::optional<StoredShow> stored);
   bool hear(Leg leg, Courier::Signer signer, ShowReport&& report, LocalTime arrived);
+  void note_rivals(Uid node, const Status& status, LocalTime arrived);
   void note_drop(const Courier::Delivery& delivery, LocalTime now);
   Uid node_of(Uid sender) const;
   void follow_term();
@@ -109,6 +110,7 @@ class Controller final : public Desk {
   DuplicateDetector duplicates_;  ///< by the name on the box
   DuplicateDetector duplicates_by_node_;
   TroubleLog troubles_;
+  std::map<Uid, LocalTime> rivals_since_;  ///< by receiver
 
   bool sends_beacons_;
   PerLeg<wire::Ipv4> addresses_;

@@ -32,6 +32,11 @@ constexpr double kShareOfLink = 0.15;
 constexpr Duration kLeastPieceTime = 125us;
 constexpr Duration kPieceTimeForAll = 60us;
 
+Duration piece_time(double bits_per_second) {
+  const double share = kShareOfLink * std::max(bits_per_second, 1e6);
+  return std::max(kLeastPieceTime, from_seconds(8 * wire::kMaxDatagramPayload / share));
+}
+
 /// Keyed BLAKE2b.
 void write_tag(Bytes bytes, const Key& key, std::uint8_t* tag) {
   crypto_generichash(tag, kTagSize, bytes.data(), bytes.size(), key.data(), key.size());
@@ -136,9 +141,14 @@ void Courier::enqueue(Outgoing&& message) {
   queue.messages.push_back(std::move(message));
 }
 
-void Courier::set_link_rate(Uid to, double bits_per_second) {
-  const double share = kShareOfLink * std::max(bits_per_second, 1e6);
-  queues_[to].piece_time = std::max(kLeastPieceTime, from_seconds(8 * wire::kMaxDatagramPayload / share));
+void Courier::set_link_rate(Uid to, double bits_per_second) { queues_[to].piece_time = piece_time(bits_per_second); }
+
+Duration Courier::time_on_link(std::size_t bytes, double bits_per_second) {
+  return piece_time(bits_per_second) * static_cast<std::int64_t>(bytes / kPieceSize);
+}
+
+Duration Courier::time_at_sender(std::size_t bytes) {
+  return kPieceTimeForAll * static_cast<std::int64_t>(bytes / kPieceSize);
 }
 
 LocalTime Courier::run(LocalTime now) {

@@ -128,6 +128,7 @@ struct Trouble {
     duplicate,  ///< a second box claims the node's place
     disk,
     input,  ///< a sender cannot read the file of a stream
+    rival,  ///< a receiver goes on refusing packets beside a stream that it plays
   };
 
   Kind kind = Kind::other_protocol;

@@ -4,6 +4,8 @@
 
 #include "base/overloaded.hpp"
 #include "media/description.hpp"
+#include "routing/codec.hpp"
+#include "routing/courier.hpp"
 #include "routing/pencil.hpp"
 
 namespace corvane::routing {
@@ -14,6 +16,27 @@ constexpr Duration kFurthestAhead = 96h;
 template <class... Args>
 tl::unexpected<Rejection> reject(Refusal refusal, fmt::format_string<Args...> format, Args&&... args) {
   return tl::unexpected(Rejection{refusal, fmt::format(format, std::forward<Args>(args)...)});
+}
+
+/// What must be added to a scene's lead for the tables of these receivers. A long table is paced, and may have to wait
+/// for the one before it.
+Duration lead_for_tables(const Plant& plant, const std::vector<Station>& stations, const Operations& operations) {
+  constexpr std::size_t kMostFeedsInOneBurst = 500;
+  constexpr Duration kWithinUsualLead = 50ms;
+  Duration slowest{};
+  Duration all{};
+  for (const auto& each : operations) {
+    const Table& table = stations[each.first].ledger.table();
+    std::size_t feeds = table.feeds.size();
+    for (const Share& share : table.shares) feeds += share.feeds.size();
+    for (const Cue& cue : table.cues) feeds += cue.change.added.size() + cue.steps.size();
+    if (feeds <= kMostFeedsInOneBurst) continue;
+    const std::size_t bytes = encode(table).size();
+    slowest = std::max(slowest, Courier::time_on_link(bytes, plant.slowest_link_to(plant.devices[each.first])));
+    all += Courier::time_at_sender(bytes);
+  }
+  return Pencil::kLeadForEachReceiver * std::ssize(operations) +
+         std::clamp<Duration>(2 * std::max(slowest, all) - kWithinUsualLead, 0ns, kLongestLead / 3);
 }
 
 /// Another moment might grant it.
@@ -277,7 +300,7 @@ Intake::Checked<Operations> Intake::split(const Withdraw& withdraw, RequestKey r
     return tl::unexpected(unless_taken({refusal, std::move(reason)}, operations));
   };
   if (!at) return refuse(Refusal::unknown_name, fmt::format("request {:.64} is not armed", withdraw.request));
-  const ShowTime reached = *time + lead + Pencil::kLeadForEachReceiver * std::ssize(operations);
+  const ShowTime reached = *time + lead + lead_for_tables(plant_, stations_, operations);
   if (media::time_of(*at) < reached && !is_retry(request, operations))
     return refuse(Refusal::invalid, fmt::format("it is too late to withdraw {} from every receiver", withdraw.request));
   // A retry after its time must also answer for the receivers that its first try never reached.
@@ -317,8 +340,7 @@ Intake::Checked<std::optional<media::SampleTime>> Intake::sample_for(const Reque
     latest = std::max(latest, last);
   }
   // A scene that was armed before show time went back may be further ahead than any other, and is still not overtaken.
-  return whole_millisecond_after(
-      std::max(latest, start + lead + Pencil::kLeadForEachReceiver * std::ssize(operations)));
+  return whole_millisecond_after(std::max(latest, start + lead + lead_for_tables(plant_, stations_, operations)));
 }
 
 bool Intake::is_retry(RequestKey request, const Operations& operations) const {

@@ -1,6 +1,7 @@
 #include "routing/plant.hpp"
 
 #include <algorithm>
+#include <limits>
 #include <unordered_map>
 #include <utility>
 
@@ -38,6 +39,14 @@ Source foreign_source(std::string name, media::Stream stream) {
   source.stream.id = 0;
   source.stream.id = static_cast<StreamId>(digest_of(encode(source))) | media::kForeignBit;
   return source;
+}
+
+double Plant::slowest_link_to(const Device& device) const {
+  double slowest = std::numeric_limits<double>::max();
+  for (const Leg leg : kLegs) {
+    for (const LinkId link : device.to_root[leg]) slowest = std::min(slowest, links[link].bits_per_second);
+  }
+  return slowest;
 }
 
 void Plant::learn(const std::vector<Source>& sources) const {

@@ -50,6 +50,9 @@ struct Plant {
   bool knows(StreamId id) const { return id < streams.size() || foreign.contains(id); }
   const Stream& stream(StreamId id) const { return media::is_foreign(id) ? foreign.at(id) : streams[id]; }
 
+  /// In bits each second.
+  double slowest_link_to(const Device& device) const;
+
   /// Makes the foreign ones among `sources` known.
   void learn(const std::vector<Source>& sources) const;
 

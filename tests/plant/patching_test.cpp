@@ -169,6 +169,32 @@ TEST_P(LargeTable, GoesToItsReceiverAndBackAndCostsNoSample) {
   EXPECT_EQ(std::ranges::count(replies, routing::Outcome::acknowledged, &evidence::Replied::outcome), 61);
 }
 
+TEST(AScene, WaitsForTheLargestTableToCrossItsLink) {
+  std::string show = R"(
+    grandmaster = [{ name = "gm", switch = "core" }]
+    controller = [{ name = "controller", switch = "core" }]
+    switch = [{ name = "core" }]
+    device = [{ name = "box", kind = "stage-box", switch = "core" },
+              { name = "desk", kind = "console", switch = "core", outputs = 448, link = { rate = "100M" } },
+              { name = "amp", kind = "amplifier", switch = "core" }]
+    stream = [{ name = "in", from = "box", channels = 8 }]
+    route = [{ stream = "in", to = "amp", channels = 1 })";
+  for (int n = 0; n < 448; ++n)
+    show += fmt::format(", {{ stream = 'in', to = 'desk', first_channel = {}, channels = 1 }}", n % 8 + 1);
+  std::string events;
+  for (int n = 0; n < 80; ++n)
+    events += fmt::format("{{ at = '{}ms', do = 'save-scene', scene = 'song {}' }},", 2000 + 5 * n, n);
+  const Rehearsal run(show + "]", "duration = '7s'\nevent = [" + events + R"(
+    { at = "4s", do = "remove-route", node = "amp", output = 1 },
+    { at = "4s", do = "remove-route", node = "desk", output = 1 },
+    { at = "4100ms", do = "recall-scene", scene = "song 0" }])");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  const auto replies = run.facts<evidence::Replied>("controller");
+  EXPECT_EQ(std::ranges::count(replies, routing::Outcome::acknowledged, &evidence::Replied::outcome), 83);
+  EXPECT_EQ(run.facts<evidence::RouteStarted>("desk").back().from,
+            run.facts<evidence::RouteStarted>("amp").back().from);
+}
+
 INSTANTIATE_TEST_SUITE_P(Links, LargeTable, testing::Values("1G", "100M"));
 
 }  // namespace
