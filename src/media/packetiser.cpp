@@ -1,5 +1,7 @@
 #include "media/packetiser.hpp"
 
+#include <algorithm>
+
 #include "base/assert.hpp"
 #include "base/overloaded.hpp"
 #include "wire/raw_video.hpp"
@@ -10,6 +12,16 @@ namespace corvane::media {
 namespace {
 
 constexpr std::chrono::milliseconds kLongestRenumbering = 24h * 365 * 97;
+
+/// Puts them between the fixed header and any extension, and returns where the payload now goes.
+MutableBytes insert_tags(const PerLeg<std::uint32_t>& tags, MutableBytes packet, MutableBytes payload) {
+  std::uint8_t* const at = &packet[wire::kRtpHeaderSize];
+  std::copy_backward(at, payload.data(), payload.data() + SourceTags::kBytes);
+  packet[0] |= 2;
+  store_be(at, tags.red);
+  store_be(at + 4, tags.blue);
+  return payload.subspan(SourceTags::kBytes);
+}
 
 }  // namespace
 
@@ -64,11 +76,17 @@ Packetiser::Blank Packetiser::begin(PacketNumber packet, MutableBytes buffer, co
                                          buffer);
   const bool is_renumbered = renumbering.total != 0ns || renumbering.age;
   if (is_renumbered || !info.elements.empty()) [[unlikely]] {
-    wire::RtpElements elements = info.elements;
-    if (is_renumbered)
-      wire::add_renumbering(floor<std::chrono::milliseconds>(renumbering.total), renumbering.age, elements);
-    payload = elements.write(buffer);
+    const auto extend = [&](std::optional<Duration> age) {
+      wire::RtpElements elements = info.elements;
+      if (is_renumbered) wire::add_renumbering(floor<std::chrono::milliseconds>(renumbering.total), age, elements);
+      return elements.write(buffer);
+    };
+    payload = extend(renumbering.age);
+    if (payload.size() < audio_bytes_) payload = extend(std::nullopt);
   }
+  // A packet that is nearly full may have no room for tags, which only a receiver that is new to the sender misses.
+  if (info.tags.generations > 0 && payload.size() + wire::kRtpHeaderSize >= largest_packet() + SourceTags::kBytes)
+    payload = insert_tags(info.tags.by_generation[packet % info.tags.generations], buffer, payload);
   const MutableBytes content = raster_ ? wire::write_raw_video(static_cast<std::uint16_t>(sequence >> 16),
                                                                raster_->segments(place.position), payload)
                                        : payload.first(audio_bytes_);

@@ -25,8 +25,10 @@ Duration longest_margin(const Stream& stream, Duration latency) {
                                               : cadence.deadline(0, latency) - cadence.send_time(0) + kPlainlyEarly;
 }
 
-std::size_t ring_packets(const Cadence& cadence, Duration latency) {
-  const double remembered = seconds(kMostEarly + latency + kLateMemory) * cadence.packets_per_second();
+/// A sound card can miss a packet until that has fired, so the ring lasts for the route's delay too.
+std::size_t ring_packets(const Cadence& cadence, Duration latency, std::int32_t delay_samples) {
+  const Duration delay = cadence.is_video() ? 0ns : time_of({delay_samples}) - ShowTime{};
+  const double remembered = seconds(kMostEarly + latency + delay + kLateMemory) * cadence.packets_per_second();
   // The newest frame's packets all bear its stamp, and a picture's deadline is one frame later.
   return static_cast<std::size_t>(remembered) + 2 * static_cast<std::size_t>(cadence.packets_per_frame());
 }
@@ -42,7 +44,7 @@ Playout::Playout(const Route& asked, const Route& route, Duration latency, Sampl
       cadence_(route.stream.format),
       latency_(latency),
       actions_(&actions),
-      merge_(ring_packets(cadence_, latency)) {}
+      merge_(ring_packets(cadence_, latency, route.delay_samples)) {}
 
 void Playout::begin(SampleTime from) {
   begun_ = true;

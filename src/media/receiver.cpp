@@ -62,14 +62,25 @@ std::optional<Duration> shift_in_use(const Subscription& subscription, ShowTime 
   return std::nullopt;
 }
 
-/// For a packet that is sound RTP. Other makers' audio may be numbered differently on each leg.
-bool is_from_its_sender(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
+/// For a packet that is sound RTP.
+bool is_from_its_sender(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived,
+                        ReceiverActions& actions) {
   const wire::RtpPacket rtp = *wire::parse_rtp(datagram.payload);
-  const bool is_foreign_audio = subscription.recutter && !subscription.packetiser.cadence().is_video();
-  const std::uint64_t sequence = is_foreign_audio ? 0 : rtp.header.sequence;
-  const std::uint64_t key = std::uint64_t{rtp.header.timestamp} << 32 | sequence << 16 | rtp.payload.size();
-  return subscription.sources->takes({leg, {datagram.source.address, rtp.header.ssrc}, key, rtp.payload, arrived},
-                                     subscription.last_arrival);
+  SourceFilter::Packet packet{
+      leg, {datagram.source.address, rtp.header.ssrc}, std::uint64_t{rtp.header.timestamp} << 32, rtp.payload, arrived};
+  if (!subscription.recutter) {
+    if (!subscription.sources->is_chosen(leg, packet.source) &&
+        !actions.admits(subscription.stream, leg, packet.source.address, source_tag_in(datagram.payload, leg)))
+      return false;
+    packet.key |= rtp.header.sequence;
+  } else if (subscription.packetiser.cadence().is_video()) {
+    // Other makers' packets may be numbered differently on each leg, so a first row and pixel stand for the number.
+    packet.content = rtp.payload.subspan(2);
+    packet.key |= load_be<std::uint32_t>(&packet.content[2]) ^ rtp.payload.size() << 21;
+  } else {
+    packet.key |= rtp.payload.size();
+  }
+  return subscription.sources->takes(packet, subscription.last_arrival);
 }
 
 }  // namespace
@@ -127,7 +138,7 @@ Receiver::Verdict Receiver::on_datagram(Leg leg, const wire::Datagram& datagram,
   if (!opened || (opened->ssrc ^ plant_id_) != subscription.packetiser.ssrc() ||
       !(opened->extension.empty() ? subscription.takes_plain_packets
                                   : is_named_alike(subscription, opened->extension)) ||
-      (subscription.sources && !is_from_its_sender(subscription, leg, datagram, arrived))) [[unlikely]] {
+      (subscription.sources && !is_from_its_sender(subscription, leg, datagram, arrived, actions_))) [[unlikely]] {
     refuse(subscription, datagram.payload, arrived);
     return opened ? Verdict::unwanted : Verdict::malformed;
   }
@@ -183,7 +194,7 @@ void Receiver::refuse(Subscription& subscription, Bytes packet, LocalTime arrive
 Receiver::Verdict Receiver::take_foreign(Subscription& subscription, Leg leg, const wire::Datagram& datagram,
                                          LocalTime arrived) {
   const bool is_sound = subscription.recutter->is_sound(datagram.payload);
-  if (!is_sound || !is_from_its_sender(subscription, leg, datagram, arrived)) {
+  if (!is_sound || !is_from_its_sender(subscription, leg, datagram, arrived, actions_)) {
     refuse(subscription, datagram.payload, arrived);
     return is_sound ? Verdict::unwanted : Verdict::malformed;
   }
@@ -500,6 +511,8 @@ void Receiver::add(const Route& route, SampleTime from) {
     actions_.route_added(part);
     Playout& playout = subscription.playouts.emplace_back(route, part, latency_, free_from(*first), actions_);
     if (kept) playout.inherit(*kept);
+    // A prepared stream has been joined already, so what is lost before its first packet is a gap too.
+    if (clock_ && subscription.prepared) playout.hold_until(from);
     // Where it takes over from another route, any wait for its stream is heard as a gap.
     if (subscription.newest || (clock_ && *std::max_element(first, end) > from)) playout.begin(from);
   }

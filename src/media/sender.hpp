@@ -26,11 +26,14 @@ class Sender {
   /// Brings what its packets say of the latency, the stream's name and the plant up to date.
   void set_latency(Duration in_force, const LatencyClaim& claim, bool has_controller, std::uint32_t plant_id = 0) {
     latency_ = in_force;
-    const bool is_first = info_.is_first;
-    info_ = sender_info(info_.sequence_offset, naming_, claim, has_controller);
+    const bool is_full = packetiser_.largest_packet() + kLongestExtension > wire::kMaxDatagramPayload;
+    const SenderInfo said = sender_info(info_.sequence_offset, naming_, claim, has_controller, is_full);
+    info_.sequence_offset = said.sequence_offset;
+    info_.elements = said.elements;
     info_.plant_id = plant_id;
-    info_.is_first = is_first;
   }
+
+  void set_tags(const SourceTags& tags) { info_.tags = tags; }
 
   const Stream& stream() const { return stream_; }
   const Packetiser& packetiser() const { return packetiser_; }
@@ -65,6 +68,8 @@ class Sender {
   ShowTime next_time() const { return next_time_ < burst_ends_ ? next_time_ : std::max(next_time_, next_burst_); }
 
  private:
+  static constexpr std::size_t kLongestExtension = 40;
+
   // Senders that share a host stall together, and their whole backlogs at once would overflow a console's port.
   static constexpr Duration kLongestBurst = 8ms;
   static constexpr Duration kBetweenBursts = 750us;

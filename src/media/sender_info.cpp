@@ -36,7 +36,7 @@ std::uint16_t sequence_offset_for(Duration latency) {
 }
 
 SenderInfo sender_info(std::uint16_t sequence_offset, const Naming& naming, const LatencyClaim& claim,
-                       bool has_controller) {
+                       bool has_controller, bool is_full) {
   SenderInfo info{sequence_offset};
   if (naming.is_renamed()) {
     const MutableBytes bytes = info.elements.add(kName);
@@ -45,11 +45,13 @@ SenderInfo sender_info(std::uint16_t sequence_offset, const Naming& naming, cons
   }
   if (naming.is_from_file()) {
     if (!has_controller && !naming.is_renamed()) return info;
+    if (is_full) return {0, info.elements};
     const MutableBytes bytes = info.elements.add(kSiblings);
     store_be(bytes.data(), naming.siblings->high);
     store_be(&bytes[8], naming.siblings->low);
   } else if (claim.version > LatencyClaim::kNeverChanged ||
              samples_in(claim.latency) != samples_meant_by(sequence_offset)) {
+    if (is_full) return {0, info.elements};
     const MutableBytes bytes = info.elements.add(kLatency);
     const auto from = static_cast<std::uint64_t>((claim.from - ShowTime{}) / 1ms);
     const auto samples = [](Duration latency) { return low_bits(static_cast<std::uint64_t>(samples_in(latency)), 17); };
@@ -57,6 +59,11 @@ SenderInfo sender_info(std::uint16_t sequence_offset, const Naming& naming, cons
     store_be(&bytes[8], from << 34 | samples(claim.latency) << 17 | samples(claim.before.value_or(0ns)));
   }
   return info;
+}
+
+std::optional<std::uint32_t> source_tag_in(Bytes packet, Leg leg) {
+  if (packet.size() < wire::kRtpHeaderSize + SourceTags::kBytes || (packet[0] & 0x0f) != 2) return std::nullopt;
+  return load_be<std::uint32_t>(&packet[wire::kRtpHeaderSize + (leg == Leg::red ? 0 : 4)]);
 }
 
 Naming naming_in(Bytes extension, Uid stream, bool has_controller) {

@@ -39,6 +39,8 @@ class SourceFilter {
 
   bool takes(const Packet& packet, const Arrivals& playable);
 
+  bool is_chosen(Leg leg, const Source& source) const { return chosen_[leg] == source; }
+
  private:
   /// A packet that waits to be compared with the other leg's copy.
   struct Probe {

@@ -19,6 +19,21 @@ constexpr Duration kGlanceLasts = 3s;
 constexpr Duration kMeterInterval = 100ms;
 constexpr std::uint64_t kReadingsToAPicture = 4;
 
+/// Every node can make and check a tag if its key file has a plant number, since earlier builds refuse such a file.
+bool needs_tag(const routing::Keyring& ring, const media::Stream& stream, Leg leg) {
+  return ring.plant_id != 0 && stream.flows[leg].source == wire::Ipv4{};
+}
+
+/// A guest can copy a tag, but source guard keeps it from sending from the address that the tag names.
+std::uint32_t source_tag(const routing::KeyGeneration& keys, Uid sender, Leg leg, wire::Ipv4 address) {
+  std::array<std::uint8_t, 15> purpose{
+      's', 'o', 'u', 'r', 'c', 'e', leg == Leg::red ? std::uint8_t{0} : std::uint8_t{1}};
+  store_be(&purpose[7], sender);
+  store_be(&purpose[11], address.bits);
+  const std::string_view text(reinterpret_cast<const char*>(purpose.data()), purpose.size());
+  return load_be<std::uint32_t>(routing::derive_key(keys.plant, text).data());
+}
+
 }  // namespace
 
 Device::Device(const DeviceConfig& config, const platform::Platform& platform, platform::Network& network)
@@ -65,6 +80,7 @@ void Device::set_senders(const DeviceConfig& config) {
     senders.back().reconfigure(stream, media::naming_of(stream.uid, config.namings));
   }
   senders_ = std::move(senders);
+  tagged_keys_.reset();
   tell_senders();
 
   if (config.announced.empty()) {
@@ -78,6 +94,35 @@ void Device::tell_senders() {
   const media::LatencyClaim& claim = receiver_.latency_tracker().own();
   for (media::Sender& sender : senders_)
     sender.set_latency(receiver_.latency(), claim, has_controller_, platform_.keys.ring().plant_id);
+}
+
+void Device::tag_senders() {
+  const routing::Keyring& ring = platform_.keys.ring();
+  if (ring.plant_id == 0) return;
+  const PerLeg<wire::Ipv4> addresses{network_.address(Leg::red), network_.address(Leg::blue)};
+  if (tagged_keys_ == platform_.keys.revision() && tagged_addresses_ == addresses) return;
+  tagged_keys_ = platform_.keys.revision();
+  tagged_addresses_ = addresses;
+  for (media::Sender& sender : senders_) {
+    const media::Stream& stream = sender.stream();
+    media::SourceTags tags;
+    if (needs_tag(ring, stream, Leg::red) || needs_tag(ring, stream, Leg::blue))
+      tags.generations = static_cast<std::uint8_t>(std::min(ring.generations.size(), tags.by_generation.size()));
+    for (std::size_t age = 0; age < tags.generations; ++age) {
+      for (const Leg leg : kLegs)
+        tags.by_generation[age][leg] =
+            source_tag(ring.generations[ring.generations.size() - 1 - age], stream.sender, leg, addresses[leg]);
+    }
+    sender.set_tags(tags);
+  }
+}
+
+bool Device::admits(const media::Stream& stream, Leg leg, wire::Ipv4 address, std::optional<std::uint32_t> tag) {
+  const routing::Keyring& ring = platform_.keys.ring();
+  if (!needs_tag(ring, stream, leg)) return true;
+  return tag && std::ranges::any_of(ring.generations, [&](const routing::KeyGeneration& keys) {
+           return tag == source_tag(keys, stream.sender, leg, address);
+         });
 }
 
 /// A host hears its own stream only if it asks for it by source.
@@ -151,6 +196,7 @@ LocalTime Device::run_media() {
   const LocalTime local_now = platform_.clock.now();
   const ShowTime now = clock->show_time(local_now);
   ShowTime media_due = ShowTime::never();
+  tag_senders();
   for (media::Sender& sender : senders_) media_due = std::min(media_due, send_due(sender, now));
   media_due = std::min(media_due, receiver_.run());
   if (media_due == ShowTime::never()) return LocalTime::never();

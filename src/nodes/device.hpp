@@ -61,6 +61,7 @@ class Device final : public platform::Host, private media::ReceiverActions {
  private:
   void set_senders(const DeviceConfig& config);
   void tell_senders();
+  void tag_senders();
   wire::Ipv4 source_of(const media::Stream& stream, Leg leg) const;
   void begin_turn();
   LocalTime keep_time();
@@ -72,6 +73,7 @@ class Device final : public platform::Host, private media::ReceiverActions {
   void join(const media::Stream& stream) override;
   void leave(const media::Stream& stream) override;
   void route_added(const media::Route& route) override { meter_.fit(route); }
+  bool admits(const media::Stream& stream, Leg leg, wire::Ipv4 address, std::optional<std::uint32_t> tag) override;
   media::HandOver play(media::Block block) override;
   std::optional<media::SampleSpan> take_outage(media::SampleTime now) override {
     return platform_.converters.take_outage(now);
@@ -92,6 +94,8 @@ class Device final : public platform::Host, private media::ReceiverActions {
   LocalTime time_due_;    ///< when the timekeeper next needs a turn, if it hears nothing
   HostTimekeeper timekeeper_;
   std::vector<media::Sender> senders_;
+  PerLeg<wire::Ipv4> tagged_addresses_;
+  std::optional<std::uint32_t> tagged_keys_;  ///< the revision of the keys that the senders' tags were made with
   media::Receiver receiver_;
   std::optional<RouteKeeper> keeper_;
   std::optional<Herald> herald_;  ///< if it has a keeper

@@ -177,8 +177,12 @@ void Switcher::patch(media::SampleTime from, LocalTime now) {
   last_ = {last_.serial + 1, table_->version, from, from, keeps_old_ ? must_wait(come, from, now) : Feeds{}};
   patched_ = routes_keeping(come, last_.deferred);
 
-  // A route whose stream has not come begins with its first packet, rather than with a gap, if it is not prepared.
-  std::erase_if(come, [&](const Feed& feed) { return !arriving(feed, now); });
+  // A route whose stream has stopped begins with its next packet, rather than with a gap, if it is not prepared.
+  std::erase_if(come, [&](const Feed& feed) {
+    const media::Stream& stream = table_->source(feed.stream).stream;
+    return !arriving(feed, now) &&
+           (playout_.last_arrival(stream, Leg::red) || playout_.last_arrival(stream, Leg::blue));
+  });
   table_is_new_ = false;
   prepare(come);
   last_.from = playout_.patch(patched_, from);

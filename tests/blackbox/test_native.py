@@ -34,6 +34,28 @@ print({(int.from_bytes(ip[22:24], "big"), ip[1] >> 2) for ip in (ear.recv(99) fo
 """
 
 
+# Repeats on both networks a packet that it heard on blue, with its own sound and the present time.
+FORGER = """
+import socket, struct, sys, time
+red, blue = sys.argv[1:]
+ear = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+ear.bind(("239.2.0.1", 5004))
+ear.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, socket.inet_aton("239.2.0.1") + socket.inet_aton(blue))
+packet, began = ear.recv(2000), time.monotonic()
+ear.close()
+print("heard", flush=True)
+sequence, stamp = struct.unpack(">HI", packet[2:8])
+mouth = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+while True:
+    n = int((time.monotonic() - began) * 1000)
+    head = packet[:2] + struct.pack(">HI", (sequence + n) % 2**16, (stamp + 48 * n) % 2**32) + packet[8:-288]
+    for address, group in ((red, "239.1.0.1"), (blue, "239.2.0.1")):
+        mouth.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF, socket.inet_aton(address))
+        mouth.sendto(head + b"\\x00\\x01\\x00" * 96, (group, 5004))
+    time.sleep(0.001)
+"""
+
+
 def at_addresses(number):
     return f'red_address = "10.1.0.{number}", blue_address = "10.2.0.{number}",'
 
@@ -316,3 +338,37 @@ def test_a_device_does_not_play_another_plant_that_has_the_same_show_file(hall):
     hall.pace.sleep(3)
     assert stop_and_listen(hall, started["box"], "box").any()
     assert not stop_and_listen(hall, started["amp"], "amp").any()
+
+
+@at_paces("deadlines")
+def test_a_guest_is_never_played_in_a_plant_with_keys_and_a_sender_may_move_with_no_controller(hall):
+    text = SHOW.replace('to = "box"', 'to = "amp"').replace("wav =", 'group = "239.1.0.1", wav =')
+    show, noise = write_show(hall, text.replace('voters = "devices"', 'voters = "few"'))
+    key = ("--key", hall.folder / "show.key")
+    assert hall.run(CORVANE, "key", "new", key[1]).returncode == 0
+    machines = {name: hall.add_machine(name, HOSTS[name]) for name in ("gm", "box", "amp")}
+    machines["gm"].start_node("grandmaster", show, *key)
+    box = machines["box"].start_node("device", show, *key)
+    box.await_line("holdover")
+    guest = hall.add_machine("guest", 99)
+    guest.start(sys.executable, "-c", FORGER, *guest.addresses.values()).await_line("heard")
+    box.interrupt()
+
+    machines["box"].ip(*(f"address {verb} 10.{n}.0.{host}/16 dev {leg}" for n, leg in ((1, "red"), (2, "blue"))
+                         for verb, host in (("delete", HOSTS["box"]), ("add", 50))))
+    amp = machines["amp"].start_node("device", show, *key, "--listen", hall.folder)
+    amp.await_line("plays music")
+    hall.pace.sleep(1)
+    machines["box"].start_node("device", show, *key)
+    hall.pace.sleep(5)
+    assert_unbroken(stop_and_listen(hall, amp, "amp"), noise, seconds=1)
+
+
+@at_paces("deadlines")
+def test_a_second_sender_on_a_stream_raises_an_alarm(hall):
+    write_noise(hall.folder / "music.wav")
+    plant = Plant(hall)
+    plant.start()
+    plant.patch("music", "amp", outcome="acknowledged")
+    plant.guest.start(sys.executable, "-c", FORGER, *plant.guest.addresses.values())
+    plant.controller.await_that(lambda: "A second sender" in plant.ask("status").stdout, seconds=10)

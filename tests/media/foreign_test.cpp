@@ -296,6 +296,26 @@ TEST_F(ForeignSenders, ASenderThatStartsAgainFromItsFirstTimestampIsPlayed) {
   EXPECT_GE(heard().size(), 1790 * 48);
 }
 
+TEST_F(Foreign, PicturesThatEachLegNumbersInItsOwnWayAreTakenFromBoth) {
+  play({96, 10, kOffset}, VideoFormat{.width = 128, .height = 4});
+  for (int n = 0; n < 4 * 100; ++n) {
+    for (const Leg leg : kLegs) {
+      const bool is_red = leg == Leg::red;
+      if (is_red && n >= 4 * 50) continue;
+      const auto timestamp = static_cast<std::uint32_t>(kNoon.ns / 1'000'000'000 * 90'000 + kOffset + n / 4 * 1800);
+      const auto sequence = static_cast<std::uint16_t>(n + (is_red ? 0 : 30'000));
+      std::vector<std::uint8_t> bytes(wire::kRtpHeaderSize + 8 + 320);
+      const MutableBytes payload = wire::write_rtp(
+          {.payload_type = 96, .sequence = sequence, .timestamp = timestamp, .ssrc = is_red ? 1u : 2u}, bytes);
+      wire::write_raw_video(is_red, {{wire::RowSegment{320, static_cast<std::uint16_t>(n % 4), 0}}, 1}, payload);
+      bench.deliver(kNoon + n * 5ms + kTransit, leg, stream, bytes);
+    }
+  }
+  bench.run_until(kNoon + 2s);
+  EXPECT_EQ(std::ranges::count(bench.gaps, 1, &Gap::output), 0);
+  EXPECT_EQ(bench.verdicts.back(), Receiver::Verdict::taken);
+}
+
 TEST_F(Foreign, RowsMayBeCutAnywhereAndDamagedHeadersNeverReachOutsideThePicture) {
   const VideoFormat format{.width = 1284, .height = 5};
   play({96, 10, kOffset}, format);

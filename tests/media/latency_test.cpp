@@ -5,6 +5,7 @@
 
 #include "media/packetiser.hpp"
 #include "media/receiver_bench.hpp"
+#include "media/sender.hpp"
 
 namespace corvane::media {
 namespace {
@@ -106,6 +107,29 @@ TEST(SenderInfo, EveryElementAtOnceFitsBesideTheLargestPicturePacket) {
   const LatencyClaim claim = latency_in(opened.extension, 192, true).value();
   EXPECT_EQ(claim.before, 4ms);
   EXPECT_EQ(std::tuple(claim.latency, claim.version, claim.from), std::tuple(2s, 1'800'000'000'000'000u, kNoon));
+}
+
+TEST(WhatASenderSays, FitsBesideTheLargestPayloadAndItsTags) {
+  for (const Format& format : {Format{AudioFormat{10, 48}}, Format{AudioFormat{2}}, Format{VideoFormat{560, 4}}}) {
+    const Stream stream = stream_of(7, format);
+    Sender sender(stream, 4ms);
+    sender.reconfigure(stream, {7, 8});
+    sender.set_latency(6ms, {6ms, 1'800'000'000'000'000, kNoon, 4ms}, true);
+    sender.set_tags({.by_generation = {{{1, 2}}}, .generations = 1});
+    for (const Renumbering& renumbering : {Renumbering{}, Renumbering{1s}, Renumbering{1s, 5ms}}) {
+      std::vector<std::uint8_t> room(2 * wire::kMaxDatagramPayload);
+      const Bytes packet =
+          sender.packetiser()
+              .begin(1000, MutableBytes(room).first(wire::kMaxDatagramPayload), renumbering, sender.info())
+              .packet;
+      EXPECT_LE(packet.size(), wire::kMaxDatagramPayload);
+      const auto opened = sender.packetiser().open(packet);
+      ASSERT_TRUE(opened);
+      EXPECT_EQ(opened->renumbering.total, renumbering.total);
+      EXPECT_EQ(naming_in(opened->extension, 7, true).name, 8);
+      EXPECT_TRUE(renumbering.total != 0ns || source_tag_in(packet, Leg::blue) == 2u);
+    }
+  }
 }
 
 }  // namespace

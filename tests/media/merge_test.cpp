@@ -258,5 +258,20 @@ TEST(Merge, WhatASoundCardDidNotFireIsAGapThoughItWasHandedOver) {
   EXPECT_EQ(bench.stats.back().gaps, 200);
 }
 
+TEST(Merge, AGapIsNotCountedAgainWhenASoundCardMissesItAfterTheLongestDelay) {
+  ReceiverBench bench;
+  Route delayed = bench.route;
+  delayed.delay_samples = kMaxDelaySamples;
+  bench.receiver.patch({&delayed, 1}, bench.cadence.stamp(bench.origin));
+  bench.arrive_on_both(0, 150);
+  bench.arrive_on_both(160, 6500);
+  bench.run_until(bench.deadline(6300));
+  bench.outage = {sample_at(bench.deadline(6100)), sample_at(bench.deadline(6300))};
+  bench.run_until(bench.sent(6490));
+  std::ranges::sort(bench.gaps, {}, &Gap::first);
+  EXPECT_THAT(bench.missed(),
+              ElementsAre(Missed{100, 50, GapCause::overrun}, Missed{150, 10}, Missed{160, 140, GapCause::overrun}));
+}
+
 }  // namespace
 }  // namespace corvane::media

@@ -190,6 +190,17 @@ TEST(Gaps, InARoutesFirstMomentsAfterARestartAreReported) {
   EXPECT_NEAR(static_cast<double>(reported_gaps(run)), 100, 3);
 }
 
+TEST(Gaps, InTheFirstMomentsOfARouteThatIsPatchedOntoASilentOutputAreReported) {
+  const std::string show = std::string(kOneAmp) + "\ncontroller = [{ name = 'controller', switch = 'core' }]";
+  const Rehearsal run(show, R"(
+    duration = "5s"
+    event = [{ at = "3s", do = "remove-route", node = "amp", output = 1 },
+             { at = "3900ms", for = "350ms", do = "cut", node = "desk", traffic = "audio" },
+             { at = "4s", do = "add-route", node = "amp", stream = "mix", output = 1 }])");
+  EXPECT_TRUE(run.holds());
+  EXPECT_GT(reported_gaps(run), 100);
+}
+
 TEST(Gaps, JustBeforeAPowerCutAreReported) {
   const Rehearsal run(kOneAmp, R"(
     duration = "4s"
