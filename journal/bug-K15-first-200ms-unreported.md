@@ -8,9 +8,13 @@ started.
 **Fix.** A sender sets the RTP marker in its first audio packet. A route that was patched before show time, and whose
 first packet has no marker and comes after over 5 ms, reports the whole wait.
 
-**Open.** Video, foreign streams, and routes that are patched onto a silent output later still begin with their first
-packet, so the checker keeps its allowance.
+**Open.** Video and foreign streams still begin with their first packet, since they cannot say that their sender has only
+just started, and so does a route of a running show that has no controller. The checker keeps its allowance.
 
 **Test.** `Gaps.InARoutesFirstMomentsAfterARestartAreReported`.
 
 **Cost.** One marker bit on the wire. If the marked packet is lost, the silence before it is reported too.
+
+**Checked.** An independent reader patched a route onto a silent output while its stream was cut, and the loss went
+unreported. That is mended: `Gaps.InTheFirstMomentsOfARouteThatIsPatchedOntoASilentOutputAreReported`. A display that
+restarted lost 141 ms of pictures, and reported only the one that was cut in two.

@@ -12,3 +12,6 @@ To shorten the second wait too was tried, and called late copies lost.
 **Test.** `Gaps.JustBeforeAPowerCutAreReported`.
 
 **Cost.** Routes are swept every 10 ms, and not 40, so a long gap comes in four times as many pieces.
+
+**Checked.** An independent reader cut the power 50 ms into an outage: none of its packets was reported. To report them
+sooner, a gap's cause would have to be corrected after it has been told, which neither the log nor the checker allows.

@@ -12,3 +12,5 @@ back. docs/media.md has the rules.
 
 **Cost.** A digest of each packet where addresses are not fixed. A copy takes over from a dead box after 2 s, and not
 100 ms. Two boxes that both send silence agree, so one packet can be wrong when they first differ.
+
+**Checked.** An independent reader moved a sender to new addresses on both legs, beside a guest; it held. See also [S5](bug-S5-guest-takes-over-a-leg.md).

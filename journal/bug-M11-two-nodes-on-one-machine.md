@@ -10,3 +10,5 @@ refuses to start.
 **Test.** `test_a_second_node_on_the_same_addresses_refuses_to_start`.
 
 **Cost.** None.
+
+**Checked.** An independent reader read the fix and ran its case again, with no new variation; it held.

@@ -9,3 +9,5 @@
 **Test.** `Video.ACameraSendsAgainAfterAFreezeAtTheLongestLatency`.
 
 **Cost.** None.
+
+**Checked.** An independent reader froze the camera for 2.1 and 5 s, at 1 and 50 pictures a second; it held.

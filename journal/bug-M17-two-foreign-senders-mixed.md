@@ -9,3 +9,8 @@
 **Test.** `ForeignSenders.ASecondSenderOnTheGroupIsNotMixedIn`.
 
 **Cost.** A sender that restarts with a new SSRC is played 100 ms after its last old packet at the soonest.
+
+**Checked.** An independent reader sent foreign video with its own SSRC and sequence numbers on each leg. The filter never
+took the second leg, so the loss of the first was a gap. Copies are now matched by timestamp, row and pixel:
+`Foreign.PicturesThatEachLegNumbersInItsOwnWayAreTakenFromBoth`. Legs that differ in SSRC and are also cut into different
+packets still cannot be matched.

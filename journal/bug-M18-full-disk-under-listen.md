@@ -10,3 +10,5 @@ unchanged.
 **Test.** `test_a_recording_that_cannot_be_written_says_so`.
 
 **Cost.** None.
+
+**Checked.** An independent reader read the fix and ran its case again, with no new variation; it held.

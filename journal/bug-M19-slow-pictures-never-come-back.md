@@ -9,3 +9,5 @@
 **Test.** `Video.OnePictureASecondIsShownAgainAfterTwoTimesMeet`.
 
 **Cost.** None.
+
+**Checked.** An independent reader read the fix and ran its case again, with no new variation; it held.

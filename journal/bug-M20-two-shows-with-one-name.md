@@ -14,3 +14,5 @@ cut packets owed. `test_a_cut_in_a_plant_with_keys_excuses_what_it_took` guards 
 
 **Cost.** New key files have a line that older builds refuse. A node with no keys, or another plant's, does not play a
 keyed plant's streams.
+
+**Checked.** An independent reader changed the keys of a running plant, and restarted a receiver on its saved keys; it held.

@@ -10,3 +10,5 @@ again.
 **Test.** `ForeignSenders.ASlipDoesNotPlayTheLaterLegsCopiesAgain`.
 
 **Cost.** None.
+
+**Checked.** An independent reader read the fix and ran its case again, with no new variation; it held.

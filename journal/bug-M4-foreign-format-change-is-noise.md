@@ -12,3 +12,5 @@ sample period cannot be told apart.
 `AFormatThatChangesInMidStreamIsNotPlayed`.
 
 **Cost.** Such a packet is one packet time later, and is lost if the next is lost on both legs.
+
+**Checked.** An independent reader read the fix and ran its case again, with no new variation; it held.

@@ -5,10 +5,12 @@
 **Cause.** A packet counted as played once it was in the card's ring.
 
 **Fix.** The bridge tells which samples the card jumped over or is overdue for. The receiver turns the packets that were
-to fire then into `overrun` gaps. With a delay so long that the merge has forgotten a packet, one that was already a gap
-is counted again.
+to fire then into `overrun` gaps.
 
 **Test.** `ACardThatStalls.TellsEachSampleThatItMissedOnce` and
 `Merge.WhatASoundCardDidNotFireIsAGapThoughItWasHandedOver`.
 
-**Cost.** None. `--listen` and the evidence still show what was handed to the card.
+**Cost.** The merge's ring lasts for the route's delay too. `--listen` and the evidence still show what was handed to the card.
+
+**Checked.** An independent reader saw both tests fail with the fix taken out. At a delay of 6 s a gap was counted twice,
+which is mended: `Merge.AGapIsNotCountedAgainWhenASoundCardMissesItAfterTheLongestDelay`.

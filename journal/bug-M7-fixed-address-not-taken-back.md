@@ -9,3 +9,5 @@
 **Test.** `test_a_sender_goes_back_to_its_fixed_address`.
 
 **Cost.** None.
+
+**Checked.** An independent reader read the fix and ran its case again, with no new variation; it held.

@@ -9,3 +9,5 @@
 **Test.** `test_a_device_starts_on_one_network_and_takes_up_the_other_when_it_comes`.
 
 **Cost.** One mistyped interface name is now a warning.
+
+**Checked.** An independent reader read the fix and ran its case again, with no new variation; it held.

@@ -9,3 +9,5 @@
 **Test.** `test_a_device_keeps_its_packet_rings_when_an_interface_is_replaced`.
 
 **Cost.** None.
+
+**Checked.** An independent reader read the fix and ran its case again, with no new variation; it held.

@@ -9,3 +9,5 @@
 **Test.** `ASwap.ToAStreamWhoseSenderHasJustDiedKeepsTheOldRoute`.
 
 **Cost.** A swap to a stream that the receiver already plays waits for its next packet.
+
+**Checked.** An independent reader swapped 0, 1, 3 and 149 ms after the sender froze, at latencies of 4 and 200 ms; it held.

@@ -6,11 +6,19 @@
 
 **Fix.** As for [M10](bug-M10-two-senders-mixed.md).
 
-**Open.** Media is not signed, and the controller does not hand out senders' addresses. Without fixed addresses a guest
-is still played if it is heard first, or while the sender is silent on both networks. One that copies the other leg
-while a cable is out can have a moment of sound every 10 s. A rival raises no alarm of its own.
+**Open.** Key files of earlier builds have no `plant` line, and such a plant has no tags, since its nodes may be too old to
+send them. There, without fixed addresses, a guest is still played if it is heard first, or while the sender is silent on
+both networks. Adding one `plant` line to every key file closes that.
 
 **Test.** `Senders.ARivalIsNotPlayedWhileBothCablesBlink`, `ASenderTakesItsStreamBackFromAGuestOnOneNetwork` and
 `AGuestThatRepeatsTheOtherLegLosesItsLegAtTheFirstForgery`.
 
 **Cost.** As for M10.
+
+**Checked.** An independent reader let a guest send first, and while the sender was cut off for 4 s. Both times the guest
+was played. Now each packet carries, as two CSRCs, a keyed tag for each of the sender's addresses, and a new source is
+taken only with its tag. The controller's word was not used, since a sender could then not move, nor a receiver restart,
+while no controller runs. A header extension was not used, since PipeWire 0.3.65 cannot step over one. Refusals that last
+raise an alarm. The tests are `test_a_guest_is_never_played_in_a_plant_with_keys_and_a_sender_may_move_with_no_controller`
+and `test_a_second_sender_on_a_stream_raises_an_alarm`. It costs 8 bytes in each packet of a sender that has no fixed
+addresses, in a plant with keys.

@@ -9,3 +9,5 @@
 **Test.** `TwoTimes.ABacklogThatCameTooLateToPlayGivesAnOutputNoPlaceToKeep`.
 
 **Cost.** None.
+
+**Checked.** An independent reader took the fix out, and saw its test fail.
