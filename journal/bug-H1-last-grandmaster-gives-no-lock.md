@@ -9,3 +9,5 @@
 **Test** `FewVoters.LetTheLastOfFourGrandmastersLockAWholePlant`.
 
 **Cost** With four grandmasters and every witness off, losing one grandmaster now costs the lock. A running show keeps its voters. Nodes that start from a file with four or more grandmasters must all have this build, or a controller.
+
+**Checked.** An independent reader tried three to six grandmasters. It held wherever the show has enough devices to be the witnesses. With fewer (four grandmasters and two devices), the last grandmaster still has no quorum.

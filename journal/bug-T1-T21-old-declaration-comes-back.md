@@ -9,3 +9,7 @@
 **Test** `ADeclaration.ThatAnUnpluggedBoxKeptGivesNoQuorumOnceTheVotersHaveBeenBack`, `ADeclaration.IsNotUndoneByABoxThatComesBackWithAnEarlierOne`, `ADeclaration.LapsesWhileNoGrandmasterHasAQuorumAndMayBeGivenAgain`.
 
 **Cost** If the only running grandmaster is away for over about 1.5 s, the plant stays unlocked until the crew gives the order again. A box cannot tell that night from the one above: in both it loses its leader, and later meets a grandmaster that has just started. The checker no longer demands a lock there. The declaration TLV has two more bytes, so older builds cannot read it.
+
+**Checked.** An independent reader made the box's absence shorter than 4 s, and both halves locked for good. Now no clock takes a copy that is over 2 s old, only a grandmaster keeps one for longer, and each keeps on its disk how many voters answered the latest declaration. Test: `ADeclaration.ThatABoxKeptThroughAShortCutGivesNoQuorumOnceTheVotersHaveBeenBack`. The links' disk has two more fields.
+
+**Open** The same night within 2 s, if the grandmaster also loses its disk. Nothing on that side then knows that the voters were back, and the night looks like a quick restart. Never handing a declaration to a restarted grandmaster would mend it, and cost the lock at every such restart.

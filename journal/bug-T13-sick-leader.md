@@ -9,3 +9,10 @@
 **Test** `ALeader.WhoseStampsOrCablesGoBadIsReplacedWithinTwoSeconds`, and `ALeader.IsNotReplacedForTheBackupsBadStampsNorForOneBadCableNorWhenEveryClockIsAsBad` for the reverse.
 
 **Cost** None on a quiet night. Trouble on all the leader's cables that lasts over a second now causes a takeover. The claim TLV has one more field.
+
+**Checked.** An independent reader tried steady and bursty noise, on the leader and on every clock, in both elections and behind both kinds of switch. No lock was false, but the lead flapped:
+
+- Under noise on every link it moved at each burst. A backup's link must now have been good for 2 s (`ALeader.IsNotReplacedUnderNoiseOnEveryLinkThatComesAndGoes`).
+- In a stock election, a leader whose fault came and went took the lead back each time: 28 changes in a minute, and locked for 10% of it. It now waits for 10 s with a good link (`AStockElection.GivesTheLeadBackToAFailedLeaderOnlyOnceItHasStayedWell`).
+
+**Open** Behind transparent switches, a leader that is bad from the start is not replaced. The backup has only its link to that leader, and cannot tell which end is at fault. Letting it try anyway would depose every first leader on software stamps, so that was not done. There too, and under steady noise that is just at the limit of a lock, noise on every link still moves the lead a few times in a minute.

@@ -9,3 +9,5 @@
 **Test** `Voters.CannotAllBeRuledOutByTheFile`.
 
 **Cost** Such files must be edited.
+
+**Checked.** An independent reader gave the test's file to the old code, which accepts it, and to the new; it held.

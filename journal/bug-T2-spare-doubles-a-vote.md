@@ -10,4 +10,11 @@
 
 **Cost** On other ports, or on switches that are not boundary clocks of ours, the plant is one vote short until the crew runs `declare-off`, and again if the spare loses its disk. The checker does not know that, and `swarm --harsh --edits` meets it in about one night of 300. The stored show, a node's settings and the links' disk each have new fields; old ones open as before.
 
-**Open** A copy of a voter, with the same name and key, cannot be told from a restart with an empty disk, and both vote while no controller reaches both. The same holds for new hardware under a `was`. An old box that a controller has released does not yet pass its vote on by that alone.
+**Checked.** An independent reader brought the old box back beyond a cut, and put new hardware under a `was`. Each gave two locked halves, and each is mended:
+
+- A leader's claim now numbers the spare in each of the first 16 seats, and a box with another number gives it no vote (`ASpare.IsNotDoubledByTheOldBoxComingBackBeyondACut`). The claim TLV has 4 more bytes. The checker still counts such a box as a voter, and may break `status` for its side.
+- Renaming a voter counts as a replacement, except for a box that was already running as that node (`ARenamedVoter.KeepsItsVoteButNewHardwareUnderThatNameDoesNotDoubleIt`). So a renamed voter with no file that loses its disk waits as a spare does.
+
+Seed 85000168 of `swarm --harsh --edits` is the cost above, and no new bug. It replaces four voters of seven behind transparent switches, and one `declare-off` locks it again. There a spare cannot tell a dead box from one beyond a cut. With `--stores`, seeds 86100031 and 86100098 break `status` in the same way. A spare could safely vote once every grandmaster knows its number, but nothing tells it that yet.
+
+**Open** A copy of a voter has the same name and key, and an empty disk. To it, and to every node on its side, the night is the same as one in which the voter restarted with an empty disk and the other side lost its power. That night must lock. The same goes for new hardware that starts from a file, and for a replaced box under a grandmaster that has forgotten the spare: their side sees what it would see at a first start. Only a crew's order at each start on an empty disk would rule these out.

@@ -9,3 +9,5 @@
 **Test** `ABoxThatReturns.WithAnOlderTimeThatIsAheadDoesNotMoveAPlantThatLacksItsQuorum`, in both kinds of election.
 
 **Cost** None.
+
+**Checked.** An independent reader tried calendars from 60 s behind to 60 s ahead, with the voters or both grandmasters away, in both elections and behind transparent switches; it held.

@@ -9,3 +9,5 @@
 **Test** `TheSwarmFound.BehindTransparentSwitchesANeighbourRelaysTimeWhileThePathToTheMasterFails`.
 
 **Cost** A relay serves for a second or two longer.
+
+**Checked.** An independent reader ran eight seeds with jitter on a trunk and a cable; no lock was lost, but nor was one on the old code.

@@ -8,7 +8,7 @@ namespace {
 /// For news to cross a sound part, and for a lock that rested on older news to run out.
 constexpr Duration kSpreading = 2s;
 
-/// A clock keeps a declaration for 4 s without a quorum, and a grandmaster that restarts needs over 2 s to have one.
+/// A grandmaster that restarts must hear a declaration within 2 s of the last quorum.
 constexpr Duration kLongestOutage = 1500ms;
 
 }  // namespace

@@ -45,7 +45,8 @@ LocalTime LinkStore::serve(timing::PtpClock& clock, LocalTime now) {
 
   clock.list_round_trips(present_);
   const bool moved = saved_.venue != present_.venue && !present_.links.empty();
-  const bool seated = saved_.completed_replacement != present_.completed_replacement;
+  const bool seated = saved_.completed_replacement != present_.completed_replacement ||
+                      saved_.declaration != present_.declaration || saved_.declared_on != present_.declared_on;
   if (!moved && !seated && std::ranges::equal(saved_.links, present_.links, is_saved)) return LocalTime::never();
   saved_ = present_;
   state_ = State::writing;
@@ -62,6 +63,7 @@ void LinkStore::take(const platform::DiskEvent& event, timing::PtpClock& clock, 
   } else if (!std::holds_alternative<platform::DiskCommitted>(event)) {
     saved_.links.clear();
     saved_.completed_replacement = 0;
+    saved_.declaration = 0;
     patient_until_ = now;
     due_ = now + kAfterFailure;
     if (state_ == State::opening) return;

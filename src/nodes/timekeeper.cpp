@@ -44,6 +44,12 @@ void Timekeeper::restart(const timing::Settings& settings) {
   const Clocks former = timing::keeps_same_time(protocol_.settings().profile, settings.profile) ? clocks() : Clocks{};
   timing::LinkMemory round_trips;
   protocol_.list_round_trips(round_trips);
+  // As in PtpClock::reconfigure(), a renamed box keeps its vote.
+  const timing::Settings& before = protocol_.settings();
+  const bool could_vote = before.replacement == 0 || before.replacement == round_trips.completed_replacement;
+  if (could_vote && before.identity == settings.identity &&
+      timing::spare_number(before.replacement) == timing::spare_number(settings.replacement))
+    round_trips.completed_replacement = settings.replacement;
   entropy_ = Random(entropy_).next();
   // The protocol's parts refer to one another, so it cannot be assigned.
   timing::Transmitter& transmitter = *this;

@@ -44,6 +44,10 @@ constexpr Duration kPatientTakeover = 1200ms;
 /// delay, recovers sooner.
 constexpr Duration kFailing = 1s;
 
+/// In a stock election, a leader that failed takes the lead back once it has had a good link for this long. Under a
+/// fault that comes and goes, it would otherwise cost the plant its lock each time.
+constexpr Duration kRecovered = 10s;
+
 constexpr double kWorthKeepingNs = 50;
 
 /// A plant that followed a leader this far out would slew for seconds, and lose sound if it were much more.
@@ -73,9 +77,9 @@ Election::Election(const Settings& settings, const Holdover& holdover, LocalTime
 }
 
 void Election::note_links(LinkQuality links, LocalTime now) {
-  links_ = links;
+  links_good_since_ = links == LinkQuality::good ? std::min(links_good_since_, now) : LocalTime::never();
   if (links == LinkQuality::good || !leading_) links_poor_since_.reset();
-  if (links == LinkQuality::good) has_failed_ = false;
+  if (links_good_since_ <= now - kRecovered) has_failed_ = false;
   if (!leading_) return;
   if (links == LinkQuality::poor && !links_poor_since_) links_poor_since_ = now;
   if (links == LinkQuality::unknown && !claim_.reign.failing) links_poor_since_.reset();
@@ -172,16 +176,18 @@ bool Election::should_succeed(LocalTime now) const {
   }
   // A successor that was not backed would at once give way again to a leader that is.
   const bool would_win = !claim_.reign.backed || now - estimate_->confirmed_at <= graced(kLease);
-  if (would_win && should_replace_failing_leader()) return true;
-  if (is_stock()) return would_win && qualified_ && !has_failed_ && own_dataset() < claim_.reign.leader;
+  if (would_win && should_replace_failing_leader(now)) return true;
+  const bool stays_back = has_failed_ && claim_.reign.office == Office::grandmaster;
+  if (is_stock()) return would_win && qualified_ && !stays_back && own_dataset() < claim_.reign.leader;
   return claim_.reign.office == Office::acting && now - had_grandmaster_at_ >= apprenticeship();
 }
 
-/// A backup must have reason to think that it would do better. Behind switches that forward PTP, its only link is the
-/// one to the leader, and then it is enough that this link was good before.
-bool Election::should_replace_failing_leader() const {
+/// A backup must have reason to think that it would do better. Under noise on every link, its own may merely recover
+/// first, or be good for a moment. Behind switches that forward PTP, its only link is the one to the leader, and then
+/// it is enough that this link was good before.
+bool Election::should_replace_failing_leader(LocalTime now) const {
   if (!claim_.reign.failing) return false;
-  return links_ == LinkQuality::good || (claim_.steps_removed == 1 && well_followed_ == claim_.reign.id);
+  return links_good_since_ <= now - 2 * kFailing || (claim_.steps_removed == 1 && well_followed_ == claim_.reign.id);
 }
 
 /// A successor's rate must be good too, as the whole plant will take that on.
@@ -236,7 +242,8 @@ void Election::follow(const Source& source, LocalTime now) {
   const Claim& upstream = source.neighbour->claim();
   const bool same_time = estimate_ && upstream.reign.id == last_reign_.id;
   const bool confirmed = same_time && !provisional();  // a slower path may not know that yet
-  has_failed_ |= leading_ && claim_.reign.failing && upstream.reign.predecessor == claim_.reign.id;
+  has_failed_ |= leading_ && claim_.reign.failing && upstream.reign.predecessor == claim_.reign.id &&
+                 own_dataset() < upstream.reign.leader;
   // A grandmaster that gives up a time of its own must learn the running one, as it does at power-up.
   if (provisional() && !same_time && !upstream.reign.provisional) qualified_ = false;
   enter(upstream.reign, now);
@@ -261,7 +268,7 @@ void Election::follow(const Source& source, LocalTime now) {
 
   estimate_ = claim_.estimate;
   if (estimate_->uncertainty.inherited > 0) inherited_heard_at_ = now;
-  if (links_ == LinkQuality::good) well_followed_ = upstream.reign.id;
+  if (links_good_since_ <= now) well_followed_ = upstream.reign.id;
   // A clock behind a bad path must not pass its poor copy off as the plant's time.
   seniority_ = upstream.reign.seniority - (has_adopted(*estimate_) ? Duration{} : 2 * kSenioritySlack);
 }
@@ -366,6 +373,7 @@ void Election::found(LocalTime now) {
 
 void Election::pulse(LocalTime now) {
   claim_.pulse = {now.ns};
+  claim_.reign.replaced_seats = settings_.replaced_seats;
   claim_.estimate.heard_at = leader_heard_at_ = now;
   if (!mandate_) return;
   estimate_ = mandate_->pulse(now);

@@ -98,7 +98,7 @@ class Election {
   bool would_demote(const Reign& offered) const;
   bool takeover_is_ordered(LocalTime now) const;
   bool should_succeed(LocalTime now) const;
-  bool should_replace_failing_leader() const;
+  bool should_replace_failing_leader(LocalTime now) const;
   Duration apprenticeship() const;
   Duration listening() const;
   bool source_has_settled(LocalTime now) const;
@@ -134,9 +134,9 @@ class Election {
   bool proposal_heard_ = false;
   bool qualified_ = false;  ///< see candidacy()
   LocalTime listens_until_;
-  LinkQuality links_ = LinkQuality::unknown;
+  LocalTime links_good_since_ = LocalTime::never();
   std::optional<LocalTime> links_poor_since_;
-  bool has_failed_ = false;         ///< it led while failing, and has had no good link since
+  bool has_failed_ = false;         ///< it led while failing, and has not recovered since
   ReignId well_followed_ = 0;       ///< the last reign from which it had a good estimate
   std::optional<Mandate> mandate_;  ///< while it leads with show time
   ShowTime seniority_;              ///< of the time that this clock holds

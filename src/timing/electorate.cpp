@@ -1,6 +1,7 @@
 #include "timing/electorate.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace corvane::timing {
 namespace {
@@ -8,9 +9,12 @@ namespace {
 /// Long enough for a declaration to cross the plant and for the voters' answers to come back, with some loss.
 constexpr Duration kRollCall = 1s;
 
-/// Without a quorum: enough for a takeover or a leader's quick restart, with its roll call. It is too short for a
-/// voter to come back unseen, and for the clocks that did see it to lose their power and return.
+/// Of a grandmaster's copy, without a quorum: enough for a takeover or a leader's quick restart, with its roll call.
 constexpr Duration kLifetime = 4s;
+
+/// An older copy is not taken from a neighbour. A voter may have come back while that neighbour was out of touch, and
+/// the clocks that saw it may have lost their power and their disks since.
+constexpr Duration kOldestToTake = 2s;
 
 /// Two orders must not get one serial, even if the second is given to a clock that never heard of the first.
 constexpr std::uint32_t kLargestStep = 1 << 20;
@@ -26,7 +30,16 @@ void Electorate::reset() {
   in_force_.reset();
 }
 
-Duration Electorate::lifetime() const { return kLifetime + 4 * settings_.profile.grace; }
+std::uint16_t Electorate::size() const {
+  if (!in_force_) return settings_.voters;
+  return std::max(in_force_->size(), std::min(known_on_, settings_.voters));
+}
+
+/// A clock that led for want of a grandmaster would renew its copy with the vote of one that has just restarted.
+Duration Electorate::lifetime() const {
+  if (settings_.role != ClockRole::candidate) return kOldestToTake + 2 * settings_.profile.grace;
+  return kLifetime + 4 * settings_.profile.grace;
+}
 
 void Electorate::declare(LocalTime now) {
   update(now);
@@ -50,8 +63,7 @@ void Electorate::add_own_seat() {
 }
 
 void Electorate::hear(const DeclarationView& heard, bool is_live, LocalTime now) {
-  // Neighbours must not keep a lapsed declaration alive by handing it back and forth.
-  const Duration oldest = heard.serial == lapsed_ ? kHoldoverWarrant + settings_.profile.grace : lifetime();
+  const Duration oldest = kOldestToTake + 2 * settings_.profile.grace;
   const Duration age = std::chrono::milliseconds(heard.age_ms);
   if (heard.serial > declaration_.serial && is_live && age < oldest) open(heard.serial, now - age, now);
   if (heard.serial == 0 || heard.serial != declaration_.serial) return;
@@ -67,6 +79,8 @@ void Electorate::renew(LocalTime confirmed_at) {
 
 void Electorate::update(LocalTime now) {
   if (declaration_.serial == 0) return;
+  if (std::exchange(known_, declaration_.serial) != declaration_.serial) known_on_ = 0;
+  known_on_ = std::max(known_on_, declaration_.on.size());
   if (now - declaration_.renewed_at >= lifetime()) {
     lapsed_ = declaration_.serial;
     return reset();
@@ -82,8 +96,16 @@ void Electorate::complete_replacement() {
   add_own_seat();
 }
 
-void Electorate::recall(std::uint64_t completed_replacement) {
-  if (completed_replacement_ == 0) completed_replacement_ = completed_replacement;
+void Electorate::list(LinkMemory& into) const {
+  into.completed_replacement = completed_replacement_;
+  into.declaration = known_;
+  into.declared_on = known_on_;
+}
+
+void Electorate::recall(const LinkMemory& stored) {
+  if (completed_replacement_ == 0) completed_replacement_ = stored.completed_replacement;
+  if (known_ == 0) known_ = stored.declaration;
+  if (known_ == stored.declaration) known_on_ = std::max(known_on_, stored.declared_on);
   add_own_seat();
 }
 

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/random.hpp"
+#include "timing/round_trip.hpp"
 #include "timing/votes.hpp"
 
 namespace corvane::timing {
@@ -45,11 +46,11 @@ class Electorate {
   /// Puts a declaration in force once it has stopped growing, and drops one that has lapsed.
   void update(LocalTime now);
 
-  std::uint16_t size() const { return in_force_ ? in_force_->size() : settings_.voters; }
+  std::uint16_t size() const;
 
   /// True if the order was given to this clock, and no voter has answered it. Only one clock can have that word from
   /// the crew, so it stands for the quorum until a voter returns.
-  bool stands_alone() const { return in_force_ && in_force_->size() == 0 && ordered_ == declaration_.serial; }
+  bool stands_alone() const { return in_force_ && size() == 0 && ordered_ == declaration_.serial; }
 
   const Declaration& declaration() const { return declaration_; }
 
@@ -59,9 +60,10 @@ class Electorate {
   /// That box has been declared off, or this one has both its cables.
   void complete_replacement();
 
-  /// For the disk, and from it: the last Settings::replacement that was completed.
-  std::uint64_t completed_replacement() const { return completed_replacement_; }
-  void recall(std::uint64_t completed_replacement);
+  /// For the disk, and from it: the last Settings::replacement that was completed, and how far the latest declaration
+  /// grew. A neighbour that was out of touch may offer a smaller copy of that after a restart.
+  void list(LinkMemory& into) const;
+  void recall(const LinkMemory& stored);
 
  private:
   void open(std::uint32_t serial, LocalTime renewed_at, LocalTime now);
@@ -73,8 +75,10 @@ class Electorate {
   Declaration declaration_;
   std::optional<LocalTime> grew_at_;  ///< while the declaration is not yet in force
   std::optional<VoterSet> in_force_;
-  std::uint32_t ordered_ = 0;  ///< the serial of the last declaration that was made here
-  std::uint32_t lapsed_ = 0;   ///< the serial of the last declaration that lapsed here
+  std::uint32_t ordered_ = 0;   ///< the serial of the last declaration that was made here
+  std::uint32_t lapsed_ = 0;    ///< the serial of the last declaration that lapsed here
+  std::uint32_t known_ = 0;     ///< the serial of the latest declaration, perhaps from before a restart
+  std::uint16_t known_on_ = 0;  ///< the most voters that were seen to have answered that one
   std::uint64_t completed_replacement_ = 0;
 };
 

@@ -29,10 +29,10 @@ void reading_fields(auto& field, auto& reading) {
 
 void claim_fields(auto& field, auto& claim) {
   auto& [id, office, backed, held, provisional, seniority, rivals_end, support, voter_list, pledger_list, leader,
-         predecessor, released, failing, pulsed_at] = claim.reign;
+         predecessor, released, failing, replaced_seats, pulsed_at] = claim.reign;
   field(id, office, backed, held, provisional, seniority, rivals_end, support, voter_list, pledger_list);
   field(leader.priority1, leader.clock_class, leader.accuracy, leader.variance, leader.priority2, leader.identity);
-  field(predecessor, released, failing);
+  field(predecessor, released, failing, replaced_seats);
   field(claim.pulse, claim.steps_removed, claim.cost);
   auto& [timeline, error, heard_at, confirmed_at, pull_ppb] = claim.estimate;
   field(timeline.anchor, timeline.reading, timeline.rate, heard_at, confirmed_at);

@@ -20,6 +20,12 @@ bool serves_only_stock_clocks(std::span<const Port> ports, LocalTime now) {
          std::ranges::none_of(ports, [&](const Port& port) { return std::ranges::any_of(port.neighbours(), is_ours); });
 }
 
+/// True if the leader knows that another box has been given this voter's seat.
+bool has_been_replaced(const Settings& settings, const Reign& reign) {
+  const std::uint32_t mark = reign.replaced_seats & seat_mask(*settings.voter);
+  return mark != 0 && mark != seat_mark(*settings.voter, settings.replacement);
+}
+
 }  // namespace
 
 Poll::Poll(const Settings& settings, LocalTime boot)
@@ -33,7 +39,8 @@ Poll::Poll(const Settings& settings, LocalTime boot)
 
 void Poll::vote(const Claim& claim, LocalTime now) {
   const double inherited = claim.estimate.uncertainty.inherited;
-  const bool votes = settings_.voter && may_vote_ && claim.reign.voter_list == settings_.voter_list;
+  const bool votes = settings_.voter && may_vote_ && claim.reign.voter_list == settings_.voter_list &&
+                     !has_been_replaced(settings_, claim.reign);
   const bool pledges = settings_.pledgers.own && claim.reign.pledger_list == settings_.pledgers.list && inherited > 0 &&
                        (claim.reign.id == pledged_to_ || now >= pledged_until_);
   if (claim.reign.released) lease_.release(claim.reign.predecessor, now);

@@ -81,7 +81,11 @@ void PtpClock::reconfigure(const Settings& settings) {
   // started from a file with other voters can take the show's while it runs.
   const bool has_other_seats = settings.voters != settings_.voters ||
                                (settings.role == ClockRole::candidate && settings.voter_list != settings_.voter_list);
+  // A box that is running when its node is renamed is no new hardware, and keeps its vote.
+  const bool keeps_vote =
+      electorate_.may_vote() && spare_number(settings.replacement) == spare_number(settings_.replacement);
   settings_ = settings;
+  if (keeps_vote && !electorate_.may_vote()) electorate_.complete_replacement();
   for (Port& port : ports_) port.reconfigure();
   if (moved) {
     for (Port& port : ports_) port.change_venue(ran_at_);
@@ -165,13 +169,13 @@ void PtpClock::steer_samples(SampleClock& samples, LocalTime now) {
 
 void PtpClock::list_round_trips(LinkMemory& into) const {
   into.venue = settings_.profile.venue;
-  into.completed_replacement = electorate_.completed_replacement();
+  electorate_.list(into);
   into.links.clear();
   for (const Port& port : ports_) port.list_round_trips(into.links);
 }
 
 void PtpClock::recall_round_trips(const LinkMemory& stored) {
-  electorate_.recall(stored.completed_replacement);
+  electorate_.recall(stored);
   if (stored.venue != settings_.profile.venue) {
     elsewhere_ = stored;
     return;

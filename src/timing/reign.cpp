@@ -31,6 +31,9 @@ bool outranks(const Reign& one, const Reign& other, ElectionKind election) {
     return std::pair(reign.has_time() && !reign.provisional, reign.backed);
   };
   if (quorum(one) != quorum(other)) return quorum(one) > quorum(other);
+  // A leader that started from a file with other voters may be a quorum by itself.
+  if (one.backed && one.voter_list != other.voter_list && one.support != other.support)
+    return one.support > other.support;
   if (const int younger = compare_ages(one, other); younger != 0) return younger > 0;
   if (election == ElectionKind::stock) {
     // A failing leader gives way to the successor that names it, whatever their datasets.

@@ -48,6 +48,8 @@ struct LinkMemory {
   std::uint64_t venue = 0;
   std::vector<RememberedLink> links;
   std::uint64_t completed_replacement = 0;  ///< see Electorate. It holds at any venue
+  std::uint32_t declaration = 0;            ///< the serial of the latest that this clock heard
+  std::uint16_t declared_on = 0;            ///< how many voters had answered that one
 };
 
 }  // namespace corvane::timing

@@ -99,6 +99,15 @@ inline constexpr std::uint16_t kMostVoters = 6000;
 /// A declaration that voters are off names the rest, in the same datagram as a ballot.
 inline constexpr std::uint16_t kMostVotersToDeclare = 2900;
 
+/// The low bits of a Settings::replacement count the spares that have had the seat, from 1 to 3 and round again.
+constexpr std::uint32_t spare_number(std::uint64_t replacement) { return replacement & 3u; }
+
+/// That number for each of the first 16 seats, in one word. The longest message has room for no more.
+constexpr std::uint32_t seat_mask(std::uint16_t seat) { return seat < 16 ? 3u << 2 * seat : 0; }
+constexpr std::uint32_t seat_mark(std::uint16_t seat, std::uint64_t replacement) {
+  return seat_mask(seat) / 3 * spare_number(replacement);
+}
+
 /// Every device pledges at a takeover, voter or not. The pledges follow the votes in a ballot, from a whole byte on.
 struct Pledgers {
   std::optional<std::uint16_t> own;  ///< this clock's place among them
@@ -117,7 +126,8 @@ struct Settings {
   std::optional<std::uint16_t> voter;  ///< this clock's place among the voters
   std::uint16_t voters = 0;            ///< how many the show has
   std::uint32_t voter_list = 0;        ///< a digest of who has which place. Another file may list other voters
-  std::uint64_t replacement = 0;       ///< names the apply that gave this voter's place to a spare. Zero if none did
+  std::uint64_t replacement = 0;       ///< names the last apply that replaced or renamed this voter. Zero if none did
+  std::uint32_t replaced_seats = 0;    ///< seat_mark() of each voter's replacement, together
   bool has_devices = false;
   Pledgers pledgers;
 

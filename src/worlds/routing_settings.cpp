@@ -199,10 +199,15 @@ Result<> check_uids(const show::Show& next, const show::Show& file) {
 }
 
 /// The box that a spare replaces may still be voting beyond a cut, so the spare must know that it is one.
+/// A new name may mean new hardware too.
 void mark_replaced_voters(const show::Show& current, const media::LatencyChange& when, show::Show& next) {
   for (NodeId id = 0; id < current.nodes.size(); ++id) {
-    if (show::gives_vote_to_spare(current.nodes[id], next.nodes[id]))
-      next.nodes[id].replacement = Random(when.version).fork(when.from.ns).fork(next.nodes[id].uid).next() | 1;
+    show::Node& node = next.nodes[id];
+    const bool to_spare = show::gives_vote_to_spare(current.nodes[id], node);
+    if (!to_spare && (!node.voter || node.name == current.nodes[id].name)) continue;
+    const std::uint64_t number = timing::spare_number(node.replacement);
+    const std::uint64_t apply = Random(when.version).fork(when.from.ns).fork(node.uid).next() | 1;
+    node.replacement = apply << 2 | (to_spare ? number % 3 + 1 : number);
   }
 }
 

@@ -228,6 +228,15 @@ TEST(BehindStockSwitches, TheBackupBringsShowTimeToANetworkThatTheLeaderHasLost)
   EXPECT_LT(plant.furthest_off_course, 200ns);
 }
 
+// A known bug: see journal/bug-T9-stock-election-has-no-quorum.md.
+TEST(BehindStockSwitches, DISABLED_OnlyOneOfTwoIslandsSaysLocked) {
+  Plant plant(3);
+  for (const int host : {kMain, kNearAmp}) plant.plug(host, 1, false);
+  for (const int host : {kBackup, kFarAmp}) plant.plug(host, 0, false);
+  plant.run_for(20s);
+  EXPECT_FALSE(plant.status(kNearAmp).state == LockState::locked && plant.status(kFarAmp).state == LockState::locked);
+}
+
 TEST(BehindStockSwitches, ALeaderThatRestartsWithAWrongCalendarTakesOverWithoutMovingShowTime) {
   for (const std::int8_t log_announce : {-2, 1}) {
     for (const Duration off : {0s, 1s, 20s}) {

@@ -56,6 +56,21 @@ TEST(ADeclaration, ThatAnUnpluggedBoxKeptGivesNoQuorumOnceTheVotersHaveBeenBack)
   }
 }
 
+TEST(ADeclaration, ThatABoxKeptThroughAShortCutGivesNoQuorumOnceTheVotersHaveBeenBack) {
+  for (const auto& [back_ms, disk] : {std::pair(1000, "kept"), {2100, "empty"}, {3000, "older"}}) {
+    const Rehearsal run(plant(), fmt::format(R"(
+      duration = "20s"
+      event = [{{ at = "3s", for = "5s", do = "power-off", node = ["gm-backup", "west-desk"] }},
+               {{ at = "4s", do = "declare-off", node = "gm-main" }},
+               {{ at = "8s", for = "{0}ms", do = "cut", carrier_down = true, node = "east-2" }},
+               {{ at = "{1}ms", do = "cut", link = "west-*.up" }},
+               {{ at = "{1}ms", for = "50ms", do = "power-off", zone = "east", except = "east-2", disk = "{2}" }}])",
+                                             back_ms + 50, 8000 + back_ms, disk));
+    EXPECT_TRUE(never_locked(run, "east-1", 12s, 20s)) << back_ms;
+    EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 16s, 20s)) << back_ms;
+  }
+}
+
 TEST(ADeclaration, LapsesWhileNoGrandmasterHasAQuorumAndMayBeGivenAgain) {
   const Rehearsal run(plant(), R"(
     duration = "40s"
@@ -95,6 +110,18 @@ TEST(ALeader, WithAnotherListOfVotersGivesNoLock) {
                                                           earlier.path()));
   EXPECT_TRUE(stayed(run, "east-1", LockState::unlocked, 7s, 15s));
   EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 8s, 15s));
+}
+
+TEST(ALeader, ThatIsAQuorumByItselfUnderAnotherFileDoesNotMoveThePlantToItsTime) {
+  const ShowFile earlier = with_one_voter();
+  const Rehearsal run(plant(kLedFromTheWest), fmt::format(R"(
+    duration = "24s"
+    event = [{{ at = "5s", for = "10s", do = "cut", link = "west-*.up" }},
+             {{ at = "5s", for = "2s", do = "power-off", zone = "east", except = "gm-main" }},
+             {{ at = "5s", for = "2s", do = "power-off", node = "gm-main", show = "{}", disk = "empty", clock_error = "60s" }}])",
+                                                          earlier.path()));
+  EXPECT_LT(bump(run, "west-1", 14s, 23s), 10us);
+  EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 20s, 24s));
 }
 
 // A whole island that starts from a file with other voters locks by itself, which gives the checker something to find.
@@ -139,6 +166,37 @@ TEST(ASpare, VotesOnceTheOldBoxIsDeclaredOffAndStillDoesAfterABlackout) {
   EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 26s, 32s));
 }
 
+TEST(ASpare, IsNotDoubledByTheOldBoxComingBackBeyondACut) {
+  for (const char* disk : {"kept", "empty"}) {
+    const Rehearsal run = with_a_spare_witness(fmt::format(R"(
+      {{ at = "4s", for = "16s", do = "power-off", node = "west-desk", disk = "{}" }},
+      {{ at = "12s", do = "declare-off", node = "gm-main" }}, {{ at = "18s", do = "cut", link = "west-*.up" }})",
+                                                           disk));
+    EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 20s, 32s)) << disk;
+    EXPECT_TRUE(never_locked(run, "west-1", 20s, 32s)) << disk;
+  }
+}
+
+TEST(ARenamedVoter, KeepsItsVoteButNewHardwareUnderThatNameDoesNotDoubleIt) {
+  const std::string text = "defaults.switch.ptp = 'transparent'\n" + kEastAndWest;
+  const ShowFile renamed(edited(text, R"(name = "west-desk")", R"(name = "new-desk", was = "west-desk")"));
+  const auto night = [&](std::string_view events) {
+    return Rehearsal(plant(text),
+                     fmt::format("duration = '20s'\nevent = [{{ at = '7s', do = 'apply-show', file = '{}' }}, {}]",
+                                 renamed.path(), events));
+  };
+  const Rehearsal doubled = night(R"({ at = "4s", do = "cut", link = "west-*.up" },
+                                     { at = "4s", for = "1s", do = "power-off", node = "east-2", spare = "new-desk" })");
+  EXPECT_TRUE(never_locked(doubled, "east-1", 5s, 20s));
+  for (const char* disk : {"kept", "empty"}) {
+    const Rehearsal same_box =
+        night(fmt::format(R"({{ at = "9s", for = "1s", do = "power-off", node = "west-desk", disk = "{}" }},
+                                                    {{ at = "13s", do = "power-off", node = "gm-main" }})",
+                          disk));
+    EXPECT_TRUE(stayed(same_box, "east-1", LockState::locked, 17s, 20s)) << disk;
+  }
+}
+
 TEST(ASpare, OnBothCablesOfTheOldBoxVotesAtOnce) {
   const Rehearsal run(plant(), R"(
     duration = "16s"
@@ -179,6 +237,21 @@ TEST(ALeader, IsNotReplacedForTheBackupsBadStampsNorForOneBadCableNorWhenEveryCl
     const Rehearsal run(plant(), fmt::format("duration = '12s'\nevent = [{{ at = '5s', by = '20us', {} }}]", where));
     EXPECT_EQ(leaders(run, "east-1", 4s, 12s), std::vector{identity(run, "gm-main")}) << where;
   }
+}
+
+TEST(ALeader, IsNotReplacedUnderNoiseOnEveryLinkThatComesAndGoes) {
+  const Rehearsal run(plant(), R"(
+    duration = "40s"
+    event = [{ at = "5s", for = "2s", every = "8s", do = "jitter", node = "*", by = "3us" }])");
+  EXPECT_EQ(leaders(run, "east-1", 4s, 40s), std::vector{identity(run, "gm-main")});
+}
+
+TEST(AStockElection, GivesTheLeadBackToAFailedLeaderOnlyOnceItHasStayedWell) {
+  const Rehearsal run(plant(kStock), R"(
+    duration = "40s"
+    event = [{ at = "5s", for = "1.5s", every = "4s", times = 5, do = "bad-stamps", node = "gm-main", by = "3us" }])");
+  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 10s, 30s));
+  EXPECT_EQ(status_at(run, "east-1", 39s).grandmaster, identity(run, "gm-main"));
 }
 
 TEST(AStockElection, LetsOnlyOneSideOfASplitLock) {
