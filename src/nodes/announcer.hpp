@@ -17,6 +17,7 @@ class Announcer {
       : streams_(std::move(streams)), ptp_domain_(ptp_domain), network_(network) {}
 
   const std::vector<routing::Source>& streams() const { return streams_; }
+  std::uint8_t ptp_domain() const { return ptp_domain_; }
 
   /// Only while the device has show time, and so is sending. Says when it next needs to run.
   LocalTime run(LocalTime now, ShowTime time, timing::ClockIdentity grandmaster);

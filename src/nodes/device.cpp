@@ -85,7 +85,8 @@ void Device::set_senders(const DeviceConfig& config) {
 
   if (config.announced.empty()) {
     announcer_.reset();
-  } else if (!announcer_ || announcer_->streams() != config.announced) {
+  } else if (!announcer_ || announcer_->streams() != config.announced ||
+             announcer_->ptp_domain() != config.timing.profile.domain) {
     announcer_.emplace(config.announced, config.timing.profile.domain, network_);
   }
 }

@@ -146,9 +146,10 @@ inline std::vector<std::string_view> keys_that_restart(const Profile& from, cons
   return keys;
 }
 
-/// Another domain or election may keep another time, which could take days to slew to.
+/// Another maker's clock may keep another time, which could take days to slew to. Under the show's own election only
+/// the show's grandmasters lead, in whichever domain.
 inline bool keeps_same_time(const Profile& from, const Profile& to) {
-  return from.domain == to.domain && from.election == to.election;
+  return from.election == to.election && (from.domain == to.domain || to.election == ElectionKind::show);
 }
 
 /// Whether a running clock can go from one to the other. If not, it must start again.
