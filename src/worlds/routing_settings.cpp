@@ -155,8 +155,21 @@ class SettingsSource {
 routing::SwitchSettings switch_settings(const show::Show& show, NodeId node) {
   if (show.nodes[node].forwards_ptp()) return {};
   timing::Settings all = timing_settings(show, node);
+  std::vector<Uid> neighbours = neighbours_of(show, node);
+  // A neighbour that was removed and added again has a new uid, and the switch knows it by its first.
+  std::map<Uid, std::size_t> ports;
+  for (std::size_t port = 0; port < neighbours.size(); ++port) ports[neighbours[port]] = port;
+  for (const show::Node& gone : show.nodes) {
+    if (!gone.removed) continue;
+    const auto same = std::ranges::find_if(show.nodes, [&](const show::Node& it) {
+      return !it.removed && it.role == gone.role && (it.name == gone.name || it.was == gone.name);
+    });
+    if (same == show.nodes.end() || !ports.contains(same->uid)) continue;
+    neighbours.push_back(gone.uid);
+    all.ports.push_back(all.ports[ports[same->uid]]);
+  }
   return {.timing = {.ports = std::move(all.ports), .stamp_noise = all.stamp_noise, .profile = all.profile},
-          .neighbours = neighbours_of(show, node),
+          .neighbours = std::move(neighbours),
           .latency = show.latency};
 }
 
