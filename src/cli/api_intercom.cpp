@@ -28,7 +28,7 @@ constexpr Duration kCollecting = 10ms;
 std::string text_of_file(const routing::ApplyShow& apply) {
   show::Show file = show::from_document(apply.file).value();
   if (file.rehearsal_latency != file.latency) file.rehearsal_latency.reset();
-  return to_toml(file);
+  return to_toml_for_apply(file);
 }
 
 Json json_of(const std::vector<routing::Edit>& edits, bool with_verbs) {

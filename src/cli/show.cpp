@@ -27,7 +27,7 @@ struct Arguments {
         stream.wav = stream.wav_name;
         if (!stream.wav.empty()) body["folder"] = path.parent_path().string();
       }
-      body["text"] = show::to_toml(show);
+      body["text"] = show::to_toml_for_apply(show);
       return body;
     });
   }

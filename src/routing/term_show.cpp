@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "media/description.hpp"
 #include "routing/term.hpp"
 
 namespace corvane::routing {
@@ -53,6 +54,54 @@ bool gives_a_name_away(const Plant& current, const Plant& next) {
       given |= !it.removed && devices.try_emplace(it.name, it.uid).first->second != it.uid;
   }
   return given;
+}
+
+/// A patch of a foreign stream is refused for the same clash, and an export that had one would not load.
+Result<> check_foreign_streams(const Plant& current, const Plant& next, const std::vector<Station>& stations) {
+  const auto clashes = [](const Source& foreign, const Plant::Stream& own) {
+    return !own.removed &&
+           (own.source.name == foreign.name || media::shares_a_group(foreign.stream, own.source.stream));
+  };
+  for (const Station& station : stations) {
+    const Plant::Device& device = station.ledger.device();
+    const auto later = std::ranges::find(next.devices, device.uid, &Plant::Device::uid);
+    if (later == next.devices.end() || later->removed) continue;
+    std::vector<Source> sources = station.ledger.table().sources;
+    for (const Operation& operation : station.ledger.queued())
+      sources.insert(sources.end(), operation.foreign.begin(), operation.foreign.end());
+    for (const Source& source : sources) {
+      // The last file's own foreign routes go with that file.
+      if (!media::is_foreign(source.stream.id) || std::ranges::count(device.feeds, source.stream.id, &Feed::stream) > 0)
+        continue;
+      const auto is_rival = [&](const Plant::Stream& own) { return clashes(source, own); };
+      const auto rival = std::ranges::find_if(next.streams, is_rival);
+      if (rival == next.streams.end() || std::ranges::any_of(current.streams, is_rival)) continue;
+      return fail(
+          "the stream \"{}\" has the name or a group of the foreign stream \"{}\" on {}; change it, or first remove "
+          "that stream's routes, in scenes too",
+          rival->source.name, source.name, device.name);
+    }
+  }
+  return {};
+}
+
+/// A rehearsal's stand-ins know what a stream carries by its SSRC, from the first file that has the stream.
+Result<> check_rehearsed_content(const CompiledShow& current, const CompiledShow& next) {
+  std::map<Uid, Input> before;
+  for (const Plant::Device& device : current.plant.devices) {
+    if (device.removed) continue;
+    for (Input& input : current.settings_of(device.node).inputs) before[input.source.stream.uid] = std::move(input);
+  }
+  for (const Plant::Device& device : next.plant.devices) {
+    for (const Input& input : next.settings_of(device.node).inputs) {
+      const auto old = before.find(input.source.stream.uid);
+      if (old == before.end() || old->second.source.stream != input.source.stream) continue;
+      if (old->second.wav == input.wav || (!input.wav_name.empty() && old->second.wav_name == input.wav_name)) continue;
+      return fail("in a rehearsal \"{}\" keeps the `wav` that it was started with; start it again from this file",
+                  input.source.name);
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -228,6 +277,9 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
                    "this file removes the controller that leads; add the new controller first, and remove this one "
                    "once the new one leads");
   }
+  Result<> possible = check_foreign_streams(plant_, next->plant, stations_);
+  if (possible && switch_server_.has_heard_any()) possible = check_rehearsed_content(show_, *next);
+  if (!possible) return refused(Refusal::invalid, possible.error().message);
   if (const auto quiet = check_clocks(*next, apply, now); !quiet) return tl::unexpected(quiet.error());
 
   ShowChange change = plan_change(show_, *next, stations_, now);

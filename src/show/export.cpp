@@ -74,7 +74,7 @@ void list_cabling(Listing& out, const Show& show, NodeId id) {
   }
 }
 
-void list_node(Listing& out, const Show& show, NodeId id) {
+void list_node(Listing& out, const Show& show, NodeId id, bool fixes_voters) {
   const Node& node = show.nodes[id];
   out.block(word_for(node.role, kRoleWords));
   out.put_identity(node.name, node.was, node.uid, show.uid);
@@ -106,7 +106,7 @@ void list_node(Listing& out, const Show& show, NodeId id) {
       out.put("displays", node.displays);
     out.put("mute_when_unlocked", node.mute_when_unlocked);
   }
-  if (keeps_time(node.role)) out.put("voter", node.voter);
+  if (keeps_time(node.role) && (fixes_voters || node.voter_in_file)) out.put("voter", node.voter);
 }
 
 void list_link(Listing& out, const Link& link) {
@@ -148,9 +148,7 @@ void list_route(Listing& out, const Show& show, const Route& route, const std::s
     out.put_lines("sdp", wire::write_sdp(media::describe_foreign(stream, route.media.stream)));
 }
 
-}  // namespace
-
-std::string to_toml(const Show& revised) {
+std::string listing_of(const Show& revised, bool fixes_voters) {
   const Show show = without_removed(revised);
   Listing out;
   out.put_identity(show.name, show.was, show.uid, 0);
@@ -164,6 +162,7 @@ std::string to_toml(const Show& revised) {
   if (show.timing.log_announce_interval) out.put("log_announce_interval", int{show.timing.log_announce()});
   if (show.timing.time_zone_minutes != 0) out.put("time_zone_minutes", show.timing.time_zone_minutes);
   out.put("election", word_for(show.timing.election, kElectionWords));
+  if (!fixes_voters && show.voters_in_file) out.put("voters", word_for(*show.voters_in_file, kVotersWords));
   out.put("servo", word_for(show.timing.servo, kServoWords));
   out.put("delay_filter", word_for(show.timing.filter, kFilterWords));
   out.put("ptp_domain", show.timing.domain);
@@ -178,7 +177,7 @@ std::string to_toml(const Show& revised) {
     out.put("defaults.switch.timing_priority", network->timing_priority);
   }
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    if (!show.nodes[node].undescribed) list_node(out, show, node);
+    if (!show.nodes[node].undescribed) list_node(out, show, node, fixes_voters);
   }
   for (const Link& link : show.links) list_link(out, link);
   for (const Stream& stream : show.streams) list_stream(out, show, stream);
@@ -186,5 +185,11 @@ std::string to_toml(const Show& revised) {
   for (const auto& [label, route] : show.foreign_routes) list_route(out, show, route, label);
   return out.text();
 }
+
+}  // namespace
+
+std::string to_toml(const Show& show) { return listing_of(show, true); }
+
+std::string to_toml_for_apply(const Show& file) { return listing_of(file, false); }
 
 }  // namespace corvane::show

@@ -11,4 +11,7 @@ namespace corvane::show {
 /// ids.
 std::string to_toml(const Show& show);
 
+/// The same, for a file on its way to a controller. It says of the voters only what the file's author wrote.
+std::string to_toml_for_apply(const Show& file);
+
 }  // namespace corvane::show

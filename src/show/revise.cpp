@@ -1,6 +1,7 @@
 #include "show/revise.hpp"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <unordered_map>
 #include <unordered_set>
@@ -8,6 +9,8 @@
 #include "show/addresses.hpp"
 #include "show/identity.hpp"
 #include "show/tree.hpp"
+#include "show/voters.hpp"
+#include "wire/address_text.hpp"
 
 namespace corvane::show {
 namespace {
@@ -202,6 +205,102 @@ Result<> check_boxes(const Show& show) {
   return {};
 }
 
+/// `corvane plan --listed` writes on every clock what a rule chose, which is no wish of the file's author.
+bool lists_a_rule(const Show& file, const Positions& positions, std::size_t known_nodes) {
+  Show unlisted = file;
+  for (std::size_t each = 0; each < file.nodes.size(); ++each) {
+    Node& node = unlisted.nodes[each];
+    if (positions[each] < known_nodes && keeps_time(node.role) && !node.undescribed && !node.voter_in_file)
+      return false;
+    node.voter_in_file.reset();
+  }
+  return std::ranges::any_of(std::array{Voters::few, Voters::devices}, [&](Voters rule) {
+    choose_voters(unlisted, rule);
+    return std::ranges::equal(file.nodes, unlisted.nodes, [](const Node& written, const Node& chosen) {
+      return written.voter_in_file.value_or(chosen.voter) == chosen.voter;
+    });
+  });
+}
+
+/// A show keeps its voters for life. A file that is silent about them leaves them as they are.
+Result<> check_votes(const Show& current, const Show& file, const Positions& positions) {
+  const bool has_new_rule = file.voters_in_file && file.voters_in_file != current.voters_in_file;
+  for (std::size_t each = 0; each < file.nodes.size(); ++each) {
+    const Node& node = file.nodes[each];
+    const Node* old = positions[each] < current.nodes.size() ? &current.nodes[positions[each]] : nullptr;
+    const bool votes = old && old->voter;
+    if (node.voter == votes) continue;
+    if (!node.voter_in_file) {
+      if (!has_new_rule || !votes) continue;
+      return fail("`voters` would take the vote from \"{}\", and a show keeps its voters for life; leave `voters` out",
+                  node.name);
+    }
+    if (old && old->voter_in_file == node.voter_in_file) continue;
+    if (lists_a_rule(file, positions, current.nodes.size())) return {};
+    return fail("\"{}\" cannot {} a vote, as a show keeps its voters for life; leave its `voter` out", node.name,
+                votes ? "lose" : "gain");
+  }
+  return {};
+}
+
+/// Whether a file's uid comes from an `id`, and not from the names. See assign_identities().
+bool is_written(Uid uid, const std::string& name, const std::string& was, Uid scope) {
+  constexpr Uid kMostAttempts = 4;
+  for (Uid attempt = 1; attempt <= kMostAttempts; ++attempt) {
+    if (uid == uid_from(name, scope + attempt)) return false;
+  }
+  return uid != uid_from(was.empty() ? name : was, scope);
+}
+
+Uid uid_of(const Node& node) { return node.uid; }
+Uid uid_of(const Stream& stream) { return stream.media.uid; }
+
+/// An old export may give a thing the `id` that it had before it was removed and added again.
+template <class Thing>
+Result<> check_ids(const std::vector<Thing>& current, const std::vector<Thing>& file, const Positions& positions,
+                   Uid scope) {
+  for (std::size_t each = 0; each < file.size(); ++each) {
+    const Thing& thing = file[each];
+    const Uid uid = uid_of(thing);
+    if (positions[each] >= current.size() || uid == uid_of(current[positions[each]])) continue;
+    const auto had_it = [uid](const Thing& it) { return it.removed && uid_of(it) == uid; };
+    if (!is_written(uid, thing.name, thing.was, scope) || std::ranges::any_of(current, had_it)) continue;
+    return fail("the `id` of \"{}\" cannot change; write id = {:#010x}, or add it again under a new name", thing.name,
+                uid_of(current[positions[each]]));
+  }
+  return {};
+}
+
+/// Other makers' receivers go by a stream's `group`, so the stream must have the one that the file says.
+Result<> check_groups(const Show& file, const Positions& positions, const Show& next) {
+  const auto group_of = [](const Stream& stream) { return stream.media.flows.red.group.address; };
+  for (std::size_t each = 0; each < file.streams.size(); ++each) {
+    const Stream& stream = file.streams[each];
+    const wire::Ipv4 given = group_of(next.streams[positions[each]]);
+    if (given == group_of(stream) || has_natural_group(stream)) continue;
+    const auto has_its_natural_group = [&](const Stream& other) {
+      return number_of(group_of(other), Leg::red) == stream.media.uid % kGroups;
+    };
+    if (std::ranges::any_of(file.streams, has_its_natural_group)) continue;
+    return fail(
+        "\"{}\" would have the `group` {} and not {}, as a stream keeps its group and none is used twice; write that "
+        "one, or add a stream with a new name and a new group",
+        stream.name, wire::dotted(given), wire::dotted(group_of(stream)));
+  }
+  return {};
+}
+
+/// Refuses an edit of a key that no apply changes.
+Result<> check_lasting_keys(const Show& current, const Show& file, const Positions& nodes, const Positions& streams) {
+  if (file.start != current.start)
+    return fail("`start` cannot change in a show that has begun; put back the one that `corvane route export` gives");
+  if (file.uid != current.uid && is_written(file.uid, file.name, file.was, 0))
+    return fail("the `id` of a show cannot change; write id = {:#010x}", current.uid);
+  return check_votes(current, file, nodes)
+      .and_then([&] { return check_ids(current.nodes, file.nodes, nodes, file.uid); })
+      .and_then([&] { return check_ids(current.streams, file.streams, streams, file.uid); });
+}
+
 }  // namespace
 
 Result<Show> revise(const Show& current, const Show& file) {
@@ -209,8 +308,6 @@ Result<Show> revise(const Show& current, const Show& file) {
     return fail("this file is of the show \"{0}\", and the plant runs \"{1}\"; to rename the show, write was = \"{1}\"",
                 file.name, current.name);
   }
-  if (file.start != current.start)
-    return fail("`start` cannot change in a show that has begun; put back the one that `corvane route export` gives");
   Show next = file;
   next.uid = current.uid;
   next.was = current.name == file.name ? current.was : current.name;
@@ -218,6 +315,7 @@ Result<Show> revise(const Show& current, const Show& file) {
   next.any_address = current.any_address;
   next.is_wall_clock_rehearsal = current.is_wall_clock_rehearsal;
   next.has_kernel_stamps = current.has_kernel_stamps;
+  if (!next.voters_in_file) next.voters_in_file = current.voters_in_file;
   next.nodes = all_removed(current.nodes);
   next.links = all_removed(current.links);
   next.streams = all_removed(current.streams);
@@ -241,7 +339,9 @@ Result<Show> revise(const Show& current, const Show& file) {
   if (const Result<> enough = check_quorum(current, next); !enough) return tl::unexpected(enough.error());
   if (const Result<> apart = check_boxes(next); !apart) return tl::unexpected(apart.error());
   move_routes(nodes, streams, next);
-  return next;
+  return check_lasting_keys(current, file, nodes, streams)
+      .and_then([&] { return check_groups(file, streams, next); })
+      .map([&] { return std::move(next); });
 }
 
 Show without_removed(const Show& show) {

@@ -22,6 +22,12 @@ constexpr bool keeps_time(Role role) { return role != Role::controller && role !
 
 enum class DeviceKind : std::uint8_t { stage_box, console, camera, amplifier, led_processor };
 
+/// Who votes, where the show file does not say so node by node.
+enum class Voters : std::uint8_t {
+  few,      ///< the grandmasters, and one or two devices as witnesses
+  devices,  ///< every device, and no grandmaster
+};
+
 struct Oscillator {
   std::optional<double> error_ppm;  ///< drawn from the run's seed, within ±20, when the show does not say
   double wander_ppb = 1;            ///< a random walk of the rate, for each √s
@@ -135,6 +141,8 @@ struct Show {
   // How a rehearsal was started. A file that a client sends is adjusted as the first file was.
   bool is_wall_clock_rehearsal = false;
   bool has_kernel_stamps = false;
+
+  std::optional<Voters> voters_in_file{};  ///< if the file has `voters`, and no option overruled that
 
   wire::Marks marks() const { return dscp.value_or(wire::kDefaultMarks); }
 

@@ -8,12 +8,6 @@
 
 namespace corvane::show {
 
-/// Who votes, where the show file does not say so node by node.
-enum class Voters : std::uint8_t {
-  few,      ///< the grandmasters, and one or two devices as witnesses
-  devices,  ///< every device, and no grandmaster
-};
-
 /// Sets `voter` and `seat` on every node. The result does not depend on the order of the show's lists.
 void choose_voters(Show& show, Voters rule);
 

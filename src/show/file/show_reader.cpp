@@ -141,6 +141,7 @@ Show read_show(Table& top, const LoadOptions& options) {
   draft.show.latency = options.latency.value_or(draft.show.latency);
   Voters voters = Voters::few;
   top.read("voters", voters, kVotersWords);
+  if (top.find("voters") && options.voters.value_or(voters) == voters) draft.show.voters_in_file = voters;
   Part own(top, draft.show.timing.election);
   std::vector<Table> site_blocks = top.blocks("site");
   top.finish();  // before the parts, so that a mistyped heading is not reported as the names that it left undefined
