@@ -13,3 +13,5 @@ unlocked. With another `election` or `ptp_domain` it still starts afresh, since 
 `ADeviceWhoseFileHasOtherClockSettings.PlaysOnWhileItsClockStartsAgain`.
 
 **Cost.** Those five keys can be changed only with the receivers off.
+
+**Checked.** An independent reader tried the way between shows on 36 nights (each key and `ptp_profile`; empty disks, switches off, a blackout with a lost store) and twice on native nodes. Every route and scene was kept. [A new domain stepped the clocks](bug-new-domain-steps-every-clock.md), which is mended; a new `election` still does. A sender that is left on loses its lock for some seconds, which `corvane check` may count against `status`.

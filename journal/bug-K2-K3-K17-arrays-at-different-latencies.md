@@ -12,3 +12,5 @@ from its twin, and said locked.
 `ADeviceThatHeardNothingPlaysNoSampleAtTheOldLatencyOnItsReturn` and `AnAmplifierWithOnlyAWrongFileTakesTheLatencyFromItsSender`.
 
 **Cost.** A change of latency takes 600 ms more. Packets carry a header extension.
+
+**Checked.** An independent reader tried seven nights, with a lost store, older and empty disks, a freeze and a second change close to the sample; it held.

@@ -14,3 +14,5 @@ again every second. Only regular files are opened.
 A latency too short for JACK has no test.
 
 **Cost.** A new field in `ShowReport`, and a new alarm. The time that a changed file takes to load is now a reported gap.
+
+**Checked.** An independent reader tried a disk that stopped the old build from starting, and a file that was junk, at 44.1 kHz or a pipe. Each gave silence and the alarm; it held.

@@ -9,3 +9,5 @@
 **Test.** `ASentShow.KeepsTwoFilesOfOneNameApart` and `ASentShow.TakesAFileOfTheSameNameFromAnotherFolderForAChange`.
 
 **Cost.** A new field in the stored show, and `folder` in the API's apply and diff.
+
+**Checked.** An independent reader applied a file of the same name in a subfolder, on native nodes, and heard the new one; it held.

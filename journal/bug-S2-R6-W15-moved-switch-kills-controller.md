@@ -12,3 +12,5 @@ also stops at a ring of removed switches. The show itself was sound, so a store 
 **Test.** `Recabling.LeavesAShowThatOpensAgainAndGivesEveryNodeItsSettings`.
 
 **Cost.** None.
+
+**Checked.** An independent reader had the old build poison a store in this way, on native nodes. The new build opened it, kept the patch and the scene, and took the next apply; it held.

@@ -12,3 +12,5 @@ takes it is refused.
 `AnApply.ThatRemovesTheControllerWhichTakesItIsRefused`.
 
 **Cost.** Replacing the only controller takes two applies: add the new one, and remove the old one once the new one leads.
+
+**Checked.** An independent reader had the old build poison a store in this way. The new build opened it, kept the patch and the scene, and took the first file back; it held.

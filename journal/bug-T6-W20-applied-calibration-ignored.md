@@ -14,3 +14,5 @@ switch. `EveryKey`.
 
 **Cost.** One new message, `SwitchSettings`, and new fields in `Bulletin` and `Cabling`. An apply can wait up to 1.6 s for a
 switch that has just died. A stock clock behind one of our transparent switches no longer benefits from `calibration`.
+
+**Checked.** An independent reader tried 48 nights: six sets of cables, both kinds of switch, switches off or cut off during the apply, older disks and a lost store; it held. It broke for [a grandmaster that was added again](bug-switch-misses-calibration-of-added-neighbour.md), which is mended.

@@ -4,8 +4,8 @@ import json
 import shutil
 
 import numpy as np
-from guests import API, GEAR, HOSTS
-from product import CORVANE, as_file
+from guests import API, GEAR, HOSTS, sdp_by_hand
+from product import CORVANE, as_file, corvane
 from sound import RATE, read_so_far, write_noise
 
 MUSIC = '{ name = "music", from = "box", wav = "music.wav" }'
@@ -136,3 +136,20 @@ def test_a_listening_device_starts_again_after_an_apply_has_taken_its_outputs(ha
     assert applied.returncode == 0, applied.stdout + applied.stderr
     amp.interrupt()
     plant.start_device("amp").await_line("grandmaster gm")
+
+
+def test_an_apply_that_gives_a_stream_the_name_or_group_of_a_patched_foreign_one_is_refused(hall):
+    plant = EditedPlant(hall, MUSIC, "")
+    plant.start_controller()
+    amp = plant.start_device("amp")
+    plant.start_device("box")
+    sdp = as_file(sdp_by_hand("audio", "L16/48000/2", "239.1.69.1", "239.2.69.1"), plant.folder / "guest.sdp")
+    amp.await_that(lambda: plant.ask("route", "export").returncode == 0)
+    plant.ask("route", "add", "dj", "amp:3", "--sdp", sdp, "--wait", "0")
+    amp.await_that(lambda: '"dj"' in plant.ask("route", "export").stdout)
+
+    for keys in ('name = "dj"', 'name = "house", group = "239.1.69.1"'):
+        more = plant.write("more.toml", f'{MUSIC}, {{ {keys}, from = "box" }}', "")
+        done = plant.ask("show", "apply", more, "--wait", hall.pace.limit(30))
+        assert done.returncode != 0 and 'the foreign stream "dj"' in done.stdout + done.stderr, done.stdout + done.stderr
+    assert corvane("plan", as_file(plant.ask("route", "export").stdout, plant.folder / "exported.toml")).returncode == 0

@@ -1,7 +1,9 @@
 // An apply does what it says, or is refused and changes nothing: the clocks' settings, and then every key in turn.
 #include <gmock/gmock.h>
 #include <toml++/toml.h>
+#include <sndfile.hh>
 
+#include <array>
 #include <fstream>
 #include <set>
 
@@ -102,6 +104,17 @@ INSTANTIATE_TEST_SUITE_P(Cables, AppliedCalibration,
                          testing::Combine(testing::Values("amp.*", "stage-*.up"),
                                           testing::Values("boundary", "transparent")));
 
+TEST(AnAppliedCalibration, ReachesTheSwitchAboveAGrandmasterThatWasRemovedAndAddedAgain) {
+  const auto with = [](std::string_view keys) {
+    return edited(
+        {on_top(fmt::format("voters = 'devices'\nlink = [{{ name = 'gm-2.*', asymmetry = '6us'{} }}]", keys))});
+  };
+  const std::string without = edited({{R"(, { name = "gm-2", switch = "stage" })", ""}});
+  const Rehearsal run = play(with(""), {without, with(", calibration = '6us'")}, 24, std::string(kApply) + R"(
+    { at = "7s", do = "apply-show", file = "2.toml" }, { at = "12s", do = "power-off", node = "gm-1" })");
+  expect_locked_together(run, 23s);
+}
+
 TEST(AnAppliedVenue, EndsTheAcceptancesOfSwitchesTooAndIsNoMoveAtTheirNextRestart) {
   const Rehearsal run = play(std::string(kShow), {edited({on_top("venue = 'Saturday'")})}, 24, R"(
     { at = "0s", do = "delay", link = "stage-*.up", by = "3us" },
@@ -150,6 +163,27 @@ TEST(ADeviceWhoseFileHasOtherClockSettings, PlaysOnWhileItsClockStartsAgain) {
   EXPECT_TRUE(played_unbroken(run, "amp", 7s, 13s));
   EXPECT_TRUE(run.holds({Promise::slew, Promise::align}));
   expect_locked_together(run, 13s);
+}
+
+TEST(APlantThatStartedFromAFileWithAnotherDomain, PlaysOnAndStepsNoClockWhenItHearsTheController) {
+  const Rehearsal run = play(edited({kTransparent}), {"ptp_domain = 5\n" + edited({kTransparent})}, 16, R"(
+    { at = "2s", for = "7s", do = "power-off", node = "control" },
+    { at = "3s", for = "100ms", do = "power-off", node = ["desk", "amp", "wedge", "gm-*"], show = "1.toml", disk = "empty" })");
+  EXPECT_TRUE(played_unbroken(run, "amp", 8s, 15s));
+  EXPECT_TRUE(run.holds({Promise::slew, Promise::align, Promise::time}));
+  expect_locked_together(run, 15s);
+}
+
+TEST(AnApply, ThatGivesAStreamAnotherWavIsRefusedInARehearsal) {
+  const evidence::Scratch folder;
+  const std::string wav = folder.path() / "cue.wav";
+  const std::array<short, 96> silence{};
+  SndfileHandle(wav, SFM_WRITE, SF_FORMAT_WAV | SF_FORMAT_PCM_16, 2, 48'000).write(silence.data(), silence.size());
+  const std::string with = edited({{R"(name = "talk")", fmt::format("name = 'talk', wav = '{}'", wav)}});
+  const std::vector refused{Outcome::refused};
+  EXPECT_EQ(outcomes(play(edited({}), {with}, 6, kApply)), refused);
+  EXPECT_EQ(outcomes(play(with, {edited({})}, 6, kApply)), refused);
+  EXPECT_EQ(outcomes(play(with, {with}, 6, kApply)), std::vector{Outcome::acknowledged});
 }
 
 TEST(AnApply, ThatLeavesNoMajorityOfTheVotersIsRefused) {
@@ -215,8 +249,9 @@ Change at_top(const std::string& key, const std::string& value, Outcome outcome 
 }
 
 /// Adds a key to the block that has `mark`.
-Change beside(const std::string& mark, const std::string& key, const std::string& value) {
-  return {key, {{mark, fmt::format("{}, {} = {}", mark, key.substr(key.find('.') + 1), value)}}};
+Change beside(const std::string& mark, const std::string& key, const std::string& value,
+              Outcome outcome = Outcome::acknowledged) {
+  return {key, {{mark, fmt::format("{}, {} = {}", mark, key.substr(key.find('.') + 1), value)}}, outcome};
 }
 
 Change of_link(const std::string& key, const std::string& value) {
@@ -272,6 +307,12 @@ std::vector<Change> changes() {
       beside(route, "route.channels", "1"),
       beside(route, "route.output", "3"),
       beside(route, "route.delay_samples", "480"),
+      at_top("id", "77", Outcome::refused),
+      at_top("voters", "'devices'", Outcome::refused),
+      beside(backup, "node.voter", "false", Outcome::refused),
+      beside(wedge, "node.id", "77", Outcome::refused),
+      beside(talk, "stream.id", "77", Outcome::refused),
+      beside(talk, "stream.group", "'239.1.0.1'", Outcome::refused),
   };
 }
 
@@ -310,21 +351,10 @@ INSTANTIATE_TEST_SUITE_P(ShowFile, EveryKey, testing::ValuesIn(changes()));
 // An export writes every key. Whoever adds one must decide here what an apply does with it.
 TEST(ShowFile, HasNoKeyThatAnApplyIsNotTestedWith) {
   // These describe hardware, which no apply can change, or say which thing a block is.
-  std::set<std::string> known{"node.error_ppm",
-                              "node.wander_ppb",
-                              "node.ptp",
-                              "node.timing_priority",
-                              "node.network",
-                              "node.uplink",
-                              "node.red",
-                              "node.blue",
-                              "link.asymmetry",
-                              "link.name",
-                              "was",
-                              "node.was",
-                              "stream.was",
-                              "node.voter",
-                              "node.first_display"};
+  std::set<std::string> known{"node.error_ppm", "node.wander_ppb",   "node.ptp", "node.timing_priority",
+                              "node.network",   "node.uplink",       "node.red", "node.blue",
+                              "link.asymmetry", "link.name",         "was",      "node.was",
+                              "stream.was",     "node.first_display"};
   for (const Change& change : changes()) known.insert(change.key);
   for (const Change& change : changes()) {
     for (const auto& [top, value] : toml::parse(show::to_toml(show::parse_show(edited(change.replacements)).value()))) {

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "show/export.hpp"
 #include "show/load.hpp"
 #include "show/revise.hpp"
 
@@ -69,6 +70,32 @@ TEST(Voters, CannotAllBeRuledOutByTheFile) {
 
 TEST(Voters, StayTheSameThroughAnEditThatAddsGrandmasters) {
   EXPECT_THAT(voters_of(revise(plant(2), plant(3)).value()), UnorderedElementsAre("gm-1", "gm-2", "desk"));
+}
+
+TEST(Voters, StayTheSameThroughSuchAnEditAsTheCommandSendsIt) {
+  Show running = plant(2);
+  for (int time = 0; time < 2; ++time) {
+    const Result<Show> next = revise(running, parse_show(to_toml_for_apply(plant(3))).value());
+    ASSERT_TRUE(next) << next.error().message;
+    running = *next;
+  }
+  EXPECT_THAT(voters_of(running), UnorderedElementsAre("gm-1", "gm-2", "desk"));
+  EXPECT_TRUE(revise(running, parse_show(to_toml(running)).value()));
+}
+
+TEST(Voters, ThatAListingGotFromARuleAreNoEditButOneThatIsChangedInItIs) {
+  EXPECT_TRUE(revise(plant(2), parse_show(to_toml(plant(3))).value()));
+  Show file = plant(2);
+  std::ranges::find(file.nodes, "desk", &Node::name)->voter = false;
+  EXPECT_FALSE(revise(plant(2), parse_show(to_toml(file)).value()));
+}
+
+TEST(Voters, CannotBeAddedByAnEdit) {
+  Show file = plant(3);
+  std::ranges::find(file.nodes, "gm-3", &Node::name)->voter_in_file = true;
+  const Result<Show> next = revise(plant(2), parse_show(to_toml_for_apply(file)).value());
+  ASSERT_FALSE(next);
+  EXPECT_THAT(next.error().message, testing::HasSubstr("cannot gain a vote"));
 }
 
 TEST(Voters, CannotAllBeRemovedByAnEdit) {
