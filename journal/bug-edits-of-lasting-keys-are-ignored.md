@@ -6,8 +6,10 @@
 what a stream carries by its SSRC, which a new `wav` does not change.
 
 **Fix.** Each is refused, with what to write instead. A key that the file leaves out is no edit. `corvane show apply` used to send
-`voter` on every clock, and now sends only what the file's author wrote. Two cases are still accepted and change no vote: a listing whose
-`voter` lines are just what one of the two rules chooses, and a `wav` in a rehearsal that has no boundary switch.
+`voter` on every clock, and now sends only what the file's author wrote.
+
+**Open.** Three edits are still accepted and ignored: a `voter = true` in an apply that adds a grandmaster, since refusing it would keep
+the backup out (T12); a listing whose `voter` lines are just what one of the two rules chooses; and a `wav` in a rehearsal that has no boundary switch.
 
 **Test.** `ShowFile/EveryKey` (the last six keys), `AnApply.ThatGivesAStreamAnotherWavIsRefusedInARehearsal`, `Voters.CannotBeAddedByAnEdit`.
 

@@ -225,6 +225,9 @@ bool lists_a_rule(const Show& file, const Positions& positions, std::size_t know
 /// A show keeps its voters for life. A file that is silent about them leaves them as they are.
 Result<> check_votes(const Show& current, const Show& file, const Positions& positions) {
   const bool has_new_rule = file.voters_in_file && file.voters_in_file != current.voters_in_file;
+  bool adds_grandmaster = false;
+  for (std::size_t each = 0; each < file.nodes.size(); ++each)
+    adds_grandmaster |= positions[each] >= current.nodes.size() && file.nodes[each].role == Role::grandmaster;
   for (std::size_t each = 0; each < file.nodes.size(); ++each) {
     const Node& node = file.nodes[each];
     const Node* old = positions[each] < current.nodes.size() ? &current.nodes[positions[each]] : nullptr;
@@ -236,6 +239,8 @@ Result<> check_votes(const Show& current, const Show& file, const Positions& pos
                   node.name);
     }
     if (old && old->voter_in_file == node.voter_in_file) continue;
+    // A backup is worth more than the votes that the file would give it and its witness.
+    if (adds_grandmaster && !votes) continue;
     if (lists_a_rule(file, positions, current.nodes.size())) return {};
     return fail("\"{}\" cannot {} a vote, as a show keeps its voters for life; leave its `voter` out", node.name,
                 votes ? "lose" : "gain");

@@ -93,7 +93,9 @@ TEST(Voters, ThatAListingGotFromARuleAreNoEditButOneThatIsChangedInItIs) {
 TEST(Voters, CannotBeAddedByAnEdit) {
   Show file = plant(3);
   std::ranges::find(file.nodes, "gm-3", &Node::name)->voter_in_file = true;
-  const Result<Show> next = revise(plant(2), parse_show(to_toml_for_apply(file)).value());
+  const Show asking = parse_show(to_toml_for_apply(file)).value();
+  EXPECT_TRUE(revise(plant(2), asking)) << "the edit that adds a backup is let through";
+  const Result<Show> next = revise(revise(plant(2), plant(3)).value(), asking);
   ASSERT_FALSE(next);
   EXPECT_THAT(next.error().message, testing::HasSubstr("cannot gain a vote"));
 }
