@@ -9,4 +9,7 @@ is as it was, and every other test still fails on it.
 
 **Test.** `test_an_unreported_gap_before_a_kill_is_only_overdue_if_the_receiver_never_ran_again`.
 
+**Also.** In 1 of 12 further runs, the test between machines failed because three nodes were stopped for over 3 s as the run ended, and wrote their last
+records late. That is `overdue` too, on a machine that was stopped in good order: `test_a_node_that_ends_long_after_its_machine_was_stopped_is_only_overdue`.
+
 **Cost.** None.

@@ -1,5 +1,7 @@
 #include "audit/continuity.hpp"
 
+#include <algorithm>
+
 #include "audit/limits.hpp"
 #include "audit/words.hpp"
 
@@ -10,7 +12,18 @@ std::optional<std::size_t> ContinuityJudge::hear(NodeId node, const evidence::Re
   if (std::holds_alternative<evidence::Boot>(record.fact)) boot(node, record.at);
   const bool alive = witness.life && !witness.ended &&
                      record.at <= end_of(hearing_.history.node(node).lives[*witness.life]) + kLongestSilence;
-  if (witness.stray(!alive)) complain(node, record.at, "has records from a time when it was not running");
+  if (witness.stray(!alive)) {
+    // A machine that is stopped in good order waits for its nodes, and one that the host has stalled ends late.
+    const auto waited = [&](const LostMachine& machine) {
+      return !machine.died && machine.at <= witness.spoke + kLongestSilence && machine.at < record.at &&
+             std::ranges::count(machine.nodes, node) > 0;
+    };
+    const bool ends_late = witness.life && !witness.ended && std::ranges::any_of(hearing_.report.fleet.lost, waited);
+    hearing_.report.evidence.add({.at = record.at,
+                                  .who = hearing_.name(node),
+                                  .what = "has records from a time when it was not running",
+                                  .is_overdue = ends_late});
+  }
   if (!alive) return std::nullopt;
 
   expect_heard(node, record.at);

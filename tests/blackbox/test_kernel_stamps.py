@@ -116,6 +116,20 @@ def test_gaps_are_reported_to_the_end_by_a_machine_that_is_stopped_a_moment_befo
     assert run.report["promises"]["gaps"] == "held" and run.report["gaps_true"] > 0, run.stdout
 
 
+@at_paces("deadlines")
+def test_a_node_that_ends_long_after_its_machine_was_stopped_is_only_overdue(tmp_path, pace):
+    with pace.held(), fleet_that_can_lock(tmp_path, pace, 'duration = "9s"') as fleet:
+        fleet.start()
+        fleet.wait_until(4)
+        device = fleet.processes("cedar", "device")["bar-amp"]
+        pace.send(signal.SIGSTOP, [device])
+        fleet.launchers["cedar"].send_signal(signal.SIGINT)
+        pace.stop(3.5, device)
+        pace.wait_for(lambda: all(launcher.poll() is not None for launcher in fleet.launchers.values()), 60)
+        found = fleet.check().report["violations"]["evidence"]
+    assert found["count"] == found["overdue"]
+
+
 # The fake clock's stamps have no noise, so the rest use the real ones, and ask only that nothing false is said or played.
 # A starved host can make anything late, and can fill the kernel's socket buffers at any latency. So whether a packet is
 # missed, and whether a limit in time is kept, is for the tests above.
