@@ -20,6 +20,12 @@ constexpr Duration kCounting = 2ms;
 constexpr Duration kFirstWait = 6 * kInterval;
 constexpr Duration kLongestFirstWait = 3s;
 
+bool knows_as_ours(const Port& port, ClockIdentity clock) {
+  return std::ranges::any_of(port.neighbours(), [clock](const auto& neighbour) {
+    return neighbour->identity().clock == clock && !neighbour->is_stock();
+  });
+}
+
 /// When a flap elsewhere swaps a sound link's roles in step with the pulses, neither end is ever serving as its pulse
 /// comes. Both would soon take themselves to be cut off.
 bool is_starving(const Port& port, LocalTime now) {
@@ -109,9 +115,9 @@ bool PtpClock::on_message(PortId port, const wire::Datagram& datagram, LocalTime
     management_.on_message(port, *message, datagram.source.address, arrived);
     return true;
   }
-  // All the show's identities share their first five bytes. A stock clock cannot sign, and is heard only as one.
-  const bool poses_as_ours =
-      said.reading || said.claim || said.echo || said.answer || sender >> 24 == settings_.identity >> 24;
+  // A Sync has no extension, so only its sender's identity shows. A stock clock cannot sign, and is heard only as one.
+  const bool poses_as_ours = said.reading || said.claim || said.echo || said.answer ||
+                             sender >> 24 == settings_.identity >> 24 || knows_as_ours(ports_[port], sender);
   if (!voice_.keys().empty() && poses_as_ours && !is_signed(datagram.payload, voice_.keys())) return false;
   // After a stall, a declaration must lapse before any answer repeats it.
   electorate_.update(arrived);

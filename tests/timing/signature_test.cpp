@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "timing/extensions.hpp"
+#include "timing/ptp_clock.hpp"
 
 namespace corvane::timing {
 namespace {
@@ -49,6 +50,30 @@ TEST(Signature, CoversEveryByteOfTheLongestMessageButItsCorrection) {
     EXPECT_EQ(is_signed(message, kKey), at >= 8 && at < 16) << at;
     message[at] ^= 1;
   }
+}
+
+TEST(Signature, ASyncInTheNameOfOurNeighbourIsDroppedUnlessItIsSigned) {
+  struct Nowhere final : Transmitter {
+    void transmit(PortId, const wire::Datagram&, Ticket) override {}
+  } nowhere;
+  PtpClock device({.identity = 0x02'03'11'ff'fe'00'00'01, .ports = {{}}}, {}, ShowTime{} + 500'000h, 1, nowhere);
+  device.set_keys({kKey[0]});
+  device.on_carrier(0, true);
+  const auto takes = [&](wire::ptp::Type type, ClockIdentity sender, bool signs) {
+    std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer{};
+    ByteWriter out(buffer);
+    wire::ptp::begin(out, {.type = type, .domain = Profile{}.domain, .source = {sender, 1}});
+    if (type == wire::ptp::Type::announce) {
+      write(out, Reading{});
+      write(out, Claim{});
+    }
+    return device.on_message(0, {.payload = signs ? sign(out, kKey) : wire::ptp::finish(out)}, {});
+  };
+  constexpr ClockIdentity kGrandmaster = 0x02'02'33'ff'fe'00'00'03;
+  ASSERT_TRUE(takes(wire::ptp::Type::announce, kGrandmaster, true));
+  EXPECT_TRUE(takes(wire::ptp::Type::sync, kGrandmaster, true));
+  EXPECT_FALSE(takes(wire::ptp::Type::sync, kGrandmaster, false));
+  EXPECT_TRUE(takes(wire::ptp::Type::sync, 0x00'1d'c1'ff'fe'00'00'05, false));
 }
 
 }  // namespace
