@@ -46,6 +46,17 @@ for count in itertools.count():
     time.sleep(0.001)
 """
 
+# Makes a lasting tap as `ip tuntap add` does, but does not let go of it.
+HOLD_TAP = """
+import fcntl, signal, struct
+TUNSETIFF, TUNSETPERSIST, IFF_TAP_NO_PI = 0x400454CA, 0x400454CB, 0x1002
+tap = open("/dev/net/tun", "r+b", buffering=0)
+fcntl.ioctl(tap, TUNSETIFF, struct.pack("16sH22x", b"tap-red", IFF_TAP_NO_PI))
+fcntl.ioctl(tap, TUNSETPERSIST, 1)
+print("held", flush=True)
+signal.pause()
+"""
+
 BOX = 8  # the last byte of its addresses: it follows six switches and the grandmaster
 
 
@@ -72,6 +83,7 @@ def hall(tmp_path, pace):
     with open_hall(tmp_path, pace) as opened:
         plant = opened.start(CORVANE, "up", as_file(pace.show(SHOW), tmp_path / "show.toml"), "--out", tmp_path / "out")
         plant.await_line("is up")
+        opened.plant = plant
         yield opened
         plant.end_the_night(tmp_path / "out")
 
@@ -110,3 +122,15 @@ def test_a_guests_stream_crosses_the_plant_to_a_guest_on_a_tap(hall):
     hall.add_machine("guest", 200).start(sys.executable, "-c", SPEAK, "239.69.0.1", "10.1.0.200")
     came, sent = assert_hears_every_packet(hall, "239.69.0.1", "10.1.0.201", "10.1.0.200")
     assert_in_time(hall.pace, [at - then for at, then in zip(came, sent)])
+
+
+def test_a_tap_that_is_busy_when_it_is_first_seen_is_plugged_in_once_it_is_free(hall):
+    if hall.run("ip", "tuntap", "add", "name", "spare", "mode", "tap").returncode != 0:
+        pytest.skip("this user may not make a tap")
+    maker = hall.start(sys.executable, "-c", HOLD_TAP)
+    maker.await_line("held")
+    hall.ip("link set dev tap-red up")
+    hall.plant.await_line("cannot attach to the tap tap-red")
+    maker.process.kill()
+    hall.plant.await_that(lambda: frames_in(hall, "tap-red") > 0)
+    assert hall.plant.log.read_text().count("cannot attach") == 1

@@ -30,12 +30,13 @@ LocalTime WallSocket::run() {
 
 void WallSocket::look_for(Plug& plug) {
   const auto index = static_cast<int>(if_nametoindex(plug.interface.c_str()));
-  if (std::exchange(plug.index, index) == index) return;
-  plug.port.reset();
-  if (index == 0) return;
+  const bool is_new = std::exchange(plug.index, index) != index;
+  if (is_new) plug.port.reset();
+  if (index == 0 || plug.port) return;
+  // A refusal may pass: a tap is busy until the program that made it has let go.
   if (Result<RawPort> opened = RawPort::open(plug.interface, index)) {
     plug.port = std::move(*opened);
-  } else {
+  } else if (is_new) {
     print_log("\ncorvane: {}\n", opened.error().message);
   }
 }
