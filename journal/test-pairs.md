@@ -47,7 +47,7 @@ They were taken from `3085183`, the last commit before these tests had excuses, 
 | foreign streams: ffmpeg and GStreamer play ours | 1.99 s and 3 s bit-exact, with no skip | by the twin (1) | same |
 | foreign streams: we play theirs | 2.5 s, then 1 s, bit-exact | by the twin (2) | same |
 | foreign streams: pictures, each way | 75 pictures; three in order on each display | by the twin (1, 2) | same |
-| JACK's tone | 11 s with no click over 1e-4; level within 1%; pitch within 10 ppm; no gap | clean sound on each leg alone, and no gap (3) | same |
+| JACK's tone | 11 s with no click over 1e-4; level within 1%; pitch within 10 ppm; no gap | clean sound on each leg alone (3) | same; and the content test, with no gap |
 | stock PTP: we follow ptp4l | within 50 µs for 5 s, from 2 s after its first reading | same, once it has come that close | same |
 | stock PTP: the four others | 200 µs; 5 ms; each choice within 30 s | same, waiting | none. Their patience is 300 s where it was 30, and no follower may ever name the guest |
 | machines: a machine killed (four tests) | every promise; no avoidable gap | by the twin (4) | same |
@@ -64,7 +64,8 @@ We expected a latency of 2 s to shield every content test. It does not, and the 
 1. A peer's socket holds under half a second of 64 channels. On a loaded host ffmpeg's recording broke after 0.043 s.
 2. A sender with its own clock may not run over 200 ms ahead of where it was first heard, so a stall at that moment makes it slip.
    This is by reading the code: the two tests passed the one time that they were tried so.
-3. The dummy card loses the time for which its host stalls, and the bridge must then jump.
+3. The dummy card loses the time for which its host stalls, and the bridge must then jump. What it skips is reported as a gap.
+   At a load of over 100 the box also sent only 600 to 800 packets a second for 7 s, and 1,301 missed a latency of 2 s.
 4. Under stops of 300 ms, three machines missed 76,837 and 131,450 packets at a latency of 2 s. The gateway's rings were full.
 5. One machine missed 412 packets at 2 s in one such run of two, to full socket buffers. Both broke `election` and `status`,
    which have time limits. So no content test judges those two, or `rejoin`.

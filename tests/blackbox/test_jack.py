@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from namespaces import open_hall
-from pace import at_real_limits
+from pace import CONTENT, at_paces, at_real_limits
 from product import CORVANE, as_file
 from sound import RATE, read_so_far, read_sound, write_noise
 
@@ -90,7 +90,8 @@ def record(hall, seconds):
     return hall.start("jack_rec", *options, "amp:output_1", "amp:output_2")
 
 
-BOTH_LEGS_CARRIED_IT_ALONE = r"gaps 0, lost on red \d{3,}, lost on blue \d{3,}"
+EACH_LEG_WAS_CUT = r"lost on red \d{3,}, lost on blue \d{3,}"
+BOTH_LEGS_CARRIED_IT_ALONE = "gaps 0, " + EACH_LEG_WAS_CUT
 
 
 @at_real_limits
@@ -122,9 +123,11 @@ def test_a_tone_passes_from_jack_over_red_and_blue_to_jack_without_a_click(hall,
         assert sharp == pytest.approx(0, abs=10), logs
 
 
+@at_paces("content", "deadlines")
 def test_a_tone_passes_from_jack_to_jack_over_each_leg_alone(hall, jackd):
-    """The dummy card loses the time for which its host stalls, and no buffer can hide that. So only the test above can
-    forbid every click. This one asks for clean sound on each leg alone, and that no packet is lost on the way."""
+    """Clean sound on each leg alone, at the longest latency. The dummy card loses the time for which its host stalls, which
+    no buffer can hide and is rightly reported as a gap. So it is on the fake clock that there may be no gap of any kind."""
+    hall.pace.latency_ms = CONTENT.latency_ms
     box, amp = start_tone(hall)
     recorder = record(hall, 3600)
 
@@ -143,10 +146,12 @@ def test_a_tone_passes_from_jack_to_jack_over_each_leg_alone(hall, jackd):
         await_clean_sound()
         hall.ip(f"link set dev amp-{leg} up")
         await_clean_sound()
-    amp.await_that(lambda: re.search(BOTH_LEGS_CARRIED_IT_ALONE, amp.log.read_text()))
+    amp.await_that(lambda: re.search(EACH_LEG_WAS_CUT, amp.log.read_text()))
     for device in (amp, box):
         device.interrupt()
-    assert "gap: " not in amp.log.read_text()
+    if hall.pace.strict:
+        log = amp.log.read_text()
+        assert re.search(BOTH_LEGS_CARRIED_IT_ALONE, log) and "gap: " not in log, log
 
 
 def test_an_apply_adds_and_renames_ports_and_the_new_ones_carry_sound(hall, jackd):
