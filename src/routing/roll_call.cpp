@@ -25,6 +25,15 @@ std::vector<Ticket> scenes_beyond(const Ledger& ledger, Version held) {
   return tickets;
 }
 
+/// Whether a change for a given time falls due between these two samples.
+bool is_armed_between(const Ledger& ledger, media::SampleTime from, media::SampleTime until) {
+  const auto is_between = [&](bool scheduled, media::SampleTime at) { return scheduled && from <= at && at <= until; };
+  return std::ranges::any_of(ledger.table().cues, [&](const Cue& it) { return is_between(it.scheduled, it.at); }) ||
+         std::ranges::any_of(ledger.queued(), [&](const Operation& it) {
+           return it.ticket.at && is_between(it.ticket.scheduled, *it.ticket.at);
+         });
+}
+
 }  // namespace
 
 void RollCall::open() {
@@ -79,7 +88,13 @@ void RollCall::regroup(Leader leader, ShowTime time, Duration lead) {
   lead += Pencil::kLeadForEachReceiver * std::ssize(called_);
   if (lead * std::ssize(scenes) > kLongestLead / 2) return;
 
-  for (const auto& [order, tickets] : scenes) {
+  // A scene that passed an armed change would undo it, at these receivers alone. So it keeps its place, and is late.
+  const media::SampleTime last = media::sample_at(time + (lead + 1ms) * std::ssize(scenes));
+  for (auto& [order, tickets] : scenes) {
+    std::erase_if(tickets, [&](const auto& each) {
+      return is_armed_between(stations_[each.first].ledger, called_.at(each.first), last);
+    });
+    if (tickets.empty()) continue;
     Ticket anew = tickets.begin()->second;
     // Never sooner than it was, or it would pass the scenes that a receiver is armed for.
     anew.at = whole_millisecond_after(time + lead);
