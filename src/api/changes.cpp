@@ -1,4 +1,5 @@
 // The endpoints that change something: each submits a request, and holds its answer a while for the outcome.
+#include <algorithm>
 #include <map>
 
 #include "api/request_reader.hpp"
@@ -14,6 +15,9 @@ using routing::Reply;
 
 constexpr std::uint64_t kUsualWaitMs = 2'000;
 constexpr std::uint64_t kLongestWaitMs = 60'000;
+
+/// A client that does not wait for outcomes is still to be told of its mistake, which takes three commits to save.
+constexpr Duration kLeastWaitForRefusal = 300ms;
 
 /// A client that looks only at the status cannot take anything else for an acknowledgement.
 int status_of(const Reply& reply) {
@@ -53,9 +57,10 @@ class Changes {
   }
 
   void submit_with(const Call& call, std::function<Reply(routing::Desk&)> submission) {
-    service_.ask_leader(
-        call, std::move(submission),
-        [this, call, wait = wait_of(call, kUsualWaitMs)](const Reply& reply) { answer_or_hold(call, reply, wait); });
+    service_.ask_leader(call, std::move(submission),
+                        [this, call, wait = wait_of(call, kUsualWaitMs)](const Reply& reply) {
+                          answer_or_hold(call, reply, reply.order == 0 ? std::max(wait, kLeastWaitForRefusal) : wait);
+                        });
   }
 
   /// `unknown` is the status for a request that the leader does not have.

@@ -62,8 +62,11 @@ void finish(Service& service, const Delivery& delivery, bool obeyed) {
       [=, &service](bool) { answer_when_saved(service, delivery, kLooks); });
 }
 
+/// What a node knows an order by. Another order under the same id must not pass for one that it has obeyed.
+std::uint64_t mark_of(const OrderRequest& request) { return (routing::key_of(request.id) ^ request.digest) | 1; }
+
 void deliver(Service& service, const Delivery& delivery, int tries_left) {
-  const routing::Order order{.id = std::hash<std::string>()(delivery.request.id) | 1,
+  const routing::Order order{.id = mark_of(delivery.request),
                              .button = static_cast<std::uint8_t>(delivery.request.button),
                              .port = delivery.request.port};
   service.ask_leader(
@@ -85,7 +88,8 @@ void deliver_in_rig(Service& service, const Delivery& delivery) {
   for (const NodeId node : delivery.nodes) names.push_back(service.show.nodes[node].name);
   const std::string target =
       names.size() == 1 ? std::string(names.front()) : fmt::format("{{{}}}", fmt::join(names, ","));
-  Json event = Json::array({"order", delivery.request.id, name(delivery.request.button), "node=" + target});
+  Json event = Json::array(
+      {"order", std::to_string(mark_of(delivery.request)), name(delivery.request.button), "node=" + target});
   if (delivery.request.button == platform::Button::accept_cable)
     event.push_back(fmt::format("port={}", delivery.request.port));
   service.ask_launcher(delivery.call, event,

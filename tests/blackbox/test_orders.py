@@ -63,3 +63,7 @@ def test_a_late_copy_of_an_order_is_not_obeyed_again_though_the_store_is_lost(tm
         eventually(lambda: order("first", "gm-2") == 200)
         sleep(3)
         assert plant.status()["grandmaster"] == "gm-1"
+
+        # The store does not know this id any more, so another order under it is acknowledged, and must be obeyed.
+        assert order("second", "gm-2") == 200
+        eventually(lambda: plant.status()["grandmaster"] == "gm-2")
