@@ -102,7 +102,8 @@ bool History::complete(const Ticket& ticket, Progress progress) {
   unsaved_.insert(reply.order);
   if (std::ranges::find(reply.receivers, Outcome::pending, &Progress::outcome) != reply.receivers.end()) return false;
   // After a restart a recall is put to every receiver not yet heard. Those that are not in the scene did not switch.
-  if (reply.has_cue()) {
+  // Nor did those that answered from a receipt, but they show that a request which others refuse has taken effect.
+  if (reply.has_cue() && std::ranges::count(reply.receivers, Outcome::refused, &Progress::outcome) == 0) {
     std::erase_if(reply.receivers,
                   [](const Progress& each) { return each.outcome == Outcome::acknowledged && !each.from; });
     // A retry that every receiver answered from its receipt switched nothing.

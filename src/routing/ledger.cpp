@@ -422,11 +422,8 @@ void Ledger::acknowledge_orphans() {
   }
 }
 
-bool Ledger::owes_receipts() const {
-  // An armed change can overwrite a request with no further version, while no controller runs.
-  if (!record_.receipts.empty() && std::ranges::any_of(record_.table.cues, &Cue::scheduled)) return true;
-  return std::ranges::any_of(record_.receipts, [&](const Receipt& it) { return !took(it.request); });
-}
+/// An outcome that waited for the next change would be lost with the store, and that change may overwrite its request.
+bool Ledger::owes_receipts() const { return !record_.receipts.empty(); }
 
 /// Leaves open only the receipts of what `next` has not overwritten.
 void Ledger::write_receipts(Table& next) {

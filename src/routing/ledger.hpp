@@ -95,8 +95,7 @@ class Ledger {
   /// What is known here of a request, even if it is not in the table yet.
   std::optional<Receipt> receipt(RequestKey request) const { return receipt(request, record_.table); }
 
-  /// Keeps a request's outcome. That is worth a version of its own only if the table has not met the request, or is
-  /// armed.
+  /// Keeps a request's outcome, which is worth a version of its own.
   void note(const Receipt& receipt);
 
   /// Whether the table has open receipts that an earlier leader may have left.

@@ -288,14 +288,14 @@ LocalTime Term::run(LocalTime now) {
     stirred_.insert(agenda_.begin()->second);
     schedule(agenda_.begin()->second, LocalTime::never());
   }
+  const LocalTime next_refusal = attend_refusals(now);
   for (const std::size_t device : std::exchange(stirred_, {})) attend(device, now);
   const LocalTime next_switch = serve_switches(now);
-  attend_refusals(now);
   const LocalTime next_apply = attend_apply(now);
   const LocalTime next_save = save(now);
   const LocalTime next_send = send(now);
-  return std::min({next_switch, next_apply, next_save, next_send, roll_call_.due(), show_server_.poll_ends(),
-                   agenda_.empty() ? LocalTime::never() : agenda_.begin()->first});
+  return std::min({next_switch, next_refusal, next_apply, next_save, next_send, roll_call_.due(),
+                   show_server_.poll_ends(), agenda_.empty() ? LocalTime::never() : agenda_.begin()->first});
 }
 
 void Term::call_the_roll(LocalTime now) {

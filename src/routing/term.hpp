@@ -90,11 +90,21 @@ class Term {
     Operations operations;
     bool is_cut_short = false;  ///< a retry that can no longer be given to the receivers that its first try missed
   };
+  struct Refusing {
+    Reply reply;
+    std::uint64_t digest = 0;
+    /// The devices that are to keep its receipt, each with a version of its table that has it, or else zero.
+    std::map<std::size_t, Version> keepers;
+    LocalTime until;             ///< it waits for them no longer
+    LocalTime next_witnesses{};  ///< when more are asked, if none has saved it
+  };
   tl::expected<Plan, Rejection> check(const Request& request, LocalTime now) const;
   std::optional<Reply> earlier_answer(const Request& request, std::uint64_t digest, LocalTime now);
   Reply reject(const Request& request, std::uint64_t digest, const Rejection& rejection, LocalTime now);
   Reply answer_without_receivers(const Request& request, std::uint64_t digest, bool is_cut_short, LocalTime now);
-  void attend_refusals(LocalTime now);
+  bool add_witnesses(Refusing& refusing, LocalTime now);
+  bool must_wait(Refusing& refusing, LocalTime now);
+  LocalTime attend_refusals(LocalTime now);
   void note(std::size_t device, const Receipt& receipt, LocalTime now);
   void tell_newcomers(const std::string& scene, const Operations& operations, LocalTime now);
   void compare_receipts(std::size_t device, LocalTime now);
@@ -148,12 +158,6 @@ class Term {
   Memos memos_;
   History history_;
   Refusals refusals_;
-  struct Refusing {
-    Reply reply;
-    std::uint64_t digest = 0;
-    std::vector<std::size_t> devices;  ///< that are to keep its receipt
-    LocalTime until;                   ///< it waits for them no longer
-  };
   std::vector<Refusing> refusing_;  ///< refusals that wait for those devices' disks
   Pencil pencil_{stations_, history_};
   RollCall roll_call_{stations_, history_, pencil_};

@@ -16,6 +16,9 @@ constexpr std::size_t kWitnesses = 2;
 /// A device counts as reachable for a while after it has gone, and the crew is not kept waiting for that.
 constexpr Duration kLongestRefusing = 1s;
 
+/// If none of them has saved it by then, they may all have just gone, and others are asked too.
+constexpr Duration kBetweenWitnesses = 250ms;
+
 /// Of a scene's earlier requests, those that a receiver is told of when it joins the scene.
 constexpr std::size_t kMostTold = 64;
 
@@ -42,6 +45,20 @@ Tries tries_of(RequestKey request, const std::vector<Station>& stations) {
   return tries;
 }
 
+/// A receipt keeps only part of a key, so a new request could be answered from another's. The log has the whole id.
+const History::Entry* mistaken_for(RequestKey request, const History& history, const std::vector<Station>& stations) {
+  if (std::ranges::none_of(stations, [&](const Station& it) { return it.ledger.took(request); })) return nullptr;
+  for (const auto& [order, entry] : history.entries()) {
+    if (is_same_request(key_of(entry.reply.id), request)) return &entry;
+  }
+  return nullptr;
+}
+
+/// A refusal has no parts, so that member says which kind it was.
+Receipt receipt_of(const Reply& refusal, std::uint64_t digest) {
+  return {refusal_key(key_of(refusal.id), digest), Outcome::refused, 0, static_cast<std::uint32_t>(refusal.refusal)};
+}
+
 }  // namespace
 
 std::optional<Reply> Term::earlier_answer(const Request& request, std::uint64_t digest, LocalTime now) {
@@ -52,6 +69,10 @@ std::optional<Reply> Term::earlier_answer(const Request& request, std::uint64_t 
   }
   if (auto refusal = refusals_.find(key, digest)) return refusal;
   if (std::ranges::count(refusing_, digest, &Refusing::digest) > 0) return reply(key, now);
+  if (const History::Entry* other = mistaken_for(key, history_, stations_)) {
+    return Reply{request.id, Outcome::refused, Refusal::id_reused,
+                 fmt::format("by rare chance that id cannot be told from \"{}\"; give it another", other->reply.id)};
+  }
   for (const Station& station : stations_) {
     if (const auto refused = station.ledger.receipt(refusal_key(key, digest))) {
       const auto refusal = static_cast<Refusal>(refused->parts);
@@ -149,37 +170,68 @@ Reply Term::reject(const Request& request, std::uint64_t digest, const Rejection
   refusal.losses = rejection.losses;
   if (rejection.for_ever) return refusal;
 
-  std::vector<std::size_t> devices;
-  for (const auto& each : intake_.receivers_of(request)) devices.push_back(each.first);
-  const auto can_save = [&](std::size_t device) { return stations_[device].can_save(now); };
-  if (std::ranges::none_of(devices, can_save)) {
-    const std::size_t enough = devices.size() + kWitnesses;
-    for (const bool has_outputs : {false, true}) {
-      for (std::size_t device = 0; device < stations_.size() && devices.size() < enough; ++device) {
-        if (can_save(device) && (plant_.devices[device].outputs > 0) == has_outputs) devices.push_back(device);
-      }
-    }
+  Refusing refusing{std::move(refusal), digest, {}, now + kLongestRefusing, now + kBetweenWitnesses};
+  bool can_save = false;
+  for (const auto& each : intake_.receivers_of(request)) {
+    refusing.keepers[each.first] = 0;
+    note(each.first, receipt_of(refusing.reply, digest), now);
+    can_save |= stations_[each.first].can_save(now);
   }
-  // A refusal has no parts, so that member says which kind it was.
-  const Receipt receipt{refusal_key(key_of(request.id), digest), Outcome::refused, 0,
-                        static_cast<std::uint32_t>(rejection.refusal)};
-  for (const std::size_t device : devices) note(device, receipt, now);
-  refusing_.push_back({std::move(refusal), digest, std::move(devices), now + kLongestRefusing});
+  if (!can_save) add_witnesses(refusing, now);
+  refusing_.push_back(std::move(refusing));
   return *reply(key_of(request.id), now);
 }
 
-/// A device that is away or cannot save holds up no refusal. Its receipt waits in the store.
-void Term::attend_refusals(LocalTime now) {
-  std::erase_if(refusing_, [&](const Refusing& each) {
-    const RequestKey receipt = refusal_key(key_of(each.reply.id), each.digest);
-    const auto is_awaited = [&](std::size_t device) {
-      return stations_[device].can_save(now) && !stations_[device].has_saved(receipt);
-    };
-    if (std::ranges::any_of(each.devices, is_awaited) && now < each.until) return false;
-    refusals_.add(each.reply, each.digest);
+/// False if there are no more.
+bool Term::add_witnesses(Refusing& refusing, LocalTime now) {
+  const std::size_t before = refusing.keepers.size();
+  const std::size_t enough = before + kWitnesses;
+  for (const bool has_outputs : {false, true}) {
+    for (std::size_t device = 0; device < stations_.size() && refusing.keepers.size() < enough; ++device) {
+      if ((plant_.devices[device].outputs > 0) != has_outputs || !stations_[device].can_save(now)) continue;
+      if (refusing.keepers.emplace(device, 0).second) note(device, receipt_of(refusing.reply, refusing.digest), now);
+    }
+  }
+  return refusing.keepers.size() > before;
+}
+
+/// Whether it must still wait. A device that is away or cannot save holds up no refusal: its receipt waits in the
+/// store.
+bool Term::must_wait(Refusing& refusing, LocalTime now) {
+  if (now >= refusing.until) return false;
+  const RequestKey receipt = receipt_of(refusing.reply, refusing.digest).request;
+  bool is_saved = false;
+  bool is_awaited = false;
+  for (auto& [device, version] : refusing.keepers) {
+    const Station& station = stations_[device];
+    if (!station.reconciled() || !station.ledger.took(receipt)) {
+      version = 0;
+    } else if (version == 0) {
+      version = station.ledger.id().version;
+    }
+    const bool has_it = version > 0 && station.session.status()->synced >= version;
+    is_saved |= has_it;
+    is_awaited |= !has_it && station.can_save(now);
+  }
+  if (is_awaited && now < refusing.next_witnesses) return true;
+  refusing.next_witnesses = now + kBetweenWitnesses;
+  const bool has_more = !is_saved && !refusing.keepers.empty() && add_witnesses(refusing, now);
+  return is_awaited || has_more;
+}
+
+LocalTime Term::attend_refusals(LocalTime now) {
+  LocalTime next = LocalTime::never();
+  for (auto each = refusing_.begin(); each != refusing_.end();) {
+    if (must_wait(*each, now)) {
+      next = std::min({next, each->next_witnesses, each->until});
+      ++each;
+      continue;
+    }
+    refusals_.add(each->reply, each->digest);
     save_at_ = std::min(save_at_, now);
-    return true;
-  });
+    each = refusing_.erase(each);
+  }
+  return next;
 }
 
 void Term::note(std::size_t device, const Receipt& receipt, LocalTime now) {

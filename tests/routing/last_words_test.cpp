@@ -91,6 +91,18 @@ TEST_F(Words, ARackThatWasAwayTakesEachEditOnTheSameSideOfAnArmedChangeAsItsTwin
   EXPECT_EQ(playing(1), playing(0));
 }
 
+TEST_F(Words, ANewLeaderMovesNoScenePastAnArmedChangeForARackThatWasAway) {
+  cut(1);
+  model.controller().reboot();
+  model.run_for(2s);
+  ask(Patch{{add(0, 0, 1), add(1, 0, 1)}, true});
+  ask(timed(1s, {add(0, 0, 2), add(1, 0, 2)}), 2s);
+  model.controller().reboot();
+  mend(1);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 2)});
+  EXPECT_EQ(playing(1), playing(0));
+}
+
 // ---- Refusals
 
 TEST_F(Words, NoRackCarriesOutAPatchThatAnUnheardRackMayHaveToRefuse) {
@@ -111,6 +123,23 @@ TEST_F(Words, APatchThatOneRackHasCarriedOutIsNotRefused) {
   mend(1);
   ask(remove(1, 0));
   EXPECT_EQ(ask(both).outcome, Outcome::superseded);
+}
+
+TEST_F(Words, APatchThatOneRackHasSwitchedForOnItsSampleIsNotRefused) {
+  cut(1);
+  const Request both = request(Patch{{swap(0, 0, 3), swap(1, 0, 3)}, true});
+  ask(both);
+  lose_the_store(0s);
+  mend(1);
+  ask(Patch{{add(0, 4, 1), remove(1, 0)}});
+  EXPECT_EQ(ask(both).outcome, Outcome::superseded);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 3), stereo(4, 1)}));
+}
+
+TEST_F(Words, ARefusalDoesNotWaitForARackThatIsNeverWithoutAnEdit) {
+  const Reply refused = desk().submit(request(swap(0, 4, 1)));
+  for (int i = 0; i < 100; ++i) ask(swap(0, 6, 1), 1ms);
+  EXPECT_EQ(outcome_after(0s, refused), Outcome::refused);
 }
 
 TEST_F(Words, ARefusalOutlivesTheStoreHoweverSoonItsCopyComes) {
@@ -136,6 +165,17 @@ TEST_F(Words, ARefusalIsOnTheRacksDiskBeforeItIsSaid) {
   lose_the_store();
   ask(add(0, 4, 2));
   EXPECT_EQ(ask(refused).outcome, Outcome::refused);
+}
+
+TEST_F(Words, OtherDevicesKeepARefusalWhoseRackHasJustBeenCutOff) {
+  const Request refused = request(Patch{{swap(0, 4, 1)}});
+  cut(0);
+  ASSERT_EQ(ask(refused, 1100ms).outcome, Outcome::refused);
+  lose_the_store(0s);
+  mend(0);
+  ask(add(0, 4, 2));
+  EXPECT_EQ(ask(refused).outcome, Outcome::refused);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 2)}));
 }
 
 TEST_F(Words, ARequestThatWasRefusedForAnUnknownNameStaysRefusedOnceTheNameExists) {
@@ -254,6 +294,17 @@ TEST_F(Words, AnAcknowledgedPatchStaysSoThoughAnArmedChangeOverwritesItWhileTheS
   EXPECT_EQ(ask(patch).outcome, Outcome::acknowledged);
 }
 
+TEST_F(Words, AnAcknowledgedPatchStaysSoThoughItIsOverwrittenAsItsRackReturnsToAnEmptyStore) {
+  const Request patch = request(add(0, 4, 1));
+  ASSERT_EQ(ask(patch).outcome, Outcome::acknowledged);
+  model.node(0).power_off();
+  lose_the_store(5s);
+  const Reply next = ask(add(0, 4, 2));
+  model.node(0).power_on();
+  ASSERT_EQ(outcome_after(2s, next), Outcome::acknowledged);
+  EXPECT_EQ(ask(patch).outcome, Outcome::acknowledged);
+}
+
 TEST_F(Words, ASupersededPatchStaysSoThoughAnotherHasPutTheSameRouteBack) {
   model.silent_streams = {1};
   const Request patch = request(add(0, 4, 1));
@@ -281,6 +332,13 @@ TEST_F(Words, AnIdIsNotFreeForOtherContentsAfterTheStoreIsLost) {
   lose_the_store();
   patch.action = Patch{{add(1, 4, 2)}};
   EXPECT_EQ(ask(patch).refusal, Refusal::id_reused);
+}
+
+TEST_F(Words, ANewRequestIsNotAcknowledgedFromTheReceiptOfAnIdThatLooksTheSame) {
+  ASSERT_TRUE(is_same_request(key_of("4371439"), key_of("5207940")));
+  ASSERT_EQ(ask(Request{"4371439", "crew", Patch{{add(0, 4, 1)}}}).outcome, Outcome::acknowledged);
+  for (std::int32_t samples = 0; samples < 1000; ++samples)
+    ASSERT_EQ(ask(Request{"5207940", "crew", Patch{{delay(0, 4, samples)}}}).refusal, Refusal::id_reused) << samples;
 }
 
 // ---- Withdrawals and absent racks
