@@ -10,3 +10,6 @@ controller then heard of the withdrawal, and left that receiver armed.
 **Test.** `Words.AWithdrawalThatOneRackRemembersDisarmsTheRackThatARetryArmed`.
 
 **Cost.** None.
+
+**Checked.** An independent reader mixed withdrawals with lost stores and an absent rack in random nights of the routing model; no
+withdrawn request changed its word.

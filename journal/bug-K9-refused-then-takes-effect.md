@@ -15,3 +15,6 @@ A late copy of a `superseded` request could run in the same way, so that word no
 **Cost.** A refusal takes about as long as an acknowledgement, and is `pending` meanwhile. It gives its receivers a new version of
 the same routes. A request that was refused for a name needs a new id once the name exists.
 An overwritten request stays `pending` for as long as its receiver is away.
+
+**Checked.** An independent reader found [three gaps](bug-refusals-that-were-lost-slow-or-false.md), now mended. On a healthy
+plant a mistyped request gets its 404 or 422, and exit code 2.

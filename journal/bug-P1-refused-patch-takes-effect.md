@@ -13,3 +13,6 @@ table is old too, a part can still fail, and the word is then `superseded`.
 **Test.** `Words.NoRackCarriesOutAPatchThatAnUnheardRackMayHaveToRefuse`, `Words.APatchThatOneRackHasCarriedOutIsNotRefused`.
 
 **Cost.** Such a request waits for the absent receiver.
+
+**Checked.** An independent reader found a patch that was still `refused` after one receiver had switched, [now
+mended](bug-refusals-that-were-lost-slow-or-false.md), and reproduced the swap that splits after a lost store, which is open.

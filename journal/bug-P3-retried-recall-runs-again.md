@@ -13,3 +13,8 @@ requests in the log, in case the others are away.
 
 **Cost.** A receipt takes 20 bits from the 64 of the id, so that tables keep their format. About one new request in ten million,
 in a plant of 600 with full archives, is taken for an old id. An older controller does not recognise the receipts.
+
+**Checked.** An independent reader sent a late copy of every request of those nights to an empty store, and no sound changed. In a
+counter from 1 to 30,000,000, 26 pairs of ids share a receipt, and the closest are 836,501 apart. A client that used such a pair
+had its second request refused, or for one content in 127 acknowledged and not carried out. Now it is always refused while the log
+has the first (`Words.ANewRequestIsNotAcknowledgedFromTheReceiptOfAnIdThatLooksTheSame`). It should play, and that is still open.

@@ -10,3 +10,6 @@ presses the buttons, and remembers them. Another order under the same id is refu
 **Test.** `test_orders.py::test_a_late_copy_of_an_order_is_not_obeyed_again_though_the_store_is_lost`.
 
 **Cost.** An order's answer waits for one commit. If the store is lost and the node has restarted too, a copy is obeyed again.
+
+**Checked.** An independent reader read that, once the store was lost, another order under an old id was acknowledged and not
+obeyed, and the test showed it. A node now knows an order by its id and its contents.

@@ -12,3 +12,8 @@ checker now holds two armed changes to the order of their samples.
 `Words.ARackThatWasAwayTakesEachEditOnTheSameSideOfAnArmedChangeAsItsTwin`.
 
 **Cost.** A new field in the store's queue. An older controller cannot open a store that has requests queued.
+
+**Checked.** An independent reader compared twin racks over 4,500 random nights of the routing model. Three ended apart, for [one
+more cause](bug-roll-call-moves-a-scene-past-an-armed-change.md), now mended. A store that the build before had left with queued
+and armed requests completed them. `corvane check` still passes the nights that first showed these bugs: it asks no cause of
+`superseded`.

@@ -14,3 +14,7 @@ time.
 
 **Cost.** A new field in such cues. A device of an older build refuses a table that has one, and the request stays `pending`
 there.
+
+**Checked.** An independent reader gave two racks the same random swaps, delays, recalls and withdrawals, armed or not, while one
+came and went; it held. Without the edits in the cue, `ShowEdits.AnArmedSwapKeepsTheDelayThatItsOutputIsGivenJustBeforeItsTime`
+fails, and without their refitting, `ShowEdits.AnArmedSwapDoesNotBringBackAStreamThatAnApplyHasRemoved` does.
