@@ -77,6 +77,8 @@ add_test(NAME TheSwarmFound.BoundsAreJudgedAgainstTheTimeThatAFarOffLeaderServes
 set_tests_properties(TheSwarmFound.BoundsAreJudgedAgainstTheTimeThatAFarOffLeaderServes PROPERTIES PASS_REGULAR_EXPRESSION " 0 failed.*exceeded 0 of")
 add_test(NAME TheSwarmFound.ADeviceWhoseFileHasOtherVotersKeepsItsClockWhenItGetsTheShow
          COMMAND swarm --edits --keys --first 7150274 --seeds 1)
+add_test(NAME TheSwarmFound.AWithdrawalNamesAReceiverThatSwitchedAndThenLostShowTime
+         COMMAND swarm --armed --first 61500017 --seeds 1)
 add_test(NAME TheSwarmFound.ARouteThatASceneBeginsReportsItsWaitAtOnce COMMAND swarm --first 5301772 --seeds 1)
 add_test(NAME TheSwarmFound.ABoxThatIsAddedAgainUnderAnUnforeseenUidHasItsRoutesRecorded
          COMMAND swarm --edits --keys --first 81120223 --seeds 1)

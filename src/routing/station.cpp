@@ -200,8 +200,11 @@ std::string Station::lacks(const Awaited& awaited, Progress& progress) const {
   const bool switches = !awaited.change.cleared.empty() || awaited.ticket.show > 0 || awaited.deadline;
   if (switches && made != status.switches.end()) {
     progress.from = made->from;
+    // A receiver that had lost show time cannot say when it took a withdrawal, and may have switched before that.
+    const bool is_undated = made->from == media::SampleTime{} && status.time;
+    const media::SampleTime taken = is_undated ? media::sample_at(*status.time) : made->from;
     progress.late =
-        awaited.deadline ? made->from >= *awaited.deadline : awaited.ticket.at && made->from != *awaited.ticket.at;
+        awaited.deadline ? taken >= *awaited.deadline : awaited.ticket.at && made->from != *awaited.ticket.at;
   }
 
   if (status.synced < std::max(awaited.version, awaited.settled)) {
