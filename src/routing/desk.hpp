@@ -50,7 +50,8 @@ struct ListedDevice {
   PerLeg<bool> reachable;
   std::optional<Health> health;
   Duration health_age{};
-  bool has_queue = false;  ///< `routes` includes edits that have no version yet
+  bool has_queue = false;         ///< `routes` includes edits that have no version yet
+  Version same_routes_since = 0;  ///< the versions from this one on differ in no route: most only bring receipts
 };
 
 struct ListedScene {

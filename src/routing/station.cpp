@@ -295,6 +295,7 @@ ListedRoute Station::list(const Feed& feed, LocalTime now) const {
 ListedDevice Station::list(LocalTime now) const {
   ListedDevice listed{ledger.device().node, ledger.device().name, reconciled(), ledger.id().version};
   for (const Feed& feed : ledger.outlook(session.device_time(now)).feeds) listed.routes.push_back(list(feed, now));
+  listed.same_routes_since = ledger.oldest_with_same_routes();
   listed.has_queue = !ledger.queued().empty();
   for (const Leg leg : kLegs) listed.reachable[leg] = session.reachable(leg, now);
   if (session.status()) {

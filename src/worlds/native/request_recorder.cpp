@@ -72,7 +72,8 @@ void RequestRecorder::record_tables(TrueTime now) {
   const std::set<std::string> armed = armed_receivers(desk_);
   for (const routing::ListedDevice& device : desk_.devices()) {
     const auto found = acknowledged.find(device.name);
-    if (found == acknowledged.end() || found->second != device.version) continue;
+    if (found == acknowledged.end() || found->second < device.same_routes_since || found->second > device.version)
+      continue;
     const bool switching =
         std::ranges::count(device.routes, routing::Standing::pending, &routing::ListedRoute::standing) > 0;
     if (switching || device.has_queue || armed.contains(device.name)) continue;
