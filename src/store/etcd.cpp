@@ -96,7 +96,7 @@ class EtcdKeeper final : public Store::Keeper {
   /// Leads if nobody else does, and returns when that is over.
   Result<> campaign(Store& store, const std::stop_token& stop) {
     if (!lease_.holds()) return {};
-    if (const Result<> found = folder_.empty() ? find_folder() : Result<>(); !found) return found;
+    if (Result<> found = folder_.empty() ? find_folder() : Result<>(); !found) return found;
     Json look = Json::array({get(leader_key())});
     if (enrolled_ != lease_.id())
       look.push_back(put(standby_key(settings_.controller), settings_.address, lease_.id()));
