@@ -24,7 +24,7 @@ So a program is late on it only if it sleeps too long or misses an event. The pr
 call for sleeping goes through the C library when a library is preloaded.
 
 **What it cannot see.** Work and blocking calls take no fake time; `test_turn_work.py` counts those. Its stamps have no noise,
-so each test of real stamps keeps a part on the real clock. It does not reach `timerfd` or Go's runtime, so not ptp4l's and
+so each test of real stamps keeps a part on the real clock. It reaches `timerfd` only in ptp4l, and not Go's runtime, so not
 ptpd's timeouts, nor etcd. A short sleep ends up to 1 ms late, so it says nothing about latencies near 4 ms.
 
 ## Old tests and new

@@ -9,12 +9,15 @@
 #include <semaphore.h>
 #include <sys/socket.h>
 #include <sys/time.h>
+#include <sys/timerfd.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <csignal>
 #include <cstdarg>
 #include <cstring>
+#include <span>
+#include <string_view>
 
 #include "fake_clock/shared_clock.hpp"
 
@@ -113,6 +116,13 @@ bool nothing_has_arrived(int socket) {
   return syscall(SYS_recvmsg, socket, &next, MSG_PEEK) < 0 || translate_stamp(next) > shared().now;
 }
 
+/// ptp4l has one thread, and keeps all its timeouts in timer files. It polls those, and sets them again without
+/// reading.
+bool is_ptp4l() { return std::string_view(program_invocation_short_name) == "ptp4l"; }
+
+/// When each of ptp4l's timer files is due, by descriptor. Zero while it is not set.
+std::array<Nanoseconds, 1024> timers{};
+
 }  // namespace
 }  // namespace fake_clock
 
@@ -149,6 +159,30 @@ int ppoll(pollfd* watched, nfds_t count, const timespec* timeout, const sigset_t
   poll_until(timeout ? shared().now + from_timespec(*timeout) : INT64_MAX, [&] {
     timespec no_wait{};
     return (ready = static_cast<int>(syscall(SYS_ppoll, watched, count, &no_wait, mask, _NSIG / 8))) != 0;
+  });
+  return ready;
+}
+
+// On the real clock, ptp4l would give up on a master whose Announces come slowly only because the host is busy.
+int timerfd_settime(int timer, int flags, const itimerspec* value, itimerspec* old) noexcept {
+  if (!is_ptp4l()) return static_cast<int>(syscall(SYS_timerfd_settime, timer, flags, value, old));
+  const Nanoseconds span = from_timespec(value->it_value);
+  timers.at(timer) = span == 0 ? 0 : span + (flags & TFD_TIMER_ABSTIME ? shared().booted : shared().now).load();
+  return 0;
+}
+
+int poll(pollfd* watched, nfds_t count, int timeout_ms) {
+  static const auto real = reinterpret_cast<decltype(&poll)>(dlsym(RTLD_NEXT, __func__));
+  if (!is_ptp4l() || timeout_ms >= 0) return real(watched, count, timeout_ms);
+  int ready = 0;
+  poll_until(INT64_MAX, [&] {
+    ready = real(watched, count, 0);
+    for (pollfd& each : std::span(watched, ready < 0 ? 0 : count)) {
+      if (each.fd < 0 || timers.at(each.fd) == 0 || timers.at(each.fd) > shared().now) continue;
+      each.revents = POLLIN;
+      ++ready;
+    }
+    return ready != 0;
   });
   return ready;
 }
