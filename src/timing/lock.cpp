@@ -17,6 +17,9 @@ constexpr double kClear = 0.7;
 constexpr Duration kSteady = 1s;
 constexpr Duration kColdStart = 8s;
 
+/// A lock that has been lost this often, without once lasting for 2 s, flickers. Bad stamps alone cost a few in a row.
+constexpr int kFlickers = 24;
+
 LockState state_of(double bound) {
   if (bound <= kLockedNs) return LockState::locked;
   return bound <= kHoldoverNs ? LockState::holdover : LockState::unlocked;
@@ -57,6 +60,15 @@ Reason reason_for(const Election& election, double off_course_ns, LocalTime unti
 LockState Hysteresis::apply(LockState deserved, double ahead, LocalTime pulse_at, LocalTime now) {
   if (!lock_at_once_until_) lock_at_once_until_ = now + kColdStart;
   if (state_ == LockState::locked) lock_at_once_until_ = now + kSteady;
+  if (state_ != LockState::locked) unlocked_at_ = now;
+  if (now - unlocked_at_ >= 2 * kSteady) short_locks_ = 0;
+  if (state_ == LockState::locked && deserved != LockState::locked)
+    short_locks_ = std::min(short_locks_ + 1, kFlickers);
+  if (ahead > kLockedNs) too_wide_at_ = now;
+  // A lock that flickers is taken again only when it would last from pulse to pulse.
+  const bool would_last = ahead <= kClear * kLockedNs || now - too_wide_at_ >= kSteady;
+  if (short_locks_ == kFlickers && state_ != LockState::locked && !would_last)
+    deserved = std::min(deserved, LockState::holdover);
   holdable_since_ = deserved == LockState::unlocked ? std::nullopt : std::optional(holdable_since_.value_or(now));
   if (deserved == LockState::locked) {
     // A lock is promised, so it waits only after a long loss, and then not for long. The pulse in hand may have been

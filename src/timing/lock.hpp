@@ -32,6 +32,9 @@ class Hysteresis {
   std::optional<LocalTime> lockable_at_;         ///< when a lock was first deserved, since it was lost
   LocalTime last_lockable_at_;
   std::optional<LocalTime> holdable_since_;  ///< without a break
+  int short_locks_ = 0;                      ///< since the last one that lasted
+  LocalTime unlocked_at_;                    ///< when it last had no lock
+  LocalTime too_wide_at_;                    ///< when its bound last would not have held a lock until the next pulse
 };
 
 /// `clock` is what drives the converters.
