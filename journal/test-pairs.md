@@ -78,6 +78,9 @@ A content test then failed in earnest, at a load of 146: a native sender sent 55
 its backlog at most in a turn, and its turns were further apart than that. That was the product's fault. A sender that is still behind now sends twice what
 has come due since its last burst.
 
+No sender catches up on a host that gives it less time than its packets cost. So content tests of sound now forgive silence, but no wrong sample, and
+wait for the sound to go on. Their twins forgive nothing: see [the tests that failed on a starved sender](bug-native-tests-fail-on-a-starved-sender.md).
+
 Two more faults were the tests' own. The NMOS registry's thread spun after its test, and held back the fake clock of a later test in the same
 worker for good. And the etcd store's unit test waited for a commit that had timed out on a loaded host; it now tries again, as a controller does.
 

@@ -3,7 +3,7 @@
 import json
 
 from product import CORVANE, as_file
-from sound import await_playout, read_sound
+from sound import await_more_sound, read_sound
 
 # Addresses follow the order of the nodes, after the two switches.
 HOSTS = {"gm": 3, "control": 4, "box": 5, "amp": 6}
@@ -76,7 +76,7 @@ class Plant:
 
     def heard(self):
         """Stops the amplifier, and returns its sound."""
-        await_playout(self.pace, self.folder / "amp.wav")
+        await_more_sound(self.pace, self.folder / "amp.wav")
         self.amp.interrupt()
         return read_sound(self.folder / "amp.wav")
 

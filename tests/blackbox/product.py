@@ -20,9 +20,9 @@ BAD_NIGHT = REPOSITORY / "scenarios" / "bad-night.toml"
 PLANT_PROMISES = ("play", "gaps", "time", "align", "election", "slew", "status", "rejoin")
 
 
-def corvane(*arguments, timeout=3600):
+def corvane(*arguments, timeout=3600, prefix=()):
     """Runs the binary to its end, whatever its exit code."""
-    return subprocess.run([CORVANE, *map(str, arguments)], capture_output=True, text=True, timeout=timeout)
+    return subprocess.run([*prefix, CORVANE, *map(str, arguments)], capture_output=True, text=True, timeout=timeout)
 
 
 def as_file(text_or_path, file):
@@ -59,9 +59,9 @@ class Run:
         assert "broken" not in self.report["promises"].values(), self.stdout
 
 
-def rehearse(folder, show, scenario, *options, timeout=3600):
+def rehearse(folder, show, scenario, *options, timeout=3600, prefix=()):
     """`show` and `scenario` are Paths or TOML text. The run's files go to `folder`/out."""
     out = folder / "out"
     files = as_file(show, folder / "show.toml"), as_file(scenario, folder / "scenario.toml")
-    done = corvane("rehearse", *files, "--out", out, *options, timeout=timeout)
+    done = corvane("rehearse", *files, "--out", out, *options, timeout=timeout, prefix=prefix)
     return Run(out, done.returncode, done.stdout, done.stderr)

@@ -48,14 +48,29 @@ def await_playout(pace, listened):
     pace.settle(0, lambda: len(read_so_far(listened)) >= frames)
 
 
-def assert_unbroken(heard, noise, seconds):
+def await_more_sound(pace, listened):
+    """A content test waits until the device has played a tenth of a second of what was sent after this call."""
+    await_playout(pace, listened)
+    frames = len(read_so_far(listened))
+    pace.settle(0, lambda: read_so_far(listened)[frames:].any(axis=(1, 2)).sum() >= RATE // 10)
+
+
+def assert_unbroken(heard, noise, seconds, but_for_silence=False):
     """From its first sound to its very end, it is `noise` on a loop."""
     heard = from_first_sound(heard)
     assert len(heard) >= seconds * RATE
     heard, noise = heard.reshape(len(heard), -1), noise.reshape(len(noise), -1)
     start = (noise == heard[0]).all(axis=1).argmax()
     wrong = (heard != noise[(start + np.arange(len(heard))) % len(noise)]).any(axis=1)
+    if but_for_silence:
+        wrong &= heard.any(axis=1)
     assert not wrong.any(), f"{wrong.sum()} samples differ, from {wrong.argmax() / RATE:.3f} s on"
+
+
+def assert_played(pace, heard, noise, seconds):
+    """No latency shields a sender that its host starves for long enough. So a content test asks that every sample that
+    sounded is the right one in the right place, and its twins ask that none is missing."""
+    assert_unbroken(heard, noise, seconds, but_for_silence=not pace.strict)
 
 
 def _split_mix(states):

@@ -13,7 +13,7 @@ import pytest
 from guests import API, Plant, sdp_by_hand
 from pace import at_every_pace, at_real_limits
 from product import as_file
-from sound import assert_unbroken, write_noise
+from sound import assert_played, assert_unbroken, write_noise
 
 FFMPEG = ("ffmpeg", "-nostdin", "-loglevel", "warning", "-y")
 FROM_SDP = ("-protocol_whitelist", "file,udp,rtp", "-buffer_size", "4000000", "-i")
@@ -183,8 +183,10 @@ def test_a_foreign_stream_on_our_clock_plays_on_the_very_sample_that_ours_does(h
 
     heard = plant.heard()
     for pair in (slice(0, 2), slice(2, 4)):
-        assert_unbroken(heard[:, pair], noise, seconds=2)
-    assert (heard[-96_000:, 2:4] == heard[-96_000:, 0:2]).all()
+        assert_played(hall.pace, heard[:, pair], noise, seconds=2)
+    ours, theirs = heard[:, 0:2], heard[:, 2:4]
+    both = ours.any(axis=(1, 2)) & theirs.any(axis=(1, 2))
+    assert both.any() and (ours[both] == theirs[both]).all()
 
 
 @at_real_limits
@@ -286,4 +288,4 @@ def test_a_bad_sdp_or_sap_gets_a_clear_error_and_changes_nothing(hall):
     assert "239.1.0.1" in plant.ask("stream", "sdp", "music").stdout
     assert plant.ask("log").stdout == before
     hall.pace.sleep(1)
-    assert_unbroken(plant.heard()[:, :2], noise, seconds=1)
+    assert_played(hall.pace, plant.heard()[:, :2], noise, seconds=1)

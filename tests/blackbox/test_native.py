@@ -9,7 +9,7 @@ import pytest
 from guests import API, GEAR, HOSTS, Plant
 from pace import at_every_pace, at_paces
 from product import CORVANE, as_file
-from sound import assert_unbroken, await_playout, await_sound, read_sound, write_noise
+from sound import assert_played, assert_unbroken, await_more_sound, await_sound, read_sound, write_noise
 
 SHOW = GEAR.replace("outputs = 8", "outputs = 2") + """
 stream = [{ name = "music", from = "box", wav = "music.wav" }]
@@ -66,7 +66,7 @@ def write_show(hall, text=SHOW):
 
 
 def stop_and_listen(hall, device, name):
-    await_playout(hall.pace, hall.folder / f"{name}.wav")
+    await_more_sound(hall.pace, hall.folder / f"{name}.wav")
     device.interrupt()
     return read_sound(hall.folder / f"{name}.wav")
 
@@ -106,7 +106,7 @@ def test_a_route_patched_live_plays_bit_exact_while_red_and_then_blue_is_pulled(
         hall.pace.sleep(2)
 
     for name, device in (("amp", amp), ("box", box)):
-        assert_unbroken(stop_and_listen(hall, device, name), noise, seconds=10)
+        assert_played(hall.pace, stop_and_listen(hall, device, name), noise, seconds=10)
 
 
 @at_every_pace
@@ -126,7 +126,7 @@ def test_an_interface_that_is_removed_and_plugged_in_again_carries_the_show_alon
     hall.ip("link delete blue")
     hall.pace.sleep(2)
 
-    assert_unbroken(stop_and_listen(hall, amp, "amp"), noise, seconds=5)
+    assert_played(hall.pace, stop_and_listen(hall, amp, "amp"), noise, seconds=5)
 
 
 @at_every_pace
@@ -141,7 +141,7 @@ def test_a_flood_of_junk_on_red_costs_no_sample(hall):
 
     hall.pace.settle(4, lambda: malformed() > 1_000)
 
-    assert_unbroken(stop_and_listen(hall, amp, "amp"), noise, seconds=3)
+    assert_played(hall.pace, stop_and_listen(hall, amp, "amp"), noise, seconds=3)
     assert malformed() > 1_000
 
 
@@ -159,7 +159,7 @@ def test_a_stop_that_the_latency_has_room_for_costs_no_sample(hall):
     hall.pace.sleep(0.5)
     stutter(hall.pace, box, amp)
     hall.pace.sleep(0.5)
-    assert_unbroken(stop_and_listen(hall, amp, "amp"), noise, seconds=1)
+    assert_played(hall.pace, stop_and_listen(hall, amp, "amp"), noise, seconds=1)
 
 
 # Writes the samples of a stream on red, as a peer would.
@@ -241,7 +241,7 @@ def test_a_device_that_may_not_have_a_packet_ring_plays_from_sockets(hall):
     box.await_line("plays music")
     hall.pace.sleep(1.5)
     await_sound(hall.pace, hall.folder / "box.wav")
-    assert_unbroken(stop_and_listen(hall, box, "box"), noise, seconds=1)
+    assert_played(hall.pace, stop_and_listen(hall, box, "box"), noise, seconds=1)
 
 
 def test_a_wrong_interface_or_role_is_refused_with_its_fix(hall):

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from forgery import SECOND, Forgery
 from namespaces import UNSHARE
+from pace import at_every_pace, open_pace, paces
 from product import BAD_NIGHT, CLUB, rehearse
 from show_edits import write_edit
 from test_changeover import cut_unseen
@@ -86,42 +87,53 @@ def plays_after(run, node, seconds):
     return any(int(each[0]) > seconds * SECOND and each[6] == "intact" for each in records(run, node, "played"))
 
 
-@pytest.fixture(scope="module")
-def night(tmp_path_factory):
+def arrives_after(run, node, seconds):
+    """In time or late, since a starved sender may miss every deadline. The totals are written every 4 s, and at the end."""
+    totals = [(int(each[0]), sum(int(each[at]) for at in (4, 6, 9, 11))) for each in records(run, node, "stats")]
+    return any(at > seconds * SECOND and more > some for (_, some), (at, more) in zip(totals, totals[1:]))
+
+
+def play_the_night(folder, prefix=()):
     options = "--native", "--skip-unsupported", "--listen", "array", "--pcap", "array.red"
-    return rehearse(tmp_path_factory.mktemp("native"), SHOW, NIGHT, *options)
+    return rehearse(folder, SHOW, NIGHT, *options, prefix=prefix)
 
 
-shares_the_night = pytest.mark.xdist_group("native-night")
+@pytest.fixture(scope="module", params=paces("deadlines", "realtime", group="native-night"))
+def night(request, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("native")
+    with open_pace(request.param, folder) as pace:
+        return play_the_night(folder, pace.prefix)
 
 
-@shares_the_night
 def test_a_night_of_faults_plays_no_wrong_sample_reports_every_gap_and_keeps_its_route(night):
     assert_right_however_late(night, "ack", "keep")
     assert night.report["gaps_true"] > 0 and night.report["timestamps"] == "kernel"
     assert plays_after(night, "wedge", 17)
 
 
-@shares_the_night
+def test_so_it_does_on_the_real_clock_however_busy_the_host(tmp_path):
+    run = play_the_night(tmp_path)
+    assert_right_however_late(run, "ack", "keep")
+    assert run.report["gaps_true"] > 0 and run.report["timestamps"] == "kernel"
+    assert arrives_after(run, "wedge", 17)
+
+
 def test_each_packet_that_a_fault_harms_is_recorded_where_it_left(night):
     harms = collections.Counter(each[3] for node in ("core-red", "stage-red") for each in records(night, node, "harmed"))
     assert harms["dropped"] > 0 and harms["corrupted"] > 0
     assert tshark(night.out / "pcap" / "array.red.pcap", "rtp && udp.checksum.status == 0", "frame.number")
 
 
-@shares_the_night
 def test_the_report_lists_what_was_skipped_and_claims_no_lock(night):
     assert any("heat at 6 s" in warning for warning in night.report["warnings"])
     assert night.report["promises"]["time"] == "untested" and "Software stamps" in night.stdout
 
 
-@shares_the_night
 def test_what_the_listened_device_fired_is_its_file(night):
     heard = Speaker(night, "array").samples[:, :2]
     assert heard.any() and {*map(tuple, heard[::50])} <= {*map(tuple, read_wav(RIFF))} | {(0, 0)}
 
 
-@shares_the_night
 def test_no_process_is_left_behind(night):
     def command(process):
         try:
@@ -132,7 +144,6 @@ def test_no_process_is_left_behind(night):
     assert not any(os.fsencode(night.out) in command(process) for process in Path("/proc").glob("[0-9]*"))
 
 
-@shares_the_night
 def test_coarse_stamps_excuse_no_device_from_having_a_time(night, tmp_path):
     forged = Forgery(night, tmp_path)
     for status in forged.find("box", "status"):
@@ -140,7 +151,6 @@ def test_coarse_stamps_excuse_no_device_from_having_a_time(night, tmp_path):
     assert "had no time to play by" in forged.check().stdout
 
 
-@shares_the_night
 @pytest.mark.parametrize("made_late", [False, True])
 def test_an_acknowledgement_across_a_cut_is_wrong_unless_the_kernel_had_not_made_the_cut_yet(night, tmp_path, made_late):
     forged = Forgery(night, tmp_path)
@@ -151,10 +161,12 @@ def test_an_acknowledgement_across_a_cut_is_wrong_unless_the_kernel_had_not_made
     assert ("could not reach it on both networks" in forged.check().stdout) != made_late
 
 
-def test_joins_that_a_switch_forgot_or_never_got_are_repeated_without_a_query(tmp_path):
-    run = rehearse(tmp_path, SHOW, LOST_JOINS, "--native")
+@at_every_pace
+def test_joins_that_a_switch_forgot_or_never_got_are_repeated_without_a_query(tmp_path, pace):
+    run = rehearse(tmp_path, SHOW, LOST_JOINS, "--native", prefix=pace.prefix)
     assert_right_however_late(run)
-    assert [name for name in ("array", "wedge") if plays_after(run, name, 13)] == ["array", "wedge"]
+    is_back = plays_after if pace.strict else arrives_after
+    assert [name for name in ("array", "wedge") if is_back(run, name, 13)] == ["array", "wedge"]
 
 
 def test_a_fault_that_needs_modelled_hardware_is_refused_by_name_before_the_run(tmp_path):

@@ -9,7 +9,7 @@ import pytest
 from namespaces import LEGS
 from pace import at_paces
 from product import CORVANE, as_file, key_file, rehearse
-from sound import assert_unbroken, await_sound, read_sound, write_noise
+from sound import assert_played, await_sound, read_sound, write_noise
 from stock_clocks import POWERLESS, PROFILES
 
 SHOW = """
@@ -139,7 +139,7 @@ def test_pmc_at_a_wall_socket_reads_its_switch_even_where_it_may_offer_no_time(h
     hall.pace.wait_for(lambda: ask(guest, "GET PARENT_DATA_SET", SWITCH)[0]["grandmasterIdentity"] == GM, 30)
 
 
-@at_paces("content")
+@at_paces("content", "deadlines")
 def test_a_device_plays_behind_switches_that_know_only_igmpv2(hall):
     hall.ip(*(f"link set dev {leg} type bridge mcast_igmp_version 2 mcast_query_interval 100" for leg in LEGS))
     show = as_file(hall.pace.show(SHOW.format(profile="st2059-2").replace('from = "box"', 'from = "box", wav = "music.wav"')), hall.folder / "show.toml")
@@ -150,6 +150,8 @@ def test_a_device_plays_behind_switches_that_know_only_igmpv2(hall):
     machines["control"].start_node("controller", show, "--store", hall.folder / "control.db")
     machines["box"].start_node("device", show)
     amp = machines["amp"].start_node("device", show, "--listen", hall.folder, "--disk", hall.folder / "amp.disk")
+    amp.await_line("plays music")
+    hall.pace.sleep(3)
     await_sound(hall.pace, hall.folder / "amp.wav", seconds=2)
     amp.interrupt()
-    assert_unbroken(read_sound(hall.folder / "amp.wav"), noise, seconds=2)
+    assert_played(hall.pace, read_sound(hall.folder / "amp.wav"), noise, seconds=2)

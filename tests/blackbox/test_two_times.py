@@ -11,9 +11,9 @@ from forgery import SECOND, Forgery
 from guests import API, HOSTS
 from live import RIG
 from namespaces import LEGS
+from pace import at_paces
 from product import CORVANE, REPOSITORY, as_file, rehearse
-from sound import assert_unbroken as assert_is_noise
-from sound import await_playout, await_sound, read_sound, write_noise
+from sound import assert_played, await_more_sound, await_sound, read_sound, write_noise
 
 RATE = 48_000
 SAMPLE_NS = 20_800
@@ -241,6 +241,7 @@ route = [{ stream = "music", to = "amp" }]
 """
 
 
+@at_paces("content", "deadlines")
 def test_native_nodes_play_on_unbroken_as_their_time_moves_by_an_hour_and_one_command_sets_their_clocks(hall, monkeypatch):
     monkeypatch.delenv("CORVANE_VOTERS")
     show = as_file(hall.pace.show(NATIVE), hall.folder / "show.toml")
@@ -261,6 +262,8 @@ def test_native_nodes_play_on_unbroken_as_their_time_moves_by_an_hour_and_one_co
     machines["control"].start_node("controller", show, "--store", hall.folder / "control.db", "--api", API)
     machines["box"].start_node("device", show)
     amp = machines["amp"].start_node("device", show, "--listen", hall.folder)
+    amp.await_line("plays music")
+    hall.pace.sleep(1.5)
     await_sound(hall.pace, recording, 1)
     await_clocks(lambda clock: clock["reason"] not in ("no-show-time", "provisional-time"))
 
@@ -278,9 +281,10 @@ def test_native_nodes_play_on_unbroken_as_their_time_moves_by_an_hour_and_one_co
     done = machines["control"].run(CORVANE, "order", "set-clock", "--controller", API, "--wait", "300")
     assert done.returncode == 0, done.stdout + done.stderr
     await_clocks(lambda clock: clock["slew_left_s"] == 0)
-    await_playout(hall.pace, recording)
+    hall.pace.sleep(2)
+    await_more_sound(hall.pace, recording)
     amp.interrupt()
-    assert_is_noise(read_sound(recording), noise, 3)
+    assert_played(hall.pace, read_sound(recording), noise, 3)
 
 
 # ---- The checker can fail
