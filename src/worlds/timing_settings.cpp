@@ -154,11 +154,11 @@ timing::Settings timing_settings(const show::Show& show, NodeId node) {
   if (self.votes()) settings.voter = self.seat;
   settings.replacement = self.replacement;
   for (const show::Node& other : show.nodes) {
+    settings.has_devices |= is_device(other);
     settings.voters += other.votes();
     if (!other.votes()) continue;
     settings.voter_list += Random(show::identity_of(other)).fork(other.seat).next();
     settings.replaced_seats |= timing::seat_mark(other.seat, other.replacement);
-    settings.has_devices |= is_device(other);
   }
   settings.pledgers = pledgers_of(show, self, settings.voters);
   return settings;

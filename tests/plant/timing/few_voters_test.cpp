@@ -42,6 +42,20 @@ TEST(FewVoters, KeepTheLockWhenTheWitnessIsOffToo) {
   EXPECT_TRUE(stayed(run, "near-amp-1", LockState::locked, 4s, 10s));
 }
 
+TEST(TheOnlyVoter, ThatComesBackBeforeItsTrunksTakesThePlantsTime) {
+  const show::Show show = with_few_voters(R"(
+    switch = [{ name = "core" }, { name = "stage", uplink = "core" }]
+    grandmaster = [{ name = "gm", switch = "core" }]
+    device = [{ name = "amp-{1..2}", kind = "amplifier", switch = "stage" }])");
+  const Rehearsal run(show, R"(
+    duration = "30s"
+    event = [
+      { at = "6s", for = "2s", do = "power-off", node = ["gm", "core-*"], clock_error = "1s" },
+      { at = "6s", for = "12s", do = "cut", link = "stage-*.up" },
+    ])");
+  EXPECT_TRUE(stayed(run, "amp-1", LockState::locked, 24s, 30s));
+}
+
 TEST(FewVoters, LockAgainAfterLosingTheLeaderOneNetworkAndTheControllerTogether) {
   for (const char* venue : {"shows/club.toml", "shows/towers.toml", "tests/cases/two-fields.toml"}) {
     for (const char* network : {"red", "blue"}) {
