@@ -115,3 +115,163 @@ guesses. A figure here is of the code as it then was. [docs/](../docs/architectu
 | [sound-card-delay](sound-card-delay.md) | The latency runs from socket to socket. A late first period was taken for drift, and cost half a minute of alignment. |
 | [foreign-restart](foreign-restart.md) | A receiver follows a restarted sender by its announcement, proved by the packets, or by the packets' age. |
 | [swarm-locks](swarm-locks.md) | The swarm's failures of locks, bounds and elections, traced: links under heavy noise, leases at a handover, flicker, and relays behind transparent switches. |
+
+## Bugs
+
+Each page says how the bug showed, its cause, its fix, its test and what the fix cost. The [README](../README.md#known-issues) lists those that are open.
+
+| Checks and reviews | |
+|---|---|
+| [promise-check-1](promise-check-1.md) | Promise check 1 |
+| [test-changes-apply](test-changes-apply.md) | The changed test of the apply fixes, reviewed |
+| [test-changes-checker](test-changes-checker.md) | Review of the changes to the checker's rules for moving outputs, and of four false verdicts |
+| [test-changes-history](test-changes-history.md) | Changed tests: old stores and disks |
+| [test-changes-last-words](test-changes-last-words.md) | Changed tests and checker rules: last words |
+| [test-changes-quorum](test-changes-quorum.md) | Review of the tests and checker rules that the quorum fixes changed |
+| [test-changes-sound](test-changes-sound.md) | Changes to existing tests, for the fixes to sound |
+| [test-changes-stamps-and-paths](test-changes-stamps-and-paths.md) | Review of the changed tests of real stamps and of bad paths |
+
+| Bug | What happened |
+|---|---|
+| [bug-C1-silent-until-the-clock-is-set](bug-C1-silent-until-the-clock-is-set.md) | A device was silent until its clock was set |
+| [bug-C2-full-disk-under-the-log](bug-C2-full-disk-under-the-log.md) | A full disk under the log ended the whole show |
+| [bug-C3-false-lock-on-a-slewing-machine](bug-C3-false-lock-on-a-slewing-machine.md) | Kernel stamps between machines gave false bounds |
+| [bug-C4-slew-runs-on-in-a-stall](bug-C4-slew-runs-on-in-a-stall.md) | Stalled clocks went on slewing, and went on saying locked |
+| [bug-C5-tests-with-real-time-limits](bug-C5-tests-with-real-time-limits.md) | Tests of failover had limits in real time |
+| [bug-C6-neighbours-echo-behind-a-noisy-path](bug-C6-neighbours-echo-behind-a-noisy-path.md) | Neighbours on one switch echoed behind a noisy path |
+| [bug-C7-no-last-turn-to-report-gaps](bug-C7-no-last-turn-to-report-gaps.md) | A node ended without a last turn, so its gaps went unreported |
+| [bug-H1-last-grandmaster-gives-no-lock](bug-H1-last-grandmaster-gives-no-lock.md) | The last grandmaster of four gave no lock |
+| [bug-K1-old-name-plays-new-stream](bug-K1-old-name-plays-new-stream.md) | A reused name sent the new stream as the old |
+| [bug-K10-withdrawn-cue-fires](bug-K10-withdrawn-cue-fires.md) | A withdrawn patch fired at one receiver |
+| [bug-K11-old-disk-undoes-acknowledged](bug-K11-old-disk-undoes-acknowledged.md) | An old disk overwrote a route that the running controller had acknowledged |
+| [bug-K12-old-store-undoes-acknowledged](bug-K12-old-store-undoes-acknowledged.md) | An old store's pending patch overwrote an acknowledged route on a current disk |
+| [bug-K13-M14-T7-clock-settings-silence-the-plant](bug-K13-M14-T7-clock-settings-silence-the-plant.md) | An apply of the clocks' settings silenced the plant |
+| [bug-K14-unreported-silence-passes](bug-K14-unreported-silence-passes.md) | The checker passed unreported silence on every output (K14) |
+| [bug-K15-first-200ms-unreported](bug-K15-first-200ms-unreported.md) | A route's first 200 ms of gap went unreported |
+| [bug-K16-last-110ms-unreported](bug-K16-last-110ms-unreported.md) | A gap just before a power cut went unreported |
+| [bug-K18-delayed-output-not-muted](bug-K18-delayed-output-not-muted.md) | A delayed output that is set to mute sounds on after it unlocks |
+| [bug-K2-K3-K17-arrays-at-different-latencies](bug-K2-K3-K17-arrays-at-different-latencies.md) | Two arrays played at different latencies, unmarked |
+| [bug-K20-even-ramp-on-a-long-chain](bug-K20-even-ramp-on-a-long-chain.md) | A slow ramp of delay on every link of a long chain costs the lock |
+| [bug-K22-new-grandmasters-never-lock](bug-K22-new-grandmasters-never-lock.md) | Replacing the grandmasters by apply cost the lock for good |
+| [bug-K4-K5-apply-called-superseded](bug-K4-K5-apply-called-superseded.md) | An apply that was in force was called superseded |
+| [bug-K6-failing-with-no-cause](bug-K6-failing-with-no-cause.md) | The verdict was failing, with no failing route and no alarm |
+| [bug-K7-W11-false-alarm-armed-patch-and-two-applies](bug-K7-W11-false-alarm-armed-patch-and-two-applies.md) | The checker called a right route unasked for, when an armed patch waited through two applies (K7, W11) |
+| [bug-K8-scene-splits-when-leader-dies](bug-K8-scene-splits-when-leader-dies.md) | A scene splits when the leader dies while arming it |
+| [bug-K9-refused-then-takes-effect](bug-K9-refused-then-takes-effect.md) | A refused request took effect later |
+| [bug-M1-moved-stream-loses-its-join](bug-M1-moved-stream-loses-its-join.md) | Moving a stream to another sender left the old sender deaf to it |
+| [bug-M10-two-senders-mixed](bug-M10-two-senders-mixed.md) | Two boxes that sent one stream were mixed |
+| [bug-M11-two-nodes-on-one-machine](bug-M11-two-nodes-on-one-machine.md) | Two nodes on one machine took each other's messages |
+| [bug-M12-wav-in-another-folder](bug-M12-wav-in-another-folder.md) | A sender went silent if its WAV was in another folder than the controller's |
+| [bug-M13-slewing-system-clock-stops-ptp](bug-M13-slewing-system-clock-stops-ptp.md) | A fast slew of the machine's clock stopped PTP |
+| [bug-M15-log-reader-stops-the-sound](bug-M15-log-reader-stops-the-sound.md) | The reader of a device's log could kill it, or hang it |
+| [bug-M16-camera-never-recovers](bug-M16-camera-never-recovers.md) | A frozen camera never sent again at a latency of 2 s |
+| [bug-M17-two-foreign-senders-mixed](bug-M17-two-foreign-senders-mixed.md) | Two foreign senders on one group were mixed |
+| [bug-M18-full-disk-under-listen](bug-M18-full-disk-under-listen.md) | A full disk ended a recording without a word |
+| [bug-M19-slow-pictures-never-come-back](bug-M19-slow-pictures-never-come-back.md) | Slow pictures stayed dark after two times met |
+| [bug-M2-S3-missing-wav-stops-the-device](bug-M2-S3-missing-wav-stops-the-device.md) | A WAV that the sender lacked stopped it from ever starting |
+| [bug-M20-two-shows-with-one-name](bug-M20-two-shows-with-one-name.md) | Two shows with one name played each other's sound |
+| [bug-M3-slip-plays-samples-twice](bug-M3-slip-plays-samples-twice.md) | A slip played samples twice |
+| [bug-M4-foreign-format-change-is-noise](bug-M4-foreign-format-change-is-noise.md) | A foreign sender that restarted in another format was played as noise |
+| [bug-M5-dead-sound-card-not-reported](bug-M5-dead-sound-card-not-reported.md) | A dead sound card was counted as played |
+| [bug-M6-K19-jack-ports-ignore-an-apply](bug-M6-K19-jack-ports-ignore-an-apply.md) | An apply turned a JACK stream into noise or silence |
+| [bug-M7-fixed-address-not-taken-back](bug-M7-fixed-address-not-taken-back.md) | A sender never went back to its fixed address |
+| [bug-M8-no-start-on-one-network](bug-M8-no-start-on-one-network.md) | A node would not start on one network |
+| [bug-M9-lost-interface-stalls-the-other](bug-M9-lost-interface-stalls-the-other.md) | Losing one interface stalled the other |
+| [bug-P1-refused-patch-takes-effect](bug-P1-refused-patch-takes-effect.md) | A patch was refused, though one receiver carried it out |
+| [bug-P10-false-alarm-apply-just-before-a-cue](bug-P10-false-alarm-apply-just-before-a-cue.md) | The checker blamed a route that was made ready for a cue, and never sounded (P10) |
+| [bug-P3-retried-recall-runs-again](bug-P3-retried-recall-runs-again.md) | A late copy of a recall ran again |
+| [bug-P5-order-obeyed-twice](bug-P5-order-obeyed-twice.md) | An order was obeyed twice |
+| [bug-P6-swap-to-a-dead-sender-drops-the-old](bug-P6-swap-to-a-dead-sender-drops-the-old.md) | A swap to a sender that had just died dropped the old route |
+| [bug-P7-old-file-name-patches-wrong-stream](bug-P7-old-file-name-patches-wrong-stream.md) | A controller with an old file and an empty store patched the wrong stream |
+| [bug-P8-P4-P2-retry-changes-its-word](bug-P8-P4-P2-retry-changes-its-word.md) | A retry got another word than its first try |
+| [bug-P9-spare-loops-wav-out-of-place](bug-P9-spare-loops-wav-out-of-place.md) | A box without a show file played its WAV out of place |
+| [bug-R1-unapplied-file-repatches-plant](bug-R1-unapplied-file-repatches-plant.md) | An empty store sent the plant the routes of a file that nobody had applied (also W2) |
+| [bug-R10-W18-absent-receiver-takes-cues-out-of-turn](bug-R10-W18-absent-receiver-takes-cues-out-of-turn.md) | A receiver that was away took armed changes out of turn |
+| [bug-R11-absent-receiver-stops-all-scenes](bug-R11-absent-receiver-stops-all-scenes.md) | One absent receiver stopped every scene |
+| [bug-R12-big-etcd-store-never-opens](bug-R12-big-etcd-store-never-opens.md) | A large etcd store never opened again |
+| [bug-R13-two-devices-one-disk](bug-R13-two-devices-one-disk.md) | Two devices shared one disk file, and lost routes |
+| [bug-R14-broken-standby-keeps-the-lease](bug-R14-broken-standby-keeps-the-lease.md) | A standby that could not use the store kept the lease |
+| [bug-R15-two-names-one-node](bug-R15-two-names-one-node.md) | Two boxes filled one renamed node, with no alarm |
+| [bug-R16-check-aborts-on-an-early-cue](bug-R16-check-aborts-on-an-early-cue.md) | The checker aborted when an armed change fired early by true time (R16) |
+| [bug-R17-torn-etcd-record-never-opens](bug-R17-torn-etcd-record-never-opens.md) | After a torn etcd record, no controller led again |
+| [bug-R2-armed-delay-undoes-later-patch](bug-R2-armed-delay-undoes-later-patch.md) | An armed change of delay undid later patches |
+| [bug-R4-read-only-disk-forgets-routes](bug-R4-read-only-disk-forgets-routes.md) | A read-only disk was ignored, and never opened again |
+| [bug-R5-renamed-show-two-leaders](bug-R5-renamed-show-two-leaders.md) | Renaming a show gave two leaders, which overwrote each other |
+| [bug-R7-big-table-silences-its-receiver](bug-R7-big-table-silences-its-receiver.md) | A large table cut its receiver's sound, and never arrived |
+| [bug-R8-restart-makes-a-draft-the-show](bug-R8-restart-makes-a-draft-the-show.md) | One more restart made an unapplied file the show |
+| [bug-R9-apply-removes-unheard-routes](bug-R9-apply-removes-unheard-routes.md) | An apply removed an absent receiver's routes without consent |
+| [bug-S1-apply-swaps-wav-of-same-name](bug-S1-apply-swaps-wav-of-same-name.md) | Applying an unchanged file gave a stream another stream's WAV |
+| [bug-S10-show-text-kills-controller](bug-S10-show-text-kills-controller.md) | A show's text killed the controller, even in a diff |
+| [bug-S11-open-etcd-gives-token-away](bug-S11-open-etcd-gives-token-away.md) | The plant's own etcd took a web page's write, and an operator's token was sent there |
+| [bug-S12-one-box-wraps-the-epoch](bug-S12-one-box-wraps-the-epoch.md) | One box's status wrapped the epoch, and stopped all patching |
+| [bug-S13-pieces-kept-for-ever](bug-S13-pieces-kept-for-ever.md) | Pieces of messages were kept for ever |
+| [bug-S14-real-gear-takes-rehearsal-latency](bug-S14-real-gear-takes-rehearsal-latency.md) | Real gear took `rehearsal_latency` |
+| [bug-S15-taken-away-route-returns](bug-S15-taken-away-route-returns.md) | Three refused patches played, after an older store came back |
+| [bug-S2-R6-W15-moved-switch-kills-controller](bug-S2-R6-W15-moved-switch-kills-controller.md) | Moving a transparent switch killed the controller |
+| [bug-S4-removed-box-gets-new-keys](bug-S4-removed-box-gets-new-keys.md) | A stolen box that was taken out of the show was sent the new keys (S4, R3) |
+| [bug-S5-guest-takes-over-a-leg](bug-S5-guest-takes-over-a-leg.md) | A guest with no key took over a leg |
+| [bug-S6-replayed-beacon-diverts-nodes](bug-S6-replayed-beacon-diverts-nodes.md) | One recorded beacon cut the plant off from its controller |
+| [bug-S7-removed-controller-crashes](bug-S7-removed-controller-crashes.md) | Removing the running controller with its switch killed it |
+| [bug-S8-retired-key-freezes-the-show](bug-S8-retired-key-freezes-the-show.md) | One datagram under a retired key froze the show for ever |
+| [bug-S9-nmos-skips-the-read-queue](bug-S9-nmos-skips-the-read-queue.md) | With `--nmos`, a viewer's reads held up a patch for 20 s |
+| [bug-T1-T21-old-declaration-comes-back](bug-T1-T21-old-declaration-comes-back.md) | An old `declare-off` came back with a box that had been unplugged |
+| [bug-T10-delay-changes-direction](bug-T10-delay-changes-direction.md) | A delay that passed from one direction to the other gave a false lock |
+| [bug-T11-no-quorum-averages-a-bad-leg](bug-T11-no-quorum-averages-a-bad-leg.md) | Without a quorum, a bad leg was averaged with a good one |
+| [bug-T12-added-backup-never-locks](bug-T12-added-backup-never-locks.md) | A backup that an apply had added could never give a lock |
+| [bug-T13-sick-leader](bug-T13-sick-leader.md) | A leader whose clock had failed was never replaced |
+| [bug-T14-echo-for-minutes](bug-T14-echo-for-minutes.md) | An output echoed for minutes while it slewed, and the verdict was protected (T14, W13) |
+| [bug-T16-pi-servo-wrong-rate](bug-T16-pi-servo-wrong-rate.md) | The PI servo locked on a wrong rate |
+| [bug-T17-small-delays-add-up](bug-T17-small-delays-add-up.md) | Small delays one way added up to a false lock |
+| [bug-T18-K21-asymmetry-from-power-up](bug-T18-K21-asymmetry-from-power-up.md) | A delay one way that was there from power-up gave a false lock |
+| [bug-T19-no-voters](bug-T19-no-voters.md) | A show with no voters locked on both sides of a split |
+| [bug-T2-spare-doubles-a-vote](bug-T2-spare-doubles-a-vote.md) | A spare doubled the vote of a witness that was still running |
+| [bug-T20-one-clock-excuses-all](bug-T20-one-clock-excuses-all.md) | One slewing clock excused every device from locking (T20) |
+| [bug-T22-new-venue-accepts-every-cable](bug-T22-new-venue-accepts-every-cable.md) | A new venue stopped every cable being held to its length |
+| [bug-T3-leader-with-other-voters](bug-T3-leader-with-other-voters.md) | A leader with another list of voters was believed |
+| [bug-T4-convicted-leg-trusted-alone](bug-T4-convicted-leg-trusted-alone.md) | A leg that was proved wrong was trusted once it was alone |
+| [bug-T5-old-venue-accepts-a-bad-cable](bug-T5-old-venue-accepts-a-bad-cable.md) | A box with last week's file accepted a bad cable for the crew |
+| [bug-T6-W20-applied-calibration-ignored](bug-T6-W20-applied-calibration-ignored.md) | An applied calibration was acknowledged and ignored |
+| [bug-T8-returning-box-moves-the-plant](bug-T8-returning-box-moves-the-plant.md) | One returning box moved the whole plant to its time |
+| [bug-T9-stock-election-has-no-quorum](bug-T9-stock-election-has-no-quorum.md) | In a stock election two islands both locked, and a restarted grandmaster moved the plant |
+| [bug-W0-failing-seeds](bug-W0-failing-seeds.md) | Seeds of the swarm that fail (W0) |
+| [bug-W1-older-change-overwrites-acknowledged](bug-W1-older-change-overwrites-acknowledged.md) | After show time went back, an earlier change fired over a later one |
+| [bug-W10-checker-takes-minutes](bug-W10-checker-takes-minutes.md) | The checker took minutes over a short night (W10) |
+| [bug-W12-false-alarm-at-a-seam](bug-W12-false-alarm-at-a-seam.md) | The checker called a gap at a seam reported once too often (W12) |
+| [bug-W14-short-losses-of-lock](bug-W14-short-losses-of-lock.md) | Locks were lost for a moment at a handover, after jitter and behind a transparent switch |
+| [bug-W16-T15-freed-cabling](bug-W16-T15-freed-cabling.md) | A clock read freed memory after an apply, and locked 50 µs out |
+| [bug-W17-older-show-undoes-acknowledged-apply](bug-W17-older-show-undoes-acknowledged-apply.md) | An older show undid an apply that was acknowledged with no show time |
+| [bug-W19-apply-acknowledged-before-a-receiver-is-heard](bug-W19-apply-acknowledged-before-a-receiver-is-heard.md) | An apply was acknowledged before a receiver that it touched had been heard |
+| [bug-W21-clock-steps-when-a-box-joins](bug-W21-clock-steps-when-a-box-joins.md) | A clock stepped when its box was given another show |
+| [bug-W3-negative-round-trip](bug-W3-negative-round-trip.md) | Bad stamps at power-up were saved as a round trip below zero |
+| [bug-W4-controller-waits-for-a-deaf-node](bug-W4-controller-waits-for-a-deaf-node.md) | A controller with an empty store waited for ever on one deaf node |
+| [bug-W5-table-sent-without-its-show](bug-W5-table-sent-without-its-show.md) | A table went out without its show |
+| [bug-W6-second-opinion-moves-a-good-clock](bug-W6-second-opinion-moves-a-good-clock.md) | A bad second opinion moved a good clock by milliseconds |
+| [bug-W7-keys-retired-without-a-switch](bug-W7-keys-retired-without-a-switch.md) | Keys were retired without a switch that was away |
+| [bug-W8-gap-after-a-thaw](bug-W8-gap-after-a-thaw.md) | A thawed receiver played out of place, and then dropped packets |
+| [bug-W9-lock-lost-when-noise-ends](bug-W9-lock-lost-when-noise-ends.md) | The lock was lost for 15 s when noise ended |
+| [bug-busy-tap-never-plugged-in](bug-busy-tap-never-plugged-in.md) | A tap that was busy when first seen was never plugged in |
+| [bug-edits-of-lasting-keys-are-ignored](bug-edits-of-lasting-keys-are-ignored.md) | Edits of `voter`, `voters`, `id`, `group` and a rehearsal's `wav` were acknowledged and ignored |
+| [bug-export-clashes-with-a-foreign-route](bug-export-clashes-with-a-foreign-route.md) | An export did not load after an apply had taken a foreign stream's name or group |
+| [bug-fake-clock-runs-ahead](bug-fake-clock-runs-ahead.md) | The fake clock could run on while a thread still had work |
+| [bug-full-audio-packet-stops-its-sender](bug-full-audio-packet-stops-its-sender.md) | A sender of full audio packets stopped when the latency changed |
+| [bug-lock-flickers-at-the-limit](bug-lock-flickers-at-the-limit.md) | A lock whose bound was at the limit flickered eight times a second, for good |
+| [bug-long-delay-on-one-leg-costs-the-lock](bug-long-delay-on-one-leg-costs-the-lock.md) | A delay of 50 ms on one leg cost the lock over the other, for good |
+| [bug-new-domain-steps-every-clock](bug-new-domain-steps-every-clock.md) | A new `ptp_domain` stepped every clock, and left a silence that was not reported |
+| [bug-new-venue-forgets-a-watched-delay](bug-new-venue-forgets-a-watched-delay.md) | A new venue cost the lock under a delay both ways |
+| [bug-one-box-in-two-places](bug-one-box-in-two-places.md) | An apply gave one spare two places |
+| [bug-pi-servo-coasts-through-bad-stamps](bug-pi-servo-coasts-through-bad-stamps.md) | The PI servo locked a microsecond out when bad stamps ended |
+| [bug-ptp4l-times-out-on-the-fake-clock](bug-ptp4l-times-out-on-the-fake-clock.md) | ptp4l timed out in real time while the plant kept the fake clock |
+| [bug-real-stamps-test-fails-on-a-busy-host](bug-real-stamps-test-fails-on-a-busy-host.md) | The test of real stamps between machines failed on a busy host |
+| [bug-refusals-that-were-lost-slow-or-false](bug-refusals-that-were-lost-slow-or-false.md) | Refusals that were lost, slow or false |
+| [bug-relay-left-too-soon](bug-relay-left-too-soon.md) | A device left its relay before the path to the master could hold a lock |
+| [bug-reused-name-between-two-files](bug-reused-name-between-two-files.md) | A reused name still plays the wrong stream where both ends have that name |
+| [bug-roll-call-moves-a-scene-past-an-armed-change](bug-roll-call-moves-a-scene-past-an-armed-change.md) | A new leader moved a scene past an armed change |
+| [bug-silent-output-repeats-samples-in-a-later-place](bug-silent-output-repeats-samples-in-a-later-place.md) | An output that fell silent played samples again in a later place |
+| [bug-stall-across-a-kill-fails-the-real-stamps-test](bug-stall-across-a-kill-fails-the-real-stamps-test.md) | A stall across a scripted power cut failed the test of real stamps |
+| [bug-stored-settings-outlive-an-upgrade](bug-stored-settings-outlive-an-upgrade.md) | Settings that an earlier build had stored held no cable to its length |
+| [bug-switch-added-again-gets-no-keys](bug-switch-added-again-gets-no-keys.md) | A switch that was removed and added again got no new keys |
+| [bug-switch-misses-calibration-of-added-neighbour](bug-switch-misses-calibration-of-added-neighbour.md) | A switch missed the calibration of a neighbour that was removed and added again |
+| [bug-undescribed-network-hides-a-delay](bug-undescribed-network-hides-a-delay.md) | Behind undescribed transparent clocks, a delay from power-up gave a false lock |
+| [bug-unsigned-sync-taken](bug-unsigned-sync-taken.md) | A Sync with no signature was taken in the name of our own grandmaster |
+| [bug-waiting-delay-undoes-a-cue](bug-waiting-delay-undoes-a-cue.md) | A delay that waited for its sample undid an armed patch that had fired meanwhile |
+| [bug-withdrawal-unnamed-without-show-time](bug-withdrawal-unnamed-without-show-time.md) | A withdrawal did not name a receiver that had switched |

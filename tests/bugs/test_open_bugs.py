@@ -1,0 +1,78 @@
+"""Each bug that is still open has a case here that shows it, and a line in the README's known issues.
+
+A case is `NAME/run PROJECT`. Its first comment says what happens and what should. It exits 1 if the bug shows, 0 if the right
+behaviour was seen, and 2 if it could not be set up. When a bug is mended, its test goes with its layer's tests, and its case is deleted.
+"""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+HERE = Path(__file__).resolve().parent
+REPOSITORY = HERE.parents[1]
+BUILD = Path(os.environ.get("CORVANE", REPOSITORY / "build" / "corvane")).resolve().parent
+CASES = sorted(path.parent.name for path in HERE.glob("*/run"))
+
+# These run real processes, so the host's speed can hide the bug or stop the case. The others give one answer anywhere.
+ON_THE_WALL_CLOCK = {
+    "acked-superseded-in-the-last-moment",
+    "guest-with-old-key-files",
+    "late-recall-while-its-receiver-is-away",
+    "lone-controller-lists-its-file",
+    "many-tables-parse-slowly",
+    "old-disk-wins-after-a-blackout",
+    "order-for-a-renamed-node",
+    "swap-splits-after-lost-store",
+    "two-ids-with-one-receipt",
+    "withdrawn-fires-unnamed-after-time-goes-back",
+}
+
+LONGEST_S = 150
+
+
+def run_case(case, folder):
+    """Its exit code, or None if it took too long, and its last line."""
+    project = folder / "project"
+    project.mkdir()
+    (project / "build").symlink_to(BUILD)
+    for name in "shows", "scenarios", "tests":
+        (project / name).symlink_to(REPOSITORY / name)
+    environment = {name: value for name, value in os.environ.items() if name != "CORVANE_VOTERS"}
+    environment |= {"PYTHONDONTWRITEBYTECODE": "1", "PATH": f"{Path(sys.executable).parent}:{environment['PATH']}"}
+    with (folder / "said").open("w") as said:
+        command = ["nice", HERE / case / "run", project]
+        child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=said, stderr=said, env=environment, start_new_session=True)
+    try:
+        code = child.wait(LONGEST_S)
+    except subprocess.TimeoutExpired:
+        code = None
+    with contextlib.suppress(ProcessLookupError):
+        os.killpg(child.pid, signal.SIGKILL)
+    child.wait()
+    return code, "".join((folder / "said").read_text(errors="replace").splitlines()[-1:])
+
+
+def expected_to_fail(case):
+    if case not in ON_THE_WALL_CLOCK:
+        return pytest.param(case, marks=pytest.mark.xfail(reason="an open bug", strict=True))
+    # One at a time, so that they starve no other test.
+    return pytest.param(case, marks=[pytest.mark.xfail(reason="an open bug", strict=False), pytest.mark.xdist_group("open-bugs")])
+
+
+@pytest.mark.parametrize("case", [expected_to_fail(case) for case in CASES])
+def test_the_bug_is_mended(case, tmp_path):
+    code, said = run_case(case, tmp_path)
+    if code not in (0, 1):
+        pytest.skip(f"{case} gave no verdict: {said}")
+    assert code == 0, said
+
+
+def test_the_readme_names_every_open_bug():
+    known_issues = (REPOSITORY / "README.md").read_text().partition("\n## Known issues")[2].partition("\n## ")[0]
+    assert [case for case in CASES if f"(tests/bugs/{case}/run)" not in known_issues] == []
+    assert ON_THE_WALL_CLOCK <= set(CASES)
