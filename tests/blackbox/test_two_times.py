@@ -359,6 +359,16 @@ def test_a_displaced_output_has_only_2_s_to_move(sounded_across, tmp_path):
     assert re.search(r"at 31\.\d+ s, .* fired main .* over 2 s after", forged.check().stdout)
 
 
+def test_a_marked_output_that_had_not_sounded_before_the_renumbering_has_no_time_to_move(sounded_across, tmp_path):
+    """The same output, silent until just before the renumbering, is named as soon as its neighbours have moved."""
+    forged = Forgery(sounded_across, tmp_path)
+    for run in played(forged, "far-amp-1", MAIN, 30):
+        run[7], run[13:] = 1, [0, 0]
+    forged.remove("far-amp-1", played(forged, "far-amp-1", MAIN, 20, 28.5))
+    [found] = forged.check().report["violations"]["align"]["first"]
+    assert found["who"] == "far-amp-1" and 29 < found["at_s"] < 31, found
+
+
 def test_a_receiver_on_the_controllers_time_may_not_miss_a_scene_while_others_are_on_another(tmp_path):
     swap = '{ at = "8s", do = "swap-route", output = 1, node = ["desk"], stream = "main", together = true }'
     forged = Forgery(play(tmp_path, blackout("1h", swap, duration=12).replace('for = "4s"', 'for = "7s"'), listened=()), tmp_path)
