@@ -7,7 +7,7 @@ By a reader who did not write them.
 | `play` allows a displaced output the distance and 2 ms, once | **Too lax, and tightened.** A planted gap of 100 packets just after the move passed, and so did a small one before it. All the gaps around a move now share one allowance, and a late output has it only for its skip. `test_an_output_that_moves_has_that_allowance_only_once` |
 | `play` no longer allows for a slewing output; `align` gives 2 s, and not the time to slew | Stricter |
 | The tests of a slewing output, in `test_two_times.py` and `alignment_test.cpp` | Rightly replaced, since no output slews. The new ones count the skipped and silent samples in the recording |
-| The planted output that had not sounded before, in `test_an_output_has_only_the_time_to_slew...` | Dropped. That condition now decides only the moments between 2 s after a repair and 2 s after its renumbering, and has no test |
+| The planted output that had not sounded before, in `test_an_output_has_only_the_time_to_slew...` | Dropped, and since [restored](test-changes-second-reading.md) |
 | K14, T20 | Stricter |
 | W12: two routes may each report a packet that they share | Right. A third report is still caught |
 | R16: a change that is acknowledged before its true time is held to show time | Right: such nights had no verdict before. Any route of that receiver which starts or stops late enough satisfies it, which is a little wide |
