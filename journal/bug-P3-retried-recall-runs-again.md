@@ -18,3 +18,11 @@ in a plant of 600 with full archives, is taken for an old id. An older controlle
 counter from 1 to 30,000,000, 26 pairs of ids share a receipt, and the closest are 836,501 apart. A client that used such a pair
 had its second request refused, or for one content in 127 acknowledged and not carried out. Now it is always refused while the log
 has the first (`Words.ANewRequestIsNotAcknowledgedFromTheReceiptOfAnIdThatLooksTheSame`). It should play, and that is still open.
+
+## While all its receivers are away
+
+**Open.** If the store is lost while all of a recall's receivers are away, its late copy switches a receiver that has joined the scene since.
+
+**Tried.** Up to two devices outside a recall keep a mark of it, and a marked recall that no heard receiver remembers is `unavailable`
+while any receiver is unheard. That mended the case and broke no test that was run, but fails if the keepers of the mark are away too.
+It is not merged: that needed every routing case to pass, and K8 fails, as it does without it.
