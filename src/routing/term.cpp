@@ -218,6 +218,7 @@ Reply Term::submit(const Request& request, LocalTime now) {
   for (const auto& [device, operation] : operations) devices.push_back(device);
   pencil_.add(operations.begin()->second.ticket, {devices.begin(), devices.end()});
   if (const auto* save = std::get_if<SaveScene>(&request.action)) tell_newcomers(save->name, operations, now);
+  if (std::holds_alternative<RecallScene>(request.action)) mark_recall(key, operations, now);
   for (auto& [device, operation] : operations) {
     operation.ticket.part = static_cast<std::uint32_t>(accepted.receivers.size());
     operation.ticket.parts = static_cast<std::uint32_t>(operations.size()) + plan->is_cut_short;

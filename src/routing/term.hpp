@@ -107,6 +107,7 @@ class Term {
   LocalTime attend_refusals(LocalTime now);
   void note(std::size_t device, const Receipt& receipt, LocalTime now);
   void tell_newcomers(const std::string& scene, const Operations& operations, LocalTime now);
+  void mark_recall(RequestKey recall, const Operations& operations, LocalTime now);
   void compare_receipts(std::size_t device, LocalTime now);
 
   // In term_show.cpp.

@@ -10,7 +10,7 @@
 namespace corvane::routing {
 namespace {
 
-/// The devices that keep a refusal which names no receiver that can.
+/// The devices that keep the mark of a recall, or a refusal which names no receiver that can.
 constexpr std::size_t kWitnesses = 2;
 
 /// A device counts as reachable for a while after it has gone, and the crew is not kept waiting for that.
@@ -59,6 +59,19 @@ Receipt receipt_of(const Reply& refusal, std::uint64_t digest) {
   return {refusal_key(key_of(refusal.id), digest), Outcome::refused, 0, static_cast<std::uint32_t>(refusal.refusal)};
 }
 
+/// Says only that a recall was accepted. It has a key of its own and a refusal's outcome, so that its keeper is not
+/// taken for one of the receivers, and so that it has no weight when two histories of a table meet.
+Receipt mark_of(RequestKey recall) { return {recall ^ 0x9e3779b97f4a7c15, Outcome::refused}; }
+
+bool is_marked(RequestKey recall, const std::vector<Station>& stations) {
+  return std::ranges::any_of(stations, [&](const Station& it) { return it.ledger.took(mark_of(recall).request); });
+}
+
+Rejection until_heard(const Station& unheard) {
+  return {Refusal::none,
+          fmt::format("{} may have taken an earlier try, and has not been heard yet", unheard.ledger.device().name)};
+}
+
 }  // namespace
 
 std::optional<Reply> Term::earlier_answer(const Request& request, std::uint64_t digest, LocalTime now) {
@@ -100,6 +113,11 @@ tl::expected<Term::Plan, Rejection> Term::check(const Request& request, LocalTim
   if (lacks_name && !tries.reached_all && may_know_name(now))
     return tl::unexpected(
         Rejection{Refusal::none, operations.error().reason + ", unless the controller's store is old"});
+  // Until all have been heard, a receiver that has not met the request may be one that it was never meant for.
+  const auto unheard = std::ranges::find_if(
+      stations_, [](const Station& it) { return it.ledger.device().outputs > 0 && !it.reconciled(); });
+  if (tries.devices.empty() && unheard != stations_.end() && is_marked(key, stations_))
+    return tl::unexpected(until_heard(*unheard));
   if (tries.devices.empty()) return operations.map([](const Operations& all) { return Plan{all}; });
 
   if (!operations) {
@@ -110,17 +128,11 @@ tl::expected<Term::Plan, Rejection> Term::check(const Request& request, LocalTim
   if (!operations && operations.error().refusal == Refusal::none && (!time || !tries.reached_all))
     return tl::unexpected(operations.error());
 
-  // Until all have been heard, a receiver that has not met the request may be one that it was never meant for.
-  const auto is_unheard = [](const Station& it) { return it.ledger.device().outputs > 0 && !it.reconciled(); };
-  const auto unheard = std::ranges::find_if(stations_, is_unheard);
   const bool is_short = !tries.reached_all && tries.parts > 0;
   const bool names_receivers =
       std::holds_alternative<Patch>(request.action) || std::holds_alternative<Withdraw>(request.action);
-  if (is_short && unheard != stations_.end() && (!operations || !names_receivers)) {
-    return tl::unexpected(Rejection{
-        Refusal::none,
-        fmt::format("{} may have taken an earlier try, and has not been heard yet", unheard->ledger.device().name)});
-  }
+  if (is_short && unheard != stations_.end() && (!operations || !names_receivers))
+    return tl::unexpected(until_heard(*unheard));
 
   Plan plan{operations.value_or(Operations{}), is_short && !operations};
   if (tries.reached_all)
@@ -262,6 +274,21 @@ void Term::tell_newcomers(const std::string& scene, const Operations& operations
       if (!stations_[device].ledger.receipt(request))
         note(device, {request, entry.reply.outcome, short_digest(entry.digest)}, now);
     }
+  }
+}
+
+/// If the store is lost and all of a recall's receivers are away, only other devices can tell its late copy from a new
+/// request. A receiver is asked only if no other device can be, since marks crowd its own receipts out of its archive.
+void Term::mark_recall(RequestKey recall, const Operations& operations, LocalTime now) {
+  std::size_t witnesses = 0;
+  for (const bool has_outputs : {false, true}) {
+    for (std::size_t device = 0; device < stations_.size() && witnesses < kWitnesses; ++device) {
+      if ((plant_.devices[device].outputs > 0) != has_outputs || operations.contains(device)) continue;
+      if (!stations_[device].can_save(now)) continue;
+      note(device, mark_of(recall), now);
+      ++witnesses;
+    }
+    if (witnesses > 0) return;
   }
 }
 

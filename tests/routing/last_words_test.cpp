@@ -223,6 +223,24 @@ TEST_F(ARecallBeforeItsSceneGrew, DoesNotRunAtTheNewRackWhileTheOldOneIsAway) {
   expect_nothing_runs_again();
 }
 
+TEST_F(ARecallBeforeItsSceneGrew, DoesNotRunAtARackThatJoinedWhileTheStoreWasLostAndTheOldRackAway) {
+  cut(0);
+  lose_the_store();
+  grow();
+  EXPECT_EQ(ask(recall).outcome, Outcome::unavailable);
+  EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
+  mend(0);
+  expect_nothing_runs_again();
+}
+
+TEST_F(ARecallBeforeItsSceneGrew, DoesNotHoldUpANewRecallWhileTheOldRackIsAway) {
+  cut(0);
+  lose_the_store();
+  grow();
+  ask(RecallScene{"act"});
+  EXPECT_EQ(playing(1), Feeds{stereo(0, 1)});
+}
+
 TEST_F(Words, ARetryOfASceneThatHasSwitchedNamesNoOtherSample) {
   const Request together = request(Patch{{add(0, 4, 1), add(1, 4, 1)}, true});
   const Reply first = ask(together);
