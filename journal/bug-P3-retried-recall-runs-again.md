@@ -21,8 +21,19 @@ has the first (`Words.ANewRequestIsNotAcknowledgedFromTheReceiptOfAnIdThatLooksT
 
 ## While all its receivers are away
 
-**Open.** If the store is lost while all of a recall's receivers are away, its late copy switches a receiver that has joined the scene since.
+**Seen.** The store was lost while a recall's only receiver was cut off. The scene was then saved with another receiver in it, and
+a late copy of the recall switched that one.
 
-**Tried.** Up to two devices outside a recall keep a mark of it, and a marked recall that no heard receiver remembers is `unavailable`
-while any receiver is unheard. That mended the case and broke no test that was run, but fails if the keepers of the mark are away too.
-It is not merged: that needed every routing case to pass, and K8 fails, as it does without it.
+**Cause.** The log had nothing to tell the newcomer, and no device that could be heard knew the id.
+
+**Fix.** When a recall is accepted, up to two devices outside it are given a mark of it (`Term::mark_recall`). A marked recall that no heard
+receiver remembers is `unavailable` while any receiver is unheard. Holding back every recall of such a scene would let one absent
+receiver stop it (R11), and telling every receiver would cost a table for each of them at each recall.
+
+**Test.** `ARecallBeforeItsSceneGrew.DoesNotRunAtARackThatJoinedWhileTheStoreWasLostAndTheOldRackAway`.
+`DoesNotHoldUpANewRecallWhileTheOldRackIsAway` guards the other side.
+
+**Cost.** Each recall writes one more table on up to two devices, and takes a place in their archives. These have no outputs, if any such
+can be reached. A retry whose first try left only its mark waits for every receiver, though a new id does not. No format changes.
+
+**Open.** The copy still runs if the keepers of the mark are unheard too when it comes, or never saved it: the acknowledgement does not wait for them.
