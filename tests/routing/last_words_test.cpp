@@ -233,6 +233,19 @@ TEST_F(ARecallBeforeItsSceneGrew, DoesNotRunAtARackThatJoinedWhileTheStoreWasLos
   expect_nothing_runs_again();
 }
 
+// This is known to fail: no device that can be heard knows the id.
+TEST_F(ARecallBeforeItsSceneGrew, DISABLED_DoesNotRunAtTheNewRackWhileTheKeeperOfItsMarkIsAwayToo) {
+  constexpr NodeId kSender = 3;
+  cut(0);
+  cut(kSender);
+  lose_the_store();
+  grow();
+  ask(recall);
+  mend(kSender);
+  mend(0);
+  expect_nothing_runs_again();
+}
+
 TEST_F(ARecallBeforeItsSceneGrew, DoesNotHoldUpANewRecallWhileTheOldRackIsAway) {
   cut(0);
   lose_the_store();
