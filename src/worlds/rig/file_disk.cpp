@@ -102,7 +102,7 @@ FileDisk::~FileDisk() {
 Result<> FileDisk::open_and_lock() {
   for (int tries = 0; tries < kLockTries; ++tries) {
     file_ = Descriptor(::open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
-    const Result<> writable = file_ ? Result<>() : refused("open it");
+    Result<> writable = file_ ? Result<>() : refused("open it");
     is_read_only_ = !writable;
     if (is_read_only_) file_ = Descriptor(::open(path_.c_str(), O_RDONLY | O_CLOEXEC));
     if (!file_) return writable;
