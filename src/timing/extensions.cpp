@@ -27,12 +27,27 @@ void reading_fields(auto& field, auto& reading) {
         reading.round_trip.shortest_ns);
 }
 
+/// Several flags in one byte, since the longest message must fit a datagram.
+void flag_fields(ByteWriter& out, auto... flags) {
+  unsigned bits = 0;
+  ((bits = bits << 1 | unsigned{flags}), ...);
+  out(static_cast<std::uint8_t>(bits));
+}
+
+void flag_fields(ByteReader& in, auto&... flags) {
+  std::uint8_t bits = 0;
+  in(bits);
+  std::size_t left = sizeof...(flags);
+  ((flags = (bits >> --left & 1) != 0), ...);
+}
+
 void claim_fields(auto& field, auto& claim) {
   auto& [id, office, backed, held, provisional, seniority, rivals_end, support, voter_list, pledger_list, leader,
          predecessor, released, failing, replaced_seats, pulsed_at] = claim.reign;
-  field(id, office, backed, held, provisional, seniority, rivals_end, support, voter_list, pledger_list);
+  flag_fields(field, backed, held, provisional, released, failing);
+  field(id, office, seniority, rivals_end, support, voter_list, pledger_list);
   field(leader.priority1, leader.clock_class, leader.accuracy, leader.variance, leader.priority2, leader.identity);
-  field(predecessor, released, failing, replaced_seats);
+  field(predecessor, replaced_seats);
   field(claim.pulse, claim.steps_removed, claim.cost);
   auto& [timeline, error, heard_at, confirmed_at, pull_ppb] = claim.estimate;
   field(timeline.anchor, timeline.reading, timeline.rate, heard_at, confirmed_at);

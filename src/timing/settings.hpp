@@ -102,7 +102,7 @@ inline constexpr std::uint16_t kMostVotersToDeclare = 2900;
 /// The low bits of a Settings::replacement count the spares that have had the seat, from 1 to 3 and round again.
 constexpr std::uint32_t spare_number(std::uint64_t replacement) { return replacement & 3u; }
 
-/// That number for each of the first 16 seats, in one word. The longest message has room for no more.
+/// That number for each of the first 16 seats, in one word.
 constexpr std::uint32_t seat_mask(std::uint16_t seat) { return seat < 16 ? 3u << 2 * seat : 0; }
 constexpr std::uint32_t seat_mark(std::uint16_t seat, std::uint64_t replacement) {
   return seat_mask(seat) / 3 * spare_number(replacement);
