@@ -17,6 +17,9 @@ constexpr double kStockStepNs = 50;
 /// that when no grandmaster reaches it, and every island has one.
 bool is_grandmaster(const Dataset& leader) { return leader < Dataset{.priority1 = 128, .priority2 = 128}; }
 
+/// By then a link that has stopped being poor is as good as it will be.
+constexpr Duration kLongestRecovery = 5s;
+
 /// With room for a bound that is still settling.
 bool holds_a_lock(const Link& link, LocalTime now) {
   if (!link.is_credible()) return false;
@@ -136,7 +139,10 @@ void Neighbour::measure(const Exchange& exchange) {
   }
   link_.add(exchange);
   // A follower leaves its relay when the link recovers, so the link must by then hold a lock from pulse to pulse.
-  const bool poor = link_.is_poor(exchange.we_sent) || (measures_poorly() && !holds_a_lock(link_, exchange.we_sent));
+  // A link that never will must not keep the follower there for good.
+  bool poor = link_.is_poor(exchange.we_sent);
+  if (poor) poor_at_ = exchange.we_sent;
+  poor |= measures_poorly() && exchange.we_sent - poor_at_ < kLongestRecovery && !holds_a_lock(link_, exchange.we_sent);
   poor_exchanges_ = poor ? poor_exchanges_ + 1 : 0;
   unanswered_ = 0;
 }

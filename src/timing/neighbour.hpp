@@ -121,6 +121,7 @@ class Neighbour {
   LocalTime claimed_at_;                ///< when a newer claim last came
   std::int64_t unanswered_ = 0;
   std::int64_t poor_exchanges_ = 0;
+  LocalTime poor_at_;  ///< when the link was last poor
   bool stock_ = false;
   std::optional<LocalTime> stepped_at_;
   Duration patience_{};  ///< for a stock clock with a slower profile
