@@ -73,7 +73,9 @@ void TransparentClock::on_departure(PortId /*port*/, Ticket ticket, LocalTime de
 
 void TransparentClock::take_report(const Key& key, const wire::Datagram& datagram) {
   Passage& passage = passages_[slot_of(key)];
-  if (passage.key != key || passage.reported || datagram.payload.size() > passage.bytes.size()) return;
+  // Several clocks beyond one port may answer a request, and only the requester knows whose answer it wants.
+  const bool may_repeat = key.type == ptp::Type::delay_req && passage.residence;
+  if (passage.key != key || (passage.reported && !may_repeat) || datagram.payload.size() > passage.bytes.size()) return;
   copy_bytes(datagram.payload, passage.bytes.data());
   passage.waiting = datagram;
   passage.waiting.payload = Bytes(passage.bytes).first(datagram.payload.size());

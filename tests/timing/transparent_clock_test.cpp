@@ -63,6 +63,16 @@ TEST_F(Transparent, ARequestGoesOnlyToTheMasterAndItsResidenceComesBackInTheResp
   EXPECT_EQ(responses[0].message.corrected_by(), 7us);
 }
 
+TEST_F(Transparent, TheMastersResponseIsPassedOnThoughARelayBeyondTheSamePortAnsweredFirst) {
+  hear(0, sync);
+  depart(hear(1, {.type = ptp::Type::delay_req, .source = kFollower}).at(0), 7us);
+  hear(0, {.type = ptp::Type::delay_resp, .source = {3, 1}, .target = kFollower});
+  const std::vector<Sent> responses = hear(0, {.type = ptp::Type::delay_resp, .source = kMaster, .target = kFollower});
+  ASSERT_EQ(responses.size(), 1);
+  EXPECT_EQ(responses[0].message.source, kMaster);
+  EXPECT_EQ(responses[0].message.corrected_by(), 7us);
+}
+
 TEST_F(Transparent, ACopyOfASyncIsNotPassedOn) {
   hear(0, sync);
   EXPECT_TRUE(hear(0, sync).empty());
