@@ -123,11 +123,13 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | Checks and reviews | |
 |---|---|
 | [promise-check-1](promise-check-1.md) | Promise check 1 |
+| [second-fixes-checked](second-fixes-checked.md) | The reviewers' own fixes, checked |
 | [test-changes-apply](test-changes-apply.md) | The changed test of the apply fixes, reviewed |
 | [test-changes-checker](test-changes-checker.md) | Review of the changes to the checker's rules for moving outputs, and of four false verdicts |
 | [test-changes-history](test-changes-history.md) | Changed tests: old stores and disks |
 | [test-changes-last-words](test-changes-last-words.md) | Changed tests and checker rules: last words |
 | [test-changes-quorum](test-changes-quorum.md) | Review of the tests and checker rules that the quorum fixes changed |
+| [test-changes-second-reading](test-changes-second-reading.md) | A second reading: the changes that the first reviewers made to tests and to the checker |
 | [test-changes-sound](test-changes-sound.md) | Changes to existing tests, for the fixes to sound |
 | [test-changes-stamps-and-paths](test-changes-stamps-and-paths.md) | Review of the changed tests of real stamps and of bad paths |
 
@@ -256,9 +258,12 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-full-audio-packet-stops-its-sender](bug-full-audio-packet-stops-its-sender.md) | A sender of full audio packets stopped when the latency changed |
 | [bug-lock-flickers-at-the-limit](bug-lock-flickers-at-the-limit.md) | A lock whose bound was at the limit flickered eight times a second, for good |
 | [bug-long-delay-on-one-leg-costs-the-lock](bug-long-delay-on-one-leg-costs-the-lock.md) | A delay of 50 ms on one leg cost the lock over the other, for good |
+| [bug-longer-claim-moves-a-figure](bug-longer-claim-moves-a-figure.md) | Four more bytes in a claim failed two tests of the filters |
+| [bug-native-tests-fail-on-a-starved-sender](bug-native-tests-fail-on-a-starved-sender.md) | Two tests of native nodes failed when the host starved their sender |
 | [bug-new-domain-steps-every-clock](bug-new-domain-steps-every-clock.md) | A new `ptp_domain` stepped every clock, and left a silence that was not reported |
 | [bug-new-venue-forgets-a-watched-delay](bug-new-venue-forgets-a-watched-delay.md) | A new venue cost the lock under a delay both ways |
 | [bug-one-box-in-two-places](bug-one-box-in-two-places.md) | An apply gave one spare two places |
+| [bug-only-voter-founds-a-second-time](bug-only-voter-founds-a-second-time.md) | A grandmaster that was the only voter forced a new time on a playing plant |
 | [bug-pi-servo-coasts-through-bad-stamps](bug-pi-servo-coasts-through-bad-stamps.md) | The PI servo locked a microsecond out when bad stamps ended |
 | [bug-ptp4l-times-out-on-the-fake-clock](bug-ptp4l-times-out-on-the-fake-clock.md) | ptp4l timed out in real time while the plant kept the fake clock |
 | [bug-real-stamps-test-fails-on-a-busy-host](bug-real-stamps-test-fails-on-a-busy-host.md) | The test of real stamps between machines failed on a busy host |
@@ -271,6 +276,7 @@ Each page says how the bug showed, its cause, its fix, its test and what the fix
 | [bug-stored-settings-outlive-an-upgrade](bug-stored-settings-outlive-an-upgrade.md) | Settings that an earlier build had stored held no cable to its length |
 | [bug-switch-added-again-gets-no-keys](bug-switch-added-again-gets-no-keys.md) | A switch that was removed and added again got no new keys |
 | [bug-switch-misses-calibration-of-added-neighbour](bug-switch-misses-calibration-of-added-neighbour.md) | A switch missed the calibration of a neighbour that was removed and added again |
+| [bug-transparent-switch-drops-the-masters-answer](bug-transparent-switch-drops-the-masters-answer.md) | A transparent switch dropped the master's answer, and a device had no time |
 | [bug-undescribed-network-hides-a-delay](bug-undescribed-network-hides-a-delay.md) | Behind undescribed transparent clocks, a delay from power-up gave a false lock |
 | [bug-unsigned-sync-taken](bug-unsigned-sync-taken.md) | A Sync with no signature was taken in the name of our own grandmaster |
 | [bug-waiting-delay-undoes-a-cue](bug-waiting-delay-undoes-a-cue.md) | A delay that waited for its sample undid an armed patch that had fired meanwhile |

@@ -22,7 +22,6 @@ CASES = sorted(path.parent.name for path in HERE.glob("*/run"))
 ON_THE_WALL_CLOCK = {
     "acked-superseded-in-the-last-moment",
     "guest-with-old-key-files",
-    "late-recall-while-its-receiver-is-away",
     "lone-controller-lists-its-file",
     "many-tables-parse-slowly",
     "old-disk-wins-after-a-blackout",
