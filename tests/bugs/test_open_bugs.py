@@ -73,5 +73,5 @@ def test_the_bug_is_mended(case, tmp_path):
 
 def test_the_readme_names_every_open_bug():
     known_issues = (REPOSITORY / "README.md").read_text().partition("\n## Known issues")[2].partition("\n## ")[0]
-    assert [case for case in CASES if f"(tests/bugs/{case}/run)" not in known_issues] == []
+    assert [case for case in CASES if f"`{case}`" not in known_issues] == []
     assert ON_THE_WALL_CLOCK <= set(CASES)
