@@ -17,3 +17,15 @@ The aim was to find regressions on ordinary nights.
 | Signed Syncs, outcomes sent at once, the wall socket | Read; the first two ran in the keyed and edited nights above | Nothing seen |
 
 With the one fix, 540 swarm nights passed, 160 of them fresh. So did the customer's cases; `soundcheck` ran with `--narrow`.
+
+## The last fixes
+
+Another independent reader tried these at 87f4dd6, in the sim. Mixed builds and real stock clocks were not tried.
+
+| Fix | Tried | Result |
+|---|---|---|
+| A transparent switch passes on every answer | Duplicates, replays and jitter, four switches deep, in both elections | Held: no false lock. Replays after 1 s still break `status` in 11 seeds of 20, and did in 17. That is open |
+| Leaving a relay | Jitter at the master, 12 seeds | Nothing broke. The nights were not shown to reach the limit of 5 s |
+| A claim's flags | 120 swarm seeds | Held |
+| Devices that do not vote | Six variants | Held. The earlier build fails four |
+| The marks of a recall | 200 new recalls, also with a receiver off | Held. Its cost was seen: after a lost store, a retry waits while an unrelated receiver is off |
