@@ -96,3 +96,10 @@ A breach that a limit admits is a breach. *Held* means on these nights and this 
 No rule of theirs was found to have become wrong. The outside audit's 32 nights in the sim held at `89dc0cf`, and four nights of the audit of show edits
 (`sqlite` and `parts`, seeds 1 and 2) at `3739b6d`. Its nights on the wall clock were not run. Its rule for elections knows nothing of `take-over`, so this check
 gives a handover 2 s.
+
+## Again, after the later fixes
+
+`make promises`' 20 nights were run once more at `7a45e58`. No output played a wrong sound, and locked clocks stayed within 70 ns.
+
+- **Beyond the limits, and not traced:** in `sqlite routes 2` one listing of the show matched no version that it could have had (D46). In `sqlite routes 1`, `corvane check` found one owed packet unplayed.
+- **Within the limits,** by nights: B4 by L3 in 20, by L4 in 3 and by L21 in 1; D59 by L7 in 7; D29 by L23 in 6; B8 by L10 in 4; B10 by L14 in 3; D27 by L22 in 1.
