@@ -20,6 +20,11 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
   add_compile_options(-Wno-unused-lambda-capture -Wno-missing-braces)
 endif()
 include(cmake/sanitizers.cmake)
+if(NOT CORVANE_SANITIZER)
+  # A write past a buffer ends the program, and cannot redirect it.
+  add_compile_options(-fstack-protector-strong "SHELL:-U_FORTIFY_SOURCE $<$<NOT:$<CONFIG:Debug>>:-D_FORTIFY_SOURCE=2>")
+  add_link_options(-Wl,-z,relro,-z,now)
+endif()
 
 find_program(PROTOC protoc REQUIRED)
 find_package(PkgConfig REQUIRED)

@@ -8,7 +8,7 @@ function(add_suite folder library)
   if(sources)
     add_executable(${folder}_test ${sources})
     target_include_directories(${folder}_test PRIVATE .)
-    target_compile_definitions(${folder}_test PRIVATE CORVANE_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+    target_compile_definitions(${folder}_test PRIVATE CORVANE_SOURCE_DIR="${PROJECT_SOURCE_DIR}" _GLIBCXX_ASSERTIONS)
     target_link_libraries(${folder}_test PRIVATE ${library} GTest::gmock GTest::gtest_main rapidcheck)
     gtest_discover_tests(${folder}_test TEST_PREFIX ${folder}. DISCOVERY_MODE PRE_TEST)
   endif()
@@ -31,6 +31,7 @@ set_target_properties(swarm PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY
 # Records what the media threads of real nodes call. blackbox/test_turn_work.py preloads it.
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64 AND NOT CORVANE_SANITIZER)
   add_library(turn_probe MODULE probe/turn_probe.cpp)
+  target_compile_options(turn_probe PRIVATE -U_FORTIFY_SOURCE)
   set_target_properties(turn_probe PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 endif()
 
