@@ -25,11 +25,11 @@ class AddressBook {
     }
   }
 
-  /// From an authentic datagram.
-  void learn(Uid peer, Leg leg, wire::Ipv4 address, LocalTime now) {
+  /// From an authentic datagram. One that is proved to be no recording moves an address at once.
+  void learn(Uid peer, Leg leg, wire::Ipv4 address, LocalTime now, bool is_proved = false) {
     std::optional<Entry>& entry = entries_[peer][leg];
     if (entry && entry->kept_until == LocalTime::never()) return;
-    if (!entry || entry->address == address || now >= entry->kept_until) entry = {address, now + kTimeout};
+    if (is_proved || !entry || entry->address == address || now >= entry->kept_until) entry = {address, now + kTimeout};
   }
 
   std::optional<wire::Ipv4> find(Uid peer, Leg leg) const {

@@ -33,7 +33,8 @@ void Controller::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime 
     outlet_.answering = {sender, leg, datagram.source.address};
     const bool accepted = controller_.on_datagram(leg, datagram.payload, arrived, datagram.source.address);
     outlet_.answering.reset();
-    if (accepted) return addresses_.learn(sender, leg, datagram.source.address, clock_.now());
+    if (accepted)
+      return addresses_.learn(sender, leg, datagram.source.address, clock_.now(), controller_.has_proved_source());
   }
   reporter_.discarded(port_of(leg), platform::Discard::malformed);
 }

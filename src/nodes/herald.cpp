@@ -29,6 +29,7 @@ Herald::Herald(const HeraldConfig& config, PortId ports, const platform::Platfor
   Random random(~platform.entropy);
   bulletin().life = random.next() | 1;
   bulletin().ports.resize(ports);
+  if (keys_.ring().is_secret()) bulletin().echo = 0;
   // A plant powers up all at once, and must not report all at once.
   first_delay_ = kWarmUp + from_seconds(random.uniform() * seconds(routing::kBulletinInterval));
   set_controllers(config.controllers);
@@ -45,8 +46,12 @@ void Herald::on_carrier(PortId port, bool up) {
 }
 
 void Herald::obey(const routing::Order& order, Timekeeper& timekeeper) {
-  const bool fresh = order.life == bulletin().life && order.sequence > obeyed_after_ &&
-                     bulletin().sequence - order.sequence <= kOldestOrder;
+  if (order.life != bulletin().life || bulletin().sequence - order.sequence > kOldestOrder) return;
+  if (order.button == routing::Order::kChallenge) {
+    if (std::exchange(bulletin().echo, order.id) != order.id) hurry();
+    return;
+  }
+  const bool fresh = order.sequence > obeyed_after_;
   const bool valid = order.button < platform::kButtonWords.size() && order.port < bulletin().ports.size();
   if (!fresh || !valid || order.id == bulletin().last_order) return;
   bulletin().last_order = order.id;

@@ -51,6 +51,7 @@ struct Bulletin {
   timing::ReferenceStatus reference{};
   bool software_stamps = false;      ///< on every port, so that the clock cannot lock
   std::uint64_t saved_settings = 0;  ///< of a switch: the version of its SwitchSettings. Zero if it has only its file
+  std::optional<std::uint64_t> echo{};  ///< the last challenge, or zero. Empty in a plant without keys
 };
 
 /// From a controller to a device: somebody is looking at its meters.
@@ -59,6 +60,9 @@ struct Glance {};
 /// From a controller to a clock: an operator presses a button of its panel from afar. It names a recent bulletin, so a
 /// recording of it cannot be played again later.
 struct Order {
+  /// In place of a button: the node is only to echo the id, which shows that its bulletins are no recording.
+  static constexpr std::uint8_t kChallenge = 0xff;
+
   std::uint64_t id = 0;
   std::uint8_t button = 0;  ///< a platform::Button
   PortId port = 0;          ///< for a button that concerns one port

@@ -30,7 +30,9 @@ Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outle
       duplicates_by_node_(Random(entropy).fork(2)),
       sends_beacons_(settings.sends_beacons),
       greeting_{.life = Random(~entropy).next() | 1},
-      greet_at_(now_()) {
+      greet_at_(now_()),
+      challenges_(greeting_.life) {
+  if (outlet.keys().ring().is_secret()) greeting_.echo = 0;
   courier_.pace_long_messages();
   index_show();
   key_server_.run(now_());
@@ -121,7 +123,20 @@ bool Controller::hear(Leg leg, Courier::Signer signer, ShowReport&& report, Loca
   return true;
 }
 
+void Controller::hear(Leg leg, Uid node, Bulletin&& bulletin, LocalTime arrived) {
+  has_proved_source_ = challenges_.accept(node, leg, bulletin);
+  Noticeboard& board = std::ranges::count(colleagues_, node) > 0 ? staff_board_ : noticeboard_;
+  if (term_) term_->hear(node, bulletin, arrived);
+  board.pin(node, leg, std::move(bulletin), arrived);
+}
+
+void Controller::answer(const Order& challenge) {
+  if (challenge.life != greeting_.life || challenge.sequence != greeting_.sequence) return;
+  if (std::exchange(greeting_.echo, challenge.id) != challenge.id) greet_at_ = now_();
+}
+
 bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::Ipv4 source) {
+  has_proved_source_ = false;
   Courier::Delivery delivery = courier_.receive(datagram);
   if (delivery.dropped) note_drop(delivery, arrived);
   if (!delivery.authentic) return false;
@@ -134,11 +149,23 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
     if (!report || !term_ || holder_of(report->box) != delivery.from) return true;
     return hear(leg, delivery.signer, std::move(*report), arrived);
   }
+  std::optional<Order> challenge;
+  const auto* doubted = delivery.message ? std::get_if<Bulletin>(&*delivery.message) : nullptr;
+  const bool is_stale = doubted && !challenges_.is_fresh(delivery.from, *doubted);
+  if (is_stale) {
+    challenge = challenges_.challenge(delivery.from, *doubted);
+    delivery.message.reset();
+  }
   if (key_server_.hear(leg, delivery, arrived) != KeyServer::Standing::member) return false;
+  if (challenge) key_server_.send(delivery.from, *challenge);
+  if (is_stale) return true;
   if (auto* bulletin = delivery.message ? std::get_if<Bulletin>(&*delivery.message) : nullptr) {
-    Noticeboard& board = std::ranges::count(colleagues_, delivery.from) > 0 ? staff_board_ : noticeboard_;
-    if (term_) term_->hear(delivery.from, *bulletin, arrived);
-    board.pin(delivery.from, leg, std::move(*bulletin), arrived);
+    hear(leg, delivery.from, std::move(*bulletin), arrived);
+    return true;
+  }
+  const auto* order = delivery.message ? std::get_if<Order>(&*delivery.message) : nullptr;
+  if (order && std::ranges::count(colleagues_, delivery.from) > 0) {
+    answer(*order);
     return true;
   }
   if (!term_) return true;

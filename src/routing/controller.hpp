@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/random.hpp"
+#include "routing/challenges.hpp"
 #include "routing/compiled_show.hpp"
 #include "routing/desk.hpp"
 #include "routing/duplicates.hpp"
@@ -35,6 +36,9 @@ class Controller final : public Desk {
 
   /// False if it is not from the show's nodes.
   bool on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::Ipv4 source = {});
+
+  /// Whether the last datagram was shown to be no recording, so that its source is where its sender is now.
+  bool has_proved_source() const { return has_proved_source_; }
 
   /// This controller's own, which its beacons state.
   void set_addresses(PerLeg<wire::Ipv4> addresses) { addresses_ = addresses; }
@@ -81,6 +85,8 @@ class Controller final : public Desk {
  private:
   Result<StoredShow> open_show(std::optional<StoredShow> stored);
   bool hear(Leg leg, Courier::Signer signer, ShowReport&& report, LocalTime arrived);
+  void hear(Leg leg, Uid node, Bulletin&& bulletin, LocalTime arrived);
+  void answer(const Order& challenge);
   void note_rivals(Uid node, const Status& status, LocalTime arrived);
   void note_drop(const Courier::Delivery& delivery, LocalTime now);
   Uid node_of(Uid sender) const;
@@ -118,6 +124,8 @@ class Controller final : public Desk {
   Noticeboard staff_board_;
   Bulletin greeting_;
   LocalTime greet_at_;
+  Challenges challenges_;
+  bool has_proved_source_ = false;
 
   std::unique_ptr<Term> term_;
   std::string trouble_;                      ///< why the store does not open

@@ -91,7 +91,7 @@ CORVANE_FIELDS(Status, echo, device, sequence, leader, time, table, synced, disk
                playing, health, first_incident, incidents, show, saved_show, not_understood);
 CORVANE_FIELDS(Handover, controller, device, table, pages);
 CORVANE_FIELDS(Bulletin, life, sequence, clock, calendar_error, ports, readings, keys, last_order, reference,
-               software_stamps, saved_settings);
+               software_stamps, saved_settings, echo);
 CORVANE_FIELDS(Order, id, button, port, life, sequence);
 CORVANE_FIELDS(KeyUpdate, encrypted, oldest);
 CORVANE_CHOICES(Message, directive, status, handover, bulletin, glance, key_update, order, show_report, show_directive,

@@ -29,6 +29,55 @@ while True:
     time.sleep(0.05)
 """
 
+# Prints what the first address sends to the controller on that interface, until it has been a few kinds of message.
+RECORD = """
+import socket, sys
+tap = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_UDP)
+recording = []
+while len(recording) < 12:
+    packet, (source, _) = tap.recvfrom(2000)
+    if source == sys.argv[1] and packet[16] < 224 and int.from_bytes(packet[22:24], "big") == 5320:
+        recording.append(packet[28:].hex())
+open(sys.argv[2], "w").write(" ".join(recording))
+print("recorded", flush=True)
+"""
+
+PLAY = """
+import socket, sys, time
+port = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+while True:
+    for datagram in open(sys.argv[2]).read().split():
+        port.sendto(bytes.fromhex(datagram), (sys.argv[1], 5320))
+    time.sleep(0.05)
+"""
+
+
+def is_reconciled(control):
+    done = control.run(CORVANE, "route", "list", "--json", "--controller", "127.0.0.1:8480")
+    return done.returncode == 0 and "unconfirmed" not in [route["standing"] for route in json.loads(done.stdout)["routes"]]
+
+
+def test_a_controller_that_hears_a_recording_of_a_node_first_still_reaches_that_node(tmp_path):
+    show, key = show_file(tmp_path), key_file(tmp_path)
+    with open_hall(tmp_path) as hall:
+        hall.add_bridges()
+        control, array, guest = (hall.add_machine(name, number) for number, name in enumerate(("control", "array", "guest"), 3))
+        controller = control.start_node("controller", show, "--key", key, "--store", tmp_path / "control.db")
+        device = array.start_node("device", show, "--key", key, "--disk", tmp_path / "array.disk")
+        controller.await_that(lambda: is_reconciled(control))
+        for leg in LEGS:
+            control.start(sys.executable, "-c", RECORD, array.addresses[leg], tmp_path / leg).await_line("recorded")
+        controller.interrupt()
+        device.interrupt()
+
+        for leg in LEGS:
+            guest.start(sys.executable, "-c", PLAY, control.addresses[leg], tmp_path / leg)
+        controller = control.start_node("controller", show, "--key", key, "--store", tmp_path / "control.db")
+        controller.await_that(lambda: control.run(CORVANE, "route", "list", "--controller", "127.0.0.1:8480").returncode == 0)
+        hall.pace.sleep(1)
+        array.start_node("device", show, "--key", key, "--disk", tmp_path / "array.disk")
+        controller.await_that(lambda: is_reconciled(control))
+
 
 def test_a_node_that_hears_a_recorded_beacon_first_still_finds_its_controller(tmp_path):
     show, key = show_file(tmp_path), key_file(tmp_path)
@@ -44,12 +93,7 @@ def test_a_node_that_hears_a_recorded_beacon_first_still_finds_its_controller(tm
         array.start_node("device", show, "--key", key, "--disk", tmp_path / "array.disk").await_line("it is array")
         hall.pace.sleep(0.5)
         controller = control.start_node("controller", show, *options)
-
-        def is_reconciled():
-            done = control.run(CORVANE, "route", "list", "--json", "--controller", "127.0.0.1:8480")
-            return done.returncode == 0 and "unconfirmed" not in [route["standing"] for route in json.loads(done.stdout)["routes"]]
-
-        controller.await_that(is_reconciled)
+        controller.await_that(lambda: is_reconciled(control))
 
 
 @pytest.mark.rig
