@@ -16,4 +16,5 @@ only that many are compared for a suggestion. A chain has 255 switches at most, 
 
 **Checked.** An independent reader tried 24 more texts. None crashed the parser, got past the count of dots, or took over 130 MiB.
 
-**Open.** The TOML parser's time still grows with the square of the number of tables: 4 MB of dotted keys take 7 s, and 3 MB of nested `[[a.a]]` over 10 s. No fix was tried.
+**Mended later.** The parser's time grew with the square of the number of tables: 3 MB of nested `[[a.a]]` took over 10 s. Its searches are now
+counted before it runs, and a text that needs over 500 million steps is refused. `ShowFile.TablesThatWouldTakeLongToParseAreRefusedFirst` shows it.

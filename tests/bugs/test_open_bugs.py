@@ -23,7 +23,6 @@ ON_THE_WALL_CLOCK = {
     "acked-superseded-in-the-last-moment",
     "guest-with-old-key-files",
     "lone-controller-lists-its-file",
-    "many-tables-parse-slowly",
     "old-disk-wins-after-a-blackout",
     "order-for-a-renamed-node",
     "swap-splits-after-lost-store",

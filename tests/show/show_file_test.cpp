@@ -231,6 +231,18 @@ TEST(ShowFile, AKeyOfManyPartsIsRefusedBeforeItIsParsed) {
   EXPECT_EQ(complaint_about(kExample + ("# " + std::string(100, '.'))), "");
 }
 
+TEST(ShowFile, TablesThatWouldTakeLongToParseAreRefusedFirst) {
+  for (const char* pattern :
+       {"[[t{}]]\n", " [t{}.a]\n", "t{}.a = 1\n", "[[a]]\n[[a.b]] # {}\n", "x{} = {{ a.b = 1 }}\n"}) {
+    std::string text;
+    for (int n = 0; n < 40'000; ++n) text += fmt::format(fmt::runtime(pattern), n);
+    EXPECT_THAT(complaint_about(text), testing::HasSubstr("too many")) << pattern;
+  }
+  std::string routes;
+  for (int n = 0; n < 40'000; ++n) routes += "[[route]]\nshare = 0.5\nto = [\n  [1.5],\n]\n";
+  EXPECT_THAT(complaint_about(routes), testing::Not(testing::HasSubstr("too many")));
+}
+
 TEST(Names, BracesAreNotExpandedIntoLongTexts) {
   const std::string tail(1000, 'x');
   for (const std::string& bad :

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <fstream>
-#include <optional>
+#include <set>
 #include <sstream>
 
 namespace corvane::show::file {
@@ -11,6 +11,9 @@ namespace {
 
 /// The parser bounds the nesting of values, but recurses once for each part of a dotted key.
 constexpr std::size_t kMostDotsInKey = 16;
+
+/// For each header and each dot in a key, the parser searches a list that both can lengthen.
+constexpr std::size_t kMostStepsOfSearch = 500'000'000;
 
 /// The position after the string that begins at `at`.
 std::size_t end_of_string(std::string_view text, std::size_t at) {
@@ -23,19 +26,33 @@ std::size_t end_of_string(std::string_view text, std::size_t at) {
   return mark.size() == 1 ? at + 1 : text.find_first_not_of(quote, at);
 }
 
-std::optional<std::size_t> find_overlong_key(std::string_view text) {
-  std::size_t dots = 0;
+/// Refuses what the parser would take too much stack or time for.
+Result<> check_effort(std::string_view text, const std::string& origin) {
+  const auto line_of = [&](std::size_t at) { return 1 + std::ranges::count(text.substr(0, at), '\n'); };
+  std::set<std::string_view> headers;
+  std::size_t dots = 0, all_dots = 0, steps = 0, depth = 0, opened_at = 0;
+  bool is_value = false;
   for (std::size_t at = 0; at < text.size();) {
     const char letter = text[at];
+    if (letter == '[' && depth++ == 0) opened_at = at;
+    const bool ends_header = letter == ']' && depth > 0 && --depth == 0 && !is_value;
+    if (ends_header) headers.insert(text.substr(opened_at, at - opened_at));
+    if (ends_header || letter == '=') steps += (dots + ends_header) * ((all_dots += dots) + headers.size());
+    if (steps > kMostStepsOfSearch)
+      return fail("{}:{}: this has too many different tables and dotted keys; use fewer", origin, line_of(at));
+    if (letter == '=' || (letter == '\n' && depth == 0)) is_value = letter == '=';
     if (letter == '=' || letter == ',' || letter == '\n') dots = 0;
-    if (letter == '.' && ++dots > kMostDotsInKey) return at;
+    if (letter == '.' && ++dots > kMostDotsInKey) {
+      return fail("{}:{}: this has more than {} dots outside quotes; shorten the key, or put the text in quotes",
+                  origin, line_of(at), kMostDotsInKey);
+    }
     if (letter == '"' || letter == '\'') {
       at = end_of_string(text, at);
     } else {
       at = letter == '#' ? text.find('\n', at) : at + 1;
     }
   }
-  return std::nullopt;
+  return {};
 }
 
 }  // namespace
@@ -51,10 +68,7 @@ Result<std::string> read_text(const std::filesystem::path& path) {
 }
 
 Result<toml::table> parse_toml(std::string_view text, const std::string& origin) {
-  if (const std::optional<std::size_t> at = find_overlong_key(text)) {
-    return fail("{}:{}: this has more than {} dots outside quotes; shorten the key, or put the text in quotes", origin,
-                1 + std::ranges::count(text.substr(0, *at), '\n'), kMostDotsInKey);
-  }
+  if (const Result<> checked = check_effort(text, origin); !checked) return tl::unexpected(checked.error());
   try {
     return toml::parse(text);
   } catch (const toml::parse_error& error) {
