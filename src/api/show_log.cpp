@@ -75,7 +75,8 @@ Result<ShowLog> ShowLog::open(const std::filesystem::path& file) {
   try {
     log.writer_ = std::make_shared<spdlog::details::thread_pool>(kWaitingLines, 1);
     log.file_ = std::make_shared<spdlog::async_logger>(
-        "show log", std::make_shared<spdlog::sinks::rotating_file_sink_st>(file, kFileBytes, kOlderFiles), log.writer_);
+        "show log", std::make_shared<spdlog::sinks::rotating_file_sink_st>(file, kFileBytes, kOlderFiles), log.writer_,
+        spdlog::async_overflow_policy::overrun_oldest);
   } catch (const spdlog::spdlog_ex& error) {
     return fail("cannot keep the show log: {}", error.what());
   }

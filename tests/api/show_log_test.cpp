@@ -1,0 +1,49 @@
+// The show log costs the controller nothing, whatever its disk does.
+#include "api/show_log.hpp"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <future>
+#include <optional>
+#include <thread>
+
+#include "evidence/scratch.hpp"
+
+namespace corvane::api {
+namespace {
+
+TEST(ShowLog, ADiskThatStallsHoldsUpNoEntry) {
+  const evidence::Scratch folder;
+  const std::filesystem::path file = folder.path() / "log";
+  ASSERT_EQ(mkfifo(file.c_str(), 0600), 0);
+  const int reader = open(file.c_str(), O_RDONLY | O_NONBLOCK);
+
+  // The log first reads its past, which ends when a writer has come and gone.
+  auto opening = std::async(std::launch::async, [&] { return ShowLog::open(file).value(); });
+  while (opening.wait_for(std::chrono::milliseconds(1)) != std::future_status::ready)
+    close(open(file.c_str(), O_WRONLY));
+  std::optional<ShowLog> log = opening.get();
+
+  auto adding = std::async(std::launch::async, [&] {
+    for (int n = 0; n < 20'000; ++n) log->add({{"kind", "alarm"}, {"title", "A cable is cut"}, {"n", n}});
+  });
+  EXPECT_EQ(adding.wait_for(std::chrono::minutes(2)), std::future_status::ready);
+
+  fcntl(reader, F_SETFL, 0);
+  std::string written;
+  std::thread draining([&] {
+    char bytes[4096];
+    for (ssize_t count; (count = read(reader, bytes, sizeof bytes)) > 0;) written.append(bytes, count);
+  });
+  adding.get();
+  log.reset();
+  draining.join();
+  close(reader);
+  EXPECT_NE(written.find("\"n\":19999"), std::string::npos);
+}
+
+}  // namespace
+}  // namespace corvane::api
