@@ -99,7 +99,10 @@ class SavedKeys final : public routing::KeyStore {
     if (!opened) disk_.reset();
     if (!opened || !opened->contents.contains(kRecord)) return;
     const std::optional<Blob> fields = routing::decrypt(opened->contents.at(kRecord), cipher_);
-    if (auto saved = fields ? routing::decode<Keyring>(*fields) : std::nullopt) {
+    auto saved = fields ? routing::decode<Keyring>(*fields) : std::nullopt;
+    const std::size_t count = saved ? saved->generations.size() : 0;
+    if (count > 0 && count <= Keyring::kMostInABox) {
+      saved->box = given.box;
       saved->plant_id = given.plant_id;
       KeyStore::replace(std::move(*saved));
     }

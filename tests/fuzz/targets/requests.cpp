@@ -3,6 +3,8 @@
 
 #include "fuzz/front_desk.hpp"
 #include "media/description.hpp"
+#include "show/document.hpp"
+#include "show/export.hpp"
 
 namespace corvane::fuzz {
 namespace {
@@ -36,6 +38,37 @@ void feed_requests(Bytes input) {
   stand.play_out();
 }
 
+/// Each piece is a show file, and is applied in turn.
+void feed_applies(Bytes input) {
+  Stand stand("controller");
+  FrontDesk desk(stand.warm_up());
+  for (const Blob& piece : pieces_of(input)) {
+    const Json apply{{"text", text_of(piece)}, {"may_remove", {"*"}}, {"switched_off", {"*"}}};
+    desk.ask({"PUT", "/api/v1/show?wait_ms=0", {}, api::text_of(apply)});
+    stand.play(10);
+    CORVANE_ASSERT(show::from_document(stand.desk().show()->document).has_value());
+  }
+  desk.tick();
+  desk.ask({"GET", "/api/v1/export"});
+  stand.play_out();
+}
+
+Inputs applies() {
+  const std::string same = show::to_toml(recording().show);
+  const std::string more = same + R"(
+    [[switch]]
+    name = "far"
+    uplink = "edge"
+    ptp = "transparent"
+    [[device]]
+    name = "fill"
+    kind = "amplifier"
+    switch = "far")";
+  std::string moved = more;
+  moved.replace(moved.rfind("\"edge\""), 6, "\"core\"");
+  return {blob_of(same), joined({blob_of(more), blob_of(moved)}), joined({blob_of(more), blob_of(same)})};
+}
+
 std::string foreign_sdp() {
   media::Stream stream = recording().show.streams.front().media;
   for (const Leg leg : kLegs) stream.flows[leg].group.address.bits += 1000;
@@ -57,6 +90,14 @@ Inputs api_requests() {
       joined({save, blob_of("POST /api/v1/scenes/encore/recall\n{\"id\": \"d\"}"), blob_of("GET /api/v1/requests/d")}),
       joined({save, blob_of("GET /api/v1/scenes/encore"), blob_of("DELETE /api/v1/scenes/encore")}),
       blob_of("GET /api/v1/log?after=0&limit=5&receiver=amp&last=2"),
+      blob_of("POST /api/v1/show/diff\n" + Json{{"text", show::to_toml(recording().show)}}.dump()),
+      blob_of("PUT /api/v1/show?wait_ms=0\n" +
+              Json{{"id", "e"}, {"text", show::to_toml(recording().show)}, {"if_version", 1}}.dump()),
+      blob_of("POST /api/v1/boxes/spare/adopt\n{\"id\": \"f\", \"switch\": \"edge\"}"),
+      blob_of("POST /api/v1/boxes/spare/replace\n{\"id\": \"g\", \"node\": \"amp\"}"),
+      blob_of("POST /api/v1/orders\n{\"id\": \"h\", \"order\": \"accept-cable\", \"node\": \"amp\", \"port\": 1}"),
+      joined({blob_of(patch + R"({"id": "i", "at": "2027-07-11T21:30:00Z", "edits": [{)" + add + "}]}"),
+              blob_of("DELETE /api/v1/armed/i?wait_ms=0\n{\"id\": \"j\"}")}),
       blob_of("POST /api/v1/faults\n{\"event\": [\"cut\"]}")};
   Stand stand("controller");
   for (const std::string& page : FrontDesk(stand).pages(false)) seeds.push_back(blob_of("GET " + page));
@@ -101,6 +142,7 @@ Inputs nmos_requests() {
 }
 
 const Enlist our_own("api", {feed_requests, api_requests});
+const Enlist shows("applies", {feed_applies, applies});
 const Enlist nmos("nmos", {feed_requests, nmos_requests});
 
 }  // namespace
