@@ -49,3 +49,8 @@ def test_the_package_has_it_all_and_depends_on_every_library_that_it_links(tmp_p
     for library in re.findall(r"NEEDED +(\S+)", run("objdump", "-p", CORVANE)):
         owners = re.findall(r"^([^: ]+):", run("dpkg-query", "--search", "*/" + library), re.M)
         assert any(owner in depends for owner in owners), f"{library} is from {owners}"
+
+
+def test_the_program_is_hardened():
+    facts = run("readelf", "--wide", "--dynamic", "--program-headers", "--dyn-syms", CORVANE)
+    assert [mark for mark in ("GNU_RELRO", "BIND_NOW", "__stack_chk_fail", "__memcpy_chk") if mark not in facts] == []
