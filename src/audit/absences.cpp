@@ -4,6 +4,7 @@
 
 #include "audit/first_files.hpp"
 #include "audit/limits.hpp"
+#include "audit/outages.hpp"
 #include "audit/passage.hpp"
 
 namespace corvane::audit {
@@ -59,7 +60,10 @@ std::set<NameKey> versions_after_a_loss(const Hearing& hearing, const Request& a
   }
   // An apply that was never answered may also have gone with a controller that died before it was saved.
   const auto was_lost = [&](const Request* earlier) {
-    return earlier->closed == TrueTime::never() && earlier->accepted >= settled && earlier->accepted < apply.accepted;
+    const Span since = between(earlier->accepted, apply.accepted);
+    const auto was_out = [&](NodeId controller) { return intersects(outages_of(hearing, controller), since); };
+    return earlier->closed == TrueTime::never() && earlier->accepted >= settled && earlier->accepted < apply.accepted &&
+           (controllers_of(hearing.show).size() > 1 || std::ranges::any_of(controllers_of(hearing.show), was_out));
   };
   if (std::ranges::none_of(store_losses(hearing), [&](TrueTime loss) { return loss <= apply.accepted; }) &&
       std::ranges::none_of(hearing.requests.applies(), was_lost))

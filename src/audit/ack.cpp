@@ -6,6 +6,7 @@
 #include "audit/limits.hpp"
 #include "audit/outages.hpp"
 #include "audit/passage.hpp"
+#include "audit/turns.hpp"
 #include "audit/words.hpp"
 
 namespace corvane::audit {
@@ -40,6 +41,8 @@ class Claim {
         complain(fmt::format("{} had not begun on output {}", stream, feed.first + 1));
       if (std::ranges::none_of(forms, [&](const Feed& it) { return could_carry(it.stream); }))
         complain(stream + " could not reach it on both networks at once");
+      else if (is_new(feed) && !could_join())
+        complain("it could not have joined " + stream + " on both networks");
     }
     if (step_.came_early) judge_early_switch();
     if (!adds && !could_leave()) complain("its removal could not reach both networks at once");
@@ -71,6 +74,8 @@ class Claim {
     return std::ranges::any_of(rack_.intent.steps(), [&](const Step& other) {
       return other.request && other.request != &request_ && other.may >= step_.may && other.may <= request_.closed &&
              (request_.head.ahead || other.request->head.ahead) &&
+             !comes_before(hearing_, rack_.node, request_, *other.request) &&
+             !(&other < &step_ && comes_before(hearing_, rack_.node, *other.request, request_)) &&
              (other.touched.empty() || intersects(other.touched, feed.outputs()));
     });
   }
@@ -116,6 +121,24 @@ class Claim {
       whole -= blocked(hearing_, path, video ? wire::Traffic::video : wire::Traffic::audio);
     }
     return !whole.empty();
+  }
+
+  /// Whether nothing can have made the receiver join the feed's stream before this request.
+  bool is_new(const Feed& feed) const {
+    const auto has_it = [&](const auto& it) { return hearing_.versions.original_of(it.stream) == feed.stream; };
+    const auto asks_for_it = [&](const Request& other) {
+      return other.accepted < request_.first_asked && other.edits.contains(rack_.node) &&
+             std::ranges::any_of(other.edits.at(rack_.node), has_it);
+    };
+    return !media::is_foreign(feed.stream) && std::ranges::none_of(hearing_.requests.all(), asks_for_it) &&
+           std::ranges::none_of(rack_.intent.stale_at(request_.first_asked - 1ns).feeds, has_it);
+  }
+
+  /// A switch sends a stream only to a port that has asked for it.
+  bool could_join() const {
+    return std::ranges::none_of(hearing_.show.nodes[rack_.node].ports, [&](LinkId cable) {
+      return contains(blocked(hearing_, {{cable, show::Direction::up}}, wire::Traffic::control), wait());
+    });
   }
 
   bool could_leave() const {
@@ -191,16 +214,6 @@ class Claim {
   const Request& request_;
 };
 
-/// A last word stands, unless the store that held it came back old or empty.
-void judge_change_of_mind(Hearing& hearing, const Request& request) {
-  if (!request.given_up) return;
-  const auto explains = [&](TrueTime loss) { return loss >= *request.given_up && loss <= request.closed; };
-  if (std::ranges::any_of(store_losses(hearing), explains)) return;
-  hearing.report[Promise::ack].add(
-      {request.closed, "the crew",
-       fmt::format("was told that request {} had failed, and then that it was acknowledged", request.reply.order)});
-}
-
 /// Whether some device's time was well `earlier` than `offset`, or else well later, at `at` or shortly before. A
 /// controller may have taken that time.
 bool has_another_time(const Hearing& hearing, Duration offset, bool earlier, TrueTime at) {
@@ -263,7 +276,6 @@ void judge_answers(Hearing& hearing) {
   for (const Request& request : hearing.requests.all()) {
     pending[request.head.request] = hearing.requests.is_pending(request);
     if (!request.is_acknowledged()) continue;
-    judge_change_of_mind(hearing, request);
     const Duration held = std::max(request.head.ahead.value_or(0ns), 0ns);
     waits.try_emplace(request.head.request, std::max(request.closed - request.first_asked - held, 0ns));
   }

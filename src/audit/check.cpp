@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "audit/absences.hpp"
+#include "audit/names.hpp"
 #include "audit/outside_faults.hpp"
 #include "audit/panel.hpp"
 #include "audit/passage.hpp"
@@ -103,6 +104,16 @@ void read_requests(const Dossier& dossier, Hearing& hearing) {
   hearing.requests.hear_all(std::move(records));
 }
 
+void read_show_times(const Dossier& dossier, Hearing& hearing) {
+  if (std::ranges::none_of(hearing.requests.all(), [](const Request& it) { return it.head.ahead.has_value(); })) return;
+  for (NodeId node = 0; node < hearing.node_count(); ++node) {
+    if (!hearing.is_device(node)) continue;
+    for (evidence::FileReader& file : dossier.files_of(hearing.show.nodes[node], node)) {
+      while (const auto record = file.next_before(TrueTime::never())) hearing.show_times.hear(node, *record);
+    }
+  }
+}
+
 void hear_nodes(const Dossier& dossier, Hearing& hearing) {
   std::vector<std::vector<evidence::FileReader>> readers;
   for (NodeId id = 0; id < hearing.node_count(); ++id) readers.push_back(dossier.files_of(hearing.show.nodes[id], id));
@@ -146,7 +157,9 @@ Result<Report> check(const Folders& runs, const std::filesystem::path& outside_f
   }
   for (LostMachine& lost : report.fleet.lost) weigh_lost_evidence(hearing.history, lost);
   read_requests(dossier, hearing);
+  read_show_times(dossier, hearing);
   work_out_absences(hearing);
+  reread_names(hearing);
   hear_nodes(dossier, hearing);
   // Turns take no time in lockstep, so these would flatter.
   if (report.manifest.world == "lockstep") report.media.latency_needed = report.route_ack = std::nullopt;

@@ -69,9 +69,13 @@ Spans Excuses::excused(const Delivery& delivery) {
   const Paths& paths = paths_of(delivery);
   const Duration in_flight =
       media::time_of({delivery.cadence.playout_offset(hearing_.longest_latency()) + 1}) - ShowTime{};
+  // On the wall clock a stalled process may hold a packet for the whole latency, and a picture is sent over a frame.
+  const bool is_prompt = hearing_.report.manifest.world == "sim" && !delivery.cadence.is_video();
+  const Duration crossing =
+      is_prompt ? std::min(in_flight, media::time_of(delivery.cadence.stamp(1)) - ShowTime{} + kCrossing) : in_flight;
   PerLeg<Spans> taken;
   for (const Leg leg : kLegs) {
-    taken[leg] = delivery.stamped_in(paths.legs[leg].outages, in_flight) + harmed_on(paths.legs[leg], delivery);
+    taken[leg] = delivery.stamped_in(paths.legs[leg].outages, crossing) + harmed_on(paths.legs[leg], delivery);
   }
   const NodeId sender = hearing_.show.streams[delivery.stream].sender;
   const Spans unsendable = delivery.stamped_in(hearing_.without_time[sender]) - captured(delivery);
@@ -154,7 +158,7 @@ const Excuses::Paths& Excuses::paths_of(const Delivery& delivery) {
     paths.legs[leg].hops = show::path_between(hearing_.show, sender, delivery.receiver, leg);
     paths.legs[leg].outages = outages_of(hearing_, paths.legs[leg].hops, traffic, joins);
   }
-  paths.end_outages = outages_of(hearing_, sender) + outages_of(hearing_, delivery.receiver);
+  paths.end_outages = hearing_.history.node(sender).not_in_show + outages_of(hearing_, delivery.receiver);
   if (hearing_.not_in_show.contains(delivery.stream)) paths.end_outages += hearing_.not_in_show.at(delivery.stream);
   paths.end_outages += doubtful_name(hearing_, delivery.stream, delivery.receiver);
   return paths;

@@ -59,7 +59,7 @@ class Excuses {
   };
   struct Paths {
     PerLeg<Path> legs;
-    Spans end_outages;  ///< of the sender and the receiver
+    Spans end_outages;  ///< which also take the packets that the receiver has in hand
   };
 
   const Paths& paths_of(const Delivery& delivery);

@@ -13,6 +13,7 @@
 #include "audit/report.hpp"
 #include "audit/requests.hpp"
 #include "audit/sample_track.hpp"
+#include "audit/show_times.hpp"
 #include "audit/show_versions.hpp"
 
 namespace corvane::audit {
@@ -82,6 +83,7 @@ struct Hearing {
   History history;
   Requests requests{report};
   ShowVersions versions{report};
+  ShowTimes show_times;
   std::vector<FirstFile> first_files;
   std::map<NodeId, VersionTimes> running;  ///< of all but controllers. Empty if the run has one show
   std::map<NodeId, Spans> uninformed;  ///< when each of those may go by a file or an old disk, and not by a controller

@@ -5,6 +5,7 @@
 #include "audit/absences.hpp"
 #include "audit/limits.hpp"
 #include "audit/passage.hpp"
+#include "audit/turns.hpp"
 
 namespace corvane::audit {
 namespace {
@@ -77,6 +78,7 @@ Intent::Intent(Hearing& hearing, NodeId receiver) : hearing_(hearing), receiver_
   doubt_unordered();
   mark_withdrawn();
   std::ranges::stable_sort(steps_, {}, &Step::may);
+  let_cues_overtake();
   allow_either_order();
   work_out_stages(std::move(table));
   fit_stages();
@@ -123,6 +125,7 @@ void Intent::list_requests() {
     const bool named = request.edits.contains(receiver_) || request.included.contains(receiver_) ||
                        saves_everyones(hearing_, request, receiver_);
     if (!named && !scenes.contains(head.scene)) continue;
+    if (was_done_before(hearing_, receiver_, request)) continue;
     if (saves) scenes.insert(head.scene);
 
     const auto settled = request.settled.find(receiver_);
@@ -142,8 +145,8 @@ void Intent::list_requests() {
     Step& step = steps_.emplace_back(Step{&request, request.accepted});
     if (head.ahead && !denied) step.may += std::max(*head.ahead - kCueDoubt, 0ns);
     // Show time may jump past a change's time. The judge of `ack` then holds the switch to its receiver's show time.
-    step.came_early =
-        (outcome == Outcome::acknowledged || outcome == Outcome::unprotected) && request.closed < step.may;
+    step.came_early = head.ahead && !denied && (outcome == Outcome::acknowledged || outcome == Outcome::unprotected) &&
+                      request.closed < request.accepted + *head.ahead - kCueDoubt;
     if (step.came_early) step.may = request.accepted;
     // A request leaves out a device that the show no longer has, which plays on until it is told so.
     const bool left_out = elsewhere && contains(hearing_.history.node(receiver_).not_in_show, request.accepted.ns);
@@ -210,13 +213,15 @@ void Intent::doubt_unordered() {
     for (Step& other : steps_) {
       if (&other == &armed || !other.request || other.may > armed.request->closed) continue;
       if (other.may < armed.may) {
-        // A receiver that was away until the armed time takes all that waited in the order of the log.
+        // Where their order is in doubt, a receiver that was away may take all that waited in the order of the log.
         if (armed.request->closed > armed.may && other.may > armed.request->accepted &&
-            other.request->closed > armed.may && edits_relatively(*other.request))
+            other.request->closed > armed.may && edits_relatively(*other.request) &&
+            !comes_before(hearing_, receiver_, *other.request, *armed.request))
           armed_earlier_.emplace(other.request, armed.request);
         continue;
       }
-      if (edits_relatively(*other.request) && armed.request->is_acknowledged())
+      if (edits_relatively(*other.request) && armed.request->is_acknowledged() &&
+          !comes_before(hearing_, receiver_, *armed.request, *other.request))
         edits_near_.insert({other.request, {armed.request, armed.may - 1ns}});
       // A save changes no output, so only the saved scene is in doubt.
       if (other.request->head.deed != Deed::save_live) continue;
@@ -249,6 +254,19 @@ void Intent::mark_withdrawn() {
   }
 }
 
+/// A change that waits for its sample comes after a cue that is accepted meanwhile for an earlier sample.
+void Intent::let_cues_overtake() {
+  for (std::size_t next = 1; next < steps_.size(); ++next) {
+    Step& waiting = steps_[next - 1];
+    Step& cue = steps_[next];
+    if (!waiting.request || is_scheduled(waiting) || !is_scheduled(cue) || cue.withdrawn || waiting.must <= cue.may)
+      continue;
+    if (!comes_before(hearing_, receiver_, *cue.request, *waiting.request)) continue;
+    waiting.may = cue.may;
+    std::swap(waiting, cue);
+  }
+}
+
 /// Neither a request for a given time nor a lost table keeps any order with the requests that are under way then, so
 /// the earlier may also come last. So may one that was queued beside an old table, if that copy of the store returns.
 void Intent::allow_either_order() {
@@ -264,6 +282,7 @@ void Intent::allow_either_order() {
       if (earlier->withdrawn) {
         if (earlier->must > step->may) steps.push_back({request, step->may, earlier->must, true});
       } else if (request->closed > step->may || may_return) {
+        if (step->request && comes_before(hearing_, receiver_, *request, *step->request)) continue;
         steps.push_back({request, step->may});
       }
     }

@@ -75,6 +75,7 @@ class Intent {
   void allow_overtaking(TrueTime loss);
   void doubt_unordered();
   void mark_withdrawn();
+  void let_cues_overtake();
   void allow_either_order();
   void work_out_stages(Table table);
   void fit_stages();

@@ -26,6 +26,9 @@ inline constexpr Duration kMeeting = 2s;  ///< for sound to be aligned, once a s
 /// 500 ppm, less the most by which two oscillators differ.
 inline constexpr double kSlewRate = 460e-6;
 
+/// No time strays from true time faster than this, by its oscillator, heat or its reference.
+inline constexpr double kMostDrift = 100e-6;
+
 /// A sender and a receiver that are further apart than this are on two times.
 inline constexpr Duration kTwoTimes = 250us;
 
@@ -71,6 +74,9 @@ inline constexpr Duration kLongestQueue = 5s;
 /// Once a disk is up to date, and with twice the latency, for the device to join the right streams and switch to them.
 inline constexpr Duration kSwitchOver = 250ms;
 
+/// A receiver knows a retry of any of its last so many requests.
+inline constexpr std::ptrdiff_t kRequestsRemembered = 4096;
+
 /// For one of several controllers to take over from another.
 inline constexpr Duration kTakeOver = 5s;
 
@@ -92,6 +98,9 @@ inline constexpr Duration kLossyRelearning = 3s;
 
 /// A port that has been without carrier for this long may have forgotten its streams.
 inline constexpr Duration kForgetting = 30s;
+
+/// A packet of sound that no fault took has crossed a simulated network this long after its last sample.
+inline constexpr Duration kCrossing = 4ms;
 
 /// After a thaw, for the frames that piled up to drain.
 inline constexpr Duration kBacklog = 50ms;

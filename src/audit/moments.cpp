@@ -55,6 +55,7 @@ Moments::Moments(Hearing& hearing)
       slewed_by_(hearing.node_count()) {
   for (NodeId node = 0; node < hearing.node_count(); ++node) {
     next_thaw_.push_back(thaw_after(hearing.history.node(node).frozen, {}));
+    for (const Span lost : hearing.history.node(node).unwitnessed) evidence_ends_.insert(start_of(lost));
   }
 }
 
@@ -85,6 +86,7 @@ std::optional<Moment> Moments::next(TrueTime limit) {
   if (now_ >= narrow_at_) narrow_slewing();
   if (reach_changed || declarations_.next_change() <= now_) declarations_.update(reach_, now_);
   TrueTime until = std::min({limit, narrow_at_, reach_.next_change(), declarations_.next_change()});
+  if (const auto lost = evidence_ends_.upper_bound(now_); lost != evidence_ends_.end()) until = std::min(until, *lost);
   for (; !sayings_.empty() && sayings_.front().at < until; sayings_.pop_front()) {
     const Saying& saying = sayings_.front();
     const Claim claim = claim_after(saying);
@@ -92,16 +94,41 @@ std::optional<Moment> Moments::next(TrueTime limit) {
       until = saying.at;
       break;
     }
-    // A provisional time that was confirmed just after a repair may be the one that the older clocks must slew to.
-    if (claims_[saying.node].provisional && !claim.provisional) review_at_ = std::min(review_at_, saying.at + 100ms);
-    claims_[saying.node] = claim;
+    note_claim(saying, claim);
     compare_bound(saying);
   }
   return Moment{
       std::exchange(now_, until), until, reach_, declarations_, claims_, reach_changed, calm_since_, slewed_by_};
 }
 
+void Moments::note_claim(const Saying& saying, const Claim& claim) {
+  const Claim before = std::exchange(claims_[saying.node], claim);
+  // A provisional time that was confirmed just after a repair may be the one that the older clocks must slew to.
+  if (before.provisional && !claim.provisional) review_at_ = std::min(review_at_, saying.at + 100ms);
+
+  if (!hearing_.is_device(saying.node) || (before.has_time && !before.provisional) || !claim.has_time) return;
+  time_needed_until_ = saying.at;
+  const SampleTrack& clock = hearing_.sample_clocks[saying.node];
+  const auto life = hearing_.history.node(saying.node).life_at(saying.at);
+  if (const auto offset = life ? clock.count.offset_near(saying.at, *life) : std::nullopt)
+    device_times_.push_back(*offset + clock.renumbering_at(saying.at));
+}
+
+/// A time is founded only for a device that has none. One that no device began on, at a leader that no device has
+/// needed since it was powered up, has been forced on a plant that had its own.
+bool Moments::is_forced(NodeId leader, Duration served) const {
+  const NodeHistory& history = hearing_.history.node(leader);
+  const Duration drift = kTwoTimes + from_seconds(kMostDrift * seconds(now_ - TrueTime{}));
+  return hearing_.show.timing.election == timing::ElectionKind::show &&
+         time_needed_until_ < start_of(history.lives[*history.life_at(now_)]) &&
+         std::ranges::none_of(device_times_, [&](Duration time) { return abs(time - served) <= drift; });
+}
+
 void Moments::change_reach() {
+  for (NodeId node = 0; node < claims_.size(); ++node) {
+    const bool needs_time = !claims_[node].has_time || claims_[node].provisional;
+    if (hearing_.is_device(node) && reach_.has_power(node) && needs_time) time_needed_until_ = now_;
+  }
   reach_.advance();
   if (reach_.was_faulted()) calm_since_ = now_;
   for (NodeId node = 0; node < claims_.size(); ++node) {
@@ -149,8 +176,9 @@ void Moments::narrow_slewing() {
     const auto own = hearing_.clocks[node].offset_at(now_);
     std::optional<Duration> distance;
     for (const auto& [leader, served] : leaders) {
-      if (reach_.possible()[leader] == reach_.possible()[node])
-        distance = std::max(distance.value_or(0ns), abs(own.value_or(served) - served));
+      if (reach_.possible()[leader] != reach_.possible()[node]) continue;
+      const bool is_owed = !hearing_.is_device(node) || !is_forced(leader, served);
+      distance = std::max(distance.value_or(0ns), is_owed ? abs(own.value_or(served) - served) : 0ns);
     }
     if (!distance || slewed_by_[node] <= now_) continue;
     const double slewing = std::min(seconds(*distance) / kSlewRate, seconds(slewed_by_[node] - now_));
@@ -168,7 +196,8 @@ Claim Moments::claim_after(const Saying& saying) const {
     claim.has_time =
         saying.status->reason != timing::Reason::no_show_time || claim.state != timing::LockState::unlocked;
     claim.provisional = saying.status->reason == timing::Reason::provisional_time;
-    claim.grandmaster = saying.status->grandmaster;
+    const auto known = unforeseen_.find(saying.status->grandmaster);
+    claim.grandmaster = known == unforeseen_.end() ? saying.status->grandmaster : evidence::clock_number(known->second);
   }
   return claim;
 }

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "audit/declarations.hpp"
@@ -61,6 +63,8 @@ class Moments {
   void change_reach();
   void allow_for_slewing(bool afresh);
   void narrow_slewing();
+  void note_claim(const Saying& saying, const Claim& claim);
+  bool is_forced(NodeId leader, Duration served) const;
   Claim claim_after(const Saying& saying) const;
   void compare_bound(const Saying& saying);
 
@@ -70,6 +74,10 @@ class Moments {
   std::vector<Claim> claims_;
   std::vector<TrueTime> slewed_by_;
   std::vector<TrueTime> next_thaw_;
+  std::set<TrueTime> evidence_ends_;                    ///< of the nodes whose machine died
+  std::map<timing::ClockIdentity, NodeId> unforeseen_;  ///< grandmasters that lead under a uid which the manifest lacks
+  std::vector<Duration> device_times_;                  ///< each show time that a device has begun on, less true time
+  TrueTime time_needed_until_;                          ///< when a device last had power and no confirmed time
   std::deque<Saying> sayings_;
   bool sorted_ = true;
   TrueTime now_;

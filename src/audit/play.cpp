@@ -1,6 +1,7 @@
 #include "audit/play.hpp"
 
 #include "audit/ack.hpp"
+#include "audit/last_words.hpp"
 #include "audit/limits.hpp"
 #include "audit/outages.hpp"
 #include "base/overloaded.hpp"
@@ -197,7 +198,11 @@ void PlayJudge::finish() {
   for (auto& [key, ledger] : superseded_) close(key, ledger);
   for (auto& [key, patch] : patches_) patch.close();
   judge_silent_routes();
-  for (const auto& [node, rack] : racks_) judge_acknowledgements(hearing_, rack);
+  for (const auto& [node, rack] : racks_) {
+    judge_acknowledgements(hearing_, rack);
+    judge_supersessions(hearing_, rack);
+  }
+  judge_changes_of_mind(hearing_);
   judge_answers(hearing_);
   const evidence::Histogram& ready = books_.ready;
   if (ready.total() == 0) return;

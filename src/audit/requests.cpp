@@ -18,8 +18,12 @@ bool is_one_of(const evidence::Fact& fact) {
 void Requests::hear(const evidence::Record& record) {
   std::visit(Overloaded{[&](const evidence::Requested& head) { asked_ = {.head = head, .accepted = record.at}; },
                         [&](const evidence::Edited& edit) {
-                          if (is_sound(edit)) return asked_.edits[edit.receiver].push_back(edit);
+                          unnamed_ = is_sound(edit) ? std::optional(edit) : std::nullopt;
+                          if (unnamed_) return asked_.edits[edit.receiver].push_back(edit);
                           report_.evidence.add({record.at, "a controller", "took an edit that there cannot be"});
+                        },
+                        [&](const evidence::Named& named) {
+                          if (unnamed_) asked_.named.emplace_back(*std::exchange(unnamed_, {}), named);
                         },
                         [&](const evidence::Included& included) { asked_.included.insert(included.receiver); },
                         [&](const evidence::Replied& reply) { hear(record.at, reply); },
@@ -42,13 +46,14 @@ void Requests::hear(TrueTime at, const evidence::Replied& reply) {
   if (asked_.head.request == reply.request) {
     request = &all_.emplace_back(std::exchange(asked_, {}));
     request->reply = reply;
+    request->first_stamp = reply.stamp;
   }
+  if (reply.outcome != routing::Outcome::pending) last_words_[reply.request].emplace_back(at, reply);
   // A controller that restarts while it saves a refusal gives that later, with no record of the retry.
   if (!request && reply.outcome == routing::Outcome::refused) refused_again_[reply.request] = at;
   if (!request || reply.outcome == routing::Outcome::pending) return;
   // A controller with an older store may end a request a second time. Any acknowledgement that it gives is judged.
   if (at >= request->closed && (request->is_acknowledged() || reply.outcome != routing::Outcome::acknowledged)) return;
-  if (at >= request->closed) request->given_up = request->closed;
   request->closed = at;
   request->reply = reply;
   request->settled.clear();
@@ -62,7 +67,7 @@ bool Requests::is_pending(const Request& request) const {
 
 bool Requests::concerns(const evidence::Record& record) {
   using namespace evidence;
-  return is_one_of<Requested, Edited, Included, Replied, Settled, KeysRetired, Told>(record.fact);
+  return is_one_of<Requested, Edited, Named, Included, Replied, Settled, KeysRetired, Told>(record.fact);
 }
 
 void Requests::hear_all(std::vector<evidence::Record> records) {

@@ -16,16 +16,18 @@ namespace corvane::audit {
 struct Request {
   evidence::Requested head;
   std::map<NodeId, std::vector<evidence::Edited>> edits;
+  std::vector<std::pair<evidence::Edited, evidence::Named>> named;  ///< each edit as the controller read it
   std::set<NodeId> included;
-  TrueTime first_asked;  ///< under this id
+  std::optional<std::int64_t> first_stamp;  ///< in its first reply
+  TrueTime first_asked;                     ///< under this id
   TrueTime accepted;
   TrueTime closed = TrueTime::never();  ///< by its first acknowledgement, or else its first last word
-  std::optional<TrueTime> given_up;     ///< when it was said to have failed, if it was acknowledged after that
   evidence::Replied reply;              ///< that one, or else its first
   std::map<NodeId, evidence::Settled> settled;
 
   bool is_apply() const { return head.deed == evidence::Deed::apply || head.deed == evidence::Deed::apply_removing; }
   bool was_refused() const { return reply.order == 0 || reply.outcome == routing::Outcome::refused; }
+  bool is_retry() const { return first_asked < accepted; }
   bool is_acknowledged() const { return reply.outcome == routing::Outcome::acknowledged; }
 };
 
@@ -41,6 +43,11 @@ class Requests {
 
   /// In the order accepted, with those that were turned away.
   const std::deque<Request>& all() const { return all_; }
+  std::deque<Request>& all() { return all_; }
+
+  /// By id: every reply that was not `pending`, in order of time.
+  using LastWords = std::vector<std::pair<TrueTime, evidence::Replied>>;
+  const std::map<evidence::NameKey, LastWords>& last_words() const { return last_words_; }
 
   /// Those of them that may have changed the show.
   const std::vector<const Request*>& applies() const { return applies_; }
@@ -63,6 +70,8 @@ class Requests {
   std::vector<std::pair<TrueTime, evidence::Told>> told_;
   std::map<std::pair<evidence::NameKey, std::uint64_t>, Request*> by_order_;
   std::map<evidence::NameKey, TrueTime> refused_again_;
+  std::map<evidence::NameKey, LastWords> last_words_;
+  std::optional<evidence::Edited> unnamed_;  ///< the edit that was heard last
   TrueTime keys_retired_ = TrueTime::never();
   Request asked_;                ///< at the door, and not answered yet
   Request* settling_ = nullptr;  ///< whose last word has just been heard

@@ -30,7 +30,8 @@ bool ShowVersions::concerns(const evidence::Record& record) {
   return holds_alternative<ShowNode>(fact) || holds_alternative<ShowStream>(fact) ||
          holds_alternative<ShowRoute>(fact) || holds_alternative<BootsWith>(fact) ||
          holds_alternative<ShowLatency>(fact) || holds_alternative<ShowMistake>(fact) ||
-         holds_alternative<ShowStreamName>(fact) || holds_alternative<ShowForm>(fact);
+         holds_alternative<ShowStreamName>(fact) || holds_alternative<ShowForm>(fact) ||
+         holds_alternative<ShowNodeName>(fact);
 }
 
 void ShowVersions::hear(const evidence::Record& record) {
@@ -38,7 +39,13 @@ void ShowVersions::hear(const evidence::Record& record) {
   const auto is_node = [&](NodeId node) { return node < hardware.nodes.size(); };
   const auto is_stream = [&](StreamId stream) { return stream < hardware.streams.size() || media::is_foreign(stream); };
   const bool sound = std::visit(Overloaded{[&](const evidence::ShowNode& it) {
-                                             if (is_node(it.node)) versions_[it.show].nodes[it.node] = it;
+                                             if (!is_node(it.node)) return false;
+                                             versions_[it.show].nodes[it.node] = it;
+                                             versions_[it.show].node_names[it.node] = it.name;
+                                             return true;
+                                           },
+                                           [&](const evidence::ShowNodeName& it) {
+                                             if (is_node(it.node)) versions_[it.show].node_names[it.node] = it.name;
                                              return is_node(it.node);
                                            },
                                            [&](const evidence::ShowStream& it) {

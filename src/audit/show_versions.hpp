@@ -12,6 +12,7 @@ namespace corvane::audit {
 
 struct ShowVersion {
   std::map<NodeId, evidence::ShowNode> nodes;
+  std::map<NodeId, evidence::NameKey> node_names;
   std::map<StreamId, StreamId> streams;         ///< by original
   std::map<StreamId, evidence::NameKey> names;  ///< likewise
   std::optional<Duration> latency;              ///< unless it is the manifest's

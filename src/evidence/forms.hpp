@@ -53,6 +53,7 @@ inline auto form(routing::TableStatus& r){ return Form("table", r.version, r.con
 inline auto form(Requested& r)           { return Form("request", r.request, r.deed, r.scene, r.emergency, r.ahead); }
 inline auto form(Edited& r)              { return Form("edit", r.verb, r.receiver, r.output, r.channels, r.stream,
                                                        r.first_channel, r.delay_samples); }
+inline auto form(Named& r)               { return Form("named", r.receiver, r.stream); }
 inline auto form(Included& r)            { return Form("include", r.receiver); }
 inline auto form(Replied& r)             { return Form("reply", r.request, r.order, r.outcome, r.refusal, r.stamp); }
 inline auto form(Settled& r)             { return Form("settled", r.receiver, r.outcome, r.late); }
@@ -62,6 +63,7 @@ inline auto form(AcknowledgedRoute& r)   { return Form("acknowledged-route", r.o
                                                        r.delay_samples); }
 inline auto form(AcknowledgedTable& r)   { return Form("acknowledged-table", r.receiver, r.version, r.routes); }
 inline auto form(ShowNode& r)            { return Form("show-node", r.show, r.node, r.name, r.outputs); }
+inline auto form(ShowNodeName& r)        { return Form("show-node-name", r.show, r.node, r.name); }
 inline auto form(ShowStream& r)          { return Form("show-stream", r.show, r.stream, r.original); }
 inline auto form(ShowStreamName& r)      { return Form("show-name", r.show, r.original, r.name); }
 inline auto form(ShowMistake& r)         { return Form("show-mistake", r.show, r.stream); }

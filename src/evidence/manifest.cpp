@@ -93,7 +93,9 @@ void link_up(show::Show& show) {
 
 Result<> save(const Manifest& manifest, const std::filesystem::path& file) {
   std::ofstream out(file);
-  out << nlohmann::json(manifest).dump(1) << std::endl;
+  nlohmann::json stored = manifest;
+  stored["show"]["stock_election"] = manifest.show.timing.election == timing::ElectionKind::stock;
+  out << stored.dump(1) << std::endl;
   if (!out) return fail("cannot write {}", file.string());
   return {};
 }
@@ -106,6 +108,7 @@ Result<Manifest> load_manifest(const std::filesystem::path& file) {
     // Older runs lack this field.
     if (stored.at("measured").is_object()) stored["measured"].emplace("late_changes", nlohmann::json::array());
     auto manifest = stored.get<Manifest>();
+    if (stored.at("show").value("stock_election", false)) manifest.show.timing.election = timing::ElectionKind::stock;
     link_up(manifest.show);
     return manifest;
   } catch (const std::exception& error) {

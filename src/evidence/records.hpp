@@ -194,6 +194,12 @@ struct Edited {
   std::int32_t delay_samples = 0;
 };
 
+/// The names that the client gave in the Edited before it, which holds what the controller took them to mean.
+struct Named {
+  NameKey receiver = 0;
+  NameKey stream = 0;  ///< zero if it names none of the show's
+};
+
 /// A receiver that a scene is saved for by name.
 struct Included {
   NodeId receiver = 0;
@@ -249,6 +255,13 @@ struct ShowNode {
   NodeId node = 0;
   NameKey name = 0;
   std::uint16_t outputs = 0;
+};
+
+/// Of a node whose box has another.
+struct ShowNodeName {
+  NameKey show = 0;
+  NodeId node = 0;
+  NameKey name = 0;
 };
 
 struct ShowStream {
@@ -362,7 +375,7 @@ using Fact =
                  NodeFaultBegan, FaultEnded, Requested, Edited, Included, Replied, Settled, Told, ReadyTally, Described,
                  ShowNode, ShowStream, ShowRoute, BootsWith, SampleClockReading, Renumbered, RouteRenumbered, Obeyed,
                  Answered, AcknowledgedRoute, AcknowledgedTable, KeysRetired, Lost, LatencyChanged, ShowLatency,
-                 ShowMistake, ShowStreamName, ShowForm, Sealed>;
+                 ShowMistake, ShowStreamName, ShowForm, Named, ShowNodeName, Sealed>;
 
 struct Record {
   TrueTime at;

@@ -115,7 +115,8 @@ void Door::record(const routing::Request& request, bool accepted) const {
 }
 
 void Door::record(routing::Edit edit) const {
-  // A retry may be accepted under the names of its first try.
+  const evidence::Named named{key_of(edit.receiver), edit.foreign || edit.stream.empty() ? 0 : key_of(edit.stream)};
+  // A retry may be accepted under the names of its first try. The checker holds any other request to today's.
   const auto renamed_node = std::ranges::find(show_.nodes, edit.receiver, &show::Node::was);
   if (!show::find_node(show_, edit.receiver) && renamed_node != show_.nodes.end()) edit.receiver = renamed_node->name;
   const auto has_the_name = [&](const show::Stream& own) { return !own.removed && own.name == edit.stream; };
@@ -145,6 +146,7 @@ void Door::record(routing::Edit edit) const {
     edited.channels = static_cast<std::uint16_t>(audio ? audio->channels - edit.first_channel : 1);
   }
   write(edited);
+  write(named);
 }
 
 // The newest is not touched, nor is one that is still open.

@@ -46,7 +46,9 @@ std::vector<evidence::Fact> ShowRecords::facts_of(const show::Show& version, evi
   for (const show::Node& node : version.nodes) {
     const std::optional<NodeId> number = box_of(node, version);
     const evidence::NameKey box = key_of(node.box.empty() ? node.name : node.box);
-    if (number && !node.removed) facts.emplace_back(evidence::ShowNode{key, *number, box, node.outputs});
+    if (!number || node.removed) continue;
+    facts.emplace_back(evidence::ShowNode{key, *number, box, node.outputs});
+    if (box != key_of(node.name)) facts.emplace_back(evidence::ShowNodeName{key, *number, key_of(node.name)});
   }
   std::map<Uid, StreamId> originals;
   for (const show::Stream& stream : hardware_.streams) originals.emplace(stream.media.uid, stream.media.id);

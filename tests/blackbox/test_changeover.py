@@ -371,12 +371,12 @@ def test_a_straggler_is_excused_by_a_declared_outage_of_etcd_only_at_that_time(f
         assert "missed the scene's sample" in forged.check(*etcd_was_down(tmp_path, at)).stdout
 
 
-def test_a_change_of_mind_is_excused_only_if_etcd_lost_its_disks_in_between(forged, tmp_path):
+def test_a_change_of_mind_is_not_excused_by_the_loss_of_etcds_disks_alone(forged, tmp_path):
     acknowledged = forged.find("controller", "reply", 7, 8)[-1]
     asked = forged.find("controller", "request", 7, 8)[0][0]
     forged.add("controller", asked + 1, *acknowledged[1:4], "superseded", *acknowledged[5:])
     between = round((asked + acknowledged[0]) / 2 / SECOND, 6)
-    assert "had failed, and then" not in forged.check(*etcd_was_down(tmp_path, between, "older")).stdout
+    assert "had failed, and then" in forged.check(*etcd_was_down(tmp_path, between, "older")).stdout
     assert "had failed, and then" in forged.check(*etcd_was_down(tmp_path, between)).stdout
 
 

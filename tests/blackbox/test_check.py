@@ -122,6 +122,15 @@ def test_the_allowances_after_a_reboot_after_a_thaw_and_at_the_end_are_short(for
     assert_names(forged, play=f"{node} output 1 .*: 1 packet owed")
 
 
+@pytest.mark.parametrize("fault", ['do = "cut", node = "bar-amp", carrier_down = true', 'do = "power-off", role = "sender"'])
+def test_a_packet_that_had_arrived_before_a_fault_is_owed_however_long_the_latency(tmp_path, fault):
+    run = rehearse(tmp_path, CLUB, f'duration = "8s"\nevent = [{{ at = "6s", {fault} }}]', "--sim", "--latency-ms", 100)
+    run.assert_holds("play")
+    forged = Forgery(run, tmp_path)
+    forged.lose("bar-amp", 5.98)
+    assert_names(forged, play="bar-amp output 1 .*: 1 packet owed")
+
+
 def test_muting_is_an_excuse_only_while_unlocked(forged):
     next(node for node in forged.manifest["show"]["nodes"] if node["name"] == "bar-amp")["mute_when_unlocked"] = True
     (forged.out / "evidence" / "manifest.json").write_text(json.dumps(forged.manifest))
@@ -266,6 +275,14 @@ def test_a_device_that_follows_the_dead_grandmaster(forged):
     assert_names(forged, election="camera: did not follow gm-backup")
 
 
+PAIR = """name = "Pair"
+switch = [{ name = "core" }]
+grandmaster = [{ name = "gm", switch = "core", priority1 = 10 }%s]
+controller = [{ name = "control", switch = "core" }]
+device = [{ name = ["amp", "wedge", "fill"], kind = "amplifier", switch = "core" }]
+"""
+
+
 # ---- status and rejoin
 
 
@@ -291,6 +308,20 @@ def test_a_clock_that_has_far_to_slew_excuses_only_itself(tmp_path):
     assert forged.find("bar-amp", "status")[-1][2:4] == ["unlocked", "slewing"]
     forged.say("camera", 26, 32, "unlocked")
     assert_names(forged, status="camera: was not locked")
+
+
+def test_a_time_that_was_founded_for_no_device_gives_none_the_time_to_slew(tmp_path):
+    scenario = """duration = "30s"
+    event = [{ at = "4s", for = "6s", do = "cut", node = ["amp", "wedge"], carrier_down = true },
+             { at = "5s", for = "1s", do = "power-off", node = ["gm", "core-*", "fill"], clock_error = "1s" }]"""
+    run = rehearse(tmp_path, PAIR % "", scenario, "--sim", "--voters", "few")
+    run.assert_holds("status")
+    forged = Forgery(run, tmp_path)
+    assert forged.find("amp", "status")[-1][2:4] == ["unlocked", "slewing"]
+    fill = [node["name"] for node in forged.manifest["show"]["nodes"]].index("fill")
+    forged.remove("conductor", [r for r in forged.find("conductor", "node-fault", 5.5) if r[3] == fill])
+    forged.remove("fill", [r for r in forged.records("fill") if r[0] > 5.5 * SECOND])
+    assert_names(forged, status="amp: was not locked")
 
 
 def test_a_device_that_drops_its_show_time_with_no_power_cut_still_owes_its_sound(tmp_path):

@@ -1,0 +1,93 @@
+#include "audit/names.hpp"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "audit/passage.hpp"
+
+namespace corvane::audit {
+namespace {
+
+using evidence::Edited;
+using evidence::Named;
+using evidence::NameKey;
+
+/// Whether the store is without `apply` at `at`, and some node has lost a disk on which it may have kept the show.
+bool may_be_beyond_recall(const Hearing& hearing, const Request& apply, TrueTime at) {
+  if (!contains(hearing.apply_lost.at(&apply), at.ns)) return false;
+  const auto meanwhile = [&](TrueTime loss) { return apply.accepted <= loss && loss <= at; };
+  for (NodeId node = 0; node < hearing.node_count(); ++node) {
+    const bool keeps_show = hearing.is_device(node) || hearing.is_grandmaster(node);
+    if (keeps_show && std::ranges::any_of(hearing.history.node(node).lost_disks, meanwhile)) return true;
+  }
+  return false;
+}
+
+/// The last version that was acknowledged before the request's first try, and all that have followed, latest last.
+std::vector<NameKey> versions_for(const Hearing& hearing, const Request& request, NodeId receiver) {
+  std::vector<NameKey> versions{evidence::kFirstShow};
+  TrueTime settled;
+  for (const Request* apply : hearing.requests.applies()) {
+    if (apply->accepted > request.accepted) break;
+    if (apply->is_acknowledged() && apply->closed <= request.first_asked &&
+        !may_be_beyond_recall(hearing, *apply, request.accepted)) {
+      versions.clear();
+      settled = apply->accepted;
+    }
+    versions.push_back(apply->head.scene);
+  }
+  for (const FirstFile& file : hearing.first_files) {
+    const bool may_serve = start_of(file.span) <= request.accepted && end_of(file.span) > settled;
+    if (may_serve && !file.holders.contains(receiver)) versions.insert(versions.begin(), file.show);
+  }
+  return versions;
+}
+
+/// Nothing, if `version` lacks one of its names.
+std::optional<Edited> read_by(const ShowVersion& version, Edited edit, const Named& named) {
+  const auto receiver = std::ranges::find_if(version.node_names, [&](auto& it) { return it.second == named.receiver; });
+  if (receiver == version.node_names.end()) return std::nullopt;
+  edit.receiver = receiver->first;
+  if (named.stream == 0) return edit;
+  const auto stream = std::ranges::find_if(version.names, [&](auto& it) { return it.second == named.stream; });
+  if (stream == version.names.end()) return std::nullopt;
+  edit.stream = stream->first;
+  return edit;
+}
+
+std::optional<Edited> meaning_of(const Hearing& hearing, const Request& request, const Edited& edit,
+                                 const Named& named) {
+  std::optional<Edited> meaning;
+  for (const NameKey version : versions_for(hearing, request, edit.receiver)) {
+    const std::optional<Edited> read = read_by(hearing.versions.at(version), edit, named);
+    if (!read) continue;
+    const bool same_stream = hearing.versions.original_of(read->stream) == hearing.versions.original_of(edit.stream);
+    if (read->receiver == edit.receiver && same_stream) return edit;
+    meaning = read;
+  }
+  return meaning;
+}
+
+}  // namespace
+
+void reread_names(Hearing& hearing) {
+  if (hearing.versions.empty()) return;
+  for (Request& request : hearing.requests.all()) {
+    std::map<NodeId, std::vector<Edited>> meant;
+    bool is_misread = false;
+    for (const auto& [edit, named] : request.named) {
+      const std::optional<Edited> meaning = meaning_of(hearing, request, edit, named);
+      if (meaning) meant[meaning->receiver].push_back(*meaning);
+      is_misread |= !meaning || meaning->receiver != edit.receiver || meaning->stream != edit.stream;
+      if (meaning || !request.is_acknowledged()) continue;
+      hearing.report[Promise::ack].add(
+          {request.closed, hearing.name(edit.receiver),
+           fmt::format("request {} was acknowledged under a name that the show no longer had", request.reply.order)});
+    }
+    if (is_misread) request.edits = std::move(meant);
+  }
+}
+
+}  // namespace corvane::audit
