@@ -98,7 +98,8 @@ std::optional<ElectionJudge::Dispute> ElectionJudge::find_dispute(const Moment& 
     for (NodeId node = 0; alone && node < hearing_.node_count(); ++node) {
       const Claim& claim = moment.claims[node];
       if (sound[node] != sound[leader] || !claim.speaks || !claim.has_time) continue;
-      if (claim.grandmaster != evidence::clock_number(leader))
+      if (claim.grandmaster != evidence::clock_number(leader) &&
+          !contains(hearing_.history.node(node).unwitnessed, moment.from.ns))
         return Dispute{node, "did not follow " + hearing_.name(leader)};
     }
   }

@@ -143,7 +143,7 @@ void Intent::list_requests() {
              (other.request->head.request != head.request || streams_of(*other.request) != streams_of(request));
     });
     Step& step = steps_.emplace_back(Step{&request, request.accepted});
-    if (head.ahead && !denied) step.may += std::max(*head.ahead - kCueDoubt, 0ns);
+    if (head.ahead && !denied) step.may = earliest_turn(request);
     // Show time may jump past a change's time. The judge of `ack` then holds the switch to its receiver's show time.
     step.came_early = head.ahead && !denied && (outcome == Outcome::acknowledged || outcome == Outcome::unprotected) &&
                       request.closed < request.accepted + *head.ahead - kCueDoubt;
@@ -153,6 +153,14 @@ void Intent::list_requests() {
     if (!unordered && !left_out && (outcome == Outcome::acknowledged || outcome == Outcome::unprotected))
       step.must = std::max(request.closed, step.may) + 1ms;
   }
+}
+
+/// A request for a given time falls due by the controller's time as it was accepted, or by the receiver's own.
+TrueTime Intent::earliest_turn(const Request& armed) const {
+  const TrueTime expected = armed.accepted + std::max(*armed.head.ahead - kCueDoubt, 0ns);
+  if (!armed.first_stamp) return expected;
+  const TrueTime reached = hearing_.show_times.reached(receiver_, media::time_of({*armed.first_stamp}), armed.accepted);
+  return std::clamp(reached - kCueDoubt, armed.accepted, expected);
 }
 
 Spans Intent::catching_up(const std::vector<TrueTime>& losses) const {

@@ -71,6 +71,7 @@ class Intent {
   };
 
   void list_requests();
+  TrueTime earliest_turn(const Request& armed) const;
   void list_losses();
   void allow_overtaking(TrueTime loss);
   void doubt_unordered();

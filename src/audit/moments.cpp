@@ -89,6 +89,11 @@ std::optional<Moment> Moments::next(TrueTime limit) {
   if (const auto lost = evidence_ends_.upper_bound(now_); lost != evidence_ends_.end()) until = std::min(until, *lost);
   for (; !sayings_.empty() && sayings_.front().at < until; sayings_.pop_front()) {
     const Saying& saying = sayings_.front();
+    // An apply that adds a grandmaster again gives it a new identity, which it names when it follows no port.
+    if (const auto& status = saying.status; status && hearing_.is_grandmaster(saying.node) && !status->source &&
+                                            status->steps_removed == 0 && status->grandmaster != 0 &&
+                                            status->grandmaster - evidence::clock_number(0) >= claims_.size())
+      unforeseen_.emplace(status->grandmaster, saying.node);
     const Claim claim = claim_after(saying);
     if (saying.at > now_ && claim != claims_[saying.node]) {
       until = saying.at;

@@ -283,6 +283,18 @@ device = [{ name = ["amp", "wedge", "fill"], kind = "amplifier", switch = "core"
 """
 
 
+def test_a_grandmaster_that_an_apply_added_again_is_known_by_the_identity_that_it_leads_under(tmp_path):
+    (tmp_path / "alone.toml").write_text(PAIR % "")
+    scenario = """duration = "18s"
+    event = [{ at = "4s", do = "apply-show", file = "alone.toml" }, { at = "7s", do = "apply-show", file = "show.toml" },
+             { at = "12s", do = "power-off", node = "gm" }]"""
+    run = rehearse(tmp_path, PAIR % ', { name = "backup", switch = "core" }', scenario, "--sim")
+    run.assert_holds("election")
+    forged = Forgery(run, tmp_path)
+    forged.say("amp", 12, 18, "holdover", forged.find("backup", "status")[-1][5] + 1)
+    assert "amp: did not follow backup" in forged.check().stdout
+
+
 # ---- status and rejoin
 
 

@@ -100,3 +100,11 @@ def test_one_that_took_over_3_s_of_a_running_node_fails(night):
     run = check(night, sealed_at=DIED - 4)
     assert evidence_lost_s(run) == pytest.approx(4.2, abs=0.01)
     assert run.code == 1 and not run.report["evidence_complete"]
+
+
+@pytest.mark.parametrize("sealed_at, is_late", [(14.5, False), (DIED + 0.2, True)])
+def test_a_device_is_held_to_an_election_only_as_far_as_its_records_go(tmp_path, sealed_at, is_late):
+    scenario = SCENARIO.replace('{ at = "8200ms", for = "8s", do = "freeze", node = "wedge-1" }', '{ at = "13s", do = "power-off", node = "gm-main" }')
+    night = Forgery(rehearse(tmp_path, CLUB, scenario, "--sim", "--latency-ms", 3.5), tmp_path)
+    night.say("bar-amp", 13, 17, "holdover", night.identity("gm-main"))
+    assert ("bar-amp: did not follow" in check(night, sealed_at=sealed_at).stdout) == is_late

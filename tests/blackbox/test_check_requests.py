@@ -91,6 +91,14 @@ def test_a_delay_that_never_comes_though_its_sample_is_after_that_of_a_cue(tmp_p
     assert_names(forged, play="nobody asked for", ack="click had not begun")
 
 
+def test_a_cue_falls_due_by_its_receivers_time_though_no_controller_is_left_to_say_so(tmp_path):
+    forged = night(tmp_path, add(4, "click", ', in = "1h"'), off(5, 60, "control"),
+                   '{ at = "6s", for = "1s", do = "power-off", node = "*", except = "control", clock_error = "2h" }')
+    assert forged.find("amp", "played", 8)[-1][4] == 1
+    forged.find("control", "reply")[0][6] += 2 * 3600 * 48_000
+    assert "nobody asked for" in forged.check().stdout
+
+
 # ---- Retries and last words
 
 

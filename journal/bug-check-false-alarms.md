@@ -1,0 +1,9 @@
+# `corvane check` broke promises on three right nights
+
+| Seen | Cause | Fix | Test, with the violation that it still catches |
+|---|---|---|---|
+| A cue fired as its receivers booted after a blackout: "a route that nobody asked for" | Show time had jumped past the cue. The checker knew that only from an acknowledgement, and the store was lost | A cue may also switch once its receiver's own show time is within 0.5 s of it | `test_a_cue_falls_due_by_its_receivers_time_...`: a cue whose time has not come |
+| A grandmaster that an apply had added again "had not taken over" | It leads under a new identity, which the manifest lacks | An unknown identity is that of the grandmaster which names it while it follows no port | `test_a_grandmaster_that_an_apply_added_again_...`: a device that names any other |
+| 14 devices "did not follow" a new leader, just before their machine died (F30) | They were held to their last word through the records that the death took | They are judged only as far as their records go | `test_a_device_is_held_to_an_election_only_as_far_as_its_records_go`: one that is late within them |
+
+**Cost.** None.
