@@ -11,28 +11,43 @@ import traceback
 from outside.plant import ROOT
 
 from .answers import Answers
+from .clock_night import ClockNight
 from .faults import MIXES
+from .monitoring import Monitoring
 from .native import NativeNight
 from .night import Night
 from .registers import Registers
 from .sound import Sound
 from .timing import judge_timing
 from .truth import Truth
+from .venue import VenueNight
+from .venue_judge import VenueJudge
 
 WORST = ("clock_spread_ns", "echo_ms")
+NIGHTS = {"sqlite": Night, "etcd": Night, "native": NativeNight, "clocks": ClockNight, "clocks-sim": ClockNight,
+          "venue": VenueNight}
 
 
-def judge(folder):
+def judge_rig(folder):
     truth = Truth(folder)
     registers = Registers(truth)
     Sound(truth, registers).judge()
-    Answers(truth, registers).judge()
+    if truth.requests:
+        answers = Answers(truth, registers)
+        answers.judge()
+        Monitoring(truth, answers).judge()
     judge_timing(truth)
-    report = json.loads((folder / "report.json").read_text())
-    theirs = {name: found["first"][0] for name, found in report["violations"].items()}
     truth.figures.update(requests=len(truth.requests), faults=sum(len(each["events"]) for each in truth.episodes),
                          key_changes=len(truth.record["key_changes"]))
+    return truth
+
+
+def judge(folder):
+    truth = VenueJudge(folder).judge() if (folder / "venue.json").exists() else judge_rig(folder)
     truth.figures.update(f"episodes of {each['kind']}" for each in truth.episodes)
+    report = json.loads((folder / "report.json").read_text())
+    theirs = {name: found["first"][0] for name, found in report["violations"].items()
+              if truth.counts(name, found["first"][0]["at_s"])}
     verdict = {"findings": truth.findings, "figures": truth.figures, "check": theirs}
     (folder / "verdict.json").write_text(json.dumps(verdict, indent=1))
     return verdict
@@ -43,10 +58,10 @@ def play(store, mix, seed, asked):
     try:
         if not asked.judge_only:
             shutil.rmtree(folder, ignore_errors=True)
-            (NativeNight if store == "native" else Night)(store, mix, seed, folder).drive()
+            NIGHTS[store](store, mix, seed, folder).drive()
         verdict = judge(folder)
         if not asked.keep and not verdict["check"] and all(limit for _, limit, _ in verdict["findings"]):
-            for bulky in ("listen", "disks", "etcd", "show"):
+            for bulky in ("listen", "disks", "etcd", "show", *folder.glob("life-*")):
                 shutil.rmtree(folder / bulky, ignore_errors=True)
         return folder, verdict
     except Exception:
@@ -59,7 +74,8 @@ def tell(folder, verdict, every):
     for promise, limit, what in verdict["findings"]:
         found[promise, limit].append(what)
     admitted = [f"{promise} by {limit} ({len(cases)})" for (promise, limit), cases in found.items() if limit]
-    print(f"{folder.name}: {verdict['figures'].get('requests')} requests. Admitted: {', '.join(admitted) or 'nothing'}")
+    print(f"{folder.name}: {verdict['figures'].get('requests', 0)} requests, {verdict['figures'].get('faults')} faults."
+          f" Admitted: {', '.join(admitted) or 'nothing'}")
     for (promise, limit), cases in found.items():
         for case in cases[:3] if every or not limit else ():
             print(f"  {promise} {limit or ''}({len(cases)}): {case}"[:1000])
@@ -71,7 +87,7 @@ def tell(folder, verdict, every):
 
 def main():
     parser = argparse.ArgumentParser(prog="promises", description=__doc__)
-    parser.add_argument("store", choices=["sqlite", "etcd", "native", "all"], help="native is on the wall clock")
+    parser.add_argument("store", choices=[*NIGHTS, "all"], help="native and venue are on the wall clock")
     parser.add_argument("mix", nargs="?", choices=MIXES, default="mixed", help="which faults")
     parser.add_argument("seeds", nargs="*", type=int, default=[1, 2, 3, 4])
     parser.add_argument("--out", type=pathlib.Path, default=ROOT / "out/promises")
@@ -83,7 +99,8 @@ def main():
     asked = parser.parse_args()
     kinds = [(asked.store, asked.mix)]
     if asked.store == "all":
-        kinds = [("sqlite", "routes"), ("sqlite", "time"), ("sqlite", "mixed"), ("sqlite", "pairs"), ("etcd", "routes")]
+        kinds = [("sqlite", "routes"), ("sqlite", "time"), ("sqlite", "mixed"), ("sqlite", "pairs"), ("etcd", "routes"),
+                 ("sqlite", "known"), ("clocks", "mixed")]
     nights, totals = collections.Counter(), collections.Counter()
     with concurrent.futures.ProcessPoolExecutor(asked.jobs) as pool:
         for job in [pool.submit(play, *kind, seed, asked) for seed in asked.seeds for kind in kinds]:

@@ -33,7 +33,7 @@ class Answers:
             codes = (EXIT if request["method"] == "command" else HTTP).get(each["reply"].get("outcome"))
             if codes and each["code"] not in codes or each["code"] in (400, 500):
                 truth.breaks("D61", f"{named(request)} has the code {each['code']} for {each['reply']}")
-        if not outcome and request["kind"] != "order":
+        if not outcome and request["kind"] not in ("order", "activation"):
             truth.breaks("D28", f"{named(request)} never ends: {request['replies'][-1]['reply'].get('reason')}")
         later = [each for each in request["replies"] if each["sent"] >= request["answered"] and each["word"] in FINAL]
         for each in [each for each in later if each["word"] != outcome][:1]:
@@ -85,6 +85,12 @@ class Answers:
                 truth.breaks("D19",
                              f"{truth.run.name(n)} obeys {order} {obeyed[order]} times, for {given[order]} orders")
 
+    def lost_while_pending(self, receiver, output, begin, end):
+        """A listing shows what is pending too, and a lost store can still turn that into a refusal."""
+        return [each for each in self.registers.writes[receiver, output, "source"]
+                if each.request.get("outcome") == "refused" and each.request["asked"] <= end and begin <= each.request["answered"]
+                and self.truth.store_lost(each.request["asked"], each.request["answered"])]
+
     def judge_listing(self, read, whole=False):
         """A route that is listed as acknowledged is the live one, and a receiver that has one lacks none."""
         truth, when, listed = self.truth, (read["sent"], read["got"]), {}
@@ -94,7 +100,7 @@ class Answers:
         known = {receiver for (receiver, _), (route, _) in listed.items() if route["standing"] == "acknowledged"}
         for receiver, output in itertools.product(RECEIVERS if whole else sorted(known), range(1, OUTPUTS + 1)):
             route, marks = listed.get((receiver, output), ({"standing": "acknowledged"}, {SILENCE}))
-            writes = self.registers.possible(receiver, output, "source", *when)
+            writes = self.registers.possible(receiver, output, "source", *when) + self.lost_while_pending(receiver, output, *when)
             if (whole or route["standing"] == "acknowledged") and not any(
                     marks & each.values or SILENCE in marks and self.registers.may_be_empty(each, when[1])
                                                                           for each in writes):
@@ -169,7 +175,8 @@ class Answers:
                     self.truth.breaks("D71", f"{path} is {read['reply']} next morning, and was {evening}")
 
     def judge_probes(self):
-        allowed = {"D61": {400}, "D45": {409}, "diff": {200}, "D30": {404, 409, 422}}
+        allowed = {"D61": {400}, "D45": {409}, "diff": {200}, "D30": {404, 409, 422}, "D64": {403, 421},
+                   "D65": {400, 404, 405, 413, 414, 422, 431, 501}}
         for probe in (each for each in self.truth.record["probes"] if each["code"] not in (0, 307, 503)):
             self.truth.figures["probes"] += 1
             if probe["code"] not in allowed[probe["promise"]] and probe["reply"].get("order") != 0:

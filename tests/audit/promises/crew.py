@@ -12,15 +12,22 @@ from outside.plant import corvane
 from .shows import CHANNELS, DELAYS, MICS, MONO, OUTPUTS, RECEIVERS, STEADY, VERSIONS, WEDGES, WIDE
 
 PATIENCE = 30
+HOSTILE = ["[" * 100_000, '{"edits": [' + "{}," * 60_000 + "{}]}", '{"edits": 1e999}', "\0\xff", '{"id": "\\ud800"}',
+           '{"edits": [{"action": "add", "receiver": "amp-1", "stream": "main", "output": 18446744073709551617}]}',
+           '{"text": "a' + ".a" * 50_000 + ' = 1"}', '{"text": "[[device]]\\nname = \\"a{1..999999999}\\""}']
 
 
-def exchange(url, method, path, body=None):
-    """The status and the JSON, or 0 and nothing."""
+def exchange(url, method, path, body=None, headers=None):
+    """The status and the JSON, or 0 and nothing. A body that is a string goes as it is."""
     connection = http.client.HTTPConnection(urllib.parse.urlsplit(url).netloc, timeout=2)
     try:
-        connection.request(method, "/api/v1" + path, None if body is None else json.dumps(body))
+        connection.request(method, "/api/v1" * (not path.startswith("/x-nmos")) + path,
+                           body if body is None or isinstance(body, str) else json.dumps(body), headers or {})
         answer = connection.getresponse()
-        return answer.status, json.loads(answer.read())
+        text = answer.read().decode()
+        reply = json.loads(text) if "json" in answer.headers.get("content-type", "") else {"text": text}
+        reply = reply if isinstance(reply, dict) else {"list": reply}
+        return answer.status, reply | {"request": name for name in answer.headers.get_all("Corvane-Request", [])}
     except (OSError, http.client.HTTPException):
         return 0, {}
     finally:
@@ -35,14 +42,14 @@ class Crew:
     def jobs(self):
         patchers = [lambda n=n: self.patch(n) for n in range(3)]
         return [*patchers, self.arm_patches, self.use_scenes, self.edit_show, self.send_late_copies, self.give_orders,
-                self.change_keys, self.probe, self.watch]
+                self.change_keys, self.probe, self.activate, self.watch]
 
-    def http(self, method, path, body=None):
+    def http(self, method, path, body=None, headers=None):
         """Starts at any controller, so that one that was deposed or paused is asked too."""
         urls, found = self.night.urls, (0, {})
         first = time.monotonic_ns() // 1000 % len(urls)
         for url in urls[first:] + urls[:first]:
-            status, reply = exchange(url, method, path, body)
+            status, reply = exchange(url, method, path, body, headers)
             if status not in (0, 307, 503) and reply.get("verdict") != "unknown":
                 return status, reply
             found = (status, reply) if status else found
@@ -54,6 +61,9 @@ class Crew:
             done = corvane(*entry["path"], "--id", entry["id"], "--wait", 0.4, "--json",
                            "--controller", ",".join(self.night.urls))
             code, reply = done.returncode, json.loads(done.stdout) if done.stdout.strip() else {"error": done.stderr}
+        elif entry["kind"] == "activation":
+            code, reply = self.http("GET", entry["path"])
+            code, reply = (code, reply) if code != 404 else (0, {})  # A lost store has forgotten it.
         else:
             wait = "?wait_ms=200" * (entry["path"] != "/orders")
             code, reply = self.http(entry["method"], entry["path"] + wait, entry["body"] | {"id": entry["id"]})
@@ -201,6 +211,25 @@ class Crew:
                     self.attempt(rng.choice(pool))
             self.night.sleep(0.2)
 
+    def activate(self):
+        """Patches by NMOS, which gives no id to send again. The request that it makes is followed to its end."""
+        rng, connection = self.night.rng("activations"), "/x-nmos/connection/v1.1/single"
+        while self.night.nmos and self.night.working():
+            self.night.sleep(rng.uniform(2, 5))
+            edit = {"action": "add", **self.route(rng, rng.choice(WEDGES), WIDE[0], rng.choice(sorted(MICS)), CHANNELS)}
+            ids = {each["label"]: each["id"] for kind in ("senders", "receivers")
+                   for each in self.http("GET", f"/x-nmos/node/v1.3/{kind}")[1].get("list", [])}
+            asked, receiver = time.monotonic(), ids.get(f"{edit['receiver']}:{edit['output']}")
+            code, sdp = self.http("GET", f"{connection}/senders/{ids.get(edit['stream'])}/transportfile")
+            if code != 200 or not receiver:
+                continue
+            body = {"master_enable": True, "activation": {"mode": "activate_immediate"},
+                    "transport_file": {"type": "application/sdp", "data": sdp["text"]}}
+            code, reply = exchange(rng.choice(self.night.urls), "PATCH", f"{connection}/receivers/{receiver}/staged", body)
+            if "request" in reply or code in (0, 500):
+                name = reply.get("request", "unknown")
+                self.ask("activation", "GET", f"/requests/{name}", {}, [edit], 2, known_as=name, asked=asked)
+
     def order(self, order, node=None):
         return self.ask("order", "POST", "/orders", {"order": order} | ({"node": node} if node else {}), patience=0)
 
@@ -222,13 +251,16 @@ class Crew:
         """Requests that must change nothing. One that did would be heard on a steady output."""
         rng, draft = self.night.rng("probes"), self.shows.file("draft").read_text().replace("wav =", "channels = 4\n#")
         while self.night.working():
-            self.night.sleep(rng.uniform(1, 3))
+            self.night.sleep(rng.uniform(0.5, 1.5))
             edits = [{"action": "add", **self.route(rng, "amp-1", 1, "mic-1")}]
             used = [each["id"] for each in self.record["requests"]
                     if each["kind"] == "patch" and each["outcome"] == "acknowledged" and each["edits"][0]["receiver"]
                     .startswith("amp-1")]
             probes = [("D61", "POST", "/routes", {"edits": edits, "togther": True}),
                       ("D45", "PUT", "/show", {"text": draft, "if_version": 12345, "may_remove": ["*"]}),
+                      ("D64", "POST", "/routes", {"edits": edits}, {"Host": "show.example"}),
+                      ("D64", "POST", "/routes", {"edits": edits}, {"Origin": "http://show.example"}),
+                      *[("D65", *rng.choice([("POST", "/routes"), ("POST", "/show/diff")]), rng.choice(HOSTILE))] * 2,
                       ("diff", "POST", "/show/diff", {"text": draft})]
             probes += [("D30", "POST", "/routes",
                         {"id": rng.choice(used), "edits": [edits[0] | {"output": 99}]})] if used else []
@@ -242,8 +274,10 @@ class Crew:
         return {"path": path, "sent": sent, "got": time.monotonic(), "code": status, "reply": reply}
 
     def watch(self):
+        larger = itertools.cycle(["/status", "/export"])
         while not self.night.over:
-            self.record["reads"] += [self.read(path) for path in ("/health", "/routes", "/show", "/scenes")]
+            paths = ["/health", "/routes", "/show", "/scenes", "/armed", next(larger)]
+            self.record["reads"] += [self.read(path) for path in paths]
             self.night.sleep(0.3)
 
     def close(self):

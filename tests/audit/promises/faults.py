@@ -1,7 +1,7 @@
 """Episodes of overlapping faults, with calm between. No episode takes both copies of anything that was acknowledged."""
 import time
 
-from .shows import VERSIONS, WITNESS, ZONES
+from .shows import VERSIONS, WITNESS, ZONES, first_name
 
 DEVICES = list(ZONES)
 MIXES = {
@@ -10,6 +10,8 @@ MIXES = {
     "mixed": ["store", "store", "devices", "devices", "network", "split", "blackout", "survivors", "leader",
               "asymmetry", "declare_off"],
     "pairs": ["blackout_and_store", "blackout_and_disks", "split_and_store", "split_and_disks", "leader_and_store"],
+    "known": ["missed_edit", "missed_edit", "keepers_away", "amid_request", "amid_request", "amid_request", "last_moment",
+              "tidied_file", "tidied_file", "store_twice"],
     "calm": ["network"],
 }
 
@@ -104,6 +106,7 @@ class Faults:
     def replace(self, device):
         self.wait(1.2)
         self.episode["spare"] = device
+        self.night.record["reads"].append(self.crew.read("/boxes"))
         for turn in range(30):  # An apply that waits for this very device may have renamed it.
             names = self.night.shows.names[min(self.crew.version + turn % 2, VERSIONS - 1)]
             words = ["box", "replace", names[device], f"spare-{self.spares}"]
@@ -208,6 +211,69 @@ class Faults:
         self.crew.order("declare-off", "gm-2")
         self.wait(self.rng.uniform(2.5, 4))
         self.fault("cut", 5, link="far-{red,blue}.up")
+
+    def lose_store(self):
+        disk = self.episode["store"] = self.rng.choice(["older", "empty", "empty"])
+        if self.night.etcd:
+            self.night.restore_etcd(disk)
+        for name in self.night.shows.controllers:
+            self.fault("power-off", 0.3, node=name, show=self.other_file(), disk="kept" if self.night.etcd else disk)
+
+    def unheard(self, nodes, lasts):
+        self.fault("cut", lasts, node="{" + ",".join(nodes) + "}" if len(nodes) > 1 else nodes[0], traffic="control")
+
+    def await_request(self, wanted):
+        """The next request that is `wanted`, if one comes within 4 s."""
+        requests, first, until = self.night.record["requests"], len(self.night.record["requests"]), self.night.now + 4
+        while self.night.now < until and not self.night.over:
+            if found := next(filter(wanted, requests[first:]), None):
+                return found
+            time.sleep(0.002)
+        return None
+
+    def missed_edit(self):
+        """Most nodes miss an apply. The store is then lost, and for a while only they can be heard."""
+        nodes = self.rng.sample([*DEVICES, "gm-1", "gm-2"], 9)
+        most = self.rng.randint(5, 7)
+        self.unheard(nodes[:most], 4)
+        self.night.sleep(3.8)
+        self.unheard(nodes[most:], self.rng.uniform(3, 8))
+        self.lose_store()
+
+    def keepers_away(self):
+        """The store is lost while most devices, which remember the requests, cannot be heard."""
+        self.await_request(lambda each: each["kind"] == "recall" and each["outcome"])
+        self.unheard(self.rng.sample(DEVICES, self.rng.randint(4, 6)), self.rng.uniform(3, 8))
+        self.lose_store()
+
+    def amid_request(self):
+        leader = self.crew.http("GET", "/health")[1].get("controller", {}).get("name", self.night.shows.controllers[0])
+        kinds = self.rng.choice([["recall"], ["recall"], ["apply"], ["withdraw", "armed"]])
+        self.await_request(lambda each: each["kind"] in kinds)
+        time.sleep(self.rng.choice([0, 0.01, 0.03, 0.1]))
+        if self.rng.random() < 0.3:
+            self.lose_store()
+        else:
+            self.fault(self.rng.choice(["power-off", "power-off", "freeze"]), self.lasts(), node=leader)
+
+    def last_moment(self):
+        """A receiver loses power as its patch is acknowledged, and then the store is lost."""
+        if request := self.await_request(lambda each: each["edits"] and each["outcome"] == "acknowledged"):
+            self.fault("power-off", self.lasts(), node=first_name(request["edits"][0]["receiver"]))
+        self.lose_store()
+
+    def tidied_file(self):
+        """Devices have nothing but a file in which a name may have gone to another stream, and no controller."""
+        self.episode["lost"], lasts = self.rng.sample(DEVICES, self.rng.randint(1, 3)), self.lasts() + 3
+        self.unheard(self.night.shows.controllers, lasts)
+        for device in self.episode["lost"]:
+            version = self.rng.randint(1, max(1, self.crew.version))
+            self.fault("power-off", 0.3, node=device, disk="empty", show=self.night.shows.file(f"{version}-tidied"))
+
+    def store_twice(self):
+        self.store()
+        self.night.sleep(self.rng.uniform(1, 3))
+        self.lose_store()
 
     def reconciled(self):
         status = self.crew.http("GET", "/status")[1]

@@ -2,7 +2,9 @@
 import concurrent.futures
 import contextlib
 import json
+import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -13,16 +15,17 @@ from outside.plant import CORVANE, corvane
 
 from .crew import Crew
 from .faults import Faults
-from .shows import RECEIVERS, VERSIONS, Shows
+from .shows import RECEIVERS, Shows
 
 BEGIN, END, LAST_CALM = 3, 55, 4
+EARLIER = os.environ.get("CORVANE_EARLIER")  # A build that each node runs until its first restart.
 
 
 @contextlib.contextmanager
-def launched(words, log):
+def launched(words, log, program=CORVANE):
     """In a session of its own, so that a terminal's hang-up reaches no frozen node."""
     with open(log, "w") as errors:
-        launcher = subprocess.Popen([CORVANE, *map(str, words)], stdout=subprocess.PIPE, stderr=errors, text=True,
+        launcher = subprocess.Popen([program, *map(str, words)], stdout=subprocess.PIPE, stderr=errors, text=True,
                                     start_new_session=True)
     try:
         yield launcher
@@ -36,20 +39,20 @@ class Night:
 
     def __init__(self, store, mix, seed, folder):
         self.store, self.mix, self.seed, self.folder, self.now, self.over = store, mix, seed, folder, 0, False
-        self.edits, self.etcd = seed % 4 != 0, None
+        self.edits, self.etcd, self.nmos = seed % 4 != 0 or mix == "known", None, store != "native" and seed % 2 == 0
         self.key, self.changes_keys = folder / "show.key" if seed % 2 else None, bool(seed % 2)
         self.shows = self.write_shows()
         self.record = {name: [] for name in ("requests", "reads", "episodes", "ticks", "key_changes", "etcd")}
         self.record |= {name: getattr(self.shows, name)
                         for name in ("marks", "senders", "names", "guests", "latencies")}
-        self.record |= {"scenes": {}, "store": store, "muting": self.shows.muting, "probes": []}
+        self.record |= {"scenes": {}, "store": store, "muting": self.shows.muting, "probes": [], "leaks": []}
         self.crew = Crew(self)
 
     def write_shows(self):
         controllers = ["control-1", "control-2"] if self.store == "etcd" else ["control"]
         return Shows(self.folder / "show", self.rng("shows"), controllers, [8, 8, 11] if self.seed % 3 == 0 else [8],
                      "transparent" if self.seed % 7 == 0 else "boundary", self.seed % 4 != 2,
-                     muting="wedge-2" if self.seed % 5 == 0 else None)
+                     muting="wedge-2" if self.seed % 5 == 0 else None, reusing=self.mix == "known")
 
     def rng(self, purpose):
         return random.Random(f"{self.store} {self.mix} {self.seed} {purpose}")
@@ -116,10 +119,11 @@ class Night:
         return words + ["--key", self.key] * bool(self.key)
 
     @contextlib.contextmanager
-    def up(self, options, log):
+    def up(self, options, log, program=CORVANE):
         words = ["up", self.shows.file(0), "--lockstep", "--json", "--disks", self.folder / "disks", *options]
-        words += [f"--also={self.shows.file(version)}" for version in [*range(VERSIONS), "draft"]]
-        with launched(words + (["--store", self.etcd.url] if self.etcd else []), self.folder / log) as launcher:
+        words += [f"--also={self.shows.file(version)}" for version in self.shows.files]
+        words += ["--nmos", "serve"] * self.nmos
+        with launched(words + (["--store", self.etcd.url] if self.etcd else []), self.folder / log, program) as launcher:
             up = json.loads(launcher.stdout.readline())
             self.plant, self.urls = up["plant"], [each["api"] for each in up["controllers"]]
             yield
@@ -131,11 +135,19 @@ class Night:
                 time.sleep(0.3)
             self.record["morning"] = {path: self.crew.read(path) for path in self.record["last"]}
 
+    def find_leaks(self):
+        keys = re.findall("[0-9a-f]{64}", self.key.read_text()) if self.key else []
+        places = {path.name: path.read_bytes() for pattern in ("disks/*.db*", "disks/*.jsonl", "etcd/now/m0/member/wal/*.wal")
+                  for path in self.folder.glob(pattern)} | {"an answer": json.dumps(self.record).encode()}
+        self.record["leaks"] = [name for name, data in places.items() for key in keys
+                                if key.encode() in data or bytes.fromhex(key) in data]
+
     def drive(self):
         self.etcd, faults = Etcd(self.folder / "etcd") if self.store == "etcd" else None, Faults(self, self.mix)
         try:
-            with self.up(self.options(), "up.log"):
+            with self.up(self.options() + ["--upgrade-to", CORVANE] * bool(EARLIER), "up.log", EARLIER or CORVANE):
                 self.work(faults.run)
+            self.find_leaks()
             for log in (self.folder / "disks").glob("*.jsonl"):
                 shutil.copy(log, self.folder)
             if not faults.spares:

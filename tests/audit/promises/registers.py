@@ -3,7 +3,7 @@ import collections
 import dataclasses
 import math
 
-from .shows import AMPS, FILE_OUTPUT, OUTPUTS, RECEIVERS, STEADY, first_name
+from .shows import AMPS, DELAYS, FILE_OUTPUT, OUTPUTS, RECEIVERS, STEADY, first_name
 
 SILENCE = 0
 
@@ -41,6 +41,8 @@ class Registers:
             for receiver, output, field, values in self.effects(request):
                 self.writes[receiver, output, field].append(self.dated(request, receiver, values))
         self.let_armed_swaps_miss()
+        for request in (each for each in truth.requests if each["kind"] == "activation"):
+            self.let_activation_change_nothing(request)
 
     def effects(self, request):
         truth, asked = self.truth, (request["asked"], request["answered"])
@@ -49,6 +51,8 @@ class Registers:
                 place = first_name(edit["receiver"]), edit["output"] + i
                 if edit["action"] != "delay":
                     yield *place, "source", {SILENCE} if edit["action"] == "remove" else truth.meanings(edit, *asked, i)
+                if request["kind"] == "activation":  # It keeps whatever delay its first output had.
+                    yield *place, "delay", set(DELAYS)
                 if "delay_samples" in edit:
                     yield *place, "delay", {edit["delay_samples"]}
         if request["kind"] == "recall" and "save" in request:
@@ -102,6 +106,15 @@ class Registers:
                         self.may_be_empty(each, write.done) for each in
                         self.possible(receiver, output, field, write.earliest - 0.01, write.done)):
                     write.values = write.values | {SILENCE}
+
+    def let_activation_change_nothing(self, request):
+        """An output that has the stream already keeps the channels that the crew gave it."""
+        edit, streams = request["edits"][0], self.truth.streams
+        there = self.possible(first_name(edit["receiver"]), edit["output"], "source", request["asked"], request["answered"])
+        wanted = {streams[mark] for mark in self.truth.meanings(edit, request["asked"], request["answered"])}
+        if any(streams.get(mark) in wanted for each in there if each.request is not request for mark in each.values):
+            for write in (each for writes in self.writes.values() for each in writes if each.request is request):
+                write.sure = math.inf
 
     def may_be_empty(self, write, t):
         """An apply that removes a guest's stream removes its routes."""

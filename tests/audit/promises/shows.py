@@ -20,10 +20,10 @@ def first_name(name):
 class Shows:
     """Things are known here by their first names. `names[version]` gives what each is called in that version."""
 
-    def __init__(self, folder, rng, controllers, latencies, ptp="boundary", surveyed=True, muting=None):
+    def __init__(self, folder, rng, controllers, latencies, ptp="boundary", surveyed=True, muting=None, reusing=False):
         folder.mkdir(parents=True)
         self.folder, self.controllers, self.ptp, self.surveyed = folder, controllers, ptp, surveyed
-        self.muting = muting
+        self.muting, self.reusing, self.files = muting, reusing, [*range(VERSIONS), "draft"]
         self.senders, self.marks, self.names, self.guests, self.latencies = {}, {}, [], [], []
         for stream, sender in {"main": "desk", "side": "box", **MICS}.items():
             self.add_stream(stream, sender)
@@ -37,18 +37,22 @@ class Shows:
             self.latencies.append(latency)
             self.file(version).write_text(self.text(version))
         self.file("draft").write_text(self.text(0, steady={1: "mic-1", 3: "side"}))
+        for version in range(1, VERSIONS) if reusing else ():
+            self.files.append(f"{version}-tidied")
+            self.file(self.files[-1]).write_text(self.text(version, tidied=True))
 
     def edit(self, rng, version, names, guest):
         """Renames a few things, and may change the guest. A new guest may get a name that a microphone gives up."""
         before = dict(names)
-        for thing in rng.sample([*ZONES, "main", "side", *MICS], 2):
+        for thing in rng.sample([*ZONES, *STEADY.values(), *MICS], 2) + rng.sample([*STEADY.values(), *MICS], self.reusing):
             names[thing] = f"{thing}-v{version}"
         if rng.random() < 0.6:
             names.pop(guest, None)
             guest = rng.choice([None] + [f"guest-{version}"] * 3)
             if guest:
                 self.add_stream(guest, rng.choice(SENDERS))
-                given_up = [before[mic] for mic in MICS if before[mic] != names[mic]]
+                givers = [*STEADY.values()] * self.reusing + [*MICS]
+                given_up = [before[each] for each in givers if before[each] != names[each]]
                 names[guest] = given_up[0] if given_up else guest
         return names, guest
 
@@ -59,10 +63,13 @@ class Shows:
     def file(self, version):
         return self.folder / f"v{version}.toml"
 
-    def text(self, version, steady=STEADY):
+    def text(self, version, steady=STEADY, tidied=False):
+        """A file that was `tidied` has lost its streams' `was` and `id` lines."""
         names, before, guest = self.names[version], self.names[max(version - 1, 0)], self.guests[version]
 
         def named(thing):
+            if tidied and thing not in ZONES:
+                return {"name": names[thing]}
             reused = thing == guest != names[thing]
             return {"name": names[thing], "was": before.get(thing, names[thing]) != names[thing] and before[thing],
                     "id": reused and 1000 + self.marks[thing]}

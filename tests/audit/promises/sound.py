@@ -9,7 +9,7 @@ from outside.plant import LOOP
 from outside.run import MS
 
 from .registers import at_receiver
-from .shows import OUTPUTS, RECEIVERS, STEADY
+from .shows import RECEIVERS, STEADY
 from .truth import recently, span
 
 
@@ -186,16 +186,22 @@ class Sound:
         truth, life = self.truth, recording.life
         reported, edge = np.zeros(truth.length,
                                   int), 1 + max(truth.record["latencies"]) - min(truth.record["latencies"])
-        for _, gap_output, _, first, packets, _ in life.said["gap"]:
+        skipped = np.zeros(truth.length, bool)
+        for _, gap_output, _, first, packets, cause in life.said["gap"]:
             if gap_output == output - 1:
                 begin = life.when(first * 48) / MS + truth.record["latencies"][0]
-                reported[max(0, int(np.ceil(begin))):max(0, int(np.ceil(begin + packets)))] += 1
+                during = slice(max(0, int(np.ceil(begin))), max(0, int(np.ceil(begin + packets))))
+                reported[during] += 1
+                skipped[during] |= cause == "realigned"  # A late output skips these packets, which takes no time.
         judged = np.maximum.accumulate(sounding) & (grid < min(life.off / MS - 120 - truth.run.latency / MS,
                                                                truth.end * 1000))
+        for write in self.registers.writes[receiver, output, "source"]:
+            if write.values != {truth.record["marks"][STEADY[output]]}:  # A reused name has put a guest here, which may go.
+                judged &= grid < write.earliest * 1000
         judged &= ~self.without_disk(receiver)[grid]
         truth.figures["gap_ms"] += int((judged & ~sounding).sum())
-        for wrong, what in ((reported[grid] == 0) & ~sounding, "unreported"), (reported[grid] + sounding > 1,
-                                                                               "falsely reported"):
+        for wrong, what in ((reported[grid] == 0) & ~sounding, "unreported"), (
+                reported[grid] + (sounding & ~skipped[grid]) > 1, "falsely reported"):
             if (long := lasted(judged & wrong) > edge).any():
                 truth.breaks("B5",
                              f"{receiver}:{output} has {(judged & wrong).sum()} ms {what}, at {grid[long][0] / 1000}")
@@ -219,8 +225,10 @@ class Sound:
         for output, (one, other) in itertools.product(STEADY, itertools.combinations(RECEIVERS, 2)):
             pair = [truth.run.place[one], truth.run.place[other]]
             error = np.nan_to_num(np.abs(signed(self.places[one, output] - self.places[other, output])))
-            apart, locked = lasted(error > (24 if truth.native else 1)) > 1, (clocks.state[pair] == LOCKED).all(axis=0)
+            apart = lasted(error > (24 if truth.native else 1)) > 1
+            locked = ((clocks.state[pair] == LOCKED) & ~clocks.marked[pair]).all(axis=0)
             joined = lasted(clocks.sound[pair[0]] == clocks.sound[pair[1]]) > 2000
+            apart[truth.at(truth.end):] = False
             truth.figures["echo_ms"] = max(truth.figures["echo_ms"], int(apart.sum()))
             for promise, limit, when in ("B8", None, apart & locked), ("D17", None, apart & joined), ("B8", "L10",
                                                                                                       apart):
@@ -237,7 +245,7 @@ class Sound:
                 self.judge_steps(receiver, recording)
                 if receiver == self.truth.record["muting"]:
                     self.judge_muting(receiver, recording)
-                for output in range(1, OUTPUTS + 1):
+                for output in range(1, recording.sound.shape[1] + 1):
                     self.judge_output(receiver, output, recording)
                 for output in STEADY:
                     self.judge_gaps(receiver, output, recording, *self.on_the_grid(receiver, output, recording))

@@ -5,7 +5,7 @@ import numpy as np
 from outside.clocks import LOCKED, judge_election, judge_rejoin, judge_status, spread
 from outside.run import MS, S
 
-from .truth import span
+from .truth import recently, span
 
 PROMISES = {"election": "B9", "rejoin": "B13", "evidence": "D76"}
 
@@ -57,12 +57,36 @@ def excuse_handovers(truth):
     for life in (life for lives in truth.run.lives.values() for life in lives):
         for t, order in life.said["obeyed"]:
             ordered[span(t / S, t / S + 2)] |= order == "take-over"
-    truth.clocks.forbid = lambda promise, wrong, what: forbid(promise, wrong & ~(ordered & (promise == "election")),
-                                                              what)
+    judged = np.arange(truth.length) < truth.end * 1000
+    truth.clocks.forbid = lambda promise, wrong, what: forbid(
+        promise, wrong & judged & ~(ordered & (promise == "election")), what)
+
+
+def behind_a_faulty_path(truth, n):
+    """When the leader that a device names is joined to it only by a faulty path, and for 10 s afterwards."""
+    clocks, masters = truth.clocks, truth.run.role("grandmaster")
+    return recently(np.any([(clocks.leader[n] == g) & (clocks.sound[g] != clocks.sound[n])
+                            & (clocks.possible[g] == clocks.possible[n]) for g in masters], axis=0), 10)
+
+
+def admit_faulty_paths(truth):
+    """promises.md asks for no lock there, even if a backup and most voters are on the device's own side."""
+    forbid = truth.clocks.forbid
+
+    def forbid_or_admit(promise, wrong, what):
+        if what.endswith("has a sound path and no lock") and wrong.any():
+            admitted = wrong & behind_a_faulty_path(truth, truth.run.place[what.split()[0]])
+            if admitted.any():
+                truth.breaks("D14", f"{what} from {admitted.argmax() / 1000}, as its leader is beyond a faulty one", "L17")
+            wrong = wrong & ~admitted
+        forbid(promise, wrong, what)
+
+    truth.clocks.forbid = forbid_or_admit
 
 
 def judge_timing(truth):
     excuse_handovers(truth)
+    admit_faulty_paths(truth)
     for judge in (judge_locks, judge_bounds, judge_slew):
         judge(truth)
     for judge in (judge_election,) if truth.native else (judge_election, judge_status, judge_rejoin):

@@ -6,7 +6,7 @@ import math
 import numpy as np
 from outside.clocks import UNLOCKED, Clocks, lasted, ticks
 from outside.crew import FINAL
-from outside.run import AUDIO, CONTROL, MS, S, Run
+from outside.run import AUDIO, CONTROL, MS, NEVER, S, TIMING, LinkFault, Run, read_records
 
 from .shows import CHANNELS, ZONES
 
@@ -27,6 +27,7 @@ class Truth:
     def __init__(self, folder):
         self.folder, self.record = folder, json.loads((folder / "clients.json").read_text())
         self.run, self.findings, self.figures = Run(folder), [], collections.Counter()
+        self.add_bad_stamps()
         self.clocks, self.native = Clocks(self.run), self.record["store"] == "native"
         self.length = self.clocks.offset.shape[1]
         self.before, self.after, self.rig = np.array(self.record["ticks"]).T
@@ -42,6 +43,21 @@ class Truth:
     def breaks(self, promise, what, limit=None):
         """With a limit, the documents admit this breach. It is one all the same."""
         self.findings.append(Finding(promise, limit, what))
+
+    def counts(self, promise, t):
+        """`corvane check` can follow only the clocks once a spare has taken a place from another device's cables."""
+        return promise == "time" or not any(each.get("last") and each["begin"] < t for each in self.episodes)
+
+    def add_bad_stamps(self):
+        """The outside audit makes no bad stamps. They count here as jitter on all of that node's links."""
+        lasting = {}
+        for t, word, *f in read_records(self.folder / "evidence/conductor.txt"):
+            if word == "node-fault" and f[2] == "bad-stamps":
+                lasting[f[0], f[1]] = LinkFault(t, NEVER, "-", TIMING, "jitter", f[3:])
+                for link in self.run.nodes[f[1]]["ports"]:
+                    self.run.link_faults[link].append(lasting[f[0], f[1]])
+            for (name, _), fault in lasting.items() if word == "fault-ended" else ():
+                fault.end = min(fault.end, t) if name == f[0] else fault.end
 
     def earliest(self, wall):
         return float(self.rig[max(0, np.searchsorted(self.after, wall) - 1)]) - 0.01
