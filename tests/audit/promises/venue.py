@@ -14,6 +14,7 @@ import sys
 import threading
 import time
 
+from outside.crew import FINAL
 from outside.edited_shows import block
 from outside.plant import CORVANE, corvane, write_counter
 
@@ -22,13 +23,14 @@ from .crew import exchange
 LEGS, LATENCY_MS, LENGTH, API = ("red", "blue"), 400, 60, "http://127.0.0.1:8480"
 SENDERS, AMPS, REMOVED, JACKED = {"main": "desk", "side": "box"}, ["amp-1", "amp-2", "amp-3"], "amp-2", "amp-3"
 MARKS = {"main": 1, "side": 2, "dj": 3, "copy": 11, "forger": 12, "other-dj": 13}
-OUTPUTS = {1: "main", 2: "side", 3: "dj"}
+OUTPUTS, PATCHED = {1: "main", 2: "side", 3: "dj"}, 4
 DEVICES, GRANDMASTERS = [*SENDERS.values(), *AMPS], ["gm-1", "gm-2"]
 SDP = "v=0\no=- 1 0 IN IP4 10.1.0.99\ns=dj\nt=0 0\na=group:DUP red blue\n" + "".join(
     f"m=audio 5004 RTP/AVP 96\nc=IN IP4 239.{69 + net}.0.1/32\na=rtpmap:96 L24/48000/1\na=mid:{leg}\n"
     for net, leg in enumerate(LEGS))
 EPISODES = ["kill", "kill", "pause", "pause", "one_leg", "one_leg", "both_legs", "legs_in_turn", "new_addresses",
-            "copy", "forger", "forger", "other_dj", "dj_restarts", "sound_server", "sound_server", "bridge"]
+            "copy", "forger", "forger", "other_dj", "dj_restarts", "sound_server", "sound_server", "bridge",
+            "full_disk", "full_disk"]
 
 
 def now():
@@ -39,11 +41,17 @@ def sh(command):
     subprocess.run(["sh", "-ec", command], check=True)
 
 
+def enter(host):
+    """Moves this thread alone into a host's network."""
+    with open(f"/run/netns/{host}") as namespace:
+        assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
+
+
 def show_text(main="main", amps=AMPS):
     blocks = [block("switch", name="core", ptp="unaware"), block("controller", name="control", switch="core")]
     blocks += [block("grandmaster", name=name, switch="core") for name in GRANDMASTERS]
     blocks += [block("device", name=name, switch="core", kind="amplifier" if name in AMPS else "console",
-                     outputs=len(OUTPUTS) * (name in AMPS)) for name in [*SENDERS.values(), *amps]]
+                     outputs=PATCHED * (name in AMPS)) for name in [*SENDERS.values(), *amps]]
     blocks += [block("stream", name=name, wav=f"{main if name == 'main' else name}.wav", **{"from": sender})
                for name, sender in SENDERS.items()]
     blocks += [block("route", stream=stream, to=amp, output=output) + f"sdp = {json.dumps(SDP)}\n" * (stream == "dj")
@@ -55,7 +63,7 @@ class Venue:
     def __init__(self, seed):
         self.rng, self.running, self.addresses, self.last_host = random.Random(f"venue {seed}"), {}, {}, 2
         self.record = {"lives": [], "episodes": [], "health": [], "stalls": [], "deaths": [], "dead_servers": [],
-                       "unix_less_raw": time.time() - now()}
+                       "patches": []}
         self.over, self.sockets = False, seed % 3 == 0
 
     def note(self, *words):
@@ -86,6 +94,7 @@ class Venue:
                f"mcast_querier 1; ip link set dev {leg} up")
         for host in [*GRANDMASTERS, *DEVICES, "control", "copy", "forger", "dj", "other-dj"]:
             sh(f"ip netns add {host}; ip -n {host} link set lo up")
+            sh(f"mkdir -p disks/{host}; mount -t tmpfs -o size=16m none disks/{host}")
             for leg in LEGS:
                 self.plug(host, leg)
         for name in ("main", "side", "copy"):
@@ -98,16 +107,16 @@ class Venue:
 
     def spawn(self, host, *words, log=None):
         with open(log or f"{host}.log", "a") as output:
-            enter = ["nsenter", f"--net=/run/netns/{host}"] * (host != "jackd")
-            self.running[host] = subprocess.Popen([*enter, *map(str, words)], stdout=output, stderr=subprocess.STDOUT)
+            inside = ["nsenter", f"--net=/run/netns/{host}"] * (host != "jackd")
+            self.running[host] = subprocess.Popen([*inside, *map(str, words)], stdout=output, stderr=subprocess.STDOUT)
 
     def start(self, host, disk="kept"):
         name, folder = "desk" if host == "copy" else host, pathlib.Path(f"life-{len(self.record['lives'])}-{host}")
         folder.mkdir()
-        for path in pathlib.Path().glob(f"{host}.disk*") if disk == "empty" else ():
+        for path in pathlib.Path("disks", host).iterdir() if disk == "empty" else ():
             path.unlink()
         role = "controller" if name == "control" else "grandmaster" if name in GRANDMASTERS else "device"
-        words = ["--store" if name == "control" else "--disk", f"{host}.disk", "--evidence", folder / "evidence"]
+        words = ["--store" if name == "control" else "--disk", f"disks/{host}/disk", "--evidence", folder / "evidence"]
         words += ["--listen", folder] * (name in AMPS) + ["--jack"] * (name == JACKED)
         words += ["--error-ppm", self.rng.randint(-20, 20), *["--sockets"] * self.sockets] * (name in DEVICES)
         self.record["lives"].append({"host": host, "folder": str(folder), "on": now()})
@@ -266,6 +275,34 @@ class Venue:
         else:
             self.running["jackd"].send_signal(signal.SIGCONT)
 
+    def full_disk(self):
+        """Patches go on meanwhile. One that was acknowledged must outlive a kill."""
+        hosts = self.rng.choice([["control"], ["amp-1"], ["control", "amp-1"]])
+        self.note("full disk", *hosts)
+        for host in hosts:
+            sh(f"cat /dev/zero > disks/{host}/filler 2>/dev/null || true")
+        self.sleep(1, 3)
+        if self.rng.random() < 0.5:
+            self.harms(*hosts)
+            for host in hosts:
+                self.note("kill", host)
+                self.stop(host)
+                self.start(host)
+            self.sleep(1, 3)
+        sh("rm disks/*/filler")
+
+    def patch(self):
+        """One request at a time gives the last output of every amplifier the other stream."""
+        enter("control")
+        while "end" not in self.record:
+            name, stream = f"p{len(self.record['patches'])}", [*SENDERS][len(self.record["patches"]) % 2]
+            edits = [{"action": "add", "stream": stream, "receiver": amp, "output": PATCHED} for amp in AMPS]
+            self.record["patches"].append(patch := {"stream": stream, "asked": now()})
+            while (word := exchange(API, "POST", "/routes?wait_ms=300", {"id": name, "edits": edits})[1].get("outcome")) not in FINAL:
+                time.sleep(0.1)
+            patch |= {"outcome": word, "got": now()}
+            time.sleep(0.7)
+
     def command(self, *words):
         done = subprocess.run(["nsenter", "--net=/run/netns/control", CORVANE, *words, "--json", "--controller", API],
                               capture_output=True)
@@ -277,8 +314,7 @@ class Venue:
         time.sleep(1.5)
 
     def watch(self):
-        with open("/run/netns/control") as namespace:
-            assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
+        enter("control")
         while not self.over:
             sent, (code, reply) = now(), exchange(API, "GET", "/health")
             self.record["health"] += [{"sent": sent, "got": now(), "reply": reply}] * (code == 200)
@@ -297,7 +333,7 @@ class Venue:
         for host in [*GRANDMASTERS, "control", *DEVICES]:
             self.start(host)
         self.guest("dj", "send", MARKS["dj"], 3)
-        for watcher in self.watch, self.witness:
+        for watcher in self.watch, self.witness, self.patch:
             threading.Thread(target=watcher, daemon=True).start()
         time.sleep(8)
         self.groups = next(each["groups"] for each in self.command("stream", "list")["streams"] if each["name"] == "main")
@@ -309,6 +345,7 @@ class Venue:
             time.sleep(4 if self.episode["harmed"] else 2)
         time.sleep(2)
         self.record["end"] = now()
+        time.sleep(1)
         self.remove_an_amplifier()
         self.over = True
         for host in [*AMPS, *SENDERS.values(), "control", *GRANDMASTERS]:

@@ -10,7 +10,7 @@ from outside.plant import LOOP, corvane
 
 from .sound import signed
 from .truth import Finding
-from .venue import AMPS, JACKED, LATENCY_MS, MARKS, OUTPUTS, REMOVED, SENDERS
+from .venue import AMPS, JACKED, LATENCY_MS, MARKS, OUTPUTS, PATCHED, REMOVED, SENDERS
 
 LATENCY, LOST_TO_A_KILL, RECOVERY, PLACE_SLACK = LATENCY_MS / 1000, 1.6, 3.5, 96
 
@@ -33,9 +33,9 @@ class Life:
 
     def __init__(self, folder, life):
         self.host, self.name, self.said = life["host"], life["folder"], read_evidence(folder / life["folder"])
-        stem, width = folder / life["folder"] / life["host"], 3 * len(OUTPUTS)
+        stem, width = folder / life["folder"] / life["host"], 3 * PATCHED
         raw = stem.with_suffix(".wav").read_bytes().partition(b"data")[2][4:] if self.said["played"] else b""
-        raw = np.frombuffer(raw, np.uint8, len(raw) // width * width).reshape(-1, len(OUTPUTS), 3).astype(np.int32)
+        raw = np.frombuffer(raw, np.uint8, len(raw) // width * width).reshape(-1, PATCHED, 3).astype(np.int32)
         self.sound, self.on, self.off = raw[..., 0] | raw[..., 1] << 8 | raw[..., 2] << 16, life["on"], life["off"]
         lines = stem.with_suffix(".csv").read_text().split("\n")[1:-1] if len(raw) else []
         rows = np.array([line.split(",") for line in lines], np.int64).reshape(-1, 2)
@@ -131,6 +131,18 @@ class VenueJudge:
             if begin + 2.5 < read["sent"] and read["got"] < end and read["reply"]["verdict"] == "protected":
                 self.breaks("D55", read["got"], "it is protected with no sound server")
 
+    def judge_patches(self):
+        """From its acknowledgement until the next is asked for, a patch's stream is the only one that is heard."""
+        patches = self.record["patches"]
+        self.figures["requests"] = len(patches)
+        for patch, until in zip(patches, [each["asked"] for each in patches[1:]] + [self.record["end"]]):
+            if patch.get("outcome") != "acknowledged":
+                self.breaks("D28", patch["asked"], f"a patch that nothing overtook ends as {patch.get('outcome')}")
+            for life in self.lives if "got" in patch else ():
+                during = (patch["got"] + LATENCY + 0.01 < life.times) & (life.times < until + LATENCY - 0.15)
+                if wrong := set(life.sound[life.rows[during, 0], PATCHED - 1] // LOOP) - {0, MARKS[patch["stream"]]}:
+                    self.breaks("D21", patch["got"], f"{life.name} plays {wrong} after {patch}")
+
     def judge_removal(self):
         removal, life = self.record["removal"], [each for each in self.lives if each.host == REMOVED][-1]
         if removal.get("outcome") != "acknowledged":
@@ -161,6 +173,7 @@ class VenueJudge:
             self.judge_places(output)
         self.judge_dead_servers()
         self.judge_alarms()
+        self.judge_patches()
         self.judge_removal()
         self.figures["faults"] = sum(event[1] != "mended" for each in self.episodes for event in each["events"])
         checked = corvane("check", self.folder)
