@@ -68,8 +68,8 @@ class Shows:
         names, before, guest = self.names[version], self.names[max(version - 1, 0)], self.guests[version]
 
         def named(thing):
-            if tidied and thing not in ZONES:
-                return {"name": names[thing]}
+            if tidied:
+                return {"name": names[thing], "was": thing in ZONES and thing != names[thing] and thing}
             reused = thing == guest != names[thing]
             return {"name": names[thing], "was": before.get(thing, names[thing]) != names[thing] and before[thing],
                     "id": reused and 1000 + self.marks[thing]}

@@ -178,6 +178,6 @@ class VenueJudge:
         self.figures["faults"] = sum(event[1] != "mended" for each in self.episodes for event in each["events"])
         checked = corvane("check", self.folder)
         if "held" in json.loads((self.folder / "report.json").read_text())["promises"].values() and any(
-                life["killed"] for life in self.record["lives"]):
+                life["killed"] and life["host"] != "copy" for life in self.record["lives"]):
             self.breaks("D90", 0, f"the evidence has holes, and a promise is held: {checked.stdout}")
         return self
