@@ -50,6 +50,7 @@ class OldKeys : public testing::Test {
   }
 
   void send_bulletins(Host& box, Uid as, int count = 10) {
+    claim(box, 0);
     for (int n = 0; n < count; ++n) {
       const Keyring& ring = box.key_store.ring();
       Bulletin bulletin{.life = 1, .sequence = ++sequence};
