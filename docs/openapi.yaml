@@ -401,7 +401,7 @@ components:
         file: *file
         folder: *folder
         may_remove: { type: array, items: *text, description: "The streams and receivers whose routes it may remove, in scenes too; or *" }
-        switched_off: { type: array, items: *text, description: "Receivers that are off, and need not be heard for a change of latency or of the clocks' settings; or *" }
+        switched_off: { type: array, items: *text, description: "Receivers that are off, and need not be heard for a change of latency or of the clocks' settings, nor save the apply; or *" }
         if_version: { type: integer, minimum: 0, description: It is refused unless this version is running }
     Adopt:
       type: object
@@ -636,6 +636,7 @@ components:
       properties:
         name: *text
         version: { type: integer, description: Grows with each apply }
+        confirmed: { type: boolean, description: "False until the leader has heard most nodes, which may have a later version" }
         latency_ms: *number
         devices:
           type: array

@@ -26,5 +26,4 @@ table and archive before it is confirmed: one to nine round trips.
 
 Stores and disks that 1477d47 and d874639 wrote kept every route and scene, also with an older or empty one at either end.
 
-**Open.** If the whole plant restarts as the old disk returns, the two histories are alike in every respect but show
-time. The higher version wins, and the alarm is raised.
+**Since mended.** The whole plant restarts as the old disk returns: see [histories that numbers cannot order](bug-histories-that-numbers-cannot-order.md).

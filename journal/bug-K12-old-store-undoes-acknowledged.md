@@ -23,5 +23,4 @@ records open as they are. A stored show has a new field too.
 removed a route when the receiver returned. They are now dropped with it.
 Test: `ShowEdits.AnApplyThatHasGivenWayDoesNotGoOnToPatchAReceiverThatWasAway`.
 
-**Open.** A part that was already in the store's table is not undone, though its apply is `superseded`. To patch the
-difference between the two files could overwrite the crew's own edits, so that was not tried.
+**Since mended.** A part that was already in the store's table: see [its page](bug-superseded-apply-leaves-its-patch.md).

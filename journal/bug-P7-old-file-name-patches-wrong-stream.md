@@ -26,6 +26,5 @@ patch is `unavailable` if its receiver is in reach, and else waits in an empty s
 are `unavailable` while the first nodes report. Tests: `ShowEdits.NorDoesItWhileThatReceiverIsAllThatItHasHeard`, and the
 two after it.
 
-**Open.** If the sender or most nodes missed the rename too, and no node that has it is heard, the old names still count.
-So they do for a patch that an old store queues. And an empty store that has heard nobody for 5 s lists its file as the show.
-Answering 503 until a node is heard was tried, and undone: a controller could then not compare files before the plant is on.
+**Since mended.** A rename that its sender or most nodes missed, and a patch that an old store queues: see
+[the page on quorums](bug-apply-that-most-nodes-missed.md). What an unheard controller lists has [a page](bug-unheard-controller-lists-an-old-show.md) too.

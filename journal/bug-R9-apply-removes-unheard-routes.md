@@ -19,5 +19,4 @@ removed a stream which it did not know, with its route. Until most nodes are hea
 unheard receiver, unless the store has a show of its own and a spare is waiting.
 Test: `ShowEdits.AStoreThatHasHeardOnlyAFewNodesRemovesNoStreamThatItDoesNotKnow`.
 
-**Open.** An apply can be acknowledged while most nodes are away. If the store is then lost, and hears only those, the next
-apply still undoes it.
+**Since mended.** An apply that most nodes missed, and an old store while a spare waits: see [the page on quorums](bug-apply-that-most-nodes-missed.md).

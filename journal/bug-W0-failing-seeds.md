@@ -5,8 +5,8 @@
 **Fix.** 63 of them now pass. Not each was traced to the change that mended it, and a seed can pass because its night has changed.
 
 **Open.** 555000305 breaks `election`, 102130011 breaks `play`, and 103130398 leaves a request pending. At least one of them passed on a build in between.
-They are listed, with the seeds that have failed since, in four cases of `tests/bugs`:
-`reused-name-plays-the-wrong-stream`, `route-that-nobody-asked-for`, `request-stays-pending` and `rare-nights-lose-sound-or-lock`.
+They are listed, with the seeds that have failed since, in three cases of `tests/bugs`:
+`reused-name-plays-the-wrong-stream`, `request-stays-pending` and `rare-nights-lose-sound-or-lock`.
 Two in the last (382560199, 372360588) are a route that waits 675 ms because an end was renumbered as it started. No fix was tried for these.
 
 **Cost.** None.

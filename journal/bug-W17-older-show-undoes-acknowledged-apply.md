@@ -18,5 +18,4 @@ store's show wins if that apply had no show time or if most nodes run it.
 show that most nodes run also wins, with the alarm, when the log knows nothing of its last apply.
 Test: `ShowEdits.AnApplyThatMostNodesRunOutranksOneOfAnotherHistoryThoughTheStoreIsLostAgain`.
 
-**Open.** If that second empty store fetches the older show first, it takes the nodes with the lower number to be behind,
-and never looks at their copy.
+**Since mended.** The second empty store fetches the older show first: see [histories that numbers cannot order](bug-histories-that-numbers-cannot-order.md).

@@ -53,14 +53,16 @@ void get_keys(Service& service, const Call& call) {
 }
 
 void get_show(Service& service, const Call& call) {
-  const auto answer = [&service, call](routing::ShowVersion version) {
+  const auto answer = [&service, call](std::pair<routing::ShowVersion, Desk::Backing> known) {
+    if (known.second == Desk::Backing::unheard) return Service::refuse_old_show(call);
     Json view = view_of(service.listed);
-    view["version"] = version;
+    view["version"] = known.first;
+    view["confirmed"] = known.second == Desk::Backing::confirmed;
     call.answer(view);
   };
-  if (call.text("unconfirmed") == "true") return answer(service.version);
+  if (call.text("unconfirmed") == "true") return answer({service.version, Desk::Backing::partial});
   service.ask_about_show(
-      call, [](Desk& desk) { return desk.show()->version; }, answer);
+      call, [](Desk& desk) { return std::pair(desk.show()->version, desk.show_backing()); }, answer);
 }
 
 void get_status(Service& service, const Call& call) {

@@ -114,9 +114,7 @@ Action declare_apply(CLI::App& options) {
       .add_option("--remove-routes-of", arguments->may_remove, "The same, but only those of this stream or receiver")
       ->type_name("NAME")
       ->allow_extra_args(false);
-  options
-      .add_option("--switched-off", arguments->switched_off,
-                  "Change the latency without this receiver, which is off; or *")
+  options.add_option("--switched-off", arguments->switched_off, "Do not wait for this node, which is off; or *")
       ->type_name("NAME")
       ->allow_extra_args(false);
   arguments->client.declare_change(options);

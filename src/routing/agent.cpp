@@ -9,6 +9,7 @@ namespace corvane::routing {
 namespace {
 
 constexpr char kTableKey[] = "table";
+constexpr char kLeaderKey[] = "leader";
 constexpr Duration kHealthInterval = 1s;
 /// While it is unconfirmed, or has incidents that no controller has taken.
 constexpr Duration kReminderInterval = 200ms;
@@ -64,6 +65,8 @@ void Agent::on_opened(const Contents& contents) {
     status().device = random_.next() | 1;
     status().confirmed = false;
   }
+  if (const auto leader = contents.find(kLeaderKey); leader != contents.end() && !status().confirmed)
+    status().confirmed_under = saved_leader_ = from_stored<Life>(leader->second).value_or(0);
   archive_.load(contents);
   status().pages = archive_.end();
   disk_ = Disk::open;
@@ -73,6 +76,7 @@ void Agent::on_opened(const Contents& contents) {
 
 void Agent::on_committed() {
   status().synced = *std::exchange(saving_, std::nullopt);
+  saved_leader_ = saving_leader_;
   archive_.end_save();
   status().disk_trouble.clear();
   stirred_ = changed_ = true;
@@ -130,6 +134,7 @@ void Agent::obey(Uid controller, Directive&& directive) {
     hold(std::move(*directive.table));
   }
   if (directive.current == status().table) status().confirmed = true;
+  if (status().confirmed) status().confirmed_under = directive.leader.life;
   logbook_.taken(directive.incidents_taken);
 }
 
@@ -178,11 +183,15 @@ void Agent::mark_table() {
 
 LocalTime Agent::save(LocalTime now) {
   if (std::exchange(save_failed_, false)) save_after_ = now + kSaveRetry;
-  const bool is_saved = status().synced == table_.version && archive_.is_saved();
+  const bool lacks_leader = saved_leader_ != status().confirmed_under;
+  const bool is_saved = status().synced == table_.version && archive_.is_saved() && !lacks_leader;
   if (disk_ != Disk::open || saving_ || is_saved) return LocalTime::never();
   if (save_after_ && now < *save_after_) return *save_after_;
   saving_ = table_.version;
-  Transaction transaction{{kTableKey, to_stored(table_)}};
+  saving_leader_ = status().confirmed_under;
+  Transaction transaction;
+  if (status().synced != table_.version) transaction[kTableKey] = to_stored(table_);
+  if (lacks_leader) transaction[kLeaderKey] = to_stored(saving_leader_);
   archive_.begin_save(transaction);
   outlet_.commit(std::move(transaction));
   return LocalTime::never();

@@ -87,6 +87,8 @@ class Agent {
 
   Disk disk_ = Disk::opening;
   std::optional<Version> saving_;
+  Life saving_leader_ = 0;  ///< of Status::confirmed_under
+  Life saved_leader_ = 0;
   bool save_failed_ = false;
   std::optional<LocalTime> save_after_;
 

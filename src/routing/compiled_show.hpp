@@ -71,6 +71,9 @@ struct ShowCompiler {
   /// The version that follows `current` when `file` is applied. Everything in `current` keeps its position.
   /// If the latency changes, it does so with the version and on the stamp of `when`.
   std::function<Result<CompiledShow>(Bytes current, Bytes file, const media::LatencyChange& when)> revise;
+
+  /// A file for revise(): `current`, with these nodes filled by the boxes that fill them in `other`.
+  std::function<Result<Blob>(Bytes current, Bytes other, const std::vector<Uid>& nodes)> with_boxes{};
 };
 
 }  // namespace corvane::routing

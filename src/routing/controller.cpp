@@ -254,9 +254,10 @@ void Controller::on_fenced() {
 /// A standby knows only its file's show, and an old store may still list a box that was stolen. The wait for a later
 /// show is bounded, since a box that only claims to have one must not prevent the change of keys that shuts it out.
 bool Controller::knows_members() {
-  if (!term_ || !may_have_old_show()) {
+  const bool has_heard_most = term_ && term_->has_heard_most();
+  if (!has_heard_most || !may_have_old_show()) {
     doubting_since_.reset();
-    return term_ != nullptr;
+    return has_heard_most;
   }
   if (!doubting_since_) doubting_since_ = now_();
   return now_() - *doubting_since_ > kLongestDoubt;
@@ -311,6 +312,12 @@ Result<std::vector<Loss>> Controller::losses(const ApplyShow& apply) const {
 }
 
 bool Controller::may_have_old_show() const { return !term_ || term_->may_lack_names(now_()); }
+
+Desk::Backing Controller::show_backing() const {
+  if (term_ && term_->has_heard_most()) return may_have_old_show() ? Backing::partial : Backing::confirmed;
+  const bool is_new_or_heard = term_ && (term_->show_server().is_new_store() || term_->show_server().has_heard_any());
+  return is_new_or_heard ? Backing::partial : Backing::unheard;
+}
 
 std::vector<Stranger> Controller::strangers() const {
   return term_ ? term_->show_server().strangers(now_()) : std::vector<Stranger>{};

@@ -63,6 +63,7 @@ class Controller final : public Desk {
   std::shared_ptr<const StoredShow> show() const override { return stored_; }
   Result<std::vector<Loss>> losses(const ApplyShow& apply) const override;
   bool may_have_old_show() const override;
+  Backing show_backing() const override;
   std::vector<Stranger> strangers() const override;
   std::vector<Trouble> troubles() const override { return troubles_.list(nodes_, now_()); }
   std::vector<ListedDevice> devices() const override;

@@ -167,6 +167,10 @@ class Desk {
   /// Whether the nodes may yet prove show() to be old, as after the loss of the store.
   virtual bool may_have_old_show() const = 0;
 
+  /// How far the nodes bear show() out. `unheard` is for a store that has served a plant, of which no node is heard.
+  enum class Backing : std::uint8_t { unheard, partial, confirmed };
+  virtual Backing show_backing() const = 0;
+
   /// The routes for which an apply would be refused at this moment. It changes nothing.
   virtual Result<std::vector<Loss>> losses(const ApplyShow& apply) const = 0;
 

@@ -18,6 +18,9 @@ constexpr std::size_t kMostAncestors = 16;
 /// Of the receipts that wait for a receiver that is away.
 constexpr std::size_t kMostReceipts = 1000;
 
+/// Of the applies in a row that wait for their acknowledgement. The earliest ones matter most.
+constexpr std::size_t kMostUndos = 8;
+
 constexpr char kOvertaken[] = "a later change overtook it";
 constexpr char kOutOfDate[] = "the controller's store was out of date: check the patch, and edit again";
 
@@ -171,6 +174,30 @@ bool Ledger::keep_only_parts_of(const std::vector<RequestKey>& applies) {
   return dropped > 0;
 }
 
+void Ledger::prepare_undo(RequestKey apply, ShowVersion show) {
+  if (record_.undos.size() == kMostUndos) return;
+  const Table& table = record_.table;
+  Undo& undo = record_.undos.emplace_back(
+      Undo{apply,
+           show,
+           {.receiver = table.receiver, .version = table.version, .feeds = table.feeds, .shares = table.shares}});
+  undo.table.describe_sources(plant_.source_of());
+  touch();
+}
+
+bool Ledger::undo_all_but(const std::vector<RequestKey>& applies) {
+  const auto is_lost = [&](const Undo& it) { return std::ranges::count(applies, it.apply) == 0; };
+  const std::vector<Undo> undos = std::exchange(record_.undos, {});
+  const auto undo = std::ranges::find_if(undos, is_lost);
+  if (undo == undos.end() || record_.table.version == 0) return !undos.empty();
+  const Table before = plant_.refit(undo->table, device_).value_or(undo->table);
+  record_.table.feeds = before.version == 0 ? device_.feeds : before.feeds;
+  record_.table.shares = before.shares;
+  record_.table.describe_sources(plant_.source_of());
+  outrank(id_.version);
+  return true;
+}
+
 void Ledger::abandon(const std::string& reason) {
   // The receiver may be armed for it, or may have carried it out.
   const auto table_may_tell = [&](const Ticket& ticket) { return (ticket.at || ticket.parts > 0) && !device_.removed; };
@@ -227,6 +254,8 @@ bool Ledger::load(Bytes stored) {
 
   record_.queued = std::move(found->queued);
   record_.awaited = std::move(found->awaited);
+  record_.undos = std::move(found->undos);
+  for (const Undo& undo : record_.undos) plant_.learn(undo.table.sources);
   for (Operation& operation : record_.queued) {
     operation.inherited = true;
     plant_.learn(operation.foreign);
@@ -260,7 +289,8 @@ bool Ledger::counts(RequestKey request) const {
 
 /// Show time can go back, so the two are ordered by the requests that each has taken in. Their versions decide only
 /// where those cannot.
-void Ledger::meet(const Table& theirs, const std::vector<Page>& pages) {
+bool Ledger::meet(const Table& theirs, const std::vector<Page>& pages, std::uint64_t confirmed_under,
+                  const LastLeader& last_leader) {
   Archive their_archive(device_.uid);
   their_archive.merge(pages);
   // An archive forgets, so a table that is very far behind looks like a fork.
@@ -277,7 +307,14 @@ void Ledger::meet(const Table& theirs, const std::vector<Page>& pages) {
   // The store's copy may never have been acknowledged, so a tie goes to the device.
   bool theirs_wins = theirs.version >= id_.version;
   if (can_tell && they_have_more != we_have_more) theirs_wins = they_have_more;
-  if (is_fork && in_service_ && !is_adopted_) theirs_wins = false;
+  if (is_fork && in_service_ && !is_adopted_) {
+    theirs_wins = false;
+  } else if (is_fork && can_tell) {
+    // One of the two is from another night, and the other devices' disks tell which. The crew is not kept waiting.
+    if (last_leader.is_open && std::ranges::all_of(record_.queued, &Operation::inherited)) return false;
+    if (last_leader.life != 0 && last_leader.life == confirmed_under) theirs_wins = true;
+    if (last_leader.life != 0 && last_leader.life == record_.in_service_under) theirs_wins = false;
+  }
   if (is_fork && can_tell) set_aside_ = untold_fork_ = theirs_wins ? record_.table : theirs;
 
   archive_.merge(pages);
@@ -288,6 +325,7 @@ void Ledger::meet(const Table& theirs, const std::vector<Page>& pages) {
   held_ = theirs.id();
   if (theirs_wins && theirs.version < ours) outrank(ours);
   if (!theirs_wins && (they_have_more || theirs.version >= ours)) outrank(theirs.version);
+  return true;
 }
 
 /// Numbers the table again, above one of another history. What the device says of that one then proves nothing.
@@ -310,6 +348,9 @@ void Ledger::adopt(const Table& table) {
   is_adopted_ = true;
   hold_fitted(table);
   touch();
+  for (const Undo& undo : std::exchange(record_.undos, {})) {
+    if (!took(undo.apply)) prepare_undo(undo.apply, undo.show);
+  }
   // What took effect only in a history that has been abandoned may be tried again.
   std::erase_if(record_.receipts,
                 [&](const Receipt& it) { return !it.has_failed() && it.parts > 0 && !took(it.request); });
@@ -590,13 +631,28 @@ void Ledger::fold(Table& next, ShowTime device_time, std::optional<ShowTime> acc
       if (awaited.ticket.request == cue.request) awaited.change = cue.change;
     }
   }
+  const std::vector<Cue> cues = record_.undos.empty() ? std::vector<Cue>{} : next.cues;
   next.fold_cues(media::sample_at(device_time), accepted);
+  for (const Cue& cue : cues) {
+    if (!next.cue(cue.request)) keep_in_undos({}, cue.change);
+  }
   for (const RequestKey request : incomplete) {
     if (next.cue(request)) continue;
     supersede([&](const Awaited& awaited) { return awaited.ticket.request == request; });
     Receipt overtaken = receipt(request, next).value_or(Receipt{request});
     overtaken.outcome = Outcome::superseded;
     note(overtaken);
+  }
+}
+
+/// What the crew changes while an apply waits must outlast that apply.
+void Ledger::keep_in_undos(const Operation& operation, const Change& change) {
+  for (Undo& undo : record_.undos) {
+    if (operation.ticket.show >= undo.show) continue;
+    enact(operation, change, undo.table);
+    undo.table.version = std::max<Version>(undo.table.version, 1);
+    undo.table.recent.clear();
+    undo.table.describe_sources(plant_.source_of());
   }
 }
 
@@ -625,6 +681,7 @@ bool Ledger::take(const Operation& operation, Table& next, ShowTime device_time,
   const Change to_prove = with_unproved_changes(*change, operation, next, record_.awaited, playing);
   if (!ticket.at && would_overtake(to_prove, next, device_time, patient)) return false;
   enact(operation, *change, next);
+  if (!ticket.at) keep_in_undos(operation, *change);
   const ShowTime due = std::max(device_time, media::time_of(ticket.at.value_or(media::SampleTime{})));
   record_.awaited.push_back(
       {.ticket = ticket, .change = to_prove, .version = next.version, .held_until = due + kHold, .revision = touch()});
@@ -694,7 +751,8 @@ void Ledger::begin_save(Transaction& transaction, std::uint64_t leader_life) {
   if (in_service_) record_.in_service_under = leader_life;
   if (is_adopted_) record_.in_service_under = 0;
   saving_ = {record_.table, id_, revision_};
-  record_.streams = record_.queued.empty() && record_.awaited.empty() ? 0 : plant_.streams.size();
+  record_.streams =
+      record_.queued.empty() && record_.awaited.empty() && record_.undos.empty() ? 0 : plant_.streams.size();
   record_.fingerprint = plant_.fingerprint(record_.streams);
   transaction[store_key(device_)] = to_stored(record_);
   archive_.begin_save(transaction);

@@ -37,6 +37,19 @@ class Ledger {
  public:
   static constexpr std::string_view kPrefix = "table/";
 
+  /// The routes and scenes as they would be without an apply that may yet give way, and without those after it.
+  struct Undo {
+    RequestKey apply = 0;
+    ShowVersion show = 0;
+    Table table;  ///< of version zero while it is a show file's
+  };
+
+  /// The leader under which most devices' disks were last confirmed.
+  struct LastLeader {
+    std::uint64_t life = 0;  ///< zero if there is none
+    bool is_open = false;    ///< devices that have not been heard could make one so
+  };
+
   struct Record {
     Table table;
     std::vector<Operation> queued;
@@ -46,6 +59,7 @@ class Ledger {
     std::vector<RequestKey> unacknowledged{};  ///< the table's recent requests that were superseded
     std::vector<Receipt> receipts{};           ///< that go into the next version of the table
     std::uint64_t in_service_under = 0;        ///< the life of the last leader that knew the table to be in service
+    std::vector<Undo> undos{};
   };
 
   Ledger(const Plant& plant, const Plant::Device& device);
@@ -64,7 +78,9 @@ class Ledger {
   bool note_earlier_leader(std::uint64_t life);
 
   /// Decides between the ledger's table and the device's, which comes with the whole of the device's archive.
-  void meet(const Table& theirs, const std::vector<Page>& pages);
+  /// Returns false, and does nothing, if that must wait for more devices to be heard.
+  bool meet(const Table& theirs, const std::vector<Page>& pages, std::uint64_t confirmed_under = 0,
+            const LastLeader& last_leader = {0, false});
 
   /// False until the table that meet() chose is in the store. The saved one must not be sent meanwhile.
   bool has_saved_choice() const { return saved(chosen_); }
@@ -82,6 +98,15 @@ class Ledger {
 
   /// Supersedes the queued parts of every apply that is not among `applies`. Returns whether there were any.
   bool keep_only_parts_of(const std::vector<RequestKey>& applies);
+
+  /// Called before an apply changes the table.
+  void prepare_undo(RequestKey apply, ShowVersion show);
+
+  /// Takes back what every apply that is not among `applies` did to the table. Returns whether there was anything.
+  bool undo_all_but(const std::vector<RequestKey>& applies);
+
+  /// The applies can give way no more. Returns whether there is anything to save.
+  bool forget_undos() { return !std::exchange(record_.undos, {}).empty(); }
 
   /// Whether a table has lost routes to a plant that it was not checked against, since the last call.
   bool take_misfit() { return std::exchange(misfit_, false); }
@@ -182,6 +207,7 @@ class Ledger {
   void fold(Table& next, ShowTime device_time, std::optional<ShowTime> accepted);
   bool take(const Operation& operation, Table& next, ShowTime device_time, bool patient,
             const std::function<Result<>(const Change&)>& admit, const Feeds& playing);
+  void keep_in_undos(const Operation& operation, const Change& change);
   void hold(Table table);
   void hold_fitted(const Table& table);
   void abandon(const std::string& reason);

@@ -81,7 +81,8 @@ struct ApplyShow {
   std::string purpose{};
   std::string needs_box{};  ///< unless this is empty, it is refused if no stranger of that name can be heard
 
-  /// Receivers that the crew knows to be off, or kEverything. A change of latency does not need them to be heard.
+  /// Receivers that the crew knows to be off, or kEverything. A change of latency does not need them to be heard,
+  /// and no apply waits for them to save it.
   std::vector<std::string> switched_off{};
 };
 

@@ -63,7 +63,9 @@ CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, has_refer
                replacement, replaced_seats, has_devices, pledgers, stamp_noise, profile);
 CORVANE_FIELDS(ShowId, uid, version, digest);
 CORVANE_FIELDS(AppliedPart, receiver, operation);
-CORVANE_FIELDS(StoredShow, uid, version, document, recent, parts, acknowledged, builds_on);
+CORVANE_FIELDS(Quorum, nodes, needed);
+CORVANE_FIELDS(StoredShow, uid, version, document, recent, parts, acknowledged, builds_on, ancestors, quorums, altered,
+               spares);
 CORVANE_FIELDS(media::NameFilter, low, high);
 CORVANE_FIELDS(media::Naming, stream, name, reused, siblings);
 CORVANE_FIELDS(Input, source, wav, wav_name);
@@ -88,7 +90,7 @@ CORVANE_FIELDS(Directive, leader, count, device, table, wants_table, current, in
 CORVANE_FIELDS(Switch, serial, version, cues_until, from, deferred);
 CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one, wrong_stream);
 CORVANE_FIELDS(Status, echo, device, sequence, leader, time, table, synced, disk_trouble, confirmed, pages, switches,
-               playing, health, first_incident, incidents, show, saved_show, not_understood);
+               playing, health, first_incident, incidents, show, saved_show, not_understood, confirmed_under);
 CORVANE_FIELDS(Handover, controller, device, table, pages);
 CORVANE_FIELDS(Bulletin, life, sequence, clock, calendar_error, ports, readings, keys, last_order, reference,
                software_stamps, saved_settings, echo);
@@ -121,8 +123,9 @@ CORVANE_FIELDS(Ticket, request, part, at, scheduled, emergency, show, digest, pa
 CORVANE_CHOICES(decltype(Operation::deed), steps, save_share, recall_scene, delete_scene, withdrawal, lost);
 CORVANE_FIELDS(Operation, deed, ticket, admitted, inherited, foreign, id, accepted);
 CORVANE_FIELDS(Awaited, ticket, change, version, settled, held_until, verdict, reason, revision, deadline);
-CORVANE_FIELDS(Ledger::Record, table, queued, awaited, fingerprint, streams, unacknowledged, receipts,
-               in_service_under);
+CORVANE_FIELDS(Ledger::Undo, apply, show, table);
+CORVANE_FIELDS(Ledger::Record, table, queued, awaited, fingerprint, streams, unacknowledged, receipts, in_service_under,
+               undos);
 CORVANE_FIELDS(History::Entry, reply, time, who, what, digest);
 CORVANE_FIELDS(Refusals::Entry, number, request, digest, reply);
 

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <unordered_map>
 
 namespace corvane::routing {
@@ -140,7 +142,84 @@ Streams streams_of(const Table& table) {
   return streams;
 }
 
+/// The devices that have, or whose streams have, had a name that `next` gives to another device or stream.
+std::set<Uid> former_holders_of_names(const Plant& current, const Plant& next) {
+  using Name = std::pair<bool, std::string_view>;  // streams and devices can share a name
+  const auto names_in = [](const Plant& plant) {
+    std::map<Name, Uid> names;
+    for (const Plant::Stream& it : plant.streams) {
+      if (!it.removed) names[{true, it.source.name}] = it.source.stream.uid;
+    }
+    for (const Plant::Device& it : plant.devices) {
+      if (!it.removed) names[{false, it.name}] = it.uid;
+    }
+    return names;
+  };
+  const std::map<Name, Uid> before = names_in(current);
+  const std::map<Name, Uid> after = names_in(next);
+  const auto is_given_away = [&](const Name& name, Uid holder) {
+    const auto taker = after.find(name);
+    const auto had = before.find(name);
+    return taker != after.end() && taker->second != holder && (had == before.end() || had->second != taker->second);
+  };
+  std::set<Uid> holders;
+  for (const Plant::Stream& it : current.streams) {
+    const Uid uid = it.source.stream.uid;
+    if (is_given_away({true, it.source.name}, uid) || is_given_away({true, it.was}, uid))
+      holders.insert(current.devices[*it.sender].uid);
+  }
+  for (const Plant::Device& it : current.devices) {
+    if (is_given_away({false, it.name}, it.uid) || is_given_away({false, it.was}, it.uid)) holders.insert(it.uid);
+  }
+  return holders;
+}
+
+/// The streams and devices that a patch can name or use in `next` as it cannot in `current`.
+void add_altered(const Plant& current, const Plant& next, std::vector<Uid>& altered) {
+  std::set<Uid> all(altered.begin(), altered.end());
+  for (const Plant::Stream& it : next.streams) {
+    const media::Stream& stream = it.source.stream;
+    const Source* old = current.knows(stream.id) ? &current.stream(stream.id).source : nullptr;
+    if (!old || old->name != it.source.name || old->stream.format != stream.format) all.insert(stream.uid);
+  }
+  std::unordered_map<Uid, const Plant::Device*> known;
+  for (const Plant::Device& it : current.devices) known[it.uid] = &it;
+  for (const Plant::Device& it : next.devices) {
+    const Plant::Device* old = known[it.uid];
+    if (!old || old->name != it.name || old->outputs < it.outputs || old->displays != it.displays) all.insert(it.uid);
+  }
+  altered.assign(all.begin(), all.end());
+}
+
 }  // namespace
+
+/// A controller takes an apply on its store's word once it has heard most of that store's nodes, so half of them must
+/// know better. It reads a name on the word of the name's holder too, so that node must know if the name has moved.
+void plan_quorums(const CompiledShow& current, const CompiledShow& next, const std::vector<std::string>& switched_off,
+                  StoredShow& stored) {
+  Quorum half;
+  for (const Member& member : current.members) {
+    if (member.has_settings() && !member.removed) half.nodes.push_back(member.uid);
+  }
+  half.needed = static_cast<std::uint32_t>(half.nodes.size() + 1) / 2;
+  std::vector<Quorum> quorums = std::exchange(stored.quorums, {});
+  quorums.push_back(std::move(half));
+  for (const Uid holder : former_holders_of_names(current.plant, next.plant)) quorums.push_back({{holder}, 1});
+
+  const auto is_named = [&](std::string_view name) { return std::ranges::count(switched_off, name) > 0; };
+  std::set<Uid> awaited;
+  for (const Member& member : next.members) {
+    const bool is_off = is_named(ApplyShow::kEverything) || std::ranges::any_of(member.names, is_named) ||
+                        std::ranges::any_of(member.replaced, is_named);
+    if (!member.removed && !is_off) awaited.insert(member.uid);
+  }
+  for (Quorum& quorum : quorums) {
+    std::erase_if(quorum.nodes, [&](Uid uid) { return !awaited.contains(uid); });
+    quorum.needed = std::min(quorum.needed, static_cast<std::uint32_t>(quorum.nodes.size()));
+    if (quorum.needed > 0 && std::ranges::count(stored.quorums, quorum) == 0) stored.quorums.push_back(quorum);
+  }
+  add_altered(current.plant, next.plant, stored.altered);
+}
 
 ShowChange plan_change(const CompiledShow& current, const CompiledShow& next, const std::vector<Station>& stations,
                        LocalTime now) {

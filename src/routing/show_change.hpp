@@ -26,4 +26,9 @@ std::vector<Loss> not_allowed(std::vector<Loss> losses, const std::vector<std::s
 /// One line for people.
 std::string describe(const std::vector<Loss>& losses);
 
+/// Adds to `stored` who must save `next` before it is acknowledged, and what could be lost with it until then.
+/// Nothing waits for the nodes that the crew says are `switched_off`.
+void plan_quorums(const CompiledShow& current, const CompiledShow& next, const std::vector<std::string>& switched_off,
+                  StoredShow& stored);
+
 }  // namespace corvane::routing

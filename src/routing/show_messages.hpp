@@ -35,6 +35,14 @@ struct AppliedPart {
   Operation operation;
 };
 
+/// So many of these nodes must have saved a version before it is acknowledged.
+struct Quorum {
+  std::vector<Uid> nodes;
+  std::uint32_t needed = 0;
+
+  bool operator==(const Quorum&) const = default;
+};
+
 struct StoredShow {
   Uid uid = 0;
   ShowVersion version = 0;
@@ -44,6 +52,20 @@ struct StoredShow {
   std::vector<RequestKey> acknowledged{};  ///< those of `recent` that had been by the time of the last
   /// The versions that led to this one, from the last that was not waiting for its acknowledgement.
   std::vector<ShowId> builds_on{};
+  std::vector<ShowId> ancestors{};  ///< the last versions that led to this one, oldest first
+
+  /// A controller with an older store hears a node of each of these before it trusts that store.
+  std::vector<Quorum> quorums{};
+  std::vector<Uid> altered{};  ///< the streams and devices that cannot be patched until those have saved it
+
+  /// Not empty if all that it did since `builds_on` began, and before most nodes were heard, was to give these nodes'
+  /// places to spares. Any version that it does not build on then replaces it, and keeps those spares.
+  std::vector<Uid> spares{};
+
+  ShowId id() const;
+
+  /// Whether `other` is known to be neither this version, under any number, nor one that led to it.
+  bool lacks(const ShowId& other) const;
 };
 
 /// A stream that a device sends.

@@ -37,8 +37,6 @@ constexpr std::size_t kMostStrangers = 1024;
 constexpr ShowVersion kLatestHonestVersion = ShowVersion{1} << 62;
 constexpr ShowVersion kLongestStep = 1 << 20;
 
-ShowId id_of(const StoredShow& stored) { return {stored.uid, stored.version, digest_of(stored.document)}; }
-
 std::optional<Key> copy_key(const KeyStore& keys, Generation generation) {
   const std::optional<Key> key = keys.ring().key_of(kControllers, generation);
   return key ? std::optional(derive_key(*key, "show copy")) : std::nullopt;
@@ -53,16 +51,34 @@ std::optional<StoredShow> decrypt_copy(Bytes copy, const KeyStore& keys) {
 
 }  // namespace
 
+ShowId StoredShow::id() const { return {uid, version, digest_of(document)}; }
+
+bool StoredShow::lacks(const ShowId& other) const {
+  const bool are_first = version == kFirstShowVersion && other.version == kFirstShowVersion;
+  if (other.uid != uid || !(are_first || (!ancestors.empty() && other.version > ancestors.front().version)))
+    return false;
+  return std::ranges::count(ancestors, other.digest, &ShowId::digest) == 0 && other.digest != digest_of(document);
+}
+
 ShowServer::ShowServer(const CompiledShow& show, StoredShow stored, Origin origin, Courier& courier,
                        const KeyStore& keys, LocalTime now)
-    : show_(show), courier_(courier), keys_(keys), opened_(now), store_was_empty_(origin == Origin::file) {
+    : show_(show),
+      courier_(courier),
+      keys_(keys),
+      opened_(now),
+      store_was_empty_(origin == Origin::file),
+      is_new_store_(origin != Origin::store) {
   replace(std::move(stored));
   provisional_ = origin != Origin::store;
   if (origin != Origin::file) saved_ = {id_, provisional_};
 }
 
 void ShowServer::replace(StoredShow stored) {
-  id_ = id_of(stored);
+  const bool is_renumbered = stored_ && stored_->recent == stored.recent;
+  has_quorum_ = stored.quorums.empty() || (is_renumbered && has_quorum_);
+  id_ = stored.id();
+  chosen_.reset();
+  must_count_ = true;
   stored_ = std::make_shared<const StoredShow>(std::move(stored));
   provisional_ = unacknowledged_ = false;
   is_copied_ = false;
@@ -70,15 +86,86 @@ void ShowServer::replace(StoredShow stored) {
   source_.reset();
   copy_.clear();
   index_members();
+  weigh_fork();
+}
+
+void ShowServer::count_nodes_again() {
+  has_heard_most_ = false;
+  weigh_heard();
+  weigh_fork();
+}
+
+/// The show's nodes that some chosen box fills.
+template <class Chosen>
+std::size_t ShowServer::count_nodes(Chosen chosen) const {
+  std::set<Uid> nodes;
+  for (const auto& [holder, box] : boxes_) {
+    if (box.member && !box.member->removed && chosen(box)) nodes.insert(box.member->uid);
+  }
+  return nodes.size();
+}
+
+/// After a loss of the store, a node that has lost its disk too may be one that had saved the last apply.
+void ShowServer::weigh_heard() {
+  if (has_heard_most_ || 2 * boxes_.size() <= expected_) return;
+  const std::size_t heard = count_nodes([](const Box&) { return true; });
+  const std::size_t sure = count_nodes([&](const Box& box) { return remembers(box); });
+  has_heard_most_ = heard == expected_ || 2 * (is_new_store_ && sure > 0 ? sure : heard) > expected_;
+}
+
+bool ShowServer::may_have_missed_an_apply() const {
+  return !has_heard_most_ && (!is_new_store_ || count_nodes([&](const Box& box) { return remembers(box); }) > 0);
+}
+
+bool ShowServer::vouches_for_names(Uid sender, const ShowId& runs) const {
+  const auto came_empty = [&](const Box& box) { return box.member->uid == sender && !remembers(box); };
+  if (runs.version > 0 && count_nodes(came_empty) == 0) return true;
+  // The sender has a new disk, so the others must answer for it, unless the whole plant is new.
+  return 2 * count_nodes([](const Box&) { return true; }) > expected_ ||
+         count_nodes([&](const Box& box) { return remembers(box); }) == 0;
+}
+
+/// A controller that started on an empty store with a draft may have given that to a few nodes with empty disks.
+std::optional<ShowId> ShowServer::first_version_in_service(const ShowId& other) const {
+  const std::size_t ours = count_nodes([&](const Box& box) { return box.brought == id_; });
+  const std::size_t theirs = count_nodes([&](const Box& box) { return box.brought == other; });
+  if (provisional_ && ours == 0) return other;
+  if (is_run_by_most()) return id_;
+  if (!has_heard_most_) return std::nullopt;
+  return theirs > ours ? other : id_;
+}
+
+/// A version's number is a show time, which can be missing or go back. So of two histories, the one that most nodes run
+/// wins whatever its number: they would not run it if an apply of the other had been acknowledged since.
+void ShowServer::weigh_fork() {
+  contender_.reset();
+  if (unacknowledged_) return;
+  std::set<std::uint64_t> weighed;
+  for (const auto& [holder, box] : boxes_) {
+    const ShowId& theirs = box.report.show;
+    if (!box.member || theirs == id_ || !weighed.insert(theirs.digest).second) continue;
+    if (is_ahead(theirs) || !stored_->lacks(theirs) || !may_claim(box.signer)) continue;
+    if (theirs.version == kFirstShowVersion) {
+      const std::optional<ShowId> in_service = first_version_in_service(theirs);
+      if (in_service == theirs) chosen_ = theirs;
+      if (!in_service) contender_ = holder;
+    } else if (is_run_by_most(theirs, false)) {
+      chosen_ = theirs;
+    } else if (!is_own_ && is_run_by_most(theirs, true)) {
+      contender_ = holder;
+    }
+  }
 }
 
 /// A present name outranks a former one, and both outrank the names of what has been removed.
 void ShowServer::index_members() {
   by_uid_.clear();
   by_name_.clear();
+  expected_ = 0;
   for (const Member& member : show_.members) {
     if (!member.has_settings()) continue;
     by_uid_[member.uid] = &member;
+    expected_ += !member.removed;
     if (!member.removed) by_name_[member.names.front()] = &member;
   }
   for (const bool removed : {false, true}) {
@@ -121,14 +208,17 @@ bool ShowServer::is_reachable(const Box& box, LocalTime now) { return now - box.
 bool ShowServer::is_ahead(const ShowId& theirs) const {
   if (theirs.uid != id_.uid || theirs == id_) return false;
   const std::vector<ShowId>& line = stored_->builds_on;
-  if (unacknowledged_ && !line.empty() && theirs.version > line.front().version)
-    return std::ranges::count(line, theirs) == 0;
+  if (theirs == chosen_) return true;
+  if (!line.empty() && theirs.version > line.front().version) {
+    if (unacknowledged_) return std::ranges::count(line, theirs) == 0;
+    if (!stored_->spares.empty() && stored_->lacks(theirs)) return true;
+  }
   return theirs.version > id_.version || (provisional_ && theirs.version == id_.version);
 }
 
-bool ShowServer::is_run_by_most() const {
-  const auto runs_it = [&](const auto& each) { return each.second.report.show == id_; };
-  return std::cmp_greater(2 * std::ranges::count_if(boxes_, runs_it), by_uid_.size());
+bool ShowServer::is_run_by_most(const ShowId& show, bool with_unheard) const {
+  const std::size_t unheard = with_unheard ? expected_ - count_nodes([](const Box&) { return true; }) : 0;
+  return 2 * (count_nodes([&](const Box& box) { return box.report.show.digest == show.digest; }) + unheard) > expected_;
 }
 
 bool ShowServer::offers_newer_copy(const Box& box) const {
@@ -174,7 +264,10 @@ void ShowServer::weigh_provisional(const Box& box) {
   if (report.answered && report.show.uid != id_.uid && report.file_show != id_.uid) rival_ = box.signer.holder;
   if (box.report.show != id_) return;
   holders_.insert(box.signer.holder);
-  if (2 * holders_.size() <= by_uid_.size()) return;
+  if (2 * holders_.size() > by_uid_.size()) confirm_provisional();
+}
+
+void ShowServer::confirm_provisional() {
   provisional_ = false;
   if (newest_ && !is_ahead(newest_->first)) {
     newest_.reset();
@@ -185,7 +278,8 @@ void ShowServer::weigh_provisional(const Box& box) {
 bool ShowServer::run(LocalTime now) {
   polling_ = polling_ && now < poll_ends_ && !has_heard_all();
   if (rival_ && !(provisional_ && is_reachable(boxes_.at(*rival_), now))) rival_.reset();
-  const std::tuple state(polling_, newest_ || rival_, provisional_);
+  if (std::exchange(must_count_, false) && !has_quorum_) has_quorum_ = quorum_waits_for().empty();
+  const std::tuple state(polling_, newest_ || rival_ || contender_, provisional_, has_heard_most_, has_quorum_);
   if (std::exchange(last_state_, state) == state) return false;
   schedule_all(now);
   return true;
@@ -205,12 +299,17 @@ std::optional<StoredShow> ShowServer::hear(Courier::Signer signer, ShowReport&& 
   };
   const std::optional<CopyChunk> chunk = std::exchange(report.chunk, std::nullopt);
   if (state_of(report) != state_of(box.report) || chunk) box.backoff = {};
+  const bool has_changed = is_new || report.show != box.report.show;
+  must_count_ |= has_changed || report.saved != box.report.saved || report.has_disk != box.report.has_disk;
+  if (is_new) box.brought = report.show;
   box.report = std::move(report);
   box.signer = signer;
   box.heard = now;
   box.member = member;
   if (box.backoff == 0ns || box.due == LocalTime::never()) schedule(signer.holder, box, now);
 
+  if (is_new) weigh_heard();
+  if (has_changed && (contender_ || (box.report.show != id_ && stored_->lacks(box.report.show)))) weigh_fork();
   weigh_provisional(box);
   note(box.report.show, box.report.box, now, signer.holder);
   choose_keepers(box, now);
@@ -254,7 +353,7 @@ std::optional<StoredShow> ShowServer::take(Box& box, const CopyChunk& chunk) {
   source_.reset();
   // Whatever comes of it, this copy is not fetched again.
   box.fetched = box.report.copy.digest;
-  return stored && is_ahead(id_of(*stored)) ? stored : std::nullopt;
+  return stored && is_ahead(stored->id()) ? stored : std::nullopt;
 }
 
 std::string ShowServer::lag() const {
@@ -262,19 +361,24 @@ std::string ShowServer::lag() const {
     return fmt::format("{} is in service in another show, so the controller may have the wrong file",
                        boxes_.at(*rival_).report.box);
   }
+  if (!newest_ && contender_) {
+    return fmt::format("{} has another history of the show than the controller's store, and most nodes may have it too",
+                       boxes_.at(*contender_).report.box);
+  }
   if (!newest_) return {};
   return fmt::format("{} has a later version of the show than the controller's store", newest_->second);
 }
 
 bool ShowServer::can_catch_up(LocalTime now) const {
   // A device's status can tell of a later version before any keeper has reported its copy.
-  if (now - lagging_since_ < kListening) return true;
+  if (newest_ && now - lagging_since_ < kListening) return true;
   return std::ranges::any_of(
       boxes_, [&](const auto& each) { return is_reachable(each.second, now) && offers_newer_copy(each.second); });
 }
 
 std::string ShowServer::names_wait_for(LocalTime now) const {
   if (newest_ && can_catch_up(now)) return lag() + ", which is catching up";
+  if (contender_) return lag();
   const bool has_only_a_file = store_was_empty_ && poll_ends_ == LocalTime::never();
   return has_only_a_file && now - opened_ < kListeningForMost ? "the controller has not heard from the nodes yet" : "";
 }
@@ -287,11 +391,6 @@ bool ShowServer::has_heard_all() const {
 }
 
 bool ShowServer::has_listened(LocalTime now) const { return !has_just_opened(now) || has_heard_all(); }
-
-bool ShowServer::has_heard_most() const {
-  const auto is_expected = [](const Member& member) { return member.has_settings() && !member.removed; };
-  return std::cmp_greater(2 * (boxes_.size() - strangers_), std::ranges::count_if(show_.members, is_expected));
-}
 
 bool ShowServer::awaits_most_nodes(LocalTime now) const {
   if (polling_) return true;
@@ -308,7 +407,7 @@ ShowVersion ShowServer::next_version(std::optional<ShowTime> time) const {
 std::string ShowServer::waits_for(LocalTime now) const {
   if (saved_.id != id_) return "the controller has not saved it yet";
   if (!has_listened(now)) return "the controller has not heard from the nodes yet";
-  if (newest_) return lag();
+  if (newest_ || contender_) return lag();
   std::size_t copies = 0;
   for (const auto& [holder, box] : boxes_) {
     const ShowReport& report = box.report;
@@ -320,6 +419,25 @@ std::string ShowServer::waits_for(LocalTime now) const {
   if (copies > 0 && copies >= std::min(kCopiesNeeded, keepers_.size())) return {};
   return keepers_.empty() ? "no node with a disk can be reached, to keep a second copy"
                           : "nodes are saving copies of it";
+}
+
+std::string ShowServer::quorum_waits_for() const {
+  if (has_quorum_) return {};
+  std::set<Uid> holders;
+  for (const auto& [holder, box] : boxes_) {
+    const ShowReport& report = box.report;
+    if (box.member && report.show == id_ && (report.saved || !report.has_disk)) holders.insert(box.member->uid);
+  }
+  for (const Quorum& quorum : stored_->quorums) {
+    std::vector<Uid> missing = quorum.nodes;
+    const std::size_t saved = std::erase_if(missing, [&](Uid uid) { return holders.contains(uid); });
+    if (saved >= quorum.needed || missing.empty() || !by_uid_.contains(missing.front())) continue;
+    const std::string& first = by_uid_.at(missing.front())->names.front();
+    if (quorum.nodes.size() == 1) return first + " has not saved it yet, and must before it can outlive the store";
+    return fmt::format("{} of {} nodes have saved it, and {} must before it can outlive the store; {} has not", saved,
+                       quorum.nodes.size(), quorum.needed, first);
+  }
+  return {};
 }
 
 std::vector<Stranger> ShowServer::strangers(LocalTime now) const {
@@ -365,7 +483,7 @@ std::optional<ShowDirective> ShowServer::directive_for(Holder holder, const Box&
     return directive;
   }
   // A show that is in doubt must not replace a file, nor its copy a later one.
-  if (saved_.id != id_ || newest_ || rival_) return std::nullopt;
+  if (saved_.id != id_ || newest_ || rival_ || contender_) return std::nullopt;
   if (!box.member) {
     directive.release = true;
     return is_replaced(report) ? std::optional(directive) : std::nullopt;

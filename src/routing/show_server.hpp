@@ -4,7 +4,9 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
+#include <string>
 #include <tuple>
 #include <unordered_map>
 
@@ -34,12 +36,18 @@ class ShowServer {
   /// `show` has been compiled afresh, from `stored`.
   void replace(StoredShow stored);
 
+  /// Whether this leader's own apply made the present version. No other history that a node brings back is then later.
+  void set_own(bool is_own) { is_own_ = is_own; }
+
   /// Returns a newer show than the store's, when this report completes a copy of one.
   std::optional<StoredShow> hear(Courier::Signer signer, ShowReport&& report, LocalTime now);
 
   /// Until an apply is acknowledged, it gives way to any version that has left its line, whatever their numbers are.
   /// replace() ends that too.
   void set_unacknowledged(bool unacknowledged) { unacknowledged_ = unacknowledged; }
+
+  /// The present version came from a node. Its own nodes must now be heard, since they may know of a later one.
+  void count_nodes_again();
 
   /// Whether the store is behind a node that has this version.
   bool is_ahead(const ShowId& theirs) const;
@@ -52,10 +60,20 @@ class ShowServer {
 
   /// True while the store's show may be the wrong one: the first nodes are still reporting, or lag() has a reason.
   /// A node that does not run that show already is then given neither settings nor a table.
-  bool is_in_doubt() const { return polling_ || newest_ || rival_; }
+  bool is_in_doubt() const { return polling_ || newest_ || rival_ || contender_; }
   bool may_be_another_show() const { return rival_.has_value(); }
   bool is_provisional() const { return provisional_; }
-  bool is_run_by_most() const;
+  bool is_run_by_most() const { return is_run_by_most(id_, false); }
+
+  /// Whether the nodes that have not been heard could make it so.
+  bool may_be_run_by_most() const { return is_run_by_most(id_, true); }
+
+  /// Of the store's first version and another, which the plant had before this leader started. Empty until that is
+  /// known.
+  std::optional<ShowId> first_version_in_service(const ShowId& other) const;
+
+  /// The show from the controller's file has proved to be the plant's.
+  void confirm_provisional();
 
   /// Returns true if any of those has changed since the last call.
   bool run(LocalTime now);
@@ -74,7 +92,18 @@ class ShowServer {
   /// An apply would outrank a later version, which nodes that are still out of reach may hold.
   bool awaits_most_nodes(LocalTime now) const;
   bool has_heard_any() const { return !boxes_.empty(); }
-  bool has_heard_most() const;
+
+  /// Whether this leader has heard so many nodes that one of them knows of every apply that was acknowledged.
+  bool has_heard_most() const { return has_heard_most_; }
+
+  /// Whether the plant is known not to be new, and the nodes that have not been heard could hide an acknowledged apply.
+  bool may_have_missed_an_apply() const;
+
+  /// Whether the names that this sender's streams have in the store are still theirs, given the version that it runs.
+  bool vouches_for_names(Uid sender, const ShowId& runs) const;
+
+  /// True while the store has never held a show that most nodes ran.
+  bool is_new_store() const { return is_new_store_ && !has_heard_most_; }
   bool has_just_opened(LocalTime now) const;
 
   /// Later than any that a node has told of.
@@ -82,6 +111,14 @@ class ShowServer {
 
   /// What stands between the present version and its acknowledgement. Empty if nothing does.
   std::string waits_for(LocalTime now) const;
+
+  /// Whether enough nodes have saved the present version for it to outlive the store: see StoredShow::quorums.
+  bool has_quorum() const { return has_quorum_; }
+  void note_acknowledged() { has_quorum_ = true; }
+  std::string quorum_waits_for() const;
+
+  /// Whether the present version has altered this stream or device, and could still be lost.
+  bool is_unsettled(Uid uid) const { return !has_quorum_ && std::ranges::binary_search(stored_->altered, uid); }
 
   std::vector<Stranger> strangers(LocalTime now) const;
 
@@ -113,6 +150,7 @@ class ShowServer {
     Courier::Signer signer;
     LocalTime heard;
     const Member* member = nullptr;
+    ShowId brought{};  ///< what it ran when this leader first heard it
     bool keeps_copy = false;
     std::uint64_t fetched = 0;  ///< the digest of the last copy that it gave
     LocalTime due = LocalTime::never();
@@ -130,6 +168,12 @@ class ShowServer {
   bool offers_newer_copy(const Box& box) const;
   bool may_claim(Courier::Signer signer) const;
   bool has_heard_all() const;
+  bool remembers(const Box& box) const { return box.brought.uid == id_.uid && box.brought.version > 0; }
+  template <class Chosen>
+  std::size_t count_nodes(Chosen chosen) const;
+  bool is_run_by_most(const ShowId& show, bool with_unheard) const;
+  void weigh_heard();
+  void weigh_fork();
   void weigh_provisional(const Box& box);
   void index_members();
   const Member* member_for(const ShowReport& report) const;
@@ -146,6 +190,11 @@ class ShowServer {
   const KeyStore& keys_;
   LocalTime opened_;
   bool store_was_empty_;
+  bool is_new_store_;
+  bool has_heard_most_ = false;
+  bool has_quorum_ = false;
+  bool is_own_ = false;
+  bool must_count_ = true;  ///< the nodes that have saved the present version
 
   std::shared_ptr<const StoredShow> stored_;
   ShowId id_;
@@ -155,14 +204,18 @@ class ShowServer {
   bool unacknowledged_ = false;
   std::set<Holder> holders_;     ///< of the provisional show
   std::optional<Holder> rival_;  ///< a node of the provisional show that is in service in another
+  /// A node whose version has a lower number than the store's, but did not lead to it, and which most nodes may run.
+  std::optional<Holder> contender_;
+  std::optional<ShowId> chosen_;  ///< such a version, if most nodes do run it
   bool polling_ = true;
   LocalTime poll_ends_ = LocalTime::never();
-  std::tuple<bool, bool, bool> last_state_;
+  std::tuple<bool, bool, bool, bool, bool> last_state_;
 
   std::unordered_map<Uid, const Member*> by_uid_;
   std::unordered_map<std::string_view, const Member*> by_name_;
   std::map<Holder, Box> boxes_;
   std::size_t strangers_ = 0;
+  std::size_t expected_ = 0;  ///< nodes that report, and are not removed
   std::set<std::pair<LocalTime, Holder>> agenda_;
 
   Blob copy_;

@@ -36,13 +36,14 @@ Session::News Station::hear(Leg leg, Status&& status, LocalTime arrived, LocalTi
   }
 
   const Status& latest = *session.status();
+  if (!first_confirmed_under_) first_confirmed_under_ = latest.confirmed_under;
   ledger.note_held(latest.table);
   const Serial last_switch = latest.switches.empty() ? 0 : latest.switches.back().serial;
   news_ |= std::exchange(last_switch_, last_switch) != last_switch || news == Session::News::new_life;
   return news;
 }
 
-bool Station::hear(Handover&& handover) {
+bool Station::hear(Handover&& handover, const Ledger::LastLeader& last_leader) {
   const auto& status = session.status();
   if (!status || handover.controller != controller_ || handover.device != status->device) return false;
   if (reconciled() || awaits_show() || handover.table.id() != status->table) return false;
@@ -51,7 +52,8 @@ bool Station::hear(Handover&& handover) {
   }
   if (!handover.pages.empty() && next_page() < status->pages) return true;
   if (has_unknown_table()) {
-    ledger.meet(handover.table, std::exchange(fetched_, {}));
+    if (!ledger.meet(handover.table, fetched_, status->confirmed_under, last_leader)) return false;
+    fetched_.clear();
   } else {
     ledger.adopt(std::exchange(fetched_, {}));
   }

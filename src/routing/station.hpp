@@ -21,8 +21,11 @@ class Station {
 
   Session::News hear(Leg leg, Status&& status, LocalTime arrived, LocalTime now);
 
-  /// Whether the ledger took any of it.
-  bool hear(Handover&& handover);
+  /// Whether the ledger took any of it. `last_leader` is whom the plant obeyed before this leader.
+  bool hear(Handover&& handover, const Ledger::LastLeader& last_leader);
+
+  /// Status::confirmed_under, as it was when this leader first heard the device.
+  std::optional<Life> first_confirmed_under() const { return first_confirmed_under_; }
 
   /// The ledger is at least as new as the device's table and archive, by a status that is fresh for both their lives.
   bool reconciled() const { return session.status() && !awaits_show() && !has_unknown_table() && !lacks_pages(); }
@@ -62,7 +65,10 @@ class Station {
   /// fetched.
   bool has_later_show() const { return show_.is_ahead(session.status()->show); }
   /// Nor is a table given to a device that would have to take a doubtful show with it.
-  bool awaits_show() const { return has_later_show() || (show_.is_in_doubt() && session.status()->show != show_.id()); }
+  bool awaits_show() const {
+    const ShowId& theirs = session.status()->show;
+    return theirs != show_.id() && (has_later_show() || show_.is_in_doubt() || show_.stored()->lacks(theirs));
+  }
   bool lacks_pages() const { return session.status()->pages > ledger.archive().end(); }
   bool may_still_fire(const Awaited& awaited) const;
   const char* queue_waits_for(LocalTime now) const;
@@ -75,6 +81,7 @@ class Station {
   const Plant& plant_;
   const ShowServer& show_;
   Life controller_;
+  std::optional<Life> first_confirmed_under_;
   bool news_ = true;
   Serial last_switch_ = 0;
   std::vector<Page> fetched_;  ///< of the device's archive. All are, since the store's may be of another history

@@ -74,6 +74,9 @@ Term::Term(const Context& context, StoredShow stored, ShowServer::Origin origin,
   load(store);
   abandon_orphans();
   show_server_.set_unacknowledged(!applying_.empty());
+  if (const std::vector<RequestKey>& applies = show_server_.stored()->recent; applying_.empty() && !applies.empty()) {
+    if (history_.find(applies.back())) show_server_.note_acknowledged();
+  }
   roll_call_.open();
   epoch_wanted_ = leader_.epoch;
   for (std::size_t device = 0; device < stations_.size(); ++device) stirred_.insert(device);
@@ -169,13 +172,32 @@ void Term::note_earlier_leader(Life life, LocalTime now) {
 }
 
 void Term::hear(std::size_t device, Handover&& handover, LocalTime now) {
-  if (!stations_[device].hear(std::move(handover))) return;
+  if (!stations_[device].hear(std::move(handover), last_leader())) return;
   note_misfit(stations_[device]);
   note_fork(stations_[device]);
   compare_receipts(device, now);
   stirred_.insert(device);
   unsaved_.insert(device);
   save_at_ = retry_at_;
+}
+
+Ledger::LastLeader Term::last_leader() const {
+  std::map<Life, std::size_t> named;
+  std::size_t devices = 0;
+  std::size_t unheard = 0;
+  for (const Station& station : stations_) {
+    if (station.ledger.device().removed) continue;
+    ++devices;
+    const std::optional<Life> leader = station.first_confirmed_under();
+    unheard += !leader;
+    if (leader.value_or(0) != 0) ++named[*leader];
+  }
+  bool is_open = 2 * unheard > devices;
+  for (const auto& [life, count] : named) {
+    if (2 * count > devices) return {life, false};
+    is_open |= 2 * (count + unheard) > devices;
+  }
+  return {0, is_open};
 }
 
 void Term::note_fork(Station& station) {
@@ -262,7 +284,7 @@ void Term::explain_wait(Reply& reply, LocalTime now) const {
   const RequestKey request = key_of(reply.id);
   for (Progress& progress : reply.receivers) {
     if (progress.outcome != Outcome::pending) continue;
-    if (progress.receiver == Progress::kTheShow) progress.reason = apply_waits_for(now);
+    if (progress.receiver == Progress::kTheShow) progress.reason = acknowledgement_waits_for(now);
     if (const auto device = intake_.device_named(progress.receiver)) {
       progress = stations_[*device].judge(request, now).value_or(progress);
     }
@@ -346,12 +368,30 @@ void Term::attend(std::size_t device, LocalTime now) {
 
 /// A few nodes may all have missed a rename. So until most are heard, a stream's name counts only once its sender is.
 std::string Term::unheard_sender(const Operation& operation) const {
-  if (!show_server_.has_heard_any() || show_server_.has_heard_most()) return {};
+  const auto is_heard = [](const Station& it) { return it.session.status().has_value(); };
+  if (has_heard_most() || (!show_server_.has_heard_any() && std::ranges::none_of(stations_, is_heard))) return {};
   for (const StreamId stream : named_streams(operation)) {
     const std::optional<std::size_t> sender = plant_.stream(stream).sender;
-    if (sender && !stations_[*sender].session.status()) return plant_.devices[*sender].name;
+    if (!sender) continue;
+    const std::optional<Status>& status = stations_[*sender].session.status();
+    const Plant::Device& device = plant_.devices[*sender];
+    if (!status || !show_server_.vouches_for_names(device.uid, status->show)) return device.name;
   }
   return {};
+}
+
+/// An apply that too few nodes have saved is lost with the store, and so would be a route that only it made possible.
+std::string Term::unsettled_name(std::size_t device, const Operation& operation) const {
+  if (show_server_.has_quorum() || operation.ticket.emergency) return {};
+  std::vector<StreamId> streams = named_streams(operation);
+  const auto* save = std::get_if<SaveShare>(&operation.deed);
+  if (save && save->feeds) std::ranges::transform(*save->feeds, std::back_inserter(streams), &Feed::stream);
+  for (const StreamId stream : streams) {
+    const Source& source = plant_.stream(stream).source;
+    if (show_server_.is_unsettled(source.stream.uid)) return source.name;
+  }
+  const bool names_it = !streams.empty() || std::holds_alternative<Steps>(operation.deed);
+  return names_it && show_server_.is_unsettled(plant_.devices[device].uid) ? plant_.devices[device].name : "";
 }
 
 /// In the queue, such a patch would miss its sample, or hold up a receiver that can take other changes.
@@ -360,6 +400,8 @@ std::string Term::names_wait_for(const Operations& operations, LocalTime now) co
     if (stations_[device].ledger.took(operation.ticket.request)) continue;
     if (show_server_.poll_ends() != LocalTime::never() && is_imminent(operation) && !named_streams(operation).empty())
       return "the controller has not heard from the nodes yet";
+    if (const std::string name = unsettled_name(device, operation); !name.empty())
+      return fmt::format("{} rests on an apply that is pending: {}", name, show_server_.quorum_waits_for());
     if (const std::string sender = unheard_sender(operation);
         !sender.empty() && stations_[device].session.reachable(now))
       return fmt::format("the controller has heard neither {} nor most nodes, so its names may be old", sender);
@@ -371,11 +413,11 @@ std::string Term::names_wait_for(const Operations& operations, LocalTime now) co
 /// A scene would miss its sample while the first nodes report, so it waits only for a store that is known to be old.
 bool Term::queue_awaits_show(const Ledger& ledger) const {
   const std::vector<Operation>& queued = ledger.queued();
-  const auto lacks_sender = [&](const Operation& it) { return !unheard_sender(it).empty(); };
+  const auto lacks_sender = [&](const Operation& it) {
+    return !ledger.took(it.ticket.request) && !unheard_sender(it).empty();
+  };
   const auto is_emergency = [](const Operation& it) { return it.ticket.emergency; };
-  if (show_server_.is_provisional() && std::ranges::any_of(queued, lacks_sender) &&
-      std::ranges::none_of(queued, is_emergency))
-    return true;
+  if (std::ranges::any_of(queued, lacks_sender) && std::ranges::none_of(queued, is_emergency)) return true;
   if (!show_server_.is_in_doubt() || queued.empty()) return false;
   const auto has_new_names = [&](const Operation& it) {
     return !it.inherited && !ledger.took(it.ticket.request) && !named_streams(it).empty();

@@ -54,6 +54,9 @@ class Term {
 
   Result<std::vector<Loss>> losses(const ApplyShow& apply, LocalTime now) const;
   bool may_lack_names(LocalTime now) const;
+
+  /// Whether so many nodes have been heard that one would know of the removal of any other.
+  bool has_heard_most() const;
   const ShowServer& show_server() const { return show_server_; }
 
   void keep_memo(const std::string& name, std::optional<std::string> text, LocalTime now);
@@ -70,6 +73,7 @@ class Term {
   void enqueue(std::size_t device, Operation operation, LocalTime now);
   void abandon_orphans();
   void note_earlier_leader(Life life, LocalTime now);
+  Ledger::LastLeader last_leader() const;
   void note_fork(Station& station);
   Duration scene_lead() const;
   void save_now(const std::set<std::size_t>& devices, LocalTime now);
@@ -79,6 +83,7 @@ class Term {
   void attend(std::size_t device, LocalTime now);
   void schedule(std::size_t device, LocalTime when);
   std::string unheard_sender(const Operation& operation) const;
+  std::string unsettled_name(std::size_t device, const Operation& operation) const;
   std::string names_wait_for(const Operations& operations, LocalTime now) const;
   bool queue_awaits_show(const Ledger& ledger) const;
   void issue(std::size_t device, LocalTime now);
@@ -114,6 +119,7 @@ class Term {
   struct Proposal {
     CompiledShow next;
     Operations operations;
+    std::vector<Uid> spares;  ///< as in StoredShow
   };
   tl::expected<void, Rejection> check_ready(const ApplyShow& apply, LocalTime now) const;
   tl::expected<Proposal, Rejection> propose(const Request& request, LocalTime now);
@@ -123,12 +129,18 @@ class Term {
   LocalTime serve_switches(LocalTime now);
   Reply apply(const Request& request, std::uint64_t digest, LocalTime now);
   Reply await_apply(const Request& request, std::uint64_t digest, LocalTime now);
+  std::vector<Uid> only_given_to_spares(const CompiledShow& next, const media::LatencyChange& when) const;
+  StoredShow next_stored(const Request& request, Proposal& proposal, LocalTime now) const;
+  bool choose_history(StoredShow& other, LocalTime now);
+  bool keep_spares(StoredShow& winner, const StoredShow& loser, LocalTime now) const;
+  void catch_up(StoredShow later, LocalTime now);
   void follow(CompiledShow next, StoredShow stored, LocalTime now);
   bool has_acknowledged_apply(RequestKey request, LocalTime now) const;
   bool may_know_name(LocalTime now) const;
-  tl::expected<void, Rejection> check_unheard(const Plant& next, const ApplyShow& apply, LocalTime now) const;
+  tl::expected<void, Rejection> check_unheard(const Plant& next, const ApplyShow& apply, bool is_for_spares) const;
   void note_misfit(Station& station);
   std::string apply_waits_for(LocalTime now) const;
+  std::string acknowledgement_waits_for(LocalTime now) const;
   const History::Entry* acknowledged_apply_lacked_by(const StoredShow& other) const;
   bool lacks_unlogged_apply(const StoredShow& other) const;
   void keep_own_version_latest(LocalTime now);
@@ -147,6 +159,7 @@ class Term {
   SwitchServer switch_server_{show_, sender_};
   std::vector<Ticket> applying_;  ///< the applies that wait for the show to be stored and handed out
   LocalTime apply_due_;
+  std::optional<StoredShow> fetched_;  ///< a node's copy of another history, until it is known which of the two wins
   struct OwnVersion {
     bool has_time = false;      ///< its number is a show time
     bool acknowledged = false;  ///< it, or an earlier one of this leader's

@@ -18,6 +18,7 @@ constexpr Duration kTimeDoubt = 200ms;
 constexpr Duration kLongestRetry = 60s;
 constexpr std::size_t kMostReceiversTold = 10;
 constexpr std::size_t kMostRecentApplies = 256;
+constexpr std::size_t kMostAncestors = 64;
 constexpr std::size_t kMostLossesTold = 1000;
 
 tl::unexpected<Rejection> unavailable(std::string reason) {
@@ -34,6 +35,17 @@ Result<> check_heard(const std::string& box, const std::vector<Stranger>& heard)
   return fail(
       "no free box \"{:.64}\" can be heard; {}", box,
       heard.empty() ? "none is waiting" : heard.front().name + (heard.size() == 1 ? " can" : " and others can"));
+}
+
+template <class T>
+void append(std::vector<T>& list, T item, std::size_t most) {
+  if (list.size() >= most) list.erase(list.begin());
+  list.push_back(std::move(item));
+}
+
+/// See StoredShow::spares.
+bool gives_way(const StoredShow& show, const ShowId& other) {
+  return !show.spares.empty() && other.version > show.builds_on.front().version && show.lacks(other);
 }
 
 bool has_node(const CompiledShow& show, Uid uid) {
@@ -138,25 +150,31 @@ bool Term::may_lack_names(LocalTime now) const {
   return is_listening && !std::ranges::all_of(stations_, &Station::reconciled);
 }
 
+bool Term::has_heard_most() const {
+  if (show_server_.has_heard_any()) return show_server_.has_heard_most();
+  return std::cmp_greater(2 * std::ranges::count_if(stations_, &Station::reconciled), stations_.size());
+}
+
 /// Whether a node that is about to be heard may know a name that the store does not, or a request that used it.
 bool Term::may_know_name(LocalTime now) const {
+  const bool may_be_old = show_server_.may_have_missed_an_apply();
   const auto is_awaited = [&](const Station& station) {
     if (station.reconciled() || station.ledger.device().outputs == 0) return false;
-    return show_server_.has_just_opened(now) || station.session.reachable(now);
+    return show_server_.has_just_opened(now) || station.session.reachable(now) || may_be_old;
   };
   return may_lack_names(now) || std::ranges::any_of(stations_, is_awaited);
 }
 
 /// A receiver that this leader has not heard may hold routes that the store has lost, from any stream.
-tl::expected<void, Rejection> Term::check_unheard(const Plant& next, const ApplyShow& apply, LocalTime now) const {
+tl::expected<void, Rejection> Term::check_unheard(const Plant& next, const ApplyShow& apply, bool is_for_spares) const {
   const auto allows = [&](std::string_view name) { return std::ranges::count(apply.may_remove, name) > 0; };
   const auto is_unheard = [&](const Station& station) {
     return station.ledger.device().outputs > 0 && !station.reconciled() && !allows(station.ledger.device().name);
   };
   const auto unheard = std::ranges::find_if(stations_, is_unheard);
   if (unheard == stations_.end() || allows(ApplyShow::kEverything)) return {};
-  // A spare must not wait for the rest of the plant, if the store has a show of its own.
-  if (!show_server_.has_heard_most() && (show_server_.is_provisional() || show_server_.strangers(now).empty())) {
+  // A spare need not wait for the rest of the plant, since it will undo no later version.
+  if (!show_server_.has_heard_most() && !is_for_spares) {
     return unavailable(
         fmt::format("most nodes have not been heard, and {} may have routes from a later version of the show; switch "
                     "them on, or allow the removal of its routes",
@@ -257,6 +275,21 @@ tl::expected<void, Rejection> Term::check_clocks(const CompiledShow& next, const
   return {};
 }
 
+/// The nodes whose places `next` gives to spares, if it does nothing else and the store's show may be an old one.
+std::vector<Uid> Term::only_given_to_spares(const CompiledShow& next, const media::LatencyChange& when) const {
+  if (show_server_.has_heard_most() || show_server_.is_provisional()) return {};
+  std::vector<Uid> nodes;
+  for (const Member& member : next.members) {
+    const auto old = std::ranges::find(show_.members, member.uid, &Member::uid);
+    if (old != show_.members.end() && old->names.front() != member.names.front()) nodes.push_back(member.uid);
+  }
+  const Result<CompiledShow> alone =
+      compiler_.with_boxes(show_.document, next.document, nodes).and_then([&](const Blob& file) {
+        return compiler_.revise(show_.document, file, when);
+      });
+  return alone && alone->document == next.document ? nodes : std::vector<Uid>{};
+}
+
 tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, LocalTime now) {
   const ApplyShow& apply = std::get<ApplyShow>(request.action);
   if (const auto named = check_names(request); !named) return tl::unexpected(named.error());
@@ -270,7 +303,8 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
   }
   const std::optional<ShowTime> time = show_time(now);
   const ShowTime from = time ? media::time_of(whole_millisecond_after(*time + kLatencyLead)) : ShowTime{};
-  Result<CompiledShow> next = compiler_.revise(show_.document, apply.file, {show_server_.next_version(time), from});
+  const media::LatencyChange when{show_server_.next_version(time), from};
+  Result<CompiledShow> next = compiler_.revise(show_.document, apply.file, when);
   if (!next) return refused(Refusal::invalid, next.error().message);
   if (has_node(show_, own_uid_) && !has_node(*next, own_uid_)) {
     return refused(Refusal::invalid,
@@ -288,10 +322,12 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
     losses.resize(std::min(losses.size(), kMostLossesTold));
     return refused(Refusal::would_remove, std::move(reason), std::move(losses));
   }
-  if (const auto heard = check_unheard(next->plant, apply, now); !heard) return tl::unexpected(heard.error());
+  std::vector<Uid> spares = only_given_to_spares(*next, when);
+  if (const auto heard = check_unheard(next->plant, apply, !spares.empty()); !heard)
+    return tl::unexpected(heard.error());
   if (!change.room) return refused(Refusal::overload, change.room.error().message);
   if (const auto heard = check_latency(*next, request, now); !heard) return tl::unexpected(heard.error());
-  return Proposal{std::move(*next), std::move(change.operations)};
+  return Proposal{std::move(*next), std::move(change.operations), std::move(spares)};
 }
 
 /// The last apply, if the log has lost it, counts when all that its retry would wait for is so already.
@@ -307,9 +343,41 @@ bool Term::has_acknowledged_apply(RequestKey request, LocalTime now) const {
   });
 }
 
+StoredShow Term::next_stored(const Request& request, Proposal& proposal, LocalTime now) const {
+  const StoredShow& present = *show_server_.stored();
+  StoredShow stored{proposal.next.uid, show_server_.next_version(show_time(now)), proposal.next.document,
+                    present.recent};
+  append(stored.recent, key_of(request.id), kMostRecentApplies);
+  for (const RequestKey earlier : stored.recent) {
+    if (has_acknowledged_apply(earlier, now)) stored.acknowledged.push_back(earlier);
+  }
+  for (auto& [device, operation] : proposal.operations)
+    stored.parts.push_back({plant_.devices[device].uid, std::move(operation)});
+  stored.ancestors = present.ancestors;
+  append(stored.ancestors, show_server_.id(), kMostAncestors);
+
+  stored.spares = std::move(proposal.spares);
+  const bool adds_spares = !stored.spares.empty() && !present.spares.empty();
+  if (adds_spares) stored.spares.insert(stored.spares.end(), present.spares.begin(), present.spares.end());
+  if (!applying_.empty() || adds_spares) stored.builds_on = present.builds_on;
+  stored.builds_on.push_back(show_server_.id());
+  // The crew has overruled a later version that could not be fetched.
+  if (!show_server_.lag().empty()) stored.builds_on.clear();
+  if (stored.builds_on.empty()) stored.spares.clear();
+
+  if (!applying_.empty() && !show_server_.has_quorum()) {
+    stored.quorums = present.quorums;
+    stored.altered = present.altered;
+  }
+  // The nodes that a new store has not heard may not have arrived yet, and the crew has consented for each.
+  if (!show_server_.is_new_store())
+    plan_quorums(show_, proposal.next, std::get<ApplyShow>(request.action).switched_off, stored);
+  return stored;
+}
+
 Reply Term::apply(const Request& request, std::uint64_t digest, LocalTime now) {
   const RequestKey key = key_of(request.id);
-  std::vector<RequestKey> recent = show_server_.stored()->recent;
+  const std::vector<RequestKey> recent = show_server_.stored()->recent;
   if (!recent.empty() && recent.back() == key) return await_apply(request, digest, now);
   if (std::ranges::count(recent, key) > 0) {
     Reply told{.id = request.id, .receivers = {{std::string(Progress::kTheShow)}}};
@@ -324,19 +392,14 @@ Reply Term::apply(const Request& request, std::uint64_t digest, LocalTime now) {
   auto proposal = propose(request, now);
   if (!proposal) return reject(request, digest, proposal.error(), now);
 
-  if (recent.size() == kMostRecentApplies) recent.erase(recent.begin());
-  recent.push_back(key);
-  StoredShow stored{proposal->next.uid, show_server_.next_version(show_time(now)), proposal->next.document,
-                    std::move(recent)};
-  for (const RequestKey earlier : stored.recent) {
-    if (has_acknowledged_apply(earlier, now)) stored.acknowledged.push_back(earlier);
+  StoredShow stored = next_stored(request, *proposal, now);
+  for (std::size_t device = 0; device < stations_.size(); ++device) {
+    const Plant::Device& it = plant_.devices[device];
+    if (!proposal->operations.contains(device) && (it.removed || has_node(proposal->next, it.uid))) continue;
+    stations_[device].ledger.prepare_undo(key, stored.version);
+    unsaved_.insert(device);
   }
-  for (auto& [device, operation] : proposal->operations)
-    stored.parts.push_back({plant_.devices[device].uid, std::move(operation)});
-  if (!applying_.empty()) stored.builds_on = show_server_.stored()->builds_on;
-  stored.builds_on.push_back(show_server_.id());
-  // The crew has overruled a later version that could not be fetched.
-  if (!show_server_.lag().empty()) stored.builds_on.clear();
+  show_server_.set_own(true);
   follow(std::move(proposal->next), std::move(stored), now);
   show_server_.set_unacknowledged(true);
   for (Station& station : stations_) station.ledger.take_misfit();  // it was told to remove those
@@ -368,34 +431,91 @@ Reply Term::await_apply(const Request& request, std::uint64_t digest, LocalTime 
 }
 
 void Term::hear(Courier::Signer signer, ShowReport&& report, LocalTime arrived) {
+  if (std::optional<StoredShow> copy = show_server_.hear(signer, std::move(report), arrived))
+    fetched_ = std::move(copy);
+  if (!fetched_) return;
+  if (show_server_.is_ahead(fetched_->id()) && !choose_history(*fetched_, arrived)) return;
+  fetched_.reset();
+}
+
+/// Decides between the store's show and a node's copy that is ahead of it. False if more nodes must be heard first.
+bool Term::choose_history(StoredShow& other, LocalTime now) {
+  const std::shared_ptr<const StoredShow> present = show_server_.stored();
+  const ShowId ours = show_server_.id();
+  if (gives_way(other, ours) && !gives_way(*present, other.id())) {
+    StoredShow kept = *present;
+    keep_spares(kept, other, now) ? catch_up(std::move(kept), now) : number_show_again(now);
+    return true;
+  }
+  if (gives_way(*present, other.id()) && keep_spares(other, *present, now)) {
+    catch_up(std::move(other), now);
+    return true;
+  }
+  if (show_server_.is_provisional() && other.version == kFirstShowVersion) {
+    const std::optional<ShowId> in_service = show_server_.first_version_in_service(other.id());
+    if (in_service == ours) show_server_.confirm_provisional();
+    if (in_service != other.id()) return in_service.has_value();
+  }
+  const History::Entry* lacked = acknowledged_apply_lacked_by(other);
+  const bool is_fork = lacked || lacks_unlogged_apply(other);
+  if (is_fork) damage_ = "the store and the nodes had different histories of the show: compare it with its file";
+  // With no show time, or one that has gone back since, the later apply can have the lower number. And an old copy of
+  // the store may not know that its apply went on to be acknowledged.
+  const bool is_lower = other.version <= ours.version && !show_server_.is_provisional();
+  if ((lacked && !lacked->time) || ((is_fork || is_lower) && show_server_.is_run_by_most())) {
+    number_show_again(now);
+    return true;
+  }
+  if (is_fork && show_server_.may_be_run_by_most()) return false;
+  if (is_lower) other.version = ours.version + 1;
+  catch_up(std::move(other), now);
+  return true;
+}
+
+/// Makes `winner` its own successor, in which the spares of `loser` keep their places. False if they cannot.
+bool Term::keep_spares(StoredShow& winner, const StoredShow& loser, LocalTime now) const {
+  const ShowVersion version = show_server_.next_version(show_time(now));
+  const Result<CompiledShow> next =
+      compiler_.with_boxes(winner.document, loser.document, loser.spares).and_then([&](const Blob& file) {
+        return compiler_.revise(winner.document, file, {version});
+      });
+  if (!next) return false;
+  append(winner.ancestors, winner.id(), kMostAncestors);
+  append(winner.ancestors, loser.id(), kMostAncestors);
+  if (!winner.spares.empty()) winner.spares.insert(winner.spares.end(), loser.spares.begin(), loser.spares.end());
+  // The last request stays the last, since `parts` are its own.
+  const std::optional<RequestKey> last = winner.recent.empty() ? std::nullopt : std::optional(winner.recent.back());
+  if (last) winner.recent.pop_back();
+  for (const RequestKey request : loser.recent) {
+    if (request == last || std::ranges::count(winner.recent, request) > 0) continue;
+    append(winner.recent, request, kMostRecentApplies - 1);
+    winner.acknowledged.push_back(request);
+  }
+  if (last) winner.recent.push_back(*last);
+  winner.version = version;
+  winner.document = next->document;
+  return true;
+}
+
+void Term::catch_up(StoredShow later, LocalTime now) {
   const bool was_provisional = show_server_.is_provisional();
-  std::optional<StoredShow> later = show_server_.hear(signer, std::move(report), arrived);
-  if (!later) return;
-  if (const History::Entry* lacked = acknowledged_apply_lacked_by(*later); lacked || lacks_unlogged_apply(*later)) {
-    damage_ = "the store and the nodes had different histories of the show: compare it with its file";
-    // With no show time, or one that has gone back since, the later apply can have the lower number.
-    if ((lacked && !lacked->time) || show_server_.is_run_by_most()) return number_show_again(arrived);
-  }
-  const ShowVersion ours = show_server_.id().version;
-  if (later->version <= ours && !was_provisional) {
-    // An old copy of the store may not know that its apply went on to be acknowledged.
-    if (show_server_.is_run_by_most()) return number_show_again(arrived);
-    later->version = ours + 1;
-  }
-  Result<CompiledShow> next = compiler_.compile(later->document);
+  Result<CompiledShow> next = compiler_.compile(later.document);
   if (!next) return;
   own_version_.reset();
+  show_server_.set_own(false);
   // The requests that wait were read by the old store's names, and the crew meant the later ones.
   if (gives_a_name_away(plant_, next->plant)) {
     for (std::size_t device = 0; device < stations_.size(); ++device) {
       if (stations_[device].ledger.follow_plant(false)) unsaved_.insert(device);
     }
   }
-  follow(std::move(*next), std::move(*later), arrived);
+  follow(std::move(*next), std::move(later), now);
+  show_server_.count_nodes_again();
   const std::vector<RequestKey>& applies = show_server_.stored()->recent;
   for (std::size_t device = 0; device < stations_.size(); ++device) {
     if (applies.size() < kMostRecentApplies && stations_[device].ledger.keep_only_parts_of(applies))
       unsaved_.insert(device);
+    if (stations_[device].ledger.undo_all_but(applies)) unsaved_.insert(device);
     if (stations_[device].ledger.take_first_table(was_provisional)) unsaved_.insert(device);
     note_misfit(stations_[device]);
   }
@@ -480,10 +600,19 @@ std::string Term::apply_waits_for(LocalTime now) const {
   return {};
 }
 
+std::string Term::acknowledgement_waits_for(LocalTime now) const {
+  if (std::string reason = apply_waits_for(now); !reason.empty()) return reason;
+  // An apply that was found in the store may be from before a later one.
+  const StoredShow& stored = *show_server_.stored();
+  if (!own_version_ && !stored.quorums.empty() && stored.spares.empty() && !show_server_.has_heard_most())
+    return "the controller has not heard from most nodes yet";
+  return show_server_.quorum_waits_for();
+}
+
 /// An apply that this leader took is later than any version that a node brings back, whatever their numbers say. They
 /// say otherwise if it was taken with no show time, or if show time has since been founded earlier.
 void Term::keep_own_version_latest(LocalTime now) {
-  if (!own_version_ || !own_version_->acknowledged) return;
+  if (!own_version_ || !own_version_->acknowledged || !show_server_.stored()->spares.empty()) return;
   const std::optional<ShowTime> time = show_time(now);
   if (show_server_.lag().empty() && (own_version_->has_time || !time)) return;
   own_version_->has_time = time.has_value();
@@ -502,9 +631,12 @@ void Term::number_show_again(LocalTime now) {
 LocalTime Term::attend_apply(LocalTime now) {
   if (applying_.empty()) return LocalTime::never();
   if (now < apply_due_) return apply_due_;
-  if (!apply_waits_for(now).empty()) return apply_due_ = now + kApplyPoll;
+  if (!acknowledgement_waits_for(now).empty()) return apply_due_ = now + kApplyPoll;
   for (const Ticket& ticket : std::vector(applying_)) end_apply(ticket, Outcome::acknowledged, {}, now);
   show_server_.set_unacknowledged(false);
+  for (std::size_t device = 0; device < stations_.size(); ++device) {
+    if (stations_[device].ledger.forget_undos()) unsaved_.insert(device);
+  }
   if (own_version_) own_version_->acknowledged = true;
   return LocalTime::never();
 }

@@ -25,6 +25,7 @@ class Door final : public routing::Desk {
     return desk_.losses(apply);
   }
   bool may_have_old_show() const override { return desk_.may_have_old_show(); }
+  Backing show_backing() const override { return desk_.show_backing(); }
   std::vector<routing::Stranger> strangers() const override { return desk_.strangers(); }
   std::vector<routing::ListedDevice> devices() const override { return desk_.devices(); }
   std::vector<routing::ListedScene> scenes() const override { return desk_.scenes(); }

@@ -239,6 +239,19 @@ Result<routing::CompiledShow> compile_revision(Bytes current_document, Bytes fil
   return check_uids(*next, *file).map([&] { return compile(std::move(*next)); });
 }
 
+Result<Blob> with_boxes(Bytes current_document, Bytes other_document, const std::vector<Uid>& nodes) {
+  const Result<show::Show> current = show::from_document(current_document);
+  const Result<show::Show> other = show::from_document(other_document);
+  if (!current || !other) return tl::unexpected(current ? other.error() : current.error());
+  show::Show file = show::without_removed(*current);
+  for (const Uid uid : nodes) {
+    const auto place = std::ranges::find(file.nodes, uid, &show::Node::uid);
+    const auto filled = std::ranges::find(other->nodes, uid, &show::Node::uid);
+    if (place != file.nodes.end() && filled != other->nodes.end()) place->box = filled->box;
+  }
+  return show::to_document(file);
+}
+
 PerLeg<wire::Ipv4> addresses_of(NodeId node) {
   return {show::address_of(node, Leg::red), show::address_of(node, Leg::blue)};
 }
@@ -264,7 +277,7 @@ nodes::Peers controllers_of(const show::Show& show) {
 
 nodes::ControllerConfig controller_config(const show::Show& show, NodeId node) {
   nodes::ControllerConfig config{
-      {show.nodes[node].uid, compile(show), {compile_document, compile_revision}, show.any_address}};
+      {show.nodes[node].uid, compile(show), {compile_document, compile_revision, with_boxes}, show.any_address}};
   for (NodeId peer = 0; peer < show.nodes.size() && !show.any_address; ++peer) {
     config.peers[show.nodes[peer].uid] = addresses_of(peer);
   }

@@ -23,7 +23,6 @@ ON_THE_WALL_CLOCK = {
     "acked-superseded-in-the-last-moment",
     "guest-with-old-key-files",
     "lone-controller-lists-its-file",
-    "old-disk-wins-after-a-blackout",
     "order-for-a-renamed-node",
     "swap-splits-after-lost-store",
     "two-ids-with-one-receipt",

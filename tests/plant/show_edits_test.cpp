@@ -705,6 +705,136 @@ TEST_F(ShowEdits, AnApplyThatMostNodesRunOutranksOneOfAnotherHistoryThoughTheSto
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"}) << "by its first name";
 }
 
+/// When the crew had its last word for each request, in that order.
+std::vector<Duration> told_at(const Rehearsal& run) {
+  std::vector<Duration> times;
+  for (const auto& told : run.facts<evidence::Told>("")) times.push_back(told.when - TrueTime{});
+  return times;
+}
+
+TEST_F(ShowEdits, AnApplyIsNotAcknowledgedUntilHalfOfTheNodesHaveSavedIt) {
+  write("click.toml", {{"stream = [", R"(stream = [{ name = "click", from = "amp" }, )"}});
+  const Rehearsal run = play(R"({ at = "1s", for = "6s", do = "cut", node = "gm", traffic = "control" },
+    { at = "1s", do = "cut", node = ["desk", "wedge"], traffic = "control" },
+    { at = "5s", do = "apply-show", file = "click.toml", remove_routes = true })");
+  EXPECT_EQ(outcomes(run), std::vector{kAcknowledged});
+  EXPECT_THAT(told_at(run), testing::Each(testing::Gt(7s)));
+}
+
+TEST_F(ShowEdits, ARenameThatSomeNodesMissedStillCountsWhenANewStoreHearsOnlyThose) {
+  write("swapped.toml", kSwappedNames);
+  for (const auto& [missed, took] :
+       {std::pair(R"("gm", "desk", "wedge")", R"("amp")"), std::pair(R"("desk", "wedge")", R"("gm", "amp")")}) {
+    const Rehearsal run = play(fmt::format(R"(
+      {{ at = "1s", for = "6s", do = "cut", node = [{}], traffic = "control" }},
+      {{ at = "5s", do = "apply-show", file = "swapped.toml" }},
+      {{ at = "6s", for = "5s", do = "cut", node = [{}], traffic = "control" }},
+      {{ at = "6s", for = "100ms", do = "power-off", node = "control", disk = "empty" }},
+      {{ at = "9s", do = "add-route", node = "wedge", stream = "mix" }})",
+                                           missed, took));
+    // The rename is pending until the sender has it, and a patch that is made meanwhile may go by either name.
+    ASSERT_THAT(told_at(run), testing::Each(testing::Gt(7s))) << missed;
+    if (std::string_view(took) == R"("amp")") {
+      EXPECT_EQ(ends_playing(run, "wedge"), Names{"mix"}) << "by its first name";
+    }
+  }
+}
+
+TEST_F(ShowEdits, ARouteFromAStreamThatMostNodesMissedIsAcknowledgedOnlyWhenItCannotBeLost) {
+  write("own.toml", {{"stream = [", R"(stream = [{ name = "own", from = "wedge" }, )"}});
+  write("fill.toml", {{"stream = [", R"(stream = [{ name = "fill", from = "desk" }, )"}});
+  const Rehearsal run =
+      play(R"({ at = "1s", for = "6s", do = "cut", node = ["gm", "desk", "amp"], traffic = "control" },
+    { at = "5s", do = "apply-show", file = "own.toml" },
+    { at = "5.5s", do = "add-route", node = "wedge", stream = "own" },
+    { at = "8.8s", for = "2s", do = "cut", node = "wedge", traffic = "control" },
+    { at = "8.8s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
+    { at = "9s", do = "apply-show", file = "fill.toml" })");
+  EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, kAcknowledged, routing::Outcome::refused}));
+  EXPECT_THAT(told_at(run), testing::Each(testing::Gt(7s)));
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"own"});
+}
+
+TEST_F(ShowEdits, AnOldStoreHoldsAQueuedPatchUntilItKnowsThatItsNamesAreCurrent) {
+  write("swapped.toml", kSwappedNames);
+  const Rehearsal run = play(R"({ at = "1.5s", for = "7s", do = "cut", node = "wedge", traffic = "control" },
+    { at = "1s", every = "100ms", times = 20, do = "delay-route", node = "amp", output = 1, delay = "1ms" },
+    { at = "1.5s", for = "5s", do = "cut", node = "gm", traffic = "control" },
+    { at = "5s", do = "apply-show", file = "swapped.toml" },
+    { at = "6s", for = "100ms", do = "power-off", node = "control", disk = "older" },
+    { at = "6s", for = "4.5s", do = "cut", node = ["desk", "amp"], traffic = "control" },
+    { at = "8s", do = "add-route", node = "wedge", stream = "mix" })");
+  EXPECT_EQ(outcomes(run).size(), 22);
+  for (const auto& played : run.facts<evidence::Played>("wedge")) ASSERT_EQ(played.stream, 0);
+}
+
+/// Only gm and a spare for amp are in reach of the old store until 10.5 s, and gm has missed the apply. The delays fill
+/// the store's log, so that an older one is from before the apply.
+constexpr std::string_view kOldStoreAndASpare = R"(
+  { at = "0.8s", for = "4s", do = "cut", node = "gm", traffic = "control" },
+  { at = "1s", every = "100ms", times = 20, do = "delay-route", node = "amp", output = 1, delay = "1ms" },
+  { at = "4.1s", do = "apply-show", file = "click.toml" },
+  { at = "4.2s", do = "add-route", node = "wedge", stream = "click" },
+  { at = "4.4s", for = "100ms", do = "power-off", node = "control", disk = "older" },
+  { at = "4.4s", for = "100ms", do = "power-off", node = "amp", spare = "spare" },
+  { at = "4.4s", for = "6.1s", do = "cut", node = ["desk", "wedge"], traffic = "control" },)";
+
+TEST_F(ShowEdits, ASpareThatWaitsDoesNotLetAnOldStoreRemoveAStreamThatItDoesNotKnow) {
+  write("click.toml", kClickFirst);
+  write("fill.toml", {{"stream = [", R"(stream = [{ name = "fill", from = "desk" }, )"}});
+  const Rehearsal run =
+      play(std::string(kOldStoreAndASpare) + R"({ at = "7s", do = "apply-show", file = "fill.toml" })");
+  EXPECT_EQ(outcomes(run).back(), routing::Outcome::refused);
+  EXPECT_TRUE(played_throughout(run, "wedge"));
+}
+
+TEST_F(ShowEdits, ASpareThatAnOldStoreHasPlacedKeepsItsPlaceInTheLaterShowAndUndoesNothing) {
+  write("click.toml", kClickFirst);
+  write("spare.toml", {{R"({ name = ["amp", "wedge"], kind)",
+                        R"({ name = "amp", box = "spare", kind = "amplifier", switch = "stage", outputs = 4 },
+                           { name = "wedge", kind)"}});
+  const Rehearsal run =
+      play(std::string(kOldStoreAndASpare) + R"({ at = "7s", do = "apply-show", file = "spare.toml" })");
+  EXPECT_EQ(outcomes(run), std::vector(23, kAcknowledged));
+  EXPECT_LT(told_at(run).back(), 10500ms);
+  EXPECT_TRUE(played_throughout(run, "wedge"));
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+}
+
+TEST_F(ShowEdits, AnApplyWithNoShowTimeThatMostNodesRunWinsWhicheverNodeANewStoreHearsFirst) {
+  write("click.toml", kClickFirst);
+  write("speech.toml", {{R"(name = "talkback")", R"(name = "speech", was = "talkback")"}});
+  for (const char* unheard : {R"("amp", "desk", "wedge")", R"("desk", "wedge")", R"("gm", "desk", "wedge")"}) {
+    const Rehearsal run = play(fmt::format(R"({{ at = "1.5s", do = "apply-show", file = "click.toml" }},
+      {{ at = "2s", for = "5s", do = "power-off", node = "gm" }},
+      {{ at = "2s", for = "100ms", do = "power-off", node = ["control", "amp", "desk", "wedge", "core*", "stage*"], disk = "empty" }},
+      {{ at = "3.5s", do = "apply-show", file = "speech.toml", remove_routes = true }},
+      {{ at = "6s", for = "2s", do = "power-off", node = "control", disk = "empty" }},
+      {{ at = "7.5s", for = "2s", do = "cut", node = [{}], traffic = "control" }},
+      {{ at = "11s", do = "add-route", node = "wedge", stream = "talkback" }})",
+                                           unheard));
+    EXPECT_EQ(outcomes(run), std::vector(3, kAcknowledged)) << "the crew asks for speech; unheard: " << unheard;
+  }
+}
+
+TEST_F(ShowEdits, AnApplyThatGivesWayIsTakenBackFromTheTablesThatItHadChanged) {
+  write("click.toml", kClickFirst);
+  write("bare.toml", {{R"({ stream = "mix", to = "amp" })", ""}});
+  write("less.toml", {{R"({ stream = "mix", to = "amp" })", ""}, {R"({ name = "mix", from = "desk" }, )", ""}});
+  for (const char* file : {"bare.toml", "less.toml"}) {
+    const Rehearsal run = play(fmt::format(R"({{ at = "1.5s", do = "apply-show", file = "click.toml" }},
+      {{ at = "3s", for = "6.5s", do = "cut", node = ["gm", "desk", "wedge"], traffic = "control" }},
+      {{ at = "3s", for = "100ms", do = "power-off", node = ["control", "amp"], disk = "empty" }},
+      {{ at = "6s", do = "delay-route", node = "amp", output = 1, delay = "1ms" }},
+      {{ at = "8s", for = "2.5s", do = "cut", node = "amp", traffic = "control" }},
+      {{ at = "8.5s", do = "apply-show", file = "{}", remove_routes = true }})",
+                                           file));
+    EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, kAcknowledged, routing::Outcome::superseded})) << file;
+    EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"}) << file;
+    EXPECT_EQ(run.facts<evidence::RouteStarted>("amp").back().delay_samples, 48) << file;
+  }
+}
+
 TEST_F(ShowEdits, ARouteIsNotProvedByTheStreamThatAnApplyPutsInItsPlace) {
   write("moved.toml", {{R"(name = "talkback", from = "desk")", R"(name = "talkback", from = "amp")"},
                        {"route = [", R"(route = [{ stream = "mix", to = "wedge", output = 4, channels = 1 }, )"}});
@@ -846,6 +976,20 @@ TEST_F(ShowEdits, AFileThatNoNodeHasTakenDoesNotBecomeTheShowByARestartOfTheCont
     { at = "7s", for = "100ms", do = "power-off", node = "control" })");
   EXPECT_TRUE(run.holds({Promise::play}));
   EXPECT_TRUE(played_throughout(run, "amp"));
+}
+
+TEST_F(ShowEdits, ADraftThatOneNodeWithAnEmptyDiskTookDoesNotReplaceTheShowThatTheRestRun) {
+  write("other.toml", kOtherRoutes);
+  for (const char* file : {"", R"(, show = "other.toml")"}) {
+    const Rehearsal run = play(fmt::format(R"(
+      {{ at = "2s", for = "6s", do = "cut", node = ["gm", "desk", "amp"], traffic = "control" }},
+      {{ at = "2s", for = "100ms", do = "power-off", node = "wedge", disk = "empty" }},
+      {{ at = "2s", for = "100ms", do = "power-off", node = "control", disk = "empty", show = "other.toml" }},
+      {{ at = "5s", for = "100ms", do = "power-off", node = "control", disk = "empty"{} }})",
+                                           file));
+    EXPECT_TRUE(played_throughout(run, "amp")) << file;
+    EXPECT_EQ(ends_playing(run, "wedge"), Names{}) << file;
+  }
 }
 
 TEST_F(ShowEdits, AControllersFileIsTheShowIfNoNodeHasMetAController) {

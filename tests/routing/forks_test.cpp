@@ -101,6 +101,32 @@ TEST_F(Forks, AForkThatNothingOrdersRaisesAnAlarm) {
   EXPECT_THAT(desk().leadership().trouble, HasSubstr("rack-0"));
 }
 
+TEST_F(Forks, AfterABlackoutTheOtherRacksDisksVouchForTheStoreAgainstAnOldDisk) {
+  const Contents first_night = fork();
+  model.on_tick = [&] { ASSERT_NE(playing(0), Feeds{stereo(0, 1)}); };
+  start_earlier(model.store().contents, first_night);
+  expect_settled_on(2);
+}
+
+TEST_F(Forks, AndForTheRackAgainstAnOldStore) {
+  ASSERT_EQ(ask(add(0, 0, 1)).outcome, Outcome::acknowledged);
+  const Contents first_store = model.store().contents;
+  start_earlier({}, {});
+  ASSERT_EQ(ask(add(0, 0, 2)).outcome, Outcome::acknowledged);
+  start_earlier(first_store, model.node(0).disk.contents);
+  expect_settled_on(2);
+}
+
+TEST_F(Forks, AForkIsNotDecidedWhileTheRacksThatCouldTellAreStillOff) {
+  const Contents first_night = fork();
+  for (NodeId id = 1; id < model.controller().id; ++id) model.node(id).cut = {true, true};
+  start_earlier(model.store().contents, first_night);
+  model.run_for(2s);
+  for (NodeId id = 1; id < model.controller().id; ++id) model.node(id).cut = {};
+  model.run_for(1s);
+  expect_settled_on(2);
+}
+
 TEST_F(Forks, ADiskOfTheOtherHistoryDoesNotCountAsHavingSavedAnEdit) {
   const Contents first_night = fork();
   model.node(0).power_off();

@@ -36,15 +36,15 @@ class OldKeys : public testing::Test {
 
   void run_for(Duration span) {
     for (const LocalTime end = now + span; now < end; now += 10ms) {
-      if (std::exchange(host.is_committing, false)) controller.on_committed();
-      controller.run();
+      if (std::exchange(host.is_committing, false)) leading->on_committed();
+      leading->run();
     }
   }
 
   void say(Host& box, Uid as, const Message& message) {
     Courier courier(as, box);
     courier.send(kController, message);
-    for (const auto& [to, datagram] : std::exchange(box.sent, {})) controller.on_datagram(Leg::red, datagram, now);
+    for (const auto& [to, datagram] : std::exchange(box.sent, {})) leading->on_datagram(Leg::red, datagram, now);
     for (const auto& [to, datagram] : std::exchange(host.sent, {})) courier.receive(datagram);
     run_for(300ms);
   }
@@ -81,6 +81,7 @@ class OldKeys : public testing::Test {
   Host member{show_keys().for_box("gm")};
   Host stolen{show_keys().for_box("stolen")};
   Controller controller{settings(), 1, host, [this] { return now; }};
+  Controller* leading = &controller;
 };
 
 TEST_F(OldKeys, ARemovedBoxIsNeitherSentNewKeysNorWaitedFor) {
@@ -92,6 +93,17 @@ TEST_F(OldKeys, ARemovedBoxIsNeitherSentNewKeysNorWaitedFor) {
   EXPECT_EQ(newest(member), 2);
   EXPECT_EQ(newest(stolen), 1);
   EXPECT_EQ(controller.keys().oldest_accepted, 2);
+}
+
+TEST_F(OldKeys, AnOldStoreGivesNoKeysUntilItHasHeardSoManyNodesThatOneWouldKnowOfARemoval) {
+  ControllerSettings old = settings();
+  old.show.members[1].removed = false;
+  Controller leader(std::move(old), 1, host, [this] { return now; });
+  leading = &leader;
+  leader.on_opened({});
+  change_keys();
+  send_bulletins(stolen, kStolen, 50);
+  EXPECT_EQ(newest(stolen), 1);
 }
 
 TEST_F(OldKeys, AStandbyHandsOutNoKeySinceItsShowMayBeOld) {

@@ -3,6 +3,7 @@
 
 #include "routing/desk_fixture.hpp"
 #include "routing/other_format.hpp"
+#include "routing/show_server.hpp"
 
 namespace corvane::routing::test {
 namespace {
@@ -112,6 +113,18 @@ TEST_F(Recovery, AnEmptyStoreThatHasHeardNobodyDoesNotVouchForItsFile) {
   model.controller().cut = {};
   model.run_for(1s);
   EXPECT_FALSE(desk().may_have_old_show());
+}
+
+TEST_F(Recovery, AStoreThatHasServedAPlantDoesNotVouchForItsShowUntilItHearsOne) {
+  Contents store = model.store().contents;
+  store.erase(ShowServer::kProvisionalKey);  // the model's nodes send no reports, which would have removed it
+  model.controller().cut = {true, true};
+  reboot_with(model.controller(), store);
+  model.run_for(6s);
+  EXPECT_EQ(desk().show_backing(), Desk::Backing::unheard);
+  model.controller().cut = {};
+  model.run_for(1s);
+  EXPECT_EQ(desk().show_backing(), Desk::Backing::confirmed);
 }
 
 TEST_F(Recovery, AnEditWaitsUnnumberedUntilTheStoreHasCaughtUp) {
