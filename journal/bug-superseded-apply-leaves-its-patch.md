@@ -11,3 +11,6 @@ If the apply gives way, that copy becomes the next version of the table.
 **Test.** `plant.ShowEdits.AnApplyThatGivesWayIsTakenBackFromTheTablesThatItHadChanged`.
 
 **Cost.** A new field in a ledger's record, which doubles its size while an apply waits.
+
+**Checked.** Fresh swarm nights found that the copy could describe a narrowed stream beside a wider route, and the store then did not open.
+Test: `ShowEdits.AStoreOpensThoughARouteWasEditedWhileAnApplyThatNarrowsItWaited`.

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <span>
 
+#include "base/assert.hpp"
+#include "routing/sense.hpp"
 #include "routing/stored.hpp"
 
 namespace corvane::routing {
@@ -104,6 +106,11 @@ std::vector<RequestKey> last_requests(const Table& table, const Archive& archive
     for (const Page& page : archive.pages(end - 1, end)) requests = not_failed(page.requests, devices);
   }
   return requests;
+}
+
+int channels_of(const Source& source) {
+  const auto* audio = std::get_if<media::AudioFormat>(&source.stream.format);
+  return audio ? audio->channels : 1;
 }
 
 bool can_settle(const Awaited& awaited, const Table& table) {
@@ -652,7 +659,14 @@ void Ledger::keep_in_undos(const Operation& operation, const Change& change) {
     enact(operation, change, undo.table);
     undo.table.version = std::max<Version>(undo.table.version, 1);
     undo.table.recent.clear();
-    undo.table.describe_sources(plant_.source_of());
+    // The apply may have narrowed a stream, or widened it, and routes of both widths are here.
+    const std::vector<Source> before = undo.table.sources;
+    undo.table.describe_sources([&](StreamId id) {
+      const Source& present = plant_.stream(id).source;
+      const auto old = std::ranges::find(before, id, [](const Source& it) { return it.stream.id; });
+      return old != before.end() && channels_of(*old) >= channels_of(present) ? *old : present;
+    });
+    CORVANE_ASSERT(makes_sense(undo.table));
   }
 }
 

@@ -835,6 +835,15 @@ TEST_F(ShowEdits, AnApplyThatGivesWayIsTakenBackFromTheTablesThatItHadChanged) {
   }
 }
 
+TEST_F(ShowEdits, AStoreOpensThoughARouteWasEditedWhileAnApplyThatNarrowsItWaited) {
+  write("mono.toml", {{R"(name = "mix")", R"(name = "mix", channels = 1)"}});
+  const Rehearsal run = play(R"({ at = "2.9s", do = "cut", node = "gm", traffic = "control" },
+    { at = "3s", do = "apply-show", file = "mono.toml", remove_routes = true },
+    { at = "3.5s", do = "add-route", node = "amp", stream = "talkback", output = 3 },
+    { at = "4s", for = "100ms", do = "power-off", node = "control" })");
+  EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
+}
+
 TEST_F(ShowEdits, ARouteIsNotProvedByTheStreamThatAnApplyPutsInItsPlace) {
   write("moved.toml", {{R"(name = "talkback", from = "desk")", R"(name = "talkback", from = "amp")"},
                        {"route = [", R"(route = [{ stream = "mix", to = "wedge", output = 4, channels = 1 }, )"}});
