@@ -1,9 +1,12 @@
-# `corvane check` broke promises on three right nights
+# `corvane check` broke promises on right nights
 
 | Seen | Cause | Fix | Test, with the violation that it still catches |
 |---|---|---|---|
 | A cue fired as its receivers booted after a blackout: "a route that nobody asked for" | Show time had jumped past the cue. The checker knew that only from an acknowledgement, and the store was lost | A cue may also switch once its receiver's own show time is within 0.5 s of it | `test_a_cue_falls_due_by_its_receivers_time_...`: a cue whose time has not come |
 | A grandmaster that an apply had added again "had not taken over" | It leads under a new identity, which the manifest lacks | An unknown identity is that of the grandmaster which names it while it follows no port | `test_a_grandmaster_that_an_apply_added_again_...`: a device that names any other |
 | 14 devices "did not follow" a new leader, just before their machine died (F30) | They were held to their last word through the records that the death took | They are judged only as far as their records go | `test_a_device_is_held_to_an_election_only_as_far_as_its_records_go`: one that is late within them |
+| An apply took outputs from a receiver that was off, and "its removal could not reach both networks" (`--edits --stores --keys --armed` 77102134) | The route was the crew's, and an old store had never heard of it. That excused an apply's other changes, but not a removal | It excuses a removal too, from outputs that no file routes | `test_an_apply_need_not_wait_to_remove_...`: the same with the store kept |
+| In a native rehearsal, 120 packets inside a silent cut of both cables were "owed" | No record said that the cut took them. We infer that the bridges had stopped sending them | There a whole cut takes what is stamped within it, with or without a record | `test_a_silent_cut_on_the_kernels_bridges_...`: a packet on either side |
+| On a real show, true reports of a stalled JACK server were "played, and a gap was reported" | The card lost packets after their hand-over | An `overrun` counts as missed | `test_packets_that_a_stalled_card_lost_...`, and `invent_a_gap` for any other cause |
 
 **Cost.** None.

@@ -45,7 +45,7 @@ class Claim {
         complain("it could not have joined " + stream + " on both networks");
     }
     if (step_.came_early) judge_early_switch();
-    if (!adds && !could_leave()) complain("its removal could not reach both networks at once");
+    if (!adds && !may_remove_unknown() && !could_leave()) complain("its removal could not reach both networks at once");
     if (witnessed && request_.reply.stamp && !request_.is_apply() && request_.settled.contains(rack_.node) &&
         is_alone())
       judge_switch(*request_.reply.stamp);
@@ -59,6 +59,16 @@ class Claim {
     if (!request_.is_apply() || request_.settled.contains(rack_.node)) return false;
     return contains(rack_.intent.store_behind(), step_.may.ns) &&
            !contains(change_made_by(hearing_, request_, rack_.node).file_routes().allowing(feed), feed.outputs());
+  }
+
+  /// Nor for the removal of such a route, from outputs that no file has ever routed.
+  bool may_remove_unknown() const {
+    const auto routes_them = [&](const ShowVersion* it) {
+      return !contains(it->patch_of(rack_.node).silent, step_.touched);
+    };
+    return request_.is_apply() && !request_.settled.contains(rack_.node) &&
+           contains(rack_.intent.store_behind(), step_.may.ns) &&
+           std::ranges::none_of(hearing_.versions.all(), routes_them);
   }
 
   /// An armed swap or delay acts on the route of its time. A change that came close to that time, and touched these

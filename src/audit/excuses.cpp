@@ -4,6 +4,7 @@
 
 #include "audit/limits.hpp"
 #include "audit/outages.hpp"
+#include "audit/passage.hpp"
 #include "audit/reused_names.hpp"
 #include "evidence/doubt.hpp"
 
@@ -75,7 +76,8 @@ Spans Excuses::excused(const Delivery& delivery) {
       is_prompt ? std::min(in_flight, media::time_of(delivery.cadence.stamp(1)) - ShowTime{} + kCrossing) : in_flight;
   PerLeg<Spans> taken;
   for (const Leg leg : kLegs) {
-    taken[leg] = delivery.stamped_in(paths.legs[leg].outages, crossing) + harmed_on(paths.legs[leg], delivery);
+    taken[leg] = delivery.stamped_in(paths.legs[leg].outages, crossing) + harmed_on(paths.legs[leg], delivery) +
+                 delivery.stamped_in(paths.legs[leg].blocked);
   }
   const NodeId sender = hearing_.show.streams[delivery.stream].sender;
   const Spans unsendable = delivery.stamped_in(hearing_.without_time[sender]) - captured(delivery);
@@ -157,6 +159,9 @@ const Excuses::Paths& Excuses::paths_of(const Delivery& delivery) {
   for (const Leg leg : kLegs) {
     paths.legs[leg].hops = show::path_between(hearing_.show, sender, delivery.receiver, leg);
     paths.legs[leg].outages = outages_of(hearing_, paths.legs[leg].hops, traffic, joins);
+    // The kernel's bridge may stop sending a stream into a silent cut, and then nothing records what the cut takes.
+    if (hearing_.report.manifest.world == "native")
+      paths.legs[leg].blocked = blocked(hearing_, paths.legs[leg].hops, traffic);
   }
   paths.end_outages = hearing_.history.node(sender).not_in_show + outages_of(hearing_, delivery.receiver);
   if (hearing_.not_in_show.contains(delivery.stream)) paths.end_outages += hearing_.not_in_show.at(delivery.stream);

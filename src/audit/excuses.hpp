@@ -56,6 +56,7 @@ class Excuses {
   struct Path {
     std::vector<show::Hop> hops;
     Spans outages;
+    Spans blocked;  ///< where the records of dropped packets cannot be relied on
   };
   struct Paths {
     PerLeg<Path> legs;

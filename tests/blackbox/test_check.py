@@ -116,6 +116,19 @@ def test_our_own_overflow_excuses_nothing(forged):
     assert_names(forged, play="bar-amp output 1 .*: 30 packets owed")
 
 
+def test_a_silent_cut_on_the_kernels_bridges_takes_its_packets_with_no_record_of_them_and_no_others(tmp_path):
+    scenario = 'duration = "9s"\nevent = [{ at = "5s", for = "2s", do = "cut", node = "bar-amp", traffic = "media" }]'
+    forged = Forgery(rehearse(tmp_path, CLUB, scenario, "--sim"), tmp_path)
+    (forged.out / "evidence" / "manifest.json").write_text(json.dumps(forged.manifest | {"world": "native"}))
+    for switch in "foh-red", "foh-blue":
+        for harm in forged.find(switch, "harmed"):
+            harm[7] = min(harm[7], 100)
+    assert forged.check().report["avoidable_gaps"] == 0
+    forged.lose("bar-amp", 4.99)
+    forged.lose("bar-amp", 7.01)
+    assert forged.check().report["avoidable_gaps"] == 2
+
+
 @pytest.mark.parametrize("node, seconds", [("wedge-2", 13.6), ("wedge-3", 13.1), ("bar-amp", 44.98)])
 def test_the_allowances_after_a_reboot_after_a_thaw_and_at_the_end_are_short(forged, node, seconds):
     forged.lose(node, seconds)

@@ -165,3 +165,14 @@ def test_an_apply_with_no_answer_is_not_taken_for_lost_while_its_controller_live
     forged.remove("control", forged.find("control", "reply", 4, 5)[1:] + forged.find("control", "settled", 4, 5))
     forged.remove("conductor", forged.find("conductor", "told", 4, 5))
     assert "(dj): ran a route that nobody asked for" in forged.check().stdout
+
+
+@pytest.mark.parametrize("disk", ["kept", "older"])
+def test_an_apply_need_not_wait_to_remove_a_route_of_the_crews_only_if_the_store_may_not_know_of_it(tmp_path, disk):
+    forged = night(tmp_path, add(3, "dj").replace("output = 1", "output = 2"), off(4, 7, "amp"), off(5, 0.1, "control"),
+                   '{ at = "8s", do = "apply-show", file = "narrow.toml", remove_routes = true, switched_off = true }',
+                   narrow=SHOW.replace("outputs = 2", "outputs = 1"))
+    pending = forged.find("control", "reply", 8)[0]
+    forged.add("control", 9 * SECOND, *pending[1:4], "acknowledged", "-", "-")
+    forged.find("conductor", "node-fault", 5.1, 5.2)[0][5] = disk
+    assert ("its removal could not reach both networks" in forged.check().stdout) == (disk == "kept")

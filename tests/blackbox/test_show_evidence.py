@@ -92,6 +92,18 @@ def invent_a_gap(records):
     records.insert(records.index(played), [played[0], "gap", played[2], played[4], played[9] // 48 + 5, 1, "lost"])
 
 
+@shares_a_night
+def test_packets_that_a_stalled_card_lost_after_their_hand_over_are_a_true_gap(copy):
+    before = check(copy).report["gaps_true"]
+    file = copy / "amp-2" / f"{1:08}.txt.gz"
+    records = read_records(file)
+    played = nth(records, "played", 2)
+    records.insert(records.index(played), [played[0], "gap", played[2], played[4], played[9] // 48 + 5, 1, "overrun"])
+    write_records(file, records)
+    run = check(copy)
+    assert run.code == 0 and run.report["gaps_true"] == run.report["gaps_reported"] == before + 1, run.stdout
+
+
 def play_twice(records):
     played = nth(records, "played", 2)
     records.insert(records.index(played), played)

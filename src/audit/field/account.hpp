@@ -22,6 +22,7 @@ struct RouteAccount {
   Spans played{};
   Spans reported{};
   Spans reported_twice{};
+  Spans overrun{};  ///< by their reports. A sound card that stalls loses what it had already been given
   Spans played_twice{};
   std::map<std::int64_t, Spans> played_by_shift{};  ///< the sender's number for a packet is less by the shift
   Duration renumbering{};

@@ -28,16 +28,17 @@ class MediaJudge {
                                           inquiry_.name_of(route.stream), route.output + 1, what)});
       }
     };
-    const Spans missed = route.running - route.played;
+    const Spans sounded = route.played - route.overrun;
+    const Spans missed = route.running - sounded;
     accuse(Promise::gaps, missed - route.reported, "did not play, and no gap was reported");
-    accuse(Promise::gaps, route.reported & route.played & route.running, "played, and a gap was reported");
+    accuse(Promise::gaps, route.reported & sounded & route.running, "played, and a gap was reported");
     accuse(Promise::gaps, route.reported_twice & route.running, "came in two reports of a gap");
     accuse(Promise::play, route.played_twice, "played twice");
     for (const auto& [shift, played] : route.played_by_shift)
       accuse(Promise::play, played & shifted(skipped(route.stream), shift), "played, and the sender never sent them");
 
     report_[Promise::gaps].exercised |= !route.running.empty();
-    report_.media.packets_played += count(route.played);
+    report_.media.packets_played += count(sounded);
     report_.media.gaps_true += count(missed);
     report_.media.gaps_reported += count(route.reported & route.running);
     note_gaps(receiver, route, missed);

@@ -280,6 +280,7 @@ void StretchReader::take(const media::Gap& gap) {
   if (!route || gap.packets == 0 || gap.first < 0 || gap.first > route->cadence.first_from(kLastStamp)) return;
   const Span packets{gap.first, gap.first + gap.packets};
   note_first_packet(*route, packets.upper());
+  if (gap.cause == media::GapCause::overrun) route->overrun += packets;
   route->reported_twice += route->reported & packets;
   route->reported += packets;
 }
