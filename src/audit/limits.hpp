@@ -152,6 +152,11 @@ inline bool has_free_running_switches(const evidence::Manifest& manifest) {
          });
 }
 
+/// Simulated nodes take no time to start or to run, so they need only what their own timers make them wait: for a
+/// route's first packet, or for the joins that are sent again every 250 ms.
+inline Duration start_up(const evidence::Manifest& manifest) { return manifest.world == "sim" ? 350ms : kStartUp; }
+inline Duration relearning(const evidence::Manifest& manifest) { return manifest.world == "sim" ? 300ms : kRelearning; }
+
 /// From the conductor's record of an order to its effect. Real processes take a moment; simulated ones take none.
 inline Duration order_lag(const evidence::Manifest& manifest) {
   if (manifest.world == "lockstep") return 1ms;  // the longest step

@@ -53,10 +53,10 @@ class Ordeal {
     }
   }
 
-  Spans outages(const std::vector<Join>& joins) const {
+  Spans outages(const std::vector<Join>& joins, Duration relearning) const {
     const Spans hindered = joins_blocked_ + joins_hindered_;
     const auto learned = [&](TrueTime at) {
-      return std::min(first_clear(hindered, at, kRelearning), first_clear(joins_blocked_, at, kLossyRelearning));
+      return std::min(first_clear(hindered, at, relearning), first_clear(joins_blocked_, at, kLossyRelearning));
     };
     Spans out = out_;
     for (const TrueTime at : forgot_) out += between(at, learned(at));
@@ -104,7 +104,7 @@ Spans outages_of(const Hearing& hearing, const std::vector<show::Hop>& path, wir
     ordeal.add(hop, traffic);
     ordeal.add(hearing.show.links[hop.link].to(hop.direction).node);
   }
-  return ordeal.outages(joins);
+  return ordeal.outages(joins, traffic == wire::Traffic::control ? kRelearning : relearning(hearing.report.manifest));
 }
 
 Spans faults_on(const Hearing& hearing, const std::vector<show::Hop>& path) {

@@ -131,7 +131,7 @@ TrueTime StatusJudge::judge_start(const Moment& moment, NodeId node, bool served
 void StatusJudge::excuse_start(const Moment& moment, NodeId node, TrueTime due) {
   Device& device = devices_[node];
   // A freeze stops the start-up's clock, as it stops the device.
-  const bool starting = moment.from < device.had_no_time + kStartUp;
+  const bool starting = moment.from < device.had_no_time + start_up(hearing_.report.manifest);
   // Only a life's first wait for show time is excused, or a box's first in this show.
   const NodeHistory& history = hearing_.history.node(node);
   const std::optional<std::size_t> life = history.life_at(moment.from);
@@ -140,7 +140,8 @@ void StatusJudge::excuse_start(const Moment& moment, NodeId node, TrueTime due) 
   const bool had_time = life && device.life_with_time == life;
   const bool waiting = (!moment.claims[node].has_time && !had_time) || (starting && !moment.reach.is_awake(node));
   if (waiting && moment.from < due) device.had_no_time = std::min(moment.until, due);
-  hearing_.without_time[node] += between(moment.from, std::min(moment.until, device.had_no_time + kStartUp));
+  hearing_.without_time[node] +=
+      between(moment.from, std::min(moment.until, device.had_no_time + start_up(hearing_.report.manifest)));
 }
 
 }  // namespace corvane::audit

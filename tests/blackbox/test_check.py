@@ -116,6 +116,20 @@ def test_our_own_overflow_excuses_nothing(forged):
     assert_names(forged, play="bar-amp output 1 .*: 30 packets owed")
 
 
+def test_a_switch_that_has_rebooted_has_300_ms_in_the_sim_to_bring_its_streams(tmp_path):
+    scenario = """duration = "8s"
+    event = [{ at = "3s", do = "cut", link = "bar-amp.blue", carrier_down = true }, { at = "4s", for = "1s", do = "power-off", node = "foh-red" }]"""
+    forged = Forgery(rehearse(tmp_path, CLUB, scenario, "--sim"), tmp_path)
+    forged.lose("bar-amp", 5.35)
+    assert "bar-amp output 1 (bar): 1 packet owed" in forged.check().stdout
+
+
+def test_a_device_has_350_ms_in_the_sim_from_having_show_time_to_playing(forged):
+    has_time = next(r[0] for r in forged.find("wedge-2", "status", 12.5) if r[3] != "no-show-time")
+    forged.lose("wedge-2", has_time / SECOND + 0.4)
+    assert_names(forged, play="wedge-2 output 1 .*: 1 packet owed")
+
+
 def test_a_silent_cut_on_the_kernels_bridges_takes_its_packets_with_no_record_of_them_and_no_others(tmp_path):
     scenario = 'duration = "9s"\nevent = [{ at = "5s", for = "2s", do = "cut", node = "bar-amp", traffic = "media" }]'
     forged = Forgery(rehearse(tmp_path, CLUB, scenario, "--sim"), tmp_path)
