@@ -70,4 +70,4 @@ The reader did not run `make test`. Most changes to tests are sound. The checker
 8. An acknowledged armed change need never happen if an edit of "the route on this output" came just before or after its time. An unacknowledged timed
    recall may bring any form that its scene has ever had. A route whose stream takes a form that the lab did not foresee may be silent.
    *Closed:* all three now break a promise, and each has a planted violation.
-9. No test now restarts a foreign sender with a new SSRC.
+9. **Closed.** No test seemed to restart a foreign sender with a new SSRC. The `ForeignRestart` tests do.

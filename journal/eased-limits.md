@@ -5,7 +5,7 @@
 A failing fault test must be answered by mending the system. Some commits changed the test instead, often in a commit about
 something else. We compared every removed line of `tests/`, `scenarios/`, `shows/` and `src/audit/` with the added lines of its
 commit, and kept the pairs that differ only in their numbers. That gave 59 lines in the whole history. It misses a test that was
-rewritten, so we also read the commits that a review had named. [The audit](../docs/audit.md) lists what earlier readers restored.
+rewritten, so we also read the commits that a review had named. [The audit](outside-audit-records.md#tests-that-were-changed-after-they-failed) lists what earlier readers restored.
 
 ## Restored
 

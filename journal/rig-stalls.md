@@ -111,7 +111,7 @@ Where both were printed, the seconds with most late packets were those with most
 
 ## The pause is a spell of dear timers
 
-The outside audit's real-time nights missed packets while `host_stall_ms` was only 8 to 57 ([F7](../docs/audit.md)). We suspected a
+The outside audit's real-time nights missed packets while `host_stall_ms` was only 8 to 57 ([F7](outside-audit-records.md#what-it-found-on-the-way)). We suspected a
 disk, a restart or the usher. So 28 `live` and `restore` nights ran on five EPYC virtual machines of 4 and 8 cores, each beside
 the witness and a `perf` trace of every context switch, with a kernel stack every 2 ms. Fifteen had seeds that had failed before, and all of those held.
 

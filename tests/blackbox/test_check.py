@@ -126,8 +126,12 @@ def test_a_switch_that_has_rebooted_has_300_ms_in_the_sim_to_bring_its_streams(t
 
 def test_a_device_has_350_ms_in_the_sim_from_having_show_time_to_playing(forged):
     has_time = next(r[0] for r in forged.find("wedge-2", "status", 12.5) if r[3] != "no-show-time")
-    forged.lose("wedge-2", has_time / SECOND + 0.4)
-    assert_names(forged, play="wedge-2 output 1 .*: 1 packet owed")
+    late = forged.find("wedge-2", "started", 12.5)[0][7] = stamp_at(forged.manifest, has_time / SECOND + 0.45)
+    for run in forged.find("wedge-2", "played", 12.5):
+        skipped = min(max(late - run[9], 0), run[8])
+        run[8:11] = run[8] - skipped, run[9] + skipped, run[10] + skipped
+    forged.remove("wedge-2", [run for run in forged.find("wedge-2", "played") if run[8] == 0])
+    assert "owed, but the route was not running" in forged.check().stdout
 
 
 def test_a_silent_cut_on_the_kernels_bridges_takes_its_packets_with_no_record_of_them_and_no_others(tmp_path):
