@@ -18,7 +18,7 @@ Every test that is named here plants a violation. Where the outcome is *tightene
 | 104 | A night with spares ends with a healing apply | Closed earlier: `--stores` has none. Other nights keep it, so that their seeds keep their nights | |
 | 105 | An armed change need never happen; a recall may bring any form | Closed earlier. **Tightened:** an edit and a cue that waited together no longer pass in either order | `test_an_edit_that_waited_beside_a_cue_...` |
 | 106 | A `superseded` or unanswered request stays in doubt | **Tightened.** `superseded` needs a cause, and a retry of what was acknowledged does nothing. That such a request may have had its turn stays | `test_a_cue_that_is_superseded_...`, `test_an_acknowledged_patch_runs_again_...`, `test_a_late_copy_of_a_recall_...` |
-| 107 | `ack` asks only that no cut lay on either path | **Tightened:** a new stream's joins must have been able to leave on both cables. **Not closed:** arrivals by leg would need a witness on the media path | `test_an_acknowledgement_of_a_stream_that_one_network_...` |
+| 107 | `ack` asks only that no cut lay on either path | **Tightened.** The sim records arrivals by leg, and each acknowledged stream must have come in on both. In any world, a new stream's joins must have been able to leave on both cables | `test_an_acknowledgement_of_a_stream_that_...`, two tests |
 | 108 | A lost store excuses a change of a last word; with both copies behind, any table may return | **Tightened.** A node's disk must be lost too, and an acknowledgement that is taken back now counts, as does a change across retries. A refusal at the door is not compared, since its contents are not recorded. The second half stays | `test_an_acknowledgement_is_taken_back_...` |
 | 109 | Excuses while a version may lack a thing; an unacknowledged apply may be undone | **Tightened.** An unanswered apply is lost only with its controller, and names are read by the last acknowledged show. The rest stays | `test_an_apply_with_no_answer_...`, `test_a_patch_whose_stream_was_looked_up_...` |
 | 110 | A removed route owes nothing while an end had no time | Stays. `status` judges that wait | |

@@ -43,6 +43,8 @@ class Claim {
         complain(stream + " could not reach it on both networks at once");
       else if (is_new(feed) && !could_join())
         complain("it could not have joined " + stream + " on both networks");
+      else if (std::ranges::none_of(forms, [&](const Feed& it) { return arrived(it.stream); }))
+        complain(stream + " had not come in on both networks");
     }
     if (step_.came_early) judge_early_switch();
     if (!adds && !may_remove_unknown() && !could_leave()) complain("its removal could not reach both networks at once");
@@ -131,6 +133,13 @@ class Claim {
       whole -= blocked(hearing_, path, video ? wire::Traffic::video : wire::Traffic::audio);
     }
     return !whole.empty();
+  }
+
+  bool arrived(StreamId stream) const {
+    return rack_.arriving.empty() || media::is_foreign(stream) || std::ranges::all_of(kLegs, [&](Leg leg) {
+             const auto times = rack_.arriving.find({port_of(leg), stream});
+             return times != rack_.arriving.end() && intersects(times->second, wait());
+           });
   }
 
   /// Whether nothing can have made the receiver join the feed's stream before this request.

@@ -31,6 +31,11 @@ void PlayJudge::hear_patch(const Testimony& testimony) {
   } else if (testimony.as<evidence::LatencyChanged>()) {
     latency_.hear(testimony);
     with_patch([&](PatchJudge& it) { it.set_latency(latency_.claimed_by(testimony)); });
+  } else if (const auto* flow = testimony.as<evidence::Arriving>()) {
+    Spans& times = racks_.at(testimony.node).arriving[{flow->port, flow->stream}];
+    const Span life = hearing_.history.node(testimony.node).lives[testimony.life];
+    const TrueTime at = testimony.at - std::clamp(flow->ago, 0ns, testimony.at - TrueTime{});
+    flow->on ? times += between(at, end_of(life)) : times -= between(at + 1ns, end_of(life));
   } else if (const auto* table = testimony.as<routing::TableStatus>()) {
     with_patch([&](PatchJudge& it) { it.hear(testimony.at, *table); });
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "audit/intent.hpp"
 
@@ -24,6 +25,8 @@ struct Rack {
   Intent intent;
   std::deque<Spell> spells;  ///< in the order started
   Spans without_time{};      ///< as in the hearing, which forgets it before acknowledgements are judged
+  std::map<std::pair<PortId, StreamId>, Spans>
+      arriving{};  ///< when each stream came in. Empty if nothing witnessed that
 };
 
 }  // namespace corvane::audit

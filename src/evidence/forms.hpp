@@ -33,6 +33,7 @@ inline auto form(Shown& r)               { return Form("shown", r.output, r.stre
 inline auto form(Tapped&)                { return Form("tapped"); }  // never written: it goes to listen/
 inline auto form(Harmed& r)              { return Form("harmed", r.port, r.harm, r.stream, r.rtp_timestamp, r.position,
                                                        r.packets, r.delay); }
+inline auto form(Arriving& r)            { return Form("arriving", r.port, r.stream, r.on, r.ago); }
 inline auto form(PortCounters& r)        { return Form("port", r.port, r.carrier, r.frames_in, r.frames_out, r.bytes_out,
                                                        r.overflowed, r.no_carrier, r.malformed, r.unwanted); }
 inline auto form(timing::ClockStatus& r) { return Form("status", r.state, r.reason, r.bound, r.grandmaster, r.source,

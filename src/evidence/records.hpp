@@ -122,6 +122,14 @@ struct PortCounters {
   std::uint64_t unwanted = 0;
 };
 
+/// A stream began or ceased to come in at a device's port, so long ago. Only the sim has these.
+struct Arriving {
+  PortId port = 0;
+  StreamId stream = 0;
+  bool on = false;
+  Duration ago{};
+};
+
 // ---- Said by a node, and so to be checked: timing::ClockStatus, media::Gap, media::RouteStats,
 // routing::TableStatus and these
 
@@ -375,7 +383,7 @@ using Fact =
                  NodeFaultBegan, FaultEnded, Requested, Edited, Included, Replied, Settled, Told, ReadyTally, Described,
                  ShowNode, ShowStream, ShowRoute, BootsWith, SampleClockReading, Renumbered, RouteRenumbered, Obeyed,
                  Answered, AcknowledgedRoute, AcknowledgedTable, KeysRetired, Lost, LatencyChanged, ShowLatency,
-                 ShowMistake, ShowStreamName, ShowForm, Named, ShowNodeName, Sealed>;
+                 ShowMistake, ShowStreamName, ShowForm, Named, ShowNodeName, Arriving, Sealed>;
 
 struct Record {
   TrueTime at;

@@ -107,6 +107,7 @@ void PortBank::deliver_news(platform::Node& node, TrueTime now) {
   // Nanoseconds mean nothing to media, so its stamps are spared the noise.
   const LocalTime arrived = arrival.frame.is_media() ? oscillator_.read(arrival.first_bit) : stamp(arrival.first_bit);
   const Bytes bytes = arrival.frame.outline();
+  if (arrivals_ && arrival.frame.is_media()) arrivals_->note(port, bytes);
   const TrueTime ready = arrival.at + kForwardingTime;
   Receiving receiving{FanOut(std::move(arrival.frame)), bytes,
                       ready < missed_ ? ready : std::max(ready, passed_on_from_)};
@@ -160,6 +161,7 @@ void PortBank::count_discard(PortId port, platform::Discard why) {
 }
 
 void PortBank::write_counters() {
+  if (arrivals_) arrivals_->sweep();
   for (PortId port = 0; port < count(); ++port) {
     evidence::PortCounters& counters = tallies_[port].counters;
     counters.frames_in = inboxes_[port].taken();

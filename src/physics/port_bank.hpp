@@ -1,8 +1,10 @@
 // All the network ports of one chassis: frames in with their stamps, frames out through the queues, and the counters.
 #pragma once
 
+#include <optional>
 #include <vector>
 
+#include "physics/arrivals.hpp"
 #include "physics/discard_counter.hpp"
 #include "physics/inbox.hpp"
 #include "physics/kernel_noise.hpp"
@@ -26,6 +28,9 @@ class PortBank final : public platform::Ports, public DiscardCounter {
 
   /// Makes room now, on every port, for bursts of this many frames.
   void reserve(std::size_t frames);
+
+  /// It allocates, so it is for the sim alone.
+  void witness_arrivals() { arrivals_.emplace(backplane_); }
 
   PortId count() const override { return static_cast<PortId>(next_in_.size()); }
   void send(PortId port, Bytes frame, platform::StampTag tag) override;
@@ -109,6 +114,7 @@ class PortBank final : public platform::Ports, public DiscardCounter {
   KernelNoise kernel_noise_;
   std::vector<BeginBadStamps> bad_stamps_;
   std::vector<Tally> tallies_;
+  std::optional<Arrivals> arrivals_;
 };
 
 }  // namespace corvane::physics

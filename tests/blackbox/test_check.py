@@ -124,10 +124,12 @@ def test_a_switch_that_has_rebooted_has_300_ms_in_the_sim_to_bring_its_streams(t
     assert "bar-amp output 1 (bar): 1 packet owed" in forged.check().stdout
 
 
-def test_a_device_has_350_ms_in_the_sim_from_having_show_time_to_playing(forged):
-    has_time = next(r[0] for r in forged.find("wedge-2", "status", 12.5) if r[3] != "no-show-time")
-    late = forged.find("wedge-2", "started", 12.5)[0][7] = stamp_at(forged.manifest, has_time / SECOND + 0.45)
-    for run in forged.find("wedge-2", "played", 12.5):
+def test_a_device_has_350_ms_in_the_sim_from_having_show_time_to_playing(tmp_path):
+    scenario = 'duration = "6s"\nevent = [{ at = "0s", for = "3s", do = "cut", node = "wedge-2", traffic = "timing" }]'
+    forged = Forgery(rehearse(tmp_path, CLUB, scenario, "--sim"), tmp_path)
+    has_time = next(r[0] for r in forged.find("wedge-2", "status") if r[3] != "no-show-time")
+    late = forged.find("wedge-2", "started")[0][7] = stamp_at(forged.manifest, has_time / SECOND + 0.45)
+    for run in forged.find("wedge-2", "played"):
         skipped = min(max(late - run[9], 0), run[8])
         run[8:11] = run[8] - skipped, run[9] + skipped, run[10] + skipped
     forged.remove("wedge-2", [run for run in forged.find("wedge-2", "played") if run[8] == 0])

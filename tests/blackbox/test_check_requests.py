@@ -134,6 +134,13 @@ def test_an_acknowledgement_of_a_stream_that_one_network_cannot_have_been_asked_
     assert_names(forged, ack="could not have joined click on both networks")
 
 
+@pytest.mark.parametrize("ceased", [False, True], ids=["never came", "came only earlier"])
+def test_an_acknowledgement_of_a_stream_that_came_in_on_one_network_only(tmp_path, ceased):
+    forged = night(tmp_path, *([add(3, "click"), add(4, "dj")] if ceased else []), add(8, "click"))
+    forged.remove("amp", [r for r in forged.find("amp", "arriving", 8) if r[2:4] == [1, 1]])
+    assert_names(forged, ack="click had not come in on both networks")
+
+
 # ---- Applies
 
 APPLY = '{ at = "%ss", do = "apply-show", file = "%s.toml" }'

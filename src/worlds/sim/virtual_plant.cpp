@@ -205,6 +205,7 @@ void VirtualPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
   physics::Chassis& chassis =
       berth.chassis.emplace(show_, sources_, chassis_spec(show_, options_, node, power_up), berth, berth, berth.frames);
   chassis.ports().offer_from(now_, now_);
+  if (show_.nodes[node].role == show::Role::device) chassis.ports().witness_arrivals();
   routing::Desk* desk = nullptr;
   chassis.seat(boot.file == &show_ ? options_.assemble(show_, node, chassis.platform(), chassis.ports(), &desk)
                                    : boot_node(show_, node, wired_to(chassis.converters(), boot, inventory_),
