@@ -50,7 +50,7 @@ void Requests::hear(TrueTime at, const evidence::Replied& reply) {
   }
   if (reply.outcome != routing::Outcome::pending) last_words_[reply.request].emplace_back(at, reply);
   // A controller that restarts while it saves a refusal gives that later, with no record of the retry.
-  if (!request && reply.outcome == routing::Outcome::refused) refused_again_[reply.request] = at;
+  if (reply.order == 0 && reply.outcome == routing::Outcome::refused) refused_again_[reply.request] = at;
   if (!request || reply.outcome == routing::Outcome::pending) return;
   // A controller with an older store may end a request a second time. Any acknowledgement that it gives is judged.
   if (at >= request->closed && (request->is_acknowledged() || reply.outcome != routing::Outcome::acknowledged)) return;
@@ -62,7 +62,9 @@ void Requests::hear(TrueTime at, const evidence::Replied& reply) {
 
 bool Requests::is_pending(const Request& request) const {
   const auto refused = refused_again_.find(request.head.request);
-  return request.closed == TrueTime::never() && (refused == refused_again_.end() || refused->second < request.accepted);
+  if (request.closed != TrueTime::never()) return false;
+  // One with no order was only being refused again, by a controller that then lost the lead.
+  return refused == refused_again_.end() || (refused->second < request.accepted && request.reply.order > 0);
 }
 
 bool Requests::concerns(const evidence::Record& record) {
