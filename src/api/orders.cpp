@@ -84,12 +84,13 @@ void deliver(Service& service, const Delivery& delivery, int tries_left) {
 
 /// In the rig the launcher presses the button, so that the order is in the evidence with the faults.
 void deliver_in_rig(Service& service, const Delivery& delivery) {
-  std::vector<std::string_view> names;
-  for (const NodeId node : delivery.nodes) names.push_back(service.show.nodes[node].name);
-  const std::string target =
-      names.size() == 1 ? std::string(names.front()) : fmt::format("{{{}}}", fmt::join(names, ","));
-  Json event = Json::array(
-      {"order", std::to_string(mark_of(delivery.request)), name(delivery.request.button), "node=" + target});
+  std::vector<std::string> boxes;
+  for (const NodeId id : delivery.nodes) {
+    const show::Node& node = service.show.nodes[id];
+    boxes.push_back(node.box.empty() ? fmt::format("{} {}", node.name, node.uid) : node.box);
+  }
+  Json event = Json::array({"order", std::to_string(mark_of(delivery.request)),
+                            fmt::format("{}", fmt::join(boxes, ",")), name(delivery.request.button)});
   if (delivery.request.button == platform::Button::accept_cable)
     event.push_back(fmt::format("port={}", delivery.request.port));
   service.ask_launcher(delivery.call, event,

@@ -67,3 +67,15 @@ def test_a_late_copy_of_an_order_is_not_obeyed_again_though_the_store_is_lost(tm
         # The store does not know this id any more, so another order under it is acknowledged, and must be obeyed.
         assert order("second", "gm-2") == 200
         eventually(lambda: plant.status()["grandmaster"] == "gm-2")
+
+
+@pytest.mark.rig
+def test_an_order_reaches_a_node_that_an_apply_has_renamed(tmp_path):
+    names = '{ name = ["gm-1", "gm-2"], switch = "core", priority1 = [100, 110] }'
+    renamed = '{ name = "gm-1", switch = "core", priority1 = 100 }, { name = "truck", was = "gm-2", switch = "core", priority1 = 110 }'
+    with running("up", as_file(TWO_GRANDMASTERS, tmp_path / "show.toml")) as plant:
+        api = apis_of(plant)["control"]
+        eventually(api.is_settled)
+        eventually(lambda: api.send("PUT", "/show", {"id": "edit", "text": TWO_GRANDMASTERS.replace(names, renamed)}).status == 200)
+        assert api.send("POST", "/orders", {"order": "take-over", "node": "truck"}).status == 200
+        eventually(lambda: plant.status()["grandmaster"] in ("gm-2", "truck"))

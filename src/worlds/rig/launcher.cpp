@@ -1,5 +1,10 @@
 #include "worlds/rig/launcher.hpp"
 
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <sstream>
+
 #include "show/load.hpp"
 #include "worlds/rig/control_socket.hpp"
 #include "worlds/rig/plant_status.hpp"
@@ -24,6 +29,22 @@ constexpr double kOverloadedShare = 0.05;
 
 /// In less, one freeze or one pause of the host would pass for a habit.
 constexpr double kShortestRunToJudgeS = 10;
+
+/// `boxes` has a name for each, with commas between. The rig knows a box only by the name that it was started with, so
+/// a name that an apply may have changed is followed by a space and the node's uid.
+std::string target_of_order(const show::Show& hardware, const std::string& boxes) {
+  std::vector<std::string> names;
+  std::istringstream list(boxes);
+  for (std::string box; std::getline(list, box, ',');) {
+    std::istringstream words(box);
+    std::string name;
+    Uid uid = 0;
+    const bool has_uid = static_cast<bool>(words >> name >> uid);
+    const auto node = std::ranges::find(hardware.nodes, uid, &show::Node::uid);
+    names.push_back(has_uid && node != hardware.nodes.end() ? node->name : name);
+  }
+  return names.size() == 1 ? "node=" + names.front() : fmt::format("node={{{}}}", fmt::join(names, ","));
+}
 
 std::vector<std::string> overload_warnings(const show::Show& show, const ProcessPlant& plant) {
   const auto late_share = [&](NodeId node) {
@@ -148,10 +169,12 @@ std::string Launcher::answer(const std::string& request) {
   } else if (words.is_array() && words.size() > 1 && words[0] == "fault" &&
              std::ranges::all_of(words, &Json::is_string)) {
     reply = inject({words.begin() + 1, words.end()});
-  } else if (words.is_array() && words.size() > 2 && words[0] == "order" &&
+  } else if (words.is_array() && words.size() > 3 && words[0] == "order" &&
              std::ranges::all_of(words, &Json::is_string)) {
     const auto id = words[1].get<std::string>();
-    reply = orders_.contains(id) ? Json{{"targets", 1}} : inject({words.begin() + 2, words.end()});
+    std::vector<std::string> event(words.begin() + 3, words.end());
+    event.push_back(target_of_order(show_, words[2].get<std::string>()));
+    reply = orders_.contains(id) ? Json{{"targets", 1}} : inject(event);
     if (reply.contains("targets") && reply["targets"] != 0) orders_.insert(id);
   }
   return reply.dump(-1, ' ', false, Json::error_handler_t::replace);
