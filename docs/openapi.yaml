@@ -141,6 +141,8 @@ paths:
     get:
       summary: One scene's routes
       x-needs: viewer
+      parameters:
+        - { name: unconfirmed, in: query, schema: { type: boolean }, description: "What the store has, even if it may lack the part of a receiver that has not been heard" }
       responses:
         "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Scene" } } } }
         default: { $ref: "#/components/responses/Error" }

@@ -1,12 +1,18 @@
-# A scene splits when the leader dies while arming it
+# A scene split when the leader died while arming it
 
 **Seen.** The leader lost its power 4 ms into a recall. 48 amplifiers switched on the scene's sample, and 27 more 2.17 s later,
 under the standby. The reply named the late ones.
 
-**Cause.** The cues leave one by one, and a receiver that has its cue needs nothing more. The standby takes over after the sample.
+**Cause.** The cues leave one by one, and a receiver that had its cue needed nothing more. The standby takes over after the sample.
 
-**Open.** No fix was built. Arming with no sample, and then sending one multicast "go", would shrink the window from milliseconds
-to one datagram. It could not close it: that datagram can reach some receivers and not others before its sender dies. A recall for
-a time more than about 3 s ahead is safe, since the standby finishes arming it.
+**Fix.** A table with a cue or a withdrawal for the next 10 s belongs to a batch. Its receiver holds it aside, in memory, until one
+multicast datagram releases the batch (`CueBatch`). A new leader's first directive drops what is held aside, so its roll call finds
+either all armed or none, and gives those one new sample. The tables keep their format.
 
-**Test.** `test_scene_under_failover.py`, which is expected to fail.
+No design helps a receiver that loses the leader's last datagram on both networks. It cannot tell that night from one in which the
+datagram was never sent, and it must switch in the first and not in the second. It waits, switches late, and is named.
+
+**Test.** `ManyRacks.*`, and `test_scene_under_failover.py`.
+
+**Cost.** A scene's receivers join their streams one round trip later, or 25 ms later if one has just gone. Its sample is no later.
+Each scene sends one datagram to 224.0.0.200, which every device now joins. Devices of an older build take their tables at once.

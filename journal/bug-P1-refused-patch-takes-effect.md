@@ -15,4 +15,4 @@ table is old too, a part can still fail, and the word is then `superseded`.
 **Cost.** Such a request waits for the absent receiver.
 
 **Checked.** An independent reader found a patch that was still `refused` after one receiver had switched, [now
-mended](bug-refusals-that-were-lost-slow-or-false.md), and reproduced the swap that splits after a lost store, which is open.
+mended](bug-refusals-that-were-lost-slow-or-false.md), and reproduced [the swap that split](bug-swap-split-after-lost-store.md) after a lost store.

@@ -36,4 +36,24 @@ receiver stop it (R11), and telling every receiver would cost a table for each o
 **Cost.** Each recall writes one more table on up to two devices, and takes a place in their archives. These have no outputs, if any such
 can be reached. A retry whose first try left only its mark waits for every receiver, though a new id does not. No format changes.
 
-**Open.** The copy still runs if the keepers of the mark are unheard too when it comes, or never saved it: the acknowledgement does not wait for them.
+## While the keepers of its mark are away too
+
+**Seen.** The copy still ran if those two devices were unheard as well. A late copy of a save had no mark at all, and took the newcomer out of the scene.
+
+**Cause.** Any two devices could be the keepers, so a new leader could not know whom to wait for.
+
+**Fix.** The keepers are five devices that follow from the show, and they mark saves and deletions too (`Term::mark_scene_request`).
+A receiver that joins a scene after its first request, or while most keepers are unheard, keeps a mark of that. Only such a scene can be
+harmed by a late copy, and a request for it waits until all receivers or most keepers are heard.
+
+**Test.** `ARecallBeforeItsSceneGrew.DoesNotRunAtTheNewRackWhileTheKeeperOfItsMarkIsAwayToo` and `ALateCopyOfItsSave*`, and
+`Words.ALateRecallDoesNotRunAtTheOnlyRackThatNeverHeardOfIt`. `Words.ASceneThatNeverGrew*` guards the other side.
+
+**Cost.** One more table on up to five devices for each scene request. After a controller starts, a scene that has grown is `unavailable`
+while a receiver and most keepers are all unheard. A keeper with outputs holds only the last 64 marks, outside its archive: a first try
+that let them in pushed out its own receipts, and `LateRetries` failed.
+
+**Open.** A recall is acknowledged while most devices are away. The store is lost, and only those are heard. No node that can be heard differs from
+a night in which the recall is new and one receiver is off, where it must switch the others (R11). The only way out is to acknowledge no scene while
+most keepers are off, which would leave every recall `pending` while three stage boxes have no power. The case is
+`late-recall-while-its-keepers-are-away`. For the same reason, a retry that an unheard receiver may have taken stays `unavailable` until that is heard.

@@ -15,12 +15,8 @@ from the next version of the table on. Nothing is refused while a receiver that 
 **Cost.** A mistyped patch for a receiver that has not been heard since the controller started is `unavailable`, and no longer
 `refused`.
 
-**Open.** An acknowledgement reaches the receiver only with its table's next version, a few milliseconds later. If the store is lost first, and the request
-is overwritten before the new leader has proved it again, a retry is `superseded`. In 300 seeds of `RouteSwarm`, with 8,500
-acknowledgements, that and its kin fell from 444 to 48. Closing it needs one more write to the receiver before each
-acknowledgement, which was not built.
-
 **Checked.** An independent reader lost the store at random in 600 nights of the routing model, and in 44 an acknowledgement
 became `superseded`. So each outcome now goes to its receiver at once, and 4 nights in 1,500 are left. It costs each receiver one
 more table and one more write after each request, off the path of the acknowledgement. The test is
 `Words.AnAcknowledgedPatchStaysSoThoughItIsOverwrittenAsItsRackReturnsToAnEmptyStore`.
+The rest was closed by [waiting for that write](bug-acknowledged-before-its-receipt.md).

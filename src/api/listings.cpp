@@ -127,13 +127,17 @@ void get_scenes(Service& service, const Call& call) {
 }
 
 void get_scene(Service& service, const Call& call) {
-  service.ask_leader(
+  const bool old_will_do = call.text("unconfirmed") == "true";
+  service.ask_about_show(
       call, [](Desk& desk) { return desk.scenes(); },
-      [call](const std::vector<routing::ListedScene>& scenes) {
+      [call, old_will_do](const std::vector<routing::ListedScene>& scenes) {
         const auto found = std::ranges::find(scenes, call.text("name"), &routing::ListedScene::name);
-        if (found != scenes.end()) return call.answer(view_of(*found));
-        call.refuse(404, fmt::format("there is no scene named \"{:.64}\"", call.text("name")));
-      });
+        if (found == scenes.end())
+          return call.refuse(404, fmt::format("there is no scene named \"{:.64}\"", call.text("name")));
+        if (found->unheard.empty() || old_will_do) return call.answer(view_of(*found));
+        call.refuse(503, found->unheard + " has not been heard, and the store may have lost its part of the scene");
+      },
+      old_will_do);
 }
 
 void get_armed(Service& service, const Call& call) {

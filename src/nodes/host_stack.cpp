@@ -82,7 +82,8 @@ void HostStack::send(Leg leg, const wire::Datagram& datagram, platform::StampTag
 void HostStack::join(Leg leg, wire::Endpoint group, wire::Ipv4 source) {
   stirred_ = true;
   interfaces_[leg].joins.add(group, source);
-  interfaces_[leg].subscriber.set(membership(leg, group, source), true);
+  // Switches flood 224.0.0.x, so they need no report of it (RFC 4541 §2.1.2).
+  if (group.address.bits >> 8 != 0xe0'0000) interfaces_[leg].subscriber.set(membership(leg, group, source), true);
 }
 
 void HostStack::leave(Leg leg, wire::Endpoint group, wire::Ipv4 source) {

@@ -23,6 +23,7 @@ ManagedHost::ManagedHost(ManagedHostConfig config, const platform::Platform& pla
     : network_(network),
       is_grandmaster_(config.show.is_grandmaster),
       announces_(config.announces),
+      has_fixed_addresses_(config.controllers.has_value()),
       on_settings_(std::move(config.on_settings)),
       disk_(platform.disk),
       platform_(with_disk(platform, disk_.routes)),
@@ -32,13 +33,17 @@ ManagedHost::ManagedHost(ManagedHostConfig config, const platform::Platform& pla
   if (platform.link_disk) platform_.link_disk = &link_disk_.emplace(*platform.link_disk).settings;
   disk_.settings.mount(kDiskPrefix);
   client_.set_controllers(addresses_.peers());
-  if (!config.controllers) outlet_.join_beacons();
+  if (!has_fixed_addresses_ || !is_grandmaster_) outlet_.join_beacons();
   if (client_.take_news()) follow(*client_.settings());
 }
 
 void ManagedHost::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
   if (datagram.destination.port == routing::kUdpPort) [[unlikely]] {
     const bool is_beacon = datagram.destination.address == routing::kBeaconGroup;
+    if (is_beacon && client_.is_release(datagram.payload)) {
+      if (device_) device_->on_datagram(leg, datagram, arrived);
+      return;
+    }
     if (is_beacon || routing::Courier::recipient_of(datagram.payload) == client_.address()) {
       stirred_ = true;
       if (is_beacon ? on_beacon(leg, datagram, arrived) : client_.on_datagram(datagram.payload)) return;
@@ -51,7 +56,7 @@ void ManagedHost::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime
 
 bool ManagedHost::on_beacon(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
   const auto heard = client_.open_beacon(datagram.payload);
-  if (!heard) return false;
+  if (!heard || has_fixed_addresses_) return false;
   const auto& [controller, beacon] = *heard;
   const bool is_new = !beacons_.contains(controller);
   if (beacon.is_replayed(leg, datagram.source.address.bits)) return false;

@@ -43,6 +43,7 @@ class ManagedHost final : public platform::Host {
   platform::Network& network_;
   bool is_grandmaster_;
   bool announces_;
+  bool has_fixed_addresses_;
   std::function<void(const routing::NodeSettings&)> on_settings_;
   SharedDisk disk_;
   std::optional<SharedDisk> link_disk_;  ///< shared by one clock after another, as the node is started again

@@ -17,7 +17,8 @@ class RouteOutlet final : public routing::Outlet {
   }
 
   static constexpr bool wants(const wire::Datagram& datagram) {
-    return datagram.destination.port == routing::kUdpPort && !datagram.destination.address.is_multicast();
+    const auto [address, port] = datagram.destination;
+    return port == routing::kUdpPort && (!address.is_multicast() || address == routing::kBeaconGroup);
   }
 
   void join_beacons() {

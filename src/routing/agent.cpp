@@ -50,6 +50,14 @@ void Agent::hold(Table table) {
   status().table = table_.id();
 }
 
+void Agent::take_if_released() {
+  if (!held_aside_ || held_aside_->batch > released_) return;
+  if (held_aside_->table.version > table_.version || table_.version == 0) hold(std::move(held_aside_->table));
+  held_aside_.reset();
+  changed_ |= std::exchange(status().held_aside, 0) != 0;
+  stirred_ = true;
+}
+
 void Agent::on_opened(const Contents& contents) {
   const auto found = contents.find(kTableKey);
   if (const Result<> understood = check_understood<Table>(found == contents.end() ? Blob{} : found->second);
@@ -101,6 +109,11 @@ bool Agent::on_datagram(Bytes datagram) {
     order_ = *order;
     return true;
   }
+  if (const auto* release = std::get_if<Release>(&*delivery.message)) {
+    if (release->leader == status().leader.life) released_ = release->batch;
+    take_if_released();
+    return true;
+  }
   auto* directive = std::get_if<Directive>(&*delivery.message);
   if (!directive) return false;
 
@@ -118,6 +131,10 @@ bool Agent::on_datagram(Bytes datagram) {
 
 void Agent::obey(Uid controller, Directive&& directive) {
   if (directive.leader != status().leader) last_count_ = 0;
+  if (directive.leader.life != status().leader.life) {
+    held_aside_.reset();
+    status().held_aside = released_ = 0;
+  }
   if (directive.count < last_count_) return;
   // The same directive again means that the answer was lost. Obeying it twice changes nothing.
   changed_ |= std::exchange(last_count_, directive.count) != directive.count;
@@ -131,7 +148,9 @@ void Agent::obey(Uid controller, Directive&& directive) {
 
   // Two show files can disagree about version zero, and then the controller's is right.
   if (directive.table && (directive.table->version > table_.version || table_.version == 0)) {
-    hold(std::move(*directive.table));
+    changed_ |= std::exchange(status().held_aside, directive.table->version) != directive.table->version;
+    held_aside_ = {std::move(*directive.table), directive.batch};
+    take_if_released();
   }
   if (directive.current == status().table) status().confirmed = true;
   if (status().confirmed) status().confirmed_under = directive.leader.life;

@@ -60,6 +60,7 @@ class Agent {
 
   void obey(Uid controller, Directive&& directive);
   void hold(Table table);
+  void take_if_released();
   LocalTime release(LocalTime now, bool has_time);
   void mark_table();
   LocalTime save(LocalTime now);
@@ -76,6 +77,13 @@ class Agent {
   Logbook logbook_;
   bool glanced_ = false;
   std::optional<Order> order_;
+
+  struct HeldAside {
+    Table table;
+    std::uint64_t batch = 0;
+  };
+  std::optional<HeldAside> held_aside_;  ///< from its present leader
+  std::uint64_t released_ = 0;           ///< the batch of that leader's last Release
 
   Table table_;
   Archive archive_;

@@ -11,6 +11,17 @@ namespace {
 
 constexpr Duration kLongestDoubt = 10s;
 
+/// A save goes to every receiver that has not been heard, and so settles its share whatever it had.
+bool may_have_other_share(const Station& station, const std::string& scene, bool store_is_old) {
+  const Ledger& ledger = station.ledger;
+  if (station.reconciled() || ledger.device().outputs == 0 || (ledger.is_in_service() && !store_is_old)) return false;
+  return std::ranges::none_of(ledger.queued(), [&](const Operation& it) {
+    const auto* save = std::get_if<SaveShare>(&it.deed);
+    const auto* deletion = std::get_if<DeleteScene>(&it.deed);
+    return ((save && save->scene == scene) || (deletion && deletion->name == scene)) && !(it.inherited && store_is_old);
+  });
+}
+
 }  // namespace
 
 Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outlet& outlet,
@@ -143,6 +154,8 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
   if (const auto* beacon = delivery.message ? std::get_if<Beacon>(&*delivery.message) : nullptr) {
     return std::ranges::count(colleagues_, delivery.from) > 0 && !beacon->is_replayed(leg, source.bits);
   }
+  // Another controller's Release is for the devices, and proves nothing about its sender's address.
+  if (delivery.is_for_everyone) return false;
   // A box reports on its settings under its own name, since it may have no place in the show.
   if (delivery.from == delivery.signer.holder && !nodes_.contains(delivery.from)) {
     auto* report = delivery.message ? std::get_if<ShowReport>(&*delivery.message) : nullptr;
@@ -349,8 +362,14 @@ std::vector<ListedScene> Controller::scenes() const {
       }
     }
   }
+  const bool is_old = is_store_old(term_->stations());
   std::vector<ListedScene> listed;
-  for (auto& each : by_name) listed.push_back(std::move(each.second));
+  for (auto& each : by_name) {
+    ListedScene& scene = listed.emplace_back(std::move(each.second));
+    const auto unheard = std::ranges::find_if(
+        term_->stations(), [&](const Station& it) { return may_have_other_share(it, scene.name, is_old); });
+    if (unheard != term_->stations().end()) scene.unheard = unheard->ledger.device().name;
+  }
   return listed;
 }
 

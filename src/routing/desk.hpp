@@ -58,6 +58,7 @@ struct ListedScene {
   std::string name;
   std::vector<std::string> receivers;
   std::vector<Edit> routes;  ///< as additions
+  std::string unheard{};     ///< a receiver that may hold a share of it which the store has lost, if there is one
 };
 
 /// A patch or a recall that waits for the time that the crew gave.
@@ -71,6 +72,11 @@ struct ArmedChange {
   std::vector<std::string> withdrawing{};  ///< those that have not confirmed its withdrawal, and so may still switch
 };
 
+struct ReceiverOutputs {
+  Uid receiver = 0;
+  Span outputs;
+};
+
 /// Who changed what.
 struct LogEntry {
   std::uint64_t order = 0;
@@ -80,6 +86,8 @@ struct LogEntry {
   std::string what;  ///< one line for people
   Outcome outcome = Outcome::pending;
   std::string reason;
+  std::vector<ReceiverOutputs> patched{};  ///< by a patch or a recall
+  std::optional<ShowTime> patched_at{};    ///< the time that the crew gave, or else when it was accepted
 };
 
 struct Leadership {

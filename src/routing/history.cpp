@@ -113,15 +113,13 @@ bool History::complete(const Ticket& ticket, Progress progress) {
   return true;
 }
 
-void History::rename(const std::map<std::string, std::string>& names) {
-  for (auto& [order, entry] : entries_) {
-    for (Progress& part : entry.reply.receivers) {
-      const auto renamed = part.outcome == Outcome::pending ? names.find(part.receiver) : names.end();
-      if (renamed == names.end()) continue;
-      part.receiver = renamed->second;
-      unsaved_.insert(order);
-    }
-  }
+void History::rename(const Ticket& ticket, const std::string& name) {
+  const auto order = orders_.find(ticket.request);
+  if (order == orders_.end()) return;
+  std::vector<Progress>& receivers = entries_.at(order->second).reply.receivers;
+  if (ticket.part >= receivers.size() || receivers[ticket.part].outcome != Outcome::pending) return;
+  receivers[ticket.part].receiver = name;
+  unsaved_.insert(order->second);
 }
 
 void History::postpone(RequestKey request, media::SampleTime at) {
@@ -131,6 +129,14 @@ void History::postpone(RequestKey request, media::SampleTime at) {
   if (reply.outcome != Outcome::pending) return;
   reply.at = at;
   unsaved_.insert(reply.order);
+}
+
+void History::date_patches(ShowTime time) {
+  for (auto each = entries_.rbegin(); each != entries_.rend() && !each->second.time; ++each) {
+    if (each->second.patched.empty() || each->second.patched_at) continue;
+    each->second.patched_at = time;
+    unsaved_.insert(each->first);
+  }
 }
 
 bool History::is_withheld(const Reply& reply) const {
@@ -155,7 +161,15 @@ std::vector<LogEntry> History::log(std::uint64_t after, std::size_t most) const 
   std::vector<LogEntry> lines;
   for (auto each = entries_.upper_bound(after); each != entries_.end() && lines.size() < most; ++each) {
     const auto& [order, entry] = *each;
-    lines.push_back({order, entry.time, entry.reply.id, entry.who, entry.what});
+    lines.push_back({order,
+                     entry.time,
+                     entry.reply.id,
+                     entry.who,
+                     entry.what,
+                     Outcome::pending,
+                     {},
+                     entry.patched,
+                     entry.patched_at});
     if (is_withheld(entry.reply)) continue;
     lines.back().outcome = entry.reply.outcome;
     lines.back().reason = entry.reply.reason;

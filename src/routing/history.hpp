@@ -25,7 +25,9 @@ class History {
     std::optional<ShowTime> time;
     std::string who;
     std::string what;
-    std::uint64_t digest = 0;  ///< of what was asked, to tell a retry from a reused id
+    std::uint64_t digest = 0;                ///< of what was asked, to tell a retry from a reused id
+    std::vector<ReceiverOutputs> patched{};  ///< by a patch or a recall
+    std::optional<ShowTime> patched_at{};    ///< the time that the crew gave, or else when it was accepted
   };
 
   /// False if the record is damaged.
@@ -37,14 +39,17 @@ class History {
   /// Records one receiver's outcome. True if that was the last, and the request now waits only for a commit.
   bool complete(const Ticket& ticket, Progress progress);
 
-  /// Gives the receivers that are still pending their new names, which `names` has under their old ones.
-  void rename(const std::map<std::string, std::string>& names);
+  /// Gives a receiver that is still pending its new name. The old one would not tell it from a removed node.
+  void rename(const Ticket& ticket, const std::string& name);
 
   /// Gives a pending request another sample.
   void postpone(RequestKey request, media::SampleTime at);
 
   /// A last word is told only once the store holds it, or a successor could give another. Until then it is pending.
   Reply as_told(const Entry& entry) const;
+
+  /// Gives `time` to the patches that were accepted before the controller knew the time.
+  void date_patches(ShowTime time);
 
   const Entry* find(RequestKey request) const;
   const std::map<std::uint64_t, Entry>& entries() const { return entries_; }

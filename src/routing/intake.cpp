@@ -39,6 +39,12 @@ Duration lead_for_tables(const Plant& plant, const std::vector<Station>& station
          std::clamp<Duration>(2 * std::max(slowest, all) - kWithinUsualLead, 0ns, kLongestLead / 3);
 }
 
+bool needs_a_route(const Operation& operation) {
+  const auto* steps = std::get_if<Steps>(&operation.deed);
+  return steps && std::ranges::any_of(steps->list,
+                                      [](const Step& it) { return it.verb == Verb::swap || it.verb == Verb::delay; });
+}
+
 /// Another moment might grant it.
 Rejection for_now(Rejection rejection) {
   rejection.for_ever = false;
@@ -357,10 +363,12 @@ Rejection Intake::unless_taken(Rejection rejection, const Operations& operations
 }
 
 /// Those for a receiver that is not reconciled are vetted when they leave its queue. By then the other receivers have
-/// carried out theirs, so if there are any, the store's table must allow it too. A retry is too late to refuse.
+/// carried out theirs, so if there are any, the store's table must be current, and allow it too. A retry is too late to
+/// refuse.
 Intake::Checked<void> Intake::vet(Operations& operations, std::optional<ShowTime> time) const {
   std::map<std::size_t, Streams> streams;
   const bool retried = is_retry(operations.begin()->second.ticket.request, operations);
+  const bool is_old = is_store_old(stations_);
   for (auto& [device, operation] : operations) {
     const Ledger& ledger = stations_[device].ledger;
     if (ledger.queued().size() + ledger.awaited().size() >= kMostWaiting) {
@@ -368,6 +376,8 @@ Intake::Checked<void> Intake::vet(Operations& operations, std::optional<ShowTime
     }
     operation.admitted = stations_[device].reconciled() && !retried;
     if (retried || (!operation.admitted && operations.size() == 1)) continue;
+    if (!operation.admitted && needs_a_route(operation) && (is_old || !ledger.is_in_service()))
+      return reject(Refusal::none, "{} has not been heard, and may no longer have that route", ledger.device().name);
     const Result<Change> change = resolve(operation, ledger.outlook(time), ledger.device(), plant_);
     if (!change) return reject(Refusal::invalid, "{}", change.error().message);
     for (const Feed& feed : change->added) streams[device].insert(feed.stream);

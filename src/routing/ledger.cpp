@@ -23,6 +23,9 @@ constexpr std::size_t kMostReceipts = 1000;
 /// Of the applies in a row that wait for their acknowledgement. The earliest ones matter most.
 constexpr std::size_t kMostUndos = 8;
 
+/// A receiver keeps marks out of its archive, where they would take the places of its own receipts.
+constexpr std::ptrdiff_t kMostMarks = 64;
+
 constexpr char kOvertaken[] = "a later change overtook it";
 constexpr char kOutOfDate[] = "the controller's store was out of date: check the patch, and edit again";
 
@@ -222,13 +225,13 @@ void Ledger::abandon(const std::string& reason) {
     }
   }
   std::erase_if(record_.awaited, [&](const Awaited& awaited) {
-    if (awaited.verdict != Outcome::pending || !table_may_tell(awaited.ticket)) return false;
+    if (awaited.verdict != Outcome::pending || awaited.proved || !table_may_tell(awaited.ticket)) return false;
     queue_as_lost(awaited.ticket);
     return true;
   });
   for (Awaited& awaited : record_.awaited) {
     awaited.change = {};
-    if (awaited.verdict != Outcome::pending) continue;
+    if (awaited.verdict != Outcome::pending || awaited.proved) continue;
     awaited.verdict = Outcome::superseded;
     awaited.reason = reason;
     awaited.revision = touch();
@@ -254,8 +257,8 @@ bool Ledger::load(Bytes stored) {
     }
     saved_ = {found->table, found->table.id()};
     record_.unacknowledged = std::move(found->unacknowledged);
-    record_.in_service_under = found->in_service_under;
   }
+  record_.in_service_under = found->in_service_under;
   record_.receipts = std::move(found->receipts);
   if (found->fingerprint != plant_.fingerprint(found->streams)) return true;
 
@@ -352,7 +355,7 @@ void Ledger::outrank(Version version) {
 void Ledger::adopt(const Table& table) {
   ancestors_.clear();
   record_.unacknowledged.clear();
-  is_adopted_ = true;
+  is_adopted_ = was_behind_ = true;
   hold_fitted(table);
   touch();
   for (const Undo& undo : std::exchange(record_.undos, {})) {
@@ -366,7 +369,10 @@ void Ledger::adopt(const Table& table) {
     awaited.settled = 0;
     if (took(awaited.ticket.request)) {
       awaited.version = id_.version;
-      if (record_.table.cue(awaited.ticket.request)) awaited.verdict = Outcome::pending;
+      if (const Cue* cue = record_.table.cue(awaited.ticket.request)) {
+        awaited.verdict = Outcome::pending;
+        if (std::exchange(awaited.proved, std::nullopt)) awaited.change = cue->change;
+      }
       if (const auto known = receipt(awaited.ticket.request); known && known->is_final()) repeat(*known, awaited);
     } else if (awaited.verdict == Outcome::pending) {
       awaited.verdict = Outcome::superseded;
@@ -741,10 +747,27 @@ bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Resul
   }
   const bool only_receipts = next.feeds == record_.table.feeds && next.cues.size() == record_.table.cues.size();
   same_routes_ = {only_receipts ? oldest_with_same_routes() : next.version, next.version};
+  const std::vector<RequestKey> marks = device_.outputs > 0 ? take_marks(next.recent) : std::vector<RequestKey>{};
   archive_.relieve(next);
+  next.recent.insert(next.recent.begin(), marks.end() - std::min(std::ssize(marks), kMostMarks), marks.end());
   next.describe_sources(plant_.source_of());
   hold(std::move(next));
   return true;
+}
+
+bool Ledger::note_proofs(const std::function<std::optional<Progress>(const Awaited&)>& proof) {
+  bool any = false;
+  for (Awaited& awaited : record_.awaited) {
+    if (awaited.verdict != Outcome::pending || awaited.proved || awaited.ticket.parts == 0) continue;
+    awaited.proved = proof(awaited);
+    if (!awaited.proved) continue;
+    note(awaited.ticket.receipt(awaited.proved->outcome));
+    awaited.change = {};  // nothing can overtake it any more
+    awaited.settled = 0;
+    awaited.revision = touch();
+    any = true;
+  }
+  return any;
 }
 
 void Ledger::retire(const std::function<bool(const Awaited&)>& done) {

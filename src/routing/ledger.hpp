@@ -30,6 +30,7 @@ struct Awaited {
   std::string reason;
   Revision revision = 0;                        ///< nothing is said of it before this is saved
   std::optional<media::SampleTime> deadline{};  ///< of a withdrawal: the sample of the cue that it takes back
+  std::optional<Progress> proved{};             ///< its outcome, which is told once the receiver has saved the receipt
 };
 
 /// It is saved whole, so that an operation is in the queue or in the table, and never in both.
@@ -76,6 +77,12 @@ class Ledger {
   /// Some device obeyed the leader of this life last. If that leader knew the table to be in service, so does this one.
   /// Returns whether that is news.
   bool note_earlier_leader(std::uint64_t life);
+
+  /// Whether the device is known to have held the table, under this leader or the one before.
+  bool is_in_service() const { return in_service_.has_value(); }
+
+  /// Whether the device had a later table than the store.
+  bool was_behind() const { return was_behind_; }
 
   /// Decides between the ledger's table and the device's, which comes with the whole of the device's archive.
   /// Returns false, and does nothing, if that must wait for more devices to be heard.
@@ -158,6 +165,9 @@ class Ledger {
   /// True if there were any. The verdict is saved before it is told, or a successor might acknowledge them after all.
   bool supersede(const std::function<bool(const Awaited&)>& overtaken);
 
+  /// Gives a receipt to each operation that `proof` has an outcome for. True if there were any.
+  bool note_proofs(const std::function<std::optional<Progress>(const Awaited&)>& proof);
+
   /// Drops those for which `done` is true.
   void retire(const std::function<bool(const Awaited&)>& done);
 
@@ -174,6 +184,7 @@ class Ledger {
     return same_routes_.second == id_.version ? same_routes_.first : id_.version;
   }
   const Archive& archive() const { return archive_; }
+  const Table& saving_table() const { return saving_.table; }
   const Table& saved_table() const { return saved_.table; }
   TableId saved_id() const { return saved_.id; }
   const std::vector<Operation>& queued() const { return record_.queued; }
@@ -228,6 +239,7 @@ class Ledger {
   TableId held_;                       ///< the last table of this history, or older than it, that the device had
   bool is_adopted_ = false;            ///< the table came from the device, and nothing has been acknowledged since
   std::optional<Version> in_service_;  ///< the last version that this leader has seen the device hold
+  bool was_behind_ = false;
   Revision chosen_ = 0;
   std::optional<Table> set_aside_;  ///< the table that lost the last fork, until it is saved
   std::optional<Table> untold_fork_;

@@ -46,6 +46,13 @@ struct Directive {
   std::uint64_t incidents_taken = 0;
   std::vector<Page> pages{};   ///< of the archive, from the first that the device lacks
   PageNumber wants_pages = 0;  ///< with the table, from this one on
+  std::uint64_t batch = 0;     ///< unless this is zero, `table` is to be held aside until that batch is released
+};
+
+/// From a controller to everyone: take the tables that are held aside. A forged one only makes them take effect sooner.
+struct Release {
+  Life leader = 0;
+  std::uint64_t batch = 0;  ///< and those before it
 };
 
 /// Counts a device's switches from 1, within one life.
@@ -93,6 +100,8 @@ struct Status {
   ShowVersion saved_show = 0;
   std::uint64_t not_understood = 0;  ///< messages, since power-up
   Life confirmed_under = 0;          ///< the last leader that it obeyed with a confirmed table. Its disk keeps this
+  Version held_aside = 0;            ///< the table that waits for its Release, if any
+  std::vector<RequestKey> fired{};   ///< the last cues that switched before show time went back
 
   /// It may need several datagrams. If nothing has changed it is sent again as it was, so that its pieces add up.
   bool is_large() const { return playing.size() > 16; }
@@ -113,9 +122,11 @@ struct KeyUpdate {
 };
 
 using Message = std::variant<Directive, Status, Handover, Bulletin, Glance, KeyUpdate, Order, ShowReport, ShowDirective,
-                             Beacon, SwitchSettings>;
+                             Beacon, SwitchSettings, Release>;
 
 /// Whether it may be sent to Courier::kEveryone, and so be forged by any box of the plant.
-inline bool is_for_everyone(const Message& message) { return std::holds_alternative<Beacon>(message); }
+inline bool is_for_everyone(const Message& message) {
+  return std::holds_alternative<Beacon>(message) || std::holds_alternative<Release>(message);
+}
 
 }  // namespace corvane::routing

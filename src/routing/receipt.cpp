@@ -1,6 +1,7 @@
 #include "routing/receipt.hpp"
 
 #include <algorithm>
+#include <iterator>
 #include <tuple>
 
 namespace corvane::routing {
@@ -46,6 +47,14 @@ std::vector<RequestKey> not_failed(std::span<const RequestKey> entries, std::siz
     if (!receipt.has_failed() || receipt.parts > most_parts) kept.push_back(entry);
   }
   return kept;
+}
+
+std::vector<RequestKey> take_marks(std::vector<RequestKey>& entries) {
+  const auto is_mark = [](RequestKey entry) { return entry == entry_of({entry, Outcome::refused}); };
+  std::vector<RequestKey> marks;
+  std::ranges::copy_if(entries, std::back_inserter(marks), is_mark);
+  std::erase_if(entries, is_mark);
+  return marks;
 }
 
 std::vector<Receipt> open_receipts(std::span<const RequestKey> entries) {

@@ -46,6 +46,13 @@ std::optional<Receipt> find_receipt(std::span<const RequestKey> entries, Request
 /// seldom like one with no more parts than the plant has `devices`.
 std::vector<RequestKey> not_failed(std::span<const RequestKey> entries, std::size_t devices);
 
+/// Says only that a request was accepted. It has a key of its own and a refusal's outcome, so that its keeper is not
+/// taken for one of the receivers, and so that it has no weight when two histories of a table meet.
+constexpr Receipt mark_of(RequestKey request) { return {request ^ 0x9e3779b97f4a7c15, Outcome::refused}; }
+
+/// Removes the entries that mark_of() gave, and returns them.
+std::vector<RequestKey> take_marks(std::vector<RequestKey>& entries);
+
 std::vector<Receipt> open_receipts(std::span<const RequestKey> entries);
 void add_open_receipt(std::vector<RequestKey>& entries, const Receipt& receipt);
 

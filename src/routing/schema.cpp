@@ -86,18 +86,21 @@ CORVANE_FIELDS(ShowClient::Copy, id, bytes);
 
 CORVANE_FIELDS(Leader, epoch, life);
 CORVANE_FIELDS(Challenge, life, count);
-CORVANE_FIELDS(Directive, leader, count, device, table, wants_table, current, incidents_taken, pages, wants_pages);
+CORVANE_FIELDS(Directive, leader, count, device, table, wants_table, current, incidents_taken, pages, wants_pages,
+               batch);
+CORVANE_FIELDS(Release, leader, batch);
 CORVANE_FIELDS(Switch, serial, version, cues_until, from, deferred);
 CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one, wrong_stream);
 CORVANE_FIELDS(Status, echo, device, sequence, leader, time, table, synced, disk_trouble, confirmed, pages, switches,
-               playing, health, first_incident, incidents, show, saved_show, not_understood, confirmed_under);
+               playing, health, first_incident, incidents, show, saved_show, not_understood, confirmed_under,
+               held_aside, fired);
 CORVANE_FIELDS(Handover, controller, device, table, pages);
 CORVANE_FIELDS(Bulletin, life, sequence, clock, calendar_error, ports, readings, keys, last_order, reference,
                software_stamps, saved_settings, echo);
 CORVANE_FIELDS(Order, id, button, port, life, sequence);
 CORVANE_FIELDS(KeyUpdate, encrypted, oldest);
 CORVANE_CHOICES(Message, directive, status, handover, bulletin, glance, key_update, order, show_report, show_directive,
-                beacon, switch_settings);
+                beacon, switch_settings, release);
 
 // ---- Requests
 
@@ -122,11 +125,12 @@ CORVANE_FIELDS(SaveShare, scene, feeds);
 CORVANE_FIELDS(Ticket, request, part, at, scheduled, emergency, show, digest, parts);
 CORVANE_CHOICES(decltype(Operation::deed), steps, save_share, recall_scene, delete_scene, withdrawal, lost);
 CORVANE_FIELDS(Operation, deed, ticket, admitted, inherited, foreign, id, accepted);
-CORVANE_FIELDS(Awaited, ticket, change, version, settled, held_until, verdict, reason, revision, deadline);
+CORVANE_FIELDS(Awaited, ticket, change, version, settled, held_until, verdict, reason, revision, deadline, proved);
 CORVANE_FIELDS(Ledger::Undo, apply, show, table);
 CORVANE_FIELDS(Ledger::Record, table, queued, awaited, fingerprint, streams, unacknowledged, receipts, in_service_under,
                undos);
-CORVANE_FIELDS(History::Entry, reply, time, who, what, digest);
+CORVANE_FIELDS(ReceiverOutputs, receiver, outputs);
+CORVANE_FIELDS(History::Entry, reply, time, who, what, digest, patched, patched_at);
 CORVANE_FIELDS(Refusals::Entry, number, request, digest, reply);
 
 // These decide what is played. A build that skipped part of one would play something else, and report success.

@@ -97,6 +97,11 @@ std::optional<std::pair<Uid, Beacon>> ShowClient::open_beacon(Bytes datagram) {
   return beacon ? std::optional(std::pair(delivery.from, *beacon)) : std::nullopt;
 }
 
+bool ShowClient::is_release(Bytes datagram) {
+  const Courier::Delivery delivery = courier_.receive(datagram);
+  return delivery.message && std::holds_alternative<Release>(*delivery.message);
+}
+
 bool ShowClient::on_datagram(Bytes datagram) {
   Courier::Delivery delivery = courier_.receive(datagram);
   auto* directive = delivery.message ? std::get_if<ShowDirective>(&*delivery.message) : nullptr;

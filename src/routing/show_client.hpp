@@ -39,6 +39,9 @@ class ShowClient {
   /// The controller that sent it, if it is a beacon.
   std::optional<std::pair<Uid, Beacon>> open_beacon(Bytes datagram);
 
+  /// Whether a datagram to everyone is a Release, which is for the device's routes.
+  bool is_release(Bytes datagram);
+
   void on_opened(const Contents& contents);
   void on_committed();
 

@@ -121,13 +121,15 @@ Progress Station::judge(const Awaited& awaited, LocalTime now) const {
     progress.reason = session.reachable(now) ? "it is being withdrawn" : kUnreachable;
     return progress;
   }
-  // Until the device has the receipt, a loss of the store would let a late copy take effect.
-  if (awaited.verdict != Outcome::pending && awaited.ticket.parts > 0 && !ledger.device().removed &&
-      !(reconciled() && awaited.settled > 0 && session.status()->synced >= awaited.settled)) {
+  // Until the device has the receipt, a loss of the store would let a late copy take effect, or get another word.
+  const bool has_outcome = awaited.verdict != Outcome::pending || awaited.proved;
+  if (has_outcome && awaited.ticket.parts > 0 && !ledger.device().removed && !has_saved_receipt(awaited)) {
     progress.reason = session.reachable(now) ? "it has not saved the answer yet" : kUnreachable;
     return progress;
   }
   if (awaited.verdict != Outcome::pending) return {progress.receiver, awaited.verdict, awaited.reason};
+  if (const auto& proved = awaited.proved)
+    return {progress.receiver, proved->outcome, proved->reason, proved->version, proved->from, proved->late};
 
   progress.reason = reconciled() ? lacks(awaited, progress) : kCatchingUp;
   if (progress.reason.empty()) {
@@ -139,6 +141,17 @@ Progress Station::judge(const Awaited& awaited, LocalTime now) const {
   }
   if (!session.reachable(now)) progress.reason = kUnreachable;
   return progress;
+}
+
+bool Station::has_saved_receipt(const Awaited& awaited) const {
+  return reconciled() && awaited.settled > 0 && session.status()->synced >= awaited.settled;
+}
+
+bool Station::note_proofs(LocalTime now) {
+  return ledger.note_proofs([&](const Awaited& awaited) {
+    Progress progress = judge(awaited, now);
+    return progress.outcome == Outcome::pending ? std::nullopt : std::optional(std::move(progress));
+  });
 }
 
 /// A withdrawn request gets its outcome only when the receiver's disk and outputs are both rid of the cue.
@@ -205,8 +218,13 @@ std::string Station::lacks(const Awaited& awaited, Progress& progress) const {
     // A receiver that had lost show time cannot say when it took a withdrawal, and may have switched before that.
     const bool is_undated = made->from == media::SampleTime{} && status.time;
     const media::SampleTime taken = is_undated ? media::sample_at(*status.time) : made->from;
-    progress.late =
-        awaited.deadline ? taken >= *awaited.deadline : awaited.ticket.at && made->from != *awaited.ticket.at;
+    // Nor does that time tell, if show time has gone back since the cue switched.
+    const auto has_fired = [&](const Withdrawal& it) {
+      return it.at == awaited.deadline && std::ranges::count(status.fired, it.request) > 0;
+    };
+    progress.late = awaited.deadline
+                        ? taken >= *awaited.deadline || std::ranges::any_of(ledger.table().withdrawn, has_fired)
+                        : awaited.ticket.at && made->from != *awaited.ticket.at;
   }
 
   if (status.synced < std::max(awaited.version, awaited.settled)) {
@@ -305,6 +323,10 @@ ListedDevice Station::list(LocalTime now) const {
     listed.health_age = session.status_age(now);
   }
   return listed;
+}
+
+bool is_store_old(const std::vector<Station>& stations) {
+  return std::ranges::any_of(stations, [](const Station& it) { return it.ledger.was_behind(); });
 }
 
 }  // namespace corvane::routing

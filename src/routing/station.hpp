@@ -3,6 +3,7 @@
 
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "routing/desk.hpp"
 #include "routing/ledger.hpp"
@@ -41,6 +42,9 @@ class Station {
   /// How an operation stands: the one place that says "acknowledged".
   Progress judge(const Awaited& awaited, LocalTime now) const;
 
+  /// Gives a receipt to each request that has been proved. True if it did, and then a commit is needed.
+  bool note_proofs(LocalTime now);
+
   /// Supersedes what a later change has overwritten. True if it did, and then a commit is needed.
   bool give_up_overtaken(LocalTime now);
 
@@ -70,6 +74,7 @@ class Station {
     return theirs != show_.id() && (has_later_show() || show_.is_in_doubt() || show_.stored()->lacks(theirs));
   }
   bool lacks_pages() const { return session.status()->pages > ledger.archive().end(); }
+  bool has_saved_receipt(const Awaited& awaited) const;
   bool may_still_fire(const Awaited& awaited) const;
   const char* queue_waits_for(LocalTime now) const;
   const Source* one_legged_in(const Feeds& feeds) const;
@@ -87,5 +92,8 @@ class Station {
   std::vector<Page> fetched_;  ///< of the device's archive. All are, since the store's may be of another history
   Revision confirming_ = 0;    ///< its commit shows that this controller still led after the device powered up
 };
+
+/// Whether any device has had a later table than the store, which may then be out of date for the others too.
+bool is_store_old(const std::vector<Station>& stations);
 
 }  // namespace corvane::routing

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kPoll = 1ms;
 constexpr Duration kSlowPoll = 50ms;
 constexpr std::size_t kSwitchesKept = 8;
+constexpr std::ptrdiff_t kMostFiredTold = 16;
 
 /// A patch cannot be taken back, so a cue's is made only this far ahead: enough to outlast a stall of the host.
 constexpr Duration kCueAhead = 60ms;
@@ -261,6 +262,7 @@ std::vector<media::Route> Switcher::routes_of(const Feeds& feeds) const {
 }
 
 void Switcher::describe(Status& status, LocalTime now) const {
+  status.fired.assign(applied_.end() - std::min(std::ssize(applied_), kMostFiredTold), applied_.end());
   status.switches.clear();
   for (const Held& held : held_) status.switches.push_back(held.made);
   status.playing.clear();

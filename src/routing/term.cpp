@@ -42,6 +42,27 @@ std::vector<StreamId> named_streams(const Operation& operation) {
 
 bool is_imminent(const Operation& operation) { return operation.ticket.at && !operation.ticket.scheduled; }
 
+/// The outputs that a request names. A retry sets none where its first try was taken.
+std::vector<ReceiverOutputs> outputs_patched(const Operations& operations, const std::vector<Station>& stations) {
+  constexpr std::size_t kMostListed = 16;
+  std::vector<ReceiverOutputs> patched;
+  for (const auto& [device, operation] : operations) {
+    const Ledger& ledger = stations[device].ledger;
+    if (ledger.took(operation.ticket.request)) continue;
+    const auto* recall = std::get_if<RecallScene>(&operation.deed);
+    const auto* steps = std::get_if<Steps>(&operation.deed);
+    if ((recall && ledger.table().share(recall->name)) || (steps && steps->list.size() > kMostListed)) {
+      patched.push_back({ledger.device().uid, kAllOutputs});
+    } else if (steps) {
+      for (const Step& step : steps->list) {
+        const auto [first, count] = step.feed.outputs;
+        patched.push_back({ledger.device().uid, {first, std::max<std::uint16_t>(count, 1)}});
+      }
+    }
+  }
+  return patched;
+}
+
 /// Not its author, so that a colleague's retry is still a retry.
 std::uint64_t digest_of_request(Request request) {
   request.who.clear();
@@ -151,6 +172,8 @@ void Term::hear(Leg leg, std::size_t device, Status&& status, LocalTime arrived,
 
   const Status& latest = *station.session.status();
   time_.hear(latest, arrived);
+  if (latest.time) history_.date_patches(*latest.time);
+  batch_.hear(device, latest);
   show_server_.note(latest.show, plant_.devices[device].name, arrived);
   for (Incident& incident : station.session.take_incidents()) {
     if (!plant_.devices[device].removed) events_.emplace_back(DeviceIncident{plant_.devices[device].node, incident});
@@ -240,7 +263,8 @@ Reply Term::submit(const Request& request, LocalTime now) {
   for (const auto& [device, operation] : operations) devices.push_back(device);
   pencil_.add(operations.begin()->second.ticket, {devices.begin(), devices.end()});
   if (const auto* save = std::get_if<SaveScene>(&request.action)) tell_newcomers(save->name, operations, now);
-  if (std::holds_alternative<RecallScene>(request.action)) mark_recall(key, operations, now);
+  mark_scene_request(request, operations, now);
+  std::vector<ReceiverOutputs> patched = outputs_patched(operations, stations_);
   for (auto& [device, operation] : operations) {
     operation.ticket.part = static_cast<std::uint32_t>(accepted.receivers.size());
     operation.ticket.parts = static_cast<std::uint32_t>(operations.size()) + plan->is_cut_short;
@@ -253,7 +277,8 @@ Reply Term::submit(const Request& request, LocalTime now) {
                                   "it was changed before the request had reached every receiver"});
   }
   save_at_ = now;
-  history_.add({std::move(accepted), show_time(now), request.who, describe(request), digest});
+  history_.add({std::move(accepted), show_time(now), request.who, describe(request), digest, std::move(patched),
+                request.at ? request.at : show_time(now)});
   return std::get<Reply>(events_.emplace_back(*reply(key, now)));
 }
 
@@ -317,7 +342,7 @@ LocalTime Term::run(LocalTime now) {
   const LocalTime next_apply = attend_apply(now);
   const LocalTime next_save = save(now);
   const LocalTime next_send = send(now);
-  return std::min({next_switch, next_refusal, next_apply, next_save, next_send, roll_call_.due(),
+  return std::min({next_switch, next_refusal, next_apply, next_save, next_send, roll_call_.due(), batch_.due(),
                    show_server_.poll_ends(), agenda_.empty() ? LocalTime::never() : agenda_.begin()->first});
 }
 
@@ -340,6 +365,7 @@ void Term::schedule(std::size_t device, LocalTime when) {
 
 void Term::attend(std::size_t device, LocalTime now) {
   Station& station = stations_[device];
+  if (station.note_proofs(now)) save_now({device}, now);
   station.ledger.retire([&](const Awaited& awaited) {
     Progress progress = station.judge(awaited, now);
     if (progress.outcome == Outcome::pending) return false;
@@ -482,10 +508,13 @@ void Term::on_committed(LocalTime now) {
   save_now(held_back, now);
   std::ranges::move(history_.end_save(), std::back_inserter(events_));
   std::ranges::move(refusals_.end_save(), std::back_inserter(events_));
+  std::map<std::size_t, media::SampleTime> cued;
   for (const std::size_t device : done.devices) {
     if (held_back.contains(device)) continue;
     Ledger& ledger = stations_[device].ledger;
     const TableId before = ledger.saved_id();
+    const auto at = first_near_cue(ledger.saved_table(), ledger.saving_table(), show_time(now).value_or(ShowTime{}));
+    if (at) cued[device] = *at;
     ledger.end_save();
     if (ledger.saved_id() != before && !ledger.device().removed)
       events_.emplace_back(TableChanged{ledger.device().node, ledger.saved_id().version});
@@ -493,9 +522,19 @@ void Term::on_committed(LocalTime now) {
   }
   show_server_.end_save(now);
   memos_.end_save();
+  add_to_batch(cued, now);
   failure_.clear();
   if (std::exchange(leader_.epoch, done.epoch) == done.epoch) return;
   for (std::size_t device = 0; device < stations_.size(); ++device) stirred_.insert(device);
+}
+
+void Term::add_to_batch(const std::map<std::size_t, media::SampleTime>& cued, LocalTime now) {
+  if (cued.size() < 2 && !batch_.is_open()) return;
+  for (const auto& [device, at] : cued) {
+    batch_.add(device, media::time_of(at) - *show_time(now), now);
+    const std::optional<TableId> offered = wish_for(device).offered;
+    if (offered && stations_[device].session.reachable(now)) batch_.await(device, offered->version);
+  }
 }
 
 void Term::on_failed(std::string why, LocalTime now) {
@@ -516,12 +555,17 @@ LocalTime Term::send(LocalTime now) {
     Station& station = stations_[device];
     const Session::Wish wish = wish_for(device);
     Directive directive = station.session.direct(wish, now);
-    if (wish.offered) directive.table = station.ledger.saved_table();
+    if (wish.offered) directive.batch = batch_.number_for(device);
+    const bool has_it = directive.batch > 0 && station.session.status()->held_aside == wish.offered->version;
+    if (wish.offered && !has_it) directive.table = station.ledger.saved_table();
     if (wish.offered_pages) directive.pages = station.ledger.archive().pages(*wish.offered_pages, wish.pages_end);
-    line_free_ += kByteTime * static_cast<std::int64_t>(sender_.send(plant_.devices[device].uid, std::move(directive)));
+    const std::size_t bytes = sender_.send(plant_.devices[device].uid, std::move(directive));
+    line_free_ += kByteTime * static_cast<std::int64_t>(bytes);
+    if (wish.offered) batch_.note_sent(device, bytes == 0, now);
     in_outbox_[device] = false;
     schedule(device, std::min(scheduled_[device], station.session.due(wish, now)));
   }
+  if (batch_.due() <= now) sender_.send(Courier::kEveryone, Release{leader_.life, batch_.release()});
   return outbox_.empty() ? std::max(show_server_.due(), line_free_) : line_free_;
 }
 

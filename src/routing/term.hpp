@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "routing/cue_batch.hpp"
 #include "routing/history.hpp"
 #include "routing/intake.hpp"
 #include "routing/key_server.hpp"
@@ -88,6 +89,7 @@ class Term {
   bool queue_awaits_show(const Ledger& ledger) const;
   void issue(std::size_t device, LocalTime now);
   LocalTime save(LocalTime now);
+  void add_to_batch(const std::map<std::size_t, media::SampleTime>& cued, LocalTime now);
   LocalTime send(LocalTime now);
 
   // In term_retries.cpp.
@@ -112,7 +114,7 @@ class Term {
   LocalTime attend_refusals(LocalTime now);
   void note(std::size_t device, const Receipt& receipt, LocalTime now);
   void tell_newcomers(const std::string& scene, const Operations& operations, LocalTime now);
-  void mark_recall(RequestKey recall, const Operations& operations, LocalTime now);
+  void mark_scene_request(const Request& request, const Operations& operations, LocalTime now);
   void compare_receipts(std::size_t device, LocalTime now);
 
   // In term_show.cpp.
@@ -175,6 +177,7 @@ class Term {
   std::vector<Refusing> refusing_;  ///< refusals that wait for those devices' disks
   Pencil pencil_{stations_, history_};
   RollCall roll_call_{stations_, history_, pencil_};
+  CueBatch batch_;
 
   Leader leader_;
   Life earlier_leader_ = 0;         ///< the last other leader that a device was found to obey

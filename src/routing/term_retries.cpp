@@ -10,7 +10,7 @@
 namespace corvane::routing {
 namespace {
 
-/// The devices that keep the mark of a recall, or a refusal which names no receiver that can.
+/// The devices that keep a refusal which names no receiver that can.
 constexpr std::size_t kWitnesses = 2;
 
 /// A device counts as reachable for a while after it has gone, and the crew is not kept waiting for that.
@@ -18,6 +18,9 @@ constexpr Duration kLongestRefusing = 1s;
 
 /// If none of them has saved it by then, they may all have just gone, and others are asked too.
 constexpr Duration kBetweenWitnesses = 250ms;
+
+/// The devices that keep a mark of every request for a scene.
+constexpr std::size_t kMarkKeepers = 5;
 
 /// Of a scene's earlier requests, those that a receiver is told of when it joins the scene.
 constexpr std::size_t kMostTold = 64;
@@ -59,12 +62,56 @@ Receipt receipt_of(const Reply& refusal, std::uint64_t digest) {
   return {refusal_key(key_of(refusal.id), digest), Outcome::refused, 0, static_cast<std::uint32_t>(refusal.refusal)};
 }
 
-/// Says only that a recall was accepted. It has a key of its own and a refusal's outcome, so that its keeper is not
-/// taken for one of the receivers, and so that it has no weight when two histories of a table meet.
-Receipt mark_of(RequestKey recall) { return {recall ^ 0x9e3779b97f4a7c15, Outcome::refused}; }
+/// As mark_of(), but with a digest, so that a receiver keeps it for as long as a receipt. No id has a line feed.
+Receipt scene_mark(const char* kind, const std::string& scene) {
+  return {key_of(fmt::format("{}\n{}", kind, scene)), Outcome::refused, 1};
+}
 
-bool is_marked(RequestKey recall, const std::vector<Station>& stations) {
-  return std::ranges::any_of(stations, [&](const Station& it) { return it.ledger.took(mark_of(recall).request); });
+/// Says that the scene has had a request.
+Receipt used_mark(const std::string& scene) { return scene_mark("used", scene); }
+
+/// Says that its keeper joined the scene after requests that it may know nothing of.
+Receipt joined_mark(const std::string& scene) { return scene_mark("joined", scene); }
+
+bool any_has(const Receipt& mark, const std::vector<Station>& stations) {
+  return std::ranges::any_of(stations, [&](const Station& it) { return it.ledger.receipt(mark.request).has_value(); });
+}
+
+/// Null unless it saves, recalls or deletes one.
+const std::string* scene_of(const Request& request) {
+  if (const auto* save = std::get_if<SaveScene>(&request.action)) return &save->name;
+  if (const auto* recall = std::get_if<RecallScene>(&request.action)) return &recall->name;
+  if (const auto* deletion = std::get_if<DeleteScene>(&request.action)) return &deletion->name;
+  return nullptr;
+}
+
+/// Receivers come last, since marks crowd their own receipts out of their archives.
+std::vector<std::size_t> in_order_for_marks(const Plant& plant) {
+  std::vector<std::size_t> devices;
+  for (const bool has_outputs : {false, true}) {
+    for (std::size_t device = 0; device < plant.devices.size(); ++device) {
+      if (!plant.devices[device].removed && (plant.devices[device].outputs > 0) == has_outputs)
+        devices.push_back(device);
+    }
+  }
+  return devices;
+}
+
+/// The keepers follow from the show alone, so a majority of them includes one of any half that saved a mark.
+bool has_heard_keepers(const Plant& plant, const std::vector<Station>& stations) {
+  std::vector<std::size_t> keepers = in_order_for_marks(plant);
+  keepers.resize(std::min(keepers.size(), kMarkKeepers));
+  return 2 * std::ranges::count_if(keepers, [&](std::size_t it) { return stations[it].reconciled(); }) >
+         std::ssize(keepers);
+}
+
+/// Whether a request that no heard receiver remembers may yet be a late copy, from when its scene had other receivers.
+bool may_be_late_copy(const Request& request, const Plant& plant, const std::vector<Station>& stations) {
+  const std::string* scene = scene_of(request);
+  if (!scene) return false;
+  const RequestKey mark = mark_of(key_of(request.id)).request;
+  return std::ranges::any_of(stations, [&](const Station& it) { return it.ledger.took(mark); }) ||
+         (any_has(joined_mark(*scene), stations) && !has_heard_keepers(plant, stations));
 }
 
 Rejection until_heard(const Station& unheard) {
@@ -116,7 +163,7 @@ tl::expected<Term::Plan, Rejection> Term::check(const Request& request, LocalTim
   // Until all have been heard, a receiver that has not met the request may be one that it was never meant for.
   const auto unheard = std::ranges::find_if(
       stations_, [](const Station& it) { return it.ledger.device().outputs > 0 && !it.reconciled(); });
-  if (tries.devices.empty() && unheard != stations_.end() && is_marked(key, stations_))
+  if (tries.devices.empty() && unheard != stations_.end() && may_be_late_copy(request, plant_, stations_))
     return tl::unexpected(until_heard(*unheard));
   if (tries.devices.empty()) return operations.map([](const Operations& all) { return Plan{all}; });
 
@@ -261,6 +308,9 @@ void Term::tell_newcomers(const std::string& scene, const Operations& operations
     if (joins) newcomers.push_back(device);
   }
   if (newcomers.empty()) return;
+  if (any_has(used_mark(scene), stations_) || !has_heard_keepers(plant_, stations_)) {
+    for (const std::size_t device : newcomers) note(device, joined_mark(scene), now);
+  }
   const std::string kinds[] = {describe({.action = RecallScene{scene}}), describe({.action = SaveScene{scene}}),
                                describe({.action = DeleteScene{scene}})};
   std::size_t told = 0;
@@ -277,18 +327,20 @@ void Term::tell_newcomers(const std::string& scene, const Operations& operations
   }
 }
 
-/// If the store is lost and all of a recall's receivers are away, only other devices can tell its late copy from a new
-/// request. A receiver is asked only if no other device can be, since marks crowd its own receipts out of its archive.
-void Term::mark_recall(RequestKey recall, const Operations& operations, LocalTime now) {
-  std::size_t witnesses = 0;
-  for (const bool has_outputs : {false, true}) {
-    for (std::size_t device = 0; device < stations_.size() && witnesses < kWitnesses; ++device) {
-      if ((plant_.devices[device].outputs > 0) != has_outputs || operations.contains(device)) continue;
-      if (!stations_[device].can_save(now)) continue;
-      note(device, mark_of(recall), now);
-      ++witnesses;
-    }
-    if (witnesses > 0) return;
+/// If the store is lost and all of a request's receivers are away, only other devices can tell its late copy from a new
+/// request. While most keepers cannot save, others stand in for them.
+void Term::mark_scene_request(const Request& request, const Operations& operations, LocalTime now) {
+  const std::string* scene = scene_of(request);
+  if (!scene) return;
+  const std::vector<std::size_t> devices = in_order_for_marks(plant_);
+  std::size_t saving = 0;
+  for (std::size_t rank = 0; rank < devices.size(); ++rank) {
+    const std::size_t device = devices[rank];
+    const bool can_save = stations_[device].can_save(now);
+    if (rank >= kMarkKeepers && (!can_save || 2 * saving > kMarkKeepers)) continue;
+    saving += can_save;
+    note(device, used_mark(*scene), now);
+    if (!operations.contains(device)) note(device, mark_of(key_of(request.id)), now);
   }
 }
 

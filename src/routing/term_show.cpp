@@ -567,13 +567,14 @@ void Term::follow(CompiledShow next, StoredShow stored, LocalTime now) {
   intake_.index_names();
   admission_.reset();
 
-  std::map<std::string, std::string> renamed;
   const bool kept_positions = plant_.fingerprint(streams) == fingerprint;
   for (std::size_t device = 0; device < stations_.size(); ++device) {
     if (stations_[device].ledger.follow_plant(kept_positions)) unsaved_.insert(device);
-    if (old_names[device] != plant_.devices[device].name) renamed[old_names[device]] = plant_.devices[device].name;
+    const std::string& name = plant_.devices[device].name;
+    if (old_names[device] == name) continue;
+    for (const Operation& operation : stations_[device].ledger.queued()) history_.rename(operation.ticket, name);
+    for (const Awaited& awaited : stations_[device].ledger.awaited()) history_.rename(awaited.ticket, name);
   }
-  history_.rename(renamed);
   add_stations();
   for (std::size_t device = 0; device < stations_.size(); ++device) {
     admission_.claim(device, stations_[device].streams(now));

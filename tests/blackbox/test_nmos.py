@@ -137,6 +137,22 @@ def test_an_overdue_activation_gives_way_only_to_a_later_patch_of_its_own_output
     api.acknowledged(*(remove(wedge, output) for wedge, output, _ in patched))
 
 
+def test_an_overdue_activation_gives_way_to_a_later_patch_that_leaves_its_output_as_it_was(room):
+    plant, api, client = room
+    api.acknowledged(add("main", "wedge-2", 1))
+    later = client.connection_to("vocal", {"mode": "activate_scheduled_relative", "requested_time": "3:0"})
+    assert client.patch("wedge-2:1", later).status == 202
+    plant.fault("cut", "node=wedge-*", "traffic=control", "for=6s")
+    plant.fault("power-off", "node=control", "for=3500ms")
+    eventually(lambda: leads(api))
+    assert api.patch(add("main", "wedge-2", 1), wait_ms=0).status == 202
+
+    eventually(api.is_settled)
+    eventually(lambda: client.get(client.path("receivers", "wedge-2:1") + "/staged")["activation"]["mode"] is None)
+    assert api.routes("wedge-2") == {("wedge-2", 1, "main")}
+    api.acknowledged(remove("wedge-2", 1))
+
+
 def test_a_group_without_an_sdp_is_joined_as_one_channel(room):
     _, api, client = room
     legs = [{"multicast_ip": "239.69.0.2"}, {"multicast_ip": "239.69.0.3"}]

@@ -1,6 +1,5 @@
 """A scene is recalled just as the leading controller loses its power."""
 
-import pytest
 from product import rehearse
 
 AMPLIFIERS = 120
@@ -24,7 +23,6 @@ def records(run, node, word):
     return [fields for fields in map(str.split, lines) if fields[1] == word]
 
 
-@pytest.mark.xfail(reason="the cues leave one by one: journal/bug-K8-scene-splits-when-leader-dies.md", raises=AssertionError)
 def test_a_scene_switches_on_one_sample_whenever_the_leader_dies(tmp_path):
     def night(name, more):
         (tmp_path / name).mkdir()

@@ -20,13 +20,9 @@ CASES = sorted(path.parent.name for path in HERE.glob("*/run"))
 
 # These run real processes, so the host's speed can hide the bug or stop the case. The others give one answer anywhere.
 ON_THE_WALL_CLOCK = {
-    "acked-superseded-in-the-last-moment",
     "guest-with-old-key-files",
     "lone-controller-lists-its-file",
-    "order-for-a-renamed-node",
-    "swap-splits-after-lost-store",
     "two-ids-with-one-receipt",
-    "withdrawn-fires-unnamed-after-time-goes-back",
 }
 
 LONGEST_S = 150

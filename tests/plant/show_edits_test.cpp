@@ -193,6 +193,21 @@ TEST_F(ShowEdits, RoutesAndScenesOutliveTwoRenames) {
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"});
 }
 
+TEST_F(ShowEdits, ARequestEndsAtARemovedReceiverWhoseNameIsGivenToAnotherAndChangedAtOnce) {
+  write("none.toml", {{R"(["amp", "wedge"])", R"("amp")"}});
+  write("again.toml", {});
+  write("renamed.toml", {{R"({ name = ["amp", "wedge"],)",
+                          R"({ name = "fill", was = "wedge", kind = "amplifier", switch = "stage", outputs = 4 },
+                             { name = "amp",)"}});
+  const Rehearsal run = play(R"(
+    { at = "2s", for = "5s", do = "power-off", node = "wedge" },
+    { at = "3s", do = "add-route", node = "wedge", stream = "talkback", output = 3 },
+    { at = "4s", do = "apply-show", file = "none.toml", remove_routes = true },
+    { at = "4s", do = "apply-show", file = "again.toml", remove_routes = true },
+    { at = "4s", do = "apply-show", file = "renamed.toml", remove_routes = true })");
+  EXPECT_EQ(outcomes(run).size(), 4);
+}
+
 TEST_F(ShowEdits, AnApplyRemovesRoutesOnlyWhenToldTo) {
   write("less.toml", kNoTalkback);
   const std::string apply = std::string(kPatchAndSave) + R"({ at = "5s", do = "apply-show", file = "less.toml")";

@@ -115,6 +115,21 @@ TEST_F(Words, NoRackCarriesOutAPatchThatAnUnheardRackMayHaveToRefuse) {
   EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
 }
 
+TEST_F(Words, NoRackCarriesOutASwapThatWasCheckedAgainstATableThatTheStoreHasLost) {
+  const Contents older = model.store().contents;
+  ask(Patch{{add(0, 4, 2), remove(1, 0)}});
+  for (const Contents& store : {Contents{}, older}) {
+    cut(1);
+    reboot_with(model.controller(), store);
+    model.run_for(2s);
+    const Request both = request(Patch{{swap(0, 0, 3), swap(1, 0, 3)}});
+    EXPECT_EQ(ask(both).outcome, Outcome::unavailable);
+    mend(1);
+    EXPECT_EQ(ask(both).outcome, Outcome::refused);
+    EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 2)}));
+  }
+}
+
 TEST_F(Words, APatchThatOneRackHasCarriedOutIsNotRefused) {
   cut(1);
   const Request both = request(Patch{{swap(0, 0, 3), swap(1, 0, 3)}});
@@ -233,8 +248,7 @@ TEST_F(ARecallBeforeItsSceneGrew, DoesNotRunAtARackThatJoinedWhileTheStoreWasLos
   expect_nothing_runs_again();
 }
 
-// This is known to fail: no device that can be heard knows the id.
-TEST_F(ARecallBeforeItsSceneGrew, DISABLED_DoesNotRunAtTheNewRackWhileTheKeeperOfItsMarkIsAwayToo) {
+TEST_F(ARecallBeforeItsSceneGrew, DoesNotRunAtTheNewRackWhileTheKeeperOfItsMarkIsAwayToo) {
   constexpr NodeId kSender = 3;
   cut(0);
   cut(kSender);
@@ -244,6 +258,54 @@ TEST_F(ARecallBeforeItsSceneGrew, DISABLED_DoesNotRunAtTheNewRackWhileTheKeeperO
   mend(kSender);
   mend(0);
   expect_nothing_runs_again();
+}
+
+TEST_F(ARecallBeforeItsSceneGrew, ALateCopyOfItsSaveDoesNotTakeTheNewRackOutAgain) {
+  cut(0);
+  lose_the_store();
+  grow();
+  EXPECT_EQ(ask(save).outcome, Outcome::unavailable);
+  mend(0);
+  expect_nothing_runs_again();
+}
+
+TEST_F(Words, ALateRecallDoesNotRunAtTheOnlyRackThatNeverHeardOfIt) {
+  ask(SaveScene{"act", {}, std::vector{add(0, 0, 1)}});
+  cut(1);
+  const Request recall = request(RecallScene{"act"});
+  ASSERT_EQ(ask(recall).outcome, Outcome::acknowledged);
+  for (const NodeId node : {0, 2, 3}) cut(node);
+  lose_the_store(0s);
+  mend(1);
+  model.run_for(5s);
+  ask(SaveScene{"act", {}, std::vector{add(1, 0, 1)}});
+  ASSERT_EQ(desk().scenes().size(), 1);
+  EXPECT_EQ(ask(recall).outcome, Outcome::unavailable);
+  for (const NodeId node : {0, 2, 3}) mend(node);
+  EXPECT_EQ(ask(recall).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
+}
+
+// This is known to fail: the devices that are heard later are just those that were away.
+TEST_F(Words, DISABLED_ALateRecallDoesNotRunThoughMostKeepersOfItsMarkWereAwayForItsFirstTry) {
+  ask(SaveScene{"act", {}, std::vector{add(0, 0, 1)}});
+  for (const NodeId node : {1, 2, 3}) cut(node);
+  const Request recall = request(RecallScene{"act"});
+  ASSERT_EQ(ask(recall).outcome, Outcome::acknowledged);
+  cut(0);
+  lose_the_store(0s);
+  for (const NodeId node : {1, 2, 3}) mend(node);
+  ask(SaveScene{"act", {}, std::vector{add(1, 0, 1)}});
+  ask(recall);
+  EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
+}
+
+TEST_F(Words, ASceneThatNeverGrewIsRecalledThoughMostDevicesAreAway) {
+  ask(SaveScene{"act", {}, std::vector{add(0, 0, 1), add(1, 0, 1)}});
+  for (const NodeId node : {0, 2, 3}) cut(node);
+  lose_the_store(6s);
+  ask(RecallScene{"act"});
+  EXPECT_EQ(playing(1), Feeds{stereo(0, 1)});
 }
 
 TEST_F(ARecallBeforeItsSceneGrew, DoesNotHoldUpANewRecallWhileTheOldRackIsAway) {
@@ -336,6 +398,18 @@ TEST_F(Words, AnAcknowledgedPatchStaysSoThoughItIsOverwrittenAsItsRackReturnsToA
   EXPECT_EQ(ask(patch).outcome, Outcome::acknowledged);
 }
 
+TEST_F(Words, AnAcknowledgedPatchStaysSoThoughItsRackLosesPowerAtThatVeryMoment) {
+  const Request patch = request(add(0, 4, 1));
+  const Reply first = desk().submit(patch);
+  while (outcome_after(1ms, first) == Outcome::pending) continue;
+  model.node(0).power_off();
+  lose_the_store(5s);
+  const Reply next = ask(add(0, 4, 2));
+  model.node(0).power_on();
+  ASSERT_EQ(outcome_after(2s, next), Outcome::acknowledged);
+  EXPECT_EQ(ask(patch).outcome, Outcome::acknowledged);
+}
+
 TEST_F(Words, ASupersededPatchStaysSoThoughAnotherHasPutTheSameRouteBack) {
   model.silent_streams = {1};
   const Request patch = request(add(0, 4, 1));
@@ -398,6 +472,23 @@ TEST_F(Words, ARetryOfAWithdrawalStillNamesTheRackThatItReachedTooLate) {
   ask(add(0, 6, 2));
   lose_the_store();
   EXPECT_THAT(ask(withdrawal).reason, HasSubstr("too late"));
+}
+
+TEST_F(Words, AWithdrawalNamesTheRackThatSwitchedBeforeShowTimeWentBack) {
+  const Request armed = timed(1s, {add(0, 4, 1)});
+  ask(armed);
+  cut(0);
+  model.controller().power_off();
+  model.run_for(1s);
+  ASSERT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 1)}));
+  model.refounded_by -= 1h;
+  for (NodeId node = 0; node <= 3; ++node) model.node(node).agent->renumber(-1h);
+  model.controller().power_on();
+  model.run_for(2s);
+  const Reply withdrawal = ask(Withdraw{armed.id});
+  mend(0);
+  ASSERT_EQ(outcome_after(0s, withdrawal), Outcome::acknowledged);
+  EXPECT_THAT(model.outcome_of(withdrawal.id).reason, HasSubstr("too late"));
 }
 
 TEST_F(Words, ARackThatIsAwayNeverStopsTheOthersScenes) {

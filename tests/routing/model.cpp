@@ -168,7 +168,9 @@ void Model::Node::commit(Transaction transaction) {
 }
 
 void Model::Node::send(Leg leg, NodeId to, Bytes datagram) {
-  if (!cut[leg]) model_.carry({leg, id, to, {datagram.begin(), datagram.end()}});
+  if (cut[leg]) return;
+  if (to != Courier::kEveryone) return model_.carry({leg, id, to, {datagram.begin(), datagram.end()}});
+  for (const Plant::Device& device : model_.plant_.devices) send(leg, device.node, datagram);
 }
 
 void Model::Node::prepare(std::span<const media::Route>) {}

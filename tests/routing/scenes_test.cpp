@@ -103,6 +103,54 @@ TEST_F(InheritedScenes, OneThatIsStillAheadIsNotBroughtBeforeThoseThatARackIsArm
   EXPECT_EQ(playing(0), Feeds{stereo(2, 1)});
 }
 
+/// Its tables take the leader some milliseconds to send.
+class ManyRacks : public AtTheDesk {
+ protected:
+  static constexpr NodeId kRacks = 200;
+
+  ManyRacks() : AtTheDesk(small_plant(kRacks)) { model.store().keeps_past = false; }
+
+  Request swap_all(int mix) {
+    Patch patch{.together = true};
+    for (NodeId node = 0; node < kRacks; ++node) patch.edits.push_back(swap(node, 0, mix));
+    return request(patch);
+  }
+
+  void kill_the_leader_amid_sending(const Request& asked) {
+    model.wiretap.clear();
+    ASSERT_EQ(desk().submit(asked).outcome, Outcome::pending);
+    const auto is_table = [](const Model::Datagram& it) { return it.from > kRacks && it.bytes.size() > 150; };
+    while (std::ranges::none_of(model.wiretap, is_table)) model.run_for(1ms);
+    ASSERT_LT(std::ranges::count_if(model.wiretap, is_table), 2 * kRacks);
+    model.controller().power_off();
+    model.run_for(1s);
+    model.controller().power_on();
+    model.run_for(1s);
+  }
+};
+
+TEST_F(ManyRacks, SwitchOnOneSampleThoughTheLeaderDiesAmidTheirTables) {
+  const Request scene = swap_all(1);
+  kill_the_leader_amid_sending(scene);
+  const Reply reply = model.outcome_of(scene.id);
+  ASSERT_EQ(reply.outcome, Outcome::acknowledged);
+  for (NodeId node = 0; node < kRacks; ++node) ASSERT_EQ(model.node(node).last_switch, reply.at) << node;
+}
+
+TEST_F(ManyRacks, AllOrNoneAreDisarmedIfTheLeaderDiesAmidAWithdrawal) {
+  Request scene = swap_all(1);
+  scene.at = model.show_time() + 1s;
+  ask(scene);
+  std::set<Feeds::size_type> switched;
+  model.on_tick = [&] {
+    std::size_t racks = 0;
+    for (NodeId node = 0; node < kRacks; ++node) racks += playing(node) == Feeds{stereo(0, 1)};
+    if (!model.controller().has_power()) switched.insert(racks);
+  };
+  kill_the_leader_amid_sending(request(Withdraw{scene.id}));
+  EXPECT_THAT(switched, testing::IsSubsetOf({0u, 0u + kRacks}));
+}
+
 TEST_F(Scenes, AStoreThatIsAlwaysSlowStillLetsARecallThrough) {
   model.store().slowness = 900ms;
   EXPECT_EQ(ask(RecallScene{"encore"}, 10s).outcome, Outcome::acknowledged);
@@ -190,6 +238,18 @@ TEST_F(Scenes, ARecallWaitsForARackWhoseShareTheStoreHasLost) {
   model.node(2).cut = {};
   EXPECT_EQ(outcome_after(1s, reply), Outcome::acknowledged);
   EXPECT_EQ(playing(2), Feeds{stereo(2, 3)});
+}
+
+TEST_F(Scenes, OneThatMayLackTheShareOfARackThatIsAwaySaysSo) {
+  model.node(2).cut = {true, true};
+  model.controller().reboot();
+  model.run_for(100ms);
+  EXPECT_EQ(desk().scenes().at(0).unheard, "");
+  reboot_with(model.controller(), {});
+  model.run_for(100ms);
+  EXPECT_EQ(desk().scenes().at(0).unheard, rack(2));
+  ask(SaveScene{"encore", {rack(0)}});
+  EXPECT_EQ(desk().scenes().at(0).unheard, "");
 }
 
 TEST_F(Scenes, ARecallThatWasPutToEveryRackNamesOnlyThoseInTheScene) {

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <limits>
+
 #include "api/nmos/parameters.hpp"
 #include "api/request_reader.hpp"
 
@@ -28,6 +31,21 @@ const media::Route* find_route(const routing::ListedDevice* device, std::uint32_
 
 std::optional<media::Stream> stream_of(const media::Route* route) {
   return route ? std::optional(route->stream) : std::nullopt;
+}
+
+/// Whether the log has a patch of these outputs that took its turn between `due` and now, other than the `activations`.
+/// It may have left them as they were before.
+bool is_patched_since(const routing::Desk& desk, const routing::ReceiverOutputs& outputs, ShowTime due,
+                      const std::vector<std::string>& activations) {
+  const auto overlaps = [&](const routing::ReceiverOutputs& it) {
+    return it.receiver == outputs.receiver && it.outputs.overlaps(outputs.outputs);
+  };
+  return std::ranges::any_of(desk.log(0, std::numeric_limits<std::size_t>::max()), [&](const routing::LogEntry& it) {
+    const bool has_failed = it.outcome == Outcome::refused || it.outcome == Outcome::superseded;
+    const bool has_come = it.patched_at == it.time || !it.time || it.patched_at <= desk.show_time();
+    return it.patched_at > due && has_come && !has_failed && std::ranges::count(activations, it.id) == 0 &&
+           std::ranges::any_of(it.patched, overlaps);
+  });
 }
 
 bool is_cancellation(const Json& body) {
@@ -252,10 +270,17 @@ void Connections::hand_over(const Ticket& ticket) {
   if (!ticket->edit) return service_.server->after(left, [this, ticket] { conclude(ticket, {}); });
   routing::Request request{ticket->request, ticket->who, routing::Patch{{*ticket->edit}}};
   const bool overtaken = is_overtaken(*ticket);
+  const routing::ReceiverOutputs outputs{service_.show.nodes[ticket->terminal->node].uid,
+                                         {ticket->edit->output, ticket->edit->channels.value_or(1)}};
+  std::vector<std::string> overdue;
+  for (const auto& [id, notes] : notes_) {
+    if (ticket->inherited && notes.under_way && notes.under_way->inherited) overdue.push_back(notes.under_way->request);
+  }
   service_.hatch.ask(
-      [request, overtaken, at = ticket->at, scheduled = ticket->scheduled](routing::Desk& desk) mutable {
+      [=, at = ticket->at, scheduled = ticket->scheduled, inherited = ticket->inherited](routing::Desk& desk) mutable {
         if (const std::optional<Reply> taken = desk.reply(request.id)) return *taken;
-        if (overtaken) return Reply{{}, Outcome::refused, {}, "its outputs have been patched since it fell due"};
+        if (overtaken || (inherited && is_patched_since(desk, outputs, at, overdue)))
+          return Reply{{}, Outcome::refused, {}, "its outputs have been patched since it fell due"};
         if (scheduled && at > desk.show_time()) request.at = at;
         return desk.submit(request);
       },
