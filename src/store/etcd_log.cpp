@@ -4,6 +4,7 @@
 #include <future>
 #include <map>
 #include <thread>
+#include <utility>
 
 #include "base/text.hpp"
 #include "platform/disk_log.hpp"
@@ -18,6 +19,9 @@ constexpr std::size_t kBytesInARead = 2 << 20;
 constexpr std::size_t kMostPiecesInARead = 128;
 constexpr Duration kTimeToRead = 200ms;
 constexpr Duration kBetweenTries = 20ms;
+/// etcd keeps what was dropped until it is told to forget it, and refuses all writes for good once that fills its
+/// quota.
+constexpr std::size_t kMostHistoryBytes = 8 << 20;
 
 bool is_committed(const platform::DiskEvent& event) { return std::holds_alternative<platform::DiskCommitted>(event); }
 
@@ -115,7 +119,11 @@ bool EtcdLog::tidy() {
   });
   platform::DiskEvent outcome = append(record);
   if (is_committed(outcome)) outcome = write(Json::array({drop(prefix_, first)}));
-  if (is_committed(outcome)) size_ = record.size();
+  if (is_committed(outcome)) {
+    history_size_ += std::exchange(size_, record.size()) - record.size();
+    if (history_size_ > kMostHistoryBytes && etcd_.call("kv/compaction", {{"revision", std::to_string(revision_)}}))
+      history_size_ = 0;
+  }
   compacted_size_ = size_;
   return !std::holds_alternative<platform::DiskFenced>(outcome);
 }
@@ -146,6 +154,7 @@ platform::DiskEvent EtcdLog::write(Json operations) {
       std::this_thread::sleep_for(kBetweenTries);
       continue;
     }
+    revision_ = number_in(reply->value("header", Json::object()), "revision");
     const Json& found = found_by(*reply, 0);
     fence_ = succeeded(*reply) ? next : found.empty() ? "" : bytes_in(found[0], "value");
     if (fence_ == next) return platform::DiskCommitted{};

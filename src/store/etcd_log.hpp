@@ -48,6 +48,8 @@ class EtcdLog {
   std::uint64_t next_piece_ = 0;
   std::size_t size_ = 0;
   std::size_t compacted_size_ = 0;
+  std::size_t history_size_ = 0;  ///< of what this leader has dropped, and etcd still keeps
+  std::int64_t revision_ = 0;     ///< etcd's, at the last write
 };
 
 }  // namespace corvane::store

@@ -75,8 +75,8 @@ Result<> LocalEtcd::start_members(const fs::path& folder, const std::vector<std:
     const std::string peer = socket_url("peer", i);
     Result<rig::Child> member =
         rig::Child::start({"--name=" + name, "--data-dir=" + place, "--logger=zap", "--log-outputs=" + place + ".log",
-                           "--pre-vote", "--auto-compaction-retention=1m", cluster, "--listen-client-urls=" + client,
-                           "--advertise-client-urls=" + client,
+                           "--pre-vote", "--auto-compaction-retention=1m", "--snapshot-count=1000", cluster,
+                           "--listen-client-urls=" + client, "--advertise-client-urls=" + client,
                            "--listen-peer-urls=" + peer + (old_peer_urls.empty() ? "" : "," + old_peer_urls[i]),
                            "--initial-advertise-peer-urls=" + peer},
                           {}, rig::Child::Layout::random, kProgram, {.folder = sockets.number()});

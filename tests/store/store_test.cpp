@@ -191,6 +191,21 @@ TEST_F(Etcd, ATornRecordIsDroppedWithoutBeingSearched) {
   EXPECT_EQ(await<DiskOpened>(*open("Friday")).contents, expected);
 }
 
+TEST_F(Etcd, WhatWasOverwrittenIsNotLeftToFillItsQuota) {
+  auto leader = open("Friday");
+  await<DiskOpened>(*leader);
+  const Json first_revision{{"key", base64("corvane")}, {"revision", "2"}};
+  const auto is_forgotten = [&] {
+    const auto reply = gateway.call("kv/range", first_revision, 60s);
+    return !reply && reply.error().why.find("compacted") != std::string::npos;
+  };
+  auto standby = open("Friday");
+  int megabytes = 0;
+  for (; megabytes < 60 && !is_forgotten(); ++megabytes)
+    commit_through_stalls(leader, standby, {{"key", Blob(1 << 20, megabytes)}}, expected);
+  EXPECT_LT(megabytes, 60);
+}
+
 TEST_F(Etcd, ALargeStoreIsReadInPartsBetweenWhichTheLeaseCanBeRenewed) {
   const auto transactions_served = [&] {
     const std::string metrics = http::Client(members.front()).send({"GET", "/metrics"}, 60s).value().body;
