@@ -42,6 +42,9 @@ struct RunOptions {
 
   /// How the sim makes each node. A test of the checker puts a misbehaving one here.
   std::function<decltype(assemble_node)> assemble = assemble_node;
+
+  /// Until then, the sim's crew sends some requests again, seconds after their last words.
+  Duration late_copies_until{};
 };
 
 /// What a run cost. The verdict comes from the evidence.

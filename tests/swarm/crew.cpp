@@ -70,4 +70,17 @@ std::string random_armed_changes(Duration until, Dice dice) {
   return text;
 }
 
+std::string random_armed_edits(Duration until, Dice dice) {
+  const auto edit = [&] {
+    return fmt::format("do = \"{}-route\"\nedits = 2", dice.one_of<std::string>({"swap", "delay", "remove", "add"}));
+  };
+  std::string text;
+  for (Duration at = 3s + dice.span(1ms, 8s); at + 4s < until; at += 1s + dice.span(100ms, 8s)) {
+    const Duration ahead = dice.span(300ms, 3s);
+    text += event(at, fmt::format("{}\nin = {}", edit(), quoted(ahead)));
+    text += event(at + from_seconds(dice.uniform(0, seconds(ahead))), edit());
+  }
+  return text;
+}
+
 }  // namespace corvane::swarm

@@ -17,4 +17,7 @@ std::string random_crew(Duration from, Duration until, Dice dice);
 /// cut.
 std::string random_armed_changes(Duration until, Dice dice);
 
+/// Armed swaps, delays and removals, each with another edit before its time.
+std::string random_armed_edits(Duration until, Dice dice);
+
 }  // namespace corvane::swarm

@@ -81,10 +81,10 @@ class Tally {
 int sweep(const std::string& program, Draws draws, std::uint64_t first, std::uint64_t count, unsigned jobs) {
   Tally tally(program + (draws.temper == Temper::harsh ? " --harsh" : "") +
               (draws.all_devices_vote ? " --all-devices-vote" : "") + (draws.edits ? " --edits" : "") +
-              (draws.stores ? " --stores" : "") + (draws.names ? " --names" : "") +
-              (draws.latency ? " --latency" : "") + (draws.keys ? " --keys" : "") + (draws.armed ? " --armed" : "") +
-              (draws.unseen_delays ? " --unseen-delays" : "") + (draws.pi_servo ? " --pi" : "") +
-              (draws.meeting == Meeting::after_a_blackout ? " --meet blackout" : "") +
+              (draws.stores ? " --stores" : "") + (draws.names ? " --names" : "") + (draws.splits ? " --splits" : "") +
+              (draws.copies ? " --copies" : "") + (draws.latency ? " --latency" : "") + (draws.keys ? " --keys" : "") +
+              (draws.armed ? " --armed" : "") + (draws.unseen_delays ? " --unseen-delays" : "") +
+              (draws.pi_servo ? " --pi" : "") + (draws.meeting == Meeting::after_a_blackout ? " --meet blackout" : "") +
               (draws.meeting == Meeting::after_an_hour_apart ? " --meet hour" : ""));
   std::atomic<std::uint64_t> next = first;
   std::vector<std::jthread> workers;
@@ -141,6 +141,9 @@ int main(int count, char** arguments) {
   options.add_flag("--names", draws.names, "Files lose their `was` lines, and reuse names")->needs("--edits");
   options.add_flag("--latency", draws.latency, "Files have other latencies")->needs("--edits");
   options.add_flag("--stores", draws.stores, "Controllers too boot with any file, on any store")->needs("--edits");
+  options.add_flag("--splits", draws.splits, "An apply reaches some nodes, and the next store hears the others")
+      ->needs("--stores");
+  options.add_flag("--copies", draws.copies, "Late copies of requests, and armed swaps, delays and removals");
   CLI11_PARSE(options, count, arguments);
   using corvane::swarm::Meeting;
   if (!meet.empty()) draws.meeting = meet == "hour" ? Meeting::after_an_hour_apart : Meeting::after_a_blackout;

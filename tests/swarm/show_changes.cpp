@@ -12,7 +12,11 @@ namespace {
 class Night {
  public:
   Night(const show::Show& show, Duration until, EditDraws draws, std::filesystem::path folder, Dice dice)
-      : until_(until), draws_(draws), folder_(std::move(folder)), dice_(dice), editor_(show), first_(editor_) {}
+      : until_(until), draws_(draws), folder_(std::move(folder)), dice_(dice), editor_(show), first_(editor_) {
+    for (const show::Node& node : show.nodes) {
+      if (node.role == show::Role::device || node.role == show::Role::grandmaster) hosts_.push_back(node.name);
+    }
+  }
 
   std::string write() {
     for (Duration at = 1s + dice_.span(1ms, 3s); at < until_; at += dice_.span(20ms, 4s)) {
@@ -85,7 +89,28 @@ class Night {
     const bool removes = always_removes_ || dice_.chance(0.5);
     event(at, fmt::format("do = \"apply-show\"\nfile = \"{}\"\nremove_routes = {}\nswitched_off = {}",
                           applied_.back().name, removes, draws_.latency && dice_.chance(0.6)));
+    if (draws_.splits && dice_.chance(0.4)) split(at);
     if (dice_.chance(share_cut_)) reboot(at + dice_.span(500us, 300ms) - dice_.one_of<Duration>({0s, 0s, 300ms}));
+  }
+
+  /// Around the apply at `at`.
+  void split(Duration at) {
+    const Duration lost = at + dice_.span(20ms, 2s);
+    const Duration healed = lost + dice_.span(1s, 9s);
+    if (healed >= until_) return;
+    std::vector<std::string> missed;
+    std::vector<std::string> took;
+    const double share = dice_.uniform(0.2, 0.9);
+    for (const std::string& node : hosts_) (dice_.chance(share) ? missed : took).push_back('"' + node + '"');
+    const auto cut = [&](Duration from, Duration to, const std::vector<std::string>& nodes) {
+      if (nodes.empty()) return;
+      event(from, fmt::format("do = \"cut\"\ntraffic = \"control\"\nfor = {}\nnode = [{}]", quoted(to - from),
+                              fmt::join(nodes, ", ")));
+    };
+    cut(std::max<Duration>(at - 3500ms, 1ms), lost, missed);
+    cut(lost, healed, took);
+    power_cut(lost, fmt::format("role = \"controller\"\ndisk = \"{}\"", dice_.one_of<std::string>({"older", "empty"})),
+              1s);
   }
 
   /// With the file that it had, an older one, or one that was edited and never applied.
@@ -148,6 +173,7 @@ class Night {
   Dice dice_;
   ShowEditor editor_;
   ShowEditor first_;
+  std::vector<std::string> hosts_;  ///< that report to the controller
   int files_ = 0;
   std::map<std::string, std::string> spares_;  ///< by device. Until the healing, the crew's files know nothing of them
   std::vector<File> applied_{save(first_)};

@@ -47,11 +47,12 @@ Result<audit::Report> run_trial(std::uint64_t seed, Draws draws, const std::file
   }
   const Stores stores = draws.stores ? Stores::any : partial ? Stores::none : Stores::kept;
   if (draws.edits)
-    schedule.text += random_show_changes(*show, schedule.healed, {stores, draws.names, draws.latency}, folder,
-                                         Dice(random.fork(15)));
+    schedule.text += random_show_changes(*show, schedule.healed, {stores, draws.names, draws.latency, draws.splits},
+                                         folder, Dice(random.fork(15)));
   if (draws.stores)
     schedule.text += random_wrong_controllers(*show, schedule.healed, !partial, folder, Dice(random.fork(17)));
   if (has_crew && draws.armed) schedule.text += random_armed_changes(schedule.healed, Dice(random.fork(50)));
+  if (has_crew && draws.copies) schedule.text += random_armed_edits(schedule.healed, Dice(random.fork(51)));
   // Parts that start apart may each found a time, and need as long to slew as after a blackout.
   if (partial && !meeting && voters == show::Voters::devices) schedule.length += 25s;
   if (meeting) schedule = with_meeting(*show, schedule, *meeting, Dice(random.fork(42), temper));
@@ -59,8 +60,9 @@ Result<audit::Report> run_trial(std::uint64_t seed, Draws draws, const std::file
   const std::string night = fmt::format("duration = {}\n{}", quoted(schedule.length), schedule.text);
   return show::load_scenario(saved(folder / "scenario.toml", night), *show)
       .and_then([&](const show::Scenario& scenario) {
-        return worlds::simulate(scenario.hardware.value_or(*show), scenario,
-                                {.out = folder, .seed = seed, .threads = 1});
+        return worlds::simulate(
+            scenario.hardware.value_or(*show), scenario,
+            {.out = folder, .seed = seed, .threads = 1, .late_copies_until = draws.copies ? schedule.healed : 0s});
       })
       .and_then([&](const worlds::RunOutcome&) { return audit::check({folder}); });
 }

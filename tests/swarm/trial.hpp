@@ -23,6 +23,8 @@ struct Draws {
   bool stores = false;   ///< with `edits`: a controller may boot with any file on any store
   bool names = false;    ///< with `edits`: files lose their `was` lines, and old names go to new streams
   bool latency = false;  ///< with `edits`: files have other latencies
+  bool splits = false;   ///< with `stores`: an apply reaches some nodes, and the next store hears only the others
+  bool copies = false;   ///< the crew sends late copies of its requests, and arms relative edits
   bool armed = false;    ///< the crew also arms changes for a given time
 
   /// Likewise, the plant has keys, and they are changed once or twice.

@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "base/random.hpp"
 #include "show/document.hpp"
 #include "show/revise.hpp"
 #include "worlds/intercom.hpp"
@@ -13,6 +14,12 @@ namespace corvane::worlds::sim {
 class DeskIntercom final : public Intercom {
  public:
   explicit DeskIntercom(VirtualPlant& plant) : plant_(plant) {}
+
+  /// As from a client that never heard the answer, or a proxy that held the request up.
+  void send_late_copies(TrueTime until, Random random) {
+    copies_until_ = until;
+    random_ = random;
+  }
 
   void send(routing::Request request, std::optional<Duration> ahead, TrueTime now) override {
     calls_.push_back({std::move(request), now, now, ahead});
@@ -26,15 +33,15 @@ class DeskIntercom final : public Intercom {
     // A crew that insists on a replacement waits until its earlier files are in, since one of those could undo it.
     bool earlier_waits = false;
     std::erase_if(calls_, [&](Call& call) {
-      if (call.due <= now || (applying && call.is_apply())) {
+      if (call.due <= now || (applying && call.is_apply() && call.sent <= now)) {
         const bool holds_back = earlier_waits && call.is_insisted_on();
         const routing::Outcome outcome = holds_back ? routing::Outcome::unavailable : try_each_controller(call);
         earlier_waits |= call.is_apply() && outcome == routing::Outcome::unavailable;
-        if (is_last_word(outcome)) {
-          answers.push_back({call.request.id, outcome, now - call.sent});
-          return true;
-        }
         call.due = now + std::clamp<Duration>((now - call.sent) / 50, 1ms, 1s);
+        if (is_last_word(outcome)) {
+          if (!call.is_copy) answers.push_back({call.request.id, outcome, now - call.sent});
+          if (!becomes_late_copy(call, now)) return true;
+        }
       }
       next = std::min(next, call.due);
       return false;
@@ -48,6 +55,7 @@ class DeskIntercom final : public Intercom {
     TrueTime sent;
     TrueTime due;
     std::optional<Duration> ahead;
+    bool is_copy = false;
 
     bool is_apply() const { return std::holds_alternative<routing::ApplyShow>(request.action); }
     bool is_insisted_on() const { return is_apply() && !std::get<routing::ApplyShow>(request.action).purpose.empty(); }
@@ -69,6 +77,12 @@ class DeskIntercom final : public Intercom {
     return request;
   }
 
+  bool becomes_late_copy(Call& call, TrueTime now) {
+    call.is_copy = true;
+    call.sent = call.due = now + from_seconds(random_.uniform(0.01, 10));
+    return call.due < copies_until_ && random_.chance(0.6);
+  }
+
   routing::Outcome try_each_controller(Call& call) {
     auto outcome = routing::Outcome::unavailable;
     for (const NodeId controller : plant_.controllers()) {
@@ -84,6 +98,8 @@ class DeskIntercom final : public Intercom {
 
   VirtualPlant& plant_;
   std::list<Call> calls_;
+  TrueTime copies_until_;
+  Random random_{0};
 };
 
 }  // namespace corvane::worlds::sim

@@ -40,6 +40,7 @@ TrueTime play(const show::Show& show, const physics::Sources& sources, const sho
   sim::VirtualPlant plant(show, scenario.inventory, sources, options, recorder,
                           [&](NodeId node, const timing::ClockStatus& status) { conductor->observe(node, status); });
   sim::DeskIntercom intercom(plant);
+  intercom.send_late_copies(TrueTime{} + options.late_copies_until, Random(options.seed).fork(60));
   conductor.emplace(show, scenario, options.seed, plant, recorder.conductor(), &intercom);
 
   const TrueTime end = TrueTime{} + scenario.duration;
