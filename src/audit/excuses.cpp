@@ -135,9 +135,14 @@ Spans Excuses::captured(const Delivery& delivery) const {
   Spans packets;
   if (const auto log = captured_.find(delivery.stream); log != captured_.end()) {
     const NodeHistory& sender = hearing_.history.node(hearing_.show.streams[delivery.stream].sender);
+    // A run is dated at its end, and by then the receiver may be in another life, with another count.
+    const NodeHistory& receiver = hearing_.history.node(delivery.receiver);
+    const std::optional<std::size_t> judged = receiver.life_at(start_of(delivery.time) + 1s);
+    const TrueTime last = judged ? end_of(receiver.lives[*judged]) - 1ns : TrueTime::never();
     for (const auto& [at, run] : log->second) {
-      const std::int64_t first =
-          run.first + delivery.cadence.packets_in(hearing_.right_shift(delivery.stream, delivery.receiver, at));
+      const Duration shift = hearing_.sample_clocks[hearing_.show.streams[delivery.stream].sender].renumbering_at(at) -
+                             hearing_.sample_clocks[delivery.receiver].renumbering_at(std::min(at, last));
+      const std::int64_t first = run.first + delivery.cadence.packets_in(shift);
       // Another life may count the same packets, by another time.
       const std::optional<std::size_t> life = sender.life_at(at - 1ns);
       packets +=
