@@ -57,8 +57,10 @@ void StretchReader::end_stretch() {
   for (auto& [key, route] : routes_) {
     const std::int64_t wait = route.cadence.playout_offset(header_.latency);
     route.running -= Span{route.cadence.first_from({std::max(media::sample_at(judged).n - wait, 0L)}), kForever};
+    route.played -= unfired_[key];
     account_.routes.push_back(std::move(route));
   }
+  unfired_.clear();
   for (const auto& [stream, packets] : captured_) {
     account_.captured[stream] += packets;
     account_.sending[stream] += hull(packets);
@@ -283,6 +285,8 @@ void StretchReader::take(const media::Gap& gap) {
   if (gap.cause == media::GapCause::overrun) route->overrun += packets;
   route->reported_twice += route->reported & packets;
   route->reported += packets;
+  if (gap.cause == media::GapCause::overrun || (has_muted_ && gap.cause == media::GapCause::muted))
+    unfired_[{gap.output, gap.stream}] += packets;
 }
 
 // ---- Routes

@@ -51,6 +51,7 @@ class StretchReader {
   void take(const evidence::RouteRenumbered& route);
   void take(const evidence::Played& played);
   void take(const evidence::Shown& shown);
+  void take(const evidence::Muted& muted) { has_muted_ |= muted.on; }
   void take(const media::Gap& gap);
   void take(const routing::TableStatus& table);
   void take(const evidence::Answered& answer) { account_.answers.push_back({now(), answer}); }
@@ -96,6 +97,9 @@ class StretchReader {
   std::map<std::pair<media::OutputId, StreamId>, RouteAccount> routes_;
   std::map<std::tuple<media::OutputId, StreamId, std::int64_t>, Spans> samples_;  ///< played, by their fire offset too
   std::map<StreamId, Spans> captured_;
+  bool has_muted_ = false;
+  /// Muted, or missed by a sound card. These never fired, even if they were handed over.
+  std::map<std::pair<media::OutputId, StreamId>, Spans> unfired_;
 
   std::optional<routing::TableStatus> table_;
   TrueTime state_began_;  ///< by `running_`
