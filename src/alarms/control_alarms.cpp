@@ -46,6 +46,10 @@ Wording wording_of(Kind kind) {
       return {"rival", Cause::duplicate, "A second sender is on a stream that is played by {}",
               "The second sender is refused, and one sender plays.",
               "Find what else sends to that stream's group, and switch it off or give it another group."};
+    case Kind::forged:
+      return {"forged", Cause::duplicate, "Copies of one media packet have differed at {}",
+              "One of them was forged, and may have been played.",
+              "Find what sends from that stream's addresses, and turn on source guard at the edge ports."};
     case Kind::input:
       return {"", Cause::input, "A stream's file cannot be read by {}", "That stream is not being sent.",
               "Put the file on that machine, beside its show file, or apply a show without it."};

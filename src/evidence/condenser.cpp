@@ -63,7 +63,10 @@ TrueTime next_multiple(TrueTime now, Duration interval) { return now + (interval
 void Condenser::write(const Record& record) {
   // What is held is dated by the record before this one, so a pause or a power cut cannot make a run look longer.
   if (record.at >= runs_due_) flush_what_is_due(record.at);
-  if (std::holds_alternative<End>(record.fact)) flush();
+  if (std::holds_alternative<End>(record.fact)) {
+    missed_.clear();  // the run is over, and the node's senders may have left it a moment sooner
+    flush();
+  }
   if (std::holds_alternative<Boot>(record.fact)) {
     flush();
     captured_.clear();
@@ -91,6 +94,12 @@ void Condenser::take(const SampleClockReading& clock) {
 void Condenser::take(const RouteRenumbered& route) {
   close(grown_to(played_, route.output));
   close(grown_to(gaps_, route.output));
+  grown_to(missed_, route.output).clear();
+  pass(route);
+}
+
+void Condenser::take(const RouteStopped& route) {
+  grown_to(missed_, route.output).clear();
   pass(route);
 }
 
@@ -118,7 +127,19 @@ void Condenser::take(const Played& played) {
 
 void Condenser::take(const Shown& shown) { add(grown_to(shown_, shown.output), shown); }
 
-void Condenser::take(const media::Gap& gap) { add(grown_to(gaps_, gap.output), gap); }
+void Condenser::take(const Missed& missed) { grown_to(missed_, missed.gap.output).push_back(missed.gap); }
+
+void Condenser::take(const media::Gap& gap) {
+  add(grown_to(gaps_, gap.output), gap);
+  std::vector<media::Gap>& noticed = grown_to(missed_, gap.output);
+  for (media::Gap& each : noticed) {
+    if (each.stream != gap.stream || each.first < gap.first) continue;
+    const auto reported = std::clamp<media::PacketNumber>(gap.first + gap.packets - each.first, 0, each.packets);
+    each.first += reported;
+    each.packets -= static_cast<std::uint32_t>(reported);
+  }
+  std::erase_if(noticed, [](const media::Gap& each) { return each.packets == 0; });
+}
 
 // A packet in doubt may still be tallied when one beyond doubt was as slow: it cannot then be the maximum.
 bool Condenser::tally(const Played& played) {
@@ -171,6 +192,9 @@ void Condenser::take(const media::RouteStats& stats) {
 }
 
 void Condenser::flush() {
+  for (const std::vector<media::Gap>& noticed : std::exchange(missed_, {})) {
+    for (const media::Gap& gap : noticed) take(gap);
+  }
   flush_runs();
   flush_reports();
   flush_tallies();

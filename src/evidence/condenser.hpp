@@ -25,7 +25,7 @@ class Condenser final : public Sink {
 
   void write(const Record& record) override;
 
-  /// Passes on everything that is held back.
+  /// Passes on everything that is held back, once a life is over.
   void flush();
 
   /// Only the packets, which are all that a promise turns on.
@@ -46,6 +46,8 @@ class Condenser final : public Sink {
   void take(const Played& played);
   void take(const Shown& shown);
   void take(const media::Gap& gap);
+  void take(const Missed& missed);
+  void take(const RouteStopped& route);
   void take(const Tapped&) {}
   void take(const Harmed& harmed);
   void take(const timing::ClockStatus& status);
@@ -78,6 +80,7 @@ class Condenser final : public Sink {
   std::vector<Run<Played>> played_;                   ///< by output
   std::vector<Run<Shown>> shown_;                     ///< by output
   std::vector<Run<media::Gap>> gaps_;                 ///< by output
+  std::vector<std::vector<media::Gap>> missed_;       ///< by output: noticed, and not reported yet
   std::unordered_map<std::uint64_t, Harmed> harmed_;  ///< by port, harm and stream
   std::map<PortId, PortCounters> counters_;
   std::map<media::OutputId, media::RouteStats> stats_;

@@ -31,6 +31,8 @@ inline auto form(Played& r)              { return Form("played", r.output, r.cha
 inline auto form(Shown& r)               { return Form("shown", r.output, r.stream, r.outcome, r.unlocked, r.first,
                                                        r.packets, r.stamp.n, r.fire.n, r.displacement); }
 inline auto form(Tapped&)                { return Form("tapped"); }  // never written: it goes to listen/
+inline auto form(Muted& r)               { return Form("muted", r.on, r.from.n); }
+inline auto form(Missed&)                { return Form("missed"); }  // never written: it becomes a gap
 inline auto form(Harmed& r)              { return Form("harmed", r.port, r.harm, r.stream, r.rtp_timestamp, r.position,
                                                        r.packets, r.delay); }
 inline auto form(Arriving& r)            { return Form("arriving", r.port, r.stream, r.on, r.ago); }

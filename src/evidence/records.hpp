@@ -85,6 +85,12 @@ struct Shown {
   media::Displacement displacement{};
 };
 
+/// From the sample `from` on, no output fires what it has been given; or, if not `on`, they all do again.
+struct Muted {
+  bool on = false;
+  media::SampleTime from;
+};
+
 /// A piece of what one output was given, from a device that is being listened to. It goes to listen/, not to evidence/.
 struct Tapped {
   media::SampleTime fire;
@@ -161,6 +167,12 @@ struct RouteRenumbered {
   StreamId stream = 0;
   media::SampleTime from;
   media::SampleTime to;
+};
+
+/// A gap as soon as it is noticed. The same packets follow as a media::Gap once their cause is certain, so this one
+/// reaches a file, as that gap, only if the node loses its power first.
+struct Missed {
+  media::Gap gap;
 };
 
 /// An operator's order, from the node's panel or from a controller.
@@ -383,7 +395,7 @@ using Fact =
                  NodeFaultBegan, FaultEnded, Requested, Edited, Included, Replied, Settled, Told, ReadyTally, Described,
                  ShowNode, ShowStream, ShowRoute, BootsWith, SampleClockReading, Renumbered, RouteRenumbered, Obeyed,
                  Answered, AcknowledgedRoute, AcknowledgedTable, KeysRetired, Lost, LatencyChanged, ShowLatency,
-                 ShowMistake, ShowStreamName, ShowForm, Named, ShowNodeName, Arriving, Sealed>;
+                 ShowMistake, ShowStreamName, ShowForm, Named, ShowNodeName, Arriving, Sealed, Muted, Missed>;
 
 struct Record {
   TrueTime at;

@@ -47,15 +47,26 @@ std::optional<Gap> Merge::settle(PacketNumber end) {
   return gap;
 }
 
-bool Merge::take_back(PacketNumber packet) {
+bool Merge::take_back(PacketNumber packet, HandOver outcome) {
   if (Slot& slot = slot_of(packet); slot.packet <= packet) {
     if (slot.packet < packet || cause_of(slot)) return false;
-    slot.hand_over = HandOver::too_late;
+    slot.hand_over = outcome;
   }
   if (packet >= unsettled_ || stats_.played == 0) return false;
   --stats_.played;
   ++stats_.gaps;
   return true;
+}
+
+std::optional<Gap> Merge::first_missing(PacketNumber first, PacketNumber end) const {
+  std::optional<Gap> gap;
+  for (PacketNumber packet = std::max(first, unsettled_); packet < end; ++packet) {
+    const std::optional<GapCause> cause = cause_of(history_of(packet));
+    if (gap && cause != gap->cause) break;
+    if (cause && !gap) gap = Gap{.first = packet, .cause = *cause};
+    if (gap) ++gap->packets;
+  }
+  return gap;
 }
 
 RouteStats Merge::take_stats() {

@@ -62,7 +62,10 @@ class Merge {
 
   /// A packet that was handed over did not sound after all. True if it has been settled as played, and so is now a gap
   /// for the caller to report. One that the ring has forgotten is taken to have been played.
-  bool take_back(PacketNumber packet);
+  bool take_back(PacketNumber packet, HandOver outcome);
+
+  /// The first run of open packets in [first, end) that would be a gap if it were settled now.
+  std::optional<Gap> first_missing(PacketNumber first, PacketNumber end) const;
 
   /// Begins a new period for the worst skew and margin.
   RouteStats take_stats();

@@ -13,6 +13,9 @@ namespace {
 
 constexpr std::chrono::milliseconds kLongestRenumbering = 24h * 365 * 97;
 
+/// In a sender's first packet of video, whose marker has another meaning.
+constexpr wire::RtpElement kFirstPacket{.id = 14, .size = 1};
+
 /// Puts them between the fixed header and any extension, and returns where the payload now goes.
 MutableBytes insert_tags(const PerLeg<std::uint32_t>& tags, MutableBytes packet, MutableBytes payload) {
   std::uint8_t* const at = &packet[wire::kRtpHeaderSize];
@@ -75,10 +78,12 @@ Packetiser::Blank Packetiser::begin(PacketNumber packet, MutableBytes buffer, co
                                           .ssrc = ssrc_ ^ info.plant_id},
                                          buffer);
   const bool is_renumbered = renumbering.total != 0ns || renumbering.age;
-  if (is_renumbered || !info.elements.empty()) [[unlikely]] {
+  const bool says_first = raster_ && info.is_first && !renumbering.age;  // there may not be room for both
+  if (is_renumbered || says_first || !info.elements.empty()) [[unlikely]] {
     const auto extend = [&](std::optional<Duration> age) {
       wire::RtpElements elements = info.elements;
       if (is_renumbered) wire::add_renumbering(floor<std::chrono::milliseconds>(renumbering.total), age, elements);
+      if (says_first) elements.add(kFirstPacket);
       return elements.write(buffer);
     };
     payload = extend(renumbering.age);
@@ -115,7 +120,8 @@ std::optional<Packetiser::Opened> Packetiser::open(Bytes packet) const {
                 rtp->header.ssrc,
                 rtp->header.sequence,
                 renumbering,
-                rtp->extension};
+                rtp->extension,
+                wire::find_element(rtp->extension, kFirstPacket).empty()};
 }
 
 }  // namespace corvane::media

@@ -52,7 +52,7 @@ class Packetiser {
     std::uint16_t sequence = 0;
     Renumbering renumbering;  ///< of the sender, which the timestamp includes
     Bytes extension{};
-    bool follows_others = false;  ///< it is audio, and not the first that its sender has sent
+    bool follows_others = false;  ///< it is not the first that its sender has sent
   };
 
   /// Nothing unless `packet` is RTP of this stream's shape. Sequence numbers and the SSRC play no part.

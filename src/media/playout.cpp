@@ -1,6 +1,7 @@
 #include "media/playout.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "media/packetiser.hpp"
 
@@ -25,9 +26,9 @@ Duration longest_margin(const Stream& stream, Duration latency) {
                                               : cadence.deadline(0, latency) - cadence.send_time(0) + kPlainlyEarly;
 }
 
-/// A sound card can miss a packet until that has fired, so the ring lasts for the route's delay too.
+/// A packet can be muted, or missed by a sound card, until it has fired. So the ring lasts for the route's delay too.
 std::size_t ring_packets(const Cadence& cadence, Duration latency, std::int32_t delay_samples) {
-  const Duration delay = cadence.is_video() ? 0ns : time_of({delay_samples}) - ShowTime{};
+  const Duration delay = time_of({delay_samples}) - ShowTime{};
   const double remembered = seconds(kMostEarly + latency + delay + kLateMemory) * cadence.packets_per_second();
   // The newest frame's packets all bear its stamp, and a picture's deadline is one frame later.
   return static_cast<std::size_t>(remembered) + 2 * static_cast<std::size_t>(cadence.packets_per_frame());
@@ -58,7 +59,8 @@ SampleTime Playout::stop(SampleTime from) {
   until_ = std::max(from, from_);
   end_ = *until_ == from_ ? first_ : cadence_.first_from(*until_);
   actions_->route_stopped(route_.output, *until_);
-  return *until_ + fire_offset();
+  notice_gaps_before(std::exchange(noticed_until_, 0));  // the earlier notices have lapsed
+  return silent_from();
 }
 
 ShowTime Playout::try_to_retire(ShowTime now) {
@@ -80,6 +82,7 @@ bool Playout::offer_while_astray(const Copy& copy, ShowTime now) {
   const PacketNumber sent = copy.packet - cadence_.packets_in(copy.shift);
   Copy kept = Copy::place(cadence_, latency_, copy.leg, sent, alignment_.shift(), copy.arrived, copy.content);
   kept.senders_latency = copy.senders_latency;
+  kept.follows_others = copy.follows_others;
   const bool sounding = alignment_.is_sounding(now);
   const bool is_old = newest_ < 0 ? alignment_.has_passed(kept.stamp) : kept.packet <= newest_;
   if (sounding && (is_old || kept.is_stray(now))) return merge(kept, now);
@@ -117,6 +120,7 @@ void Playout::count_again(const Copy& copy, const Copy& kept) {
   earliest_ = from_ = copy.stamp;
   first_ = copy.packet;
   merge_.start_again(first_);
+  noticed_until_ = 0;
 }
 
 inline bool Playout::merge(const Copy& copy, ShowTime now) {
@@ -138,12 +142,15 @@ inline bool Playout::merge(const Copy& copy, ShowTime now) {
 }
 
 SampleTime Playout::first_owed(const Copy& copy, ShowTime now) const {
-  // A picture from a sender that is ahead must not leave its display without a route until then.
-  if (cadence_.is_video()) return std::min(copy.stamp, sample_at(now));
   // A sender that has only just started owed nothing before. Any other's earlier packets have been lost.
   const std::int64_t waited = std::min(copy.stamp, sample_at(now)) - earliest_;
-  const bool has_lost = has_joined_ && !begun_ && copy.follows_others && waited > samples_in(kJoinTime);
-  return has_lost && waited <= samples_in(kRoutePatience) ? earliest_ : copy.stamp;
+  // A sender with its own clock is stamped by its first arrival, and may send in bursts of up to half the latency.
+  const bool has_own_clock = route_.stream.dialect && !route_.stream.dialect->clock_offset;
+  const Duration usual_wait = std::max(kJoinTime, has_own_clock ? latency_ / 2 : 0ns);
+  const bool has_lost = has_joined_ && !begun_ && copy.follows_others && waited > samples_in(usual_wait);
+  if (has_lost && waited <= samples_in(kRoutePatience)) return earliest_;
+  // A picture from a sender that is ahead must not leave its display without a route until then.
+  return cadence_.is_video() ? std::min(copy.stamp, sample_at(now)) : copy.stamp;
 }
 
 // The first packet to arrive need not be the first that was sent: the other leg may be bringing older ones.
@@ -152,6 +159,8 @@ bool Playout::may_begin_sooner() const {
 }
 
 HandOver Playout::hand_over(const Copy& copy, ShowTime now) {
+  if (copy.packet < noticed_until_) [[unlikely]]
+    return HandOver::too_late;
   SampleTime stamp = copy.stamp;
   Bytes content = copy.content;
   if (const auto* audio = std::get_if<AudioFormat>(&route_.stream.format)) {
@@ -175,13 +184,16 @@ HandOver Playout::hand_over(const Copy& copy, ShowTime now) {
   return outcome;
 }
 
-void Playout::note_outage(SampleSpan outage) {
-  if (!begun_ || cadence_.is_video()) return;
+void Playout::note_outage(SampleSpan outage, GapCause cause) {
+  const bool is_muted = cause == GapCause::muted;
+  if (!begun_ || (cadence_.is_video() && !is_muted)) return;
   const PacketNumber end = std::min({end_, newest_ + 1, cadence_.first_from(outage.until - fire_offset())});
   const PacketNumber first = std::max({first_, taken_back_until_, cadence_.first_heard(outage.from - fire_offset())});
-  Gap gap{route_.output, route_.stream.id, first, 0, GapCause::overrun};
+  // A route may begin or end within a packet, and the rest of that packet is not its own.
+  if (outage.until <= from_ + fire_offset() || (until_ && outage.from >= *until_ + fire_offset())) return;
+  Gap gap{route_.output, route_.stream.id, first, 0, cause};
   for (PacketNumber packet = first; packet <= end; ++packet) {
-    if (packet < end && merge_.take_back(packet)) {
+    if (packet < end && merge_.take_back(packet, is_muted ? HandOver::muted : HandOver::too_late)) {
       ++gap.packets;
       continue;
     }
@@ -192,15 +204,37 @@ void Playout::note_outage(SampleSpan outage) {
   taken_back_until_ = std::max(taken_back_until_, end);
 }
 
+PacketNumber Playout::first_due_after(ShowTime time) const {
+  return cadence_.first_from(sample_at(time) - cadence_.playout_offset(latency_) + 1);
+}
+
+void Playout::notice_gaps(ShowTime now) {
+  if (begun_) notice_gaps_before(first_due_after(now));
+}
+
+void Playout::notice_gaps_before(PacketNumber end) {
+  while (std::optional<Gap> gap = merge_.first_missing(noticed_until_, std::min(end, end_))) {
+    noticed_until_ = gap->first + gap->packets;
+    describe(*gap);
+    actions_->gap_noticed(*gap);
+  }
+}
+
 void Playout::settle(ShowTime time) {
-  if (begun_) settle_before(cadence_.first_from(sample_at(time) - cadence_.playout_offset(latency_) + 1));
+  if (begun_) settle_before(first_due_after(time));
 }
 
 // When a delay ends, the packets that it still holds are overtaken too, and are late and not lost.
 void Playout::settle_overtaken(ShowTime time) {
   if (begun_ && time - last_late_ > kSettleAfter)
-    settle_before(std::min(merge_.newest_on_both(),
-                           cadence_.first_from(sample_at(time) - cadence_.playout_offset(latency_) + 1)));
+    settle_before(std::min(merge_.newest_on_both(), first_due_after(time)));
+}
+
+void Playout::describe(Gap& gap) const {
+  gap.output = route_.output;
+  gap.stream = route_.stream.id;
+  if (gap.cause == GapCause::lost && gap.first <= wrong_until_) gap.cause = GapCause::wrong_stream;
+  if (gap.first >= moved_from_ && gap.first < resume_from_) gap.cause = GapCause::realigned;
 }
 
 void Playout::settle_before(PacketNumber end) {
@@ -208,10 +242,7 @@ void Playout::settle_before(PacketNumber end) {
   while (merge_.unsettled() < end) {
     std::optional<Gap> gap = merge_.settle(end);
     if (!gap) continue;
-    gap->output = route_.output;
-    gap->stream = route_.stream.id;
-    if (gap->cause == GapCause::lost && gap->first <= wrong_until_) gap->cause = GapCause::wrong_stream;
-    if (gap->first >= moved_from_ && gap->first < resume_from_) gap->cause = GapCause::realigned;
+    describe(*gap);
     actions_->gap(*gap);
     if (cadence_.is_video()) {
       const std::int64_t first_frame = std::max(gap->first / cadence_.packets_per_frame(), last_damaged_frame_ + 1);

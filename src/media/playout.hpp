@@ -13,7 +13,7 @@ namespace corvane::media {
 
 /// How long after its deadline a packet is settled. A copy that comes within this makes its gap late and not lost.
 inline constexpr Duration kSettleAfter = 50ms;
-/// The same, once both legs have brought a later packet. What is not reported before a power cut never is.
+/// The same, once both legs have brought a later packet.
 inline constexpr Duration kSettleOvertakenAfter = 10ms;
 
 /// The least silence between two positions of an output.
@@ -30,9 +30,9 @@ struct Copy {
   Duration shift{};        ///< that placed it: see Alignment
   bool unsettled = false;  ///< no output may begin to sound with it: see is_unsettled()
 
-  Duration senders_latency{};   ///< zero if the packet does not tell, or is known to agree
-  Duration excess{};            ///< by which `stamp` was rounded up to a whole picture
-  bool follows_others = false;  ///< its sender is known to have sent packets before it
+  Duration senders_latency{};  ///< zero if the packet does not tell, or is known to agree
+  Duration excess{};           ///< by which `stamp` was rounded up to a whole picture
+  bool follows_others = true;  ///< unless its sender says that it has sent nothing before
 
   /// `packet` is in the sender's count.
   static Copy place(const Cadence& cadence, Duration latency, Leg leg, PacketNumber packet, Duration shift,
@@ -101,8 +101,14 @@ class Playout {
   /// The earliest stamp of which it has neither reported a gap nor given up waiting.
   SampleTime first_open() const { return begun_ ? cadence_.stamp(merge_.unsettled()) : earliest_; }
 
-  /// The audio outputs fired nothing in this time, so the packets that should have sounded then are gaps.
-  void note_outage(SampleSpan outage);
+  /// The packets that should have fired in this time are gaps: all outputs were `muted`, or the sound card `overrun`.
+  void note_outage(SampleSpan outage, GapCause cause);
+
+  /// When a stopped route's outputs have fired the last that they were given.
+  SampleTime silent_from() const { return *until_ + fire_offset(); }
+
+  /// Gives notice of the gaps whose deadlines have passed, ahead of their reports.
+  void notice_gaps(ShowTime now);
 
   /// Reports the gaps whose deadlines are at or before `time`.
   void settle(ShowTime time);
@@ -117,7 +123,10 @@ class Playout {
   bool may_begin_sooner() const;
   SampleTime first_owed(const Copy& copy, ShowTime now) const;
   HandOver hand_over(const Copy& copy, ShowTime now);
+  void notice_gaps_before(PacketNumber end);
   void settle_before(PacketNumber end);
+  PacketNumber first_due_after(ShowTime time) const;
+  void describe(Gap& gap) const;
 
   PacketNumber first_ = std::numeric_limits<PacketNumber>::max();
   PacketNumber end_ = std::numeric_limits<PacketNumber>::max();
@@ -140,7 +149,8 @@ class Playout {
   Merge merge_;
   PacketNumber wrong_until_ = std::numeric_limits<PacketNumber>::min();
   PacketNumber taken_back_until_ = 0;
-  ShowTime last_late_;  ///< when a copy last came after its deadline
+  PacketNumber noticed_until_ = 0;  ///< the end of the last gap of which it has given notice
+  ShowTime last_late_;              ///< when a copy last came after its deadline
   std::int64_t last_damaged_frame_ = -1;
   std::uint64_t damaged_frames_ = 0;
 };

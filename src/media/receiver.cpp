@@ -12,7 +12,6 @@
 namespace corvane::media {
 namespace {
 
-constexpr Duration kSweepInterval = 10ms;
 constexpr Duration kStatsInterval = 1s;
 constexpr Duration kPrefetchInterval = 700us;
 /// A change of latency cannot be taken back, and holds up later patches, so it is made only this far ahead.
@@ -162,6 +161,13 @@ Receiver::Verdict Receiver::on_datagram(Leg leg, const wire::Datagram& datagram,
       senders_latency = hear_latency(opened->extension, sequence_offset, stamp + opened->renumbering.total);
   }
   Copy copy = Copy::place(cadence, latency_, leg, *packet, shift, show_time_of(arrived), opened->content);
+  if (copy.margin > -kSettleAfter && !copy.is_stray(now_) &&
+      !subscription.copies.agrees(leg, *packet, copy.content, arrived)) [[unlikely]]
+    actions_.copies_differ(subscription.stream);
+  if (subscription.copies.is_distrusted(leg, arrived, subscription.last_arrival)) [[unlikely]] {
+    refuse(subscription, datagram.payload, arrived);
+    return Verdict::unwanted;
+  }
   if (!opened->renumbering.age && !own.age) subscription.settled_shift = shift;
   copy.unsettled = is_unsettled(opened->renumbering, own, subscription.settled_shift);
   copy.senders_latency = senders_latency;
@@ -283,17 +289,38 @@ ShowTime Receiver::run() {
   if (!clock_) return ShowTime::never();
   ShowTime next = retiring_ ? retire_stopped() : ShowTime::never();
   if (now_ < time_of(last_patch_)) next = std::min(next, time_of(last_patch_));
-  if (subscriptions_.empty()) return next;
+  if (subscriptions_.empty() && sounding_out_.empty()) return next;
   if (now_ >= next_sweep_) sweep();
   return std::min(next, next_sweep_);
 }
 
-void Receiver::sweep() {
-  while (const std::optional<SampleSpan> outage = actions_.take_outage(sample_at(now_))) {
-    for (const auto& subscription : subscriptions_) {
-      for (Playout& playout : subscription->playouts) playout.note_outage(*outage);
-    }
+void Receiver::note_muted(bool muted, SampleTime from) {
+  constexpr SampleTime kNever = sample_at(kLastCount);
+  // A sound card unmutes a little ahead, so the last muting may not be over yet.
+  if (muted_) report_muted();
+  if (muted && muted_) note_outage(*muted_, GapCause::muted);
+  if (muted) muted_ = {from, kNever};
+  if (!muted && muted_) muted_->until = from;
+}
+
+void Receiver::report_muted() {
+  const SampleTime until = std::min(muted_->until, sample_at(now_));
+  if (muted_->from < until) note_outage({std::exchange(muted_->from, until), until}, GapCause::muted);
+  if (muted_->from >= muted_->until) muted_.reset();
+}
+
+void Receiver::note_outage(SampleSpan outage, GapCause cause) {
+  for (Playout& playout : sounding_out_) playout.note_outage(outage, cause);
+  for (const auto& subscription : subscriptions_) {
+    for (Playout& playout : subscription->playouts) playout.note_outage(outage, cause);
   }
+}
+
+void Receiver::sweep() {
+  while (const std::optional<SampleSpan> outage = actions_.take_outage(sample_at(now_)))
+    note_outage(*outage, GapCause::overrun);
+  if (muted_) report_muted();
+  std::erase_if(sounding_out_, [&](const Playout& playout) { return playout.silent_from() <= sample_at(now_); });
   const bool stats_due = now_ >= next_stats_;
   ShowTime patience_ends = ShowTime::never();
   for (const auto& subscription : subscriptions_) {
@@ -302,6 +329,7 @@ void Receiver::sweep() {
       if (!playout.begun()) patience_ends = std::min(patience_ends, time_of(playout.earliest()) + kRoutePatience);
       playout.settle(now_ - kSettleAfter);
       playout.settle_overtaken(now_ - kSettleOvertakenAfter);
+      playout.notice_gaps(now_);
       if (stats_due) playout.report_stats();
     }
   }
@@ -322,6 +350,8 @@ ShowTime Receiver::retire_stopped() {
   for (const auto& subscription : subscriptions_) {
     for (Playout& playout : subscription->playouts) {
       if (playout.stopped()) next = std::min(next, playout.try_to_retire(now_));
+      const bool may_be_muted = playout.retired() && (muted_ || time_of(playout.silent_from()) > now_ + mute_notice());
+      if (may_be_muted) sounding_out_.push_back(std::move(playout));
     }
     std::erase_if(subscription->playouts, [](const Playout& playout) { return playout.retired(); });
   }

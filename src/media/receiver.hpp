@@ -70,9 +70,17 @@ class Receiver {
     local_now_ = now;
     now_ = clock_->show_time(now);
     if (now_ < next_prefetch_) return;
+    // After a freeze, this turn's packets would push the muted ones out of the merges.
+    if (muted_ && now_ >= next_sweep_) report_muted();
     change_latency_if_due(now_);
     prefetch_routes();
   }
+
+  /// How far ahead the outputs are muted, so that an undelayed one fires all that it was given before.
+  Duration mute_notice() const { return std::min(latency_, kMuteNotice); }
+
+  /// From the sample `from` on, the outputs do not fire what they have been given; or else they do again.
+  void note_muted(bool muted, SampleTime from);
 
   /// This device's, as of this turn.
   Renumbering renumbering() const { return renumbering_.at(local_now_); }
@@ -131,6 +139,8 @@ class Receiver {
   void add(const Route& route, SampleTime from);
   ShowTime retire_stopped();
   void sweep();
+  void report_muted();
+  void note_outage(SampleSpan outage, GapCause cause);
   void stop_waiting(Playout& playout, ShowTime until) const;
 
   Duration latency_;  ///< of the routes that have not been stopped
@@ -150,6 +160,8 @@ class Receiver {
   std::vector<Naming> namings_;
   std::vector<SampleTime> silent_from_;    ///< for each output: when the routes that it has lost stop firing
   std::map<OutputId, Place> places_left_;  ///< by the last route that each output has lost
+  std::vector<Playout> sounding_out_;      ///< retired, but their delayed samples have yet to fire
+  std::optional<SampleSpan> muted_;        ///< what has yet to be reported of it
   SampleTime last_patch_;
   bool retiring_ = false;
   ShowTime next_sweep_;

@@ -39,6 +39,12 @@ class ReceiverActions {
   /// Routes that start from now on have this latency, and the others stop at `from`.
   virtual void latency_changed(Duration /*latency*/, SampleTime /*from*/) {}
 
+  /// See platform::Reporter.
+  virtual void gap_noticed(const Gap&) {}
+
+  /// Two copies of one packet of `stream` have had different content, so one of them was forged.
+  virtual void copies_differ(const Stream&) {}
+
   virtual void gap(const Gap& gap) = 0;
   virtual void route_stats(const RouteStats& stats) = 0;
 };

@@ -17,6 +17,9 @@ constexpr std::int64_t kMostReordered = samples_in(50ms);
 /// No leg is further behind the other.
 constexpr std::int64_t kMostBehind = samples_in(10s);
 
+/// A sender that has been silent for this long may have begun another sequence.
+constexpr Duration kSequenceLasts = 100ms;
+
 std::int64_t ticks_between(const wire::RtpHeader& from, const wire::RtpHeader& to) {
   return static_cast<std::int32_t>(to.timestamp - from.timestamp);
 }
@@ -66,8 +69,23 @@ std::span<const Recutter::Whole> Recutter::take(Leg leg, Bytes packet, ShowTime 
   const wire::RtpPacket rtp = *wire::parse_rtp(packet);
   arrival_ = arrival;
   completed_.clear();
+  if (!is_in_sequence(leg, rtp.header)) return {};
   if (raster_ || bears_out(leg, rtp)) cut(leg, rtp.header, rtp.payload, arrival);
   return completed_;
+}
+
+// A copy from one timestamp wrap ago has a fresh timestamp, but not the sequence number of the packets around it.
+bool Recutter::is_in_sequence(Leg leg, const wire::RtpHeader& header) {
+  std::optional<Heard>& last = in_sequence_[leg];
+  if (last && last->header.ssrc == header.ssrc && abs(arrival_ - last->arrived) < kSequenceLasts) {
+    const std::int64_t steps = std::abs(static_cast<std::int16_t>(header.sequence - last->header.sequence));
+    const std::int64_t ticks = std::abs(ticks_between(last->header, header));
+    // No packet holds less than a sample, and hardly any less than a quarter of one of our packets of video.
+    const std::int64_t most = raster_ ? 4 * cadence_.packets_in(ticks / 90 * 1ms + 1ms) + kMostTouched : ticks;
+    if (steps > most + 1) return false;
+  }
+  last = {header, arrival_};
+  return true;
 }
 
 // After a loss, a packet of half the format's width would seem to last until the next one that comes.

@@ -58,6 +58,12 @@ class Recutter {
     std::array<std::uint8_t, wire::kMaxDatagramPayload> held;  ///< the last payload, while it is not proved
   };
 
+  struct Heard {
+    wire::RtpHeader header;
+    ShowTime arrived;
+  };
+
+  bool is_in_sequence(Leg leg, const wire::RtpHeader& header);
   bool follows(const FormatProof& proof, const wire::RtpHeader& next) const;
   void release_if_followed(Leg leg, const wire::RtpHeader& next);
   bool bears_out(Leg leg, const wire::RtpPacket& rtp);
@@ -83,6 +89,7 @@ class Recutter {
   PacketNumber newest_ = 0;
   PacketNumber resume_from_ = 0;  ///< after a slip
   PerLeg<FormatProof> proofs_;
+  PerLeg<std::optional<Heard>> in_sequence_;  ///< the last packet that was
   /// The SSRC and the timestamp of the last sample or picture that each leg has brought in time.
   PerLeg<std::optional<wire::RtpHeader>> latest_;
 

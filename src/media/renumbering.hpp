@@ -23,13 +23,17 @@ struct Renumbering {
 
   /// Since the last change, if that is recent, and was small enough for an output to have sounded across it.
   std::optional<Duration> age;
+
+  /// That change came with the device's first show time. The device then knows as little of other outputs as one that
+  /// had started on the new time.
+  bool was_at_start = false;
 };
 
 /// Whether one end has just been renumbered and the other has not. Outputs on other devices may then still be sounding
 /// the stream in its old place, so an output that began in the new place would echo them.
 /// The same holds if both have been, but by different amounts. `old_shift` is from before either was, if that is known.
 inline bool is_unsettled(const Renumbering& sender, const Renumbering& receiver, std::optional<Duration> old_shift) {
-  if (!sender.age && !receiver.age) return false;
+  if (!sender.age && (!receiver.age || receiver.was_at_start)) return false;
   const Duration one = sender.age.value_or(Duration::max());
   const Duration other = receiver.age.value_or(Duration::max());
   const bool has_moved = old_shift && *old_shift != sender.total - receiver.total;
@@ -39,18 +43,25 @@ inline bool is_unsettled(const Renumbering& sender, const Renumbering& receiver,
 class RenumberingTracker {
  public:
   void set(Duration total, Duration latency, LocalTime now) {
-    if (total != total_) recent_until_ = abs(total - total_) <= kMostEarly + latency ? now + kRecent : now;
+    if (!started_) started_ = now;
+    if (total == total_) return;
+    recent_until_ = abs(total - total_) <= kMostEarly + latency ? now + kRecent : now;
+    was_at_start_ = now - *started_ < kStart;
     total_ = total;
   }
 
   Renumbering at(LocalTime now) const {
     if (now >= recent_until_) return {total_, std::nullopt};
-    return {total_, kRecent - (recent_until_ - now)};
+    return {total_, kRecent - (recent_until_ - now), was_at_start_};
   }
 
  private:
   static constexpr Duration kRecent = kOldPlaceLeft + kAgreement;
+  /// A device's two legs bring it their times within this.
+  static constexpr Duration kStart = 5ms;
 
+  std::optional<LocalTime> started_;
+  bool was_at_start_ = false;
   Duration total_{};
   LocalTime recent_until_{std::numeric_limits<std::int64_t>::min()};
 };

@@ -42,6 +42,12 @@ enum class GapCause : std::uint8_t {
 /// A running receiver reports each gap within this long of its deadline. It waits a little, to tell late from lost.
 inline constexpr Duration kGapNotice = 100ms;
 
+/// It notices each gap sooner, so that a power cut can take no more than this with it.
+inline constexpr Duration kSweepInterval = 10ms;
+
+/// Outputs that are set to mute fall silent this long after their device unlocks, or after the latency if that is less.
+inline constexpr Duration kMuteNotice = 10ms;
+
 /// A route on silent outputs begins with its stream's first packet. If that takes this long, the whole wait is a gap.
 inline constexpr Duration kRoutePatience = 200ms;
 

@@ -47,7 +47,7 @@ class Sender {
     if (!next_) {
       move_to(cadence.first_from(sample_at(now) + 1));
     } else if (cadence.deadline(*next_, latency_) <= now) {
-      move_to(cadence.first_from(sample_at(now) - cadence.playout_offset(latency_) + 1));
+      skip_to(now);
     }
     if (now >= next_burst_) {
       // On a starved host turns may stay further apart than a burst is long, and the backlog would then only grow.
@@ -57,6 +57,19 @@ class Sender {
       next_burst_ = now + kBetweenBursts;
     }
     return now < next_time() ? std::nullopt : next_;
+  }
+
+  /// Whether the packet that due() named has waited for long enough that keeps_up() is worth a look at the clock.
+  bool is_behind(ShowTime now) const { return lead_ > 0ns || now - next_time_ > latency_ / 4; }
+
+  /// A turn may be so slow that by `instant` that packet is too late after all, and so would each one after it be. Then
+  /// this skips it, and more each time, until what is sent has time to arrive.
+  bool keeps_up(ShowTime instant, Duration capture_delay) {
+    if (instant - capture_delay - next_time_ < latency_ / 8) lead_ = {};
+    if (instant + lead_ / 4 < packetiser_.cadence().deadline(*next_, latency_)) return true;
+    lead_ = std::min<Duration>(std::max<Duration>(2 * lead_, 1ms), latency_ / 2);
+    skip_to(instant);
+    return false;
   }
 
   /// The packet that due() named has gone.
@@ -74,6 +87,11 @@ class Sender {
   static constexpr Duration kLongestBurst = 8ms;
   static constexpr Duration kBetweenBursts = 750us;
 
+  void skip_to(ShowTime now) {
+    const Cadence& cadence = packetiser_.cadence();
+    move_to(cadence.first_from(sample_at(now + lead_) - cadence.playout_offset(latency_) + 1));
+  }
+
   void move_to(PacketNumber packet) {
     next_ = packet;
     next_time_ = packetiser_.cadence().send_time(packet);
@@ -88,6 +106,7 @@ class Sender {
   ShowTime next_time_;
   ShowTime burst_ends_;  ///< what is due from here on waits for the next burst
   ShowTime next_burst_;
+  Duration lead_{};  ///< the time in hand of the first packet after a skip
 };
 
 }  // namespace corvane::media

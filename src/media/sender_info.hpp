@@ -32,7 +32,7 @@ struct SenderInfo {
   std::uint16_t sequence_offset = 0;
   wire::RtpElements elements;
   std::uint32_t plant_id = 0;  ///< the bits that are flipped in the SSRC
-  bool is_first = false;       ///< nothing has been sent before it, which an audio packet says by its marker
+  bool is_first = false;       ///< nothing has been sent before it
   SourceTags tags{};
 };
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "media/copy_check.hpp"
 #include "media/packetiser.hpp"
 #include "media/playout.hpp"
 #include "media/recutter.hpp"
@@ -17,6 +18,7 @@ struct Subscription {
       : recutter(joined.dialect ? std::make_unique<Recutter>(joined, latency) : nullptr),
         sources(has_one_sender(joined) ? nullptr : std::make_unique<SourceFilter>(joined, latency)),
         packetiser(joined),
+        copies(packetiser.cadence(), latency),
         stream(joined) {}
 
   /// The show fixes both addresses and the SSRC, so no other sender's packets get this far.
@@ -27,6 +29,7 @@ struct Subscription {
   std::unique_ptr<Recutter> recutter;  ///< of a foreign stream
   std::unique_ptr<SourceFilter> sources;
   Packetiser packetiser;
+  CopyCheck copies;
   std::vector<Playout> playouts;
   PerLeg<std::optional<LocalTime>> last_arrival;
   std::optional<PacketNumber> newest;     ///< content is not kept, so no route can begin or end at or before this

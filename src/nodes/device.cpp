@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "wire/sap.hpp"
 
@@ -221,7 +222,13 @@ LocalTime Device::keep_time() {
   time_due_ = timekeeper_.run();
   time_kept_ = platform_.clock.now();
   const timing::SampleClock& samples = timekeeper_.samples();
-  if (samples.count()) receiver_.set_clock(*samples.count(), *time_kept_, samples.renumbering());
+  if (!samples.count()) return time_due_;
+  receiver_.set_clock(*samples.count(), *time_kept_, samples.renumbering());
+  const bool muted = mute_when_unlocked_ && timekeeper_.status().state == timing::LockState::unlocked;
+  if (std::exchange(muted_, muted) != muted) {
+    const ShowTime from = samples.count()->show_time(*time_kept_) + (muted ? receiver_.mute_notice() : 0ns);
+    receiver_.note_muted(muted, platform_.converters.set_muted(muted, media::sample_at(from)));
+  }
   return time_due_;
 }
 
@@ -234,6 +241,7 @@ ShowTime Device::send_due(media::Sender& sender, ShowTime now) {
   if (!platform_.converters.has_source(stream)) return now + kSourceWait;
   const Duration delay = platform_.converters.capture_delay(stream);
   while (const auto packet = sender.due(now - delay)) {
+    if (sender.is_behind(now) && !sender.keeps_up(platform_.converters.read_clock().value_or(now), delay)) continue;
     const media::Packetiser::Blank blank =
         sender.packetiser().begin(*packet, buffer, receiver_.renumbering(), sender.info());
     if (!platform_.converters.capture(stream, *packet, blank.content)) break;
@@ -262,7 +270,7 @@ void Device::leave(const media::Stream& stream) {
 
 media::HandOver Device::play(media::Block block) {
   const bool unlocked = timekeeper_.status().state == timing::LockState::unlocked;
-  if (unlocked && mute_when_unlocked_) return media::HandOver::muted;
+  if (muted_ == true) return media::HandOver::muted;
   block.unlocked |= unlocked || timekeeper_.samples().is_off_course(platform_.clock.now());
   if (!platform_.converters.play(block)) return media::HandOver::too_late;
   if (metered_until_) meter_.measure(block);
@@ -285,6 +293,10 @@ void Device::latency_changed(Duration latency, media::SampleTime from) {
   at_ease_ = false;
   platform_.reporter.latency_changed(latency, from, receiver_.latency_tracker().is_overruled());
   tell_senders();
+}
+
+void Device::copies_differ(const media::Stream& /*stream*/) {
+  if (keeper_) keeper_->logbook().note_differing_copy();
 }
 
 void Device::gap(const media::Gap& gap) {

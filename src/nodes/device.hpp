@@ -82,6 +82,8 @@ class Device final : public platform::Host, private media::ReceiverActions {
   void route_stopped(media::OutputId output, media::SampleTime from) override;
   void route_renumbered(const media::Route& route, media::SampleTime from, media::SampleTime to) override;
   void latency_changed(Duration latency, media::SampleTime from) override;
+  void gap_noticed(const media::Gap& gap) override { platform_.reporter.gap_noticed(gap); }
+  void copies_differ(const media::Stream& stream) override;
   void gap(const media::Gap& gap) override;
   void route_stats(const media::RouteStats& stats) override;
 
@@ -90,8 +92,9 @@ class Device final : public platform::Host, private media::ReceiverActions {
   Uid uid_;
   bool has_controller_;
   bool mute_when_unlocked_ = false;
-  bool at_ease_ = false;  ///< nothing but media has come since the last run(), and no route waits to retire
-  LocalTime time_due_;    ///< when the timekeeper next needs a turn, if it hears nothing
+  std::optional<bool> muted_;  ///< as the converters were last told
+  bool at_ease_ = false;       ///< nothing but media has come since the last run(), and no route waits to retire
+  LocalTime time_due_;         ///< when the timekeeper next needs a turn, if it hears nothing
   HostTimekeeper timekeeper_;
   std::vector<media::Sender> senders_;
   PerLeg<wire::Ipv4> tagged_addresses_;

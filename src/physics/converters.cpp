@@ -99,6 +99,11 @@ bool Converters::play(const media::Block& block) {
   return in_time;
 }
 
+media::SampleTime Converters::set_muted(bool muted, media::SampleTime from) {
+  if (std::exchange(muted_, muted) != muted) evidence_.write({clock_.tick().at, evidence::Muted{muted, from}});
+  return from;
+}
+
 bool Converters::is_intact(const media::Block& block, StreamId stream) const {
   std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
   CORVANE_ASSERT(block.content.size() <= buffer.size());

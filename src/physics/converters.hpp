@@ -31,6 +31,8 @@ class Converters final : public platform::Converters {
 
   bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) override;
   bool play(const media::Block& block) override;
+  media::SampleTime set_muted(bool muted, media::SampleTime from) override;
+  std::optional<ShowTime> read_clock() override { return clock_.tick().reading; }
 
   /// While the node goes by a file alone, its inputs and outputs are for the streams that the file's author meant.
   void set_meanings(std::vector<show::Meaning> meanings) { meanings_ = std::move(meanings); }
@@ -45,6 +47,7 @@ class Converters final : public platform::Converters {
   WordClock& clock_;
   evidence::Sink& evidence_;
   bool tapped_;
+  bool muted_ = false;
   std::vector<show::Meaning> meanings_;
 };
 

@@ -22,6 +22,10 @@ class Listener final : public evidence::Sink {
     if (std::holds_alternative<evidence::Boot>(record.fact)) end_life();
     alive_at_ = record.at;
     if (const std::optional<ShowTime> reading = readings_.take(record.fact)) advance(record.at, *reading);
+    if (const auto* muted = std::get_if<evidence::Muted>(&record.fact)) {
+      drop_muted(muted->from);
+      muted_from_ = muted->on ? std::optional(muted->from) : std::nullopt;
+    }
     if (const auto* piece = std::get_if<evidence::Tapped>(&record.fact)) {
       if (piece->width > 0) {
         pictures_.load(*piece);
@@ -32,7 +36,14 @@ class Listener final : public evidence::Sink {
   }
 
  private:
+  void drop_muted(media::SampleTime until) {
+    if (!muted_from_) return;
+    if (sound_) sound_->drop({*muted_from_, until});
+    pictures_.drop({*muted_from_, until});
+  }
+
   void advance(TrueTime at, ShowTime reading) {
+    drop_muted(media::sample_at(reading));
     const bool ran = span_ && at > span_->ended;
     span_ = ran ? ClockSpan{span_->ended, span_->last, at, reading} : ClockSpan{at, reading, at, reading};
     if (!ran) return;
@@ -47,6 +58,7 @@ class Listener final : public evidence::Sink {
       advance(alive_at_, span_->last + from_seconds(seconds(alive_at_ - span_->ended) * rate));
     }
     span_.reset();
+    muted_from_.reset();
     if (sound_) sound_->lose_power();
     pictures_.lose_power();
   }
@@ -55,6 +67,7 @@ class Listener final : public evidence::Sink {
   PictureRecorder pictures_;
   std::optional<ClockSpan> span_;  ///< between the last two readings
   TrueTime alive_at_;
+  std::optional<media::SampleTime> muted_from_;
   evidence::SampleReadings readings_;
 };
 

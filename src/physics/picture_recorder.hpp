@@ -17,6 +17,10 @@ class PictureRecorder {
   explicit PictureRecorder(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
   void load(const evidence::Tapped& piece);
+  void drop(media::SampleSpan samples) {
+    if (samples.from < samples.until)
+      loaded_.erase(loaded_.lower_bound({samples.from, 0}), loaded_.lower_bound({samples.until, 0}));
+  }
   void fire(const ClockSpan& span);
 
   /// Forgets what had not been shown.

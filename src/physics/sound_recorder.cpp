@@ -1,5 +1,7 @@
 #include "physics/sound_recorder.hpp"
 
+#include <algorithm>
+
 #include "base/bytes.hpp"
 #include "base/log.hpp"
 #include "media/packetiser.hpp"
@@ -29,6 +31,15 @@ void SoundRecorder::load(const evidence::Tapped& piece) {
     std::vector<int>& samples = loaded_.try_emplace(sample.n / kSamples, kSamples * outputs_).first->second;
     samples[static_cast<std::size_t>(sample.n % kSamples) * outputs_ + piece.output] =
         static_cast<int>(load_be<std::uint32_t, 3>(&piece.bytes[at]) << 8);  // libsndfile takes the top 24 bits
+  }
+}
+
+void SoundRecorder::drop(media::SampleSpan samples) {
+  for (auto each = loaded_.lower_bound(samples.from.n / kSamples); each != loaded_.end(); ++each) {
+    const media::SampleTime start{each->first * kSamples};
+    if (start >= samples.until) return;
+    for (std::int64_t n = std::max(samples.from, start) - start; n < std::min(samples.until - start, kSamples); ++n)
+      std::fill_n(&each->second[static_cast<std::size_t>(n) * outputs_], outputs_, 0);
   }
 }
 

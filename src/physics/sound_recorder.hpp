@@ -22,6 +22,7 @@ class SoundRecorder {
   static Result<SoundRecorder> open(const std::filesystem::path& stem, std::uint16_t outputs);
 
   void load(const evidence::Tapped& piece);
+  void drop(media::SampleSpan samples);
   void fire(const ClockSpan& span);
 
   /// Forgets what had not fired.

@@ -30,6 +30,13 @@ class Converters {
   /// Writes into the outputs' ring, in any order. False when the block's time has come already: it is not played.
   virtual bool play(const media::Block& block) = 0;
 
+  /// While they are muted, the outputs do not fire what they have been given. Returns the sample on which that changes:
+  /// `from`, unless a sound card has already taken it.
+  virtual media::SampleTime set_muted(bool /*muted*/, media::SampleTime from) { return from; }
+
+  /// The sample clock at this very instant, which in real time is later than the start of the node's turn.
+  virtual std::optional<ShowTime> read_clock() { return std::nullopt; }
+
   /// A time before `now` in which the audio outputs fired nothing of what they were given, as when a sound card has
   /// stalled or gone. Each is told once, in order.
   virtual std::optional<media::SampleSpan> take_outage(media::SampleTime /*now*/) { return std::nullopt; }

@@ -42,6 +42,10 @@ class Reporter {
   /// Just before the clock carries out an operator's order.
   virtual void obeyed(Button /*button*/) {}
 
+  /// Just after its deadline, in case the power goes. gap() follows for the same packets once it is known whether they
+  /// are late or lost. The notices for an output lapse when its route is stopped or renumbered.
+  virtual void gap_noticed(const media::Gap& /*gap*/) {}
+
   virtual void gap(const media::Gap& gap) = 0;
 
   /// Once a second for each route.

@@ -10,6 +10,10 @@ namespace {
 
 constexpr char kTableKey[] = "table";
 constexpr char kLeaderKey[] = "leader";
+constexpr char kGapsKey[] = "gaps";
+/// A gap that no controller has taken in this time is saved, so that a power cut does not take it out of the show's
+/// log.
+constexpr Duration kSaveGapsAfter = 250ms;
 constexpr Duration kHealthInterval = 1s;
 /// While it is unconfirmed, or has incidents that no controller has taken.
 constexpr Duration kReminderInterval = 200ms;
@@ -75,6 +79,11 @@ void Agent::on_opened(const Contents& contents) {
   }
   if (const auto leader = contents.find(kLeaderKey); leader != contents.end() && !status().confirmed)
     status().confirmed_under = saved_leader_ = from_stored<Life>(leader->second).value_or(0);
+  if (const auto saved = contents.find(kGapsKey); saved != contents.end()) {
+    const std::optional<SavedGaps> gaps = from_stored<SavedGaps>(saved->second);
+    disk_has_gaps_ = gaps && gaps->receiver == table_.receiver;
+    if (disk_has_gaps_) logbook_.restore(gaps->gaps);
+  }
   archive_.load(contents);
   status().pages = archive_.end();
   disk_ = Disk::open;
@@ -86,6 +95,7 @@ void Agent::on_committed() {
   status().synced = *std::exchange(saving_, std::nullopt);
   saved_leader_ = saving_leader_;
   archive_.end_save();
+  saving_gaps_ = false;
   status().disk_trouble.clear();
   stirred_ = changed_ = true;
 }
@@ -94,6 +104,10 @@ void Agent::on_failed(std::string why) {
   if (disk_ == Disk::opening) disk_ = Disk::broken;
   save_failed_ = saving_.has_value();
   saving_.reset();
+  if (std::exchange(saving_gaps_, false)) {
+    disk_has_gaps_ = true;
+    save_gaps_at_ = {};
+  }
   status().disk_trouble = std::move(why);
   stirred_ = changed_ = true;
 }
@@ -158,6 +172,7 @@ void Agent::obey(Uid controller, Directive&& directive) {
 }
 
 LocalTime Agent::run(LocalTime now, const std::optional<Timeline>& clock) {
+  if (std::exchange(gaps_revision_, logbook_.gaps_revision()) != logbook_.gaps_revision()) watch_gaps(now);
   if (!stirred_ && now < next_run_ && clock.has_value() == had_time_) return next_run_;
   stirred_ = false;
   had_time_ = clock.has_value();
@@ -200,11 +215,26 @@ void Agent::mark_table() {
   table_status_ = {table_.version, !stale_until_};
 }
 
+/// An outage's first piece is told at once, and the later ones ever more seldom.
+void Agent::watch_gaps(LocalTime now) {
+  if (logbook_.has_gaps()) {
+    if (!last_gap_ || now - *last_gap_ > kHealthInterval) gaps_since_ = now;
+    last_gap_ = now;
+    tell_gaps_at_ = std::min(tell_gaps_at_, now + (now - gaps_since_));
+    save_gaps_at_ = std::min(save_gaps_at_, now + kSaveGapsAfter);
+  } else {
+    tell_gaps_at_ = LocalTime::never();
+    save_gaps_at_ = disk_has_gaps_ ? now : LocalTime::never();
+  }
+  next_run_ = std::min({next_run_, tell_gaps_at_, save_gaps_at_, last_report_ + kReminderInterval});
+}
+
 LocalTime Agent::save(LocalTime now) {
   if (std::exchange(save_failed_, false)) save_after_ = now + kSaveRetry;
   const bool lacks_leader = saved_leader_ != status().confirmed_under;
   const bool is_saved = status().synced == table_.version && archive_.is_saved() && !lacks_leader;
-  if (disk_ != Disk::open || saving_ || is_saved) return LocalTime::never();
+  if (disk_ != Disk::open || saving_) return LocalTime::never();
+  if (is_saved && now < save_gaps_at_) return save_gaps_at_;
   if (save_after_ && now < *save_after_) return *save_after_;
   saving_ = table_.version;
   saving_leader_ = status().confirmed_under;
@@ -212,6 +242,13 @@ LocalTime Agent::save(LocalTime now) {
   if (status().synced != table_.version) transaction[kTableKey] = to_stored(table_);
   if (lacks_leader) transaction[kLeaderKey] = to_stored(saving_leader_);
   archive_.begin_save(transaction);
+  if (now >= save_gaps_at_) {
+    const SavedGaps saved{table_.receiver, logbook_.gaps()};
+    transaction[kGapsKey] = saved.gaps.empty() ? std::nullopt : std::optional(to_stored(saved));
+    disk_has_gaps_ = !saved.gaps.empty();
+    saving_gaps_ = true;
+    save_gaps_at_ = LocalTime::never();
+  }
   outlet_.commit(std::move(transaction));
   return LocalTime::never();
 }
@@ -221,8 +258,9 @@ LocalTime Agent::report(LocalTime now, const std::optional<Timeline>& clock) {
   if (!next_health_) next_health_ = now + from_seconds(random_.uniform() * seconds(kHealthInterval));
   const auto next_report = [&] {
     const bool reminds = !status().confirmed || logbook_.has_incidents();
-    return reminds ? std::min(*next_health_, last_report_ + kReminderInterval) : *next_health_;
+    return reminds ? std::min({*next_health_, last_report_ + kReminderInterval, tell_gaps_at_}) : *next_health_;
   };
+  changed_ |= now >= tell_gaps_at_;
   owes_status_ |= changed_ || now >= next_report();
   if (!owes_status_ && strangers_.empty()) return next_report();
 
@@ -231,6 +269,7 @@ LocalTime Agent::report(LocalTime now, const std::optional<Timeline>& clock) {
     ++status().sequence;
     switcher_.describe(status(), now);
     logbook_.describe(status());
+    tell_gaps_at_ = LocalTime::never();
   }
   if (now >= *next_health_) next_health_ = now + kHealthInterval;
   for (const auto& [controller, challenge] : std::exchange(strangers_, {})) send_status(controller, challenge);

@@ -63,6 +63,7 @@ class Agent {
   void take_if_released();
   LocalTime release(LocalTime now, bool has_time);
   void mark_table();
+  void watch_gaps(LocalTime now);
   LocalTime save(LocalTime now);
   LocalTime report(LocalTime now, const std::optional<Timeline>& clock);
   void tell_controllers();
@@ -99,6 +100,13 @@ class Agent {
   Life saved_leader_ = 0;
   bool save_failed_ = false;
   std::optional<LocalTime> save_after_;
+  std::uint64_t gaps_revision_ = 0;  ///< the logbook's, when it was last looked at
+  bool disk_has_gaps_ = false;       ///< or may have
+  bool saving_gaps_ = false;
+  LocalTime save_gaps_at_ = LocalTime::never();
+  LocalTime tell_gaps_at_ = LocalTime::never();
+  std::optional<LocalTime> last_gap_;
+  LocalTime gaps_since_;  ///< with no long pause between them
 
   Message status_{Status{}};  ///< kept up to date, and reused so that a report allocates nothing
   Uid leader_node_ = 0;

@@ -190,6 +190,7 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
 
   if (auto* status = std::get_if<Status>(&*delivery.message)) {
     troubles_.note_total(Trouble::Kind::directive_not_understood, delivery.from, status->not_understood, arrived);
+    troubles_.note_total(Trouble::Kind::forged, delivery.from, status->differing_copies, arrived);
     note_rivals(delivery.from, *status, arrived);
     term_->hear(leg, device->second, std::move(*status), arrived, now_());
   } else if (auto* handover = std::get_if<Handover>(&*delivery.message)) {

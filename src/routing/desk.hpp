@@ -136,8 +136,9 @@ struct Trouble {
     settings_not_understood,
     duplicate,  ///< a second box claims the node's place
     disk,
-    input,  ///< a sender cannot read the file of a stream
-    rival,  ///< a receiver goes on refusing packets beside a stream that it plays
+    input,   ///< a sender cannot read the file of a stream
+    rival,   ///< a receiver goes on refusing packets beside a stream that it plays
+    forged,  ///< a receiver has had two different copies of one packet
   };
 
   Kind kind = Kind::other_protocol;

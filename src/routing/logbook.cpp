@@ -1,12 +1,15 @@
 #include "routing/logbook.hpp"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 namespace corvane::routing {
 namespace {
 
 constexpr std::size_t kIncidentsAtOnce = 32;
+
+bool is_gap(const Incident& incident) { return std::holds_alternative<media::Gap>(incident.what); }
 
 }  // namespace
 
@@ -27,6 +30,7 @@ void Logbook::note_carrier(Leg leg, bool up) {
 }
 
 void Logbook::note_gap(const media::Gap& gap) {
+  ++gaps_revision_;
   // A long outage is reported piece by piece, and must not fill the book.
   for (std::size_t i = incidents_.size(); i > told_; --i) {
     auto* earlier = std::get_if<media::Gap>(&incidents_[i - 1].what);
@@ -58,6 +62,20 @@ void Logbook::add(const Incident& incident) {
   }
 }
 
+std::vector<Incident> Logbook::gaps() const {
+  std::vector<Incident> gaps;
+  std::ranges::copy_if(incidents_, std::back_inserter(gaps), is_gap);
+  return gaps;
+}
+
+bool Logbook::has_gaps() const { return std::ranges::any_of(incidents_, is_gap); }
+
+void Logbook::restore(const std::vector<Incident>& gaps) {
+  const auto first = static_cast<std::ptrdiff_t>(incidents_.size());
+  for (const Incident& gap : gaps) add(gap);
+  std::rotate(incidents_.begin() + static_cast<std::ptrdiff_t>(told_), incidents_.begin() + first, incidents_.end());
+}
+
 void Logbook::describe(Status& status) {
   std::erase_if(health_.routes, [&](const media::RouteStats& stats) {
     return std::ranges::none_of(status.playing, [&](const Playing& each) {
@@ -65,6 +83,7 @@ void Logbook::describe(Status& status) {
     });
   });
   status.health = health_;
+  status.differing_copies = differing_copies_;
   told_ = std::min(incidents_.size(), kIncidentsAtOnce);
   status.first_incident = forgotten_;
   status.incidents.assign(incidents_.begin(), incidents_.begin() + static_cast<std::ptrdiff_t>(told_));
@@ -73,7 +92,9 @@ void Logbook::describe(Status& status) {
 void Logbook::taken(std::uint64_t count) {
   if (count <= forgotten_) return;
   const std::size_t more = std::min<std::uint64_t>(count - forgotten_, told_);
-  incidents_.erase(incidents_.begin(), incidents_.begin() + static_cast<std::ptrdiff_t>(more));
+  const auto end = incidents_.begin() + static_cast<std::ptrdiff_t>(more);
+  gaps_revision_ += std::any_of(incidents_.begin(), end, is_gap);
+  incidents_.erase(incidents_.begin(), end);
   forgotten_ += more;
   told_ -= more;
   if (lost_ > 0 && more > 0) add({time_, IncidentsLost{std::exchange(lost_, 0)}});

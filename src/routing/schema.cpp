@@ -38,6 +38,7 @@ CORVANE_FIELDS(CarrierChanged, leg, up);
 CORVANE_FIELDS(IncidentsLost, count);
 CORVANE_CHOICES(decltype(Incident::what), powered_up, clock, carrier, gap, lost);
 CORVANE_FIELDS(Incident, at, what);
+CORVANE_FIELDS(SavedGaps, receiver, gaps);
 CORVANE_FIELDS(PortReport, carrier, answered, bits_in, bits_out, untrusted_growth);
 CORVANE_FIELDS(timing::ReferenceStatus, state, ahead);
 
@@ -93,7 +94,7 @@ CORVANE_FIELDS(Switch, serial, version, cues_until, from, deferred);
 CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one, wrong_stream);
 CORVANE_FIELDS(Status, echo, device, sequence, leader, time, table, synced, disk_trouble, confirmed, pages, switches,
                playing, health, first_incident, incidents, show, saved_show, not_understood, confirmed_under,
-               held_aside, fired);
+               held_aside, fired, differing_copies);
 CORVANE_FIELDS(Handover, controller, device, table, pages);
 CORVANE_FIELDS(Bulletin, life, sequence, clock, calendar_error, ports, readings, keys, last_order, reference,
                software_stamps, saved_settings, echo);
@@ -144,6 +145,7 @@ inline constexpr bool mapping::kMustUnderstand<Operation> = true;
 CORVANE_CODEC(Message, proto::Message);
 CORVANE_CODEC(Table, proto::Table);
 CORVANE_CODEC(Page, proto::Page);
+CORVANE_CODEC(SavedGaps, proto::SavedGaps);
 CORVANE_CODEC(Source, proto::Source);
 CORVANE_CODEC(Request, proto::Request);
 CORVANE_CODEC(Ledger::Record, proto::LedgerRecord);

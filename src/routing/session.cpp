@@ -9,6 +9,8 @@ constexpr Duration kFirstRepeat = 20ms;
 constexpr Duration kSlowestRepeat = 400ms;
 /// Three reports missed.
 constexpr Duration kSilence = 3500ms;
+/// More than a device tells before it hears that they were taken.
+constexpr std::size_t kGapsRemembered = 64;
 
 }  // namespace
 
@@ -20,7 +22,9 @@ Session::News Session::hear(Leg leg, Status&& status, LocalTime arrived, LocalTi
       return News::doubtful;
     }
     const std::uint64_t count = count_;
+    auto gaps_taken = std::move(gaps_taken_);
     *this = Session(controller_);
+    gaps_taken_ = std::move(gaps_taken);
     count_at_binding_ = count_ = count;
   }
 
@@ -65,9 +69,15 @@ std::vector<Incident> Session::take_incidents() {
   std::uint64_t number = status_->first_incident;
   for (const Incident& incident : status_->incidents) {
     if (++number <= incidents_taken_) continue;
-    taken.push_back(incident);
     incidents_taken_ = number;
     wished_.reset();
+    if (const auto* gap = std::get_if<media::Gap>(&incident.what)) {
+      const std::tuple key{incident.at, gap->output, gap->first};
+      if (std::ranges::count(gaps_taken_, key) > 0) continue;
+      if (gaps_taken_.size() == kGapsRemembered) gaps_taken_.pop_front();
+      gaps_taken_.push_back(key);
+    }
+    taken.push_back(incident);
   }
   return taken;
 }

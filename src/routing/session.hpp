@@ -2,7 +2,9 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 #include "routing/messages.hpp"
@@ -82,6 +84,8 @@ class Session {
   PerLeg<std::optional<LocalTime>> heard_;
   Serial heard_on_both_ = 0;
   std::uint64_t incidents_taken_ = 0;
+  /// The last that were taken, in any life. A device that lost its power before it heard of that brings them again.
+  std::deque<std::tuple<std::optional<ShowTime>, media::OutputId, media::PacketNumber>> gaps_taken_;
 
   std::uint64_t count_ = 0;
   std::uint64_t count_at_binding_ = 0;  ///< only a later life than the one believed can echo more than this

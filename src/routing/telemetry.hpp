@@ -46,4 +46,10 @@ struct Incident {
   std::variant<PoweredUp, timing::ClockStatus, CarrierChanged, media::Gap, IncidentsLost> what;
 };
 
+/// On a device's disk, while no controller takes them.
+struct SavedGaps {
+  Uid receiver = 0;
+  std::vector<Incident> gaps;
+};
+
 }  // namespace corvane::routing

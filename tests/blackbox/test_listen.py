@@ -153,7 +153,6 @@ def test_a_recording_that_cannot_be_written_says_so(tmp_path):
     assert "stage-array.wav, so the recording ends after" in done.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="an output is muted when a block is handed over, and not when it fires")
 def test_a_delayed_output_that_is_set_to_mute_falls_silent_when_it_unlocks(tmp_path):
     (tmp_path / "show.toml").write_text("""
         switch = [{ name = "core" }]
@@ -165,8 +164,8 @@ def test_a_delayed_output_that_is_set_to_mute_falls_silent_when_it_unlocks(tmp_p
     (tmp_path / "night.toml").write_text('duration = "14s"\nevent = [{ at = "8s", do = "cut", node = "tower" }]')
     out = tmp_path / "out"
     command = [CORVANE, "rehearse", tmp_path / "show.toml", tmp_path / "night.toml", "--sim", "--listen", "tower", "--out", out]
-    subprocess.run(command, capture_output=True)
+    done = subprocess.run(command, capture_output=True, text=True)
     tower = Speaker(types.SimpleNamespace(out=out), "tower")
-    if not tower.window(7, RATE)[0].any():
-        pytest.skip("it never played")
+    assert tower.window(7, RATE)[0].any()
     assert not tower.window(10, RATE)[0].any()
+    assert done.returncode == 0, done.stdout

@@ -266,5 +266,14 @@ TEST_F(LateOutput, PausesThoughItIsRepatchedAsItMoves) {
   EXPECT_EQ(lateness().at(4699), 0ms);
 }
 
+TEST(ARenumbering, ThatComesWithAReceiversFirstShowTimeKeepsNoOutputWaiting) {
+  for (const Duration after : {0ms, 2ms, 50ms}) {
+    RenumberingTracker receiver;
+    if (after > 0ms) receiver.set(0ms, kLatency, {});
+    receiver.set(4ms, kLatency, LocalTime{} + after);
+    EXPECT_EQ(is_unsettled({}, receiver.at(LocalTime{} + 100ms), std::nullopt), after == 50ms);
+  }
+}
+
 }  // namespace
 }  // namespace corvane::media

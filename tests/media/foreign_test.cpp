@@ -106,6 +106,34 @@ TEST_F(Foreign, PacketsOfAnyLengthPlayAtTheirStampsLessTheOffset) {
   for (const auto& [stamp, value] : samples) ASSERT_EQ(value, stamp << 8);
 }
 
+TEST_F(Foreign, ACopyFromOneTimestampWrapAgoIsNotPlayedAmongTheSendersPackets) {
+  play({96, 24, kOffset});
+  const auto send_numbered = [&](std::int64_t n, ShowTime at) {
+    std::vector<std::uint8_t> bytes = packet(48 * n, 48);
+    store_be(&bytes[2], static_cast<std::uint16_t>(n));
+    bench.deliver(at, Leg::red, stream, bytes);
+  };
+  for (int n = 0; n < 100; ++n) {
+    send_numbered(n, captured(48 * n + 48));
+    if (n >= 50) send_numbered(n - (std::int64_t{1} << 32) / 48, captured(48 * n + 24));
+  }
+  bench.run_until(captured(48 * 101));
+  EXPECT_GE(heard().size(), 98 * 48);
+  for (const auto& [stamp, value] : heard()) ASSERT_EQ(value, stamp);
+}
+
+TEST_F(Foreign, WhatIsLostBeforeTheFirstPacketOfAStreamThatHasBeenJoinedIsAGap) {
+  stream = stream_of(9, AudioFormat{1});
+  stream.id |= kForeignBit;
+  stream.dialect = {96, 24, kOffset};
+  const Route route{.stream = stream, .output = 1};
+  bench.receiver.prepare({&route, 1});
+  bench.receiver.patch({&route, 1}, sample_at(kNoon));
+  for (int n = 140; n < 400; ++n) send(Leg::red, 48 * n - 17, 48);
+  bench.run_until(captured(48 * 400));
+  EXPECT_THAT(bench.missed(), testing::ElementsAre(Missed{0, 140}));
+}
+
 /// A sender on show time, which plays for a second, is away for half of one, and returns with another offset and SSRC.
 class ForeignRestart : public Foreign {
  protected:

@@ -273,5 +273,62 @@ TEST(Merge, AGapIsNotCountedAgainWhenASoundCardMissesItAfterTheLongestDelay) {
               ElementsAre(Missed{100, 50, GapCause::overrun}, Missed{150, 10}, Missed{160, 140, GapCause::overrun}));
 }
 
+TEST(Merge, WhatWasMutedAsItFiredIsAGapEvenAfterItsRouteHasGone) {
+  ReceiverBench bench;
+  Route delayed = bench.route;
+  delayed.delay_samples = samples_in(2s);
+  bench.receiver.patch({&delayed, 1}, bench.cadence.stamp(bench.origin));
+  bench.arrive_on_both(0, 1000);
+  bench.finish(1000);
+  bench.run_until(bench.deadline(2290));
+  bench.receiver.note_muted(true, sample_at(bench.deadline(2300)));
+  bench.run_until(bench.deadline(2500));
+  bench.receiver.note_muted(false, sample_at(bench.now));
+  bench.run_until(bench.deadline(3100));
+  EXPECT_THAT(bench.missed(), ElementsAre(Missed{300, 200, GapCause::muted}));
+}
+
+/// Packet `n` with other content.
+std::vector<std::uint8_t> forged(const ReceiverBench& bench, std::int64_t n) {
+  auto bytes = ReceiverBench::bytes_of(bench.route.stream, bench.origin + n);
+  bytes.back() ^= 1;
+  return bytes;
+}
+
+TEST(Merge, OneCopyThatDiffersFromTheOtherLegsIsCounted) {
+  ReceiverBench bench;
+  bench.arrive_on_both(0, 50);
+  bench.deliver(bench.sent(50), Leg::red, bench.route.stream, forged(bench, 50));
+  bench.arrive(50, Leg::blue, bench.sent(50) + kTransit);
+  bench.arrive_on_both(51, 100);
+  bench.finish(100);
+  EXPECT_EQ(bench.differing_copies, 1);
+  EXPECT_THAT(bench.gaps, IsEmpty());
+}
+
+TEST(Merge, ALegThatBringsTwoDifferentCopiesIsNotPlayedWhileTheOtherLegWorks) {
+  ReceiverBench bench;
+  bench.arrive_on_both(0, 3000);
+  for (std::int64_t n = 50; n < 1500; ++n) bench.deliver(bench.sent(n), Leg::red, bench.route.stream, forged(bench, n));
+  for (std::int64_t n = 3000; n < 3100; ++n) bench.arrive(n, Leg::red, bench.sent(n));
+  bench.run_until(bench.sent(3000));
+  bench.finish(3100);
+  const auto is_forged = [&](const auto& block) {
+    return block.content.back() == forged(bench, block.packet - bench.origin).back();
+  };
+  EXPECT_EQ(std::ranges::count_if(bench.handed, is_forged), 1);
+  EXPECT_THAT(bench.gaps, IsEmpty());
+}
+
+TEST(Merge, ACopyFromOneOrTwoTimestampWrapsAgoIsNotPlayed) {
+  for (const std::int64_t wraps : {1, 2}) {
+    ReceiverBench bench;
+    const PacketNumber old = bench.origin + 5 - (wraps << 32) / 48;
+    bench.deliver(bench.sent(5), Leg::red, bench.route.stream, ReceiverBench::bytes_of(bench.route.stream, old));
+    bench.finish(10);
+    EXPECT_THAT(bench.played(), IsEmpty());
+  }
+}
+
 }  // namespace
 }  // namespace corvane::media

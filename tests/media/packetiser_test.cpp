@@ -125,6 +125,26 @@ TEST(Sender, KeepsUpOnAHostThatGivesItATurnOnlyEvery20Ms) {
   EXPECT_GE(packets, 980);
 }
 
+TEST(Sender, ThatIsTooSlowForItsStreamSpendsItsTimeOnPacketsThatCanBePlayed) {
+  for (const Duration each : {1500us, 5000us}) {
+    Sender sender(stream_of(0), 100ms);
+    int sent = 0;
+    int in_time = 0;
+    for (ShowTime instant = kNoon; instant < kNoon + 10s; instant = std::max(instant, sender.next_time())) {
+      const ShowTime turn = instant;
+      while (const auto packet = sender.due(turn)) {
+        if (sender.is_behind(turn) && !sender.keeps_up(instant, {})) continue;
+        instant += each;
+        ++sent;
+        in_time += instant + 1ms < sender.packetiser().cadence().deadline(*packet, 100ms);
+        sender.sent();
+      }
+    }
+    EXPECT_GT(sent, 0.9 * (10s / each));
+    EXPECT_GT(in_time, 0.9 * sent);
+  }
+}
+
 TEST(Cadence, AClockFromBefore1970WaitsForTheFirstPicture) { EXPECT_EQ(Cadence(VideoFormat{}).first_from({-5000}), 0); }
 
 }  // namespace

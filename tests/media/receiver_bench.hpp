@@ -148,6 +148,7 @@ class ReceiverBench : private ReceiverActions {
   std::vector<Handed> handed;
   std::vector<Gap> gaps;
   Duration longest_notice{};
+  int differing_copies = 0;
   std::vector<RouteStats> stats;
   std::vector<Receiver::Verdict> verdicts;
   std::map<StreamId, int> memberships;
@@ -164,6 +165,7 @@ class ReceiverBench : private ReceiverActions {
   void leave(const Stream& stream) override { --memberships[stream.id]; }
   void route_started(const Route& begun, SampleTime from) override { started[begun.output] = from; }
   void route_stopped(OutputId, SampleTime) override {}
+  void copies_differ(const Stream&) override { ++differing_copies; }
   void route_stats(const RouteStats& report) override { stats.push_back(report); }
 
   void gap(const Gap& gap) override {

@@ -209,5 +209,51 @@ TEST(Gaps, JustBeforeAPowerCutAreReported) {
   EXPECT_GE(reported_gaps(run), 20);
 }
 
+TEST(Gaps, ThatRunIntoAPowerCutAreReportedButForTheLastTenMilliseconds) {
+  const Rehearsal run(kOneAmp, R"(
+    duration = "4s"
+    event = [{ at = "3s", for = "500ms", do = "cut", node = "amp", traffic = "audio" },
+             { at = "3050ms", do = "power-off", node = "amp" }])");
+  EXPECT_TRUE(run.holds());
+  EXPECT_GE(reported_gaps(run), 36);
+  EXPECT_LE(reported_gaps(run), 48);
+}
+
+constexpr auto kOneScreen = R"(
+  grandmaster = [{{ name = "gm", switch = "core" }}]
+  switch = [{{ name = "core" }}]
+  device = [{{ name = "desk", kind = "camera", switch = "core" }},
+            {{ name = "amp", kind = "led-processor", switch = "core" {} }}]
+  stream = [{{ name = "view", from = "desk", picture = "64x36" }}]
+  route = [{{ stream = "view", to = "amp" }}])";
+
+TEST(Gaps, InTheFirstPicturesAfterARestartAreReported) {
+  const std::string show = fmt::format(kOneScreen, "");
+  const std::string restart = "duration = '6s'\nevent = [{ at = '3s', for = '1s', do = 'power-off', node = 'amp' }";
+  const Rehearsal quiet(show, restart + "]");
+  EXPECT_EQ(reported_gaps(quiet), 0);
+  const Duration cut = quiet.facts<evidence::RouteStarted>("amp").back().when - (TrueTime{} + 3900ms) + 140ms;
+  const Rehearsal run(show, restart + fmt::format(", {{ at = '3900ms', for = '{}us', do = 'cut', node = 'desk', "
+                                                  "traffic = 'video' }}]",
+                                                  cut / 1us));
+  EXPECT_TRUE(run.holds());
+  EXPECT_NEAR(static_cast<double>(reported_gaps(run)), 7 * 12, 12);
+}
+
+TEST(Gaps, ADelayedDisplayThatIsSetToMuteShowsNothingWhileUnlockedAndReportsThat) {
+  const Rehearsal run(fmt::format(kOneScreen, ", mute_when_unlocked = true, delay = '4s'"), R"(
+    duration = "16s"
+    event = [{ at = "8s", for = "2s", do = "cut", node = "amp", traffic = "timing" }])");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps}));
+  const auto changes = run.facts<evidence::Muted>("amp");
+  ASSERT_GE(changes.size(), 2);
+  const media::Cadence cadence(run.show().streams[0].media.format);
+  const media::SampleTime held = changes[changes.size() - 2].from - media::samples_in(3900ms);
+  const auto holds_it = [packet = cadence.first_from(held)](const media::Gap& gap) {
+    return gap.first <= packet && packet < gap.first + gap.packets && gap.cause == GapCause::muted;
+  };
+  EXPECT_EQ(std::ranges::count_if(run.facts<media::Gap>("amp"), holds_it), 1);
+}
+
 }  // namespace
 }  // namespace corvane::test

@@ -41,6 +41,35 @@ TEST_F(Telemetry, GapsWaitForAControllerAndArriveOnceAndInOrder) {
   for (std::size_t i = 0; i < gaps.size(); ++i) EXPECT_EQ(gaps[i].first, 10 * i);
 }
 
+TEST_F(Telemetry, GapsThatWaitForAControllerOutliveTheDevicesPowerAndArriveOnce) {
+  model.controller().power_off();
+  for (media::PacketNumber i = 0; i < 50; ++i) logbook().note_gap({.first = 10 * i, .packets = 1});
+  model.run_for(400ms);
+  for (int restart = 0; restart < 3; ++restart) {
+    model.node(0).power_off();
+    model.node(0).power_on();
+    if (restart == 1) model.controller().power_on();
+    model.run_for(3s);
+  }
+  ASSERT_EQ(gaps.size(), 50);
+  for (std::size_t i = 0; i < gaps.size(); ++i) EXPECT_EQ(gaps[i].first, 10 * i);
+}
+
+TEST_F(Telemetry, AGapReachesTheControllerAtOnce) {
+  for (media::PacketNumber i = 1; i <= 5; ++i) {
+    logbook().note_gap({.first = 10 * i, .packets = 1});
+    model.run_for(10ms);
+    EXPECT_EQ(gaps.size(), i);
+    model.run_for(1130ms);
+  }
+}
+
+TEST_F(Telemetry, OneCopyThatDiffersIsATrouble) {
+  logbook().note_differing_copy();
+  model.run_for(1010ms);
+  EXPECT_EQ(std::ranges::count(desk().troubles(), Trouble::Kind::forged, &Trouble::kind), 1);
+}
+
 TEST_F(Telemetry, ALongOutageIsOneIncidentAndAnOverflowIsCounted) {
   for (media::PacketNumber i = 0; i < 5000; ++i) logbook().note_gap({.first = 40 * i, .packets = 40});
   for (media::PacketNumber i = 0; i < 1000; ++i) logbook().note_gap({.output = 1, .first = 10 * i, .packets = 1});

@@ -1,6 +1,7 @@
 #include "worlds/native/card_bridge.hpp"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "base/assert.hpp"
@@ -76,6 +77,8 @@ void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std:
   for (std::size_t channel = 0; channel < out.size(); ++channel) {
     Channel& output = *outputs_[channel];
     output.next.n += take_change_of_delay(output);
+    output.muted.until.n = muted_until_;  // before its start, which set_muted() writes first
+    output.muted.from.n = muted_from_;
     if (channel == 0 && output.begun_in != starts_ && output.begun_in != 0)
       skipped_.push({output.next, position_ + output.delay_in_use});
     const double frames_to_a_sample = 1 / (ratio * join(output, output.delay_in_use, samples));
@@ -87,6 +90,13 @@ void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std:
   const double whole = std::floor(fraction_ + samples);
   fraction_ += samples - whole;
   position_.n += static_cast<std::int64_t>(whole);
+}
+
+void CardBridge::set_muted(bool muted, media::SampleTime from) {
+  constexpr std::int64_t kForever = std::numeric_limits<std::int64_t>::max();
+  if (muted == (muted_until_ == kForever)) return;
+  if (muted) muted_from_ = from.n;
+  muted_until_ = muted ? kForever : from.n;
 }
 
 std::optional<media::SampleSpan> CardBridge::take_outage(media::SampleTime now) {
@@ -129,6 +139,7 @@ long CardBridge::pull(void* output, float** samples) {
   Channel& channel = *static_cast<Channel*>(output);
   for (float& sample : channel.chunk) {
     sample = static_cast<float>(channel.ring.take(channel.next).value_or(0)) / kFullScale;
+    if (channel.next >= channel.muted.from && channel.next < channel.muted.until) sample = 0;
     ++channel.next.n;
   }
   *samples = channel.chunk.data();

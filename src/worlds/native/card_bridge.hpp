@@ -49,6 +49,9 @@ class CardBridge {
   /// The first sample of this output that the card has not yet been given.
   media::SampleTime horizon(std::size_t channel) const { return {outputs_[channel]->horizon.load()}; }
 
+  /// While it is muted, every output gives the card silence in place of what its ring holds.
+  void set_muted(bool muted, media::SampleTime from);
+
   /// Samples that the card has jumped over, or is too late for by `now`. Each is told once. There must be an output.
   std::optional<media::SampleSpan> take_outage(media::SampleTime now);
 
@@ -69,6 +72,7 @@ class CardBridge {
     std::atomic<std::int64_t> horizon = 0;
     std::unique_ptr<SRC_STATE, decltype(&src_delete)> resampler{nullptr, src_delete};
     std::array<float, 16> chunk{};
+    media::SampleSpan muted;  ///< as of this period
   };
 
   static long pull(void* output, float** samples);
@@ -89,6 +93,8 @@ class CardBridge {
   std::atomic<std::size_t> period_;
   std::uint64_t starts_ = 0;
   std::atomic<bool> xrun_ = false;
+  std::atomic<std::int64_t> muted_from_ = 0;
+  std::atomic<std::int64_t> muted_until_ = 0;
   std::atomic<double> drift_ppm_ = 0;
   std::atomic<std::uint64_t> jumps_ = 0;
   boost::lockfree::spsc_queue<media::SampleSpan, boost::lockfree::capacity<256>> skipped_;

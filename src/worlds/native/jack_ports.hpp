@@ -43,6 +43,12 @@ class JackPorts {
   /// False when the server has taken the block's first sample already. Safe in real time.
   bool play(const media::Block& block);
 
+  media::SampleTime set_muted(bool muted, media::SampleTime from) {
+    for (std::size_t output = 0; output < outputs_.size(); ++output) from = std::max(from, bridge_->horizon(output));
+    bridge_->set_muted(muted, from);
+    return from;
+  }
+
   std::optional<media::SampleSpan> take_outage(media::SampleTime now) {
     return outputs_.size() == 0 ? std::nullopt : bridge_->take_outage(now);
   }
@@ -126,6 +132,12 @@ class JackConverters final : public platform::Converters {
   }
 
   bool play(const media::Block& block) override { return (!ports_ || ports_->play(block)) && rest_.play(block); }
+
+  media::SampleTime set_muted(bool muted, media::SampleTime from) override {
+    return rest_.set_muted(muted, ports_ ? ports_->set_muted(muted, from) : from);
+  }
+
+  std::optional<ShowTime> read_clock() override { return rest_.read_clock(); }
 
   std::optional<media::SampleSpan> take_outage(media::SampleTime now) override {
     return ports_ ? ports_->take_outage(now) : std::nullopt;

@@ -167,6 +167,16 @@ TEST(AnXrunThatLostNoTime, IsNotHeard) {
   EXPECT_EQ(card.bridge.jumps(), 0);
 }
 
+TEST(ACardThatIsMuted, IsGivenNothingOfWhatItsRingsHoldUntilItIsUnmuted) {
+  Card card(48'000, 0);
+  card.run(1s);
+  card.bridge.set_muted(true, card.bridge.horizon(0));
+  card.run(5ms);
+  EXPECT_LT(std::ranges::max(card.run(100ms)), 1e-6);
+  card.bridge.set_muted(false, card.bridge.horizon(0));
+  EXPECT_GT(std::ranges::max(card.run(10ms)), 0.4);
+}
+
 TEST(ASampleThatCameLate, IsNotHeardALapLater) {
   SoundRing ring(4);
   ring.put({3}, 0xff'ffff);

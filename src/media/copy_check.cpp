@@ -1,0 +1,43 @@
+#include "media/copy_check.hpp"
+
+#include <xxhash.h>
+
+#include <bit>
+
+#include "media/playout.hpp"
+
+namespace corvane::media {
+namespace {
+
+constexpr Duration kDistrustLasts = 1s;
+/// Longer than the pause between two pictures.
+constexpr Duration kSilence = 50ms;
+
+std::size_t packets_to_remember(const Cadence& cadence, Duration latency) {
+  const double packets = seconds(kMostEarly + latency + kSettleAfter) * cadence.packets_per_second();
+  return std::bit_ceil(static_cast<std::size_t>(packets) + static_cast<std::size_t>(cadence.packets_per_frame()));
+}
+
+}  // namespace
+
+CopyCheck::CopyCheck(const Cadence& cadence, Duration latency) : entries_(packets_to_remember(cadence, latency)) {}
+
+bool CopyCheck::agrees(Leg leg, PacketNumber packet, Bytes content, LocalTime arrived) {
+  Entry& entry = entries_[static_cast<std::size_t>(packet) & (entries_.size() - 1)];
+  const auto digest = static_cast<std::uint32_t>(XXH3_64bits(content.data(), content.size())) | 1;
+  if (entry.packet != static_cast<std::uint32_t>(packet)) entry = {static_cast<std::uint32_t>(packet)};
+  if (entry.digests[leg] == 0) entry.digests[leg] = digest;
+  if (entry.digests[leg] != digest) {
+    forged_at_[leg] = arrived;
+    return false;
+  }
+  return entry.digests[other(leg)] == 0 || entry.digests[other(leg)] == digest;
+}
+
+bool CopyCheck::is_distrusted(Leg leg, LocalTime now, const PerLeg<std::optional<LocalTime>>& last_arrival) const {
+  const auto is_within = [now](std::optional<LocalTime> time, Duration span) { return time && now - *time < span; };
+  return is_within(forged_at_[leg], kDistrustLasts) && !is_within(forged_at_[other(leg)], kDistrustLasts) &&
+         is_within(last_arrival[other(leg)], kSilence);
+}
+
+}  // namespace corvane::media

@@ -1,0 +1,37 @@
+// Compares the copies of each packet of a stream, which differ only if one of them is forged.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.hpp"
+#include "base/ids.hpp"
+#include "base/time.hpp"
+#include "media/cadence.hpp"
+
+namespace corvane::media {
+
+/// When the two legs differ, nothing says which is right. But a leg that brings two different copies has a forger on
+/// it. Safe in real time, once it is made.
+class CopyCheck {
+ public:
+  CopyCheck(const Cadence& cadence, Duration latency);
+
+  /// False if an earlier copy of `packet` had other content.
+  bool agrees(Leg leg, PacketNumber packet, Bytes content, LocalTime arrived);
+
+  /// Whether `leg` has lately had a forger, while the other leg has had none and still brings packets.
+  bool is_distrusted(Leg leg, LocalTime now, const PerLeg<std::optional<LocalTime>>& last_arrival) const;
+
+ private:
+  struct Entry {
+    std::uint32_t packet = 0;
+    PerLeg<std::uint32_t> digests{};  ///< of each leg's first copy, or zero
+  };
+
+  std::vector<Entry> entries_;
+  PerLeg<std::optional<LocalTime>> forged_at_;
+};
+
+}  // namespace corvane::media
