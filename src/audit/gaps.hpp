@@ -31,9 +31,9 @@ class GapAccount {
   bool awaits_reports() const { return !unreported_.empty(); }
 
   /// Returns the gaps before `until` that were never reported, and gives up waiting for them.
-  Spans give_up(std::int64_t until) {
-    Spans never = unreported_ & Span{-kForever, until};
-    forget_before(unreported_, until);
+  Spans give_up(std::int64_t until, const Spans& not_due = {}) {
+    Spans never = (unreported_ & Span{-kForever, until}) - not_due;
+    unreported_ -= never;
     return never;
   }
 

@@ -175,8 +175,9 @@ void Ledger::judge(const Delivery& delivery) {
   const Span units{delivery.packets.lower() * units_per_packet_, delivery.packets.upper() * units_per_packet_};
   Spans routed;
   for (const Spell& spell : spells_) routed += spell.units & units;
+  const Spans muted = judge_muting(units);
   const Spans gaps = packets_of(routed - played_);
-  if (!gaps.empty() || !singled_out_.empty()) judge_missing(delivery, gaps);
+  if (!gaps.empty() || !singled_out_.empty()) judge_missing(delivery, gaps, muted);
   if (!clock_offset(judged_until_)) return;
 
   complain(Promise::gaps, judged_until_, gaps_.settle(gaps, delivery.packets.upper()),
@@ -187,8 +188,47 @@ void Ledger::judge(const Delivery& delivery) {
   forget_before(late_, delivery.packets.upper());
 }
 
-void Ledger::judge_missing(const Delivery& delivery, const Spans& gaps) {
-  Spans excused = books_.excuses.excused(delivery);
+/// Takes what was muted as it fired out of what was played, and returns the packets for which that was right.
+Spans Ledger::judge_muting(Span units) {
+  const Hearing& hearing = books_.hearing;
+  const Muting& muting = books_.muting[{receiver_, life_}];
+  const bool must_mute = hearing.show.nodes[receiver_].mute_when_unlocked;
+  if ((!must_mute && muting.muted.empty()) || !clock_offset(judged_until_)) return {};
+  const Span near = between(judged_until_ - 1s, judged_until_ + playout_ + kLongestDelay + 3s);
+  const auto samples_of = [&](const Spans& times) {
+    const auto at = [&](TrueTime time) { return media::sample_at(ShowTime{time.ns} + *clock_offset(time)).n; };
+    return mapped(times & near, [&](Span span) { return Span{at(start_of(span)), at(end_of(span))}; });
+  };
+  const Duration notice = kMuting + order_lag(hearing.report.manifest);
+  // A frozen device says nothing. The evidence does not tell whether an apply has changed the setting.
+  const Spans awake = (muting.unlocked & between({}, life_ends_)) - hearing.history.node(receiver_).frozen;
+  const Spans due = mapped(awake, [&](Span span) { return between(start_of(span) + notice, end_of(span) - 1ms); });
+  const Spans forbidden = must_mute && hearing.versions.empty() ? samples_of(due) : Spans{};
+  const Spans allowed = must_mute ? samples_of(prolonged(muting.unlocked & near, notice)) : Spans{};
+
+  Spans excused;
+  for (const Spell& spell : spells_) {
+    const Spans muted = firing_in(muting.muted, spell) & units & played_;
+    played_ -= muted;
+    muted_[spell.route.delay_samples] += packets_of(muted);
+    excused += packets_of(muted & firing_in(allowed, spell));
+    complain(Promise::align, judged_until_, packets_of(firing_in(forbidden, spell) & units & played_),
+             "fired while its device said unlocked, though that is set to mute");
+  }
+  return excused;
+}
+
+/// The units of `spell` that fire in these samples.
+Spans Ledger::firing_in(const Spans& samples, const Spell& spell) const {
+  const std::int64_t offset = cadence_.playout_offset(spell.latency) + spell.route.delay_samples;
+  const auto units = [&](Span span) {
+    return Span{unit_from({span.lower() - offset}), unit_from({span.upper() - offset})};
+  };
+  return mapped(samples & Span{0, media::sample_at(ShowTime{} + 24h * 365 * 97).n}, units) & spell.units;
+}
+
+void Ledger::judge_missing(const Delivery& delivery, const Spans& gaps, const Spans& muted) {
+  Spans excused = books_.excuses.excused(delivery) + muted;
   if (!contains(excused, gaps)) excused += excused_by_two_times(delivery, gaps);
   const Spans avoidable = gaps - excused;
   MediaFigures& figures = books_.hearing.report.media;
@@ -271,13 +311,20 @@ void Ledger::await_reports(TrueTime heard) {
   const TrueTime complete = heard - evidence::kLongestRun - 1s;
   life_heard_ = complete >= life_ends_ || heard - 1s >= books_.hearing.history.end();
   if (!gaps_.awaits_reports()) return;
-  const Duration notice = kGapReport + order_lag(books_.hearing.report.manifest);
-  const Spans& frozen = books_.hearing.history.node(receiver_).frozen;
-  const TrueTime stamped = last_clear(frozen, life_heard_ ? life_ends_ : complete, notice) - playout_;
-  const ShowTime reading = ShowTime{stamped.ns} + clock_offset(stamped).value_or(0ns);
-  const bool killed = books_.hearing.history.node(receiver_).lives[life_].upper() != kForever;
+  const NodeHistory& history = books_.hearing.history.node(receiver_);
+  const bool killed = history.lives[life_].upper() != kForever;
+  const bool is_seen_out = life_heard_ && life_ends_ == end_of(history.lives[life_]);
+  const evidence::Manifest& manifest = books_.hearing.report.manifest;
+  const Duration notice = (is_seen_out && !can_stall(manifest) ? kGapNoticed : kGapReport) + order_lag(manifest);
+  const TrueTime stamped = last_clear(history.frozen, life_heard_ ? life_ends_ : complete, notice) - playout_;
+  const media::SampleTime limit = media::sample_at(ShowTime{stamped.ns} + clock_offset(stamped).value_or(0ns));
+  Spans not_due;
+  for (auto& [delay, packets] : muted_) {
+    forget_before(packets, cadence_.first_heard(limit - delay));
+    not_due += packets;
+  }
   const ClockTrack& clock = books_.hearing.sample_clocks[receiver_].count;
-  for (const Span run : gaps_.give_up(cadence_.first_from(media::sample_at(reading)))) {
+  for (const Span run : gaps_.give_up(cadence_.first_from(limit), not_due)) {
     const TrueTime due = time_of(run.lower(), judged_until_) + playout_ + kGapReport;
     const bool stalled = killed && !clock.offset_at(std::min(due, life_ends_ - kBetweenReadings));
     complain(Promise::gaps, judged_until_, Spans(run), stalled ? kUnreportedInAStall : kUnreported);

@@ -9,6 +9,7 @@
 
 #include "audit/excuses.hpp"
 #include "audit/gaps.hpp"
+#include "audit/muting.hpp"
 #include "audit/rejoin.hpp"
 #include "evidence/histogram.hpp"
 
@@ -21,7 +22,8 @@ class Ledger {
     Hearing& hearing;
     RejoinJudge& rejoin;
     Excuses excuses;
-    evidence::Histogram ready;  ///< of owed audio packets
+    evidence::Histogram ready;                                  ///< of owed audio packets
+    std::map<std::pair<NodeId, std::size_t>, Muting> muting{};  ///< by life
   };
 
   Ledger(Books& books, NodeId receiver, std::size_t life, media::OutputId output, StreamId stream);
@@ -78,7 +80,9 @@ class Ledger {
   const Spell* spell_of(Span units) const;
   std::optional<std::int64_t> seam_in(Span units) const;
   void judge(const Delivery& delivery);
-  void judge_missing(const Delivery& delivery, const Spans& gaps);
+  Spans judge_muting(Span units);
+  Spans firing_in(const Spans& samples, const Spell& spell) const;
+  void judge_missing(const Delivery& delivery, const Spans& gaps, const Spans& muted);
   Spans excused_by_two_times(const Delivery& delivery, const Spans& gaps);
   std::int64_t shift_before(std::int64_t unit) const;
   bool sounded_until(media::PacketNumber packet, const Spans& gaps) const;
@@ -113,6 +117,7 @@ class Ledger {
   Spans moves_;  ///< the packets that the output was allowed to lose as it moved, which do not count as breaks
   std::deque<SingledOut> singled_out_;
   GapAccount gaps_;
+  std::map<std::int32_t, Spans> muted_;  ///< by delay: packets that were muted as they fired, and so are reported then
   media::PacketNumber shared_packet_ = -1;  ///< the last that two routes both reported
   std::map<std::pair<Promise, std::string>, Complaint> complaints_;
   TrueTime judged_until_;

@@ -59,7 +59,11 @@ inline constexpr Duration kStartUp = 500ms;
 /// And then, for a receiver to find that no controller can be reached: until it has, `keep` forbids it to play.
 inline constexpr Duration kTableWait = 1s;
 
-/// And then for a route to begin: 100 ms to join its stream on both legs, and then with its first packet or with a gap.
+/// And then for a route to join its stream on both legs. All that its sender captures from then on is played or
+/// reported.
+inline constexpr Duration kJoining = 107ms;
+
+/// A route whose sender has yet to start waits for it, and then begins with a gap.
 inline constexpr Duration kFirstPacket = media::kRoutePatience + 105ms;
 
 /// For a controller and a device that can talk to bring an old or empty disk up to date, whichever of them has it.
@@ -107,6 +111,14 @@ inline constexpr Duration kBacklog = 50ms;
 
 /// A gap must have been reported once its receiver has run for this long after the deadline.
 inline constexpr Duration kGapReport = media::kGapNotice + 10ms;
+
+/// The same before a power cut. No device can report a gap in the instant that it happens.
+inline constexpr Duration kGapNoticed = media::kSweepInterval + 1ms;
+
+/// From saying unlocked to silence, for a device that is set to mute.
+inline constexpr Duration kMuting = media::kMuteNotice + 1ms;
+
+inline constexpr Duration kLongestDelay = media::time_of({media::kMaxDelaySamples}) - ShowTime{};
 
 /// Timing must lock through this share of loss, and joins must get through this share.
 inline constexpr double kLightLoss = 0.1;
@@ -156,6 +168,11 @@ inline bool has_free_running_switches(const evidence::Manifest& manifest) {
 /// route's first packet, or for the joins that are sent again every 250 ms.
 inline Duration start_up(const evidence::Manifest& manifest) { return manifest.world == "sim" ? 350ms : kStartUp; }
 inline Duration relearning(const evidence::Manifest& manifest) { return manifest.world == "sim" ? 300ms : kRelearning; }
+
+/// Whether the host can hold a node up with no record of that.
+inline bool can_stall(const evidence::Manifest& manifest) {
+  return manifest.world != "sim" && manifest.world != "lockstep";
+}
 
 /// From the conductor's record of an order to its effect. Real processes take a moment; simulated ones take none.
 inline Duration order_lag(const evidence::Manifest& manifest) {

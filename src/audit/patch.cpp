@@ -54,6 +54,8 @@ void PatchJudge::set_latency(Duration latency) {
 }
 
 void PatchJudge::hear(TrueTime at, const routing::TableStatus& table) {
+  has_table_ = std::min(has_table_, at);
+  joining_ += between(at, at + kJoining);
   table.confirmed ? unconfirmed_ -= between(at, TrueTime::never()) : unconfirmed_ += between(at, TrueTime::never());
 }
 
@@ -157,15 +159,35 @@ void PatchJudge::judge_silence(const Piece& piece) {
   });
   for (const Feed& feed : piece.allowed.feeds) {
     if (contains(piece.allowed.silent, feed.first) || unreported_) continue;
-    Spans holes = Spans(piece.stamps) - awaited;
+    Spans holes(piece.stamps);
     for (const Feed& any : piece.allowed.feeds) {
-      if (any.feeds(feed.first)) holes &= uncovered(any, feed.first, piece.stamps);
+      if (!any.feeds(feed.first)) continue;
+      holes &= uncovered(any, feed.first, piece.stamps);
+      if (intersects(holes, awaited)) holes -= awaited - sent_once_ready(any, piece);
     }
     if (holes.empty()) continue;
     const bool is_overdue = is_before_first_route(feed, last(holes));
     if (std::exchange(is_overdue ? began_late_ : unreported_, true)) continue;
     blame(Promise::gaps, feed, start_of(piece.time), "fell silent with no route to report the gap", is_overdue);
   }
+}
+
+/// The stamps that the feed's sender captured while this device had show time and a table, and had had time to join.
+Spans PatchJudge::sent_once_ready(const Feed& feed, const Piece& piece) const {
+  const TrueTime ready = controllers_of(hearing_.show).empty() ? has_time_ : std::max(has_time_, has_table_);
+  if (ready >= end_of(piece.time) || can_stall(hearing_.report.manifest)) return {};
+  // Until its patience ends, a route that has had no packet cannot tell a loss from a sender that has yet to start.
+  const Spans times = Spans(between(ready + kJoining, last_stamp_ - media::kRoutePatience) & piece.time) -
+                      prolonged(outages_of(hearing_, rack_.node) + stale(), kJoining) - joining_;
+  const Spans stamps = mapped(times, [&](Span it) { return Span{stamp_at(start_of(it)), stamp_at(end_of(it))}; });
+  if (stamps.empty() || media::is_foreign(feed.stream)) return stamps;
+  const media::Cadence cadence = cadence_of(feed);
+  const Span packets{cadence.first_from({piece.stamps.lower()}), cadence.first_from({piece.stamps.upper()})};
+  const Span time = between(start_of(piece.time) - 1s, end_of(piece.time));
+  const Delivery delivery{rack_.node, feed.stream, cadence, packets, time, [&](TrueTime at) { return clock(at); }};
+  return stamps & mapped(books_.excuses.captured(delivery), [&](Span span) {
+           return Span{cadence.stamp(span.lower()).n, cadence.stamp(span.upper() - 1).n + 1};
+         });
 }
 
 bool PatchJudge::is_before_first_route(const Feed& feed, std::int64_t stamp) const {

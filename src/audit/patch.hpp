@@ -18,6 +18,7 @@ class PatchJudge {
   void stop(TrueTime at, media::OutputId output, media::SampleTime from);
   void set_latency(Duration latency);
   void hear(TrueTime at, const routing::TableStatus& table);
+  void hear_clock_reading(TrueTime at) { has_time_ = std::min(has_time_, at); }
 
   /// Judges the stamps up to `until`.
   void judge(TrueTime until);
@@ -50,6 +51,7 @@ class PatchJudge {
   bool judge_running(const Piece& piece);
   bool judge_missing(const Piece& piece);
   void judge_silence(const Piece& piece);
+  Spans sent_once_ready(const Feed& feed, const Piece& piece) const;
   Spans uncovered(const Feed& feed, std::int64_t output, Span stamps) const;
   Spans unexcused(const Feed& feed, const Spans& stamps, const Piece& piece);
   void complain(const Feed& feed, TrueTime at, std::string_view what, std::uint64_t packets = 0,
@@ -75,6 +77,9 @@ class PatchJudge {
   std::optional<std::int64_t> next_;  ///< the stamp to be judged, once the receiver has a clock
   std::vector<Spell*> spells_;        ///< those that may still matter
   Spans unconfirmed_;
+  Spans joining_;  ///< after each new table
+  TrueTime has_time_ = TrueTime::never();
+  TrueTime has_table_ = TrueTime::never();
   bool unreported_ = false;                            ///< it has been blamed for a silence
   bool began_late_ = false;                            ///< likewise, for one before an output's first route
   std::map<std::int64_t, std::int64_t> first_stamps_;  ///< of each output's first route in this life

@@ -38,6 +38,8 @@ void PlayJudge::hear_patch(const Testimony& testimony) {
     flow->on ? times += between(at, end_of(life)) : times -= between(at + 1ns, end_of(life));
   } else if (const auto* table = testimony.as<routing::TableStatus>()) {
     with_patch([&](PatchJudge& it) { it.hear(testimony.at, *table); });
+  } else if (testimony.as<evidence::ClockReading>() || testimony.as<evidence::SampleClockReading>()) {
+    with_patch([&](PatchJudge& it) { it.hear_clock_reading(testimony.at); });
   }
 }
 
@@ -47,6 +49,7 @@ void PlayJudge::hear(const Testimony& testimony) {
   };
   const TrueTime at = testimony.at;
   hear_patch(testimony);
+  if (hearing_.is_device(testimony.node)) books_.muting[{testimony.node, testimony.life}].hear(at, testimony.fact);
   std::visit(
       Overloaded{
           [&](const evidence::RouteStarted& started) {
