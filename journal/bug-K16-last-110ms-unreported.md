@@ -7,11 +7,12 @@
 **Fix.** A gap that both legs have passed is reported 10 to 20 ms after its deadline, and any other after 50 to 60 ms.
 To shorten the second wait too was tried, and called late copies lost.
 
-**Open.** What falls within those waits before a power cut is not reported, and the checker keeps its allowance.
+So each gap is now told twice: a notice within 10 ms of its deadline, and the report once its cause is certain. The evidence's writer holds the notice,
+and writes it as the gap if the power goes before the report. In the sim and in lockstep the checker allows 11 ms, and not 110.
 
-**Test.** `Gaps.JustBeforeAPowerCutAreReported`.
+**Test.** `Gaps.JustBeforeAPowerCutAreReported` and `Gaps.ThatRunIntoAPowerCutAreReportedButForTheLastTenMilliseconds`.
 
-**Cost.** Routes are swept every 10 ms, and not 40, so a long gap comes in four times as many pieces.
+**Cost.** Routes are swept every 10 ms, and not 40, so a long gap comes in four times as many pieces. A delayed output that stalls for longer than the latency
+no longer plays a packet whose gap it has noticed.
 
-**Checked.** An independent reader cut the power 50 ms into an outage: none of its packets was reported. To report them
-sooner, a gap's cause would have to be corrected after it has been told, which neither the log nor the checker allows.
+**Checked.** An independent reader cut the power 50 ms into an outage: none of its packets was reported. The notices mend that.

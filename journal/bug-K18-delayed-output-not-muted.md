@@ -1,10 +1,14 @@
-# A delayed output that is set to mute sounds on after it unlocks
+# A delayed output that is set to mute sounded on after it unlocked
 
 **Seen.** With `mute_when_unlocked` and a delay of 5 s, an output sounded for 4.5 s after it said unlocked.
 
-**Cause.** A block is muted when it is handed over, and then waits out its delay in the converter.
+**Cause.** A block was muted when it was handed over, and then waited out its delay in the converter. The checker took the device's status for the output's mark.
 
-**Open.** No fix was tried. The converters would need a way to drop what they hold, with a record of that for the evidence,
-the listener and the checker. `Playout::note_outage` could then report the dropped packets.
+**Fix.** The converters, and the bridge to a sound card, are muted for as long as the device is unlocked. What they held for that time is reported as `muted` gaps,
+also for a route that has ended but still sounds. The checker holds such a device to silence.
 
-**Test.** `test_a_delayed_output_that_is_set_to_mute_falls_silent_when_it_unlocks`, which is expected to fail.
+**Test.** `test_a_delayed_output_that_is_set_to_mute_falls_silent_when_it_unlocks`, `Merge.WhatWasMutedAsItFiredIsAGapEvenAfterItsRouteHasGone`,
+`ACardThatIsMuted.*` and `test_a_device_that_is_set_to_mute_may_not_sound_while_it_says_unlocked`.
+
+**Cost.** A new record, `muted`. A delayed output is silent twice for one loss of lock: then, and again when what came meanwhile should fire.
+A display's merge now lasts for its delay too. A frozen device mutes nothing until it thaws.

@@ -7,6 +7,6 @@
 **Open.** 555000305 breaks `election`, 102130011 breaks `play`, and 103130398 leaves a request pending. At least one of them passed on a build in between.
 They are listed, with the seeds that have failed since, in three cases of `tests/bugs`:
 `reused-name-plays-the-wrong-stream`, `request-stays-pending` and `rare-nights-lose-sound-or-lock`.
-Two in the last (382560199, 372360588) are a route that waits 675 ms because an end was renumbered as it started. No fix was tried for these.
+Three more [have been mended](bug-new-receiver-waited-for-a-renumbering.md).
 
 **Cost.** None.
