@@ -201,7 +201,8 @@ Spans Ledger::judge_muting(Span units) {
   };
   const Duration notice = kMuting + order_lag(hearing.report.manifest);
   // A frozen device says nothing. The evidence does not tell whether an apply has changed the setting.
-  const Spans awake = (muting.unlocked & between({}, life_ends_)) - hearing.history.node(receiver_).frozen;
+  const Spans awake =
+      (muting.unlocked & between(muting.first_in_step, life_ends_)) - hearing.history.node(receiver_).frozen;
   const Spans due = mapped(awake, [&](Span span) { return between(start_of(span) + notice, end_of(span) - 1ms); });
   const Spans forbidden = must_mute && hearing.versions.empty() ? samples_of(due) : Spans{};
   const Spans allowed = must_mute ? samples_of(prolonged(muting.unlocked & near, notice)) : Spans{};

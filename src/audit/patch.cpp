@@ -179,7 +179,7 @@ Spans PatchJudge::sent_once_ready(const Feed& feed, const Piece& piece) const {
   // Until its patience ends, a route that has had no packet cannot tell a loss from a sender that has yet to start.
   const Spans times = Spans(between(ready + kJoining, last_stamp_ - media::kRoutePatience) & piece.time) -
                       prolonged(outages_of(hearing_, rack_.node) + stale(), kJoining) - joining_;
-  const Spans stamps = mapped(times, [&](Span it) { return Span{stamp_at(start_of(it)), stamp_at(end_of(it))}; });
+  Spans stamps = mapped(times, [&](Span it) { return Span{stamp_at(start_of(it)), stamp_at(end_of(it))}; });
   if (stamps.empty() || media::is_foreign(feed.stream)) return stamps;
   const media::Cadence cadence = cadence_of(feed);
   const Span packets{cadence.first_from({piece.stamps.lower()}), cadence.first_from({piece.stamps.upper()})};
