@@ -7,8 +7,8 @@
 **Fix.** The converters, and the bridge to a sound card, are muted for as long as the device is unlocked. What they held for that time is reported as `muted` gaps,
 also for a route that has ended but still sounds. The checker holds such a device to silence.
 
-**Test.** `test_a_delayed_output_that_is_set_to_mute_falls_silent_when_it_unlocks`, `Merge.WhatWasMutedAsItFiredIsAGapEvenAfterItsRouteHasGone`,
-`ACardThatIsMuted.*` and `test_a_device_that_is_set_to_mute_may_not_sound_while_it_says_unlocked`.
+**Test.** `test_a_delayed_output_that_is_set_to_mute_falls_silent_when_it_unlocks`, which also tries the checker;
+`Merge.WhatWasMutedAsItFiredIsAGapEvenAfterItsRouteHasGone` and `ACardThatIsMuted.*`.
 
 **Cost.** A new record, `muted`. A delayed output is silent twice for one loss of lock: then, and again when what came meanwhile should fire.
 A display's merge now lasts for its delay too. A frozen device mutes nothing until it thaws.

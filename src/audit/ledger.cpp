@@ -201,10 +201,9 @@ Spans Ledger::judge_muting(Span units) {
   };
   const Duration notice = kMuting + order_lag(hearing.report.manifest);
   // A frozen device says nothing. The evidence does not tell whether an apply has changed the setting.
+  const bool is_judged = must_mute && hearing.versions.empty();
   const Spans awake =
-      (muting.unlocked & between(muting.first_in_step, life_ends_)) - hearing.history.node(receiver_).frozen;
-  const Spans due = mapped(awake, [&](Span span) { return between(start_of(span) + notice, end_of(span) - 1ms); });
-  const Spans forbidden = must_mute && hearing.versions.empty() ? samples_of(due) : Spans{};
+      (muting.unlocked & between({}, is_judged ? life_ends_ : TrueTime{})) - hearing.history.node(receiver_).frozen;
   const Spans allowed = must_mute ? samples_of(prolonged(muting.unlocked & near, notice)) : Spans{};
 
   Spans excused;
@@ -213,6 +212,11 @@ Spans Ledger::judge_muting(Span units) {
     played_ -= muted;
     muted_[spell.route.delay_samples] += packets_of(muted);
     excused += packets_of(muted & firing_in(allowed, spell));
+    // What the converter was holding when the device unlocked bears no mark.
+    const Duration held = spell.latency + (media::time_of({spell.route.delay_samples}) - ShowTime{});
+    const Spans forbidden = samples_of(mapped(awake, [&](Span span) {
+      return between(start_of(span) + notice, std::min(end_of(span) - 1ms, start_of(span) + held));
+    }));
     complain(Promise::align, judged_until_, packets_of(firing_in(forbidden, spell) & units & played_),
              "fired while its device said unlocked, though that is set to mute");
   }

@@ -1,8 +1,6 @@
 // When one life of a device said unlocked, and when its outputs were muted.
 #pragma once
 
-#include <algorithm>
-
 #include "audit/spans.hpp"
 #include "evidence/records.hpp"
 
@@ -13,14 +11,12 @@ struct Muting {
     if (const auto* status = std::get_if<timing::ClockStatus>(&fact)) {
       const Span later = between(at, TrueTime::never());
       status->state == timing::LockState::unlocked ? unlocked += later : unlocked -= later;
-      if (status->state != timing::LockState::unlocked) first_in_step = std::min(first_in_step, at);
     } else if (const auto* change = std::get_if<evidence::Muted>(&fact)) {
       const Span later{change->from.n, kForever};
       change->on ? muted += later : muted -= later;
     }
   }
 
-  TrueTime first_in_step = TrueTime::never();
   Spans unlocked;  ///< in true time
   Spans muted;     ///< in the samples of its own count
 };

@@ -173,13 +173,6 @@ def test_muting_is_an_excuse_only_while_unlocked(forged):
     forged.check().assert_holds("play")
 
 
-def test_a_device_that_is_set_to_mute_may_not_sound_while_it_says_unlocked(forged):
-    next(node for node in forged.manifest["show"]["nodes"] if node["name"] == "bar-amp")["mute_when_unlocked"] = True
-    (forged.out / "evidence" / "manifest.json").write_text(json.dumps(forged.manifest))
-    forged.say("bar-amp", 3, 6, "unlocked")
-    assert "fired while its device said unlocked" in forged.check().stdout
-
-
 def test_a_route_that_never_starts(forged):
     forged.remove("stage-array", forged.find("stage-array", "started") + forged.find("stage-array", "played"))
     assert_names(forged, play="owed, but the route was not running", rejoin="stage-array: lost", gaps="fell silent")

@@ -7,6 +7,7 @@ import wave
 
 import numpy as np
 import pytest
+from forgery import Forgery
 from live import RIG
 from product import BAD_NIGHT, CLUB, CORVANE, REPOSITORY, rehearse
 
@@ -169,3 +170,7 @@ def test_a_delayed_output_that_is_set_to_mute_falls_silent_when_it_unlocks(tmp_p
     assert tower.window(7, RATE)[0].any()
     assert not tower.window(10, RATE)[0].any()
     assert done.returncode == 0, done.stdout
+
+    forged = Forgery(types.SimpleNamespace(out=out), tmp_path)
+    forged.remove("tower", forged.find("tower", "muted"))
+    assert "fired while its device said unlocked" in forged.check().stdout
