@@ -50,10 +50,22 @@ class Joins {
   void count_silences(const Visit& visit) {
     covered_ = {};
     for (auto& [joined, join] : joins_) {
-      const auto [membership, udp_port] = joined;
       join.silences = std::exchange(join.heard, false) ? 0 : join.silences + 1;
-      visit(wire::Endpoint{{static_cast<std::uint32_t>(membership >> 32)}, udp_port},
-            wire::Ipv4{static_cast<std::uint32_t>(membership)}, join.silences);
+      visit(group_of(joined), source_of(joined), join.silences);
+    }
+  }
+
+  /// Begins a new period for for_each_quiet().
+  void tick() {
+    covered_ = {};
+    ++ticks_;
+  }
+
+  /// Calls `visit(group, source)` for each join for which nothing has come in this period or in the one before.
+  template <class Visit>
+  void for_each_quiet(const Visit& visit) const {
+    for (const auto& [joined, join] : joins_) {
+      if (ticks_ - join.heard_in > 1) visit(group_of(joined), source_of(joined));
     }
   }
 
@@ -64,16 +76,24 @@ class Joins {
     return {wire::Membership{group.address, source}.key(), group.port};
   }
 
+  static wire::Endpoint group_of(const Key& joined) {
+    return {{static_cast<std::uint32_t>(joined.first >> 32)}, joined.second};
+  }
+  static wire::Ipv4 source_of(const Key& joined) { return {static_cast<std::uint32_t>(joined.first)}; }
+
   struct Join {
     std::uint32_t count = 0;
     std::uint32_t silences = 0;
     mutable bool heard = false;
+    mutable std::uint32_t heard_in = 0;  ///< a count of ticks
   };
 
   bool hear(const Key& joined) const {
     const auto found = joins_.find(joined);
-    if (found != joins_.end()) found->second.heard = true;
-    return found != joins_.end();
+    if (found == joins_.end()) return false;
+    found->second.heard = true;
+    found->second.heard_in = ticks_;
+    return true;
   }
 
   /// The table mixes the bits itself.
@@ -83,6 +103,7 @@ class Joins {
 
   mutable std::optional<Key> covered_;  ///< the last that was found: most hosts have one stream, and a cold cache
   boost::unordered_flat_map<Key, Join, Hash> joins_;
+  std::uint32_t ticks_ = 0;
 };
 
 }  // namespace corvane::fabric

@@ -2,12 +2,14 @@
 
 import ast
 import re
+import signal
 import sys
+import time
 
 import numpy as np
 import pytest
 from guests import API, GEAR, HOSTS, Plant
-from pace import at_every_pace, at_paces
+from pace import CONTENT, at_every_pace, at_paces
 from product import CORVANE, as_file
 from sound import assert_played, assert_unbroken, await_more_sound, await_sound, read_sound, write_noise
 
@@ -198,6 +200,39 @@ def test_the_fake_clock_does_not_hide_a_device_that_is_late_once(hall, late):
     hall.pace.sleep(0.5)
     with pytest.raises(AssertionError, match="samples differ"):
         assert_unbroken(stop_and_listen(hall, amp, "amp"), noise, seconds=0.5)
+
+
+# An IGMPv3 general query on red, which may be answered at any time in the next 53 minutes.
+QUERY = """
+import socket
+mouth = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_IGMP)
+mouth.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"red")
+mouth.sendto(bytes.fromhex("11ff eb83 00000000 027d 0000"), ("224.0.0.1", 0))
+"""
+
+
+@at_paces("deadlines")
+def test_a_switch_that_has_forgotten_a_stream_and_asks_is_told_at_once(hall):
+    write_noise(hall.folder / "music.wav")
+    plant = Plant(hall)
+    plant.start()
+    plant.patch("music", "amp", outcome="acknowledged")
+
+    def is_joined():
+        return "port amp-red grp 239.1.0.1" in hall.run("/usr/sbin/bridge", "mdb", "show").stdout
+
+    hall.pace.sleep(3)
+    with hall.pace.held():
+        # Linux repeats a new join for a moment, and its timers keep the real time.
+        time.sleep(3)
+        assert is_joined()
+        hall.run("/usr/sbin/bridge", *"mdb del dev red port amp-red grp 239.1.0.1".split(), check=True)
+        hall.pace.send(signal.SIGSTOP, [plant.box.process.pid])
+        hall.pace.sleep(0.16)  # too short for the device to repeat the join by itself
+        assert not is_joined()
+        assert plant.guest.run(sys.executable, "-c", QUERY).returncode == 0
+        hall.pace.sleep(0.02)
+        CONTENT.wait_for(is_joined, 0)
 
 
 @at_every_pace

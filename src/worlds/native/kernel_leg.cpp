@@ -25,6 +25,8 @@ wire::Membership membership(wire::Endpoint group, wire::Ipv4 source) {
   return {group.address, source == platform::kThisHost ? wire::Ipv4{} : source};
 }
 
+bool is_stream(wire::Endpoint group) { return PacketRing::takes(group) && group.port != routing::kUdpPort; }
+
 }  // namespace
 
 KernelLeg::KernelLeg(Leg leg, Interface interface, std::size_t ring_frames)
@@ -116,10 +118,18 @@ bool KernelLeg::check_link() {
 void KernelLeg::repeat_silent_joins() {
   if (!memberships_.catch_up() || !counters_.carrier) return;
   joins_.count_silences([&](wire::Endpoint group, wire::Ipv4 source, std::uint32_t silences) {
-    const bool is_stream = PacketRing::takes(group) && group.port != routing::kUdpPort;
-    if (silences > 0 && (is_stream || silences % kSilencesOfSlowGroups == 0)) {
+    if (silences > 0 && (is_stream(group) || silences % kSilencesOfSlowGroups == 0)) {
       memberships_.report_again(membership(group, source));
     }
+  });
+}
+
+// A switch that has forgotten a port's groups asks for them when the port returns, and Linux waits up to 10 s to
+// answer.
+void KernelLeg::answer_query() {
+  if (std::exchange(has_answered_, true) || !memberships_.catch_up()) return;
+  joins_.for_each_quiet([&](wire::Endpoint group, wire::Ipv4 source) {
+    if (is_stream(group)) memberships_.report_again(membership(group, source));
   });
 }
 
@@ -176,8 +186,12 @@ Haul KernelLeg::collect_ring(const pollfd& ready, Turn& turn) {
   system_clock_.compare();
   turn.begin();
   for (std::size_t taken = 0; taken < count; ++taken, ring_->pop()) {
-    const auto [stamped, outgoing] = ring_->front();
-    if (!outgoing || joins_.cover(stamped.datagram, interface_.address())) take_arrival(stamped, turn);
+    const auto [stamped, outgoing, is_query] = ring_->front();
+    if (is_query) {
+      answer_query();
+    } else if (!outgoing || joins_.cover(stamped.datagram, interface_.address())) {
+      take_arrival(stamped, turn);
+    }
   }
   return {count, count == kRingBatch};
 }

@@ -57,6 +57,14 @@ class KernelLeg {
   void repeat_silent_joins();
   static constexpr Duration kJoinCheckInterval = 250ms;
 
+  /// To be called every kQuietAfter. A switch's query is answered at once for the streams that have been quiet for that
+  /// long.
+  void tick() {
+    joins_.tick();
+    has_answered_ = false;
+  }
+  static constexpr Duration kQuietAfter = 50ms;
+
   /// Adds its sockets to `watched`, PTP's event port before its general one.
   void watch(std::vector<pollfd>& watched, bool with_media) const;
 
@@ -81,6 +89,7 @@ class KernelLeg {
   using SocketName = std::pair<std::uint16_t, wire::Ipv4>;  ///< a port, then our address or zero
 
   const UdpSocket* socket_for(SocketName name);
+  void answer_query();
   void open_card_clock();
   void reopen();
   Haul collect_ring(const pollfd& ready, Turn& turn);
@@ -105,6 +114,7 @@ class KernelLeg {
   std::set<std::uint16_t> listening_;
   fabric::Joins joins_;
   Memberships memberships_;
+  bool has_answered_ = false;  ///< a query, since the last tick
   boost::circular_buffer<AwaitedStamp> awaited_{64};
   evidence::PortCounters counters_;
   std::optional<Error> trouble_;

@@ -174,6 +174,8 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
   void check_links() {
     const bool joins_due = clock_.now() >= joins_due_;
     if (joins_due) joins_due_ = clock_.now() + KernelLeg::kJoinCheckInterval;
+    const bool tick_due = clock_.now() >= tick_due_;
+    if (tick_due) tick_due_ = clock_.now() + KernelLeg::kQuietAfter;
     const bool counters_due = clock_.now() >= counters_due_;
     if (counters_due) counters_due_ = clock_.now() + kCountersInterval;
     if (counters_due && jack_) jack_->report();
@@ -183,6 +185,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
       clock_.set_stamp_quality(leg, legs_[leg].stamp_quality());
       if (changed) host_->on_carrier(leg, legs_[leg].counters().carrier);
       if (changed || counters_due) witness_.write(legs_[leg].counters());
+      if (tick_due) legs_[leg].tick();
       if (joins_due && !changed) legs_[leg].repeat_silent_joins();
     }
     const bool both_up = legs_.red.counters().carrier && legs_.blue.counters().carrier;
@@ -248,6 +251,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
   LocalTime wake_;
   LocalTime links_due_;
   LocalTime joins_due_;
+  LocalTime tick_due_;
   LocalTime counters_due_;
   std::optional<RequestRecorder> requests_;
   std::unique_ptr<platform::Host> host_;

@@ -7,6 +7,7 @@
 #include <atomic>
 
 #include "wire/frame.hpp"
+#include "wire/igmp.hpp"
 #include "wire/sap.hpp"
 
 namespace corvane::native {
@@ -28,11 +29,15 @@ constexpr std::size_t kUdpChecksumAt = wire::kUdpFrameOverhead - 2;
 bool attach_filter(const Descriptor& socket) {
   constexpr int kByte = BPF_LD | BPF_B | BPF_ABS, kHalf = BPF_LD | BPF_H | BPF_ABS;
   constexpr int kIs = BPF_JMP | BPF_JEQ | BPF_K, kAtLeast = BPF_JMP | BPF_JGE | BPF_K;
-  // Each test that fails jumps to the last line.
+  // Each test that fails jumps to the last line, but for the one that tells IGMP from the rest.
   sock_filter program[] = {{kByte, 0, 0, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_VLAN_TAG_PRESENT)},
-                           {kIs, 0, 12, 0},
+                           {kIs, 0, 16, 0},
                            {kHalf, 0, 0, 12},
-                           {kIs, 0, 10, ETH_P_IP},
+                           {kIs, 0, 14, ETH_P_IP},
+                           {kByte, 0, 0, 23},
+                           {kIs, 0, 2, IPPROTO_IGMP},
+                           {BPF_LD | BPF_W | BPF_ABS, 0, 0, 30},  // a general query's destination
+                           {kIs, 9, 10, wire::kAllHosts.bits},
                            {kByte, 0, 0, 14},  // version, and a header without options
                            {kIs, 0, 8, 0x45},
                            {kByte, 0, 0, 23},
@@ -105,7 +110,8 @@ PacketRing::Entry PacketRing::front() const {
   const std::optional<wire::Frame> opened = wire::parse_frame(bytes);
   const bool sound = opened && opened->content == wire::Content::udp;
   return {{sound ? opened->datagram : wire::Datagram{}, !sound, {header.tp_sec, header.tp_nsec}},
-          reinterpret_cast<const sockaddr_ll*>(start + TPACKET_ALIGN(sizeof header))->sll_pkttype == PACKET_OUTGOING};
+          reinterpret_cast<const sockaddr_ll*>(start + TPACKET_ALIGN(sizeof header))->sll_pkttype == PACKET_OUTGOING,
+          opened && opened->content == wire::Content::igmp};
 }
 
 void PacketRing::pop() {

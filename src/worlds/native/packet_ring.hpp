@@ -9,7 +9,8 @@
 
 namespace corvane::native {
 
-/// It takes every multicast datagram but PTP's and SAP's, in or out. The kernel still holds the memberships.
+/// It takes every multicast datagram but PTP's and SAP's, in or out, and IGMP's general queries. The kernel still holds
+/// the memberships.
 class PacketRing {
  public:
   /// Making a ring and closing one each take tens of milliseconds, so a node keeps its rings for life.
@@ -24,6 +25,7 @@ class PacketRing {
   struct Entry {
     Stamped stamped;  ///< `truncated` if it is damaged in any way
     bool outgoing = false;
+    bool is_query = false;
   };
 
   /// How many have come, up to `most`.
