@@ -139,8 +139,19 @@ void History::date_patches(ShowTime time) {
   }
 }
 
+void History::withhold(RequestKey request, bool withheld) {
+  const std::uint64_t order = orders_.at(request);
+  if (withheld) {
+    withheld_.insert(order);
+  } else {
+    withheld_.erase(order);
+    unsaved_.insert(order);  // so that end_save() gives it
+  }
+}
+
 bool History::is_withheld(const Reply& reply) const {
-  return reply.outcome != Outcome::pending && (unsaved_.contains(reply.order) || saving_.contains(reply.order));
+  return reply.outcome != Outcome::pending &&
+         (unsaved_.contains(reply.order) || saving_.contains(reply.order) || withheld_.contains(reply.order));
 }
 
 Reply History::as_told(const Entry& entry) const {

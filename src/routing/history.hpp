@@ -45,6 +45,9 @@ class History {
   /// Gives a pending request another sample.
   void postpone(RequestKey request, media::SampleTime at);
 
+  /// Keeps a last word untold although it is saved, or ends that.
+  void withhold(RequestKey request, bool withheld);
+
   /// A last word is told only once the store holds it, or a successor could give another. Until then it is pending.
   Reply as_told(const Entry& entry) const;
 
@@ -70,6 +73,7 @@ class History {
   std::size_t weight_ = 0;
   std::set<std::uint64_t> unsaved_;
   std::set<std::uint64_t> saving_;
+  std::set<std::uint64_t> withheld_;
 };
 
 }  // namespace corvane::routing

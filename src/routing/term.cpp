@@ -370,7 +370,7 @@ void Term::attend(std::size_t device, LocalTime now) {
     Progress progress = station.judge(awaited, now);
     if (progress.outcome == Outcome::pending) return false;
     if (awaited.ticket.parts > 0) station.ledger.note(awaited.ticket.receipt(progress.outcome));
-    const bool last = history_.complete(awaited.ticket, std::move(progress));
+    const bool last = complete(awaited.ticket, std::move(progress), now);
     unsaved_.insert(device);
     save_at_ = std::min(save_at_, last ? now : now + kOutcomeSaveDelay);
     return true;

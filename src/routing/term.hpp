@@ -97,6 +97,7 @@ class Term {
     Operations operations;
     bool is_cut_short = false;  ///< a retry that can no longer be given to the receivers that its first try missed
   };
+  /// A refusal, or the acknowledgement of an apply that another has followed.
   struct Refusing {
     Reply reply;
     std::uint64_t digest = 0;
@@ -104,11 +105,14 @@ class Term {
     std::map<std::size_t, Version> keepers;
     LocalTime until;             ///< it waits for them no longer
     LocalTime next_witnesses{};  ///< when more are asked, if none has saved it
+    Receipt receipt{};
   };
   tl::expected<Plan, Rejection> check(const Request& request, LocalTime now) const;
   std::optional<Reply> earlier_answer(const Request& request, std::uint64_t digest, LocalTime now);
   Reply reject(const Request& request, std::uint64_t digest, const Rejection& rejection, LocalTime now);
   Reply answer_without_receivers(const Request& request, std::uint64_t digest, bool is_cut_short, LocalTime now);
+  bool complete(const Ticket& ticket, Progress progress, LocalTime now);
+  std::optional<bool> was_apply_acknowledged(RequestKey apply) const;
   bool add_witnesses(Refusing& refusing, LocalTime now);
   bool must_wait(Refusing& refusing, LocalTime now);
   LocalTime attend_refusals(LocalTime now);

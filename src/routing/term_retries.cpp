@@ -97,12 +97,18 @@ std::vector<std::size_t> in_order_for_marks(const Plant& plant) {
   return devices;
 }
 
-/// The keepers follow from the show alone, so a majority of them includes one of any half that saved a mark.
-bool has_heard_keepers(const Plant& plant, const std::vector<Station>& stations) {
+std::vector<std::size_t> keepers_of(const Plant& plant) {
   std::vector<std::size_t> keepers = in_order_for_marks(plant);
   keepers.resize(std::min(keepers.size(), kMarkKeepers));
-  return 2 * std::ranges::count_if(keepers, [&](std::size_t it) { return stations[it].reconciled(); }) >
-         std::ssize(keepers);
+  return keepers;
+}
+
+/// The keepers follow from the show alone, so a majority of them includes one of any half that saved a mark.
+bool has_heard_keepers(const Plant& plant, const std::vector<Station>& stations) {
+  const std::vector<std::size_t> keepers = keepers_of(plant);
+  return keepers.empty() || 2 * std::ranges::count_if(keepers, [&](std::size_t it) {
+                              return stations[it].reconciled();
+                            }) > std::ssize(keepers);
 }
 
 /// Whether a request that no heard receiver remembers may yet be a late copy, from when its scene had other receivers.
@@ -230,15 +236,42 @@ Reply Term::reject(const Request& request, std::uint64_t digest, const Rejection
   if (rejection.for_ever) return refusal;
 
   Refusing refusing{std::move(refusal), digest, {}, now + kLongestRefusing, now + kBetweenWitnesses};
+  refusing.receipt = receipt_of(refusing.reply, digest);
   bool can_save = false;
   for (const auto& each : intake_.receivers_of(request)) {
     refusing.keepers[each.first] = 0;
-    note(each.first, receipt_of(refusing.reply, digest), now);
+    note(each.first, refusing.receipt, now);
     can_save |= stations_[each.first].can_save(now);
   }
   if (!can_save) add_witnesses(refusing, now);
   refusing_.push_back(std::move(refusing));
   return *reply(key_of(request.id), now);
+}
+
+/// As History::complete(). A version of the show lists the applies that were acknowledged when it was made. One that
+/// was still pending then gets a mark instead, before its word is said.
+bool Term::complete(const Ticket& ticket, Progress progress, LocalTime now) {
+  if (!history_.complete(ticket, std::move(progress))) return false;
+  const Reply& reply = history_.find(ticket.request)->reply;
+  const StoredShow& show = *show_server_.stored();
+  if (reply.outcome != Outcome::acknowledged || std::ranges::count(show.recent, ticket.request) == 0 ||
+      show.recent.back() == ticket.request || std::ranges::count(show.acknowledged, ticket.request) > 0)
+    return true;
+  Refusing marking{reply, 0, {}, now + kLongestRefusing, now + kBetweenWitnesses, mark_of(ticket.request)};
+  for (const std::size_t device : keepers_of(plant_)) {
+    marking.keepers[device] = 0;
+    note(device, marking.receipt, now);
+  }
+  refusing_.push_back(std::move(marking));
+  history_.withhold(ticket.request, true);
+  return true;
+}
+
+/// Of an apply that another has followed, and that the log has lost. Empty until enough devices are heard to tell.
+std::optional<bool> Term::was_apply_acknowledged(RequestKey apply) const {
+  if (std::ranges::count(show_server_.stored()->acknowledged, apply) > 0 || any_has(mark_of(apply), stations_))
+    return true;
+  return has_heard_keepers(plant_, stations_) ? std::optional(false) : std::nullopt;
 }
 
 /// False if there are no more.
@@ -248,7 +281,7 @@ bool Term::add_witnesses(Refusing& refusing, LocalTime now) {
   for (const bool has_outputs : {false, true}) {
     for (std::size_t device = 0; device < stations_.size() && refusing.keepers.size() < enough; ++device) {
       if ((plant_.devices[device].outputs > 0) != has_outputs || !stations_[device].can_save(now)) continue;
-      if (refusing.keepers.emplace(device, 0).second) note(device, receipt_of(refusing.reply, refusing.digest), now);
+      if (refusing.keepers.emplace(device, 0).second) note(device, refusing.receipt, now);
     }
   }
   return refusing.keepers.size() > before;
@@ -258,7 +291,7 @@ bool Term::add_witnesses(Refusing& refusing, LocalTime now) {
 /// store.
 bool Term::must_wait(Refusing& refusing, LocalTime now) {
   if (now >= refusing.until) return false;
-  const RequestKey receipt = receipt_of(refusing.reply, refusing.digest).request;
+  const RequestKey receipt = refusing.receipt.request;
   bool is_saved = false;
   bool is_awaited = false;
   for (auto& [device, version] : refusing.keepers) {
@@ -286,7 +319,11 @@ LocalTime Term::attend_refusals(LocalTime now) {
       ++each;
       continue;
     }
-    refusals_.add(each->reply, each->digest);
+    if (each->reply.outcome == Outcome::refused) {
+      refusals_.add(each->reply, each->digest);
+    } else {
+      history_.withhold(key_of(each->reply.id), false);
+    }
     save_at_ = std::min(save_at_, now);
     each = refusing_.erase(each);
   }

@@ -333,7 +333,7 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
 /// The last apply, if the log has lost it, counts when all that its retry would wait for is so already.
 bool Term::has_acknowledged_apply(RequestKey request, LocalTime now) const {
   const StoredShow& stored = *show_server_.stored();
-  if (std::ranges::count(stored.acknowledged, request) > 0) return true;
+  if (was_apply_acknowledged(request).value_or(false)) return true;
   if (const History::Entry* entry = history_.find(request)) return entry->reply.outcome == Outcome::acknowledged;
   if (stored.recent.empty() || stored.recent.back() != request || !apply_waits_for(now).empty()) return false;
   return std::ranges::all_of(stored.parts, [&](const AppliedPart& part) {
@@ -380,9 +380,13 @@ Reply Term::apply(const Request& request, std::uint64_t digest, LocalTime now) {
   const std::vector<RequestKey> recent = show_server_.stored()->recent;
   if (!recent.empty() && recent.back() == key) return await_apply(request, digest, now);
   if (std::ranges::count(recent, key) > 0) {
+    const std::optional<bool> was_acknowledged = was_apply_acknowledged(key);
+    if (!was_acknowledged)
+      return {
+          request.id, Outcome::unavailable, {}, "it was applied, and the devices that know its outcome are unheard"};
     Reply told{.id = request.id, .receivers = {{std::string(Progress::kTheShow)}}};
     history_.add({std::move(told), show_time(now), request.who, describe(request), digest});
-    if (std::ranges::count(show_server_.stored()->acknowledged, key) > 0) {
+    if (*was_acknowledged) {
       end_apply({key}, Outcome::acknowledged, {}, now);
     } else {
       end_apply({key}, Outcome::superseded, "it was applied once, and a later apply has followed it", now);
@@ -643,7 +647,7 @@ LocalTime Term::attend_apply(LocalTime now) {
 }
 
 void Term::end_apply(Ticket ticket, Outcome outcome, std::string reason, LocalTime now) {
-  history_.complete(ticket, {std::string(Progress::kTheShow), outcome, std::move(reason), show_server_.id().version});
+  complete(ticket, {std::string(Progress::kTheShow), outcome, std::move(reason), show_server_.id().version}, now);
   std::erase_if(applying_, [&](const Ticket& each) { return each.request == ticket.request; });
   save_at_ = std::min(save_at_, now);
 }
