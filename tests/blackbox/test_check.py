@@ -230,6 +230,7 @@ def test_a_bound_that_falls_short_while_a_new_leader_still_slews(tmp_path):
     forged.bend_clock("camera", 24, by_ns=20_000, over_s=1)
     for status in forged.find("camera", "status", 0, 25.2) + forged.find("camera", "status", 25.5):
         status[2] = "unlocked"
+    forged.add("camera", round(25.44 * SECOND), *forged.find("camera", "status", 0, 25.44)[-1][1:])
     during = forged.find("camera", "status", 25.2, 25.5)
     for status in during:
         status[2], status[4] = "holdover", 10_000
