@@ -32,5 +32,6 @@ Every test that is named here plants a violation. Where the outcome is *tightene
 | 119 | The swarm leaves out early asymmetries and removed voters, and may end with clocks slewing | `--unseen-delays` draws the first. A night may still end slewing, but no longer towards a forced time | |
 | 120 | Most tests make every device a voter | Stays, since a fault test's workload may not change. Three nights in five of the swarm have few voters | |
 
-One new rule was too strict at first. In `--armed` 77101102 an edit waited behind a change whose sample lay beyond a cue's, and so
-[no order was right](bug-check-passes-requests-out-of-turn.md). Nothing else that the swarm drew failed for a tightening alone.
+Two new rules were too strict at first. In `--edits` 35 a retry had its receiver's old name and its stream's present one, so each name is now judged by itself.
+In `--armed` 77101102 an edit waited behind a change whose sample lay beyond a cue's, and so
+[no order was right](bug-check-passes-requests-out-of-turn.md).

@@ -1,6 +1,7 @@
 #include "audit/names.hpp"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -45,29 +46,31 @@ std::vector<NameKey> versions_for(const Hearing& hearing, const Request& request
   return versions;
 }
 
-/// Nothing, if `version` lacks one of its names.
-std::optional<Edited> read_by(const ShowVersion& version, Edited edit, const Named& named) {
-  const auto receiver = std::ranges::find_if(version.node_names, [&](auto& it) { return it.second == named.receiver; });
-  if (receiver == version.node_names.end()) return std::nullopt;
-  edit.receiver = receiver->first;
-  if (named.stream == 0) return edit;
-  const auto stream = std::ranges::find_if(version.names, [&](auto& it) { return it.second == named.stream; });
-  if (stream == version.names.end()) return std::nullopt;
-  edit.stream = stream->first;
-  return edit;
-}
-
-std::optional<Edited> meaning_of(const Hearing& hearing, const Request& request, const Edited& edit,
-                                 const Named& named) {
-  std::optional<Edited> meaning;
-  for (const NameKey version : versions_for(hearing, request, edit.receiver)) {
-    const std::optional<Edited> read = read_by(hearing.versions.at(version), edit, named);
-    if (!read) continue;
-    const bool same_stream = hearing.versions.original_of(read->stream) == hearing.versions.original_of(edit.stream);
-    if (read->receiver == edit.receiver && same_stream) return edit;
-    meaning = read;
+/// What `name` means in the latest of `versions` that has it, unless the controller's `reading` is right in any of
+/// them.
+template <class Id>
+std::optional<Id> meaning_of(NameKey name, Id reading, const std::vector<const ShowVersion*>& versions,
+                             std::map<Id, NameKey> ShowVersion::*names) {
+  std::optional<Id> meaning;
+  for (const ShowVersion* version : versions) {
+    for (const auto& [id, its_name] : version->*names) {
+      if (its_name == name && meaning != reading) meaning = id;
+    }
   }
   return meaning;
+}
+
+/// Nothing, if one of its names is in none of the versions. A retry may have each name from a different one.
+std::optional<Edited> meaning_of(const Hearing& hearing, const Request& request, Edited edit, const Named& named) {
+  std::vector<const ShowVersion*> versions;
+  for (const NameKey key : versions_for(hearing, request, edit.receiver)) versions.push_back(&hearing.versions.at(key));
+  const StreamId read = hearing.versions.original_of(edit.stream);
+  const auto receiver = meaning_of(named.receiver, edit.receiver, versions, &ShowVersion::node_names);
+  const auto stream = named.stream == 0 ? read : meaning_of(named.stream, read, versions, &ShowVersion::names);
+  if (!receiver || !stream) return std::nullopt;
+  edit.receiver = *receiver;
+  if (*stream != read) edit.stream = *stream;
+  return edit;
 }
 
 }  // namespace
