@@ -98,6 +98,7 @@ bool History::complete(const Ticket& ticket, Progress progress) {
   Progress& part = reply.receivers[ticket.part];
   if (part.receiver != progress.receiver || part.outcome != Outcome::pending) return false;
 
+  progress.late |= part.late && progress.from;
   part = std::move(progress);
   unsaved_.insert(reply.order);
   if (std::ranges::find(reply.receivers, Outcome::pending, &Progress::outcome) != reply.receivers.end()) return false;

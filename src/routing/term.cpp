@@ -63,6 +63,17 @@ std::vector<ReceiverOutputs> outputs_patched(const Operations& operations, const
   return patched;
 }
 
+/// Whether this is a retry for the earliest safe sample, whose first try has had its sample at some receiver.
+bool has_switched_anywhere(const Operations& operations, const std::vector<Station>& stations) {
+  return std::ranges::any_of(operations, [&](const auto& each) {
+    const Ledger& ledger = stations[each.first].ledger;
+    const RequestKey request = each.second.ticket.request;
+    const auto* recall = std::get_if<RecallScene>(&each.second.deed);
+    return is_imminent(each.second) && ledger.took(request) && !ledger.table().cue(request) &&
+           (!recall || ledger.table().share(recall->name));
+  });
+}
+
 /// Not its author, so that a colleague's retry is still a retry.
 std::uint64_t digest_of_request(Request request) {
   request.who.clear();
@@ -264,12 +275,14 @@ Reply Term::submit(const Request& request, LocalTime now) {
   pencil_.add(operations.begin()->second.ticket, {devices.begin(), devices.end()});
   if (const auto* save = std::get_if<SaveScene>(&request.action)) tell_newcomers(save->name, operations, now);
   mark_scene_request(request, operations, now);
+  const bool others_have_switched = has_switched_anywhere(operations, stations_);
   std::vector<ReceiverOutputs> patched = outputs_patched(operations, stations_);
   for (auto& [device, operation] : operations) {
     operation.ticket.part = static_cast<std::uint32_t>(accepted.receivers.size());
     operation.ticket.parts = static_cast<std::uint32_t>(operations.size()) + plan->is_cut_short;
     operation.ticket.digest = digest;
-    accepted.receivers.push_back({plant_.devices[device].name});
+    const bool is_late = others_have_switched && !stations_[device].ledger.took(key);
+    accepted.receivers.push_back({.receiver = plant_.devices[device].name, .late = is_late});
     enqueue(device, std::move(operation), now);
   }
   if (plan->is_cut_short) {

@@ -169,6 +169,9 @@ tl::expected<Term::Plan, Rejection> Term::check(const Request& request, LocalTim
   // Until all have been heard, a receiver that has not met the request may be one that it was never meant for.
   const auto unheard = std::ranges::find_if(
       stations_, [](const Station& it) { return it.ledger.device().outputs > 0 && !it.reconciled(); });
+  // The name may be one that an unheard receiver had when it took the first try.
+  if (lacks_name && tries.devices.empty() && unheard != stations_.end() && is_store_old(stations_))
+    return tl::unexpected(Rejection{Refusal::none, operations.error().reason + "; " + until_heard(*unheard).reason});
   if (tries.devices.empty() && unheard != stations_.end() && may_be_late_copy(request, plant_, stations_))
     return tl::unexpected(until_heard(*unheard));
   if (tries.devices.empty()) return operations.map([](const Operations& all) { return Plan{all}; });

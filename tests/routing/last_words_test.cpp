@@ -338,6 +338,25 @@ TEST_F(Words, ARetryOfARecallReachesTheRackThatItsFirstTryMissed) {
   EXPECT_EQ(playing(1), Feeds{stereo(0, 1)});
 }
 
+TEST_F(Words, ARetryOfASceneNamesTheRackThatItsFirstTryMissedAsLate) {
+  const Request together = request(Patch{{add(0, 4, 1), add(1, 4, 1)}, true});
+  cut(1);
+  ask(together);
+  lose_the_store(0s);
+  mend(1);
+  EXPECT_EQ(ask(together).reason, "switched late: rack-1");
+}
+
+TEST_F(Words, AnAcknowledgedPatchIsNotRefusedForTheFormerNameOfARackThatIsAway) {
+  const Request patch = request(add(0, 4, 1));
+  ask(patch);
+  ask(add(1, 4, 1));
+  model.plant().devices[0].name = "stack";
+  cut(0);
+  lose_the_store(10s);
+  EXPECT_EQ(ask(patch).outcome, Outcome::unavailable);
+}
+
 TEST_F(Words, AnAcknowledgedPatchStaysSoWhenItsNamesMeanNothingAnyMore) {
   const Request patch = request(add(0, 4, 1));
   ask(patch);
