@@ -8,13 +8,13 @@ An old store also issued a queued patch by old names, and took any apply without
 one of those knew of the last apply.
 
 **Fix.** An apply names its *quorums*, and is acknowledged only when they have saved it: half of the nodes of the version before, and the former holder of
-any name that it gives away. Until then no patch may name what it added or renamed. After a loss of the store, nodes with empty disks do not count towards "most".
+any name that it gives away. Until then no patch may name what it added or renamed, and none is refused. After a loss of the store, nodes with empty disks do not count towards "most".
 Queued patches, unknown names and new keys wait for the same evidence. An apply that only places spares need not wait for most nodes: it gives way to a later
 version, and the spares are carried over.
 
 To wait for every node after a restart would have been simpler, but one dead amplifier would then hold up every apply.
 
-**Test.** `plant.ShowEdits.AnApplyIsNotAcknowledgedUntilHalfOfTheNodesHaveSavedIt` and the five after it, and
+**Test.** `plant.ShowEdits.AnApplyIsNotAcknowledgedUntilHalfOfTheNodesHaveSavedIt` and the six after it, and
 `routing.OldKeys.AnOldStoreGivesNoKeysUntilItHasHeardSoManyNodesThatOneWouldKnowOfARemoval`.
 
 **Cost.** With more than half of the nodes away an apply stays `pending`, and a controller that starts then hands out no keys and refuses no unknown name.

@@ -264,6 +264,9 @@ Reply Term::submit(const Request& request, LocalTime now) {
     return {request.id, Outcome::unavailable, {}, std::move(wait)};
 
   auto plan = check(request, now);
+  // A store that had lost such an apply might grant a late copy of what was refused because of it.
+  if (!plan && !applying_.empty() && !show_server_.has_quorum())
+    return {request.id, Outcome::unavailable, {}, plan.error().reason + ", but an apply is pending"};
   if (!plan) return reject(request, digest, plan.error(), now);
   Operations& operations = plan->operations;
   if (operations.empty()) return answer_without_receivers(request, digest, plan->is_cut_short, now);

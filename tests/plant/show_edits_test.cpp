@@ -770,6 +770,17 @@ TEST_F(ShowEdits, ARouteFromAStreamThatMostNodesMissedIsAcknowledgedOnlyWhenItCa
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"own"});
 }
 
+TEST_F(ShowEdits, APatchIsNotRefusedOnTheWordOfAnApplyThatMostNodesLack) {
+  write("more.toml",
+        {{"stream = [", R"(stream = [{ name = "own", from = "wedge" }, )"}, {"outputs = 4", "outputs = 2"}});
+  const Rehearsal run =
+      play(R"({ at = "1s", for = "8s", do = "cut", node = ["gm", "desk", "amp"], traffic = "control" },
+    { at = "5s", do = "apply-show", file = "more.toml" },
+    { at = "5.5s", do = "swap-route", node = "wedge", output = 1, stream = "mix" })");
+  EXPECT_EQ(outcomes(run).size(), 2);
+  EXPECT_THAT(told_at(run), testing::Each(testing::Gt(9s))) << "a store that lost the apply could grant a late copy";
+}
+
 TEST_F(ShowEdits, AnOldStoreHoldsAQueuedPatchUntilItKnowsThatItsNamesAreCurrent) {
   write("swapped.toml", kSwappedNames);
   const Rehearsal run = play(R"({ at = "1.5s", for = "7s", do = "cut", node = "wedge", traffic = "control" },
