@@ -378,7 +378,13 @@ Intake::Checked<void> Intake::vet(Operations& operations, std::optional<ShowTime
     if (retried || (!operation.admitted && operations.size() == 1)) continue;
     if (!operation.admitted && needs_a_route(operation) && (is_old || !ledger.is_in_service()))
       return reject(Refusal::none, "{} has not been heard, and may no longer have that route", ledger.device().name);
-    const Result<Change> change = resolve(operation, ledger.outlook(time), ledger.device(), plant_);
+    Table outlook = ledger.outlook(time);
+    Result<Change> change = resolve(operation, outlook, ledger.device(), plant_);
+    if (const Ticket& ticket = operation.ticket; change && ticket.at && !ticket.scheduled) {
+      // An armed change may switch before its sample.
+      outlook.feeds = outlook.feeds_at(*ticket.at);
+      if (const auto then = resolve(operation, outlook, ledger.device(), plant_); !then) change = then;
+    }
     if (!change) return reject(Refusal::invalid, "{}", change.error().message);
     for (const Feed& feed : change->added) streams[device].insert(feed.stream);
   }

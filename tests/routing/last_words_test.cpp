@@ -130,6 +130,12 @@ TEST_F(Words, NoRackCarriesOutASwapThatWasCheckedAgainstATableThatTheStoreHasLos
   }
 }
 
+TEST_F(Words, NoRackSwitchesForASwapWhoseRouteAnArmedChangeIsAboutToRemove) {
+  ask(timed(600ms, {remove(1, 0)}));
+  EXPECT_EQ(ask(Patch{{swap(0, 0, 3), swap(1, 0, 3)}, true}).outcome, Outcome::refused);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
+}
+
 TEST_F(Words, APatchThatOneRackHasCarriedOutIsNotRefused) {
   cut(1);
   const Request both = request(Patch{{swap(0, 0, 3), swap(1, 0, 3)}});
