@@ -12,4 +12,4 @@
 
 **Checked.** An independent reader made the box's absence shorter than 4 s, and both halves locked for good. Now no clock takes a copy that is over 2 s old, only a grandmaster keeps one for longer, and each keeps on its disk how many voters answered the latest declaration. Test: `ADeclaration.ThatABoxKeptThroughAShortCutGivesNoQuorumOnceTheVotersHaveBeenBack`. The links' disk has two more fields.
 
-**Open** The same night within 2 s, if the grandmaster also loses its disk. Nothing on that side then knows that the voters were back, and the night looks like a quick restart. Never handing a declaration to a restarted grandmaster would mend it, and cost the lock at every such restart.
+The same night within 2 s, with a lost disk, is [mended too](bug-declaration-handed-to-a-restarted-part.md).

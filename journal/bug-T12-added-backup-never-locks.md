@@ -11,4 +11,4 @@ heard of the order does not, so a later split cannot give two locked halves.
 **Test.** `AnAddedBackup.GivesALockOnceTheOnlyVoterIsDeclaredOffAndKeepsItWhenThatReturns` and
 `ThatOnlyHeardOfTheOrderGivesNoLockOnItsSideOfASplit`.
 
-**Cost.** None. An added grandmaster still does not vote, so the lock waits for the crew's order.
+**Cost.** None. Unless the apply [asks for its vote](bug-added-voters-ignored.md), an added grandmaster does not vote, so the lock waits for the crew's order.

@@ -17,4 +17,4 @@
 
 Seed 85000168 of `swarm --harsh --edits` is the cost above, and no new bug. It replaces four voters of seven behind transparent switches, and one `declare-off` locks it again. There a spare cannot tell a dead box from one beyond a cut. With `--stores`, seeds 86100031 and 86100098 break `status` in the same way. A spare could safely vote once every grandmaster knows its number, but nothing tells it that yet.
 
-**Open** A copy of a voter has the same name and key, and an empty disk. To it, and to every node on its side, the night is the same as one in which the voter restarted with an empty disk and the other side lost its power. That night must lock. The same goes for new hardware that starts from a file, and for a replaced box under a grandmaster that has forgotten the spare: their side sees what it would see at a first start. Only a crew's order at each start on an empty disk would rule these out.
+Copies, forgetful grandmasters and the wait behind transparent switches are [mended too](bug-two-boxes-cast-one-vote.md).

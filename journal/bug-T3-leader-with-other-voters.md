@@ -10,8 +10,6 @@
 
 **Cost** A box that starts from a file with other voters is unlocked until a controller gives it the show.
 
-**Open** An island in which the grandmaster and the devices all start from the other file, with empty disks and no controller, knows of no other voters, and locks.
-
-No node there can tell this from the first start of that file's show, which must lock.
+An island that has only the other file has [a page of its own](bug-island-with-only-a-file.md).
 
 **Checked.** An independent reader ran the test's night on the old code, where both halves lock. It held in the split, but broke when the split healed: the leader that was a quorum by itself won if its clock was ahead, and the plant began to slew by 60 s. Between two backed leaders with different lists, the larger quorum now wins. Test: `ALeader.ThatIsAQuorumByItselfUnderAnotherFileDoesNotMoveThePlantToItsTime`.

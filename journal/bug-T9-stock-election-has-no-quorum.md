@@ -10,6 +10,6 @@
 
 **Cost** A part with no quorum no longer locks without `declare-off`. With a device off, the first lock comes 2 s later.
 
-**Open** Behind other makers' boundary clocks, or under their grandmasters, two islands can still both say locked. Those clocks drop our TLVs, and no node can tell a dead leader from a cut trunk without a count. Ballots would have to travel outside PTP, as multicast that the switches forward. That is not built.
+Islands behind other makers' boundary clocks are [mended too](bug-islands-behind-stock-switches.md).
 
-**Checked.** An independent reader cut the trunk both ways, one way and for all but Announces, and made it flap, behind both kinds of switch and with every device voting. Two islands never both locked. Under a flapping trunk the lead follows the flap, and devices are locked for about 80% of the night. The open case is `BehindStockSwitches.DISABLED_OnlyOneOfTwoIslandsSaysLocked`; no mend was tried for it.
+**Checked.** An independent reader cut the trunk both ways, one way and for all but Announces, and made it flap, behind both kinds of switch and with every device voting. Two islands never both locked. Under a flapping trunk the lead follows the flap, and devices are locked for about 80% of the night.

@@ -134,7 +134,7 @@ wire::Ipv4 Device::source_of(const media::Stream& stream, Leg leg) const {
 }
 
 void Device::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
-  if (Timekeeper::wants(datagram)) {
+  if (HostTimekeeper::wants(datagram)) {
     at_ease_ = false;
     return timekeeper_.on_datagram(port_of(leg), datagram, arrived);
   }

@@ -23,7 +23,7 @@ class Grandmaster : public platform::Host {
   Timekeeper& timekeeper() { return timekeeper_; }
 
   void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override {
-    if (Timekeeper::wants(datagram)) timekeeper_.on_datagram(port_of(leg), datagram, arrived);
+    if (HostTimekeeper::wants(datagram)) timekeeper_.on_datagram(port_of(leg), datagram, arrived);
     if (RouteOutlet::wants(datagram)) herald_.on_datagram(datagram, &timekeeper_);
   }
   void on_departure(Leg leg, platform::StampTag tag, LocalTime departed) override {

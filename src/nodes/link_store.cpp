@@ -46,7 +46,9 @@ LocalTime LinkStore::serve(timing::PtpClock& clock, LocalTime now) {
   clock.list_round_trips(present_);
   const bool moved = saved_.venue != present_.venue && !present_.links.empty();
   const bool seated = saved_.completed_replacement != present_.completed_replacement ||
-                      saved_.declaration != present_.declaration || saved_.declared_on != present_.declared_on;
+                      saved_.declaration != present_.declaration || saved_.declared_on != present_.declared_on ||
+                      saved_.seats != present_.seats || saved_.is_list_confirmed != present_.is_list_confirmed ||
+                      saved_.voter_list != present_.voter_list;
   if (!moved && !seated && std::ranges::equal(saved_.links, present_.links, is_saved)) return LocalTime::never();
   saved_ = present_;
   state_ = State::writing;
@@ -64,6 +66,7 @@ void LinkStore::take(const platform::DiskEvent& event, timing::PtpClock& clock, 
     saved_.links.clear();
     saved_.completed_replacement = 0;
     saved_.declaration = 0;
+    saved_.seats.clear();
     patient_until_ = now;
     due_ = now + kAfterFailure;
     if (state_ == State::opening) return;

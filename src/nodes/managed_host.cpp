@@ -14,6 +14,7 @@ platform::Platform with_disk(const platform::Platform& platform, platform::Disk&
   platform::Platform copy{platform.clock, platform.converters, platform.reporter,
                           disk,           platform.keys,       platform.entropy};
   copy.panel = platform.panel;
+  copy.serial = platform.serial;
   return copy;
 }
 
@@ -119,6 +120,7 @@ DeviceConfig ManagedHost::device_config(const routing::NodeSettings& settings) c
 void ManagedHost::follow(routing::NodeSettings settings) {
   network_.set_marks(settings.dscp.value_or(wire::kDefaultMarks));
   if (settings.retired) return stop();
+  settings.timing.is_from_file = settings.has_controller && settings.show.version == 0;
   if (!running_ || running_->show != settings.show || running_->uid != settings.uid) {
     if (on_settings_) on_settings_(settings);
   }

@@ -29,10 +29,12 @@ Timekeeper::Timekeeper(const timing::Settings& settings, const platform::Platfor
       keys_(platform.keys),
       ports_(ports),
       entropy_(platform.entropy),
+      serial_(platform.serial),
       carrier_(settings.ports.size()),
       protocol_(settings, clock_.now(), clock_.calendar(), platform.entropy, *this),
       link_store_(platform.link_disk, clock_.now()),
       reference_due_(settings.has_reference ? clock_.now() : LocalTime::never()) {
+  protocol_.set_serial(serial_);
   take_keys();
 }
 
@@ -55,6 +57,7 @@ void Timekeeper::restart(const timing::Settings& settings) {
   timing::Transmitter& transmitter = *this;
   std::destroy_at(&protocol_);
   std::construct_at(&protocol_, settings, clock_.now(), clock_.calendar(), entropy_, transmitter);
+  protocol_.set_serial(serial_);
   protocol_.recall_round_trips(round_trips);
   take_keys();
   inherit(former);
@@ -169,6 +172,9 @@ HostTimekeeper::HostTimekeeper(const timing::Settings& settings, const platform:
     network_.listen(udp_port);
     for (const Leg leg : kLegs) network_.join(leg, {wire::ptp::kGroup, udp_port}, {});
   }
+  if (settings.profile.election != timing::ElectionKind::stock) return;
+  network_.listen(wire::ptp::kVoteGroup.port);
+  for (const Leg leg : kLegs) network_.join(leg, wire::ptp::kVoteGroup, {});
 }
 
 void HostTimekeeper::send_timing(PortId port, const wire::Datagram& datagram, platform::StampTag tag) {

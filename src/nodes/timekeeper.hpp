@@ -80,6 +80,7 @@ class Timekeeper : private timing::Transmitter {
   std::uint32_t keys_taken_ = 0;
   TimingPorts& ports_;
   std::uint64_t entropy_;
+  std::uint64_t serial_;
   std::vector<bool> carrier_;
   timing::PtpClock protocol_;
   timing::SampleClock samples_;
@@ -94,6 +95,10 @@ class Timekeeper : private timing::Transmitter {
 class HostTimekeeper : private TimingPorts, public Timekeeper {
  public:
   HostTimekeeper(const timing::Settings& settings, const platform::Platform& platform, platform::Network& network);
+
+  static constexpr bool wants(const wire::Datagram& datagram) {
+    return Timekeeper::wants(datagram) || datagram.destination.port == wire::ptp::kVoteGroup.port;
+  }
 
  private:
   void send_timing(PortId port, const wire::Datagram& datagram, platform::StampTag tag) override;

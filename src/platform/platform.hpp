@@ -21,6 +21,7 @@ struct Platform {
   std::uint64_t entropy;  ///< different at each power-up
   Panel* panel = nullptr;
   Disk* link_disk = nullptr;  ///< for the clock's round trips, apart so that their writes never hold up a route's
+  std::uint64_t serial = 0;   ///< of the hardware. It outlasts the disk, and a copy of the box has another
 };
 
 }  // namespace corvane::platform

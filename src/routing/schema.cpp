@@ -47,7 +47,9 @@ CORVANE_FIELDS(timing::ReferenceStatus, state, ahead);
 CORVANE_FIELDS(timing::RoundTrip, acceptances, shortest_ns);
 CORVANE_FIELDS(timing::Conviction, error_ns, reach_ns);
 CORVANE_FIELDS(timing::RememberedLink, port, neighbour, round_trip, conviction);
-CORVANE_FIELDS(timing::LinkMemory, venue, links, completed_replacement, declaration, declared_on);
+CORVANE_FIELDS(timing::Seat, generation, holder, settled, away, request, defended, known_to);
+CORVANE_FIELDS(timing::LinkMemory, venue, links, completed_replacement, declaration, declared_on, voter_list,
+               is_list_confirmed, seats);
 
 // ---- Keys
 
@@ -61,7 +63,8 @@ CORVANE_FIELDS(timing::Cabling, to, round_trip, further_calibration, allowance);
 CORVANE_FIELDS(timing::PortSettings, calibration, switches_between, unaware_between, cabling, tie, far_clock, far_port);
 CORVANE_FIELDS(timing::Pledgers, own, count, list);
 CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, has_reference, ports, voter, voters, voter_list,
-               replacement, replaced_seats, has_devices, pledgers, stamp_noise, profile);
+               replacement, replaced_seats, grandmaster, grandmasters, is_from_file, has_devices, pledgers, stamp_noise,
+               profile);
 CORVANE_FIELDS(ShowId, uid, version, digest);
 CORVANE_FIELDS(AppliedPart, receiver, operation);
 CORVANE_FIELDS(Quorum, nodes, needed);

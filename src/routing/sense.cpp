@@ -138,8 +138,8 @@ bool makes_sense(const NodeSettings& settings) {
   const std::int8_t log_announce = timing.profile.log_announce();
   if (log_announce < timing::kLogInterval || log_announce > timing::kLongestLogAnnounceInterval) return false;
   return timing.ports.size() == kLegs.size() && timing.voters <= timing::kMostVoters &&
-         (!timing.voter || *timing.voter < timing.voters) && settings.latency >= 0s && settings.latency <= 1min &&
-         settings.latency_change.before >= 0s && settings.latency_change.before <= 1min &&
+         (!timing.voter || *timing.voter < timing::room_for_seats(timing.voters)) && settings.latency >= 0s &&
+         settings.latency <= 1min && settings.latency_change.before >= 0s && settings.latency_change.before <= 1min &&
          std::ranges::all_of(settings.inputs, is_own);
 }
 

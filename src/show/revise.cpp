@@ -92,6 +92,7 @@ void revise_nodes(const Show& file, const Positions& positions, std::vector<Node
       if (next.box != old.box && !old.box.empty()) next.earlier_names.push_back(old.box);
       next.ports = old.ports;
       next.voter = old.voter;
+      next.is_added_voter = old.is_added_voter;
       next.seat = old.seat;
       next.replacement = old.replacement;
       old = std::move(next);
@@ -222,16 +223,36 @@ bool lists_a_rule(const Show& file, const Positions& positions, std::size_t know
   });
 }
 
-/// A show keeps its voters for life. A file that is silent about them leaves them as they are.
-Result<> check_votes(const Show& current, const Show& file, const Positions& positions) {
-  const bool has_new_rule = file.voters_in_file && file.voters_in_file != current.voters_in_file;
+/// An edit that adds a grandmaster, and writes `voter = true` on a node that has no vote, seats all the file's voters.
+Result<> add_voters(const Show& current, const Show& file, const Positions& positions, Show& next) {
   bool adds_grandmaster = false;
-  for (std::size_t each = 0; each < file.nodes.size(); ++each)
+  const Node* asking = nullptr;
+  for (std::size_t each = 0; each < file.nodes.size(); ++each) {
     adds_grandmaster |= positions[each] >= current.nodes.size() && file.nodes[each].role == Role::grandmaster;
+    if (file.nodes[each].voter_in_file == true && !next.nodes[positions[each]].voter) asking = &file.nodes[each];
+  }
+  if (!adds_grandmaster || !asking || lists_a_rule(file, positions, current.nodes.size())) return {};
+  auto seats = static_cast<std::uint16_t>(std::ranges::count_if(current.nodes, &Node::voter));
+  const auto first_seats = seats - std::ranges::count_if(current.nodes, &Node::is_added_voter);
+  for (std::size_t each = 0; each < file.nodes.size(); ++each) {
+    Node& node = next.nodes[positions[each]];
+    if (!file.nodes[each].voter || node.voter) continue;
+    if (seats >= timing::room_for_seats(static_cast<std::uint16_t>(first_seats)))
+      return fail("\"{}\" cannot gain a vote, as this show has no room for more voters; leave its `voter` out",
+                  asking->name);
+    node.voter = node.is_added_voter = true;
+    node.seat = seats++;
+  }
+  return {};
+}
+
+/// A show keeps its voters for life. A file that is silent about them leaves them as they are.
+Result<> check_votes(const Show& current, const Show& file, const Positions& positions, const Show& next) {
+  const bool has_new_rule = file.voters_in_file && file.voters_in_file != current.voters_in_file;
   for (std::size_t each = 0; each < file.nodes.size(); ++each) {
     const Node& node = file.nodes[each];
     const Node* old = positions[each] < current.nodes.size() ? &current.nodes[positions[each]] : nullptr;
-    const bool votes = old && old->voter;
+    const bool votes = next.nodes[positions[each]].voter;
     if (node.voter == votes) continue;
     if (!node.voter_in_file) {
       if (!has_new_rule || !votes) continue;
@@ -239,8 +260,6 @@ Result<> check_votes(const Show& current, const Show& file, const Positions& pos
                   node.name);
     }
     if (old && old->voter_in_file == node.voter_in_file) continue;
-    // A backup is worth more than the votes that the file would give it and its witness.
-    if (adds_grandmaster && !votes) continue;
     if (lists_a_rule(file, positions, current.nodes.size())) return {};
     return fail("\"{}\" cannot {} a vote, as a show keeps its voters for life; leave its `voter` out", node.name,
                 votes ? "lose" : "gain");
@@ -301,9 +320,9 @@ Result<> check_lasting_keys(const Show& current, const Show& file, const Positio
     return fail("`start` cannot change in a show that has begun; put back the one that `corvane route export` gives");
   if (file.uid != current.uid && is_written(file.uid, file.name, file.was, 0))
     return fail("the `id` of a show cannot change; write id = {:#010x}", current.uid);
-  return check_votes(current, file, nodes)
-      .and_then([&] { return check_ids(current.nodes, file.nodes, nodes, file.uid); })
-      .and_then([&] { return check_ids(current.streams, file.streams, streams, file.uid); });
+  return check_ids(current.nodes, file.nodes, nodes, file.uid).and_then([&] {
+    return check_ids(current.streams, file.streams, streams, file.uid);
+  });
 }
 
 }  // namespace
@@ -345,6 +364,8 @@ Result<Show> revise(const Show& current, const Show& file) {
   if (const Result<> apart = check_boxes(next); !apart) return tl::unexpected(apart.error());
   move_routes(nodes, streams, next);
   return check_lasting_keys(current, file, nodes, streams)
+      .and_then([&] { return add_voters(current, file, nodes, next); })
+      .and_then([&] { return check_votes(current, file, nodes, next); })
       .and_then([&] { return check_groups(file, streams, next); })
       .map([&] { return std::move(next); });
 }

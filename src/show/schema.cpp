@@ -7,8 +7,9 @@ namespace corvane::routing {
 
 CORVANE_FIELDS(show::Oscillator, error_ppm, wander_ppb);
 CORVANE_FIELDS(show::Node, name, role, kind, network, zone, ports, oscillator, priority1, priority2, reference, outputs,
-               delay_samples, mute_when_unlocked, voter_in_file, voter, seat, ptp, timing_priority, refuse_clock, uid,
-               was, earlier_names, box, removed, first_display, displays, addresses, undescribed, replacement);
+               delay_samples, mute_when_unlocked, voter_in_file, voter, is_added_voter, seat, ptp, timing_priority,
+               refuse_clock, uid, was, earlier_names, box, removed, first_display, displays, addresses, undescribed,
+               replacement);
 CORVANE_FIELDS(show::LinkEnd, node, port);
 CORVANE_FIELDS(show::Link, name, network, upper, lower, length_m, bits_per_second, buffer_bytes, asymmetry, calibration,
                tunnelled, removed);

@@ -49,7 +49,8 @@ struct Node {
   bool mute_when_unlocked = false;
   std::optional<bool> voter_in_file;  ///< overrules choose_voters()
   bool voter = false;
-  std::uint16_t seat = 0;  ///< of a voter: its place in a ballot, which it keeps for life
+  bool is_added_voter = false;  ///< it gained its vote by an edit of the show
+  std::uint16_t seat = 0;       ///< of a voter: its place in a ballot, which it keeps for life
   timing::SwitchKind ptp = timing::SwitchKind::boundary;
   bool timing_priority = true;  ///< of a switch. Without it, PTP waits in the lowest class
   bool undescribed = false;     ///< of a switch: it stands for a whole network of which the file says nothing

@@ -75,6 +75,9 @@ class Election {
   /// True while estimate() is from a stock clock that leads by default. Each network may have one, with its own time.
   bool led_by_default() const { return last_reign_.is_led_by_default(); }
 
+  /// True while estimate() has come by way of a stock clock, which says nothing of any quorum.
+  bool led_by_stock_clock() const { return last_reign_.is_stock(); }
+
   /// Whether estimate() is a time to set the clock by. It is not while a better one may be about to replace it.
   bool may_set_clock(LocalTime now) const;
 

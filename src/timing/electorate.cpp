@@ -21,8 +21,12 @@ constexpr std::uint32_t kLargestStep = 1 << 20;
 
 }  // namespace
 
-Electorate::Electorate(const Settings& settings, Random random)
-    : settings_(settings), random_(random), declaration_{.on = VoterSet(settings.voters)} {}
+Electorate::Electorate(const Settings& settings, LocalTime boot, Random random)
+    : settings_(settings),
+      boot_(boot),
+      random_(random),
+      seats_(settings),
+      declaration_{.on = VoterSet(settings.voters)} {}
 
 void Electorate::reset() {
   declaration_ = {.on = VoterSet(settings_.voters)};
@@ -30,9 +34,16 @@ void Electorate::reset() {
   in_force_.reset();
 }
 
-std::uint16_t Electorate::size() const {
-  if (!in_force_) return settings_.voters;
-  return std::max(in_force_->size(), std::min(known_on_, settings_.voters));
+std::uint16_t Electorate::declared_on() const {
+  return std::max(in_force_->size(), std::min(known_on_, seats_.count()));
+}
+
+bool Electorate::is_quorum(const VoterSet& votes) const {
+  return in_force_ ? 2 * votes.size_before(pledges_at(settings_.voters)) > declared_on() : seats_.is_quorum(votes);
+}
+
+bool Electorate::is_own_seat_declared_off() const {
+  return in_force_ && !grew_at_ && settings_.voter && !declaration_.on.contains(*settings_.voter);
 }
 
 /// A clock that led for want of a grandmaster would renew its copy with the vote of one that has just restarted.
@@ -57,7 +68,7 @@ void Electorate::open(std::uint32_t serial, LocalTime renewed_at, LocalTime now)
 }
 
 void Electorate::add_own_seat() {
-  if (declaration_.serial == 0 || !settings_.voter || !may_vote()) return;
+  if (declaration_.serial == 0 || !settings_.voter || !seats_.may_vote()) return;
   declaration_.on.insert(*settings_.voter);
   if (in_force_) in_force_->insert(*settings_.voter);
 }
@@ -65,7 +76,11 @@ void Electorate::add_own_seat() {
 void Electorate::hear(const DeclarationView& heard, bool is_live, LocalTime now) {
   const Duration oldest = kOldestToTake + 2 * settings_.profile.grace;
   const Duration age = std::chrono::milliseconds(heard.age_ms);
-  if (heard.serial > declaration_.serial && is_live && age < oldest) open(heard.serial, now - age, now);
+  // This clock may have seen voters come back in an earlier life, while that neighbour was out of touch. Only its disk
+  // can say that it did not, and that is worth the risk of an old disk only to a grandmaster or a voter.
+  const bool is_current =
+      now - age >= boot_ || ((settings_.role == ClockRole::candidate || settings_.voter) && heard.serial == known_);
+  if (heard.serial > declaration_.serial && is_live && age < oldest && is_current) open(heard.serial, now - age, now);
   if (heard.serial == 0 || heard.serial != declaration_.serial) return;
   const std::uint16_t before = declaration_.on.size();
   declaration_.on.merge(heard.first, heard.bits);
@@ -79,6 +94,7 @@ void Electorate::renew(LocalTime confirmed_at) {
 
 void Electorate::update(LocalTime now) {
   if (declaration_.serial == 0) return;
+  add_own_seat();
   if (std::exchange(known_, declaration_.serial) != declaration_.serial) known_on_ = 0;
   known_on_ = std::max(known_on_, declaration_.on.size());
   if (now - declaration_.renewed_at >= lifetime()) {
@@ -88,22 +104,16 @@ void Electorate::update(LocalTime now) {
   if (grew_at_ && now - *grew_at_ < kRollCall + 2 * settings_.profile.grace) return;
   if (grew_at_) in_force_ = declaration_.on;
   grew_at_.reset();
-  if (settings_.voter && !may_vote() && !declaration_.on.contains(*settings_.voter)) complete_replacement();
-}
-
-void Electorate::complete_replacement() {
-  completed_replacement_ = settings_.replacement;
-  add_own_seat();
 }
 
 void Electorate::list(LinkMemory& into) const {
-  into.completed_replacement = completed_replacement_;
+  seats_.list(into);
   into.declaration = known_;
   into.declared_on = known_on_;
 }
 
 void Electorate::recall(const LinkMemory& stored) {
-  if (completed_replacement_ == 0) completed_replacement_ = stored.completed_replacement;
+  seats_.recall(stored);
   if (known_ == 0) known_ = stored.declaration;
   if (known_ == stored.declaration) known_on_ = std::max(known_on_, stored.declared_on);
   add_own_seat();

@@ -8,8 +8,7 @@
 #include <optional>
 
 #include "base/random.hpp"
-#include "timing/round_trip.hpp"
-#include "timing/votes.hpp"
+#include "timing/seats.hpp"
 
 namespace corvane::timing {
 
@@ -29,7 +28,7 @@ struct DeclarationView {
 
 class Electorate {
  public:
-  Electorate(const Settings& settings, Random random);
+  Electorate(const Settings& settings, LocalTime boot, Random random);
 
   /// Forgets any declaration, after a change of the settings' voters.
   void reset();
@@ -46,32 +45,38 @@ class Electorate {
   /// Puts a declaration in force once it has stopped growing, and drops one that has lapsed.
   void update(LocalTime now);
 
-  std::uint16_t size() const;
+  bool is_quorum(const VoterSet& votes) const;
+  bool is_in_force() const { return in_force_.has_value(); }
+
+  /// True if a declaration is in force that no box has answered for this clock's seat.
+  bool is_own_seat_declared_off() const;
 
   /// True if the order was given to this clock, and no voter has answered it. Only one clock can have that word from
   /// the crew, so it stands for the quorum until a voter returns.
-  bool stands_alone() const { return in_force_ && size() == 0 && ordered_ == declaration_.serial; }
+  bool stands_alone() const { return in_force_ && declared_on() == 0 && was_ordered_here(); }
+
+  bool was_ordered_here() const { return ordered_ != 0 && ordered_ == declaration_.serial; }
 
   const Declaration& declaration() const { return declaration_; }
 
-  /// False for a spare while the box that it replaced may still be voting.
-  bool may_vote() const { return settings_.replacement == 0 || settings_.replacement == completed_replacement_; }
+  Seats& seats() { return seats_; }
+  const Seats& seats() const { return seats_; }
 
-  /// That box has been declared off, or this one has both its cables.
-  void complete_replacement();
-
-  /// For the disk, and from it: the last Settings::replacement that was completed, and how far the latest declaration
-  /// grew. A neighbour that was out of touch may offer a smaller copy of that after a restart.
+  /// For the disk, and from it: the seats, and how far the latest declaration grew. A neighbour that was out of touch
+  /// may offer a smaller copy of that after a restart.
   void list(LinkMemory& into) const;
   void recall(const LinkMemory& stored);
 
  private:
   void open(std::uint32_t serial, LocalTime renewed_at, LocalTime now);
   void add_own_seat();
+  std::uint16_t declared_on() const;
   Duration lifetime() const;
 
   const Settings& settings_;
+  LocalTime boot_;
   Random random_;
+  Seats seats_;
   Declaration declaration_;
   std::optional<LocalTime> grew_at_;  ///< while the declaration is not yet in force
   std::optional<VoterSet> in_force_;
@@ -79,7 +84,6 @@ class Electorate {
   std::uint32_t lapsed_ = 0;    ///< the serial of the last declaration that lapsed here
   std::uint32_t known_ = 0;     ///< the serial of the latest declaration, perhaps from before a restart
   std::uint16_t known_on_ = 0;  ///< the most voters that were seen to have answered that one
-  std::uint64_t completed_replacement_ = 0;
 };
 
 }  // namespace corvane::timing

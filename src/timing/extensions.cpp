@@ -18,7 +18,9 @@ enum class Tag : std::uint64_t {
   answer,
   stamps,
   serving,
-  course
+  course,
+  seats,
+  vote
 };
 constexpr std::size_t kTagSize = 6;
 
@@ -58,6 +60,23 @@ void claim_fields(auto& field, auto& claim) {
 void course_fields(auto& field, auto& course) {
   auto& [rank, serial, time, error] = course;
   field(rank.grade, rank.clock, serial, time.anchor, time.reading, time.rate, error);
+}
+
+void seat_fields(auto& field, auto& seat, bool is_open) {
+  flag_fields(field, seat.settled, seat.away, seat.defended, is_open);
+  field(seat.generation, seat.holder);
+  if (is_open) field(seat.request, seat.known_to);
+}
+
+void read_seats(ByteReader& in, SeatTable& table) {
+  std::uint8_t count = 0;
+  in(table.voter_list, table.confirmed, count);
+  for (Seat& seat : std::span(table.seats).first(std::min<std::size_t>(count, kMostHeldSeats)))
+    seat_fields(in, seat, false);
+}
+
+void vote_fields(auto& field, auto& vote) {
+  field(vote.voter_list, vote.leader, vote.cast_at, vote.seat, vote.stands_alone);
 }
 
 void echo_fields(auto& field, auto& echo) {
@@ -100,6 +119,12 @@ bool parse_ours(Tag tag, ByteReader& in, Extensions& into) {
     case Tag::course:
       course_fields(in, into.course.emplace());
       return is_sane(*into.course);
+    case Tag::seats:
+      read_seats(in, into.seats.emplace());
+      return true;
+    case Tag::vote:
+      vote_fields(in, into.vote.emplace());
+      return in_range(ShowTime{into.vote->cast_at.ns / 2});
     case Tag::echo: {
       echo_fields(in, into.echo.emplace());
       const Exchange& exchange = into.echo->exchange;
@@ -206,6 +231,19 @@ void write(ByteWriter& out, const Declaration& declaration, LocalTime now) {
 
 void write(ByteWriter& out, const wire::ptp::TimeProperties& serving) {
   write_ours(out, Tag::serving, [&] { out(serving.flags, serving.utc_offset, serving.source); });
+}
+
+void write(ByteWriter& out, const SeatTable& table) {
+  std::span<const Seat> seats = table.seats;
+  while (!seats.empty() && seats.back() == Seat{}) seats = seats.first(seats.size() - 1);
+  write_ours(out, Tag::seats, [&] {
+    out(table.voter_list, table.confirmed, static_cast<std::uint8_t>(seats.size()));
+    for (const Seat& seat : seats) seat_fields(out, seat, seat.is_open());
+  });
+}
+
+void write(ByteWriter& out, const StockVote& vote) {
+  write_ours(out, Tag::vote, [&] { vote_fields(out, vote); });
 }
 
 void write(ByteWriter& out, const PathTrace& path) {

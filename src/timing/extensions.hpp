@@ -45,6 +45,17 @@ struct BallotView {
   Bytes bits;
 };
 
+/// A vote that travels outside PTP: see StockPoll.
+struct StockVote {
+  static constexpr std::uint16_t kNoSeat = 0xffff;
+
+  std::uint32_t voter_list = 0;
+  ClockIdentity leader = 0;
+  ShowTime cast_at;
+  std::uint16_t seat = kNoSeat;  ///< if its sender is a voter, and free to vote for that leader
+  bool stands_alone = false;
+};
+
 /// What one message carried. A stock clock's has none of it, but for a path trace.
 struct Extensions {
   std::optional<Reading> reading;
@@ -55,11 +66,16 @@ struct Extensions {
   StampQuality stamps;  ///< the sender's, in an Announce or a Signaling
   std::optional<BallotView> ballot;
   std::optional<DeclarationView> declaration;
+  std::optional<SeatTable> seats;
+  std::optional<StockVote> vote;
   Bytes path_trace;
 
   /// In a Signaling that a master port sends in place of an Announce, which has these in its own fields.
   std::optional<wire::ptp::TimeProperties> serving;
 };
+
+/// The most that a SeatTable adds to a message.
+inline constexpr std::size_t kLongestSeatTable = 16 + 17 * kMostHeldSeats;
 
 /// False when one of ours is cut short or holds numbers that no clock would send.
 bool parse_extensions(Bytes tlvs, Extensions& into);
@@ -72,6 +88,8 @@ void write(ByteWriter& out, const Answer& answer);
 void write(ByteWriter& out, const StampQuality& stamps);
 void write(ByteWriter& out, const Ballot& ballot);
 void write(ByteWriter& out, const Declaration& declaration, LocalTime now);
+void write(ByteWriter& out, const SeatTable& table);
+void write(ByteWriter& out, const StockVote& vote);
 void write(ByteWriter& out, const PathTrace& path);
 void write(ByteWriter& out, const wire::ptp::TimeProperties& serving);
 

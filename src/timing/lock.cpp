@@ -106,9 +106,12 @@ Lock judge_lock(const Election& election, const std::optional<Timeline>& clock, 
   status.state = standing.cut_off ? LockState::unlocked : state_of(bound);
   if (!election.had_grandmaster() || standing.pledged_elsewhere)
     status.state = std::min(status.state, LockState::holdover);
+  const bool held_back = standing.uncounted && status.state == LockState::locked;
+  if (held_back) status.state = LockState::holdover;
   if (standing.needs_quorum && estimate.rival_margin(until, profile.grace) > 0) status.state = LockState::unlocked;
   status.state = hysteresis.apply(status.state, far, estimate.heard_at, now);
   status.reason = reason_for(election, off_course(*clock, estimate, now), until, profile.grace);
+  if (held_back) status.reason = Reason::no_majority;
   if (status.state == LockState::locked) {
     status.reason = Reason::in_step;
     status.grandmaster = election.last_leader();  // a lock outlasts its leader by a moment, and still rests on it

@@ -12,6 +12,7 @@ struct Standing {
   bool needs_quorum = false;       ///< it has pledged not to say holdover without one
   bool has_time = false;           ///< it may play, even if its clock is not set
   bool pledged_here = false;       ///< to the leader that it follows
+  bool uncounted = false;          ///< nothing rules out another leader with a quorum, though this one claims it
 };
 
 struct Lock {

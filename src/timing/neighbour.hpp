@@ -97,6 +97,7 @@ class Neighbour {
   const Claim& claim() const { return claim_; }
   const PathTrace& path() const { return path_; }
   const Ballot& ballot() const { return ballot_; }
+  std::uint32_t declaration() const { return declaration_; }  ///< the serial of the one that came with its ballot
   Link& link() { return link_; }
   const Link& link() const { return link_; }
 
@@ -131,6 +132,7 @@ class Neighbour {
   bool looped_ = false;
   bool serves_ = false;
   Ballot ballot_;
+  std::uint32_t declaration_ = 0;
 };
 
 }  // namespace corvane::timing

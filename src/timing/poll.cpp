@@ -13,20 +13,18 @@ constexpr Duration kStraggler = 2 * kInterval + 30ms;
 /// is running.
 constexpr Duration kSecondThoughts = 3 * kInterval;
 
-/// Other makers' boundary clocks pass no ballots on, and tell no device whether a leader has a quorum.
+}  // namespace
+
 bool serves_only_stock_clocks(std::span<const Port> ports, LocalTime now) {
   const auto is_ours = [now](const auto& neighbour) { return neighbour->speaks(now) && !neighbour->is_stock(); };
   return std::ranges::any_of(ports, [now](const Port& port) { return port.is_answered(now); }) &&
          std::ranges::none_of(ports, [&](const Port& port) { return std::ranges::any_of(port.neighbours(), is_ours); });
 }
 
-/// True if the leader knows that another box has been given this voter's seat.
 bool has_been_replaced(const Settings& settings, const Reign& reign) {
   const std::uint32_t mark = reign.replaced_seats & seat_mask(*settings.voter);
   return mark != 0 && mark != seat_mark(*settings.voter, settings.replacement);
 }
-
-}  // namespace
 
 Poll::Poll(const Settings& settings, LocalTime boot)
     : settings_(settings),
@@ -41,8 +39,8 @@ void Poll::vote(const Claim& claim, LocalTime now) {
   const double inherited = claim.estimate.uncertainty.inherited;
   const bool votes = settings_.voter && may_vote_ && claim.reign.voter_list == settings_.voter_list &&
                      !has_been_replaced(settings_, claim.reign);
-  const bool pledges = settings_.pledgers.own && claim.reign.pledger_list == settings_.pledgers.list && inherited > 0 &&
-                       (claim.reign.id == pledged_to_ || now >= pledged_until_);
+  const bool pledges = settings_.pledgers.own && claim.reign.pledger_list == settings_.pledgers.list &&
+                       (inherited > 0 || has_only_a_file_) && (claim.reign.id == pledged_to_ || now >= pledged_until_);
   if (claim.reign.released) lease_.release(claim.reign.predecessor, now);
   // A device that has nothing to say takes the lease too, so that it is as slow as the voters to leave a leader.
   const bool free = lease_.vote(claim.reign.id, claim.pulse, now);
@@ -74,7 +72,10 @@ void Poll::collect(const Claim& claim, std::span<const Port> ports, Pulse since,
   if (!abstaining_) vote(claim, now);
   for (const Port& port : ports) {
     if (!port.serving()) continue;
-    for (const auto& neighbour : port.neighbours()) ballot_.count(neighbour->ballot(), since);
+    for (const auto& neighbour : port.neighbours()) {
+      // Votes that come from beyond a clock which has refused a declaration must not keep that declaration alive.
+      if (neighbour->declaration() >= declaration_) ballot_.count(neighbour->ballot(), since);
+    }
   }
 }
 
@@ -93,7 +94,7 @@ void Poll::note_sent() {
   sent_ = {ballot_.reign, ballot_.pulse, ballot_.voters.size(), ballot_.has_device, ballot_.released};
 }
 
-Poll::Result Poll::count(const Claim& claim, std::uint16_t electorate, std::span<const Port> ports, LocalTime now) {
+Poll::Result Poll::count(const Claim& claim, const Electorate& electorate, std::span<const Port> ports, LocalTime now) {
   abstaining_ = false;
   last_led_ = claim.reign.id;
   const bool has_no_vote = settings_.profile.election == ElectionKind::stock && serves_only_stock_clocks(ports, now);
@@ -107,9 +108,9 @@ Poll::Result Poll::count(const Claim& claim, std::uint16_t electorate, std::span
     result.support = std::max(result.support, voters);
     result.has_device |= ballot_.has_device;
     result.released |= ballot_.released;
-    if (2 * voters <= electorate || ballot_.pulse > claim.pulse) break;
+    if (!electorate.is_quorum(ballot_.voters) || ballot_.pulse > claim.pulse) break;
     result.confirmed = LocalTime{ballot_.pulse.ns};
-    if (voters == settings_.voters) result.unanimous = result.confirmed;
+    if (voters >= electorate.seats().count()) result.unanimous = result.confirmed;
     if (pledges > 0 && pledges == settings_.pledgers.count && claim.reign.pledger_list == settings_.pledgers.list)
       result.pledged = result.confirmed;
   }

@@ -8,6 +8,12 @@
 
 namespace corvane::timing {
 
+/// Other makers' boundary clocks pass no ballots on, and tell no device whether a leader has a quorum.
+bool serves_only_stock_clocks(std::span<const Port> ports, LocalTime now);
+
+/// True if the leader knows that another box has been given this voter's seat.
+bool has_been_replaced(const Settings& settings, const Reign& reign);
+
 class Poll {
  public:
   Poll(const Settings& settings, LocalTime boot);
@@ -20,8 +26,12 @@ class Poll {
 
   void note_sent();
 
-  /// See Electorate::may_vote().
-  void allow_vote(bool allowed) { may_vote_ = allowed; }
+  /// To be called before each gathering or count.
+  void follow(const Electorate& electorate) {
+    may_vote_ = electorate.seats().may_vote();
+    declaration_ = electorate.declaration().serial;
+    has_only_a_file_ = electorate.seats().has_only_a_file();
+  }
 
   /// When a vote that is being held back by an earlier lease can be cast.
   LocalTime next_vote() const { return waiting_ ? lease_.free_at() : LocalTime::never(); }
@@ -41,8 +51,8 @@ class Poll {
     bool released = false;
   };
 
-  /// A leader's count, among `electorate` voters.
-  Result count(const Claim& claim, std::uint16_t electorate, std::span<const Port> ports, LocalTime now);
+  /// A leader's count.
+  Result count(const Claim& claim, const Electorate& electorate, std::span<const Port> ports, LocalTime now);
 
  private:
   bool may_have_pledged() const { return settings_.pledgers.own.has_value(); }
@@ -60,6 +70,8 @@ class Poll {
   LocalTime leader_heard_at_;
   LocalTime joined_at_;  ///< when it began to hear a leader, after a time of hearing none
   bool may_vote_ = true;
+  std::uint32_t declaration_ = 0;
+  bool has_only_a_file_ = false;
   bool abstaining_ = false;
   bool waiting_ = false;
   Ballot ballot_;

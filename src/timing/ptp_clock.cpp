@@ -44,6 +44,15 @@ bool has_cables_of_its_place(const Settings& settings, std::span<const Port> por
   return true;
 }
 
+bool has_other_cables(const Settings& settings, std::span<const Port> ports, LocalTime now) {
+  for (PortId id = 0; id < ports.size(); ++id) {
+    const PortIdentity expected{settings.ports[id].far_clock, settings.ports[id].far_port};
+    const auto is_other = [&](const auto& it) { return it->identity() != expected && it->answers(now); };
+    if (std::ranges::any_of(ports[id].neighbours(), is_other)) return true;
+  }
+  return false;
+}
+
 /// The best of the links to clocks that answer.
 LinkQuality quality_of_links(std::span<const Port> ports, LocalTime now) {
   LinkQuality best = LinkQuality::unknown;
@@ -64,10 +73,12 @@ PtpClock::PtpClock(Settings settings, LocalTime boot, ShowTime calendar, std::ui
     : settings_(std::move(settings)),
       holdover_(settings_.profile.drift_ppb),
       election_(settings_, holdover_, boot, calendar, Random(entropy).fork(settings_.identity)),
-      electorate_(settings_, Random(entropy).fork(~settings_.identity)),
+      electorate_(settings_, boot, Random(entropy).fork(~settings_.identity)),
       poll_(settings_, boot),
+      stock_poll_(settings_, boot),
       voice_(settings_, Random(entropy).next() | 1,
-             {election_.claim(), election_.path(), poll_.ballot(), electorate_.declaration()}, transmitter),
+             {election_.claim(), election_.path(), poll_.ballot(), electorate_.declaration(), &electorate_.seats()},
+             transmitter),
       selection_(settings_),
       management_(settings_, election_, ports_, steering_.timeline(), transmitter),
       pulse_at_(boot),
@@ -89,9 +100,10 @@ void PtpClock::reconfigure(const Settings& settings) {
                                (settings.role == ClockRole::candidate && settings.voter_list != settings_.voter_list);
   // A box that is running when its node is renamed is no new hardware, and keeps its vote.
   const bool keeps_vote =
-      electorate_.may_vote() && spare_number(settings.replacement) == spare_number(settings_.replacement);
+      electorate_.seats().may_vote() && spare_number(settings.replacement) == spare_number(settings_.replacement);
   settings_ = settings;
-  if (keeps_vote && !electorate_.may_vote()) electorate_.complete_replacement();
+  if (keeps_vote) electorate_.seats().complete_replacement();
+  if (settings_.role != ClockRole::boundary) electorate_.seats().use_list(settings_.voter_list);
   for (Port& port : ports_) port.reconfigure();
   if (moved) {
     for (Port& port : ports_) port.change_venue(ran_at_);
@@ -116,19 +128,30 @@ bool PtpClock::on_message(PortId port, const wire::Datagram& datagram, LocalTime
     return true;
   }
   // A Sync has no extension, so only its sender's identity shows. A stock clock cannot sign, and is heard only as one.
-  const bool poses_as_ours = said.reading || said.claim || said.echo || said.answer ||
+  const bool poses_as_ours = said.reading || said.claim || said.echo || said.answer || said.vote ||
                              sender >> 24 == settings_.identity >> 24 || knows_as_ours(ports_[port], sender);
   if (!voice_.keys().empty() && poses_as_ours && !is_signed(datagram.payload, voice_.keys())) return false;
   // After a stall, a declaration must lapse before any answer repeats it.
   electorate_.update(arrived);
+  if (said.vote) {
+    hear_vote(said, sender, arrived);
+    return true;
+  }
   const News news = ports_[port].receive(*message, said, datagram.source.address, arrived);
-  if (const auto& declared = said.declaration; declared && news.claim) {
-    electorate_.hear(*declared, news.from->has_just_said(said, arrived), arrived);
-    undecided_ |= gist() != told_;
+  if (news.claim && said.reading) {
+    electorate_.seats().hear(said.seats, news.from->serves(), arrived);
+    if (said.declaration) electorate_.hear(*said.declaration, news.from->has_just_said(said, arrived), arrived);
+    if (said.seats || said.declaration) undecided_ |= gist() != told_;
   }
   if (news.course) common_course_.hear(*news.from, *said.course, arrived);
   take(news, arrived);
   return true;
+}
+
+void PtpClock::hear_vote(const Extensions& said, ClockIdentity sender, LocalTime arrived) {
+  const bool is_live = stock_poll_.hear(*said.vote, sender, said.declaration ? said.declaration->serial : 0, arrived);
+  electorate_.seats().hear(said.seats, false, arrived);
+  if (said.declaration) electorate_.hear(*said.declaration, is_live, arrived);
 }
 
 void PtpClock::on_departure(PortId port, Ticket ticket, LocalTime departed) {
@@ -244,8 +267,9 @@ PtpClock::Turn PtpClock::run(LocalTime now) {
 
   const bool steered = steer(now) || set_again_;
   set_again_ = false;
-  const Standing standing{cut_off(now), poll_.is_pledged_against(election_.reign(), now), poll_.needs_quorum(now),
-                          best_time_.has_value(), poll_.has_pledged_to(election_.reign())};
+  const Standing standing{
+      cut_off(now),           poll_.is_pledged_against(election_.reign(), now), poll_.needs_quorum(now),
+      best_time_.has_value(), poll_.has_pledged_to(election_.reign()),          lacks_quorum()};
   lock_ = judge_lock(election_, steering_.timeline(), standing, settings_.profile, hysteresis_, now);
   due_ = std::min({pulse_at_, election_.next_decision(), election_.extra_pulse(), poll_.next_vote(),
                    steering_.arrives_at(), lock_.good_until});
@@ -256,11 +280,10 @@ PtpClock::Turn PtpClock::run(LocalTime now) {
 
 void PtpClock::decide(LocalTime now) {
   electorate_.update(now);
-  if (!electorate_.may_vote() && has_cables_of_its_place(settings_, ports_, now)) electorate_.complete_replacement();
-  poll_.allow_vote(electorate_.may_vote());
   if (settings_.role == ClockRole::candidate) election_.note_links(quality_of_links(ports_, now), now);
   election_.decide(selection_.choose(ports_, election_.deposed(), now), now);
-  if (election_.estimate()) electorate_.renew(election_.estimate()->confirmed_at);
+  review_quorum(now);
+  review_seats(now);
   voice_.set_candidacy(election_.candidacy());
   const std::optional<Source>& source = election_.source();
   const double error = source ? source->estimate.bound_from_leader(now, settings_.profile.drift_ppb) : kUnknownNs;
@@ -275,6 +298,34 @@ void PtpClock::decide(LocalTime now) {
       port.speak(now);
     }
   }
+}
+
+void PtpClock::review_quorum(LocalTime now) {
+  const std::optional<Estimate>& estimate = election_.estimate();
+  if (!estimate) return;
+  bool has_no_ballots = false;
+  if (votes_outside_ptp()) {
+    stock_poll_.follow(election_.had_grandmaster() ? election_.grandmaster(now) : 0, estimate->timeline);
+    has_no_ballots = election_.leading() ? serves_only_stock_clocks(ports_, now) : election_.led_by_stock_clock();
+  }
+  lacks_stock_quorum_ = has_no_ballots && !stock_poll_.has_quorum(electorate_, now);
+  if (!lacks_stock_quorum_) electorate_.renew(estimate->confirmed_at);
+}
+
+void PtpClock::review_seats(LocalTime now) {
+  const Reign& reign = election_.claim().reign;
+  Seats& seats = electorate_.seats();
+  if (settings_.role == ClockRole::boundary && reign.has_time() && !reign.is_stock()) seats.use_list(reign.voter_list);
+  if (electorate_.is_in_force()) seats.confirm_list();
+  Seats::Evidence evidence{.declared_off = electorate_.is_own_seat_declared_off()};
+  if (settings_.voter && reign.has_time() && (reign.is_stock() || reign.voter_list == settings_.voter_list)) {
+    evidence.has_time = true;
+    evidence.backed = reign.backed && !lacks_stock_quorum_;
+    evidence.replaced = has_been_replaced(settings_, reign);
+    evidence.in_place = has_cables_of_its_place(settings_, ports_, now);
+    evidence.away = has_other_cables(settings_, ports_, now);
+  }
+  seats.update(evidence, now);
 }
 
 bool PtpClock::take_pulse(LocalTime now) {
@@ -298,12 +349,15 @@ void PtpClock::follow_reference(LocalTime now) {
 void PtpClock::count_votes(LocalTime now) {
   const bool counting = now >= count_at_ || now >= poll_.next_vote();
   if (counting) count_at_ = LocalTime::never();
+  poll_.follow(electorate_);
   if (!election_.leading()) {
     ballot_grew_ = poll_.gather(election_.claim(), ports_, now) && counting;
     return;
   }
-  Poll::Result votes = poll_.count(election_.claim(), electorate_.size(), ports_, now);
+  Poll::Result votes = poll_.count(election_.claim(), electorate_, ports_, now);
   if (electorate_.stands_alone()) votes.confirmed = now;
+  // With every device of the file on this side, that file leaves nobody to lock on another.
+  if (votes.pledged) electorate_.seats().confirm_list();
   election_.take_votes(votes, now);
 }
 
@@ -316,6 +370,11 @@ void PtpClock::talk(bool pulse, LocalTime now) {
     for (Port& port : ports_) {
       if (port.serving() ? changed && !pulse : upward) port.speak(now);
       if (pulse) port.pulse(now);
+    }
+  }
+  if (const auto vote = pulse && votes_outside_ptp() ? stock_poll_.cast(electorate_, now) : std::nullopt) {
+    for (PortId id = 0; id < ports_.size(); ++id) {
+      if (ports_[id].has_carrier()) voice_.vote(id, *vote, now);
     }
   }
   if (upward) poll_.note_sent();
@@ -354,6 +413,12 @@ Duration PtpClock::time_waited(LocalTime now) const {
   return std::max(election_.tenure(now), now - *heard_time_at_ - kLongestFirstWait);
 }
 
+/// A switch hears no vote that is sent outside PTP, and so no table under a stock leader.
+bool PtpClock::lacks_quorum() const {
+  if (settings_.role == ClockRole::boundary && election_.led_by_stock_clock()) return false;
+  return lacks_stock_quorum_ || electorate_.seats().has_only_a_file();
+}
+
 bool PtpClock::cut_off(LocalTime now) const {
   return std::ranges::none_of(ports_, [now](const Port& port) { return port.is_answered(now); });
 }
@@ -373,7 +438,8 @@ PtpClock::Gist PtpClock::gist() const {
           .parent = election_.source() ? election_.source()->neighbour->identity().clock : 0,
           .cost = claim.cost,
           .declaration = electorate_.declaration().serial,
-          .declared_on = std::min<std::uint16_t>(electorate_.declaration().on.size(), 16)};
+          .declared_on = std::min<std::uint16_t>(electorate_.declaration().on.size(), 16),
+          .seats = electorate_.seats().revision()};
 }
 
 void PtpClock::check_invariants() const {

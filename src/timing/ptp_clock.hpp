@@ -11,6 +11,7 @@
 #include "timing/poll.hpp"
 #include "timing/reference.hpp"
 #include "timing/steering.hpp"
+#include "timing/stock_poll.hpp"
 
 namespace corvane::timing {
 
@@ -30,6 +31,9 @@ class PtpClock {
   void reconfigure(const Settings& settings);
 
   const Settings& settings() const { return settings_; }
+
+  /// Of the hardware, to tell this box from any other that runs as the same node.
+  void set_serial(std::uint64_t serial) { electorate_.seats().set_serial(serial); }
 
   /// With keys, it signs what it sends, and takes nothing unsigned for a clock of the show's.
   void set_keys(std::vector<Key> keys) { voice_.set_keys(std::move(keys)); }
@@ -98,12 +102,16 @@ class PtpClock {
     std::uint16_t cost = 0;
     std::uint32_t declaration = 0;
     std::uint16_t declared_on = 0;  ///< up to a few, so that a cut just after the order hides none of them
+    std::uint32_t seats = 0;
 
     bool operator==(const Gist&) const = default;
   };
 
   void take(const News& news, LocalTime at);
   void decide(LocalTime now);
+  void hear_vote(const Extensions& said, ClockIdentity sender, LocalTime arrived);
+  void review_quorum(LocalTime now);
+  void review_seats(LocalTime now);
   bool take_pulse(LocalTime now);
   void follow_reference(LocalTime now);
   void count_votes(LocalTime now);
@@ -111,6 +119,10 @@ class PtpClock {
   bool steer(LocalTime now);
   bool time_to_set(const Estimate& estimate, LocalTime now) const;
   Duration time_waited(LocalTime now) const;
+  bool votes_outside_ptp() const {
+    return settings_.profile.election == ElectionKind::stock && settings_.role != ClockRole::boundary;
+  }
+  bool lacks_quorum() const;
   bool cut_off(LocalTime now) const;
   Gist gist() const;
   void check_invariants() const;
@@ -120,6 +132,7 @@ class PtpClock {
   Election election_;
   Electorate electorate_;
   Poll poll_;
+  StockPoll stock_poll_;
   Voice voice_;
   std::vector<Port> ports_;
   LinkMemory elsewhere_;  ///< from the disk, of another venue. This clock may have started from an old file
@@ -133,6 +146,8 @@ class PtpClock {
   CommonCourse common_course_{settings_};
   Lock lock_;
   Management management_;
+
+  bool lacks_stock_quorum_ = false;
 
   // What the next run() has to do.
   bool undecided_ = true;

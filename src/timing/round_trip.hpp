@@ -9,6 +9,7 @@
 #include <limits>
 #include <vector>
 
+#include "timing/seat.hpp"
 #include "timing/status.hpp"
 
 namespace corvane::timing {
@@ -47,9 +48,14 @@ struct RememberedLink {
 struct LinkMemory {
   std::uint64_t venue = 0;
   std::vector<RememberedLink> links;
-  std::uint64_t completed_replacement = 0;  ///< see Electorate. It holds at any venue
+  std::uint64_t completed_replacement = 0;  ///< see Seats. It holds at any venue
   std::uint32_t declaration = 0;            ///< the serial of the latest that this clock heard
   std::uint16_t declared_on = 0;            ///< how many voters had answered that one
+
+  // A SeatTable.
+  std::uint32_t voter_list = 0;
+  bool is_list_confirmed = false;
+  std::vector<Seat> seats;
 };
 
 }  // namespace corvane::timing

@@ -10,6 +10,7 @@
 
 #include "base/time.hpp"
 #include "timing/limits.hpp"
+#include "timing/seat.hpp"
 #include "timing/status.hpp"
 
 namespace corvane::timing {
@@ -88,7 +89,7 @@ struct PortSettings {
   std::vector<Cabling> cabling;
   Tie tie = Tie::by_identity;
 
-  // For a spare that has a voter's place: the clock at the far end of that place's cable, and its PTP port number.
+  // For a voter: the clock at the far end of that place's cable, and its PTP port number.
   ClockIdentity far_clock = 0;
   std::uint16_t far_port = 0;
 };
@@ -98,6 +99,11 @@ inline constexpr std::uint16_t kMostVoters = 6000;
 
 /// A declaration that voters are off names the rest, in the same datagram as a ballot.
 inline constexpr std::uint16_t kMostVotersToDeclare = 2900;
+
+/// How many voters a show that began with `voters` can come to have. Those that are added share the ballot's last byte.
+constexpr std::uint16_t room_for_seats(std::uint16_t voters) {
+  return voters > kMostHeldSeats ? voters : static_cast<std::uint16_t>((voters + 7) / 8 * 8);
+}
 
 /// The low bits of a Settings::replacement count the spares that have had the seat, from 1 to 3 and round again.
 constexpr std::uint32_t spare_number(std::uint64_t replacement) { return replacement & 3u; }
@@ -124,10 +130,13 @@ struct Settings {
   std::vector<PortSettings> ports;  ///< by PortId
 
   std::optional<std::uint16_t> voter;  ///< this clock's place among the voters
-  std::uint16_t voters = 0;            ///< how many the show has
+  std::uint16_t voters = 0;            ///< how many the show began with. One that was added has a later place
   std::uint32_t voter_list = 0;        ///< a digest of who has which place. Another file may list other voters
   std::uint64_t replacement = 0;       ///< names the last apply that replaced or renamed this voter. Zero if none did
   std::uint32_t replaced_seats = 0;    ///< seat_mark() of each voter's replacement, together
+  std::optional<std::uint16_t> grandmaster;  ///< this clock's place among the grandmasters
+  std::uint16_t grandmasters = 0;            ///< how many there are. Zero if a replaced box may still lead unnoticed
+  bool is_from_file = false;                 ///< the show has a controller, and none has confirmed these settings
   bool has_devices = false;
   Pledgers pledgers;
 

@@ -25,6 +25,7 @@ void Voice::announce(PortId port, std::uint16_t sequence, const AnnouncedLeader&
   ByteWriter out = begin(announce);
   write_stance(out, port, now, {});
   write(out, stamps_[port]);
+  write_seats(out, true, now);
   send(out, announce);
 }
 
@@ -35,6 +36,7 @@ void Voice::announce_privately(PortId port, std::uint16_t sequence, LocalTime no
   write_stance(out, port, now, {});
   write(out, claim().time);
   write(out, stamps_[port]);
+  write_seats(out, true, now);
   send(out, signal);
 }
 
@@ -61,6 +63,7 @@ void Voice::delay_req(PortId port, std::uint16_t sequence, LocalTime now, const 
   write_stance(out, port, now, round_trip);
   write(out, stance_.ballot);
   if (echo) write(out, *echo);
+  write_seats(out, false, now);
   send(out, request);
 }
 
@@ -84,6 +87,7 @@ void Voice::signal(PortId port, std::uint16_t sequence, LocalTime now) {
   write_stance(out, port, now, {});
   write(out, stance_.ballot);
   write(out, stamps_[port]);
+  write_seats(out, false, now);
   send(out, signal);
 }
 
@@ -94,6 +98,16 @@ void Voice::course(PortId port, std::uint16_t sequence, const Course& course, Lo
   write(out, Reading{life(port), {now.ns}});
   write(out, course);
   send(out, signal);
+}
+
+void Voice::vote(PortId port, const StockVote& vote, LocalTime now) {
+  ptp::Message signal = message(ptp::Type::signaling, port, 0);
+  signal.target = ptp::kEveryPort;
+  ByteWriter out = begin(signal);
+  write(out, vote);
+  write(out, stance_.declaration, now);
+  write_seats(out, true, now);
+  send(out, signal, ptp::kVoteGroup.address);
 }
 
 void Voice::challenge(PortId port, std::uint16_t sequence, ptp::PortIdentity whom, LocalTime now) {
@@ -112,6 +126,7 @@ void Voice::prove(PortId port, const ptp::Message& challenge, const Reading& ask
   write(out, stance_.ballot);
   write(out, Answer{asked.life, {asked.oscillator.ns}});
   write(out, stamps_[port]);
+  write_seats(out, true, now);
   send(out, proof);
 }
 
@@ -137,9 +152,18 @@ void Voice::write_stance(ByteWriter& out, PortId port, LocalTime now, RoundTrip 
   write(out, stance_.declaration, now);
 }
 
+/// Only a ballot of thousands of devices, at the end of a very long path, leaves no room.
+void Voice::write_seats(ByteWriter& out, bool serving, LocalTime now) const {
+  constexpr std::size_t kLongestSignature = 10 + 16 * kMostKeys;
+  if (!stance_.seats || !(serving || stance_.seats->has_news(now))) return;
+  if (out.written().size() + kLongestSeatTable + kLongestSignature <= buffer_.size())
+    write(out, stance_.seats->table());
+}
+
 void Voice::send(ByteWriter& out, const ptp::Message& message, wire::Ipv4 to) {
   const Bytes payload = keys_.empty() ? ptp::finish(out) : sign(out, keys_);
-  const std::uint16_t udp_port = ptp::is_event(message.type) ? ptp::kEventPort : ptp::kGeneralPort;
+  std::uint16_t udp_port = ptp::is_event(message.type) ? ptp::kEventPort : ptp::kGeneralPort;
+  if (to == ptp::kVoteGroup.address) udp_port = ptp::kVoteGroup.port;
   transmitter_.transmit(message.source.number - 1, {{{}, udp_port}, {to, udp_port}, 0, payload},
                         ticket_of(message.type, message.sequence));
 }

@@ -30,6 +30,7 @@ struct Stance {
   const PathTrace& path;
   const Ballot& ballot;
   const Declaration& declaration;
+  const Seats* seats = nullptr;
 };
 
 /// The fields of an Announce on which a stock clock bases its state decision.
@@ -81,6 +82,9 @@ class Voice {
   /// A Signaling that holds nothing but a course for the sample clocks.
   void course(PortId port, std::uint16_t sequence, const Course& course, LocalTime now);
 
+  /// A Signaling that is sent outside PTP's own group and ports.
+  void vote(PortId port, const StockVote& vote, LocalTime now);
+
   /// Asks `whom` to prove that it is live, and the reply. A Signaling that is addressed to one port is one of these.
   void challenge(PortId port, std::uint16_t sequence, wire::ptp::PortIdentity whom, LocalTime now);
   void prove(PortId port, const wire::ptp::Message& challenge, const Reading& asked, LocalTime now);
@@ -89,6 +93,7 @@ class Voice {
   wire::ptp::Message message(wire::ptp::Type type, PortId port, std::uint16_t sequence) const;
   ByteWriter begin(const wire::ptp::Message& message);
   void write_stance(ByteWriter& out, PortId port, LocalTime now, RoundTrip round_trip) const;
+  void write_seats(ByteWriter& out, bool serving, LocalTime now) const;
   void send(ByteWriter& out, const wire::ptp::Message& message, wire::Ipv4 to = wire::ptp::kGroup);
   ShowTime served(LocalTime time) const { return claim().estimate.timeline.show_time(time); }
 

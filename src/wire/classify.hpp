@@ -11,7 +11,8 @@ namespace corvane::wire {
 /// PTP and control are known by their ports, since a mark alone is ambiguous: AES67 gives 46 to the clock, and much
 /// installed gear gives it to audio. The rest go by the show's marks, or else by the default mark at or below theirs.
 constexpr Traffic traffic_of(std::uint8_t dscp, std::uint16_t udp_port, const Marks& marks = kDefaultMarks) {
-  if (udp_port == ptp::kEventPort || udp_port == ptp::kGeneralPort) return Traffic::timing;
+  if (udp_port == ptp::kEventPort || udp_port == ptp::kGeneralPort || udp_port == ptp::kVoteGroup.port)
+    return Traffic::timing;
   if (udp_port == kControlPort) return Traffic::control;
   if (dscp == marks.audio) return Traffic::audio;
   if (dscp == marks.video) return Traffic::video;

@@ -14,6 +14,9 @@ inline constexpr Ipv4 kGroup = Ipv4::of(224, 0, 1, 129);
 inline constexpr std::uint16_t kEventPort = 319;
 inline constexpr std::uint16_t kGeneralPort = 320;
 
+/// Ours, for what must cross other makers' boundary clocks. Switches flood the group, as it is link-local.
+inline constexpr Endpoint kVoteGroup{Ipv4::of(224, 0, 0, 200), 5321};
+
 enum class Type : std::uint8_t {
   sync = 0,
   delay_req = 1,

@@ -99,7 +99,7 @@ timing::PortSettings port_settings(const show::Show& show, NodeId node, LinkId l
   if (port.switches_between == 0 && show.nodes[lower].role == show::Role::network_switch) {
     port.tie = lower == node ? timing::Tie::follow : timing::Tie::serve;
   }
-  if (show.nodes[node].replacement != 0 && lower == node) {
+  if (show.nodes[node].votes() && lower == node) {
     port.far_clock = show::identity_of(show.nodes[show.links[link].upper.node]);
     port.far_port = static_cast<std::uint16_t>(show.links[link].upper.port + 1);
   }
@@ -121,6 +121,19 @@ timing::Pledgers pledgers_of(const show::Show& show, const show::Node& self, int
   if (is_device(self)) pledgers.own = ahead;
   // A ballot shares its datagram with a declaration, which has a bit for each voter.
   return 2 * voters + pledgers.count <= 2 * timing::kMostVotersToDeclare ? pledgers : timing::Pledgers{};
+}
+
+/// By position, which an edit keeps. No count is given while a grandmaster could be doubled by a box with no seat.
+void count_grandmasters(const show::Show& show, NodeId node, timing::Settings& settings) {
+  bool is_complete = true;
+  for (NodeId id = 0; id < show.nodes.size(); ++id) {
+    const show::Node& other = show.nodes[id];
+    if (other.role != show::Role::grandmaster) continue;
+    if (id == node) settings.grandmaster = settings.grandmasters;
+    ++settings.grandmasters;
+    is_complete &= other.votes() || other.box.empty();
+  }
+  if (!is_complete) settings.grandmasters = 0;
 }
 
 /// The frame rate of the show's first picture, in lowest terms, or 25 a second if it has none.
@@ -155,11 +168,14 @@ timing::Settings timing_settings(const show::Show& show, NodeId node) {
   settings.replacement = self.replacement;
   for (const show::Node& other : show.nodes) {
     settings.has_devices |= is_device(other);
-    settings.voters += other.votes();
     if (!other.votes()) continue;
-    settings.voter_list += Random(show::identity_of(other)).fork(other.seat).next();
     settings.replaced_seats |= timing::seat_mark(other.seat, other.replacement);
+    // The clocks themselves tell one another of an added voter, as it takes its seat.
+    if (other.is_added_voter) continue;
+    ++settings.voters;
+    settings.voter_list += Random(show::identity_of(other)).fork(other.seat).next();
   }
+  if (self.votes() || self.role == show::Role::grandmaster) count_grandmasters(show, node, settings);
   settings.pledgers = pledgers_of(show, self, settings.voters);
   return settings;
 }

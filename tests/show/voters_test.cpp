@@ -90,14 +90,23 @@ TEST(Voters, ThatAListingGotFromARuleAreNoEditButOneThatIsChangedInItIs) {
   EXPECT_FALSE(revise(plant(2), parse_show(to_toml(file)).value()));
 }
 
-TEST(Voters, CannotBeAddedByAnEdit) {
-  Show file = plant(3);
+Show asking_for_a_vote(int grandmasters) {
+  Show file = plant(grandmasters);
   std::ranges::find(file.nodes, "gm-3", &Node::name)->voter_in_file = true;
-  const Show asking = parse_show(to_toml_for_apply(file)).value();
-  EXPECT_TRUE(revise(plant(2), asking)) << "the edit that adds a backup is let through";
-  const Result<Show> next = revise(revise(plant(2), plant(3)).value(), asking);
+  return parse_show(to_toml_for_apply(file)).value();
+}
+
+TEST(Voters, CannotBeAddedByAnEdit) {
+  const Result<Show> next = revise(revise(plant(2), plant(3)).value(), asking_for_a_vote(3));
   ASSERT_FALSE(next);
   EXPECT_THAT(next.error().message, testing::HasSubstr("cannot gain a vote"));
+}
+
+TEST(Voters, ThatAnEditAsksForWithANewGrandmasterAreAddedOrTheEditIsRefused) {
+  const Show next = revise(plant(2), asking_for_a_vote(3)).value();
+  EXPECT_THAT(voters_of(next), testing::IsSupersetOf(voters_of(plant(3))));
+  EXPECT_EQ(voters_of(revise(next, asking_for_a_vote(3)).value()), voters_of(next));
+  EXPECT_THAT(revise(plant(2), asking_for_a_vote(9)).error().message, testing::HasSubstr("cannot gain a vote"));
 }
 
 TEST(Voters, CannotAllBeRemovedByAnEdit) {

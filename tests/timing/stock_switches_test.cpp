@@ -47,6 +47,8 @@ class Plant {
     const Settings settings{.identity = identity_of(host),
                             .role = host <= kBackup ? ClockRole::candidate : ClockRole::device,
                             .ports = {{}, {}},
+                            .voter = host == kFarAmp ? std::nullopt : std::optional<std::uint16_t>(host),
+                            .voters = 3,
                             .profile = {.election = ElectionKind::stock, .log_announce_interval = log_announce_}};
     hosts_[host] = std::make_unique<Host>(*this, host, settings, kCalendar + calendar_error);
     for (const PortId port : {0, 1}) hosts_[host]->clock.on_carrier(port, true);
@@ -56,6 +58,8 @@ class Plant {
   bool has_power(int host) const { return hosts_[host] != nullptr; }
   bool is_set(int host) const { return hosts_[host]->clock.timeline().has_value(); }
   void pause(int host, Duration span) { hosts_[host]->resumes = now_ + span; }
+
+  void declare_off(int host) { hosts_[host]->clock.declare_missing_voters_off(local(host)); }
 
   void plug(int host, PortId port, bool in) {
     hosts_[host]->plugged[port] = in;
@@ -101,6 +105,7 @@ class Plant {
         : plant(owner), name(index), clock(settings, plant.local(name), calendar, plant.random_.next(), *this) {}
 
     void transmit(PortId port, const wire::Datagram& datagram, Ticket ticket) override {
+      if (datagram.destination.port == ptp::kVoteGroup.port) return plant.flood(name, port, datagram.payload);
       const ptp::Message message = ptp::parse(datagram.payload).value();
       if (message.type == ptp::Type::announce) plant.announces.emplace_back(name, message);
       if (ticket != 0) tickets.emplace_back(port, ticket);
@@ -120,6 +125,13 @@ class Plant {
   void join(End one, End other) { cables_.insert({{one, other}, {other, one}}); }
   void send(int node, std::size_t port, const ptp::Message& message) {
     in_flight_.emplace_back(cables_.at({node, port}), message);
+  }
+  /// The switches forward what is not PTP.
+  void flood(int from, PortId port, Bytes payload) {
+    for (const auto& host : hosts_) {
+      if (host && host->name != from && now_ >= host->resumes && host->plugged[port] && hosts_[from]->plugged[port])
+        host->clock.on_message(port, {.payload = payload}, local(host->name));
+    }
   }
   LocalTime local(int host) const { return {now_.ns + now_.ns / 1'000'000 * (7 * host - 10)}; }
 
@@ -228,13 +240,24 @@ TEST(BehindStockSwitches, TheBackupBringsShowTimeToANetworkThatTheLeaderHasLost)
   EXPECT_LT(plant.furthest_off_course, 200ns);
 }
 
-// A known bug: see journal/bug-T9-stock-election-has-no-quorum.md.
-TEST(BehindStockSwitches, DISABLED_OnlyOneOfTwoIslandsSaysLocked) {
+TEST(BehindStockSwitches, OnlyOneOfTwoIslandsSaysLocked) {
   Plant plant(3);
   for (const int host : {kMain, kNearAmp}) plant.plug(host, 1, false);
   for (const int host : {kBackup, kFarAmp}) plant.plug(host, 0, false);
   plant.run_for(20s);
   EXPECT_FALSE(plant.status(kNearAmp).state == LockState::locked && plant.status(kFarAmp).state == LockState::locked);
+  expect_all_locked(plant, {kMain, kNearAmp});
+  EXPECT_EQ(plant.status(kFarAmp).reason, Reason::no_majority);
+}
+
+TEST(BehindStockSwitches, APartWithoutMostVotersLocksOnceTheyAreDeclaredOff) {
+  Plant plant(3);
+  for (const int host : {kMain, kNearAmp}) plant.power_off(host);
+  plant.run_for(10s);
+  EXPECT_EQ(plant.status(kFarAmp).state, LockState::holdover);
+  plant.declare_off(kFarAmp);
+  plant.run_for(10s);
+  expect_all_locked(plant, {kBackup, kFarAmp});
 }
 
 TEST(BehindStockSwitches, ALeaderThatRestartsWithAWrongCalendarTakesOverWithoutMovingShowTime) {

@@ -64,6 +64,12 @@ LinkState Interface::state() const {
   return {index, ioctl(control_.number(), SIOCGIFFLAGS, &request) == 0 && (request.ifr_flags & IFF_RUNNING) != 0};
 }
 
+std::uint64_t Interface::hardware_address() const {
+  ifreq request = request_for(name_);
+  if (ioctl(control_.number(), SIOCGIFHWADDR, &request) != 0) return 0;
+  return load_be<std::uint64_t, 6>(reinterpret_cast<const std::uint8_t*>(request.ifr_hwaddr.sa_data));
+}
+
 bool Interface::is_virtual_cable() const {
   ethtool_drvinfo about{.cmd = ETHTOOL_GDRVINFO};
   ifreq request = request_for(name_, &about);

@@ -40,6 +40,9 @@ class Interface {
   /// Takes no lock in the kernel, so it is safe in real time.
   LinkState state() const;
 
+  /// The MAC address. Zero if there is none.
+  std::uint64_t hardware_address() const;
+
   /// Turns on the card's stamping of PTP, and returns the number of its clock. Empty if it has none.
   Result<std::optional<int>> enable_hardware_stamps() const;
 

@@ -102,6 +102,9 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
         keys_(mount_keys(options)),
         platform_{clock_, with_files_, testimony_, office ? office->store() : *disk_,
                   *keys_, entropy(),   &panel_,    link_disk_.get()} {
+    Random serial(routing::holder_of(boot.name));
+    for (const Leg leg : kLegs) serial = serial.fork(legs[leg].interface().hardware_address());
+    platform_.serial = serial.next();
     boot.on_settings = [this, tell = boot.on_settings](const routing::NodeSettings& settings) {
       with_files_.follow(settings);
       if (jack_) jack_->follow(settings);

@@ -71,6 +71,22 @@ TEST(ADeclaration, ThatABoxKeptThroughAShortCutGivesNoQuorumOnceTheVotersHaveBee
   }
 }
 
+TEST(ADeclaration, IsNotHandedToAPartThatHasRestartedSinceItsLastQuorum) {
+  for (const char* disk : {"empty", "older"}) {
+    const Rehearsal run(plant(), fmt::format(R"(
+      duration = "24s"
+      event = [{{ at = "3s", for = "5s", do = "power-off", node = ["gm-backup", "west-desk"] }},
+               {{ at = "4s", do = "declare-off", node = "gm-main" }},
+               {{ at = "8s", for = "1.05s", do = "cut", carrier_down = true, node = "east-2" }},
+               {{ at = "9s", do = "cut", link = "west-*.up" }},
+               {{ at = "9s", for = "50ms", do = "power-off", zone = "east", except = "east-2", disk = "{}" }}])",
+                                             disk));
+    EXPECT_TRUE(never_locked(run, "east-1", 10s, 24s)) << disk;
+    EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 14s, 24s)) << disk;
+    EXPECT_TRUE(run.holds({status})) << disk;
+  }
+}
+
 TEST(ADeclaration, LapsesWhileNoGrandmasterHasAQuorumAndMayBeGivenAgain) {
   const Rehearsal run(plant(), R"(
     duration = "40s"
@@ -124,9 +140,39 @@ TEST(ALeader, ThatIsAQuorumByItselfUnderAnotherFileDoesNotMoveThePlantToItsTime)
   EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 20s, 24s));
 }
 
-// A whole island that starts from a file with other voters locks by itself, which gives the checker something to find.
-TEST(ADeclaration, ThatWasTrueExcusesNothingOnceTheVotersAreBack) {
+TEST(AnIsland, ThatHasOnlyAFileWithOtherVotersDoesNotLock) {
   const ShowFile earlier = with_one_voter();
+  const Rehearsal run(plant(kLedFromTheWest), fmt::format(R"(
+    duration = "15s"
+    event = [{{ at = "4s", do = "cut", link = "west-*.up" }},
+             {{ at = "4s", for = "1s", do = "power-off", zone = "east", show = "{}", disk = "empty" }}])",
+                                                          earlier.path()));
+  EXPECT_TRUE(never_locked(run, "east-1", 5s, 15s));
+  EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 8s, 15s));
+}
+
+TEST(AFirstNight, WithNoControllerLocksOnceEveryDeviceAnswersOrTheCrewSaysSo) {
+  const auto night = [](std::string_view events) {
+    return Rehearsal(plant(), fmt::format(R"(duration = "22s"
+      event = [{{ at = "0s", do = "power-off", node = "controller" }}, {}])",
+                                          events));
+  };
+  EXPECT_TRUE(stayed(night(""), "east-1", LockState::locked, 3s, 22s));
+  const Rehearsal run = night(R"({ at = "0s", do = "power-off", node = "west-2" },
+                                 { at = "16s", do = "declare-off", node = "gm-main" })");
+  EXPECT_TRUE(stayed(run, "east-1", LockState::holdover, 5s, 16s));
+  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 19s, 22s));
+  EXPECT_TRUE(run.holds({status}));
+}
+
+// An island that starts from a file which names nothing beyond it locks by itself, which gives the checker something to
+// find.
+TEST(ADeclaration, ThatWasTrueExcusesNothingOnceTheVotersAreBack) {
+  const ShowFile earlier(R"(
+    name = "East and west"
+    switch = [{ name = "east", zone = "east" }]
+    grandmaster = [{ name = "gm-main", switch = "east" }]
+    device = [{ name = "east-{1..2}", kind = "amplifier", switch = "east" }])");
   const Rehearsal run(plant(kLedFromTheWest), fmt::format(R"(
     duration = "20s"
     event = [{{ at = "0s", for = "6s", do = "power-off", node = "gm-backup" }},
@@ -174,6 +220,74 @@ TEST(ASpare, IsNotDoubledByTheOldBoxComingBackBeyondACut) {
                                                            disk));
     EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 20s, 32s)) << disk;
     EXPECT_TRUE(never_locked(run, "west-1", 20s, 32s)) << disk;
+  }
+}
+
+TEST(ASpare, IsNotDoubledByTheOldBoxUnderAGrandmasterThatHasLostItsDisk) {
+  const Rehearsal run = with_a_spare_witness(R"(
+    { at = "4s", for = "16s", do = "power-off", node = "west-desk" }, { at = "18s", do = "cut", link = "west-*.up" },
+    { at = "12s", do = "declare-off", node = "gm-main" },
+    { at = "19s", for = "1s", do = "power-off", node = "gm-backup", disk = "empty" })");
+  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 20s, 32s));
+  EXPECT_TRUE(never_locked(run, "west-1", 20s, 32s));
+}
+
+TEST(ASpare, IsNotDoubledByTheOldBoxComingBackOnTheCablesOfItsPlace) {
+  const Rehearsal run = with_a_spare_witness(R"(
+    { at = "4s", for = "16s", do = "power-off", node = "west-desk", disk = "empty" },
+    { at = "18s", do = "cut", link = "west-*.up" },
+    { at = "19s", for = "1s", do = "power-off", node = "gm-backup", disk = "empty" })");
+  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 20s, 32s));
+  EXPECT_TRUE(never_locked(run, "west-1", 20s, 32s));
+}
+
+TEST(ASpare, VotesBehindTransparentSwitchesOnceEveryGrandmasterKnowsOfIt) {
+  const std::string text = "defaults.switch.ptp = 'transparent'\n" + kEastAndWest;
+  const Rehearsal run(plant(text), R"(
+    duration = "18s"
+    event = [{ at = "4s", for = "1s", do = "power-off", node = "west-desk", spare = "spare" },
+             { at = "7s", do = "replace", node = "west-desk" }, { at = "11s", do = "power-off", node = "gm-main" }])");
+  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 14s, 18s));
+}
+
+TEST(ACopyOfAVoter, CastsNoSecondVoteBeyondACutAndCostsTheFirstNoneAfterwards) {
+  for (const char* switches : {"boundary", "transparent"}) {
+    const Rehearsal run(plant(fmt::format("defaults.switch.ptp = '{}'\n{}", switches, kEastAndWest)), R"(
+      duration = "30s"
+      event = [{ at = "4s", for = "11s", do = "cut", link = "west-*.up" },
+               { at = "4s", for = "1s", do = "power-off", node = "east-2", spare = "west-desk" },
+               { at = "23s", do = "power-off", node = "gm-main" }])");
+    EXPECT_TRUE(never_locked(run, "east-1", 5s, 15s)) << switches;
+    EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 8s, 15s)) << switches;
+    EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 27s, 30s)) << switches;
+  }
+}
+
+const std::string kOneGrandmaster =
+    edited(edited(kEastAndWest, R"(, { name = "gm-backup", switch = "west" })", ""), ", voter = true", "");
+
+TEST(AddedVoters, CostNoLockAndLetTheBackupLockOnOneSideOfASplit) {
+  const ShowFile with_backup(kEastAndWest);
+  const Rehearsal run(plant(kOneGrandmaster), fmt::format(R"(
+    duration = "20s"
+    event = [{{ at = "4s", do = "apply-show", file = "{}" }}, {{ at = "10s", do = "cut", link = "west-*.up" }}])",
+                                                          with_backup.path()));
+  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 3s, 10s));
+  EXPECT_TRUE(never_locked(run, "east-1", 11s, 20s));
+  EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 14s, 20s));
+}
+
+TEST(AddedVoters, MakeNoSecondQuorumWheneverThePlantSplits) {
+  const ShowFile with_backup(
+      edited(kEastAndWest, R"("controller", switch = "east")", R"("controller", switch = "west")"));
+  for (int cut_ms = 3900; cut_ms < 7000; cut_ms += 250) {
+    const Rehearsal run(
+        plant(edited(kOneGrandmaster, R"("controller", switch = "east")", R"("controller", switch = "west")")),
+        fmt::format(R"(
+      duration = "14s"
+      event = [{{ at = "4s", do = "apply-show", file = "{}" }}, {{ at = "{}ms", do = "cut", link = "west-*.up" }}])",
+                    with_backup.path(), cut_ms));
+    EXPECT_TRUE(never_locked(run, "east-1", 8s, 14s) || never_locked(run, "west-1", 8s, 14s)) << cut_ms;
   }
 }
 

@@ -1,0 +1,12 @@
+# An apply that added voters was acknowledged, and added none
+
+**Seen** An apply added a backup grandmaster and a witness with `voter = true`. Nothing locked once the first grandmaster died.
+
+**Cause** No list of voters could change safely, and refusing the apply would have refused the backup too.
+
+**Fix** They get seats after the first voters', and the list's digest stays as it was, so nobody stands down. An added voter writes itself into the table of seats once it follows a leader with a quorum. Until that is known to every
+grandmaster or to half the voters, it counts only against a leader that lacks its vote. So a leader has a majority of every list that another might be counting by. An apply that asks for more voters than there is room for is refused.
+
+**Test** `AddedVoters.CostNoLockAndLetTheBackupLockOnOneSideOfASplit`, `AddedVoters.MakeNoSecondQuorumWheneverThePlantSplits`, `Voters.ThatAnEditAsksForWithANewGrandmasterAreAddedOrTheEditIsRefused`.
+
+**Cost** The stored show has a new field. An older build would count such voters among the first, so upgrade before such an apply.
