@@ -13,7 +13,8 @@ constexpr Duration kLongestOutage = 1500ms;
 
 }  // namespace
 
-Declarations::Declarations(const show::Show& show, const History& history) : pending_(history.declarations()) {
+Declarations::Declarations(const show::Show& show, const History& history)
+    : show_(show), history_(history), pending_(history.declarations()) {
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     if (show.nodes[node].role == show::Role::grandmaster) grandmasters_.push_back(node);
     if (show.nodes[node].votes()) voters_.push_back({node});
@@ -26,6 +27,7 @@ void Declarations::update(const Reach& reach, TrueTime now) {
     if (!reach.has_power(node)) continue;
     informed_.assign(reach.sound().size(), false);
     informed_[node] = true;
+    saved_.assign(informed_.size(), false);
     outages_.assign(informed_.size(), {});
     parts_.clear();
     for (Voter& voter : voters_) {
@@ -40,6 +42,22 @@ void Declarations::update(const Reach& reach, TrueTime now) {
   lapse(reach, now);
 }
 
+/// A clock that starts during an outage takes no declaration, unless it is a grandmaster or a voter whose disk has it.
+std::vector<bool> Declarations::parts_with_a_forgetful_start(const Reach& reach, TrueTime now) {
+  std::vector<bool> forgetful(informed_.size());
+  for (NodeId node = 0; node < informed_.size(); ++node) {
+    const NodeHistory& history = history_.node(node);
+    saved_[node] = (saved_[node] && !history.disks.contains(now)) || informed_[node];
+    const std::optional<std::size_t> life = history.life_at(now);
+    if (!life || start_of(history.lives[*life]) != now) continue;
+    const show::Node& it = show_.nodes[node];
+    const bool goes_by_disk = it.role == show::Role::grandmaster || it.votes();
+    if (goes_by_disk ? !saved_[node] : it.role == show::Role::network_switch && !it.forwards_ptp())
+      forgetful[reach.sound()[node]] = true;
+  }
+  return forgetful;
+}
+
 void Declarations::lapse(const Reach& reach, TrueTime now) {
   const Parts& parts = reach.sound();
   std::vector<std::size_t> present(parts.size());
@@ -47,6 +65,7 @@ void Declarations::lapse(const Reach& reach, TrueTime now) {
   for (const Voter& voter : voters_) present[parts[voter.node]] += reach.is_awake(voter.node);
   for (const NodeId node : grandmasters_) candidates[parts[node]] += reach.is_awake(node);
   const auto counting = static_cast<std::size_t>(std::ranges::count(voters_, true, &Voter::counts));
+  const std::vector<bool> forgetful = parts_with_a_forgetful_start(reach, now);
   for (NodeId node = 0; node < parts.size(); ++node) {
     auto& [began, ended] = outages_[node];
     if (ended != TrueTime::never() && now >= ended + kSpreading) outages_[node] = {};
@@ -54,7 +73,8 @@ void Declarations::lapse(const Reach& reach, TrueTime now) {
     if (!renewed) began = std::min(began, now);
     if (began == TrueTime::never()) continue;
     ended = renewed ? std::min(ended, now) : TrueTime::never();
-    if (std::min(ended, now) - began > kLongestOutage) informed_[node] = false;
+    if (std::min(ended, now) - began > kLongestOutage || (forgetful[parts[node]] && ended >= now))
+      informed_[node] = false;
     const TrueTime review = renewed ? ended + kSpreading : began + kLongestOutage + 1ns;
     if (review > now) next_change_ = std::min(next_change_, review);
   }
@@ -99,8 +119,7 @@ std::vector<bool> Declarations::quorums(const Reach& reach, const Parts& parts) 
   const auto counting = static_cast<std::size_t>(std::ranges::count(voters_, true, &Voter::counts));
   std::vector<bool> quorums(parts.size());
   for (NodeId node = 0; node < parts.size(); ++node) {
-    const bool informed = !informed_.empty() && informed_[node];
-    if (2 * present[parts[node]] > (informed ? counting : voters_.size())) quorums[parts[node]] = true;
+    if (2 * present[parts[node]] > (has_reached(node) ? counting : voters_.size())) quorums[parts[node]] = true;
   }
   return quorums;
 }

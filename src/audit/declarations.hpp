@@ -19,6 +19,8 @@ class Declarations {
   /// By part: whether it holds most of the voters that count there.
   std::vector<bool> quorums(const Reach& reach, const Parts& parts) const;
 
+  bool has_reached(NodeId node) const { return !informed_.empty() && informed_[node]; }
+
   /// True while a voter that may have been declared off has power, and some grandmaster cannot know that.
   bool is_false() const;
 
@@ -43,10 +45,15 @@ class Declarations {
   void spread(const Reach& reach, TrueTime now);
   void lapse(const Reach& reach, TrueTime now);
 
+  std::vector<bool> parts_with_a_forgetful_start(const Reach& reach, TrueTime now);
+
+  const show::Show& show_;
+  const History& history_;
   std::multimap<TrueTime, NodeId> pending_;
   std::vector<NodeId> grandmasters_;
   std::vector<Voter> voters_;
   std::vector<bool> informed_;  ///< by node: it has certainly heard the latest declaration. Empty before the first
+  std::vector<bool> saved_;     ///< by node: it has had that declaration, and so has it on its disk
   Parts parts_;                 ///< the sound ones, as they have been since `parts_since_`
   TrueTime parts_since_;
   std::vector<Outage> outages_;  ///< by node

@@ -3,11 +3,29 @@
 #include <set>
 
 #include "audit/limits.hpp"
+#include "audit/passage.hpp"
 #include "audit/words.hpp"
 
 namespace corvane::audit {
 
+namespace {
+
+/// From power-up, and from each loss of its disk, until it comes within reach of a controller.
+Spans times_untold(const Hearing& hearing, NodeId node) {
+  if (controllers_of(hearing.show).empty()) return {};
+  if (!hearing.is_device(node) && !hearing.is_grandmaster(node)) return Spans(Span{-kForever, kForever});
+  const Spans apart = out_of_touch(hearing, node);
+  const auto until_told = [&](TrueTime from) { return between(from, first_clear(apart, from, kCatchingUp)); };
+  Spans untold(until_told({}));
+  for (const TrueTime lost : hearing.history.node(node).lost_disks) untold += until_told(lost);
+  return untold;
+}
+
+}  // namespace
+
 void StatusJudge::judge(const Moment& moment) {
+  for (auto node = static_cast<NodeId>(untold_.size()); node < devices_.size(); ++node)
+    untold_.push_back(times_untold(hearing_, node));
   const std::vector<bool> sound = parts_that_must_lock(moment, moment.reach.sound());
   const std::vector<bool> usable = parts_that_must_lock(moment, moment.reach.usable());
   std::vector<bool> served(devices_.size());
@@ -80,8 +98,23 @@ std::vector<bool> StatusJudge::parts_that_must_lock(const Moment& moment, const 
   if (has_coarse_stamps(hearing_.report.manifest)) return std::vector<bool>(parts.size());
   std::vector<bool> must = parts_with_a_source(moment, parts);
   const std::vector<bool> quorums = moment.declarations.quorums(moment.reach, parts);
-  for (NodeId part = 0; part < parts.size(); ++part) must[part] = must[part] && quorums[part];
+  const std::vector<bool> knowing = parts_that_know_the_voters(moment, parts);
+  for (NodeId part = 0; part < parts.size(); ++part) must[part] = must[part] && quorums[part] && knowing[part];
   return must;
+}
+
+// By part. One that has only files may be an island of a show with other voters, unless it holds every device.
+std::vector<bool> StatusJudge::parts_that_know_the_voters(const Moment& moment, const Parts& parts) const {
+  std::vector<bool> knowing(parts.size());
+  std::set<NodeId> with_devices;
+  for (NodeId node = 0; node < parts.size(); ++node) {
+    if (hearing_.is_device(node)) with_devices.insert(parts[node]);
+    if (!contains(untold_[node], moment.from.ns) || moment.claims[node].locked() ||
+        moment.declarations.has_reached(node))
+      knowing[parts[node]] = true;
+  }
+  if (with_devices.size() == 1) knowing[*with_devices.begin()] = true;
+  return knowing;
 }
 
 void StatusJudge::judge_admission(const Moment& moment, NodeId node) {

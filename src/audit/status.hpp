@@ -39,6 +39,7 @@ class StatusJudge {
 
   std::vector<bool> parts_with_a_source(const Moment& moment, const Parts& parts) const;
   std::vector<bool> parts_that_must_lock(const Moment& moment, const Parts& parts) const;
+  std::vector<bool> parts_that_know_the_voters(const Moment& moment, const Parts& parts) const;
   bool every_device_can_pledge(const Moment& moment, const std::vector<bool>& must_lock) const;
   void judge_admission(const Moment& moment, NodeId node);
   void judge_lock(const Moment& moment, NodeId node, TrueTime due);
@@ -47,6 +48,7 @@ class StatusJudge {
 
   Hearing& hearing_;
   std::vector<Device> devices_;
+  std::vector<Spans> untold_;  ///< by node: when it may have only a file to go by
   TrueTime handed_over_by_;
 };
 
