@@ -137,6 +137,9 @@ int main(int count, char** arguments) {
   options.add_flag("--keys", draws.keys, "Also changes of keys");
   options.add_flag("--unseen-delays", draws.unseen_delays, "Also delays that neither end of a link saw come");
   options.add_flag("--pi", draws.pi_servo, "The clocks use the PI servo");
+  options.add_flag("--voters", draws.voters, "Also declarations that some clocks miss, and files with other voters");
+  options.add_flag("--sick-leaders", draws.sick_leaders, "Also grandmasters whose stamps or cables go bad");
+  options.add_flag("--stock", draws.stock_election, "The clocks hold a stock election");
   options.add_flag("--edits", draws.edits, "Also applies, spares, and boots with other files and disks");
   options.add_flag("--names", draws.names, "Files lose their `was` lines, and reuse names")->needs("--edits");
   options.add_flag("--latency", draws.latency, "Files have other latencies")->needs("--edits");

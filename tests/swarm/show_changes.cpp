@@ -16,6 +16,7 @@ class Night {
     for (const show::Node& node : show.nodes) {
       if (node.role == show::Role::device || node.role == show::Role::grandmaster) hosts_.push_back(node.name);
     }
+    if (draws.voters) editor_.allow_removing_voters();
   }
 
   std::string write() {
@@ -153,7 +154,9 @@ class Night {
 
   /// The crew's command builds on its last file, so it is refused after an apply that was. Returns when it is given.
   Duration replace(Duration at) {
-    const std::string dead = dice_.one_of(editor_.first_names_of_devices());
+    std::string dead = dice_.one_of(editor_.first_names_of_devices());
+    for (int tries = draws_.voters ? 5 : 0; tries > 0 && !editor_.is_voter(dead); --tries)
+      dead = dice_.one_of(editor_.first_names_of_devices());
     const std::string spare = fmt::format("spare-{}", ++files_);
     const Duration plugged_in = at + dice_.span(10ms, 2s);
     const Duration command = plugged_in + dice_.span(1ms, 2s);

@@ -18,6 +18,7 @@ struct EditDraws {
   bool names = false;    ///< files lose their `was` lines, and old names go to new streams
   bool latency = false;  ///< files have other latencies
   bool splits = false;   ///< an apply reaches some nodes, and the next store hears only the others
+  bool voters = false;   ///< files remove voters too, and most spares are for voters
 };
 
 /// Events for a scenario, all over by `until`. The show files that they name are written into `folder`.

@@ -258,7 +258,7 @@ void ShowEditor::remove_device(Dice& dice) {
   const toml::table& device = any("device", dice);
   const std::string name = text_at(device, "name");
   const auto sends = [&](const toml::node& stream) { return text_at(stream, "from") == name; };
-  if (voters_.contains(first_name(device)) || std::ranges::all_of(blocks("stream"), sends)) return;
+  if ((is_voter(first_name(device)) && !may_remove_voters_) || std::ranges::all_of(blocks("stream"), sends)) return;
   for (const toml::node& stream : blocks("stream")) {
     if (sends(stream)) remove_where("route", "stream", text_at(stream, "name"));
   }

@@ -29,6 +29,9 @@ class ShowEditor {
 
   void set(std::string_view key, const std::string& value) { file_.insert_or_assign(key, value); }
 
+  void allow_removing_voters() { may_remove_voters_ = true; }
+  bool is_voter(const std::string& first_name) const { return voters_.contains(first_name); }
+
   void set_box(const std::string& first_name_of_device, const std::string& box);
 
   /// Each device's name in the first file that had it.
@@ -59,6 +62,7 @@ class ShowEditor {
 
   toml::table file_;
   std::set<std::string> voters_;
+  bool may_remove_voters_ = false;
   std::set<std::string> just_added_;
   std::vector<std::string> removed_streams_;
 };

@@ -8,6 +8,7 @@
 #include "swarm/plant.hpp"
 #include "swarm/schedule.hpp"
 #include "swarm/show_changes.hpp"
+#include "swarm/voter_trouble.hpp"
 #include "worlds/sim/simulate.hpp"
 
 namespace corvane::swarm {
@@ -34,7 +35,8 @@ Result<audit::Report> run_trial(std::uint64_t seed, Draws draws, const std::file
   std::optional<Meeting> meeting = draws.meeting;
   if (!meeting && !draws.all_devices_vote) meeting = draw_meeting(Dice(random.fork(40)));
   const std::string plant =
-      (draws.pi_servo ? "servo = \"pi\"\n" : "") + random_plant(Dice(random.fork(1), temper), voters, referenced) +
+      std::string(draws.stock_election ? "election = \"stock\"\n" : "") + (draws.pi_servo ? "servo = \"pi\"\n" : "") +
+      random_plant(Dice(random.fork(1), temper), voters, referenced) +
       (has_crew ? more_to_patch(Dice(random.fork(4))) : "") + (meeting ? more_to_align(Dice(random.fork(41))) : "");
   const auto show = show::load_show(saved(folder / "show.toml", plant));
   if (!show) return tl::unexpected(show.error());
@@ -47,8 +49,13 @@ Result<audit::Report> run_trial(std::uint64_t seed, Draws draws, const std::file
   }
   const Stores stores = draws.stores ? Stores::any : partial ? Stores::none : Stores::kept;
   if (draws.edits)
-    schedule.text += random_show_changes(*show, schedule.healed, {stores, draws.names, draws.latency, draws.splits},
-                                         folder, Dice(random.fork(15)));
+    schedule.text +=
+        random_show_changes(*show, schedule.healed, {stores, draws.names, draws.latency, draws.splits, draws.voters},
+                            folder, Dice(random.fork(15)));
+  if (draws.voters) schedule.text += random_voter_trouble(*show, schedule.healed, folder, Dice(random.fork(80)));
+  if (draws.sick_leaders) schedule.text += random_sick_leaders(*show, schedule.healed, Dice(random.fork(81)));
+  // Parts that restart apart may each found a time, and a sick leader may have set clocks some milliseconds out.
+  if (draws.voters || draws.sick_leaders) schedule.length += 25s;
   if (draws.stores)
     schedule.text += random_wrong_controllers(*show, schedule.healed, !partial, folder, Dice(random.fork(17)));
   if (has_crew && draws.armed) schedule.text += random_armed_changes(schedule.healed, Dice(random.fork(50)));

@@ -33,6 +33,12 @@ struct Draws {
   /// Delays also come before a link is first measured, or after both its ends have lost their disks.
   bool unseen_delays = false;
   bool pi_servo = false;
+
+  /// Declarations that some clocks miss, and files with other voters. With `edits`, voters are also removed and
+  /// replaced.
+  bool voters = false;
+  bool sick_leaders = false;
+  bool stock_election = false;
 };
 
 /// Leaves show.toml, scenario.toml and the evidence in `folder`, which exists and is empty.
