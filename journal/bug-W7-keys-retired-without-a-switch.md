@@ -13,3 +13,6 @@ and those on real interfaces.
 **Cost.** A switch that never returns holds up retirement until `corvane key retire`.
 
 **Checked.** An independent reader read the rule and reran the case, and tried no new attack.
+
+**Again, on nights with edits or spares.** `swarm --edits --keys --replay 555000305` broke `election`, since a switch had no keys. Such a rehearsal leaves addresses open, and the controller took that to mean other makers' switches.
+It is now told which they are. Test: `KeyChange.ASwitchThatWasAwayIsWaitedForOnANightWithASpareToo`.

@@ -40,6 +40,7 @@ Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outle
       duplicates_(Random(entropy).fork(1)),
       duplicates_by_node_(Random(entropy).fork(2)),
       sends_beacons_(settings.sends_beacons),
+      has_foreign_switches_(settings.has_foreign_switches),
       greeting_{.life = Random(~entropy).next() | 1},
       greet_at_(now_()),
       challenges_(greeting_.life) {
@@ -71,8 +72,8 @@ void Controller::index_show() {
     if (member.uid == uid_ || (controls && member.removed)) continue;
     if (controls) colleagues_.push_back(member.uid);
     KeyServer::Member& speaker = speakers[member.uid];
-    // Where addresses are not fixed the switches are other makers', and have no keys.
-    speaker.is_optional = member.is_undescribed || (sends_beacons_ && member.role == Member::Role::network_switch);
+    speaker.is_optional =
+        member.is_undescribed || (has_foreign_switches_ && member.role == Member::Role::network_switch);
     speaker.is_removed = member.removed && !show_.switch_behind(member);
     for (const std::string& name : member.names) speaker.holders.push_back(controls ? kControllers : holder_of(name));
   }

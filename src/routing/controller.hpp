@@ -24,7 +24,8 @@ struct ControllerSettings {
   Uid uid = 0;
   CompiledShow show;  ///< from its file. It counts only until the store has one
   ShowCompiler compiler;
-  bool sends_beacons = false;  ///< because addresses are not fixed
+  bool sends_beacons = false;         ///< because addresses are not fixed
+  bool has_foreign_switches = false;  ///< which have no keys
 };
 
 /// A turn is any number of on_*() and Desk calls, then run().
@@ -120,6 +121,7 @@ class Controller final : public Desk {
   std::map<Uid, LocalTime> rivals_since_;  ///< by receiver
 
   bool sends_beacons_;
+  bool has_foreign_switches_;
   PerLeg<wire::Ipv4> addresses_;
   std::vector<Uid> colleagues_;
   Noticeboard staff_board_;

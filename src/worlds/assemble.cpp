@@ -80,6 +80,7 @@ std::unique_ptr<platform::Host> assemble_host(const Boot& boot, const platform::
                                               platform::Network& network, Guests guests, routing::Desk** desk) {
   if (boot.role == show::Role::controller) {
     nodes::ControllerConfig config = controller_config(*boot.file, show::find_box(*boot.file, boot.name).value());
+    config.routing.has_foreign_switches = boot.file->any_address && !boot.has_our_switches;
     config.discovers = guests == Guests::possible;
     auto controller = std::make_unique<nodes::Controller>(std::move(config), platform, network);
     if (desk) *desk = &controller->desk();

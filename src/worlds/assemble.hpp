@@ -24,6 +24,7 @@ struct Boot {
   const show::Show* file = nullptr;  ///< only a controller must have one. Without one, addresses are not fixed
   std::function<void(const routing::NodeSettings&)> on_settings{};  ///< its first, and each new version
   std::filesystem::path folder{};                                   ///< of its show file, if it read one
+  bool has_our_switches = false;  ///< though its file may leave addresses open, as in a rehearsal with edits
 };
 
 routing::ShowClientSettings client_settings(const Boot& boot);

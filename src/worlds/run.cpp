@@ -22,7 +22,7 @@ Boot boot_of(const show::Show& hardware, const show::Inventory& inventory, NodeI
   // A controller has no key of its own, and cannot start without finding itself in its file.
   if (role == show::Role::controller) first = file = inventory.node_in(*file, node, hardware) ? file : first;
   const show::Node* listed = inventory.node_in(*first, node, hardware);
-  return {(listed ? *listed : hardware.nodes[node]).name, role, file};
+  return {.name = (listed ? *listed : hardware.nodes[node]).name, .role = role, .file = file, .has_our_switches = true};
 }
 
 Boot wired_to(physics::Converters& converters, Boot boot, const show::Inventory& inventory) {

@@ -135,6 +135,16 @@ TEST_F(KeyChange, ASwitchThatWasAwayLocksOnItsOldKeyThoughTheControllersHadResta
   EXPECT_EQ(last_state_of("foyer-red"), timing::LockState::locked);
 }
 
+TEST_F(KeyChange, ASwitchThatWasAwayIsWaitedForOnANightWithASpareToo) {
+  rehearse(R"(
+    duration = "18s"
+    event = [{ at = "1s", do = "power-off", node = "amp-6", for = "100ms", spare = "spare" },
+             { at = "3s", do = "replace", node = "amp-6" }, { at = "5s", do = "power-off", node = "foyer-red", for = "9s" },
+             { at = "6s", do = "power-off", node = "controller-*", for = "100ms" }, { at = "7s", do = "change-keys" },
+             { at = "13s", do = "power-off", node = "controller-*" }])");
+  EXPECT_EQ(last_state_of("foyer-red"), timing::LockState::locked);
+}
+
 TEST_F(KeyChange, ANodeThatLosesItsDiskBeforeTheOldKeysAreRetiredLocksWithNoController) {
   rehearse(R"(
     duration = "13s"
