@@ -15,4 +15,7 @@
 - Under noise on every link it moved at each burst. A backup's link must now have been good for 2 s (`ALeader.IsNotReplacedUnderNoiseOnEveryLinkThatComesAndGoes`).
 - In a stock election, a leader whose fault came and went took the lead back each time: 28 changes in a minute, and locked for 10% of it. It now waits for 10 s with a good link (`AStockElection.GivesTheLeadBackToAFailedLeaderOnlyOnceItHasStayedWell`).
 
-**Open** Behind transparent switches, a leader that is bad from the start is not replaced. The backup has only its link to that leader, and cannot tell which end is at fault. Letting it try anyway would depose every first leader on software stamps, so that was not done. There too, and under steady noise that is just at the limit of a lock, noise on every link still moves the lead a few times in a minute.
+**Bad from the start.** Behind transparent switches the backup has only its link to that leader, and cannot tell which end is at fault. So it now tries, once, after following for 2 s and setting its clock. It does not on software
+stamps, which are always poor, nor if it has itself led while failing. If the stamps told it no usable rate, it leads with its own oscillator's. Clocks that were set by the bad stamps then slew, for 2 s a millisecond.
+Tests: `ALeader.WhoseStampsAreBadFromPowerUpIsReplacedBehindTransparentSwitches`, `ALeader.IsReplacedAtMostOnceBehindTransparentSwitchesWhenEveryClockIsAsBadFromPowerUp`.
+Under steady noise that is just at the limit of a lock, the lead still moves a few times in a minute.

@@ -79,11 +79,12 @@ Election::Election(const Settings& settings, const Holdover& holdover, LocalTime
 void Election::note_links(LinkQuality links, LocalTime now) {
   links_good_since_ = links == LinkQuality::good ? std::min(links_good_since_, now) : LocalTime::never();
   if (links == LinkQuality::good || !leading_) links_poor_since_.reset();
-  if (links_good_since_ <= now - kRecovered) has_failed_ = false;
+  if (links_good_since_ <= now - kRecovered) has_failed_ = has_led_failing_ = false;
   if (!leading_) return;
   if (links == LinkQuality::poor && !links_poor_since_) links_poor_since_ = now;
   if (links == LinkQuality::unknown && !claim_.reign.failing) links_poor_since_.reset();
   claim_.reign.failing = links_poor_since_ && now - *links_poor_since_ >= kFailing;
+  has_led_failing_ |= claim_.reign.failing;
 }
 
 void Election::decide(const std::optional<Source>& best, LocalTime now) {
@@ -184,10 +185,13 @@ bool Election::should_succeed(LocalTime now) const {
 
 /// A backup must have reason to think that it would do better. Under noise on every link, its own may merely recover
 /// first, or be good for a moment. Behind switches that forward PTP, its only link is the one to the leader, and then
-/// it is enough that this link was good before.
+/// it is enough that this link was good before. If it never was, either end may be at fault, so the backup tries once.
 bool Election::should_replace_failing_leader(LocalTime now) const {
   if (!claim_.reign.failing) return false;
-  return links_good_since_ <= now - 2 * kFailing || (claim_.steps_removed == 1 && well_followed_ == claim_.reign.id);
+  if (links_good_since_ <= now - 2 * kFailing) return true;
+  if (claim_.steps_removed != 1) return false;
+  if (well_followed_ == claim_.reign.id) return true;
+  return !has_led_failing_ && source_ && source_->neighbour->link().could_give_a_lock() && tenure(now) >= 2 * kFailing;
 }
 
 /// A successor's rate must be good too, as the whole plant will take that on.
@@ -345,6 +349,9 @@ void Election::lead(LocalTime now) {
     const LocalTime confirmed_at = estimate_->confirmed_at;
     estimate_ = holdover_.to_lead_with(*estimate_, now);
     if (last_reign_.failing) estimate_->confirmed_at = std::max(estimate_->confirmed_at, confirmed_at);
+    // Any oscillator is nearer to the right rate than what such stamps have told.
+    if (last_reign_.failing && estimate_->uncertainty.rate_variance > square(10 * kGuessPpb))
+      estimate_->timeline = estimate_->timeline.slewed(now, calendar_.rate);
     claim_.reign.office = settings_.role == ClockRole::candidate ? Office::grandmaster : Office::acting;
     claim_.reign.seniority = seniority_;
     claim_.reign.provisional = last_reign_.provisional;

@@ -140,6 +140,7 @@ class Election {
   LocalTime links_good_since_ = LocalTime::never();
   std::optional<LocalTime> links_poor_since_;
   bool has_failed_ = false;         ///< it led while failing, and has not recovered since
+  bool has_led_failing_ = false;    ///< the same, whether or not a backup took over
   ReignId well_followed_ = 0;       ///< the last reign from which it had a good estimate
   std::optional<Mandate> mandate_;  ///< while it leads with show time
   ShowTime seniority_;              ///< of the time that this clock holds

@@ -85,6 +85,9 @@ class Link {
   /// True when the link is by itself too uncertain for a lock.
   bool is_poor(LocalTime now) const { return error_at(now) + hidden_in_shortest() > kLockedNs; }
 
+  /// False if its stamps are of a kind that is always poor.
+  bool could_give_a_lock() const { return !is_blind(); }
+
   /// A model of the link, and in nanoseconds how wrong it is likely to be at `now`. It is the main one, unless bad
   /// stamps have made a simpler one better. Not for a bound.
   struct Likely {

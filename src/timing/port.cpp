@@ -183,6 +183,7 @@ News Port::measure(Upstream& upstream, const ptp::Message& message, const Extens
       if ((message.flags & ptp::kTwoStep) == 0) synced = requester.sync_left(message.sequence, stamp);
       break;
     case ptp::Type::follow_up:
+      if (said.reading && !from.is_recent(message.timestamp)) break;
       synced = requester.sync_left(message.sequence, stamp + message.corrected_by());
       break;
     case ptp::Type::delay_resp:
@@ -305,6 +306,8 @@ void Port::pulse(LocalTime now) {
   if (serving()) {
     speak(now);
     if (may_sync(now)) voice_.sync(id_, syncs_++, now);
+    // In a switch that is unaware of PTP a longer Announce would hold up the Sync, so the seats come after it.
+    if (settings_.ports[id_].unaware_between) voice_.announce_privately(id_, signals_++, now);
   } else if (!spoke_at_ || now - *spoke_at_ > kInterval * 3 / 2) {
     speak(now);  // no Sync has come to answer, perhaps because the other end thinks that we serve
   }

@@ -58,12 +58,11 @@ void Seats::take(const SeatTable& other) {
 }
 
 void Seats::hear(const std::optional<SeatTable>& heard, bool from_master, LocalTime now) {
-  if (heard == table_ || (!heard && !from_master)) return;
+  if (!heard || heard == table_) return;
   const SeatTable before = table_;
-  if (heard) take(*heard);
+  take(*heard);
   note_changes(before, now);
-  if (from_master && (!heard || (heard->voter_list == table_.voter_list && *heard != table_)))
-    news_until_ = now + kRepeatNews;
+  if (from_master && heard->voter_list == table_.voter_list && heard != table_) news_until_ = now + kRepeatNews;
 }
 
 /// A seat's first holder is no news to hurry with, as a whole plant takes its seats at once.

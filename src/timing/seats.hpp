@@ -31,7 +31,7 @@ class Seats {
   /// A host goes by its own list of voters. A switch may not have the show's latest, and goes by its leader's.
   void use_list(std::uint32_t voter_list);
 
-  /// Takes the table of a message that has a claim, if it has one. A master's message must have.
+  /// Takes the table of a message that has a claim, if it has one.
   void hear(const std::optional<SeatTable>& heard, bool from_master, LocalTime now);
 
   /// Takes, keeps or asks for this clock's own seat, and answers the requests for others.

@@ -25,7 +25,7 @@ void Voice::announce(PortId port, std::uint16_t sequence, const AnnouncedLeader&
   ByteWriter out = begin(announce);
   write_stance(out, port, now, {});
   write(out, stamps_[port]);
-  write_seats(out, true, now);
+  write_seats(out, !settings_.ports[port].unaware_between, now);
   send(out, announce);
 }
 
@@ -153,9 +153,9 @@ void Voice::write_stance(ByteWriter& out, PortId port, LocalTime now, RoundTrip 
 }
 
 /// Only a ballot of thousands of devices, at the end of a very long path, leaves no room.
-void Voice::write_seats(ByteWriter& out, bool serving, LocalTime now) const {
+void Voice::write_seats(ByteWriter& out, bool always, LocalTime now) const {
   constexpr std::size_t kLongestSignature = 10 + 16 * kMostKeys;
-  if (!stance_.seats || !(serving || stance_.seats->has_news(now))) return;
+  if (!stance_.seats || !(always || stance_.seats->has_news(now))) return;
   if (out.written().size() + kLongestSeatTable + kLongestSignature <= buffer_.size())
     write(out, stance_.seats->table());
 }

@@ -93,7 +93,7 @@ class Voice {
   wire::ptp::Message message(wire::ptp::Type type, PortId port, std::uint16_t sequence) const;
   ByteWriter begin(const wire::ptp::Message& message);
   void write_stance(ByteWriter& out, PortId port, LocalTime now, RoundTrip round_trip) const;
-  void write_seats(ByteWriter& out, bool serving, LocalTime now) const;
+  void write_seats(ByteWriter& out, bool always, LocalTime now) const;
   void send(ByteWriter& out, const wire::ptp::Message& message, wire::Ipv4 to = wire::ptp::kGroup);
   ShowTime served(LocalTime time) const { return claim().estimate.timeline.show_time(time); }
 

@@ -345,6 +345,25 @@ TEST(ALeader, WhoseStampsOrCablesGoBadIsReplacedWithinTwoSeconds) {
   }
 }
 
+TEST(ALeader, WhoseStampsAreBadFromPowerUpIsReplacedBehindTransparentSwitches) {
+  for (const char* by : {"20us", "1ms"}) {
+    const Rehearsal run(plant("defaults.switch.ptp = 'transparent'\n" + kEastAndWest), fmt::format(R"(
+      duration = "30s"
+      event = [{{ at = "0s", do = "bad-stamps", node = "gm-main", by = "{}" }}])",
+                                                                                                   by));
+    EXPECT_EQ(leaders(run, "east-1", 10s, 30s), std::vector{identity(run, "gm-backup")}) << by;
+    EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 24s, 30s)) << by;
+    EXPECT_TRUE(run.holds({time})) << by;
+  }
+}
+
+TEST(ALeader, IsReplacedAtMostOnceBehindTransparentSwitchesWhenEveryClockIsAsBadFromPowerUp) {
+  const Rehearsal run(plant("defaults.switch.ptp = 'transparent'\n" + kEastAndWest), R"(
+    duration = "30s"
+    event = [{ at = "0s", do = "bad-stamps", node = "*", by = "20us" }])");
+  EXPECT_EQ(leaders(run, "east-1", 8s, 30s).size(), 1);
+}
+
 TEST(ALeader, IsNotReplacedForTheBackupsBadStampsNorForOneBadCableNorWhenEveryClockIsAsBad) {
   for (const char* where : {"do = 'bad-stamps', node = 'gm-backup'", "do = 'jitter', link = 'gm-main.red'",
                             "do = 'bad-stamps', node = '*'"}) {

@@ -95,5 +95,25 @@ TEST(AFaultOnAllTimingButAnnounces, IsACutToTheClocksThatStillHearTheAnnounces) 
   EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 13s, 22s));
 }
 
+TEST(CopiesOfCopies, CostNoLockBehindTiersOfTransparentSwitches) {
+  const show::Show show = load_show(R"(
+    defaults.switch.ptp = "transparent"
+    switch = [{ name = "a" }, { name = "b", uplink = "a" }, { name = "c", uplink = "b" }, { name = "d", uplink = "c" }]
+    grandmaster = [{ name = "gm", switch = "a", priority1 = 100 }, { name = "gm2", switch = "b" }]
+    device = [{ name = "near", kind = "console", switch = "a" }, { name = "far", kind = "amplifier", switch = "d" }])",
+                                    4ms, show::Voters::few);
+  for (const char* after : {"250ms", "750ms", "1s"}) {
+    for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+      const Rehearsal run(show,
+                          fmt::format(R"(
+        duration = "17s"
+        event = [{{ at = "6s", for = "10s", traffic = "timing", link = "*", do = "replay", after = "{}" }}])",
+                                      after),
+                          {.seed = seed});
+      EXPECT_TRUE(stayed(run, "far", LockState::locked, 5s, 17s)) << after << seed;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace corvane::test
