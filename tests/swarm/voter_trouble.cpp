@@ -58,6 +58,8 @@ std::string random_voter_trouble(const show::Show& show, Duration until, const s
   const auto voters = names_where(show, [](const show::Node& node) { return node.votes(); });
   const auto hosts = names_where(show, is_host_clock);
   const auto clocks = names_where(show, [](const show::Node& node) { return show::keeps_time(node.role); });
+  std::vector<std::string> links;
+  for (const show::Link& link : show.links) links.push_back(fmt::format("\"{}\"", link.name));
   const std::string other_file = file_with_other_voters(show, folder, dice);
   const auto disk = [&] { return dice.one_of<std::string>({"kept", "empty", "older"}); };
 
@@ -71,12 +73,11 @@ std::string random_voter_trouble(const show::Show& show, Duration until, const s
           fmt::format("\n[[event]]\nat = {}\ndo = \"declare-off\"\nnode = {}\n", quoted(declared), dice.one_of(hosts));
       const char* away = dice.chance(0.5) ? "do = \"freeze\"" : "do = \"cut\"\ncarrier_down = true";
       const Duration leaves = back - dice.span(1ms, 500ms);
-      text +=
-          fault(leaves, dice.span(300ms, 5s), until, fmt::format("{}\nnode = {}", away, some_of(clocks, 0.1, dice)));
+      text += fault(leaves, dice.span(300ms, 5s), until, fmt::format("{}\nnode = {}", away, some_of(hosts, 0.1, dice)));
       at = back + dice.span(300ms, 4s);
     }
-    const std::string parted = some_of(clocks, 0.15, dice);
-    text += fault(at, dice.span(1s, 13s), until, fmt::format("do = \"cut\"\nnode = {}", parted));
+    const std::string parted = some_of(links, 0.25, dice);
+    text += fault(at, dice.span(1s, 13s), until, fmt::format("do = \"cut\"\nlink = {}", parted));
     const bool has_other_file = dice.chance(0.4);
     const std::string restarted = some_of(has_other_file ? hosts : clocks, dice.uniform(), dice);
     const std::string boot = has_other_file ? fmt::format("\"empty\"\nshow = \"{}\"", other_file) : '"' + disk() + '"';
