@@ -416,7 +416,8 @@ Duration PtpClock::time_waited(LocalTime now) const {
 /// A switch hears no vote that is sent outside PTP, and so no table under a stock leader.
 bool PtpClock::lacks_quorum() const {
   if (settings_.role == ClockRole::boundary && election_.led_by_stock_clock()) return false;
-  return lacks_stock_quorum_ || electorate_.seats().has_only_a_file();
+  // A leader has no outputs, and is in step with its own time whoever else may vote.
+  return lacks_stock_quorum_ || (electorate_.seats().has_only_a_file() && !election_.leading());
 }
 
 bool PtpClock::cut_off(LocalTime now) const {
