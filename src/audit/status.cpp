@@ -109,7 +109,7 @@ std::vector<bool> StatusJudge::parts_that_know_the_voters(const Moment& moment, 
   std::set<NodeId> with_devices;
   for (NodeId node = 0; node < parts.size(); ++node) {
     if (hearing_.is_device(node)) with_devices.insert(parts[node]);
-    if (!contains(untold_[node], moment.from.ns) || moment.claims[node].locked() ||
+    if (!contains(untold_[node], moment.from.ns) || (moment.claims[node].locked() && !moment.leads(node)) ||
         moment.declarations.has_reached(node))
       knowing[parts[node]] = true;
   }
