@@ -111,6 +111,7 @@ TEST_F(Foreign, ACopyFromOneTimestampWrapAgoIsNotPlayedAmongTheSendersPackets) {
   const auto send_numbered = [&](std::int64_t n, ShowTime at) {
     std::vector<std::uint8_t> bytes = packet(48 * n, 48);
     store_be(&bytes[2], static_cast<std::uint16_t>(n));
+    if (n < 0) std::fill(bytes.begin() + wire::kRtpHeaderSize, bytes.end(), 0xff);  // the samples' numbers wrap too
     bench.deliver(at, Leg::red, stream, bytes);
   };
   for (int n = 0; n < 100; ++n) {
