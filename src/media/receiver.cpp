@@ -483,6 +483,9 @@ SampleTime Receiver::earliest_patch(std::span<const Route> routes, SampleTime fr
 }
 
 void Receiver::remove_all_but(std::span<const Route> routes, SampleTime from) {
+  std::size_t playouts = sounding_out_.size();
+  for (const auto& subscription : subscriptions_) playouts += subscription->playouts.size();
+  sounding_out_.reserve(playouts);  // since routes retire on the media path
   for (const auto& subscription : subscriptions_) {
     // A route that still waits for its stream is owed until `from`, and its first packets may be on their way.
     for (Playout& playout : subscription->playouts) {
