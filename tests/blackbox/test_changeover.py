@@ -216,7 +216,7 @@ def test_an_armed_change_may_come_early_by_true_time_but_not_by_show_time(tmp_pa
 
 def test_a_packet_that_two_routes_share_may_be_reported_by_each_and_no_more(tmp_path):
     scenario = """duration = "8s"
-        event = [{ at = "3s", do = "delay-route", node = "bar-amp", output = 1, delay_samples = 10 },
+        event = [{ at = "3s", do = "delay-route", node = "bar-amp", output = 1, delay_samples = 1 },
                  { at = "4s", do = "power-off", node = "foh-desk" },
                  { at = "5s", do = "add-route", node = "bar-amp", output = 1, stream = "bar", in = "1s" }]"""
     run = rehearse(tmp_path, CLUB, scenario, "--sim")
