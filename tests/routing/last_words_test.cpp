@@ -467,8 +467,18 @@ TEST_F(Words, AnIdIsNotFreeForOtherContentsAfterTheStoreIsLost) {
 TEST_F(Words, ANewRequestIsNotAcknowledgedFromTheReceiptOfAnIdThatLooksTheSame) {
   ASSERT_TRUE(is_same_request(key_of("4371439"), key_of("5207940")));
   ASSERT_EQ(ask(Request{"4371439", "crew", Patch{{add(0, 4, 1)}}}).outcome, Outcome::acknowledged);
-  for (std::int32_t samples = 0; samples < 1000; ++samples)
+  const Request second{"5207940", "crew", Patch{{delay(0, 4, 7)}}};
+  EXPECT_EQ(ask(second).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), delayed(stereo(4, 1), 7)}));
+  EXPECT_EQ(model.outcome_of(second.id).outcome, Outcome::acknowledged);
+  EXPECT_EQ(desk().log(0, 2).back().id, second.id);
+  for (std::int32_t samples = 8; samples < 1000; ++samples)
     ASSERT_EQ(ask(Request{"5207940", "crew", Patch{{delay(0, 4, samples)}}}).refusal, Refusal::id_reused) << samples;
+
+  ask(delay(0, 4, 0));
+  lose_the_store();
+  EXPECT_EQ(ask(second).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 1)}));
 }
 
 // ---- Withdrawals and absent racks
