@@ -16,8 +16,9 @@ in a plant of 600 with full archives, is taken for an old id. An older controlle
 
 **Checked.** An independent reader sent a late copy of every request of those nights to an empty store, and no sound changed. In a
 counter from 1 to 30,000,000, 26 pairs of ids share a receipt, and the closest are 836,501 apart. A client that used such a pair
-had its second request refused, or for one content in 127 acknowledged and not carried out. Now it is always refused while the log
-has the first (`Words.ANewRequestIsNotAcknowledgedFromTheReceiptOfAnIdThatLooksTheSame`). It should play, and that is still open.
+had its second request refused, or for one content in 127 acknowledged and not carried out. Now it plays, under an alias, while the log
+has the first (`Term::inner_id`, `Words.ANewRequestIsNotAcknowledgedFromTheReceiptOfAnIdThatLooksTheSame`). Once the log has lost the first, its 44 bits are
+all that is left, and a new id cannot be told from a reused one. That is still open (`two-ids-with-one-receipt`). Longer receipts would make it rarer.
 
 ## While all its receivers are away
 

@@ -285,7 +285,8 @@ LocalTime Controller::run() {
   const LocalTime next = term_ ? term_->run(now_()) : LocalTime::never();
   if (term_) follow_term();
   if (const Leadership present = leadership(); present != announced_) events_.push_back(announced_ = present);
-  for (const Event& event : std::exchange(events_, {})) {
+  for (Event& event : std::exchange(events_, {})) {
+    if (auto* reply = std::get_if<Reply>(&event)) reply->id = outer_id(std::move(reply->id));
     for (const auto& listener : listeners_) listener(event);
   }
   return std::min({next, greet(), courier_.run(now_())});
@@ -307,7 +308,12 @@ LocalTime Controller::greet() {
 
 Reply Controller::submit(const Request& request) {
   if (term_) {
-    Reply reply = term_->submit(request, now_());
+    Request inner = request;
+    // An id that is not a name must not pass for an alias.
+    inner.id = is_name(request.id) ? term_->inner_id(request.id) : "";
+    if (auto* withdraw = std::get_if<Withdraw>(&inner.action)) withdraw->request = term_->inner_id(withdraw->request);
+    Reply reply = term_->submit(inner, now_());
+    reply.id = request.id;
     follow_term();
     return reply;
   }
@@ -318,7 +324,9 @@ Reply Controller::submit(const Request& request) {
 }
 
 std::optional<Reply> Controller::reply(std::string_view id) const {
-  return term_ ? term_->reply(key_of(id), now_()) : std::nullopt;
+  std::optional<Reply> reply = term_ ? term_->reply(key_of(term_->inner_id(id)), now_()) : std::nullopt;
+  if (reply) reply->id = id;
+  return reply;
 }
 
 Result<std::vector<Loss>> Controller::losses(const ApplyShow& apply) const {
@@ -376,11 +384,17 @@ std::vector<ListedScene> Controller::scenes() const {
 }
 
 std::vector<ArmedChange> Controller::armed() const {
-  return term_ ? list_armed(term_->stations(), term_->history(), show_time()) : std::vector<ArmedChange>{};
+  if (!term_) return {};
+  std::vector<ArmedChange> changes = list_armed(term_->stations(), term_->history(), show_time());
+  for (ArmedChange& change : changes) change.id = outer_id(std::move(change.id));
+  return changes;
 }
 
 std::vector<LogEntry> Controller::log(std::uint64_t after, std::size_t most) const {
-  return term_ ? term_->history().log(after, most) : std::vector<LogEntry>{};
+  if (!term_) return {};
+  std::vector<LogEntry> entries = term_->history().log(after, most);
+  for (LogEntry& entry : entries) entry.id = outer_id(std::move(entry.id));
+  return entries;
 }
 
 const Member* Controller::member_at(NodeId node) const {

@@ -84,7 +84,7 @@ std::string describe(const std::vector<Edit>& edits) {
 }  // namespace
 
 tl::expected<void, Rejection> check_names(const Request& request) {
-  if (is_name(request.id) && (request.who.empty() || is_name(request.who))) return {};
+  if (is_name(outer_id(request.id)) && (request.who.empty() || is_name(request.who))) return {};
   return reject(Refusal::invalid, "a request's id and its author have 1 to {} plain characters", kLongestName);
 }
 

@@ -66,6 +66,15 @@ class Intake {
   std::map<std::string, StreamId, std::less<>> streams_;
 };
 
+/// Makes an id's alias: see Term::inner_id(). No client's id has this character.
+inline constexpr char kAliasSuffix = '\x7f';
+
+/// The id that the client gave.
+inline std::string outer_id(std::string id) {
+  if (id.ends_with(kAliasSuffix)) id.pop_back();
+  return id;
+}
+
 /// Whether its id and its author are fit for the log.
 tl::expected<void, Rejection> check_names(const Request& request);
 

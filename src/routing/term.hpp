@@ -50,6 +50,9 @@ class Term {
   void on_failed(std::string why, LocalTime now);
   LocalTime run(LocalTime now);
 
+  /// The id by which this term knows a request: another, if a receipt could not tell it from an earlier request's.
+  std::string inner_id(std::string_view id) const;
+
   Reply submit(const Request& request, LocalTime now);
   std::optional<Reply> reply(RequestKey request, LocalTime now) const;
 

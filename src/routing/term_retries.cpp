@@ -127,6 +127,15 @@ Rejection until_heard(const Station& unheard) {
 
 }  // namespace
 
+std::string Term::inner_id(std::string_view id) const {
+  if (history_.find(key_of(id))) return std::string(id);
+  const std::string alias = std::string(id) + kAliasSuffix;
+  const RequestKey key = key_of(alias);
+  const bool is_known =
+      history_.find(key) || std::ranges::any_of(stations_, [&](const Station& it) { return it.ledger.took(key); });
+  return is_known || mistaken_for(key_of(id), history_, stations_) ? alias : std::string(id);
+}
+
 std::optional<Reply> Term::earlier_answer(const Request& request, std::uint64_t digest, LocalTime now) {
   const RequestKey key = key_of(request.id);
   if (const History::Entry* earlier = history_.find(key)) {
