@@ -100,7 +100,7 @@ class Term {
     Operations operations;
     bool is_cut_short = false;  ///< a retry that can no longer be given to the receivers that its first try missed
   };
-  /// A refusal, or the acknowledgement of an apply that another has followed.
+  /// A refusal, or the acknowledgement of an apply.
   struct Refusing {
     Reply reply;
     std::uint64_t digest = 0;

@@ -260,17 +260,19 @@ Reply Term::reject(const Request& request, std::uint64_t digest, const Rejection
   return *reply(key_of(request.id), now);
 }
 
-/// As History::complete(). A version of the show lists the applies that were acknowledged when it was made. One that
-/// was still pending then gets a mark instead, before its word is said.
+/// As History::complete(). A version of the show lists the applies that were acknowledged when it was made. That one
+/// may still have been pending, or lost with the store, so each gets a mark before its word is said.
 bool Term::complete(const Ticket& ticket, Progress progress, LocalTime now) {
   if (!history_.complete(ticket, std::move(progress))) return false;
   const Reply& reply = history_.find(ticket.request)->reply;
   const StoredShow& show = *show_server_.stored();
   if (reply.outcome != Outcome::acknowledged || std::ranges::count(show.recent, ticket.request) == 0 ||
-      show.recent.back() == ticket.request || std::ranges::count(show.acknowledged, ticket.request) > 0)
+      std::ranges::count(show.acknowledged, ticket.request) > 0)
     return true;
   Refusing marking{reply, 0, {}, now + kLongestRefusing, now + kBetweenWitnesses, mark_of(ticket.request)};
   for (const std::size_t device : keepers_of(plant_)) {
+    // A receiver that still has the file's table goes on following the show.
+    if (plant_.devices[device].outputs > 0 && stations_[device].ledger.id().version == 0) continue;
     marking.keepers[device] = 0;
     note(device, marking.receipt, now);
   }
