@@ -21,4 +21,6 @@ To wait for every node after a restart would have been simpler, but one dead amp
 A swap of names waits for their sender. A stored show has four new fields.
 
 **What remains.** The crew can overrule the wait, with `--switched-off`, or with consent on a new store that has not heard most nodes. Without that, a plant
-could not be prepared before most of it has arrived. Such an apply is as safe as the nodes that have it.
+could not be prepared before most of it has arrived. Such an apply is as safe as the nodes that have it. It used to undo the replacements
+of the version that it overruled. Those are now taken from that version's copy, or from the spare's own report
+(`ShowEdits.AnApplyThatOverrulesTheUnheardNodesDoesNotTakeASparesPlaceAway`).

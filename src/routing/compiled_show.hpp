@@ -74,6 +74,9 @@ struct ShowCompiler {
 
   /// A file for revise(): `current`, with these nodes filled by the boxes that fill them in `other`.
   std::function<Result<Blob>(Bytes current, Bytes other, const std::vector<Uid>& nodes)> with_boxes{};
+
+  /// The same for one node and the box of this name.
+  std::function<Result<Blob>(Bytes current, Uid node, const std::string& box)> with_box{};
 };
 
 }  // namespace corvane::routing

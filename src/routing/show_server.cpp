@@ -197,6 +197,14 @@ std::optional<Uid> ShowServer::place_of(const ShowReport& report) const {
   return member->uid;
 }
 
+bool ShowServer::is_forgotten_spare(const ShowReport& report, LocalTime now) const {
+  if (member_for(report) || is_in_doubt() || unacknowledged_ || !has_listened(now)) return false;
+  const auto place = by_uid_.find(report.uid);
+  if (place == by_uid_.end() || place->second->removed || !place->second->replaced.empty()) return false;
+  return report.is_grandmaster == (place->second->role == Member::Role::grandmaster) && stored_->lacks(report.show) &&
+         count_nodes([&](const Box& box) { return box.member == place->second; }) == 0;
+}
+
 bool ShowServer::is_replaced(const ShowReport& report) const {
   const auto own = by_uid_.find(report.uid);
   return own != by_uid_.end() && report.show.uid == id_.uid && report.show.version < id_.version &&

@@ -125,6 +125,9 @@ class ShowServer {
   /// The node that a box fills. Empty if there is none, or if the show may be the wrong one.
   std::optional<Uid> place_of(const ShowReport& report) const;
 
+  /// Whether the box is a spare that another history of the show put in the place of a box which is still not heard.
+  bool is_forgotten_spare(const ShowReport& report, LocalTime now) const;
+
   /// Whether the box still runs as a node whose place has since been given to a spare.
   bool is_replaced(const ShowReport& report) const;
 

@@ -142,6 +142,8 @@ class Term {
   StoredShow next_stored(const Request& request, Proposal& proposal, LocalTime now) const;
   bool choose_history(StoredShow& other, LocalTime now);
   bool keep_spares(StoredShow& winner, const StoredShow& loser, LocalTime now) const;
+  bool restore_spares(const Result<Blob>& file, LocalTime now);
+  void overrule(const StoredShow& other, LocalTime now);
   void catch_up(StoredShow later, LocalTime now);
   void follow(CompiledShow next, StoredShow stored, LocalTime now);
   bool has_acknowledged_apply(RequestKey request, LocalTime now) const;

@@ -435,6 +435,9 @@ Reply Term::await_apply(const Request& request, std::uint64_t digest, LocalTime 
 }
 
 void Term::hear(Courier::Signer signer, ShowReport&& report, LocalTime arrived) {
+  // A retired key could be a stolen box's.
+  if (signer.generation >= sender_.oldest_accepted() && show_server_.is_forgotten_spare(report, arrived))
+    restore_spares(compiler_.with_box(show_.document, report.uid, report.box), arrived);
   if (std::optional<StoredShow> copy = show_server_.hear(signer, std::move(report), arrived))
     fetched_ = std::move(copy);
   if (!fetched_) return;
@@ -446,6 +449,10 @@ void Term::hear(Courier::Signer signer, ShowReport&& report, LocalTime arrived) 
 bool Term::choose_history(StoredShow& other, LocalTime now) {
   const std::shared_ptr<const StoredShow> present = show_server_.stored();
   const ShowId ours = show_server_.id();
+  if (own_version_ && own_version_->acknowledged && present->spares.empty()) {
+    overrule(other, now);
+    return true;
+  }
   if (gives_way(other, ours) && !gives_way(*present, other.id())) {
     StoredShow kept = *present;
     keep_spares(kept, other, now) ? catch_up(std::move(kept), now) : number_show_again(now);
@@ -467,7 +474,7 @@ bool Term::choose_history(StoredShow& other, LocalTime now) {
   // the store may not know that its apply went on to be acknowledged.
   const bool is_lower = other.version <= ours.version && !show_server_.is_provisional();
   if ((lacked && !lacked->time) || ((is_fork || is_lower) && show_server_.is_run_by_most())) {
-    number_show_again(now);
+    overrule(other, now);
     return true;
   }
   if (is_fork && show_server_.may_be_run_by_most()) return false;
@@ -499,6 +506,33 @@ bool Term::keep_spares(StoredShow& winner, const StoredShow& loser, LocalTime no
   winner.version = version;
   winner.document = next->document;
   return true;
+}
+
+/// The crew can overrule a later version that is out of reach, but no file undoes a replacement.
+bool Term::restore_spares(const Result<Blob>& file, LocalTime now) {
+  StoredShow stored = *show_server_.stored();
+  stored.version = show_server_.next_version(show_time(now));
+  Result<CompiledShow> next =
+      file.and_then([&](const Blob& it) { return compiler_.revise(stored.document, it, {stored.version}); });
+  if (!next) return false;
+  append(stored.ancestors, show_server_.id(), kMostAncestors);
+  stored.document = next->document;
+  follow(std::move(*next), std::move(stored), now);
+  return true;
+}
+
+/// Numbers the store's show above `other`, and gives it the spares that `other` has in places where it has none.
+void Term::overrule(const StoredShow& other, LocalTime now) {
+  std::vector<Uid> nodes;
+  if (const Result<CompiledShow> theirs = compiler_.compile(other.document)) {
+    for (const Member& member : theirs->members) {
+      const auto own = std::ranges::find(show_.members, member.uid, &Member::uid);
+      if (own == show_.members.end() || own->removed || member.removed) continue;
+      if (own->replaced.empty() && !member.replaced.empty()) nodes.push_back(member.uid);
+    }
+  }
+  if (nodes.empty() || !restore_spares(compiler_.with_boxes(show_.document, other.document, nodes), now))
+    number_show_again(now);
 }
 
 void Term::catch_up(StoredShow later, LocalTime now) {
@@ -620,6 +654,8 @@ void Term::keep_own_version_latest(LocalTime now) {
   if (!own_version_ || !own_version_->acknowledged || !show_server_.stored()->spares.empty()) return;
   const std::optional<ShowTime> time = show_time(now);
   if (show_server_.lag().empty() && (own_version_->has_time || !time)) return;
+  // The other version is fetched first, for the sake of its spares.
+  if (!show_server_.lag().empty() && show_server_.can_catch_up(now)) return;
   own_version_->has_time = time.has_value();
   number_show_again(now);
 }

@@ -252,6 +252,16 @@ Result<Blob> with_boxes(Bytes current_document, Bytes other_document, const std:
   return show::to_document(file);
 }
 
+Result<Blob> with_box(Bytes document, Uid uid, const std::string& box) {
+  return show::from_document(document).map([&](const show::Show& current) {
+    show::Show file = show::without_removed(current);
+    for (show::Node& node : file.nodes) {
+      if (node.uid == uid) node.box = box;
+    }
+    return show::to_document(file);
+  });
+}
+
 PerLeg<wire::Ipv4> addresses_of(NodeId node) {
   return {show::address_of(node, Leg::red), show::address_of(node, Leg::blue)};
 }
@@ -276,8 +286,10 @@ nodes::Peers controllers_of(const show::Show& show) {
 }
 
 nodes::ControllerConfig controller_config(const show::Show& show, NodeId node) {
-  nodes::ControllerConfig config{
-      {show.nodes[node].uid, compile(show), {compile_document, compile_revision, with_boxes}, show.any_address}};
+  nodes::ControllerConfig config{{show.nodes[node].uid,
+                                  compile(show),
+                                  {compile_document, compile_revision, with_boxes, with_box},
+                                  show.any_address}};
   for (NodeId peer = 0; peer < show.nodes.size() && !show.any_address; ++peer) {
     config.peers[show.nodes[peer].uid] = addresses_of(peer);
   }

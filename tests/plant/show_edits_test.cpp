@@ -827,6 +827,18 @@ TEST_F(ShowEdits, ASpareThatAnOldStoreHasPlacedKeepsItsPlaceInTheLaterShowAndUnd
   EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
 }
 
+TEST_F(ShowEdits, AnApplyThatOverrulesTheUnheardNodesDoesNotTakeASparesPlaceAway) {
+  write("own.toml", {{"stream = [", R"(stream = [{ name = "own", from = "wedge" }, )"}});
+  const Rehearsal run = play(R"({ at = "1s", for = "100ms", do = "power-off", node = "amp", spare = "spare" },
+    { at = "2s", do = "replace", node = "amp" },
+    { at = "2.5s", for = "6.5s", do = "cut", node = ["gm", "desk", "amp"], traffic = "control" },
+    { at = "2.5s", for = "100ms", do = "power-off", node = ["control", "wedge"], disk = "empty" },
+    { at = "8s", do = "apply-show", file = "own.toml", remove_routes = true },
+    { at = "10s", do = "add-route", node = "amp", stream = "talkback", output = 3 })");
+  EXPECT_EQ(outcomes(run), std::vector(3, kAcknowledged));
+  EXPECT_EQ(ends_playing(run, "amp"), (Names{"mix", "talkback"}));
+}
+
 TEST_F(ShowEdits, AnApplyWithNoShowTimeThatMostNodesRunWinsWhicheverNodeANewStoreHearsFirst) {
   write("click.toml", kClickFirst);
   write("speech.toml", {{R"(name = "talkback")", R"(name = "speech", was = "talkback")"}});
