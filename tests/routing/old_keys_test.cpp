@@ -31,7 +31,7 @@ class OldKeys : public testing::Test {
     show.members = {{kMember, 0, grandmaster, {"gm"}},
                     {kStolen, 1, grandmaster, {"stolen"}, true},
                     {kSwitch, 2, network_switch, {"core-red"}}};
-    return {kController, std::move(show), {}, true};
+    return {kController, std::move(show), {}, true, true};
   }
 
   void run_for(Duration span) {
