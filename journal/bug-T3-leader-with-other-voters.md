@@ -13,3 +13,6 @@
 An island that has only the other file has [a page of its own](bug-island-with-only-a-file.md).
 
 **Checked.** An independent reader ran the test's night on the old code, where both halves lock. It held in the split, but broke when the split healed: the leader that was a quorum by itself won if its clock was ahead, and the plant began to slew by 60 s. Between two backed leaders with different lists, the larger quorum now wins. Test: `ALeader.ThatIsAQuorumByItselfUnderAnotherFileDoesNotMoveThePlantToItsTime`.
+
+**As the split healed,** such a leader was given the show's voters, stood down, and led again with the quorum that it had given itself. Its side said locked for 70 ms, 8 µs from the rest. A new leader now keeps no quorum from a term
+with another list. Test: `ALeader.ThatIsGivenTheShowsVotersAsASplitHealsKeepsNoQuorumFromItsFile`.

@@ -349,6 +349,10 @@ void Election::lead(LocalTime now) {
     const LocalTime confirmed_at = estimate_->confirmed_at;
     estimate_ = holdover_.to_lead_with(*estimate_, now);
     if (last_reign_.failing) estimate_->confirmed_at = std::max(estimate_->confirmed_at, confirmed_at);
+    // A leader that has just been given the show's voters had its quorum from others, which rules out no rival.
+    if (settings_.role != ClockRole::boundary && !last_reign_.is_stock() &&
+        last_reign_.voter_list != settings_.voter_list)
+      estimate_->confirmed_at = now - kLongAgo;
     // Any oscillator is nearer to the right rate than what such stamps have told.
     if (last_reign_.failing && estimate_->uncertainty.rate_variance > square(10 * kGuessPpb))
       estimate_->timeline = estimate_->timeline.slewed(now, calendar_.rate);

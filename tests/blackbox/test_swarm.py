@@ -43,6 +43,11 @@ def test_nor_does_one_whose_controllers_boot_with_any_file_on_any_store(first, s
     assert_all_hold(first, seeds, "--edits", "--keys", "--stores", voters=())
 
 
+@pytest.mark.parametrize("first, seeds", [(77_300_001, 30), pytest.param(600_001, 2_000, marks=pytest.mark.soak)])
+def test_nor_does_one_with_missed_declarations_and_files_with_other_voters(first, seeds):
+    assert_all_hold(first, seeds, "--voters", voters=())
+
+
 def test_an_apply_removes_the_files_route_though_a_pending_edit_seemed_to_have_replaced_it():
     assert_all_hold(694, 1, "--edits", voters=())
 

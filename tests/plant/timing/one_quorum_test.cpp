@@ -140,6 +140,21 @@ TEST(ALeader, ThatIsAQuorumByItselfUnderAnotherFileDoesNotMoveThePlantToItsTime)
   EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 20s, 24s));
 }
 
+TEST(ALeader, ThatIsGivenTheShowsVotersAsASplitHealsKeepsNoQuorumFromItsFile) {
+  const ShowFile earlier = with_one_voter();
+  for (std::uint64_t seed = 1; seed <= 24; ++seed) {
+    const Rehearsal run(plant(kLedFromTheWest),
+                        fmt::format(R"(
+      duration = "20s"
+      event = [{{ at = "4s", for = "{}ms", do = "cut", link = "west-*.up" }},
+               {{ at = "4s", for = "0.8s", do = "power-off", node = "gm-main", show = "{}", disk = "empty" }},
+               {{ at = "5s", for = "9s", do = "heat", node = "gm-main", ppm = 1 }}])",
+                                    14000 + 7 * seed, earlier.path()),
+                        {.seed = seed});
+    EXPECT_TRUE(run.holds({time})) << seed;
+  }
+}
+
 TEST(AnIsland, ThatHasOnlyAFileWithOtherVotersDoesNotLock) {
   const ShowFile earlier = with_one_voter();
   const Rehearsal run(plant(kLedFromTheWest), fmt::format(R"(
