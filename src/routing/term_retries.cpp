@@ -263,6 +263,11 @@ Reply Term::reject(const Request& request, std::uint64_t digest, const Rejection
 /// As History::complete(). A version of the show lists the applies that were acknowledged when it was made. That one
 /// may still have been pending, or lost with the store, so each gets a mark before its word is said.
 bool Term::complete(const Ticket& ticket, Progress progress, LocalTime now) {
+  // An old store finds an apply's part overwritten, though the apply had been acknowledged before that.
+  if (progress.outcome == Outcome::superseded &&
+      std::ranges::count(show_server_.stored()->recent, ticket.request) > 0 &&
+      was_apply_acknowledged(ticket.request).value_or(false))
+    progress = {std::move(progress.receiver), Outcome::acknowledged};
   if (!history_.complete(ticket, std::move(progress))) return false;
   const Reply& reply = history_.find(ticket.request)->reply;
   const StoredShow& show = *show_server_.stored();

@@ -48,6 +48,10 @@ def test_nor_does_one_with_missed_declarations_and_files_with_other_voters(first
     assert_all_hold(first, seeds, "--voters", voters=())
 
 
+def test_an_old_store_does_not_supersede_an_apply_that_was_acknowledged_and_has_since_been_overwritten():
+    assert_all_hold(61_600_068, 2, "--edits", "--keys", "--stores", voters=())
+
+
 def test_an_apply_removes_the_files_route_though_a_pending_edit_seemed_to_have_replaced_it():
     assert_all_hold(694, 1, "--edits", voters=())
 
