@@ -24,5 +24,10 @@ Its two allowances for a slewing output are gone.
 and loss, skew, replays and freezes. The sound held. So it did in 120 more with `mute_when_unlocked`. Foreign streams were not tried. The checker had two faults, both mended: any gap soon after a move was excused, and the gaps
 of a route that had just ended were booked to its successor. See [the review](test-changes-checker.md).
 
-**Open.** A late output whose packets are also delayed beyond the latency, on both networks, echoes for as long as that delay lasts. The alarm says so, and `align` breaks.
-Its receiver sees the same packets as from a sender that is still on another time, where moving would only silence a stream that has no echo. No fix was tried.
+**A late output whose packets are too slow for its place** echoed for as long as that delay lasted. It now falls silent after 1.2 s, if any packet has come
+too early for its old place, which shows that the sender is not on the old time. Tests: `TwoTimes.ALateOneWhosePacketsAreTooSlowForItsPlaceFallsSilent` and
+`OneWhoseSenderIsStillOnTheOldTimePlaysOn`. It costs that output's sound until the delay ends.
+
+**Open.** If the delay has matched the distance to within the latency ever since the times parted, no packet is ever early (`late-output-behind-a-delay-echoes`).
+The receiver then sees the same packets as from a sender that is still on the old time. Silence in that night breaks `play` for every listener, and sound in this one breaks
+`align` at one. We kept the sound, marked and with the alarm, since the first night needs no coincidence. Only a name for the sender's time in every packet could tell them apart.

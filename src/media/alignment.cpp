@@ -10,14 +10,20 @@ namespace {
 constexpr Duration kJustBegun = 2s;
 constexpr Duration kLongestHold = 1500ms;
 
+/// An output must be in its place or silent within 2 s, and a late one has up to kMostEarly still to fire.
+constexpr Duration kLongestEcho = 1200ms;
+
 }  // namespace
 
 Alignment::Move Alignment::decide(bool playable, ShowTime now) {
   leaving_ &= is_sounding(now) && wanted_ != shift_;
   if (leaving_) return Move::leave;  // or a late copy would keep it sounding
   if (!is_sounding(now)) return playable ? Move::restart : Move::stay;
-  if (wanted_ == shift_ || !playable || now - wanted_since_ < kAgreement) return Move::stay;
-  leaving_ = wanted_since_ - sounding_since_ < kJustBegun;
+  if (wanted_ == shift_ || now - wanted_since_ < kAgreement) return Move::stay;
+  // A sender that is still on the old time is heard in the old place or not at all. Any other's packets are too slow
+  // for this output alone, which would echo the rest.
+  if (!playable && !(sender_is_elsewhere_ && now - wanted_since_ > kLongestEcho)) return Move::stay;
+  leaving_ = !playable || wanted_since_ - sounding_since_ < kJustBegun;
   return leaving_ ? Move::leave : Move::restart;
 }
 
@@ -25,6 +31,7 @@ void Alignment::restart(Duration right, ShowTime now) {
   // A late output sounds on while it fires what it has already been handed.
   if (is_sounding(now)) last_sound_ += std::max(shift_ - right, 0ns);
   wanted_ = shift_ = right;
+  sender_is_elsewhere_ = false;
 }
 
 bool Alignment::holds_back_early_packet(ShowTime now) {

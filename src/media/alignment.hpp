@@ -18,7 +18,7 @@ class Alignment {
  public:
   enum class Move : std::uint8_t {
     stay,     ///< it keeps its shift
-    leave,    ///< it has only just begun: it falls silent, and then begins again as any silent output does
+    leave,    ///< it has only just begun, or cannot move: it falls silent, and then begins as any silent output does
     restart,  ///< it takes the right shift after a pause
   };
 
@@ -51,8 +51,14 @@ class Alignment {
   /// sender is then on another time, and the clocks will soon agree. If they do not, late sound is better than none.
   bool holds_back_early_packet(ShowTime now);
 
+  /// Notes a packet that came before it can have been captured, were its sender on the time of this output's place.
+  void note_early_packet() { sender_is_elsewhere_ = true; }
+
   void note_sound(SampleTime stamp, ShowTime now) {
-    if (!is_sounding(now)) sounding_since_ = now;
+    if (!is_sounding(now)) {
+      sounding_since_ = now;
+      sender_is_elsewhere_ = false;
+    }
     last_sound_ = now;
     last_stamp_ = stamp;
   }
@@ -62,6 +68,7 @@ class Alignment {
   static constexpr Duration kSilence = 150ms;
 
   bool leaving_ = false;
+  bool sender_is_elsewhere_ = false;  ///< than in the time of this place
   Duration shift_{};
   Duration wanted_{};  ///< the right shift, as the newest packet had it
   ShowTime last_sound_;

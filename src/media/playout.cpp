@@ -124,7 +124,10 @@ void Playout::count_again(const Copy& copy, const Copy& kept) {
 }
 
 inline bool Playout::merge(const Copy& copy, ShowTime now) {
-  if (copy.is_stray(now) || (copy.margin > longest_margin_ && alignment_.holds_back_early_packet(now)) ||
+  const bool is_early = copy.margin > longest_margin_;
+  if (is_early) [[unlikely]]
+    alignment_.note_early_packet();
+  if (copy.is_stray(now) || (is_early && alignment_.holds_back_early_packet(now)) ||
       (copy.unsettled && !alignment_.is_sounding(now))) {
     merge_.stray(copy.leg);
     return false;

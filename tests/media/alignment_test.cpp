@@ -159,6 +159,24 @@ TEST_F(TwoTimes, ALateOneSkipsToItsPlaceAndReportsWhatItSkipped) {
   EXPECT_EQ(reported_as_realigned(), 202);
 }
 
+TEST_F(TwoTimes, ALateOneWhosePacketsAreTooSlowForItsPlaceFallsSilent) {
+  send(0, 4000, 0ms, 50ms);
+  send(4000, 7000, 0ms, 40ms);  // each takes 10 ms longer
+  bench.run_until(bench.sent(4500));
+  bench.renumbering = 50ms;
+  bench.run_until(bench.sent(7002));
+  EXPECT_GT(lateness().rbegin()->first, 4500);
+  EXPECT_LT(lateness().rbegin()->first, 6000);
+}
+
+TEST_F(TwoTimes, OneWhoseSenderIsStillOnTheOldTimePlaysOn) {
+  send(0, 7000, 0ms);
+  bench.run_until(bench.sent(4500));
+  bench.renumbering = 50ms;
+  bench.run_until(bench.sent(7002));
+  EXPECT_EQ(lateness().size(), 7000);
+}
+
 TEST_F(TwoTimes, OneThatHasOnlyJustBegunPausesUntilItsNeighboursHaveLeftTheOldPlaceToo) {
   send(0, 2000, 0ms, -1ms);
   bench.run_until(bench.sent(300));
