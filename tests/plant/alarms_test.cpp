@@ -132,11 +132,12 @@ TEST(Alarms, AnUnlockedReceiverFailsTheShowAtOnceThoughItsAlarmWaitsToBeSure) {
 }
 
 TEST(Alarms, AnOutputThatCannotMoveToItsPlaceFailsTheShowAndIsNamed) {
-  // The bar's amplifier is 50 ms late when its timing returns, and then its packets are too slow for the right place.
+  // The bar's amplifier is 50 ms late when its timing returns. Its packets are as slow, like those of a sender that is
+  // still on the old time.
   const Night night =
       watch({"do = 'cut', node = 'bar-amp', traffic = 'timing', for = '8s'",
              "do = 'power-off', node = '*', except = ['bar-amp', 'controller'], clock_error = '50ms', for = '1s'",
-             "do = 'delay', node = 'bar-amp', traffic = 'media', by = '10ms'"},
+             "do = 'delay', node = 'bar-amp', traffic = 'media', by = '50ms'"},
             20s);
   const auto& alarms = night.after(19s).alarms;
   const auto alarm = std::ranges::find(alarms, alarms::Cause::out_of_place, &alarms::Alarm::cause);
