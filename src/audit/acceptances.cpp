@@ -48,7 +48,7 @@ std::vector<FalseAcceptance> false_acceptances(const show::Show& show, const His
     const std::vector<TrueTime> times = acceptances_of(show, history, link);
     for (const LinkEpisode& episode : history.link(link)) {
       const auto covers = [&](TrueTime at) {
-        return intersects(episode.span, between(at, measured_by(show, history, link, at)));
+        return intersects(episode.span, between(at - kShortestUptime, at + kWitnessing));
       };
       const auto first = std::ranges::find_if(times, covers);
       if (first == times.end() || asymmetry_of(episode) == 0ns) continue;

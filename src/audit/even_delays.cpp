@@ -81,10 +81,13 @@ Spans evenly_delayed(const show::Show& show, const History& history, LinkId link
     return until > from ? between(from, until) : Span{};
   };
 
-  // It is sound if the ends watched it come, or once the crew has accepted it.
+  // It is sound for a while if the ends watched it come, and for good once the crew has accepted it.
   Spans sound;
   const bool watched = start >= TrueTime{} + kFirstMeasured && stands_out_of_the_noise(delay);
-  if (watched) sound += sound_from(steady, between(start - kWitnessing, steady + kWitnessing));
+  if (watched) {
+    sound += sound_from(steady, between(start - kWitnessing, steady + kWitnessing));
+    sound &= between(steady, steady + kLongestWitnessed);
+  }
   for (const TrueTime at : acceptances_of(show, history, link)) {
     if (at >= steady + kShortestUptime) sound += sound_from(at, between(at, at + kWitnessing));
   }

@@ -138,6 +138,9 @@ inline constexpr Duration kPlainDelay = 250ns;
 inline constexpr double kSlowestPlainRamp = 2e-6;
 inline constexpr Duration kLongestPlainRamp = 10s;
 
+/// For longer than this, wander could hide a delay both ways that passes to one direction and breaks `time`.
+inline constexpr Duration kLongestWitnessed = 25s;
+
 /// For this long before it comes, the two ends must have been measuring each other.
 inline constexpr Duration kWitnessing = 3s;
 
