@@ -131,11 +131,46 @@ TEST(ADelayBothWays, ThatPassesToOneDirectionUnderASteadyRoundTripCostsTheLock) 
   }
 }
 
-TEST(ADelayBothWays, KeepsTheLockForAsLongAsTheOscillatorsOnlyWander) {
+TEST(ADelayBothWays, KeepsTheLockForAWhileAndForGoodOnceItIsAccepted) {
   const Rehearsal run(silenced(load_show(kTwoRooms)), R"(
     duration = "600s"
-    event = [{ at = "6s", do = "delay", link = "*", by = "25us" }])");
-  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 8s, 600s));
+    event = [{ at = "6s", do = "delay", link = "*", by = "25us" }, { at = "40s", do = "accept-cable", node = "*" }])");
+  EXPECT_TRUE(run.holds({time, status}));
+  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 8s, 31s));
+  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 42s, 600s));
+}
+
+TEST(ADelayBothWays, ThatPassesToOneDirectionAsSlowlyAsWanderGivesNoFalseLock) {
+  for (const char* ramp : {"100s", "150s", "300s", "600s"}) {
+    const Rehearsal run(silenced(load_show(kTwoRooms)), fmt::format(R"(
+      duration = "300s"
+      event = [
+        {{ at = "5s", for = "1s", do = "delay", link = "far-*.up", by = "3us" }},
+        {{ at = "6s", do = "delay", link = "far-*.up", direction = "down", from = "3us", by = "0us", ramp = "{0}" }},
+        {{ at = "6s", do = "delay", link = "far-*.up", direction = "up", from = "3us", by = "6us", ramp = "{0}" }},
+      ])",
+                                                                    ramp));
+    EXPECT_TRUE(run.holds({time})) << ramp;
+  }
+}
+
+TEST(ADelayBothWays, ThatRampsInOnEveryLinkOfALongChainLeavesItLocked) {
+  const Rehearsal run(silenced(load_show("shows/towers.toml")), R"(
+    duration = "30s"
+    event = [{ at = "8s", do = "delay", link = "*", traffic = "timing", by = "2ms", ramp = "10s" }])");
+  EXPECT_TRUE(run.holds({time, status}));
+  EXPECT_EQ(run.report().clocks.bounds_exceeded, 0);
+}
+
+TEST(ADelayBothWays, OnALongChainHidesNoSmallDifferenceBetweenItsDirections) {
+  const Rehearsal run(silenced(load_show("shows/towers.toml")), R"(
+    duration = "24s"
+    event = [
+      { at = "8s", do = "delay", link = "*", traffic = "timing", by = "2ms", ramp = "10s" },
+      { at = "8s", do = "delay", link = "*", traffic = "timing", direction = "down", by = "200ns", ramp = "10s" },
+    ])");
+  EXPECT_TRUE(run.holds({time}));
+  EXPECT_EQ(run.report().clocks.bounds_exceeded, 0);
 }
 
 TEST(WithoutAQuorumForLong, ABadLegIsStillNotAveragedWithAGoodOne) {

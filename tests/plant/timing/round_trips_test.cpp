@@ -74,6 +74,25 @@ TEST(AcceptingACable, ThatHasNotGrownCostsNoLock) {
   for (const std::string& amplifier : kAmplifiers) EXPECT_TRUE(stayed(run, amplifier, LockState::locked, 4s, 12s));
 }
 
+TEST(AcceptingACable, DoesNotCoverADelayThatComesLater) {
+  // The far end is away at the order, away since the switches restarted, or goes just after the order.
+  for (const char* away : {R"({ at = "4s", for = "5s", do = "power-off", node = "far-1" })",
+                           R"({ at = "4s", for = "5s", do = "power-off", node = "far-1" },
+                              { at = "4.5s", for = "100ms", do = "power-off", node = "far-{red,blue}" })",
+                           R"({ at = "0s", for = "7s", do = "delay", node = "far-1", by = "1us" },
+                              { at = "6.001s", for = "3s", do = "power-off", node = "far-1" })"}) {
+    const Rehearsal run(kTwoRooms, fmt::format(R"(
+      duration = "14s"
+      event = [
+        {},
+        {{ at = "6s", do = "accept-cable", node = "far-{{red,blue}}" }},
+        {{ at = "8s", do = "delay", node = "far-1", direction = "down", by = "10us" }},
+      ])",
+                                               away));
+    EXPECT_TRUE(stayed(run, "far-1", LockState::holdover, 12s, 14s)) << away;
+  }
+}
+
 TEST(ANewVenue, ForgetsEveryRoundTrip) {
   std::map<NodeId, int> lives;
   worlds::RunOptions options{.threads = 1};
@@ -145,19 +164,22 @@ TEST(ARoundTripThatTheCableCannotHave, CostsNoLockOverTheOtherLegHoweverLongItIs
   }
 }
 
-TEST(ANetworkOfUndescribedTransparentClocks, MayCrossALargeSiteButHidesNoLongerDelay) {
+TEST(ANetworkOfUndescribedTransparentClocks, HidesNoDelayAndLocksOverALongWayOnceThatIsAccepted) {
   const Rehearsal run(R"(
     defaults.switch.ptp = "transparent"
-    grandmaster = [{ name = "gm" }]
-    device = [{ name = ["near", "far", "delayed"], kind = "amplifier" }])",
+    grandmaster = [{ name = "gm", link = { length_m = 300 } }]
+    device = [{ name = ["near", "far", "delayed", "slightly-delayed"], kind = "amplifier" }])",
                       R"(
-    duration = "6s"
+    duration = "9s"
     event = [
       { at = "0s", do = "delay", node = "far", by = "15us" },
       { at = "0s", do = "delay", node = "delayed", direction = "down", by = "50us" },
+      { at = "0s", do = "delay", node = "slightly-delayed", direction = "down", by = "30us" },
+      { at = "4s", do = "accept-cable", node = "far" },
     ])");
   EXPECT_EQ(run.report().verdict(time), audit::Verdict::held);
-  for (const char* node : {"near", "far"}) EXPECT_TRUE(stayed(run, node, LockState::locked, 3s, 6s)) << node;
+  EXPECT_TRUE(stayed(run, "near", LockState::locked, 3s, 9s));
+  EXPECT_TRUE(stayed(run, "far", LockState::locked, 6s, 9s));
 }
 
 const std::string kWithController =
@@ -242,11 +264,35 @@ TEST(SettingsThatAnEarlierBuildStored, GiveWayInASwitchToThoseOfTheSameVersion) 
   EXPECT_NE(store.take_news(), nullptr);
 }
 
-TEST(ACableOfNoStatedLength, MayBeAHundredMetresLong) {
+TEST(ACableOfNoStatedLength, MayBeAHundredMetresLongOnceItIsAccepted) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "9s"
+    event = [
+      { at = "0s", do = "delay", link = ["far-1.*", "gm-*"], by = "440ns" },
+      { at = "4s", do = "accept-cable", node = ["far-1", "gm-*"] },
+    ])");
+  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 6s, 9s));
+}
+
+TEST(ACableOfNoStatedLength, HidesNoDelayOneWayThatCouldAddUpWithOthers) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "6s"
-    event = [{ at = "0s", do = "delay", link = ["far-1.*", "gm-*"], by = "440ns" }])");
-  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 3s, 6s));
+    event = [
+      { at = "0s", do = "delay", node = "near-1", direction = "down", by = "850ns" },
+      { at = "0s", do = "delay", node = "near-2", direction = "up", by = "850ns" },
+    ])");
+  EXPECT_EQ(run.report().clocks.bounds_exceeded, 0);
+  for (const char* node : {"near-1", "near-2"}) EXPECT_TRUE(stayed(run, node, LockState::holdover, 3s, 6s)) << node;
+  EXPECT_TRUE(stayed(run, "near-3", LockState::locked, 3s, 6s));
+}
+
+TEST(AChainOfCables, HidesNoDelayOneWayThatIsWithinEachOnesNoise) {
+  const Rehearsal run(silenced(load_show("shows/towers.toml")), R"(
+    duration = "10s"
+    event = [{ at = "0s", do = "delay", link = "*", traffic = "timing", direction = "down", by = "120ns" }])");
+  const Duration error = abs(offset(run, "amp-10-01", 9s) - offset(run, "gm-main", 9s));
+  EXPECT_GT(error, 500ns);
+  EXPECT_GT(status_at(run, "amp-10-01", 9s).bound, error);
 }
 
 TEST(ANewVenue, StillHoldsEveryCableToItsLengthEvenOneThatWasAcceptedAtTheLast) {
