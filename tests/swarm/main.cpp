@@ -84,7 +84,9 @@ int sweep(const std::string& program, Draws draws, std::uint64_t first, std::uin
               (draws.stores ? " --stores" : "") + (draws.names ? " --names" : "") + (draws.splits ? " --splits" : "") +
               (draws.copies ? " --copies" : "") + (draws.latency ? " --latency" : "") + (draws.keys ? " --keys" : "") +
               (draws.armed ? " --armed" : "") + (draws.unseen_delays ? " --unseen-delays" : "") +
-              (draws.pi_servo ? " --pi" : "") + (draws.meeting == Meeting::after_a_blackout ? " --meet blackout" : "") +
+              (draws.pi_servo ? " --pi" : "") + (draws.asymmetry ? " --asymmetry" : "") +
+              (draws.venues ? " --venues" : "") +
+              (draws.meeting == Meeting::after_a_blackout ? " --meet blackout" : "") +
               (draws.meeting == Meeting::after_an_hour_apart ? " --meet hour" : ""));
   std::atomic<std::uint64_t> next = first;
   std::vector<std::jthread> workers;
@@ -136,6 +138,7 @@ int main(int count, char** arguments) {
       ->check(CLI::IsMember({"blackout", "hour"}));
   options.add_flag("--keys", draws.keys, "Also changes of keys");
   options.add_flag("--unseen-delays", draws.unseen_delays, "Also delays that neither end of a link saw come");
+  options.add_flag("--asymmetry", draws.asymmetry, "Also delays one way that are there from power-up");
   options.add_flag("--pi", draws.pi_servo, "The clocks use the PI servo");
   options.add_flag("--voters", draws.voters, "Also declarations that some clocks miss, and files with other voters");
   options.add_flag("--sick-leaders", draws.sick_leaders, "Also grandmasters whose stamps or cables go bad");
@@ -143,6 +146,7 @@ int main(int count, char** arguments) {
   options.add_flag("--edits", draws.edits, "Also applies, spares, and boots with other files and disks");
   options.add_flag("--names", draws.names, "Files lose their `was` lines, and reuse names")->needs("--edits");
   options.add_flag("--latency", draws.latency, "Files have other latencies")->needs("--edits");
+  options.add_flag("--venues", draws.venues, "Files name other venues")->needs("--edits");
   options.add_flag("--stores", draws.stores, "Controllers too boot with any file, on any store")->needs("--edits");
   options.add_flag("--splits", draws.splits, "An apply reaches some nodes, and the next store hears the others")
       ->needs("--stores");

@@ -233,6 +233,12 @@ void bad_reference(Occasion on) {
   if (verb == "drift" && on.dice.chance(0.5)) say(on, "ramp = {}", quoted(on.dice.span(100ms, 20s)));
 }
 
+void asymmetry(Occasion on) {
+  on.event.delayed = on_links(on, "delay", false);
+  say(on, "traffic = \"timing\"\ndirection = \"{}\"", on.dice.chance(0.5) ? "up" : "down");
+  say(on, "by = {}", quoted(on.dice.span(50ns, on.dice.chance(0.5) ? 2us : 200us)));
+}
+
 void longer_cable(Occasion on) {
   on.event.delayed = {on.dice.one_of(draw_links(on))};
   list(on, "link", on.show.links, on.event.delayed);

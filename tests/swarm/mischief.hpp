@@ -39,6 +39,9 @@ std::span<const Mischief> all_mischief(bool harsh);
 void bad_stamps(Occasion on);
 void bad_reference(Occasion on);
 
+/// A delay one way, on timing alone.
+void asymmetry(Occasion on);
+
 /// A cable is swapped for a longer one while it is unplugged or its ends are off.
 void longer_cable(Occasion on);
 

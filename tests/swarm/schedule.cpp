@@ -137,6 +137,16 @@ Schedule random_schedule(const show::Show& show, Dice dice, std::optional<Dice> 
   return {text, healed, healed + kCalm + std::ranges::max(events, {}, &Event::aftermath).aftermath};
 }
 
+std::string random_asymmetries(const show::Show& show, Duration healed, Dice dice) {
+  std::string text;
+  for (int n = dice.between(1, 3); n > 0; --n) {
+    Event event{.length = 1ms + share_of(healed, dice.chance(0.7) ? 1 : dice.uniform())};
+    asymmetry({show, dice, event});
+    text += text_of(event);
+  }
+  return text;
+}
+
 Duration add_link_storm(const show::Show& show, Dice& dice, Duration start, std::string& text) {
   std::vector<Event> events;
   const Duration end = add_storm(show, draw_repertoire(dice), dice, start, events);

@@ -24,6 +24,9 @@ struct Schedule {
 Schedule random_schedule(const show::Show& show, Dice dice, std::optional<Dice> partial, std::optional<Dice> clocks,
                          bool unseen_delays = false);
 
+/// Delays one way that are there from power-up, and end by `healed`.
+std::string random_asymmetries(const show::Show& show, Duration healed, Dice dice);
+
 /// Adds a few faults that leave every clock running and every link measurable. Returns when the last ends.
 Duration add_link_storm(const show::Show& show, Dice& dice, Duration start, std::string& text);
 

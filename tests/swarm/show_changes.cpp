@@ -68,6 +68,7 @@ class Night {
   void edit(ShowEditor& editor) {
     editor.edit(dice_);
     if (draws_.names && dice_.chance(0.5)) editor.rename_and_reuse(dice_);
+    if (draws_.venues && dice_.chance(0.5)) editor.set("venue", dice_.one_of<std::string>({"here", "there", "away"}));
     if (draws_.latency && dice_.chance(0.5))
       editor.set("latency", dice_.one_of<std::string>({"4ms", "4ms", "4.5ms", "10ms", "54ms", "200ms"}));
   }

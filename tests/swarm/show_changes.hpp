@@ -19,6 +19,7 @@ struct EditDraws {
   bool latency = false;  ///< files have other latencies
   bool splits = false;   ///< an apply reaches some nodes, and the next store hears only the others
   bool voters = false;   ///< files remove voters too, and most spares are for voters
+  bool venues = false;   ///< files name other venues
 };
 
 /// Events for a scenario, all over by `until`. The show files that they name are written into `folder`.

@@ -41,6 +41,7 @@ Result<audit::Report> run_trial(std::uint64_t seed, Draws draws, const std::file
   const auto show = show::load_show(saved(folder / "show.toml", plant));
   if (!show) return tl::unexpected(show.error());
   Schedule schedule = random_schedule(*show, Dice(random.fork(2), temper), partial, clocks, draws.unseen_delays);
+  if (draws.asymmetry) schedule.text += random_asymmetries(*show, schedule.healed, Dice(random.fork(60), temper));
   if (has_crew) schedule.text += random_crew(1s, schedule.healed, Dice(random.fork(5)));
   Dice keys(random.fork(16));
   for (int changes = draws.keys ? keys.between(1, 2) : 0; changes > 0; --changes) {
@@ -49,9 +50,9 @@ Result<audit::Report> run_trial(std::uint64_t seed, Draws draws, const std::file
   }
   const Stores stores = draws.stores ? Stores::any : partial ? Stores::none : Stores::kept;
   if (draws.edits)
-    schedule.text +=
-        random_show_changes(*show, schedule.healed, {stores, draws.names, draws.latency, draws.splits, draws.voters},
-                            folder, Dice(random.fork(15)));
+    schedule.text += random_show_changes(*show, schedule.healed,
+                                         {stores, draws.names, draws.latency, draws.splits, draws.voters, draws.venues},
+                                         folder, Dice(random.fork(15)));
   if (draws.voters) schedule.text += random_voter_trouble(*show, schedule.healed, folder, Dice(random.fork(80)));
   if (draws.sick_leaders) schedule.text += random_sick_leaders(*show, schedule.healed, Dice(random.fork(81)));
   // Parts that restart apart may each found a time, and a sick leader may have set clocks some milliseconds out.

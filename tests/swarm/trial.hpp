@@ -25,6 +25,7 @@ struct Draws {
   bool latency = false;  ///< with `edits`: files have other latencies
   bool splits = false;   ///< with `stores`: an apply reaches some nodes, and the next store hears only the others
   bool copies = false;   ///< the crew sends late copies of its requests, and arms relative edits
+  bool venues = false;   ///< with `edits`: files name other venues
   bool armed = false;    ///< the crew also arms changes for a given time
 
   /// Likewise, the plant has keys, and they are changed once or twice.
@@ -32,6 +33,7 @@ struct Draws {
 
   /// Delays also come before a link is first measured, or after both its ends have lost their disks.
   bool unseen_delays = false;
+  bool asymmetry = false;  ///< delays one way from power-up
   bool pi_servo = false;
 
   /// Declarations that some clocks miss, and files with other voters. With `edits`, voters are also removed and
