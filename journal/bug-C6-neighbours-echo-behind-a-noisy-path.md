@@ -16,4 +16,4 @@ poor first time and no clock proposes a course, listens for a pulse, and begins 
 **Cost.** About 125 ms more before the first sound behind a poor path. Neighbours that a starved host stops for longer than a course lasts
 still part, marked unlocked.
 
-**Checked.** An independent reader tried the same 60 nights as for C1; it held. Neighbours behind transparent switches still part by tens of microseconds or more on a poor path, as before.
+**Checked.** An independent reader tried the same 60 nights as for C1; it held. Neighbours behind transparent switches still parted, which is [mended since](bug-neighbours-echo-behind-transparent-switches.md).

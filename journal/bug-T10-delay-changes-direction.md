@@ -9,13 +9,25 @@ forbids a lock on the first, and `status` asked for one on the second. We say le
 change of rate that wander cannot explain is doubted in all that it does to the offset. The checker no longer demands a lock under
 an even delay once an end has warmed.
 
-**Test.** `ADelayBothWays.ThatPassesToOneDirectionUnderASteadyRoundTripCostsTheLock` and
-`KeepsTheLockForAsLongAsTheOscillatorsOnlyWander`.
+**Test.** `ADelayBothWays.ThatPassesToOneDirectionUnderASteadyRoundTripCostsTheLock`.
 
 **Cost.** Heat at either end of a link with a lasting delay costs the lock over that link, until the delay ends or is accepted.
 
-**Open.** A passage of under about 30 ns a second is within wander, and still gives a false lock. To doubt wander too would end
-every lock under an even delay within half a minute, which `status` forbids on nights that look the same.
-`test_a_delay_that_passes_to_one_direction_as_slowly_as_wander_gives_no_false_lock` shows it, and is expected to fail.
+## The slow form
+
+**Seen.** A passage of 10 ns a second is within wander, and devices still said `locked` over 1 µs apart.
+
+**No design keeps both promises.** In one night the delay stays even, and the far oscillator wanders by 10 ppb, as it does within a minute or two. In the other
+the oscillator holds still, and the delay passes at 10 ns a second. Every stamp is the same. `status` asked for a lock in the first, and `time` forbids one in the second.
+
+**Fix.** We say less. After a longer round trip has held still for 25 s, or sooner if the offset has strayed by 500 ns, the bound takes in how far it has strayed and
+five deviations of wander, up to half the excess. The `round-trip` alarm then names `accept-cable`. The checker demands a lock for those 25 s, and again after an acceptance.
+
+**Test.** `ADelayBothWays.ThatPassesToOneDirectionAsSlowlyAsWanderGivesNoFalseLock` and `KeepsTheLockForAWhileAndForGoodOnceItIsAccepted`.
+
+**Cost.** A clock whose every path has a lasting delay goes to `holdover` after 25 s, and to `unlocked` after two or three minutes, until the crew accepts it.
+
+**What is left.** The 25 s are a choice, since [a delay that grows evenly must lock](bug-K20-even-ramp-on-a-long-chain.md). One link cannot hide a microsecond in that time, but
+several links of a path that all pass at just under 30 ns a second can. No such night has been played.
 
 **Checked.** An independent reader tried the case again, and delays among heat; it held. A cable that the crew has accepted is not watched in this way.

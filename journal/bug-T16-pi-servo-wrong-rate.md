@@ -11,4 +11,4 @@ Later changes had hidden that on the night that showed it.
 
 **Cost.** At most one more interval before a lock.
 
-**Checked.** An independent reader tried about 300 nights with this servo. It held, but [another false lock](bug-pi-servo-coasts-through-bad-stamps.md) showed, and is mended. Under heat this servo often breaks `status`.
+**Checked.** An independent reader tried about 300 nights with this servo. It held, but [another false lock](bug-pi-servo-coasts-through-bad-stamps.md) showed, and is mended. So is [its loss of lock under heat](bug-pi-servo-slow-to-lock.md).

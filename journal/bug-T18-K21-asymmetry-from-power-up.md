@@ -10,10 +10,10 @@ allowances is doubted from the declared length on. A delay both ways from the st
 demands a lock under one before `accept-cable`.
 
 **Test.** `ARoundTripThatTheCableCannotHave.IsNotBelievedThoughItWasNeverShorter` and `IsBelievedOnceTheCrewAcceptsIt`;
-`ACableOfNoStatedLength.MayBeAHundredMetresLong`; `swarm --unseen-delays`.
+`ACableOfNoStatedLength.MayBeAHundredMetresLongOnceItIsAccepted`; `swarm --unseen-delays`.
 
 **Cost.** None where the lengths are right. Each 10 m that is declared too few adds 49 ns to the bound, so a cable that is about
 80 m longer than stated gives no lock until it is accepted. Up to 1 µs one way can still hide in each cable of default length. A
 clock's settings have one more field.
 
-**Checked.** An independent reader tried about 1,500 random nights of delays, restarts with old and empty disks and files, new venues, heat and bad stamps, spares, and an upgrade. It broke [behind undescribed switches](bug-undescribed-network-hides-a-delay.md), [on old disks](bug-stored-settings-outlive-an-upgrade.md) and [under a long delay](bug-long-delay-on-one-leg-costs-the-lock.md), all now mended. Three cables of default length with 900 ns one way each still give a false lock, 1.36 µs apart.
+**Checked.** An independent reader tried about 1,500 random nights of delays, restarts with old and empty disks and files, new venues, heat and bad stamps, spares, and an upgrade. It broke [behind undescribed switches](bug-undescribed-network-hides-a-delay.md), [on old disks](bug-stored-settings-outlive-an-upgrade.md) and [under a long delay](bug-long-delay-on-one-leg-costs-the-lock.md), all now mended. The allowance for default cables [is gone too](bug-small-delays-hide-in-default-cables.md).

@@ -6,6 +6,6 @@
 
 **Fix.** Beyond a host's own cable, such a path may be 4 km long, or as long as the longest cable that the show states in that network.
 
-**Test.** `ANetworkOfUndescribedTransparentClocks.MayCrossALargeSiteButHidesNoLongerDelay`.
+**Test.** `ANetworkOfUndescribedTransparentClocks.HidesNoDelayAndLocksOverALongWayOnceThatIsAccepted`. The allowance [has since been deleted](bug-small-delays-hide-in-default-cables.md).
 
 **Cost.** A longer path needs `accept-cable`. Up to 39 µs one way can still hide in a short one: describe the switches to close that.

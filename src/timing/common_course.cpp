@@ -7,9 +7,6 @@
 namespace corvane::timing {
 namespace {
 
-/// A quarter of a sample: of a good estimate, and of the links that a course may cross.
-constexpr double kAccurateNs = 5'000;
-
 /// A course is issued again when it is this old, or when the sample clock is about to be this far from it.
 constexpr Duration kReissue = kInterval * 3 / 4;
 constexpr Duration kDeviation = 1us;
@@ -23,9 +20,6 @@ constexpr Duration kBriefDoubt = 5s;
 
 /// For proposals to cross the plant.
 constexpr Duration kAgreeing = kInterval * 3 / 4;
-
-/// The grade of a node that only asks for a course.
-constexpr std::uint8_t kNoTime = 255;
 
 std::uint8_t grade_of(Duration error) {
   return static_cast<std::uint8_t>(std::ceil(std::log2(std::max(nanoseconds(error) / kAccurateNs, 1.0)) / 2));
@@ -65,6 +59,7 @@ void CommonCourse::hear(const Neighbour& from, const Course& theirs, LocalTime n
   const bool is_needed = course->rank.grade > 0 || course->rank.clock != neighbour;
   if (is_needed) needed_at_ = now;
   heard_ = true;
+  if (course->rank.slews) slew_ = course;
   if (course_ && !is_fresh(*course_, now)) course_.reset();
   if (course->rank.clock == settings_.identity) return;
   if (!good_ && course->rank.grade != kNoTime && displaces_ours(*course, neighbour)) return hold(*course, neighbour);
@@ -92,12 +87,14 @@ void CommonCourse::steer(SampleClock& samples, const std::optional<Timeline>& cl
                          std::span<Port> ports, LocalTime now) {
   heard_ = false;
   if (course_ && !is_fresh(*course_, now)) course_.reset();
-  const Course::Rank rank{grade_of(own.error), settings_.identity};
+  const Course::Rank rank{grade_of(own.error), false, settings_.identity};
   good_ = rank.grade == 0;
 
   const auto is_accurate = [&](const Port& port) { return has_accurate_link(port, now); };
   if (!good_ && std::ranges::any_of(ports, is_accurate)) joined_at_ = now;
   if (!samples.count() && !clock && joined_at_ == now && is_agreeing(rank, own.time, ports, now)) return;
+  // A neighbour that slews has only just met the others, so this node may have been joined to it for longer.
+  if (!samples.count() && slew_ && now - slew_->time.anchor < 2 * kInterval) samples.begin_on(slew_->time);
   if (course_ && !samples.count()) samples.begin_on(course_->time);
 
   if (!good_ && course_ && !is_own() && course_->rank < rank) {
@@ -107,8 +104,10 @@ void CommonCourse::steer(SampleClock& samples, const std::optional<Timeline>& cl
     issue(rank, *samples.show_time(), now);
   } else {
     samples.follow(clock, own, now);
-    if (!good_ || !needed_at_ || now - *needed_at_ >= kLeaderTimeout) return course_.reset();
-    issue(rank, *samples.show_time(), now);
+    // A neighbour that starts during a slew must begin on it, and not on the time that it leads to.
+    const bool slews = samples.is_off_course(now);
+    if (!good_ || !(slews || (needed_at_ && now - *needed_at_ < kLeaderTimeout))) return course_.reset();
+    issue({0, slews, settings_.identity}, *samples.show_time(), now);
   }
   if (std::exchange(unsent_, false)) tell(ports, *course_, now);
 }
@@ -131,7 +130,7 @@ void CommonCourse::wait(bool asks, std::span<Port> ports, LocalTime now) {
   if (std::exchange(unsent_, false) && course_) return tell(ports, *course_, now);
   if (!asks || course_ || (asked_at_ && now - *asked_at_ < kReissue)) return;
   asked_at_ = now;
-  tell(ports, {.rank = {kNoTime, settings_.identity}, .time = {.anchor = now}}, now);
+  tell(ports, {.rank = {kNoTime, false, settings_.identity}, .time = {.anchor = now}}, now);
 }
 
 bool CommonCourse::is_fresh(const Course& course, LocalTime now) const {
@@ -139,7 +138,8 @@ bool CommonCourse::is_fresh(const Course& course, LocalTime now) const {
 }
 
 void CommonCourse::issue(const Course::Rank& rank, const Timeline& samples, LocalTime now) {
-  const Timeline time = samples.slewed(now, samples.rate);
+  Timeline time = samples.slewed(now, samples.final_rate);
+  if (now < samples.slew_ends) time = {now, time.reading, samples.rate, samples.slew_ends, samples.final_rate};
   const auto deviates = [&](LocalTime at) {
     return abs(time.show_time(at) - course_->time.show_time(at)) > kDeviation;
   };

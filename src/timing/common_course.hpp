@@ -14,8 +14,8 @@ namespace corvane::timing {
 /// So among the nodes that accurate links join, the one with the best estimate steers by it, and issues the course of
 /// its sample clock at every change. The others pass each issue on at once, and follow it.
 ///
-/// A node with a good estimate follows nobody, and issues its course only while a neighbour needs one. So a healthy
-/// plant sends nothing.
+/// A node with a good estimate follows nobody, and issues its course only while a neighbour needs one, or while its
+/// sample clock slews. So a healthy plant sends nothing.
 class CommonCourse {
  public:
   explicit CommonCourse(const Settings& settings) : settings_(settings) {}
@@ -42,6 +42,7 @@ class CommonCourse {
 
   const Settings& settings_;
   std::optional<Course> course_;  ///< the latest from the best rank, which may be this node's own
+  std::optional<Course> slew_;    ///< the latest from a neighbour that was slewing
   ClockIdentity told_by_ = 0;     ///< the neighbour that course_ came from
   std::uint32_t serial_ = 0;
   bool good_ = false;  ///< this node's estimate

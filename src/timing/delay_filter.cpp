@@ -110,6 +110,14 @@ double DelayFilter::shortest_lately() const {
   return sorted[left_out];
 }
 
+double DelayFilter::lately() const {
+  std::array<double, 5> last{};
+  const std::size_t count = std::min(added_, last.size());
+  for (std::size_t i = 0; i < count; ++i) last[i] = latest_[(added_ - 1 - i) % latest_.size()];
+  std::nth_element(last.begin(), last.begin() + count / 2, last.begin() + count);
+  return last[count / 2];
+}
+
 bool DelayFilter::is_outlier(double round_trip) const {
   return kind_ != FilterKind::none && shortfall(round_trip) > (kind_ == FilterKind::lucky ? kLuckyNs / 4 : tolerance_);
 }

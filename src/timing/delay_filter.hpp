@@ -50,6 +50,9 @@ class DelayFilter {
   /// The offset that a delay could still hide, because the shortest was learned under more noise than there is now.
   double unresolved() const { return std::max(margin_ - tolerance_, 0.0); }
 
+  /// By how much the shortest is kept over the average of the round trips that it rests on.
+  double margin() const { return margin_; }
+
   /// True until a long run of round trips has narrowed the margin that the shortest began with.
   bool is_rough() const { return margin_ >= tolerance_; }
 
@@ -58,6 +61,9 @@ class DelayFilter {
 
   /// The excess of the shortest of the last four seconds.
   double lasting_excess() const;
+
+  /// The median of the last few round trips.
+  double lately() const;
 
   /// The most that the noise of four stamps can move a round trip.
   double tolerance() const { return tolerance_; }

@@ -7,6 +7,14 @@
 
 namespace corvane::timing {
 
+/// A time for which a link's model ran on without measurements, while a delay came both ways.
+struct Coast {
+  LocalTime from;
+  LocalTime until;
+
+  bool exists() const { return until > from; }
+};
+
 /// Gathered link by link from the leader. In nanoseconds: noise adds as variances, and everything else in full.
 struct Uncertainty {
   double inherited = 0;       ///< how far the leader itself may be from show time
@@ -19,6 +27,7 @@ struct Uncertainty {
   bool steered = false;       ///< the leader may be changing its rate, to follow a reference
   LocalTime as_of;            ///< the oldest measurement on the path
   LocalTime linked_at;        ///< the same, leaving out those that the leader came into office with
+  Coast coast;                ///< of the last link on the path
 
   /// From the leader's time, `age` after the measurements, if no oscillator is warming or cooling.
   double distance(Duration age = {}) const;

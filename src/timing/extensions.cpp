@@ -20,7 +20,8 @@ enum class Tag : std::uint64_t {
   serving,
   course,
   seats,
-  vote
+  vote,
+  coast
 };
 constexpr std::size_t kTagSize = 6;
 
@@ -56,6 +57,9 @@ void claim_fields(auto& field, auto& claim) {
   field(error.inherited, error.doubt, error.dispute, error.offset_variance, error.rate_variance, error.reach);
   field(error.surprise, error.as_of, error.linked_at, error.steered, pull_ppb);
 }
+
+/// An earlier build's course ends before these.
+void slew_fields(auto& field, auto& course) { field(course.rank.slews, course.time.slew_ends, course.time.final_rate); }
 
 void course_fields(auto& field, auto& course) {
   auto& [rank, serial, time, error] = course;
@@ -104,7 +108,10 @@ bool is_sane(const Claim& claim) {
 }
 
 bool is_sane(const Course& course) {
+  const LocalTime ends = course.time.slew_ends;
   return std::abs(course.time.rate) < kWidestRate + kFastestSlew && are_sizes(course.error) &&
+         std::abs(course.time.final_rate) < kWidestRate + kFastestSlew &&
+         (ends == LocalTime::never() || in_range(ends)) &&
          in_range(course.time.anchor, ShowTime{course.time.reading.ns / 2});
 }
 
@@ -118,6 +125,10 @@ bool parse_ours(Tag tag, ByteReader& in, Extensions& into) {
       return is_sane(*into.claim);
     case Tag::course:
       course_fields(in, into.course.emplace());
+      if (const Bytes rest = in.rest(); rest.size() > 1) {
+        in = ByteReader(rest);
+        slew_fields(in, *into.course);
+      }
       return is_sane(*into.course);
     case Tag::seats:
       read_seats(in, into.seats.emplace());
@@ -125,6 +136,12 @@ bool parse_ours(Tag tag, ByteReader& in, Extensions& into) {
     case Tag::vote:
       vote_fields(in, into.vote.emplace());
       return in_range(ShowTime{into.vote->cast_at.ns / 2});
+    case Tag::coast: {
+      Coast coast;
+      in(coast.from, coast.until);
+      if (into.claim) into.claim->estimate.uncertainty.coast = coast;
+      return in_range(coast.from, coast.until);
+    }
     case Tag::echo: {
       echo_fields(in, into.echo.emplace());
       const Exchange& exchange = into.echo->exchange;
@@ -192,7 +209,14 @@ void write(ByteWriter& out, const Claim& claim) {
 }
 
 void write(ByteWriter& out, const Course& course) {
-  write_ours(out, Tag::course, [&] { course_fields(out, course); });
+  write_ours(out, Tag::course, [&] {
+    course_fields(out, course);
+    slew_fields(out, course);
+  });
+}
+
+void write(ByteWriter& out, const Coast& coast) {
+  if (coast.exists()) write_ours(out, Tag::coast, [&] { out(coast.from, coast.until); });
 }
 
 void write(ByteWriter& out, const Echo& echo) {

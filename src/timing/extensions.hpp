@@ -83,6 +83,7 @@ bool parse_extensions(Bytes tlvs, Extensions& into);
 void write(ByteWriter& out, const Reading& reading);
 void write(ByteWriter& out, const Claim& claim);
 void write(ByteWriter& out, const Course& course);
+void write(ByteWriter& out, const Coast& coast);  ///< after the claim that it belongs to
 void write(ByteWriter& out, const Echo& echo);
 void write(ByteWriter& out, const Answer& answer);
 void write(ByteWriter& out, const StampQuality& stamps);

@@ -37,6 +37,9 @@ inline constexpr double kHoldoverNs = 10'400;
 /// A clock this near to its leader has adopted show time, and may continue it.
 inline constexpr double kAdoptedNs = 2'000;
 
+/// A quarter of a sample: of a good estimate, and of the links that a sample clock's course may cross.
+inline constexpr double kAccurateNs = 5'000;
+
 inline constexpr double kFastestSlew = 500e-6;
 
 /// The fastest that a leader changes show time's rate, to follow a reference, in ppb a second.

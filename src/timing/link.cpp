@@ -27,6 +27,16 @@ constexpr double kShortestMargin = 0.8;
 constexpr Duration kWitnessSpan = 3s;
 constexpr double kDeparture = 6;
 
+/// A bound has five deviations of the noise, which is drawn afresh all night. A skew's error is drawn once, and has
+/// three.
+constexpr double kOneDraw = square(3.0 / 5);
+
+/// Of the variance of a settled model's rate, a quarter is the stamps' noise, and the rest is two oscillators' wander.
+constexpr double kWanderShare = 3.0 / 8;
+
+/// A slower change than that, of about 30 ns a second, takes longer than this to part two clocks by a microsecond.
+constexpr Duration kLongestWitness = 25s;
+
 /// Where most exchanges are late, only one that is this late says that something is wrong with the link.
 constexpr double kAlarmingNs = 5'000;
 
@@ -165,14 +175,17 @@ bool Link::is_at_shortest(LocalTime now) const {
 
 void Link::accept(LocalTime now) {
   conviction_ = {};
-  if (!is_at_shortest(now)) forget_delay(round_trip().accepted().acceptances);
+  if (is_at_shortest(now)) return;
+  const double accepted = delay_.lately() + delay_.tolerance() / 2;
+  forget_delay(static_cast<std::uint16_t>(acceptances_ + 1));
+  delay_.recall(accepted);
 }
 
 void Link::change_venue(LocalTime now) {
   acceptances_ = 0;
   // A cable that has been measured ever since a delay came both ways is the same cable, unless its length now says not.
   const bool watched = started_ && now - last_.at < kLinkTimeout && detour_ && detour_->even;
-  if (is_at_shortest(now) || (watched && unexplained(last_.round_trip) > 0)) return;
+  if (is_at_shortest(now) || (watched && unexplained(last_.round_trip - delay_.tolerance()) > 0)) return;
   conviction_ = {};
   forget_delay(0);
 }
@@ -287,6 +300,7 @@ void Link::start(const Sample& sample, double excess) {
   started_at_ = measured_at_ = sample.at;
   doubt_ = excess / 2;
   lately_ = lasting_ = surprise_ = skew_variance_ = 0;
+  coast_ = {};
   witness_.reset();
   detour_.reset();
   jump_.reset();
@@ -308,6 +322,7 @@ void Link::take_direct(const Sample& sample, double excess) {
   if (detour_ && detour_->even) lately_ = 0;
   detour_.reset();
   witness_.reset();
+  coast_ = {};
   lately_ += (excess - lately_) / 4;
   // Delays that each hide in the noise add up along a path, so what outlasts the noise counts in full.
   const double over = sample.round_trip - sample.slack - delay_.least() + kShortestMargin * declared_error_;
@@ -344,20 +359,24 @@ void Link::take_delayed(const Sample& sample, double excess) {
 }
 
 /// A delay can pass from one direction to the other while the round trip holds still, and that looks just like heat. So
-/// once the rate has changed by more than wander, all that the change does to the offset is doubted. Returns what is
-/// new.
+/// once the rate has changed by more than wander, all that the change does to the offset is doubted. A slower passage
+/// looks like wander itself, so in the end that is doubted too. Returns what is new.
 double Link::unwitnessed_shift() {
   const Fit& now = fit();
-  if (!witness_) witness_ = Witness{now, now};
-  auto& [older, newer, departed, shift] = *witness_;
+  if (!witness_) witness_ = Witness{std::nullopt, now, now};
+  auto& [first, older, newer, departed, expired, shift] = *witness_;
   const double wandered = 2 * square(wander_ppb_) * seconds(now.at - older.at);
   const double noise = older.rate_variance + std::min(now.rate_variance, older.rate_variance);
   departed |= std::abs(now.rate - older.rate) > kDeparture * std::sqrt(noise + wandered);
-  if (!departed) {
-    if (now.at - newer.at >= kWitnessSpan) older = std::exchange(newer, now);
-    return 0;
-  }
-  const double before = std::exchange(shift, std::max(shift, std::abs(now.offset - older.offset_at(now.at))));
+  if (!departed && now.at - newer.at >= kWitnessSpan) older = std::exchange(newer, now);
+  if (!first && now.at == last_.at) first = now;  // the fit before that had coasted through the passage
+  if (!first) return 0;
+  const double strayed = std::abs(now.offset - first->offset_at(now.at));
+  const double unseen = 5 * std::sqrt(coasting_variance(*first, now.at));
+  expired |= now.at - first->at > kLongestWitness || strayed > std::max(kLockedNs, unseen);
+  const double before = shift;
+  if (departed) shift = std::max(shift, std::abs(now.offset - older.offset_at(now.at)));
+  if (expired) shift = std::max(shift, strayed + unseen);
   return shift - before;
 }
 
@@ -366,7 +385,7 @@ void Link::follow_detour(const Sample& sample) {
   const double leeway = trusted ? delay_.tolerance() + drift({}, drift_ppb_) : delay_.tolerance() * 3 / 4;
   const bool agrees = detour_ && std::abs(sample.round_trip - detour_->round_trip) <= delay_.tolerance() * 3 / 2 &&
                       std::abs(residual(sample) - detour_->skew) <= leeway;
-  const double coasted = coasting_variance(sample.at);
+  const double coasted = coasting_variance(fit(), sample.at);
   passage_.note({sample.at - last_.at, sample.round_trip, residual(sample), std::sqrt(coasted + variance_), !agrees});
   if (!agrees) {
     const double doubt = error_at(sample.at) - drift({}, drift_ppb_) + delay_.tolerance();
@@ -378,10 +397,12 @@ void Link::follow_detour(const Sample& sample) {
   estimator_->expect_shift(std::max(10 * std::sqrt(coasted) - delay_.tolerance(), 0.0));
   if (!passage_.was_even(delay_.tolerance())) {
     skew_variance_ = 0;  // the detour's doubt has taken it in
+    coast_ = {};
     return;
   }
   detour_ = Detour{sample.round_trip, passage_.skew(), passage_.doubt(), kDetourProof, true};
   skew_variance_ += coasted + variance_ / kDetourProof;
+  coast_ = {fit().at, sample.at};
   lately_ = 0;
 }
 
@@ -456,17 +477,34 @@ double Link::unconfirmed_jump() const {
 }
 
 /// Of the model's offset, if both oscillators have only wandered since it last learned anything.
-double Link::coasting_variance(LocalTime time) const {
-  const Fit& fit = estimator_->fit();
+double Link::coasting_variance(const Fit& fit, LocalTime time) const {
   const double age = seconds(time - fit.at);
   const double known = std::sqrt(fit.offset_variance) + std::sqrt(fit.rate_variance) * age;
   return square(known) + 2 * square(wander_ppb_) * age * age * age / 3;
 }
 
+/// What the variance of the rate settles to, in a Kalman filter that has every exchange and sees no heat.
+double Link::calm_rate_variance() const {
+  return std::sqrt(2.0) * std::pow(declared_variance_ * seconds(kInterval), 0.25) *
+         std::pow(2 * square(wander_ppb_), 0.75);
+}
+
+/// The neighbour's oscillator is at one end of this link and at the other end of its own last link. Whatever it
+/// wandered while both coasted is in the two skews with opposite signs. Returns the variance of that.
+double Link::shared_wander(const Coast& theirs) const {
+  if (!theirs.exists() || !coast_.exists()) return 0;
+  const LocalTime from = to_local({theirs.from.ns}, fit());
+  const LocalTime until = to_local({theirs.until.ns}, fit());
+  const double span = std::max(seconds(std::min(until, coast_.until) - std::max(from, coast_.from)), 0.0);
+  // Models that began to coast together also lagged alike behind its earlier wander.
+  const double before = abs(from - coast_.from) < kLeaderTimeout ? kWanderShare * calm_rate_variance() : 0;
+  return square(span) * (before + square(wander_ppb_) * span / 3);
+}
+
 double Link::error_at(LocalTime time) const {
   const Fit& fit = estimator_->fit();
   const Uncertainty own{.doubt = doubt_,
-                        .offset_variance = static_cast<float>(fit.offset_variance + skew_variance_),
+                        .offset_variance = static_cast<float>(fit.offset_variance + kOneDraw * skew_variance_),
                         .rate_variance = static_cast<float>(fit.rate_variance),
                         .as_of = measured_at_ - heat_lag_};
   return own.distance_at(time, drift_ppb_);
@@ -477,7 +515,10 @@ double Link::unexplained(double round_trip) const {
   if (is_blind()) return round_trip;
   const double grown = std::max(round_trip - shortest_elsewhere_ - 4 * declared_error_, 0.0);
   if (!cabled_ || acceptances_ > 0) return grown;
-  const double beyond = round_trip - nanoseconds(cabled_->round_trip) - 4 * declared_error_;
+  // Whatever is put down to noise here could hide on every link of a path, so a settled shortest gets little.
+  const double margin = delay_.kind() == FilterKind::levels ? delay_.margin() : kUnknownNs;
+  const double noise = std::clamp(margin, kShortestMargin * declared_error_, 4 * declared_error_);
+  const double beyond = round_trip - nanoseconds(cabled_->round_trip) - noise;
   if (beyond <= nanoseconds(cabled_->allowance)) return grown;
   // A declared length is only the most that a cable may be, so beside a plain delay it explains nothing for certain.
   return beyond > 2 * kAdoptedNs ? round_trip : std::max(beyond, grown);
@@ -507,7 +548,10 @@ Link::Likely Link::likeliest(LocalTime now) const {
 }
 
 Timeline Link::translate(const Timeline& theirs, const Fit& fit) const {
-  return {to_local({theirs.anchor.ns}, fit), theirs.reading, theirs.rate + fit.rate * 1e-9 * (1 + theirs.rate)};
+  const auto rate = [&](double their_rate) { return their_rate + fit.rate * 1e-9 * (1 + their_rate); };
+  const LocalTime ends =
+      theirs.slew_ends == LocalTime::never() ? theirs.slew_ends : to_local({theirs.slew_ends.ns}, fit);
+  return {to_local({theirs.anchor.ns}, fit), theirs.reading, rate(theirs.rate), ends, rate(theirs.final_rate)};
 }
 
 LocalTime Link::to_local(PeerTime theirs, const Fit& fit) const {
@@ -537,7 +581,10 @@ Estimate Link::translate(const Estimate& theirs) const {
                             (delay_.kind() == FilterKind::levels ? noise_.unmeasured() : 0) + uncalibrated_ / 2 +
                             nanoseconds(stamps_.bias);
   ours.uncertainty.surprise += static_cast<float>(std::max(surprise_, unconfirmed_jump()) + hidden_by_noise());
-  ours.uncertainty.offset_variance += static_cast<float>(fit.offset_variance + skew_variance_);
+  const double shared =
+      std::min<double>(kOneDraw * shared_wander(theirs.uncertainty.coast), theirs.uncertainty.offset_variance);
+  ours.uncertainty.offset_variance += static_cast<float>(fit.offset_variance + kOneDraw * skew_variance_ - 2 * shared);
+  ours.uncertainty.coast = coast_;
   ours.uncertainty.rate_variance += static_cast<float>(fit.rate_variance);
   ours.uncertainty.reach += static_cast<float>(std::max(one_way(), 0.0) + std::abs(residual(last_)));
   ours.uncertainty.as_of = std::min(local(theirs.uncertainty.as_of), measured_at_ - heat_lag_);

@@ -60,7 +60,7 @@ class Link {
   /// What the far end remembers, while it names another venue. That may be this one, so a longer round trip is doubted.
   void set_other_venues_memory(RoundTrip remembered) { shortest_elsewhere_ = remembered.shortest_ns; }
 
-  /// The crew's word that the cable is sound. Unless the link is being measured at its shortest, it is learned afresh.
+  /// The crew's word that the cable is sound with the round trip that it has now. A longer one is doubted again.
   void accept(LocalTime now);
 
   /// The plant has moved. What was learnt or accepted of the cable elsewhere no longer holds.
@@ -87,6 +87,11 @@ class Link {
 
   /// False if its stamps are of a kind that is always poor.
   bool could_give_a_lock() const { return !is_blind(); }
+  /// True when the latest round trip alone shows that the link is of no use, even to a sample clock.
+  bool is_far_too_long() const { return unexplained(last_.round_trip - last_.slack) > kHoldoverNs; }
+
+  /// True when even the shortest round trip may be all one way.
+  bool is_blind() const { return blind_ || stamps_.far_from_wire; }
 
   /// A model of the link, and in nanoseconds how wrong it is likely to be at `now`. It is the main one, unless bad
   /// stamps have made a simpler one better. Not for a bound.
@@ -117,7 +122,6 @@ class Link {
   void declare_noise();
   void forget_delay(std::uint16_t acceptances);
   bool is_at_shortest(LocalTime now) const;
-  bool is_blind() const { return blind_ || stamps_.far_from_wire; }
   double growth() const;
   Sample sample_of(const Exchange& exchange) const;
   void learn_noise(const Sample& sample);
@@ -130,6 +134,7 @@ class Link {
   void take_delayed(const Sample& sample, double excess);
   void follow_detour(const Sample& sample);
   double unwitnessed_shift();
+  double shared_wander(const Coast& theirs) const;
   void take_by_luck(const Sample& sample, double excess);
   void take_on_trust(const Sample& sample, double excess);
   void take_stray(const Sample& sample, double excess);
@@ -137,7 +142,8 @@ class Link {
   void update(const Measurement& measurement);
   double unconfirmed_jump() const;
   double residual(const Sample& sample) const { return sample.offset - estimator_->fit().offset_at(sample.at); }
-  double coasting_variance(LocalTime time) const;
+  double coasting_variance(const Fit& fit, LocalTime time) const;
+  double calm_rate_variance() const;
   double error_at(LocalTime time) const;
   double one_way() const;
   double hidden_in_shortest() const;
@@ -181,6 +187,7 @@ class Link {
   double lately_ = 0;         ///< a short average of the small excesses, which no single sample shows
   double lasting_ = 0;        ///< a long average of the same, in which noise has cancelled
   double skew_variance_ = 0;  ///< of the skews that even passages have left in the model
+  Coast coast_;               ///< through the latest of those
   Passage passage_;
 
   /// A longer round trip that holds still: what it does to the offset, and how well that is known.
@@ -195,10 +202,12 @@ class Link {
 
   /// The course that the oscillators have kept since the round trip was last at its shortest.
   struct Witness {
+    std::optional<Fit> first;
     Fit older;
     Fit newer;
     bool departed = false;  ///< the model has left `older` by more than wander explains
-    double shift = 0;       ///< the furthest that it has gone since, in ns
+    bool expired = false;   ///< wander alone may by now have hidden too much
+    double shift = 0;       ///< the most that may have passed from one direction to the other, in ns
   };
   std::optional<Witness> witness_;
 

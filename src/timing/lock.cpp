@@ -78,6 +78,9 @@ LockState Hysteresis::apply(LockState deserved, double ahead, LocalTime pulse_at
     const bool steady = ahead <= (waited < 2 * kSteady ? kClear : 1) * kLockedNs || waited >= 5 * kSteady;
     const bool fresh = now - pulse_at < kInterval / 2 || pulse_at > *lockable_at_;
     if (now > *lock_at_once_until_ && !(steady && fresh)) return state_ = LockState::holdover;
+    // A first lock that would not last until the next pulse waits a little. Each pulse of that counts as a flicker.
+    if (!has_locked_ && ahead > kLockedNs && waited < kSteady) return state_ = LockState::holdover;
+    if (!std::exchange(has_locked_, true)) short_locks_ = static_cast<int>(std::min(waited, kSteady) / kInterval);
     lockable_at_.reset();
   } else if (deserved > state_ && ahead > kClear * kHoldoverNs && now - *holdable_since_ < kSteady) {
     return state_;

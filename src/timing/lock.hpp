@@ -29,6 +29,7 @@ class Hysteresis {
 
  private:
   LockState state_ = LockState::unlocked;
+  bool has_locked_ = false;
   std::optional<LocalTime> lock_at_once_until_;  ///< after a cold start, or a brief loss
   std::optional<LocalTime> lockable_at_;         ///< when a lock was first deserved, since it was lost
   LocalTime last_lockable_at_;

@@ -145,6 +145,8 @@ void Neighbour::measure(const Exchange& exchange) {
   if (poor) poor_at_ = exchange.we_sent;
   poor |= measures_poorly() && exchange.we_sent - poor_at_ < kLongestRecovery && !holds_a_lock(link_, exchange.we_sent);
   poor_exchanges_ = poor ? poor_exchanges_ + 1 : 0;
+  // A follower tries relays one at a time, so it must not spend long on a hopeless one.
+  if (poor && !link_.is_blind() && link_.is_far_too_long()) poor_exchanges_ += kLinkTimeout / kInterval;
   unanswered_ = 0;
 }
 

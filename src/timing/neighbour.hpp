@@ -95,6 +95,7 @@ class Neighbour {
   bool serves() const { return serves_; }  ///< its latest claim came from a master port
   bool follows_us() const { return looped_; }
   const Claim& claim() const { return claim_; }
+  LocalTime claimed_as_of() const { return {written_at_.value_or(PeerTime{}).ns}; }  ///< by its own oscillator
   const PathTrace& path() const { return path_; }
   const Ballot& ballot() const { return ballot_; }
   std::uint32_t declaration() const { return declaration_; }  ///< the serial of the one that came with its ballot

@@ -1,6 +1,7 @@
 #include "timing/pi.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "timing/limits.hpp"
 
@@ -11,12 +12,18 @@ namespace {
 constexpr double kProportional = 1.31;
 constexpr double kIntegral = 0.131;
 
+// Those lag a second's worth of heat. These take over while the errors keep to one side by more than the stamps' noise.
+constexpr double kFastProportional = 4.8;
+constexpr double kFastIntegral = 2;
+constexpr double kPlainTrend = 1.5;
+
 constexpr Duration kLongestRefusal = 1s;
 
 }  // namespace
 
 void Pi::restart(const Measurement& first) {
   fit_ = {first.at, first.offset, 0, first.variance, kUnknownRateVariance};
+  trend_ = fast_ = 0;
   seeded_ = shifted_ = false;
 }
 
@@ -28,6 +35,9 @@ void Pi::add(const Measurement& measurement) {
   // The loop cannot weigh a measurement, so it can only refuse it. Its variances say nothing of a long time without
   // one.
   if (seeded_ && measurement.variance > 16 * error_variance_ && measurement.at - fit_.at < kLongestRefusal) return;
+  // The loop would take a quarter of a minute to work off what a long gap or a spell of jitter has left.
+  const double left = std::max(shifted_ ? 0 : square(error), error_variance_);
+  if (seeded_ && left > std::max(square(kAdoptedNs), 100 * measurement.variance)) return restart(measurement);
   fit_.offset = fit_.offset_at(measurement.at);
   fit_.at = measurement.at;
   if (!seeded_) {
@@ -37,15 +47,18 @@ void Pi::add(const Measurement& measurement) {
   } else if (shifted_) {
     fit_.offset += error;
   } else {
-    fit_.offset += kProportional * seconds(kInterval) * error;
-    fit_.rate += kIntegral * error * std::min(1.0, seconds(kInterval) / elapsed);
+    trend_ += (error - trend_) / 4;
+    const bool fast = std::abs(trend_) > kPlainTrend * std::sqrt(measurement.variance);
+    fit_.offset += (fast ? kFastProportional : kProportional) * seconds(kInterval) * error;
+    fit_.rate += (fast ? kFastIntegral : kIntegral) * error * std::min(1.0, seconds(kInterval) / elapsed);
+    fast_ = fast ? 1 : fast_ * 7 / 8;
     error_variance_ = std::max(error_variance_ + (square(error) - error_variance_) / 8, measurement.variance / 4);
   }
   seeded_ = true;
   shifted_ = false;
   fit_.rate = std::clamp(fit_.rate, -kWidestRate * 1e9, kWidestRate * 1e9);
   fit_.offset_variance = error_variance_ / 4;
-  fit_.rate_variance = error_variance_ / 4;
+  fit_.rate_variance = error_variance_ * (0.25 + 4 * fast_);
 }
 
 }  // namespace corvane::timing

@@ -15,6 +15,8 @@ class Pi final : public Estimator {
  private:
   Fit fit_;
   double error_variance_ = 0;  ///< a running mean, as the loop has no model of its own error
+  double trend_ = 0;           ///< a short average of the errors
+  double fast_ = 0;            ///< from 0 to 1: how much of the rate still comes from the fast gains, which are noisy
   bool seeded_ = false;
   bool shifted_ = false;
 };

@@ -67,6 +67,20 @@ bool is_faulty(const Neighbour& neighbour, LocalTime now) {
   return neighbour.measures_poorly() || neighbour.link().reputation().troubled(now);
 }
 
+/// `now` is by the claimant's oscillator.
+bool claims_good_time(const Claim& claim, LocalTime now, const Profile& profile) {
+  return claim.reign.has_time() && claim.estimate.bound_from_leader(now, profile.drift_ppb) <= kAdoptedNs;
+}
+
+bool claims_good_time(const Neighbour& neighbour, const Profile& profile) {
+  return claims_good_time(neighbour.claim(), neighbour.claimed_as_of(), profile);
+}
+
+/// Whether courses cannot come from the master, and might from another clock.
+bool lacks_course(const Neighbour& master, LocalTime now) {
+  return !master.link().is_blind() && (!master.answers(now) || master.link().likeliest(now).error > kAccurateNs);
+}
+
 RoundTrip round_trip_to(const Neighbour* neighbour) { return neighbour ? neighbour->link().round_trip() : RoundTrip{}; }
 
 }  // namespace
@@ -259,11 +273,14 @@ bool Port::master_fails(LocalTime now) const {
 bool Port::is_better_relay(const Neighbour& one, const Neighbour& other) const {
   if (one.ignores_us() != other.ignores_us()) return other.ignores_us();
   if (one.measures_poorly() != other.measures_poorly()) return other.measures_poorly();
+  const bool good = claims_good_time(one, settings_.profile);
+  if (good != claims_good_time(other, settings_.profile)) return good;
   return precedes(one.claim(), one.identity().clock, other.claim(), other.identity().clock);
 }
 
-/// While the master fails, the best of its followers that still have a good time serves the rest. All go on
-/// measuring the master too, and so see it recover. True when this port is to serve.
+/// While the master fails, the best of its followers serves the rest, and one that still has a good time comes first.
+/// Even a poor one gives them an accurate link, which keeps their sample clocks together: see CommonCourse.
+/// All go on measuring the master too, and so see it recover. True when this port is to serve.
 bool Port::decide_relay(LocalTime now) {
   const bool failing = master_fails(now);
   Neighbour* best = nullptr;
@@ -271,12 +288,14 @@ bool Port::decide_relay(LocalTime now) {
     if (other.get() == master_.neighbour || !other->announces(now) || other->follows_us()) continue;
     if (!best || is_better_relay(*other, *best)) best = other.get();
   }
-  const bool outranked = best && !best->ignores_us() && !is_faulty(*best, now) && yields_to(*best);
+  const bool good = best && claims_good_time(*best, settings_.profile);
+  const bool is_better = best && (has_good_time_ ? good && yields_to(*best) : good || yields_to(*best));
+  const bool outranked = is_better && !best->ignores_us() && !is_faulty(*best, now);
   // A clock that could relay measures the one that it yields to, which may not hear this side of the segment either.
   const bool rival = best && yields_to(*best) && (may_relay_ || best->claim().reign.id != voice_.claim().reign.id);
   const bool needed = best && (!has_good_time_ || rival);
   if (Neighbour* relay = needed ? best : nullptr; relay != relay_.neighbour) relay_.follow(relay, now);
-  return failing && has_good_time_ && !outranked && may_relay_;
+  return failing && !outranked && may_relay_ && (has_good_time_ || lacks_course(*master_.neighbour, now));
 }
 
 void Port::dispatch(PortEvent event) {
@@ -382,9 +401,8 @@ void Port::recall(const RememberedLink& remembered) {
 
 void Port::accept_cable(LocalTime now) {
   for (const auto& neighbour : neighbours_) {
-    if (neighbour->identity() != PortIdentity{}) neighbour->link().accept(now);
+    if (neighbour->answers(now)) neighbour->link().accept(now);
   }
-  for (auto& [clock, known] : unheard_) known = {id_, clock, known.round_trip.accepted()};
 }
 
 void Port::change_venue(LocalTime now) {

@@ -64,16 +64,18 @@ class Port {
   void speak(LocalTime now);
   void request_delay(LocalTime now);
 
-  /// Sends a course for the sample clocks. In a crowd only the master does.
+  /// Sends a course for the sample clocks. In a crowd a follower passes none on, and sends its own only if that is
+  /// poor.
   void tell(const Course& course, LocalTime now) {
-    if (!crowded_ || serving()) voice_.course(id_, signals_++, course, now);
+    const bool sets_it = course.rank.clock == settings_.identity && course.rank.is_poor();
+    if (!crowded_ || serving() || sets_it) voice_.course(id_, signals_++, course, now);
   }
 
   /// For the disk, and from it.
   void list_round_trips(std::vector<RememberedLink>& into) const;
   void recall(const RememberedLink& remembered);
 
-  /// The crew's word that the way to every neighbour on this port is sound, and the growth that is waiting for it.
+  /// The crew's word that the way to each neighbour that answers is sound, and the growth that is waiting for it.
   void accept_cable(LocalTime now);
   void change_venue(LocalTime now);
   Duration untrusted_growth(LocalTime now) const;

@@ -21,7 +21,6 @@ struct RoundTrip {
   std::uint16_t acceptances = 0;  ///< how often the crew has had the link measured afresh, at this venue
   std::int32_t shortest_ns = kUnknown;
 
-  RoundTrip accepted() const { return {static_cast<std::uint16_t>(acceptances + 1)}; }
   bool operator==(const RoundTrip&) const = default;
 };
 

@@ -47,13 +47,15 @@ void SampleClock::lead_neighbours(const Target& target, LocalTime now) {
   const Timeline time = with_possible_rate(target.time, now);
   const bool may_be_noise = target.error > kNoisy && abs(behind(time, now)) <= target.error;
   steer_separately(time, may_be_noise ? kCautiousSlew : slew_towards(time, now), now);
-  // The neighbours are told a straight course, and would part from a stalled node that did not keep to it.
-  steering_.keep_slewing();
 }
 
 void SampleClock::follow_neighbour(const Timeline& course, const Target& own, LocalTime now) {
   renumber({course}, now);
-  steer_separately(course, slew_towards(course, now), now);
+  // The course's own slew ends by itself, so this clock does not overshoot if the next issue is lost.
+  const bool slews = now < course.slew_ends;
+  const Timeline straight = course.slewed(now, slews ? course.rate : course.final_rate);
+  steer_separately(straight, slew_towards(straight, now), now);
+  if (slews) steering_.end_by(course.slew_ends, course.final_rate);
   // The node's status speaks of its own estimate.
   if (abs(behind(own.time, now)) > kOffCourse) off_course_until_ = std::max(off_course_until_, now + kLeaderTimeout);
 }

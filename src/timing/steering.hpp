@@ -1,6 +1,7 @@
 // Brings a clock onto the estimate of show time: set once, and then only slewed.
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <optional>
 
@@ -31,8 +32,14 @@ class Steering {
 
   const std::optional<Timeline>& timeline() const { return timeline_; }
 
-  /// The present slew goes on until the clock is next steered, even if that comes late.
-  void keep_slewing() { timeline_->slew_ends = LocalTime::never(); }
+  /// The target takes `rate` at `bend`. So does the clock, and it is then due to be steered again.
+  void end_by(LocalTime bend, double rate) {
+    if (timeline_->slew_ends > bend) {
+      timeline_->slew_ends = bend;
+      timeline_->final_rate = rate;
+    }
+    arrives_at_ = std::min(arrives_at_, bend);
+  }
 
   /// When a slew will have arrived. It ends by itself, and the clock is then due to be steered again.
   LocalTime arrives_at() const { return arrives_at_; }

@@ -18,12 +18,6 @@ constexpr Duration kKernelAsymmetry = 10ns;
 /// Heat is slow to stand out of their noise, so the servo is kept loose enough to follow it without being surprised.
 constexpr double kKernelWanderPpb = 12;
 
-/// A cable that is left at the default length may be as long as any copper Ethernet cable.
-constexpr double kLongestUnstatedMetres = 100;
-
-/// Beyond a host's own cable, the way through a network that the show does not describe may cross a large site.
-constexpr double kLongestUndescribedMetres = 4000;
-
 /// What the way through the kernel may add to a round trip, between the stamps.
 constexpr Duration kKernelRoundTrip = 6us;
 
@@ -54,19 +48,8 @@ bool carries_time(const show::Show& show, LinkId id) {
 }
 
 /// How far over its declared round trip a cable between two clocks may be.
-Duration allowance_for(const show::Show& show, const show::Link& link) {
-  if (show.surveyed) return {};
-  const double metres = link.length_m == show::Link{}.length_m ? kLongestUnstatedMetres - link.length_m : 0;
-  return from_seconds(2 * metres * show::kSecondsPerMetre) +
-         (show.timing.filter == timing::FilterKind::levels ? 0ns : kKernelRoundTrip);
-}
-
-/// Continues `path` to whichever clock may be in an undescribed network.
-timing::Cabling across_undescribed(const show::Show& show, NodeId network, timing::Cabling path) {
-  path.allowance = from_seconds(2 * kLongestUndescribedMetres * show::kSecondsPerMetre);
-  for (const LinkId link : show.nodes[network].ports)
-    path.allowance = std::max(path.allowance, declared_round_trip(show.links[link]));
-  return path;
+Duration allowance_for(const show::Show& show) {
+  return show.surveyed || show.timing.filter == timing::FilterKind::levels ? 0ns : kKernelRoundTrip;
 }
 
 /// Follows every path from `node`, which was reached by `came_by`, for as long as the switches forward PTP.
@@ -78,17 +61,21 @@ void explore(const show::Show& show, NodeId node, LinkId came_by, int depth, tim
   if (depth > 1) path.further_calibration -= inward_calibration(show.links[came_by], node);
   if (!show.nodes[node].forwards_ptp()) {
     path.to = show::identity_of(show.nodes[node]);
-    if (depth == 1) path.allowance = allowance_for(show, show.links[came_by]);
+    if (depth == 1) path.allowance = allowance_for(show);
     port.cabling.push_back(path);
     return;
   }
   port.switches_between = std::max(port.switches_between, depth);
   port.unaware_between |= show.nodes[node].ptp == timing::SwitchKind::unaware;
-  if (show.nodes[node].undescribed) return port.cabling.push_back(across_undescribed(show, node, path));
+  // Any clock may be in an undescribed network. Only the grandmasters are listed, before one entry for all the rest.
+  const bool undescribed = show.nodes[node].undescribed;
   for (const LinkId link : show.nodes[node].ports) {
-    if (link != came_by && carries_time(show, link))
-      explore(show, far_end(show.links[link], node), link, depth + 1, path, port);
+    const NodeId next = far_end(show.links[link], node);
+    if (link != came_by && carries_time(show, link) &&
+        (!undescribed || show.nodes[next].role == show::Role::grandmaster))
+      explore(show, next, link, depth + 1, path, port);
   }
+  if (undescribed) port.cabling.push_back(path);
 }
 
 timing::PortSettings port_settings(const show::Show& show, NodeId node, LinkId link) {

@@ -20,5 +20,14 @@ TEST(Hysteresis, ALockThatNeverLastsUntilTheNextPulseIsGivenUpUntilItWould) {
   EXPECT_EQ(hysteresis.apply(LockState::locked, 0.5 * kLockedNs, now, now), LockState::locked);
 }
 
+TEST(Hysteresis, AFirstLockWaitsBrieflyUntilItWouldLastUntilTheNextPulse) {
+  const LocalTime now = LocalTime{} + 1h;
+  for (const auto& [ahead, wait] : {std::pair<double, Duration>(0.9, kInterval), {1.4, 1s}}) {
+    Hysteresis hysteresis;
+    EXPECT_EQ(hysteresis.apply(LockState::locked, 1.4 * kLockedNs, now, now), LockState::holdover);
+    EXPECT_EQ(hysteresis.apply(LockState::locked, ahead * kLockedNs, now + wait, now + wait), LockState::locked);
+  }
+}
+
 }  // namespace
 }  // namespace corvane::timing

@@ -38,5 +38,15 @@ TEST(SampleClock, RunsOnAProvisionalTimeAndJoinsTheClockThatIsSetByIt) {
   EXPECT_FALSE(samples.is_separate());
 }
 
+TEST(SampleClock, EndsANeighboursSlewThoughNoFurtherCourseComes) {
+  const LocalTime now = LocalTime{} + 1h;
+  const Timeline course{now, ShowTime{} + 10h, 400e-6, now + 100ms, 0};
+  SampleClock samples;
+  samples.begin_on(course.slewed(now, 0));
+  samples.follow_neighbour(course, {course}, now);
+  EXPECT_LE(samples.arrives_at(), course.slew_ends);
+  EXPECT_LT(abs(samples.show_time()->show_time(now + 400ms) - course.show_time(now + 400ms)), 1us);
+}
+
 }  // namespace
 }  // namespace corvane::timing

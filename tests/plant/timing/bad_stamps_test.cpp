@@ -98,5 +98,23 @@ TEST(ThePiServo, GivesNoFalseLockWhenALongSpellOfBadStampsEnds) {
   }
 }
 
+TEST(ThePiServo, KeepsItsLockUnderHeat) {
+  const Rehearsal run(silenced(load_show("servo = 'pi'\n" + kTwoRooms)), R"(
+    duration = "20s"
+    event = [{ at = "5s", for = "7s", do = "heat", role = "grandmaster", ppm = 1, ramp = "4s" }])");
+  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 4s, 20s));
+  EXPECT_EQ(run.report().clocks.bounds_exceeded, 0);
+}
+
+TEST(ThePiServo, LocksSoonAfterALongCut) {
+  const Rehearsal run(silenced(load_show("servo = 'pi'\n" + kTwoRooms)), R"(
+    duration = "112s"
+    event = [
+      { at = "5s", for = "100s", do = "cut", node = "far-1" },
+      { at = "6s", do = "heat", node = "far-1", ppm = 3, ramp = "20s" },
+    ])");
+  EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 109s, 112s));
+}
+
 }  // namespace
 }  // namespace corvane::test

@@ -112,5 +112,47 @@ TEST(CommonCourse, LeavesTheSampleClocksWithTheClocksInAHealthyPlantOrIsland) {
   for (const auto& reading : run.facts<evidence::SampleClockReading>("far-1")) EXPECT_LT(reading.when, TrueTime{} + 5s);
 }
 
+TEST(CommonCourse, IsSharedAcrossATransparentSwitchWhoseTrunkIsFaulty) {
+  for (const char* fault : {R"(at = "0.4s", do = "delay", direction = "down", by = "400us", ramp = "3s")",
+                            R"(at = "0s", do = "jitter", by = "1ms")"}) {
+    for (const char* near : {"near-{1..4}", "near-{1..12}"}) {
+      std::string plant = "defaults.switch.ptp = 'transparent'\n" + kFarRoom;
+      plant.replace(plant.find("near-{1..4}"), 11, near);
+      const Rehearsal run(plant, fmt::format(R"(
+        duration = "8s"
+        event = [{{ {}, link = "far-*.up", traffic = "timing" }}])",
+                                             fault));
+      EXPECT_GT(run.report().media.packets_played, 10'000) << fault << near;
+      EXPECT_NE(run.report().verdict(align), audit::Verdict::broken) << fault << near;
+    }
+  }
+}
+
+// After a blackout amp-4 slews to the older time for most of a second, and amp-2 gets its first time meanwhile.
+TEST(CommonCourse, GivesADeviceThatStartsItsNeighboursSlew) {
+  const Rehearsal run(load_show("tests/cases/swarm/351080007-show.toml", 4ms, show::Voters::few),
+                      "tests/cases/swarm/351080007-scenario.toml", worlds::RunOptions{.seed = 351080007});
+  EXPECT_TRUE(run.holds({align}));
+}
+
+// Each near amplifier has a good time over blue, and offers to relay it. The far ones have only each other.
+TEST(CommonCourse, IsFoundSoonAmongRelaysThatAreMostlyBehindLongDelays) {
+  const Rehearsal run(R"(
+    switch = [{ name = "red", network = "red", ptp = "transparent" }, { name = "blue", network = "blue" }]
+    grandmaster = [{ name = "gm", red = "red", blue = "blue" }]
+    device = [{ name = ["near-{1..5}", "far-{1..2}"], kind = "amplifier", red = "red", blue = "blue" }]
+    stream = [{ name = "main", from = "near-1", channels = 1 }]
+    route = [{ stream = "main", to = "far-*" }])",
+                      R"(
+    duration = "10s"
+    event = [
+      { at = "0s", do = "delay", link = ["gm.red", "near-?.red"], traffic = "timing", by = "600us" },
+      { at = "0s", do = "jitter", link = "far-?.blue", traffic = "timing", by = "1ms" },
+      { at = "4s", for = "100ms", do = "power-off", node = "far-*" },
+    ])");
+  EXPECT_GT(run.report().media.packets_played, 10'000);
+  EXPECT_NE(run.report().verdict(align), audit::Verdict::broken);
+}
+
 }  // namespace
 }  // namespace corvane::test

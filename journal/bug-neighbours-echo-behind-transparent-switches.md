@@ -1,0 +1,17 @@
+# Neighbours on a transparent switch echoed when its trunk was faulty
+
+**Seen.** Two amplifiers on one transparent switch fired up to 690 µs apart, marked. `--harsh` 251080011, 281780058, 371360057 and 372780140 broke `align`.
+
+**Cause.** On such a segment each follower measures only the master. Behind a fault neither had an accurate link, so they shared no [course](neighbours-in-line.md).
+A follower would relay only with a good time. And it spent 0.75 s on each relay that was behind a delay too.
+
+**Fix.** A follower whose link to the master cannot carry a course relays even a poor time, after any that has a good one. A relay whose first round trip is over 10 µs too long is
+given up at once. In a crowd, the follower that sets a poor course may send it.
+
+Two more causes showed in other seeds. In 351080007 a device began on show time while its neighbour still slewed to it: a slewing node now always sends its course, and a node that starts begins on that.
+In `--harsh --unseen-delays` 772000258 three nodes followed a slew for 200 ms too long, because its next issue did not reach them: a course now says when its slew ends.
+
+**Test.** `CommonCourse.IsSharedAcrossATransparentSwitchWhoseTrunkIsFaulty`, `IsFoundSoonAmongRelaysThatAreMostlyBehindLongDelays` and `GivesADeviceThatStartsItsNeighboursSlew`;
+`SampleClock.EndsANeighboursSlewThoughNoFurtherCourseComes`.
+
+**Cost.** More timing messages on a segment whose master fails, and during a slew. A course is 16 bytes longer; an earlier build ignores them.

@@ -1,0 +1,15 @@
+# Small delays one way hid in the allowances for cables, and added up to a false lock
+
+**Seen.** Three cables of default length were each 900 ns slower one way from power-up. Two amplifiers said `locked` 1.3 µs apart.
+
+**Cause.** A round trip was believed in full up to an allowance: 90 m for a default cable, 4 km behind undescribed transparent switches, and four errors of a stamp on every link.
+A longer cable and a delay one way give the same stamps, so any allowance hides half of itself on each link of a path.
+
+**Fix.** The first two are deleted, so half of whatever the show does not account for enters the bound. Behind undescribed switches the grandmasters' own cables count.
+The third shrinks with the margin of the shortest round trip, to a fifth.
+
+**Test.** `ACableOfNoStatedLength.HidesNoDelayOneWayThatCouldAddUpWithOthers`, `AChainOfCables.HidesNoDelayOneWayThatIsWithinEachOnesNoise` and
+`ANetworkOfUndescribedTransparentClocks.HidesNoDelayAndLocksOverALongWayOnceThatIsAccepted`; `swarm --asymmetry`.
+
+**Cost.** None where the lengths are right. Each 10 m that the show leaves out adds 49 ns to the bound, so about 60 m on one path cost the lock until they are stated or accepted.
+Behind undescribed transparent switches that includes the trunks.
