@@ -11,5 +11,8 @@ The third shrinks with the margin of the shortest round trip, to a fifth.
 **Test.** `ACableOfNoStatedLength.HidesNoDelayOneWayThatCouldAddUpWithOthers`, `AChainOfCables.HidesNoDelayOneWayThatIsWithinEachOnesNoise` and
 `ANetworkOfUndescribedTransparentClocks.HidesNoDelayAndLocksOverALongWayOnceThatIsAccepted`; `swarm --asymmetry`.
 
+The new draw found one more false lock, 7.4 µs out (`--edits --asymmetry --venues` 776000028). A delay one way ended just before a new venue was applied. The link forgot its long
+round trip, and with it the doubt, but kept its model for one more pulse. It now keeps both: `Link.KeepsTheDoubtOfALongRoundTripThatItForgetsUntilItHasMeasuredAgain`.
+
 **Cost.** None where the lengths are right. Each 10 m that the show leaves out adds 49 ns to the bound, so about 60 m on one path cost the lock until they are stated or accepted.
 Behind undescribed transparent switches that includes the trunks.

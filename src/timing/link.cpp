@@ -151,6 +151,8 @@ void Link::declare_noise() {
 }
 
 void Link::forget_delay(std::uint16_t acceptances) {
+  // The model goes on until the next exchange, with whatever the old round trip hid.
+  if (started_) doubt_ += hidden_in_shortest();
   acceptances_ = acceptances;
   delay_ = DelayFilter(declared_error_, delay_.kind());
   reputation_ = {};
@@ -165,7 +167,9 @@ RoundTrip Link::round_trip() const {
 void Link::recall(RoundTrip remembered) {
   if (remembered.acceptances > acceptances_) forget_delay(remembered.acceptances);
   if (remembered.acceptances == acceptances_ && remembered.shortest_ns != RoundTrip::kUnknown) {
+    const double hidden = started_ && delay_.shortest() ? hidden_in_shortest() : 0;
     delay_.recall(remembered.shortest_ns);
+    if (hidden > 0) doubt_ += std::max(hidden - hidden_in_shortest(), 0.0);
   }
 }
 

@@ -41,7 +41,9 @@ Result<audit::Report> run_trial(std::uint64_t seed, Draws draws, const std::file
   const auto show = show::load_show(saved(folder / "show.toml", plant));
   if (!show) return tl::unexpected(show.error());
   Schedule schedule = random_schedule(*show, Dice(random.fork(2), temper), partial, clocks, draws.unseen_delays);
-  if (draws.asymmetry) schedule.text += random_asymmetries(*show, schedule.healed, Dice(random.fork(60), temper));
+  // A crew that accepted a cable with a delay one way would excuse the night.
+  if (draws.asymmetry && schedule.text.find("accept-cable") == std::string::npos)
+    schedule.text += random_asymmetries(*show, schedule.healed, Dice(random.fork(60), temper));
   if (has_crew) schedule.text += random_crew(1s, schedule.healed, Dice(random.fork(5)));
   Dice keys(random.fork(16));
   for (int changes = draws.keys ? keys.between(1, 2) : 0; changes > 0; --changes) {

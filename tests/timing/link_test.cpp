@@ -302,5 +302,19 @@ TEST(Link, TakesNoRateFromTwoExchangesAMomentApartWithEitherServo) {
   }
 }
 
+TEST(Link, KeepsTheDoubtOfALongRoundTripThatItForgetsUntilItHasMeasuredAgain) {
+  for (const bool moves : {true, false}) {
+    Cable cable;
+    cable.link.reconfigure({}, {.cabling = {{.round_trip = 100ns}}}, 1);
+    cable.outward = 50ns;
+    cable.exchange(40);
+    cable.inward = 50ns;
+    cable.exchange(1);
+    moves ? cable.link.change_venue(cable.now) : cable.link.recall({0, 120});
+    EXPECT_GT(cable.error(), 4'000);
+    EXPECT_GT(cable.whole_bound(), cable.error()) << moves;
+  }
+}
+
 }  // namespace
 }  // namespace corvane::timing
