@@ -547,7 +547,9 @@ Link::Likely Link::likeliest(LocalTime now) const {
   const auto line = agreeing_.line(now);
   if (!line || std::abs(line->fit.rate) > kWidestRate * 1e9) return best;
   // Such exchanges may all have been delayed alike, and then they are longer than the shortest.
-  const double error = kAgreeingNs + std::max(delay_.excess(line->round_trip), unexplained(line->round_trip)) / 2;
+  // Only bad stamps give a shortest below zero.
+  const double excess = delay_.least() > -4 * declared_error_ ? delay_.excess(line->round_trip) : 0;
+  const double error = kAgreeingNs + std::max(excess, unexplained(line->round_trip)) / 2;
   return error < best.error / 4 ? Likely{line->fit, error} : best;
 }
 
