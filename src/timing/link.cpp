@@ -40,14 +40,19 @@ constexpr Duration kLongestWitness = 25s;
 /// Where most exchanges are late, only one that is this late says that something is wrong with the link.
 constexpr double kAlarmingNs = 5'000;
 
+/// A transparent clock times a message's stay by its own oscillator, so 1 ms can be 20 ns out however fine its stamps.
+double noise_through(Duration noise, int switches_between) {
+  return nanoseconds(switches_between == 0 ? noise : std::max<Duration>(noise, 20ns));
+}
+
 /// Each switch between stamps a message twice more. Their errors are independent, but no longer stop at a limit.
 double stamp_error(Duration noise, int switches_between) {
-  const double each = nanoseconds(noise) + kTickError;
+  const double each = noise_through(noise, switches_between) + kTickError;
   return switches_between == 0 ? each : 1.2 * std::sqrt(switches_between + 1) * each;
 }
 
 double offset_variance(Duration noise, int switches_between) {
-  return (switches_between + 1) * (square(nanoseconds(noise)) + square(kTickError)) / 3;
+  return (switches_between + 1) * (square(noise_through(noise, switches_between)) + square(kTickError)) / 3;
 }
 
 /// Through a transparent clock, late stamps are so seldom lucky on every link at once that the shortest proves little.

@@ -270,11 +270,15 @@ bool Port::master_fails(LocalTime now) const {
   return tried && !master->answers(now);
 }
 
-bool Port::is_better_relay(const Neighbour& one, const Neighbour& other) const {
+bool Port::is_better_relay(const Neighbour& one, const Neighbour& other, LocalTime now) const {
   if (one.ignores_us() != other.ignores_us()) return other.ignores_us();
   if (one.measures_poorly() != other.measures_poorly()) return other.measures_poorly();
   const bool good = claims_good_time(one, settings_.profile);
   if (good != claims_good_time(other, settings_.profile)) return good;
+  if (is_faulty(one, now) != is_faulty(other, now)) return is_faulty(other, now);
+  // Only one relay is measured, so a clock that depends on a sound one does not leave it to try another.
+  const auto is_kept = [&](const Neighbour& it) { return &it == relay_.neighbour && !has_good_time_ && good; };
+  if (!is_faulty(one, now) && is_kept(one) != is_kept(other)) return is_kept(one);
   return precedes(one.claim(), one.identity().clock, other.claim(), other.identity().clock);
 }
 
@@ -286,7 +290,7 @@ bool Port::decide_relay(LocalTime now) {
   Neighbour* best = nullptr;
   for (const auto& other : failing ? neighbours() : neighbours().first(0)) {
     if (other.get() == master_.neighbour || !other->announces(now) || other->follows_us()) continue;
-    if (!best || is_better_relay(*other, *best)) best = other.get();
+    if (!best || is_better_relay(*other, *best, now)) best = other.get();
   }
   const bool good = best && claims_good_time(*best, settings_.profile);
   const bool is_better = best && (has_good_time_ ? good && yields_to(*best) : good || yields_to(*best));
@@ -294,7 +298,10 @@ bool Port::decide_relay(LocalTime now) {
   // A clock that could relay measures the one that it yields to, which may not hear this side of the segment either.
   const bool rival = best && yields_to(*best) && (may_relay_ || best->claim().reign.id != voice_.claim().reign.id);
   const bool needed = best && (!has_good_time_ || rival);
-  if (Neighbour* relay = needed ? best : nullptr; relay != relay_.neighbour) relay_.follow(relay, now);
+  if (Neighbour* relay = needed ? best : nullptr; relay != relay_.neighbour) {
+    relay_.follow(relay, now);
+    if (relay) relay->link().reputation().resume();
+  }
   return failing && !outranked && may_relay_ && (has_good_time_ || lacks_course(*master_.neighbour, now));
 }
 

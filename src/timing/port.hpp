@@ -106,7 +106,7 @@ class Port {
               wire::Ipv4 address, LocalTime arrived);
   News measure(Upstream& upstream, const wire::ptp::Message& message, const Extensions& said, LocalTime arrived);
   bool master_fails(LocalTime now) const;
-  bool is_better_relay(const Neighbour& one, const Neighbour& other) const;
+  bool is_better_relay(const Neighbour& one, const Neighbour& other, LocalTime now) const;
   bool decide_relay(LocalTime now);
   void dispatch(PortEvent event);
   void announce(LocalTime now);

@@ -18,6 +18,9 @@ class Reputation {
     last_ = at;
   }
 
+  /// Nothing was asked since the last exchange, so none has been missed.
+  void resume() { last_.reset(); }
+
   void note_carrier_loss() { faults_ = std::min(faults_, kTooMany) + kTooMany / 2; }
 
   bool troubled(LocalTime now) const { return troubled_until_ && now < *troubled_until_; }
