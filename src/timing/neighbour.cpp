@@ -157,6 +157,7 @@ void Neighbour::take_path(Bytes path_trace) {
   }
   looped_ = path_.contains(own_identity_) || path_.full() || claim_.steps_removed >= 255 ||
             claim_.reign.leader.identity == own_identity_;
+  if (looped_) looped_at_ = seen_at_;
 }
 
 void Neighbour::lose_carrier() {

@@ -94,6 +94,7 @@ class Neighbour {
   bool is_stock() const { return stock_; }
   bool serves() const { return serves_; }  ///< its latest claim came from a master port
   bool follows_us() const { return looped_; }
+  bool has_just_followed_us(LocalTime now) const { return looped_at_ && now - *looped_at_ < kInterval; }
   const Claim& claim() const { return claim_; }
   LocalTime claimed_as_of() const { return {written_at_.value_or(PeerTime{}).ns}; }  ///< by its own oscillator
   const PathTrace& path() const { return path_; }
@@ -131,6 +132,7 @@ class Neighbour {
   Claim claim_;
   PathTrace path_;
   bool looped_ = false;
+  std::optional<LocalTime> looped_at_;
   bool serves_ = false;
   Ballot ballot_;
   std::uint32_t declaration_ = 0;

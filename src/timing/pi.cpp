@@ -37,7 +37,7 @@ void Pi::add(const Measurement& measurement) {
   if (seeded_ && measurement.variance > 16 * error_variance_ && measurement.at - fit_.at < kLongestRefusal) return;
   // The loop would take a quarter of a minute to work off what a long gap or a spell of jitter has left.
   const double left = std::max(shifted_ ? 0 : square(error), error_variance_);
-  if (seeded_ && left > std::max(square(kAdoptedNs), 100 * measurement.variance)) return restart(measurement);
+  if (adapts_ && seeded_ && left > std::max(square(kAdoptedNs), 100 * measurement.variance)) return restart(measurement);
   fit_.offset = fit_.offset_at(measurement.at);
   fit_.at = measurement.at;
   if (!seeded_) {
@@ -48,7 +48,7 @@ void Pi::add(const Measurement& measurement) {
     fit_.offset += error;
   } else {
     trend_ += (error - trend_) / 4;
-    const bool fast = std::abs(trend_) > kPlainTrend * std::sqrt(measurement.variance);
+    const bool fast = adapts_ && std::abs(trend_) > kPlainTrend * std::sqrt(measurement.variance);
     fit_.offset += (fast ? kFastProportional : kProportional) * seconds(kInterval) * error;
     fit_.rate += (fast ? kFastIntegral : kIntegral) * error * std::min(1.0, seconds(kInterval) / elapsed);
     fast_ = fast ? 1 : fast_ * 7 / 8;

@@ -7,12 +7,16 @@ namespace corvane::timing {
 
 class Pi final : public Estimator {
  public:
+  /// Only where delayed exchanges are filtered out can it take a large error for heat or a gap, and `adapt` to that.
+  explicit Pi(bool adapts) : adapts_(adapts) {}
+
   void restart(const Measurement& first) override;
   void add(const Measurement& measurement) override;
   void expect_shift(double shift) override { shifted_ = shifted_ || shift != 0; }
   const Fit& fit() const override { return fit_; }
 
  private:
+  bool adapts_;
   Fit fit_;
   double error_variance_ = 0;  ///< a running mean, as the loop has no model of its own error
   double trend_ = 0;           ///< a short average of the errors

@@ -287,6 +287,11 @@ bool Port::is_better_relay(const Neighbour& one, const Neighbour& other, LocalTi
 /// All go on measuring the master too, and so see it recover. True when this port is to serve.
 bool Port::decide_relay(LocalTime now) {
   const bool failing = master_fails(now);
+  // A relay's Announces may arrive while all its Syncs are lost.
+  if (Link* link = relay_.neighbour ? &relay_.neighbour->link() : nullptr) {
+    const LocalTime last = std::max(relay_.since, link->last_exchange().value_or(relay_.since));
+    if (now - last > kLeaderTimeout + settings_.profile.grace) link->reputation().note_silence(now);
+  }
   Neighbour* best = nullptr;
   for (const auto& other : failing ? neighbours() : neighbours().first(0)) {
     if (other.get() == master_.neighbour || !other->announces(now) || other->follows_us()) continue;

@@ -21,6 +21,9 @@ class Reputation {
   /// Nothing was asked since the last exchange, so none has been missed.
   void resume() { last_.reset(); }
 
+  /// Exchanges were due, and none has come for several pulses.
+  void note_silence(LocalTime now) { troubled_until_ = now + kProbation; }
+
   void note_carrier_loss() { faults_ = std::min(faults_, kTooMany) + kTooMany / 2; }
 
   bool troubled(LocalTime now) const { return troubled_until_ && now < *troubled_until_; }

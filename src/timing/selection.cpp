@@ -44,6 +44,8 @@ void Selection::gather(std::span<const Port> ports, const Deposed& deposed, Loca
       const std::optional<Estimate> estimate = neighbour->offer(now);
       const Reign& reign = neighbour->claim().reign;
       if (!estimate || deposed.bars(reign, now)) continue;
+      // Two followers on one segment may each prefer the other, and would swap at every message.
+      if (!port.serving() && !neighbour->serves() && neighbour->has_just_followed_us(now)) continue;
       // What the leader came into office with is common to every path, and would make them all look alike.
       const double distance =
           estimate->bound_from_leader(now, settings_.profile.drift_ppb) - estimate->uncertainty.dispute;

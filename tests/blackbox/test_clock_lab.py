@@ -57,7 +57,7 @@ def test_the_bound_stays_true_through_the_clock_wars(switches, stamps):
     assert measure(varied(SILENT_CLUB, {}, {"ptp": switches}), wars, 2, "--timestamps", stamps).honest
 
 
-def test_the_kalman_servo_is_quieter_than_pi_and_keeps_its_lock_in_heat():
+def test_the_kalman_servo_is_quieter_than_pi_and_both_keep_their_lock_in_heat():
     def kalman_and_pi(scenario):
         return [measure(varied(SILENT_CLUB, {"servo": servo}, {}), scenario, 1) for servo in ("kalman", "pi")]
 
@@ -65,8 +65,8 @@ def test_the_kalman_servo_is_quieter_than_pi_and_keeps_its_lock_in_heat():
     assert kalman.spread_ns < pi.spread_ns < 50
     kalman, pi = kalman_and_pi(heat(250))
     assert kalman.honest and pi.honest
-    assert kalman.spread_ns < 200 < pi.spread_ns
-    assert kalman.report["unexcused_unlocked_s"] == 0
+    assert kalman.spread_ns < 200 and pi.spread_ns < 200
+    assert kalman.report["unexcused_unlocked_s"] == pi.report["unexcused_unlocked_s"] == 0
 
 
 def test_kernel_stamps_in_the_simulator_hold_and_are_said_to_be_a_model(tmp_path):
