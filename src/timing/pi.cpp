@@ -37,7 +37,8 @@ void Pi::add(const Measurement& measurement) {
   if (seeded_ && measurement.variance > 16 * error_variance_ && measurement.at - fit_.at < kLongestRefusal) return;
   // The loop would take a quarter of a minute to work off what a long gap or a spell of jitter has left.
   const double left = std::max(shifted_ ? 0 : square(error), error_variance_);
-  if (adapts_ && seeded_ && left > std::max(square(kAdoptedNs), 100 * measurement.variance)) return restart(measurement);
+  if (adapts_ && seeded_ && left > std::max(square(kAdoptedNs), 100 * measurement.variance))
+    return restart(measurement);
   fit_.offset = fit_.offset_at(measurement.at);
   fit_.at = measurement.at;
   if (!seeded_) {

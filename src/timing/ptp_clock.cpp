@@ -392,7 +392,8 @@ bool PtpClock::steer(LocalTime now) {
   Estimate target = *estimate;
   // The opinion is of the source's offer, and the estimate may be an earlier and better one.
   const Duration opinion = election_.source() ? election_.source()->second_opinion : 0ns;
-  // A delay one way puts an estimate at the very edge of its bound, where an opinion would make it contradict a good one.
+  // A delay one way puts an estimate at the very edge of its bound, where an opinion would make it contradict a good
+  // one.
   if (nanoseconds(abs(opinion)) <= 2 * target.uncertainty.distance(kInterval) && !holdover_.better_than(target, now))
     target.timeline.reading += opinion;
   best_time_ = holdover_.course(target, now);
