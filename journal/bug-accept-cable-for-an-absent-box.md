@@ -9,4 +9,4 @@ The checker no longer excuses a delay that comes long after the order.
 
 **Test.** `AcceptingACable.DoesNotCoverADelayThatComesLater`.
 
-**Cost.** The order must be given while both ends run. Behind transparent switches it covers only the clocks that are being measured, so it may be needed again after a takeover.
+**Cost.** The order must be given while both ends run. Behind transparent switches a follower accepts only the way to its present master, so it may be needed again after a takeover.

@@ -411,9 +411,14 @@ void Port::recall(const RememberedLink& remembered) {
   unheard_[clock] = remembered;
 }
 
+/// The way to another follower on the segment runs through that follower's cable, of which the crew has said nothing.
+bool Port::may_accept(const Neighbour& neighbour, LocalTime now) const {
+  return neighbour.answers(now) && (!master_.neighbour || master_.neighbour == &neighbour);
+}
+
 void Port::accept_cable(LocalTime now) {
   for (const auto& neighbour : neighbours_) {
-    if (neighbour->answers(now)) neighbour->link().accept(now);
+    if (may_accept(*neighbour, now)) neighbour->link().accept(now);
   }
 }
 
@@ -425,7 +430,7 @@ void Port::change_venue(LocalTime now) {
 Duration Port::untrusted_growth(LocalTime now) const {
   Duration most{};
   for (const auto& neighbour : neighbours_) {
-    if (neighbour->answers(now)) most = std::max(most, neighbour->link().untrusted_growth());
+    if (may_accept(*neighbour, now)) most = std::max(most, neighbour->link().untrusted_growth());
   }
   return most;
 }

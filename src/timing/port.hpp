@@ -75,7 +75,8 @@ class Port {
   void list_round_trips(std::vector<RememberedLink>& into) const;
   void recall(const RememberedLink& remembered);
 
-  /// The crew's word that the way to each neighbour that answers is sound, and the growth that is waiting for it.
+  /// The crew's word that the way to the master, or else to each follower, is sound, and the growth that is waiting for
+  /// it.
   void accept_cable(LocalTime now);
   void change_venue(LocalTime now);
   Duration untrusted_growth(LocalTime now) const;
@@ -110,6 +111,7 @@ class Port {
   bool decide_relay(LocalTime now);
   void dispatch(PortEvent event);
   void announce(LocalTime now);
+  bool may_accept(const Neighbour& neighbour, LocalTime now) const;
   bool may_sync(LocalTime now) const;
   bool may_signal(LocalTime now) const;
 
