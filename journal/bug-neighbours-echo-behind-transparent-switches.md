@@ -15,7 +15,7 @@ Four more were found on the way:
 
 | Seed | Cause | Mend |
 |---|---|---|
-| `--harsh` 281780058 | Two followers each preferred the other's time, and swapped at every message | One that has just followed us is passed over for a pulse |
+| `--harsh` 281780058 | Two followers each preferred the other's time, and swapped at every message | One that has just followed us comes last for a pulse |
 | `--harsh` 91100060 (`status`) | A relay was kept whose Announces came and whose Syncs did not | A silent or troubled relay comes last, and a sound one is kept |
 | `--harsh` 102130011 | Bad stamps had left a shortest round trip far below zero, so no link looked accurate | Such a shortest is ignored |
 | `--harsh --meet blackout` 777000141 | The other leg's opinion pushed a poor estimate just beyond its bound, and it displaced a good one | No opinion is added while the good one is better |

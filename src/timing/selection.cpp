@@ -44,13 +44,14 @@ void Selection::gather(std::span<const Port> ports, const Deposed& deposed, Loca
       const std::optional<Estimate> estimate = neighbour->offer(now);
       const Reign& reign = neighbour->claim().reign;
       if (!estimate || deposed.bars(reign, now)) continue;
-      // Two followers on one segment may each prefer the other, and would swap at every message.
-      if (!port.serving() && !neighbour->serves() && neighbour->has_just_followed_us(now)) continue;
       // What the leader came into office with is common to every path, and would make them all look alike.
       const double distance =
           estimate->bound_from_leader(now, settings_.profile.drift_ppb) - estimate->uncertainty.dispute;
       offers_.push_back(
           {neighbour.get(), *estimate, distance, neighbour->cost(now), now - estimate->heard_at < kFresh});
+      // Two clocks on one segment may each prefer the other, and would swap at every message.
+      offers_.back().swaps =
+          settings_.ports[neighbour->port()].switches_between > 0 && neighbour->has_just_followed_us(now);
     }
   }
 }
@@ -76,7 +77,8 @@ const Selection::Offer& Selection::best() const {
   return *std::ranges::min_element(offers_, {}, [this](const Offer& offer) {
     const double cost = kStepCost * offer.cost - (offer.neighbour == last_choice_ ? kLoyalty : 0);
     const double width = offer.distance + offer.estimate.uncertainty.dispute;
-    return std::tuple(offer.convicted, !offer.fresh, width > kLockedNs, width > kComfortableNs, width + cost);
+    return std::tuple(offer.convicted, !offer.fresh, offer.swaps, width > kLockedNs, width > kComfortableNs,
+                      width + cost);
   });
 }
 

@@ -46,6 +46,7 @@ class Selection {
     bool fresh;
     bool convicted = false;
     double proved_error = 0;  ///< by which it was out when another path could still show that
+    bool swaps = false;       ///< it took its time from this clock a moment ago
 
     const Reign& reign() const { return neighbour->claim().reign; }
   };
