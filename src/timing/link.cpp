@@ -41,18 +41,19 @@ constexpr Duration kLongestWitness = 25s;
 constexpr double kAlarmingNs = 5'000;
 
 /// A transparent clock times a message's stay by its own oscillator, so 1 ms can be 20 ns out however fine its stamps.
-double noise_through(Duration noise, int switches_between) {
-  return nanoseconds(switches_between == 0 ? noise : std::max<Duration>(noise, 20ns));
+Duration noise_of(const Settings& settings, const PortSettings& port) {
+  const bool has_floor = port.switches_between > 0 && settings.profile.filter == FilterKind::levels;
+  return std::max<Duration>(settings.stamp_noise, has_floor ? 20ns : 0ns);
 }
 
 /// Each switch between stamps a message twice more. Their errors are independent, but no longer stop at a limit.
 double stamp_error(Duration noise, int switches_between) {
-  const double each = noise_through(noise, switches_between) + kTickError;
+  const double each = nanoseconds(noise) + kTickError;
   return switches_between == 0 ? each : 1.2 * std::sqrt(switches_between + 1) * each;
 }
 
 double offset_variance(Duration noise, int switches_between) {
-  return (switches_between + 1) * (square(noise_through(noise, switches_between)) + square(kTickError)) / 3;
+  return (switches_between + 1) * (square(nanoseconds(noise)) + square(kTickError)) / 3;
 }
 
 /// Through a transparent clock, late stamps are so seldom lucky on every link at once that the shortest proves little.
@@ -91,7 +92,7 @@ Guess guess_skew(double residual, double most_skew) {
 
 Link::Link(const Settings& settings, const PortSettings& port)
     : switches_between_(port.switches_between),
-      show_noise_(settings.stamp_noise),
+      show_noise_(noise_of(settings, port)),
       declared_error_(stamp_error(show_noise_, switches_between_)),
       declared_variance_(offset_variance(show_noise_, switches_between_)),
       stamp_error_(declared_error_),
@@ -109,9 +110,9 @@ void Link::reconfigure(const Settings& settings, const PortSettings& port, Clock
   uncalibrated_ = (port.switches_between + 1) * nanoseconds(settings.profile.uncalibrated);
   blind_ = hides_delay(settings.profile, port);
   take_cabling(port, neighbour);
-  if (switches_between_ == port.switches_between && show_noise_ == settings.stamp_noise) return;
+  if (switches_between_ == port.switches_between && show_noise_ == noise_of(settings, port)) return;
   switches_between_ = port.switches_between;
-  show_noise_ = settings.stamp_noise;
+  show_noise_ = noise_of(settings, port);
   declare_noise();
 }
 
