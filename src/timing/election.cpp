@@ -170,7 +170,9 @@ bool Election::should_succeed(LocalTime now) const {
                        (claim_.reign.released && tenure(now) < graced(kLockWarrant) + kInterval);
   const bool shedding = claim_.reign.held || tenure(now) < graced(kLease + 2 * kInterval);
   const bool clearing = inherited > 0 ? inherited <= kAdoptedNs && shedding : pledged;
-  if (adopted && !clearing && takeover_is_ordered(now)) {
+  // After a long cut it may still hold its old estimate, with which it would lose at once and spend the order.
+  const bool recent = now - estimate_->uncertainty.linked_at < graced(kHoldoverWarrant);
+  if (adopted && recent && !clearing && takeover_is_ordered(now)) {
     // Just after a measurement, when what it inherits is at its best.
     if (estimate_->uncertainty.as_of > takeover_ordered_at_ || now - takeover_ordered_at_ > kApprenticeship)
       return true;

@@ -334,5 +334,19 @@ TEST(TheSwarmFound, ASuccessorGoesOnWithTheWaitForTheFirstLock) {
   EXPECT_TRUE(stayed(run, "near-2", LockState::locked, 3300ms, 5s));
 }
 
+TEST(AnOrderToTakeOver, IsNotSpentOnAnEstimateFromBeforeALongCut) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    const Rehearsal run(silenced(load_show("shows/club.toml")), R"(
+      duration = "28s"
+      event = [
+        { at = "5s", for = "20s", do = "cut", node = "gm-backup" },
+        { at = "5s", do = "heat", node = "gm-backup", ppm = 24, ramp = "16s" },
+        { at = "25.12s", do = "take-over", node = "gm-backup" },
+      ])",
+                        {.seed = seed});
+    EXPECT_EQ(status_at(run, "camera", 27s).grandmaster, identity(run, "gm-backup")) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace corvane::test
