@@ -1,6 +1,6 @@
 # Neighbours on a transparent switch echoed when its trunk was faulty
 
-**Seen.** Two amplifiers on one transparent switch fired up to 690 µs apart, marked. `--harsh` 251080011, 281780058, 371360057 and 372780140 broke `align`.
+**Seen.** Two amplifiers on one transparent switch fired up to 690 µs apart, marked. `--harsh` 251080011, 281780058 and 372780140 broke `align`.
 
 **Cause.** On such a segment each follower measures only the master. Behind a fault neither had an accurate link, so they shared no [course](neighbours-in-line.md).
 A follower would relay only with a good time. And it spent 0.75 s on each relay that was behind a delay too.
@@ -25,5 +25,7 @@ the relays. We take the cause to be residence times, measured by free oscillator
 
 **Test.** `CommonCourse.IsSharedAcrossATransparentSwitchWhoseTrunkIsFaulty`, `IsFoundSoonAmongRelaysThatAreMostlyBehindLongDelays` and `GivesADeviceThatStartsItsNeighboursSlew`;
 `SampleClock.EndsANeighboursSlewThoughNoFurtherCourseComes`.
+
+**Open.** `--harsh` 371360057 passed on some builds since, and breaks `align` by 0.2 µs or `play` on others. It has not been traced.
 
 **Cost.** More timing messages on a segment whose master fails, and during a slew. A course is 16 bytes longer; an earlier build ignores them.
