@@ -10,3 +10,6 @@
 | On a real show, true reports of a stalled JACK server were "played, and a gap was reported" | The card lost packets after their hand-over | An `overrun` counts as missed | `test_packets_that_a_stalled_card_lost_...`, and `invent_a_gap` for any other cause |
 
 **Cost.** None.
+
+It also **aborted** where a controller with another file was killed in the very instant of its power-up, as can happen in lockstep. Such a life is now
+passed over (`test_a_controller_that_is_killed_in_the_instant_of_its_power_up_gets_a_verdict`).

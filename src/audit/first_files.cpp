@@ -80,6 +80,7 @@ FirstFile first_file(const Hearing& hearing, evidence::NameKey show, TrueTime at
   FirstFile file{show};
   for (const NodeId controller : controllers_of(hearing.show)) {
     for (const Span life : hearing.history.node(controller).lives) {
+      if (is_empty(life)) continue;
       if (start_of(life) >= at && start_of(life) < ends && !answers_in(life)) file.span = between(at, ends);
     }
   }

@@ -183,3 +183,11 @@ def test_an_apply_need_not_wait_to_remove_a_route_of_the_crews_only_if_the_store
     forged.add("control", 9 * SECOND, *pending[1:4], "acknowledged", "-", "-")
     forged.find("conductor", "node-fault", 5.1, 5.2)[0][5] = disk
     assert ("its removal could not reach both networks" in forged.check().stdout) == (disk == "kept")
+
+
+def test_a_controller_that_is_killed_in_the_instant_of_its_power_up_gets_a_verdict(tmp_path):
+    forged = night(tmp_path, off(5, 0.1, "control", ', disk = "empty", show = "renamed.toml"'), off(5.5, 0.2, "control"), renamed=RENAMED)
+    [off_again] = forged.find("conductor", "node-fault", 5.5, 5.6)
+    forged.add("conductor", round(5.6 * SECOND), "node-fault", 9998, off_again[3], "power-on", "kept", 0)
+    forged.add("conductor", round(5.6 * SECOND), "node-fault", 9999, off_again[3], "power-off")
+    forged.check().assert_holds("play")
