@@ -1,4 +1,4 @@
-"""The next apply is made while the controller does not know that the one before is acknowledged."""
+"""An apply keeps its word when the store is lost or old, though other changes have followed it."""
 
 import contextlib
 import http.client
@@ -6,7 +6,7 @@ import http.client
 import pytest
 from live import eventually, running, sleep
 from patching import apis_of
-from product import as_file
+from product import as_file, rehearse
 
 SHOW = """name = "Overlap"
 latency = "12ms"
@@ -54,3 +54,26 @@ def test_an_apply_stays_acknowledged_though_the_next_comes_before_an_empty_store
         sleep(1)
         eventually(lambda: outcome(api, "second", SECOND, ["pending", "acknowledged"]))
         assert eventually(lambda: outcome(api, "first", FIRST)) == "acknowledged"
+
+
+def test_an_acknowledged_apply_keeps_its_word_at_an_old_store_that_still_waits_for_a_receiver(tmp_path):
+    """An older store is cut at a random commit, and most of these come while the apply's part is queued."""
+    show = """name = "Small"
+        switch = [{ name = "core" }]
+        grandmaster = [{ name = "gm", switch = "core" }]
+        controller = [{ name = "control", switch = "core" }]
+        device = [{ name = "desk", kind = "console", switch = "core" }, { name = ["amp", "wedge"], kind = "amplifier", switch = "core", outputs = 2 }]
+        stream = [{ name = ["mix", "click"], from = "desk", channels = 1 }]
+        route = [{ stream = "mix", to = "wedge", output = 1 }]
+    """
+    (tmp_path / "more.toml").write_text(show.replace('to = "wedge"', 'to = ["amp", "wedge"]'))
+    scenario = """duration = "12s"
+        event = [{ at = "2s", for = "4s", do = "power-off", node = "amp" },
+                 { at = "3s", do = "apply-show", file = "more.toml" },
+                 { at = "3.5s", do = "delay-route", node = "wedge", every = "50ms", times = 40 },
+                 { at = "8s", do = "add-route", node = "amp", output = 1, stream = "click" },
+                 { at = "9s", for = "100ms", do = "power-off", node = "control", disk = "older" }]"""
+    for seed in 1, 2, 3:
+        run = rehearse(tmp_path, show, scenario, "--sim", "--seed", seed)
+        run.assert_holds("ack", "keep")
+        assert run.report["requests_pending"] == 0
