@@ -16,3 +16,6 @@ round trip, and with it the doubt, but kept its model for one more pulse. It now
 
 **Cost.** None where the lengths are right. Each 10 m that the show leaves out adds 49 ns to the bound, so about 60 m on one path cost the lock until they are stated or accepted.
 Behind undescribed transparent switches that includes the trunks.
+
+**Open.** The allowance of 6 µs for the way through the kernel remains, and hides a delay in the same way (`delay-hides-under-kernel-stamps`). `surveyed = true` removes it.
+To remove it always was not tried: what real kernels add to the shortest round trip must be measured first, since half of that would enter the bound on every link.
