@@ -147,6 +147,7 @@ TEST(CommonCourse, IsFoundSoonAmongRelaysThatAreMostlyBehindLongDelays) {
     duration = "10s"
     event = [
       { at = "0s", do = "delay", link = ["gm.red", "near-?.red"], traffic = "timing", by = "600us" },
+      { at = "0s", do = "jitter", link = ["gm.red", "near-?.red"], traffic = "timing", by = "300us" },
       { at = "0s", do = "jitter", link = "far-?.blue", traffic = "timing", by = "1ms" },
       { at = "4s", for = "100ms", do = "power-off", node = "far-*" },
     ])");
