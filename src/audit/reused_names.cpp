@@ -27,17 +27,30 @@ bool is_contested(const std::vector<const ShowVersion*>& versions, StreamId orig
   });
 }
 
+std::set<StreamId> originals_sent_by(const Hearing& hearing, const ShowVersion& version, NodeId sender) {
+  std::set<StreamId> originals;
+  for (const auto& [original, form] : version.streams) {
+    if (media::is_foreign(form) || hearing.show.streams[form].sender == sender) originals.insert(original);
+  }
+  return originals;
+}
+
 }  // namespace
 
 Spans doubtful_name(const Hearing& hearing, StreamId stream, NodeId receiver) {
   const StreamId original = hearing.versions.original_of(stream);
-  if (media::is_foreign(stream) || !is_contested(hearing.versions.all(), original)) return {};
+  if (media::is_foreign(stream) || hearing.versions.empty()) return {};
+  const bool contested = is_contested(hearing.versions.all(), original);
   const NodeId sender = hearing.show.streams[stream].sender;
   Spans differing;
   for (const auto& [sent_under, sending] : hearing.running.at(sender)) {
     for (const auto& [played_under, playing] : hearing.running.at(receiver)) {
-      const Names names = names_in({&hearing.versions.at(sent_under), &hearing.versions.at(played_under)}, original);
-      if (names.size() > 1) differing += sending & playing;
+      const ShowVersion& sent = hearing.versions.at(sent_under);
+      const ShowVersion& played = hearing.versions.at(played_under);
+      // A stream that only one end knows of may be the one that had this name before.
+      if ((contested && names_in({&sent, &played}, original).size() > 1) ||
+          originals_sent_by(hearing, sent, sender) != originals_sent_by(hearing, played, sender))
+        differing += sending & playing;
     }
   }
   return differing & (hearing.uninformed.at(sender) + hearing.uninformed.at(receiver));
