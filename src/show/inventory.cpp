@@ -4,6 +4,7 @@
 #include <unordered_set>
 
 #include "media/packetiser.hpp"
+#include "show/export.hpp"
 #include "show/identity.hpp"
 #include "show/revise.hpp"
 #include "show/tree.hpp"
@@ -77,6 +78,8 @@ Result<> InventoryBuilder::add_booted(const std::filesystem::path& path, Show fi
   if (inventory_.find(path)) return {};
   Inventory::File& added = inventory_.files.emplace_back(Inventory::File{path, with_any_address(std::move(file))});
   return add_hardware(added.show).map([&] {
+    // A copy of the first file means what the first file does.
+    if (to_toml(added.show) == to_toml(inventory_.files.front().show)) return;
     added.meanings = add_meanings(added.show, running_.at(applies.value_or(running_.size() - 1)));
   });
 }
