@@ -125,15 +125,19 @@ std::optional<std::size_t> Intake::device_named(std::string_view name) const {
 
 Request Intake::with_present_names(Request request) const {
   const auto rename_device = [&](std::string& name) {
-    const auto device = std::ranges::find(plant_.devices, name, &Plant::Device::was);
-    if (!devices_.contains(name) && device != plant_.devices.end()) name = device->name;
+    const auto had_it = [&](const Plant::Device& it) { return it.was == name || it.name == name; };
+    if (std::ranges::count_if(plant_.devices, had_it) == 1) name = std::ranges::find_if(plant_.devices, had_it)->name;
   };
   const auto rename_in = [&](std::vector<Edit>& edits) {
     for (Edit& edit : edits) {
       rename_device(edit.receiver);
       if (edit.foreign || edit.stream.empty() || streams_.contains(edit.stream)) continue;
-      const auto stream = std::ranges::find(plant_.streams, edit.stream, &Plant::Stream::was);
-      if (stream != plant_.streams.end()) edit.stream = stream->source.name;
+      // A name that two streams have had may mean either, even if one of them has been removed.
+      const auto had_it = [&](const Plant::Stream& it) {
+        return it.was == edit.stream || it.source.name == edit.stream;
+      };
+      if (std::ranges::count_if(plant_.streams, had_it) == 1)
+        edit.stream = std::ranges::find_if(plant_.streams, had_it)->source.name;
     }
   };
   if (auto* patch = std::get_if<Patch>(&request.action)) rename_in(patch->edits);
