@@ -121,6 +121,14 @@ bool can_settle(const Awaited& awaited, const Table& table) {
   return needs_version && awaited.settled == 0 && !table.cue(awaited.ticket.request);
 }
 
+/// While an apply is being proved, the device is told how the show has each stream that it still plays.
+Feeds playing_through_an_apply(const std::vector<Awaited>& awaited, Feeds playing, const Plant& plant) {
+  const auto is_apply = [](const Awaited& it) { return it.ticket.show != 0 && it.verdict == Outcome::pending; };
+  if (std::ranges::none_of(awaited, is_apply)) return {};
+  std::erase_if(playing, [&](const Feed& feed) { return media::is_foreign(feed.stream) || !plant.knows(feed.stream); });
+  return playing;
+}
+
 }  // namespace
 
 Ledger::Ledger(const Plant& plant, const Plant::Device& device) : plant_(plant), device_(device), archive_(device.uid) {
@@ -750,7 +758,7 @@ bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Resul
   const std::vector<RequestKey> marks = device_.outputs > 0 ? take_marks(next.recent) : std::vector<RequestKey>{};
   archive_.relieve(next);
   next.recent.insert(next.recent.begin(), marks.end() - std::min(std::ssize(marks), kMostMarks), marks.end());
-  next.describe_sources(plant_.source_of());
+  next.describe_sources(plant_.source_of(), playing_through_an_apply(record_.awaited, playing, plant_));
   hold(std::move(next));
   return true;
 }

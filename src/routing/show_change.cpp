@@ -50,6 +50,12 @@ class DevicePlan {
 
     // The receiver's own table may prove to have other routes of these streams.
     Streams streams = streams_named_in(station.ledger);
+    // An old route that is in no table any more plays on until its successor's stream comes.
+    if (station.reconciled()) {
+      for (const Playing& each : station.session.status()->playing) {
+        if (current_.knows(each.feed.stream) && !media::is_foreign(each.feed.stream)) streams.insert(each.feed.stream);
+      }
+    }
     // One that has not been heard may play any stream.
     for (const Plant::Stream& each : current_.streams) {
       const StreamId id = each.source.stream.id;

@@ -22,6 +22,21 @@ constexpr Duration kFirstLegWait = 100ms;
 /// Longer than the pause between two frames of video.
 constexpr Duration kLately = 150ms;
 
+/// An old route, with its stream as `table` has it since an apply, and with the channels that are left.
+std::optional<media::Route> refitted(media::Route route, const Table& table) {
+  const auto is_its = [&](const Source& it) {
+    return it.stream.id == route.stream.id && it.stream.uid == route.stream.uid;
+  };
+  const auto source = std::ranges::find_if(table.sources, is_its);
+  if (source == table.sources.end() || media::is_foreign(route.stream.id)) return route;
+  const auto* audio = std::get_if<media::AudioFormat>(&source->stream.format);
+  const int room = (audio ? audio->channels : 1) - route.first_channel;
+  if (room <= 0 || source->stream.format.index() != route.stream.format.index()) return std::nullopt;
+  route.stream = source->stream;
+  route.channels = static_cast<std::uint16_t>(std::min<int>(route.channels, room));
+  return route;
+}
+
 }  // namespace
 
 void Switcher::follow(const Table& table, bool stale) {
@@ -166,7 +181,9 @@ std::vector<media::Route> Switcher::routes_keeping(Feeds target, const Feeds& de
   std::vector<media::Route> routes = routes_of(target);
   for (const media::Route& old : patched_) {
     for (const Feed& feed : deferred) {
-      for (const Feed& part : within({feed_of(old)}, feed.outputs)) routes.push_back(route_of(part, old.stream));
+      for (const Feed& part : within({feed_of(old)}, feed.outputs)) {
+        if (const auto route = refitted(route_of(part, old.stream), *table_)) routes.push_back(*route);
+      }
     }
   }
   std::ranges::sort(routes, {}, &media::Route::output);

@@ -74,8 +74,9 @@ void Table::for_each_list(const std::function<void(Feeds&)>& visit) {
   for (Share& each : shares) visit(each.feeds);
 }
 
-void Table::describe_sources(const SourceOf& source_of) {
+void Table::describe_sources(const SourceOf& source_of, const Feeds& outgoing) {
   std::set<StreamId> named;
+  for (const Feed& feed : outgoing) named.insert(feed.stream);
   for_each_list([&](const Feeds& list) {
     for (const Feed& feed : list) named.insert(feed.stream);
   });

@@ -122,8 +122,8 @@ struct Table {
   /// Those that play, those that are cued, and those of each share.
   void for_each_list(const std::function<void(Feeds&)>& visit);
 
-  /// Fills in `sources`.
-  void describe_sources(const SourceOf& source_of);
+  /// Fills in `sources`, with the streams of `outgoing` too: old routes that play on until their successors come.
+  void describe_sources(const SourceOf& source_of, const Feeds& outgoing = {});
 };
 
 /// Version zero: what the show file says.
