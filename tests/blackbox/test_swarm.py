@@ -52,6 +52,11 @@ def test_an_old_store_does_not_supersede_an_apply_that_was_acknowledged_and_has_
     assert_all_hold(61_600_068, 2, "--edits", "--keys", "--stores", voters=())
 
 
+@pytest.mark.parametrize("first, seeds", [(1, 40), pytest.param(1_001, 2_000, marks=pytest.mark.soak)])
+def test_every_store_opens_again_after_switches_are_moved_changed_and_removed(first, seeds):
+    assert_all_hold(first, seeds, "--recabling", voters=())
+
+
 def test_an_apply_removes_the_files_route_though_a_pending_edit_seemed_to_have_replaced_it():
     assert_all_hold(694, 1, "--edits", voters=())
 

@@ -6,6 +6,7 @@
 
 #include "audit/publish.hpp"
 #include "evidence/scratch.hpp"
+#include "swarm/recabling.hpp"
 #include "swarm/trial.hpp"
 
 namespace corvane::swarm {
@@ -101,6 +102,27 @@ int sweep(const std::string& program, Draws draws, std::uint64_t first, std::uin
   return tally.finish();
 }
 
+int recable(std::uint64_t first, std::uint64_t count, unsigned jobs, const std::optional<std::filesystem::path>& keep) {
+  std::atomic<std::uint64_t> next = first;
+  std::atomic<std::uint64_t> acknowledged = 0;
+  std::atomic<std::uint64_t> failures = 0;
+  std::vector<std::jthread> workers;
+  while (workers.size() < jobs) {
+    workers.emplace_back([&] {
+      for (std::uint64_t seed = next++; seed < first + count; seed = next++) {
+        const evidence::Scratch scratch;
+        const Result<int> applies = run_recabling(seed, keep.value_or(scratch.path()));
+        acknowledged += applies.value_or(0);
+        failures += !applies;
+        if (!applies) fmt::print("swarm --recabling --replay {}    # {}\n", seed, applies.error().message);
+      }
+    });
+  }
+  workers.clear();
+  fmt::print("{} seeds, {} failed\n{} applies were acknowledged\n", count, failures.load(), acknowledged.load());
+  return failures == 0 ? 0 : 1;
+}
+
 int replay(std::uint64_t seed, Draws draws, const std::filesystem::path& parent) {
   const std::filesystem::path folder = parent / fmt::format("swarm-{}", seed);
   std::filesystem::remove_all(folder);
@@ -151,7 +173,11 @@ int main(int count, char** arguments) {
   options.add_flag("--splits", draws.splits, "An apply reaches some nodes, and the next store hears the others")
       ->needs("--stores");
   options.add_flag("--copies", draws.copies, "Late copies of requests, and armed swaps, delays and removals");
+  bool recabling = false;
+  options.add_flag("--recabling", recabling, "Instead: applies that move, change and remove switches, and restarts");
   CLI11_PARSE(options, count, arguments);
+  if (recabling && replay) return corvane::swarm::recable(*replay, 1, 1, out / fmt::format("swarm-{}", *replay));
+  if (recabling) return corvane::swarm::recable(first, seeds, jobs, {});
   using corvane::swarm::Meeting;
   if (!meet.empty()) draws.meeting = meet == "hour" ? Meeting::after_an_hour_apart : Meeting::after_a_blackout;
   draws.temper = harsh ? corvane::swarm::Temper::harsh : corvane::swarm::Temper::usual;
