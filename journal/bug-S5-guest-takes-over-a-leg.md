@@ -6,9 +6,7 @@
 
 **Fix.** As for [M10](bug-M10-two-senders-mixed.md).
 
-**Open.** Key files of earlier builds have no `plant` line, and such a plant has no tags, since its nodes may be too old to
-send them. There, without fixed addresses, a guest is still played if it is heard first, or while the sender is silent on
-both networks. Adding one `plant` line to every key file closes that.
+Key files of earlier builds and full packets were [mended later](bug-streams-without-tags.md).
 
 **Test.** `Senders.ARivalIsNotPlayedWhileBothCablesBlink`, `ASenderTakesItsStreamBackFromAGuestOnOneNetwork` and
 `AGuestThatRepeatsTheOtherLegLosesItsLegAtTheFirstForgery`.

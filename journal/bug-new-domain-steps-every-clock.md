@@ -12,5 +12,4 @@ with another domain fell silent when they heard a controller, and reported no ga
 **Cost.** If two parts of a plant did keep different times in two domains, they now meet as after any split: the outputs move, and one
 part's clocks slew, unlocked, until the crew sets them.
 
-**Open.** A change of `election`, or of the domain under a stock election, still sets the clock again. A receiver that was playing from its
-own file is then silent for about 0.3 s, and reports no gap. Keeping the time there could mean days of slewing to another maker's clock.
+A change of `election` was [mended later](bug-new-election-steps-every-clock.md).

@@ -1,11 +1,31 @@
-# A reused name still plays the wrong stream where both ends have that name
+# A reused name played the wrong stream where both ends had that name
 
-**Seen.** Five nights in 60 of `swarm --edits --keys --names --latency` played the wrong content, while one end of a route has only a file and no controller.
+**Seen.** Twelve nights in 150 of `swarm --edits --keys --stores --names` played the wrong content, while one end of a route had only a file and no controller.
 
 **Cause.** A file that has `mix` and `support`, and no `was`, can come from two histories. Either `support` was added, or `mix` was renamed `support` and a new `mix` was added.
-The files are the same, so a node that has only that file sends the same packets in both. A receiver that last heard of `mix` alone should play in the first, and not in the second.
+An end that had never heard of the rename took the first for granted.
 
-**Open.** No node can tell the two apart, and no fix was built. Two are left to try. A receiver could be silent whenever a sender with only a file has a stream that it does not know,
-which would also silence an honest newer file. Or an apply that reuses a name could demand an `id`, which would not help where the file was never applied.
+**Fix.** It now takes the file's word only if the two share a [fingerprint](../docs/live-show.md#a-name-that-is-used-again) of the stream: the sender's
+list of streams, the `wav`, or the routes. A sender that may have missed a rename says its fingerprints as CSRCs, since PipeWire 0.3.65 cannot step over a header extension.
 
-**Test.** `tests/bugs/reused-name-plays-the-wrong-stream`. **Cost.** None.
+| Fingerprints | Nights of the wrong content | |
+|---|---|---|
+| none | 12 in 150 | |
+| the list alone | 1 in 1,000 | It silenced `ASenderThatBootsWithAnEditedFileAndNoControllerStillSendsTheMix`, which is an ordinary night and a promise (D46). |
+| **the list, and the `wav` or the routes** | 1 in 1,000 | Chosen. The seeds were other ones. |
+
+Seeds 405100293, 930500197 and 930600125 were the laboratory's fault. After a swap of names it read a copy of the first file as a later file that had lost its `was` lines.
+
+**Open, with no fix possible.** Two nights are left that no node can tell from honest ones.
+
+- Two like streams of one sender swap names, and the `was` lines are deleted. The sender's part of that file is the first file's, and an end that missed the swap has just what
+  it has on a night with no edit at all.
+- Both ends miss the rename because only their control traffic is lost, or no controller ever takes it. The file gives the new stream all the old one's routes. Each end then sees just what it
+  sees when the controller dies and a stream is added to the file. D5 asks for silence in the first night, and D46 for sound in the second.
+
+In both, silence would be the answer on every ordinary night of that kind too, so the sound plays. To choose silence in the second, let `fingerprints_of` give none for routes.
+
+**Test.** `ShowEdits.NorDoesItWithAnEndThatHasNeverHeardOfTheRename` and the three after it. For what is left, `tests/bugs/reused-name-plays-the-wrong-stream`.
+
+**Cost.** A file that was never applied, and that gives a sender other streams, can silence that sender's routes until a controller is heard: where the routes differ too, or the other end has
+restarted or been cut off. The gap is reported, and the checker excuses it. While a sender hears no controller its packets are 4 to 36 bytes longer. A stored show and a node's settings have new fields.

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/ids.hpp"
 
@@ -28,6 +29,16 @@ struct NameFilter {
   bool operator==(const NameFilter&) const = default;
 };
 
+/// A digest of something that one file says about a stream: which streams its sender has, its `wav`, or its routes.
+///
+/// A file with `mix` and `support` may have added `support`, or may have renamed `mix` and given its name to a new
+/// stream. So a file's word for a stream is taken only by an end that knows one of its fingerprints. Each is even.
+using Fingerprint = std::uint32_t;
+
+/// Marks a fingerprint of routes. A new stream may have taken those over, so only an end that expects to have heard of
+/// any rename goes by it.
+inline constexpr Fingerprint kOfRoutes = 2;
+
 struct Naming {
   Uid stream = 0;
   Uid name = 0;         ///< the uid that the present name would give, which is `stream` until it is renamed
@@ -35,6 +46,7 @@ struct Naming {
 
   /// The names of the sender's other streams. Set only where the uid comes from a file, and not from a controller.
   std::optional<NameFilter> siblings{};
+  std::vector<Fingerprint> fingerprints{};  ///< in that file
 
   constexpr bool is_renamed() const { return name != stream; }
   constexpr bool is_from_file() const { return siblings.has_value(); }

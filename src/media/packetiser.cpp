@@ -16,16 +16,6 @@ constexpr std::chrono::milliseconds kLongestRenumbering = 24h * 365 * 97;
 /// In a sender's first packet of video, whose marker has another meaning.
 constexpr wire::RtpElement kFirstPacket{.id = 14, .size = 1};
 
-/// Puts them between the fixed header and any extension, and returns where the payload now goes.
-MutableBytes insert_tags(const PerLeg<std::uint32_t>& tags, MutableBytes packet, MutableBytes payload) {
-  std::uint8_t* const at = &packet[wire::kRtpHeaderSize];
-  std::copy_backward(at, payload.data(), payload.data() + SourceTags::kBytes);
-  packet[0] |= 2;
-  store_be(at, tags.red);
-  store_be(at + 4, tags.blue);
-  return payload.subspan(SourceTags::kBytes);
-}
-
 }  // namespace
 
 std::uint32_t ssrc_of(const Stream& stream) {
@@ -77,21 +67,13 @@ Packetiser::Blank Packetiser::begin(PacketNumber packet, MutableBytes buffer, co
                                           .timestamp = place.timestamp,
                                           .ssrc = ssrc_ ^ info.plant_id},
                                          buffer);
-  const bool is_renumbered = renumbering.total != 0ns || renumbering.age;
   const bool says_first = raster_ && info.is_first && !renumbering.age;  // there may not be room for both
-  if (is_renumbered || says_first || !info.elements.empty()) [[unlikely]] {
-    const auto extend = [&](std::optional<Duration> age) {
-      wire::RtpElements elements = info.elements;
-      if (is_renumbered) wire::add_renumbering(floor<std::chrono::milliseconds>(renumbering.total), age, elements);
-      if (says_first) elements.add(kFirstPacket);
-      return elements.write(buffer);
-    };
-    payload = extend(renumbering.age);
-    if (payload.size() < audio_bytes_) payload = extend(std::nullopt);
+  if (renumbering.total != 0ns || renumbering.age || says_first || !info.is_plain()) [[unlikely]] {
+    SenderInfo said = info;
+    if (says_first) said.elements.add(kFirstPacket);
+    payload = write_info(said, renumbering, static_cast<std::uint64_t>(packet),
+                         wire::kMaxDatagramPayload - largest_packet(), buffer);
   }
-  // A packet that is nearly full may have no room for tags, which only a receiver that is new to the sender misses.
-  if (info.tags.generations > 0 && payload.size() + wire::kRtpHeaderSize >= largest_packet() + SourceTags::kBytes)
-    payload = insert_tags(info.tags.by_generation[packet % info.tags.generations], buffer, payload);
   const MutableBytes content = raster_ ? wire::write_raw_video(static_cast<std::uint16_t>(sequence >> 16),
                                                                raster_->segments(place.position), payload)
                                        : payload.first(audio_bytes_);

@@ -24,6 +24,9 @@ constexpr Duration kLongestFrame = 100ms;
 constexpr Duration kLongestJoin = 50ms;
 /// A turn that is later than this was frozen.
 constexpr Duration kLongestStall = 80ms;
+/// A sender may say its fingerprints in turn, so this is longer than a picture, and shorter than any sender takes to
+/// restart.
+constexpr Duration kFingerprintLasts = 100ms;
 constexpr ShowTime kLastCount = ShowTime{} + 24h * 365 * 97;
 static_assert(kSettleAfter + kSweepInterval < kGapNotice);
 
@@ -61,6 +64,14 @@ std::optional<Duration> shift_in_use(const Subscription& subscription, ShowTime 
   return std::nullopt;
 }
 
+bool has_its_tag(const Subscription& subscription, Leg leg, const wire::Datagram& datagram, ReceiverActions& actions) {
+  for (std::size_t pair = 0; pair < SourceTags{}.by_generation.size(); ++pair) {
+    if (actions.admits(subscription.stream, leg, datagram.source.address, source_tag_in(datagram.payload, leg, pair)))
+      return true;
+  }
+  return false;
+}
+
 /// For a packet that is sound RTP.
 bool is_from_its_sender(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived,
                         ReceiverActions& actions) {
@@ -68,8 +79,7 @@ bool is_from_its_sender(Subscription& subscription, Leg leg, const wire::Datagra
   SourceFilter::Packet packet{
       leg, {datagram.source.address, rtp.header.ssrc}, std::uint64_t{rtp.header.timestamp} << 32, rtp.payload, arrived};
   if (!subscription.recutter) {
-    if (!subscription.sources->is_chosen(leg, packet.source) &&
-        !actions.admits(subscription.stream, leg, packet.source.address, source_tag_in(datagram.payload, leg)))
+    if (!subscription.sources->is_chosen(leg, packet.source) && !has_its_tag(subscription, leg, datagram, actions))
       return false;
     packet.key |= rtp.header.sequence;
   } else if (subscription.packetiser.cadence().is_video()) {
@@ -109,7 +119,8 @@ void Receiver::prefetch_routes() {
   next_prefetch_ = now_ + kPrefetchInterval;
   prefetch(memberships_.data(), memberships_.size() * sizeof(Membership));
   for (const auto& subscription : subscriptions_)
-    prefetch(subscription.get(), sizeof(Subscription) - sizeof(Stream) - sizeof(Naming));
+    prefetch(subscription.get(),
+             sizeof(Subscription) - sizeof(Stream) - sizeof(Naming) - sizeof(Subscription::agreed_at));
   for (const auto& subscription : subscriptions_) {
     prefetch(subscription->playouts.data(), subscription->playouts.size() * sizeof(Playout));
   }
@@ -135,8 +146,9 @@ Receiver::Verdict Receiver::on_datagram(Leg leg, const wire::Datagram& datagram,
                                                                const wire::Datagram& datagram, LocalTime arrived) {
   const auto opened = subscription.packetiser.open(datagram.payload);
   if (!opened || (opened->ssrc ^ plant_id_) != subscription.packetiser.ssrc() ||
-      !(opened->extension.empty() ? subscription.takes_plain_packets
-                                  : is_named_alike(subscription, opened->extension)) ||
+      !(opened->extension.empty() && has_no_fingerprint(datagram.payload)
+            ? subscription.takes_plain_packets
+            : is_named_alike(subscription, datagram.payload, opened->extension)) ||
       (subscription.sources && !is_from_its_sender(subscription, leg, datagram, arrived, actions_))) [[unlikely]] {
     refuse(subscription, datagram.payload, arrived);
     return opened ? Verdict::unwanted : Verdict::malformed;
@@ -176,8 +188,33 @@ Receiver::Verdict Receiver::on_datagram(Leg leg, const wire::Datagram& datagram,
   return Verdict::taken;
 }
 
-bool Receiver::is_named_alike(const Subscription& subscription, Bytes extension) const {
-  return mean_the_same(subscription.naming, naming_in(extension, subscription.stream.uid, has_controller_));
+bool Receiver::is_named_alike(Subscription& subscription, Bytes packet, Bytes extension) const {
+  const Naming& own = subscription.naming;
+  const Naming theirs = naming_in(extension, subscription.stream.uid, has_controller_);
+  if (!mean_the_same(own, theirs)) return false;
+  const std::optional<SaidFingerprint> said = fingerprint_in(packet, extension);
+  if (!theirs.is_from_file() && theirs.is_renamed()) subscription.senders_name = theirs.name;
+  if (!said) return !own.is_from_file() || theirs.is_renamed() || subscription.takes_plain_packets;
+  // A file that has a `was` for the stream has not lost that line.
+  const bool is_own_doubtful = own.is_from_file() && !own.is_renamed();
+  if (!is_own_doubtful && !(said->is_from_file && !theirs.is_renamed())) return true;
+  for (std::size_t each = 0; const auto fingerprint = fingerprint_in(packet, extension, each); ++each) {
+    if (knows(subscription, *fingerprint)) subscription.agreed_at = local_now_;
+  }
+  const bool agrees = subscription.agreed_at > local_now_ - kFingerprintLasts;
+  // The doubt stands when the sender stops saying its fingerprints.
+  if (is_own_doubtful && !theirs.is_renamed()) subscription.takes_plain_packets = agrees;
+  return agrees;
+}
+
+bool Receiver::knows(const Subscription& subscription, const SaidFingerprint& said) const {
+  // A sender that a controller told says those of routes only while it expects to know of any rename.
+  const Naming& own = subscription.naming;
+  const bool may_have_missed_one =
+      !expects_to_know_renames_ || subscription.senders_name.value_or(own.name) != own.name;
+  if (said.value & kOfRoutes && said.is_from_file && may_have_missed_one) return false;
+  if (own.is_from_file()) return std::ranges::count(own.fingerprints, said.value) > 0;
+  return fingerprints_.empty() || std::ranges::binary_search(fingerprints_, said.value);
 }
 
 /// Returns the sender's latency for this stamp, or zero if the packet does not tell it.
@@ -418,7 +455,8 @@ void Receiver::change_latency(Duration latency, SampleTime wanted) {
   for (const Route& route : routes) add(route, from);
 }
 
-void Receiver::set_namings(std::vector<Naming> namings, bool has_controller) {
+void Receiver::set_namings(std::vector<Naming> namings, bool has_controller, std::vector<Fingerprint> fingerprints) {
+  fingerprints_ = std::move(fingerprints);
   namings_ = std::move(namings);
   has_controller_ = has_controller;
   for (const auto& subscription : subscriptions_) name(*subscription);
@@ -426,7 +464,9 @@ void Receiver::set_namings(std::vector<Naming> namings, bool has_controller) {
 
 void Receiver::name(Subscription& subscription) const {
   subscription.naming = naming_of(subscription.stream.uid, namings_);
-  subscription.takes_plain_packets = is_named_alike(subscription, {});
+  subscription.agreed_at.reset();
+  subscription.takes_plain_packets =
+      mean_the_same(subscription.naming, naming_in({}, subscription.stream.uid, has_controller_));
 }
 
 void Receiver::leave_all() {

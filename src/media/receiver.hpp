@@ -37,7 +37,11 @@ class Receiver {
   const LatencyTracker& latency_tracker() const { return tracker_; }
 
   /// What this device calls the streams. One that is not listed has its first name, on a controller's word.
-  void set_namings(std::vector<Naming> namings, bool has_controller);
+  /// A controller also gives the `fingerprints` of every stream, in order.
+  void set_namings(std::vector<Naming> namings, bool has_controller, std::vector<Fingerprint> fingerprints = {});
+
+  /// Whether a controller has told this device the show, and the device has not been away since.
+  void set_expects_to_know_renames(bool expects) { expects_to_know_renames_ = expects; }
 
   /// The show's own streams are played only if their SSRCs differ from ssrc_of() by these bits.
   void set_plant_id(std::uint32_t plant_id) { plant_id_ = plant_id; }
@@ -115,7 +119,8 @@ class Receiver {
 
   Verdict take(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived);
   Verdict take_foreign(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived);
-  bool is_named_alike(const Subscription& subscription, Bytes extension) const;
+  bool is_named_alike(Subscription& subscription, Bytes packet, Bytes extension) const;
+  bool knows(const Subscription& subscription, const SaidFingerprint& said) const;
   Duration hear_latency(Bytes extension, std::uint16_t sequence_offset, ShowTime stamp);
   void change_latency_if_due(ShowTime horizon);
   void change_latency(Duration latency, SampleTime wanted);
@@ -148,6 +153,7 @@ class Receiver {
   std::uint64_t changed_in_ = 0;            ///< the version of the last change of latency whose stamp has come
   std::uint16_t last_sequence_offset_ = 0;  ///< of a plain packet that agreed, so that the like need no thought
   bool has_controller_ = true;
+  bool expects_to_know_renames_ = false;
   std::uint32_t plant_id_ = 0;
   ReceiverActions& actions_;
   std::optional<Timeline> clock_;
@@ -158,6 +164,7 @@ class Receiver {
   std::vector<Membership> memberships_;  ///< sorted
   std::vector<std::unique_ptr<Subscription>> subscriptions_;
   std::vector<Naming> namings_;
+  std::vector<Fingerprint> fingerprints_;
   std::vector<SampleTime> silent_from_;    ///< for each output: when the routes that it has lost stop firing
   std::map<OutputId, Place> places_left_;  ///< by the last route that each output has lost
   std::vector<Playout> sounding_out_;      ///< retired, but their delayed samples have yet to fire

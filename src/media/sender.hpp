@@ -30,10 +30,13 @@ class Sender {
     const SenderInfo said = sender_info(info_.sequence_offset, naming_, claim, has_controller, is_full);
     info_.sequence_offset = said.sequence_offset;
     info_.elements = said.elements;
+    info_.name = said.name;
+    info_.reused = said.reused;
     info_.plant_id = plant_id;
   }
 
   void set_tags(const SourceTags& tags) { info_.tags = tags; }
+  void set_fingerprints(const Fingerprints& fingerprints) { info_.fingerprints = fingerprints; }
 
   const Stream& stream() const { return stream_; }
   const Packetiser& packetiser() const { return packetiser_; }

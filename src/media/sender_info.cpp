@@ -1,5 +1,8 @@
 #include "media/sender_info.hpp"
 
+#include <algorithm>
+
+#include "base/assert.hpp"
 #include "media/sample_time.hpp"
 
 namespace corvane::media {
@@ -9,6 +12,10 @@ constexpr wire::RtpElement kName{.id = 3, .size = 5};
 constexpr wire::RtpElement kSiblings{.id = 4, .size = 16};
 /// In bits: 52 of the version, 42 of its first millisecond, and 17 each of the latency's samples from and before then.
 constexpr wire::RtpElement kLatency{.id = 5, .size = 16};
+
+/// wire::kCompact goes on with these flags, and then a name or a fingerprint.
+constexpr std::size_t kCompactFlags = 6;
+constexpr std::uint8_t kReused = 1, kHasName = 2, kHasFingerprint = 4;
 
 constexpr std::int64_t kLastMillisecond = 24h * 365 * 97 / 1ms;
 
@@ -27,7 +34,74 @@ constexpr std::int64_t samples_meant_by(std::int64_t offset) {
   return offset <= kSampleRate ? offset : kSampleRate + (offset - kSampleRate) * kSamplesInAMillisecond;
 }
 
+/// What follows the fixed header.
+struct Additions {
+  std::array<std::uint32_t, 15> sources{};
+  std::uint8_t source_count = 0;
+  wire::RtpElements elements;
+
+  void add_source(std::uint32_t source) { sources[source_count++] = source; }
+  std::size_t bytes() const { return std::size_t{4} * source_count + elements.bytes(); }
+};
+
+std::uint32_t fingerprint_for(const Fingerprints& fingerprints, std::uint64_t packet) {
+  return fingerprints.all[packet % fingerprints.count] | (fingerprints.is_from_file ? 1u : 0u);
+}
+
+Additions in_full(const SenderInfo& info, const Renumbering& renumbering, std::uint64_t packet, bool in_turn) {
+  Additions full{.elements = info.elements};
+  const std::size_t generations = in_turn ? std::min<std::size_t>(info.tags.generations, 1) : info.tags.generations;
+  for (std::size_t each = 0; each < generations; ++each) {
+    for (const Leg leg : kLegs) full.add_source(info.tags.by_generation[(packet + each) % info.tags.generations][leg]);
+  }
+  const std::size_t fingerprints = info.fingerprints.count == 0 ? 0 : in_turn ? 1 : info.fingerprints.count | 1;
+  for (std::size_t each = 0; each < fingerprints; ++each)
+    full.add_source(fingerprint_for(info.fingerprints, packet + each));
+  if (info.name) {
+    const MutableBytes bytes = full.elements.add(kName);
+    store_be(bytes.data(), *info.name);
+    bytes[4] = info.reused ? kReused : 0;
+  }
+  if (renumbering.total != 0ns || renumbering.age)
+    wire::add_renumbering(floor<std::chrono::milliseconds>(renumbering.total), renumbering.age, full.elements);
+  return full;
+}
+
+/// The two legs' tags take turns. A name leaves no room for a fingerprint, so it is then marked as one not to be
+/// guessed at.
+Additions compacted(const SenderInfo& info, const Renumbering& renumbering, std::uint64_t packet) {
+  Additions compact{.elements = info.elements};
+  if (info.tags.generations > 0)
+    compact.add_source(info.tags.by_generation[packet / 2 % info.tags.generations][kLegs[packet % 2]]);
+  const MutableBytes bytes = compact.elements.add(wire::kCompact);
+  store_be<std::int64_t, kCompactFlags>(bytes.data(), floor<std::chrono::milliseconds>(renumbering.total).count());
+  if (info.name) {
+    bytes[kCompactFlags] = info.reused || info.fingerprints.count > 0 ? kHasName | kReused : kHasName;
+    store_be(&bytes[kCompactFlags + 1], *info.name);
+  } else if (info.fingerprints.count > 0) {
+    bytes[kCompactFlags] = kHasFingerprint;
+    store_be(&bytes[kCompactFlags + 1], fingerprint_for(info.fingerprints, packet));
+  }
+  if (renumbering.age) wire::add_renumbering_age(*renumbering.age, compact.elements);
+  return compact;
+}
+
 }  // namespace
+
+MutableBytes write_info(const SenderInfo& info, const Renumbering& renumbering, std::uint64_t packet, std::size_t room,
+                        MutableBytes buffer) {
+  Additions added = in_full(info, renumbering, packet, false);
+  if (added.bytes() > room) added = in_full(info, renumbering, packet, true);
+  if (added.bytes() > room) added = compacted(info, renumbering, packet);
+  if (added.bytes() > room && renumbering.age) return write_info(info, {renumbering.total}, packet, room, buffer);
+  CORVANE_ASSERT(added.bytes() <= room);
+  if (!added.elements.empty()) added.elements.write(buffer);
+  std::uint8_t* const at = &buffer[wire::kRtpHeaderSize];
+  std::copy_backward(at, at + added.elements.bytes(), at + added.bytes());
+  buffer[0] |= added.source_count;
+  for (std::size_t each = 0; each < added.source_count; ++each) store_be(at + 4 * each, added.sources[each]);
+  return buffer.subspan(wire::kRtpHeaderSize + added.bytes());
+}
 
 std::uint16_t sequence_offset_for(Duration latency) {
   const std::int64_t samples = samples_in(latency);
@@ -37,21 +111,17 @@ std::uint16_t sequence_offset_for(Duration latency) {
 
 SenderInfo sender_info(std::uint16_t sequence_offset, const Naming& naming, const LatencyClaim& claim,
                        bool has_controller, bool is_full) {
-  SenderInfo info{sequence_offset};
-  if (naming.is_renamed()) {
-    const MutableBytes bytes = info.elements.add(kName);
-    store_be(bytes.data(), naming.name);
-    bytes[4] = naming.reused;
-  }
+  SenderInfo info{.sequence_offset = sequence_offset, .reused = naming.reused};
+  if (naming.is_renamed()) info.name = naming.name;
   if (naming.is_from_file()) {
     if (!has_controller && !naming.is_renamed()) return info;
-    if (is_full) return {0, info.elements};
+    if (is_full) return {.name = info.name, .reused = info.reused};
     const MutableBytes bytes = info.elements.add(kSiblings);
     store_be(bytes.data(), naming.siblings->high);
     store_be(&bytes[8], naming.siblings->low);
   } else if (claim.version > LatencyClaim::kNeverChanged ||
              samples_in(claim.latency) != samples_meant_by(sequence_offset)) {
-    if (is_full) return {0, info.elements};
+    if (is_full) return {.name = info.name, .reused = info.reused};
     const MutableBytes bytes = info.elements.add(kLatency);
     const auto from = static_cast<std::uint64_t>((claim.from - ShowTime{}) / 1ms);
     const auto samples = [](Duration latency) { return low_bits(static_cast<std::uint64_t>(samples_in(latency)), 17); };
@@ -61,16 +131,35 @@ SenderInfo sender_info(std::uint16_t sequence_offset, const Naming& naming, cons
   return info;
 }
 
-std::optional<std::uint32_t> source_tag_in(Bytes packet, Leg leg) {
-  if (packet.size() < wire::kRtpHeaderSize + SourceTags::kBytes || (packet[0] & 0x0f) != 2) return std::nullopt;
-  return load_be<std::uint32_t>(&packet[wire::kRtpHeaderSize + (leg == Leg::red ? 0 : 4)]);
+std::optional<std::uint32_t> source_tag_in(Bytes packet, Leg leg, std::size_t pair) {
+  const std::size_t sources = packet.empty() ? 0 : packet[0] & 0x0f;
+  const std::size_t wanted = 2 * pair + (leg == Leg::red || sources == 1 ? 0 : 1);
+  if (wanted >= sources || packet.size() < wire::kRtpHeaderSize + 4 * sources) return std::nullopt;
+  return load_be<std::uint32_t>(&packet[wire::kRtpHeaderSize + 4 * wanted]);
+}
+
+std::optional<SaidFingerprint> fingerprint_in(Bytes packet, Bytes extension, std::size_t from_last) {
+  const auto read = [](const std::uint8_t* at) {
+    const auto said = load_be<std::uint32_t>(at);
+    return std::optional(SaidFingerprint{said & ~1u, (said & 1) != 0});
+  };
+  if (const Bytes bytes = wire::find_element(extension, wire::kCompact); !bytes.empty())
+    return bytes[kCompactFlags] & kHasFingerprint && from_last == 0 ? read(&bytes[kCompactFlags + 1]) : std::nullopt;
+  const std::size_t sources = packet[0] & 0x0f;
+  if (has_no_fingerprint(packet) || from_last >= sources) return std::nullopt;
+  return read(&packet[wire::kRtpHeaderSize + 4 * (sources - 1 - from_last)]);
 }
 
 Naming naming_in(Bytes extension, Uid stream, bool has_controller) {
   Naming naming{stream, stream};
   if (const Bytes bytes = wire::find_element(extension, kName); !bytes.empty()) {
     naming.name = load_be<Uid>(bytes.data());
-    naming.reused = (bytes[4] & 1) != 0;
+    naming.reused = (bytes[4] & kReused) != 0;
+  }
+  if (const Bytes bytes = wire::find_element(extension, wire::kCompact);
+      !bytes.empty() && bytes[kCompactFlags] & kHasName) {
+    naming.name = load_be<Uid>(&bytes[kCompactFlags + 1]);
+    naming.reused = (bytes[kCompactFlags] & kReused) != 0;
   }
   if (const Bytes bytes = wire::find_element(extension, kSiblings); !bytes.empty()) {
     naming.siblings = {.low = load_be<std::uint64_t>(&bytes[8]), .high = load_be<std::uint64_t>(bytes.data())};

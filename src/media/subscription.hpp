@@ -39,6 +39,8 @@ struct Subscription {
   std::optional<LocalTime> last_refusal;  ///< of a packet that proved to be of another stream, format or sender
   Stream stream;
   Naming naming;
+  std::optional<LocalTime> agreed_at;  ///< when the sender last said a fingerprint that this device knows
+  std::optional<Uid> senders_name;     ///< the last that a sender has had on a controller's word, if renamed
 };
 
 }  // namespace corvane::media

@@ -20,9 +20,8 @@ constexpr Duration kGlanceLasts = 3s;
 constexpr Duration kMeterInterval = 100ms;
 constexpr std::uint64_t kReadingsToAPicture = 4;
 
-/// Every node can make and check a tag if its key file has a plant number, since earlier builds refuse such a file.
 bool needs_tag(const routing::Keyring& ring, const media::Stream& stream, Leg leg) {
-  return ring.plant_id != 0 && stream.flows[leg].source == wire::Ipv4{};
+  return ring.is_secret() && stream.flows[leg].source == wire::Ipv4{};
 }
 
 /// A guest can copy a tag, but source guard keeps it from sending from the address that the tag names.
@@ -54,7 +53,7 @@ void Device::reconfigure(const DeviceConfig& config) {
   if (time_kept_) keep_time();
   mute_when_unlocked_ = config.mute_when_unlocked;
   timekeeper_.reconfigure(config.timing);
-  receiver_.set_namings(config.namings, has_controller_);
+  receiver_.set_namings(config.namings, has_controller_, config.known_fingerprints);
   receiver_.set_latency(config.latency, config.latency_change, config.show_version);
   set_senders(config);
   if (!config.keeper) {
@@ -82,6 +81,10 @@ void Device::set_senders(const DeviceConfig& config) {
   }
   senders_ = std::move(senders);
   tagged_keys_.reset();
+  fingerprints_ = config.sent_fingerprints;
+  fingerprints_.resize(senders_.size());
+  is_from_file_ = config.show_version == 0;
+  saying_.reset();
   tell_senders();
 
   if (config.announced.empty()) {
@@ -100,7 +103,7 @@ void Device::tell_senders() {
 
 void Device::tag_senders() {
   const routing::Keyring& ring = platform_.keys.ring();
-  if (ring.plant_id == 0) return;
+  if (!ring.is_secret()) return;
   const PerLeg<wire::Ipv4> addresses{network_.address(Leg::red), network_.address(Leg::blue)};
   if (tagged_keys_ == platform_.keys.revision() && tagged_addresses_ == addresses) return;
   tagged_keys_ = platform_.keys.revision();
@@ -119,9 +122,28 @@ void Device::tag_senders() {
   }
 }
 
+/// A sender says its fingerprints only while it may have missed a rename, so that the usual packet has none.
+void Device::follow_contact(LocalTime now) {
+  if (timekeeper_.status().state == timing::LockState::unlocked) unlocked_at_ = now;
+  const bool expects_to_know = !is_from_file_ && contact_.last > unlocked_at_;
+  receiver_.set_expects_to_know_renames(expects_to_know);
+  Saying saying = is_from_file_ || expects_to_know ? Saying::all : Saying::all_but_routes;
+  if (!is_from_file_ && contact_.steady_until >= now) saying = Saying::nothing;
+  if (std::exchange(saying_, saying) == saying) return;
+  for (std::size_t each = 0; each < senders_.size(); ++each) {
+    media::Fingerprints said{.is_from_file = is_from_file_};
+    for (const media::Fingerprint fingerprint : fingerprints_[each]) {
+      const bool is_said = saying == Saying::all || (saying != Saying::nothing && !(fingerprint & media::kOfRoutes));
+      if (is_said && said.count < said.all.size()) said.all[said.count++] = fingerprint;
+    }
+    senders_[each].set_fingerprints(said);
+  }
+}
+
 bool Device::admits(const media::Stream& stream, Leg leg, wire::Ipv4 address, std::optional<std::uint32_t> tag) {
   const routing::Keyring& ring = platform_.keys.ring();
-  if (!needs_tag(ring, stream, leg)) return true;
+  // Earlier builds refuse a key file that has a plant number.
+  if (!needs_tag(ring, stream, leg) || (has_earlier_builds_ && ring.plant_id == 0)) return true;
   return tag && std::ranges::any_of(ring.generations, [&](const routing::KeyGeneration& keys) {
            return tag == source_tag(keys, stream.sender, leg, address);
          });
@@ -199,6 +221,7 @@ LocalTime Device::run_media() {
   const ShowTime now = clock->show_time(local_now);
   ShowTime media_due = ShowTime::never();
   tag_senders();
+  follow_contact(local_now);
   for (media::Sender& sender : senders_) media_due = std::min(media_due, send_due(sender, now));
   media_due = std::min(media_due, receiver_.run());
   if (media_due == ShowTime::never()) return LocalTime::never();

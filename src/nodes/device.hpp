@@ -28,6 +28,8 @@ struct DeviceConfig {
   std::uint64_t show_version = 0;  ///< zero if these come from a file
   media::LatencyChange latency_change{};
   std::vector<media::Naming> namings{};
+  std::vector<std::vector<media::Fingerprint>> sent_fingerprints{};  ///< for each of `streams`
+  std::vector<media::Fingerprint> known_fingerprints{};
 };
 
 /// Sends and plays nothing until it has show time.
@@ -35,8 +37,18 @@ class Device final : public platform::Host, private media::ReceiverActions {
  public:
   Device(const DeviceConfig& config, const platform::Platform& platform, platform::Network& network);
 
-  /// Touches only what differs. Its uid is the same, and timing::keeps_same_time() is true.
+  /// Touches only what differs. Its uid is the same.
   void reconfigure(const DeviceConfig& config);
+
+  /// How it stands with the controllers, which would have told it of any rename.
+  struct Contact {
+    std::optional<LocalTime> last;          ///< beacon, since one of them answered it
+    std::optional<LocalTime> steady_until;  ///< if they have been heard for a while
+  };
+  void set_contact(const Contact& contact) { contact_ = contact; }
+
+  /// A plant is being upgraded, so a sender that has no tags may be honest.
+  void set_earlier_builds(bool present) { has_earlier_builds_ = present; }
 
   /// Silences its outputs and leaves its streams, before it is replaced on the same network.
   void shut_down() { receiver_.leave_all(); }
@@ -62,6 +74,7 @@ class Device final : public platform::Host, private media::ReceiverActions {
   void set_senders(const DeviceConfig& config);
   void tell_senders();
   void tag_senders();
+  void follow_contact(LocalTime now);
   wire::Ipv4 source_of(const media::Stream& stream, Leg leg) const;
   void begin_turn();
   LocalTime keep_time();
@@ -97,6 +110,13 @@ class Device final : public platform::Host, private media::ReceiverActions {
   LocalTime time_due_;         ///< when the timekeeper next needs a turn, if it hears nothing
   HostTimekeeper timekeeper_;
   std::vector<media::Sender> senders_;
+  std::vector<std::vector<media::Fingerprint>> fingerprints_;  ///< for each sender
+  bool is_from_file_ = true;
+  Contact contact_;
+  std::optional<LocalTime> unlocked_at_;  ///< last, as it is whenever it is cut off
+  enum class Saying : std::uint8_t { nothing, all, all_but_routes };
+  std::optional<Saying> saying_;
+  bool has_earlier_builds_ = false;
   PerLeg<wire::Ipv4> tagged_addresses_;
   std::optional<std::uint32_t> tagged_keys_;  ///< the revision of the keys that the senders' tags were made with
   media::Receiver receiver_;

@@ -10,6 +10,15 @@ namespace {
 /// Any box of the plant can forge a beacon, and every report goes to every controller.
 constexpr std::size_t kMostControllers = 8;
 
+/// One beacon is overdue. A receiver that has only its file waits longer than this before it plays.
+constexpr Duration kInTouchFor = routing::kBulletinInterval + 200ms;
+
+/// A controller that has just come back has yet to tell the receivers, and to take the applies that waited for it.
+constexpr Duration kInTouchAfter = 3s;
+
+/// A controller that stands by, or has just started, knows of no earlier build.
+constexpr Duration kEarlierBuildLasts = 3s;
+
 platform::Platform with_disk(const platform::Platform& platform, platform::Disk& disk) {
   platform::Platform copy{platform.clock, platform.converters, platform.reporter,
                           disk,           platform.keys,       platform.entropy};
@@ -65,11 +74,23 @@ bool ManagedHost::on_beacon(Leg leg, const wire::Datagram& datagram, LocalTime a
   // A recording of an earlier build's beacon could come from anywhere.
   if (beacons_[controller].has_addresses() && !beacon.has_addresses()) return false;
   addresses_.learn(controller, leg, datagram.source.address, std::min(arrived, platform_.clock.now()));
-  if (std::exchange(beacons_[controller], beacon).life != beacon.life) client_.prompt(platform_.clock.now());
+  const bool has_restarted = std::exchange(beacons_[controller], beacon).life != beacon.life;
+  if (has_restarted) client_.prompt(platform_.clock.now());
+  note_beacon(beacon, has_restarted);
   if (!is_new) return true;
   client_.set_controllers(addresses_.peers());
   if (running_) follow(*running_);
   return true;
+}
+
+void ManagedHost::note_beacon(const routing::Beacon& beacon, bool has_restarted) {
+  const LocalTime now = platform_.clock.now();
+  if (client_.is_answered()) {
+    if (has_restarted || contact_.last < now - kInTouchFor) in_touch_since_ = now;
+    contact_ = {now, now - in_touch_since_ >= kInTouchAfter ? std::optional(now + kInTouchFor) : std::nullopt};
+  }
+  if (earlier_build_heard_ < now - kEarlierBuildLasts) earlier_build_heard_.reset();
+  if (beacon.hears_earlier_build || !beacon.has_addresses()) earlier_build_heard_ = now;
 }
 
 void ManagedHost::on_departure(Leg leg, platform::StampTag tag, LocalTime departed) {
@@ -90,6 +111,10 @@ LocalTime ManagedHost::run() {
   if (auto trouble = disk_.take_trouble()) client_.note_disk_trouble(std::move(*trouble));
   client_.note_input_trouble(platform_.converters.source_trouble());
   if (client_.take_news()) client_.settings() && !client_.stands_by() ? follow(*client_.settings()) : stop();
+  if (device_) {
+    device_->set_contact(contact_);
+    device_->set_earlier_builds(earlier_build_heard_.has_value());
+  }
   const LocalTime host_due = host_ ? host_->run() : LocalTime::never();
   const LocalTime client_due = client_.run(now);
   return std::min(
@@ -102,8 +127,10 @@ DeviceConfig ManagedHost::device_config(const routing::NodeSettings& settings) c
   config.show_version = settings.show.version;
   config.latency_change = settings.latency_change;
   config.namings = settings.namings;
+  config.known_fingerprints = settings.fingerprints;
   for (const routing::Input& input : settings.inputs) {
     config.streams.push_back(input.source.stream);
+    config.sent_fingerprints.push_back(input.fingerprints);
     if (announces_) config.announced.push_back(input.source);
   }
   const routing::Table& table = settings.first_table;
@@ -126,8 +153,7 @@ void ManagedHost::follow(routing::NodeSettings settings) {
   }
   const bool is_same_node = running_ && running_->show.uid == settings.show.uid && running_->uid == settings.uid &&
                             running_->has_controller == settings.has_controller;
-  if (!is_same_node || running_->timing.identity != settings.timing.identity ||
-      !timing::keeps_same_time(running_->timing.profile, settings.timing.profile)) {
+  if (!is_same_node || running_->timing.identity != settings.timing.identity) {
     start(settings);
   } else if (device_) {
     device_->reconfigure(device_config(settings));
@@ -140,9 +166,9 @@ void ManagedHost::follow(routing::NodeSettings settings) {
 void ManagedHost::stop() {
   if (device_) {
     device_->shut_down();
-    former_ = {running_->timing.profile, device_->hardware()};
+    former_ = device_->hardware();
   }
-  if (grandmaster_) former_ = {running_->timing.profile, {grandmaster_->timekeeper().clocks(), {}}};
+  if (grandmaster_) former_ = Device::Hardware{grandmaster_->timekeeper().clocks(), {}};
   // The controllers must take it for a new power-up.
   if (host_) platform_.entropy = Random(platform_.entropy).next();
   host_ = nullptr;
@@ -163,8 +189,7 @@ void ManagedHost::start(const routing::NodeSettings& settings) {
   } else {
     host_ = (device_ = std::make_unique<Device>(device_config(settings), platform_, network_)).get();
   }
-  if (former_ && timing::keeps_same_time(former_->profile, settings.timing.profile))
-    device_ ? device_->inherit(former_->hardware) : grandmaster_->timekeeper().inherit(former_->hardware.clocks);
+  if (former_) device_ ? device_->inherit(*former_) : grandmaster_->timekeeper().inherit(former_->clocks);
   for (const Leg leg : kLegs) {
     if (carrier_[leg]) host_->on_carrier(leg, true);
   }

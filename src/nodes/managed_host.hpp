@@ -35,6 +35,7 @@ class ManagedHost final : public platform::Host {
 
  private:
   bool on_beacon(Leg leg, const wire::Datagram& datagram, LocalTime arrived);
+  void note_beacon(const routing::Beacon& beacon, bool has_restarted);
   void follow(routing::NodeSettings settings);
   void stop();
   void start(const routing::NodeSettings& settings);
@@ -50,17 +51,16 @@ class ManagedHost final : public platform::Host {
   platform::Platform platform_;          ///< with the part of the disk that holds the routes
   AddressBook addresses_;
   std::map<Uid, routing::Beacon> beacons_;  ///< the last from each controller
+  LocalTime in_touch_since_;
+  Device::Contact contact_;
+  std::optional<LocalTime> earlier_build_heard_;  ///< of which a beacon last told, unless later ones have not
   RouteOutlet outlet_;
   routing::ShowClient client_;
 
   PerLeg<bool> carrier_;
   bool stirred_ = true;
   std::optional<routing::NodeSettings> running_;
-  struct Former {
-    timing::Profile profile;
-    Device::Hardware hardware;
-  };
-  std::optional<Former> former_;  ///< of the last node that ran since power-up
+  std::optional<Device::Hardware> former_;  ///< of the last node that ran since power-up
   std::unique_ptr<Device> device_;
   std::unique_ptr<Grandmaster> grandmaster_;
   platform::Host* host_ = nullptr;  ///< whichever of those it has

@@ -43,7 +43,7 @@ void Timekeeper::reconfigure(const timing::Settings& settings) {
 }
 
 void Timekeeper::restart(const timing::Settings& settings) {
-  const Clocks former = timing::keeps_same_time(protocol_.settings().profile, settings.profile) ? clocks() : Clocks{};
+  const Clocks former = clocks();
   timing::LinkMemory round_trips;
   protocol_.list_round_trips(round_trips);
   // As in PtpClock::reconfigure(), a renamed box keeps its vote.

@@ -77,6 +77,8 @@ struct ShowCompiler {
 
   /// The same for one node and the box of this name.
   std::function<Result<Blob>(Bytes current, Uid node, const std::string& box)> with_box{};
+
+  bool is_rehearsal = false;  ///< the switches and the converters are stand-ins, which keep to their first file
 };
 
 }  // namespace corvane::routing

@@ -301,7 +301,8 @@ LocalTime Controller::greet() {
   greeting_.keys = {ring.oldest().number, ring.newest().number, ring.newest().number};
   if (sends_beacons_)
     key_server_.send(Courier::kEveryone,
-                     Beacon{greeting_.life, greeting_.sequence, addresses_.red.bits, addresses_.blue.bits});
+                     Beacon{greeting_.life, greeting_.sequence, addresses_.red.bits, addresses_.blue.bits,
+                            term_ && term_->show_server().hears_earlier_build(now_())});
   for (const Uid colleague : colleagues_) key_server_.send(colleague, greeting_);
   return greet_at_ = now_() + kBulletinInterval;
 }

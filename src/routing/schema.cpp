@@ -71,18 +71,18 @@ CORVANE_FIELDS(Quorum, nodes, needed);
 CORVANE_FIELDS(StoredShow, uid, version, document, recent, parts, acknowledged, builds_on, ancestors, quorums, altered,
                spares);
 CORVANE_FIELDS(media::NameFilter, low, high);
-CORVANE_FIELDS(media::Naming, stream, name, reused, siblings);
-CORVANE_FIELDS(Input, source, wav, wav_name);
+CORVANE_FIELDS(media::Naming, stream, name, reused, siblings, fingerprints);
+CORVANE_FIELDS(Input, source, wav, wav_name, fingerprints);
 CORVANE_FIELDS(NodeSettings, show, show_name, uid, name, has_controller, timing, latency, mute_when_unlocked, outputs,
-               inputs, first_table, retired, latency_change, namings, dscp, start);
+               inputs, first_table, retired, latency_change, namings, dscp, start, fingerprints);
 CORVANE_FIELDS(SwitchSettings, version, timing, neighbours, latency);
 CORVANE_FIELDS(CopyId, show, digest, size);
 CORVANE_FIELDS(CopyChunk, copy, offset, bytes);
 CORVANE_FIELDS(ShowReport, life, sequence, box, is_grandmaster, uid, show, saved, has_disk, answered, copy, receiving,
                received, chunk, in_service, stands_by, echo, not_understood, disk_trouble, file_show, input_trouble,
-               outdated);
+               outdated, sends_tags);
 CORVANE_FIELDS(ShowDirective, life, show, settings, chunk, wants_chunk, sequence, challenge, stand_by, release);
-CORVANE_FIELDS(Beacon, life, sequence, red_address, blue_address);
+CORVANE_FIELDS(Beacon, life, sequence, red_address, blue_address, hears_earlier_build);
 CORVANE_FIELDS(ShowClient::Record, box, settings);
 CORVANE_FIELDS(ShowClient::Copy, id, bytes);
 

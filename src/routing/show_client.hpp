@@ -57,6 +57,7 @@ class ShowClient {
 
   /// Empty until it has any.
   const std::optional<NodeSettings>& settings() const { return settings_; }
+  bool is_answered() const { return report().answered; }
   bool is_saved() const { return report().saved; }
 
   /// Another box of its name has the place, so the node must not run.

@@ -73,6 +73,7 @@ struct Input {
   Source source;
   std::string wav;         ///< a file that stands in for the converter, if any
   std::string wav_name{};  ///< that file's path from the show file's folder, which is the same on every machine
+  std::vector<media::Fingerprint> fingerprints{};
 };
 
 /// All that a device or a grandmaster needs to know of the show.
@@ -97,6 +98,7 @@ struct NodeSettings {
   media::LatencyChange latency_change{};
   /// From a controller, every stream that has been renamed. From a file, every stream that the device sends or plays.
   std::vector<media::Naming> namings{};
+  std::vector<media::Fingerprint> fingerprints{};  ///< from a controller: those of every stream, in order
 
   ShowTime start{};  ///< of the show. WAV files loop from here. Zero if the node has none
 };
@@ -152,6 +154,7 @@ struct ShowReport {
   Uid file_show = 0;                 ///< the show of the file that it was started with, if any
   std::string input_trouble{};       ///< for people: why a stream is not being sent
   bool outdated = false;             ///< an earlier build made its settings, so it wants this version's again
+  bool sends_tags = false;           ///< whatever its key file. Earlier builds do not
 };
 
 /// From the leading controller. A node takes only one that names its life.
@@ -174,6 +177,7 @@ struct Beacon {
   std::uint64_t sequence = 0;
   std::uint32_t red_address = 0;  ///< both are zero from an earlier build
   std::uint32_t blue_address = 0;
+  bool hears_earlier_build = false;  ///< a device of the show may be sending with no tags
 
   bool has_addresses() const { return red_address != 0 || blue_address != 0; }
 

@@ -400,6 +400,14 @@ bool ShowServer::has_heard_all() const {
 
 bool ShowServer::has_listened(LocalTime now) const { return !has_just_opened(now) || has_heard_all(); }
 
+bool ShowServer::hears_earlier_build(LocalTime now) const {
+  return std::ranges::any_of(boxes_, [&](const auto& each) {
+    const Box& box = each.second;
+    return box.member && !box.member->removed && !box.report.is_grandmaster && !box.report.sends_tags &&
+           is_reachable(box, now);
+  });
+}
+
 bool ShowServer::awaits_most_nodes(LocalTime now) const {
   if (polling_) return true;
   return (provisional_ || !has_heard_most()) && has_heard_any() && now - poll_ends_ < kListeningForMost;

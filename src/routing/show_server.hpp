@@ -91,6 +91,9 @@ class ShowServer {
   /// True until a while after the first node has reported, unless most have and the show is not provisional.
   /// An apply would outrank a later version, which nodes that are still out of reach may hold.
   bool awaits_most_nodes(LocalTime now) const;
+
+  /// True while a device in reach runs a build that may send its streams with no tags.
+  bool hears_earlier_build(LocalTime now) const;
   bool has_heard_any() const { return !boxes_.empty(); }
 
   /// Whether this leader has heard so many nodes that one of them knows of every apply that was acknowledged.

@@ -61,8 +61,4 @@ std::string SwitchServer::waits_for(LocalTime now) const {
   return {};
 }
 
-bool SwitchServer::has_heard_any() const {
-  return std::ranges::any_of(switches_, [](const auto& each) { return each.second.heard.has_value(); });
-}
-
 }  // namespace corvane::routing

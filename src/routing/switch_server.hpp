@@ -25,8 +25,6 @@ class SwitchServer {
   /// Names a switch in reach that lacks a change which concerns it. Empty if none does.
   std::string waits_for(LocalTime now) const;
 
-  bool has_heard_any() const;
-
  private:
   struct Entry {
     std::string name;

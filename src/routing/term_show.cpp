@@ -252,7 +252,7 @@ tl::expected<void, Rejection> Term::check_latency(const CompiledShow& next, cons
 /// Clocks that all start again at once leave no time to play by, so that is for between shows.
 tl::expected<void, Rejection> Term::check_clocks(const CompiledShow& next, const ApplyShow& apply,
                                                  LocalTime now) const {
-  if (next.marks != show_.marks && switch_server_.has_heard_any()) {
+  if (next.marks != show_.marks && compiler_.is_rehearsal) {
     return refused(Refusal::invalid,
                    "a rehearsal's switches keep the `dscp` that they were started with; start it again from this file");
   }
@@ -269,7 +269,7 @@ tl::expected<void, Rejection> Term::check_clocks(const CompiledShow& next, const
     return refused(
         Refusal::invalid,
         fmt::format("a change of `{}` restarts every clock, and {} may be playing; between shows, switch off "
-                    "every device that has routes, and apply this file with --switched-off '*'",
+                    "every device, and apply this file with --switched-off '*'",
                     fmt::join(keys, "`, `"), device.name));
   }
   return {};
@@ -312,7 +312,7 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
                    "once the new one leads");
   }
   Result<> possible = check_foreign_streams(plant_, next->plant, stations_);
-  if (possible && switch_server_.has_heard_any()) possible = check_rehearsed_content(show_, *next);
+  if (possible && compiler_.is_rehearsal) possible = check_rehearsed_content(show_, *next);
   if (!possible) return refused(Refusal::invalid, possible.error().message);
   if (const auto quiet = check_clocks(*next, apply, now); !quiet) return tl::unexpected(quiet.error());
 

@@ -96,6 +96,31 @@ std::vector<media::Naming> namings_of(const Show& show) {
   return namings;
 }
 
+std::vector<std::vector<media::Fingerprint>> fingerprints_of(const Show& show) {
+  // Sums, so that the order of the file plays no part.
+  std::vector<Uid> sent(show.nodes.size());
+  std::vector<Uid> routed(show.streams.size());
+  for (const Stream& stream : show.streams) {
+    if (!stream.removed) sent[stream.sender] += uid_from("stream", stream.media.uid);
+  }
+  for (const auto& [receiver, route] : show.routes)
+    routed[route.stream.id] += uid_from("route", show.nodes[receiver].uid + route.output);
+
+  std::vector<std::vector<media::Fingerprint>> all;
+  for (const Stream& stream : show.streams) {
+    const Uid routes = routed[all.size()];
+    std::vector<media::Fingerprint>& its = all.emplace_back(stream.fingerprints);
+    if (!its.empty() || stream.removed) continue;
+    its.push_back(sent[stream.sender] << 2);
+    if (!stream.wav_name.empty()) {
+      its.push_back(uid_from(stream.wav_name, stream.media.uid) << 2);
+    } else if (routes != 0) {
+      its.push_back(uid_from("routes", routes + stream.media.uid) << 2 | media::kOfRoutes);
+    }
+  }
+  return all;
+}
+
 bool has_natural_group(const Stream& stream) { return group_of(stream) == stream.media.uid % kGroups; }
 
 wire::Ipv4 address_in(const Show& show, NodeId node, Leg leg) {

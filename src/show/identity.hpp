@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "media/naming.hpp"
 #include "show/show.hpp"
@@ -24,6 +25,10 @@ void assign_identities(Show& show);
 
 /// By StreamId, and without their siblings.
 std::vector<media::Naming> namings_of(const Show& show);
+
+/// By StreamId, and oldest first. A file gives each stream one for its sender's streams, and one for its `wav` or else
+/// for its routes, if it has any.
+std::vector<std::vector<media::Fingerprint>> fingerprints_of(const Show& show);
 
 /// Whether the stream has the groups that its uid gives when none is taken.
 bool has_natural_group(const Stream& stream);

@@ -6,6 +6,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "media/sender_info.hpp"
 #include "show/addresses.hpp"
 #include "show/identity.hpp"
 #include "show/tree.hpp"
@@ -165,6 +166,26 @@ void move_routes(const Positions& nodes, const Positions& streams, Show& show) {
   }
   for (ForeignRoute& foreign : show.foreign_routes) foreign.route.receiver = nodes[foreign.route.receiver];
   assign_identities(show);
+}
+
+/// A node may still start from any of the files, and most likely from the first or from a recent one.
+void remember_fingerprints(const Show& current, const Show& file, const Positions& streams, Show& next) {
+  auto known = fingerprints_of(current);
+  known.resize(next.streams.size());
+  const auto in_file = fingerprints_of(file);
+  for (Stream& stream : next.streams) stream.fingerprints.clear();
+  const auto present = fingerprints_of(next);
+  for (StreamId each = 0; each < file.streams.size(); ++each) {
+    std::vector<media::Fingerprint>& its = known[streams[each]];
+    for (const media::Fingerprint fingerprint : in_file[each]) {
+      const auto old = std::ranges::find(its, fingerprint);
+      if (old != its.end() && old - its.begin() < 2) continue;
+      std::erase(its, fingerprint);
+      its.push_back(fingerprint);
+      if (its.size() > media::Fingerprints::kMost) its.erase(its.begin() + 2);
+    }
+    if (its != present[streams[each]]) next.streams[streams[each]].fingerprints = its;
+  }
 }
 
 template <class Thing>
@@ -363,6 +384,7 @@ Result<Show> revise(const Show& current, const Show& file) {
   if (const Result<> enough = check_quorum(current, next); !enough) return tl::unexpected(enough.error());
   if (const Result<> apart = check_boxes(next); !apart) return tl::unexpected(apart.error());
   move_routes(nodes, streams, next);
+  remember_fingerprints(current, file, streams, next);
   return check_lasting_keys(current, file, nodes, streams)
       .and_then([&] { return add_voters(current, file, nodes, next); })
       .and_then([&] { return check_votes(current, file, nodes, next); })

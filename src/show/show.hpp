@@ -105,6 +105,8 @@ struct Stream {
   std::string was;
   bool removed = false;
   std::string wav_name{};  ///< `wav` as the show file writes it. `wav` is where the file's reader would find that
+  /// Each media::Fingerprint of the files that have been applied, if they are not just those of this show.
+  std::vector<std::uint32_t> fingerprints{};
 };
 
 struct Route {

@@ -155,12 +155,6 @@ inline std::vector<std::string_view> keys_that_restart(const Profile& from, cons
   return keys;
 }
 
-/// Another maker's clock may keep another time, which could take days to slew to. Under the show's own election only
-/// the show's grandmasters lead, in whichever domain.
-inline bool keeps_same_time(const Profile& from, const Profile& to) {
-  return from.election == to.election && (from.domain == to.domain || to.election == ElectionKind::show);
-}
-
 /// Whether a running clock can go from one to the other. If not, it must start again.
 inline bool can_change_live(const Settings& from, const Settings& to) {
   const auto fixed = [](const Settings& it) {

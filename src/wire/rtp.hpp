@@ -89,6 +89,9 @@ class RtpElements {
 
   bool empty() const { return size_ == 0; }
 
+  /// Of the whole extension, with its header and padding.
+  std::size_t bytes() const { return empty() ? 0 : 4 + (size_ + 3u) / 4 * 4; }
+
   /// Extends the header that write_rtp() has put in `packet`, and returns where the payload now goes.
   MutableBytes write(MutableBytes packet) const {
     const auto words = static_cast<std::uint16_t>((size_ + 3) / 4);
@@ -122,15 +125,23 @@ inline constexpr RtpElement kRenumbering{.id = 1, .size = 7};
 /// Just after a change of that, it also gives the change's age in milliseconds.
 inline constexpr RtpElement kRenumberingAge{.id = 2, .size = 3};
 
+/// In a packet that is short of room: six bytes of the renumbering, and five that media/sender_info describes.
+inline constexpr RtpElement kCompact{.id = 6, .size = 11};
+
+inline void add_renumbering_age(std::chrono::nanoseconds age, RtpElements& elements) {
+  store_be<std::int64_t, 3>(elements.add(kRenumberingAge).data(), floor<std::chrono::milliseconds>(age).count());
+}
+
 inline void add_renumbering(std::chrono::milliseconds by, std::optional<std::chrono::nanoseconds> age,
                             RtpElements& elements) {
   store_be<std::int64_t, 7>(elements.add(kRenumbering).data(), by.count());
-  if (age)
-    store_be<std::int64_t, 3>(elements.add(kRenumberingAge).data(), floor<std::chrono::milliseconds>(*age).count());
+  if (age) add_renumbering_age(*age, elements);
 }
 
 /// Zero for a packet with no such element.
 inline std::chrono::milliseconds renumbering_of(const RtpPacket& packet) {
+  if (const Bytes bytes = find_element(packet.extension, kCompact); !bytes.empty())
+    return std::chrono::milliseconds{static_cast<std::int64_t>(load_be<std::uint64_t, 6>(bytes.data()) << 16) >> 16};
   const Bytes bytes = find_element(packet.extension, kRenumbering);
   if (bytes.empty()) return {};
   return std::chrono::milliseconds{static_cast<std::int64_t>(load_be<std::uint64_t, 7>(bytes.data()) << 8) >> 8};

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 
 #include "base/random.hpp"
@@ -92,6 +93,10 @@ class SettingsSource {
     for (const show::Stream& stream : show.streams) {
       if (!stream.removed) sent_[stream.sender].push_back(stream.media.id);
     }
+    // Where addresses follow from positions, every node has the same file.
+    fingerprints_.resize(show.streams.size());
+    if (show.any_address && has_controller_) fingerprints_ = show::fingerprints_of(show);
+    for (const auto& each : fingerprints_) all_fingerprints_.insert(each.begin(), each.end());
     for (const show::Route& route : show.routes) feeds_[route.receiver].push_back(routing::feed_of(route.media));
     for (const auto& [name, route] : show.foreign_routes)
       feeds_[route.receiver].push_back(routing::feed_of(route.media));
@@ -99,12 +104,11 @@ class SettingsSource {
 
   routing::NodeSettings of(NodeId id) const {
     const show::Node& node = show_.nodes[id];
-    const auto controls = [](const show::Node& it) { return it.role == show::Role::controller; };
     routing::NodeSettings settings{.show = {show_.uid},
                                    .show_name = show_.name,
                                    .uid = node.uid,
                                    .name = node.name,
-                                   .has_controller = std::ranges::any_of(show_.nodes, controls),
+                                   .has_controller = has_controller_,
                                    .timing = timing_settings(show_, id),
                                    .dscp = show_.dscp,
                                    .latency = show_.latency,
@@ -112,12 +116,14 @@ class SettingsSource {
                                    .outputs = node.removed ? std::uint16_t{0} : node.outputs,
                                    .retired = node.removed && node.role == show::Role::grandmaster};
     for (const StreamId stream : sent_[id])
-      settings.inputs.push_back({source_of(stream), show_.streams[stream].wav, show_.streams[stream].wav_name});
+      settings.inputs.push_back(
+          {source_of(stream), show_.streams[stream].wav, show_.streams[stream].wav_name, fingerprints_[stream]});
     if (std::ranges::any_of(settings.inputs, [](const auto& it) { return !it.wav.empty(); }))
       settings.start = show_.start;
     settings.first_table = routing::first_table(node.uid, feeds_[id], [this](StreamId it) { return source_of(it); });
     settings.latency_change = show_.latency_change;
     if (node.role == show::Role::device) settings.namings = renamed_;
+    if (settings.outputs > 0) settings.fingerprints.assign(all_fingerprints_.begin(), all_fingerprints_.end());
     return settings;
   }
 
@@ -128,8 +134,10 @@ class SettingsSource {
     for (const routing::Feed& feed : feeds_[id]) streams.push_back(feed.stream);
     std::erase_if(streams, media::is_foreign);
     settings.namings.clear();
+    settings.fingerprints.clear();
     for (const StreamId stream : streams) {
       media::NameFilter& siblings = settings.namings.emplace_back(namings_[stream]).siblings.emplace();
+      settings.namings.back().fingerprints = fingerprints_[stream];
       for (const StreamId sibling : sent_[show_.streams[stream].sender]) {
         if (sibling != stream) siblings.add(namings_[sibling].name);
       }
@@ -146,6 +154,9 @@ class SettingsSource {
   }
 
   const show::Show& show_;
+  bool has_controller_ = std::ranges::count(show_.nodes, show::Role::controller, &show::Node::role) > 0;
+  std::vector<std::vector<media::Fingerprint>> fingerprints_;  ///< by StreamId
+  std::set<media::Fingerprint> all_fingerprints_;
   std::vector<media::Naming> namings_;  ///< by StreamId
   std::vector<media::Naming> renamed_;
   std::vector<std::vector<StreamId>> sent_;

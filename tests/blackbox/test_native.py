@@ -376,11 +376,14 @@ def test_a_device_does_not_play_another_plant_that_has_the_same_show_file(hall):
 
 
 @at_paces("deadlines")
-def test_a_guest_is_never_played_in_a_plant_with_keys_and_a_sender_may_move_with_no_controller(hall):
+@pytest.mark.parametrize("old_key_file", [False, True])
+def test_a_guest_is_never_played_in_a_plant_with_keys_and_a_sender_may_move_with_no_controller(hall, old_key_file):
     text = SHOW.replace('to = "box"', 'to = "amp"').replace("wav =", 'group = "239.1.0.1", wav =')
     show, noise = write_show(hall, text.replace('voters = "devices"', 'voters = "few"'))
     key = ("--key", hall.folder / "show.key")
     assert hall.run(CORVANE, "key", "new", key[1]).returncode == 0
+    if old_key_file:
+        key[1].write_text("".join(line for line in key[1].read_text().splitlines(True) if not line.startswith("plant ")))
     machines = {name: hall.add_machine(name, HOSTS[name]) for name in ("gm", "box", "amp")}
     machines["gm"].start_node("grandmaster", show, *key)
     box = machines["box"].start_node("device", show, *key)

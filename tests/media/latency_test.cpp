@@ -132,5 +132,42 @@ TEST(WhatASenderSays, FitsBesideTheLargestPayloadAndItsTags) {
   }
 }
 
+TEST(WhatASenderSays, HasTheTagsOfEveryGenerationOfKeysInEveryPacketThatHasRoom) {
+  Sender sender(stream_of(7, AudioFormat{8}), 4ms);
+  sender.set_tags({.by_generation = {{{1, 2}, {3, 4}, {5, 6}}}, .generations = 3});
+  std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer{};
+  const Bytes packet = sender.packetiser().begin(1000, buffer, {}, sender.info()).packet;
+  std::vector<std::uint32_t> tags;
+  for (const std::size_t pair : {0, 1, 2}) tags.push_back(source_tag_in(packet, Leg::blue, pair).value());
+  EXPECT_THAT(tags, testing::UnorderedElementsAre(2, 4, 6));
+}
+
+TEST(WhatASenderSays, HasEachLegsTagInEveryOtherPacketAtLeastHoweverFull) {
+  for (const Format& format : {Format{AudioFormat{10, 48}}, Format{AudioFormat{2}}, Format{VideoFormat{186, 6}}}) {
+    for (const Uid name : {7, 8}) {
+      const Stream stream = stream_of(7, format);
+      Sender sender(stream, 4ms);
+      sender.reconfigure(stream, {7, name});
+      sender.set_latency(6ms, {6ms, 1'800'000'000'000'000, kNoon, 4ms}, true);
+      sender.set_tags({.by_generation = {{{1, 2}}}, .generations = 1});
+      sender.set_fingerprints({.all = {40}, .count = 1});
+      for (const Renumbering& renumbering : {Renumbering{}, Renumbering{-24h * 365 * 60}, Renumbering{1s, 5ms}}) {
+        PerLeg<bool> tagged;
+        for (const PacketNumber number : {1000, 1001}) {
+          std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer{};
+          const Bytes packet = sender.packetiser().begin(number, buffer, renumbering, sender.info()).packet;
+          const auto opened = sender.packetiser().open(packet).value();
+          const Naming said = naming_in(opened.extension, 7, true);
+          EXPECT_EQ(std::pair(opened.renumbering.total, said.name), std::pair(renumbering.total, name));
+          EXPECT_TRUE(said.reused || fingerprint_in(packet, opened.extension).value().value == 40);
+          tagged.red |= source_tag_in(packet, Leg::red) == 1u;
+          tagged.blue |= source_tag_in(packet, Leg::blue) == 2u;
+        }
+        EXPECT_TRUE(tagged.red && tagged.blue);
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace corvane::media

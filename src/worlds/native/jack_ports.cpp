@@ -106,7 +106,7 @@ void JackPorts::read_delays() {
 JackPorts::Wanted JackPorts::assign(const std::vector<routing::Input>& inputs, std::size_t outputs) {
   files_.clear();
   std::vector<InputPorts::Stream> streams;
-  for (const auto& [source, wav, wav_name] : inputs) {
+  for (const auto& [source, wav, wav_name, fingerprints] : inputs) {
     const auto* format = std::get_if<media::AudioFormat>(&source.stream.format);
     if (!wav.empty()) files_.insert(source.stream.uid);
     if (format && wav.empty()) streams.push_back({source.stream.uid, source.name, format->channels});
