@@ -5,8 +5,11 @@
 
 #include <array>
 #include <fstream>
+#include <iterator>
+#include <regex>
 #include <set>
 
+#include "media/packetiser.hpp"
 #include "plant/timing/witness.hpp"
 #include "show/export.hpp"
 #include "show/load.hpp"
@@ -146,6 +149,7 @@ TEST_P(ClockSetting, ChangesBetweenShowsAndKeepsTheRoutes) {
     { at = "9s", do = "apply-show", file = "1.toml", switched_off = true })");
   EXPECT_EQ(outcomes(run), std::vector(2, Outcome::acknowledged));
   expect_locked_together(run, 25s);
+  EXPECT_EQ(run.report().verdict(Promise::slew), audit::Verdict::held);
   std::set<media::OutputId> outputs;
   for (const auto& played : run.facts<evidence::Played>("amp")) {
     if (played.when > TrueTime{} + 24s) outputs.insert(played.output);
@@ -153,11 +157,28 @@ TEST_P(ClockSetting, ChangesBetweenShowsAndKeepsTheRoutes) {
   EXPECT_THAT(outputs, testing::ElementsAre(0, 2));
 }
 
+TEST_P(ClockSetting, ChangesWithEveryDeviceOffAndBreaksNoPromise) {
+  const Rehearsal run = play(edited({}), {edited({on_top(GetParam())})}, 26, R"(
+    { at = "4s", for = "11s", do = "power-off", role = "device" },
+    { at = "12s", do = "apply-show", file = "1.toml", switched_off = true })");
+  EXPECT_EQ(outcomes(run), std::vector{Outcome::acknowledged});
+  EXPECT_TRUE(run.holds({Promise::slew, Promise::status, Promise::play}));
+}
+
 INSTANTIATE_TEST_SUITE_P(Keys, ClockSetting,
                          testing::Values("drift_ppb = 400", "servo = 'pi'", "ptp_domain = 5", "election = 'stock'"));
 
 TEST(ADeviceWhoseFileHasOtherClockSettings, PlaysOnWhileItsClockStartsAgain) {
   const Rehearsal run = play(edited({}), {edited({on_top("drift_ppb = 400")})}, 14, R"(
+    { at = "2s", for = "6s", do = "power-off", node = "control" },
+    { at = "3s", for = "100ms", do = "power-off", node = "amp", show = "1.toml", disk = "empty" })");
+  EXPECT_TRUE(played_unbroken(run, "amp", 7s, 13s));
+  EXPECT_TRUE(run.holds({Promise::slew, Promise::align}));
+  expect_locked_together(run, 13s);
+}
+
+TEST(ADeviceWhoseFileHasAnotherElection, PlaysOnAndStepsNoClockWhenItHearsTheController) {
+  const Rehearsal run = play(edited({}), {edited({on_top("election = 'stock'")})}, 14, R"(
     { at = "2s", for = "6s", do = "power-off", node = "control" },
     { at = "3s", for = "100ms", do = "power-off", node = "amp", show = "1.toml", disk = "empty" })");
   EXPECT_TRUE(played_unbroken(run, "amp", 7s, 13s));
@@ -184,6 +205,7 @@ TEST(AnApply, ThatGivesAStreamAnotherWavIsRefusedInARehearsal) {
   EXPECT_EQ(outcomes(play(edited({}), {with}, 6, kApply)), refused);
   EXPECT_EQ(outcomes(play(with, {edited({})}, 6, kApply)), refused);
   EXPECT_EQ(outcomes(play(with, {with}, 6, kApply)), std::vector{Outcome::acknowledged});
+  EXPECT_EQ(outcomes(play(edited({kTransparent}), {edited({kTransparent}, with)}, 6, kApply)), refused);
 }
 
 TEST(AnApply, ThatLeavesNoMajorityOfTheVotersIsRefused) {
@@ -240,6 +262,7 @@ struct Change {
   std::string key;  ///< as "block.key", or the key alone at the top of the file
   Replacements replacements;
   Outcome outcome = Outcome::acknowledged;
+  Replacements base{};  ///< of the file that the plant starts from too
 };
 
 void PrintTo(const Change& change, std::ostream* out) { *out << change.key; }
@@ -256,6 +279,16 @@ Change beside(const std::string& mark, const std::string& key, const std::string
 
 Change of_link(const std::string& key, const std::string& value) {
   return {"link." + key, {on_top(fmt::format("link = [{{ name = 'stage-*.up', {} = {} }}]", key, value))}};
+}
+
+Change of_video(const std::string& key, const std::string& from, const std::string& to) {
+  return {
+      key,
+      {{from, to}},
+      Outcome::acknowledged,
+      {{"outputs = 8", "outputs = 8, displays = 1, first_display = 8"},
+       {"stream = [", "stream = [{ name = 'view', from = 'desk', picture = '64x36', rate = 25, pacing = 'even' }, "},
+       {R"(to = "wedge" }])", "to = 'wedge' }, { stream = 'view', to = 'wedge', output = 8 }]"}}};
 }
 
 std::vector<Change> changes() {
@@ -307,6 +340,16 @@ std::vector<Change> changes() {
       beside(route, "route.channels", "1"),
       beside(route, "route.output", "3"),
       beside(route, "route.delay_samples", "480"),
+      beside(route, "route.delay", "'10ms'"),
+      beside(wedge, "node.error_ppm", "5"),
+      beside(wedge, "node.wander_ppb", "2"),
+      beside(R"(name = "stage")", "node.timing_priority", "false"),
+      of_link("asymmetry", "'10ns'"),
+      beside(R"(name = "desk")", "node.red_address", "'10.1.0.8'"),
+      beside(R"(name = "desk")", "node.blue_address", "'10.2.0.8'"),
+      of_video("stream.picture", "'64x36'", "'32x18'"),
+      of_video("stream.rate", "rate = 25", "rate = 50"),
+      of_video("stream.pacing", "'even'", "'burst'"),
       at_top("id", "77", Outcome::refused),
       at_top("voters", "'devices'", Outcome::refused),
       beside(backup, "node.voter", "false", Outcome::refused),
@@ -324,9 +367,11 @@ std::set<std::string> behaviour(const Rehearsal& run, Duration at) {
                             static_cast<int>(status_at(run, device, at).state)));
     for (const auto& it : run.facts<evidence::Played>(device)) {
       if (it.stamp + it.samples < media::sample_at(run.show().start + at)) continue;
-      seen.insert(fmt::format("{} plays {} channels from {} on {}, {} samples late",
-                              device[0] == 'f' ? "wedge" : device, it.channels, it.first_channel, it.output,
-                              it.fire - it.stamp));
+      const show::Stream& stream = run.show().streams.at(it.stream);
+      seen.insert(fmt::format("{} plays {} channels from {} of {:x} on {}, {} samples late, as {}",
+                              device[0] == 'f' ? "wedge" : device, it.channels, it.first_channel,
+                              media::ssrc_of(stream.media), it.output, it.fire - it.stamp,
+                              static_cast<int>(it.outcome)));
     }
   }
   return seen;
@@ -335,14 +380,15 @@ std::set<std::string> behaviour(const Rehearsal& run, Duration at) {
 class EveryKey : public testing::TestWithParam<Change> {};
 
 TEST_P(EveryKey, EndsAsAPlantThatStartedFromTheFileOrIsRefusedAndChangesNothing) {
-  const auto& [key, replacements, outcome] = GetParam();
-  const std::string file = edited(replacements);
-  const Rehearsal run = play(edited({}), {file}, 9, kApply);
+  const auto& [key, replacements, outcome, base] = GetParam();
+  const std::string file = edited(replacements, edited(base));
+  const Rehearsal run = play(edited(base), {file}, 9, kApply);
   EXPECT_EQ(outcomes(run), std::vector{outcome});
   EXPECT_TRUE(played_unbroken(run, "amp", 3s, 8500ms));
   for (const Promise promise : {Promise::play, Promise::time, Promise::align, Promise::slew, Promise::gaps})
     EXPECT_NE(run.report().verdict(promise), audit::Verdict::broken) << run.holds().message();
-  const Rehearsal fresh = play(outcome == Outcome::refused ? edited({}) : file, {}, 9, "");
+  EXPECT_TRUE(outcome != Outcome::refused || played_unbroken(run, "wedge", 3s, 8500ms));
+  const Rehearsal fresh = play(outcome == Outcome::refused ? edited(base) : file, {}, 9, "");
   EXPECT_EQ(behaviour(run, 8s), behaviour(fresh, 8s));
 }
 
@@ -357,7 +403,8 @@ TEST(ShowFile, HasNoKeyThatAnApplyIsNotTestedWith) {
                               "stream.was",     "node.first_display"};
   for (const Change& change : changes()) known.insert(change.key);
   for (const Change& change : changes()) {
-    for (const auto& [top, value] : toml::parse(show::to_toml(show::parse_show(edited(change.replacements)).value()))) {
+    for (const auto& [top, value] :
+         toml::parse(show::to_toml(show::parse_show(edited(change.replacements, edited(change.base))).value()))) {
       const std::string name(top.str());
       if (!value.is_array_of_tables()) {
         EXPECT_THAT(known, testing::Contains(name));
@@ -369,6 +416,26 @@ TEST(ShowFile, HasNoKeyThatAnApplyIsNotTestedWith) {
           EXPECT_THAT(known, testing::Contains(kind + "." + std::string(key.str())));
       }
     }
+  }
+}
+
+// An export writes some keys only where they are used, so the readers themselves are searched too.
+TEST(ShowFile, HasNoReaderOfAKeyThatAnApplyIsNotTestedWith) {
+  std::set<std::string> known{// These give the file its shape, or say which thing a block is.
+                              "all", "audio", "control", "deal", "defaults", "link", "route", "show", "site", "stream",
+                              "switch", "timing", "video", "was",
+                              // These describe hardware: see `swarm --recabling`.
+                              "network", "ptp", "uplink",
+                              // These have tests of their own, or need another maker's gear.
+                              "box", "first_display", "key", "refuse_clock", "sdp", "wav"};
+  for (const Change& change : changes()) known.insert(change.key.substr(change.key.find('.') + 1));
+  const std::regex asked(R"re((?:find|read|need|blocks|within|read_address)\((?:table, )?"(\w+)")re");
+  for (const char* reader : {"show_reader", "plant_reader", "node_keys", "stream_reader", "route_reader", "sites"}) {
+    std::ifstream source(fmt::format("{}/src/show/file/{}.cpp", CORVANE_SOURCE_DIR, reader));
+    const std::string text(std::istreambuf_iterator<char>(source), {});
+    ASSERT_FALSE(text.empty()) << reader;
+    for (auto key = std::sregex_iterator(text.begin(), text.end(), asked); key != std::sregex_iterator(); ++key)
+      EXPECT_TRUE(known.contains(key->str(1))) << key->str(1);
   }
 }
 
