@@ -286,11 +286,61 @@ TEST_F(ShowEdits, AFileThatHasLostItsWasNeverPlaysTheNewStreamForTheOld) {
   }
 }
 
-TEST_F(ShowEdits, TheLabHearsTheWrongStreamWhereNothingCanTellTheEndsApart) {
+TEST_F(ShowEdits, NorDoesItWithAnEndThatHasNeverHeardOfTheRename) {
   write("applied.toml", kRenamed);
   write("tidied.toml", kTidied);
   write("first.toml", {});
-  const Rehearsal run = play(kApplied + boots_alone("desk", "tidied.toml") + boots_alone("amp", "first.toml"));
+  for (const auto& [tidied, other] : {std::pair("desk", "amp"), std::pair("amp", "desk")}) {
+    const auto away = [name = other](std::string_view how) {
+      return fmt::format(R"({{ at = "2.9s", for = "3s", node = "{}", {} }},)", name, how);
+    };
+    std::vector nights{away("do = 'cut'"), away("do = 'power-off'"), boots_alone(other, "first.toml")};
+    if (std::string_view(other) == "amp") nights.push_back(away("do = 'cut', traffic = 'control'"));
+    for (const std::string& unaware : nights) {
+      SCOPED_TRACE(unaware);
+      const Rehearsal run = play(kApplied + unaware + boots_alone(tidied, "tidied.toml"));
+      EXPECT_NE(run.report().verdict(Promise::play), audit::Verdict::broken);
+      EXPECT_EQ(ends_playing(run, "amp"), Names{});
+      EXPECT_EQ(run.facts<media::Gap>("amp").back().cause, media::GapCause::wrong_stream);
+    }
+  }
+}
+
+TEST_F(ShowEdits, NorDoesItIfNoControllerHadTheRenameAndTheRoutesHaveGoneWithIt) {
+  write("tidied.toml", {kTidied[0], kRenamed[1]});
+  const Rehearsal run = play(boots_alone("desk", "tidied.toml"));
+  EXPECT_NE(run.report().verdict(Promise::play), audit::Verdict::broken);
+  EXPECT_EQ(ends_playing(run, "amp"), Names{});
+}
+
+TEST_F(ShowEdits, NorOnceTheSenderHearsAControllerThatHasNotHadTheRename) {
+  write("tidied.toml", {kTidied[0], {"route = [", R"(route = [{ stream = "mix", to = "wedge" }, )"}});
+  const Rehearsal run = play(R"({ at = "1s", for = "4s", do = "power-off", node = "control" },
+    { at = "1s", do = "cut", node = "amp", traffic = "control" },
+    { at = "2s", for = "1s", do = "power-off", node = "amp", show = "tidied.toml", disk = "empty" })");
+  EXPECT_EQ(ends_playing(run, "amp"), Names{});
+}
+
+TEST_F(ShowEdits, AnEndWithAnyFileThatWasAppliedPlaysThoughItsSenderHasOtherStreamsSince) {
+  write("first.toml", {});
+  write("applied.toml", kClickFirst);
+  write("less.toml", kNoTalkback);
+  const std::string applies = kApplied + std::string(R"({ at = "4s", do = "apply-show", file = "less.toml" },)");
+  for (const char* file : {"first.toml", "applied.toml", "less.toml"}) {
+    for (const char* node : {"desk", "amp"}) {
+      const Rehearsal run = play(applies + boots_alone(node, file));
+      EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"}) << node << " " << file;
+      for (const auto& gap : run.facts<media::Gap>("amp")) EXPECT_LT(gap.when, TrueTime{} + 9s) << node << " " << file;
+    }
+  }
+}
+
+TEST_F(ShowEdits, TheLabHearsTheWrongStreamWhereNothingCanTellTheEndsApart) {
+  write("applied.toml", kRenamed);
+  write("tidied.toml", kTidied);
+  // Both miss the rename, and to both it looks as if the controller had died before a stream was added to the file.
+  const Rehearsal run = play(R"({ at = "2.9s", do = "cut", node = ["desk", "amp"], traffic = "control" },)" +
+                             (kApplied + boots_alone("desk", "tidied.toml")));
   EXPECT_EQ(run.facts<evidence::Played>("amp").back().outcome, evidence::Outcome::wrong);
   EXPECT_EQ(run.report().verdict(Promise::play), audit::Verdict::broken);
 }
@@ -889,6 +939,19 @@ TEST_F(ShowEdits, ARouteIsNotProvedByTheStreamThatAnApplyPutsInItsPlace) {
     { at = "4s", do = "add-route", node = "wedge", stream = "talkback" },
     { at = "4.15s", do = "apply-show", file = "moved.toml" })");
   EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+}
+
+TEST_F(ShowEdits, AnOldRouteThatWaitsForItsSuccessorPlaysOnThoughAnApplyAltersItsStream) {
+  start_with("guest.toml", {kGuest[0], kGuest[1]});
+  for (const char* altered :
+       {R"("mix", channels = 4, from = "desk")", R"("mix", channels = 1, from = "desk")", R"("mix", from = "wedge")"}) {
+    write("altered.toml", {kGuest[0], kGuest[1], {R"("mix", from = "desk")", altered}});
+    const Rehearsal run = play(R"({ at = "2s", do = "power-off", node = "guest" },
+      { at = "3s", do = "swap-route", node = "amp", stream = "dj", output = 1 },
+      { at = "6s", do = "apply-show", file = "altered.toml", remove_routes = true })");
+    EXPECT_TRUE(run.holds({Promise::play})) << altered;
+    EXPECT_EQ(ends_playing(run, "amp"), Names{"mix-2"}) << altered;
+  }
 }
 
 TEST_F(ShowEdits, AnApplyProvesAnAlteredRouteThoughAnEditThatWillNotFitWouldReplaceIt) {
