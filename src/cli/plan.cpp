@@ -52,7 +52,8 @@ Result<Exit> plan(const PlanOptions& options) {
     return measure_machine({.show = options.show, .reading = options.reading}, options.measure_s * 1s, options.json);
   }
   if (options.listed) {
-    fmt::print("{}", show::to_toml(*show));
+    // A `voter` line is a wish that an apply must grant or refuse, so what the file's rule chose is not written out.
+    fmt::print("{}", show::to_toml_for_apply(*show));
   } else if (!options.machines.empty()) {
     return plan_on_machines(options, *show);
   } else if (options.json) {

@@ -227,23 +227,6 @@ Result<> check_boxes(const Show& show) {
   return {};
 }
 
-/// `corvane plan --listed` writes on every clock what a rule chose, which is no wish of the file's author.
-bool lists_a_rule(const Show& file, const Positions& positions, std::size_t known_nodes) {
-  Show unlisted = file;
-  for (std::size_t each = 0; each < file.nodes.size(); ++each) {
-    Node& node = unlisted.nodes[each];
-    if (positions[each] < known_nodes && keeps_time(node.role) && !node.undescribed && !node.voter_in_file)
-      return false;
-    node.voter_in_file.reset();
-  }
-  return std::ranges::any_of(std::array{Voters::few, Voters::devices}, [&](Voters rule) {
-    choose_voters(unlisted, rule);
-    return std::ranges::equal(file.nodes, unlisted.nodes, [](const Node& written, const Node& chosen) {
-      return written.voter_in_file.value_or(chosen.voter) == chosen.voter;
-    });
-  });
-}
-
 /// An edit that adds a grandmaster, and writes `voter = true` on a node that has no vote, seats all the file's voters.
 Result<> add_voters(const Show& current, const Show& file, const Positions& positions, Show& next) {
   bool adds_grandmaster = false;
@@ -252,7 +235,7 @@ Result<> add_voters(const Show& current, const Show& file, const Positions& posi
     adds_grandmaster |= positions[each] >= current.nodes.size() && file.nodes[each].role == Role::grandmaster;
     if (file.nodes[each].voter_in_file == true && !next.nodes[positions[each]].voter) asking = &file.nodes[each];
   }
-  if (!adds_grandmaster || !asking || lists_a_rule(file, positions, current.nodes.size())) return {};
+  if (!adds_grandmaster || !asking) return {};
   auto seats = static_cast<std::uint16_t>(std::ranges::count_if(current.nodes, &Node::voter));
   const auto first_seats = seats - std::ranges::count_if(current.nodes, &Node::is_added_voter);
   for (std::size_t each = 0; each < file.nodes.size(); ++each) {
@@ -281,7 +264,6 @@ Result<> check_votes(const Show& current, const Show& file, const Positions& pos
                   node.name);
     }
     if (old && old->voter_in_file == node.voter_in_file) continue;
-    if (lists_a_rule(file, positions, current.nodes.size())) return {};
     return fail("\"{}\" cannot {} a vote, as a show keeps its voters for life; leave its `voter` out", node.name,
                 votes ? "lose" : "gain");
   }

@@ -83,9 +83,11 @@ TEST(Voters, StayTheSameThroughSuchAnEditAsTheCommandSendsIt) {
   EXPECT_TRUE(revise(running, parse_show(to_toml(running)).value()));
 }
 
-TEST(Voters, ThatAListingGotFromARuleAreNoEditButOneThatIsChangedInItIs) {
-  EXPECT_TRUE(revise(plant(2), parse_show(to_toml(plant(3))).value()));
+TEST(Voters, ThatAListingNamesAreNeverAcceptedAndIgnored) {
   Show file = plant(2);
+  choose_voters(file, Voters::devices);
+  EXPECT_FALSE(revise(plant(2), parse_show(to_toml(file)).value()));
+  file = plant(2);
   std::ranges::find(file.nodes, "desk", &Node::name)->voter = false;
   EXPECT_FALSE(revise(plant(2), parse_show(to_toml(file)).value()));
 }
