@@ -18,7 +18,7 @@ from .faults import Faults
 from .shows import RECEIVERS, Shows
 
 BEGIN, END, LAST_CALM = 3, 55, 4
-EARLIER = os.environ.get("CORVANE_EARLIER")  # A build that each node runs until its first restart.
+EARLIER = os.environ.get("CORVANE_EARLIER")  # A build that plays the night, and leaves its disks for CORVANE's morning.
 
 
 @contextlib.contextmanager
@@ -145,7 +145,7 @@ class Night:
     def drive(self):
         self.etcd, faults = Etcd(self.folder / "etcd") if self.store == "etcd" else None, Faults(self, self.mix)
         try:
-            with self.up(self.options() + ["--upgrade-to", CORVANE] * bool(EARLIER), "up.log", EARLIER or CORVANE):
+            with self.up(self.options(), "up.log", EARLIER or CORVANE):
                 self.work(faults.run)
             self.find_leaks()
             for log in (self.folder / "disks").glob("*.jsonl"):

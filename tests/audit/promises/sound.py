@@ -157,6 +157,8 @@ class Sound:
 
     def judge_output(self, receiver, output, recording):
         runs = recording.runs(output)
+        if len(runs) > 5000:
+            return self.truth.breaks("D5", f"{receiver}:{output} plays noise by {recording.time_of(runs[5000][0]):.3f}")
         self.judge_order(receiver, output, recording, runs)
         for a, b, mark in runs:
             begin, end = recording.time_of(a), min(recording.time_of(b - 1), self.truth.end)
