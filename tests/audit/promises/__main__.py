@@ -45,9 +45,10 @@ def judge_rig(folder):
 def judge(folder):
     truth = VenueJudge(folder).judge() if (folder / "venue.json").exists() else judge_rig(folder)
     truth.figures.update(f"episodes of {each['kind']}" for each in truth.episodes)
-    report = json.loads((folder / "report.json").read_text())
-    theirs = {name: found["first"][0] for name, found in report["violations"].items()
-              if truth.counts(name, found["first"][0]["at_s"])}
+    theirs = {"all": "it gave no verdict"}
+    if (folder / "report.json").exists():
+        violations = json.loads((folder / "report.json").read_text())["violations"]
+        theirs = {name: found["first"][0] for name, found in violations.items() if truth.counts(name, found["first"][0]["at_s"])}
     verdict = {"findings": truth.findings, "figures": truth.figures, "check": theirs}
     (folder / "verdict.json").write_text(json.dumps(verdict, indent=1))
     return verdict
