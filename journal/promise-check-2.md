@@ -15,8 +15,8 @@ No locked clocks were over 1 µs apart, and no sample sounded twice. Every night
 | `73b6979` | only the small cases below | the same 60 |
 
 The 23 had 5,842 requests and 394 faults, and 1.7 billion samples were judged. `venue` also ran 21 nights at `49927d3`, and 6 at `f31844c`.
-In none of its 30 was a sample wrong, repeated or out of place, or a silence unreported. Three at `49927d3` were flagged by faults of the check, since mended: it took a paused
-JACK client's recording for sound, and its JACK server hung for 20 s. Only the last 13 had patches and full disks.
+In none of its 30 was a sample wrong, repeated or out of place, or a silence unreported. Five at `49927d3` were flagged by faults of the check, since mended: it took a stalled
+JACK client's recording for sound, it took a killed copy for a hole in the evidence, and its JACK server hung for 20 s. Only the last 13 had patches and full disks.
 
 The judge can fail. At `1477d47`, four of six `clocks` nights showed false locks of up to 200 µs, and two `venue` nights showed noise and unreported silence.
 
