@@ -18,7 +18,7 @@ The 23 had 5,842 requests and 394 faults, and 1.7 billion samples were judged. `
 In none of its 30 was a sample wrong, repeated or out of place, or a silence unreported. Five at `49927d3` were flagged by faults of the check, since mended: it took a stalled
 JACK client's recording for sound, it took a killed copy for a hole in the evidence, and its JACK server hung for 20 s. Only the last 13 had patches and full disks.
 
-The judge can fail. At `1477d47`, four of six `clocks` nights showed false locks of up to 200 µs, and two `venue` nights showed noise and unreported silence.
+The judge can fail. On a build from before the first fixes, four of six `clocks` nights showed false locks of up to 200 µs, and two `venue` nights showed noise and unreported silence.
 
 ## What broke beyond the limits
 
