@@ -13,6 +13,7 @@ No locked clocks were over 1 µs apart, and no sample sounded twice. Every night
 | `77fdeae` | 15: `sqlite routes`, `time` and `mixed` 501 502; `sqlite pairs`, `sqlite known`, `etcd routes` and `clocks` 501; `etcd known 503 504`; `native 505`; `venue 506 507` | |
 | `ca1ab38` | 8: `sqlite known 601` to `604`, `etcd pairs 605`, `sqlite time 606`, `venue 607`, `clocks 608` | `clocks-sim 701` to `760` |
 | `73b6979` | only the small cases below | the same 60 |
+| `8e19f02` | only the small cases of 2, 3, 4 and 7. All but 2 still showed | |
 
 The 23 had 5,842 requests and 394 faults, and 1.7 billion samples were judged. `venue` also ran 21 nights at `49927d3`, and 6 at `f31844c`.
 In none of its 30 was a sample wrong, repeated or out of place, or a silence unreported. Five at `49927d3` were flagged by faults of the check, since mended: it took a stalled
@@ -25,7 +26,7 @@ The judge can fail. On a build from before the first fixes, four of six `clocks`
 | | Promises | Last seen | Cause |
 |---|---|---|---|
 | 1 | D30, D22, D5, D35, D58, B1, B15 | `ca1ab38`, `sqlite known 604` | The store is lost while a recall's receivers are unheard, and its scene is saved over. It seems that a late copy then recalls the new scene. No small case |
-| 2 | D5, D40, B1 | `73b6979` | A patch is done at one receiver, the store is lost, and its stream, whose name another had first, is removed. The retry is acknowledged, and plays that first stream |
+| 2 | D5, D40, B1 | `73b6979`; mended by `8e19f02` | A patch is done at one receiver, the store is lost, and its stream, whose name another had first, is removed. The retry is acknowledged, and plays that first stream |
 | 3 | D5, B1 | `73b6979` | A device has only a file, in which a reused name means the new stream. When a controller returns, it plays the old stream for up to 110 ms |
 | 4 | D17, B8, D1 | `73b6979` | With no controller, a receiver whose file has the right latency takes a sender's wrong one. It is 3 ms from its neighbour, and unmarked |
 | 5 | B13, D14 | `77fdeae`, 2 nights | An ordered handover costs every device its lock for 80 ms, while one is off or has only a file |
