@@ -1,5 +1,7 @@
 #include "swarm/show_changes.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <fstream>
 #include <map>
