@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <bit>
+#include <utility>
 
 #include "media/playout.hpp"
 
@@ -23,9 +24,12 @@ std::size_t packets_to_remember(const Cadence& cadence, Duration latency) {
 CopyCheck::CopyCheck(const Cadence& cadence, Duration latency) : entries_(packets_to_remember(cadence, latency)) {}
 
 bool CopyCheck::agrees(Leg leg, PacketNumber packet, Bytes content, LocalTime arrived) {
+  // A sender that restarts may use its packet numbers again, if it had been renumbered.
+  if (arrived - std::exchange(last_copy_, arrived) > kSilence) salt_ += 0x9e37'79b9;
+  const std::uint32_t key = static_cast<std::uint32_t>(packet) + salt_;
   Entry& entry = entries_[static_cast<std::size_t>(packet) & (entries_.size() - 1)];
   const auto digest = static_cast<std::uint32_t>(XXH3_64bits(content.data(), content.size())) | 1;
-  if (entry.packet != static_cast<std::uint32_t>(packet)) entry = {static_cast<std::uint32_t>(packet)};
+  if (entry.key != key) entry = {key};
   if (entry.digests[leg] == 0) entry.digests[leg] = digest;
   if (entry.digests[leg] != digest) {
     forged_at_[leg] = arrived;

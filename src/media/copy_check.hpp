@@ -26,11 +26,13 @@ class CopyCheck {
 
  private:
   struct Entry {
-    std::uint32_t packet = 0;
+    std::uint32_t key = 0;            ///< the packet's number plus the salt
     PerLeg<std::uint32_t> digests{};  ///< of each leg's first copy, or zero
   };
 
   std::vector<Entry> entries_;
+  std::uint32_t salt_ = 0;  ///< changes after a silence on both legs, so that every entry is forgotten
+  LocalTime last_copy_;
   PerLeg<std::optional<LocalTime>> forged_at_;
 };
 

@@ -320,6 +320,33 @@ TEST(Merge, ALegThatBringsTwoDifferentCopiesIsNotPlayedWhileTheOtherLegWorks) {
   EXPECT_THAT(bench.gaps, IsEmpty());
 }
 
+// An open bug, which needs signed media: see journal/bug-forged-copy-raised-no-alarm.md.
+TEST(Merge, DISABLED_AForgedCopyThatComesFirstIsNotPlayed) {
+  ReceiverBench bench;
+  bench.arrive_on_both(0, 100);
+  bench.deliver(bench.sent(50), Leg::red, bench.route.stream, forged(bench, 50));
+  bench.finish(100);
+  for (const auto& block : bench.handed)
+    EXPECT_NE(block.content.back(), forged(bench, block.packet - bench.origin).back());
+}
+
+TEST(Merge, ASenderThatRestartsIntoPacketNumbersThatItHasUsedIsNoForger) {
+  ReceiverBench bench;
+  // In its first life it has been renumbered, and its count is 400 ms ahead. Only red brings that life.
+  for (std::int64_t n = 0; n < 100; ++n) {
+    std::vector<std::uint8_t> bytes(wire::kMaxDatagramPayload, 0xff);
+    bytes.resize(Packetiser(bench.route.stream).begin(bench.origin + n + 400, bytes, {.total = -400ms}).packet.size());
+    bench.deliver(bench.sent(n) + kTransit, Leg::red, bench.route.stream, bytes);
+  }
+  for (std::int64_t n = 400; n < 1000; ++n) {
+    bench.arrive(n, Leg::red, bench.sent(n) + kTransit);
+    if (n != 700) bench.arrive(n, Leg::blue, bench.sent(n) + kTransit);
+  }
+  bench.finish(1000);
+  EXPECT_EQ(bench.differing_copies, 0);
+  EXPECT_THAT(bench.played(), testing::IsSupersetOf({50, 699, 700}));
+}
+
 TEST(Merge, ACopyFromOneOrTwoTimestampWrapsAgoIsNotPlayed) {
   for (const std::int64_t wraps : {1, 2}) {
     ReceiverBench bench;

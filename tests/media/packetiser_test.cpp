@@ -145,6 +145,23 @@ TEST(Sender, ThatIsTooSlowForItsStreamSpendsItsTimeOnPacketsThatCanBePlayed) {
   }
 }
 
+TEST(Sender, ThatStallsOnceForLessThanItsLatencySkipsNothing) {
+  for (const Duration stall : {30ms, 60ms, 97ms}) {
+    Sender sender(stream_of(0), 100ms);
+    std::vector<PacketNumber> sent;
+    for (ShowTime turn = kNoon; turn < kNoon + 1s; turn += turn == kNoon + 500ms ? stall : 1ms) {
+      ShowTime instant = turn;
+      while (const auto packet = sender.due(turn)) {
+        if (sender.is_behind(turn) && !sender.keeps_up(instant, {})) continue;
+        instant += 50us;
+        sent.push_back(*packet);
+        sender.sent();
+      }
+    }
+    EXPECT_EQ(sent.back() - sent.front() + 1, std::ssize(sent));
+  }
+}
+
 TEST(Cadence, AClockFromBefore1970WaitsForTheFirstPicture) { EXPECT_EQ(Cadence(VideoFormat{}).first_from({-5000}), 0); }
 
 }  // namespace
