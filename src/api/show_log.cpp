@@ -72,6 +72,7 @@ Result<ShowLog> ShowLog::open(const std::filesystem::path& file) {
     log.remember(std::move(line));
   }
   std::erase_if(log.recent_, [](const std::string& line) { return !Json::accept(line); });
+  for (const std::string& line : log.recent_) log.note_if_new(Json::parse(line));
   try {
     log.writer_ = std::make_shared<spdlog::details::thread_pool>(kWaitingLines, 1);
     log.file_ = std::make_shared<spdlog::async_logger>(
@@ -86,7 +87,23 @@ Result<ShowLog> ShowLog::open(const std::filesystem::path& file) {
   return log;
 }
 
+/// A device tells a gap until it hears that a controller has taken it, and that controller may restart meanwhile.
+bool ShowLog::note_if_new(const Json& entry) {
+  const auto field = [&](const char* name) { return entry.contains(name) ? entry[name] : Json(); };
+  if (field("kind") != "gap") return true;
+  const auto [gap, is_new] =
+      gaps_.insert(text_of(Json::array({field("device"), field("time"), field("output"), field("first_packet")})));
+  if (!is_new) return false;
+  gaps_by_age_.push_back(*gap);
+  if (gaps_by_age_.size() > kMostRecent) {
+    gaps_.erase(gaps_by_age_.front());
+    gaps_by_age_.pop_front();
+  }
+  return true;
+}
+
 void ShowLog::add(const Json& entry) {
+  if (!note_if_new(entry)) return;
   std::string line = text_of(entry);
   file_->info("{}", line);
   remember(std::move(line));

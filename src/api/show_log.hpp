@@ -4,6 +4,8 @@
 #include <deque>
 #include <filesystem>
 #include <memory>
+#include <string>
+#include <unordered_set>
 
 #include "api/json.hpp"
 #include "base/result.hpp"
@@ -24,18 +26,22 @@ class ShowLog {
   /// Carries on from what `file` holds.
   static Result<ShowLog> open(const std::filesystem::path& file);
 
+  /// Leaves out a gap that is among the recent entries already.
   void add(const Json& entry);
 
   /// Oldest first.
   const std::deque<std::string>& recent() const { return recent_; }
 
  private:
+  bool note_if_new(const Json& entry);
   void remember(std::string line);
 
   std::shared_ptr<spdlog::logger> file_;
   std::shared_ptr<spdlog::details::thread_pool>
       writer_;  ///< after the file, so that its thread has ended before that goes
   std::deque<std::string> recent_;
+  std::unordered_set<std::string> gaps_;  ///< the device, time, output and first packet of each recent gap
+  std::deque<std::string> gaps_by_age_;
 };
 
 }  // namespace corvane::api

@@ -30,7 +30,6 @@ void Logbook::note_carrier(Leg leg, bool up) {
 }
 
 void Logbook::note_gap(const media::Gap& gap) {
-  ++gaps_revision_;
   // A long outage is reported piece by piece, and must not fill the book.
   for (std::size_t i = incidents_.size(); i > told_; --i) {
     auto* earlier = std::get_if<media::Gap>(&incidents_[i - 1].what);
@@ -40,8 +39,10 @@ void Logbook::note_gap(const media::Gap& gap) {
       break;
     }
     earlier->packets += gap.packets;
+    ++gaps_revision_;
     return;
   }
+  gaps_revision_ += incidents_.size() < kCapacity;
   add({time_, gap});
 }
 

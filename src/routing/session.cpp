@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "routing/logbook.hpp"
+
 namespace corvane::routing {
 namespace {
 
@@ -9,8 +11,8 @@ constexpr Duration kFirstRepeat = 20ms;
 constexpr Duration kSlowestRepeat = 400ms;
 /// Three reports missed.
 constexpr Duration kSilence = 3500ms;
-/// More than a device tells before it hears that they were taken.
-constexpr std::size_t kGapsRemembered = 64;
+/// As many as a device's disk can bring back.
+constexpr std::size_t kGapsRemembered = Logbook::kCapacity;
 
 }  // namespace
 

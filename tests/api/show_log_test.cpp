@@ -45,5 +45,20 @@ TEST(ShowLog, ADiskThatStallsHoldsUpNoEntry) {
   EXPECT_NE(written.find("\"n\":19999"), std::string::npos);
 }
 
+TEST(ShowLog, AGapThatADeviceTellsARestartedControllerAgainIsLoggedOnce) {
+  const evidence::Scratch folder;
+  const auto gap = [](int output, int packets) {
+    return Json{{"time", "1800000000.5"}, {"device", "amp"},   {"kind", "gap"},
+                {"output", output},       {"first_packet", 7}, {"packets", packets}};
+  };
+  ShowLog::open(folder.path() / "log")->add(gap(1, 50));
+
+  ShowLog log = ShowLog::open(folder.path() / "log").value();
+  log.add(gap(1, 20));  // as the device had saved it, before it grew
+  log.add(gap(2, 50));
+  log.add(gap(2, 50));
+  EXPECT_EQ(log.recent(), (std::deque{text_of(gap(1, 50)), text_of(gap(2, 50))}));
+}
+
 }  // namespace
 }  // namespace corvane::api

@@ -55,6 +55,46 @@ TEST_F(Telemetry, GapsThatWaitForAControllerOutliveTheDevicesPowerAndArriveOnce)
   for (std::size_t i = 0; i < gaps.size(); ++i) EXPECT_EQ(gaps[i].first, 10 * i);
 }
 
+TEST_F(Telemetry, AFullBookOfGapsThatAnOlderDiskBringsBackArrivesOnce) {
+  model.controller().power_off();
+  for (media::PacketNumber i = 0; i < 500; ++i) logbook().note_gap({.first = 10 * i, .packets = 1});
+  model.run_for(400ms);
+  const Contents older = model.node(0).disk.contents;
+  model.controller().power_on();
+  model.run_for(5s);
+  ASSERT_EQ(gaps.size(), 500);
+  model.node(0).power_off();
+  model.node(0).disk.contents = older;
+  model.node(0).power_on();
+  model.run_for(5s);
+  EXPECT_EQ(gaps.size(), 500);
+}
+
+TEST_F(Telemetry, AFullBookIsNotSavedAgainAndAgain) {
+  model.controller().power_off();
+  auto saves_after = [&, first = 0](int count) mutable {
+    for (int n = 0; n < count; ++n) {
+      logbook().note_gap({.first = first += 10, .packets = 1});
+      model.run_for(5ms);
+    }
+    model.run_for(1s);
+    return model.node(0).disk.past.size();
+  };
+  const std::size_t saves = saves_after(600);
+  EXPECT_EQ(saves_after(600), saves);
+}
+
+// An open bug: see journal/bug-gap-reports-died-with-the-power.md.
+TEST_F(Telemetry, DISABLED_AGapFromJustBeforeAPowerCutReachesAControllerThatWasAway) {
+  model.controller().power_off();
+  logbook().note_gap({.first = 10, .packets = 1});
+  model.run_for(200ms);
+  model.node(0).reboot();
+  model.controller().power_on();
+  model.run_for(3s);
+  EXPECT_EQ(gaps.size(), 1);
+}
+
 TEST_F(Telemetry, AGapReachesTheControllerAtOnce) {
   for (media::PacketNumber i = 1; i <= 5; ++i) {
     logbook().note_gap({.first = 10 * i, .packets = 1});
