@@ -62,7 +62,12 @@ void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std:
   const bool is_far_out = std::abs(loop_.lag(now)) > seconds(period_time() + kFilterSlack / 2) ||
                           std::abs(offset_.lag(ahead)) > seconds(kFilterSlack / 2);
   if (starts_ == 0 || frames != period_ || is_far_out) restart(now, ahead, frames);
-  if (xrun_.exchange(false)) loop_.doubt();  // after any restart, which would cut its wait short
+  if (xrun_) {  // after any restart, which would cut the doubt short
+    in_doubt_ = true;
+    xrun_ = false;
+    loop_.doubt();
+  }
+  in_doubt_ = loop_.is_in_doubt();
   const double span = static_cast<double>(frames) / card_rate_;
   const double ratio = (loop_.pace(now, span) + offset_.gain(ahead, span)) * media::kSampleRate / card_rate_;
   offset_.add_lag(loop_.take_correction());

@@ -34,6 +34,9 @@ class CardBridge {
   /// The card has missed a period. If it lost time by that, it is back in step within half a second. From any thread.
   void note_xrun() { xrun_ = true; }
 
+  /// True from an xrun until the card is known to be in step again. From any thread.
+  bool may_be_out_of_step() const { return xrun_ || in_doubt_; }
+
   SoundRing& input(std::size_t channel) { return inputs_[channel]->ring; }
   SoundRing& output(std::size_t channel) { return outputs_[channel]->ring; }
 
@@ -93,6 +96,7 @@ class CardBridge {
   std::atomic<std::size_t> period_;
   std::uint64_t starts_ = 0;
   std::atomic<bool> xrun_ = false;
+  std::atomic<bool> in_doubt_ = false;
   std::atomic<std::int64_t> muted_from_ = 0;
   std::atomic<std::int64_t> muted_until_ = 0;
   std::atomic<double> drift_ppm_ = 0;

@@ -28,6 +28,9 @@ class DriftLoop {
     watched_ = -kStumble;
   }
 
+  /// True from doubt() until the card has proved to be in step, or its slip has been taken.
+  bool is_in_doubt() const { return doubting_ || slip_; }
+
   /// Where the card's next frame really is, once a doubt has proved right.
   std::optional<TrueTime> take_slip() {
     const std::optional<double> slip = std::exchange(slip_, {});

@@ -43,6 +43,8 @@ class JackPorts {
   /// False when the server has taken the block's first sample already. Safe in real time.
   bool play(const media::Block& block);
 
+  bool may_be_out_of_step() const { return bridge_->may_be_out_of_step(); }
+
   media::SampleTime set_muted(bool muted, media::SampleTime from) {
     for (std::size_t output = 0; output < outputs_.size(); ++output) from = std::max(from, bridge_->horizon(output));
     bridge_->set_muted(muted, from);
@@ -131,7 +133,13 @@ class JackConverters final : public platform::Converters {
     return ports_ ? ports_->capture_delay(stream) : 0ns;
   }
 
-  bool play(const media::Block& block) override { return (!ports_ || ports_->play(block)) && rest_.play(block); }
+  bool play(const media::Block& block) override {
+    if (!ports_) return rest_.play(block);
+    media::Block marked = block;
+    marked.unlocked |=
+        ports_->may_be_out_of_step() && std::holds_alternative<media::AudioFormat>(block.route.stream.format);
+    return ports_->play(block) && rest_.play(marked);
+  }
 
   media::SampleTime set_muted(bool muted, media::SampleTime from) override {
     return rest_.set_muted(muted, ports_ ? ports_->set_muted(muted, from) : from);

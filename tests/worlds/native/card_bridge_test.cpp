@@ -148,6 +148,20 @@ TEST(ACardThatLosesLessThanAPeriod, IsBackInStepWithinHalfASecond) {
   }
 }
 
+TEST(ACardThatLosesLessThanAPeriod, SaysThatItMayBeOutOfStepUntilItHasJumped) {
+  Card card(48'000, 20);
+  card.run(3s);
+  EXPECT_FALSE(card.bridge.may_be_out_of_step());
+  card.lost = 4ms;
+  card.bridge.note_xrun();
+  for (int period = 0; period < 100 && card.bridge.jumps() == 0; ++period) {
+    ASSERT_TRUE(card.bridge.may_be_out_of_step()) << period;
+    card.run(1ms);
+  }
+  EXPECT_EQ(card.bridge.jumps(), 1);
+  EXPECT_FALSE(card.bridge.may_be_out_of_step());
+}
+
 TEST(ACardThatStalls, IsNotPacedByThePeriodThatItsServerThenHurries) {
   Card card(48'000, 20);
   card.run(20s);
