@@ -256,3 +256,22 @@ def test_a_bad_night_that_holds_against_true_time_breaks_nothing_without_it(tmp_
     assert run.code == 0, run.stdout
     for figure in ("packets_played", "gaps_true"):
         assert run.report[figure] == pytest.approx(rehearsal.report[figure], rel=0.01)
+
+
+def test_what_was_muted_after_its_hand_over_is_a_true_gap_but_only_if_the_outputs_were_muted(tmp_path):
+    (tmp_path / "muting.toml").write_text("""
+        switch = [{ name = "core" }]
+        grandmaster = [{ name = "gm", switch = "core" }]
+        device = [{ name = "desk", kind = "console", switch = "core" },
+                  { name = "tower", kind = "amplifier", switch = "core", mute_when_unlocked = true, delay = "3s" }]
+        stream = [{ name = "mix", from = "desk" }]
+        route = [{ stream = "mix", to = "tower" }]""")
+    night = 'duration = "12s"\nevent = [{ at = "6s", do = "cut", node = "tower" }]'
+    rehearsal = rehearse(tmp_path, tmp_path / "muting.toml", night, "--sim")
+    folder = as_on_a_real_show(rehearsal.out, tmp_path / "show")
+    run = check(folder)
+    assert run.code == 0 and run.report["gaps_true"] == run.report["gaps_reported"], run.stdout
+
+    file = folder / "tower" / "00000001.txt.gz"
+    write_records(file, [each for each in read_records(file) if each[1] != "muted"])
+    assert "played, and a gap was reported" in check(folder).stdout
