@@ -80,6 +80,10 @@ add_test(NAME TheSwarmFound.ADeviceWhoseFileHasOtherVotersKeepsItsClockWhenItGet
          COMMAND swarm --edits --keys --first 7150274 --seeds 1)
 add_test(NAME TheSwarmFound.AWithdrawalNamesAReceiverThatSwitchedAndThenLostShowTime
          COMMAND swarm --armed --first 61500017 --seeds 1)
+add_test(NAME TheSwarmFound.CapturedPacketsArePlacedByTheReceiversLifeThatIsJudged COMMAND swarm --first 372360588 --seeds 1)
+add_test(NAME TheSwarmFound.AReceiverThatIsRenumberedAsItStartsDoesNotWait
+         COMMAND swarm --unseen-delays --meet blackout --first 92200280 --seeds 1)
+add_test(NAME TheSwarmFound.TwoTimesMeetPromptlyAfterBadStamps COMMAND swarm --harsh --first 102130011 --seeds 1)
 add_test(NAME TheSwarmFound.ARouteThatASceneBeginsReportsItsWaitAtOnce COMMAND swarm --first 5301772 --seeds 1)
 add_test(NAME TheSwarmFound.ABoxThatIsAddedAgainUnderAnUnforeseenUidHasItsRoutesRecorded
          COMMAND swarm --edits --keys --first 81120223 --seeds 1)
