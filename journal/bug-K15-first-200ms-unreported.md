@@ -19,3 +19,5 @@ In the sim and in lockstep the checker now allows only the 107 ms in which a dev
 **Checked.** An independent reader patched a route onto a silent output while its stream was cut, and the loss went
 unreported. That is mended: `Gaps.InTheFirstMomentsOfARouteThatIsPatchedOntoASilentOutputAreReported`. A display that
 restarted lost 141 ms of pictures, and reported only the one that was cut in two. That is mended too.
+
+Another took the fix for pictures out, and `Gaps.InTheFirstPicturesAfterARestartAreReported` failed.

@@ -16,3 +16,5 @@ and writes it as the gap if the power goes before the report. In the sim and in 
 no longer plays a packet whose gap it has noticed.
 
 **Checked.** An independent reader cut the power 50 ms into an outage: none of its packets was reported. The notices mend that.
+
+Another took the notices out, and `Gaps.ThatRunIntoAPowerCutAreReportedButForTheLastTenMilliseconds` failed.

@@ -12,3 +12,6 @@ also for a route that has ended but still sounds. The checker holds such a devic
 
 **Cost.** A new record, `muted`. A delayed output is silent twice for one loss of lock: then, and again when what came meanwhile should fire.
 A display's merge now lasts for its delay too. A frozen device mutes nothing until it thaws.
+
+**Checked.** An independent reader set every device to mute, with delays of up to 5.9 s, in 240 random nights (`--harsh`, `--meet blackout`, `--edits --latency --armed`). The checker found nothing; it held.
+A frozen device still sounds what it held, but it has not said unlocked either.

@@ -7,8 +7,19 @@
 **Fix.** An outage's first piece is told at once, and later ones at growing intervals. Gaps that no controller has taken in 250 ms are saved on the device's disk,
 and told in its next life. A controller drops those that it had taken already.
 
-**Open.** Up to 310 ms of an outage that runs into a power cut is still only in the evidence. A controller that has restarted too may log a gap twice.
+**Open.** Up to 310 ms of an outage that runs into a power cut is still only in the evidence. The case is `last-gaps-miss-the-show-log`.
+Saving every gap at once would shorten that to a commit and the 60 ms in which its cause is found, and was not tried.
 
 **Test.** `Telemetry.GapsThatWaitForAControllerOutliveTheDevicesPowerAndArriveOnce` and `Telemetry.AGapReachesTheControllerAtOnce`.
 
 **Cost.** About five more statuses for an outage. A new key, `gaps`, on a device's disk, written up to four times a second while it has gaps and no controller.
+
+**Checked.** An independent reader broke it in three ways, and each is mended, with a test that failed first.
+
+| Seen | Fix | Test |
+|---|---|---|
+| An older disk brought back 500 gaps, and all were logged again: the controller remembered only 64 | It remembers as many as a disk holds | `Telemetry.AFullBookOfGapsThatAnOlderDiskBringsBackArrivesOnce` |
+| A restarted controller logged a gap again | The show log leaves out a gap that is among its recent entries, which it reads back at its start | `ShowLog.AGapThatADeviceTellsARestartedControllerAgainIsLoggedOnce` |
+| A full logbook was saved four times a second, though nothing in it changed | It is saved only when it changes | `Telemetry.AFullBookIsNotSavedAgainAndAgain` |
+
+The controller's event stream may still repeat a gap after a restart, and two controllers may each log it. An unbroken outage with no controller is still saved four times a second.

@@ -14,3 +14,5 @@ one of the three nights had no such fault. A switch may also drop a group during
 **Test.** `test_a_switch_that_has_forgotten_a_stream_and_asks_is_told_at_once`.
 
 **Cost.** None.
+
+**Checked.** An independent reader followed the packet filter's jumps and the limit of one answer in 50 ms, by reading, and found no fault.

@@ -11,3 +11,7 @@ Seed 372360588 was the checker's fault. It placed what a sender had captured by 
 **Test.** `ARenumbering.ThatComesWithAReceiversFirstShowTimeKeepsNoOutputWaiting`.
 
 **Cost.** None.
+
+**Checked.** An independent reader took out each of the two fixes. Seeds 92200280 and 372360588 then failed, and are now tests: `TheSwarmFound.AReceiverThatIsRenumberedAsItStartsDoesNotWait` and
+`TheSwarmFound.CapturedPacketsArePlacedByTheReceiversLifeThatIsJudged`. Seed 382560199 no longer reaches the bug.
+The night of `--harsh` 102130011, run with 30 other seeds, broke a promise 22 times before [the change to timing](bug-neighbours-echo-behind-transparent-switches.md) and the others of its day, and never after: `TheSwarmFound.TwoTimesMeetPromptlyAfterBadStamps`.

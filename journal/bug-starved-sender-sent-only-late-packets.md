@@ -9,3 +9,6 @@
 **Test.** `Sender.ThatIsTooSlowForItsStreamSpendsItsTimeOnPacketsThatCanBePlayed`.
 
 **Cost.** A reading of the clock for each packet that is over a quarter of the latency behind. Nothing changes in the sim, where a turn takes no time.
+
+**Checked.** An independent reader stalled a sender once, for up to 97 ms of 100, and it skipped nothing: `Sender.ThatStallsOnceForLessThanItsLatencySkipsNothing`.
+It gives up packets that might have been in time only after one has been too late. A delayed output loses nothing by that, since its deadline is the same.
