@@ -4,9 +4,9 @@
 
 **Fix.** 63 of them now pass. Not each was traced to the change that mended it, and a seed can pass because its night has changed.
 
-**Open.** 555000305 breaks `election`, 102130011 breaks `play`, and 103130398 leaves a request pending. At least one of them passed on a build in between.
+**Open.** 555000305 breaks `election`, and 103130398 leaves a request pending. At least one of them passed on a build in between.
 They are listed, with the seeds that have failed since, in three cases of `tests/bugs`:
 `reused-name-plays-the-wrong-stream`, `request-stays-pending` and `rare-nights-lose-sound-or-lock`.
-Three more [have been mended](bug-new-receiver-waited-for-a-renumbering.md).
+102130011 and three more [have been mended](bug-new-receiver-waited-for-a-renumbering.md).
 
 **Cost.** None.
