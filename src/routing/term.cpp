@@ -473,6 +473,7 @@ void Term::issue(std::size_t device, LocalTime now) {
   const auto time = station.session.device_time(now);
   if (!station.reconciled() || !time || roll_call_.waits_for(device)) return;
   if (queue_awaits_show(station.ledger)) return;
+  drop_late_copies(device, now);
 
   const bool patient = station.session.reachable(Leg::red, now) && station.session.reachable(Leg::blue, now);
   Streams admitted;

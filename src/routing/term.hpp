@@ -122,6 +122,7 @@ class Term {
   void note(std::size_t device, const Receipt& receipt, LocalTime now);
   void tell_newcomers(const std::string& scene, const Operations& operations, LocalTime now);
   void mark_scene_request(const Request& request, const Operations& operations, LocalTime now);
+  void drop_late_copies(std::size_t device, LocalTime now);
   void compare_receipts(std::size_t device, LocalTime now);
 
   // In term_show.cpp.

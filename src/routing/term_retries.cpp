@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "routing/sense.hpp"
 #include "routing/term.hpp"
@@ -46,6 +47,21 @@ Tries tries_of(RequestKey request, const std::vector<Station>& stations) {
   }
   tries.reached_all = is_over || (tries.parts > 0 && tries.devices.size() >= tries.parts);
   return tries;
+}
+
+/// How a try of `request` ended, if all its receivers have their receipts. One that has not ended counts as
+/// acknowledged.
+std::optional<Outcome> outcome_of_whole_try(RequestKey request, const std::vector<Station>& stations) {
+  std::map<std::uint32_t, std::vector<Receipt>> by_parts;
+  for (const Station& station : stations) {
+    if (const auto receipt = station.ledger.receipt(request); receipt && receipt->parts > 0)
+      by_parts[receipt->parts].push_back(*receipt);
+  }
+  for (const auto& [parts, receipts] : by_parts) {
+    if (receipts.size() < parts) continue;
+    return std::ranges::any_of(receipts, &Receipt::has_failed) ? Outcome::superseded : Outcome::acknowledged;
+  }
+  return std::nullopt;
 }
 
 /// A receipt keeps only part of a key, so a new request could be answered from another's. The log has the whole id.
@@ -397,6 +413,23 @@ void Term::mark_scene_request(const Request& request, const Operations& operatio
     saving += can_save;
     note(device, used_mark(*scene), now);
     if (!operations.contains(device)) note(device, mark_of(key_of(request.id)), now);
+  }
+}
+
+/// A late copy passes for a new request while nobody who remembers it is heard. If it is still queued for a receiver
+/// that is only now to join the scene, the tables that have been fetched since may show that it was never meant for it.
+void Term::drop_late_copies(std::size_t device, LocalTime now) {
+  const Ledger& ledger = stations_[device].ledger;
+  for (const Operation& operation : ledger.queued()) {
+    const auto* recall = std::get_if<RecallScene>(&operation.deed);
+    const auto* deletion = std::get_if<DeleteScene>(&operation.deed);
+    if ((!recall && !deletion) || ledger.table().share(recall ? recall->name : deletion->name)) continue;
+    const Ticket& ticket = operation.ticket;
+    if (!is_store_old(stations_) || ledger.receipt(ticket.request)) continue;
+    const std::optional<Outcome> earlier = outcome_of_whole_try(ticket.request, stations_);
+    // Only a device that is no receiver of a request gets its mark. The parts of the receivers then give the word.
+    if (earlier || ledger.receipt(mark_of(ticket.request).request))
+      note(device, {ticket.request, earlier.value_or(Outcome::acknowledged), short_digest(ticket.digest)}, now);
   }
 }
 

@@ -11,6 +11,8 @@ Feed delayed(Feed feed, std::int32_t samples) { return feed.delay_samples = samp
 
 class Words : public AtTheDesk {
  protected:
+  using AtTheDesk::AtTheDesk;
+
   Request timed(Duration ahead, std::vector<Edit> edits) {
     Request armed = request(Patch{std::move(edits)});
     armed.at = model.show_time() + ahead;
@@ -290,6 +292,57 @@ TEST_F(Words, ALateRecallDoesNotRunAtTheOnlyRackThatNeverHeardOfIt) {
   for (const NodeId node : {0, 2, 3}) mend(node);
   EXPECT_EQ(ask(recall).outcome, Outcome::acknowledged);
   EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
+}
+
+/// Rack 5 takes the recall, and only racks 2 and 3 can keep its mark. The store is lost. While none of those is heard,
+/// the scene is saved with racks 3 and 4 in it, and a copy of the recall is queued for them.
+class ALateRecallQueuedForUnheardRacks : public Words {
+ protected:
+  ALateRecallQueuedForUnheardRacks() : Words(small_plant(6)) {
+    constexpr NodeId kSender = 6;
+    ask(SaveScene{"act", {}, std::vector{add(5, 0, 1)}});
+    for (const NodeId node : {NodeId{0}, NodeId{1}, NodeId{4}, kSender}) cut(node);
+    EXPECT_EQ(ask(recall).outcome, Outcome::acknowledged);
+    for (const NodeId node : {2, 3, 5}) cut(node);
+    lose_the_store(0s);
+    for (const NodeId node : {NodeId{0}, NodeId{1}, kSender}) mend(node);
+    ask(SaveScene{"act", {}, std::vector{add(3, 0, 2), add(4, 0, 2)}});
+    EXPECT_EQ(ask(recall).outcome, Outcome::pending);
+  }
+  void expect_no_switch_as_they_return(const std::vector<NodeId>& racks) {
+    for (const NodeId node : racks) mend(node);
+    EXPECT_EQ(ask(recall).outcome, Outcome::acknowledged);
+    for (const NodeId node : {3, 4}) EXPECT_EQ(playing(node), Feeds{stereo(0, 0)}) << node;
+    EXPECT_EQ(ask(RecallScene{"act"}).outcome, Outcome::acknowledged);
+    for (const NodeId node : {3, 4}) EXPECT_EQ(playing(node), Feeds{stereo(0, 2)}) << node;
+  }
+  const Request recall = request(RecallScene{"act"});
+};
+
+TEST_F(ALateRecallQueuedForUnheardRacks, DoesNotRunOnceItsFirstRackIsHeard) {
+  expect_no_switch_as_they_return({5, 4, 3, 2});
+}
+
+TEST_F(ALateRecallQueuedForUnheardRacks, DoesNotRunAtARackThatKeptItsMark) {
+  expect_no_switch_as_they_return({3, 5, 4, 2});
+}
+
+TEST_F(ALateRecallQueuedForUnheardRacks, StaysPendingAndHoldsUpNoEditWhileItsFirstRackIsAway) {
+  for (const NodeId node : {3, 2}) mend(node);
+  EXPECT_EQ(ask(add(3, 4, 1)).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(3), (Feeds{stereo(0, 0), stereo(4, 1)}));
+  EXPECT_EQ(ask(recall).outcome, Outcome::pending);
+}
+
+TEST_F(Words, ANewRecallReachesARackThatJoinedTheSceneUnheardAfterTheStoreWasLost) {
+  ask(SaveScene{"act", {}, std::vector{add(0, 0, 1)}});
+  cut(1);
+  lose_the_store();
+  ask(SaveScene{"act", {}, std::vector{add(0, 0, 1), add(1, 0, 1)}});
+  const Reply recall = ask(RecallScene{"act"});
+  mend(1);
+  EXPECT_EQ(outcome_after(0s, recall), Outcome::acknowledged);
+  EXPECT_EQ(playing(1), Feeds{stereo(0, 1)});
 }
 
 // This is known to fail: the devices that are heard later are just those that were away.
