@@ -8,6 +8,8 @@
 | An apply took outputs from a receiver that was off, and "its removal could not reach both networks" (`--edits --stores --keys --armed` 77102134) | The route was the crew's, and an old store had never heard of it. That excused an apply's other changes, but not a removal | It excuses a removal too, from outputs that no file routes | `test_an_apply_need_not_wait_to_remove_...`: the same with the store kept |
 | In a native rehearsal, 120 packets inside a silent cut of both cables were "owed" | No record said that the cut took them. We infer that the bridges had stopped sending them | There a whole cut takes what is stamped within it, with or without a record | `test_a_silent_cut_on_the_kernels_bridges_...`: a packet on either side |
 | On a real show, true reports of a stalled JACK server were "played, and a gap was reported" | The card lost packets after their hand-over | An `overrun` counts as missed | `test_packets_that_a_stalled_card_lost_...`, and `invent_a_gap` for any other cause |
+| A receiver fired a cue whose withdrawal named it as late: "a route that nobody asked for" | After a lost store, a retry of the withdrawal named nobody, and the stricter word counted | A retry of an acknowledged withdrawal adds nothing | `test_only_the_first_acknowledgement_of_a_withdrawal_...`: a first word that names nobody |
+| An edit split a route just before an armed removal, and the rest played on (`--copies --keys --armed` 88100018, 88100066) | A cue is listed 0.5 s early, so it always met the whole route | It may also meet a route that was added before its turn | `test_an_armed_removal_leaves_the_rest_of_its_route_...`: a split after its time |
 
 **Cost.** None.
 

@@ -255,6 +255,8 @@ void Intent::mark_withdrawn() {
     for (const Request& other : hearing_.requests.all()) {
       if (other.head.deed != Deed::withdraw || other.head.scene != armed.head.request) continue;
       if (!other.is_acknowledged() && other.reply.outcome != Outcome::unprotected) continue;
+      // A retry repeats the word, and a receiver may no longer know that it was late.
+      if (was_done_before(hearing_, receiver_, other)) continue;
       const auto settled = other.settled.find(receiver_);
       const bool late = settled != other.settled.end() && settled->second.late;
       rule_out(late ? std::max(other.closed, step.may) + 1ms : step.may);
@@ -463,6 +465,18 @@ Spans Intent::edit(const Request& request, Patchwork& patch, TrueTime now, TrueT
 Patchwork Intent::basis_of(const Request& request, std::int64_t output, const Patchwork& patch, TrueTime since,
                            TrueTime now) const {
   Patchwork basis = since < TrueTime::never() ? union_of(asked_, since, now) += patch : patch;
+  // An armed change is listed ahead of the edits that come shortly before its time, and may meet a route of theirs.
+  const TrueTime listed = request.head.ahead ? earliest_turn(request) : TrueTime::never();
+  for (const Step& step : steps_) {
+    const Request* later = step.request;
+    if (!later || later == &request || step.may < listed || step.may > request.closed) continue;
+    if (later->head.deed != Deed::patch || !later->edits.contains(receiver_)) continue;
+    if (comes_before(hearing_, receiver_, request, *later)) continue;
+    for (const evidence::Edited& each : later->edits.at(receiver_)) {
+      if (each.verb == routing::Verb::add)
+        basis.feeds.insert(Feed::of(each, hearing_.versions.original_of(each.stream)));
+    }
+  }
   basis.keep_only([&](const Feed& feed) { return feed.feeds(output); });
   // An apply narrows routes at once, ahead of the requests that are waiting.
   for (const Request* apply : applies_during(hearing_, request)) {

@@ -1,5 +1,7 @@
 """The checker holds requests to their order, their names and their last words. Each test plants one violation."""
 
+import re
+
 import pytest
 from forgery import SECOND, Forgery
 from product import rehearse
@@ -99,7 +101,37 @@ def test_a_cue_falls_due_by_its_receivers_time_though_no_controller_is_left_to_s
     assert "nobody asked for" in forged.check().stdout
 
 
+@pytest.mark.parametrize("split_at, is_split_first", [(4.1, True), (5, False)])
+def test_an_armed_removal_leaves_the_rest_of_its_route_only_if_that_was_split_before_its_time(tmp_path, split_at, is_split_first):
+    def wide_night(folder, at):
+        folder.mkdir()
+        removal = '{ at = "4s", do = "remove-route", node = "amp", output = 1, in = "400ms" }'
+        run = rehearse(folder, SHOW.replace("channels = 1", "channels = 2", 1), f'duration = "8s"\nevent = [{removal}, {add(at, "click")}]', "--sim")
+        run.assert_holds("play", "ack")
+        return Forgery(run, folder)
+
+    forged = wide_night(tmp_path / "asked", split_at)
+    forged.records("amp")[:] = wide_night(tmp_path / "played", 4.1).records("amp")
+    assert bool(re.search("amp output 2 .* nobody asked for", forged.check().stdout)) != is_split_first
+
+
 # ---- Retries and last words
+
+
+@pytest.mark.parametrize("first_names_it", [True, False])
+def test_only_the_first_acknowledgement_of_a_withdrawal_says_who_was_late(tmp_path, first_names_it):
+    forged = night(tmp_path, add(3, "click", ', in = "3s"'), '{ at = "4s", for = "4s", do = "cut", node = "amp" }',
+                   '{ at = "5s", do = "withdraw" }', off(10, 0.1, "control", ', disk = "empty"'))
+    asked = forged.find("control", "request", 4)[0]
+    records = forged.records("control")
+    last_word = [r for r in records if r[1:3] == ["reply", asked[2]]][-1]
+    settled = records[records.index(last_word) + 1]
+    assert settled[1:] == ["settled", settled[2], "acknowledged", 1]
+    for record in asked, [0, "reply", asked[2], 1, "pending", "-", "-"], [0, "reply", asked[2], 1, "acknowledged", "-", "-"]:
+        forged.add("control", 12 * SECOND, *record[1:])
+    forged.add("control", 12 * SECOND, *settled[1:4], int(not first_names_it))
+    settled[4] = int(first_names_it)
+    assert ("nobody asked for" in forged.check().stdout) != first_names_it
 
 
 @pytest.mark.parametrize("disk", ["kept", "empty"])
