@@ -13,6 +13,15 @@ mended it too, and were dropped as a second way of doing the job.
 
 **Cost.** None.
 
-**Open.** Any request is still ended again as `superseded` if an apply has since removed its receiver, because the ledger of a removed device is
-abandoned without its table being fetched (`old-store-unsays-for-a-removed-box`, and `--edits` 77500103). It could ask that device for its receipts first, and
-leave the request `pending` while the device is away. That was not tried.
+## A request whose receiver has been removed since
+
+**Seen.** Any request was still ended again as `superseded` if an apply had since removed its receiver (also `--edits` 77500103).
+
+**Cause.** On catching up with the show, the old store abandoned the removed device's ledger without fetching its table.
+
+**Fix.** Where the removal is news from the nodes, the request waits for that table, and ends as its receipt says (`Ledger::end_by_receipts`).
+A leader that removes a device itself still supersedes its requests at once.
+
+**Test.** `test_a_patch_keeps_its_word_at_an_old_store_though_its_receiver_has_been_removed_since`.
+
+**Cost.** Such a request stays `pending` for as long as the removed box is away, which may be for ever. Nobody else knows how it ended.

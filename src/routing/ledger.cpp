@@ -27,6 +27,7 @@ constexpr std::size_t kMostUndos = 8;
 constexpr std::ptrdiff_t kMostMarks = 64;
 
 constexpr char kOvertaken[] = "a later change overtook it";
+constexpr char kRemoved[] = "it has been removed from the show";
 constexpr char kOutOfDate[] = "the controller's store was out of date: check the patch, and edit again";
 
 std::string store_key(const Plant::Device& device) { return fmt::format("{}{:08x}", Ledger::kPrefix, device.uid); }
@@ -161,14 +162,34 @@ void Ledger::hold_fitted(const Table& table) {
   hold(fitted.value_or(table));
 }
 
-bool Ledger::follow_plant(bool kept_their_positions) {
+bool Ledger::follow_plant(bool kept_their_positions, bool was_removed_earlier) {
   const auto before = std::pair(id_, revision_);
   hold_fitted(Table(record_.table));
-  if (device_.removed) abandon("it has been removed from the show");
-  if (!kept_their_positions) abandon(kOutOfDate);
+  if (device_.removed) {
+    abandon(kRemoved, was_removed_earlier);
+  } else if (!kept_their_positions) {
+    abandon(kOutOfDate, true);
+  }
   if (std::pair(id_, revision_) == before) return false;
   touch();
   return true;
+}
+
+bool Ledger::end_by_receipts() {
+  const std::vector<Operation> queued = std::exchange(record_.queued, {});
+  for (const Operation& operation : queued) {
+    const Ticket& ticket = operation.ticket;
+    const std::optional<Receipt> known = receipt(ticket.request);
+    if (!known || !known->is_final() || (known->digest != 0 && known->digest != short_digest(ticket.digest))) {
+      turn_away(ticket, Outcome::superseded, kRemoved);
+    } else if (known->has_failed()) {
+      turn_away(ticket, known->outcome, fmt::format("an earlier try was {}", name(known->outcome)));
+    } else {
+      record_.awaited.push_back(
+          {.ticket = ticket, .revision = touch(), .proved = Progress{device_.name, known->outcome}});
+    }
+  }
+  return !queued.empty();
 }
 
 bool Ledger::take_first_table(bool was_provisional) {
@@ -216,9 +237,11 @@ bool Ledger::undo_all_but(const std::vector<RequestKey>& applies) {
   return true;
 }
 
-void Ledger::abandon(const std::string& reason) {
+void Ledger::abandon(const std::string& reason, bool asks_device) {
   // The receiver may be armed for it, or may have carried it out.
-  const auto table_may_tell = [&](const Ticket& ticket) { return (ticket.at || ticket.parts > 0) && !device_.removed; };
+  const auto table_may_tell = [&](const Ticket& ticket) {
+    return asks_device && (ticket.parts > 0 || (ticket.at && !device_.removed));
+  };
   const auto queue_as_lost = [&](Ticket ticket) {
     ticket.at.reset();
     enqueue({Lost{}, ticket});

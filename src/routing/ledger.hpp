@@ -96,8 +96,12 @@ class Ledger {
   std::optional<Table> take_fork() { return std::exchange(untold_fork_, std::nullopt); }
 
   /// The plant has changed. Unless its streams `kept_their_positions`, whatever waits here has lost its meaning.
-  /// Returns whether there is anything to save.
-  bool follow_plant(bool kept_their_positions);
+  /// If the device `was_removed_earlier`, and not by this leader just now, its requests may have ended before that, and
+  /// wait for its receipts. Returns whether there is anything to save.
+  bool follow_plant(bool kept_their_positions, bool was_removed_earlier = false);
+
+  /// Ends the requests of a removed device as its receipts say. Only when reconciled. True if there were any.
+  bool end_by_receipts();
 
   /// The store's show was not the plant's. If no version has been issued, the table becomes the routes of the plant's
   /// own file. Returns whether it did.
@@ -221,7 +225,7 @@ class Ledger {
   void keep_in_undos(const Operation& operation, const Change& change);
   void hold(Table table);
   void hold_fitted(const Table& table);
-  void abandon(const std::string& reason);
+  void abandon(const std::string& reason, bool asks_device);
   void turn_away(const Ticket& ticket, Outcome verdict, std::string reason);
   bool issue_urgent(Table& next, ShowTime device_time);
   void withdraw(const Operation& operation, Table& next, ShowTime device_time);

@@ -381,6 +381,8 @@ void Term::schedule(std::size_t device, LocalTime when) {
 
 void Term::attend(std::size_t device, LocalTime now) {
   Station& station = stations_[device];
+  if (station.ledger.device().removed && station.reconciled() && station.ledger.end_by_receipts())
+    save_now({device}, now);
   if (station.note_proofs(now)) save_now({device}, now);
   station.ledger.retire([&](const Awaited& awaited) {
     Progress progress = station.judge(awaited, now);

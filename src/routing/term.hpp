@@ -146,7 +146,7 @@ class Term {
   bool restore_spares(const Result<Blob>& file, LocalTime now);
   void overrule(const StoredShow& other, LocalTime now);
   void catch_up(StoredShow later, LocalTime now);
-  void follow(CompiledShow next, StoredShow stored, LocalTime now);
+  void follow(CompiledShow next, StoredShow stored, LocalTime now, bool is_from_nodes = false);
   bool has_acknowledged_apply(RequestKey request, LocalTime now) const;
   bool may_know_name(LocalTime now) const;
   tl::expected<void, Rejection> check_unheard(const Plant& next, const ApplyShow& apply, bool is_for_spares) const;

@@ -544,10 +544,10 @@ void Term::catch_up(StoredShow later, LocalTime now) {
   // The requests that wait were read by the old store's names, and the crew meant the later ones.
   if (gives_a_name_away(plant_, next->plant)) {
     for (std::size_t device = 0; device < stations_.size(); ++device) {
-      if (stations_[device].ledger.follow_plant(false)) unsaved_.insert(device);
+      if (stations_[device].ledger.follow_plant(false, true)) unsaved_.insert(device);
     }
   }
-  follow(std::move(*next), std::move(later), now);
+  follow(std::move(*next), std::move(later), now, true);
   show_server_.count_nodes_again();
   const std::vector<RequestKey>& applies = show_server_.stored()->recent;
   for (std::size_t device = 0; device < stations_.size(); ++device) {
@@ -589,14 +589,13 @@ LocalTime Term::serve_switches(LocalTime now) {
 }
 
 /// The show and every table that it alters go into the store in one commit.
-void Term::follow(CompiledShow next, StoredShow stored, LocalTime now) {
+void Term::follow(CompiledShow next, StoredShow stored, LocalTime now, bool is_from_nodes) {
   // A version that builds on an apply answers for it.
   for (const Ticket& ticket : std::vector(applying_)) {
     if (std::ranges::count(stored.recent, ticket.request) == 0)
       end_apply(ticket, Outcome::superseded, "the nodes have a later version of the show, without it", now);
   }
-  std::vector<std::string> old_names;
-  for (const Plant::Device& device : plant_.devices) old_names.push_back(device.name);
+  const std::vector<Plant::Device> before(plant_.devices.begin(), plant_.devices.end());
   const std::size_t streams = plant_.streams.size();
   const std::uint64_t fingerprint = plant_.fingerprint(streams);
 
@@ -607,9 +606,10 @@ void Term::follow(CompiledShow next, StoredShow stored, LocalTime now) {
 
   const bool kept_positions = plant_.fingerprint(streams) == fingerprint;
   for (std::size_t device = 0; device < stations_.size(); ++device) {
-    if (stations_[device].ledger.follow_plant(kept_positions)) unsaved_.insert(device);
+    if (stations_[device].ledger.follow_plant(kept_positions, is_from_nodes || before[device].removed))
+      unsaved_.insert(device);
     const std::string& name = plant_.devices[device].name;
-    if (old_names[device] == name) continue;
+    if (before[device].name == name) continue;
     for (const Operation& operation : stations_[device].ledger.queued()) history_.rename(operation.ticket, name);
     for (const Awaited& awaited : stations_[device].ledger.awaited()) history_.rename(awaited.ticket, name);
   }

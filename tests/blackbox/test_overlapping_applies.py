@@ -4,6 +4,7 @@ import contextlib
 import http.client
 
 import pytest
+from forgery import Forgery
 from live import eventually, running, sleep
 from patching import apis_of
 from product import as_file, rehearse
@@ -77,3 +78,29 @@ def test_an_acknowledged_apply_keeps_its_word_at_an_old_store_that_still_waits_f
         run = rehearse(tmp_path, show, scenario, "--sim", "--seed", seed)
         run.assert_holds("ack", "keep")
         assert run.report["requests_pending"] == 0
+
+
+@pytest.mark.parametrize("is_away", [False, True], ids=["heard", "switched off"])
+def test_a_patch_keeps_its_word_at_an_old_store_though_its_receiver_has_been_removed_since(tmp_path, is_away):
+    """Only the removed box knows how the patch ended, so the patch stays pending while that is away."""
+    show = """name = "Small"
+        switch = [{ name = "core" }]
+        grandmaster = [{ name = "gm", switch = "core" }]
+        controller = [{ name = "control", switch = "core" }]
+        device = [{ name = "desk", kind = "console", switch = "core" }, { name = [%s"wedge"], kind = "amplifier", switch = "core", outputs = 2 }]
+        stream = [{ name = "mix", from = "desk", channels = 1 }]
+        route = [{ stream = "mix", to = "wedge", output = 1 }]
+    """
+    (tmp_path / "less.toml").write_text(show % "")
+    scenario = """duration = "16s"
+        event = [{ at = "2s", for = "4s", do = "power-off", node = "amp" },
+                 { at = "3s", do = "add-route", node = "amp", output = 1, stream = "mix" },
+                 { at = "3.5s", do = "delay-route", node = "wedge", every = "50ms", times = 40 },
+                 { at = "8s", do = "apply-show", file = "less.toml", remove_routes = true },%s
+                 { at = "9s", for = "100ms", do = "power-off", node = "control", disk = "older" }]"""
+    away = '{ at = "8.9s", for = "4s", do = "power-off", node = "amp" },' if is_away else ""
+    for seed in 1, 2, 3:
+        run = rehearse(tmp_path, show % '"amp", ', scenario % away, "--sim", "--seed", seed)
+        run.assert_holds("ack", "keep")
+        words = Forgery(run, tmp_path / str(seed)).find("control", "reply")
+        assert [r[4] for r in words if r[2] == words[0][2]][-1] == "acknowledged"
