@@ -100,7 +100,9 @@ class Answers:
         known = {receiver for (receiver, _), (route, _) in listed.items() if route["standing"] == "acknowledged"}
         for receiver, output in itertools.product(RECEIVERS if whole else sorted(known), range(1, OUTPUTS + 1)):
             route, marks = listed.get((receiver, output), ({"standing": "acknowledged"}, {SILENCE}))
-            writes = self.registers.possible(receiver, output, "source", *when) + self.lost_while_pending(receiver, output, *when)
+            writes = self.registers.possible(receiver, output, "source", *when)
+            if route["standing"] != "acknowledged" or (receiver, output) not in listed:
+                writes += self.lost_while_pending(receiver, output, *when)
             if (whole or route["standing"] == "acknowledged") and not any(
                     marks & each.values or SILENCE in marks and self.registers.may_be_empty(each, when[1])
                                                                           for each in writes):

@@ -183,6 +183,14 @@ class Sound:
                                 np.nan)
         return grid, heard != 0
 
+    def may_have_moved(self, receiver, output, during, margin):
+        """False if a steady output kept its place in its stream from `margin` ms before `during` until that long after."""
+        places = self.places[receiver, output][max(0, during.start - margin):during.stop + margin]
+        heard = np.flatnonzero(~np.isnan(places))
+        if heard.size == 0 or heard[0] > 0 or heard[-1] < places.size - 1:
+            return True
+        return bool(np.abs(signed(places[heard] - places[0] - 48 * heard)).max() > 1)
+
     def judge_gaps(self, receiver, output, recording, grid, sounding):
         """From a steady output's first sound on, its silences are its reported gaps."""
         truth, life = self.truth, recording.life
@@ -194,12 +202,15 @@ class Sound:
                 begin = life.when(first * 48) / MS + truth.record["latencies"][0]
                 during = slice(max(0, int(np.ceil(begin))), max(0, int(np.ceil(begin + packets))))
                 reported[during] += 1
-                skipped[during] |= cause == "realigned"  # A late output skips these packets, which takes no time.
+                # A late output skips these packets, which takes no time.
+                skipped[during] |= cause == "realigned" and self.may_have_moved(receiver, output, during, packets + 20)
         judged = np.maximum.accumulate(sounding) & (grid < min(life.off / MS - 120 - truth.run.latency / MS,
                                                                truth.end * 1000))
-        for write in self.registers.writes[receiver, output, "source"]:
-            if write.values != {truth.record["marks"][STEADY[output]]}:  # A reused name has put a guest here, which may go.
-                judged &= grid < write.earliest * 1000
+        for a, b in itertools.pairwise(self.registers.moments(receiver, output, 0, truth.end)):
+            # A reused name may have put a guest here, whose route goes with it.
+            possible = self.registers.possible(receiver, output, "source", a - self.registers.heard, b)
+            if any(self.registers.may_be_empty(each, b) for each in possible):
+                judged &= (grid < a * 1000) | (grid > b * 1000)
         judged &= ~self.without_disk(receiver)[grid]
         truth.figures["gap_ms"] += int((judged & ~sounding).sum())
         for wrong, what in ((reported[grid] == 0) & ~sounding, "unreported"), (
