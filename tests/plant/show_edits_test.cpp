@@ -579,7 +579,7 @@ TEST_F(ShowEdits, AnApplyThatWasAcknowledgedWithNoShowTimeStillOutranksItAfterAR
     { at = "2s", for = "6.5s", do = "power-off", node = ["gm", "desk"] },
     { at = "2s", for = "100ms", do = "power-off", node = ["control", "amp", "core*", "stage*"], disk = "empty" },
     { at = "2s", for = "100ms", do = "power-off", node = "wedge", disk = "empty" },
-    { at = "3s", do = "apply-show", file = "more.toml", remove_routes = true },
+    { at = "3s", do = "apply-show", file = "more.toml", remove_routes = true, switched_off = true },
     { at = "8.2s", for = "100ms", do = "power-off", node = "control" })");
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"fill"});
 }
@@ -883,7 +883,7 @@ TEST_F(ShowEdits, AnApplyThatOverrulesTheUnheardNodesDoesNotTakeASparesPlaceAway
     { at = "2s", do = "replace", node = "amp" },
     { at = "2.5s", for = "6.5s", do = "cut", node = ["gm", "desk", "amp"], traffic = "control" },
     { at = "2.5s", for = "100ms", do = "power-off", node = ["control", "wedge"], disk = "empty" },
-    { at = "8s", do = "apply-show", file = "own.toml", remove_routes = true },
+    { at = "8s", do = "apply-show", file = "own.toml", remove_routes = true, switched_off = true },
     { at = "10s", do = "add-route", node = "amp", stream = "talkback", output = 3 })");
   EXPECT_EQ(outcomes(run), std::vector(3, kAcknowledged));
   EXPECT_EQ(ends_playing(run, "amp"), (Names{"mix", "talkback"}));
