@@ -36,7 +36,7 @@ class DeskIntercom final : public Intercom {
       if (call.due <= now || (applying && call.is_apply() && call.sent <= now)) {
         const bool holds_back = earlier_waits && call.is_insisted_on();
         const routing::Outcome outcome = holds_back ? routing::Outcome::unavailable : try_each_controller(call);
-        earlier_waits |= call.is_apply() && outcome == routing::Outcome::unavailable;
+        earlier_waits |= call.is_apply() && outcome == routing::Outcome::unavailable && !is_in_show(call);
         call.due = now + std::clamp<Duration>((now - call.sent) / 50, 1ms, 1s);
         if (is_last_word(outcome)) {
           if (!call.is_copy) answers.push_back({call.request.id, outcome, now - call.sent});
@@ -75,6 +75,17 @@ class DeskIntercom final : public Intercom {
     }
     apply->file = to_document(file);
     return request;
+  }
+
+  /// Whether the apply has been made, though its outcome may be known only to boxes that wait to be replaced.
+  bool is_in_show(const Call& call) {
+    bool found = false;
+    for (const NodeId controller : plant_.controllers()) {
+      plant_.at_desk(controller, [&](routing::Desk& desk) {
+        found |= std::ranges::count(desk.show()->recent, routing::key_of(call.request.id)) > 0;
+      });
+    }
+    return found;
   }
 
   bool becomes_late_copy(Call& call, TrueTime now) {
