@@ -417,6 +417,7 @@ components:
         red: { type: string, description: With blue and instead of switch }
         blue: *text
         outputs: { type: integer, minimum: 0 }
+        switched_off: { type: array, items: *text, description: "Nodes that are off, and need not save it; or *" }
     Replace:
       type: object
       required: [node]
@@ -424,6 +425,7 @@ components:
         id: *id
         who: *who
         node: { type: string, description: A device or a grandmaster. It keeps its name }
+        switched_off: { type: array, items: *text, description: "Nodes that are off, and need not save it; or *" }
 
     # ---- What is answered
     Boxes:

@@ -35,6 +35,7 @@ routing::Reply submit(routing::Desk& desk, BoxRequest asked) {
   const std::shared_ptr<const routing::StoredShow> stored = desk.show();
   auto& apply = asked.request.action.emplace<routing::ApplyShow>();
   apply.base = stored->version;
+  apply.switched_off = std::move(asked.switched_off);
   apply.purpose = std::visit([](const auto& edit) { return purpose_of(edit); }, asked.edit);
   apply.needs_box = std::visit([](const auto& edit) { return edit.box; }, asked.edit);
 

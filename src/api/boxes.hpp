@@ -16,6 +16,7 @@ struct Replacement {
 struct BoxRequest {
   routing::Request request;  ///< but for its action
   std::variant<show::Adoption, Replacement> edit;
+  std::vector<std::string> switched_off{};
 };
 
 /// On the controller's thread. Only a box that can be heard is taken, so a mistyped name cannot silence a good one.

@@ -248,6 +248,7 @@ routing::Request read_apply(const Call& call, std::string_view body, const show:
 
 BoxRequest read_adoption(const Call& call, std::string_view body) {
   show::Adoption adoption{call.text("name")};
+  std::vector<std::string> switched_off;
   routing::Request request = read_request(call, body, [&](Object& object, routing::Request&) {
     adoption.name = object.text("name").value_or("");
     adoption.kind = object.text("kind").value_or("");
@@ -255,16 +256,19 @@ BoxRequest read_adoption(const Call& call, std::string_view body) {
     adoption.red = object.text("red").value_or("");
     adoption.blue = object.text("blue").value_or("");
     adoption.outputs = object.number("outputs", 0, 0xffff);
+    switched_off = object.names("switched_off");
   });
-  return {std::move(request), std::move(adoption)};
+  return {std::move(request), std::move(adoption), std::move(switched_off)};
 }
 
 BoxRequest read_replacement(const Call& call, std::string_view body) {
   Replacement replacement{call.text("name")};
+  std::vector<std::string> switched_off;
   routing::Request request = read_request(call, body, [&](Object& object, routing::Request&) {
     replacement.node = object.need("node", object.text("node"));
+    switched_off = object.names("switched_off");
   });
-  return {std::move(request), std::move(replacement)};
+  return {std::move(request), std::move(replacement), std::move(switched_off)};
 }
 
 show::Show read_show_file(std::string_view body, const show::Show& running) {

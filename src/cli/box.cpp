@@ -19,6 +19,14 @@ struct Arguments {
         option, [this, key](const T& value) { body[key] = value; }, help);
   }
 
+  void declare_change(CLI::App& options) {
+    declare_key<std::vector<std::string>>(options, "--switched-off", "switched_off",
+                                          "Do not wait for this node, which is off; or *")
+        ->type_name("NAME")
+        ->allow_extra_args(false);
+    client.declare_change(options);
+  }
+
   Result<Exit> post(std::string_view verb) {
     return client.change("POST", fmt::format("/api/v1/boxes/{}/{}", http::percent_encoded(box), verb), body);
   }
@@ -47,7 +55,7 @@ Action declare_adopt(CLI::App& options) {
   arguments->declare_key<std::string>(options, "--red", "red", "Instead of --switch: its switch on red");
   arguments->declare_key<std::string>(options, "--blue", "blue", "And its switch on blue");
   arguments->declare_key<int>(options, "--outputs", "outputs", "How many, if not its kind's usual number");
-  arguments->client.declare_change(options);
+  arguments->declare_change(options);
   return [arguments] {
     Result<Exit> outcome = arguments->post("adopt");
     if (outcome == Exit::ok && !arguments->client.wants_json()) {
@@ -62,7 +70,7 @@ Action declare_replace(CLI::App& options) {
   arguments->declare_key<std::string>(options, "NODE", "node", "The device or grandmaster whose box is dead")
       ->required();
   options.add_option("SPARE", arguments->box, "As `corvane box list` names it")->required();
-  arguments->client.declare_change(options);
+  arguments->declare_change(options);
   return [arguments] { return arguments->post("replace"); };
 }
 

@@ -37,6 +37,8 @@ constexpr std::size_t kMostStrangers = 1024;
 constexpr ShowVersion kLatestHonestVersion = ShowVersion{1} << 62;
 constexpr ShowVersion kLongestStep = 1 << 20;
 
+constexpr char kRemedy[] = "switch on what is off, or apply the show again with --switched-off '*'";
+
 std::optional<Key> copy_key(const KeyStore& keys, Generation generation) {
   const std::optional<Key> key = keys.ring().key_of(kControllers, generation);
   return key ? std::optional(derive_key(*key, "show copy")) : std::nullopt;
@@ -449,9 +451,10 @@ std::string ShowServer::quorum_waits_for() const {
     const std::size_t saved = std::erase_if(missing, [&](Uid uid) { return holders.contains(uid); });
     if (saved >= quorum.needed || missing.empty() || !by_uid_.contains(missing.front())) continue;
     const std::string& first = by_uid_.at(missing.front())->names.front();
-    if (quorum.nodes.size() == 1) return first + " has not saved it yet, and must before it can outlive the store";
-    return fmt::format("{} of {} nodes have saved it, and {} must before it can outlive the store; {} has not", saved,
-                       quorum.nodes.size(), quorum.needed, first);
+    if (quorum.nodes.size() == 1)
+      return fmt::format("{} has not saved it yet, and must before it can outlive the store; {}", first, kRemedy);
+    return fmt::format("{} of {} nodes have saved it, and {} must before it can outlive the store; {} has not; {}",
+                       saved, quorum.nodes.size(), quorum.needed, first, kRemedy);
   }
   return {};
 }

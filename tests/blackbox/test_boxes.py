@@ -53,6 +53,28 @@ def test_an_adopted_box_can_be_patched(tmp_path):
         assert not plant.harmed("array")
 
 
+@pytest.mark.parametrize("command", [("replace", "wedge-1", "guest"), ("adopt", "guest", "--kind", "amplifier", "--switch", "core", "--outputs", 2)], ids=lambda it: it[0])
+def test_a_box_gets_its_place_while_most_racks_are_off_if_the_crew_says_so(tmp_path, command):
+    with patchable(tmp_path, "--also", show_file(tmp_path)) as (plant, api):
+        for rack in ["array", "wedge-2", "wedge-3", "thin"]:
+            plant.fault("power-off", f"node={rack}")
+        plug_in(plant, api, "guest", "wedge-1")
+        done = plant.ask("box", *command, "--switched-off", "*")
+        assert done.returncode == 0, done.stdout + done.stderr
+        api.acknowledged(add("keys", command[1]))
+
+
+def test_an_apply_that_waits_for_racks_says_what_to_do_and_that_works(tmp_path):
+    show = show_file(tmp_path)
+    with patchable(tmp_path, "--also", show) as (plant, api):
+        for rack in ["array", "wedge-2", "wedge-3", "thin"]:
+            plant.fault("power-off", f"node={rack}")
+        first = {"id": "first", "text": show.read_text()}
+        eventually(lambda: "--switched-off" in api.send("PUT", "/show?wait_ms=0", first).json["reason"])
+        assert plant.ask("show", "apply", show, "--switched-off", "*").returncode == 0
+        eventually(lambda: api.get("/requests/first")["outcome"] == "acknowledged")
+
+
 def test_the_console_lists_new_boxes_and_replaces_and_adopts(tmp_path):
     with patchable(tmp_path, "--also", show_file(tmp_path)) as (plant, api), chromium() as page:
         page.open(api.address.geturl())
