@@ -20,7 +20,11 @@ To wait for every node after a restart would have been simpler, but one dead amp
 **Cost.** With more than half of the nodes away an apply stays `pending`, and a controller that starts then hands out no keys and refuses no unknown name.
 A swap of names waits for their sender. A stored show has four new fields.
 
-**What remains.** The crew can overrule the wait, with `--switched-off`, or with consent on a new store that has not heard most nodes. Without that, a plant
+**What remains.** The crew can overrule the wait with `--switched-off`. Without that, a plant
 could not be prepared before most of it has arrived. Such an apply is as safe as the nodes that have it. It used to undo the replacements
 of the version that it overruled. Those are now taken from that version's copy, or from the spare's own report
 (`ShowEdits.AnApplyThatOverrulesTheUnheardNodesDoesNotTakeASparesPlaceAway`).
+
+**Checked.** An independent reader tried it with most racks off, and on new stores. Two things broke, and are mended.
+[Consent alone escaped the quorum](bug-consent-undoes-a-later-version.md). And `box replace` and `box adopt` stayed `pending` with no way to say what was off,
+and with no hint: they now take `--switched-off`, and the reason names that option (`test_boxes.py`, the two tests of racks that are off).

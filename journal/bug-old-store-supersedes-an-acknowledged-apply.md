@@ -10,4 +10,10 @@
 
 **Cost.** None.
 
-**Open.** One seed of six still fails, and is not traced: `acked-apply-superseded-by-an-old-store`. The verdict does not wait for the keepers of the mark, which is the likely cause.
+**Checked.** An independent reader traced the seed that still failed, and a fresh one. There were two more causes, both mended.
+
+- With no show time no device can save a mark. So a version now lists as acknowledged the earlier applies that wait only for it. Their retries wait for its quorum.
+- A receiver that has only the file's table keeps no mark, so most keepers could be heard and none have it. The apply's own receivers now keep it too,
+  and a retry is `superseded` only once every device is heard. Until then it is `unavailable`.
+
+The tests are `plant.RetriedApplies.*`. The cost is one more version of each table that an apply changes.

@@ -15,6 +15,10 @@
 
 **Cost.** None.
 
-**Open.** In 404400785 an acknowledged `box replace` is undone by applies on an empty store while most nodes are off, and 404900126 ends the same way.
-In 405200016 files are applied out of order, so a replaced node is removed and added again without its spare. In 405900052 a sender is silent, with several boxes unplaced.
+**Checked.** An independent reader traced two more. 404400785 lost an acknowledged `box replace` [to an apply made by consent](bug-consent-undoes-a-later-version.md), which is mended.
+In 404900126 the replacement is saved in the store and by two nodes, while the third is off. Within three seconds all three of those disks are wiped, so nothing can bring it back.
+With `--splits`, one night in 40 stayed pending because of the sim's crew: it held a replacement back behind an earlier apply, whose retry waited for the dead box.
+It now waits only for applies that the show lacks.
+
+**Open.** In 405200016 files are applied out of order, so a replaced node is removed and added again without its spare. In 405900052 a sender is silent, with several boxes unplaced.
 The case is `request-stays-pending`.

@@ -14,3 +14,7 @@ If the apply gives way, that copy becomes the next version of the table.
 
 **Checked.** Fresh swarm nights found that the copy could describe a narrowed stream beside a wider route, and the store then did not open.
 Test: `ShowEdits.AStoreOpensThoughARouteWasEditedWhileAnApplyThatNarrowsItWaited`.
+
+**Checked.** An independent reader tried armed changes, and it broke: one whose stream the apply had removed stayed empty, and ended `superseded`.
+The copy now has the armed changes too, and each that has not switched yet is made whole again.
+The test is `plant.ShowEdits.AnApplyThatGivesWayPutsBackWhatItTookOutOfAnArmedChange`.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <algorithm>
+#include <iterator>
 #include <span>
 
 #include "base/assert.hpp"
@@ -220,6 +221,7 @@ void Ledger::prepare_undo(RequestKey apply, ShowVersion show) {
       Undo{apply,
            show,
            {.receiver = table.receiver, .version = table.version, .feeds = table.feeds, .shares = table.shares}});
+  std::ranges::copy_if(table.cues, std::back_inserter(undo.table.cues), &Cue::scheduled);
   undo.table.describe_sources(plant_.source_of());
   touch();
 }
@@ -232,6 +234,13 @@ bool Ledger::undo_all_but(const std::vector<RequestKey>& applies) {
   const Table before = plant_.refit(undo->table, device_).value_or(undo->table);
   record_.table.feeds = before.version == 0 ? device_.feeds : before.feeds;
   record_.table.shares = before.shares;
+  for (Cue& cue : record_.table.cues) {
+    const Cue* whole = before.cue(cue.request);
+    if (!whole) continue;
+    cue.change = whole->change;
+    cue.steps = whole->steps;
+  }
+  resolve_cues(record_.table, device_, plant_);
   record_.table.describe_sources(plant_.source_of());
   outrank(id_.version);
   return true;

@@ -202,12 +202,12 @@ void add_altered(const Plant& current, const Plant& next, std::vector<Uid>& alte
 /// A controller takes an apply on its store's word once it has heard most of that store's nodes, so half of them must
 /// know better. It reads a name on the word of the name's holder too, so that node must know if the name has moved.
 void plan_quorums(const CompiledShow& current, const CompiledShow& next, const std::vector<std::string>& switched_off,
-                  StoredShow& stored) {
+                  bool may_undo_later, StoredShow& stored) {
   Quorum half;
   for (const Member& member : current.members) {
     if (member.has_settings() && !member.removed) half.nodes.push_back(member.uid);
   }
-  half.needed = static_cast<std::uint32_t>(half.nodes.size() + 1) / 2;
+  half.needed = static_cast<std::uint32_t>(half.nodes.size() + 1 + may_undo_later) / 2;
   std::vector<Quorum> quorums = std::exchange(stored.quorums, {});
   quorums.push_back(std::move(half));
   for (const Uid holder : former_holders_of_names(current.plant, next.plant)) quorums.push_back({{holder}, 1});

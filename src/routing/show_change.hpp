@@ -27,8 +27,9 @@ std::vector<Loss> not_allowed(std::vector<Loss> losses, const std::vector<std::s
 std::string describe(const std::vector<Loss>& losses);
 
 /// Adds to `stored` who must save `next` before it is acknowledged, and what could be lost with it until then.
-/// Nothing waits for the nodes that the crew says are `switched_off`.
+/// Nothing waits for the nodes that the crew says are `switched_off`. An apply that `may_undo_later` versions
+/// needs more than half of the nodes, since one of those would have such a version if it had been acknowledged.
 void plan_quorums(const CompiledShow& current, const CompiledShow& next, const std::vector<std::string>& switched_off,
-                  StoredShow& stored);
+                  bool may_undo_later, StoredShow& stored);
 
 }  // namespace corvane::routing

@@ -280,7 +280,7 @@ Reply Term::reject(const Request& request, std::uint64_t digest, const Rejection
 /// may still have been pending, or lost with the store, so each gets a mark before its word is said.
 bool Term::complete(const Ticket& ticket, Progress progress, LocalTime now) {
   // An old store finds an apply's part overwritten, though the apply had been acknowledged before that.
-  if (progress.outcome == Outcome::superseded &&
+  if (progress.outcome == Outcome::superseded && progress.receiver != Progress::kTheShow &&
       std::ranges::count(show_server_.stored()->recent, ticket.request) > 0 &&
       was_apply_acknowledged(ticket.request).value_or(false))
     progress = {std::move(progress.receiver), Outcome::acknowledged};
@@ -291,9 +291,13 @@ bool Term::complete(const Ticket& ticket, Progress progress, LocalTime now) {
       std::ranges::count(show.acknowledged, ticket.request) > 0)
     return true;
   Refusing marking{reply, 0, {}, now + kLongestRefusing, now + kBetweenWitnesses, mark_of(ticket.request)};
-  for (const std::size_t device : keepers_of(plant_)) {
+  const std::vector<std::size_t> keepers = keepers_of(plant_);
+  for (const std::size_t device : in_order_for_marks(plant_)) {
+    const Ledger& ledger = stations_[device].ledger;
+    // An old store judges the apply's part again as soon as it hears that receiver, so the receiver needs the mark too.
+    if (std::ranges::count(keepers, device) == 0 && !ledger.took(ticket.request)) continue;
     // A receiver that still has the file's table goes on following the show.
-    if (plant_.devices[device].outputs > 0 && stations_[device].ledger.id().version == 0) continue;
+    if (plant_.devices[device].outputs > 0 && ledger.id().version == 0) continue;
     marking.keepers[device] = 0;
     note(device, marking.receipt, now);
   }
@@ -302,11 +306,12 @@ bool Term::complete(const Ticket& ticket, Progress progress, LocalTime now) {
   return true;
 }
 
-/// Of an apply that another has followed, and that the log has lost. Empty until enough devices are heard to tell.
+/// Of an apply that another has followed, and that the log has lost. Empty while an unheard device may have its mark.
 std::optional<bool> Term::was_apply_acknowledged(RequestKey apply) const {
   if (std::ranges::count(show_server_.stored()->acknowledged, apply) > 0 || any_has(mark_of(apply), stations_))
     return true;
-  return has_heard_keepers(plant_, stations_) ? std::optional(false) : std::nullopt;
+  const auto is_heard = [](const Station& it) { return it.reconciled() || it.ledger.device().removed; };
+  return std::ranges::all_of(stations_, is_heard) ? std::optional(false) : std::nullopt;
 }
 
 /// False if there are no more.

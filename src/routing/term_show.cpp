@@ -330,11 +330,17 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
   return Proposal{std::move(*next), std::move(change.operations), std::move(spares)};
 }
 
+/// An apply that waits only for the show to be saved counts, since it is acknowledged with the version that follows it.
 /// The last apply, if the log has lost it, counts when all that its retry would wait for is so already.
 bool Term::has_acknowledged_apply(RequestKey request, LocalTime now) const {
   const StoredShow& stored = *show_server_.stored();
   if (was_apply_acknowledged(request).value_or(false)) return true;
-  if (const History::Entry* entry = history_.find(request)) return entry->reply.outcome == Outcome::acknowledged;
+  if (const History::Entry* entry = history_.find(request)) {
+    return std::ranges::all_of(entry->reply.receivers, [](const Progress& it) {
+      return it.outcome == Outcome::acknowledged ||
+             (it.outcome == Outcome::pending && it.receiver == Progress::kTheShow);
+    });
+  }
   if (stored.recent.empty() || stored.recent.back() != request || !apply_waits_for(now).empty()) return false;
   return std::ranges::all_of(stored.parts, [&](const AppliedPart& part) {
     const auto is_its = [&](const Station& station) { return station.ledger.device().uid == part.receiver; };
@@ -369,9 +375,8 @@ StoredShow Term::next_stored(const Request& request, Proposal& proposal, LocalTi
     stored.quorums = present.quorums;
     stored.altered = present.altered;
   }
-  // The nodes that a new store has not heard may not have arrived yet, and the crew has consented for each.
-  if (!show_server_.is_new_store())
-    plan_quorums(show_, proposal.next, std::get<ApplyShow>(request.action).switched_off, stored);
+  const bool may_undo_later = !show_server_.has_heard_most() && stored.spares.empty();
+  plan_quorums(show_, proposal.next, std::get<ApplyShow>(request.action).switched_off, may_undo_later, stored);
   return stored;
 }
 
@@ -386,7 +391,10 @@ Reply Term::apply(const Request& request, std::uint64_t digest, LocalTime now) {
           request.id, Outcome::unavailable, {}, "it was applied, and the devices that know its outcome are unheard"};
     Reply told{.id = request.id, .receivers = {{std::string(Progress::kTheShow)}}};
     history_.add({std::move(told), show_time(now), request.who, describe(request), digest});
-    if (*was_acknowledged) {
+    if (*was_acknowledged && !show_server_.has_quorum()) {
+      applying_.push_back({key});
+      apply_due_ = save_at_ = now;
+    } else if (*was_acknowledged) {
       end_apply({key}, Outcome::acknowledged, {}, now);
     } else {
       end_apply({key}, Outcome::superseded, "it was applied once, and a later apply has followed it", now);

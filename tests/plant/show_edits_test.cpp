@@ -31,6 +31,7 @@ const Replacements kGuest{
     {"stream = [", R"(stream = [{ name = "dj", from = "guest" }, )"},
     {"route = [", R"(route = [{ stream = "dj", to = "wedge" }, { stream = "mix", to = "guest" }, )"}};
 const Replacements kNoTalkback{{R"(, { name = "talkback", from = "desk" })", ""}};
+const Replacements kRenamedClock{{R"(name = "gm", switch)", R"(name = "clock", was = "gm", switch)"}};
 
 const Replacements kSwappedNames{{R"(name = "mix")", R"(name = "talkback", was = "mix")"},
                                  {R"({ name = "talkback", from)", R"({ name = "mix", was = "talkback", from)"},
@@ -877,6 +878,41 @@ TEST_F(ShowEdits, ASpareThatAnOldStoreHasPlacedKeepsItsPlaceInTheLaterShowAndUnd
   EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
 }
 
+TEST_F(ShowEdits, ConsentOnAStoreThatHasNotHeardMostNodesUndoesNoAcknowledgedVersion) {
+  write("click.toml", kClickFirst);
+  write("own.toml", {{"stream = [", R"(stream = [{ name = "own", from = "wedge" }, )"}});
+  for (const char* emptied : {R"("control", "gm")", R"("control", "gm", "wedge")"}) {
+    const Rehearsal run = play(fmt::format(R"({{ at = "1.5s", do = "apply-show", file = "click.toml" }},
+      {{ at = "2s", do = "add-route", node = "amp", stream = "click", output = 3 }},
+      {{ at = "2.5s", for = "7s", do = "cut", node = ["desk", "amp"], traffic = "control" }},
+      {{ at = "2.5s", for = "7s", do = "power-off", node = "wedge" }},
+      {{ at = "2.6s", for = "100ms", do = "power-off", node = [{}], disk = "empty" }},
+      {{ at = "8.5s", do = "apply-show", file = "own.toml", remove_routes = true }})",
+                                           emptied));
+    EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, kAcknowledged, routing::Outcome::superseded})) << emptied;
+    EXPECT_EQ(ends_playing(run, "amp"), (Names{"click", "mix"})) << emptied;
+  }
+}
+
+TEST_F(ShowEdits, AnApplyThatWaitedOnlyForTheShowGivesWayWithTheOneThatFollowedIt) {
+  write("click.toml", kClickFirst);
+  write("clock.toml", kRenamedClock);
+  const Rehearsal run = play(R"({ at = "1.5s", do = "apply-show", file = "click.toml" },
+    { at = "2.5s", for = "7s", do = "cut", node = ["desk", "amp", "wedge"], traffic = "control" },
+    { at = "2.6s", for = "100ms", do = "power-off", node = ["control", "gm"], disk = "empty" },
+    { at = "8.5s", every = "100ms", times = 2, do = "apply-show", file = "clock.toml", remove_routes = true })");
+  EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, routing::Outcome::superseded, routing::Outcome::superseded}));
+}
+
+TEST_F(ShowEdits, AnApplyOnANewPlantThatIsMostlyOffIsAcknowledgedOnceTheCrewSaysSo) {
+  write("clock.toml", kRenamedClock);
+  const Rehearsal run = play(R"({ at = "0s", do = "power-off", node = ["desk", "amp", "wedge"] },
+    { at = "6s", do = "apply-show", file = "clock.toml", remove_routes = true },
+    { at = "8s", do = "apply-show", file = "clock.toml", remove_routes = true, switched_off = true })");
+  EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
+  EXPECT_THAT(told_at(run), testing::Each(testing::Gt(8s)));
+}
+
 TEST_F(ShowEdits, AnApplyThatOverrulesTheUnheardNodesDoesNotTakeASparesPlaceAway) {
   write("own.toml", {{"stream = [", R"(stream = [{ name = "own", from = "wedge" }, )"}});
   const Rehearsal run = play(R"({ at = "1s", for = "100ms", do = "power-off", node = "amp", spare = "spare" },
@@ -920,6 +956,23 @@ TEST_F(ShowEdits, AnApplyThatGivesWayIsTakenBackFromTheTablesThatItHadChanged) {
     EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, kAcknowledged, routing::Outcome::superseded})) << file;
     EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"}) << file;
     EXPECT_EQ(run.facts<evidence::RouteStarted>("amp").back().delay_samples, 48) << file;
+  }
+}
+
+TEST_F(ShowEdits, AnApplyThatGivesWayPutsBackWhatItTookOutOfAnArmedChange) {
+  const Replacements::value_type from_amp{R"("talkback", from = "desk")", R"("talkback", from = "amp")"};
+  start_with("own.toml", {from_amp});
+  write("click.toml", {from_amp, kClickFirst.front()});
+  write("less.toml", kNoTalkback);
+  for (const char* edit : {R"("add-route", output = 3)", R"("swap-route", output = 1)"}) {
+    const Rehearsal run = play(fmt::format(R"({{ at = "1.5s", do = "apply-show", file = "click.toml" }},
+      {{ at = "3s", for = "6.5s", do = "cut", node = ["gm", "desk", "wedge"], traffic = "control" }},
+      {{ at = "3s", for = "100ms", do = "power-off", node = ["control", "amp"], disk = "empty" }},
+      {{ at = "6s", do = {}, node = "amp", stream = "talkback", in = "5s" }},
+      {{ at = "8.5s", do = "apply-show", file = "less.toml", remove_routes = true }})",
+                                           edit));
+    EXPECT_EQ(outcomes(run), (std::vector{kAcknowledged, routing::Outcome::superseded, kAcknowledged})) << edit;
+    EXPECT_TRUE(ends_playing(run, "amp").contains("talkback")) << edit;
   }
 }
 
@@ -1182,6 +1235,41 @@ TEST_F(ShowEdits, AnApplyThatIsRetriedAfterALossOfTheStoreReachesTheReceiverThat
   EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
   EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
   EXPECT_EQ(ends_playing(run, "wedge"), (Names{"mix", "talkback"}));
+}
+
+/// The last words that the controller gave in all its lives, to late copies too. The store is lost at 7 s.
+class RetriedApplies : public ShowEdits {
+ protected:
+  void expect_only_acknowledged(const std::string& events) const {
+    std::size_t after_the_loss = 0;
+    for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+      const Rehearsal run = play(events, {.seed = seed, .late_copies_until = 11s});
+      for (const auto& reply : run.facts<evidence::Replied>("control")) {
+        if (reply.outcome == routing::Outcome::pending || reply.outcome == routing::Outcome::unavailable) continue;
+        EXPECT_EQ(reply.outcome, kAcknowledged) << seed;
+        after_the_loss += reply.when > TrueTime{} + 7s;
+      }
+    }
+    EXPECT_GT(after_the_loss, 0);
+  }
+};
+
+TEST_F(RetriedApplies, OneThatAnotherFollowedAtOnceKeepsItsWordThoughThereWasNoShowTimeForAMark) {
+  write("clock.toml", kRenamedClock);
+  expect_only_acknowledged(R"({ at = "0s", do = "power-off", node = "gm" },
+    { at = "5s", do = "apply-show", file = "clock.toml" },
+    { at = "5s", do = "apply-show", file = "clock.toml" },
+    { at = "7s", for = "100ms", do = "power-off", node = "control", disk = "empty" })");
+}
+
+TEST_F(RetriedApplies, OneIsNotSupersededWhileTheDevicesWithItsMarkAreUnheard) {
+  const Replacements::value_type fills{R"(["amp", "wedge"])", R"(["amp", "wedge", "fill-1", "fill-2"])"};
+  start_with("fills.toml", {fills});
+  write("more.toml", {fills, {"route = [", R"(route = [{ stream = "talkback", to = "wedge" }, )"}});
+  expect_only_acknowledged(R"({ at = "5s", do = "apply-show", file = "more.toml" },
+    { at = "5s", do = "apply-show", file = "more.toml" },
+    { at = "7s", for = "4.5s", do = "cut", node = ["desk", "wedge"], traffic = "control" },
+    { at = "7s", for = "100ms", do = "power-off", node = "control", disk = "empty" })");
 }
 
 TEST_F(ShowEdits, AnApplyTakesNoOutputsFromAReceiverThatAnEmptyStoreHasNotHeard) {
