@@ -18,3 +18,5 @@ only that many are compared for a suggestion. A chain has 255 switches at most, 
 
 **Mended later.** The parser's time grew with the square of the number of tables: 3 MB of nested `[[a.a]]` took over 10 s. Its searches are now
 counted before it runs, and a text that needs over 500 million steps is refused. `ShowFile.TablesThatWouldTakeLongToParseAreRefusedFirst` shows it.
+
+**Checked.** An independent reader tried 13 hostile texts, with quoted keys, inline tables, comments and odd strings. The slowest took 0.9 s, and the listed form of the ten sites still loads; it held.

@@ -12,3 +12,5 @@ it was started without `--auto-compaction-retention`.
 amid 51 saves and 76 patches. It passed in its one whole run, and the database stayed at 157 MB.
 
 **Cost.** Nothing else in that etcd can read old revisions. A save into so large a store still takes 10 s on a loaded machine, and a patch waits behind it.
+
+**Checked.** An independent reader found no flaw by reading. The count starts again with each leader, so leaders that each drop under 8 MiB rely on etcd's own compaction.

@@ -21,3 +21,5 @@ confirmed under. The table that was in service under the leader which most devic
 if it is a fork of the show, and a forked receiver plays its own disk, marked unconfirmed.
 
 **What remains.** If the store *and* most disks are the old ones, they win. That night is, bit for bit, the night in which one disk is old.
+
+**Checked.** An independent reader ran fresh nights with `--splits`, and no acknowledged route was lost; it held. Stores and disks of two earlier builds still open, together or alone.

@@ -12,3 +12,5 @@ The first such bulletin on each network gives the node's address, whatever came 
 
 **Cost.** With keys: 9 bytes in each bulletin, and one round trip after either end starts. A node that can send but not receive is then reported as unheard.
 Earlier builds send no echo, and are believed as before.
+
+**Checked.** An independent reader went through the challenges for two controllers, two boxes of one name and recordings of earlier lives, and found no flaw. Nothing was run.

@@ -9,3 +9,5 @@
 **Test.** `ShowLog.ADiskThatStallsHoldsUpNoEntry`.
 
 **Cost.** Lines of the file, while its disk is over 8,192 behind.
+
+**Checked.** An independent reader found no flaw by reading. The file does not say where lines were dropped.
