@@ -172,8 +172,11 @@ ear.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
 ear.bind(("239.1.0.1", 5004))
 ear.setsockopt(0, socket.IP_ADD_MEMBERSHIP, socket.inet_aton("239.1.0.1") + bytes(4))
 with open(sys.argv[1], "wb", buffering=0) as file:
-    while file.write(ear.recv(1500)[12:]):
-        pass
+    while packet := ear.recv(1500):
+        start = 12 + 4 * (packet[0] & 0x0F)
+        if packet[0] & 0x10:
+            start += 4 + 4 * int.from_bytes(packet[start + 2 : start + 4], "big")
+        file.write(packet[start:])
 """
 
 
