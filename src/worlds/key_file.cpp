@@ -181,6 +181,11 @@ std::string text_of(const Keyring& ring) {
 }
 
 Result<> write_secret_file(const fs::path& file, const std::string& text) {
+  // To rename over a symbolic link would leave the old keys in the real file.
+  std::error_code unknown;
+  if (fs::is_symlink(file, unknown)) {
+    if (const fs::path real = fs::canonical(file, unknown); !unknown) return write_secret_file(real, text);
+  }
   std::string draft = file.string() + ".XXXXXX";
   const Descriptor out(mkostemp(draft.data(), O_CLOEXEC));  // with mode 600
   if (!out) return refused("write " + file.string());

@@ -54,6 +54,14 @@ def test_a_node_without_a_key_warns(tmp_path):
 
 
 @pytest.mark.rig
+def test_a_change_of_keys_through_a_link_reaches_the_real_file(tmp_path):
+    real, link = tmp_path / "real.key", tmp_path / "link.key"
+    assert corvane("key", "new", real).returncode == 0
+    link.symlink_to(real)
+    assert corvane("key", "change", link).returncode == 0
+    assert link.is_symlink() and "show 2 " in real.read_text()
+
+
 def test_a_running_plant_follows_its_key_file_and_each_node_keeps_the_new_key_through_a_power_cut(tmp_path):
     with patchable(tmp_path) as (plant, api):
         plant.fault("power-off", "node=wedge-3")
