@@ -49,6 +49,7 @@ void CueBatch::hear(std::size_t device, const Status& status) {
 
 LocalTime CueBatch::due() const {
   if (!is_open()) return LocalTime::never();
+  if (is_incomplete_) return deadline_;
   LocalTime due{};
   for (const auto& [device, awaited] : awaited_) {
     if (!awaited.sent) return deadline_;

@@ -23,6 +23,9 @@ class CueBatch {
   /// The release waits a little for `device` to have this version.
   void await(std::size_t device, Version version) { awaited_[device] = {version}; }
 
+  /// While a receiver has yet to be given its part of a scene, the release waits for as long as it can.
+  void set_incomplete(bool is_incomplete) { is_incomplete_ = is_incomplete; }
+
   bool is_open() const { return !members_.empty(); }
 
   /// For Directive::batch.
@@ -48,6 +51,7 @@ class CueBatch {
   std::set<std::size_t> members_;
   std::map<std::size_t, Awaited> awaited_;
   LocalTime deadline_ = LocalTime::never();
+  bool is_incomplete_ = false;
 };
 
 }  // namespace corvane::routing

@@ -16,6 +16,8 @@ constexpr std::uint64_t kLongestEpochStep = 1 << 20;
 
 /// To reach every receiver despite some loss, join the streams, and arm the switch.
 constexpr Duration kSceneLead = 200ms;
+/// From then on, no edit before a scene waits for another's proof, or the scene would miss the others' release.
+constexpr Duration kLeastLeadInQueue = 160ms;
 /// One receiver's outcome can be proved again after a crash, so it can wait for the others'.
 constexpr Duration kOutcomeSaveDelay = 200ms;
 constexpr Duration kSaveRetry = 500ms;
@@ -41,6 +43,16 @@ std::vector<StreamId> named_streams(const Operation& operation) {
 }
 
 bool is_imminent(const Operation& operation) { return operation.ticket.at && !operation.ticket.scheduled; }
+
+/// Whether its queue has a scene for several receivers, whose sample is less than `within` ahead.
+bool has_scene_queued(const Station& station, Duration within, LocalTime now) {
+  const std::optional<ShowTime> time = station.session.device_time(now);
+  return time && std::ranges::any_of(station.ledger.queued(), [&](const Operation& it) {
+           if (!is_imminent(it) || it.ticket.parts < 2) return false;
+           const Duration lead = media::time_of(*it.ticket.at) - *time;
+           return lead > 0ns && lead < within;
+         });
+}
 
 /// The outputs that a request names. A retry sets none where its first try was taken.
 std::vector<ReceiverOutputs> outputs_patched(const Operations& operations, const std::vector<Station>& stations) {
@@ -477,7 +489,8 @@ void Term::issue(std::size_t device, LocalTime now) {
   if (queue_awaits_show(station.ledger)) return;
   drop_late_copies(device, now);
 
-  const bool patient = station.session.reachable(Leg::red, now) && station.session.reachable(Leg::blue, now);
+  const bool patient = station.session.reachable(Leg::red, now) && station.session.reachable(Leg::blue, now) &&
+                       !has_scene_queued(station, kLeastLeadInQueue, now);
   Streams admitted;
   const auto admit = [&](const Change& change) {
     Streams streams = admitted;
@@ -548,7 +561,12 @@ void Term::on_committed(LocalTime now) {
 }
 
 void Term::add_to_batch(const std::map<std::size_t, media::SampleTime>& cued, LocalTime now) {
-  if (cued.size() < 2 && !batch_.is_open()) return;
+  if (cued.empty() && !batch_.is_open()) return;
+  const bool is_incomplete = std::ranges::any_of(stations_, [&](const Station& it) {
+    return it.reconciled() && it.session.reachable(now) && has_scene_queued(it, kLongestLead, now);
+  });
+  if (cued.size() < 2 && !batch_.is_open() && !is_incomplete) return;
+  batch_.set_incomplete(is_incomplete);
   for (const auto& [device, at] : cued) {
     batch_.add(device, media::time_of(at) - *show_time(now), now);
     const std::optional<TableId> offered = wish_for(device).offered;

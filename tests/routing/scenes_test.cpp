@@ -103,6 +103,79 @@ TEST_F(InheritedScenes, OneThatIsStillAheadIsNotBroughtBeforeThoseThatARackIsArm
   EXPECT_EQ(playing(0), Feeds{stereo(2, 1)});
 }
 
+class Releases : public Scenes {
+ protected:
+  static bool is_release(const Model::Datagram& it) { return Courier::recipient_of(it.bytes) == Courier::kEveryone; }
+
+  /// Returns as the release leaves the leader.
+  Reply recall_until_released() {
+    model.wiretap.clear();
+    const Reply reply = desk().submit(request(RecallScene{"encore"}));
+    for (int ticks = 0; ticks < 500 && std::ranges::none_of(model.wiretap, is_release); ++ticks) model.run_for(1ms);
+    return reply;
+  }
+  void expect_one_sample(const Reply& asked) {
+    ASSERT_EQ(outcome_after(2s, asked), Outcome::acknowledged);
+    for (NodeId node = 0; node < 3; ++node) EXPECT_EQ(model.node(node).last_switch, desk().reply(asked.id)->at) << node;
+  }
+  void restart_the_leader() {
+    model.controller().power_off();
+    model.run_for(1s);
+    model.controller().power_on();
+    model.run_for(100ms);
+  }
+};
+
+TEST_F(Releases, ARackThatLosesOneStillSwitchesWithTheOthers) {
+  const Reply reply = recall_until_released();
+  model.node(1).cut = {true, true};
+  model.run_for(30ms);
+  model.node(1).cut = {};
+  expect_one_sample(reply);
+}
+
+TEST_F(Releases, ARecordedOneArmsNoRackForALaterScene) {
+  recall_until_released();
+  std::vector<Model::Datagram> recorded = model.wiretap;
+  std::erase_if(recorded, [](const auto& it) { return !is_release(it) || it.to != 0; });
+  ASSERT_FALSE(recorded.empty());
+  model.run_for(500ms);
+  for (int lives = 0; lives < 2; ++lives) {
+    ask(Patch{{add(0, 2, 7), add(1, 2, 7), add(2, 2, 7)}});
+    model.on_tick = [&] { std::ranges::for_each(recorded, [&](const auto& it) { model.inject(it); }); };
+    const Reply reply = recall_until_released();
+    for (NodeId node = 0; node < 3; ++node) model.node(node).cut = {true, true};
+    model.controller().power_off();
+    model.run_for(1ms);
+    for (NodeId node = 0; node < 3; ++node) model.node(node).cut = {};
+    restart_the_leader();
+    expect_one_sample(reply);
+    model.on_tick = nullptr;
+  }
+}
+
+TEST_F(Releases, NoRackIsArmedWhileAnotherHasTheSceneBehindAnEditThatWaits) {
+  model.silent_streams = {6};
+  for (const Duration dies_after : {40ms, 120ms}) {
+    ask(Patch{{add(0, 2, 7), add(1, 2, 7), add(2, 2, 7)}});
+    ask(add(0, 6, 6), 10ms);
+    ask(add(0, 6, 5), 1ms);
+    const Reply reply = ask(RecallScene{"encore"}, dies_after);
+    restart_the_leader();
+    expect_one_sample(reply);
+  }
+}
+
+TEST_F(Releases, NoRackIsArmedWhileAnotherHasTheSceneBehindAnEditThatWaitsForAnEarlierScene) {
+  for (const Duration dies_after : {40ms, 150ms}) {
+    ask(Patch{{add(0, 2, 7), add(1, 2, 7), add(2, 2, 7)}, true}, 30ms);
+    ask(add(0, 2, 5), 1ms);
+    const Reply reply = ask(RecallScene{"encore"}, dies_after);
+    restart_the_leader();
+    expect_one_sample(reply);
+  }
+}
+
 /// Its tables take the leader some milliseconds to send.
 class ManyRacks : public AtTheDesk {
  protected:
