@@ -18,3 +18,15 @@ An overwritten request stays `pending` for as long as its receiver is away.
 
 **Checked.** An independent reader found [three gaps](bug-refusals-that-were-lost-slow-or-false.md), now mended. On a healthy
 plant a mistyped request gets its 404 or 422, and exit code 2.
+
+## A refused apply
+
+**Seen.** An apply names no receiver, so two devices kept its refusal. With the store lost and those two away, a late copy was judged afresh.
+
+**Fix.** Every device keeps it. Until most nodes are heard, receivers that still have the file's table are left out, since they must go on following the show.
+
+**Test.** `Words.ARefusedApplyStaysRefusedWhicheverDeviceANewStoreHears`.
+
+**Cost.** A refused apply gives every device a new version of the same routes, and takes one place in its archive. It waits up to 1 s for one that has just gone.
+
+**Open.** A leader that hears only devices which were away for the refusal cannot tell the copy from a new apply.

@@ -18,7 +18,9 @@ in a plant of 600 with full archives, is taken for an old id. An older controlle
 counter from 1 to 30,000,000, 26 pairs of ids share a receipt, and the closest are 836,501 apart. A client that used such a pair
 had its second request refused, or for one content in 127 acknowledged and not carried out. Now it plays, under an alias, while the log
 has the first (`Term::inner_id`, `Words.ANewRequestIsNotAcknowledgedFromTheReceiptOfAnIdThatLooksTheSame`). Once the log has lost the first, its 44 bits are
-all that is left, and a new id cannot be told from a reused one. That is still open (`two-ids-with-one-receipt`). Longer receipts would make it rarer.
+all that is left, and a new id cannot be told from a reused one. An acknowledged request with up to three receivers now keeps 54 bits, in place of its count,
+which goes into three unused values of the outcome (`Words.ANewIdThatLooksLikeAnAcknowledgedOnePlays*`). A controller from before that reads such a receipt as a bare key.
+For other requests it is still open (`two-ids-with-one-receipt`): an entry has no more room, and a device of an older build refuses a table with a new field.
 
 ## While all its receivers are away
 

@@ -610,9 +610,11 @@ void Ledger::withdraw(const Operation& operation, Table& next, ShowTime device_t
   if (const auto known = receipt(operation.ticket.request, next); known && known->has_failed())
     return await_again(operation, next, device_time);
   if (!took(operation.ticket.request, next)) {
-    // An empty change has no cue, so only the time tells a cue that has been folded from one that never was.
-    const bool folded =
-        took(request, next) && !next.cue(request) && !next.withdrawal(request) && media::time_of(at) <= device_time;
+    // An empty change has no cue, so only the time tells a cue that has been folded from one that never was. No
+    // version is less than the microsecond in which it was issued.
+    const bool folded = took(request, next) && !next.cue(request) && !next.withdrawal(request) &&
+                        media::time_of(at) <= device_time &&
+                        std::cmp_greater_equal(id_.version, media::time_of(at).ns / 1000);
     if (folded) return turn_away(operation.ticket, Outcome::refused, "it has switched already");
     enact(operation, {}, next);
   }

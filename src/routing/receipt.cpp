@@ -12,17 +12,30 @@ constexpr int kOutcomeShift = 61;
 constexpr int kDigestShift = 54;
 constexpr int kPartsShift = 44;
 
+// The outcomes that no receipt has stand for `acknowledged` with 1, 2 or 3 parts. The 10 bits then hold more of the
+// key, inverted so that the entry is never taken for a bare key. An older build reads such an entry as one.
+constexpr std::uint32_t kLastOutcome = static_cast<std::uint32_t>(Outcome::refused);
+constexpr std::uint32_t kMostShortParts = 7 - kLastOutcome;
+
+std::uint32_t more_bits(RequestKey request) { return ~request >> kPartsShift & Receipt::kMostParts; }
+
 RequestKey entry_of(const Receipt& receipt) {
-  return RequestKey{static_cast<std::uint8_t>(receipt.outcome)} << kOutcomeShift |
-         RequestKey{receipt.digest & 127} << kDigestShift |
-         RequestKey{std::min(receipt.parts, Receipt::kMostParts)} << kPartsShift | request_bits(receipt.request);
+  const bool is_short =
+      receipt.outcome == Outcome::acknowledged && receipt.parts > 0 && receipt.parts <= kMostShortParts;
+  const RequestKey outcome = is_short ? kLastOutcome + receipt.parts : static_cast<std::uint32_t>(receipt.outcome);
+  const RequestKey parts = is_short ? more_bits(receipt.request) : std::min(receipt.parts, Receipt::kMostParts);
+  return outcome << kOutcomeShift | RequestKey{receipt.digest & 127} << kDigestShift | parts << kPartsShift |
+         request_bits(receipt.request);
 }
 
 Receipt receipt_in(RequestKey entry, RequestKey request) {
-  const auto outcome = static_cast<Outcome>(entry >> kOutcomeShift);
-  if (entry == request || outcome > Outcome::refused) return {request};
-  return {request, outcome, static_cast<std::uint32_t>(entry >> kDigestShift & 127),
-          static_cast<std::uint32_t>(entry >> kPartsShift & Receipt::kMostParts)};
+  if (entry == request) return {request};
+  const auto outcome = static_cast<std::uint32_t>(entry >> kOutcomeShift);
+  const auto digest = static_cast<std::uint32_t>(entry >> kDigestShift & 127);
+  const auto parts = static_cast<std::uint32_t>(entry >> kPartsShift & Receipt::kMostParts);
+  if (outcome <= kLastOutcome) return {request, static_cast<Outcome>(outcome), digest, parts};
+  return {request, Outcome::acknowledged, parts == more_bits(request) ? digest : Receipt::kOfAnotherId,
+          outcome - kLastOutcome};
 }
 
 }  // namespace

@@ -21,6 +21,9 @@ using RequestKey = std::uint64_t;
 struct Receipt {
   static constexpr std::uint32_t kMostParts = 1023;
 
+  /// As `digest`, in a receipt that has proved to be of another id. It matches no request's.
+  static constexpr std::uint32_t kOfAnotherId = 128;
+
   RequestKey request = 0;
   Outcome outcome = Outcome::pending;  ///< at this receiver
   std::uint32_t digest = 0;            ///< from short_digest(). Zero if it is not known

@@ -19,6 +19,11 @@ std::string_view missing_legs(PerLeg<bool> arriving) {
   return arriving.red == arriving.blue ? "red and blue" : name(arriving.red ? Leg::blue : Leg::red);
 }
 
+std::string lacks_save(const std::optional<Status>& status, std::string_view what) {
+  if (status && !status->disk_trouble.empty()) return "it cannot save: " + status->disk_trouble;
+  return fmt::format("it has not saved the {} yet", what);
+}
+
 /// The part of `change` that a switch left for later, if any.
 const Feed* defers(const Switch& made, const Change& change) {
   const auto feed = std::ranges::find_if(made.deferred, [&](const Feed& it) { return change.touches(it.outputs); });
@@ -124,7 +129,7 @@ Progress Station::judge(const Awaited& awaited, LocalTime now) const {
   // Until the device has the receipt, a loss of the store would let a late copy take effect, or get another word.
   const bool has_outcome = awaited.verdict != Outcome::pending || awaited.proved;
   if (has_outcome && awaited.ticket.parts > 0 && !ledger.device().removed && !has_saved_receipt(awaited)) {
-    progress.reason = session.reachable(now) ? "it has not saved the answer yet" : kUnreachable;
+    progress.reason = session.reachable(now) ? lacks_save(session.status(), "answer") : kUnreachable;
     return progress;
   }
   if (awaited.verdict != Outcome::pending) return {progress.receiver, awaited.verdict, awaited.reason};
@@ -227,9 +232,7 @@ std::string Station::lacks(const Awaited& awaited, Progress& progress) const {
                         : awaited.ticket.at && made->from != *awaited.ticket.at;
   }
 
-  if (status.synced < std::max(awaited.version, awaited.settled)) {
-    return status.disk_trouble.empty() ? "it has not saved the change yet" : "it cannot save: " + status.disk_trouble;
-  }
+  if (status.synced < std::max(awaited.version, awaited.settled)) return lacks_save(session.status(), "change");
   if (status.saved_show < awaited.ticket.show) return "it has not saved its new settings yet";
   if (!status.confirmed) return "its table has not been confirmed since it powered up";
   if (!switches) return awaited.settled > 0 ? "" : kUnsaved;

@@ -73,6 +73,16 @@ const History::Entry* mistaken_for(RequestKey request, const History& history, c
   return nullptr;
 }
 
+bool has_only_others_receipts(RequestKey request, const std::vector<Station>& stations) {
+  bool any = false;
+  for (const Station& station : stations) {
+    const std::optional<Receipt> receipt = station.ledger.receipt(request);
+    if (receipt && receipt->digest != Receipt::kOfAnotherId) return false;
+    any |= receipt.has_value();
+  }
+  return any;
+}
+
 /// A refusal has no parts, so that member says which kind it was.
 Receipt receipt_of(const Reply& refusal, std::uint64_t digest) {
   return {refusal_key(key_of(refusal.id), digest), Outcome::refused, 0, static_cast<std::uint32_t>(refusal.refusal)};
@@ -136,6 +146,13 @@ bool may_be_late_copy(const Request& request, const Plant& plant, const std::vec
          (any_has(joined_mark(*scene), stations) && !has_heard_keepers(plant, stations));
 }
 
+/// Whether a retry does no harm at a receiver that its first try was not meant for. After its time, a withdrawal is
+/// refused by one that had nothing to switch.
+bool can_go_to_anyone(const Request& request, const Operations& operations, std::optional<ShowTime> time) {
+  const auto* withdrawal = operations.empty() ? nullptr : std::get_if<Withdrawal>(&operations.begin()->second.deed);
+  return withdrawal ? media::time_of(withdrawal->at) > time : std::holds_alternative<Patch>(request.action);
+}
+
 Rejection until_heard(const Station& unheard) {
   return {Refusal::none,
           fmt::format("{} may have taken an earlier try, and has not been heard yet", unheard.ledger.device().name)};
@@ -149,7 +166,9 @@ std::string Term::inner_id(std::string_view id) const {
   const RequestKey key = key_of(alias);
   const bool is_known =
       history_.find(key) || std::ranges::any_of(stations_, [&](const Station& it) { return it.ledger.took(key); });
-  return is_known || mistaken_for(key_of(id), history_, stations_) ? alias : std::string(id);
+  const bool is_taken =
+      mistaken_for(key_of(id), history_, stations_) || has_only_others_receipts(key_of(id), stations_);
+  return is_known || is_taken ? alias : std::string(id);
 }
 
 std::optional<Reply> Term::earlier_answer(const Request& request, std::uint64_t digest, LocalTime now) {
@@ -210,9 +229,7 @@ tl::expected<Term::Plan, Rejection> Term::check(const Request& request, LocalTim
     return tl::unexpected(operations.error());
 
   const bool is_short = !tries.reached_all && tries.parts > 0;
-  const bool names_receivers =
-      std::holds_alternative<Patch>(request.action) || std::holds_alternative<Withdraw>(request.action);
-  if (is_short && unheard != stations_.end() && (!operations || !names_receivers))
+  if (is_short && unheard != stations_.end() && !(operations && can_go_to_anyone(request, *operations, time)))
     return tl::unexpected(until_heard(*unheard));
 
   Plan plan{operations.value_or(Operations{}), is_short && !operations};
@@ -270,6 +287,17 @@ Reply Term::reject(const Request& request, std::uint64_t digest, const Rejection
     refusing.keepers[each.first] = 0;
     note(each.first, refusing.receipt, now);
     can_save |= stations_[each.first].can_save(now);
+  }
+  // An apply concerns every device, and a new leader may hear any of them first. But a receiver that still has the
+  // file's table must go on following the show, while that could be the wrong one.
+  const bool is_apply = std::holds_alternative<ApplyShow>(request.action);
+  const bool is_show_sure = is_apply && has_heard_most();
+  for (std::size_t device = 0; is_apply && device < stations_.size(); ++device) {
+    const Ledger& ledger = stations_[device].ledger;
+    if (ledger.device().removed || (!is_show_sure && ledger.device().outputs > 0 && ledger.id().version == 0)) continue;
+    refusing.keepers[device] = 0;
+    note(device, refusing.receipt, now);
+    can_save |= stations_[device].can_save(now);
   }
   if (!can_save) add_witnesses(refusing, now);
   refusing_.push_back(std::move(refusing));

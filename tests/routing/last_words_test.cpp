@@ -214,6 +214,17 @@ TEST_F(Words, ARequestThatWasRefusedForAnUnknownNameStaysRefusedOnceTheNameExist
   EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
 }
 
+TEST_F(Words, ARefusedApplyStaysRefusedWhicheverDeviceANewStoreHears) {
+  const Request refused = request(ApplyShow{.base = 77});
+  model.run_for(2s);
+  ASSERT_EQ(ask(refused).outcome, Outcome::refused);
+  for (NodeId heard = 0; heard <= 3; ++heard) {
+    for (NodeId node = 0; node <= 3; ++node) model.node(node).cut = {node != heard, node != heard};
+    lose_the_store();
+    EXPECT_EQ(ask(refused, 1100ms).reason, kRefusedBefore) << heard;
+  }
+}
+
 // ---- Retries
 
 class ARecallBeforeItsSceneGrew : public Words {
@@ -488,6 +499,28 @@ TEST_F(Words, AnAcknowledgedPatchStaysSoThoughItsRackLosesPowerAtThatVeryMoment)
   EXPECT_EQ(ask(patch).outcome, Outcome::acknowledged);
 }
 
+TEST_F(Words, ADiskThatFillsBetweenARouteAndItsReceiptIsNamedAndHoldsItUpNoLongerThanItIsFull) {
+  Storage& disk = model.node(0).disk;
+  for (int writes = 0; writes < 2; ++writes) {
+    int left = writes;
+    disk.full = left == 0;
+    model.on_synced = [&](NodeId node) { disk.full |= node == 0 && --left == 0; };
+    const Reply reply = ask(add(0, 4, 1 + writes), 2s);
+    EXPECT_EQ(reply.outcome, Outcome::pending);
+    EXPECT_THAT(reply.reason, HasSubstr("the disk is full")) << writes;
+    model.on_synced = nullptr;
+    disk.full = false;
+    EXPECT_EQ(outcome_after(1s, reply), Outcome::acknowledged);
+  }
+}
+
+TEST_F(Words, AFullDiskAtAKeeperOfMarksHoldsUpNoScene) {
+  model.node(3).disk.full = model.node(2).disk.full = true;
+  EXPECT_EQ(ask(SaveScene{"act", {rack(0), rack(1)}}).outcome, Outcome::acknowledged);
+  EXPECT_EQ(ask(RecallScene{"act"}).outcome, Outcome::acknowledged);
+  EXPECT_EQ(ask(RecallScene{"none"}, 1100ms).outcome, Outcome::refused);
+}
+
 TEST_F(Words, ASupersededPatchStaysSoThoughAnotherHasPutTheSameRouteBack) {
   model.silent_streams = {1};
   const Request patch = request(add(0, 4, 1));
@@ -534,6 +567,21 @@ TEST_F(Words, ANewRequestIsNotAcknowledgedFromTheReceiptOfAnIdThatLooksTheSame) 
   EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 1)}));
 }
 
+TEST_F(Words, ANewIdThatLooksLikeAnAcknowledgedOnePlaysThoughTheLogHasLostThat) {
+  const Request first{"4371439", "crew", Patch{{add(0, 4, 1), add(1, 4, 1), add(2, 4, 1)}}};
+  const Request second{"5207940", "crew", Patch{{delay(0, 4, 7)}}};
+  ASSERT_EQ(ask(first).outcome, Outcome::acknowledged);
+  lose_the_store();
+  EXPECT_EQ(ask(second).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), delayed(stereo(4, 1), 7)}));
+
+  ask(delay(0, 4, 9));
+  lose_the_store();
+  EXPECT_EQ(ask(first).outcome, Outcome::acknowledged);
+  EXPECT_EQ(ask(second).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), delayed(stereo(4, 1), 9)}));
+}
+
 // ---- Withdrawals and absent racks
 
 TEST_F(Words, AWithdrawalThatOneRackRemembersDisarmsTheRackThatARetryArmed) {
@@ -560,6 +608,40 @@ TEST_F(Words, ARetryOfAWithdrawalStillNamesTheRackThatItReachedTooLate) {
   ask(add(0, 6, 2));
   lose_the_store();
   EXPECT_THAT(ask(withdrawal).reason, HasSubstr("too late"));
+}
+
+/// Rack 2 was unheard, so it was given the recall, though it is not in the scene. It needed no withdrawal.
+class AWithdrawnRecallThatOneRackHadNoPartIn : public Words {
+ protected:
+  AWithdrawnRecallThatOneRackHadNoPartIn() {
+    ask(SaveScene{"act", {}, std::vector{add(0, 0, 1), add(1, 0, 1)}});
+    restart_without(2);
+    Request recall = request(RecallScene{"act"});
+    recall.at = model.show_time() + 6s;
+    ask(recall);
+    model.node(2).power_on();
+    model.run_for(1s);
+    withdrawal = request(Withdraw{recall.id});
+    EXPECT_EQ(ask(withdrawal).outcome, Outcome::acknowledged);
+  }
+  void retry_while_two_racks_are_away() {
+    for (const NodeId node : {1, 2}) cut(node);
+    lose_the_store();
+    ask(withdrawal, 5s);
+    for (const NodeId node : {1, 2}) mend(node);
+    EXPECT_EQ(ask(withdrawal).outcome, Outcome::acknowledged);
+    EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
+  }
+
+  Request withdrawal;
+};
+
+TEST_F(AWithdrawnRecallThatOneRackHadNoPartIn, KeepsItsWordInARetryBeforeItsTime) { retry_while_two_racks_are_away(); }
+
+TEST_F(AWithdrawnRecallThatOneRackHadNoPartIn, KeepsItsWordInARetryAfterItsTime) {
+  model.run_for(5s);
+  ask(add(2, 4, 1));
+  retry_while_two_racks_are_away();
 }
 
 TEST_F(Words, AWithdrawalNamesTheRackThatSwitchedBeforeShowTimeWentBack) {
