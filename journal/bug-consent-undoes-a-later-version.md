@@ -11,3 +11,7 @@ was acknowledged, and the apply then gives way to that. Consent still puts the a
 **Test.** `plant.ShowEdits.ConsentOnAStoreThatHasNotHeardMostNodesUndoesNoAcknowledgedVersion` and `AnApplyOnANewPlantThatIsMostlyOffIsAcknowledgedOnceTheCrewSaysSo`.
 
 **Cost.** On a new plant with half of its nodes or more still off, an apply is `pending` unless it has `--switched-off`.
+
+**Checked.** With `--switched-off` the apply still overrules the later version, and a spare that had lost its disk lost its place with that. Now, while a box with no place
+has been heard, the leader fetches each overruled version once for its spares (`ShowEdits.AnApplyThatOverrulesTheUnheardNodesKeepsThePlaceOfASpareThatHasLostItsDisk`).
+If no node has a copy, that holds up settings for 1.2 s.

@@ -155,6 +155,9 @@ void ShowServer::weigh_fork() {
       chosen_ = theirs;
     } else if (!is_own_ && is_run_by_most(theirs, true)) {
       contender_ = holder;
+    } else if (overrules_ && strangers_ > 0 && stored_->spares.empty() && searched_.insert(theirs.digest).second) {
+      // A box that has no place may be a spare that has lost its disk, and whose place only that version knows.
+      chosen_ = theirs;
     }
   }
 }

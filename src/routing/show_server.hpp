@@ -37,7 +37,13 @@ class ShowServer {
   void replace(StoredShow stored);
 
   /// Whether this leader's own apply made the present version. No other history that a node brings back is then later.
-  void set_own(bool is_own) { is_own_ = is_own; }
+  void set_own(bool is_own) {
+    is_own_ = is_own;
+    overrules_ &= is_own;
+  }
+
+  /// This leader has acknowledged an apply of its own, so another history is fetched only for the sake of its spares.
+  void set_overrules() { overrules_ = true; }
 
   /// Returns a newer show than the store's, when this report completes a copy of one.
   std::optional<StoredShow> hear(Courier::Signer signer, ShowReport&& report, LocalTime now);
@@ -199,6 +205,8 @@ class ShowServer {
   bool is_new_store_;
   bool has_heard_most_ = false;
   bool has_quorum_ = false;
+  bool overrules_ = false;
+  std::set<std::uint64_t> searched_;  ///< the digests of the versions that were wanted for their spares
   bool is_own_ = false;
   bool must_count_ = true;  ///< the nodes that have saved the present version
 

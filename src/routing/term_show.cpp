@@ -686,7 +686,10 @@ LocalTime Term::attend_apply(LocalTime now) {
   for (std::size_t device = 0; device < stations_.size(); ++device) {
     if (stations_[device].ledger.forget_undos()) unsaved_.insert(device);
   }
-  if (own_version_) own_version_->acknowledged = true;
+  if (own_version_) {
+    own_version_->acknowledged = true;
+    show_server_.set_overrules();
+  }
   return LocalTime::never();
 }
 

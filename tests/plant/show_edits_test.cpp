@@ -925,6 +925,18 @@ TEST_F(ShowEdits, AnApplyThatOverrulesTheUnheardNodesDoesNotTakeASparesPlaceAway
   EXPECT_EQ(ends_playing(run, "amp"), (Names{"mix", "talkback"}));
 }
 
+TEST_F(ShowEdits, AnApplyThatOverrulesTheUnheardNodesKeepsThePlaceOfASpareThatHasLostItsDisk) {
+  write("click.toml", kClickFirst);
+  const Rehearsal run = play(R"({ at = "1s", for = "100ms", do = "power-off", node = "amp", spare = "spare" },
+    { at = "2s", do = "replace", node = "amp" },
+    { at = "2.5s", for = "7s", do = "cut", node = ["gm", "desk"], traffic = "control" },
+    { at = "2.5s", for = "100ms", do = "power-off", node = ["control", "amp", "wedge"], disk = "empty" },
+    { at = "8s", do = "apply-show", file = "click.toml", remove_routes = true, switched_off = true },
+    { at = "10.5s", do = "add-route", node = "amp", stream = "talkback", output = 3 })");
+  EXPECT_EQ(outcomes(run), std::vector(3, kAcknowledged));
+  EXPECT_EQ(ends_playing(run, "amp"), (Names{"mix", "talkback"}));
+}
+
 TEST_F(ShowEdits, AnApplyWithNoShowTimeThatMostNodesRunWinsWhicheverNodeANewStoreHearsFirst) {
   write("click.toml", kClickFirst);
   write("speech.toml", {{R"(name = "talkback")", R"(name = "speech", was = "talkback")"}});
