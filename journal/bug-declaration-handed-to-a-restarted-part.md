@@ -10,3 +10,15 @@ not taken a declaration do not count under it. Without that, the box led for a m
 **Test** `ADeclaration.IsNotHandedToAPartThatHasRestartedSinceItsLastQuorum`.
 
 **Cost** The crew must give the order again if the only grandmaster restarts on an empty disk, or together with its switches. The checker no longer demands a lock there: to every node that night is the one above.
+
+## A voter that restarted just after it had answered
+
+**Seen** With that fix, `--armed --meet blackout` 555600150 did not lock. A voter answered a declaration, and lost power 80 ms later. It now counted, but refused the declaration, so no quorum came.
+
+**Cause** The disk was brought up to date only every 100 ms.
+
+**Fix** A new declaration is saved in the turn in which it is heard (`LinkStore::save_declaration`).
+
+**Test** `ADeclaration.OutlivesTheRestartOfAVoterThatHasOnlyJustAnsweredIt`.
+
+**Cost** None. If the power goes before that write has ended, or while an earlier write holds it up, the order must still be given again.

@@ -1,6 +1,9 @@
 // Keeps a clock's round trips on its disk, and gives them back to the clock at power-up.
 #pragma once
 
+#include <cstdint>
+#include <utility>
+
 #include "platform/disk.hpp"
 #include "timing/ptp_clock.hpp"
 
@@ -19,6 +22,11 @@ class LinkStore {
   /// Returns when it next needs a turn. It seldom does, since a clock has several each second.
   LocalTime run(timing::PtpClock& clock, LocalTime now) { return now < due_ ? LocalTime::never() : serve(clock, now); }
 
+  /// A voter answers a declaration as soon as it hears it, and after a restart takes it again only from its disk.
+  void save_declaration(timing::PtpClock& clock, LocalTime now) {
+    if (disk_ && std::exchange(declaration_, clock.declaration()) != clock.declaration()) serve(clock, now);
+  }
+
  private:
   enum class State : std::uint8_t { opening, idle, writing };
 
@@ -30,6 +38,7 @@ class LinkStore {
   LocalTime boot_;
   LocalTime patient_until_;
   LocalTime due_;
+  std::uint32_t declaration_ = 0;
   timing::LinkMemory saved_;
   timing::LinkMemory present_;
 };

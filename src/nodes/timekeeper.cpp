@@ -129,6 +129,7 @@ LocalTime Timekeeper::run() {
     std::ranges::for_each(panel_->take(), [this](auto order) { obey(order); });
   if (now >= reference_due_) read_reference(now);
   const timing::PtpClock::Turn turn = protocol_.run(now);
+  link_store_.save_declaration(protocol_, now);
   if (turn.judged || protocol_.has_heard_course() || now >= samples_.arrives_at()) steer(now, turn.steered);
   if (turn.judged) report(now);
   return std::min({turn.next, protocol_.has_time() ? samples_.arrives_at() : LocalTime::never(), disk_due});

@@ -55,6 +55,9 @@ class PtpClock {
   void list_round_trips(LinkMemory& into) const;
   void recall_round_trips(const LinkMemory& stored);
 
+  /// The serial of the declaration that it holds, or zero.
+  std::uint32_t declaration() const { return electorate_.declaration().serial; }
+
   /// The crew's word that the cable at `port`, or else every cable, is sound; and the growth that is waiting for it.
   void accept_cable(std::optional<PortId> port, LocalTime now);
   Duration untrusted_growth(PortId port, LocalTime now) const { return ports_[port].untrusted_growth(now); }

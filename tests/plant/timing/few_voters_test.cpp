@@ -181,6 +181,17 @@ TEST(ADeclaration, OutlivesTheRestartOfTheGrandmasterThatWasGivenIt) {
   EXPECT_TRUE(stayed(run, "near-amp-1", LockState::locked, 14s, 19s));
 }
 
+TEST(ADeclaration, OutlivesTheRestartOfAVoterThatHasOnlyJustAnsweredIt) {
+  for (const int at_ms : {4000, 4040, 4080}) {
+    const Rehearsal run(two_fields(), fmt::format(R"(
+      duration = "16s"
+      event = [{}, {{ at = "{}ms", do = "declare-off", node = "desk" }},
+               {{ at = "{}ms", for = "50ms", do = "power-off", node = "gm-main" }}])",
+                                                  kOnlyOneVoterIsOn, at_ms, at_ms + 30));
+    EXPECT_TRUE(stayed(run, "near-amp-1", LockState::locked, 14s, 16s)) << at_ms;
+  }
+}
+
 TEST(ADeclaration, ThatIsFalseIsTheOnlyExcuseForTwoLockedIslands) {
   const Rehearsal run(silenced(with_few_voters("shows/towers.toml")), R"(
     duration = "16s"
