@@ -11,3 +11,6 @@ after another has switched is late.
 **Test.** `Words.AnAcknowledgedPatchIsNotRefusedForTheFormerNameOfARackThatIsAway`, `Words.ARetryOfASceneNamesTheRackThatItsFirstTryMissedAsLate`.
 
 **Cost.** A mistyped name waits in that case too, though the answer says that the name is unknown. The sample in the late reply is the late receivers'.
+
+**Checked.** In the promise check (`sqlite known 1`) the receiver that had switched was heard only after the retry was accepted, and the reply named nobody as late.
+That is now worked out as each receiver takes its queue (`History::note_earlier_switch`, `Words.ARetryNamesARackAsLateThoughTheOneThatSwitchedFirst*`).

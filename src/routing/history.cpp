@@ -98,7 +98,7 @@ bool History::complete(const Ticket& ticket, Progress progress) {
   Progress& part = reply.receivers[ticket.part];
   if (part.receiver != progress.receiver || part.outcome != Outcome::pending) return false;
 
-  progress.late |= part.late && progress.from;
+  progress.late |= part.late && progress.from && progress.from >= reply.at;
   part = std::move(progress);
   unsaved_.insert(reply.order);
   if (std::ranges::find(reply.receivers, Outcome::pending, &Progress::outcome) != reply.receivers.end()) return false;
@@ -129,6 +129,16 @@ void History::postpone(RequestKey request, media::SampleTime at) {
   Reply& reply = entries_.at(order->second).reply;
   if (reply.outcome != Outcome::pending) return;
   reply.at = at;
+  unsaved_.insert(reply.order);
+}
+
+void History::note_earlier_switch(RequestKey request) {
+  const auto order = orders_.find(request);
+  if (order == orders_.end()) return;
+  Reply& reply = entries_.at(order->second).reply;
+  if (reply.outcome != Outcome::pending) return;
+  for (Progress& part : reply.receivers)
+    part.late |= part.outcome == Outcome::pending || (part.from && part.from >= reply.at);
   unsaved_.insert(reply.order);
 }
 

@@ -45,6 +45,9 @@ class History {
   /// Gives a pending request another sample.
   void postpone(RequestKey request, media::SampleTime at);
 
+  /// An earlier try of a pending request has switched somewhere, so those that switch on its present sample are late.
+  void note_earlier_switch(RequestKey request);
+
   /// Keeps a last word untold although it is saved, or ends that.
   void withhold(RequestKey request, bool withheld);
 

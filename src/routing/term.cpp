@@ -75,15 +75,12 @@ std::vector<ReceiverOutputs> outputs_patched(const Operations& operations, const
   return patched;
 }
 
-/// Whether this is a retry for the earliest safe sample, whose first try has had its sample at some receiver.
-bool has_switched_anywhere(const Operations& operations, const std::vector<Station>& stations) {
-  return std::ranges::any_of(operations, [&](const auto& each) {
-    const Ledger& ledger = stations[each.first].ledger;
-    const RequestKey request = each.second.ticket.request;
-    const auto* recall = std::get_if<RecallScene>(&each.second.deed);
-    return is_imminent(each.second) && ledger.took(request) && !ledger.table().cue(request) &&
-           (!recall || ledger.table().share(recall->name));
-  });
+/// Whether this is a retry for the earliest safe sample, whose first try has had its sample at that receiver.
+bool has_switched_before(const Operation& operation, const Ledger& ledger) {
+  const RequestKey request = operation.ticket.request;
+  const auto* recall = std::get_if<RecallScene>(&operation.deed);
+  return is_imminent(operation) && !operation.inherited && ledger.took(request) && !ledger.table().cue(request) &&
+         (!recall || ledger.table().share(recall->name));
 }
 
 /// Not its author, so that a colleague's retry is still a retry.
@@ -290,14 +287,12 @@ Reply Term::submit(const Request& request, LocalTime now) {
   pencil_.add(operations.begin()->second.ticket, {devices.begin(), devices.end()});
   if (const auto* save = std::get_if<SaveScene>(&request.action)) tell_newcomers(save->name, operations, now);
   mark_scene_request(request, operations, now);
-  const bool others_have_switched = has_switched_anywhere(operations, stations_);
   std::vector<ReceiverOutputs> patched = outputs_patched(operations, stations_);
   for (auto& [device, operation] : operations) {
     operation.ticket.part = static_cast<std::uint32_t>(accepted.receivers.size());
     operation.ticket.parts = static_cast<std::uint32_t>(operations.size()) + plan->is_cut_short;
     operation.ticket.digest = digest;
-    const bool is_late = others_have_switched && !stations_[device].ledger.took(key);
-    accepted.receivers.push_back({.receiver = plant_.devices[device].name, .late = is_late});
+    accepted.receivers.push_back({.receiver = plant_.devices[device].name});
     enqueue(device, std::move(operation), now);
   }
   if (plan->is_cut_short) {
@@ -488,6 +483,9 @@ void Term::issue(std::size_t device, LocalTime now) {
   if (!station.reconciled() || !time || roll_call_.waits_for(device)) return;
   if (queue_awaits_show(station.ledger)) return;
   drop_late_copies(device, now);
+  for (const Operation& operation : station.ledger.queued()) {
+    if (has_switched_before(operation, station.ledger)) history_.note_earlier_switch(operation.ticket.request);
+  }
 
   const bool patient = station.session.reachable(Leg::red, now) && station.session.reachable(Leg::blue, now) &&
                        !has_scene_queued(station, kLeastLeadInQueue, now);

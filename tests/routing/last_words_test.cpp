@@ -417,6 +417,19 @@ TEST_F(Words, ARetryOfASceneNamesTheRackThatItsFirstTryMissedAsLate) {
   EXPECT_EQ(ask(together).reason, "switched late: rack-1");
 }
 
+TEST_F(Words, ARetryNamesARackAsLateThoughTheOneThatSwitchedFirstIsHeardOnlyAfterIt) {
+  ask(SaveScene{"act", {}, std::vector{add(0, 0, 1), add(1, 0, 1)}});
+  const Request recall = request(RecallScene{"act"});
+  for (const NodeId node : {1, 2, 3}) cut(node);
+  ask(recall);
+  cut(0);
+  lose_the_store(0s);
+  for (const NodeId node : {1, 2, 3}) mend(node);
+  ASSERT_EQ(ask(recall).outcome, Outcome::pending);
+  mend(0);
+  EXPECT_EQ(ask(recall).reason, "switched late: rack-1");
+}
+
 TEST_F(Words, AnAcknowledgedPatchIsNotRefusedForTheFormerNameOfARackThatIsAway) {
   const Request patch = request(add(0, 4, 1));
   ask(patch);
