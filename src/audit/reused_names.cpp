@@ -30,9 +30,19 @@ bool is_contested(const std::vector<const ShowVersion*>& versions, StreamId orig
 std::set<StreamId> originals_sent_by(const Hearing& hearing, const ShowVersion& version, NodeId sender) {
   std::set<StreamId> originals;
   for (const auto& [original, form] : version.streams) {
-    if (media::is_foreign(form) || hearing.show.streams[form].sender == sender) originals.insert(original);
+    if (!media::is_foreign(form) && hearing.show.streams[form].sender == sender) originals.insert(original);
   }
   return originals;
+}
+
+/// Every end knows the fingerprints of the first file, and an end that a controller told needs none from another such.
+bool is_another_file(const Hearing& hearing, evidence::NameKey version) {
+  for (NodeId node = 0; node < hearing.node_count(); ++node) {
+    for (const auto& [at, boot] : hearing.versions.boots_of(node)) {
+      if (boot.kind == evidence::BootKind::file && boot.key == version) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -48,8 +58,10 @@ Spans doubtful_name(const Hearing& hearing, StreamId stream, NodeId receiver) {
       const ShowVersion& sent = hearing.versions.at(sent_under);
       const ShowVersion& played = hearing.versions.at(played_under);
       // A stream that only one end knows of may be the one that had this name before.
-      if ((contested && names_in({&sent, &played}, original).size() > 1) ||
-          originals_sent_by(hearing, sent, sender) != originals_sent_by(hearing, played, sender))
+      const bool lists_differ =
+          originals_sent_by(hearing, sent, sender) != originals_sent_by(hearing, played, sender) &&
+          (is_another_file(hearing, sent_under) || is_another_file(hearing, played_under));
+      if (lists_differ || (contested && names_in({&sent, &played}, original).size() > 1))
         differing += sending & playing;
     }
   }
