@@ -142,6 +142,7 @@ class ReceiverBench : private ReceiverActions {
   ShowTime now;
   bool muted = false;
   std::optional<SampleSpan> outage;  ///< that the converters have yet to tell
+  std::optional<std::uint32_t> tag;  ///< that a new source must show, if any
   Duration renumbering{};            ///< of the receiver
   Receiver receiver{kLatency, *this};
 
@@ -164,6 +165,9 @@ class ReceiverBench : private ReceiverActions {
   void join(const Stream& stream) override { ++memberships[stream.id]; }
   void leave(const Stream& stream) override { --memberships[stream.id]; }
   void route_started(const Route& begun, SampleTime from) override { started[begun.output] = from; }
+  bool admits(const Stream&, Leg, wire::Ipv4, std::optional<std::uint32_t> shown) override {
+    return !tag || shown == tag;
+  }
   void route_stopped(OutputId, SampleTime) override {}
   void copies_differ(const Stream&) override { ++differing_copies; }
   void route_stats(const RouteStats& report) override { stats.push_back(report); }

@@ -48,6 +48,23 @@ class Senders : public testing::Test {
   Stream stream = stream_of(9);
 };
 
+TEST_F(Senders, TheFirstPacketIsTakenWhicheverOfItsSendersKeysTheReceiverStillHas) {
+  Stream from = stream;
+  from.flows.red.source = wire::Ipv4::of(10, 1, 0, kDesk.host);
+  std::vector<std::uint8_t> bytes(wire::kMaxDatagramPayload);
+  const SenderInfo info{.tags = {.by_generation = {{{1, 2}, {3, 4}, {5, 6}}}, .generations = 3}};
+  bytes.resize(Packetiser(stream).begin(bench.origin, bytes, {}, info).packet.size());
+  for (const std::uint32_t tag : {1, 3, 5, 2, 7}) {
+    ReceiverBench fresh;
+    const Route route{.stream = stream, .output = 1};
+    fresh.receiver.patch({&route, 1});
+    fresh.tag = tag;
+    fresh.deliver(fresh.sent(0) + kTransit, Leg::red, from, bytes);
+    fresh.run_until(fresh.deadline(0));
+    EXPECT_EQ(fresh.verdicts.back() == Receiver::Verdict::taken, tag != 2 && tag != 7) << tag;
+  }
+}
+
 TEST_F(Senders, ARivalDoesNotGetALegWhoseCableIsPulled) {
   send(kDesk, Leg::blue, 0, 6000);
   send(kDesk, Leg::red, 0, 1000);
