@@ -72,6 +72,11 @@ bool has_its_tag(const Subscription& subscription, Leg leg, const wire::Datagram
   return false;
 }
 
+bool takes_plain_packets(const Subscription& subscription) {
+  return subscription.meaning.takes_plain_packets &&
+         (!subscription.files_meaning || subscription.files_meaning->takes_plain_packets);
+}
+
 /// For a packet that is sound RTP.
 bool is_from_its_sender(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived,
                         ReceiverActions& actions) {
@@ -120,7 +125,7 @@ void Receiver::prefetch_routes() {
   prefetch(memberships_.data(), memberships_.size() * sizeof(Membership));
   for (const auto& subscription : subscriptions_)
     prefetch(subscription.get(),
-             sizeof(Subscription) - sizeof(Stream) - sizeof(Naming) - sizeof(Subscription::agreed_at));
+             sizeof(Subscription) - sizeof(Stream) - sizeof(Meaning) - sizeof(Subscription::files_meaning));
   for (const auto& subscription : subscriptions_) {
     prefetch(subscription->playouts.data(), subscription->playouts.size() * sizeof(Playout));
   }
@@ -189,27 +194,33 @@ Receiver::Verdict Receiver::on_datagram(Leg leg, const wire::Datagram& datagram,
 }
 
 bool Receiver::is_named_alike(Subscription& subscription, Bytes packet, Bytes extension) const {
-  const Naming& own = subscription.naming;
+  bool alike = is_meant(subscription.meaning, subscription, packet, extension);
+  if (subscription.files_meaning) alike &= is_meant(*subscription.files_meaning, subscription, packet, extension);
+  subscription.takes_plain_packets = takes_plain_packets(subscription);
+  return alike;
+}
+
+bool Receiver::is_meant(Meaning& meaning, Subscription& subscription, Bytes packet, Bytes extension) const {
+  const Naming& own = meaning.naming;
   const Naming theirs = naming_in(extension, subscription.stream.uid, has_controller_);
   if (!mean_the_same(own, theirs)) return false;
   const std::optional<SaidFingerprint> said = fingerprint_in(packet, extension);
   if (!theirs.is_from_file() && theirs.is_renamed()) subscription.senders_name = theirs.name;
-  if (!said) return !own.is_from_file() || theirs.is_renamed() || subscription.takes_plain_packets;
+  if (!said) return !own.is_from_file() || theirs.is_renamed() || meaning.takes_plain_packets;
   // A file that has a `was` for the stream has not lost that line.
   const bool is_own_doubtful = own.is_from_file() && !own.is_renamed();
   if (!is_own_doubtful && !(said->is_from_file && !theirs.is_renamed())) return true;
   for (std::size_t each = 0; const auto fingerprint = fingerprint_in(packet, extension, each); ++each) {
-    if (knows(subscription, *fingerprint)) subscription.agreed_at = local_now_;
+    if (knows(own, subscription, *fingerprint)) meaning.agreed_at = local_now_;
   }
-  const bool agrees = subscription.agreed_at > local_now_ - kFingerprintLasts;
+  const bool agrees = meaning.agreed_at > local_now_ - kFingerprintLasts;
   // The doubt stands when the sender stops saying its fingerprints.
-  if (is_own_doubtful && !theirs.is_renamed()) subscription.takes_plain_packets = agrees;
+  if (is_own_doubtful && !theirs.is_renamed()) meaning.takes_plain_packets = agrees;
   return agrees;
 }
 
-bool Receiver::knows(const Subscription& subscription, const SaidFingerprint& said) const {
+bool Receiver::knows(const Naming& own, const Subscription& subscription, const SaidFingerprint& said) const {
   // A sender that a controller told says those of routes only while it expects to know of any rename.
-  const Naming& own = subscription.naming;
   const bool may_have_missed_one =
       !expects_to_know_renames_ || subscription.senders_name.value_or(own.name) != own.name;
   if (said.value & kOfRoutes && said.is_from_file && may_have_missed_one) return false;
@@ -217,15 +228,30 @@ bool Receiver::knows(const Subscription& subscription, const SaidFingerprint& sa
   return fingerprints_.empty() || std::ranges::binary_search(fingerprints_, said.value);
 }
 
-/// Returns the sender's latency for this stamp, or zero if the packet does not tell it.
+/// Returns the latency that others may have for this stamp, which is the sender's, or zero if the packet does not tell.
 Duration Receiver::hear_latency(Bytes extension, std::uint16_t sequence_offset, ShowTime stamp) {
   const std::optional<LatencyClaim> claim = latency_in(extension, sequence_offset, has_controller_);
   if (!claim) return {};
   if (tracker_.hear(*claim, local_now_)) change_latency_if_due(now_);
+  if (claim->version == LatencyClaim::kFromFile) note_dispute(*claim);
   const bool is_settled = !retiring_ && !tracker_.is_overruled() && samples_in(claim->latency) == samples_in(latency_);
   last_sequence_offset_ = extension.empty() && is_settled ? sequence_offset : 0;
+  // This device's own file may be the right one, and then it echoes the neighbours that a controller told.
+  if (has_controller_ && tracker_.best().version == LatencyClaim::kFromFile && tracker_.is_overruled())
+    return tracker_.own().latency;
   const bool is_to_come = stamp < claim->from && claim->from < stamp + kFurthestLatencyChange;
   return is_to_come ? claim->before.value_or(0ns) : claim->latency;
+}
+
+void Receiver::hear_neighbour(const LatencyClaim& theirs, LocalTime now) {
+  if (tracker_.own().version != LatencyClaim::kFromFile) return note_dispute(theirs);
+  if (tracker_.hear(theirs, now) && clock_) change_latency_if_due(now_);
+}
+
+void Receiver::note_dispute(const LatencyClaim& theirs) {
+  const LatencyClaim& own = tracker_.own();
+  is_disputed_ |=
+      theirs.version < own.version && samples_in(theirs.latency) != samples_in(own.latency) && !tracker_.is_overruled();
 }
 
 void Receiver::refuse(Subscription& subscription, Bytes packet, LocalTime arrived) const {
@@ -459,14 +485,24 @@ void Receiver::set_namings(std::vector<Naming> namings, bool has_controller, std
   fingerprints_ = std::move(fingerprints);
   namings_ = std::move(namings);
   has_controller_ = has_controller;
+  remembers_file_ = true;
   for (const auto& subscription : subscriptions_) name(*subscription);
 }
 
 void Receiver::name(Subscription& subscription) const {
-  subscription.naming = naming_of(subscription.stream.uid, namings_);
-  subscription.agreed_at.reset();
-  subscription.takes_plain_packets =
-      mean_the_same(subscription.naming, naming_in({}, subscription.stream.uid, has_controller_));
+  const Naming naming = naming_of(subscription.stream.uid, namings_);
+  if (subscription.meaning.naming.is_from_file() && !naming.is_from_file())
+    subscription.files_meaning = subscription.meaning;
+  subscription.meaning = {naming, mean_the_same(naming, naming_in({}, subscription.stream.uid, has_controller_))};
+  subscription.takes_plain_packets = takes_plain_packets(subscription);
+}
+
+void Receiver::forget_file() {
+  if (!std::exchange(remembers_file_, false)) return;
+  for (const auto& subscription : subscriptions_) {
+    subscription->files_meaning.reset();
+    subscription->takes_plain_packets = takes_plain_packets(*subscription);
+  }
 }
 
 void Receiver::leave_all() {

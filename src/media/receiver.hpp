@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/timeline.hpp"
@@ -36,9 +37,18 @@ class Receiver {
   Duration latency() const { return latency_; }
   const LatencyTracker& latency_tracker() const { return tracker_; }
 
+  /// What another device has on a controller's word. Only a device that has nothing but its file follows it.
+  void hear_neighbour(const LatencyClaim& theirs, LocalTime now);
+
+  /// Whether a sender's file or a neighbour's older settings have given another latency since the last call.
+  bool take_dispute() { return std::exchange(is_disputed_, false); }
+
   /// What this device calls the streams. One that is not listed has its first name, on a controller's word.
   /// A controller also gives the `fingerprints` of every stream, in order.
   void set_namings(std::vector<Naming> namings, bool has_controller, std::vector<Fingerprint> fingerprints = {});
+
+  /// No route that came from the device's file is left. Until then a stream must have the file's meaning too.
+  void forget_file();
 
   /// Whether a controller has told this device the show, and the device has not been away since.
   void set_expects_to_know_renames(bool expects) { expects_to_know_renames_ = expects; }
@@ -120,8 +130,10 @@ class Receiver {
   Verdict take(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived);
   Verdict take_foreign(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived);
   bool is_named_alike(Subscription& subscription, Bytes packet, Bytes extension) const;
-  bool knows(const Subscription& subscription, const SaidFingerprint& said) const;
+  bool is_meant(Meaning& meaning, Subscription& subscription, Bytes packet, Bytes extension) const;
+  bool knows(const Naming& own, const Subscription& subscription, const SaidFingerprint& said) const;
   Duration hear_latency(Bytes extension, std::uint16_t sequence_offset, ShowTime stamp);
+  void note_dispute(const LatencyClaim& theirs);
   void change_latency_if_due(ShowTime horizon);
   void change_latency(Duration latency, SampleTime wanted);
   void name(Subscription& subscription) const;
@@ -154,6 +166,8 @@ class Receiver {
   std::uint16_t last_sequence_offset_ = 0;  ///< of a plain packet that agreed, so that the like need no thought
   bool has_controller_ = true;
   bool expects_to_know_renames_ = false;
+  bool remembers_file_ = false;
+  bool is_disputed_ = false;
   std::uint32_t plant_id_ = 0;
   ReceiverActions& actions_;
   std::optional<Timeline> clock_;

@@ -13,6 +13,13 @@
 
 namespace corvane::media {
 
+/// What a device means by a stream's uid, and whether the sender has been found to mean the same.
+struct Meaning {
+  Naming naming;
+  bool takes_plain_packets = true;
+  std::optional<LocalTime> agreed_at{};  ///< when the sender last said a fingerprint that this device knows
+};
+
 struct Subscription {
   Subscription(const Stream& joined, Duration latency)
       : recutter(joined.dialect ? std::make_unique<Recutter>(joined, latency) : nullptr),
@@ -38,9 +45,9 @@ struct Subscription {
   bool takes_plain_packets = true;        ///< those with no header extension, which imply the stream's first name
   std::optional<LocalTime> last_refusal;  ///< of a packet that proved to be of another stream, format or sender
   Stream stream;
-  Naming naming;
-  std::optional<LocalTime> agreed_at;  ///< when the sender last said a fingerprint that this device knows
-  std::optional<Uid> senders_name;     ///< the last that a sender has had on a controller's word, if renamed
+  Meaning meaning;
+  std::optional<Meaning> files_meaning;  ///< too, if a controller has told the device but a file's routes still play
+  std::optional<Uid> senders_name;       ///< the last that a sender has had on a controller's word, if renamed
 };
 
 }  // namespace corvane::media

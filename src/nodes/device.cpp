@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "nodes/latency_notice.hpp"
 #include "wire/sap.hpp"
 
 namespace corvane::nodes {
@@ -19,6 +20,9 @@ constexpr Duration kSourceWait = 1ms;
 constexpr Duration kGlanceLasts = 3s;
 constexpr Duration kMeterInterval = 100ms;
 constexpr std::uint64_t kReadingsToAPicture = 4;
+
+/// A device that has only its file waits for several of these before it plays.
+constexpr Duration kNoticeInterval = 200ms;
 
 bool needs_tag(const routing::Keyring& ring, const media::Stream& stream, Leg leg) {
   return ring.is_secret() && stream.flows[leg].source == wire::Ipv4{};
@@ -40,6 +44,7 @@ Device::Device(const DeviceConfig& config, const platform::Platform& platform, p
     : platform_(platform),
       network_(network),
       uid_(config.uid),
+      show_(config.keeper ? config.keeper->routing.show.uid : 0),
       has_controller_(config.keeper.has_value()),
       timekeeper_(config.timing, platform, network),
       receiver_(config.latency, *this) {
@@ -140,6 +145,28 @@ void Device::follow_contact(LocalTime now) {
   }
 }
 
+void Device::hear_notice(const wire::Datagram& datagram) {
+  const std::optional<media::LatencyClaim> claim = open_latency_notice(datagram, show_, platform_.keys.ring());
+  if (!claim) return;
+  const LocalTime now = platform_.clock.now();
+  begin_turn();
+  receiver_.hear_neighbour(*claim, now);
+  // One device speaks for all that know no better. The others wait for different times, should it stop.
+  if (claim->version >= receiver_.latency_tracker().own().version)
+    next_notice_ = now + kNoticeInterval + (10 + uid_ % 100) * 1ms;
+}
+
+void Device::answer_dispute(LocalTime now) {
+  if (!receiver_.take_dispute() || now < next_notice_) return;
+  next_notice_ = now + kNoticeInterval;
+  const wire::Endpoint group{routing::kBeaconGroup, routing::kUdpPort};
+  for (const Leg leg : kLegs) {
+    const Blob notice =
+        latency_notice(receiver_.latency_tracker().own(), show_, network_.address(leg), platform_.keys.ring());
+    network_.send(leg, {{.port = group.port}, group, network_.marks().control, notice}, platform::kNoStamp);
+  }
+}
+
 bool Device::admits(const media::Stream& stream, Leg leg, wire::Ipv4 address, std::optional<std::uint32_t> tag) {
   const routing::Keyring& ring = platform_.keys.ring();
   // Earlier builds refuse a key file that has a plant number.
@@ -162,7 +189,7 @@ void Device::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arri
   }
   if (RouteOutlet::wants(datagram) && keeper_) {
     at_ease_ = false;
-    return keeper_->on_datagram(leg, datagram);
+    return is_latency_notice(datagram.payload) ? hear_notice(datagram) : keeper_->on_datagram(leg, datagram);
   }
   if (datagram.destination == wire::kSapGroup) return receiver_.on_announcement(datagram.payload);
 
@@ -222,6 +249,7 @@ LocalTime Device::run_media() {
   ShowTime media_due = ShowTime::never();
   tag_senders();
   follow_contact(local_now);
+  answer_dispute(local_now);
   for (media::Sender& sender : senders_) media_due = std::min(media_due, send_due(sender, now));
   media_due = std::min(media_due, receiver_.run());
   if (media_due == ShowTime::never()) return LocalTime::never();

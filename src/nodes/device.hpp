@@ -75,6 +75,8 @@ class Device final : public platform::Host, private media::ReceiverActions {
   void tell_senders();
   void tag_senders();
   void follow_contact(LocalTime now);
+  void hear_notice(const wire::Datagram& datagram);
+  void answer_dispute(LocalTime now);
   wire::Ipv4 source_of(const media::Stream& stream, Leg leg) const;
   void begin_turn();
   LocalTime keep_time();
@@ -103,6 +105,8 @@ class Device final : public platform::Host, private media::ReceiverActions {
   platform::Platform platform_;
   platform::Network& network_;
   Uid uid_;
+  Uid show_;
+  LocalTime next_notice_;  ///< of its latency, at the earliest
   bool has_controller_;
   bool mute_when_unlocked_ = false;
   std::optional<bool> muted_;  ///< as the converters were last told

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "nodes/latency_notice.hpp"
+
 namespace corvane::nodes {
 namespace {
 
@@ -50,7 +52,7 @@ ManagedHost::ManagedHost(ManagedHostConfig config, const platform::Platform& pla
 void ManagedHost::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
   if (datagram.destination.port == routing::kUdpPort) [[unlikely]] {
     const bool is_beacon = datagram.destination.address == routing::kBeaconGroup;
-    if (is_beacon && client_.is_release(datagram.payload)) {
+    if (is_beacon && (is_latency_notice(datagram.payload) || client_.is_release(datagram.payload))) {
       if (device_) device_->on_datagram(leg, datagram, arrived);
       return;
     }

@@ -25,6 +25,7 @@ LocalTime RouteKeeper::run(const timing::SampleClock& samples, const timing::Clo
   logbook().note_clock(status);
   outlet_.poll_disk(agent_);
   const LocalTime due = agent_.run(now, clock);
+  if (!agent_.plays_its_file()) receiver_.forget_file();
   if (agent_.table_status() != reported_) reporter_.table_status(*(reported_ = agent_.table_status()));
   return std::min(due, outlet_.poll_due());
 }

@@ -206,6 +206,11 @@ LocalTime Agent::release(LocalTime now, bool has_time) {
 /// Routes that were played unconfirmed keep that mark until the outputs have left them.
 void Agent::mark_table() {
   if (!table_followed_) return;
+  if (table_.version == 0 && status().show.version == 0 && !status().confirmed) {
+    plays_its_file_ = true;
+  } else if (switcher_.has_reached(0)) {
+    plays_its_file_ = false;
+  }
   if (!status().confirmed) {
     stale_until_ = std::numeric_limits<Version>::max();
   } else if (stale_until_) {

@@ -52,6 +52,9 @@ class Agent {
 
   Logbook& logbook() { return logbook_; }
 
+  /// True from when it follows its file's routes until the outputs have a controller's.
+  bool plays_its_file() const { return plays_its_file_; }
+
   /// Empty while it plays nothing, because it waits for its disk or for a controller.
   const std::optional<TableStatus>& table_status() const { return table_status_; }
 
@@ -90,6 +93,7 @@ class Agent {
   Archive archive_;
   bool has_outputs_ = false;
   bool table_followed_ = false;
+  bool plays_its_file_ = false;
   std::optional<TableStatus> table_status_;
   std::optional<Version> stale_until_;  ///< it has played unconfirmed, and this is the first version that was not
   std::optional<LocalTime> patience_ends_;

@@ -322,6 +322,24 @@ TEST_F(ShowEdits, NorOnceTheSenderHearsAControllerThatHasNotHadTheRename) {
   EXPECT_EQ(ends_playing(run, "amp"), Names{});
 }
 
+TEST_F(ShowEdits, NorWhileAControllerThatIsBackHasSentTheSettingsButNotYetTheTable) {
+  write("applied.toml", kReused);
+  write("tidied.toml", {kTidied[0], {R"(to = "amp")", R"(to = "amp", output = 3)"}});
+  for (const char* nodes : {R"("amp")", R"(["amp", "desk"])"}) {
+    const Rehearsal run =
+        play(kApplied + fmt::format(R"({{ at = "5s", for = "4s", do = "cut", node = "control", traffic = "control" }},
+      {{ at = "5s", for = "0.3s", do = "power-off", node = {}, show = "tidied.toml", disk = "empty" }})",
+                                    nodes));
+    EXPECT_TRUE(run.holds({Promise::play})) << nodes;
+    EXPECT_EQ(ends_playing(run, "amp").size(), 1u) << nodes;
+    // The file's route is silent from when the desk sends the old stream until the table takes the route away.
+    const auto gap = run.facts<media::Gap>("amp").back();
+    EXPECT_EQ(gap.cause, media::GapCause::wrong_stream) << nodes;
+    for (const auto& played : run.facts<evidence::Played>("amp"))
+      EXPECT_TRUE(played.output == 0 || played.stamp + played.samples <= media::SampleTime{48 * gap.first}) << nodes;
+  }
+}
+
 TEST_F(ShowEdits, AnEndWithAnyFileThatWasAppliedPlaysThoughItsSenderHasOtherStreamsSince) {
   write("first.toml", {});
   write("applied.toml", kClickFirst);
@@ -507,6 +525,31 @@ TEST_F(LatencyEdits, ASenderWithOnlyAWrongFileMovesNobodyWhomAControllerHasTold)
   const Rehearsal run = play(boots_alone("desk", "slow.toml"));
   EXPECT_TRUE(run.holds({Promise::play}));
   EXPECT_EQ(last_latency(run, "amp"), 4ms);
+}
+
+TEST_F(LatencyEdits, AnAmplifierAndItsSenderThatHaveOnlyFilesPlayWithANeighbourThatWasTold) {
+  write("wrong.toml", with_latency("latency = '9ms'\n"));
+  for (const char* file : {"slow.toml", "same.toml", "wrong.toml"}) {
+    const Rehearsal run = play(fmt::format(R"({}
+      {{ at = "7s", do = "power-off", node = "control" }},
+      {{ at = "7s", for = "0.3s", do = "power-off", node = "desk", show = "same.toml", disk = "empty" }},
+      {{ at = "7s", for = "0.3s", do = "power-off", node = "amp", show = "{}", disk = "empty" }})",
+                                           kSlower, file));
+    EXPECT_TRUE(run.holds({Promise::play, Promise::align})) << file;
+    EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"}) << file;
+    EXPECT_EQ(last_latency(run, "amp"), 54ms) << file;
+    EXPECT_EQ(run.report().clocks.echo, 0ns) << file;
+  }
+}
+
+TEST_F(LatencyEdits, AnAmplifierThatGivesUpItsFileForItsSendersAndHearsNoNeighbourIsMarked) {
+  const Rehearsal run = play(std::string(kSlower) + R"(
+    { at = "7s", do = "cut", node = ["desk", "amp"], traffic = "control" },
+    { at = "7s", for = "0.3s", do = "power-off", node = "desk", show = "same.toml", disk = "empty" },
+    { at = "7s", for = "0.3s", do = "power-off", node = "amp", show = "slow.toml", disk = "empty" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::align}));
+  EXPECT_EQ(last_latency(run, "amp"), 4ms);
+  EXPECT_TRUE(run.facts<evidence::Played>("amp").back().unlocked);
 }
 
 TEST_F(ShowEdits, ARemovedGrandmasterStopsLeading) {
