@@ -15,3 +15,8 @@ room packs the name and the renumbering into one element, and carries red's tag 
 
 **Cost.** 8 bytes in each packet for each generation. Amid an upgrade, a new receiver that has heard no controller is silent on an old
 sender's streams, and a guest can be played as before. A report and a beacon each have a new field.
+
+**Checked.** An independent reader restarted a receiver of the first build that had tags beside a new sender. It played with a controller on, and after a change of keys.
+With the controller off it stayed silent, since it reads tags only where there are exactly two CSRCs. That is a cost, and is in the steps for an upgrade.
+The first packet under a retired key had a test of the sender alone. `Senders.TheFirstPacketIsTakenWhicheverOfItsSendersKeysTheReceiverStillHas` now covers the receiver.
+Its night was not run again. A packet with no room for all its tags can still be refused, if it is the first.
