@@ -7,3 +7,4 @@
 | 6adfb79: the planted wrong stream has another night | As strict. The expectations are the same, and the old night now demands silence. |
 | 8e19f02: a listing with other voters is refused | Right, by reading. The old test held that a wish was accepted and ignored. |
 | `between-shows-election-steps-clocks` was deleted | Its bug, the step, is covered by `ClockSetting`. A sender that is left on still loses its lock for a second or two, which the steps now say. Not run again. |
+| aca13d1: the recording peer reads an RTP header's length | Right, and as strict, by reading: AES67 has a receiver tolerate CSRCs, and the faults and the assertion are the same. It shows a cost. A receiver that assumes 12 bytes now hears noise while a sender says its fingerprints, even with no keys. |
