@@ -9,3 +9,5 @@
 **Test.** `ThePiServo.KeepsItsLockUnderHeat` and `LocksSoonAfterALongCut`.
 
 **Cost.** It is no longer linuxptp's servo under heat, which matters to `bench/clocks`.
+
+**Checked.** An independent reader tried 150 fresh `--pi` nights; it held. [A false lock as stamps go bad](bug-pi-servo-jumps-to-a-bad-stamp.md) was still there.

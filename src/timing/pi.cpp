@@ -23,8 +23,8 @@ constexpr Duration kLongestRefusal = 1s;
 
 void Pi::restart(const Measurement& first) {
   fit_ = {first.at, first.offset, 0, first.variance, kUnknownRateVariance};
-  trend_ = fast_ = 0;
-  seeded_ = shifted_ = false;
+  trend_ = fast_ = shift_ = shift_variance_ = 0;
+  seeded_ = false;
 }
 
 void Pi::add(const Measurement& measurement) {
@@ -36,7 +36,7 @@ void Pi::add(const Measurement& measurement) {
   // one.
   if (seeded_ && measurement.variance > 16 * error_variance_ && measurement.at - fit_.at < kLongestRefusal) return;
   // The loop would take a quarter of a minute to work off what a long gap or a spell of jitter has left.
-  const double left = std::max(shifted_ ? 0 : square(error), error_variance_);
+  const double left = std::max(shift_ > 0 ? 0 : square(error), error_variance_);
   if (adapts_ && seeded_ && left > std::max(square(kAdoptedNs), 100 * measurement.variance))
     return restart(measurement);
   fit_.offset = fit_.offset_at(measurement.at);
@@ -45,20 +45,24 @@ void Pi::add(const Measurement& measurement) {
     fit_.offset += error;
     fit_.rate = error / elapsed;
     error_variance_ = 2 * measurement.variance;
-  } else if (shifted_) {
+  } else if (shift_ > 0) {
+    // The offset now rests on this one measurement. Whatever the shift does not explain may be a bad stamp.
     fit_.offset += error;
+    shift_variance_ = measurement.variance + square(std::max(std::abs(error) - shift_, 0.0) / 4);
   } else {
     trend_ += (error - trend_) / 4;
     const bool fast = adapts_ && std::abs(trend_) > kPlainTrend * std::sqrt(measurement.variance);
-    fit_.offset += (fast ? kFastProportional : kProportional) * seconds(kInterval) * error;
+    const double gain = (fast ? kFastProportional : kProportional) * seconds(kInterval);
+    fit_.offset += gain * error;
+    shift_variance_ *= square(1 - gain);
     fit_.rate += (fast ? kFastIntegral : kIntegral) * error * std::min(1.0, seconds(kInterval) / elapsed);
     fast_ = fast ? 1 : fast_ * 7 / 8;
     error_variance_ = std::max(error_variance_ + (square(error) - error_variance_) / 8, measurement.variance / 4);
   }
   seeded_ = true;
-  shifted_ = false;
+  shift_ = 0;
   fit_.rate = std::clamp(fit_.rate, -kWidestRate * 1e9, kWidestRate * 1e9);
-  fit_.offset_variance = error_variance_ / 4;
+  fit_.offset_variance = std::max(error_variance_ / 4, shift_variance_);
   fit_.rate_variance = error_variance_ * (0.25 + 4 * fast_);
 }
 

@@ -98,6 +98,23 @@ TEST(ThePiServo, GivesNoFalseLockWhenALongSpellOfBadStampsEnds) {
   }
 }
 
+TEST(ThePiServo, GivesNoFalseLockAsTheLeadersStampsGoBad) {
+  const show::Show show = load_show(R"(
+    servo = "pi"
+    stamp_noise = "60ns"
+    defaults.switch.ptp = "transparent"
+    switch = [{ name = "core" }]
+    grandmaster = [{ name = "gm-{1,2}", switch = "core" }]
+    device = [{ name = "amp-{1..7}", switch = "core", kind = "amplifier" }])");
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    const Rehearsal run(show, R"(
+      duration = "10s"
+      event = [{ at = "8s", do = "bad-stamps", role = "grandmaster", by = "2us" }])",
+                        {.seed = seed, .threads = 1});
+    EXPECT_EQ(run.report().verdict(audit::Promise::time), audit::Verdict::held) << seed;
+  }
+}
+
 TEST(ThePiServo, KeepsItsLockUnderHeat) {
   const Rehearsal run(silenced(load_show("servo = 'pi'\n" + kTwoRooms)), R"(
     duration = "20s"
