@@ -39,9 +39,10 @@ double bound_until(const Election& election, const Timeline& clock, const Profil
   const double by_leader = estimate.bound(until, profile) + stray(estimate);
   const std::optional<Estimate>& former = election.former();
   if (!former) return by_leader;
-  // Until it has pledged, this clock is as safe under the old warrant as if it had not heard the new leader.
+  // Until it has pledged, this clock's lock is as safe under the old warrant as if it had not heard the new leader.
+  const double measured = estimate.uncertainty.distance();
   const double from_leader =
-      pledged ? estimate.bound_from_leader(until, profile.drift_ppb) : estimate.uncertainty.distance();
+      pledged || measured > kLockedNs ? estimate.bound_from_leader(until, profile.drift_ppb) : measured;
   return std::min(by_leader, std::max(former->bound(until, profile) + stray(*former), from_leader + stray(estimate)));
 }
 

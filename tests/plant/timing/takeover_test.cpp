@@ -159,6 +159,24 @@ TEST(StockElection, GivesTheLeadBackToTheBestDatasetWithoutVotesAndLocksOnceThey
   EXPECT_EQ(status_at(run, "near-2", 21s).state, LockState::locked);
 }
 
+TEST(Takeover, ByABackupBehindADelayOneWayLeavesNoBoundShort) {
+  const show::Show show = load_show(R"(
+    switch = [{ name = "near" }]
+    grandmaster = [{ name = "gm-1", switch = "near", priority1 = 1 }, { name = "gm-2", switch = "near" }]
+    device = [{ name = "amp-{1..4}", kind = "amplifier", switch = "near" }])");
+  for (std::uint64_t seed = 1; seed <= 60; ++seed) {
+    const Rehearsal run(show, R"(
+      duration = "4s"
+      event = [
+        { at = "0s", do = "delay", node = "gm-2", direction = "down", by = "1528ns" },
+        { at = "2.6s", do = "bad-stamps", node = "*", by = "237ns" },
+        { at = "2.9s", do = "freeze", node = "gm-1" },
+      ])",
+                        {.seed = seed, .threads = 1});
+    EXPECT_EQ(run.report().clocks.bounds_exceeded, 0) << seed;
+  }
+}
+
 TEST(Takeover, CostsTheClubNoLockEvenUnderKernelStamps) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     const Rehearsal run(silenced(load_show("shows/club.toml")), R"(
