@@ -26,6 +26,6 @@ the relays. We take the cause to be residence times, measured by free oscillator
 **Test.** `CommonCourse.IsSharedAcrossATransparentSwitchWhoseTrunkIsFaulty`, `IsFoundSoonAmongRelaysThatAreMostlyBehindLongDelays` and `GivesADeviceThatStartsItsNeighboursSlew`;
 `SampleClock.EndsANeighboursSlewThoughNoFurtherCourseComes`.
 
-**Open.** `--harsh` 371360057 passed on some builds since, and breaks `align` by 0.2 µs or `play` on others. It has not been traced.
-
 **Cost.** More timing messages on a segment whose master fails, and during a slew. A course is 16 bytes longer; an earlier build ignores them.
+
+**Checked.** An independent reader reran the case of C6, and it held. `--harsh` 371360057 had [two other causes](bug-course-kept-from-an-earlier-leader.md).

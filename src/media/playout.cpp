@@ -14,6 +14,9 @@ constexpr Duration kLateMemory = 500ms;
 /// Two clocks that are further apart than this will be renumbered. What is less, the sample clock slews within 2 s.
 constexpr Duration kPlainlyEarly = 750us;
 
+/// Two sample clocks may slew this much further apart while their counts are still those of one time.
+constexpr Duration kBothSlews = 1ms;
+
 /// A route keeps its place for this long after it has begun, by when any that it replaced has ended.
 constexpr Duration kHandOver = 100ms;
 
@@ -125,7 +128,7 @@ void Playout::count_again(const Copy& copy, const Copy& kept) {
 
 inline bool Playout::merge(const Copy& copy, ShowTime now) {
   const bool is_early = copy.margin > longest_margin_;
-  if (is_early) [[unlikely]]
+  if (is_early && copy.margin - kBothSlews > longest_margin_) [[unlikely]]
     alignment_.note_early_packet();
   if (copy.is_stray(now) || (is_early && alignment_.holds_back_early_packet(now)) ||
       (copy.unsettled && !alignment_.is_sounding(now))) {

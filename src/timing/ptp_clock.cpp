@@ -190,8 +190,12 @@ void PtpClock::steer_samples(SampleClock& samples, LocalTime now) {
   double error = kUnknownNs;
   if (const std::optional<Estimate>& estimate = election_.estimate()) {
     // Until the next pulse, since one exchange gives an offset but no rate.
-    const Estimate used = holdover_.better_than(*estimate, now).value_or(*estimate);
+    const std::optional<Estimate> kept = holdover_.better_than(*estimate, now);
+    const Estimate& used = kept ? *kept : *estimate;
     error = used.bound_from_leader(std::max(now, used.uncertainty.linked_at + kInterval), settings_.profile.drift_ppb);
+    // The present leader may have begun on another course than its predecessor's, so a neighbour that hears it well
+    // knows better.
+    if (kept && now - kept->heard_at > election_.tenure(now)) error = std::max(error, 2 * kAccurateNs);
   }
   common_course_.steer(samples, timeline(), {*best_time_, from_nanoseconds(error)}, ports_, now);
 }

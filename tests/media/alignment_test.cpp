@@ -177,6 +177,15 @@ TEST_F(TwoTimes, OneWhoseSenderIsStillOnTheOldTimePlaysOn) {
   EXPECT_EQ(lateness().size(), 7000);
 }
 
+TEST_F(TwoTimes, OneWhoseSenderIsStillOnTheOldTimePlaysOnThoughTheirClocksSlewAMillisecondApart) {
+  send(0, 6500, 0ms);
+  send(6501, 7500, 0ms, 1ms);
+  bench.run_until(bench.sent(4500));
+  bench.renumbering = 50ms;
+  bench.run_until(bench.sent(7503));
+  EXPECT_GE(lateness().size(), 7490);
+}
+
 TEST_F(TwoTimes, OneThatHasOnlyJustBegunPausesUntilItsNeighboursHaveLeftTheOldPlaceToo) {
   send(0, 2000, 0ms, -1ms);
   bench.run_until(bench.sent(300));

@@ -128,6 +128,27 @@ TEST(CommonCourse, IsSharedAcrossATransparentSwitchWhoseTrunkIsFaulty) {
   }
 }
 
+// While it is cut off, amp-1 leads itself and drifts. Its bad stamps then leave it that course as its last good one.
+TEST(CommonCourse, IsPreferredToACourseThatWasKeptFromAnEarlierLeader) {
+  const show::Show show = load_show(R"(
+    switch = [{ name = "near" }]
+    grandmaster = [{ name = "gm", switch = "near" }]
+    device = [{ name = "amp-{1..4}", kind = "amplifier", switch = "near" }]
+    stream = [{ name = "main", from = "amp-3", channels = 1 }]
+    route = [{ stream = "main", to = "amp-{1..2}" }])");
+  for (std::uint64_t seed = 1; seed <= 24; ++seed) {
+    const Rehearsal run(show, R"(
+      duration = "17s"
+      event = [
+        { at = "4s", for = "8s", do = "cut", node = "amp-1", traffic = "timing" },
+        { at = "4s", do = "heat", node = "amp-1", ppm = 9, ramp = "7s" },
+        { at = "3s", do = "bad-stamps", node = "amp-1", by = "30ms", share = 0.25 },
+      ])",
+                        {.seed = seed, .threads = 1});
+    EXPECT_LT(run.report().clocks.echo, 4500ms) << seed;
+  }
+}
+
 // After a blackout amp-4 slews to the older time for most of a second, and amp-2 gets its first time meanwhile.
 TEST(CommonCourse, GivesADeviceThatStartsItsNeighboursSlew) {
   const Rehearsal run(load_show("tests/cases/swarm/351080007-show.toml", 4ms, show::Voters::few),
