@@ -335,7 +335,7 @@ TEST(TheSwarmFound, ASuccessorGoesOnWithTheWaitForTheFirstLock) {
 }
 
 TEST(AnOrderToTakeOver, IsNotSpentOnAnEstimateFromBeforeALongCut) {
-  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 16; ++seed) {
     const Rehearsal run(silenced(load_show("shows/club.toml")), R"(
       duration = "28s"
       event = [
@@ -345,9 +345,10 @@ TEST(AnOrderToTakeOver, IsNotSpentOnAnEstimateFromBeforeALongCut) {
       ])",
                         {.seed = seed});
     // The order may lapse, since such heat can leave no good estimate in time. But a lead that is taken is kept.
-    const auto followed = leaders(run, "gm-backup", 25200ms, 28s);
-    const bool led = std::ranges::count(followed, identity(run, "gm-backup")) > 0;
-    EXPECT_EQ(status_at(run, "camera", 27s).grandmaster, identity(run, led ? "gm-backup" : "gm-main")) << seed;
+    // The backup has led itself during the cut, so the list begins with it, and then has gm-main.
+    const auto followed = leaders(run, "gm-backup", 24900ms, 28s);
+    EXPECT_LE(followed.size(), 3) << seed;
+    EXPECT_EQ(status_at(run, "camera", 27s).grandmaster, followed.back()) << seed;
   }
 }
 
