@@ -16,3 +16,6 @@ Twelve seeds of the night held `status`, with the locked at most 216 ns apart an
 
 **Cost.** An optional TLV of 26 bytes, only after such a delay. The lock [lasts 25 s](bug-T10-delay-changes-direction.md) unless the delay is accepted.
 See also [a delay both ways](even-delays.md).
+
+**Checked.** An independent reader reran the original case, and it held. The margin is thin: on 1 of 12 fresh seeds one amplifier of 100 had a bound of just over 500 ns, and its lock flickered, which breaks `status`.
+In 104 nights of steps and ramps on towers and the club, no bound fell short and the locked were at most 234 ns apart.

@@ -27,7 +27,21 @@ five deviations of wander, up to half the excess. The `round-trip` alarm then na
 
 **Cost.** A clock whose every path has a lasting delay goes to `holdover` after 25 s, and to `unlocked` after two or three minutes, until the crew accepts it.
 
-**What is left.** The 25 s are a choice, since [a delay that grows evenly must lock](bug-K20-even-ramp-on-a-long-chain.md). One link cannot hide a microsecond in that time, but
-several links of a path that all pass at just under 30 ns a second can. No such night has been played.
-
 **Checked.** An independent reader tried the case again, and delays among heat; it held. A cable that the crew has accepted is not watched in this way.
+
+## Several links of one path
+
+**Seen.** Within those 25 s, two chains of five links that each passed at 10 ns a second said `locked` 2.6 µs apart, on 10 seeds of 10.
+
+**Cause.** Each link was allowed its own 500 ns of straying.
+
+**Fix.** An Announce carries the sum of its path's straying, with signs, so that the wander of the switches between cancels. A sum beyond what one link's wander could reach in 18 s enters the bound.
+A claim that comes in a Delay_Req has no room for the sum, so a host that passes time to the other network may start it afresh.
+
+**Test.** `ADelayBothWays.ThatPassesSlowlyOnEveryLinkOfAChainGivesNoFalseLock`. **Cost.** Two bytes in an optional TLV. Twelve seeds of K20's night lost no lock by it.
+
+**Open** (`opposite-delays-pass-as-wander`). Two paths that pass in opposite directions still reached 1.0 to 1.24 µs, in 10 nights of 140 at rates chosen for that.
+Each path alone has the stamps of an even delay with 450 ns of wander, which must lock. We tried a limit of 360 ns: 5 of those nights still broke `time`, and 5 more of 104 nights with even delays broke `status`.
+
+**Checked.** An independent reader looked for a way to keep the lock beyond 25 s, and found none. The other network cannot tell the two nights apart, since both legs may pass alike, as in the case's own script.
+A delay on one leg alone costs no lock, however long it lasts (`ADelayBothWays.OnOneLegCostsNoLockHoweverLongItLasts`). What the sound leg confirmed meanwhile is not remembered, so the lock goes if that leg then fails.

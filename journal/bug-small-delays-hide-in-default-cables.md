@@ -17,5 +17,19 @@ round trip, and with it the doubt, but kept its model for one more pulse. It now
 **Cost.** None where the lengths are right. Each 10 m that the show leaves out adds 49 ns to the bound, so about 60 m on one path cost the lock until they are stated or accepted.
 Behind undescribed transparent switches that includes the trunks.
 
-**Open.** The allowance of 6 µs for the way through the kernel remains, and hides a delay in the same way (`delay-hides-under-kernel-stamps`). `surveyed = true` removes it.
-To remove it always was not tried: what real kernels add to the shortest round trip must be measured first, since half of that would enter the bound on every link.
+## The allowance for the kernel
+
+**Seen.** Under `kernel` stamps, 5 µs one way from power-up gave a lock 2.5 µs out. So did 3 µs under `phy` stamps with `delay_filter = "lucky"` or `"none"`, which got the same 6 µs by mistake.
+
+**Fix.** Only `kernel` stamps get an allowance, and it is 700 ns. Half of anything beyond it enters the bound. On a host with a load of 60 on 32 cores, the club's shortest round trips were 449 to 508 ns
+over their cables', and 573 in their first second. The sim's model has about 230.
+
+**Test.** `ADelayOneWayFromPowerUp.DoesNotHideInTheAllowanceForKernelStamps` and `GivesNoFalseLockUnderAnyFilter`.
+
+**Cost.** A host whose kernel is half as slow again as that one widens every bound, and one that is twice as slow will cost the club its lock.
+
+**Open** (`delay-hides-under-kernel-stamps`). What a fast host leaves unused still hides up to 270 ns on each link. In the sim, 1.1 µs in opposite directions leaves two devices locked 1.19 µs apart; 0.9 and 1.3 µs do not.
+A slower kernel and such a delay give the same stamps. The launcher could measure its host's kernel and tell every node, which was not built.
+
+**Checked.** An independent reader looked for a way to keep a generous default length, and found none. Cables of 100 m on both legs give the same stamps as default ones that are 880 ns slower one way on both legs,
+so the other network cannot tell. Three such cables on one path are 1.3 µs out. The 60 m that still lock are what is left of the 500 ns after noise and heat.

@@ -24,6 +24,7 @@ struct Uncertainty {
   float offset_variance = 0;  ///< ns²
   float rate_variance = 0;    ///< ppb²
   float reach = 0;            ///< the path's whole delay: no asymmetry could cause an error beyond this
+  float strayed = 0;          ///< how far the offsets of lengthened links have left their courses, with signs
   bool steered = false;       ///< the leader may be changing its rate, to follow a reference
   LocalTime as_of;            ///< the oldest measurement on the path
   LocalTime linked_at;        ///< the same, leaving out those that the leader came into office with

@@ -138,8 +138,10 @@ bool parse_ours(Tag tag, ByteReader& in, Extensions& into) {
       return in_range(ShowTime{into.vote->cast_at.ns / 2});
     case Tag::coast: {
       Coast coast;
-      in(coast.from, coast.until);
+      std::int16_t strayed = 0;
+      in(coast.from, coast.until, strayed);
       if (into.claim) into.claim->estimate.uncertainty.coast = coast;
+      if (into.claim) into.claim->estimate.uncertainty.strayed = strayed;
       return in_range(coast.from, coast.until);
     }
     case Tag::echo: {
@@ -215,8 +217,10 @@ void write(ByteWriter& out, const Course& course) {
   });
 }
 
-void write(ByteWriter& out, const Coast& coast) {
-  if (coast.exists()) write_ours(out, Tag::coast, [&] { out(coast.from, coast.until); });
+void write_detours(ByteWriter& out, const Uncertainty& error) {
+  if (!error.coast.exists() && error.strayed == 0) return;
+  const auto strayed = static_cast<std::int16_t>(std::clamp(error.strayed, -30'000.0F, 30'000.0F));
+  write_ours(out, Tag::coast, [&] { out(error.coast.from, error.coast.until, strayed); });
 }
 
 void write(ByteWriter& out, const Echo& echo) {

@@ -83,7 +83,6 @@ bool parse_extensions(Bytes tlvs, Extensions& into);
 void write(ByteWriter& out, const Reading& reading);
 void write(ByteWriter& out, const Claim& claim);
 void write(ByteWriter& out, const Course& course);
-void write(ByteWriter& out, const Coast& coast);  ///< after the claim that it belongs to
 void write(ByteWriter& out, const Echo& echo);
 void write(ByteWriter& out, const Answer& answer);
 void write(ByteWriter& out, const StampQuality& stamps);
@@ -93,5 +92,8 @@ void write(ByteWriter& out, const SeatTable& table);
 void write(ByteWriter& out, const StockVote& vote);
 void write(ByteWriter& out, const PathTrace& path);
 void write(ByteWriter& out, const wire::ptp::TimeProperties& serving);
+
+/// What a claim leaves out about the lengthened links on its path, if there are any. It follows that claim.
+void write_detours(ByteWriter& out, const Uncertainty& error);
 
 }  // namespace corvane::timing

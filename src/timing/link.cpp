@@ -37,6 +37,10 @@ constexpr double kWanderShare = 3.0 / 8;
 /// A slower change than that, of about 30 ns a second, takes longer than this to part two clocks by a microsecond.
 constexpr Duration kLongestWitness = 25s;
 
+/// A path may stray as far as wander could take one link in this time. That is about 450 ns, and more after a long
+/// ramp.
+constexpr Duration kUsualWitness = 18s;
+
 /// Where most exchanges are late, only one that is this late says that something is wrong with the link.
 constexpr double kAlarmingNs = 5'000;
 
@@ -374,7 +378,7 @@ void Link::take_delayed(const Sample& sample, double excess) {
 double Link::unwitnessed_shift() {
   const Fit& now = fit();
   if (!witness_) witness_ = Witness{std::nullopt, now, now};
-  auto& [first, older, newer, departed, expired, shift] = *witness_;
+  auto& [first, older, newer, departed, expired, shift, uncounted] = *witness_;
   const double wandered = 2 * square(wander_ppb_) * seconds(now.at - older.at);
   const double noise = older.rate_variance + std::min(now.rate_variance, older.rate_variance);
   departed |= std::abs(now.rate - older.rate) > kDeparture * std::sqrt(noise + wandered);
@@ -387,7 +391,19 @@ double Link::unwitnessed_shift() {
   const double before = shift;
   if (departed) shift = std::max(shift, std::abs(now.offset - older.offset_at(now.at)));
   if (expired) shift = std::max(shift, strayed + unseen);
+  if (!departed || expired) uncounted = expired ? 0 : now.offset - first->offset_at(now.at);
   return shift - before;
+}
+
+/// Delays that pass slowly on several links add up along the path, whereas the wander of each oscillator between them
+/// cancels. So the path as a whole is allowed no more straying than one link.
+void Link::add_straying(Uncertainty& path) const {
+  if (!witness_ || !witness_->first) return;
+  const Fit& first = *witness_->first;
+  path.strayed += static_cast<float>(witness_->strayed);
+  const auto wander_until = [&](LocalTime time) { return 5 * std::sqrt(coasting_variance(first, time)); };
+  if (std::abs(path.strayed) > wander_until(first.at + kUsualWitness))
+    path.doubt += std::abs(std::exchange(path.strayed, 0.0F)) + wander_until(fit().at);
 }
 
 void Link::follow_detour(const Sample& sample) {
@@ -528,8 +544,7 @@ double Link::unexplained(double round_trip) const {
   // Whatever is put down to noise here could hide on every link of a path, so a settled shortest gets little.
   const double margin = delay_.kind() == FilterKind::levels ? delay_.margin() : kUnknownNs;
   const double noise = std::clamp(margin, kShortestMargin * declared_error_, 4 * declared_error_);
-  const double beyond = round_trip - nanoseconds(cabled_->round_trip) - noise;
-  if (beyond <= nanoseconds(cabled_->allowance)) return grown;
+  const double beyond = round_trip - nanoseconds(cabled_->round_trip + cabled_->allowance) - noise;
   // A declared length is only the most that a cable may be, so beside a plain delay it explains nothing for certain.
   return beyond > 2 * kAdoptedNs ? round_trip : std::max(beyond, grown);
 }
@@ -597,6 +612,7 @@ Estimate Link::translate(const Estimate& theirs) const {
       std::min<double>(kOneDraw * shared_wander(theirs.uncertainty.coast), theirs.uncertainty.offset_variance);
   ours.uncertainty.offset_variance += static_cast<float>(fit.offset_variance + kOneDraw * skew_variance_ - 2 * shared);
   ours.uncertainty.coast = coast_;
+  add_straying(ours.uncertainty);
   ours.uncertainty.rate_variance += static_cast<float>(fit.rate_variance);
   ours.uncertainty.reach += static_cast<float>(std::max(one_way(), 0.0) + std::abs(residual(last_)));
   ours.uncertainty.as_of = std::min(local(theirs.uncertainty.as_of), measured_at_ - heat_lag_);

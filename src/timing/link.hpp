@@ -134,6 +134,7 @@ class Link {
   void take_delayed(const Sample& sample, double excess);
   void follow_detour(const Sample& sample);
   double unwitnessed_shift();
+  void add_straying(Uncertainty& path) const;
   double shared_wander(const Coast& theirs) const;
   void take_by_luck(const Sample& sample, double excess);
   void take_on_trust(const Sample& sample, double excess);
@@ -208,6 +209,7 @@ class Link {
     bool departed = false;  ///< the model has left `older` by more than wander explains
     bool expired = false;   ///< wander alone may by now have hidden too much
     double shift = 0;       ///< the most that may have passed from one direction to the other, in ns
+    double strayed = 0;     ///< from `first`, with its sign, and not yet counted in `shift`
   };
   std::optional<Witness> witness_;
 

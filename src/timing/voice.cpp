@@ -24,7 +24,7 @@ void Voice::announce(PortId port, std::uint16_t sequence, const AnnouncedLeader&
   announce.steps_removed = leader.steps_removed;
   ByteWriter out = begin(announce);
   write_stance(out, port, now, {});
-  write(out, claim().estimate.uncertainty.coast);
+  write_detours(out, claim().estimate.uncertainty);
   write(out, stamps_[port]);
   write_seats(out, !settings_.ports[port].unaware_between, now);
   send(out, announce);
@@ -35,7 +35,7 @@ void Voice::announce_privately(PortId port, std::uint16_t sequence, LocalTime no
   signal.target = ptp::kEveryPort;
   ByteWriter out = begin(signal);
   write_stance(out, port, now, {});
-  write(out, claim().estimate.uncertainty.coast);
+  write_detours(out, claim().estimate.uncertainty);
   write(out, claim().time);
   write(out, stamps_[port]);
   write_seats(out, true, now);

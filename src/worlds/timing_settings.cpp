@@ -18,8 +18,9 @@ constexpr Duration kKernelAsymmetry = 10ns;
 /// Heat is slow to stand out of their noise, so the servo is kept loose enough to follow it without being surprised.
 constexpr double kKernelWanderPpb = 12;
 
-/// What the way through the kernel may add to a round trip, between the stamps.
-constexpr Duration kKernelRoundTrip = 6us;
+/// What the way through the kernel may add to a round trip, between the stamps: from 170 to 570 ns on the hosts that we
+/// measured. Half of what a host leaves unused could hide a delay one way.
+constexpr Duration kKernelRoundTrip = 700ns;
 
 timing::ClockRole clock_role(show::Role role) {
   if (role == show::Role::grandmaster) return timing::ClockRole::candidate;
@@ -49,7 +50,7 @@ bool carries_time(const show::Show& show, LinkId id) {
 
 /// How far over its declared round trip a cable between two clocks may be.
 Duration allowance_for(const show::Show& show) {
-  return show.surveyed || show.timing.filter == timing::FilterKind::levels ? 0ns : kKernelRoundTrip;
+  return show.has_kernel_stamps && !show.surveyed ? kKernelRoundTrip : 0ns;
 }
 
 /// Follows every path from `node`, which was reached by `came_by`, for as long as the switches forward PTP.

@@ -154,6 +154,24 @@ TEST(ADelayBothWays, ThatPassesToOneDirectionAsSlowlyAsWanderGivesNoFalseLock) {
   }
 }
 
+TEST(ADelayBothWays, ThatPassesSlowlyOnEveryLinkOfAChainGivesNoFalseLock) {
+  const Rehearsal run(silenced(load_show("shows/towers.toml")), R"(
+    duration = "30s"
+    event = [
+      { at = "5s", for = "1s", do = "delay", link = "tower-*.up", by = "3us" },
+      { at = "6s", do = "delay", link = "tower-*.up", direction = "down", from = "3us", by = "2.4us", ramp = "60s" },
+      { at = "6s", do = "delay", link = "tower-*.up", direction = "up", from = "3us", by = "3.6us", ramp = "60s" },
+    ])");
+  EXPECT_TRUE(run.holds({time}));
+}
+
+TEST(ADelayBothWays, OnOneLegCostsNoLockHoweverLongItLasts) {
+  const Rehearsal run(silenced(load_show(kTwoRooms)), R"(
+    duration = "120s"
+    event = [{ at = "6s", do = "delay", link = ["*.red", "far-red.up"], by = "25us" }])");
+  for (const std::string& node : kAmplifiers) EXPECT_TRUE(stayed(run, node, LockState::locked, 4s, 120s)) << node;
+}
+
 TEST(ADelayBothWays, ThatRampsInOnEveryLinkOfALongChainLeavesItLocked) {
   const Rehearsal run(silenced(load_show("shows/towers.toml")), R"(
     duration = "30s"

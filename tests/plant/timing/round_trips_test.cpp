@@ -286,6 +286,23 @@ TEST(ACableOfNoStatedLength, HidesNoDelayOneWayThatCouldAddUpWithOthers) {
   EXPECT_TRUE(stayed(run, "near-3", LockState::locked, 3s, 6s));
 }
 
+const std::string kThreeMicrosecondsOneWay = R"(
+  duration = "6s"
+  event = [{ at = "0s", do = "delay", node = "far-1", direction = "down", by = "3us" }])";
+
+TEST(ADelayOneWayFromPowerUp, DoesNotHideInTheAllowanceForKernelStamps) {
+  const Rehearsal run(silenced(load_show(kTwoRooms)), kThreeMicrosecondsOneWay, {.stamps = physics::Stamps::kernel});
+  EXPECT_TRUE(run.holds({time}));
+  EXPECT_TRUE(stayed(run, "far-1", LockState::holdover, 4s, 6s));
+}
+
+TEST(ADelayOneWayFromPowerUp, GivesNoFalseLockUnderAnyFilter) {
+  for (const std::string filter : {"lucky", "none"}) {
+    const Rehearsal run(silenced(load_show("delay_filter = '" + filter + "'\n" + kTwoRooms)), kThreeMicrosecondsOneWay);
+    EXPECT_TRUE(run.holds({time})) << filter;
+  }
+}
+
 TEST(AChainOfCables, HidesNoDelayOneWayThatIsWithinEachOnesNoise) {
   const Rehearsal run(silenced(load_show("shows/towers.toml")), R"(
     duration = "10s"
