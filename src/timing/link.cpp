@@ -23,6 +23,9 @@ constexpr double kWildRatePpb = 1e7;
 /// A settled shortest round trip is kept over the true one by about this many errors of a stamp.
 constexpr double kShortestMargin = 0.8;
 
+/// A first shortest is a whole tolerance over the shortest run of round trips. Chance shortens that run by the rest.
+constexpr double kIdleMargin = 0.7;
+
 /// A change of rate is looked for over one or two of these, and must be so many standard deviations.
 constexpr Duration kWitnessSpan = 3s;
 constexpr double kDeparture = 6;
@@ -543,7 +546,9 @@ double Link::unexplained(double round_trip) const {
   if (!cabled_ || acceptances_ > 0) return grown;
   // Whatever is put down to noise here could hide on every link of a path, so a settled shortest gets little.
   const double margin = delay_.kind() == FilterKind::levels ? delay_.margin() : kUnknownNs;
-  const double noise = std::clamp(margin, kShortestMargin * declared_error_, 4 * declared_error_);
+  // Under undeclared noise the margin is wide at first. Most of it is no part of any round trip that was measured.
+  const double most = std::max(4 * declared_error_, kIdleMargin * delay_.tolerance());
+  const double noise = std::clamp(margin, kShortestMargin * declared_error_, most);
   const double beyond = round_trip - nanoseconds(cabled_->round_trip + cabled_->allowance) - noise;
   // A declared length is only the most that a cable may be, so beside a plain delay it explains nothing for certain.
   return beyond > 2 * kAdoptedNs ? round_trip : std::max(beyond, grown);
