@@ -6,7 +6,7 @@
 
 **Open.** 555000305 breaks `election`, and 103130398 leaves a request pending. At least one of them passed on a build in between.
 They are listed, with the seeds that have failed since, in three cases of `tests/bugs`:
-`reused-name-plays-the-wrong-stream`, `request-stays-pending` and `rare-nights-lose-sound-or-lock` (since mended).
+`reused-name-plays-the-wrong-stream`, `request-stays-pending` and `rare-nights-lose-sound-or-lock`.
 102130011 and three more [have been mended](bug-new-receiver-waited-for-a-renumbering.md).
 
 **Cost.** None.

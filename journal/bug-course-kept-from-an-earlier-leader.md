@@ -6,7 +6,7 @@
 
 In the other form, an output that was keeping its place slewed by 0.75 ms. Its packets then seemed early, which it took for proof that [its sender was on another time](bug-T14-echo-for-minutes.md), and it fell silent.
 
-**Fix.** A course that was kept from an earlier leader never counts as good. A packet proves another time only if it is a further millisecond early, which is as far as two sample clocks slew without being renumbered.
+**Fix.** A course that was kept from an earlier leader counts as good only for 2.5 s after a quorum confirmed it. With no such time, every device of Stenholt sent a course at a takeover behind transparent switches, which cost packets. A packet proves another time only if it is a further millisecond early, which is as far as two sample clocks slew without being renumbered.
 
 **Test.** `CommonCourse.IsPreferredToACourseThatWasKeptFromAnEarlierLeader` and `TwoTimes.OneWhoseSenderIsStillOnTheOldTimePlaysOnThoughTheirClocksSlewAMillisecondApart`.
 

@@ -193,9 +193,11 @@ void PtpClock::steer_samples(SampleClock& samples, LocalTime now) {
     const std::optional<Estimate> kept = holdover_.better_than(*estimate, now);
     const Estimate& used = kept ? *kept : *estimate;
     error = used.bound_from_leader(std::max(now, used.uncertainty.linked_at + kInterval), settings_.profile.drift_ppb);
-    // The present leader may have begun on another course than its predecessor's, so a neighbour that hears it well
-    // knows better.
-    if (kept && now - kept->heard_at > election_.tenure(now)) error = std::max(error, 2 * kAccurateNs);
+    // An earlier leader's course that no quorum has lately confirmed may be far from the present leader's. A neighbour
+    // that hears the present one well knows better.
+    const bool is_earlier = kept && now - kept->heard_at > election_.tenure(now);
+    if (is_earlier && kept->rival_margin(now, settings_.profile.grace) > kAccurateNs)
+      error = std::max(error, 2 * kAccurateNs);
   }
   common_course_.steer(samples, timeline(), {*best_time_, from_nanoseconds(error)}, ports_, now);
 }
