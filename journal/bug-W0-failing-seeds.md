@@ -10,3 +10,7 @@ They are listed, with the seeds that have failed since, in three cases of `tests
 102130011 and three more [have been mended](bug-new-receiver-waited-for-a-renumbering.md).
 
 **Cost.** None.
+
+**Open.** Two more, under `--edits --keys --stores --names --latency`, are in `rare-nights-lose-sound-or-lock`. Neither is traced. In 641000263 the old keys are retired,
+the store is lost, and the grandmaster and every device come back on older or empty disks. They drop each other's messages and have no time for 12 s, so the new keys may not be reaching them.
+In 640000119 an amplifier that has only another file has no route on an output where the checker wants one.

@@ -30,7 +30,8 @@ In both, silence would be the answer on every ordinary night of that kind too, s
 **Cost.** A file that was never applied, and that gives a sender other streams, can silence that sender's routes until a controller is heard: where the routes differ too, or the other end has
 restarted or been cut off. The gap is reported, and the checker excuses it. While a sender hears no controller its packets are 4 to 36 bytes longer. A stored show and a node's settings have new fields.
 
-**Checked.** An independent reader tried 15 honest nights with no controller, and 300 fresh seeds. No seed played wrong content, but [a controller's return did](bug-file-route-plays-between-settings-and-table.md).
+**Checked.** An independent reader tried 15 honest nights with no controller, and 700 fresh seeds. [A controller's return played the wrong stream](bug-file-route-plays-between-settings-and-table.md), which is mended.
+Seed 641000154 still plays wrong content. Both its ends have only a file that lost its `was` lines after a swap of names, and the two files give that sender the same streams. It may be the laboratory's reading of them.
 Six honest nights that used to play are now silent, with a gap reported. In each the ends list different streams for the sender, and besides: the file has another route
 (at either end), only the crew patched the stream, the receiver restarted, no controller was ever heard, or each end has only one of two applied files.
 That breaks D46, and is the price of D5.
