@@ -269,10 +269,10 @@ void Controller::on_fenced() {
 /// A standby knows only its file's show, and an old store may still list a box that was stolen. The wait for a later
 /// show is bounded, since a box that only claims to have one must not prevent the change of keys that shuts it out.
 bool Controller::knows_members() {
-  const bool has_heard_most = term_ && term_->has_heard_most();
-  if (!has_heard_most || !may_have_old_show()) {
+  const bool is_vouched_for = term_ && (term_->has_heard_most() || term_->show_server().has_final_members());
+  if (!is_vouched_for || !may_have_old_show()) {
     doubting_since_.reset();
-    return has_heard_most;
+    return is_vouched_for;
   }
   if (!doubting_since_) doubting_since_ = now_();
   return now_() - *doubting_since_ > kLongestDoubt;

@@ -92,9 +92,14 @@ void ShowServer::replace(StoredShow stored) {
 }
 
 void ShowServer::count_nodes_again() {
-  has_heard_most_ = false;
+  has_heard_most_ = has_final_members_ = false;
   weigh_heard();
   weigh_fork();
+}
+
+void ShowServer::note_own_acknowledged() {
+  has_final_members_ |= stored_->spares.empty();
+  weigh_heard();
 }
 
 /// The show's nodes that some chosen box fills.

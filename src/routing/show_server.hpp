@@ -55,6 +55,12 @@ class ShowServer {
   /// The present version came from a node. Its own nodes must now be heard, since they may know of a later one.
   void count_nodes_again();
 
+  /// This leader's apply has been acknowledged. It may have given places to boxes that were heard before.
+  void note_own_acknowledged();
+
+  /// Whether such an apply has settled who is in the show, since it outranks any version that unheard nodes have.
+  bool has_final_members() const { return has_final_members_; }
+
   /// Whether the store is behind a node that has this version.
   bool is_ahead(const ShowId& theirs) const;
 
@@ -204,6 +210,7 @@ class ShowServer {
   bool store_was_empty_;
   bool is_new_store_;
   bool has_heard_most_ = false;
+  bool has_final_members_ = false;
   bool has_quorum_ = false;
   bool overrules_ = false;
   std::set<std::uint64_t> searched_;  ///< the digests of the versions that were wanted for their spares

@@ -362,7 +362,9 @@ StoredShow Term::next_stored(const Request& request, Proposal& proposal, LocalTi
   stored.ancestors = present.ancestors;
   append(stored.ancestors, show_server_.id(), kMostAncestors);
 
-  stored.spares = std::move(proposal.spares);
+  // When spares are carried into a later version, every apply that this one builds on passes for acknowledged.
+  const bool follows_pending = !applying_.empty() || !show_server_.has_quorum();
+  if (!follows_pending || !present.spares.empty()) stored.spares = std::move(proposal.spares);
   const bool adds_spares = !stored.spares.empty() && !present.spares.empty();
   if (adds_spares) stored.spares.insert(stored.spares.end(), present.spares.begin(), present.spares.end());
   if (!applying_.empty() || adds_spares) stored.builds_on = present.builds_on;
@@ -689,6 +691,7 @@ LocalTime Term::attend_apply(LocalTime now) {
   if (own_version_) {
     own_version_->acknowledged = true;
     show_server_.set_overrules();
+    show_server_.note_own_acknowledged();
   }
   return LocalTime::never();
 }

@@ -956,6 +956,46 @@ TEST_F(ShowEdits, AnApplyOnANewPlantThatIsMostlyOffIsAcknowledgedOnceTheCrewSays
   EXPECT_THAT(told_at(run), testing::Each(testing::Gt(8s)));
 }
 
+TEST_F(ShowEdits, AnApplyThatGivesWayIsNotAcknowledgedForTheSakeOfASpareThatFollowedIt) {
+  write("click.toml", kClickFirst);
+  write("clock.toml", kRenamedClock);
+  const Rehearsal run = play(R"({ at = "1.5s", do = "apply-show", file = "click.toml" },
+    { at = "2.5s", for = "7s", do = "cut", node = ["gm", "desk", "wedge"], traffic = "control" },
+    { at = "2.6s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
+    { at = "2.6s", for = "100ms", do = "power-off", node = "amp", spare = "spare" },
+    { at = "8.5s", do = "apply-show", file = "clock.toml", remove_routes = true },
+    { at = "8.7s", do = "replace", node = "amp", insist = true })");
+  const auto told = run.facts<evidence::Told>("");
+  const auto renaming = std::ranges::find(told, TrueTime{} + 8500ms, [](auto& it) { return it.when - it.took; });
+  ASSERT_NE(renaming, told.end());
+  EXPECT_EQ(renaming->outcome, routing::Outcome::superseded);
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+}
+
+TEST_F(ShowEdits, AfterMostDisksAreLostWithTheStoreAnAcknowledgedApplyLetsNewKeysOut) {
+  write("same.toml", {});
+  const char* const replaced = R"({ at = "2s", for = "100ms", do = "power-off", node = "wedge", spare = "spare" },
+    { at = "8s", do = "replace", node = "wedge" },)";
+  const char* const dead = R"({ at = "2s", do = "power-off", node = "wedge" },
+    { at = "8s", do = "apply-show", file = "same.toml", remove_routes = true },)";
+  for (const std::string wedge : {replaced, dead}) {
+    const Rehearsal run = play(wedge + R"({ at = "9s", do = "change-keys" }, { at = "9s", do = "retire-keys" },
+      { at = "2s", for = "100ms", do = "power-off", node = ["control", "gm", "amp"], disk = "empty" },
+      { at = "11s", do = "add-route", node = "amp", stream = "talkback", output = 3 })");
+    EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged)) << wedge;
+  }
+}
+
+TEST_F(ShowEdits, WithHalfOfThePlantOffAnApplyThatSaysSoLetsNewKeysOut) {
+  start_with("same.toml", {{R"(kind = "console")", R"(kind = "console", outputs = 2)"}});
+  const Rehearsal run = play(R"({ at = "2s", do = "power-off", node = ["amp", "wedge"] },
+    { at = "2s", for = "100ms", do = "power-off", node = "control" },
+    { at = "8s", do = "apply-show", file = "same.toml", remove_routes = true, switched_off = true },
+    { at = "9s", do = "change-keys" }, { at = "9s", do = "retire-keys" },
+    { at = "11s", do = "add-route", node = "desk", stream = "talkback" })");
+  EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
+}
+
 TEST_F(ShowEdits, AnApplyThatOverrulesTheUnheardNodesDoesNotTakeASparesPlaceAway) {
   write("own.toml", {{"stream = [", R"(stream = [{ name = "own", from = "wedge" }, )"}});
   const Rehearsal run = play(R"({ at = "1s", for = "100ms", do = "power-off", node = "amp", spare = "spare" },
