@@ -1,0 +1,26 @@
+# What the fixes cost
+
+The larger costs. Each bug's page has its own, in full.
+
+| Kind | Cost | For |
+|---|---|---|
+| Speed | Three of the club's bad nights in the sim, with their checks, take 17.1 s (16.1 to 19.9) at `aca13d1`, and 14.0 s (13.8 to 14.8) at `49927d3`: five runs each on an idle machine. The earlier fixes, and a native node alone, have not been measured | [hardening](bug-no-hardening.md), [comparing copies](bug-forged-copy-raised-no-alarm.md), [earlier gap reports](bug-K16-last-110ms-unreported.md) and [a stricter checker](easings.md), not told apart |
+| | An edit is acknowledged in 20 ms in the sim, from 11. It sounds as soon as before | [a receipt on the receiver's disk](bug-acknowledged-before-its-receipt.md) |
+| | A table of 1 MB takes 0.1 s on 1G, and a scene's lead grows with it | [pacing](bug-R7-big-table-silences-its-receiver.md) |
+| Time locked | About 60 m of cable that the show leaves out costs the lock, until it is stated or accepted | [small delays](bug-small-delays-hide-in-default-cables.md) |
+| | A lasting delay on every path gives `holdover` after 25 s, until it is accepted | [a delay that changes direction](bug-T10-delay-changes-direction.md) |
+| | A part that has only files, and cannot show that they are the plant's, says `holdover` | [an island with only a file](bug-island-with-only-a-file.md) |
+| | A `declare-off` must be given again after the only grandmaster has been away | [old declarations](bug-T1-T21-old-declaration-comes-back.md) |
+| | In a stock election, a part with no quorum does not lock | [two islands](bug-islands-behind-stock-switches.md) |
+| | With 340 ns of `stamp_noise`, 67% of a night is locked, from 75% | [flicker](bug-lock-flickers-at-the-limit.md) |
+| Sound | A late output that cannot slew into place in 2 s skips the distance, and reports it | [echo](bug-T14-echo-for-minutes.md) |
+| | A file that was never applied can silence a sender's routes until a controller is heard | [reused names](bug-reused-name-between-two-files.md) |
+| Waits | An apply is `pending` until half of the nodes have saved it, unless the rest are said to be off | [applies that most nodes missed](bug-apply-that-most-nodes-missed.md) |
+| | A refusal, and an overwritten request, are `pending` while their receiver is away | [refusals](bug-K9-refused-then-takes-effect.md) |
+| | After a start, edits wait 150 ms for the nodes, and longer for those that they concern | [old names](bug-P7-old-file-name-patches-wrong-stream.md) |
+| | The clocks' settings change only with the receivers off | [clock settings](bug-K13-M14-T7-clock-settings-silence-the-plant.md) |
+| Formats | RTP packets carry contributing sources: with keys, and for 3 s after a sender first hears a controller, or while it hears none | [tags](bug-streams-without-tags.md), [fingerprints](bug-reused-name-between-two-files.md) |
+| | PTP's TLVs have changed, so update all clocks together | [venues](bug-T5-old-venue-accepts-a-bad-cable.md), [seats](bug-two-boxes-cast-one-vote.md) |
+| | Devices join 224.0.0.200. Stock elections also use UDP port 5321 | [scenes](bug-K8-scene-splits-when-leader-dies.md), [votes](bug-islands-behind-stock-switches.md) |
+| | Old stores, disks and key files open. Earlier builds cannot use new key files, a store with queued requests, or the etcd that `up` has started | [keys](bug-M20-two-shows-with-one-name.md), [etcd](bug-S11-open-etcd-gives-token-away.md) |
+| | The leader compacts etcd's history | [its quota](bug-etcd-history-fills-its-quota.md) |
