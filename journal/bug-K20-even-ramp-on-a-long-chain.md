@@ -17,5 +17,9 @@ Twelve seeds of the night held `status`, with the locked at most 216 ns apart an
 **Cost.** An optional TLV of 26 bytes, only after such a delay. The lock [lasts 25 s](bug-T10-delay-changes-direction.md) unless the delay is accepted.
 See also [a delay both ways](even-delays.md).
 
-**Checked.** An independent reader reran the original case, and it held. The margin is thin: on 1 of 12 fresh seeds one amplifier of 100 had a bound of just over 500 ns, and its lock flickered, which breaks `status`.
+**Checked.** An independent reader reran the original case, and it held. But on 5 of 48 fresh seeds some amplifier's bound passed 500 ns for a moment, which breaks `status`.
 In 104 nights of steps and ramps on towers and the club, no bound fell short and the locked were at most 234 ns apart.
+
+**More margin.** A servo that chance had loosened for heat just before the ramp charged ten seconds of that looseness, though the offset then kept its course. Only the stamps' share of it now counts, and never less than half
+the skew that was measured. The errors of offset and rate are no longer taken to be fully correlated. Now 1 of 72 seeds breaks `status`, by 0.2 device-seconds, with no bound short and the locked at most 248 ns apart.
+No test of its own shows this, since a night that is so near the limit changes with every build.

@@ -79,6 +79,16 @@ double beyond_noise(const Fit& fit, const Measurement& measurement) {
   return std::max(distance - 5 * std::sqrt(coasted + measurement.variance), 0.0);
 }
 
+/// Of a model's offset after it has coasted with no heat. Only the stamps' share of any looseness is then a real error.
+double calm_coasting_variance(const Fit& fit, double calm_rate_variance, double wander_ppb, LocalTime time) {
+  constexpr double kCorrelation = 0.71;  // of the errors of a settled model's offset and rate
+  const double age = seconds(time - fit.at);
+  const double looseness = std::max(fit.rate_variance - calm_rate_variance, 0.0);
+  const double by_rate = (fit.rate_variance - 2 * kWanderShare * looseness) * square(age);
+  return fit.offset_variance + 2 * kCorrelation * std::sqrt(fit.offset_variance * by_rate) + by_rate +
+         2 * square(wander_ppb) * age * age * age / 3;
+}
+
 struct Guess {
   double skew = 0;
   double deviation = 0;
@@ -422,6 +432,10 @@ void Link::follow_detour(const Sample& sample) {
   }
   if (!agrees || trusted || ++detour_->samples < kDetourProof) return;
 
+  // Chance may have loosened the servo for heat just before. If the offset then kept its course, there was no heat.
+  const double calm = calm_coasting_variance(fit(), calm_rate_variance(), wander_ppb_, sample.at);
+  const double wandered = std::min(coasted, std::max(square(passage_.skew() / 2), calm));
+
   // The skew was found by the model's own rate, so these exchanges are no proof of that rate.
   estimator_->expect_shift(std::max(10 * std::sqrt(coasted) - delay_.tolerance(), 0.0));
   if (!passage_.was_even(delay_.tolerance())) {
@@ -430,7 +444,7 @@ void Link::follow_detour(const Sample& sample) {
     return;
   }
   detour_ = Detour{sample.round_trip, passage_.skew(), passage_.doubt(), kDetourProof, true};
-  skew_variance_ += coasted + variance_ / kDetourProof;
+  skew_variance_ += wandered + variance_ / kDetourProof;
   coast_ = {fit().at, sample.at};
   lately_ = 0;
 }
