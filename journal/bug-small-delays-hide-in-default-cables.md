@@ -33,3 +33,4 @@ A slower kernel and such a delay give the same stamps. The launcher could measur
 
 **Checked.** An independent reader looked for a way to keep a generous default length, and found none. Cables of 100 m on both legs give the same stamps as default ones that are 880 ns slower one way on both legs,
 so the other network cannot tell. Three such cables on one path are 1.3 µs out. The 60 m that still lock are what is left of the 500 ns after noise and heat.
+With the smaller allowance, the club's bad night under `kernel` stamps held in its one run in the rig, on a busy host, locked for 98.9% of the time as before.

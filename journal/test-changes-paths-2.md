@@ -11,7 +11,7 @@
 
 ## Time locked
 
-The share of their waking time for which devices were locked, on the same seeds, before and after all of these fixes:
+The share of their waking time for which devices were locked, on the same seeds, before and after these fixes, but for the last two changes to the margins:
 
 | Nights | Before | After |
 |---|---|---|
