@@ -11,6 +11,5 @@ They are listed, with the seeds that have failed since, in three cases of `tests
 
 **Cost.** None.
 
-**Open.** Two more, under `--edits --keys --stores --names --latency`, are in `rare-nights-lose-sound-or-lock`. Neither is traced. In 641000263 the old keys are retired,
-the store is lost, and the grandmaster and every device come back on older or empty disks. They drop each other's messages and have no time for 12 s, so the new keys may not be reaching them.
+**Open.** One more, under `--edits --keys --stores --names --latency`, is in `rare-nights-lose-sound-or-lock` and is not traced. Seed 641000263 passes since [new keys go out after an apply](bug-keys-withheld-for-good.md).
 In 640000119 an amplifier that has only another file has no route on an output where the checker wants one.
