@@ -1,6 +1,7 @@
 #include "audit/declarations.hpp"
 
 #include <algorithm>
+#include <functional>
 
 namespace corvane::audit {
 namespace {
@@ -11,14 +12,30 @@ constexpr Duration kSpreading = 2s;
 /// A grandmaster that restarts must hear a declaration within 2 s of the last quorum.
 constexpr Duration kLongestOutage = 1500ms;
 
+/// By part: twice the votes that are cast there, less the seats that `counts`. A majority is over zero.
+/// A seat that is still being added counts against every part but its own.
+std::vector<int> margins(const Seating& seating, const Reach& reach, const Parts& parts, const auto& voters,
+                         auto counts) {
+  std::vector<int> margins(parts.size());
+  int seats = 0;
+  for (const auto& voter : voters) {
+    if (!seating.may_have_a_seat(voter.node) || !counts(voter)) continue;
+    ++seats;
+    if (!reach.is_awake(voter.node)) continue;
+    margins[parts[voter.node]] += !seating.surely_has_a_seat(voter.node) ? 1 : seating.casts_a_vote(voter.node) ? 2 : 0;
+  }
+  for (int& margin : margins) margin -= seats;
+  return margins;
+}
+
 }  // namespace
 
-Declarations::Declarations(const show::Show& show, const History& history)
-    : show_(show), history_(history), pending_(history.declarations()) {
-  for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    if (show.nodes[node].role == show::Role::grandmaster) grandmasters_.push_back(node);
-    if (show.nodes[node].votes()) voters_.push_back({node});
+Declarations::Declarations(const Hearing& hearing)
+    : show_(hearing.show), history_(hearing.history), seating_(hearing), pending_(history_.declarations()) {
+  for (NodeId node = 0; node < show_.nodes.size(); ++node) {
+    if (hearing.is_grandmaster(node)) grandmasters_.push_back(node);
   }
+  for (const NodeId node : seating_.voters()) voters_.push_back({node});
 }
 
 void Declarations::update(const Reach& reach, TrueTime now) {
@@ -35,10 +52,11 @@ void Declarations::update(const Reach& reach, TrueTime now) {
       voter = {.node = voter.node, .counts = false, .known = hears, .hidden = voter.hidden, .since = now};
     }
   }
-  if (informed_.empty()) return;
+  if (informed_.empty()) return seating_.update(reach, informed_, now);
   next_change_ = TrueTime::never();
   for (Voter& voter : voters_) follow(voter, reach, now);
   spread(reach, now);
+  seating_.update(reach, informed_, now);
   lapse(reach, now);
 }
 
@@ -60,16 +78,14 @@ std::vector<bool> Declarations::parts_with_a_forgetful_start(const Reach& reach,
 
 void Declarations::lapse(const Reach& reach, TrueTime now) {
   const Parts& parts = reach.sound();
-  std::vector<std::size_t> present(parts.size());
   std::vector<std::size_t> candidates(parts.size());
-  for (const Voter& voter : voters_) present[parts[voter.node]] += reach.is_awake(voter.node);
   for (const NodeId node : grandmasters_) candidates[parts[node]] += reach.is_awake(node);
-  const auto counting = static_cast<std::size_t>(std::ranges::count(voters_, true, &Voter::counts));
+  const std::vector<int> margin = margins(seating_, reach, parts, voters_, std::mem_fn(&Voter::counts));
   const std::vector<bool> forgetful = parts_with_a_forgetful_start(reach, now);
   for (NodeId node = 0; node < parts.size(); ++node) {
     auto& [began, ended] = outages_[node];
     if (ended != TrueTime::never() && now >= ended + kSpreading) outages_[node] = {};
-    const bool renewed = candidates[parts[node]] > 0 && 2 * present[parts[node]] > counting;
+    const bool renewed = candidates[parts[node]] > 0 && margin[parts[node]] > 0;
     if (!renewed) began = std::min(began, now);
     if (began == TrueTime::never()) continue;
     ended = renewed ? std::min(ended, now) : TrueTime::never();
@@ -90,7 +106,7 @@ void Declarations::follow(Voter& voter, const Reach& reach, TrueTime now) {
   voter.settling = settling;
   voter.powered = powered;
   voter.counts |= powered;
-  voter.hidden |= !settling && !voter.known;
+  voter.hidden |= !settling && !voter.known && seating_.may_have_a_seat(voter.node);
   if (!settling) return;
   if (now < voter.since + kSpreading) {
     next_change_ = std::min(next_change_, voter.since + kSpreading);
@@ -114,12 +130,11 @@ void Declarations::spread(const Reach& reach, TrueTime now) {
 }
 
 std::vector<bool> Declarations::quorums(const Reach& reach, const Parts& parts) const {
-  std::vector<std::size_t> present(parts.size());
-  for (const Voter& voter : voters_) present[parts[voter.node]] += reach.is_awake(voter.node);
-  const auto counting = static_cast<std::size_t>(std::ranges::count(voters_, true, &Voter::counts));
+  const std::vector<int> declared = margins(seating_, reach, parts, voters_, std::mem_fn(&Voter::counts));
+  const std::vector<int> of_all = margins(seating_, reach, parts, voters_, [](const Voter&) { return true; });
   std::vector<bool> quorums(parts.size());
   for (NodeId node = 0; node < parts.size(); ++node) {
-    if (2 * present[parts[node]] > (has_reached(node) ? counting : voters_.size())) quorums[parts[node]] = true;
+    if ((has_reached(node) ? declared : of_all)[parts[node]] > 0) quorums[parts[node]] = true;
   }
   return quorums;
 }

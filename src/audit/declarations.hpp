@@ -1,20 +1,22 @@
 // Follows an operator's declarations that the missing voters are off: which voters still count, and whether it is true.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
 #include "audit/reach.hpp"
+#include "audit/seating.hpp"
 
 namespace corvane::audit {
 
 class Declarations {
  public:
-  Declarations(const show::Show& show, const History& history);
+  explicit Declarations(const Hearing& hearing);
 
   /// Call at every change of `reach`, and at next_change().
   void update(const Reach& reach, TrueTime now);
-  TrueTime next_change() const { return next_change_; }
+  TrueTime next_change() const { return std::min(next_change_, seating_.next_change()); }
 
   /// By part: whether it holds most of the voters that count there.
   std::vector<bool> quorums(const Reach& reach, const Parts& parts) const;
@@ -49,6 +51,7 @@ class Declarations {
 
   const show::Show& show_;
   const History& history_;
+  Seating seating_;
   std::multimap<TrueTime, NodeId> pending_;
   std::vector<NodeId> grandmasters_;
   std::vector<Voter> voters_;

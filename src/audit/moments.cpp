@@ -50,7 +50,7 @@ TrueTime Moment::settled_at(NodeId node) const { return std::max(calm_since, sle
 Moments::Moments(Hearing& hearing)
     : hearing_(hearing),
       reach_(hearing.show, hearing.history, has_coarse_stamps(hearing.report.manifest)),
-      declarations_(hearing.show, hearing.history),
+      declarations_(hearing),
       claims_(hearing.node_count()),
       slewed_by_(hearing.node_count()) {
   for (NodeId node = 0; node < hearing.node_count(); ++node) {

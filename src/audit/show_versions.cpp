@@ -31,7 +31,7 @@ bool ShowVersions::concerns(const evidence::Record& record) {
          holds_alternative<ShowRoute>(fact) || holds_alternative<BootsWith>(fact) ||
          holds_alternative<ShowLatency>(fact) || holds_alternative<ShowMistake>(fact) ||
          holds_alternative<ShowStreamName>(fact) || holds_alternative<ShowForm>(fact) ||
-         holds_alternative<ShowNodeName>(fact);
+         holds_alternative<ShowNodeName>(fact) || holds_alternative<AddedVoter>(fact);
 }
 
 void ShowVersions::hear(const evidence::Record& record) {
@@ -46,6 +46,10 @@ void ShowVersions::hear(const evidence::Record& record) {
                                            },
                                            [&](const evidence::ShowNodeName& it) {
                                              if (is_node(it.node)) versions_[it.show].node_names[it.node] = it.name;
+                                             return is_node(it.node);
+                                           },
+                                           [&](const evidence::AddedVoter& it) {
+                                             if (is_node(it.node)) versions_[it.show].added_voters.insert(it.node);
                                              return is_node(it.node);
                                            },
                                            [&](const evidence::ShowStream& it) {

@@ -13,6 +13,7 @@ namespace corvane::audit {
 struct ShowVersion {
   std::map<NodeId, evidence::ShowNode> nodes;
   std::map<NodeId, evidence::NameKey> node_names;
+  std::set<NodeId> added_voters;
   std::map<StreamId, StreamId> streams;         ///< by original
   std::map<StreamId, evidence::NameKey> names;  ///< likewise
   std::optional<Duration> latency;              ///< unless it is the manifest's

@@ -1,5 +1,7 @@
 #include "audit/status.hpp"
 
+#include <map>
+#include <optional>
 #include <set>
 
 #include "audit/limits.hpp"
@@ -19,6 +21,27 @@ Spans times_untold(const Hearing& hearing, NodeId node) {
   Spans untold(until_told({}));
   for (const TrueTime lost : hearing.history.node(node).lost_disks) untold += until_told(lost);
   return untold;
+}
+
+/// The part that has every switch with devices, if one has. A switch that keeps no time is seen only through a host.
+std::optional<NodeId> part_with_every_switch(const Hearing& hearing, const Moment& moment, const Parts& parts) {
+  std::map<NodeId, bool> is_seen;
+  std::set<NodeId> with_devices;
+  for (LinkId id = 0; id < hearing.show.links.size(); ++id) {
+    const show::Link& link = hearing.show.links[id];
+    const NodeId host = link.lower.node;
+    const show::Node& above = hearing.show.nodes[link.upper.node];
+    if (hearing.is_device(host) && above.undescribed) return std::nullopt;
+    if (hearing.is_device(host)) with_devices.insert(link.upper.node);
+    const auto is_in_force = [&](const LinkEpisode& it) { return contains(it.span, moment.from.ns); };
+    is_seen[link.upper.node] |=
+        !above.forwards_ptp() || (hearing.is_device(host) && parts[host] == parts[link.upper.node] &&
+                                  std::ranges::none_of(hearing.history.link(id), is_in_force));
+  }
+  if (with_devices.empty()) return std::nullopt;
+  const NodeId part = parts[*with_devices.begin()];
+  const auto is_there = [&](NodeId node) { return is_seen[node] && parts[node] == part; };
+  return std::ranges::all_of(with_devices, is_there) ? std::optional(part) : std::nullopt;
 }
 
 }  // namespace
@@ -103,7 +126,8 @@ std::vector<bool> StatusJudge::parts_that_must_lock(const Moment& moment, const 
   return must;
 }
 
-// By part. One that has only files may be an island of a show with other voters, unless it holds every device.
+// By part. One that has only files may be an island of a show with other voters, unless it holds every device
+// or all their switches.
 std::vector<bool> StatusJudge::parts_that_know_the_voters(const Moment& moment, const Parts& parts) const {
   std::vector<bool> knowing(parts.size());
   std::set<NodeId> with_devices;
@@ -114,6 +138,9 @@ std::vector<bool> StatusJudge::parts_that_know_the_voters(const Moment& moment, 
       knowing[parts[node]] = true;
   }
   if (with_devices.size() == 1) knowing[*with_devices.begin()] = true;
+  if (std::ranges::all_of(with_devices, [&](NodeId part) { return knowing[part] || !moment.reach.is_awake(part); }))
+    return knowing;
+  if (const std::optional<NodeId> part = part_with_every_switch(hearing_, moment, parts)) knowing[*part] = true;
   return knowing;
 }
 

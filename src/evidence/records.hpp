@@ -284,6 +284,12 @@ struct ShowNodeName {
   NameKey name = 0;
 };
 
+/// A voter that an apply added to the first show's.
+struct AddedVoter {
+  NameKey show = 0;
+  NodeId node = 0;
+};
+
 struct ShowStream {
   NameKey show = 0;
   StreamId stream = 0;
@@ -389,13 +395,13 @@ struct Sealed {
   std::uint64_t lines = 0;
 };
 
-using Fact =
-    std::variant<Boot, End, ClockReading, Captured, Played, Shown, Tapped, Harmed, PortCounters, timing::ClockStatus,
-                 media::Gap, media::RouteStats, RouteStarted, RouteStopped, routing::TableStatus, LinkFaultBegan,
-                 NodeFaultBegan, FaultEnded, Requested, Edited, Included, Replied, Settled, Told, ReadyTally, Described,
-                 ShowNode, ShowStream, ShowRoute, BootsWith, SampleClockReading, Renumbered, RouteRenumbered, Obeyed,
-                 Answered, AcknowledgedRoute, AcknowledgedTable, KeysRetired, Lost, LatencyChanged, ShowLatency,
-                 ShowMistake, ShowStreamName, ShowForm, Named, ShowNodeName, Arriving, Sealed, Muted, Missed>;
+using Fact = std::variant<Boot, End, ClockReading, Captured, Played, Shown, Tapped, Harmed, PortCounters,
+                          timing::ClockStatus, media::Gap, media::RouteStats, RouteStarted, RouteStopped,
+                          routing::TableStatus, LinkFaultBegan, NodeFaultBegan, FaultEnded, Requested, Edited, Included,
+                          Replied, Settled, Told, ReadyTally, Described, ShowNode, ShowStream, ShowRoute, BootsWith,
+                          SampleClockReading, Renumbered, RouteRenumbered, Obeyed, Answered, AcknowledgedRoute,
+                          AcknowledgedTable, KeysRetired, Lost, LatencyChanged, ShowLatency, ShowMistake,
+                          ShowStreamName, ShowForm, Named, ShowNodeName, Arriving, Sealed, Muted, Missed, AddedVoter>;
 
 struct Record {
   TrueTime at;

@@ -48,6 +48,7 @@ std::vector<evidence::Fact> ShowRecords::facts_of(const show::Show& version, evi
     const evidence::NameKey box = key_of(node.box.empty() ? node.name : node.box);
     if (!number || node.removed) continue;
     facts.emplace_back(evidence::ShowNode{key, *number, box, node.outputs});
+    if (node.is_added_voter) facts.emplace_back(evidence::AddedVoter{key, *number});
     if (box != key_of(node.name)) facts.emplace_back(evidence::ShowNodeName{key, *number, key_of(node.name)});
   }
   std::map<Uid, StreamId> originals;
