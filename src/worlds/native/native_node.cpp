@@ -11,6 +11,7 @@
 #include "worlds/key_file.hpp"
 #include "worlds/native/added_files.hpp"
 #include "worlds/native/address_watch.hpp"
+#include "worlds/native/box_serial.hpp"
 #include "worlds/native/jack_ports.hpp"
 #include "worlds/native/kernel_leg.hpp"
 #include "worlds/native/logbook.hpp"
@@ -102,9 +103,9 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
         keys_(mount_keys(options)),
         platform_{clock_, with_files_, testimony_, office ? office->store() : *disk_,
                   *keys_, entropy(),   &panel_,    link_disk_.get()} {
-    Random serial(routing::holder_of(boot.name));
-    for (const Leg leg : kLegs) serial = serial.fork(legs[leg].interface().hardware_address());
-    platform_.serial = serial.next();
+    platform_.serial = box_serial(routing::holder_of(boot.name),
+                                  {legs.red.interface().hardware_address(), legs.blue.interface().hardware_address()},
+                                  options.disk ? std::optional(options.disk->string() + ".box") : std::nullopt);
     boot.on_settings = [this, tell = boot.on_settings](const routing::NodeSettings& settings) {
       with_files_.follow(settings);
       if (jack_) jack_->follow(settings);
