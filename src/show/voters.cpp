@@ -160,7 +160,11 @@ void choose_voters(Show& show, Voters rule) {
   if (rule == Voters::few) add_witnesses(show);
 
   std::vector<NodeId> voters = nodes_where(show, [](const Node& node) { return node.voter; });
-  std::ranges::sort(voters, {}, [&](NodeId id) { return std::string_view(show.nodes[id].name); });
+  // A file in which a voter is renamed gives the same seats as the file before it, as it gives the same uids.
+  std::ranges::sort(voters, {}, [&](NodeId id) {
+    const Node& node = show.nodes[id];
+    return std::pair<std::string_view, std::string_view>(node.was.empty() ? node.name : node.was, node.name);
+  });
   for (std::uint16_t seat = 0; const NodeId id : voters) show.nodes[id].seat = seat++;
 }
 
