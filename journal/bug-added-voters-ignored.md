@@ -10,3 +10,7 @@ grandmaster or to half the voters, it counts only against a leader that lacks it
 **Test** `AddedVoters.CostNoLockAndLetTheBackupLockOnOneSideOfASplit`, `AddedVoters.MakeNoSecondQuorumWheneverThePlantSplits`, `Voters.ThatAnEditAsksForWithANewGrandmasterAreAddedOrTheEditIsRefused`.
 
 **Cost** The stored show has a new field. An older build would count such voters among the first, so upgrade before such an apply.
+
+**Checked.** An independent reader broke it. In a split, the first grandmaster's half restarted on empty or older disks. Its controller told it of the added voters, but it went by the clocks' table alone, and both halves locked.
+A clock that hears of added voters as it starts now counts them (`AddedVoters.CountAgainstAHalfThatHasLostItsDisksAndHasAController`). So a grandmaster that restarts while most voters are off, added ones included, needs a `declare-off`.
+With older disks in every clock of that half, and no controller there within 3 s, [both still lock](bug-island-with-only-a-file.md).

@@ -9,3 +9,5 @@
 **Test** `CopiesOfCopies.CostNoLockBehindTiersOfTransparentSwitches`.
 
 **Cost** None.
+
+**Checked.** An independent reader replayed all timing after 300 ms while the leader died; it held.

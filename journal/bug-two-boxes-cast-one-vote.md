@@ -16,3 +16,6 @@ itself in. It votes a lease after as many have heard that too. Its place's cable
 and too many voters are away, for a `declare-off`.
 
 **What is left** A part in which no clock has ever heard of the first box takes the copy for it. That part sees exactly what it would on a first night with the other side off. No holders are kept for over 16 voters.
+
+**Checked.** An independent reader tried a spare that cannot be seated, and an old box that returns beyond a cut; it held. A native box [lost its vote too easily](bug-voter-loses-its-vote-with-a-card.md).
+The table is believed as any signed Announce is, and nothing but empty disks takes a forged seat out of it again.

@@ -60,11 +60,12 @@ CORVANE_FIELDS(KeyState, oldest, newest, saved);
 // ---- The show
 
 CORVANE_FIELDS(timing::Cabling, to, round_trip, further_calibration, allowance);
-CORVANE_FIELDS(timing::PortSettings, calibration, switches_between, unaware_between, cabling, tie, far_clock, far_port);
-CORVANE_FIELDS(timing::Pledgers, own, count, list);
-CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, has_reference, ports, voter, voters, voter_list,
-               replacement, replaced_seats, grandmaster, grandmasters, is_from_file, has_devices, pledgers, stamp_noise,
-               profile);
+CORVANE_FIELDS(timing::PortSettings, calibration, switches_between, unaware_between, cabling, tie, far_clock, far_port,
+               far_switch);
+CORVANE_FIELDS(timing::Pledgers, own, count, list, switches);
+CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, has_reference, ports, voter, voters,
+               added_voters, voter_list, replacement, replaced_seats, grandmaster, grandmasters, is_from_file,
+               has_devices, pledgers, stamp_noise, profile);
 CORVANE_FIELDS(ShowId, uid, version, digest);
 CORVANE_FIELDS(AppliedPart, receiver, operation);
 CORVANE_FIELDS(Quorum, nodes, needed);

@@ -44,9 +44,12 @@ constexpr Duration kPatientTakeover = 1200ms;
 /// delay, recovers sooner.
 constexpr Duration kFailing = 1s;
 
-/// In a stock election, a leader that failed takes the lead back once it has had a good link for this long. Under a
-/// fault that comes and goes, it would otherwise cost the plant its lock each time.
-constexpr Duration kRecovered = 10s;
+/// In a stock election, a leader that failed takes the lead back once it has had a good link for this long, which
+/// is still within the 10 s that a plant has to settle. It does so only once, as a fault may come and go.
+constexpr Duration kRecovered = 5s;
+
+/// A backup that failed too when it tried to lead may try again after this long with a good link.
+constexpr Duration kWellAgain = 10s;
 
 constexpr double kWorthKeepingNs = 50;
 
@@ -79,7 +82,8 @@ Election::Election(const Settings& settings, const Holdover& holdover, LocalTime
 void Election::note_links(LinkQuality links, LocalTime now) {
   links_good_since_ = links == LinkQuality::good ? std::min(links_good_since_, now) : LocalTime::never();
   if (links == LinkQuality::good || !leading_) links_poor_since_.reset();
-  if (links_good_since_ <= now - kRecovered) has_failed_ = has_led_failing_ = false;
+  if (links_good_since_ <= now - kRecovered && failures_ == 1) has_failed_ = false;
+  if (links_good_since_ <= now - kWellAgain) has_led_failing_ = false;
   if (!leading_) return;
   if (links == LinkQuality::poor && !links_poor_since_) links_poor_since_ = now;
   if (links == LinkQuality::unknown && !claim_.reign.failing) links_poor_since_.reset();
@@ -248,8 +252,11 @@ void Election::follow(const Source& source, LocalTime now) {
   const Claim& upstream = source.neighbour->claim();
   const bool same_time = estimate_ && upstream.reign.id == last_reign_.id;
   const bool confirmed = same_time && !provisional();  // a slower path may not know that yet
-  has_failed_ |= leading_ && claim_.reign.failing && upstream.reign.predecessor == claim_.reign.id &&
-                 own_dataset() < upstream.reign.leader;
+  if (leading_ && claim_.reign.failing && upstream.reign.predecessor == claim_.reign.id &&
+      own_dataset() < upstream.reign.leader) {
+    has_failed_ = true;
+    ++failures_;
+  }
   // A grandmaster that gives up a time of its own must learn the running one, as it does at power-up.
   if (provisional() && !same_time && !upstream.reign.provisional) qualified_ = false;
   enter(upstream.reign, now);
@@ -412,6 +419,8 @@ void Election::take_votes(const Poll::Result& votes, LocalTime now) {
     mandate_->release(now);
     pulse(now);
   }
+  // A proposal has no time to confirm, but its quorum keeps a declaration alive until a device comes.
+  if (!estimate_ && votes.confirmed) claim_.estimate.confirmed_at = *votes.confirmed;
   if (!estimate_ || !votes.confirmed) return;
   if (provisional() && *votes.confirmed < since_) return;  // those votes were for the proposal
   if (votes.unanimous && *votes.unanimous >= since_) end_provisional();
@@ -442,12 +451,12 @@ void Election::wake(LocalTime now) {
   leader_heard_at_ = had_grandmaster_at_ = now;
 }
 
-void Election::listen_again(LocalTime now) {
+void Election::listen_again(bool has_only_our_switches, LocalTime now) {
   if (!is_stock() || settings_.role != ClockRole::candidate) return;
   wake(now);
   last_reign_.id = 0;
   qualified_ = false;
-  listens_until_ = now + listening();
+  listens_until_ = now + (has_only_our_switches ? graced(kListening) : listening());
 }
 
 ClockIdentity Election::grandmaster(LocalTime now) const {

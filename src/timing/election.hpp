@@ -39,7 +39,8 @@ class Election {
   void wake(LocalTime now);
 
   /// In a stock election: other clocks may have moved on without this one, so it must hear them before it leads again.
-  void listen_again(LocalTime now);
+  /// Switches of ours tell it of a leader at once, so it waits less if all its cables lead to such.
+  void listen_again(bool has_only_our_switches, LocalTime now);
 
   /// In a stock election: this grandmaster's dataset, once it holds the plant's time well enough to lead with it.
   std::optional<Dataset> candidacy() const { return qualified_ ? std::optional(own_dataset()) : std::nullopt; }
@@ -140,7 +141,8 @@ class Election {
   LocalTime links_good_since_ = LocalTime::never();
   std::optional<LocalTime> links_poor_since_;
   bool has_failed_ = false;         ///< it led while failing, and has not recovered since
-  bool has_led_failing_ = false;    ///< the same, whether or not a backup took over
+  int failures_ = 0;                ///< how often a backup has taken over from it for that
+  bool has_led_failing_ = false;    ///< it led while failing, whether or not a backup took over
   ReignId well_followed_ = 0;       ///< the last reign from which it had a good estimate
   std::optional<Mandate> mandate_;  ///< while it leads with show time
   ShowTime seniority_;              ///< of the time that this clock holds

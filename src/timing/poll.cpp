@@ -13,6 +13,18 @@ constexpr Duration kStraggler = 2 * kInterval + 30ms;
 /// is running.
 constexpr Duration kSecondThoughts = 3 * kInterval;
 
+/// After power-up, a controller that is running confirms the show sooner than this.
+constexpr Duration kControllersTurn = 1500ms;
+
+/// Where the switches begin in a ballot, in bytes.
+std::size_t switches_at(const Settings& settings) {
+  return pledges_at(settings.voters) + (settings.pledgers.count + 7u) / 8;
+}
+
+std::uint16_t place_of_switch(const Settings& settings, std::uint16_t each) {
+  return static_cast<std::uint16_t>(8 * switches_at(settings) + each);
+}
+
 }  // namespace
 
 bool serves_only_stock_clocks(std::span<const Port> ports, LocalTime now) {
@@ -33,6 +45,8 @@ Poll::Poll(const Settings& settings, LocalTime boot)
       no_lock_until_(lease_.free_at() + kLockWarrant - kLease),
       no_holdover_until_(lease_.free_at() + kHoldoverWarrant - kLease),
       leader_heard_at_(boot - kLongAgo),
+      names_switches_from_(boot + kControllersTurn),
+      lacked_a_switch_at_(boot),
       ballot_{.voters = ballot_places(settings)} {}
 
 void Poll::vote(const Claim& claim, LocalTime now) {
@@ -57,6 +71,28 @@ void Poll::vote(const Claim& claim, LocalTime now) {
   if (inherited > kAdoptedNs) no_holdover_until_ = lease_.free_at() + kHoldoverWarrant - kLease;
 }
 
+/// A switch is on the leader's side if a clock on that side is answered through it. A device that is missing although
+/// both its switches are on that side has no path to any other leader.
+void Poll::name_switches(const Claim& claim, std::span<const Port> ports, LocalTime now) {
+  if (!has_only_a_file_ || now < names_switches_from_ || claim.reign.pledger_list != settings_.pledgers.list) return;
+  const auto is_on_this_side = [&](const auto& it) {
+    return it->answers(now) && it->claim().reign.id == claim.reign.id;
+  };
+  for (PortId id = 0; id < ports.size(); ++id) {
+    const std::optional<std::uint16_t> far_switch = settings_.ports[id].far_switch;
+    if (!far_switch || std::ranges::none_of(ports[id].neighbours(), is_on_this_side)) continue;
+    ballot_.voters.insert(place_of_switch(settings_, *far_switch));
+    ballot_.pulse = claim.pulse;
+  }
+}
+
+bool Poll::names_every_switch() const {
+  for (std::uint16_t each = 0; each < settings_.pledgers.switches; ++each) {
+    if (!ballot_.voters.contains(place_of_switch(settings_, each))) return false;
+  }
+  return settings_.pledgers.switches > 0;
+}
+
 bool Poll::is_pledged_against(ReignId reign, LocalTime now) const {
   return may_have_pledged() && (now < no_lock_until_ || (reign != pledged_to_ && now < pledged_until_));
 }
@@ -70,6 +106,7 @@ void Poll::collect(const Claim& claim, std::span<const Port> ports, Pulse since,
   ballot_.has_device = settings_.role == ClockRole::device && !claim.reign.has_time() && !abstaining_;
   ballot_.released = last_led_ != 0 && claim.reign.predecessor == last_led_ && !claim.reign.released;
   if (!abstaining_) vote(claim, now);
+  name_switches(claim, ports, now);
   for (const Port& port : ports) {
     if (!port.serving()) continue;
     for (const auto& neighbour : port.neighbours()) {
@@ -96,24 +133,28 @@ void Poll::note_sent() {
 
 Poll::Result Poll::count(const Claim& claim, const Electorate& electorate, std::span<const Port> ports, LocalTime now) {
   abstaining_ = false;
-  last_led_ = claim.reign.id;
+  if (std::exchange(last_led_, claim.reign.id) != claim.reign.id) lacked_a_switch_at_ = now;
   const bool has_no_vote = settings_.profile.election == ElectionKind::stock && serves_only_stock_clocks(ports, now);
   if (has_no_vote || (settings_.voters == 0 && !settings_.has_devices))
     return {.confirmed = now, .unanimous = now, .has_device = true};
   Result result;
+  bool has_every_switch = false;
   for (Duration age = kLease + settings_.profile.grace - 1ms; age > Duration{}; age -= kInterval) {
     collect(claim, ports, Pulse{now.ns} - age, now);
     const std::uint16_t voters = ballot_.voters.size_before(pledges_at(settings_.voters));
-    const int pledges = ballot_.voters.size() - voters;
+    const int pledges = ballot_.voters.size_before(switches_at(settings_)) - voters;
     result.support = std::max(result.support, voters);
     result.has_device |= ballot_.has_device;
     result.released |= ballot_.released;
     if (!electorate.is_quorum(ballot_.voters) || ballot_.pulse > claim.pulse) break;
     result.confirmed = LocalTime{ballot_.pulse.ns};
+    has_every_switch |= names_every_switch();
     if (voters >= electorate.seats().count()) result.unanimous = result.confirmed;
     if (pledges > 0 && pledges == settings_.pledgers.count && claim.reign.pledger_list == settings_.pledgers.list)
       result.pledged = result.confirmed;
   }
+  if (!has_every_switch) lacked_a_switch_at_ = now;
+  result.has_every_switch = now - lacked_a_switch_at_ > kLockWarrant + settings_.profile.grace;
   ballot_.open(0);
   return result;
 }

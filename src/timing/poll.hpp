@@ -49,6 +49,7 @@ class Poll {
     std::optional<LocalTime> pledged;    ///< and the latest that every device pledged to
     bool has_device = false;
     bool released = false;
+    bool has_every_switch = false;  ///< of those with devices, and for so long that no device can be locked elsewhere
   };
 
   /// A leader's count.
@@ -57,6 +58,8 @@ class Poll {
  private:
   bool may_have_pledged() const { return settings_.pledgers.own.has_value(); }
   void vote(const Claim& claim, LocalTime now);
+  void name_switches(const Claim& claim, std::span<const Port> ports, LocalTime now);
+  bool names_every_switch() const;
   void collect(const Claim& claim, std::span<const Port> ports, Pulse since, LocalTime now);
 
   const Settings& settings_;
@@ -69,6 +72,8 @@ class Poll {
   LocalTime no_holdover_until_;
   LocalTime leader_heard_at_;
   LocalTime joined_at_;  ///< when it began to hear a leader, after a time of hearing none
+  LocalTime names_switches_from_;
+  LocalTime lacked_a_switch_at_;
   bool may_vote_ = true;
   std::uint32_t declaration_ = 0;
   bool has_only_a_file_ = false;

@@ -53,6 +53,16 @@ bool has_other_cables(const Settings& settings, std::span<const Port> ports, Loc
   return false;
 }
 
+/// True if each cable leads straight to a boundary clock, and only clocks of ours have been heard on it.
+bool has_only_our_switches(const Settings& settings, std::span<const Port> ports) {
+  for (PortId id = 0; id < ports.size(); ++id) {
+    const auto is_stock = [](const auto& neighbour) { return neighbour->is_stock(); };
+    const auto& heard = ports[id].neighbours();
+    if (settings.ports[id].switches_between > 0 || heard.empty() || std::ranges::any_of(heard, is_stock)) return false;
+  }
+  return true;
+}
+
 /// The best of the links to clocks that answer.
 LinkQuality quality_of_links(std::span<const Port> ports, LocalTime now) {
   LinkQuality best = LinkQuality::unknown;
@@ -159,7 +169,8 @@ void PtpClock::on_departure(PortId port, Ticket ticket, LocalTime departed) {
 }
 
 void PtpClock::on_carrier(PortId port, bool up) {
-  if (up && std::ranges::none_of(ports_, &Port::has_carrier)) election_.listen_again(ran_at_);
+  if (up && std::ranges::none_of(ports_, &Port::has_carrier))
+    election_.listen_again(has_only_our_switches(settings_, ports_), ran_at_);
   ports_[port].set_carrier(up);
   undecided_ = true;
 }
@@ -256,7 +267,8 @@ PtpClock::Turn PtpClock::run(LocalTime now) {
   if (const Duration stall = now - std::exchange(ran_at_, now); stall > kLeaderTimeout + settings_.profile.grace) {
     election_.wake(now);
     // Stock clocks give a master up three intervals after its last Announce, which may have been one interval old.
-    if (stall > 2 * settings_.profile.announce_interval()) election_.listen_again(now);
+    if (stall > 2 * settings_.profile.announce_interval())
+      election_.listen_again(has_only_our_switches(settings_, ports_), now);
   }
   if (now < std::min(due_, count_at_) && !undecided_ && synced_.empty()) return {std::min(due_, count_at_)};
 
@@ -308,7 +320,10 @@ void PtpClock::decide(LocalTime now) {
 
 void PtpClock::review_quorum(LocalTime now) {
   const std::optional<Estimate>& estimate = election_.estimate();
-  if (!estimate) return;
+  if (!estimate) {
+    if (election_.claim().reign.office == Office::proposed) electorate_.renew(election_.claim().estimate.confirmed_at);
+    return;
+  }
   bool has_no_ballots = false;
   if (votes_outside_ptp()) {
     stock_poll_.follow(election_.had_grandmaster() ? election_.grandmaster(now) : 0, estimate->timeline);
@@ -326,7 +341,6 @@ void PtpClock::review_seats(LocalTime now) {
   Seats::Evidence evidence{.declared_off = electorate_.is_own_seat_declared_off()};
   if (settings_.voter && reign.has_time() && (reign.is_stock() || reign.voter_list == settings_.voter_list)) {
     evidence.has_time = true;
-    evidence.backed = reign.backed && !lacks_stock_quorum_;
     evidence.replaced = has_been_replaced(settings_, reign);
     evidence.in_place = has_cables_of_its_place(settings_, ports_, now);
     evidence.away = has_other_cables(settings_, ports_, now);
@@ -362,8 +376,8 @@ void PtpClock::count_votes(LocalTime now) {
   }
   Poll::Result votes = poll_.count(election_.claim(), electorate_, ports_, now);
   if (electorate_.stands_alone()) votes.confirmed = now;
-  // With every device of the file on this side, that file leaves nobody to lock on another.
-  if (votes.pledged) electorate_.seats().confirm_list();
+  // With all its devices on this side, or all their switches, a file leaves nobody to lock on another.
+  if (votes.pledged || votes.has_every_switch) electorate_.seats().confirm_list();
   election_.take_votes(votes, now);
 }
 

@@ -12,6 +12,9 @@ constexpr Duration kAskAgain = 2s;
 /// News is repeated for this long, and then for as long as a master's table shows that it has not arrived.
 constexpr Duration kRepeatNews = 2 * kInterval;
 
+/// A controller in reach brings an old disk up to date within this long of power-up.
+constexpr Duration kCatchingUp = 3s;
+
 constexpr std::uint32_t bit_of(std::uint16_t place) { return place < kMostHeldSeats ? 1u << place : 0; }
 
 /// The result is the same in whichever order tables meet, and however old one of them is.
@@ -85,6 +88,9 @@ bool Seats::may_vote() const {
 
 void Seats::update(const Evidence& evidence, LocalTime now) {
   if (settings_.role != ClockRole::boundary && !settings_.is_from_file) confirm_list();
+  started_at_ = started_at_.value_or(now);
+  if (std::exchange(had_only_a_file_, settings_.is_from_file) || now - *started_at_ < kCatchingUp)
+    added_before_ = settings_.added_voters;
   const SeatTable before = table_;
   if (has_held_seat()) {
     review_own_seat(evidence, now);
@@ -108,7 +114,7 @@ void Seats::review_own_seat(const Evidence& evidence, LocalTime now) {
   if (own.generation > 0 && own.holder == serial_) {
     keep(own, evidence, now);
   } else if (own.generation == 0 && (settings_.replacement == 0 || !awaits_replacement())) {
-    if (is_added() ? evidence.backed : evidence.has_time) own = {1, serial_, !is_added(), evidence.away};
+    if (evidence.has_time) own = {1, serial_, !is_added(), evidence.away};
   } else if (!evidence.replaced) {
     request(own, evidence, now);
   }
@@ -161,9 +167,16 @@ bool Seats::has_been_widely_known(const Seat& own, LocalTime now) {
   return widely_known_since_ && now - *widely_known_since_ > kLease + settings_.profile.grace;
 }
 
+/// A running clock hears of an added voter as that takes its seat, so that an apply costs no lock. One that has just
+/// started may have lost that news with its disk, as may all its neighbours, and so it goes by the show.
+bool Seats::exists(std::uint16_t added_seat) const {
+  return table_.seats[added_seat].generation > 0 ||
+         added_seat < settings_.voters + std::min(added_before_, settings_.added_voters);
+}
+
 std::uint16_t Seats::count() const {
   std::uint16_t seats = settings_.voters;
-  for (std::uint16_t each = settings_.voters; each < kMostHeldSeats; ++each) seats += table_.seats[each].generation > 0;
+  for (std::uint16_t each = settings_.voters; each < kMostHeldSeats; ++each) seats += exists(each);
   return seats;
 }
 
@@ -177,7 +190,7 @@ bool Seats::is_quorum(const VoterSet& votes) const {
     if (!is_admitted(seat) && votes.contains(each)) {
       --cast;
     } else {
-      seats += seat.generation > 0;
+      seats += exists(each);
     }
   }
   return 2 * cast > seats;

@@ -19,7 +19,6 @@ class Seats {
   /// What a voter has learnt by other means than the table.
   struct Evidence {
     bool has_time = false;      ///< it has a leader, and has listened for long enough to have its neighbours' tables
-    bool backed = false;        ///< that leader has a quorum
     bool replaced = false;      ///< that leader's show gives this place to a spare
     bool in_place = false;      ///< both cables are in the ports that the show gives this place
     bool away = false;          ///< a cable is in another port
@@ -69,6 +68,7 @@ class Seats {
  private:
   bool has_held_seat() const { return settings_.voter && settings_.voters <= kMostHeldSeats; }
   bool is_added() const { return *settings_.voter >= settings_.voters; }
+  bool exists(std::uint16_t added_seat) const;
   bool awaits_replacement() const { return settings_.replacement != completed_replacement_; }
   bool is_widely_known(const Seat& own) const;
   bool has_been_widely_known(const Seat& own, LocalTime now);
@@ -86,6 +86,10 @@ class Seats {
   std::uint64_t completed_replacement_ = 0;
   std::uint32_t revision_ = 0;
   LocalTime news_until_;
+
+  std::optional<LocalTime> started_at_;
+  bool had_only_a_file_ = false;
+  std::uint16_t added_before_ = 0;  ///< how many voters may have been added, and seated, before this clock started
 
   Seat requested_;  ///< as this box left it at its latest request
   LocalTime requested_at_;

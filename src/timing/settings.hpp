@@ -92,6 +92,8 @@ struct PortSettings {
   // For a voter: the clock at the far end of that place's cable, and its PTP port number.
   ClockIdentity far_clock = 0;
   std::uint16_t far_port = 0;
+
+  std::optional<std::uint16_t> far_switch;  ///< the place of the switch at the cable's far end, if that has devices
 };
 
 /// As many as one datagram can name, beside the longest path trace.
@@ -119,6 +121,7 @@ struct Pledgers {
   std::optional<std::uint16_t> own;  ///< this clock's place among them
   std::uint16_t count = 0;           ///< zero if a ballot has no room for them
   std::uint32_t list = 0;            ///< a digest of who has which place
+  std::uint16_t switches = 0;        ///< that have devices. Their places follow the pledges. Zero if there is no room
 };
 
 struct Settings {
@@ -131,6 +134,7 @@ struct Settings {
 
   std::optional<std::uint16_t> voter;  ///< this clock's place among the voters
   std::uint16_t voters = 0;            ///< how many the show began with. One that was added has a later place
+  std::uint16_t added_voters = 0;      ///< how many applies have added since
   std::uint32_t voter_list = 0;        ///< a digest of who has which place. Another file may list other voters
   std::uint64_t replacement = 0;       ///< names the last apply that replaced or renamed this voter. Zero if none did
   std::uint32_t replaced_seats = 0;    ///< seat_mark() of each voter's replacement, together

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "base/random.hpp"
 #include "show/identity.hpp"
@@ -111,6 +112,25 @@ timing::Pledgers pledgers_of(const show::Show& show, const show::Node& self, int
   return 2 * voters + pledgers.count <= 2 * timing::kMostVotersToDeclare ? pledgers : timing::Pledgers{};
 }
 
+/// Gives a place in the ballot to each switch that has devices, in the order of their identities.
+void place_switches(const show::Show& show, NodeId node, timing::Settings& settings) {
+  std::set<timing::ClockIdentity> switches;
+  for (NodeId id = 0; id < show.nodes.size(); ++id) {
+    if (!is_device(show.nodes[id])) continue;
+    for (const LinkId link : show.nodes[id].ports)
+      switches.insert(show::identity_of(show.nodes[far_end(show.links[link], id)]));
+  }
+  const int places = 2 * settings.voters + settings.pledgers.count + 8 + static_cast<int>(switches.size());
+  if (settings.pledgers.count == 0 || places > 2 * timing::kMostVotersToDeclare) return;
+  settings.pledgers.switches = static_cast<std::uint16_t>(switches.size());
+  for (std::size_t port = 0; port < settings.ports.size(); ++port) {
+    const show::Node& far = show.nodes[far_end(show.links[show.nodes[node].ports[port]], node)];
+    // A network that the show does not describe may be split within.
+    if (const auto found = switches.find(show::identity_of(far)); found != switches.end() && !far.undescribed)
+      settings.ports[port].far_switch = static_cast<std::uint16_t>(std::distance(switches.begin(), found));
+  }
+}
+
 /// By position, which an edit keeps. No count is given while a grandmaster could be doubled by a box with no seat.
 void count_grandmasters(const show::Show& show, NodeId node, timing::Settings& settings) {
   bool is_complete = true;
@@ -158,13 +178,14 @@ timing::Settings timing_settings(const show::Show& show, NodeId node) {
     settings.has_devices |= is_device(other);
     if (!other.votes()) continue;
     settings.replaced_seats |= timing::seat_mark(other.seat, other.replacement);
-    // The clocks themselves tell one another of an added voter, as it takes its seat.
+    settings.added_voters += other.is_added_voter;
     if (other.is_added_voter) continue;
     ++settings.voters;
     settings.voter_list += Random(show::identity_of(other)).fork(other.seat).next();
   }
   if (self.votes() || self.role == show::Role::grandmaster) count_grandmasters(show, node, settings);
   settings.pledgers = pledgers_of(show, self, settings.voters);
+  place_switches(show, node, settings);
   return settings;
 }
 

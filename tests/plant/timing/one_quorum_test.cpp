@@ -1,5 +1,8 @@
 // No vote counts twice, no declaration outlives what it described, and the time in use stays in use.
+#include <fmt/format.h>
+
 #include <fstream>
+#include <string_view>
 
 #include "plant/timing/witness.hpp"
 
@@ -166,18 +169,64 @@ TEST(AnIsland, ThatHasOnlyAFileWithOtherVotersDoesNotLock) {
   EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 8s, 15s));
 }
 
+Rehearsal first_night(const std::string& text, std::string_view events) {
+  return {plant(text), fmt::format(R"(duration = "22s"
+    event = [{{ at = "0s", do = "power-off", node = "controller" }}, {}])",
+                                   events)};
+}
+
 TEST(AFirstNight, WithNoControllerLocksOnceEveryDeviceAnswersOrTheCrewSaysSo) {
-  const auto night = [](std::string_view events) {
-    return Rehearsal(plant(), fmt::format(R"(duration = "22s"
-      event = [{{ at = "0s", do = "power-off", node = "controller" }}, {}])",
-                                          events));
-  };
-  EXPECT_TRUE(stayed(night(""), "east-1", LockState::locked, 3s, 22s));
-  const Rehearsal run = night(R"({ at = "0s", do = "power-off", node = "west-2" },
-                                 { at = "16s", do = "declare-off", node = "gm-main" })");
-  EXPECT_TRUE(stayed(run, "east-1", LockState::holdover, 5s, 16s));
-  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 19s, 22s));
+  EXPECT_TRUE(stayed(first_night(kEastAndWest, ""), "east-1", LockState::locked, 3s, 22s));
+  const Rehearsal run = first_night(kLedFromTheWest, R"({ at = "0s", do = "power-off", zone = "east" },
+                                                        { at = "16s", do = "declare-off", node = "gm-backup" })");
+  EXPECT_TRUE(stayed(run, "west-1", LockState::holdover, 5s, 16s));
+  EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 19s, 22s));
   EXPECT_TRUE(run.holds({status}));
+}
+
+TEST(AFirstNight, WithNoControllerLocksThoughDevicesOrAGrandmasterAreOff) {
+  for (const char* off : {"'west-2'", "'west-*'", "['gm-main', 'east-2']"}) {
+    for (const char* switches : {"boundary", "transparent"}) {
+      const std::string except = std::string_view(off) == "'west-*'" ? ", except = ['west-red', 'west-blue']" : "";
+      const Rehearsal run = first_night(fmt::format("defaults.switch.ptp = '{}'\n{}", switches, kEastAndWest),
+                                        fmt::format("{{ at = '0s', do = 'power-off', node = {}{} }}", off, except));
+      EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 5s, 22s)) << off << switches;
+      EXPECT_TRUE(run.holds({time, status})) << off << switches;
+    }
+  }
+}
+
+TEST(AnIsland, ThatHasOnlyAFileDoesNotLockAsItsTrunkComesAndGoes) {
+  const ShowFile earlier = with_one_voter();
+  for (const char* trunk : {"do = 'cut', direction = 'up'", "do = 'cut', direction = 'down'",
+                            "do = 'flap', down = '900ms', up = '300ms'", "do = 'loss', share = 0.8"}) {
+    const Rehearsal run(plant(kLedFromTheWest), fmt::format(R"(
+      duration = "22s"
+      event = [{{ at = "4s", for = "6s", do = "cut", link = "west-*.up" }}, {{ at = "10s", {}, link = "west-*.up" }},
+               {{ at = "4s", do = "cut", traffic = "control", node = "controller" }},
+               {{ at = "4s", for = "1s", do = "power-off", zone = "east", show = "{}", disk = "empty", clock_error = "1ms" }}])",
+                                                            trunk, earlier.path()));
+    EXPECT_TRUE(run.holds({time})) << trunk;
+  }
+}
+
+TEST(AVoter, ThatAnotherFileRenamesLeavesEveryoneTheSameSeats) {
+  const ShowFile renamed(edited(kEastAndWest, R"(name = "west-desk")", R"(name = "a-desk", was = "west-desk")"));
+  const Rehearsal run(plant(), fmt::format(R"(
+    duration = "12s"
+    event = [{{ at = "4s", do = "power-off", node = "controller" }},
+             {{ at = "5s", for = "1s", do = "power-off", node = "east-1", show = "{}", disk = "empty" }}])",
+                                           renamed.path()));
+  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 9s, 12s));
+}
+
+TEST(ADeclaration, ThatIsGivenBeforeAnyDeviceIsOnLastsUntilOneComes) {
+  const Rehearsal run(plant(), R"(
+    duration = "24s"
+    event = [{ at = "0s", do = "power-off", node = ["gm-backup", "west-desk", "west-1", "west-2"] },
+             { at = "0s", for = "10s", do = "power-off", node = ["east-1", "east-2"] },
+             { at = "2s", do = "declare-off", node = "gm-main" }])");
+  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 15s, 24s));
 }
 
 // An island that starts from a file which names nothing beyond it locks by itself, which gives the checker something to
@@ -292,6 +341,54 @@ TEST(AddedVoters, CostNoLockAndLetTheBackupLockOnOneSideOfASplit) {
   EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 14s, 20s));
 }
 
+TEST(AddedVoters, AreCountedByTheChecker) {
+  const ShowFile with_backup(kEastAndWest);
+  const Rehearsal run(plant(kOneGrandmaster), fmt::format(R"(
+    duration = "28s"
+    event = [{{ at = "4s", do = "apply-show", file = "{}" }}, {{ at = "12s", do = "cut", link = "west-*.up" }}])",
+                                                          with_backup.path()));
+  EXPECT_TRUE(run.holds({status}));
+}
+
+TEST(ASpare, ThatCannotHaveItsSeatYetIsNotCountedByTheChecker) {
+  const Rehearsal run(plant("defaults.switch.ptp = 'transparent'\n" + kEastAndWest), R"(
+    duration = "24s"
+    event = [{ at = "4s", do = "power-off", node = "gm-backup" },
+             { at = "5s", for = "1s", do = "power-off", node = "west-desk", spare = "spare" },
+             { at = "7s", do = "replace", node = "west-desk" }])");
+  EXPECT_TRUE(never_locked(run, "east-1", 7s, 24s));
+  EXPECT_TRUE(run.holds({status}));
+}
+
+TEST(ASpare, LeavesTheCheckerNoVoteToExpectOfTheOldBox) {
+  const ShowFile replaced(edited(kEastAndWest, "voter = true", "voter = true, box = 'spare'"));
+  const Rehearsal run(plant(), fmt::format(R"(
+    duration = "30s"
+    event = [{{ at = "4s", for = "1s", do = "power-off", node = "east-2", spare = "spare" }},
+             {{ at = "4s", for = "10s", do = "power-off", node = "west-desk" }},
+             {{ at = "7s", do = "apply-show", file = "{}" }}, {{ at = "13s", do = "cut", link = "west-*.up" }}])",
+                                           replaced.path()));
+  EXPECT_TRUE(never_locked(run, "west-1", 15s, 30s));
+  EXPECT_TRUE(run.holds({status}));
+}
+
+TEST(AddedVoters, CountAgainstAHalfThatHasLostItsDisksAndHasAController) {
+  const ShowFile with_backup(kEastAndWest);
+  for (const char* disk : {"empty", "older"}) {
+    const auto night = [&](std::string_view cut, std::string_view lost) {
+      return Rehearsal(plant(kOneGrandmaster), fmt::format(R"(
+        duration = "24s"
+        event = [{{ at = "4s", do = "apply-show", file = "{}" }}, {}
+                 {{ at = "12s", for = "1s", do = "power-off", {}, except = "controller", disk = "{}" }}])",
+                                                           with_backup.path(), cut, lost, disk));
+    };
+    const Rehearsal split = night(R"({ at = "12s", do = "cut", link = "west-*.up" },)", "zone = 'east'");
+    EXPECT_TRUE(never_locked(split, "east-1", 13s, 24s)) << disk;
+    EXPECT_TRUE(stayed(split, "west-1", LockState::locked, 16s, 24s)) << disk;
+    EXPECT_TRUE(stayed(night("", "node = '*'"), "east-1", LockState::locked, 18s, 24s)) << disk;
+  }
+}
+
 TEST(AddedVoters, MakeNoSecondQuorumWheneverThePlantSplits) {
   const ShowFile with_backup(
       edited(kEastAndWest, R"("controller", switch = "east")", R"("controller", switch = "west")"));
@@ -400,6 +497,24 @@ TEST(AStockElection, GivesTheLeadBackToAFailedLeaderOnlyOnceItHasStayedWell) {
     event = [{ at = "5s", for = "1.5s", every = "4s", times = 5, do = "bad-stamps", node = "gm-main", by = "3us" }])");
   EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 10s, 30s));
   EXPECT_EQ(status_at(run, "east-1", 39s).grandmaster, identity(run, "gm-main"));
+}
+
+TEST(AStockElection, HandsTheLeadBackWhileThePlantSettlesAndOnlyOnce) {
+  const Rehearsal run(plant(kStock), R"(
+    duration = "50s"
+    event = [{ at = "5s", for = "6s", every = "22s", times = 2, do = "bad-stamps", node = "gm-main", by = "100us" }])");
+  EXPECT_TRUE(run.holds({status}));
+  EXPECT_NE(run.report().verdict(election), audit::Verdict::broken);
+  const auto main = identity(run, "gm-main");
+  const auto backup = identity(run, "gm-backup");
+  EXPECT_EQ(leaders(run, "east-1", 4s, 50s), (std::vector{main, backup, main, backup}));
+}
+
+TEST(AStockElection, HasALeaderSoonAfterItsCablesComeBackToSwitchesOfOurs) {
+  const Rehearsal run(plant("election = 'stock'\n" + kOneGrandmaster), R"(
+    duration = "14s"
+    event = [{ at = "6s", for = "1s", do = "power-off", node = "*", except = "gm-main" }])");
+  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 9s, 14s));
 }
 
 TEST(AStockElection, LetsOnlyOneSideOfASplitLock) {
