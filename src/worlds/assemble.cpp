@@ -54,7 +54,7 @@ nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
   const nodes::Peers controllers = controllers_of(show);
   return {show::address_of(node, show.nodes[node].network),
           kinds,
-          timing_settings(show, node),
+          timing_settings_from_file(show, node),
           show.latency,
           show.nodes[node].ptp,
           neighbours_of(show, node),

@@ -130,6 +130,7 @@ class SettingsSource {
   /// For a node that reads the show from a file, and so cannot be sure of any stream's uid.
   routing::NodeSettings from_file(NodeId id) const {
     routing::NodeSettings settings = of(id);
+    settings.timing = timing_settings_from_file(show_, id);
     std::vector<StreamId> streams = sent_[id];
     for (const routing::Feed& feed : feeds_[id]) streams.push_back(feed.stream);
     std::erase_if(streams, media::is_foreign);

@@ -185,6 +185,11 @@ timing::Settings timing_settings(const show::Show& show, NodeId node) {
   }
   if (self.votes() || self.role == show::Role::grandmaster) count_grandmasters(show, node, settings);
   settings.pledgers = pledgers_of(show, self, settings.voters);
+  return settings;
+}
+
+timing::Settings timing_settings_from_file(const show::Show& show, NodeId node) {
+  timing::Settings settings = timing_settings(show, node);
   place_switches(show, node, settings);
   return settings;
 }
