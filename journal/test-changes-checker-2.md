@@ -24,3 +24,12 @@ Someone who wrote none of these changes planted violations of their own in real 
 | No lock behind a faulty path to the leader counts under L17 | Keep. `status` has that exception, and it is still listed as a breach |
 | A listing may show a pending request that a lost store later refuses | Too wide: it also excused a route that was listed as `acknowledged`. **Tightened** |
 | No gap is judged on an output once a guest was put there | Too wide: it lasted all night. **Tightened** to the time in which the route may be gone |
+
+## The stricter limits of the sim
+
+No false alarm came of 350 ms to start or 300 ms to relearn. Seed 1 of `quiet`, `headliner`, `bad-night`, `changeover` and `clock-wars` held on the club, the towers, the venue and
+the in-ears. The exception is the in-ears' `bad-night`, whose 2 ms of skew exceeds their latency, and which fails at `49927d3` too. `bad-night`, `changeover` and `headliner` held on Stenholt, and on
+the club in lockstep. Sixty harsh nights also held with 250 ms to start, and with 260 ms to relearn.
+
+`--edits` 77500085 broke `gaps` at `aaf0725`, and its night has shifted since. Four applies in one instant took the stream from a patch that waited for its sample.
+The patch was `superseded` and left its output with no route, as designed, but the checker still expected one. That looks like a false alarm, and is not mended.

@@ -22,7 +22,7 @@ struct Member {
   std::vector<std::string> names;  ///< the present one first. A box keeps the name that it was started with
   bool removed = false;
   std::vector<std::string> replaced{};  ///< the names of boxes that filled it before a spare did
-  bool is_undescribed = false;          ///< it stands for a network of somebody else's switches
+  bool may_never_speak = false;         ///< a switch that is no boundary clock, or a network of somebody else's
 
   bool has_settings() const { return role == Role::device || role == Role::grandmaster; }
 };

@@ -73,7 +73,7 @@ void Controller::index_show() {
     if (controls) colleagues_.push_back(member.uid);
     KeyServer::Member& speaker = speakers[member.uid];
     speaker.is_optional =
-        member.is_undescribed || (has_foreign_switches_ && member.role == Member::Role::network_switch);
+        member.may_never_speak || (has_foreign_switches_ && member.role == Member::Role::network_switch);
     speaker.is_removed = member.removed && !show_.switch_behind(member);
     for (const std::string& name : member.names) speaker.holders.push_back(controls ? kControllers : holder_of(name));
   }

@@ -31,7 +31,7 @@ std::vector<routing::Member> members_of(const show::Show& show) {
     if (node.role == show::Role::grandmaster) member.role = Role::grandmaster;
     if (node.role == show::Role::controller) member.role = Role::controller;
     if (node.role == show::Role::network_switch) member.role = Role::network_switch;
-    member.is_undescribed = node.undescribed;
+    member.may_never_speak = node.undescribed || (member.role == Role::network_switch && node.forwards_ptp());
     if (!node.was.empty()) member.names.push_back(node.was);
     member.names.insert(member.names.end(), node.earlier_names.begin(), node.earlier_names.end());
     if (node.box.empty()) continue;

@@ -271,3 +271,18 @@ def test_the_latency_changes_only_if_every_receiver_with_routes_is_heard_or_said
 
         plant.ask("show", "apply", file, "--switched-off", "wedge-1", "--wait", 5)
         eventually(lambda: api.get("/show")["version"] > version)
+
+
+@pytest.mark.parametrize("ptp", ["transparent", "unaware"])
+def test_a_change_of_keys_does_not_wait_for_switches_that_never_speak(tmp_path, ptp):
+    show = f"""name = "Small"
+        switch = [{{ name = "core", ptp = "{ptp}" }}]
+        grandmaster = [{{ name = "gm", switch = "core" }}]
+        controller = [{{ name = "control", switch = "core" }}]
+        device = [{{ name = "desk", kind = "console", switch = "core" }}, {{ name = "amp", kind = "amplifier", switch = "core" }}]
+        stream = [{{ name = "mix", from = "desk" }}]
+        route = [{{ stream = "mix", to = "amp" }}]
+    """
+    run = rehearse(tmp_path, show, 'duration = "14s"\nevent = [{ at = "4s", do = "change-keys" }]', "--sim")
+    run.assert_holds("play")
+    assert Forgery(run, tmp_path).find("control", "keys-retired", 4, 8)
