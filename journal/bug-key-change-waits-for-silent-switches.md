@@ -2,7 +2,7 @@
 
 **Seen.** In the promise check (`sqlite time 7`) the first keys were still accepted 50 s after they were changed, and `GET /keys` waited for every switch.
 
-**Cause.** Every switch of ours was waited for, but only a boundary clock sends bulletins.
+**Cause.** Every switch of ours had come to be waited for, but only a boundary clock sends bulletins. That night passed at `49927d3`.
 
 **Fix.** Any other switch is waited for only once it has been heard, as another maker's is.
 
