@@ -99,6 +99,9 @@ Receipt used_mark(const std::string& scene) { return scene_mark("used", scene); 
 /// Says that its keeper joined the scene after requests that it may know nothing of.
 Receipt joined_mark(const std::string& scene) { return scene_mark("joined", scene); }
 
+/// Says that the request was superseded at a receiver which has left the show, and so keeps no receipt of that.
+Receipt cut_short_mark(RequestKey request) { return {mark_of(~request).request, Outcome::refused, 1}; }
+
 bool any_has(const Receipt& mark, const std::vector<Station>& stations) {
   return std::ranges::any_of(stations, [&](const Station& it) { return it.ledger.receipt(mark.request).has_value(); });
 }
@@ -260,6 +263,7 @@ tl::expected<Term::Plan, Rejection> Term::check(const Request& request, LocalTim
   };
   if (plan.operations.empty())
     plan.is_cut_short = !tries.reached_all || !std::ranges::all_of(tries.devices, took_effect);
+  plan.is_cut_short |= any_has(cut_short_mark(key), stations_);
   return plan;
 }
 
@@ -305,7 +309,8 @@ Reply Term::reject(const Request& request, std::uint64_t digest, const Rejection
 }
 
 /// As History::complete(). A version of the show lists the applies that were acknowledged when it was made. That one
-/// may still have been pending, or lost with the store, so each gets a mark before its word is said.
+/// may still have been pending, or lost with the store, so each gets a mark before its word is said. So does a
+/// request whose failure only a removed receiver could show.
 bool Term::complete(const Ticket& ticket, Progress progress, LocalTime now) {
   // An old store finds an apply's part overwritten, though the apply had been acknowledged before that.
   if (progress.outcome == Outcome::superseded && progress.receiver != Progress::kTheShow &&
@@ -315,6 +320,21 @@ bool Term::complete(const Ticket& ticket, Progress progress, LocalTime now) {
   if (!history_.complete(ticket, std::move(progress))) return false;
   const Reply& reply = history_.find(ticket.request)->reply;
   const StoredShow& show = *show_server_.stored();
+  const auto failed_and_left = [&](const Progress& it) {
+    return it.outcome == Outcome::superseded && it.receiver != Progress::kTheShow && !intake_.device_named(it.receiver);
+  };
+  if (reply.receivers.front().receiver != Progress::kTheShow && std::ranges::any_of(reply.receivers, failed_and_left)) {
+    Refusing marking{reply, 0, {}, now + kLongestRefusing, now + kBetweenWitnesses, cut_short_mark(ticket.request)};
+    for (const std::size_t device : tries_of(ticket.request, stations_).devices) {
+      if (plant_.devices[device].removed) continue;
+      marking.keepers[device] = 0;
+      note(device, marking.receipt, now);
+    }
+    if (marking.keepers.empty()) return true;
+    refusing_.push_back(std::move(marking));
+    history_.withhold(ticket.request, true);
+    return true;
+  }
   if (reply.outcome != Outcome::acknowledged || std::ranges::count(show.recent, ticket.request) == 0 ||
       std::ranges::count(show.acknowledged, ticket.request) > 0)
     return true;

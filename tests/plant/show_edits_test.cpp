@@ -209,6 +209,27 @@ TEST_F(ShowEdits, ARequestEndsAtARemovedReceiverWhoseNameIsGivenToAnotherAndChan
   EXPECT_EQ(outcomes(run).size(), 4);
 }
 
+TEST_F(ShowEdits, ARecallThatARemovedReceiverNeverTookStaysSupersededThoughTheStoreIsLost) {
+  write("none.toml", {{R"(["amp", "wedge"])", R"("amp")"}});
+  std::size_t copies = 0;
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    const Rehearsal run = play(R"(
+      { at = "1.5s", do = "save-scene", node = ["amp", "wedge"], scene = "one" },
+      { at = "1.8s", do = "power-off", node = "wedge" },
+      { at = "2s", do = "recall-scene", scene = "one" },
+      { at = "2.5s", do = "apply-show", file = "none.toml", remove_routes = true },
+      { at = "6s", for = "100ms", do = "power-off", node = "control", disk = "empty" })",
+                               {.seed = seed, .late_copies_until = 11s});
+    const evidence::NameKey recall = run.facts<evidence::Requested>("control").at(1).request;
+    for (const auto& reply : run.facts<evidence::Replied>("control")) {
+      if (reply.request != recall) continue;
+      EXPECT_NE(reply.outcome, routing::Outcome::acknowledged) << seed;
+      copies += reply.outcome == routing::Outcome::superseded;
+    }
+  }
+  EXPECT_GT(copies, 8) << "no late copy met the empty store";
+}
+
 TEST_F(ShowEdits, AnApplyRemovesRoutesOnlyWhenToldTo) {
   write("less.toml", kNoTalkback);
   const std::string apply = std::string(kPatchAndSave) + R"({ at = "5s", do = "apply-show", file = "less.toml")";
