@@ -471,10 +471,12 @@ Patchwork Intent::basis_of(const Request& request, std::int64_t output, const Pa
     const Request* later = step.request;
     if (!later || later == &request || step.may < listed || step.may > request.closed) continue;
     if (later->head.deed != Deed::patch || !later->edits.contains(receiver_)) continue;
-    if (comes_before(hearing_, receiver_, request, *later)) continue;
     for (const evidence::Edited& each : later->edits.at(receiver_)) {
-      if (each.verb == routing::Verb::add)
-        basis.feeds.insert(Feed::of(each, hearing_.versions.original_of(each.stream)));
+      if (each.verb != routing::Verb::add) continue;
+      // Their order is asked last, since that is slow to work out after a lost store.
+      const Feed feed = Feed::of(each, hearing_.versions.original_of(each.stream));
+      if (feed.feeds(output) && !basis.feeds.contains(feed) && !comes_before(hearing_, receiver_, request, *later))
+        basis.feeds.insert(feed);
     }
   }
   basis.keep_only([&](const Feed& feed) { return feed.feeds(output); });
