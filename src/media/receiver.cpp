@@ -566,7 +566,9 @@ void Receiver::remove_all_but(std::span<const Route> routes, SampleTime from) {
     // A route that still waits for its stream is owed until `from`, and its first packets may be on their way.
     for (Playout& playout : subscription->playouts) {
       if (!clock_ || playout.begun() || is_among(routes, playout)) continue;
-      if (playout.earliest() < from) stop_waiting(playout, time_of(from));
+      if (playout.earliest() >= from) continue;
+      stop_waiting(playout, time_of(from));
+      playout.notice_gaps(std::min(now_, time_of(from)));  // no sweep has, since it had not begun
     }
     std::erase_if(subscription->playouts,
                   [&](const Playout& playout) { return !playout.begun() && !is_among(routes, playout); });

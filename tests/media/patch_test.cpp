@@ -196,6 +196,17 @@ TEST_F(Patch, ARouteThatIsRemovedWhileItWaitsReportsItsSilenceAtOnce) {
   EXPECT_GT(bench.missed().front().packets, 90);
 }
 
+TEST_F(Patch, ARouteThatIsRemovedWhileItWaitsNoticesWhatIsTooRecentToSettle) {
+  bench.receiver.patch({&beside, 1}, at(0));
+  bench.run_until(bench.sent(40));
+  bench.receiver.patch({}, {});
+  EXPECT_THAT(bench.gaps, testing::IsEmpty());
+  ASSERT_THAT(bench.noticed, testing::SizeIs(1)) << "a power cut before the next sweep would lose it";
+  EXPECT_EQ(bench.noticed.front().first, bench.origin);
+  EXPECT_GT(bench.noticed.front().packets, 30);
+  EXPECT_LE(bench.deadline(bench.noticed.front().packets - 1), bench.now);
+}
+
 TEST_F(Patch, ProofOfArrivalIsForOneLegAndIgnoresStaleCopies) {
   bench.deliver(bench.sent(1050), Leg::red, spare.stream, ReceiverBench::bytes_of(spare.stream, bench.origin));
   send(spare.stream, 990);

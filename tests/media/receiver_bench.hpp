@@ -148,6 +148,7 @@ class ReceiverBench : private ReceiverActions {
 
   std::vector<Handed> handed;
   std::vector<Gap> gaps;
+  std::vector<Gap> noticed;  ///< since a route last stopped, which makes earlier notices lapse
   Duration longest_notice{};
   int differing_copies = 0;
   std::vector<RouteStats> stats;
@@ -168,7 +169,8 @@ class ReceiverBench : private ReceiverActions {
   bool admits(const Stream&, Leg, wire::Ipv4, std::optional<std::uint32_t> shown) override {
     return !tag || shown == tag;
   }
-  void route_stopped(OutputId, SampleTime) override {}
+  void route_stopped(OutputId, SampleTime) override { noticed.clear(); }
+  void gap_noticed(const Gap& gap) override { noticed.push_back(gap); }
   void copies_differ(const Stream&) override { ++differing_copies; }
   void route_stats(const RouteStats& report) override { stats.push_back(report); }
 
