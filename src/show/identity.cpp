@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <unordered_map>
 #include <unordered_set>
 
 #include "base/assert.hpp"
@@ -16,7 +17,8 @@ Uid& uid_of(Node& node) { return node.uid; }
 Uid& uid_of(Stream& stream) { return stream.media.uid; }
 
 /// Where two want one uid, the renamed thing had the name first. Otherwise the alphabet decides, and never the list.
-/// Two that have one `was` cannot tell which had the name first, so nothing gets its uid.
+/// Two that have one `was` cannot tell which had the name first, so nothing gets its uid. Nor does a third
+/// that has the name now get the uid that the second had.
 template <class Thing>
 void assign_uids(std::vector<Thing>& things, Uid show) {
   std::unordered_set<Uid> taken;
@@ -25,15 +27,16 @@ void assign_uids(std::vector<Thing>& things, Uid show) {
     taken.insert(uid_of(thing));
     if (uid_of(thing) == 0) lacking.push_back(&thing);
   }
-  std::unordered_set<std::string_view> former_names;
+  std::unordered_map<std::string_view, Uid> former_holders;
   for (const Thing* thing : lacking) {
-    if (!thing->was.empty() && !former_names.insert(thing->was).second) taken.insert(uid_from(thing->was, show));
+    if (!thing->was.empty() && ++former_holders[thing->was] > 1) taken.insert(uid_from(thing->was, show));
   }
   std::ranges::sort(lacking, {},
                     [](const Thing* thing) { return std::tuple(thing->was.empty(), std::string_view(thing->name)); });
   for (Thing* thing : lacking) {
     Uid& uid = uid_of(*thing) = uid_from(thing->was.empty() ? thing->name : thing->was, show);
-    for (Uid attempt = 1; !taken.insert(uid).second; ++attempt) uid = uid_from(thing->name, show + attempt);
+    const Uid first = thing->was.empty() ? std::max<Uid>(former_holders[thing->name], 1) : 1;
+    for (Uid attempt = first; !taken.insert(uid).second; ++attempt) uid = uid_from(thing->name, show + attempt);
   }
 }
 

@@ -361,6 +361,23 @@ TEST_F(ShowEdits, NorWhileAControllerThatIsBackHasSentTheSettingsButNotYetTheTab
   }
 }
 
+TEST_F(ShowEdits, AFileThatGivesANameToAThirdStreamDoesNotPlayTheSecondForIt) {
+  const std::pair first{"stream = [", R"(stream = [{ name = "support", was = "mix", from = "desk" }, )"};
+  const std::pair kept{R"(stream = "mix")", R"(stream = "support")"};
+  write("second.toml", {first, kept});
+  write("third.toml", {first,
+                       kept,
+                       {"stream = [", R"(stream = [{ name = "band", was = "mix", from = "desk" }, )"},
+                       {"route = [", R"(route = [{ stream = "mix", to = "wedge" }, )"}});
+  const Rehearsal run = play(R"({ at = "3s", do = "apply-show", file = "second.toml" },
+    { at = "5s", for = "4s", do = "power-off", node = "control" },
+    { at = "5.5s", for = "0.3s", do = "power-off", node = "wedge", show = "third.toml", disk = "empty" },
+    { at = "10s", do = "apply-show", file = "third.toml" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
+  EXPECT_EQ(ends_playing(run, "wedge").size(), 1u);
+}
+
 TEST_F(ShowEdits, AnEndWithAnyFileThatWasAppliedPlaysThoughItsSenderHasOtherStreamsSince) {
   write("first.toml", {});
   write("applied.toml", kClickFirst);
