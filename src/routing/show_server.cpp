@@ -156,11 +156,11 @@ void ShowServer::weigh_fork() {
       const std::optional<ShowId> in_service = first_version_in_service(theirs);
       if (in_service == theirs) chosen_ = theirs;
       if (!in_service) contender_ = holder;
-    } else if (is_run_by_most(theirs, false)) {
-      chosen_ = theirs;
-    } else if (!is_own_ && is_run_by_most(theirs, true)) {
+    } else if (const bool prevails = is_run_by_most(theirs, false);
+               !prevails && !is_own_ && is_run_by_most(theirs, true)) {
       contender_ = holder;
-    } else if (overrules_ && strangers_ > 0 && stored_->spares.empty() && searched_.insert(theirs.digest).second) {
+    } else if (prevails ||
+               (overrules_ && strangers_ > 0 && stored_->spares.empty() && searched_.insert(theirs.digest).second)) {
       // A box that has no place may be a spare that has lost its disk, and whose place only that version knows.
       chosen_ = theirs;
     }
