@@ -13,4 +13,5 @@ grandmaster or to half the voters, it counts only against a leader that lacks it
 
 **Checked.** An independent reader broke it. In a split, the first grandmaster's half restarted on empty or older disks. Its controller told it of the added voters, but it went by the clocks' table alone, and both halves locked.
 A clock that hears of added voters as it starts now counts them (`AddedVoters.CountAgainstAHalfThatHasLostItsDisksAndHasAController`). So a grandmaster that restarts while most voters are off, added ones included, needs a `declare-off`.
-With older disks in every clock of that half, and no controller there within 3 s, [both still lock](bug-island-with-only-a-file.md).
+A third reader found that a controller which came over 3 s late did not end the false lock. Added voters now count at once if a clock hears of them before it has been in touch with
+a controller for 3 s (`AddedVoters.CountAgainstAHalfOnOlderDisksHoweverLateItsControllerComes`). With older disks in every clock of that half, [both still lock](bug-island-with-only-a-file.md) until a controller comes.

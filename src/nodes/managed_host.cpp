@@ -90,6 +90,7 @@ void ManagedHost::note_beacon(const routing::Beacon& beacon, bool has_restarted)
   if (client_.is_answered()) {
     if (has_restarted || contact_.last < now - kInTouchFor) in_touch_since_ = now;
     contact_ = {now, now - in_touch_since_ >= kInTouchAfter ? std::optional(now + kInTouchFor) : std::nullopt};
+    has_been_in_steady_touch_ |= contact_.steady_until.has_value();
   }
   if (earlier_build_heard_ < now - kEarlierBuildLasts) earlier_build_heard_.reset();
   if (beacon.hears_earlier_build || !beacon.has_addresses()) earlier_build_heard_ = now;
@@ -150,6 +151,7 @@ void ManagedHost::follow(routing::NodeSettings settings) {
   network_.set_marks(settings.dscp.value_or(wire::kDefaultMarks));
   if (settings.retired) return stop();
   settings.timing.is_from_file = settings.has_controller && settings.show.version == 0;
+  settings.timing.is_catching_up = settings.timing.added_voters > 0 && !has_been_in_steady_touch_;
   if (!running_ || running_->show != settings.show || running_->uid != settings.uid) {
     if (on_settings_) on_settings_(settings);
   }

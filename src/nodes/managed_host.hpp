@@ -52,6 +52,7 @@ class ManagedHost final : public platform::Host {
   AddressBook addresses_;
   std::map<Uid, routing::Beacon> beacons_;  ///< the last from each controller
   LocalTime in_touch_since_;
+  bool has_been_in_steady_touch_ = false;
   Device::Contact contact_;
   std::optional<LocalTime> earlier_build_heard_;  ///< of which a beacon last told, unless later ones have not
   RouteOutlet outlet_;

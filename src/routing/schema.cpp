@@ -65,7 +65,7 @@ CORVANE_FIELDS(timing::PortSettings, calibration, switches_between, unaware_betw
 CORVANE_FIELDS(timing::Pledgers, own, count, list, switches);
 CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, has_reference, ports, voter, voters,
                added_voters, voter_list, replacement, replaced_seats, grandmaster, grandmasters, is_from_file,
-               has_devices, pledgers, stamp_noise, profile);
+               is_catching_up, has_devices, pledgers, stamp_noise, profile);
 CORVANE_FIELDS(ShowId, uid, version, digest);
 CORVANE_FIELDS(AppliedPart, receiver, operation);
 CORVANE_FIELDS(Quorum, nodes, needed);

@@ -89,7 +89,8 @@ bool Seats::may_vote() const {
 void Seats::update(const Evidence& evidence, LocalTime now) {
   if (settings_.role != ClockRole::boundary && !settings_.is_from_file) confirm_list();
   started_at_ = started_at_.value_or(now);
-  if (std::exchange(had_only_a_file_, settings_.is_from_file) || now - *started_at_ < kCatchingUp)
+  if (std::exchange(had_only_a_file_, settings_.is_from_file) || settings_.is_catching_up ||
+      now - *started_at_ < kCatchingUp)
     added_before_ = settings_.added_voters;
   const SeatTable before = table_;
   if (has_held_seat()) {

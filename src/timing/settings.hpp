@@ -141,6 +141,7 @@ struct Settings {
   std::optional<std::uint16_t> grandmaster;  ///< this clock's place among the grandmasters
   std::uint16_t grandmasters = 0;            ///< how many there are. Zero if a replaced box may still lead unnoticed
   bool is_from_file = false;                 ///< the show has a controller, and none has confirmed these settings
+  bool is_catching_up = false;               ///< they came before this life had been in steady touch with a controller
   bool has_devices = false;
   Pledgers pledgers;
 

@@ -389,6 +389,24 @@ TEST(AddedVoters, CountAgainstAHalfThatHasLostItsDisksAndHasAController) {
   }
 }
 
+TEST(AddedVoters, CountAgainstAHalfOnOlderDisksHoweverLateItsControllerComes) {
+  const ShowFile with_backup(kEastAndWest);
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {  // Each draws how old the disks are.
+    worlds::RunOptions options;
+    options.seed = seed;
+    const Rehearsal run(plant(kOneGrandmaster),
+                        fmt::format(R"(
+      duration = "30s"
+      event = [{{ at = "4s", do = "apply-show", file = "{}" }}, {{ at = "12s", do = "cut", link = "west-*.up" }},
+               {{ at = "12s", for = "1s", do = "power-off", zone = "east", except = "controller", disk = "older" }},
+               {{ at = "12s", for = "6s", do = "power-off", node = "controller" }}])",
+                                    with_backup.path()),
+                        options);
+    EXPECT_TRUE(never_locked(run, "east-1", 22s, 30s)) << seed;
+    EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 16s, 30s)) << seed;
+  }
+}
+
 TEST(AddedVoters, MakeNoSecondQuorumWheneverThePlantSplits) {
   const ShowFile with_backup(
       edited(kEastAndWest, R"("controller", switch = "east")", R"("controller", switch = "west")"));
