@@ -15,3 +15,7 @@ grandmaster or to half the voters, it counts only against a leader that lacks it
 A clock that hears of added voters as it starts now counts them (`AddedVoters.CountAgainstAHalfThatHasLostItsDisksAndHasAController`). So a grandmaster that restarts while most voters are off, added ones included, needs a `declare-off`.
 A third reader found that a controller which came over 3 s late did not end the false lock. Added voters now count at once if a clock hears of them before it has been in touch with
 a controller for 3 s (`AddedVoters.CountAgainstAHalfOnOlderDisksHoweverLateItsControllerComes`). With older disks in every clock of that half, [both still lock](bug-island-with-only-a-file.md) until a controller comes.
+
+**Checked.** A fourth reader tried that last fix in about 40 scripted nights. The false lock ended within 1 s of the controller's return, also when it came 12 s late, had an older or empty store, or restarted again.
+An apply that adds voters, some of them off, cost no lock once the clocks had been in touch with a controller for 3 s. Sooner than that it now costs up to 0.7 s of `holdover`. If most voters are then off,
+it costs the lock until they return or the crew says `declare-off`. Before the fix, only an apply in a clock's first 3 s did that.

@@ -34,4 +34,4 @@ restarted or been cut off. The gap is reported, and the checker excuses it. Whil
 Seed 641000154 still plays wrong content. Both its ends have only a file that lost its `was` lines after a swap of names, and the two files give that sender the same streams. It may be the laboratory's reading of them.
 Six honest nights that used to play are now silent, with a gap reported. In each the ends list different streams for the sender, and besides: the file has another route
 (at either end), only the crew patched the stream, the receiver restarted, no controller was ever heard, or each end has only one of two applied files.
-That breaks D46, and is the price of D5.
+That breaks D46, and is the price of D5. The case is `honest-edited-file-falls-silent`.

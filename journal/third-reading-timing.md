@@ -23,4 +23,4 @@ The other two are listed in `rare-nights-lose-sound-or-lock`, and were not trace
 | 097faf0, `AFirstNight.WithNoController…` | As strict for its new night. But the `holdover` that it used to demand, with one device off, was what prevented the false lock in the first row. |
 | 09ec498, the checker follows seats | As strict where a vote is real. A `holdover` planted in the evidence was caught with three seated spares and two applies that never arrived. It is now also caught on a first night, and beside added voters. |
 
-Seen, with no case: `election` is broken by a replaced voter's old box that stays on its cables and follows nobody, as it was before. And the swarm's line for a replay leaves out `--voters`.
+Also seen: `election` is broken by a replaced voter's old box that stays on its cables and follows nobody, as it was before (`old-box-breaks-the-election`). And the swarm's line for a replay leaves out `--voters`.
