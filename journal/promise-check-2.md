@@ -67,3 +67,11 @@ A breach that a limit admits is a breach. *Held* means on these nights and these
 | D66, D68, D69, D90, D95 | Held, in part: a forger without keys; a damaged byte; a full disk; holes in the evidence; a dead or stalled sound server |
 | D71, D73, D76, D83, D85 | Held. Disks that `49927d3` wrote gave the same patch at `1909941`, in one night |
 | D9, D53, D67, D70, D72, D77 to D82, D84, D86 to D89, D91, D93, D94, D96, D97 | Not exercised, or not judged by a rule of their own. Nor were tokens, or scheduled activations |
+
+## Again, after the last fixes
+
+One of the code's authors ran this check's program, unchanged, at `cb94314`: 12 nights with fresh seeds (`known` 2701 to 2705, `mixed` 2706 to 2710, `clocks` 2711 and 2712), 3,013 requests and 140 faults.
+
+- **Wrong sound** in `sqlite known 2701`, twice (D1, D26, D58): [a refused patch played](bug-refused-patch-plays-while-its-keepers-are-away.md) after a lost store. The delay that broke D1 began with the second.
+- In `etcd mixed 2710`, `corvane check` found an output silent with no route to report it. Not traced.
+- **Within the limits,** by nights: B4 by L3 in 12, by L21 in 2 and by L4 in 1; D59 by L7 in 5; B8 by L10 in 3; and B10, D14, D29 and D55 in one each.

@@ -201,6 +201,18 @@ TEST_F(Words, OtherDevicesKeepARefusalWhoseRackHasJustBeenCutOff) {
   EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 2)}));
 }
 
+TEST_F(Words, DISABLED_ARefusedPatchDoesNotPlayWhenOnlyDevicesThatMissedItsRefusalAreHeard) {
+  const Request refused = request(Patch{{swap(0, 4, 1)}});
+  for (const NodeId node : {0, 1, 3}) cut(node);
+  if (ask(refused, 1100ms).outcome == Outcome::pending) return;
+  cut(2);
+  lose_the_store(0s);
+  for (const NodeId node : {0, 1, 3}) mend(node);
+  ASSERT_EQ(ask(add(0, 4, 2), 6s).outcome, Outcome::acknowledged);
+  EXPECT_NE(ask(refused).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 2)}));
+}
+
 TEST_F(Words, ARequestThatWasRefusedForAnUnknownNameStaysRefusedOnceTheNameExists) {
   const Request recall = request(RecallScene{"act"});
   const Request patch = request(Edit{Verb::add, rack(0), 4, "tick"});
