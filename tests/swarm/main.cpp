@@ -86,7 +86,8 @@ int sweep(const std::string& program, Draws draws, std::uint64_t first, std::uin
               (draws.copies ? " --copies" : "") + (draws.latency ? " --latency" : "") + (draws.keys ? " --keys" : "") +
               (draws.armed ? " --armed" : "") + (draws.unseen_delays ? " --unseen-delays" : "") +
               (draws.pi_servo ? " --pi" : "") + (draws.asymmetry ? " --asymmetry" : "") +
-              (draws.venues ? " --venues" : "") +
+              (draws.venues ? " --venues" : "") + (draws.voters ? " --voters" : "") +
+              (draws.sick_leaders ? " --sick-leaders" : "") + (draws.stock_election ? " --stock" : "") +
               (draws.meeting == Meeting::after_a_blackout ? " --meet blackout" : "") +
               (draws.meeting == Meeting::after_an_hour_apart ? " --meet hour" : ""));
   std::atomic<std::uint64_t> next = first;
