@@ -368,6 +368,7 @@ void Election::lead(LocalTime now) {
     claim_.reign.office = settings_.role == ClockRole::candidate ? Office::grandmaster : Office::acting;
     claim_.reign.seniority = seniority_;
     claim_.reign.provisional = last_reign_.provisional;
+    claim_.reign.has_every_switch = last_reign_.has_every_switch;
     // After an acting leader nobody is locked, and a lock taken before the votes are in might not last until then.
     if (!had_grandmaster()) estimate_->uncertainty.inherited = std::max(estimate_->uncertainty.inherited, kLockedNs);
     std::optional<LocalTime> rivals_end;
@@ -405,6 +406,7 @@ void Election::pulse(LocalTime now) {
   claim_.reign.rivals_end = rivals_end ? estimate_->timeline.show_time(*rivals_end) : ShowTime{};
   claim_.reign.held = mandate_->held(now);
   claim_.reign.backed = now - estimate_->confirmed_at <= graced(kLockWarrant);
+  if (!claim_.reign.backed) note_switches(false);
 }
 
 // A time is founded only for a device to play by. Grandmasters that come up before their trunks would otherwise found
@@ -425,6 +427,7 @@ void Election::take_votes(const Poll::Result& votes, LocalTime now) {
   if (provisional() && *votes.confirmed < since_) return;  // those votes were for the proposal
   if (votes.unanimous && *votes.unanimous >= since_) end_provisional();
   confirm(*votes.confirmed, now);
+  note_switches(votes.has_every_switch);
   if (votes.pledged && mandate_->acclaim(*votes.pledged, now)) pulse(now);
 }
 

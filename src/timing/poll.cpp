@@ -51,10 +51,12 @@ Poll::Poll(const Settings& settings, LocalTime boot)
 
 void Poll::vote(const Claim& claim, LocalTime now) {
   const double inherited = claim.estimate.uncertainty.inherited;
-  const bool votes = settings_.voter && may_vote_ && claim.reign.voter_list == settings_.voter_list &&
-                     !has_been_replaced(settings_, claim.reign);
+  const bool has_same_voters = claim.reign.voter_list == settings_.voter_list;
+  const bool votes = settings_.voter && may_vote_ && has_same_voters && !has_been_replaced(settings_, claim.reign);
+  // Every device's pledge confirms a file's voters, so none comes from a device that has others.
   const bool pledges = settings_.pledgers.own && claim.reign.pledger_list == settings_.pledgers.list &&
-                       (inherited > 0 || has_only_a_file_) && (claim.reign.id == pledged_to_ || now >= pledged_until_);
+                       has_same_voters && (inherited > 0 || has_only_a_file_) &&
+                       (claim.reign.id == pledged_to_ || now >= pledged_until_);
   if (claim.reign.released) lease_.release(claim.reign.predecessor, now);
   // A device that has nothing to say takes the lease too, so that it is as slow as the voters to leave a leader.
   const bool free = lease_.vote(claim.reign.id, claim.pulse, now);
@@ -72,7 +74,8 @@ void Poll::vote(const Claim& claim, LocalTime now) {
 }
 
 /// A switch is on the leader's side if a clock on that side is answered through it. A device that is missing although
-/// both its switches are on that side has no path to any other leader.
+/// both its switches are on that side has no path to any other leader. A host names its own switches even if they do
+/// not answer, or the failure of one would cost the lock. It would pass on any leader that it heard through that one.
 void Poll::name_switches(const Claim& claim, std::span<const Port> ports, LocalTime now) {
   if (!has_only_a_file_ || now < names_switches_from_ || claim.reign.pledger_list != settings_.pledgers.list) return;
   const auto is_on_this_side = [&](const auto& it) {
@@ -80,7 +83,8 @@ void Poll::name_switches(const Claim& claim, std::span<const Port> ports, LocalT
   };
   for (PortId id = 0; id < ports.size(); ++id) {
     const std::optional<std::uint16_t> far_switch = settings_.ports[id].far_switch;
-    if (!far_switch || std::ranges::none_of(ports[id].neighbours(), is_on_this_side)) continue;
+    const bool is_host = settings_.role != ClockRole::boundary;
+    if (!far_switch || !(is_host || std::ranges::any_of(ports[id].neighbours(), is_on_this_side))) continue;
     ballot_.voters.insert(place_of_switch(settings_, *far_switch));
     ballot_.pulse = claim.pulse;
   }
@@ -154,7 +158,8 @@ Poll::Result Poll::count(const Claim& claim, const Electorate& electorate, std::
       result.pledged = result.confirmed;
   }
   if (!has_every_switch) lacked_a_switch_at_ = now;
-  result.has_every_switch = now - lacked_a_switch_at_ > kLockWarrant + settings_.profile.grace;
+  result.has_every_switch = has_every_switch && (claim.reign.has_every_switch ||
+                                                 now - lacked_a_switch_at_ > kLockWarrant + settings_.profile.grace);
   ballot_.open(0);
   return result;
 }

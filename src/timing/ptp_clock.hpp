@@ -99,6 +99,7 @@ class PtpClock {
     bool released = false;
     bool provisional = false;
     bool failing = false;
+    bool has_every_switch = false;
     bool inherits = false;
     bool disputed = false;
     ClockIdentity parent = 0;

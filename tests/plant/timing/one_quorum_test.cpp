@@ -196,6 +196,40 @@ TEST(AFirstNight, WithNoControllerLocksThoughDevicesOrAGrandmasterAreOff) {
   }
 }
 
+TEST(AFirstNight, WithNoControllerLocksThoughADeviceAndASwitchAreOff) {
+  for (const char* switches : {"boundary", "transparent"}) {
+    const Rehearsal run = first_night(fmt::format("defaults.switch.ptp = '{}'\n{}", switches, kEastAndWest),
+                                      "{ at = '0s', do = 'power-off', node = ['west-red', 'west-2'] }");
+    EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 5s, 22s)) << switches;
+    EXPECT_TRUE(run.holds({time, status})) << switches;
+  }
+}
+
+TEST(AFirstNight, WithNoControllerAndADeviceOffKeepsItsLockAsASwitchAndThenTheLeaderFail) {
+  const Rehearsal run = first_night(kEastAndWest, R"({ at = "0s", do = "power-off", node = "west-2" },
+    { at = "8s", do = "power-off", node = "west-red" }, { at = "14s", do = "power-off", node = "gm-main" })");
+  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 5s, 14s));
+  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 15s, 22s));
+  EXPECT_TRUE(run.holds({time, status}));
+}
+
+TEST(AnIsland, ThatLockedOnAFileWithOtherVotersGivesThatUpWhenTheRestComeBackBeyondACut) {
+  const ShowFile earlier = with_one_voter();
+  for (const char* devices : {", 'west-desk', 'west-1', 'west-2'", ""}) {
+    for (const int cut_ms : {14'000, 16'000}) {
+      const Rehearsal run(plant(kLedFromTheWest), fmt::format(R"(
+        duration = "26s"
+        event = [{{ at = "4s", for = "12s", do = "power-off", node = ["gm-backup", "controller"{}] }},
+                 {{ at = "4s", for = "1s", do = "power-off", zone = "east", show = "{}", disk = "empty" }},
+                 {{ at = "{}ms", do = "cut", link = "west-*.up" }}, {{ at = "14s", do = "heat", node = "gm-main", ppm = 2 }}])",
+                                                              devices, earlier.path(), cut_ms));
+      EXPECT_TRUE(never_locked(run, "east-1", 1ms * cut_ms + 750ms, 26s)) << devices << cut_ms;
+      EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 22s, 26s)) << devices << cut_ms;
+      EXPECT_EQ(run.report().verdict(time), audit::Verdict::held) << devices << cut_ms;
+    }
+  }
+}
+
 TEST(AnIsland, ThatHasOnlyAFileDoesNotLockAsItsTrunkComesAndGoes) {
   const ShowFile earlier = with_one_voter();
   for (const char* trunk : {"do = 'cut', direction = 'up'", "do = 'cut', direction = 'down'",
