@@ -70,6 +70,8 @@ class Device final : public platform::Host, private media::ReceiverActions {
   LocalTime run() override;
   bool is_at_ease() const override { return at_ease_; }
 
+  void share_seats(timing::AddedSeats& added) { timekeeper_.share_seats(added); }
+
  private:
   void set_senders(const DeviceConfig& config);
   void tell_senders();

@@ -106,7 +106,7 @@ void ManagedHost::on_carrier(Leg leg, bool up) {
 }
 
 LocalTime ManagedHost::run() {
-  stirred_ = false;
+  if (std::exchange(stirred_, false)) share_seats();
   const LocalTime now = platform_.clock.now();
   disk_.poll(now);
   if (link_disk_) link_disk_->poll(now);
@@ -122,6 +122,11 @@ LocalTime ManagedHost::run() {
   const LocalTime client_due = client_.run(now);
   return std::min(
       {host_due, client_due, disk_.next_poll(now), link_disk_ ? link_disk_->next_poll(now) : LocalTime::never()});
+}
+
+void ManagedHost::share_seats() {
+  if (!running_ || running_->timing.added_voters == 0) return;
+  device_ ? device_->share_seats(client_.added_seats()) : grandmaster_->timekeeper().share_seats(client_.added_seats());
 }
 
 DeviceConfig ManagedHost::device_config(const routing::NodeSettings& settings) const {

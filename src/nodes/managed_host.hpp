@@ -37,6 +37,7 @@ class ManagedHost final : public platform::Host {
   bool on_beacon(Leg leg, const wire::Datagram& datagram, LocalTime arrived);
   void note_beacon(const routing::Beacon& beacon, bool has_restarted);
   void follow(routing::NodeSettings settings);
+  void share_seats();
   void stop();
   void start(const routing::NodeSettings& settings);
   DeviceConfig device_config(const routing::NodeSettings& settings) const;

@@ -41,6 +41,8 @@ class Timekeeper : private timing::Transmitter {
   /// An operator's order, from the panel or from a controller.
   void obey(platform::Press order);
 
+  void share_seats(timing::AddedSeats& added) { protocol_.share_seats(added, clock_.now()); }
+
   /// How the hardware's clocks run. They are set only once, so a node that takes another's place inherits them.
   struct Clocks {
     std::optional<Timeline> clock;

@@ -48,6 +48,7 @@ CORVANE_FIELDS(timing::RoundTrip, acceptances, shortest_ns);
 CORVANE_FIELDS(timing::Conviction, error_ns, reach_ns);
 CORVANE_FIELDS(timing::RememberedLink, port, neighbour, round_trip, conviction);
 CORVANE_FIELDS(timing::Seat, generation, holder, settled, away, request, defended, known_to);
+CORVANE_FIELDS(timing::AddedSeats, voter_list, seats);
 CORVANE_FIELDS(timing::LinkMemory, venue, links, completed_replacement, declaration, declared_on, voter_list,
                is_list_confirmed, seats);
 
@@ -81,8 +82,9 @@ CORVANE_FIELDS(CopyId, show, digest, size);
 CORVANE_FIELDS(CopyChunk, copy, offset, bytes);
 CORVANE_FIELDS(ShowReport, life, sequence, box, is_grandmaster, uid, show, saved, has_disk, answered, copy, receiving,
                received, chunk, in_service, stands_by, echo, not_understood, disk_trouble, file_show, input_trouble,
-               outdated, sends_tags);
-CORVANE_FIELDS(ShowDirective, life, show, settings, chunk, wants_chunk, sequence, challenge, stand_by, release);
+               outdated, sends_tags, added_seats);
+CORVANE_FIELDS(ShowDirective, life, show, settings, chunk, wants_chunk, sequence, challenge, stand_by, release,
+               added_seats);
 CORVANE_FIELDS(Beacon, life, sequence, red_address, blue_address, hears_earlier_build);
 CORVANE_FIELDS(ShowClient::Record, box, settings);
 CORVANE_FIELDS(ShowClient::Copy, id, bytes);
@@ -160,6 +162,7 @@ CORVANE_CODEC(StoredShow, proto::StoredShow);
 CORVANE_CODEC(ShowClient::Record, proto::SettingsRecord);
 CORVANE_CODEC(ShowClient::Copy, proto::CopyRecord);
 CORVANE_CODEC(KeyGeneration, proto::KeyGeneration);
+CORVANE_CODEC(timing::AddedSeats, proto::AddedSeats);
 CORVANE_CODEC(timing::LinkMemory, proto::LinkMemory);
 CORVANE_CODEC(Keyring, proto::Keyring);
 CORVANE_CODEC(std::uint64_t, proto::Number);

@@ -37,6 +37,8 @@ ShowClient::ShowClient(ShowClientSettings settings, std::uint64_t entropy, Outle
 }
 
 void ShowClient::hold(NodeSettings settings) {
+  if (settings.show.uid != report().show.uid || settings.timing.voter_list != added_seats().voter_list)
+    added_seats() = {};
   report().uid = settings.uid;
   report().show = settings.show;
   report().saved = report().outdated = false;
@@ -148,6 +150,8 @@ void ShowClient::obey(ShowDirective&& directive) {
     hold(std::move(*directive.settings));
   }
   report().answered |= directive.show.uid == report().show.uid;
+  if (directive.show == report().show)
+    added_seats().take(directive.added_seats.voter_list, directive.added_seats.seats);
   if (directive.chunk && !is_behind) take(*directive.chunk);
   if (directive.wants_chunk && *directive.wants_chunk < copy_.bytes.size()) {
     const Bytes rest = Bytes(copy_.bytes).subspan(*directive.wants_chunk);

@@ -60,6 +60,9 @@ class ShowClient {
   bool is_answered() const { return report().answered; }
   bool is_saved() const { return report().saved; }
 
+  /// What it reports of them, for its clock to read and add to.
+  timing::AddedSeats& added_seats() { return report().added_seats; }
+
   /// Another box of its name has the place, so the node must not run.
   bool stands_by() const { return report().stands_by; }
 

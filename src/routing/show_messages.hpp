@@ -155,6 +155,7 @@ struct ShowReport {
   std::string input_trouble{};       ///< for people: why a stream is not being sent
   bool outdated = false;             ///< an earlier build made its settings, so it wants this version's again
   bool sends_tags = false;           ///< whatever its key file. Earlier builds do not
+  timing::AddedSeats added_seats{};
 };
 
 /// From the leading controller. A node takes only one that names its life.
@@ -165,10 +166,11 @@ struct ShowDirective {
   std::optional<CopyChunk> chunk;
   std::optional<std::uint32_t> wants_chunk;  ///< from this offset
 
-  std::uint64_t sequence = 0;   ///< of the last report that the controller had
-  std::uint64_t challenge = 0;  ///< if not zero, the box is to echo this, and do nothing else
-  bool stand_by = false;        ///< the box is to stop, until it is sent a directive without this
-  bool release = false;         ///< its place has gone to a spare, so the box is to stop and forget its settings
+  std::uint64_t sequence = 0;        ///< of the last report that the controller had
+  std::uint64_t challenge = 0;       ///< if not zero, the box is to echo this, and do nothing else
+  bool stand_by = false;             ///< the box is to stop, until it is sent a directive without this
+  bool release = false;              ///< its place has gone to a spare, so the box is to stop and forget its settings
+  timing::AddedSeats added_seats{};  ///< if its report lacked some
 };
 
 /// From each controller to every node, where addresses are not fixed. It tells where that controller is.

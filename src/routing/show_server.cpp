@@ -297,7 +297,8 @@ bool ShowServer::run(LocalTime now) {
   polling_ = polling_ && now < poll_ends_ && !has_heard_all();
   if (rival_ && !(provisional_ && is_reachable(boxes_.at(*rival_), now))) rival_.reset();
   if (std::exchange(must_count_, false) && !has_quorum_) has_quorum_ = quorum_waits_for().empty();
-  const std::tuple state(polling_, newest_ || rival_ || contender_, provisional_, has_heard_most_, has_quorum_);
+  const std::tuple state(polling_, newest_ || rival_ || contender_, provisional_, has_heard_most_, has_quorum_,
+                         seats_revision_);
   if (std::exchange(last_state_, state) == state) return false;
   schedule_all(now);
   return true;
@@ -329,6 +330,8 @@ std::optional<StoredShow> ShowServer::hear(Courier::Signer signer, ShowReport&& 
   if (is_new) weigh_heard();
   if (has_changed && (contender_ || (box.report.show != id_ && stored_->lacks(box.report.show)))) weigh_fork();
   weigh_provisional(box);
+  if (member && !member->removed && box.report.show == id_)
+    seats_revision_ += added_seats_.take(box.report.added_seats.voter_list, box.report.added_seats.seats);
   note(box.report.show, box.report.box, now, signer.holder);
   choose_keepers(box, now);
   if (!is_copied_ && has_enough_copies()) {
@@ -477,8 +480,15 @@ std::vector<Stranger> ShowServer::strangers(LocalTime now) const {
   return listed;
 }
 
+bool ShowServer::load_added_seats(Bytes record) {
+  const std::optional<timing::AddedSeats> stored = from_stored<timing::AddedSeats>(record);
+  if (stored) added_seats_.take(stored->voter_list, stored->seats);
+  return stored.has_value();
+}
+
 void ShowServer::begin_save(Transaction& transaction) {
-  saving_ = {id_, provisional_};
+  saving_ = {id_, provisional_, seats_revision_};
+  if (saved_.seats_revision != seats_revision_) transaction[kSeatsKey] = to_stored(added_seats_);
   if (saved_.id != id_) transaction[kStoreKey] = to_stored(*stored_);
   if (saved_.provisional != provisional_)
     transaction[kProvisionalKey] = provisional_ ? std::optional(to_stored(id_.digest)) : std::nullopt;
@@ -529,7 +539,10 @@ std::optional<ShowDirective> ShowServer::directive_for(Holder holder, const Box&
     const Bytes bytes = Bytes(copy_).subspan(offset, std::min(CopyChunk::kLargest, copy_id_.size - offset));
     directive.chunk = {copy_id_, offset, {bytes.begin(), bytes.end()}};
   }
-  return directive.chunk || !report.answered || report.stands_by ? std::optional(directive) : std::nullopt;
+  const bool lacks_seats = report.show == id_ && !added_seats_.seats.empty() && report.added_seats != added_seats_;
+  if (lacks_seats) directive.added_seats = added_seats_;
+  return directive.chunk || lacks_seats || !report.answered || report.stands_by ? std::optional(directive)
+                                                                                : std::nullopt;
 }
 
 std::size_t ShowServer::send_next(LocalTime now) {

@@ -21,6 +21,7 @@ class ShowServer {
  public:
   static constexpr char kStoreKey[] = "show";
   static constexpr char kProvisionalKey[] = "show-is-provisional";
+  static constexpr char kSeatsKey[] = "added-seats";
 
   /// A show that came from a controller's file is provisional until most of its nodes run it. Until then, any other
   /// first version that a node has was there before, and replaces it.
@@ -147,7 +148,10 @@ class ShowServer {
   bool is_replaced(const ShowReport& report) const;
 
   bool is_saved() const { return saved_.id == id_; }
-  bool has_unsaved_changes() const { return saved_ != Saved{id_, provisional_}; }
+  bool has_unsaved_changes() const { return saved_ != Saved{id_, provisional_, seats_revision_}; }
+
+  /// From the store. False if the record is damaged.
+  bool load_added_seats(Bytes record);
 
   /// Adds the show, if it has changed since the last end_save().
   void begin_save(Transaction& transaction);
@@ -178,6 +182,7 @@ class ShowServer {
   struct Saved {
     ShowId id;
     bool provisional = false;
+    std::uint32_t seats_revision = 0;
 
     bool operator==(const Saved&) const = default;
   };
@@ -230,7 +235,9 @@ class ShowServer {
   std::optional<ShowId> chosen_;  ///< such a version, if most nodes do run it
   bool polling_ = true;
   LocalTime poll_ends_ = LocalTime::never();
-  std::tuple<bool, bool, bool, bool, bool> last_state_;
+  std::tuple<bool, bool, bool, bool, bool, std::uint32_t> last_state_;
+  timing::AddedSeats added_seats_;
+  std::uint32_t seats_revision_ = 0;
 
   std::unordered_map<Uid, const Member*> by_uid_;
   std::unordered_map<std::string_view, const Member*> by_name_;

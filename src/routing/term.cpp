@@ -144,6 +144,8 @@ void Term::load(const Contents& store) {
       leader_.epoch = from_stored<std::uint64_t>(value).value_or(0) + 1;
     } else if (key == ShowServer::kStoreKey) {
       damaged += !format_of(value);
+    } else if (key == ShowServer::kSeatsKey) {
+      damaged += !show_server_.load_added_seats(value);
     } else if (key.starts_with(Memos::kPrefix)) {
       damaged += !memos_.load(key, value);
     } else if (key.starts_with(History::kPrefix)) {

@@ -41,9 +41,6 @@ void merge(SeatTable& into, const SeatTable& other) {
   std::ranges::transform(into.seats, other.seats, into.seats.begin(), merged);
 }
 
-/// Of a seat that was added to the show: every leader that can have a quorum knows of it.
-bool is_admitted(const Seat& seat) { return seat.settled || seat.generation > 1; }
-
 }  // namespace
 
 Seats::Seats(const Settings& settings) : settings_(settings), table_{settings.voter_list} {}
@@ -155,7 +152,7 @@ bool Seats::is_widely_known(const Seat& own) const {
   int seats = 0;
   int knowing = 0;
   for (std::uint16_t each = 0; each < kMostHeldSeats; ++each) {
-    if (each >= settings_.voters && !is_admitted(table_.seats[each])) continue;
+    if (each >= settings_.voters && !table_.seats[each].is_admitted()) continue;
     ++seats;
     knowing += each != *settings_.voter && (own.known_to & bit_of(each)) != 0;
   }
@@ -188,13 +185,22 @@ bool Seats::is_quorum(const VoterSet& votes) const {
   for (std::uint16_t each = settings_.voters; each < std::min<std::size_t>(8 * end, kMostHeldSeats); ++each) {
     const Seat& seat = table_.seats[each];
     // A seat that is still being added counts only against the leader, when it casts no vote.
-    if (!is_admitted(seat) && votes.contains(each)) {
+    if (!seat.is_admitted() && votes.contains(each)) {
       --cast;
     } else {
       seats += exists(each);
     }
   }
   return 2 * cast > seats;
+}
+
+void Seats::share(AddedSeats& added, LocalTime now) {
+  if (added.voter_list == table_.voter_list) {
+    SeatTable table{added.voter_list};
+    std::copy_n(added.seats.begin(), std::min(added.seats.size(), table.seats.size()), table.seats.begin());
+    hear(table, false, now);
+  }
+  added.take(table_.voter_list, table_.seats, settings_.voters);
 }
 
 void Seats::list(LinkMemory& into) const {

@@ -61,6 +61,9 @@ class Seats {
   /// Changes whenever neighbours should be told at once.
   std::uint32_t revision() const { return revision_; }
 
+  /// Takes what the controller has kept, and adds what this clock knows.
+  void share(AddedSeats& added, LocalTime now);
+
   /// For the disk, and from it.
   void list(LinkMemory& into) const;
   void recall(const LinkMemory& stored);

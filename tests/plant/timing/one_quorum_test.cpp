@@ -441,6 +441,33 @@ TEST(AddedVoters, CountAgainstAHalfOnOlderDisksHoweverLateItsControllerComes) {
   }
 }
 
+TEST(AddedVoters, KeepTheirVotesByTheControllersStoreWhenTheFirstVoterIsGoneAndEveryClockLosesItsDisk) {
+  const ShowFile with_backup(kEastAndWest);
+  for (const char* controller : {"", "{ at = '13s', for = '1s', do = 'power-off', node = 'controller' },"}) {
+    const Rehearsal run(plant(kOneGrandmaster), fmt::format(R"(
+      duration = "26s"
+      event = [{{ at = "4s", do = "apply-show", file = "{}" }}, {{ at = "12s", do = "power-off", node = "gm-main" }}, {}
+               {{ at = "13s", for = "1s", do = "power-off", node = "*", except = ["gm-main", "controller"], disk = "empty" }}])",
+                                                            with_backup.path(), controller));
+    EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 21s, 26s)) << controller;
+    EXPECT_TRUE(run.holds({time, status})) << controller;
+  }
+}
+
+TEST(AddedVoters, GetNoVotesFromTheControllerWhileTheFirstVoterHasNotHeardOfThem) {
+  const auto from_the_west = [](const std::string& text) {
+    return edited(text, R"("controller", switch = "east")", R"("controller", switch = "west")");
+  };
+  const ShowFile with_backup(from_the_west(kEastAndWest));
+  const Rehearsal run(plant(from_the_west(kOneGrandmaster)), fmt::format(R"(
+    duration = "28s"
+    event = [{{ at = "4s", do = "cut", link = "west-*.up" }}, {{ at = "6s", do = "apply-show", file = "{}" }},
+             {{ at = "16s", for = "1s", do = "power-off", zone = "west", except = "controller", disk = "empty" }}])",
+                                                                         with_backup.path()));
+  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 3s, 28s));
+  EXPECT_TRUE(never_locked(run, "west-1", 5s, 28s));
+}
+
 TEST(AddedVoters, MakeNoSecondQuorumWheneverThePlantSplits) {
   const ShowFile with_backup(
       edited(kEastAndWest, R"("controller", switch = "east")", R"("controller", switch = "west")"));
