@@ -271,10 +271,10 @@ void Courier::apply(const KeyUpdate& update, const Key& key) {
   const std::optional<Blob> fields = decrypt(update.encrypted, key);
   const std::optional<KeyGeneration> offered = fields ? decode<KeyGeneration>(*fields) : std::nullopt;
   if (offered && offered->number > ring.newest().number && ring.is_secret()) ring.generations.push_back(*offered);
-  while (ring.generations.size() > Keyring::kMostInABox ||
-         (ring.generations.size() > 1 && ring.oldest().number < update.oldest)) {
+  while (ring.generations.size() > 1 && ring.oldest().number < update.oldest)
     ring.generations.erase(ring.generations.begin());
-  }
+  // The oldest stays until it is retired, as every box that is still waited for has it, whenever that one left.
+  if (ring.generations.size() > Keyring::kMostInABox) ring.generations.erase(ring.generations.begin() + 1);
   if (ring != outlet_.keys().ring()) outlet_.keys().replace(std::move(ring));
 }
 

@@ -96,6 +96,19 @@ TEST_F(KeyChange, ANodeThatWasAwayLocksOnItsOldKeyEvenWithNoController) {
   EXPECT_EQ(held["amp-3"], (Generations{1, 2}));
 }
 
+TEST_F(KeyChange, NodesThatWereAwayForManyChangesLockAndPlayEvenWithNoController) {
+  rehearse(R"(
+    duration = "22s"
+    event = [{ at = "3s", do = "power-off", node = "amp-6", for = "13s" }, { at = "4s", do = "change-keys" },
+             { at = "5.5s", do = "power-off", node = "amp-5", for = "10.5s" },
+             { at = "6s", every = "2s", times = 4, do = "change-keys" },
+             { at = "15s", do = "power-off", node = "controller-*" }])");
+  expect_undisturbed({"amp-1", "amp-3"});
+  EXPECT_EQ(last_state_of("amp-5"), timing::LockState::locked);
+  EXPECT_EQ(last_state_of("amp-6"), timing::LockState::locked);
+  EXPECT_EQ(held["amp-3"], (Generations{1, 5, 6}));
+}
+
 TEST_F(KeyChange, CompletesWhenTheAbsentReturnThoughTheControllersWereRestarted) {
   rehearse(R"(
     duration = "15s"
