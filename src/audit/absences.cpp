@@ -124,11 +124,24 @@ Spans times_without(const Hearing& hearing, const VersionTimes& running, auto ha
   return times;
 }
 
-/// A spare is in the show only while the show names it as the node's box.
+/// True if `version` gives the node's place to another box than the one that the run began with.
+bool replaces_first_box(const Hearing& hearing, const ShowVersion& version, NodeId node) {
+  const auto& first = hearing.versions.at(evidence::kFirstShow).nodes;
+  if (!version.nodes.contains(node) || !first.contains(node)) return false;
+  const NameKey box = version.nodes.at(node).name;
+  return box != version.node_names.at(node) && box != first.at(node).name;
+}
+
+/// A spare is in the show only while the show names it as the node's box, and the first box only while it names none.
 Spans absences_of(const Hearing& hearing, NodeId node, const VersionTimes& running) {
   Spans times = times_without(hearing, running, [&](const ShowVersion& it) { return it.nodes.contains(node); });
+  const Spans replaced =
+      times_without(hearing, running, [&](const ShowVersion& it) { return !replaces_first_box(hearing, it, node); });
+  bool is_first_box = true;
   for (const Span life : hearing.history.node(node).lives) {
     const evidence::BootsWith boot = hearing.versions.boot_at(node, start_of(life));
+    is_first_box &= boot.kind != BootKind::spare;
+    if (is_first_box) times += life & replaced;
     if (boot.kind != BootKind::spare) continue;
     times += life & times_without(hearing, running, [&](const ShowVersion& it) {
                return it.nodes.contains(node) && it.nodes.at(node).name == boot.key;

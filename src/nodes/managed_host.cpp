@@ -178,6 +178,8 @@ void ManagedHost::stop() {
     former_ = device_->hardware();
   }
   if (grandmaster_) former_ = Device::Hardware{grandmaster_->timekeeper().clocks(), {}};
+  // Nothing steers its clock any more, so a lock must not be its last word.
+  if (host_) platform_.reporter.clock_status({});
   // The controllers must take it for a new power-up.
   if (host_) platform_.entropy = Random(platform_.entropy).next();
   host_ = nullptr;

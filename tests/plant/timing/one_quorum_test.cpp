@@ -406,6 +406,19 @@ TEST(ASpare, LeavesTheCheckerNoVoteToExpectOfTheOldBox) {
   EXPECT_TRUE(run.holds({status}));
 }
 
+TEST(AReplacedBox, ThatStaysOnItsCablesSaysThatItHasNoTimeAndIsOwedNothing) {
+  const std::string text = kEastAndWest + R"(stream = [{ name = "mix", from = "west-desk" }]
+                                             route = [{ stream = "mix", to = "east-1" }])";
+  const ShowFile replaced(edited(text, "voter = true", "voter = true, box = 'spare'"));
+  const Rehearsal run(plant(text), fmt::format(R"(
+    duration = "26s"
+    event = [{{ at = "4s", do = "apply-show", file = "{}" }}, {{ at = "14s", do = "power-off", node = "gm-main" }}])",
+                                               replaced.path()));
+  EXPECT_TRUE(never_locked(run, "west-desk", 5s, 26s));
+  EXPECT_EQ(run.facts<ClockStatus>("west-desk").back().reason, timing::Reason::no_show_time);
+  EXPECT_TRUE(run.holds({election, status, play}));
+}
+
 TEST(AddedVoters, CountAgainstAHalfThatHasLostItsDisksAndHasAController) {
   const ShowFile with_backup(kEastAndWest);
   for (const char* disk : {"empty", "older"}) {
