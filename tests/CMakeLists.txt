@@ -83,6 +83,12 @@ add_test(NAME TheSwarmFound.AWithdrawalNamesAReceiverThatSwitchedAndThenLostShow
 add_test(NAME TheSwarmFound.CapturedPacketsArePlacedByTheReceiversLifeThatIsJudged COMMAND swarm --first 372360588 --seeds 1)
 add_test(NAME TheSwarmFound.AReceiverThatIsRenumberedAsItStartsDoesNotWait
          COMMAND swarm --unseen-delays --meet blackout --first 92200280 --seeds 1)
+add_test(NAME TheSwarmFound.ANewLeaderIsNotReplacedForNoiseThatHasEnded
+         COMMAND swarm --stock --voters --sick-leaders --first 77400013 --seeds 1)
+add_test(NAME TheSwarmFound.AGrandmasterSucceedsASwitchWhoseOwnTimeIsAGuess
+         COMMAND swarm --stock --voters --sick-leaders --first 77400014 --seeds 1)
+add_test(NAME TheSwarmFound.AGrandmasterThatDropsAGuessListensBrieflyToSwitchesOfOurs
+         COMMAND swarm --stock --voters --sick-leaders --first 77400073 --seeds 1)
 add_test(NAME TheSwarmFound.TwoTimesMeetPromptlyAfterBadStamps COMMAND swarm --harsh --first 102130011 --seeds 1)
 add_test(NAME TheSwarmFound.ARouteThatASceneBeginsReportsItsWaitAtOnce COMMAND swarm --first 5301772 --seeds 1)
 add_test(NAME TheSwarmFound.ABoxThatIsAddedAgainUnderAnUnforeseenUidHasItsRoutesRecorded

@@ -44,6 +44,10 @@ constexpr Duration kPatientTakeover = 1200ms;
 /// delay, recovers sooner.
 constexpr Duration kFailing = 1s;
 
+/// A new leader's links may be poor for so long from noise that ended before its election. Later a lull is no excuse,
+/// as the stamps may be bad only now and then.
+constexpr Duration kUnlearning = 3s;
+
 /// In a stock election, a leader that failed takes the lead back once it has had a good link for this long, which
 /// is still within the 10 s that a plant has to settle. It does so only once, as a fault may come and go.
 constexpr Duration kRecovered = 5s;
@@ -79,15 +83,18 @@ Election::Election(const Settings& settings, const Holdover& holdover, LocalTime
   stand_by();
 }
 
-void Election::note_links(LinkQuality links, LocalTime now) {
+void Election::note_links(LinkQuality links, bool has_only_our_switches, LocalTime now) {
+  has_only_our_switches_ = has_only_our_switches;
   links_good_since_ = links == LinkQuality::good ? std::min(links_good_since_, now) : LocalTime::never();
   if (links == LinkQuality::good || !leading_) links_poor_since_.reset();
   if (links_good_since_ <= now - kRecovered && failures_ == 1) has_failed_ = false;
   if (links_good_since_ <= now - kWellAgain) has_led_failing_ = false;
   if (!leading_) return;
-  if (links == LinkQuality::poor && !links_poor_since_) links_poor_since_ = now;
+  if (links == LinkQuality::recovering) recovering_in_ = claim_.reign.id;
+  if ((links == LinkQuality::poor || links == LinkQuality::recovering) && !links_poor_since_) links_poor_since_ = now;
   if (links == LinkQuality::unknown && !claim_.reign.failing) links_poor_since_.reset();
-  claim_.reign.failing = links_poor_since_ && now - *links_poor_since_ >= kFailing;
+  const bool is_excused = recovering_in_ == claim_.reign.id && tenure(now) < kUnlearning;
+  claim_.reign.failing = links_poor_since_ && now - *links_poor_since_ >= kFailing && !is_excused;
   has_led_failing_ |= claim_.reign.failing;
 }
 
@@ -105,7 +112,10 @@ void Election::decide(const std::optional<Source>& best, LocalTime now) {
     succeed(now);
   } else if (!leading_) {
     stand_by();
-    if (only_guesses()) estimate_.reset();
+    if (only_guesses()) {
+      estimate_.reset();
+      proposes_briefly_ = has_only_our_switches_;
+    }
     qualified_ &= estimate_.has_value();
     if (now >= next_decision()) lead(now);
   }
@@ -225,6 +235,12 @@ Duration Election::listening() const {
 /// hold on to.
 bool Election::only_guesses() const {
   if (clock_set_ || !estimate_) return false;
+  // This part already plays by that guess, and waiting for a better one would leave it without a grandmaster.
+  if (last_reign_.is_guess && links_good_since_ != LocalTime::never()) return false;
+  return has_a_guess();
+}
+
+bool Election::has_a_guess() const {
   // Nobody else's provisional time is surer, and on noisy links a finer rate would come too late for an election.
   const double guess_ppb = provisional() ? 4 * kGuessPpb : kGuessPpb;
   return estimate_->uncertainty.distance() + estimate_->uncertainty.surprise > kGuessNs ||
@@ -404,6 +420,7 @@ void Election::pulse(LocalTime now) {
   if (estimate_->uncertainty.inherited == 0) end_provisional();
   const std::optional<LocalTime> rivals_end = mandate_->rivals_end();
   claim_.reign.rivals_end = rivals_end ? estimate_->timeline.show_time(*rivals_end) : ShowTime{};
+  claim_.reign.is_guess = claim_.reign.office == Office::acting && has_a_guess();
   claim_.reign.held = mandate_->held(now);
   claim_.reign.backed = now - estimate_->confirmed_at <= graced(kLockWarrant);
   if (!claim_.reign.backed) note_switches(false);
@@ -466,8 +483,9 @@ ClockIdentity Election::grandmaster(LocalTime now) const {
   // While one path gives way to another, the leader is still the leader.
   if (claim_.reign.office == Office::vacant && now - leader_heard_at_ >= graced(kLeaderTimeout)) return 0;
   const Office office = last_reign_.office;
+  const bool has_listened = tenure(now) >= (proposes_briefly_ ? kListening : listening());
   const bool elected =
-      office == Office::grandmaster || led_by_default() || (office == Office::proposed && tenure(now) >= listening());
+      office == Office::grandmaster || led_by_default() || (office == Office::proposed && has_listened);
   return elected ? last_reign_.leader.identity : 0;
 }
 

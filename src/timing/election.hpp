@@ -12,7 +12,7 @@
 namespace corvane::timing {
 
 /// Of the best of a clock's links: whether it is certain enough for a lock. Unknown while no neighbour answers.
-enum class LinkQuality : std::uint8_t { unknown, poor, good };
+enum class LinkQuality : std::uint8_t { unknown, poor, recovering, good };
 
 class Election {
  public:
@@ -20,7 +20,7 @@ class Election {
   Election(const Settings& settings, const Holdover& holdover, LocalTime boot, ShowTime calendar, Random random);
 
   /// For a grandmaster, before each decision.
-  void note_links(LinkQuality links, LocalTime now);
+  void note_links(LinkQuality links, bool has_only_our_switches, LocalTime now);
 
   /// Given the best that any neighbour offers.
   void decide(const std::optional<Source>& best, LocalTime now);
@@ -110,6 +110,7 @@ class Election {
   Duration listening() const;
   bool source_has_settled(LocalTime now) const;
   bool only_guesses() const;
+  bool has_a_guess() const;
   std::optional<Duration> patience() const;
   void succeed(LocalTime now);
   void follow(const Source& source, LocalTime now);
@@ -141,12 +142,15 @@ class Election {
   bool clock_set_ = false;
   bool proposal_heard_ = false;
   bool qualified_ = false;  ///< see candidacy()
+  bool has_only_our_switches_ = false;
+  bool proposes_briefly_ = false;  ///< it has given up a guess, and its switches would tell it at once of any leader
   LocalTime listens_until_;
   LocalTime links_good_since_ = LocalTime::never();
   std::optional<LocalTime> links_poor_since_;
   bool has_failed_ = false;         ///< it led while failing, and has not recovered since
   int failures_ = 0;                ///< how often a backup has taken over from it for that
   bool has_led_failing_ = false;    ///< it led while failing, whether or not a backup took over
+  ReignId recovering_in_ = 0;       ///< the last reign of its own in which a link's noise had stopped
   ReignId well_followed_ = 0;       ///< the last reign from which it had a good estimate
   std::optional<Mandate> mandate_;  ///< while it leads with show time
   ShowTime seniority_;              ///< of the time that this clock holds

@@ -46,8 +46,8 @@ void flag_fields(ByteReader& in, auto&... flags) {
 
 void claim_fields(auto& field, auto& claim) {
   auto& [id, office, backed, held, provisional, seniority, rivals_end, support, voter_list, pledger_list, leader,
-         predecessor, released, failing, has_every_switch, replaced_seats, pulsed_at] = claim.reign;
-  flag_fields(field, has_every_switch, backed, held, provisional, released, failing);
+         predecessor, released, failing, is_guess, has_every_switch, replaced_seats, pulsed_at] = claim.reign;
+  flag_fields(field, is_guess, has_every_switch, backed, held, provisional, released, failing);
   field(id, office, seniority, rivals_end, support, voter_list, pledger_list);
   field(leader.priority1, leader.clock_class, leader.accuracy, leader.variance, leader.priority2, leader.identity);
   field(predecessor, replaced_seats);

@@ -85,6 +85,9 @@ class Link {
   /// True when the link is by itself too uncertain for a lock.
   bool is_poor(LocalTime now) const { return error_at(now) + hidden_in_shortest() > kLockedNs; }
 
+  /// True while it is uncertain for the sake of noise that has stopped.
+  bool is_recovering() const { return noise_.has_ended(); }
+
   /// False if its stamps are of a kind that is always poor.
   bool could_give_a_lock() const { return !is_blind(); }
   /// True when the latest round trip alone shows that the link is of no use, even to a sample clock.

@@ -60,7 +60,8 @@ void NoiseMeter::add(Direction& direction, Point point) const {
 }
 
 void NoiseMeter::learn(Direction& direction, double error) {
-  auto& [before, points, latest, errors, ratio, lately, surprised] = direction;
+  auto& [before, points, latest, errors, ratio, lately, surprised, quiet] = direction;
+  quiet = error < std::min(kLargestError, ratio / kLargestError) ? std::min(quiet + 1, kQuietErrors) : 0;
   lately += (std::min(error, 2 * kLargestError * ratio) - lately) / 3;
   surprised = error > kLargestError * ratio;
   latest[errors++ % latest.size()] = error;

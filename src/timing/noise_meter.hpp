@@ -39,7 +39,12 @@ class NoiseMeter {
   /// True when both directions have lately been well over the noise that has been learned.
   bool is_rising() const { return std::min(inward_.lately, outward_.lately) > 3 * ratio(); }
 
+  /// True when the noise that has been learned has stopped, though it takes two seconds or more to unlearn.
+  bool has_ended() const { return ratio() > 1 && std::min(inward_.quiet, outward_.quiet) >= kQuietErrors; }
+
  private:
+  static constexpr int kQuietErrors = 4;
+
   struct Direction {
     std::array<Point, 2> before;
     int points = 0;
@@ -48,6 +53,7 @@ class NoiseMeter {
     double ratio = 1;
     double lately = 1;       ///< a much shorter average
     bool surprised = false;  ///< by the latest error
+    int quiet = 0;           ///< how many errors in a row were far under the noise, and within the declared one
   };
 
   void add(Direction& direction, Point point) const;

@@ -70,7 +70,7 @@ LinkQuality quality_of_links(std::span<const Port> ports, LocalTime now) {
     for (const auto& neighbour : port.neighbours()) {
       if (!neighbour->answers(now)) continue;
       if (!neighbour->link().is_poor(*neighbour->link().last_exchange())) return LinkQuality::good;
-      best = LinkQuality::poor;
+      best = std::max(best, neighbour->link().is_recovering() ? LinkQuality::recovering : LinkQuality::poor);
     }
   }
   return best;
@@ -298,7 +298,8 @@ PtpClock::Turn PtpClock::run(LocalTime now) {
 
 void PtpClock::decide(LocalTime now) {
   electorate_.update(now);
-  if (settings_.role == ClockRole::candidate) election_.note_links(quality_of_links(ports_, now), now);
+  if (settings_.role == ClockRole::candidate)
+    election_.note_links(quality_of_links(ports_, now), has_only_our_switches(settings_, ports_), now);
   election_.decide(selection_.choose(ports_, election_.deposed(), now), now);
   review_quorum(now);
   review_seats(now);
