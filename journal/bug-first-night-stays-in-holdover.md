@@ -10,4 +10,4 @@ The list of voters is confirmed once every switch with devices has been named fo
 **Test** `AFirstNight.WithNoControllerLocksThoughDevicesOrAGrandmasterAreOff`, `AnIsland.ThatHasOnlyAFileDoesNotLockAsItsTrunkComesAndGoes`.
 
 **Cost** Two new fields in a node's settings. What is left of the lost lock needs all three of: no host has ever heard a controller, a device is missing, and so is one of the switches that have devices.
-Every node then has the same file, disk and messages as in the night of the false lock, so it says less (`first-night-without-a-switch-has-no-lock`). Behind other makers' boundary clocks no ballot passes, and such a night always needs a controller or `declare-off`.
+Every node then has the same file, disk and messages as in the night of the false lock, so it says less. That has [since been narrowed](bug-island-confirmed-by-switches.md). Behind other makers' boundary clocks no ballot passes, and such a night always needs a controller or `declare-off`.

@@ -11,9 +11,17 @@ with a good link, which is after the plant must have settled.
 
 **Cost** After a second failure the best dataset leads again only on `order take-over`, on a restart, or when the backup fails.
 
-**Open** (`stock-election-is-slow`) Two of those 60 nights are left, and were traced. No mend was tried for them.
+**Again.** Five nights of 300 with `--stock --voters --sick-leaders` still broke `election`. **Found by.** The swarm. Three causes are mended, and the first two are not of the stock election alone.
 
-- Two grandmasters come back together. The worse wins, and the better takes the lead as soon as it has adopted that time, 2.3 s after the failure. A stock election asks for that handover.
-- A grandmaster restarts beside an acting switch whose time came from bad stamps. It takes that time for a guess, and does not lead with it. That part has no quorum, so no lock is lost.
+| Cause | Fix | Test, in `TheSwarmFound` |
+|---|---|---|
+| Noise ended just before an election. The winner's links took over 2 s to unlearn it, so it said that it was failing, and was replaced 2.3 s after the failure. | A leader that sees the noise stop does not say so in its first 3 s. | `ANewLeaderIsNotReplacedForNoiseThatHasEnded` |
+| A grandmaster restarted beside an acting switch whose own time was a guess, and waited for a better one. | The switch says that it has a guess. A grandmaster with a good link then succeeds it. | `AGrandmasterSucceedsASwitchWhoseOwnTimeIsAGuess` |
+| A grandmaster lost its source while it had only a guess, and listened for 2.5 s before it founded a time. | It listens for 625 ms, if only switches of ours are on its cables. | `AGrandmasterThatDropsAGuessListensBrieflyToSwitchesOfOurs` |
+
+That costs one more flag in a claim. A leader whose noise pauses in its first 3 s is replaced up to 2 s later.
+
+**Open** (`stock-election-is-slow`) Two of those 300 nights are left. The only grandmaster's own stamps are out by 100 µs, and a switch leads with a provisional time. The grandmaster's copy of that stays a guess,
+so it never leads. If it did, the whole part would play by those stamps, so that was not tried. The checker counts it as a candidate, and was not eased. One of the two passed before, by chance: its grandmaster now founds a time sooner, and is then counted.
 
 Also seen, with no case: behind transparent switches, with every timing message replayed a second later, a backup takes 2.4 s to lead.
