@@ -1,5 +1,7 @@
 #include "physics/sound_recorder.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/bytes.hpp"
@@ -13,15 +15,23 @@ constexpr std::int64_t kSamples = media::samples_in(1ms);
 
 }  // namespace
 
-Result<SoundRecorder> SoundRecorder::open(const std::filesystem::path& stem, std::uint16_t outputs) {
+Result<SoundRecorder> SoundRecorder::open(const std::filesystem::path& stem, std::uint16_t outputs,
+                                          std::int64_t bytes_per_file) {
   SoundRecorder recorder;
   recorder.stem_ = stem.string();
   recorder.outputs_ = outputs;
-  recorder.wav_ = {stem.string() + ".wav", SFM_WRITE, SF_FORMAT_WAV | SF_FORMAT_PCM_24, outputs, media::kSampleRate};
+  const std::int64_t bytes_per_millisecond =
+      kSamples * std::max<std::int64_t>(outputs, 1) * static_cast<std::int64_t>(media::kSampleBytes);
+  recorder.samples_per_file_ = std::max<std::int64_t>(bytes_per_file / bytes_per_millisecond, 1) * kSamples;
+  recorder.open_wav(stem.string() + ".wav");
   if (recorder.wav_.error()) return fail("cannot write {}.wav: {}", stem.string(), recorder.wav_.strError());
   recorder.csv_.open(stem.string() + ".csv");
   if (!(recorder.csv_ << "sample,true_ns\n")) return fail("cannot write {}.csv", stem.string());
   return recorder;
+}
+
+void SoundRecorder::open_wav(const std::string& path) {
+  wav_ = {path, SFM_WRITE, SF_FORMAT_WAV | SF_FORMAT_PCM_24, static_cast<int>(outputs_), media::kSampleRate};
 }
 
 void SoundRecorder::load(const evidence::Tapped& piece) {
@@ -61,6 +71,8 @@ void SoundRecorder::lose_power() {
 
 void SoundRecorder::write(const Firing& firing) {
   const auto samples = loaded_.try_emplace(firing.millisecond, kSamples * outputs_).first;
+  if (!has_failed_ && samples_written_ > 0 && samples_written_ % samples_per_file_ == 0)
+    open_wav(fmt::format("{}.{}.wav", stem_, samples_written_ / samples_per_file_ + 1));
   // Nothing is written after a failure, since a hole would put every later sample out of place.
   if (!has_failed_ && (wav_.writef(samples->second.data(), kSamples) != kSamples || !csv_)) {
     has_failed_ = true;
@@ -71,6 +83,8 @@ void SoundRecorder::write(const Firing& firing) {
   if (has_failed_) return;
   csv_ << samples_written_ << ',' << firing.began.ns << '\n';
   samples_written_ += kSamples;
+  // So that the file of a node that is killed can still be read.
+  if (samples_written_ % media::kSampleRate == 0) wav_.command(SFC_UPDATE_HEADER_NOW, nullptr, 0);
 }
 
 }  // namespace corvane::physics

@@ -18,8 +18,10 @@ namespace corvane::physics {
 /// An output that was given nothing fires silence. A device with no power or no clock fires nothing at all.
 class SoundRecorder {
  public:
-  /// Writes `stem`.wav, with a channel for each output, and `stem`.csv.
-  static Result<SoundRecorder> open(const std::filesystem::path& stem, std::uint16_t outputs);
+  /// Writes `stem`.wav, with a channel for each output, and `stem`.csv. After `bytes_per_file` the sound goes on in
+  /// `stem`.2.wav, and so on, since a WAV header cannot count past 4 GiB.
+  static Result<SoundRecorder> open(const std::filesystem::path& stem, std::uint16_t outputs,
+                                    std::int64_t bytes_per_file = 4'000'000'000);
 
   void load(const evidence::Tapped& piece);
   void drop(media::SampleSpan samples);
@@ -36,6 +38,7 @@ class SoundRecorder {
     TrueTime began;
   };
 
+  void open_wav(const std::string& path);
   void write(const Firing& firing);
 
   std::string stem_;
@@ -45,6 +48,7 @@ class SoundRecorder {
   std::size_t outputs_ = 0;
   std::map<Millisecond, std::vector<int>> loaded_;
   std::optional<Firing> firing_;
+  std::int64_t samples_per_file_ = 0;
   std::int64_t samples_written_ = 0;
 };
 
