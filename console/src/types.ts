@@ -196,4 +196,6 @@ export interface Reply {
   id: string;
   outcome: string;
   reason: string;
+  order: number;
+  receivers: { receiver: string }[];
 }

@@ -2,7 +2,7 @@
 
 import pytest
 from browser import Keys, chromium
-from live import eventually, now, rig_module, running
+from live import eventually, now, rig_module, running, sleep
 from patching import Api, add, playing
 from product import as_file, corvane
 
@@ -117,6 +117,56 @@ def test_a_scene_is_recalled_and_undo_spares_what_somebody_else_has_changed_sinc
     page.press("Recall")
     page.press("Recall now")
     page.shows("#news", "Recall support act: acknowledged")
+    eventually(lambda: wedge(plant) == set())
+
+
+def hold_the_first_change(page, how):
+    """`how` is the body of a function that stands in for `fetch`, for that change only, until `window.released`."""
+    page.run(
+        """const real = window.fetch;
+        window.fetch = (url, options) => {
+          const id = options.body && JSON.parse(options.body).id;
+          window.first ??= id;
+          return !id || id !== window.first || window.released ? real(url, options) : (async () => { %s })();
+        };"""
+        % how
+    )
+
+
+def patch_output_1(page, stream):
+    page.choose_crosspoint(stream, "wedge")
+    page.run("document.querySelectorAll('#crosspoint details').forEach((it) => (it.open = true))")
+    page.type(".draft label:nth-of-type(3) input", "1")
+    page.press("Patch to output 1" if stream == "vocal" else "Patch to output 1–2")
+
+
+def test_a_change_that_has_to_be_sent_again_does_not_overwrite_the_operators_next(plant, page, url):
+    api = Api(url, OPERATOR)
+    earlier = len(api.get("/log")["entries"])
+    hold_the_first_change(page, "throw new TypeError('lost on the way');")
+    patch_output_1(page, "vocal")
+    page.shows("#news", "it will be sent again")
+    patch_output_1(page, "keys")
+    sleep(1)
+    page.run("window.released = true")
+    eventually(lambda: [entry["outcome"] != "pending" for entry in api.get("/log")["entries"][earlier:]] == [True, True])
+    eventually(lambda: wedge(plant) == {(1, "keys")})
+    api.acknowledged({"action": "remove", "receiver": "wedge", "output": 1})
+    eventually(lambda: wedge(plant) == set())
+
+
+def test_undo_spares_a_patch_that_was_made_while_the_consoles_answer_was_lost(plant, page, url):
+    api = Api(url, OPERATOR)
+    hold_the_first_change(page, "await real(url, options); throw new TypeError('lost on the way back');")
+    patch_output_1(page, "vocal")
+    eventually(lambda: wedge(plant) == {(1, "vocal")} and api.get("/log")["entries"][-1]["outcome"] == "acknowledged")
+    api.acknowledged(add("keys", "wedge"))
+    page.run("window.released = true")
+    page.shows("#news", "wedge 1: acknowledged")
+    page.press("Undo")
+    page.shows("#news", "another change to that receiver came just after it")
+    assert wedge(plant) == {(1, "keys")}
+    api.acknowledged({"action": "remove", "receiver": "wedge", "output": 1})
     eventually(lambda: wedge(plant) == set())
 
 

@@ -41,39 +41,95 @@ async function feedsOn(touches: Outputs[]): Promise<Feed[]> {
     .map(({ standing: _, reason: __, ...feed }) => feed);
 }
 
+const ownIds = new Set<string>();
 const freshId = () => [...crypto.getRandomValues(new Uint32Array(3))].map((part) => part.toString(36)).join("");
 
+/** A change that has no outcome yet. It is not `accepted` again after a failure, in which the controller may lose it. */
+interface Open {
+  change: Change;
+  accepted: boolean;
+}
+
+/** In the order in which the operator made them. */
+const open: Open[] = [];
+
+const isScene = ({ path }: Change) => path.startsWith("/scenes/");
+
+function orderMatters(one: Change, other: Change) {
+  if (one.touches && other.touches) return one.touches.some((it) => other.touches?.some((its) => overlap(it, its)));
+  return [one, other].every((change) => change.touches || isScene(change));
+}
+
+const ahead = (mine: Open) => open.slice(0, open.indexOf(mine)).filter(({ change }) => orderMatters(change, mine.change));
+
+/** The controller takes changes in the order in which they reach it, so a later one must not get there first. */
+async function awaitTurn(mine: Open) {
+  while (ahead(mine).some(({ accepted }) => !accepted)) await pause(50);
+}
+
+async function inTurn(change: Change, work: (mine: Open) => Promise<unknown>) {
+  const mine = { change, accepted: false };
+  open.push(mine);
+  try {
+    if (ahead(mine).some(({ accepted }) => !accepted)) tell(change.label, "pending", "it waits for an earlier change");
+    await awaitTurn(mine);
+    await work(mine);
+  } finally {
+    open.splice(open.indexOf(mine), 1);
+  }
+}
+
 /** A retry has the same id, so the change is made once however often it has to be sent. */
-async function deliver({ label, path, method = "POST", body }: Change, onAccepted: () => Promise<void>) {
+async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>) {
+  const { label, path, method = "POST", body } = mine.change;
   const request = { id: freshId(), who: "console", emergency: desk.emergency, ...body };
+  ownIds.add(request.id);
   const turn = ++desk.sending;
   const report = (outcome: string, reason?: string) =>
     (turn === desk.sending || outcome !== "pending") && tell(label, outcome, reason);
-  let accepted = false;
   for (report("pending"); ; ) {
     try {
+      await awaitTurn(mine);
       const reply = await ask<Reply>(`${path}?wait_ms=1000`, { method, body: request });
-      if (!accepted) await onAccepted();
-      accepted = true;
+      await onAccepted?.(reply);
+      onAccepted = undefined;
+      mine.accepted = true;
       report(reply.outcome, reply.reason);
       if (reply.outcome !== "pending") return;
     } catch (error) {
       if (error instanceof Refusal && error.status !== 503 && error.status !== 307)
         return report("not acknowledged", error.message);
+      for (const each of [...ahead(mine), mine]) each.accepted = false;
       report("pending", "the controller is not answering; it will be sent again");
       await pause(500);
     }
   }
 }
 
-async function send(change: Change) {
-  const { label, touches } = change;
-  const before = touches && (await feedsOn(touches).catch(() => null));
-  if (before === null) return tell(label, "not sent", "the controller is not answering");
-  await deliver(change, async () => {
-    if (touches && before) desk.done.push({ label, touches, before, after: await feedsOn([...touches, ...before]) });
-  });
+/** Whether somebody else's request after `reply`'s concerns one of its receivers. True if that cannot be told. */
+async function isFollowed(reply: Reply) {
+  const most = 20;
+  const { entries } = await ask<{ entries: { id: string }[] }>(`/log?after=${reply.order}&limit=${most}`);
+  if (entries.length === most) return true;
+  const others = entries.filter(({ id }) => !ownIds.has(id));
+  const later = await Promise.all(others.map(({ id }) => ask<Reply>(`/requests/${encodeURIComponent(id)}`)));
+  const receivers = new Set(reply.receivers.map(({ receiver }) => receiver));
+  return later.some((it) => it.receivers.some(({ receiver }) => receivers.has(receiver)));
 }
+
+const send = (change: Change) =>
+  inTurn(change, async (mine) => {
+    const { label, touches } = change;
+    const before = touches && (await feedsOn(touches).catch(() => null));
+    if (before === null) return tell(label, "not sent", "the controller is not answering");
+    await deliver(mine, async (reply) => {
+      if (!touches || !before) return;
+      // The answer may have been slow, and the routes are this change's work only if nobody has patched since.
+      const after = await feedsOn([...touches, ...before]);
+      const isShared = await isFollowed(reply).catch(() => true);
+      desk.done.push({ label, touches, before, after: isShared ? undefined : after });
+    });
+  });
 
 const lacking = (feeds: Feed[], others: Feed[]) => {
   const known = new Set(others.map((feed) => JSON.stringify(feed)));
@@ -85,18 +141,22 @@ async function undo() {
   const last = desk.done.pop();
   if (!last) return;
   const label = `Undo “${last.label}”`;
-  const now = await feedsOn([...last.touches, ...last.before]).catch(() => null);
-  if (!now) return desk.done.push(last), tell(label, "not sent", "the controller is not answering");
-  const gone = lacking(last.before, now);
-  const come = lacking(now, last.before);
-  if (gone.length + come.length === 0) return tell(label, "not sent", "there is nothing to take back");
-  if (JSON.stringify(now) !== JSON.stringify(last.after))
-    return tell(label, "not sent", "those outputs have been changed since");
-  const edits = [
-    ...come.map(({ receiver, output }) => ({ action: "remove", receiver, output })),
-    ...gone.map((feed) => ({ action: "add", ...feed })),
-  ];
-  await deliver({ label, path: "/routes", body: { edits, together: true } }, async () => {});
+  await inTurn({ label, path: "/routes", touches: [...last.touches, ...last.before] }, async (mine) => {
+    const now = await feedsOn([...last.touches, ...last.before]).catch(() => null);
+    if (!now) return desk.done.push(last), tell(label, "not sent", "the controller is not answering");
+    const gone = lacking(last.before, now);
+    const come = lacking(now, last.before);
+    if (gone.length + come.length === 0) return tell(label, "not sent", "there is nothing to take back");
+    if (!last.after) return tell(label, "not sent", "another change to that receiver came just after it");
+    if (JSON.stringify(now) !== JSON.stringify(last.after))
+      return tell(label, "not sent", "those outputs have been changed since");
+    const edits = [
+      ...come.map(({ receiver, output }) => ({ action: "remove", receiver, output })),
+      ...gone.map((feed) => ({ action: "add", ...feed })),
+    ];
+    mine.change.body = { edits, together: true };
+    await deliver(mine);
+  });
 }
 
 export function useChanges() {

@@ -1,0 +1,13 @@
+# A console's earlier change overwrote its later one
+
+**Seen.** During a spell of 503s an operator patched an output, and corrected that. The first choice landed last.
+
+**Found by.** A tester of the clients and connectors, on real processes.
+
+**Cause.** Each change was sent again in a loop of its own.
+
+**Fix.** A change waits until this tab's earlier ones for the same outputs, or for a scene, have been accepted, and again after any failure.
+
+**Test.** `test_a_change_that_has_to_be_sent_again_does_not_overwrite_the_operators_next`.
+
+**Cost.** Such a change waits up to a second for the earlier one's answer, and for as long as that one is turned away.
