@@ -8,9 +8,9 @@ constexpr Duration kShareOfATurn = 500us;
 
 }  // namespace
 
-Hatch::Errand Hatch::take() {
+Hatch::Errand Hatch::take(const std::function<bool()>& must_wait) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock || waiting_.empty()) return nullptr;
+  if (!lock || waiting_.empty() || must_wait()) return nullptr;
   Errand errand = std::move(waiting_.front());
   waiting_.pop_front();
   return errand;
@@ -21,7 +21,7 @@ void Hatch::pass_on_show(const routing::Desk& desk) {
   if (std::exchange(show_, show) != show) server_.post([this, show] { on_show_(*show); });
 }
 
-void Hatch::attend(routing::Desk& desk) {
+void Hatch::attend(routing::Desk& desk, const std::function<bool()>& must_wait) {
   if (!std::exchange(subscribed_, true)) {
     desk.subscribe([this, &desk](const routing::Event& event) {
       pass_on_show(desk);
@@ -31,7 +31,7 @@ void Hatch::attend(routing::Desk& desk) {
     });
   }
   const auto until = std::chrono::steady_clock::now() + kShareOfATurn;
-  while (const Errand errand = take()) {
+  while (const Errand errand = take(must_wait)) {
     errand(desk);
     if (std::chrono::steady_clock::now() >= until) break;
   }

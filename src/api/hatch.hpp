@@ -35,13 +35,14 @@ class Hatch {
   /// Before the server starts. `listener` is called on the server's thread.
   void subscribe(std::function<void(const routing::Event&)> listener) { listeners_.push_back(std::move(listener)); }
 
-  /// On the controller's thread, before each turn.
-  void attend(routing::Desk& desk);
+  /// On the controller's thread, before each turn. `must_wait` is asked after each question has come, and holds it
+  /// back.
+  void attend(routing::Desk& desk, const std::function<bool()>& must_wait);
 
  private:
   using Errand = std::function<void(routing::Desk&)>;
 
-  Errand take();
+  Errand take(const std::function<bool()>& must_wait);
   void pass_on_show(const routing::Desk& desk);
 
   http::Server& server_;

@@ -12,6 +12,10 @@ namespace {
 std::optional<NodeId> node_named(const Service& service, const Call& call, const std::string& name) {
   const std::optional<NodeId> node = show::find_node(service.show, name);
   if (node) return node;
+  if (const routing::Leadership now = service.leadership(); !now.leading) {
+    service.send_to_leader(call, now);  // a standby has only its file's show
+    return std::nullopt;
+  }
   const std::string shortened = name.substr(0, routing::kLongestName);
   call.refuse(404, fmt::format("the show has no node named \"{}\"; {}", shortened,
                                show::suggestion(shortened, show::names_of(service.listed.nodes))));
@@ -21,7 +25,7 @@ std::optional<NodeId> node_named(const Service& service, const Call& call, const
 /// A standby answers too, so that a console which is pointed at one can say where the leader is.
 void get_health(Service& service, const Call& call) {
   Json view = view_of_health(service.show, service.lookout);
-  view["controller"] = service.describe(service.lookout.survey().leadership);
+  view["controller"] = service.describe(service.leadership());
   view["peers"] = Json::array();
   for (const http::Address& peer : service.router.access().peers()) view["peers"].push_back(peer.url());
   view["show_version"] = service.version;
@@ -49,8 +53,8 @@ void get_history(Service& service, const Call& call) {
 void get_device(Service& service, const Call& call) {
   const std::optional<NodeId> node = node_named(service, call, call.text("name"));
   if (!node) return;
+  if (const routing::Leadership now = service.leadership(); !now.leading) return service.send_to_leader(call, now);
   const alarms::Survey& survey = service.lookout.survey();
-  if (!survey.leadership.leading) return service.send_to_leader(call, survey.leadership);
   const auto device = std::ranges::find(survey.devices, *node, &routing::ListedDevice::node);
   if (device == survey.devices.end()) return call.refuse(404, call.text("name") + " is not a device");
 

@@ -99,14 +99,13 @@ void add_route(Sheet& sheet, const Labels& route, const media::RouteStats& stats
   }
 }
 
-std::string scrape(const show::Show& show, const Lookout& lookout) {
+std::string scrape(const show::Show& show, const Lookout& lookout, bool leading) {
   const alarms::Survey& survey = lookout.survey();
   Sheet sheet;
-  sheet.gauge("controller_leading", "1 on the controller that leads. Only it has the other metrics.", {},
-              survey.leadership.leading);
+  sheet.gauge("controller_leading", "1 on the controller that leads. Only it has the other metrics.", {}, leading);
   sheet.gauge("survey_age_seconds", "How old the other metrics are.", {},
               seconds(Lookout::now() - lookout.monitor().assessment().at));
-  if (!survey.leadership.leading) return sheet.text();
+  if (!leading) return sheet.text();
 
   const alarms::Hearsay hearsay(survey, show.nodes.size());
   add_verdict(sheet, lookout.monitor().assessment());
@@ -129,7 +128,7 @@ void serve_metrics(Service& service) {
   service.router.add({"GET", "/metrics", Role::viewer, [&service](const Call& call, std::string_view) {
                         call.responder->respond({200,
                                                  {{"content-type", "text/plain; version=0.0.4; charset=utf-8"}},
-                                                 scrape(service.show, service.lookout)});
+                                                 scrape(service.show, service.lookout, service.leadership().leading)});
                       }});
 }
 

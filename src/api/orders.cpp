@@ -143,7 +143,8 @@ void post_order(Service& service, const Call& call, OrderRequest request) {
 }
 
 void post_order_once(Service& service, const Call& call, const OrderRequest& asked) {
-  service.hatch.ask(obeyed_orders, [&service, call, request = asked](const Json& kept) mutable {
+  service.ask_leader(call, obeyed_orders, [&service, call, asked](const Json& kept) {
+    OrderRequest request = asked;
     for (const Json& each : kept) {
       if (each[0] != routing::key_of(request.id)) continue;
       if (each[1] != request.digest) return call.refuse(409, "another order had that id");

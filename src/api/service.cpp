@@ -92,6 +92,12 @@ void Service::send_to_leader(const Call& call, const routing::Leadership& leader
   call.responder->respond(std::move(response));
 }
 
+routing::Leadership Service::leadership() const {
+  routing::Leadership leadership = lookout.survey().leadership;
+  leadership.leading = leadership.leading && notice_().may_lead;
+  return leadership;
+}
+
 Json Service::describe(const routing::Leadership& leadership) const {
   const worlds::StoreNotice notice = notice_();
   return {{"name", name_},

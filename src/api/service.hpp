@@ -25,6 +25,15 @@ class Service {
   /// Where every request must enter, so that reads take their turn.
   http::Site& site() { return reads_; }
 
+  /// On the controller's thread, before each turn. A leader whose lease has run out answers nothing until it has
+  /// renewed the lease or stepped down.
+  void attend(routing::Desk& desk) {
+    hatch.attend(desk, [&] { return !notice_().may_lead && desk.leadership().leading; });
+  }
+
+  /// As at the last survey, unless the lease has run out since.
+  routing::Leadership leadership() const;
+
   /// As Hatch::ask(), but a controller that does not lead sends the caller to the one that does.
   template <class Question, class Use>
   void ask_leader(const Call& call, Question question, Use use) {
@@ -37,6 +46,13 @@ class Service {
         [this, call, use = std::move(use)](Answer answer) {
           answer ? use(std::move(*answer)) : send_to_leader(call, answer.error());
         });
+  }
+
+  /// Calls `work` if this controller leads, and so has the stored show. Else sends the caller to the one that does.
+  template <class Work>
+  void as_leader(const Call& call, Work work) {
+    ask_leader(
+        call, [](routing::Desk&) { return true; }, [work = std::move(work)](bool) { work(); });
   }
 
   /// As ask_leader(), but answers 503 while the leader's show may be an old one, unless `old_will_do`.

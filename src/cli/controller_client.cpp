@@ -149,8 +149,9 @@ Result<Json> ControllerClient::health(const std::vector<std::string>& addresses)
   http::Request request{"GET", "/api/v1/health"};
   if (!token_.empty()) request.headers["authorization"] = "Bearer " + token_;
   Result<Json> best = fail("no controller answers");
-  for (const std::string& text : addresses) {
-    const Result<http::Address> address = http::Address::parse(text);
+  std::vector<std::string> to_ask = addresses;
+  for (std::size_t next = 0; next < to_ask.size(); ++next) {
+    const Result<http::Address> address = http::Address::parse(to_ask[next]);
     if (!address) return fail("--controller: {}", address.error().message);
     const Result<http::Response> response = http::Client(*address, authority_).send(request, kFirstPatience);
     if (!response) continue;
@@ -158,6 +159,17 @@ Result<Json> ControllerClient::health(const std::vector<std::string>& addresses)
     if (!answer.contains("verdict")) return fail("{}", error_in(*response));
     if (answer["controller"]["leading"]) return answer;
     best = fail("no controller leads");
+    const Json named = answer["controller"].value("leader", Json());
+    const auto leader = http::Address::parse(named.is_string() ? named.get<std::string>() : "");
+    if (!leader || next >= addresses.size()) continue;
+    // As with a redirection, a token goes only to one of the standby's --peers, and never out of TLS.
+    const Json peers = answer.value("peers", Json::array());
+    if (leader->tls >= address->tls &&
+        (token_.empty() || std::count(peers.begin(), peers.end(), Json(leader->url())) > 0)) {
+      to_ask.push_back(leader->url());
+    } else {
+      best = fail("the leader is said to be at {}; to ask it, add it to --controller", leader->url());
+    }
   }
   return best;
 }

@@ -39,7 +39,7 @@ class Office final : public worlds::Office {
 
   platform::Disk& store() override { return *store_; }
 
-  void attend(routing::Desk& desk) override { service_.hatch.attend(desk); }
+  void attend(routing::Desk& desk) override { service_.attend(desk); }
 
  private:
   void complain(const routing::Leadership& leadership) {

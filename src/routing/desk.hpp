@@ -52,6 +52,9 @@ struct ListedDevice {
   Duration health_age{};
   bool has_queue = false;         ///< `routes` includes edits that have no version yet
   Version same_routes_since = 0;  ///< the versions from this one on differ in no route: most only bring receipts
+  Version held = 0;               ///< of the table that the receiver last said it has, once it is reconciled
+  /// What the receiver last said it plays, while `routes` includes edits that it has not been given.
+  std::optional<std::vector<media::Route>> plays_instead{};
 };
 
 struct ListedScene {

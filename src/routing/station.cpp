@@ -325,6 +325,14 @@ ListedDevice Station::list(LocalTime now) const {
     listed.health = session.status()->health;
     listed.health_age = session.status_age(now);
   }
+  if (!listed.reconciled) return listed;
+  listed.held = session.status()->table.version;
+  if (!listed.has_queue && listed.held >= listed.same_routes_since) return listed;
+  listed.plays_instead.emplace();
+  for (const Playing& playing : session.status()->playing) {
+    if (!plant_.knows(playing.feed.stream)) continue;
+    listed.plays_instead->push_back(route_of(playing.feed, plant_.stream(playing.feed.stream).source.stream));
+  }
   return listed;
 }
 

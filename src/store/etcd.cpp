@@ -46,6 +46,8 @@ class EtcdKeeper final : public Store::Keeper {
     lease_.give_up();
   }
 
+  bool is_exclusive() const override { return lease_.holds(leads_under_); }
+
  private:
   std::string leader_key() const { return folder_ + "leader"; }
   std::string standby_key(std::string_view name) const { return fmt::format("{}standby/{}", folder_, name); }
@@ -119,16 +121,18 @@ class EtcdKeeper final : public Store::Keeper {
   }
 
   Result<> lead(const std::string& term, Store& store, const std::stop_token& stop) {
+    const std::int64_t lease = lease_.id();
     EtcdLog log(etcd_, lease_, folder_, term);
     Result<Contents> contents = log.read();
     if (!contents && has_standby()) make_way(store, stop);
     if (!contents) return tl::unexpected(contents.error());
     store.set_deaf(false);
+    leads_under_ = lease;
     store.tell(platform::DiskOpened{std::move(*contents)});
 
     bool making_way = false;
     std::string claimed;
-    for (lease_.maintain(); lease_.holds() && !stop.stop_requested(); lease_.maintain()) {
+    for (lease_.maintain(); is_exclusive() && !stop.stop_requested(); lease_.maintain()) {
       if (const std::optional<Transaction> transaction = store.await_commit(kPoll / 2, stop)) {
         platform::DiskEvent outcome = log.commit(*transaction);
         if (std::holds_alternative<platform::DiskFenced>(outcome)) break;
@@ -139,6 +143,7 @@ class EtcdKeeper final : public Store::Keeper {
         claimed = std::move(alias);
       if ((making_way = store.is_deaf() && has_standby())) break;
     }
+    leads_under_ = 0;
     store.tell(platform::DiskFenced{});
     if (making_way) make_way(store, stop);
     return {};
@@ -159,7 +164,8 @@ class EtcdKeeper final : public Store::Keeper {
   bool has_aliases_;    ///< no folder was given
   EtcdGateway etcd_;
   EtcdLease lease_;
-  std::int64_t enrolled_ = 0;  ///< the lease under which it is listed as a standby
+  std::atomic<std::int64_t> leads_under_ = 0;  ///< the lease, or zero while it does not lead
+  std::int64_t enrolled_ = 0;                  ///< the lease under which it is listed as a standby
 };
 
 }  // namespace

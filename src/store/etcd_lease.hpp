@@ -1,6 +1,8 @@
 // A controller's lease in etcd. It decides when another may take over; the fence decides who can write.
 #pragma once
 
+#include <atomic>
+
 #include "store/etcd_gateway.hpp"
 
 namespace corvane::store {
@@ -18,15 +20,18 @@ class EtcdLease {
   std::int64_t id() const { return id_; }
 
   /// Counted from when the last renewal was sent, so it ends here no later than in etcd.
-  bool holds() const { return id_ != 0 && Clock::now() < renewed_ + kTerm; }
+  bool holds() const { return holds(id_); }
+
+  /// From any thread. False too if that lease has lapsed and another has been taken out.
+  bool holds(std::int64_t id) const { return Clock::now() < renewed_.load() + kTerm && id != 0 && id == id_; }
 
   /// One try, if one is due. When etcd has let it lapse, the next call takes out another.
   Result<> maintain() {
     const Clock::time_point now = Clock::now();
-    if (id_ != 0 && now < renewed_ + kRenewal) return {};
+    if (id_ != 0 && now < renewed_.load() + kRenewal) return {};
     const bool fresh = id_ == 0;
     const auto reply = fresh ? etcd_.call("lease/grant", {{"TTL", kTerm.count()}})
-                             : etcd_.call("lease/keepalive", {{"ID", std::to_string(id_)}});
+                             : etcd_.call("lease/keepalive", {{"ID", std::to_string(id())}});
     if (!reply) return fail("{}", reply.error().why);
     const Json grant = fresh ? *reply : reply->value("result", Json());
     id_ = number_in(grant, "TTL") > 0 ? number_in(grant, "ID") : 0;
@@ -36,13 +41,13 @@ class EtcdLease {
 
   /// If etcd does not hear of it, it lapses by itself.
   void give_up() {
-    if (id_ != 0) etcd_.call("lease/revoke", {{"ID", std::to_string(std::exchange(id_, 0))}});
+    if (id_ != 0) etcd_.call("lease/revoke", {{"ID", std::to_string(id_.exchange(0))}});
   }
 
  private:
   EtcdGateway& etcd_;
-  std::int64_t id_ = 0;
-  Clock::time_point renewed_;
+  std::atomic<std::int64_t> id_ = 0;
+  std::atomic<Clock::time_point> renewed_{Clock::time_point()};
 };
 
 }  // namespace corvane::store

@@ -30,7 +30,9 @@ std::optional<platform::DiskEvent> Store::poll(LocalTime) {
 
 Store::Notice Store::notice() const {
   const std::scoped_lock lock(mutex_);
-  return notice_;
+  Notice notice = notice_;
+  notice.may_lead = keeper_->is_exclusive() && std::ranges::none_of(untold_, is_fence);
+  return notice;
 }
 
 void Store::set_alias(std::string alias) {

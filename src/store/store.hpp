@@ -18,6 +18,9 @@ class Store final : public platform::Disk {
    public:
     virtual ~Keeper() = default;
     virtual void keep(Store& store, const std::stop_token& stop) = 0;
+
+    /// From any thread. False if another controller may have the store by now.
+    virtual bool is_exclusive() const { return true; }
   };
 
   using Notice = worlds::StoreNotice;

@@ -29,8 +29,9 @@ class Office {
 
 /// What the store knows that the controller does not.
 struct StoreNotice {
-  std::string leader;   ///< the address of another controller, while that one leads
-  std::string warning;  ///< for people
+  std::string leader;    ///< the address of another controller, while that one leads
+  std::string warning;   ///< for people
+  bool may_lead = true;  ///< false once its lease has run out, which a controller that was paused learns only later
 };
 
 /// What a power cut has done to a controller's own disk.

@@ -153,6 +153,51 @@ def test_an_overdue_activation_gives_way_to_a_later_patch_that_leaves_its_output
     api.acknowledged(remove("wedge-2", 1))
 
 
+def test_an_overdue_activation_does_not_give_way_to_a_cue_that_fired_before_it(room):
+    plant, api, client = room
+    assert plant.ask("route", "add", "keys:1", "wedge-2:1", "--at", "+4s", "--wait", 0, "--token", OPERATOR).returncode == 1
+    eventually(lambda: [change["armed"] for change in api.get("/armed")["changes"]] == [["wedge-2"]])
+    later = client.connection_to("vocal", {"mode": "activate_scheduled_relative", "requested_time": "5:0"})
+    assert client.patch("wedge-2:1", later).status == 202
+    plant.fault("power-off", "node=control", "for=6s")
+    eventually(lambda: playing(plant, "wedge-2") == {("wedge-2", 1, "keys")})
+    eventually(lambda: playing(plant, "wedge-2") == {("wedge-2", 1, "vocal")})
+    api.acknowledged(remove("wedge-2", 1))
+
+
+def test_a_salvo_that_disables_the_second_output_of_a_new_route_leaves_that_route(room):
+    plant, api, client = room
+    api.acknowledged(add("vocal", "wedge-1", 1), add("vocal", "wedge-1", 2))
+    changes = {"wedge-1:1": client.connection_to("main"), "wedge-1:2": {"master_enable": False, "activation": NOW}}
+    entries = [{"id": client.resource("receivers", label)["id"], "params": params} for label, params in changes.items()]
+    assert [each["code"] for each in client.send("POST", f"{CONNECTION}/bulk/receivers", entries).json] == [200, 200]
+    eventually(lambda: playing(plant, "wedge-1") == {("wedge-1", 1, "main")})
+    assert [route["channels"] for route in api.get("/routes?receiver=wedge-1")["routes"]] == [2]
+    api.acknowledged(remove("wedge-1", 1))
+
+
+def test_an_activation_keeps_the_delay_of_an_output_that_is_not_its_routes_first(room):
+    _, api, client = room
+    api.acknowledged(add("main", "wedge-1", 1, delay_samples=480))
+    assert outcome_of(api, client.patch("wedge-1:2", client.connection_to("vocal"))) == "acknowledged"
+    assert [route["delay_samples"] for route in api.get("/routes?receiver=wedge-1")["routes"]] == [480, 480]
+    api.acknowledged(remove("wedge-1", 1), remove("wedge-1", 2))
+
+
+def test_an_activation_that_its_receiver_has_not_been_given_is_not_active(room):
+    plant, api, client = room
+    api.acknowledged(add("keys", "wedge-1", 1))
+    plant.fault("cut", "node=wedge-1", "traffic=control", "for=7s")
+    eventually(lambda: [route["standing"] for route in api.get("/routes?receiver=wedge-1")["routes"]] == ["unconfirmed"])
+    response = client.patch("wedge-1:1", client.connection_to("vocal"))
+    assert (response.status, response.headers["corvane-outcome"]) == (500, "pending")
+    assert client.active("wedge-1:1")["sender_id"] == client.resource("senders", "keys")["id"]
+
+    assert outcome_of(api, response) == "acknowledged"
+    assert client.active("wedge-1:1")["sender_id"] == client.resource("senders", "vocal")["id"]
+    api.acknowledged(remove("wedge-1", 1))
+
+
 def test_a_group_without_an_sdp_is_joined_as_one_channel(room):
     _, api, client = room
     legs = [{"multicast_ip": "239.69.0.2"}, {"multicast_ip": "239.69.0.3"}]

@@ -36,7 +36,7 @@ FrontDesk::FrontDesk(Stand& controller)
 // An errand that is slow ends the hatch's share of a turn, so it may take several to empty it.
 void FrontDesk::settle() {
   for (int round = 0; round < 100; ++round) {
-    service_.hatch.attend(controller_.desk());
+    service_.attend(controller_.desk());
     controller_.run();
     if (loop_.posted.empty()) return;
     for (const auto& work : std::exchange(loop_.posted, {})) work();

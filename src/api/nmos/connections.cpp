@@ -18,6 +18,8 @@ using routing::Reply;
 constexpr Duration kHandOver = 1s;
 /// For the proof of both networks. Clients commonly give up after a second.
 constexpr Duration kPatience = 700ms;
+/// Longer, for a receiver in reach to be given the route at all.
+constexpr Duration kPatienceForTheTable = 4s;
 constexpr Duration kGlance = 10ms;
 constexpr Duration kFurthestAhead = 96h;
 
@@ -33,18 +35,29 @@ std::optional<media::Stream> stream_of(const media::Route* route) {
   return route ? std::optional(route->stream) : std::nullopt;
 }
 
+bool patches(const routing::LogEntry& entry, const routing::ReceiverOutputs& outputs) {
+  return std::ranges::any_of(entry.patched, [&](const routing::ReceiverOutputs& it) {
+    return it.receiver == outputs.receiver && it.outputs.overlaps(outputs.outputs);
+  });
+}
+
 /// Whether the log has a patch of these outputs that took its turn between `due` and now, other than the `activations`.
 /// It may have left them as they were before.
 bool is_patched_since(const routing::Desk& desk, const routing::ReceiverOutputs& outputs, ShowTime due,
                       const std::vector<std::string>& activations) {
-  const auto overlaps = [&](const routing::ReceiverOutputs& it) {
-    return it.receiver == outputs.receiver && it.outputs.overlaps(outputs.outputs);
-  };
   return std::ranges::any_of(desk.log(0, std::numeric_limits<std::size_t>::max()), [&](const routing::LogEntry& it) {
     const bool has_failed = it.outcome == Outcome::refused || it.outcome == Outcome::superseded;
     const bool has_come = it.patched_at == it.time || !it.time || it.patched_at <= desk.show_time();
     return it.patched_at > due && has_come && !has_failed && std::ranges::count(activations, it.id) == 0 &&
-           std::ranges::any_of(it.patched, overlaps);
+           patches(it, outputs);
+  });
+}
+
+/// Whether the log has a patch of these outputs that took its turn from `first` to `last`.
+bool is_patched_between(const routing::Desk& desk, const routing::ReceiverOutputs& outputs, ShowTime first,
+                        ShowTime last) {
+  return std::ranges::any_of(desk.log(0, std::numeric_limits<std::size_t>::max()), [&](const routing::LogEntry& it) {
+    return it.patched_at >= first && it.patched_at <= last && it.outcome != Outcome::refused && patches(it, outputs);
   });
 }
 
@@ -70,7 +83,7 @@ void Connections::refresh(std::function<void()> then) {
         std::vector<routing::ListedDevice> devices;
         Diary::Entries scheduled;
         std::tie(leadership_, time_, refreshed_, devices, scheduled) = std::move(seen);
-        take(std::move(devices));
+        if (leadership_.leading) take(std::move(devices));
         if (std::exchange(diary_epoch_, leadership_.epoch) != leadership_.epoch) inherit(scheduled);
         for (const auto& each : std::exchange(waiting_, {})) each();
       });
@@ -98,7 +111,9 @@ void Connections::take(std::vector<routing::ListedDevice> devices) {
   for (std::size_t i = 0; i < devices_.size(); ++i) {
     const routing::ListedDevice& now = devices_[i];
     const auto route = &routing::ListedRoute::route;
-    if (i < before.size() && std::ranges::equal(now.routes, before[i].routes, {}, route, route)) continue;
+    if (i < before.size() && std::ranges::equal(now.routes, before[i].routes, {}, route, route) &&
+        now.plays_instead == before[i].plays_instead)
+      continue;
     for (media::OutputId output = 0; output < service_.show.nodes[now.node].outputs; ++output) {
       const Terminal& receiver = catalogue_.receiver(now.node, output);
       const auto notes = notes_.find(receiver.id);
@@ -134,7 +149,12 @@ const media::Route* Connections::route_of(const Terminal& terminal) const {
 Json Connections::active(const Terminal& terminal) const {
   const auto notes = notes_.find(terminal.id);
   if (notes != notes_.end() && !notes->second.active.is_null()) return notes->second.active;
-  return parameters_of(service_.show, catalogue_, terminal, route_of(terminal));
+  const routing::ListedDevice* receiver = terminal.kind == Kind::receiver ? device(terminal.node) : nullptr;
+  if (!receiver || !receiver->plays_instead)
+    return parameters_of(service_.show, catalogue_, terminal, route_of(terminal));
+  const auto route = std::ranges::find(*receiver->plays_instead, terminal.index, &media::Route::output);
+  return parameters_of(service_.show, catalogue_, terminal,
+                       route == receiver->plays_instead->end() ? nullptr : &*route);
 }
 
 Json Connections::staged(const Terminal& terminal) const {
@@ -148,7 +168,7 @@ std::optional<routing::Edit> Connections::edit_of(const Activation& activation) 
   const Terminal& terminal = *activation.terminal;
   if (terminal.kind == Kind::sender) return std::nullopt;
   const routing::Edit edit =
-      edit_for(service_.show, terminal, resolved(service_.show, terminal, activation.staged), route_of(terminal));
+      edit_for(service_.show, terminal, resolved(service_.show, terminal, activation.staged), route_feeding(terminal));
   const bool a_neighbours = route_feeding(terminal) != route_of(terminal);
   return edit.verb == routing::Verb::remove && a_neighbours ? std::nullopt : std::optional(edit);
 }
@@ -197,7 +217,8 @@ void Connections::patch(const Terminal& terminal, const Json& body, const std::s
     return done({400, bad.why});
   }
   notes.staged = ticket->staged;
-  notes.under_way ? cancel(terminal, done) : done({200, notes.staged});
+  // With nothing under way too, since an earlier cancellation may not be saved yet.
+  is_cancellation(body) ? cancel(terminal, done) : done({200, notes.staged});
 }
 
 void Connections::cancel(const Terminal& terminal, const Done& done) {
@@ -225,6 +246,7 @@ void Connections::begin(const Ticket& ticket) {
   if (!ticket->scheduled) return hand_over(ticket);
   notes.staged = ticket->staged;
   ticket->found = outputs_of(*ticket);
+  ticket->found_at = *time_;
   diary_.write(ticket->terminal->id, ticket.get(), [=, this](bool saved) {
     if (!saved) return abandon(ticket, {503, "the controller cannot save the activation; try again"});
     std::exchange(ticket->done, {})({202, ticket->staged});
@@ -240,6 +262,7 @@ void Connections::wait_for_time(const Ticket& ticket) {
     return ticket->inherited ? hand_over_inherited(ticket->terminal->node) : hand_over(ticket);
   if (left > 0s && knows_table(*ticket) && ticket->found != outputs_of(*ticket)) {
     ticket->found = outputs_of(*ticket);
+    ticket->found_at = *time_;
     diary_.write(ticket->terminal->id, ticket.get());
   }
   // In steps, because this machine's clock drifts from show time.
@@ -259,8 +282,24 @@ void Connections::hand_over_inherited(NodeId node) {
   for (const Ticket& ticket : due) hand_over(ticket);
 }
 
+/// Whether a lower receiver's new route, which has been asked for no later, may be about to take over its output.
+bool Connections::awaits_a_neighbour(const Activation& activation) const {
+  const Terminal& terminal = *activation.terminal;
+  if (terminal.kind != Kind::receiver || activation.staged["master_enable"] != false) return false;
+  for (media::OutputId output = 0; output < terminal.index; ++output) {
+    const auto notes = notes_.find(catalogue_.receiver(terminal.node, output).id);
+    const Activation* other = notes == notes_.end() ? nullptr : notes->second.under_way.get();
+    if (!other || !other->handed_over || other->at > activation.at) continue;
+    if (other->edit && other->edit->verb == routing::Verb::add && output + *other->edit->channels > terminal.index)
+      return true;
+  }
+  return false;
+}
+
 void Connections::hand_over(const Ticket& ticket) {
   ticket->handed_over = true;
+  // A removal takes whatever route feeds the output at its turn, so it must know whose that is.
+  if (awaits_a_neighbour(*ticket)) return service_.server->after(kGlance, [this, ticket] { hand_over(ticket); });
   try {
     ticket->edit = edit_of(*ticket);
   } catch (const BadRequest& bad) {
@@ -277,9 +316,12 @@ void Connections::hand_over(const Ticket& ticket) {
     if (ticket->inherited && notes.under_way && notes.under_way->inherited) overdue.push_back(notes.under_way->request);
   }
   service_.hatch.ask(
-      [=, at = ticket->at, scheduled = ticket->scheduled, inherited = ticket->inherited](routing::Desk& desk) mutable {
+      [=, at = ticket->at, found_at = ticket->found_at, scheduled = ticket->scheduled,
+       inherited = ticket->inherited](routing::Desk& desk) mutable {
         if (const std::optional<Reply> taken = desk.reply(request.id)) return *taken;
-        if (overtaken || (inherited && is_patched_since(desk, outputs, at, overdue)))
+        // A change that took its turn before the activation was due, such as a cue, may be why the outputs differ.
+        if ((overtaken && !is_patched_between(desk, outputs, found_at, at)) ||
+            (inherited && is_patched_since(desk, outputs, at, overdue)))
           return Reply{{}, Outcome::refused, {}, "its outputs have been patched since it fell due"};
         if (scheduled && at > desk.show_time()) request.at = at;
         return desk.submit(request);
@@ -297,12 +339,33 @@ void Connections::follow(const Ticket& ticket, const Reply& reply, Duration dead
   if (reply.outcome == Outcome::unavailable) return abandon(ticket, {503, reply.reason, reply});
   if (reply.outcome != Outcome::pending || Lookout::now() >= deadline) {
     return service_.server->after(std::max<Duration>(until(ticket->at), 0s),
-                                  [=, this] { refresh([=, this] { conclude(ticket, reply); }); });
+                                  [=, this] { refresh([=, this] { await_table(ticket, reply, deadline); }); });
   }
-  service_.server->after(kGlance, [=, this] {
+  ask_again(ticket, reply, deadline, kGlance);
+}
+
+void Connections::ask_again(const Ticket& ticket, const Reply& reply, Duration deadline, Duration pause) {
+  service_.server->after(pause, [=, this] {
     service_.hatch.ask([id = reply.id](routing::Desk& desk) { return desk.reply(id); },
                        [=, this](const std::optional<Reply>& now) { follow(ticket, now.value_or(reply), deadline); });
   });
+}
+
+/// The listed routes include what has been neither saved nor sent, so only the receiver's version shows that it has
+/// one.
+bool Connections::has_reached_receiver(const Activation& activation, const Reply& reply) const {
+  if (!activation.edit || reply.outcome != Outcome::pending) return true;
+  const routing::ListedDevice* receiver = device(activation.terminal->node);
+  const routing::Version version = reply.receivers.empty() ? 0 : reply.receivers.front().version;
+  return receiver && version > 0 && receiver->held >= version;
+}
+
+void Connections::await_table(const Ticket& ticket, const Reply& reply, Duration deadline) {
+  const routing::ListedDevice* receiver = device(ticket->terminal->node);
+  const bool may_come = leadership_.leading && receiver && (receiver->reachable.red || receiver->reachable.blue);
+  if (has_reached_receiver(*ticket, reply) || !may_come || Lookout::now() >= deadline + kPatienceForTheTable)
+    return conclude(ticket, reply);
+  ask_again(ticket, reply, deadline, 10 * kGlance);
 }
 
 bool Connections::is_applied(const Activation& activation) const {
@@ -316,7 +379,7 @@ bool Connections::is_applied(const Activation& activation) const {
 }
 
 void Connections::conclude(const Ticket& ticket, const Reply& reply) {
-  if (!is_applied(*ticket)) {
+  if (!is_applied(*ticket) || !has_reached_receiver(*ticket, reply)) {
     return abandon(ticket,
                    {500, fmt::format("it is {}, and not active: {}", name(reply.outcome), reply.reason), reply});
   }

@@ -59,6 +59,8 @@ class Connections {
   bool knows_table(const Activation& activation) const;
   Json outputs_of(const Activation& activation) const;
   bool is_overtaken(const Activation& activation) const;
+  bool awaits_a_neighbour(const Activation& activation) const;
+  bool has_reached_receiver(const Activation& activation, const routing::Reply& reply) const;
   bool is_applied(const Activation& activation) const;
   Duration until(ShowTime time) const;
 
@@ -71,6 +73,8 @@ class Connections {
   void hand_over_inherited(NodeId node);
   void hand_over(const Ticket& ticket);
   void follow(const Ticket& ticket, const routing::Reply& reply, Duration deadline);
+  void ask_again(const Ticket& ticket, const routing::Reply& reply, Duration deadline, Duration pause);
+  void await_table(const Ticket& ticket, const routing::Reply& reply, Duration deadline);
   void conclude(const Ticket& ticket, const routing::Reply& reply);
   void let_go(const Ticket& ticket);
   void abandon(const Ticket& ticket, const Answer& answer);

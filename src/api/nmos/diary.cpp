@@ -12,7 +12,9 @@ constexpr Duration kGlance = 2ms;
 
 void Diary::write(const std::string& terminal, const Entry* entry, const std::function<void(bool)>& then) {
   std::optional<std::string> text;
-  if (entry) text = text_of(Json::array({entry->staged, entry->who, entry->at.ns, entry->request, entry->found}));
+  if (entry)
+    text = text_of(
+        Json::array({entry->staged, entry->who, entry->at.ns, entry->request, entry->found, entry->found_at.ns}));
   service_.hatch.ask(
       [memo = kPrefix + terminal, text](routing::Desk& desk) {
         desk.keep_memo(memo, text);
@@ -40,8 +42,9 @@ Diary::Entries Diary::read(const routing::Desk& desk) {
   for (const auto& [memo, text] : desk.memos()) {
     if (!memo.starts_with(kPrefix)) continue;
     Json fields = Json::parse(text);
-    entries[memo.substr(kPrefix.size())] = {fields[0], fields[1], ShowTime{fields[2].get<std::int64_t>()}, fields[3],
-                                            fields[4]};
+    entries[memo.substr(kPrefix.size())] = {
+        fields[0], fields[1], ShowTime{fields[2].get<std::int64_t>()},
+        fields[3], fields[4], ShowTime{fields[fields.size() > 5 ? 5 : 2].get<std::int64_t>()}};
   }
   return entries;
 }

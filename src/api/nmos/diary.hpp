@@ -13,6 +13,7 @@ class Diary {
     ShowTime at;
     std::string request;  ///< its id, which is fixed beforehand so that no restart can apply it twice
     Json found;           ///< what its outputs played when it was last seen waiting
+    ShowTime found_at{};  ///< when they first did
   };
 
   /// By a sender's or a receiver's id.

@@ -85,6 +85,9 @@ Node::Node(Service& service, const http::Address& address, Discovery discovery)
     if (catalogue_.follow_show()) registrar_.keep_only(catalogue_);
     connections_.forget_devices();
   });
+  service.hatch.subscribe([this](const routing::Event& event) {
+    if (const auto* now = std::get_if<routing::Leadership>(&event); now && !now->leading) registrar_.lead(false);
+  });
   watch();
   service.server->start(door_);
 }
@@ -113,7 +116,8 @@ void Node::add_terminal(const char* method, Kind kind, const std::string& path,
                         const std::function<void(const Call&, const Terminal&, std::string_view)>& handler) {
   add(method, path, [=, this](const Call& call, std::string_view body) {
     const Terminal* terminal = catalogue_.terminal(kind, call.text("id"));
-    terminal ? handler(call, *terminal, body) : call.refuse(404, unknown(kind, call.text("id")));
+    if (terminal) return handler(call, *terminal, body);
+    service_.as_leader(call, [call, kind] { call.refuse(404, unknown(kind, call.text("id"))); });
   });
 }
 
@@ -125,9 +129,11 @@ void Node::when_fresh(const Call& call, std::function<void()> work) {
 
 void Node::add_ids(const std::string& path, Kind kind) {
   add("GET", path, [this, kind](const Call& call, auto) {
-    Json ids = Json::array();
-    for (const auto& each : catalogue_.all(kind)) ids.push_back(each.first + "/");
-    call.answer(ids);
+    service_.as_leader(call, [this, call, kind] {
+      Json ids = Json::array();
+      for (const auto& each : catalogue_.all(kind)) ids.push_back(each.first + "/");
+      call.answer(ids);
+    });
   });
 }
 

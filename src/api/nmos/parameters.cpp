@@ -230,8 +230,9 @@ Json resolved(const show::Show& show, const Terminal& terminal, Json staged) {
 }
 
 routing::Edit edit_for(const show::Show& show, const Terminal& receiver, const Json& parameters,
-                       const media::Route* route) {
+                       const media::Route* feeding) {
   const show::Node& device = show.nodes[receiver.node];
+  const media::Route* route = feeding && feeding->output == receiver.index ? feeding : nullptr;
   routing::Edit edit{routing::Verb::remove, device.name, static_cast<media::OutputId>(receiver.index)};
   if (parameters["master_enable"] == false) return edit;
 
@@ -243,10 +244,10 @@ routing::Edit edit_for(const show::Show& show, const Terminal& receiver, const J
   const bool displays_follow = device.displays > 0 && device.first_display > edit.output;
   const int end = displays_follow ? std::min(device.first_display, device.outputs) : device.outputs;
   edit.channels = std::min<int>(audio ? audio->channels : 1, end - edit.output);
-  if (!route) return edit;
+  if (!feeding) return edit;
   // IS-05 has no words for a delay or a choice of channels, so it must not undo the crew's.
-  edit.delay_samples = route->delay_samples;
-  if (route->stream.flows == stream.flows && route->stream.format == stream.format) {
+  edit.delay_samples = feeding->delay_samples;
+  if (route && route->stream.flows == stream.flows && route->stream.format == stream.format) {
     edit.first_channel = route->first_channel;
     edit.channels = route->channels;
   }

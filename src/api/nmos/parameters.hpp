@@ -28,8 +28,8 @@ Json patched(const show::Show& show, const Terminal& terminal, Json staged, cons
 /// With a value in place of each "auto".
 Json resolved(const show::Show& show, const Terminal& terminal, Json staged);
 
-/// The edit that a receiver's resolved parameters ask for, where it plays `route` now. Throws BadRequest.
+/// The edit that a receiver's resolved parameters ask for, where `feeding` has its output now. Throws BadRequest.
 routing::Edit edit_for(const show::Show& show, const Terminal& receiver, const Json& parameters,
-                       const media::Route* route);
+                       const media::Route* feeding);
 
 }  // namespace corvane::api::nmos
