@@ -105,6 +105,12 @@ LocalTime Switcher::advance(LocalTime now, const Timeline& clock, bool taking_ho
 
   if (to_cue > 0ns && to_cue <= kCueAhead) {
     if (!joining_since_) join(table_->feeds_at(cue->at), now);
+    // A table switches with a cue that is near, unless that would make its wait longer than any other's.
+    if (table_is_new_ && !taking_hold && to_cue > kCueLatest && now + to_cue - changed_at_ > kFirstLegWait) {
+      new_cues_.clear();  // their streams were joined with the table's
+      patch(earliest, now);
+      return now + kPoll;
+    }
     const bool ready = !taking_hold && new_streams_arrive(table_->feeds_at(cue->at), now);
     // A cue that came too late for its streams to be joined switches late, rather than with a gap.
     const bool has_joined = now - *joining_since_ >= kCueLatest || std::ranges::count(new_cues_, cue->request) == 0;
@@ -128,6 +134,14 @@ void Switcher::join(const Feeds& target, LocalTime now) {
   joining_since_ = now;
   if (table_is_new_) changed_at_ = now;
   one_leg_since_.reset();
+  // Each new table must not begin the wait for a stream again, or a run of edits would put off every switch.
+  std::vector<Joined> joined;
+  for (const Feed& feed : target) {
+    const media::Stream& stream = table_->source(feed.stream).stream;
+    const auto earlier = std::ranges::find(joined_, stream, &Joined::stream);
+    joined.push_back(earlier == joined_.end() ? Joined{stream, now} : *earlier);
+  }
+  joined_ = std::move(joined);
 }
 
 /// Joins the streams of `target`, of what is deferred, and of every cue to come.
@@ -148,6 +162,8 @@ bool Switcher::new_streams_arrive(const Feeds& target, LocalTime now) {
       continue;
     const int legs = arriving(stream, Leg::red, now) + arriving(stream, Leg::blue, now);
     if (legs == 0 && std::ranges::count(last_.deferred, feed.stream, &Feed::stream) > 0) continue;
+    const auto joined = std::ranges::find(joined_, stream, &Joined::stream);
+    if (joined != joined_.end() && now - joined->at >= kFirstLegWait) continue;
     fewest_legs = std::min(fewest_legs, legs);
   }
   if (fewest_legs == 1 && !one_leg_since_) one_leg_since_ = now;
@@ -206,6 +222,7 @@ void Switcher::patch(media::SampleTime from, LocalTime now) {
   last_.from = playout_.patch(patched_, from);
   prepare({});
   joining_since_.reset();
+  joined_.clear();
   keep_to_cues(from);
 }
 

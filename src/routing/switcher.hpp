@@ -62,6 +62,11 @@ class Switcher {
     Serial born = 0;  ///< its stream may have arrived before, but it was not playing
   };
 
+  struct Joined {
+    media::Stream stream;
+    LocalTime at;
+  };
+
   void fold_applied_cues();
   LocalTime advance(LocalTime now, const Timeline& clock, bool taking_hold);
   void join(const Feeds& target, LocalTime now);
@@ -88,7 +93,8 @@ class Switcher {
   bool keeps_old_ = false;
   std::optional<LocalTime> joining_since_;
   std::optional<LocalTime> one_leg_since_;
-  LocalTime changed_at_;  ///< when it began to follow the present table
+  std::vector<Joined> joined_;  ///< for the next patch
+  LocalTime changed_at_;        ///< when it began to follow the present table
 
   Switch last_;  ///< the last patch, which may not have taken hold
   std::vector<media::Route> patched_;

@@ -141,6 +141,43 @@ TEST(ASwap, ToAStreamWhoseSenderHasJustDiedKeepsTheOldRoute) {
   }
 }
 
+constexpr auto kDeadGuest = R"(
+  grandmaster = [{ name = "gm", switch = "core" }]
+  controller = [{ name = "controller", switch = "core" }]
+  switch = [{ name = "core" }]
+  device = [{ name = ["desk", "guest"], kind = "console", switch = "core" },
+            { name = "amp", kind = "amplifier", switch = "core", outputs = 4 }]
+  stream = [{ name = "mix", from = "desk", channels = 1 }, { name = "other", from = "guest", channels = 1 }])";
+
+/// The crew patches a dead stream and the mix together at 3 s. This is how long the mix then takes to begin.
+Duration wait_for_the_mix(const std::string& events) {
+  const Rehearsal run(kDeadGuest, R"(
+    duration = "5s"
+    event = [{ at = "2s", do = "power-off", node = "guest" },
+             { at = "3s", do = "add-route", node = "amp", output = 2, stream = "other" },
+             { at = "3s", do = "add-route", node = "amp", output = 1, stream = "mix" },)" +
+                                      events + "]");
+  EXPECT_TRUE(run.holds());
+  for (const auto& played : run.facts<evidence::Played>("amp")) {
+    if (played.output == 0) return media::time_of(played.stamp) - (run.show().start + 3s);
+  }
+  return Duration::max();
+}
+
+TEST(ARouteBesideADeadStream, IsNotPutOffByARunOfEdits) {
+  EXPECT_LT(wait_for_the_mix(R"({ at = "3050ms", every = "100ms", until = "4s", do = "add-route", node = "amp", )"
+                             R"(output = 3, stream = "mix" },)"
+                             R"({ at = "3100ms", every = "100ms", until = "4s", do = "remove-route", node = "amp", )"
+                             R"(output = 3 })"),
+            120ms);
+}
+
+TEST(ARouteBesideADeadStream, IsNotPutOffUntilACueThatIsNear) {
+  EXPECT_LT(
+      wait_for_the_mix(R"({ at = "2150ms", in = "1s", do = "add-route", node = "amp", output = 3, stream = "mix" })"),
+      120ms);
+}
+
 /// A console with a route for each channel, whose table is some hundreds of kilobytes once the scenes are saved.
 class LargeTable : public testing::TestWithParam<const char*> {};
 
