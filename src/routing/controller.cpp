@@ -270,7 +270,7 @@ void Controller::on_fenced() {
 /// show is bounded, since a box that only claims to have one must not prevent the change of keys that shuts it out.
 bool Controller::knows_members() {
   const bool is_vouched_for = term_ && (term_->has_heard_most() || term_->show_server().has_final_members());
-  if (!is_vouched_for || !may_have_old_show()) {
+  if (!is_vouched_for || !term_->show_server().is_in_doubt() || !may_have_old_show()) {
     doubting_since_.reset();
     return is_vouched_for;
   }

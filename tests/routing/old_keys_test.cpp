@@ -106,6 +106,20 @@ TEST_F(OldKeys, AnOldStoreGivesNoKeysUntilItHasHeardSoManyNodesThatOneWouldKnowO
   EXPECT_EQ(newest(stolen), 1);
 }
 
+TEST_F(OldKeys, ARestartedControllerThatHasHeardMostNodesDoesNotKeepNewKeysBackForOneThatIsOff) {
+  ControllerSettings three = settings();
+  three.show.members[1].removed = false;
+  three.show.members.push_back({14, 3, Member::Role::device, {"off"}});
+  three.show.plant.devices.push_back({.node = 3, .name = "off", .uid = 14});
+  host.key_store.replace(show_keys({"secret", "another"}));
+  Controller leader(std::move(three), 1, host, [this] { return now; });
+  leading = &leader;
+  leader.on_opened({});
+  claim(stolen, 0);
+  send_bulletins(member, kMember, 1);
+  EXPECT_EQ(newest(member), 2);
+}
+
 TEST_F(OldKeys, AStandbyHandsOutNoKeySinceItsShowMayBeOld) {
   change_keys();
   send_bulletins(member, kMember);
