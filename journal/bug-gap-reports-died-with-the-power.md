@@ -7,8 +7,11 @@
 **Fix.** An outage's first piece is told at once, and later ones at growing intervals. Gaps that no controller has taken in 250 ms are saved on the device's disk,
 and told in its next life. A controller drops those that it had taken already.
 
-**Open.** Up to 310 ms of an outage that runs into a power cut is still only in the evidence. The case is `last-gaps-miss-the-show-log`.
-Saving every gap at once would shorten that to a commit and the 60 ms in which its cause is found, and was not tried.
+An outage's first piece is now saved after 20 ms, and later ones at the same growing intervals: `Telemetry.AGapFromJustBeforeAPowerCutReachesAControllerThatWasAway`.
+That costs about four more commits for each outage, and none while a controller answers within 20 ms.
+
+**Open.** The last 310 ms of a longer outage that runs into a power cut is still only in the evidence, though the log has that outage. The case is `last-gaps-miss-the-show-log`.
+Saving every piece at once would take 100 commits a second for as long as any sender is off, which wears a disk out. No fix can keep the last 60 ms, in which a gap's cause is found, nor the commit itself.
 
 **Test.** `Telemetry.GapsThatWaitForAControllerOutliveTheDevicesPowerAndArriveOnce` and `Telemetry.AGapReachesTheControllerAtOnce`.
 

@@ -14,6 +14,8 @@ constexpr char kGapsKey[] = "gaps";
 /// A gap that no controller has taken in this time is saved, so that a power cut does not take it out of the show's
 /// log.
 constexpr Duration kSaveGapsAfter = 250ms;
+/// The first pieces of an outage are saved sooner: as soon as a controller's answer is this overdue.
+constexpr Duration kAnswerTime = 20ms;
 constexpr Duration kHealthInterval = 1s;
 /// While it is unconfirmed, or has incidents that no controller has taken.
 constexpr Duration kReminderInterval = 200ms;
@@ -226,7 +228,7 @@ void Agent::watch_gaps(LocalTime now) {
     if (!last_gap_ || now - *last_gap_ > kHealthInterval) gaps_since_ = now;
     last_gap_ = now;
     tell_gaps_at_ = std::min(tell_gaps_at_, now + (now - gaps_since_));
-    save_gaps_at_ = std::min(save_gaps_at_, now + kSaveGapsAfter);
+    save_gaps_at_ = std::min(save_gaps_at_, now + std::min(now - gaps_since_ + kAnswerTime, kSaveGapsAfter));
   } else {
     tell_gaps_at_ = LocalTime::never();
     save_gaps_at_ = disk_has_gaps_ ? now : LocalTime::never();

@@ -85,7 +85,28 @@ TEST_F(Telemetry, AFullBookIsNotSavedAgainAndAgain) {
 }
 
 // An open bug: see journal/bug-gap-reports-died-with-the-power.md.
-TEST_F(Telemetry, DISABLED_AGapFromJustBeforeAPowerCutReachesAControllerThatWasAway) {
+TEST_F(Telemetry, DISABLED_TheEndOfALongOutageReachesAControllerThatWasAwayAtThePowerCut) {
+  model.controller().power_off();
+  for (media::PacketNumber first = 0; first < 2000; first += 10) {
+    logbook().note_gap({.first = first, .packets = 10});
+    model.run_for(10ms);
+  }
+  model.node(0).reboot();
+  model.controller().power_on();
+  model.run_for(3s);
+  EXPECT_EQ(gaps.back().first + gaps.back().packets, 2000);
+}
+
+TEST_F(Telemetry, GapsThatAControllerTakesAreNeverSaved) {
+  const std::size_t saves = model.node(0).disk.past.size();
+  for (media::PacketNumber first = 0; first < 2000; first += 10) {
+    logbook().note_gap({.first = first, .packets = 10});
+    model.run_for(10ms);
+  }
+  EXPECT_EQ(model.node(0).disk.past.size(), saves);
+}
+
+TEST_F(Telemetry, AGapFromJustBeforeAPowerCutReachesAControllerThatWasAway) {
   model.controller().power_off();
   logbook().note_gap({.first = 10, .packets = 1});
   model.run_for(200ms);
