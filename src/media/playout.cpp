@@ -81,11 +81,22 @@ bool Playout::offer(const Copy& copy, ShowTime now) {
   return merge(copy, now);
 }
 
-bool Playout::offer_while_astray(const Copy& copy, ShowTime now) {
+Copy Playout::moved(const Copy& copy, Duration shift) const {
   const PacketNumber sent = copy.packet - cadence_.packets_in(copy.shift);
-  Copy kept = Copy::place(cadence_, latency_, copy.leg, sent, alignment_.shift(), copy.arrived, copy.content);
-  kept.senders_latency = copy.senders_latency;
-  kept.follows_others = copy.follows_others;
+  Copy other = Copy::place(cadence_, latency_, copy.leg, sent, shift, copy.arrived, copy.content);
+  other.senders_latency = copy.senders_latency;
+  other.follows_others = copy.follows_others;
+  return other;
+}
+
+bool Playout::offer_in_old_place(const Copy& copy, Duration old_shift, ShowTime now) {
+  Copy old = moved(copy, old_shift);
+  old.just_parted = true;
+  return offer(old, now);
+}
+
+bool Playout::offer_while_astray(const Copy& copy, ShowTime now) {
+  const Copy kept = moved(copy, alignment_.shift());
   const bool sounding = alignment_.is_sounding(now);
   const bool is_old = newest_ < 0 ? alignment_.has_passed(kept.stamp) : kept.packet <= newest_;
   if (sounding && (is_old || kept.is_stray(now))) return merge(kept, now);
@@ -178,6 +189,7 @@ HandOver Playout::hand_over(const Copy& copy, ShowTime now) {
     }
   }
   Block block{route_, copy.packet, stamp, stamp + fire_offset(), content, alignment_.is_astray() || copy.unsettled};
+  block.unlocked |= copy.just_parted;
   // Some of that sender's other receivers may have its latency, and so echo this output.
   if (copy.senders_latency != 0ns) [[unlikely]]
     block.unlocked |= samples_in(copy.senders_latency) != samples_in(latency_);

@@ -27,8 +27,9 @@ struct Copy {
   Duration margin{};  ///< from its arrival to its deadline
   Bytes content;
   ShowTime arrived;
-  Duration shift{};        ///< that placed it: see Alignment
-  bool unsettled = false;  ///< no output may begin to sound with it: see is_unsettled()
+  Duration shift{};          ///< that placed it: see Alignment
+  bool unsettled = false;    ///< no output may begin to sound with it: see is_unsettled()
+  bool just_parted = false;  ///< but for one that begins in the old place: see has_just_parted()
 
   Duration senders_latency{};  ///< zero if the packet does not tell, or is known to agree
   Duration excess{};           ///< by which `stamp` was rounded up to a whole picture
@@ -42,7 +43,7 @@ struct Copy {
     const SampleTime stamp = cadence.stamp(packet);
     const Duration margin = time_of(stamp + cadence.playout_offset(latency)) - arrived;
     const Duration excess = shift == 0ns ? 0ns : cadence.excess_over(shift);
-    return {leg, packet, stamp, margin - excess, content, arrived, shift, false, 0ns, excess};
+    return {leg, packet, stamp, margin - excess, content, arrived, shift, false, false, 0ns, excess};
   }
 
   bool is_stray(ShowTime now) const { return time_of(stamp) - excess > now + kMostEarly || content.empty(); }
@@ -87,6 +88,8 @@ class Playout {
 
   /// True if the copy came in time for this route.
   bool offer(const Copy& copy, ShowTime now);
+  /// The same, for a silent output, which begins where `old_shift` puts the copy.
+  bool offer_in_old_place(const Copy& copy, Duration old_shift, ShowTime now);
   void prefetch_slots() const { merge_.prefetch(); }
 
   /// A packet of another stream has just come in place of this one's, which is the cause of any gap at that time.
@@ -116,6 +119,7 @@ class Playout {
   void report_stats();
 
  private:
+  Copy moved(const Copy& copy, Duration shift) const;
   bool offer_while_astray(const Copy& copy, ShowTime now);
   bool merge(const Copy& copy, ShowTime now);
   void restart(const Copy& copy, const Copy& kept, ShowTime now);

@@ -187,6 +187,8 @@ Receiver::Verdict Receiver::on_datagram(Leg leg, const wire::Datagram& datagram,
   }
   if (!opened->renumbering.age && !own.age) subscription.settled_shift = shift;
   copy.unsettled = is_unsettled(opened->renumbering, own, subscription.settled_shift);
+  if (copy.unsettled) [[unlikely]]
+    copy.just_parted = subscription.settled_shift && has_just_parted(opened->renumbering, own);
   copy.senders_latency = senders_latency;
   copy.follows_others = opened->follows_others;
   offer(subscription, copy, arrived);
@@ -316,6 +318,10 @@ inline ShowTime Receiver::show_time_of(LocalTime arrived) const {
       Copy earlier = copy;  // for a route that is playing out its last stamps under the old latency
       earlier.margin += playout.latency() - latency_;
       playout.offer(earlier, now_);
+      continue;
+    }
+    if (copy.just_parted && !playout.alignment().is_sounding(now_)) [[unlikely]] {
+      in_time &= playout.offer_in_old_place(copy, *subscription.settled_shift, now_);
       continue;
     }
     in_time &= playout.offer(copy, now_);

@@ -40,6 +40,14 @@ inline bool is_unsettled(const Renumbering& sender, const Renumbering& receiver,
   return std::min(one, other) < kOldPlaceLeft && (abs(one - other) > kAgreement || has_moved);
 }
 
+/// Whether one end alone has been renumbered, and only a moment ago. The other is about to follow, as a rule. An output
+/// may then still begin in the old place, as it would have a moment before, and has left it by kOldPlaceLeft if it
+/// must.
+inline bool has_just_parted(const Renumbering& sender, const Renumbering& receiver) {
+  constexpr Duration kMoment = 20ms;
+  return sender.age.has_value() != receiver.age.has_value() && (sender.age ? *sender.age : *receiver.age) < kMoment;
+}
+
 class RenumberingTracker {
  public:
   void set(Duration total, Duration latency, LocalTime now) {

@@ -115,6 +115,37 @@ TEST_F(TwoTimes, ItDoesNotWaitWhenBothEndsHaveJustBeenRenumbered) {
   EXPECT_EQ(lateness().size(), 1000);
 }
 
+TEST_F(TwoTimes, ARouteThatBeginsBetweenTheRenumberingsOfItsTwoEndsLosesNothing) {
+  sender_renumbered = 304;
+  bench.receiver.prepare({&bench.route, 1});
+  bench.receiver.patch({});
+  send(0, 304, 0ms);
+  send(304, 1000, -5ms);
+  bench.run_until(bench.sent(299));
+  const SampleTime from = bench.receiver.patch({&bench.route, 1}, sample_at(bench.sent(301)));
+  bench.run_until(bench.sent(300));
+  bench.renumbering = -5ms;
+  bench.run_until(bench.sent(1002));
+  EXPECT_EQ(bench.handed.front().stamp, from);
+  EXPECT_THAT(bench.gaps, IsEmpty());
+  for (const auto& [packet, late] : lateness()) ASSERT_EQ(late, 0ns) << packet;
+}
+
+TEST_F(TwoTimes, IfTheOtherEndDoesNotFollowThatRouteIsMarkedAndHasLeftBeforeOthersBegin) {
+  bench.receiver.prepare({&bench.route, 1});
+  bench.receiver.patch({});
+  send(0, 1500, 0ms);
+  bench.run_until(bench.sent(300));
+  bench.renumbering = -5ms;
+  bench.run_until(bench.sent(316));
+  bench.receiver.patch({&bench.route, 1});
+  bench.run_until(bench.sent(1502));
+  for (const auto& block : bench.handed) {
+    const std::int64_t packet = load_be<std::uint32_t, 3>(block.content.data());
+    EXPECT_TRUE(packet < 725 ? block.unlocked : packet >= 974) << packet;
+  }
+}
+
 TEST_F(TwoTimes, ItWaitsWhenBothHaveBeenButByDifferentAmounts) {
   sender_renumbered = 300;
   send(0, 300, 0ms, 3ms);

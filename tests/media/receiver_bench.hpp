@@ -46,6 +46,7 @@ class ReceiverBench : private ReceiverActions {
     SampleTime fire;
     std::vector<std::uint8_t> content;
     Duration lag{};
+    bool unlocked = false;
   };
 
   /// Plays `format` on output 0. Packet 0 is the first stamped from `start` on, and the route begins with it.
@@ -189,7 +190,7 @@ class ReceiverBench : private ReceiverActions {
                       block.stamp,
                       block.fire,
                       {block.content.begin(), block.content.end()},
-                      block.displacement.lag});
+                      block.displacement.lag, block.unlocked});
     return HandOver::played;
   }
 
