@@ -77,6 +77,12 @@ std::vector<Thing> all_removed(std::vector<Thing> things) {
   return things;
 }
 
+/// As an export from before the last replacement does. `box replace` edits the running show, and so knows its history.
+bool names_a_former_box(const Node& in_file, const Node& old) {
+  return !old.box.empty() && std::ranges::count(old.earlier_names, in_file.box) > 0 &&
+         std::ranges::count(in_file.earlier_names, in_file.box) == 0;
+}
+
 void revise_nodes(const Show& file, const Positions& positions, std::vector<Node>& nodes) {
   std::unordered_set<Uid> taken;
   for (const Node& node : nodes) taken.insert(node.uid);
@@ -89,7 +95,7 @@ void revise_nodes(const Show& file, const Positions& positions, std::vector<Node
       next.earlier_names = old.earlier_names;
       if (next.was != old.was && !old.was.empty()) next.earlier_names.push_back(old.was);
       // The crew's file may not know of a replacement, and must not undo it.
-      if (next.box.empty()) next.box = old.box;
+      if (next.box.empty() || names_a_former_box(file.nodes[each], old)) next.box = old.box;
       if (next.box != old.box && !old.box.empty()) next.earlier_names.push_back(old.box);
       next.ports = old.ports;
       next.voter = old.voter;

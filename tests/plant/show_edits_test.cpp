@@ -1472,6 +1472,37 @@ TEST_F(ShowEdits, ASpareIsSilentUntilItIsGivenTheDeadBoxsPlace) {
   EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"});
 }
 
+TEST_F(ShowEdits, AFileThatNamesABoxWhichHasGoneTakesNoPlaceFromTheSpareThatFollowed) {
+  write("old.toml", {{R"({ name = ["amp", "wedge"], )", R"({ name = "wedge", kind = "amplifier", switch = "stage", )"
+                                                        R"(outputs = 4, box = "spare-1" }, { name = "amp", )"}});
+  const std::string dies = std::string(kPatchAndSave) + R"(
+    { at = "4s", for = "0.1s", do = "power-off", node = "wedge", spare = "spare-1" },
+    { at = "6s", for = "0.1s", do = "power-off", node = "wedge", spare = "spare-2" },
+    { at = "7s", do = "replace", node = "wedge" },
+    { at = "10.5s", do = "apply-show", file = "old.toml" },)";
+  const std::string placed = R"({ at = "5s", do = "replace", node = "wedge" },)";
+  const std::string cut = R"({ at = "7.2s", for = "3.6s", do = "cut", node = "wedge", traffic = "control" },)";
+  for (const std::string& night : {dies, dies + placed, dies + placed + cut}) {
+    const Rehearsal run = play(night);
+    EXPECT_TRUE(run.holds({Promise::play}));
+    // Only a box that has had the place is known to be a former one.
+    EXPECT_EQ(outcomes(run).back(), night == dies ? routing::Outcome::refused : kAcknowledged) << night;
+    EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"}) << night;
+  }
+}
+
+TEST_F(ShowEdits, NoNodeRunsAControllersFirstFileWithoutACopyForAnEmptyStoreToFetch) {
+  write("click.toml", kClickFirst);
+  // The first controller is lost at each moment of handing out its file, and the next has another.
+  for (int ms = 500; ms < 580; ms += 4) {
+    const Rehearsal run = play(fmt::format(R"({{ at = "0s", for = "500ms", do = "power-off", node = "control" }},
+      {{ at = "{}ms", for = "1s", do = "power-off", node = "control", disk = "empty", show = "click.toml" }},
+      {{ at = "5s", do = "add-route", node = "wedge", stream = "talkback" }})",
+                                           ms + 1));
+    EXPECT_EQ(outcomes(run), std::vector{kAcknowledged}) << ms;
+  }
+}
+
 TEST_F(ShowEdits, AScenarioThatMovesACableIsRefusedWithTheReason) {
   write("moved.toml", {{R"(kind = "console", switch = "core")", R"(kind = "console", switch = "stage")"}});
   EXPECT_THAT(scenario(R"({ at = "1s", do = "apply-show", file = "moved.toml" })").error().message,
