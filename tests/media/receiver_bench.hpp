@@ -190,7 +190,8 @@ class ReceiverBench : private ReceiverActions {
                       block.stamp,
                       block.fire,
                       {block.content.begin(), block.content.end()},
-                      block.displacement.lag, block.unlocked});
+                      block.displacement.lag,
+                      block.unlocked});
     return HandOver::played;
   }
 
