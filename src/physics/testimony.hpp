@@ -39,6 +39,7 @@ class Testimony final : public platform::Reporter {
     has_lapsed_ = false;
     witness_.write(status_);
   }
+  const timing::ClockStatus& last_status() const { return status_; }
   void lapse_lock() {
     has_lapsed_ = lapsed(status_) != status_;
     if (has_lapsed_) witness_.write(lapsed(status_));

@@ -238,6 +238,46 @@ def test_a_switch_that_has_forgotten_a_stream_and_asks_is_told_at_once(hall):
         CONTENT.wait_for(is_joined, 0)
 
 
+# Syncs and Announces of another domain. They are broadcast, to reach a port as those from its own switch would.
+OTHER_CLOCK = """
+import socket, struct, time
+mouth = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM)
+while True:
+    for number, leg in enumerate(("red", "blue"), 1):
+        for kind, port, size in (0, 319, 44), (11, 320, 64):
+            ptp = struct.pack(">BBHB", kind, 2, size, 5).ljust(size, b"\\0")
+            ip = struct.pack(">HHIBBH8B", 0x4500, 28 + size, 0, 1, 17, 0, 10, number, 0, 99, 224, 0, 1, 129)
+            ip = ip[:10] + struct.pack(">H", 0xFFFF - sum(struct.unpack(">10H", ip)) % 0xFFFF) + ip[12:]
+            mouth.sendto(ip + struct.pack(">4H", port, port, 8 + size, 0) + ptp, (leg, 0x0800, 0, 0, b"\\xff" * 6))
+    time.sleep(0.005)
+"""
+
+
+@at_paces("deadlines")
+def test_a_switch_that_has_forgotten_ptp_is_told_again_though_another_clock_is_heard(hall):
+    hourly = "mcast_startup_query_interval 360000 mcast_query_interval 360000 mcast_membership_interval 720000"
+    for leg in ("red", "blue"):
+        hall.ip(f"link set dev {leg} type bridge mcast_querier 0 {hourly}", f"link set dev {leg} type bridge mcast_querier 1")
+    write_noise(hall.folder / "music.wav")
+    plant = Plant(hall)
+    plant.start()
+    plant.guest.start(sys.executable, "-c", OTHER_CLOCK, keeps_time=False)
+
+    def joins():
+        return len(re.findall(r"port amp-\w+ grp 224\.0\.1\.129", hall.run("/usr/sbin/bridge", "mdb", "show").stdout))
+
+    hall.pace.sleep(3)
+    with hall.pace.held():
+        # Linux repeats a new join for a moment, and its timers keep the real time.
+        time.sleep(3)
+        assert joins() == 2
+        for leg in ("red", "blue"):
+            hall.run("/usr/sbin/bridge", *f"mdb del dev {leg} port amp-{leg} grp 224.0.1.129".split(), check=True)
+        assert joins() == 0
+        hall.pace.sleep(4)
+        CONTENT.wait_for(lambda: joins() == 2, 0)
+
+
 @at_every_pace
 def test_a_device_holds_hundreds_of_source_specific_joins(hall):
     # Their sender is never started: what is tested is the joins. The one that is heard comes last.

@@ -175,6 +175,12 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
     if (jack_) jack_->set_time(clock_.tick());
   }
 
+  bool lacks_a_leader() const {
+    const timing::ClockStatus& status = testimony_.last_status();
+    return status.grandmaster == 0 || status.reason == timing::Reason::no_majority ||
+           status.reason == timing::Reason::provisional_time;
+  }
+
   void check_links() {
     const bool joins_due = clock_.now() >= joins_due_;
     if (joins_due) joins_due_ = clock_.now() + KernelLeg::kJoinCheckInterval;
@@ -190,7 +196,7 @@ class Life final : platform::Network, physics::DiscardCounter, Turn {
       if (changed) host_->on_carrier(leg, legs_[leg].counters().carrier);
       if (changed || counters_due) witness_.write(legs_[leg].counters());
       if (tick_due) legs_[leg].tick();
-      if (joins_due && !changed) legs_[leg].repeat_silent_joins();
+      if (joins_due && !changed) legs_[leg].repeat_silent_joins(lacks_a_leader());
     }
     const bool both_up = legs_.red.counters().carrier && legs_.blue.counters().carrier;
     links_due_ = clock_.now() + (both_up ? kLinkCheckInterval : kDeadLinkCheckInterval);
