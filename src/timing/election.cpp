@@ -73,6 +73,7 @@ Election::Election(const Settings& settings, const Holdover& holdover, LocalTime
       calendar_{boot, calendar},
       random_(random),
       listens_until_(boot),
+      listening_since_(boot),
       since_(boot),
       had_grandmaster_at_(boot),
       leader_heard_at_(boot),
@@ -114,6 +115,7 @@ void Election::decide(const std::optional<Source>& best, LocalTime now) {
     stand_by();
     if (only_guesses()) {
       estimate_.reset();
+      listening_since_ = now;
       proposes_briefly_ = has_only_our_switches_;
     }
     qualified_ &= estimate_.has_value();
@@ -363,6 +365,7 @@ void Election::lead(LocalTime now) {
   stand_by();
   leading_ = true;
   takeover_ordered_at_ = now - kLongAgo;
+  proposal_held_since_.reset();
   claim_.cost = 0;
   claim_.reign = {.id = random_.next() | 1,
                   .office = Office::proposed,
@@ -398,12 +401,16 @@ void Election::lead(LocalTime now) {
 }
 
 void Election::found(LocalTime now) {
+  // A stock election listens for so long that a proposal's quorum may already have outlasted any rival's holdover.
+  const bool has_no_rival =
+      is_stock() && proposal_held_since_ && now - *proposal_held_since_ >= graced(kHoldoverWarrant);
   estimate_ = {.timeline = calendar_.slewed(now, calendar_.rate),
                .uncertainty = {.inherited = kUnknownNs, .as_of = now},
-               .confirmed_at = now - kLongAgo};
+               .confirmed_at = has_no_rival ? claim_.estimate.confirmed_at : now - kLongAgo};
   claim_.reign.office = Office::grandmaster;
   claim_.reign.provisional = true;
-  mandate_.emplace(*estimate_, settings_.profile.drift_ppb, settings_.profile.grace);
+  mandate_.emplace(*estimate_, settings_.profile.drift_ppb, settings_.profile.grace,
+                   has_no_rival ? std::optional(now) : std::nullopt);
   enter(claim_.reign, now);
   pulse(now);
 }
@@ -433,6 +440,7 @@ void Election::pulse(LocalTime now) {
 // mere quorum confirms it only with the first lock, in pulse(), and until then the older time would win.
 void Election::take_votes(const Poll::Result& votes, LocalTime now) {
   claim_.reign.support = votes.support;
+  if (!estimate_) note_proposals_quorum(votes, now);
   if (!estimate_ && grandmaster(now) != 0 && (votes.has_device || !settings_.has_devices)) found(now);
   if (votes.released && mandate_ && !std::exchange(claim_.reign.released, true)) {
     mandate_->release(now);
@@ -446,6 +454,12 @@ void Election::take_votes(const Poll::Result& votes, LocalTime now) {
   confirm(*votes.confirmed, now);
   note_switches(votes.has_every_switch);
   if (votes.pledged && mandate_->acclaim(*votes.pledged, now)) pulse(now);
+}
+
+void Election::note_proposals_quorum(const Poll::Result& votes, LocalTime now) {
+  const bool is_held = votes.confirmed && votes.support > 0;
+  if (!is_held || now - claim_.estimate.confirmed_at >= graced(kLease)) proposal_held_since_.reset();
+  if (is_held && !proposal_held_since_) proposal_held_since_ = now;
 }
 
 void Election::confirm(LocalTime sent, LocalTime now) {
@@ -476,6 +490,7 @@ void Election::listen_again(bool has_only_our_switches, LocalTime now) {
   wake(now);
   last_reign_.id = 0;
   qualified_ = false;
+  listening_since_ = now;
   listens_until_ = now + (has_only_our_switches ? graced(kListening) : listening());
 }
 
@@ -483,7 +498,7 @@ ClockIdentity Election::grandmaster(LocalTime now) const {
   // While one path gives way to another, the leader is still the leader.
   if (claim_.reign.office == Office::vacant && now - leader_heard_at_ >= graced(kLeaderTimeout)) return 0;
   const Office office = last_reign_.office;
-  const bool has_listened = tenure(now) >= (proposes_briefly_ ? kListening : listening());
+  const bool has_listened = tenure(now) >= kListening && (proposes_briefly_ || now - listening_since_ >= listening());
   const bool elected =
       office == Office::grandmaster || led_by_default() || (office == Office::proposed && has_listened);
   return elected ? last_reign_.leader.identity : 0;

@@ -121,6 +121,7 @@ class Election {
   void stand_by();
   void lead(LocalTime now);
   void found(LocalTime now);
+  void note_proposals_quorum(const Poll::Result& votes, LocalTime now);
   void confirm(LocalTime sent, LocalTime now);
   void end_provisional() { last_reign_.provisional = claim_.reign.provisional = false; }
   void note_switches(bool has_all) { last_reign_.has_every_switch = claim_.reign.has_every_switch = has_all; }
@@ -145,6 +146,8 @@ class Election {
   bool has_only_our_switches_ = false;
   bool proposes_briefly_ = false;  ///< it has given up a guess, and its switches would tell it at once of any leader
   LocalTime listens_until_;
+  LocalTime listening_since_;  ///< for a time. Stock clocks hear nothing of proposals, so those do not interrupt it
+  std::optional<LocalTime> proposal_held_since_;  ///< by a quorum, without a break
   LocalTime links_good_since_ = LocalTime::never();
   std::optional<LocalTime> links_poor_since_;
   bool has_failed_ = false;         ///< it led while failing, and has not recovered since

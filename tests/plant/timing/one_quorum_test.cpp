@@ -609,6 +609,17 @@ TEST(AStockElection, HasALeaderSoonAfterItsCablesComeBackToSwitchesOfOurs) {
   EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 9s, 14s));
 }
 
+TEST(AStockElection, UnderAes67LocksWithinTenSecondsOfPowerUpThroughOneFault) {
+  for (const char* fault :
+       {"at = '7s', do = 'power-off', node = 'gm-main'", "at = '0s', do = 'power-off', node = 'west-2'",
+        "at = '7s', for = '1s', do = 'cut', link = 'west-*.up', carrier_down = true"}) {
+    const Rehearsal run(plant("ptp_profile = 'aes67'\n" + kEastAndWest),
+                        fmt::format("duration = '18s'\nevent = [{{ {} }}]", fault));
+    EXPECT_NE(status_at(run, "west-1", 9500ms).reason, timing::Reason::no_show_time) << fault;
+    EXPECT_TRUE(run.holds({time, status})) << fault;
+  }
+}
+
 TEST(AStockElection, LetsOnlyOneSideOfASplitLock) {
   const Rehearsal run(plant(kStock), R"(
     duration = "30s"
