@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <utility>
+
 #include "routing/stored.hpp"
 
 namespace corvane::routing {
@@ -10,6 +12,10 @@ namespace {
 constexpr std::uint64_t kMostKept = 1000;
 
 std::string store_key(std::uint64_t number) { return fmt::format("{}{:012}", Refusals::kPrefix, number); }
+
+std::string store_key(const UnsaidWord& word) {
+  return fmt::format("{}{:016x}", UnsaidWord::kPrefix, word.receipt.request);
+}
 
 }  // namespace
 
@@ -32,7 +38,13 @@ std::optional<Reply> Refusals::find(RequestKey request, std::optional<std::uint6
   return std::nullopt;
 }
 
+void Refusals::keep(const UnsaidWord& word) { unsaved_words_[store_key(word)] = to_stored(word); }
+
+void Refusals::forget(const UnsaidWord& word) { unsaved_words_[store_key(word)] = std::nullopt; }
+
 void Refusals::begin_save(Transaction& transaction) {
+  for (auto& [key, value] : std::exchange(unsaved_words_, {})) saving_words_[key] = std::move(value);
+  transaction.insert(saving_words_.begin(), saving_words_.end());
   for (auto entry = entries_.rbegin(); entry != entries_.rend() && entry->number > saved_; ++entry) {
     transaction.try_emplace(store_key(entry->number), to_stored(*entry));
     if (entry->number > kMostKept) transaction[store_key(entry->number - kMostKept)] = std::nullopt;
@@ -41,6 +53,7 @@ void Refusals::begin_save(Transaction& transaction) {
 }
 
 std::vector<Reply> Refusals::end_save() {
+  saving_words_.clear();
   std::vector<Reply> sayable;
   if (saved_ == saving_) return sayable;
   for (const Entry& entry : entries_) {

@@ -6,9 +6,21 @@
 #include <vector>
 
 #include "base/key_value.hpp"
+#include "routing/show_messages.hpp"
 #include "routing/table.hpp"
 
 namespace corvane::routing {
+
+/// A last word that is `pending` until so many devices have saved its receipt that no later store can miss them all.
+struct UnsaidWord {
+  static constexpr std::string_view kPrefix = "unsaid/";
+
+  Reply reply;  ///< a refusal, or else only the id of a request in the log
+  std::uint64_t digest = 0;
+  Receipt receipt;
+  std::vector<Quorum> quorums{};  ///< each must have saved the receipt
+  std::vector<Quorum> or_else{};  ///< or each of these, if there are any
+};
 
 /// Like any last word, each is told only once it is saved. Until then it reads as `pending`, with no order.
 class Refusals {
@@ -31,6 +43,10 @@ class Refusals {
   /// The latest with that id and, if it is given, that digest.
   std::optional<Reply> find(RequestKey request, std::optional<std::uint64_t> digest = {}) const;
 
+  /// The store holds a word while it waits, so that the next leader goes on waiting.
+  void keep(const UnsaidWord& word);
+  void forget(const UnsaidWord& word);
+
   void begin_save(Transaction& transaction);
 
   /// Those that may now be told.
@@ -41,6 +57,8 @@ class Refusals {
   std::uint64_t last_ = 0;  ///< these three are numbers of entries
   std::uint64_t saving_ = 0;
   std::uint64_t saved_ = 0;
+  Transaction unsaved_words_;
+  Transaction saving_words_;
 };
 
 }  // namespace corvane::routing

@@ -139,6 +139,7 @@ CORVANE_FIELDS(Ledger::Record, table, queued, awaited, fingerprint, streams, una
 CORVANE_FIELDS(ReceiverOutputs, receiver, outputs);
 CORVANE_FIELDS(History::Entry, reply, time, who, what, digest, patched, patched_at);
 CORVANE_FIELDS(Refusals::Entry, number, request, digest, reply);
+CORVANE_FIELDS(UnsaidWord, reply, digest, receipt, quorums, or_else);
 
 // These decide what is played. A build that skipped part of one would play something else, and report success.
 template <>
@@ -157,6 +158,7 @@ CORVANE_CODEC(Request, proto::Request);
 CORVANE_CODEC(Ledger::Record, proto::LedgerRecord);
 CORVANE_CODEC(History::Entry, proto::LogEntry);
 CORVANE_CODEC(Refusals::Entry, proto::RefusalEntry);
+CORVANE_CODEC(UnsaidWord, proto::UnsaidWord);
 CORVANE_CODEC(SwitchSettings, proto::SwitchSettings);
 CORVANE_CODEC(StoredShow, proto::StoredShow);
 CORVANE_CODEC(ShowClient::Record, proto::SettingsRecord);

@@ -154,6 +154,7 @@ void Term::load(const Contents& store) {
       damaged += !refusals_.load(value);
     }
   }
+  for (const auto& [key, value] : store) damaged += key.starts_with(UnsaidWord::kPrefix) && !load_word(value);
   for (Station& station : stations_) damaged += station.ledger.load(store);
   if (damaged > 0) {
     damage_ = fmt::format("{} of the store's records were corrupt: routes and scenes come from the devices", damaged);
@@ -288,7 +289,6 @@ Reply Term::submit(const Request& request, LocalTime now) {
   for (const auto& [device, operation] : operations) devices.push_back(device);
   pencil_.add(operations.begin()->second.ticket, {devices.begin(), devices.end()});
   if (const auto* save = std::get_if<SaveScene>(&request.action)) tell_newcomers(save->name, operations, now);
-  mark_scene_request(request, operations, now);
   std::vector<ReceiverOutputs> patched = outputs_patched(operations, stations_);
   for (auto& [device, operation] : operations) {
     operation.ticket.part = static_cast<std::uint32_t>(accepted.receivers.size());
@@ -304,6 +304,7 @@ Reply Term::submit(const Request& request, LocalTime now) {
   save_at_ = now;
   history_.add({std::move(accepted), show_time(now), request.who, describe(request), digest, std::move(patched),
                 request.at ? request.at : show_time(now)});
+  mark_scene_request(request, operations, now);
   return std::get<Reply>(events_.emplace_back(*reply(key, now)));
 }
 
@@ -321,8 +322,12 @@ std::optional<Reply> Term::reply(RequestKey request, LocalTime now) const {
   const History::Entry* entry = history_.find(request);
   std::optional<Reply> reply = entry ? history_.as_told(*entry) : refusals_.find(request);
   for (const Refusing& each : refusing_) {
-    if (!entry && key_of(each.reply.id) == request)
-      reply = Reply{.id = each.reply.id, .reason = "the controller is saving its answer"};
+    const Reply& unsaid = each.word.reply;
+    if (key_of(unsaid.id) != request || each.is_refusal() == (entry != nullptr)) continue;
+    if (!entry) reply = Reply{.id = unsaid.id, .reason = "the controller is saving its answer"};
+    if (each.waits_for.empty()) continue;
+    reply->reason = entry ? "too few devices have saved its answer; " + each.waits_for + " has not"
+                          : fmt::format("it will be refused once {} has saved that: {}", each.waits_for, unsaid.reason);
   }
   if (!reply || reply->outcome != Outcome::pending) return reply;
   if (entry && entry->reply.outcome == Outcome::pending) explain_wait(*reply, now);

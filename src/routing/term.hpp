@@ -100,15 +100,17 @@ class Term {
     Operations operations;
     bool is_cut_short = false;  ///< a retry that can no longer be given to the receivers that its first try missed
   };
-  /// A refusal, or the acknowledgement of an apply.
+  /// A refusal, or the last word of an apply or a scene, while it waits for the devices' disks.
   struct Refusing {
-    Reply reply;
-    std::uint64_t digest = 0;
+    UnsaidWord word;
     /// The devices that are to keep its receipt, each with a version of its table that has it, or else zero.
-    std::map<std::size_t, Version> keepers;
-    LocalTime until;             ///< it waits for them no longer
-    LocalTime next_witnesses{};  ///< when more are asked, if none has saved it
-    Receipt receipt{};
+    std::map<std::size_t, Version> keepers{};
+    LocalTime until{};           ///< from then on it waits only for its quorums
+    LocalTime next_witnesses{};  ///< when more are asked, if too few have saved it
+    std::string waits_for{};     ///< a device that holds it up. It is then looked at only at `next_witnesses`
+    bool is_of_apply = false;
+
+    bool is_refusal() const { return word.reply.outcome == Outcome::refused; }
   };
   tl::expected<Plan, Rejection> check(const Request& request, LocalTime now) const;
   std::optional<Reply> earlier_answer(const Request& request, std::uint64_t digest, LocalTime now);
@@ -117,7 +119,15 @@ class Term {
   bool complete(const Ticket& ticket, Progress progress, LocalTime now);
   std::optional<bool> was_apply_acknowledged(RequestKey apply) const;
   bool add_witnesses(Refusing& refusing, LocalTime now);
+  void choose_keepers(const Request& request, Refusing& refusing, LocalTime now);
+  void choose_keepers(const ApplyShow& apply, Refusing& refusing, LocalTime now);
+  void add_keeper(Refusing& refusing, std::size_t device, LocalTime now);
+  bool add_all_keepers(Refusing& refusing, LocalTime now);
+  void hold_word(Refusing refusing);
+  bool load_word(Bytes stored);
+  std::optional<Reply> earlier_refusal(const Request& request, std::uint64_t digest, LocalTime now);
   bool must_wait(Refusing& refusing, LocalTime now);
+  void say_word(const Refusing& refusing, LocalTime now);
   LocalTime attend_refusals(LocalTime now);
   void note(std::size_t device, const Receipt& receipt, LocalTime now);
   void tell_newcomers(const std::string& scene, const Operations& operations, LocalTime now);
@@ -184,7 +194,7 @@ class Term {
   Memos memos_;
   History history_;
   Refusals refusals_;
-  std::vector<Refusing> refusing_;  ///< refusals that wait for those devices' disks
+  std::vector<Refusing> refusing_;  ///< oldest first
   Pencil pencil_{stations_, history_};
   RollCall roll_call_{stations_, history_, pencil_};
   CueBatch batch_;

@@ -14,11 +14,17 @@ namespace {
 /// The devices that keep a refusal which names no receiver that can.
 constexpr std::size_t kWitnesses = 2;
 
-/// A device counts as reachable for a while after it has gone, and the crew is not kept waiting for that.
+/// A device counts as reachable for a while after it has gone. The crew waits no longer for one that no quorum needs.
 constexpr Duration kLongestRefusing = 1s;
 
 /// If none of them has saved it by then, they may all have just gone, and others are asked too.
 constexpr Duration kBetweenWitnesses = 250ms;
+
+/// Of the refusals that wait for devices which are away. Any more are `unavailable`.
+constexpr std::ptrdiff_t kMostUnsaidRefusals = 1000;
+
+/// A receiver keeps only so many marks, so no more scene requests can wait for it.
+constexpr std::ptrdiff_t kMostUnsaidScenes = 64;
 
 /// The devices that keep a mark of every request for a scene.
 constexpr std::size_t kMarkKeepers = 5;
@@ -132,6 +138,59 @@ std::vector<std::size_t> keepers_of(const Plant& plant) {
   return keepers;
 }
 
+std::vector<std::size_t> all_receivers(const Plant& plant) {
+  std::vector<std::size_t> receivers = in_order_for_marks(plant);
+  std::erase_if(receivers, [&](std::size_t it) { return plant.devices[it].outputs == 0; });
+  return receivers;
+}
+
+/// `needed` of `devices`, or all. Those that are `counted` have saved something that does as well as the receipt.
+Quorum quorum_of(const Plant& plant, const std::vector<std::size_t>& devices, std::size_t needed = SIZE_MAX,
+                 const Operations& counted = {}) {
+  Quorum quorum{.needed = static_cast<std::uint32_t>(std::min(needed, devices.size()))};
+  for (const std::size_t device : devices) {
+    if (!counted.contains(device)) {
+      quorum.nodes.push_back(plant.devices[device].uid);
+    } else if (quorum.needed > 0) {
+      --quorum.needed;
+    }
+  }
+  std::ranges::sort(quorum.nodes);
+  return quorum;
+}
+
+Quorum half_the_keepers(const Plant& plant, const Operations& counted = {}) {
+  const std::vector<std::size_t> keepers = keepers_of(plant);
+  return quorum_of(plant, keepers, (keepers.size() + 1) / 2, counted);
+}
+
+bool is_in(const Quorum& quorum, const Plant::Device& device) {
+  return !device.removed && std::ranges::binary_search(quorum.nodes, device.uid);
+}
+
+/// A device that one of `quorums` lacks, or null if all are met. A device that has left the show is not needed.
+const Plant::Device* lacked_by(const std::vector<Quorum>& quorums, const std::set<std::size_t>& saved,
+                               const std::vector<Station>& stations, LocalTime now) {
+  for (const Quorum& quorum : quorums) {
+    const Plant::Device* lacked = nullptr;
+    std::size_t count = 0;
+    for (std::size_t device = 0; device < stations.size(); ++device) {
+      if (!is_in(quorum, stations[device].ledger.device())) continue;
+      count += saved.contains(device);
+      if (!saved.contains(device) && (!lacked || !stations[device].can_save(now)))
+        lacked = &stations[device].ledger.device();
+    }
+    if (lacked && count < quorum.needed) return lacked;
+  }
+  return nullptr;
+}
+
+/// Whether a receiver has taken in a request with this id and these contents, and has not refused it.
+bool has_taken(const Station& station, RequestKey request, std::uint64_t digest) {
+  const std::optional<Receipt> receipt = station.ledger.receipt(request);
+  return receipt && receipt->digest == short_digest(digest) && receipt->outcome != Outcome::refused;
+}
+
 /// The keepers follow from the show alone, so a majority of them includes one of any half that saved a mark.
 bool has_heard_keepers(const Plant& plant, const std::vector<Station>& stations) {
   const std::vector<std::size_t> keepers = keepers_of(plant);
@@ -154,6 +213,11 @@ bool may_be_late_copy(const Request& request, const Plant& plant, const std::vec
 bool can_go_to_anyone(const Request& request, const Operations& operations, std::optional<ShowTime> time) {
   const auto* withdrawal = operations.empty() ? nullptr : std::get_if<Withdrawal>(&operations.begin()->second.deed);
   return withdrawal ? media::time_of(withdrawal->at) > time : std::holds_alternative<Patch>(request.action);
+}
+
+/// A receiver that still has the file's table must go on following the show, while that could be the wrong one.
+bool follows_file(const Station& station) {
+  return station.ledger.device().outputs > 0 && station.ledger.id().version == 0;
 }
 
 Rejection until_heard(const Station& unheard) {
@@ -181,26 +245,44 @@ std::optional<Reply> Term::earlier_answer(const Request& request, std::uint64_t 
     return Reply{request.id, Outcome::refused, Refusal::id_reused, "another request had that id: " + earlier->what};
   }
   if (auto refusal = refusals_.find(key, digest)) return refusal;
-  if (std::ranges::count(refusing_, digest, &Refusing::digest) > 0) return reply(key, now);
+  for (const Refusing& each : refusing_) {
+    if (each.word.digest == digest) return reply(key, now);
+    if (each.word.reply.id == request.id && !each.waits_for.empty())
+      return Reply{request.id, Outcome::refused, Refusal::id_reused, "another request has that id"};
+  }
   if (const History::Entry* other = mistaken_for(key, history_, stations_)) {
     return Reply{request.id, Outcome::refused, Refusal::id_reused,
                  fmt::format("by rare chance that id cannot be told from \"{}\"; give it another", other->reply.id)};
   }
+  if (auto refusal = earlier_refusal(request, digest, now)) return refusal;
   for (const Station& station : stations_) {
-    if (const auto refused = station.ledger.receipt(refusal_key(key, digest))) {
-      const auto refusal = static_cast<Refusal>(refused->parts);
-      refusing_.push_back(
-          {{request.id, Outcome::refused, makes_sense(refusal) ? refusal : Refusal::invalid, kRefusedBefore},
-           digest,
-           {},
-           now});
-      return reply(key, now);
-    }
     const std::optional<Receipt> receipt = station.ledger.receipt(key);
     if (receipt && receipt->digest != 0 && receipt->digest != short_digest(digest))
       return Reply{request.id, Outcome::refused, Refusal::id_reused, "another request had that id"};
   }
   return std::nullopt;
+}
+
+/// A refusal that a device keeps may never have been said, and another store may have granted the request since.
+std::optional<Reply> Term::earlier_refusal(const Request& request, std::uint64_t digest, LocalTime now) {
+  const RequestKey key = key_of(request.id);
+  const RequestKey kept = refusal_key(key, digest);
+  const auto keeper = std::ranges::find_if(stations_, [&](const Station& it) { return it.ledger.receipt(kept).has_value(); });
+  if (keeper == stations_.end() || std::ranges::count(show_server_.stored()->recent, key) > 0 ||
+      std::ranges::any_of(stations_, [&](const Station& it) { return has_taken(it, key, digest); }))
+    return std::nullopt;
+  const auto kind = static_cast<Refusal>(keeper->ledger.receipt(kept)->parts);
+  const Rejection rejection{makes_sense(kind) ? kind : Refusal::invalid, kRefusedBefore, false};
+  if (any_has(mark_of(kept), stations_)) {
+    refusals_.add({request.id, Outcome::refused, rejection.refusal, rejection.reason}, digest);
+    save_at_ = std::min(save_at_, now);
+    return reply(key, now);
+  }
+  for (const auto& each : intake_.receivers_of(request)) {
+    if (!stations_[each.first].reconciled())
+      return reject(request, digest, until_heard(stations_[each.first]), now);
+  }
+  return reject(request, digest, rejection, now);
 }
 
 /// A retry's names and its scene may have changed since the first try, so what its receivers remember comes first.
@@ -284,28 +366,107 @@ Reply Term::reject(const Request& request, std::uint64_t digest, const Rejection
   refusal.losses = rejection.losses;
   if (rejection.for_ever) return refusal;
 
-  Refusing refusing{std::move(refusal), digest, {}, now + kLongestRefusing, now + kBetweenWitnesses};
-  refusing.receipt = receipt_of(refusing.reply, digest);
-  bool can_save = false;
-  for (const auto& each : intake_.receivers_of(request)) {
-    refusing.keepers[each.first] = 0;
-    note(each.first, refusing.receipt, now);
-    can_save |= stations_[each.first].can_save(now);
+  if (std::ranges::count_if(refusing_, &Refusing::is_refusal) >= kMostUnsaidRefusals)
+    return {request.id, Outcome::unavailable, {}, rejection.reason + ", and too many refusals wait for devices"};
+
+  const Receipt receipt = receipt_of(refusal, digest);
+  Refusing refusing{{std::move(refusal), digest, receipt}, {}, now + kLongestRefusing, now + kBetweenWitnesses};
+  if (const auto* apply = std::get_if<ApplyShow>(&request.action)) {
+    choose_keepers(*apply, refusing, now);
+  } else {
+    choose_keepers(request, refusing, now);
   }
-  // An apply concerns every device, and a new leader may hear any of them first. But a receiver that still has the
-  // file's table must go on following the show, while that could be the wrong one.
-  const bool is_apply = std::holds_alternative<ApplyShow>(request.action);
-  const bool is_show_sure = is_apply && has_heard_most();
-  for (std::size_t device = 0; is_apply && device < stations_.size(); ++device) {
-    const Ledger& ledger = stations_[device].ledger;
-    if (ledger.device().removed || (!is_show_sure && ledger.device().outputs > 0 && ledger.id().version == 0)) continue;
-    refusing.keepers[device] = 0;
-    note(device, refusing.receipt, now);
-    can_save |= stations_[device].can_save(now);
-  }
-  if (!can_save) add_witnesses(refusing, now);
-  refusing_.push_back(std::move(refusing));
+  if (std::ranges::none_of(refusing.keepers, [&](const auto& it) { return stations_[it.first].can_save(now); }))
+    add_witnesses(refusing, now);
+  hold_word(std::move(refusing));
   return *reply(key_of(request.id), now);
+}
+
+/// A store cannot tell that it is old, and grants a request as soon as it hears the receiver. So only the receiver's
+/// own disk can stop a late copy there. A scene may also gain receivers, and those wait as may_be_late_copy() says.
+void Term::choose_keepers(const Request& request, Refusing& refusing, LocalTime now) {
+  const Operations named = intake_.receivers_of(request);
+  const std::string* scene = scene_of(request);
+  const auto* save = std::get_if<SaveScene>(&request.action);
+  const bool saves_all = save && !save->routes && save->receivers.empty();
+  const std::vector<std::size_t> receivers = all_receivers(plant_);
+  std::vector<std::size_t> own;
+  for (const std::size_t device : receivers) {
+    if (!saves_all && !named.contains(device) && !(scene && stations_[device].ledger.outlook({}).share(*scene)))
+      continue;
+    own.push_back(device);
+    add_keeper(refusing, device, now);
+  }
+  refusing.word.quorums = {quorum_of(plant_, own)};
+  if (!scene) return;
+
+  for (const std::size_t device : keepers_of(plant_)) {
+    note(device, used_mark(*scene), now);
+    add_keeper(refusing, device, now);
+  }
+  const auto any = std::ranges::find_if(receivers, [&](std::size_t it) { return stations_[it].can_save(now); });
+  if (own.empty() && any != receivers.end()) add_keeper(refusing, *any, now);
+  refusing.word.quorums.push_back(half_the_keepers(plant_));
+  refusing.word.quorums.push_back(quorum_of(plant_, receivers, 1));
+  refusing.word.or_else = {quorum_of(plant_, receivers)};
+}
+
+/// A leader grants an apply once it has heard most nodes, or all receivers, and only devices keep receipts. Like the
+/// apply's acknowledgement, its refusal waits for no device that the crew has named as off.
+void Term::choose_keepers(const ApplyShow& apply, Refusing& refusing, LocalTime now) {
+  const auto is_named = [&](std::string_view name) { return std::ranges::count(apply.switched_off, name) > 0; };
+  const auto awaited = [&](std::vector<std::size_t> devices) {
+    std::erase_if(devices,
+                  [&](std::size_t it) { return is_named(ApplyShow::kEverything) || is_named(plant_.devices[it].name); });
+    return devices;
+  };
+  const std::size_t nodes =
+      std::ranges::count_if(show_.members, [](const Member& it) { return it.has_settings() && !it.removed; });
+  refusing.word.quorums = {quorum_of(plant_, awaited(in_order_for_marks(plant_)), (nodes + 1) / 2),
+                           quorum_of(plant_, awaited(all_receivers(plant_)), 1)};
+  refusing.is_of_apply = true;
+  const bool is_show_sure = has_heard_most();
+  for (const std::size_t device : in_order_for_marks(plant_)) {
+    if (is_show_sure || !follows_file(stations_[device])) add_keeper(refusing, device, now);
+  }
+}
+
+void Term::add_keeper(Refusing& refusing, std::size_t device, LocalTime now) {
+  if (refusing.keepers.emplace(device, 0).second) note(device, refusing.word.receipt, now);
+}
+
+/// Asks every device that could complete a quorum. False if all have been asked.
+bool Term::add_all_keepers(Refusing& refusing, LocalTime now) {
+  const std::size_t before = refusing.keepers.size();
+  const auto is_heard = [](const Station& it) { return it.ledger.device().outputs == 0 || it.reconciled(); };
+  const bool is_show_sure = has_heard_most() || std::ranges::all_of(stations_, is_heard);
+  for (std::size_t device = 0; device < stations_.size(); ++device) {
+    const auto has_it = [&](const Quorum& it) { return is_in(it, plant_.devices[device]); };
+    if (std::ranges::none_of(refusing.word.quorums, has_it) && std::ranges::none_of(refusing.word.or_else, has_it))
+      continue;
+    const Station& station = stations_[device];
+    if (is_show_sure || !follows_file(station) || station.ledger.receipt(refusing.word.receipt.request))
+      add_keeper(refusing, device, now);
+  }
+  return refusing.keepers.size() > before;
+}
+
+void Term::hold_word(Refusing refusing) {
+  if (!refusing.is_refusal()) history_.withhold(key_of(refusing.word.reply.id), true);
+  if (!refusing.word.quorums.empty()) refusals_.keep(refusing.word);
+  refusing_.push_back(std::move(refusing));
+}
+
+/// False if the record is damaged. The log has been read.
+bool Term::load_word(Bytes stored) {
+  std::optional<UnsaidWord> word = from_stored<UnsaidWord>(stored);
+  if (!word) return false;
+  if (word->reply.outcome == Outcome::refused || history_.find(key_of(word->reply.id))) {
+    hold_word({std::move(*word)});
+  } else {
+    refusals_.forget(*word);
+  }
+  return true;
 }
 
 /// As History::complete(). A version of the show lists the applies that were acknowledged when it was made. That one
@@ -324,33 +485,25 @@ bool Term::complete(const Ticket& ticket, Progress progress, LocalTime now) {
     return it.outcome == Outcome::superseded && it.receiver != Progress::kTheShow && !intake_.device_named(it.receiver);
   };
   if (reply.receivers.front().receiver != Progress::kTheShow && std::ranges::any_of(reply.receivers, failed_and_left)) {
-    Refusing marking{reply, 0, {}, now + kLongestRefusing, now + kBetweenWitnesses, cut_short_mark(ticket.request)};
+    Refusing marking{{{reply.id}, 0, cut_short_mark(ticket.request)}, {}, now + kLongestRefusing, now + kBetweenWitnesses};
     for (const std::size_t device : tries_of(ticket.request, stations_).devices) {
-      if (plant_.devices[device].removed) continue;
-      marking.keepers[device] = 0;
-      note(device, marking.receipt, now);
+      if (!plant_.devices[device].removed) add_keeper(marking, device, now);
     }
-    if (marking.keepers.empty()) return true;
-    refusing_.push_back(std::move(marking));
-    history_.withhold(ticket.request, true);
+    if (!marking.keepers.empty()) hold_word(std::move(marking));
     return true;
   }
   if (reply.outcome != Outcome::acknowledged || std::ranges::count(show.recent, ticket.request) == 0 ||
       std::ranges::count(show.acknowledged, ticket.request) > 0)
     return true;
-  Refusing marking{reply, 0, {}, now + kLongestRefusing, now + kBetweenWitnesses, mark_of(ticket.request)};
+  Refusing marking{{{reply.id}, 0, mark_of(ticket.request)}, {}, now + kLongestRefusing, now + kBetweenWitnesses};
   const std::vector<std::size_t> keepers = keepers_of(plant_);
   for (const std::size_t device : in_order_for_marks(plant_)) {
     const Ledger& ledger = stations_[device].ledger;
     // An old store judges the apply's part again as soon as it hears that receiver, so the receiver needs the mark too.
     if (std::ranges::count(keepers, device) == 0 && !ledger.took(ticket.request)) continue;
-    // A receiver that still has the file's table goes on following the show.
-    if (plant_.devices[device].outputs > 0 && ledger.id().version == 0) continue;
-    marking.keepers[device] = 0;
-    note(device, marking.receipt, now);
+    if (!follows_file(stations_[device])) add_keeper(marking, device, now);
   }
-  refusing_.push_back(std::move(marking));
-  history_.withhold(ticket.request, true);
+  hold_word(std::move(marking));
   return true;
 }
 
@@ -369,50 +522,78 @@ bool Term::add_witnesses(Refusing& refusing, LocalTime now) {
   for (const bool has_outputs : {false, true}) {
     for (std::size_t device = 0; device < stations_.size() && refusing.keepers.size() < enough; ++device) {
       if ((plant_.devices[device].outputs > 0) != has_outputs || !stations_[device].can_save(now)) continue;
-      if (refusing.keepers.emplace(device, 0).second) note(device, refusing.receipt, now);
+      add_keeper(refusing, device, now);
     }
   }
   return refusing.keepers.size() > before;
 }
 
-/// Whether it must still wait. A device that is away or cannot save holds up no refusal: its receipt waits in the
-/// store.
+/// Whether it must still wait. A device that no quorum needs holds up no word for long: its receipt waits in the store.
 bool Term::must_wait(Refusing& refusing, LocalTime now) {
-  if (now >= refusing.until) return false;
-  const RequestKey receipt = refusing.receipt.request;
-  bool is_saved = false;
+  if (!refusing.waits_for.empty() && now < refusing.next_witnesses) return true;
+  const UnsaidWord& word = refusing.word;
+  std::set<std::size_t> saved;
   bool is_awaited = false;
   for (auto& [device, version] : refusing.keepers) {
     const Station& station = stations_[device];
-    if (!station.reconciled() || !station.ledger.took(receipt)) {
+    // The ledger holds only so many receipts for a device that is away.
+    if (station.can_save(now) && !station.ledger.receipt(word.receipt.request)) note(device, word.receipt, now);
+    if (!station.reconciled() || !station.ledger.took(word.receipt.request)) {
       version = 0;
     } else if (version == 0) {
       version = station.ledger.id().version;
     }
     const bool has_it = version > 0 && station.session.status()->synced >= version;
-    is_saved |= has_it;
+    if (has_it) saved.insert(device);
     is_awaited |= !has_it && station.can_save(now);
   }
+  const Plant::Device* lacked = lacked_by(word.quorums, saved, stations_, now);
+  if (lacked && !word.or_else.empty() && !lacked_by(word.or_else, saved, stations_, now)) lacked = nullptr;
+  const bool is_patient = now < refusing.until;
+  if (!lacked && (!is_patient || !word.or_else.empty())) return false;
   if (is_awaited && now < refusing.next_witnesses) return true;
   refusing.next_witnesses = now + kBetweenWitnesses;
-  const bool has_more = !is_saved && !refusing.keepers.empty() && add_witnesses(refusing, now);
-  return is_awaited || has_more;
+  bool has_more = lacked && add_all_keepers(refusing, now);
+  has_more |= is_patient && saved.empty() && !refusing.keepers.empty() && add_witnesses(refusing, now);
+  refusing.waits_for = lacked && !has_more ? lacked->name : "";
+  return lacked || is_awaited || has_more;
+}
+
+void Term::say_word(const Refusing& refusing, LocalTime now) {
+  const UnsaidWord& word = refusing.word;
+  const RequestKey request = key_of(word.reply.id);
+  if (!word.quorums.empty()) refusals_.forget(word);
+  if (!refusing.is_refusal()) {
+    const auto is_another = [&](const Refusing& it) {
+      return &it != &refusing && !it.is_refusal() && it.word.reply.id == word.reply.id;
+    };
+    if (std::ranges::any_of(refusing_, is_another)) return;
+    history_.withhold(request, false);
+    if (history_.find(request)->reply.outcome == Outcome::pending) return;
+  } else if (std::ranges::none_of(stations_, [&](const Station& it) { return has_taken(it, request, word.digest); })) {
+    // Else this store is old, and a later one granted the request. A retry gets that word.
+    refusals_.add(word.reply, word.digest);
+    // With this mark, any one device can tell a new store that the refusal was said.
+    for (const auto& each : refusing.keepers) {
+      if (refusing.is_of_apply) note(each.first, mark_of(word.receipt.request), now);
+    }
+  }
+  save_at_ = std::min(save_at_, now);
 }
 
 LocalTime Term::attend_refusals(LocalTime now) {
   LocalTime next = LocalTime::never();
+  const auto is_of_scene = [](const Refusing& it) { return !it.is_refusal() && !it.word.quorums.empty(); };
+  std::ptrdiff_t excess = std::ranges::count_if(refusing_, is_of_scene) - kMostUnsaidScenes;
   for (auto each = refusing_.begin(); each != refusing_.end();) {
-    if (must_wait(*each, now)) {
-      next = std::min({next, each->next_witnesses, each->until});
+    const bool makes_room = is_of_scene(*each) && excess-- > 0;
+    if (!makes_room && must_wait(*each, now)) {
+      next = std::min(next, each->next_witnesses);
+      if (now < each->until) next = std::min(next, each->until);
       ++each;
       continue;
     }
-    if (each->reply.outcome == Outcome::refused) {
-      refusals_.add(each->reply, each->digest);
-    } else {
-      history_.withhold(key_of(each->reply.id), false);
-    }
-    save_at_ = std::min(save_at_, now);
+    say_word(*each, now);
     each = refusing_.erase(each);
   }
   return next;
@@ -453,20 +634,28 @@ void Term::tell_newcomers(const std::string& scene, const Operations& operations
 }
 
 /// If the store is lost and all of a request's receivers are away, only other devices can tell its late copy from a new
-/// request. While most keepers cannot save, others stand in for them.
+/// request. So its last word waits for half the keepers, or else for every receiver that could join the scene.
 void Term::mark_scene_request(const Request& request, const Operations& operations, LocalTime now) {
   const std::string* scene = scene_of(request);
   if (!scene) return;
-  const std::vector<std::size_t> devices = in_order_for_marks(plant_);
+  // The request's own receivers have saved their receipts by the time that it has a last word.
+  Refusing marking{{.reply = {request.id},
+                    .receipt = mark_of(key_of(request.id)),
+                    .quorums = {half_the_keepers(plant_, operations)},
+                    .or_else = {quorum_of(plant_, all_receivers(plant_), SIZE_MAX, operations)}}};
+  marking.next_witnesses = now + kBetweenWitnesses;
   std::size_t saving = 0;
+  const std::vector<std::size_t> devices = in_order_for_marks(plant_);
   for (std::size_t rank = 0; rank < devices.size(); ++rank) {
     const std::size_t device = devices[rank];
     const bool can_save = stations_[device].can_save(now);
+    // While most keepers cannot save, others stand in for them.
     if (rank >= kMarkKeepers && (!can_save || 2 * saving > kMarkKeepers)) continue;
     saving += can_save;
     note(device, used_mark(*scene), now);
-    if (!operations.contains(device)) note(device, mark_of(key_of(request.id)), now);
+    if (!operations.contains(device)) add_keeper(marking, device, now);
   }
+  hold_word(std::move(marking));
 }
 
 /// A late copy passes for a new request while nobody who remembers it is heard. If it is still queued for a receiver

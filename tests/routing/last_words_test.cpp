@@ -193,7 +193,7 @@ TEST_F(Words, ARefusalIsOnTheRacksDiskBeforeItIsSaid) {
 TEST_F(Words, OtherDevicesKeepARefusalWhoseRackHasJustBeenCutOff) {
   const Request refused = request(Patch{{swap(0, 4, 1)}});
   cut(0);
-  ASSERT_EQ(ask(refused, 1100ms).outcome, Outcome::refused);
+  EXPECT_THAT(ask(refused, 1100ms).reason, HasSubstr("it will be refused once rack-0 has saved that"));
   lose_the_store(0s);
   mend(0);
   ask(add(0, 4, 2));
@@ -201,7 +201,7 @@ TEST_F(Words, OtherDevicesKeepARefusalWhoseRackHasJustBeenCutOff) {
   EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 2)}));
 }
 
-TEST_F(Words, DISABLED_ARefusedPatchDoesNotPlayWhenOnlyDevicesThatMissedItsRefusalAreHeard) {
+TEST_F(Words, ARefusedPatchDoesNotPlayWhenOnlyDevicesThatMissedItsRefusalAreHeard) {
   const Request refused = request(Patch{{swap(0, 4, 1)}});
   for (const NodeId node : {0, 1, 3}) cut(node);
   if (ask(refused, 1100ms).outcome == Outcome::pending) return;
@@ -211,6 +211,79 @@ TEST_F(Words, DISABLED_ARefusedPatchDoesNotPlayWhenOnlyDevicesThatMissedItsRefus
   ASSERT_EQ(ask(add(0, 4, 2), 6s).outcome, Outcome::acknowledged);
   EXPECT_NE(ask(refused).outcome, Outcome::acknowledged);
   EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 2)}));
+}
+
+TEST_F(Words, ARefusalWaitsForItsRackThroughARestartAndThenNeedsNoOtherDeviceOrStore) {
+  const Contents older = model.store().contents;
+  Request refused = request(Patch{{swap(0, 4, 1), add(1, 4, 1)}});
+  cut(0);
+  const Reply reply = ask(refused, 5s);
+  ASSERT_EQ(reply.outcome, Outcome::pending);
+  EXPECT_EQ(ask(Request{refused.id, "crew", Patch{{add(2, 4, 1)}}}).refusal, Refusal::id_reused);
+  model.controller().reboot();
+  EXPECT_EQ(outcome_after(3s, reply), Outcome::pending);
+  EXPECT_EQ(ask(refused).outcome, Outcome::pending);
+  mend(0);
+  EXPECT_EQ(model.outcome_of(refused.id).outcome, Outcome::refused);
+
+  for (const NodeId node : {1, 2}) cut(node);
+  reboot_with(model.controller(), older);
+  model.run_for(2s);
+  ASSERT_EQ(ask(add(0, 4, 2)).outcome, Outcome::acknowledged);
+  EXPECT_EQ(ask(refused).outcome, Outcome::unavailable);
+  mend(1);
+  EXPECT_EQ(ask(refused).outcome, Outcome::refused);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 2)}));
+}
+
+TEST_F(Words, ARefusalWaitsForNoDeviceButItsOwnRacks) {
+  for (const NodeId node : {1, 2, 3}) cut(node);
+  EXPECT_EQ(ask(swap(0, 4, 1), 50ms).outcome, Outcome::refused);
+}
+
+TEST_F(Words, ARefusalThatWasNeverSaidGivesWayToTheStoreThatGrantedItsRetry) {
+  const Request patch = request(Patch{{swap(0, 4, 1)}});
+  for (const NodeId node : {0, 3}) cut(node);
+  ASSERT_EQ(ask(patch, 2s).outcome, Outcome::pending);
+  const Contents refusing = model.store().contents;
+  for (const NodeId node : {1, 2}) cut(node);
+  lose_the_store(0s);
+  for (const NodeId node : {0, 3}) mend(node);
+  model.run_for(2s);
+  ASSERT_EQ(ask(add(0, 4, 2)).outcome, Outcome::acknowledged);
+  ASSERT_EQ(ask(patch).outcome, Outcome::acknowledged);
+  for (const NodeId node : {1, 2}) mend(node);
+  for (const Contents& store : {Contents{}, refusing}) {
+    reboot_with(model.controller(), store);
+    model.run_for(2s);
+    EXPECT_EQ(ask(patch).outcome, Outcome::acknowledged);
+  }
+}
+
+TEST_F(Words, ARecallOfAnUnknownSceneIsRefusedOnlyWhenNoRackThatJoinsLaterCanMissThat) {
+  const Request recall = request(RecallScene{"act"});
+  for (const NodeId node : {0, 1, 3}) cut(node);
+  const Reply reply = ask(recall, 3s);
+  ASSERT_EQ(reply.outcome, Outcome::pending);
+  mend(3);
+  ASSERT_EQ(outcome_after(0s, reply), Outcome::refused);
+  for (const NodeId node : {2, 3}) cut(node);
+  lose_the_store(0s);
+  for (const NodeId node : {0, 1}) mend(node);
+  ask(SaveScene{"act", {}, std::vector{add(0, 0, 1)}}, 3s);
+  EXPECT_EQ(ask(recall).outcome, Outcome::unavailable);
+  for (const NodeId node : {2, 3}) mend(node);
+  EXPECT_EQ(ask(recall).outcome, Outcome::refused);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
+}
+
+TEST_F(Words, AnApplyIsRefusedOnlyWhenEveryMajorityHasADeviceThatKeepsTheRefusal) {
+  model.run_for(2s);
+  for (const NodeId node : {0, 1, 3}) cut(node);
+  const Reply reply = ask(ApplyShow{.base = 77}, 3s);
+  ASSERT_EQ(reply.outcome, Outcome::pending);
+  mend(3);
+  EXPECT_EQ(outcome_after(0s, reply), Outcome::refused);
 }
 
 TEST_F(Words, ARequestThatWasRefusedForAnUnknownNameStaysRefusedOnceTheNameExists) {
@@ -325,7 +398,8 @@ class ALateRecallQueuedForUnheardRacks : public Words {
     constexpr NodeId kSender = 6;
     ask(SaveScene{"act", {}, std::vector{add(5, 0, 1)}});
     for (const NodeId node : {NodeId{0}, NodeId{1}, NodeId{4}, kSender}) cut(node);
-    EXPECT_EQ(ask(recall).outcome, Outcome::acknowledged);
+    EXPECT_THAT(ask(recall, 1s).reason, HasSubstr("too few devices have saved its answer"));
+    EXPECT_EQ(playing(5), Feeds{stereo(0, 1)});
     for (const NodeId node : {2, 3, 5}) cut(node);
     lose_the_store(0s);
     for (const NodeId node : {NodeId{0}, NodeId{1}, kSender}) mend(node);
@@ -368,18 +442,48 @@ TEST_F(Words, ANewRecallReachesARackThatJoinedTheSceneUnheardAfterTheStoreWasLos
   EXPECT_EQ(playing(1), Feeds{stereo(0, 1)});
 }
 
-// This is known to fail: the devices that are heard later are just those that were away.
-TEST_F(Words, DISABLED_ALateRecallDoesNotRunThoughMostKeepersOfItsMarkWereAwayForItsFirstTry) {
+/// Only the devices that were away for its first try are heard by the next store, unless its word waits for them.
+TEST_F(Words, ALateRecallDoesNotRunThoughMostKeepersOfItsMarkWereAwayForItsFirstTry) {
   ask(SaveScene{"act", {}, std::vector{add(0, 0, 1)}});
   for (const NodeId node : {1, 2, 3}) cut(node);
   const Request recall = request(RecallScene{"act"});
-  ASSERT_EQ(ask(recall).outcome, Outcome::acknowledged);
+  const Reply reply = ask(recall);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 1)});
+  model.controller().reboot();
+  if (outcome_after(3s, reply) == Outcome::pending) mend(2);
+  ASSERT_EQ(model.outcome_of(recall.id).outcome, Outcome::acknowledged);
   cut(0);
   lose_the_store(0s);
   for (const NodeId node : {1, 2, 3}) mend(node);
   ask(SaveScene{"act", {}, std::vector{add(1, 0, 1)}});
   ask(recall);
   EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
+}
+
+/// The keepers of marks are five devices with no outputs.
+class WordsWithStageBoxes : public Words {
+ protected:
+  WordsWithStageBoxes() : Words(plant()) { ask(SaveScene{"act", {}, std::vector{add(0, 0, 1)}}); }
+  static Plant plant() {
+    Plant plant = small_plant(9);
+    for (NodeId node = 5; node < 9; ++node) {
+      plant.devices[node].outputs = 0;
+      plant.devices[node].feeds.clear();
+    }
+    return plant;
+  }
+};
+
+TEST_F(WordsWithStageBoxes, ASceneIsAnsweredWhileTwoOfThemAndSomeOtherRacksAreOff) {
+  for (const NodeId node : {1, 2, 5, 6}) model.node(node).power_off();
+  EXPECT_EQ(ask(RecallScene{"act"}, 300ms).outcome, Outcome::acknowledged);
+  EXPECT_EQ(ask(RecallScene{"none"}, 100ms).outcome, Outcome::refused);
+}
+
+TEST_F(WordsWithStageBoxes, ASceneIsAnsweredWhileMostOfThemAreOff) {
+  for (const NodeId node : {5, 6, 7, 8}) model.node(node).power_off();
+  EXPECT_EQ(ask(RecallScene{"act"}).outcome, Outcome::acknowledged);
+  EXPECT_EQ(ask(RecallScene{"none"}).outcome, Outcome::refused);
 }
 
 TEST_F(Words, ASceneThatNeverGrewIsRecalledThoughMostDevicesAreAway) {
