@@ -56,7 +56,5 @@ harmed by a late copy, and a request for it waits until all receivers or most ke
 while a receiver and most keepers are all unheard. A keeper with outputs holds only the last 64 marks, outside its archive: a first try
 that let them in pushed out its own receipts, and `LateRetries` failed.
 
-**Open.** A recall is acknowledged while most devices are away. The store is lost, and only those are heard. No node that can be heard differs from
-a night in which the recall is new and one receiver is off, where it must switch the others (R11). The only way out is to acknowledge no scene while
-most keepers are off, which would leave every recall `pending` while three stage boxes have no power. The case is
-`late-recall-while-its-keepers-are-away`. For the same reason, a retry that an unheard receiver may have taken stays `unavailable` until that is heard.
+If most keepers were away for the first try, the copy still ran: see [bug-late-recall-while-its-keepers-are-away](bug-late-recall-while-its-keepers-are-away.md).
+A retry that an unheard receiver may have taken stays `unavailable` until that is heard.

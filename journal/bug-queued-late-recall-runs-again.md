@@ -13,6 +13,6 @@ a whole try is known at other receivers, or if that receiver has the request's m
 
 **Cost.** None in time or formats. If a first try left its marks and reached no receiver, a retry leaves out a marked receiver that has joined the scene since.
 
-**Open.** A newcomer with no mark still switches if it is heard before the first receivers. That is
-[`late-recall-while-its-keepers-are-away`](bug-P3-retried-recall-runs-again.md#while-the-keepers-of-its-mark-are-away-too).
+**Since.** A newcomer with no mark still switched if it was heard before the first receivers. Now the first try
+[has no last word](bug-late-recall-while-its-keepers-are-away.md) in such a night.
 Another device's mark cannot stand in for its own: it would also stop a retry at a receiver that the first try was meant for, and missed.

@@ -3,8 +3,22 @@
 **Seen.** Twice in one night of the promise check (`sqlite known 2701`). A patch was refused while its receivers were cut off from the controller. The store was lost, and the new one
 heard those receivers and no others. A late copy was acknowledged, and played over an acknowledged route.
 
-**Cause.** A refusal waits a second for its receivers, and is then left with other devices. A new store grants a request as soon as the request's own receivers are heard.
+**Found by.** The check of the promises. The same hole for an apply was found by reading.
 
-**Open.** No fix has been tried yet. One to try: say `pending` until a receiver has saved the refusal, or until so many devices have that any new store must hear one.
+**Cause.** A refusal waited a second for its receivers, and was then left with other devices. A new store grants a request as soon as the request's own receivers are heard.
 
-**Test.** `refused-patch-plays-while-its-keepers-are-away`, which runs a disabled test in `tests/routing/last_words_test.cpp`.
+**Fix.** A refusal is `pending` until the devices that have saved it include one that any later store must hear before it grants the request
+([the table](../docs/routes.md#what-the-crew-can-ask)). For a patch those are its receivers. The wait is in the store, under `unsaid/`, so it outlives the leader.
+A receipt may now be of a refusal that was never said, so a retry is refused from one only when its receivers have been heard, and none has taken it.
+
+**Not chosen.** A majority in place of an absent receiver. An old copy of the store looks just like a restart, so every leader would have to hear most devices
+before any patch. A load-in with a few devices on could then patch nothing.
+
+**Test.** `Words.ARefusedPatchDoesNotPlayWhenOnlyDevicesThatMissedItsRefusalAreHeard` and the five after it, and `WordsWithStageBoxes.*`.
+`Words.OtherDevicesKeepARefusalWhoseRackHasJustBeenCutOff` expected `refused` while the rack was cut off, which was the bug. It now expects `pending`, and the rest is as it was.
+
+**Cost.** A mistake in a patch for a receiver that has gone, has no show time or cannot save is `pending` until it can, with the reason in the reply. A right patch would be too.
+So is a refused apply while about half the devices or all receivers are away, unless it names them as off. A refused apply writes each device's table twice, and a refused
+scene request writes up to six more tables. The store has a new kind of record, which an older build ignores: it would refuse a retry at once.
+
+**Left.** A refusal that names no receiver of the show has no disk that a later store must read: see the [limits](../docs/routes.md#limits).

@@ -11,4 +11,4 @@ The other receivers switched on the sample, and that one under the next leader.
 
 **Cost.** Other edits of the scene's receivers wait for the release too. An edit that is overwritten just before a recall has about 40 ms to be proved, and not 150.
 
-**Open.** All scenes share one release, which is never later than 120 ms before the first sample. So a second scene, asked for before the first is released, has the old window (`second-scene-splits-when-the-leader-dies`).
+A second scene still had the old window: see [bug-second-scene-splits](bug-second-scene-splits.md).

@@ -751,7 +751,7 @@ bool Ledger::take(const Operation& operation, Table& next, ShowTime device_time,
 }
 
 bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Result<>(const Change&)>& admit,
-                   const Feeds& playing) {
+                   const Feeds& playing, const std::set<RequestKey>& held) {
   Table next = record_.table;
   next.parent = id_;
   next.version = std::max(id_.version + 1, static_cast<Version>(std::max<std::int64_t>(device_time.ns, 0) / 1000));
@@ -766,7 +766,8 @@ bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Resul
   const bool dismissed = supersede(
       [&](const Awaited& awaited) { return can_settle(awaited, next) && !holds(awaited.change, next.feeds); });
 
-  while (operation != record_.queued.end() && take(*operation, next, device_time, patient, admit, playing)) {
+  while (operation != record_.queued.end() && !held.contains(operation->ticket.request) &&
+         take(*operation, next, device_time, patient, admit, playing)) {
     ++operation;
     fold_until_next();
   }

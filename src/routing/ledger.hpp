@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -162,9 +163,9 @@ class Ledger {
 
   /// Issues one version for the cues that are due and all the operations that can go now. Only when reconciled. `admit`
   /// vets those that were accepted before that. With `patient`, an edit waits a little for the proof of one that it
-  /// would overtake. `playing` is what the device last said that it plays.
+  /// would overtake. `playing` is what the device last said that it plays. The queue stops at a request that is `held`.
   bool issue(ShowTime device_time, bool patient, const std::function<Result<>(const Change&)>& admit,
-             const Feeds& playing = {});
+             const Feeds& playing = {}, const std::set<RequestKey>& held = {});
 
   /// True if there were any. The verdict is saved before it is told, or a successor might acknowledge them after all.
   bool supersede(const std::function<bool(const Awaited&)>& overtaken);

@@ -18,6 +18,8 @@ constexpr std::uint64_t kLongestEpochStep = 1 << 20;
 constexpr Duration kSceneLead = 200ms;
 /// From then on, no edit before a scene waits for another's proof, or the scene would miss the others' release.
 constexpr Duration kLeastLeadInQueue = 160ms;
+/// From then on, a scene that one receiver still cannot take is given to the others.
+constexpr Duration kLeastLeadHeld = 130ms;
 /// One receiver's outcome can be proved again after a crash, so it can wait for the others'.
 constexpr Duration kOutcomeSaveDelay = 200ms;
 constexpr Duration kSaveRetry = 500ms;
@@ -52,6 +54,27 @@ bool has_scene_queued(const Station& station, Duration within, LocalTime now) {
            const Duration lead = media::time_of(*it.ticket.at) - *time;
            return lead > 0ns && lead < within;
          });
+}
+
+/// The scenes that some receiver in reach has in its queue behind an edit, or behind another such scene. All scenes
+/// share one release, so an earlier one's would arm the other receivers without that one.
+std::set<RequestKey> scenes_behind_edits(const std::vector<Station>& stations, LocalTime now) {
+  std::set<RequestKey> held;
+  for (std::size_t before = SIZE_MAX; std::exchange(before, held.size()) != held.size();) {
+    for (const Station& station : stations) {
+      if (station.ledger.queued().size() < 2 || !station.reconciled() || !station.session.reachable(now)) continue;
+      const std::optional<ShowTime> time = station.session.device_time(now);
+      if (!time) continue;
+      bool is_behind = false;
+      for (const Operation& it : station.ledger.queued()) {
+        const Duration lead = is_imminent(it) ? media::time_of(*it.ticket.at) - *time : 0ns;
+        if (is_behind && it.ticket.parts > 1 && lead > kLeastLeadHeld && lead < kLongestLead)
+          held.insert(it.ticket.request);
+        is_behind |= !it.ticket.at || held.contains(it.ticket.request);
+      }
+    }
+  }
+  return held;
 }
 
 /// The outputs that a request names. A retry sets none where its first try was taken.
@@ -484,7 +507,24 @@ bool Term::queue_awaits_show(const Ledger& ledger) const {
          std::ranges::any_of(queued, has_new_names);
 }
 
-void Term::issue(std::size_t device, LocalTime now) {
+/// A scene that was held goes into all its tables in the commit that takes the edit before it.
+void Term::issue_all(LocalTime now) {
+  if (issuable_.empty()) return;
+  std::set<RequestKey> held = scenes_behind_edits(stations_, now);
+  for (const std::size_t device : std::exchange(issuable_, {})) issue(device, held, now);
+  while (!held.empty()) {
+    const std::set<RequestKey> before = std::exchange(held, scenes_behind_edits(stations_, now));
+    const auto is_freed = [&](const Operation& it) {
+      return before.contains(it.ticket.request) && !held.contains(it.ticket.request);
+    };
+    if (held == before) return;
+    for (std::size_t device = 0; device < stations_.size(); ++device) {
+      if (std::ranges::any_of(stations_[device].ledger.queued(), is_freed)) issue(device, held, now);
+    }
+  }
+}
+
+void Term::issue(std::size_t device, const std::set<RequestKey>& held, LocalTime now) {
   Station& station = stations_[device];
   const auto time = station.session.device_time(now);
   if (!station.reconciled() || !time || roll_call_.waits_for(device)) return;
@@ -504,7 +544,7 @@ void Term::issue(std::size_t device, LocalTime now) {
   };
   Feeds playing;
   for (const Playing& each : station.session.status()->playing) playing.push_back(each.feed);
-  if (station.ledger.issue(*time, patient, admit, playing)) {
+  if (station.ledger.issue(*time, patient, admit, playing, held)) {
     admission_.claim(device, station.streams(now));
     save_now({device}, now);
   } else {
@@ -522,7 +562,7 @@ LocalTime Term::save(LocalTime now) {
   if (commit_) return LocalTime::never();
   if (now < retry_at_) return retry_at_;
   if (const auto time = show_time(now)) save_now(pencil_.postpone(*time, scene_lead()), now);
-  for (const std::size_t device : std::exchange(issuable_, {})) issue(device, now);
+  issue_all(now);
   if (now < save_at_) return save_at_;
 
   commit_ = {std::exchange(unsaved_, {}), epoch_wanted_, now};

@@ -90,7 +90,8 @@ class Term {
   std::string unsettled_name(std::size_t device, const Operation& operation) const;
   std::string names_wait_for(const Operations& operations, LocalTime now) const;
   bool queue_awaits_show(const Ledger& ledger) const;
-  void issue(std::size_t device, LocalTime now);
+  void issue_all(LocalTime now);
+  void issue(std::size_t device, const std::set<RequestKey>& held, LocalTime now);
   LocalTime save(LocalTime now);
   void add_to_batch(const std::map<std::size_t, media::SampleTime>& cued, LocalTime now);
   LocalTime send(LocalTime now);

@@ -267,7 +267,8 @@ std::optional<Reply> Term::earlier_answer(const Request& request, std::uint64_t 
 std::optional<Reply> Term::earlier_refusal(const Request& request, std::uint64_t digest, LocalTime now) {
   const RequestKey key = key_of(request.id);
   const RequestKey kept = refusal_key(key, digest);
-  const auto keeper = std::ranges::find_if(stations_, [&](const Station& it) { return it.ledger.receipt(kept).has_value(); });
+  const auto keeper =
+      std::ranges::find_if(stations_, [&](const Station& it) { return it.ledger.receipt(kept).has_value(); });
   if (keeper == stations_.end() || std::ranges::count(show_server_.stored()->recent, key) > 0 ||
       std::ranges::any_of(stations_, [&](const Station& it) { return has_taken(it, key, digest); }))
     return std::nullopt;
@@ -279,8 +280,7 @@ std::optional<Reply> Term::earlier_refusal(const Request& request, std::uint64_t
     return reply(key, now);
   }
   for (const auto& each : intake_.receivers_of(request)) {
-    if (!stations_[each.first].reconciled())
-      return reject(request, digest, until_heard(stations_[each.first]), now);
+    if (!stations_[each.first].reconciled()) return reject(request, digest, until_heard(stations_[each.first]), now);
   }
   return reject(request, digest, rejection, now);
 }
@@ -416,8 +416,8 @@ void Term::choose_keepers(const Request& request, Refusing& refusing, LocalTime 
 void Term::choose_keepers(const ApplyShow& apply, Refusing& refusing, LocalTime now) {
   const auto is_named = [&](std::string_view name) { return std::ranges::count(apply.switched_off, name) > 0; };
   const auto awaited = [&](std::vector<std::size_t> devices) {
-    std::erase_if(devices,
-                  [&](std::size_t it) { return is_named(ApplyShow::kEverything) || is_named(plant_.devices[it].name); });
+    std::erase_if(
+        devices, [&](std::size_t it) { return is_named(ApplyShow::kEverything) || is_named(plant_.devices[it].name); });
     return devices;
   };
   const std::size_t nodes =
@@ -485,7 +485,8 @@ bool Term::complete(const Ticket& ticket, Progress progress, LocalTime now) {
     return it.outcome == Outcome::superseded && it.receiver != Progress::kTheShow && !intake_.device_named(it.receiver);
   };
   if (reply.receivers.front().receiver != Progress::kTheShow && std::ranges::any_of(reply.receivers, failed_and_left)) {
-    Refusing marking{{{reply.id}, 0, cut_short_mark(ticket.request)}, {}, now + kLongestRefusing, now + kBetweenWitnesses};
+    Refusing marking{
+        {{reply.id}, 0, cut_short_mark(ticket.request)}, {}, now + kLongestRefusing, now + kBetweenWitnesses};
     for (const std::size_t device : tries_of(ticket.request, stations_).devices) {
       if (!plant_.devices[device].removed) add_keeper(marking, device, now);
     }

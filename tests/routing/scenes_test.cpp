@@ -176,6 +176,16 @@ TEST_F(Releases, NoRackIsArmedWhileAnotherHasTheSceneBehindAnEditThatWaitsForAnE
   }
 }
 
+TEST_F(Releases, TheReleaseOfOneSceneArmsNoRackForTheNextWhileAnotherHasThatBehindAnEdit) {
+  for (const Duration dies_after : {100ms, 150ms, 200ms, 250ms}) {
+    desk().submit(request(Patch{{add(0, 2, 7), add(1, 2, 7), add(2, 2, 7)}, true}));
+    desk().submit(request(add(0, 2, 5)));
+    const Reply reply = ask(RecallScene{"encore"}, dies_after);
+    restart_the_leader();
+    expect_one_sample(reply);
+  }
+}
+
 /// Its tables take the leader some milliseconds to send.
 class ManyRacks : public AtTheDesk {
  protected:
