@@ -22,3 +22,6 @@ So is a refused apply while about half the devices or all receivers are away, un
 scene request writes up to six more tables. The store has a new kind of record, which an older build ignores: it would refuse a retry at once.
 
 **Left.** A refusal that names no receiver of the show has no disk that a later store must read: see the [limits](../docs/routes.md#limits).
+
+**On the way.** A repeated refusal now waits too, and `swarm --harsh --copies --replay 91700041` saved its scene meanwhile. The evidence then had it as a new refusal
+of a scene that existed. The pending reply now gives the reason, so `Door` knows a repeat as it does once that is said.

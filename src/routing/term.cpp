@@ -347,7 +347,7 @@ std::optional<Reply> Term::reply(RequestKey request, LocalTime now) const {
   for (const Refusing& each : refusing_) {
     const Reply& unsaid = each.word.reply;
     if (key_of(unsaid.id) != request || each.is_refusal() == (entry != nullptr)) continue;
-    if (!entry) reply = Reply{.id = unsaid.id, .reason = "the controller is saving its answer"};
+    if (!entry) reply = Reply{.id = unsaid.id, .reason = "the controller is saving its refusal: " + unsaid.reason};
     if (each.waits_for.empty()) continue;
     reply->reason = entry ? "too few devices have saved its answer; " + each.waits_for + " has not"
                           : fmt::format("it will be refused once {} has saved that: {}", each.waits_for, unsaid.reason);

@@ -42,7 +42,8 @@ routing::Reply Door::submit(const routing::Request& request) {
       earlier.order > 0 || (earlier.outcome == routing::Outcome::refused && earlier.reason == reply.reason);
   if (reply.outcome == routing::Outcome::unavailable) return reply;
   if (is_being_refused(reply)) {
-    if (!before || !is_being_refused(*before)) refusing_.insert_or_assign(request.id, request);
+    const bool is_new = !(before && is_being_refused(*before)) && !reply.reason.ends_with(routing::kRefusedBefore);
+    if (is_new) refusing_.insert_or_assign(request.id, request);
     return reply;
   }
   // A recall that was refused before this save was judged on how things stood then, though it is told only later.
