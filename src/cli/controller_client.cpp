@@ -7,6 +7,7 @@
 
 #include "api/request_reader.hpp"
 #include "cli/office.hpp"
+#include "routing/table.hpp"
 #include "show/units.hpp"
 #include "worlds/rig/control_socket.hpp"
 
@@ -203,15 +204,23 @@ Result<Exit> ControllerClient::change(const std::string& method, const std::stri
   const Clock::time_point began = Clock::now();
   const Result<http::Response> response =
       persist({method, path + kHold, {{"content-type", "application/json"}}, api::text_of(body)});
-  if (!response || response->status == 503) {
-    const std::string why = fmt::format("{}. It may yet take effect: to be sure, send it again with --id {}",
-                                        response ? error_in(*response) : response.error().message, id);
+  const auto unknown = [&](const std::string& why) {
     if (remote_.json) fmt::print("{}\n", api::text_of({{"id", id}, {"outcome", "unavailable"}, {"error", why}}));
     fmt::print(stderr, "corvane: {}\n", why);
     return Exit::failed;
+  };
+  if (!response || response->status == 503) {
+    return unknown(fmt::format("{}. It may yet take effect: to be sure, send it again with --id {}",
+                               response ? error_in(*response) : response.error().message, id));
   }
   const Json reply = Json::parse(response->body, nullptr, false);
   if (!reply.contains("outcome")) return report({error_in(*response)});
+  if (lacks_first_time_ && reply["outcome"] == "refused" && error_in(*response).ends_with("request had that id")) {
+    return unknown(
+        fmt::format("a request with the id {} was taken earlier, and may have been this one: its time is no "
+                    "longer known, so check the patch",
+                    id));
+  }
   if (remote_.json) fmt::print("{}\n", reply.dump(2));
   if (reply["outcome"] == "refused" && explain && !remote_.json) {
     explain(reply);
@@ -226,9 +235,30 @@ Result<Exit> ControllerClient::change(const std::string& method, const std::stri
 Result<Exit> ControllerClient::change_at(const std::string& at, const std::string& path, Json body) {
   if (at.empty()) return change("POST", path, std::move(body));
   return resolve_time(at).and_then([&](const std::string& time) {
-    body["at"] = time;
+    const bool may_have_moved = at.starts_with('+') && !id_.empty();
+    const std::string first = may_have_moved ? time_of_first_try() : "";
+    lacks_first_time_ = may_have_moved && first.empty();
+    body["at"] = first.empty() ? time : first;
     return change("POST", path, std::move(body));
   });
+}
+
+/// Empty if the controller knows of no time under --id. A leader has just answered, so none is waited for.
+std::string ControllerClient::time_of_first_try() {
+  const auto ask = [&](const std::string& target) {
+    const double wait_s = std::exchange(wait_s_, 0);
+    const Result<http::Response> response = persist({"GET", target});
+    wait_s_ = wait_s;
+    Json answer = response ? Json::parse(response->body, nullptr, false) : Json();
+    return answer.is_object() ? answer : Json::object();
+  };
+  // The receivers' tables outlive the log.
+  Json armed = ask("/api/v1/armed");
+  for (Json& change : armed["changes"]) {
+    if (change.is_object() && change["id"] == id_ && change["at"].is_string()) return change["at"];
+  }
+  Json logged = ask("/api/v1/requests/" + http::percent_encoded(id_));
+  return logged["at"].is_string() ? logged["at"].get<std::string>() : "";
 }
 
 Result<std::string> ControllerClient::resolve_time(const std::string& text) {
@@ -241,7 +271,8 @@ Result<std::string> ControllerClient::resolve_time(const std::string& text) {
   const Json& time = (*status)["time"];
   const std::optional<ShowTime> now = time.is_string() ? api::parse_time(time.get<std::string>()) : std::nullopt;
   if (!now) return fail("--at {}: no device has told the controller the show time yet", text);
-  if (ahead) return api::format_time(*now + *ahead);
+  // A reply gives the time of a sample, so only such a time can be read back for a retry.
+  if (ahead) return api::format_time(media::time_of(routing::whole_millisecond_after(*now + *ahead)));
   // The nearest such time, so that one just missed is refused rather than put off until tomorrow.
   const Duration day = 24h;
   return api::format_time(*now + (*of_day - ShowTime{now->ns % day.count()} + day + day / 2) % day - day / 2);

@@ -43,10 +43,12 @@ class ControllerClient {
                       const std::function<void(const Json&)>& explain = {});
 
   /// A POST that is to take effect `at` a time as kTimeHelp describes it, unless that is empty.
+  /// Under the --id of an earlier try, a relative time means what it meant then.
   Result<Exit> change_at(const std::string& at, const std::string& path, Json body);
 
  private:
   Result<std::string> resolve_time(const std::string& text);
+  std::string time_of_first_try();
   Result<std::string> fetch(http::Request request);
   Result<Json> parsed(const Result<std::string>& body) const;
   Result<> find_controllers();
@@ -63,6 +65,7 @@ class ControllerClient {
   std::string id_;
   std::string who_;
   bool emergency_ = false;
+  bool lacks_first_time_ = false;  ///< a relative time was worked out afresh, so a retry would have other contents
   std::vector<http::Client> controllers_;
 };
 

@@ -108,6 +108,33 @@ def test_a_retry_takes_effect_once_and_its_id_cannot_be_used_for_another(api):
     assert api.patch(add("main", "wedge-1"), id="once").json["refusal"] == "id-reused"
 
 
+def test_a_command_for_a_relative_time_can_be_sent_again_under_its_id(plant, api):
+    def send(stream, wait):
+        return plant.ask("route", "add", stream, "wedge-2", "--at", "+1500ms", "--id", "cue", "--wait", wait, "--json")
+
+    first = json.loads(send("vocal", 0).stdout)
+    eventually(lambda: api.send("GET", "/requests/cue").json["outcome"] == "acknowledged")
+    again = json.loads(send("vocal", 10).stdout)
+    assert (again["outcome"], again["at_sample"]) == ("acknowledged", first["at_sample"])
+    assert send("keys", 10).returncode == 2
+
+
+def test_a_command_for_a_relative_time_is_not_refused_on_a_retry_after_the_store_is_lost(tmp_path):
+    with patchable(tmp_path) as (plant, api):
+        def send(output, at, wait):
+            done = plant.ask("route", "add", "vocal", f"wedge-2:{output}", "--at", at, "--id", f"cue-{output}", "--wait", wait, "--json")
+            return json.loads(done.stdout)
+
+        armed = send(1, "+1h", 0)
+        eventually(lambda: send(3, "+1s", 5)["outcome"] == "acknowledged")
+        plant.fault("power-off", "node=control", "for=300ms", "disk=empty")
+        eventually(lambda: '"cue-' not in plant.ask("log", "--json").stdout)
+        eventually(lambda: '"cue-1"' in plant.ask("armed", "list", "--json").stdout)
+        again = eventually(lambda: (reply := send(1, "+1h", 0)).get("outcome", "unavailable") != "unavailable" and reply)
+        assert (again["outcome"], again["at_sample"]) == ("pending", armed["at_sample"])
+        assert send(3, "+1s", 5)["outcome"] == "unavailable"
+
+
 def test_concurrent_edits_of_one_output_end_as_the_last_in_the_log_says(plant, api):
     edits = [add("drums", "wedge-1", first_channel=1 + n % 8, channels=1, delay_samples=n) for n in range(24)]
     with concurrent.futures.ThreadPoolExecutor(12) as pool:
