@@ -45,11 +45,13 @@ routing::Reply submit(routing::Desk& desk, BoxRequest asked) {
     return std::visit([&](const auto& edit) { return edited(running, edit, box == boxes.end() ? nullptr : &*box); },
                       asked.edit);
   });
-  if (file) apply.file = to_document(*file);
-  // A retry finds the box in the show already, and the desk knows it by its id and its purpose.
-  const bool is_retry = std::ranges::count(stored->recent, routing::key_of(asked.request.id)) > 0;
-  if (file || is_retry) return desk.submit(asked.request);
-  return {asked.request.id, routing::Outcome::refused, routing::Refusal::invalid, file.error().message};
+  if (file) {
+    apply.file = to_document(*file);
+  } else {
+    // The desk keeps the refusal. And a retry finds the box in the show already, which the desk knows by its purpose.
+    apply.mistake = file.error().message;
+  }
+  return desk.submit(asked.request);
 }
 
 }  // namespace corvane::api

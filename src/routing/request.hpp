@@ -84,6 +84,8 @@ struct ApplyShow {
   /// Receivers that the crew knows to be off, or kEverything. A change of latency does not need them to be heard,
   /// and no apply waits for them to save it.
   std::vector<std::string> switched_off{};
+
+  std::string mistake{};  ///< why no `file` could be made for its purpose. It is refused for that, unless it is a retry
 };
 
 /// A route that an apply would remove.

@@ -313,6 +313,7 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
   if (const auto named = check_names(request); !named) return tl::unexpected(named.error());
   if (request.at) return tl::unexpected(Rejection{Refusal::invalid, "only a patch or a recall can be given a time"});
   if (const auto ready = check_ready(apply, now); !ready) return tl::unexpected(ready.error());
+  if (!apply.mistake.empty()) return refused(Refusal::invalid, apply.mistake);
   if (apply.base != 0 && apply.base != show_server_.id().version) {
     return refused(Refusal::invalid, "the show has changed since the file was compared with it; compare it again");
   }

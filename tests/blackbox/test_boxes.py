@@ -41,6 +41,18 @@ def test_one_command_gives_a_spare_the_dead_boxs_place_routes_and_scenes(tmp_pat
         assert not plant.harmed("array")
 
 
+def test_a_replacement_that_was_refused_for_its_name_stays_refused_once_a_node_has_that_name(tmp_path):
+    with patchable(tmp_path, "--also", show_file(tmp_path)) as (plant, api):
+        plug_in(plant, api, "spare-1", "wedge-1")
+        plug_in(plant, api, "guest", "wedge-3")
+        replace = "box", "replace", "side-fill", "spare-1", "--id", "early"
+        assert plant.ask(*replace).returncode == 2
+        done = plant.ask("box", "adopt", "guest", "--as", "side-fill", "--kind", "amplifier", "--switch", "core", "--outputs", 2)
+        assert done.returncode == 0, done.stdout + done.stderr
+        assert plant.ask(*replace).returncode == 2
+        assert [box["name"] for box in api.get("/boxes")["boxes"]] == ["spare-1"]
+
+
 def test_an_adopted_box_can_be_patched(tmp_path):
     with patchable(tmp_path, "--also", show_file(tmp_path)) as (plant, api):
         plug_in(plant, api, "guest", "wedge-3")
