@@ -77,6 +77,30 @@ std::set<RequestKey> scenes_behind_edits(const std::vector<Station>& stations, L
   return held;
 }
 
+/// Adds the first request in the queue that came after an armed change fell due, if the receiver's time has not reached
+/// that yet. Its time is known only by its reports, which may be slow, or may have waited out a pause of the
+/// controller.
+std::set<RequestKey> with_request_behind_cue(std::set<RequestKey> held, const Ledger& ledger, ShowTime device_time,
+                                             ShowTime time) {
+  ShowTime first = ShowTime::never();
+  const auto consider = [&](media::SampleTime at) {
+    if (at > media::sample_at(device_time)) first = std::min(first, media::time_of(at));
+  };
+  for (const Cue& cue : ledger.table().cues) {
+    if (cue.scheduled) consider(cue.at);
+  }
+  for (const Operation& it : ledger.queued()) {
+    if (it.ticket.scheduled && it.ticket.at) {
+      consider(*it.ticket.at);
+    } else if (it.accepted && first <= *it.accepted && first <= time && time < *it.accepted + kLongestLead) {
+      // The wait has an end, since the receiver may be on another show time.
+      held.insert(it.ticket.request);
+      break;
+    }
+  }
+  return held;
+}
+
 /// The outputs that a request names. A retry sets none where its first try was taken.
 std::vector<ReceiverOutputs> outputs_patched(const Operations& operations, const std::vector<Station>& stations) {
   constexpr std::size_t kMostListed = 16;
@@ -544,7 +568,9 @@ void Term::issue(std::size_t device, const std::set<RequestKey>& held, LocalTime
   };
   Feeds playing;
   for (const Playing& each : station.session.status()->playing) playing.push_back(each.feed);
-  if (station.ledger.issue(*time, patient, admit, playing, held)) {
+  const std::set<RequestKey> waiting =
+      with_request_behind_cue(held, station.ledger, *time, show_time(now).value_or(*time));
+  if (station.ledger.issue(*time, patient, admit, playing, waiting)) {
     admission_.claim(device, station.streams(now));
     save_now({device}, now);
   } else {
