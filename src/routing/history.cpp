@@ -1,6 +1,7 @@
 #include "routing/history.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "routing/stored.hpp"
 
@@ -98,10 +99,15 @@ bool History::complete(const Ticket& ticket, Progress progress) {
   Progress& part = reply.receivers[ticket.part];
   if (part.receiver != progress.receiver || part.outcome != Outcome::pending) return false;
 
-  progress.late |= part.late && progress.from && progress.from >= reply.at;
+  // A part that is late and has no sample shows, until the last part ends, that an earlier try has switched somewhere.
+  progress.late |= part.late && (!progress.from || progress.from >= reply.at);
   part = std::move(progress);
   unsaved_.insert(reply.order);
   if (std::ranges::find(reply.receivers, Outcome::pending, &Progress::outcome) != reply.receivers.end()) return false;
+  bool has_switched_before = false;
+  for (Progress& each : reply.receivers) {
+    if (reply.has_cue() && !each.from) has_switched_before |= std::exchange(each.late, false);
+  }
   // After a restart a recall is put to every receiver not yet heard. Those that are not in the scene did not switch.
   // Nor did those that answered from a receipt, but they show that a request which others refuse has taken effect.
   if (reply.has_cue() && std::ranges::count(reply.receivers, Outcome::refused, &Progress::outcome) == 0) {
@@ -111,6 +117,10 @@ bool History::complete(const Ticket& ticket, Progress progress) {
     if (reply.receivers.empty()) reply.at.reset();
   }
   sum_up(reply);
+  // Only receivers that missed the first try are left, and its sample is not known any more.
+  if (has_switched_before &&
+      std::ranges::all_of(reply.receivers, [](const Progress& it) { return it.late || !it.from; }))
+    reply.at.reset();
   return true;
 }
 

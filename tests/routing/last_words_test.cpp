@@ -105,6 +105,25 @@ TEST_F(Words, ANewLeaderMovesNoScenePastAnArmedChangeForARackThatWasAway) {
   EXPECT_EQ(playing(1), playing(0));
 }
 
+TEST_F(Words, AnEditComesAfterAnArmedChangeThatHasSwitchedThoughItsRacksReportsAreSlow) {
+  const Reply armed = ask(timed(4s, {add(0, 0, 1)}));
+  // The test carries every datagram itself.
+  std::multimap<ShowTime, Model::Datagram> on_their_way;
+  model.loss = 1;
+  model.wiretap.clear();
+  model.on_tick = [&] {
+    for (const Model::Datagram& it : std::exchange(model.wiretap, {}))
+      on_their_way.emplace(model.show_time() + (it.from == 0 ? 800ms : 0ms), it);
+    while (!on_their_way.empty() && on_their_way.begin()->first <= model.show_time())
+      model.inject(on_their_way.extract(on_their_way.begin()).mapped());
+  };
+  model.run_for(3600ms);
+  ASSERT_EQ(playing(0), Feeds{stereo(0, 1)});
+  EXPECT_EQ(ask(add(0, 0, 2), 8s).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 2)});
+  EXPECT_NE(outcome_after(0s, armed), Outcome::pending);
+}
+
 // ---- Refusals
 
 TEST_F(Words, NoRackCarriesOutAPatchThatAnUnheardRackMayHaveToRefuse) {
@@ -531,6 +550,17 @@ TEST_F(Words, ARetryOfASceneNamesTheRackThatItsFirstTryMissedAsLate) {
   lose_the_store(0s);
   mend(1);
   EXPECT_EQ(ask(together).reason, "switched late: rack-1");
+}
+
+TEST_F(Words, ARetryDoesNotGiveTheSampleOfTheRackThatItsFirstTryMissedAsTheScenes) {
+  const Request together = request(Patch{{add(0, 4, 1), add(1, 4, 1)}, true});
+  cut(1);
+  const Reply first = ask(together);
+  lose_the_store(0s);
+  mend(1);
+  const Reply again = ask(together);
+  ASSERT_EQ(again.outcome, Outcome::acknowledged);
+  EXPECT_EQ(again.at.value_or(*first.at), first.at);
 }
 
 TEST_F(Words, ARetryNamesARackAsLateThoughTheOneThatSwitchedFirstIsHeardOnlyAfterIt) {
