@@ -412,7 +412,8 @@ TEST(AReplacedBox, ThatStaysOnItsCablesSaysThatItHasNoTimeAndIsOwedNothing) {
   const ShowFile replaced(edited(text, "voter = true", "voter = true, box = 'spare'"));
   const Rehearsal run(plant(text), fmt::format(R"(
     duration = "26s"
-    event = [{{ at = "4s", do = "apply-show", file = "{}" }}, {{ at = "14s", do = "power-off", node = "gm-main" }}])",
+    event = [{{ at = "1s", for = "1s", do = "power-off", node = "east-2", spare = "spare" }},
+             {{ at = "4s", do = "apply-show", file = "{}" }}, {{ at = "14s", do = "power-off", node = "gm-main" }}])",
                                                replaced.path()));
   EXPECT_TRUE(never_locked(run, "west-desk", 5s, 26s));
   EXPECT_EQ(run.facts<ClockStatus>("west-desk").back().reason, timing::Reason::no_show_time);
