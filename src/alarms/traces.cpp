@@ -3,11 +3,16 @@
 #include <algorithm>
 #include <utility>
 
+#include "media/cadence.hpp"
+
 namespace corvane::alarms {
 namespace {
 
 /// A leg that misses more than this is not counted as protection.
 constexpr double kMostLoss = 0.01;
+
+/// A receiver that sends bulletins has answered the controller by then, unless the controller's messages are lost.
+constexpr Duration kLongestHandshake = 3s;
 
 std::uint64_t due(const media::RouteStats& stats) { return stats.played + stats.gaps; }
 std::uint64_t missed(const media::RouteStats& stats, Leg leg) { return stats.legs[leg].lost + stats.legs[leg].late; }
@@ -59,23 +64,32 @@ std::vector<Trace> Tracer::trace(const Survey& survey, const Hearsay& hearsay, D
         if (!foreign && memory.path[leg].empty())
           memory.path[leg] = show::path_between(show_, sender, device.node, leg);
       }
-      if (const media::RouteStats* stats = stats_of(device, listed.route)) remember(memory, *stats, now);
+      if (const media::RouteStats* stats = stats_of(device, listed.route)) remember(memory, listed.route, *stats, now);
       // A leg that a stream does not have has lost nothing.
       if (foreign && !listed.route.stream.has_two_legs()) memory.seconds[0].beat.loss = {};
       if (now - memory.seconds[0].reported < kSymptomLasts) fold(memory.seconds[0].beat, beats_[device.node]);
 
       Trace& trace = traces.emplace_back(Trace{device.node, listed.route.output, sender, memory.path, listed.standing});
-      trace.unseen = hearsay.is_silent(device.node);
+      const bool is_deaf = !hearsay.is_silent(device.node) && !device.reachable.red && !device.reachable.blue;
+      memory.deaf_since = is_deaf ? std::optional(memory.deaf_since.value_or(now)) : std::nullopt;
+      trace.unseen = hearsay.is_silent(device.node) || now - memory.deaf_since.value_or(now) > kLongestHandshake;
       summarise(memory, now, trace);
     }
   }
   return traces;
 }
 
-void Tracer::remember(Memory& memory, const media::RouteStats& stats, Duration now) {
+void Tracer::remember(Memory& memory, const media::Route& route, const media::RouteStats& stats, Duration now) {
   const std::optional<media::RouteStats> before = std::exchange(memory.stats, stats);
-  // Counters that went backwards belong to a new life of the route.
-  if (!before || due(stats) <= due(*before) || stats.gaps < before->gaps) return;
+  // Counters that went backwards belong to a new life of the route. Its gaps are news if that life is young.
+  if (!before || due(stats) < due(*before) || stats.gaps < before->gaps) {
+    const double age_s = static_cast<double>(due(stats)) / media::Cadence(route.stream.format).packets_per_second();
+    if (stats.gaps == 0 || age_s > seconds(kSymptomLasts)) return;
+    std::shift_right(memory.seconds.begin(), memory.seconds.end(), 1);
+    memory.seconds[0] = {now, {.gaps = stats.gaps}};
+    return;
+  }
+  if (due(stats) == due(*before)) return;
 
   Beat beat{.gaps = stats.gaps - before->gaps};
   const auto packets = static_cast<double>(due(stats) - due(*before));

@@ -25,7 +25,7 @@ struct Trace {
   std::optional<Duration> margin;  ///< likewise the most
   bool out_of_place = false;
 
-  bool unseen = false;   ///< its receiver is silent
+  bool unseen = false;   ///< its receiver is silent, or does not report its routes
   PerLeg<bool> blocked;  ///< it crosses a break
   PerLeg<bool> excused;  ///< or did so lately, which explains whatever its counters say
 
@@ -66,10 +66,11 @@ class Tracer {
   struct Memory {
     PerLeg<std::vector<show::Hop>> path;
     std::optional<media::RouteStats> stats;
-    std::array<Second, 3> seconds;  ///< the newest first
+    std::array<Second, 3> seconds;       ///< the newest first
+    std::optional<Duration> deaf_since;  ///< its receiver sends bulletins, and has not answered the controller
   };
 
-  static void remember(Memory& memory, const media::RouteStats& stats, Duration now);
+  static void remember(Memory& memory, const media::Route& route, const media::RouteStats& stats, Duration now);
   static void summarise(const Memory& memory, Duration now, Trace& trace);
 
   const show::Show& show_;

@@ -347,6 +347,11 @@ std::optional<LocalTime> Receiver::last_arrival(const Stream& stream, Leg leg) c
   return subscription ? subscription->last_arrival[leg] : std::nullopt;
 }
 
+bool Receiver::has_same_last_packet(const Stream& stream) const {
+  const Subscription* subscription = stream.dialect ? subscription_to(stream) : nullptr;
+  return subscription && subscription->recutter && subscription->recutter->has_same_last_packet();
+}
+
 std::optional<LocalTime> Receiver::last_refusal(const Stream& stream) const {
   const Subscription* subscription = subscription_to(stream);
   return subscription ? subscription->last_refusal : std::nullopt;

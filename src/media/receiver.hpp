@@ -72,6 +72,9 @@ class Receiver {
 
   /// When a packet of `stream` last arrived on `leg`, sound and in time.
   std::optional<LocalTime> last_arrival(const Stream& stream, Leg leg) const;
+
+  /// True if both legs of a foreign stream brought the same packet last. Its packets may be far apart.
+  bool has_same_last_packet(const Stream& stream) const;
   /// When a packet to the group of `stream` last proved to be of another stream, format or sender.
   std::optional<LocalTime> last_refusal(const Stream& stream) const;
 

@@ -12,6 +12,8 @@ namespace {
 /// More of our packets than one of theirs can touch.
 constexpr std::size_t kMostTouched = 256;
 
+constexpr std::size_t kMostPassedOver = 8;
+
 /// In ticks of the RTP clock. A leg whose timestamps go back further has a sender that has started again.
 constexpr std::int64_t kMostReordered = samples_in(50ms);
 /// No leg is further behind the other.
@@ -48,6 +50,7 @@ Recutter::Recutter(const Stream& stream, Duration latency)
   // Clearing a few whole pictures here would hold up the routes that are playing.
   contents_ = std::make_unique_for_overwrite<std::uint8_t[]>(slots_.size() * slot_bytes_);
   completed_.reserve(kMostTouched);
+  if (!raster_) passed_over_.reserve(kMostPassedOver);
 }
 
 bool Recutter::is_sound(Bytes packet) const {
@@ -88,6 +91,12 @@ bool Recutter::is_in_sequence(Leg leg, const wire::RtpHeader& header) {
   return true;
 }
 
+bool Recutter::has_same_last_packet() const {
+  const auto& [red, blue] = in_sequence_;
+  return red && blue && red->header.ssrc == blue->header.ssrc && red->header.sequence == blue->header.sequence &&
+         red->header.timestamp == blue->header.timestamp && abs(red->arrived - blue->arrived) < latency_;
+}
+
 // After a loss, a packet of half the format's width would seem to last until the next one that comes.
 bool Recutter::follows(const FormatProof& proof, const wire::RtpHeader& next) const {
   return proof.last && proof.last->ssrc == next.ssrc &&
@@ -104,14 +113,30 @@ void Recutter::release_if_followed(Leg leg, const wire::RtpHeader& next) {
   if (!dialect_.is_presumed()) cut(leg, *proof.last, Bytes(proof.held).first(proof.last_size), proof.held_since);
 }
 
+void Recutter::release_passed_over(const wire::RtpHeader& next) {
+  std::erase_if(passed_over_, [&](const PassedOver& each) {
+    const FormatProof& proof = each.proof;
+    if (abs(arrival_ - proof.held_since) > latency_) return true;
+    if (!follows(proof, next)) return false;
+    cut(each.leg, *proof.last, Bytes(proof.held).first(proof.last_size), proof.held_since);
+    return true;
+  });
+}
+
 bool Recutter::bears_out(Leg leg, const wire::RtpPacket& rtp) {
+  if (!passed_over_.empty()) release_passed_over(rtp.header);
   for (const Leg each : kLegs) release_if_followed(each, rtp.header);
+  recent_[leg][rtp.header.sequence % recent_[leg].size()] = rtp.header;
   FormatProof& proof = proofs_[leg];
   const bool is_same_sender = proof.last && proof.last->ssrc == rtp.header.ssrc;
   const bool is_next = is_same_sender && static_cast<std::uint16_t>(rtp.header.sequence - proof.last->sequence) == 1;
   const bool goes_on = follows(proof, rtp.header);
   const bool has_new_size = rtp.payload.size() != proof.proved_size && !(proof.size_varies && goes_on);
   proof.is_wrong = !proof.is_proved && is_next;
+  if (!proof.is_proved && is_same_sender && !is_next && !dialect_.is_presumed()) {
+    if (passed_over_.size() == kMostPassedOver) passed_over_.erase(passed_over_.begin());
+    passed_over_.push_back({leg, proof});
+  }
   if (!is_same_sender || has_new_size || (is_next && !goes_on)) proof.is_proved = false;
   if (!is_same_sender) {
     proof.proved_size = 0;
@@ -122,6 +147,9 @@ bool Recutter::bears_out(Leg leg, const wire::RtpPacket& rtp) {
   if (proof.is_proved) return true;
   std::ranges::copy(rtp.payload, proof.held.begin());
   proof.held_since = arrival_;
+  // The other leg may have brought its successor already.
+  const auto& theirs = recent_[other(leg)];
+  if (const auto& next = theirs[(rtp.header.sequence + 1U) % theirs.size()]) release_if_followed(leg, *next);
   return false;
 }
 

@@ -34,6 +34,8 @@ class Recutter {
   /// Whether the last packet on `leg` did not follow on from the one before, if both had the route's format.
   bool has_wrong_format(Leg leg) const { return proofs_[leg].is_wrong; }
 
+  bool has_same_last_packet() const;
+
   void hear_announced(std::uint32_t clock_offset) { clock_.hear_announced(clock_offset); }
 
  private:
@@ -63,9 +65,16 @@ class Recutter {
     ShowTime arrived;
   };
 
+  /// A packet in doubt whose successor was lost on its own leg. The other leg may yet bring that.
+  struct PassedOver {
+    Leg leg = Leg::red;
+    FormatProof proof;
+  };
+
   bool is_in_sequence(Leg leg, const wire::RtpHeader& header);
   bool follows(const FormatProof& proof, const wire::RtpHeader& next) const;
   void release_if_followed(Leg leg, const wire::RtpHeader& next);
+  void release_passed_over(const wire::RtpHeader& next);
   bool bears_out(Leg leg, const wire::RtpPacket& rtp);
   void cut(Leg leg, const wire::RtpHeader& header, Bytes payload, ShowTime arrived);
   void slip(const wire::RtpHeader& header);
@@ -89,7 +98,9 @@ class Recutter {
   PacketNumber newest_ = 0;
   PacketNumber resume_from_ = 0;  ///< after a slip
   PerLeg<FormatProof> proofs_;
-  PerLeg<std::optional<Heard>> in_sequence_;  ///< the last packet that was
+  std::vector<PassedOver> passed_over_;
+  PerLeg<std::array<std::optional<wire::RtpHeader>, 16>> recent_;  ///< by sequence number
+  PerLeg<std::optional<Heard>> in_sequence_;                       ///< the last packet that was
   /// The SSRC and the timestamp of the last sample or picture that each leg has brought in time.
   PerLeg<std::optional<wire::RtpHeader>> latest_;
 

@@ -42,6 +42,9 @@ class RouteKeeper final : private routing::Playout {
   std::optional<LocalTime> last_arrival(const media::Stream& stream, Leg leg) const override {
     return receiver_.last_arrival(stream, leg);
   }
+  bool has_same_last_packet(const media::Stream& stream) const override {
+    return receiver_.has_same_last_packet(stream);
+  }
   std::optional<LocalTime> last_refusal(const media::Stream& stream) const override {
     return receiver_.last_refusal(stream);
   }

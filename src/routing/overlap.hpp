@@ -21,13 +21,13 @@ class Overlap {
   }
 
   /// Give it the last arrivals, about once a millisecond. Returns a time after which both legs carried the stream.
-  std::optional<LocalTime> see(PerLeg<std::optional<LocalTime>> last) {
+  std::optional<LocalTime> see(PerLeg<std::optional<LocalTime>> last, bool is_same_packet = false) {
     for (const Leg leg : kLegs) {
       if (last[leg] != last_[leg]) before_[leg] = last_[leg];
     }
     last_ = last;
     if (!last.red || !last.blue) return std::nullopt;
-    if (std::chrono::abs(*last.red - *last.blue) <= kSamePacket) return std::min(last.red, last.blue);
+    if (is_same_packet || std::chrono::abs(*last.red - *last.blue) <= kSamePacket) return std::min(last.red, last.blue);
 
     // Skewed legs: one must have delivered between two deliveries of the other.
     const Leg later = last.red > last.blue ? Leg::red : Leg::blue;

@@ -19,8 +19,14 @@ constexpr Duration kCueLatest = 10ms;
 constexpr Duration kSecondLegWait = 10ms;
 constexpr Duration kFirstLegWait = 100ms;
 
-/// Longer than the pause between two frames of video.
 constexpr Duration kLately = 150ms;
+
+/// How long after its last packet a stream still counts as arriving. Slow pictures may come in one burst each.
+Duration lately(const media::Stream& stream) {
+  const auto* video = std::get_if<media::VideoFormat>(&stream.format);
+  return video ? std::max<Duration>(kLately, Duration{1500ms} * video->rate_denominator / video->rate_numerator)
+               : kLately;
+}
 
 /// An old route, with its stream as `table` has it since an apply, and with the channels that are left.
 std::optional<media::Route> refitted(media::Route route, const Table& table) {
@@ -264,7 +270,8 @@ LocalTime Switcher::prove(LocalTime now) {
     const PerLeg<std::optional<LocalTime>> last{playout_.last_arrival(stream, Leg::red),
                                                 playout_.last_arrival(stream, Leg::blue)};
     if (const auto either = std::max(last.red, last.blue)) raise(playing.proved_on_one, born, *either);
-    if (const auto both = overlap.see(last)) raise(playing.proved_on_both, born, *both);
+    if (const auto both = overlap.see(last, playout_.has_same_last_packet(stream)))
+      raise(playing.proved_on_both, born, *both);
     if (playing.proved_on_both == latest.serial) continue;
     const bool hopeful = now - since < kLately || (arriving(stream, Leg::red, now) && arriving(stream, Leg::blue, now));
     next = std::min(next, now + (hopeful ? kPoll : kSlowPoll));
@@ -274,7 +281,7 @@ LocalTime Switcher::prove(LocalTime now) {
 
 bool Switcher::arriving(const media::Stream& stream, Leg leg, LocalTime now) const {
   const auto last = playout_.last_arrival(stream, leg);
-  return last && now - *last <= kLately;
+  return last && now - *last <= lately(stream);
 }
 
 bool Switcher::arriving(const Feed& feed, LocalTime now) const {
@@ -286,7 +293,7 @@ bool Switcher::arriving(const Feed& feed, LocalTime now) const {
 bool Switcher::has_come(const Feed& feed, LocalTime now) const {
   const media::Stream& stream = table_->source(feed.stream).stream;
   const auto last = std::max(playout_.last_arrival(stream, Leg::red), playout_.last_arrival(stream, Leg::blue));
-  return last >= changed_at_ && now - *last <= kLately;
+  return last >= changed_at_ && now - *last <= lately(stream);
 }
 
 std::vector<media::Route> Switcher::routes_of(const Feeds& feeds) const {
@@ -304,7 +311,7 @@ void Switcher::describe(Status& status, LocalTime now) const {
     Playing& playing = status.playing.emplace_back(each.playing);
     for (const Leg leg : kLegs) playing.arriving[leg] = arriving(each.route.stream, leg, now);
     const std::optional<LocalTime> refused = playout_.last_refusal(each.route.stream);
-    playing.wrong_stream = refused && now - *refused <= kLately;
+    playing.wrong_stream = refused && now - *refused <= lately(each.route.stream);
   }
 }
 

@@ -22,6 +22,8 @@ class Playout {
   virtual void begin_regardless(const media::Route& route) = 0;
   virtual bool patched() const = 0;
   virtual std::optional<LocalTime> last_arrival(const media::Stream& stream, Leg leg) const = 0;
+  /// True if both legs are known to have brought the same packet last.
+  virtual bool has_same_last_packet(const media::Stream& /*stream*/) const { return false; }
   virtual std::optional<LocalTime> last_refusal(const media::Stream& stream) const = 0;
 };
 

@@ -210,6 +210,40 @@ TEST_F(Foreign, EachLegMayLoseEveryOtherPacketThoughOursStraddleTwoOfTheirs) {
   EXPECT_EQ(breaks(), 0);
 }
 
+TEST_F(Foreign, UnevenPacketsAreAllPlayedThoughTheSkewedLegsLoseThemInTurns) {
+  play({96, 24, kOffset});
+  Random random(1);
+  std::multimap<ShowTime, std::pair<Leg, std::vector<std::uint8_t>>> arrivals;
+  std::int64_t first = 0;
+  for (std::uint16_t n = 0; n < 3000; ++n) {
+    const int samples = n % 3 == 2 ? 11 : 17;
+    std::vector<std::uint8_t> bytes = packet(first, samples);
+    store_be(&bytes[2], n);
+    first += samples;
+    const std::uint64_t fate = n < 10 ? 0 : random.next() % 4;
+    if (fate != 1) arrivals.insert({captured(first), {Leg::red, bytes}});
+    if (fate != 2) arrivals.insert({captured(first) + 1500us, {Leg::blue, bytes}});
+  }
+  for (const auto& [at, copy] : arrivals) bench.deliver(at, copy.first, stream, copy.second);
+  bench.run_until(captured(first));
+  const auto samples = heard();
+  EXPECT_GE(samples.size(), first - 300);
+  EXPECT_EQ(samples.rbegin()->first - samples.begin()->first + 1, samples.size());
+  for (const auto& [stamp, value] : samples) ASSERT_EQ(value, stamp);
+}
+
+TEST_F(Foreign, TheSamePacketOnBothLegsIsKnownHoweverLongItsPacketsAre) {
+  play({96, 24, kOffset});
+  for (std::int64_t first = 0; first < 2000; first += 460) {
+    send(Leg::red, first, 460);
+    bench.deliver(captured(first + 460) + 1ms, Leg::blue, stream, packet(first, 460));
+    bench.run_until(captured(first + 460) + 500us);
+    EXPECT_FALSE(bench.receiver.has_same_last_packet(stream));
+    bench.run_until(captured(first + 460) + 2ms);
+    EXPECT_TRUE(bench.receiver.has_same_last_packet(stream));
+  }
+}
+
 TEST_F(Foreign, ASenderThatClaimsShowTimeAndLacksItIsNotPlayed) {
   play({96, 24, kOffset + 48'000});
   send_free_running(2000, 0);

@@ -331,6 +331,40 @@ TEST(Alarms, AReceiverWhoseControlTrafficIsCutIsNamedForAsLongAsTheShowIsCalledF
     EXPECT_EQ(night.after(since).verdict == Verdict::failing, !night.after(since).alarms.empty());
 }
 
+TEST(Alarms, AReceiverThatIsHeardButCannotHearTheControllerIsNotCalledProtected) {
+  const Night night = watch({"do = 'cut', node = 'bar-amp', traffic = 'control', direction = 'down'",
+                             "do = 'power-off', node = 'bar-amp', for = '100ms'"},
+                            16s);
+  EXPECT_EQ(night.after(15s).verdict, Verdict::failing);
+  EXPECT_EQ(night.alarm(15s).title, "No reports from bar-amp");
+}
+
+TEST(Alarms, GapsInARoutesFirstSecondFailTheShow) {
+  const show::Show show = load_show("shows/club.toml");
+  const show::Route& route = show.routes.front();
+  const media::RouteStats stats{
+      .output = route.media.output, .stream = route.media.stream.id, .played = 600, .gaps = 100};
+  const auto gaps_at_first_sight = [&](std::uint64_t played_before) {
+    routing::ListedDevice device{
+        .node = route.receiver, .routes = {{.route = route.media}}, .health = routing::Health{.routes = {stats}}};
+    device.health->routes[0].played += played_before;
+    const alarms::Survey survey{.devices = {device}};
+    return alarms::Tracer(show).trace(survey, alarms::Hearsay(survey, show.nodes.size()), 1s).at(0).gaps;
+  };
+  EXPECT_EQ(gaps_at_first_sight(0), 100);
+  EXPECT_EQ(gaps_at_first_sight(1'000'000), 0) << "a controller that has just started cannot tell when those were";
+}
+
+TEST(Alarms, SlowPicturesThatComeInBurstsAreProtected) {
+  show::Show show = load_show("shows/club.toml");
+  const auto slow_down = [](media::Stream& stream) {
+    if (auto* video = std::get_if<media::VideoFormat>(&stream.format)) *video = {16, 8, 2, 1, media::Pacing::burst};
+  };
+  for (show::Stream& stream : show.streams) slow_down(stream.media);
+  for (show::Route& route : show.routes) slow_down(route.media.stream);
+  EXPECT_THAT(watch({}, 6s, show).verdicts(0s, 5s), ElementsAre(Verdict::protected_));
+}
+
 TEST(Alarms, AVerdictOfFailingAlwaysHasAFailingRouteOrAnAlarm) {
   for (const char* fault : {"do = 'cut', node = 'bar-amp', for = '4s'", "do = 'cut', node = 'bar-amp', for = '300ms'",
                             "do = 'cut', node = 'bar-amp', traffic = 'audio', for = '20ms'"}) {

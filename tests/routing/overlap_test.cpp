@@ -21,6 +21,13 @@ TEST(Overlap, IsSeenThoughTheHostHandsOneLegOverLate) {
   }
 }
 
+TEST(Overlap, IsSeenBetweenLongPacketsOnSkewedLegsOnlyByTheSamePacket) {
+  Overlap overlap(kAudio);
+  EXPECT_FALSE(overlap.see({kStart, kStart + 1ms}));
+  EXPECT_FALSE(overlap.see({kStart + 10ms, kStart + 1ms}));
+  EXPECT_EQ(overlap.see({kStart + 10ms, kStart + 11ms}, true), kStart + 10ms);
+}
+
 TEST(Overlap, IsNotSeenWhenBlueBeginsOnlyAfterRedHasDied) {
   Overlap overlap(kAudio);
   const LocalTime change = kStart + 20ms;
