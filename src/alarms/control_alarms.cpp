@@ -51,8 +51,9 @@ Wording wording_of(Kind kind) {
               "One of them was forged, and may have been played.",
               "Find what sends from that stream's addresses, and turn on source guard at the edge ports."};
     case Kind::input:
-      return {"", Cause::input, "A stream's file cannot be read by {}", "That stream is not being sent.",
-              "Put the file on that machine, beside its show file, or apply a show without it."};
+      return {"", Cause::input, "A stream's source cannot be read by {}", "That stream is not being sent.",
+              "Put a missing file beside that machine's show file, or apply a show without it. After a sound server "
+              "has gone, restart the device."};
     case Kind::disk:
       break;
   }

@@ -81,6 +81,9 @@ class Sender {
     move_to(*next_ + 1);
   }
 
+  /// The packet that is due has no content. Its receivers report a gap.
+  void leave_out() { move_to(*next_ + 1); }
+
   ShowTime next_time() const { return next_time_ < burst_ends_ ? next_time_ : std::max(next_time_, next_burst_); }
 
  private:

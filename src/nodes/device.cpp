@@ -295,7 +295,11 @@ ShowTime Device::send_due(media::Sender& sender, ShowTime now) {
     if (sender.is_behind(now) && !sender.keeps_up(platform_.converters.read_clock().value_or(now), delay)) continue;
     const media::Packetiser::Blank blank =
         sender.packetiser().begin(*packet, buffer, receiver_.renumbering(), sender.info());
-    if (!platform_.converters.capture(stream, *packet, blank.content)) break;
+    if (!platform_.converters.capture(stream, *packet, blank.content)) {
+      if (!platform_.converters.has_lost_capture()) break;
+      sender.leave_out();
+      continue;
+    }
     for (const Leg leg : kLegs) {
       const wire::Endpoint group = stream.flows[leg].group;
       network_.send(leg, {{.port = group.port}, group, dscp, blank.packet}, platform::kNoStamp);

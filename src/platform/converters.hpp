@@ -18,6 +18,9 @@ class Converters {
   /// Fills in a packet's samples or pixels. False when they are not all captured yet, or have been overwritten.
   virtual bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) = 0;
 
+  /// After capture() has returned false: whether that packet's samples will never come. It is then left out.
+  virtual bool has_lost_capture() const { return false; }
+
   /// False while the stream has no source to capture from. Nothing is sent then, so that its receivers report the gap.
   virtual bool has_source(const media::Stream& /*stream*/) const { return true; }
 

@@ -154,6 +154,24 @@ def test_a_tone_passes_from_jack_to_jack_over_each_leg_alone(hall, jackd):
         assert re.search(BOTH_LEGS_CARRIED_IT_ALONE, log) and "gap: " not in log, log
 
 
+def test_a_sender_whose_server_has_died_is_named_and_its_silence_is_a_gap(hall, jackd):
+    show = as_file(hall.pace.show(SHOW) + 'controller = [{ name = "control", switch = "core" }]\n', hall.folder / "show.toml")
+    machines = {name: hall.add_machine(name, number) for name, number in {**HOSTS, "control": 6}.items()}
+    machines["gm"].start_node("grandmaster", show)
+    machines["control"].start_node("controller", show, "--store", hall.folder / "control.db")
+    machines["box"].start_node("device", show, "--jack", "--disk", hall.folder / "box")
+    amp = machines["amp"].start_node("device", show, "--disk", hall.folder / "amp")
+    amp.await_line("plays tone")
+
+    jackd.process.kill()
+
+    def is_named():
+        status = machines["control"].run(CORVANE, "status").stdout
+        return "1 failing" in status and "source cannot be read by box" in status
+
+    amp.await_that(is_named)
+
+
 def test_an_apply_adds_and_renames_ports_and_the_new_ones_carry_sound(hall, jackd):
     before = hall.pace.show(SHOW) + 'controller = [{ name = "control", switch = "core" }]\n'
     after = before.replace("outputs = 2", "outputs = 4").replace('stream = "tone"', 'stream = "guest", output = 3')

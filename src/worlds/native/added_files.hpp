@@ -33,6 +33,7 @@ class AddedFiles final : public platform::Converters {
   void follow(const routing::NodeSettings& settings);
 
   bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) override;
+  bool has_lost_capture() const override { return rest_.has_lost_capture(); }
   bool has_source(const media::Stream& stream) const override;
   std::string_view source_trouble() const override;
   Duration capture_delay(const media::Stream& stream) const override { return rest_.capture_delay(stream); }

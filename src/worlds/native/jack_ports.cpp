@@ -187,23 +187,33 @@ void JackPorts::set_time(physics::WordClock::Tick tick) {
   if (tick.reading != ShowTime{}) show_ahead_ = Duration{tick.reading.ns - tick.at.ns};
 }
 
-void JackPorts::capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) {
+bool JackPorts::capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) {
   const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
-  if (!audio || files_.contains(stream.uid)) return;
+  if (!audio || files_.contains(stream.uid)) return true;
   const auto found = feeds_.find(stream.uid);
   if (found == feeds_.end() || found->second.size() != audio->channels ||
-      std::ranges::max(found->second) >= inputs_.size())
-    return void(std::ranges::fill(content, 0));
-  const media::AudioFormat& format = *audio;
-  const media::SampleTime stamp{packet * format.samples_per_packet};
-  for (std::size_t index = 0; index < content.size() / kSampleBytes; ++index) {
-    SoundRing& ring = bridge_->input(found->second[index % format.channels]);
-    const std::optional<std::int32_t> level = ring.take(stamp + static_cast<std::int64_t>(index / format.channels));
-    inputs_began_ = inputs_began_ || level;
-    if (inputs_began_ && !level) ++missed_;
-    store_be<std::uint32_t, kSampleBytes>(&content[index * kSampleBytes],
-                                          static_cast<std::uint32_t>(level.value_or(0)));
+      std::ranges::max(found->second) >= inputs_.size()) {
+    std::ranges::fill(content, 0);
+    return true;
   }
+  // A new port takes a few periods to begin, and a server that has died meanwhile never does.
+  const bool has_waited = reports_with_time_ > 2 && has_begun_.none();
+  bool is_whole = true;
+  media::SampleTime stamp{packet * audio->samples_per_packet};
+  for (std::size_t at = 0; at < content.size(); ++stamp.n) {
+    bool is_expected = has_waited;
+    bool has_come = false;
+    for (const std::size_t input : found->second) {
+      const std::optional<std::int32_t> level = bridge_->input(input).take(stamp);
+      if (level) has_begun_[input] = has_come = true;
+      is_expected = is_expected || has_begun_[input];
+      store_be<std::uint32_t, kSampleBytes>(&content[at], static_cast<std::uint32_t>(level.value_or(0)));
+      at += kSampleBytes;
+    }
+    is_whole = is_whole && (has_come || !is_expected);
+  }
+  if (!is_whole) ++lost_packets_;
+  return is_whole;
 }
 
 Duration JackPorts::capture_delay(const media::Stream& stream) const {
@@ -257,8 +267,10 @@ void JackPorts::report() {
   spdlog::debug("show time runs {:.1f} ppm faster than the sound card", bridge_->drift_ppm());
   if (server_left_.exchange(false))
     spdlog::error("the JACK server has gone, and its ports are silent until this device is restarted");
-  if (const std::uint64_t missed = std::exchange(missed_, 0))
-    spdlog::warn("JACK was late with {} samples, which were sent as silence", missed);
+  if (show_ahead_.load() != 0ns && inputs_.size() > 0) reports_with_time_ = std::min(reports_with_time_ + 1, 3);
+  has_starved_inputs_ = lost_packets_ > 0;
+  if (has_starved_inputs_)
+    spdlog::warn("JACK was late with {} packets, which were not sent", std::exchange(lost_packets_, 0));
   if (const std::uint64_t jumps = bridge_->jumps(); std::exchange(jumps_told_, jumps) != jumps) {
     spdlog::warn("the sound card lost time, and has jumped back into step");
   }

@@ -3,6 +3,7 @@
 
 #include <jack/jack.h>
 
+#include <bitset>
 #include <boost/lockfree/spsc_queue.hpp>
 #include <map>
 #include <set>
@@ -36,7 +37,11 @@ class JackPorts {
   void set_time(physics::WordClock::Tick tick);
 
   /// Leaves a picture or a file as it is. A channel is silent until its port has been made. Safe in real time.
-  void capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content);
+  /// False if the server gave no channel some sample of the packet.
+  bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content);
+
+  /// Whether packets were lost between the last two calls of report().
+  bool has_starved_inputs() const { return has_starved_inputs_; }
 
   Duration capture_delay(const media::Stream& stream) const;
 
@@ -109,8 +114,10 @@ class JackPorts {
 
   std::atomic<Duration> show_ahead_{};  ///< of the crystal. Zero until the clock is set
   std::atomic<bool> server_left_ = false;
-  bool inputs_began_ = false;
-  std::uint64_t missed_ = 0;
+  std::bitset<CardBridge::kMostChannels> has_begun_;  ///< the inputs that have given a sample
+  int reports_with_time_ = 0;
+  std::uint64_t lost_packets_ = 0;
+  bool has_starved_inputs_ = false;
   std::uint64_t jumps_told_ = 0;
 
   /// Last, so that their threads have ended before the rest goes.
@@ -124,9 +131,16 @@ class JackConverters final : public platform::Converters {
   JackConverters(platform::Converters& rest, JackPorts* ports) : rest_(rest), ports_(ports) {}
 
   bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) override {
+    has_lost_capture_ = false;
     if (!rest_.capture(stream, packet, content)) return false;
-    if (ports_) ports_->capture(stream, packet, content);
-    return true;
+    has_lost_capture_ = ports_ && !ports_->capture(stream, packet, content);
+    return !has_lost_capture_;
+  }
+
+  bool has_lost_capture() const override { return has_lost_capture_; }
+
+  std::string_view source_trouble() const override {
+    return ports_ && ports_->has_starved_inputs() ? "its sound server has stalled or gone" : "";
   }
 
   Duration capture_delay(const media::Stream& stream) const override {
@@ -154,6 +168,7 @@ class JackConverters final : public platform::Converters {
  private:
   platform::Converters& rest_;
   JackPorts* ports_;
+  bool has_lost_capture_ = false;
 };
 
 }  // namespace corvane::native
