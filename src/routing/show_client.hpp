@@ -46,7 +46,10 @@ class ShowClient {
   void on_committed();
 
   /// For the controller to raise an alarm.
-  void note_disk_trouble(std::string trouble) { report().disk_trouble = std::move(trouble); }
+  /// Others share the disk, and their success does not mend a failure to save the settings.
+  void note_disk_trouble(std::string trouble) {
+    if (report().has_disk || !trouble.empty()) report().disk_trouble = std::move(trouble);
+  }
   void note_input_trouble(std::string_view trouble) {
     if (report().input_trouble != trouble) report().input_trouble = trouble;
   }

@@ -62,6 +62,9 @@ struct StoredShow {
   /// places to spares. Any version that it does not build on then replaces it, and keeps those spares.
   std::vector<Uid> spares{};
 
+  /// Of earlier applies, oldest first: the changes to the file's routes that their receivers had yet to save.
+  std::vector<AppliedPart> earlier_parts{};
+
   ShowId id() const;
 
   /// Whether `other` is known to be neither this version, under any number, nor one that led to it.
@@ -155,6 +158,9 @@ struct ShowReport {
   std::string input_trouble{};       ///< for people: why a stream is not being sent
   bool outdated = false;             ///< an earlier build made its settings, so it wants this version's again
   bool sends_tags = false;           ///< whatever its key file. Earlier builds do not
+
+  /// A node that was given no disk has nothing to save. One whose disk fails has.
+  bool owes_save() const { return !saved && (has_disk || !disk_trouble.empty()); }
   timing::AddedSeats added_seats{};
 };
 

@@ -319,7 +319,7 @@ std::optional<StoredShow> ShowServer::hear(Courier::Signer signer, ShowReport&& 
   const std::optional<CopyChunk> chunk = std::exchange(report.chunk, std::nullopt);
   if (state_of(report) != state_of(box.report) || chunk) box.backoff = {};
   const bool has_changed = is_new || report.show != box.report.show;
-  must_count_ |= has_changed || report.saved != box.report.saved || report.has_disk != box.report.has_disk;
+  must_count_ |= has_changed || report.owes_save() != box.report.owes_save();
   if (is_new) box.brought = report.show;
   box.report = std::move(report);
   box.signer = signer;
@@ -442,7 +442,9 @@ std::string ShowServer::waits_for(LocalTime now) const {
     const ShowReport& report = box.report;
     if (!box.member || !is_reachable(box, now)) continue;
     if (report.show != id_) return box.member->names.front() + " has not received it yet";
-    if (report.has_disk && !report.saved) return box.member->names.front() + " has not saved it yet";
+    if (report.owes_save()) {
+      return box.member->names.front() + (report.has_disk ? " has not saved it yet" : ": " + report.disk_trouble);
+    }
     copies += report.copy.show == id_;
   }
   if (copies > 0 && copies >= std::min(kCopiesNeeded, keepers_.size())) return {};
@@ -455,7 +457,7 @@ std::string ShowServer::quorum_waits_for() const {
   std::set<Uid> holders;
   for (const auto& [holder, box] : boxes_) {
     const ShowReport& report = box.report;
-    if (box.member && report.show == id_ && (report.saved || !report.has_disk)) holders.insert(box.member->uid);
+    if (box.member && report.show == id_ && !report.owes_save()) holders.insert(box.member->uid);
   }
   for (const Quorum& quorum : stored_->quorums) {
     std::vector<Uid> missing = quorum.nodes;
