@@ -34,6 +34,27 @@ Streams streams_named_in(const Ledger& ledger) {
   return streams;
 }
 
+/// The swaps of a cue that find no route at present. The crew may yet give them one.
+Feeds idle_swaps(const Cue& cue) {
+  Feeds feeds;
+  for (const Step& step : cue.steps) {
+    const Span output{step.feed.outputs.first, 1};
+    if (step.verb == Verb::swap && !step.cut && within(cue.change.added, output).empty())
+      feeds.push_back({output, step.feed.stream, step.feed.first_channel});
+  }
+  return feeds;
+}
+
+/// The nodes whose places `next` gives to other boxes.
+std::set<Uid> with_new_boxes(const CompiledShow& current, const CompiledShow& next) {
+  std::set<Uid> nodes;
+  for (std::size_t each = 0; each < std::min(current.members.size(), next.members.size()); ++each) {
+    if (std::ranges::count(next.members[each].names, current.members[each].names.front()) == 0)
+      nodes.insert(next.members[each].uid);
+  }
+  return nodes;
+}
+
 /// One device's part of the change.
 class DevicePlan {
  public:
@@ -42,9 +63,13 @@ class DevicePlan {
       : current_(current), next_(next), old_(old), device_(device), losses_(losses) {}
 
   /// Leaves in `table` what will play. Returns the steps that make it so, unless nothing of the table is touched.
-  std::optional<Steps> plan(Table& table, const Station& station) {
+  std::optional<Steps> plan(Table& table, const Station& station, bool has_new_box) {
     keep_what_fits(table.feeds, {});
-    for (Cue& cue : table.cues) keep_what_fits(cue.change.added, {.armed = true});
+    for (Cue& cue : table.cues) {
+      Feeds idle = idle_swaps(cue);
+      keep_what_fits(idle, {.armed = true});
+      keep_what_fits(cue.change.added, {.armed = true});
+    }
     for (Share& share : table.shares) keep_what_fits(share.feeds, {.scene = share.scene});
     if (device_.removed) return std::nullopt;
 
@@ -62,10 +87,10 @@ class DevicePlan {
       if (!station.reconciled() && device_.outputs > 0 && !next_.stream(id).removed) streams.insert(id);
     }
     for (const StreamId stream : streams) {
-      if (is_altered(stream)) steps_.list.push_back({Verb::add, {kAllOutputs, stream}, true});
+      if (has_new_box || is_altered(stream)) steps_.list.push_back({Verb::add, {kAllOutputs, stream}, true});
     }
     follow_the_file(table.feeds);
-    return touched_ || !steps_.list.empty() ? std::optional(steps_) : std::nullopt;
+    return has_new_box || touched_ || !steps_.list.empty() ? std::optional(steps_) : std::nullopt;
   }
 
  private:
@@ -233,6 +258,7 @@ ShowChange plan_change(const CompiledShow& current, const CompiledShow& next, co
   std::unordered_map<Uid, std::size_t> known;
   for (std::size_t each = 0; each < stations.size(); ++each) known[current.plant.devices[each].uid] = each;
 
+  const std::set<Uid> replaced = with_new_boxes(current, next);
   ShowChange change;
   Admission admission(next.plant);
   for (std::size_t position = 0; position < next.plant.devices.size(); ++position) {
@@ -245,7 +271,8 @@ ShowChange plan_change(const CompiledShow& current, const CompiledShow& next, co
     const Station& station = stations[old->second];
     Table table = station.ledger.outlook(station.session.device_time(now));
     const std::optional<Steps> steps =
-        DevicePlan(current.plant, next.plant, station.ledger.device(), device, change.losses).plan(table, station);
+        DevicePlan(current.plant, next.plant, station.ledger.device(), device, change.losses)
+            .plan(table, station, replaced.contains(device.uid));
     if (device.removed) continue;
     admission.claim(position, streams_of(table));
     const Plant::Device& before = station.ledger.device();
