@@ -36,6 +36,8 @@ std::string store_key(const Plant::Device& device) { return fmt::format("{}{:08x
 /// Withdrawals name no stream and can safely be repeated, so they survive any change of the store or the show.
 bool is_withdrawal(const Operation& operation) { return std::holds_alternative<Withdrawal>(operation.deed); }
 
+bool is_unasked(const Operation& operation) { return operation.ticket.part == Ticket::kUnasked; }
+
 /// A leader that has lost its store chooses a sample without knowing of the cues that a receiver holds.
 bool would_switch_too_soon(const Ticket& ticket, const Change& change, const Table& table) {
   return ticket.at && !ticket.scheduled && std::ranges::any_of(table.cues, [&](const Cue& cue) {
@@ -170,8 +172,41 @@ bool Ledger::follow_plant(bool kept_their_positions, bool was_removed_earlier) {
     abandon(kRemoved, was_removed_earlier);
   } else if (!kept_their_positions) {
     abandon(kOutOfDate, true);
+  } else {
+    refit_queued_saves();
   }
   if (std::pair(id_, revision_) == before) return false;
+  touch();
+  return true;
+}
+
+/// A scene that was saved before an apply loses only what the apply took away, as it would have in the table.
+void Ledger::refit_queued_saves() {
+  for (Operation& operation : record_.queued) {
+    auto* save = std::get_if<SaveShare>(&operation.deed);
+    if (!save || !save->feeds) continue;
+    Feeds kept;
+    for (const Feed& feed : *save->feeds) {
+      const auto part = plant_.part_that_fits(feed, plant_.stream(feed.stream).source.stream.format, device_);
+      if (part) kept.push_back(*part);
+    }
+    if (std::exchange(*save->feeds, kept) != kept) touch();
+  }
+}
+
+/// A table of version zero follows the show by itself. A later table than the apply may have the crew's later edits.
+bool Ledger::lacks_part(const Ticket& ticket) const {
+  return record_.table.version > 0 && record_.table.version < ticket.show && !took(ticket.request);
+}
+
+bool Ledger::recover_part(Operation part) {
+  const bool may_lack_it = record_.table.version == 0 || lacks_part(part.ticket);
+  if (device_.removed || !may_lack_it || is_open(part.ticket.request)) return false;
+  part.ticket.part = Ticket::kUnasked;
+  part.inherited = true;
+  plant_.learn(part.foreign);
+  // What this leader has accepted came after it.
+  record_.queued.insert(std::ranges::find(record_.queued, false, &Operation::inherited), std::move(part));
   touch();
   return true;
 }
@@ -195,7 +230,8 @@ bool Ledger::end_by_receipts() {
 
 bool Ledger::take_first_table(bool was_provisional) {
   // What an old store had queued keeps the table that it was queued on, unless that was never the plant's.
-  const bool has_old_queue = std::ranges::any_of(record_.queued, &Operation::inherited);
+  const bool has_old_queue =
+      std::ranges::any_of(record_.queued, [](const Operation& it) { return it.inherited && !is_unasked(it); });
   if (record_.table.version > 0 || (has_old_queue && !was_provisional)) return false;
   hold(first_table(device_.uid, device_.feeds, plant_.source_of()));
   // The device has this table from its settings, so the old one must not be offered while this is being saved.
@@ -421,6 +457,8 @@ void Ledger::adopt(const Table& table) {
   }
   // A queue from an old store may have been applied and overwritten so long ago that even the archive has forgotten it.
   std::erase_if(record_.queued, [&](const Operation& operation) {
+    if (lacks_part(operation.ticket)) return false;
+    if (is_unasked(operation)) return true;
     if (!operation.inherited || is_withdrawal(operation) || took(operation.ticket.request)) return false;
     turn_away(operation.ticket, Outcome::superseded, kOutOfDate);
     return true;
@@ -564,6 +602,7 @@ void Ledger::postpone(RequestKey request, media::SampleTime at, std::int64_t sam
 }
 
 void Ledger::turn_away(const Ticket& ticket, Outcome verdict, std::string reason) {
+  if (ticket.part == Ticket::kUnasked) return;
   record_.awaited.push_back({.ticket = ticket, .verdict = verdict, .reason = std::move(reason), .revision = touch()});
 }
 
@@ -723,7 +762,7 @@ bool Ledger::take(const Operation& operation, Table& next, ShowTime device_time,
                   const std::function<Result<>(const Change&)>& admit, const Feeds& playing) {
   const Ticket& ticket = operation.ticket;
   if (took(ticket.request, next) || receipt(ticket.request, next)) {
-    await_again(operation, next, device_time);
+    if (!is_unasked(operation)) await_again(operation, next, device_time);
     return true;
   }
   if (ticket.parts > 0 && receipt(refusal_key(ticket.request, ticket.digest), next)) {
@@ -744,6 +783,7 @@ bool Ledger::take(const Operation& operation, Table& next, ShowTime device_time,
   if (!ticket.at && would_overtake(to_prove, next, device_time, patient)) return false;
   enact(operation, *change, next);
   if (!ticket.at) keep_in_undos(operation, *change);
+  if (is_unasked(operation)) return true;
   const ShowTime due = std::max(device_time, media::time_of(ticket.at.value_or(media::SampleTime{})));
   record_.awaited.push_back(
       {.ticket = ticket, .change = to_prove, .version = next.version, .held_until = due + kHold, .revision = touch()});
@@ -752,6 +792,7 @@ bool Ledger::take(const Operation& operation, Table& next, ShowTime device_time,
 
 bool Ledger::issue(ShowTime device_time, bool patient, const std::function<Result<>(const Change&)>& admit,
                    const Feeds& playing, const std::set<RequestKey>& held) {
+  if (record_.table.version == 0) std::erase_if(record_.queued, is_unasked);
   Table next = record_.table;
   next.parent = id_;
   next.version = std::max(id_.version + 1, static_cast<Version>(std::max<std::int64_t>(device_time.ns, 0) / 1000));

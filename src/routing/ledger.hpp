@@ -108,6 +108,9 @@ class Ledger {
   /// own file. Returns whether it did.
   bool take_first_table(bool was_provisional);
 
+  /// Queues this receiver's part of an apply that a lost store had, in case its table lacks that. True if it did.
+  bool recover_part(Operation part);
+
   /// Supersedes the queued parts of every apply that is not among `applies`. Returns whether there were any.
   bool keep_only_parts_of(const std::vector<RequestKey>& applies);
 
@@ -224,6 +227,8 @@ class Ledger {
   bool take(const Operation& operation, Table& next, ShowTime device_time, bool patient,
             const std::function<Result<>(const Change&)>& admit, const Feeds& playing);
   void keep_in_undos(const Operation& operation, const Change& change);
+  void refit_queued_saves();
+  bool lacks_part(const Ticket& ticket) const;
   void hold(Table table);
   void hold_fitted(const Table& table);
   void abandon(const std::string& reason, bool asks_device);

@@ -26,6 +26,9 @@ struct Lost {};
 
 /// Where a request stands in the log, and how it is to be judged.
 struct Ticket {
+  /// As `part`: of an apply that came back with the show, and for whose outcome nobody waits.
+  static constexpr std::uint32_t kUnasked = ~std::uint32_t{};
+
   RequestKey request = 0;
   std::uint32_t part = 0;  ///< which of the request's receivers
   std::optional<media::SampleTime> at;

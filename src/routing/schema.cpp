@@ -71,7 +71,7 @@ CORVANE_FIELDS(ShowId, uid, version, digest);
 CORVANE_FIELDS(AppliedPart, receiver, operation);
 CORVANE_FIELDS(Quorum, nodes, needed);
 CORVANE_FIELDS(StoredShow, uid, version, document, recent, parts, acknowledged, builds_on, ancestors, quorums, altered,
-               spares);
+               spares, earlier_parts);
 CORVANE_FIELDS(media::NameFilter, low, high);
 CORVANE_FIELDS(media::Naming, stream, name, reused, siblings, fingerprints);
 CORVANE_FIELDS(Input, source, wav, wav_name, fingerprints);

@@ -61,6 +61,23 @@ void append(std::vector<T>& list, T item, std::size_t most) {
   list.push_back(std::move(item));
 }
 
+/// The parts in `show` that add or drop routes, oldest first, each with the position of its receiver.
+std::vector<std::pair<std::size_t, const AppliedPart*>> route_changes_in(const StoredShow& show, const Plant& plant) {
+  std::unordered_map<Uid, std::size_t> positions;
+  for (std::size_t device = 0; device < plant.devices.size(); ++device) positions[plant.devices[device].uid] = device;
+  const auto changes_a_route = [](const Step& step) { return step.feed.outputs != kAllOutputs; };
+  std::vector<std::pair<std::size_t, const AppliedPart*>> found;
+  for (const auto* parts : {&show.earlier_parts, &show.parts}) {
+    for (const AppliedPart& part : *parts) {
+      const auto* steps = std::get_if<Steps>(&part.operation.deed);
+      // An earlier build left the ticket empty.
+      if (!steps || part.operation.ticket.show == 0 || !positions.contains(part.receiver)) continue;
+      if (std::ranges::any_of(steps->list, changes_a_route)) found.emplace_back(positions.at(part.receiver), &part);
+    }
+  }
+  return found;
+}
+
 /// See StoredShow::spares.
 bool gives_way(const StoredShow& show, const ShowId& other) {
   return !show.spares.empty() && other.version > show.builds_on.front().version && show.lacks(other);
@@ -377,8 +394,15 @@ StoredShow Term::next_stored(const Request& request, Proposal& proposal, LocalTi
   for (const RequestKey earlier : stored.recent) {
     if (has_acknowledged_apply(earlier, now)) stored.acknowledged.push_back(earlier);
   }
-  for (auto& [device, operation] : proposal.operations)
+  for (auto& [device, operation] : proposal.operations) {
+    operation.ticket = {.request = key_of(request.id), .show = stored.version};
     stored.parts.push_back({plant_.devices[device].uid, std::move(operation)});
+  }
+  for (const auto& [device, part] : route_changes_in(present, plant_)) {
+    const RequestKey earlier = part->operation.ticket.request;
+    if (stations_[device].ledger.is_open(earlier) && !stations_[device].has_saved(earlier))
+      stored.earlier_parts.push_back(*part);
+  }
   stored.ancestors = present.ancestors;
   append(stored.ancestors, show_server_.id(), kMostAncestors);
 
@@ -586,6 +610,9 @@ void Term::catch_up(StoredShow later, LocalTime now) {
     if (stations_[device].ledger.undo_all_but(applies)) unsaved_.insert(device);
     if (stations_[device].ledger.take_first_table(was_provisional)) unsaved_.insert(device);
     note_misfit(stations_[device]);
+  }
+  for (const auto& [device, part] : route_changes_in(*show_server_.stored(), plant_)) {
+    if (stations_[device].ledger.recover_part(part->operation)) unsaved_.insert(device);
   }
 }
 

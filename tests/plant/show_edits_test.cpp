@@ -1370,6 +1370,79 @@ TEST_F(ShowEdits, AnApplyThatIsRetriedAfterALossOfTheStoreReachesTheReceiverThat
   EXPECT_EQ(ends_playing(run, "wedge"), (Names{"mix", "talkback"}));
 }
 
+constexpr auto kWedgeIsAway = R"({ at = "3s", do = "add-route", node = "wedge", stream = "mix", output = 1 },
+  { at = "4s", for = "5s", do = "power-off", node = "wedge" },)";
+const Replacements kMore{{"route = [", R"(route = [{ stream = "talkback", to = "wedge", output = 3 }, )"}};
+
+TEST_F(ShowEdits, AnApplyReachesTheReceiverThatWasAwayThoughAnotherFollowedItAndTheStoreWasLost) {
+  write("more.toml", kMore);
+  write("click.toml", {kMore[0], kClickFirst[0]});
+  const Rehearsal run = play(kWedgeIsAway + std::string(R"({ at = "5s", do = "apply-show", file = "more.toml" },
+    { at = "5.5s", do = "apply-show", file = "click.toml" },
+    { at = "6s", for = "100ms", do = "power-off", node = "control", disk = "empty" })"));
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(ends_playing(run, "wedge"), (Names{"mix", "talkback"}));
+}
+
+TEST_F(ShowEdits, OrThoughTheStoreWasLostBeforeItAndTheControllerRestartedAfterIt) {
+  write("more.toml", kMore);
+  const Rehearsal run = play(
+      kWedgeIsAway + std::string(R"({ at = "4.1s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
+    { at = "6s", do = "apply-show", file = "more.toml", remove_routes = true },
+    { at = "7s", for = "100ms", do = "power-off", node = "control" })"));
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(outcomes(run), std::vector(2, kAcknowledged));
+  EXPECT_EQ(ends_playing(run, "wedge"), (Names{"mix", "talkback"}));
+}
+
+TEST_F(ShowEdits, AnApplyThatComesBackWithTheShowUndoesNoLaterEdit) {
+  write("more.toml", kMore);
+  const Rehearsal run = play(R"({ at = "3s", do = "apply-show", file = "more.toml" },
+    { at = "4s", do = "swap-route", node = "wedge", stream = "mix", output = 3 },
+    { at = "6s", for = "100ms", do = "power-off", node = "control", disk = "empty" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::keep}));
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{"mix"});
+}
+
+TEST_F(ShowEdits, AnApplyNeedsConsentForTheStreamOfAnArmedSwapThatFindsNoRouteYet) {
+  write("less.toml", kNoTalkback);
+  const Rehearsal run =
+      play(R"({ at = "3s", in = "5s", do = "swap-route", node = "amp", output = 1, stream = "talkback" },
+    { at = "4s", do = "remove-route", node = "amp", output = 1 },
+    { at = "5s", do = "apply-show", file = "less.toml" },
+    { at = "6s", do = "add-route", node = "amp", output = 1, stream = "mix" })");
+  EXPECT_EQ(outcomes(run).at(1), routing::Outcome::refused);
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"talkback"});
+}
+
+TEST_F(ShowEdits, AQueuedSaveLosesOnlyTheRoutesThatALaterApplyRemoves) {
+  const std::pair narrow{R"(to = "amp")", R"(to = "amp", channels = 1, output = 1)"};
+  start_with("both.toml",
+             {narrow, {"route = [", R"(route = [{ stream = "talkback", to = "amp", channels = 1, output = 3 }, )"}});
+  write("less.toml", {narrow, kNoTalkback[0]});
+  const Rehearsal run = play(R"({ at = "2s", do = "remove-route", node = "amp", output = 1 },
+    { at = "3s", for = "5s", do = "power-off", node = "amp" },
+    { at = "3.5s", for = "100ms", do = "power-off", node = "control" },
+    { at = "5s", do = "save-scene", node = "amp", scene = "one", changes = 0.0 },
+    { at = "6s", do = "apply-show", file = "less.toml", remove_routes = true },
+    { at = "10s", do = "recall-scene", scene = "one" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(outcomes(run), std::vector(4, kAcknowledged));
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+}
+
+TEST_F(ShowEdits, AReplacementIsAcknowledgedOnlyOnceTheSpareIsOnBothNetworks) {
+  for (const char* node : {"amp", "desk"}) {
+    const Rehearsal run = play(fmt::format(R"({{ at = "3s", for = "6s", do = "cut", link = "{0}.blue" }},
+      {{ at = "4s", for = "1s", do = "power-off", node = "{0}", spare = "spare" }},
+      {{ at = "6s", do = "replace", node = "{0}" }})",
+                                           node));
+    EXPECT_TRUE(run.holds({Promise::play}));
+    ASSERT_EQ(outcomes(run), std::vector{kAcknowledged});
+    EXPECT_GT(run.facts<evidence::Told>("").back().when, TrueTime{} + 9s) << node;
+  }
+}
+
 /// The last words that the controller gave in all its lives, to late copies too. The store is lost at 7 s.
 class RetriedApplies : public ShowEdits {
  protected:
