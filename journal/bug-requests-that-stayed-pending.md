@@ -20,5 +20,9 @@ In 404900126 the replacement is saved in the store and by two nodes, while the t
 With `--splits`, one night in 40 stayed pending because of the sim's crew: it held a replacement back behind an earlier apply, whose retry waited for the dead box.
 It now waits only for applies that the show lacks.
 
-**Open.** In 405200016 files are applied out of order, so a replaced node is removed and added again without its spare. In 405900052 a sender is silent, with several boxes unplaced.
+56002081 [is mended](bug-old-file-gives-a-place-to-a-dead-box.md).
+
+**Open.** In 405200016, 405900052, 73300008 and 73300140 the crew's files arrive out of order. A node is removed and added again, and its spare was named before that or in between.
+The node then waits for the box of its own name, which is dead, and nobody asks for the spare again. `pending` is the true answer, and `box replace` ends it.
+Giving such a node its former spare was considered and not built: removing a node is how a stolen box is shut out. Three of those seeds now take another course and pass, which is no fix.
 The case is `request-stays-pending`.
