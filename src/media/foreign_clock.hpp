@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <cstdlib>
 #include <optional>
 
 #include "media/cadence.hpp"
@@ -19,6 +20,9 @@ class ForeignClock {
   /// Give it every packet. True if this packet caused a slip.
   bool hear(const wire::RtpHeader& header, ShowTime arrival);
 
+  /// True while a sender with its own clock counts its samples at another rate than ours, such as 44.1 kHz.
+  bool has_wrong_rate() const { return std::abs(drifts_) >= kDriftsOfAWrongRate; }
+
   /// Anyone can announce an offset, so it is used only if the described offset has failed and the packets fit this one.
   void hear_announced(std::uint32_t offset) { announced_ = offset; }
 
@@ -28,6 +32,9 @@ class ForeignClock {
   }
 
  private:
+  static constexpr int kDriftsOfAWrongRate = 3;
+
+  void watch_rate(const wire::RtpHeader& header, ShowTime arrival);
   bool follow_own_clock(std::uint32_t timestamp, ShowTime arrival);
   bool follow_show_time(const wire::RtpHeader& header, ShowTime arrival);
   bool take_exact_offset(std::uint32_t timestamp, ShowTime arrival);
@@ -52,6 +59,16 @@ class ForeignClock {
   Duration least_age_ = Duration::max();
   std::optional<ShowTime> window_began_;
   std::uint32_t estimate_ = 0;  ///< of a restarted sender's offset, while adrift
+
+  /// The quickest packet of a window, which bursts and stalls do not move.
+  struct Window {
+    wire::RtpHeader first;
+    ShowTime began;
+    Duration least_age{};  ///< beyond the first packet's
+  };
+  std::optional<Window> window_;
+  std::optional<Window> window_before_;
+  int drifts_ = 0;  ///< windows in a row that were much later than the one before, or if negative much earlier
 };
 
 }  // namespace corvane::media

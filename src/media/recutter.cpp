@@ -156,6 +156,7 @@ bool Recutter::bears_out(Leg leg, const wire::RtpPacket& rtp) {
 void Recutter::cut(Leg leg, const wire::RtpHeader& header, Bytes payload, ShowTime arrived) {
   leg_ = leg;
   if (clock_.hear(header, arrived)) slip(header);
+  if (clock_.has_wrong_rate()) return;
   const SampleTime stamp = clock_.stamp(header.timestamp, arrived);
   if (stamp.n < 0) return;
   if (time_of(stamp) > arrived + kMostEarly) return completed_.push_back({cadence_.first_from(stamp)});

@@ -31,8 +31,9 @@ class Recutter {
   /// The packets of ours that a sound one completes on `leg`. They last until the next call.
   std::span<const Whole> take(Leg leg, Bytes packet, ShowTime arrival);
 
-  /// Whether the last packet on `leg` did not follow on from the one before, if both had the route's format.
-  bool has_wrong_format(Leg leg) const { return proofs_[leg].is_wrong; }
+  /// Whether the last packet on `leg` did not follow on from the one before, if both had the route's format, or has
+  /// another sample rate.
+  bool has_wrong_format(Leg leg) const { return proofs_[leg].is_wrong || clock_.has_wrong_rate(); }
 
   bool has_same_last_packet() const;
 

@@ -330,6 +330,21 @@ TEST_F(ForeignSenders, AFormatThatChangesInMidStreamIsNotPlayed) {
   EXPECT_EQ(heard().size(), 299 * 48);
 }
 
+TEST_F(ForeignSenders, AnotherSampleRateIsSoonSilentAndTheRightOnePlaysAgain) {
+  play({96, 24});
+  const auto at = [](int n) { return kNoon + Duration{1s} * 48 * n / 44'100; };
+  for (int n = 0; n < 5000; ++n) send_from(7, Leg::red, n, at(n));
+  bench.run_until(kNoon + 2200ms);
+  const std::size_t until_it_was_known = heard().size();
+  bench.run_until(at(5000));
+  EXPECT_EQ(heard().size(), until_it_was_known);
+  EXPECT_GE(std::ranges::count(bench.gaps, GapCause::wrong_stream, &Gap::cause), 1);
+
+  for (int n = 0; n < 1000; ++n) send_from(9, Leg::red, 20'000 + n, at(5000) + 1s + n * 1ms);
+  bench.run_until(at(5000) + 2s);
+  EXPECT_GE(heard().size(), until_it_was_known + 700 * 48);
+}
+
 TEST_F(ForeignSenders, ASecondSenderOnTheGroupIsNotMixedIn) {
   play({96, 24, kOffset});
   for (const Leg leg : kLegs) {
