@@ -96,8 +96,14 @@ bool refuse_unknown(const Call& call, const char* parameter, const std::vector<s
 
 void get_routes(Service& service, const Call& call) {
   const auto answer = [&service, call](const Devices& devices) {
+    std::vector<std::string_view> streams = show::names_of(service.listed.streams);
+    for (const routing::ListedDevice& device : devices) {
+      for (const routing::ListedRoute& route : device.routes) {
+        if (route.route.stream.dialect) streams.emplace_back(route.stream);
+      }
+    }
     if (refuse_unknown(call, "receiver", show::names_of(service.listed.nodes)) ||
-        refuse_unknown(call, "stream", show::names_of(service.listed.streams))) {
+        refuse_unknown(call, "stream", streams)) {
       return;
     }
     Json routes = Json::array();

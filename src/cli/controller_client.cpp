@@ -141,6 +141,7 @@ tl::unexpected<Error> ControllerClient::report(Error error) const {
 
 Result<std::string> ControllerClient::fetch(http::Request request) {
   Result<http::Response> response = persist(std::move(request));
+  is_unavailable_ = response ? response->status == 503 : !controllers_.empty();
   if (!response) return report(response.error());
   if (response->status != 200) return report({error_in(*response)});
   return std::move(response->body);
@@ -232,15 +233,21 @@ Result<Exit> ControllerClient::change(const std::string& method, const std::stri
   return reply["outcome"] == "acknowledged" ? Exit::ok : Exit::failed;
 }
 
+Result<Exit> ControllerClient::give_up(const Error& error) const {
+  if (!is_unavailable_) return tl::unexpected(error);
+  fmt::print(stderr, "corvane: {}\n", error.message);
+  return Exit::failed;
+}
+
 Result<Exit> ControllerClient::change_at(const std::string& at, const std::string& path, Json body) {
   if (at.empty()) return change("POST", path, std::move(body));
-  return resolve_time(at).and_then([&](const std::string& time) {
-    const bool may_have_moved = at.starts_with('+') && !id_.empty();
-    const std::string first = may_have_moved ? time_of_first_try() : "";
-    lacks_first_time_ = may_have_moved && first.empty();
-    body["at"] = first.empty() ? time : first;
-    return change("POST", path, std::move(body));
-  });
+  const Result<std::string> resolved = resolve_time(at);
+  if (!resolved) return give_up(resolved.error());
+  const bool may_have_moved = at.starts_with('+') && !id_.empty();
+  const std::string first = may_have_moved ? time_of_first_try() : "";
+  lacks_first_time_ = may_have_moved && first.empty();
+  body["at"] = first.empty() ? *resolved : first;
+  return change("POST", path, std::move(body));
 }
 
 /// Empty if the controller knows of no time under --id. A leader has just answered, so none is waited for.
@@ -270,6 +277,7 @@ Result<std::string> ControllerClient::resolve_time(const std::string& text) {
   if (!status) return tl::unexpected(status.error());
   const Json& time = (*status)["time"];
   const std::optional<ShowTime> now = time.is_string() ? api::parse_time(time.get<std::string>()) : std::nullopt;
+  is_unavailable_ = !now;
   if (!now) return fail("--at {}: no device has told the controller the show time yet", text);
   // A reply gives the time of a sample, so only such a time can be read back for a retry.
   if (ahead) return api::format_time(media::time_of(routing::whole_millisecond_after(*now + *ahead)));

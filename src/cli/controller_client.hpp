@@ -46,6 +46,9 @@ class ControllerClient {
   /// Under the --id of an earlier try, a relative time means what it meant then.
   Result<Exit> change_at(const std::string& at, const std::string& path, Json body);
 
+  /// After a read that a change needed has failed. If no controller could answer, the change was not refused.
+  Result<Exit> give_up(const Error& error) const;
+
  private:
   Result<std::string> resolve_time(const std::string& text);
   std::string time_of_first_try();
@@ -65,6 +68,7 @@ class ControllerClient {
   std::string id_;
   std::string who_;
   bool emergency_ = false;
+  bool is_unavailable_ = false;    ///< the last read found no controller that could answer
   bool lacks_first_time_ = false;  ///< a relative time was worked out afresh, so a retry would have other contents
   std::vector<http::Client> controllers_;
 };

@@ -83,7 +83,7 @@ Result<Exit> apply(Arguments& arguments) {
     // Only an apply that allows every removal can overrule a controller that waits for the nodes' show.
     const Result<Json> answer =
         arguments.client.post(fmt::format("/api/v1/show/diff?unconfirmed={}", arguments.remove_routes), *body);
-    if (!answer) return tl::unexpected(answer.error());
+    if (!answer) return arguments.client.give_up(answer.error());
     print_changes(arguments, *answer);
     if (!(*answer)["changes"].empty()) fmt::print("\n");
   }

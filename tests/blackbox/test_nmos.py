@@ -184,6 +184,17 @@ def test_an_activation_keeps_the_delay_of_an_output_that_is_not_its_routes_first
     api.acknowledged(remove("wedge-1", 1), remove("wedge-1", 2))
 
 
+def test_a_receiver_that_is_disabled_and_enabled_again_has_the_crews_channel_and_delay(room):
+    _, api, client = room
+    api.acknowledged(add("main", "wedge-1", 1, first_channel=2, channels=1, delay_samples=480), add("vocal", "wedge-1", 2))
+    before = api.get("/routes?receiver=wedge-1")["routes"]
+    staged = client.connection_to("main")
+    for enable in (False, True):
+        assert outcome_of(api, client.patch("wedge-1:1", staged | {"master_enable": enable})) == "acknowledged"
+    eventually(lambda: api.get("/routes?receiver=wedge-1")["routes"] == before)
+    api.acknowledged(remove("wedge-1", 1), remove("wedge-1", 2))
+
+
 def test_an_activation_that_its_receiver_has_not_been_given_is_not_active(room):
     plant, api, client = room
     api.acknowledged(add("keys", "wedge-1", 1))
@@ -203,6 +214,7 @@ def test_a_group_without_an_sdp_is_joined_as_one_channel(room):
     legs = [{"multicast_ip": "239.69.0.2"}, {"multicast_ip": "239.69.0.3"}]
     assert client.patch("wedge-3:4", {"master_enable": True, "activation": NOW, "transport_params": legs}).status == 200
     assert [route["channels"] for route in api.get("/routes?receiver=wedge-3")["routes"]] == [1]
+    assert len(api.get("/routes?stream=239.69.0.2")["routes"]) == 1, "a foreign stream is listed by its label"
     api.acknowledged(remove("wedge-3", 4))
 
 

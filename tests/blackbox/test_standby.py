@@ -4,10 +4,10 @@ import concurrent.futures
 import json
 
 import pytest
-from etcd_cluster import NAMES, Cluster
+from etcd_cluster import NAMES, Cluster, held_port, url_of
 from live import eventually, rig_module, running, sleep
 from nmos import CONNECTION, Client, Registry
-from patching import add, playing, show_file
+from patching import add, apis_of, playing, show_file
 from product import corvane, key_file
 from test_failover import CONTROLLERS, Venue
 
@@ -81,3 +81,71 @@ def test_nmos_confirms_neither_a_repeated_cancellation_nor_an_activation_that_th
     finally:
         venue.etcd.ask(NAMES[0], "maintenance/alarm", alarm | {"action": "DEACTIVATE"})
     eventually(lambda: client.patch("wedge-1:1", cancel).status == 200)
+
+
+def after(seconds):
+    return {"mode": "activate_scheduled_relative", "requested_time": f"{int(seconds)}:{int(seconds % 1 * 1e9)}"}
+
+
+@pytest.fixture
+def alone(tmp_path):
+    """One controller, which leads again after each outage of etcd."""
+    with Cluster(tmp_path) as etcd:
+        etcd.leader()
+        with running("up", show_file(tmp_path), "--key", key_file(tmp_path), "--store", etcd.url, "--nmos", "serve") as plant:
+            api = apis_of(plant)["control"]
+            eventually(api.is_settled)
+            yield plant, etcd, api, Client(api)
+
+
+def lose_the_lead(etcd, api, seconds=0):
+    etcd.cut.update(NAMES)
+    eventually(lambda: api.send("GET", "/routes").status == 503)
+    sleep(seconds)
+    etcd.cut.clear()
+    eventually(api.is_settled)
+
+
+def test_scheduled_activations_outlive_the_loss_of_the_lead_wherever_it_falls(alone):
+    plant, etcd, api, client = alone
+    outputs = [(f"wedge-{wedge}", output) for wedge in (1, 2, 3) for output in range(1, 9)]
+    connection = client.connection_to("vocal")
+    entries = [
+        {"id": client.resource("receivers", f"{wedge}:{output}")["id"], "params": connection | {"activation": after(1.5 + n / 8)}}
+        for n, (wedge, output) in enumerate(outputs)
+    ]
+    assert {each["code"] for each in client.send("POST", f"{CONNECTION}/bulk/receivers", entries).json} == {202}
+    lose_the_lead(etcd, api)
+    eventually(lambda: playing(plant) >= {(wedge, output, "vocal") for wedge, output in outputs})
+
+
+def test_overdue_activations_are_applied_in_the_order_of_their_times(alone):
+    plant, etcd, api, client = alone
+    changes = [(f"wedge-{wedge}", output) for wedge in (1, 2, 3) for output in (1, 3, 5, 7)]
+    stereo, mono = client.connection_to("keys", after(4)), client.connection_to("vocal", after(5))
+    entries = [
+        {"id": client.resource("receivers", f"{wedge}:{output + n}")["id"], "params": params}
+        for wedge, output in changes
+        for n, params in enumerate((stereo, mono))
+    ]
+    assert {each["code"] for each in client.send("POST", f"{CONNECTION}/bulk/receivers", entries).json} == {202}
+    lose_the_lead(etcd, api, 4)
+    wanted = {(wedge, output + n, stream) for wedge, output in changes for n, stream in enumerate(("keys", "vocal"))}
+    eventually(lambda: playing(plant) >= wanted)
+
+
+def test_a_controller_that_leads_again_has_forgotten_what_it_had_staged(alone):
+    _, etcd, api, client = alone
+    assert client.patch("wedge-1:1", client.connection_to("vocal")).status == 200
+    lose_the_lead(etcd, api)
+    api.acknowledged(add("keys", "wedge-1", 1))  # as another leader's client might have, meanwhile
+    staged = client.get(client.path("receivers", "wedge-1:1") + "/staged")
+    assert staged["sender_id"] == client.resource("senders", "keys")["id"]
+
+
+def test_a_change_that_needs_a_read_first_is_not_called_refused_when_no_controller_answers(tmp_path):
+    with held_port() as holder:
+        nobody = ("--controller", url_of(holder), "--wait", 0)
+        assert corvane("route", "add", "keys", "wedge-1", "--at", "+5s", *nobody).returncode == 1
+        assert corvane("show", "apply", show_file(tmp_path), *nobody).returncode == 1
+        assert corvane("route", "add", "keys", "wedge-1", "--at", "soon", *nobody).returncode == 2

@@ -91,19 +91,24 @@ void Connections::refresh(std::function<void()> then) {
 
 /// Another leader may have cancelled or replaced what this one was waiting for, so the store's word stands.
 void Connections::inherit(const Diary::Entries& entries) {
+  diary_.set_epoch(diary_epoch_);
   for (auto& [id, notes] : notes_) {
-    const Ticket ticket = notes.under_way;
-    if (ticket && !ticket->handed_over && !ticket->done) let_go(ticket);
+    if (!notes.under_way || !notes.under_way->done) notes = {};
   }
+  std::vector<Ticket> tickets;
   for (const auto& [id, entry] : entries) {
     const Terminal* terminal = catalogue_.terminal(Kind::receiver, id);
     if (!terminal) terminal = catalogue_.terminal(Kind::sender, id);
     if (!terminal || notes_[id].under_way) continue;
-    const auto ticket = std::make_shared<Activation>(Activation{entry, terminal, true, true});
-    notes_[id].staged = ticket->staged;
-    wait_for_time(notes_[id].under_way = ticket);
+    notes_[id].staged = entry.staged;
+    notes_[id].under_way = tickets.emplace_back(std::make_shared<Activation>(Activation{entry, terminal, true, true}));
   }
+  // Only now, since those that are overdue must all be known to be put in order.
+  for (const Ticket& ticket : tickets) wait_for_time(ticket);
 }
+
+/// False for a scheduled activation of an earlier spell of leadership. The store still has it, for the next.
+bool Connections::is_under_way(const Ticket& ticket) { return notes_[ticket->terminal->id].under_way == ticket; }
 
 void Connections::take(std::vector<routing::ListedDevice> devices) {
   const std::vector<routing::ListedDevice> before = std::exchange(devices_, std::move(devices));
@@ -118,6 +123,7 @@ void Connections::take(std::vector<routing::ListedDevice> devices) {
       const Terminal& receiver = catalogue_.receiver(now.node, output);
       const auto notes = notes_.find(receiver.id);
       if (notes != notes_.end() && notes->second.stream != stream_of(route_of(receiver))) notes->second.active = {};
+      if (notes != notes_.end() && !notes->second.under_way && route_feeding(receiver)) notes->second.disabled.reset();
       announce(receiver, false);
     }
   }
@@ -167,8 +173,11 @@ Duration Connections::until(ShowTime time) const { return time_ ? time - *time_ 
 std::optional<routing::Edit> Connections::edit_of(const Activation& activation) const {
   const Terminal& terminal = *activation.terminal;
   if (terminal.kind == Kind::sender) return std::nullopt;
+  const media::Route* before = route_feeding(terminal);
+  const auto notes = notes_.find(terminal.id);
+  if (!before && notes != notes_.end() && notes->second.disabled) before = &*notes->second.disabled;
   const routing::Edit edit =
-      edit_for(service_.show, terminal, resolved(service_.show, terminal, activation.staged), route_feeding(terminal));
+      edit_for(service_.show, terminal, resolved(service_.show, terminal, activation.staged), before);
   const bool a_neighbours = route_feeding(terminal) != route_of(terminal);
   return edit.verb == routing::Verb::remove && a_neighbours ? std::nullopt : std::optional(edit);
 }
@@ -255,7 +264,7 @@ void Connections::begin(const Ticket& ticket) {
 }
 
 void Connections::wait_for_time(const Ticket& ticket) {
-  if (notes_[ticket->terminal->id].under_way != ticket || ticket->handed_over) return;
+  if (!is_under_way(ticket) || ticket->handed_over) return;
   if (!leadership_.leading) return let_go(ticket);
   const Duration left = until(ticket->at) - kHandOver;
   if (left <= 0s && time_ && knows_table(*ticket))
@@ -297,6 +306,7 @@ bool Connections::awaits_a_neighbour(const Activation& activation) const {
 }
 
 void Connections::hand_over(const Ticket& ticket) {
+  if (!is_under_way(ticket)) return;
   ticket->handed_over = true;
   // A removal takes whatever route feeds the output at its turn, so it must know whose that is.
   if (awaits_a_neighbour(*ticket)) return service_.server->after(kGlance, [this, ticket] { hand_over(ticket); });
@@ -304,6 +314,10 @@ void Connections::hand_over(const Ticket& ticket) {
     ticket->edit = edit_of(*ticket);
   } catch (const BadRequest& bad) {
     return abandon(ticket, {400, bad.why});
+  }
+  if (const media::Route* route = route_of(*ticket->terminal)) {
+    const bool disables = ticket->edit && ticket->edit->verb == routing::Verb::remove;
+    notes_[ticket->terminal->id].disabled = disables ? std::optional(*route) : std::nullopt;
   }
   const Duration left = std::max<Duration>(until(ticket->at), 0s);
   if (!ticket->edit) return service_.server->after(left, [this, ticket] { conclude(ticket, {}); });
@@ -330,6 +344,7 @@ void Connections::hand_over(const Ticket& ticket) {
 }
 
 void Connections::follow(const Ticket& ticket, const Reply& reply, Duration deadline) {
+  if (!is_under_way(ticket)) return;
   if (reply.outcome == Outcome::refused) return abandon(ticket, {400, reply.reason, reply});
   if (reply.outcome == Outcome::unavailable && ticket->scheduled) {
     ticket->handed_over = false;
@@ -347,7 +362,11 @@ void Connections::follow(const Ticket& ticket, const Reply& reply, Duration dead
 void Connections::ask_again(const Ticket& ticket, const Reply& reply, Duration deadline, Duration pause) {
   service_.server->after(pause, [=, this] {
     service_.hatch.ask([id = reply.id](routing::Desk& desk) { return desk.reply(id); },
-                       [=, this](const std::optional<Reply>& now) { follow(ticket, now.value_or(reply), deadline); });
+                       [=, this](const std::optional<Reply>& now) {
+                         // The request was lost unsaved, with the lead.
+                         const Reply lost{reply.id, Outcome::unavailable};
+                         follow(ticket, now.value_or(ticket->scheduled ? lost : reply), deadline);
+                       });
   });
 }
 
@@ -379,6 +398,8 @@ bool Connections::is_applied(const Activation& activation) const {
 }
 
 void Connections::conclude(const Ticket& ticket, const Reply& reply) {
+  if (!is_under_way(ticket)) return;
+  if (ticket->scheduled && !leadership_.leading) return let_go(ticket);
   if (!is_applied(*ticket) || !has_reached_receiver(*ticket, reply)) {
     return abandon(ticket,
                    {500, fmt::format("it is {}, and not active: {}", name(reply.outcome), reply.reason), reply});
@@ -386,7 +407,8 @@ void Connections::conclude(const Ticket& ticket, const Reply& reply) {
   const Terminal& terminal = *ticket->terminal;
   const media::Route* route = route_of(terminal);
   Notes& notes = notes_[terminal.id];
-  notes = {ticket->staged, resolved(service_.show, terminal, ticket->staged), stream_of(route)};
+  notes = {ticket->staged, resolved(service_.show, terminal, ticket->staged), stream_of(route), nullptr,
+           route ? std::nullopt : notes.disabled};
   notes.staged["activation"] = no_activation();
   // One of the show's own streams is taken on both legs, however few were asked for.
   if (route)
@@ -404,8 +426,7 @@ void Connections::let_go(const Ticket& ticket) {
 }
 
 void Connections::abandon(const Ticket& ticket, const Answer& answer) {
-  if (ticket->scheduled && notes_[ticket->terminal->id].under_way == ticket)
-    diary_.write(ticket->terminal->id, nullptr);
+  if (ticket->scheduled && is_under_way(ticket)) diary_.write(ticket->terminal->id, nullptr);
   let_go(ticket);
   if (ticket->done) return ticket->done(answer);
   spdlog::warn("the NMOS activation scheduled for {} failed: {}", ticket->terminal->id, text_of(answer.body));

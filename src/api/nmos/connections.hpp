@@ -50,6 +50,7 @@ class Connections {
     Json active;                          ///< as last activated here
     std::optional<media::Stream> stream;  ///< what that played. With any other, the crew has patched since
     Ticket under_way;
+    std::optional<media::Route> disabled;  ///< what a client switched off, whose delay and channels come back with it
   };
 
   const routing::ListedDevice* device(NodeId node) const;
@@ -67,6 +68,7 @@ class Connections {
   void take(std::vector<routing::ListedDevice> devices);
   void announce(const Terminal& terminal, bool activated);
   void inherit(const Diary::Entries& entries);
+  bool is_under_way(const Ticket& ticket);
   void cancel(const Terminal& terminal, const Done& done);
   void begin(const Ticket& ticket);
   void wait_for_time(const Ticket& ticket);

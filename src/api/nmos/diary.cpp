@@ -16,9 +16,9 @@ void Diary::write(const std::string& terminal, const Entry* entry, const std::fu
     text = text_of(
         Json::array({entry->staged, entry->who, entry->at.ns, entry->request, entry->found, entry->found_at.ns}));
   service_.hatch.ask(
-      [memo = kPrefix + terminal, text](routing::Desk& desk) {
-        desk.keep_memo(memo, text);
-        return desk.leadership().epoch;
+      [memo = kPrefix + terminal, text, epoch = epoch_](routing::Desk& desk) {
+        if (desk.leadership().epoch == epoch) desk.keep_memo(memo, text);
+        return epoch;
       },
       [=, this](std::uint64_t epoch) {
         if (then) await(kPrefix + terminal, epoch, Lookout::now() + kPatience, then);

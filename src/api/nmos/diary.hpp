@@ -21,6 +21,9 @@ class Diary {
 
   explicit Diary(Service& service) : service_(service) {}
 
+  /// Of the spell of leadership in which the entries were read. Nothing is written in any other.
+  void set_epoch(std::uint64_t epoch) { epoch_ = epoch; }
+
   /// Without `entry`, strikes it out. `then` is told whether the store has that.
   void write(const std::string& terminal, const Entry* entry, const std::function<void(bool saved)>& then = {});
 
@@ -31,6 +34,7 @@ class Diary {
   void await(const std::string& memo, std::uint64_t epoch, Duration deadline, const std::function<void(bool)>& then);
 
   Service& service_;
+  std::uint64_t epoch_ = 0;
 };
 
 }  // namespace corvane::api::nmos
