@@ -170,6 +170,7 @@ bool Ledger::follow_plant(bool kept_their_positions, bool was_removed_earlier) {
   hold_fitted(Table(record_.table));
   if (device_.removed) {
     abandon(kRemoved, was_removed_earlier);
+    if (!was_removed_earlier) end_by_receipts();
   } else if (!kept_their_positions) {
     abandon(kOutOfDate, true);
   } else {
@@ -285,6 +286,9 @@ bool Ledger::undo_all_but(const std::vector<RequestKey>& applies) {
 void Ledger::abandon(const std::string& reason, bool asks_device) {
   // The receiver may be armed for it, or may have carried it out.
   const auto table_may_tell = [&](const Ticket& ticket) {
+    // An old store may hold a request as pending that the receiver's receipt shows to have ended.
+    const std::optional<Receipt> known = receipt(ticket.request);
+    if (device_.removed && ticket.parts > 0 && known && known->is_final()) return true;
     return asks_device && (ticket.parts > 0 || (ticket.at && !device_.removed));
   };
   const auto queue_as_lost = [&](Ticket ticket) {

@@ -54,5 +54,21 @@ TEST_F(AReceiversQueue, AnApplyThatDropsARouteAwaitsTheProofOfTheSwapThatReplace
   EXPECT_THAT(ledger.awaited().back().change.added, ElementsAre(stereo(0, 1)));
 }
 
+TEST(Ledger, ARequestThatAReceiptShowsAsAcknowledgedStaysSoWhenItsReceiverIsRemoved) {
+  Plant plant = small_plant(1);
+  Ledger ledger(plant, plant.devices[0]);
+  const Ticket ended{.request = 7, .digest = 5, .parts = 1};
+  ledger.enqueue({RecallScene{"act"}, ended});
+  ledger.enqueue({RecallScene{"act"}, {.request = 8, .digest = 6, .parts = 1}});
+  ledger.note(ended.receipt(Outcome::acknowledged));
+  plant.devices[0].removed = true;
+  ledger.follow_plant(true);
+  ASSERT_EQ(ledger.awaited().size(), 2);
+  for (const Awaited& it : ledger.awaited()) {
+    EXPECT_EQ(it.proved ? it.proved->outcome : it.verdict,
+              it.ticket.request == ended.request ? Outcome::acknowledged : Outcome::superseded);
+  }
+}
+
 }  // namespace
 }  // namespace corvane::routing::test
