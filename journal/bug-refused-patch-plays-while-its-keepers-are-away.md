@@ -21,7 +21,8 @@ before any patch. A load-in with a few devices on could then patch nothing.
 So is a refused apply while about half the devices or all receivers are away, unless it names them as off. A refused apply writes each device's table twice, and a refused
 scene request writes up to six more tables. The store has a new kind of record, which an older build ignores: it would refuse a retry at once.
 
-**Left.** A refusal that names no receiver of the show has no disk that a later store must read: see the [limits](../docs/routes.md#limits).
+**Left.** A refusal that names no receiver of the show has no disk that a later store must read: see the [limits](../docs/routes.md#limits),
+and the case `refused-name-plays-once-it-is-given`. Giving it to every receiver would let any absent one hold up every mistyped name, and would still miss one that is added later.
 
 **On the way.** A repeated refusal now waits too, and `swarm --harsh --copies --replay 91700041` saved its scene meanwhile. The evidence then had it as a new refusal
 of a scene that existed. The pending reply now gives the reason, so `Door` knows a repeat as it does once that is said.

@@ -318,6 +318,21 @@ TEST_F(Words, ARequestThatWasRefusedForAnUnknownNameStaysRefusedOnceTheNameExist
   EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
 }
 
+// This is known to fail: the refusal names no receiver, so there is no disk that a later store must read.
+TEST_F(Words, DISABLED_APatchThatWasRefusedForAnUnknownRackDoesNotPlayOnceARackHasThatName) {
+  const Request patch = request(Edit{Verb::add, "stack", 4, "mix-1"});
+  cut(3);
+  const Outcome first = ask(patch, 2s).outcome;
+  model.plant().devices[2].name = "stack";
+  model.node(2).key_store = KeyStore(show_keys().for_box("stack"));
+  for (const NodeId node : {0, 1}) cut(node);
+  lose_the_store(0s);
+  mend(3);
+  model.run_for(4s);
+  ask(patch);
+  EXPECT_TRUE(first != Outcome::refused || playing(2) == Feeds{stereo(0, 0)});
+}
+
 TEST_F(Words, ARefusedApplyStaysRefusedWhicheverDeviceANewStoreHears) {
   const Request refused = request(ApplyShow{.base = 77});
   model.run_for(2s);
