@@ -35,3 +35,6 @@ Seed 641000154 still plays wrong content. Both its ends have only a file that lo
 Six honest nights that used to play are now silent, with a gap reported. In each the ends list different streams for the sender, and besides: the file has another route
 (at either end), only the crew patched the stream, the receiver restarted, no controller was ever heard, or each end has only one of two applied files.
 That breaks D46, and is the price of D5. The case is `honest-edited-file-falls-silent`.
+
+No rule at the two ends can mend it. They see the same as in `ShowEdits.NorDoesItIfBothEndsMissedTheRenameAndTheFileAddsARoute`, where sound would be the wrong stream.
+So a fingerprint of each single route would play both nights. Only other nodes can tell them apart: a receiver would have to ask most of them whether they know a later version. That is not built.

@@ -98,7 +98,12 @@ void SourceFilter::compare(const Packet& packet) {
     return judge(pair, probe.digest == digest(), packet.arrived);
   }
   auto& own = probes_[packet.leg];
-  const auto free = std::ranges::find_if(own, [&](const Probe& probe) { return probe.expires <= packet.arrived; });
+  auto free = std::ranges::find_if(own, [&](const Probe& probe) { return probe.expires <= packet.arrived; });
+  // A leg that has just come must not wait for probes that the other leg lost, so half of them follow the newest
+  // packets.
+  const bool is_on_trial = last_stranger_ > packet.arrived - timeout_ && !(chosen_.red && chosen_.blue);
+  if (free == own.end() && is_on_trial)
+    free = std::ranges::min_element(own.begin() + own.size() / 2, own.end(), {}, &Probe::expires);
   if (free != own.end()) *free = {packet.key, digest(), packet.arrived + probe_life_, packet.source};
 }
 

@@ -335,6 +335,16 @@ TEST_F(ShowEdits, NorDoesItIfNoControllerHadTheRenameAndTheRoutesHaveGoneWithIt)
   EXPECT_EQ(ends_playing(run, "amp"), Names{});
 }
 
+// Both ends see just what they see in tests/bugs/honest-edited-file-falls-silent, so a fix for that must pass this.
+TEST_F(ShowEdits, NorDoesItIfBothEndsMissedTheRenameAndTheFileAddsARoute) {
+  write("applied.toml", kRenamed);
+  write("tidied.toml", {kTidied[0], {"route = [", R"(route = [{ stream = "mix", to = "wedge" }, )"}});
+  const Rehearsal run = play(R"({ at = "2.9s", do = "cut", node = ["desk", "amp"], traffic = "control" },)" +
+                             (kApplied + boots_alone("desk", "tidied.toml")));
+  EXPECT_NE(run.report().verdict(Promise::play), audit::Verdict::broken);
+  EXPECT_EQ(ends_playing(run, "amp"), Names{});
+}
+
 TEST_F(ShowEdits, NorOnceTheSenderHearsAControllerThatHasNotHadTheRename) {
   write("tidied.toml", {kTidied[0], {"route = [", R"(route = [{ stream = "mix", to = "wedge" }, )"}});
   const Rehearsal run = play(R"({ at = "1s", for = "4s", do = "power-off", node = "control" },
