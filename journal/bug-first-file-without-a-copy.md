@@ -7,8 +7,8 @@
 **Cause.** A controller gave out the settings of its first file before the copies, unlike those of any later version. It lost its store in between. The next controller had
 another file, heard nodes that ran the first, and waited to fetch it. Meanwhile it sent no settings or table, and took no edit.
 
-**Fix.** The exception is gone: a node that keeps a copy gets the settings once it has saved that.
+**Fix.** The settings go out once one node has saved a copy. Making each node save its own first was tried, and made two cold starts in 400 late.
 
 **Test.** `ShowEdits.NoNodeRunsAControllersFirstFileWithoutACopyForAnEmptyStoreToFetch`.
 
-**Cost.** On a plant's first start, each node is confirmed one or two commits later.
+**Cost.** On a plant's first start, the nodes are confirmed one commit later.

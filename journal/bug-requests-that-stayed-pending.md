@@ -20,7 +20,7 @@ In 404900126 the replacement is saved in the store and by two nodes, while the t
 With `--splits`, one night in 40 stayed pending because of the sim's crew: it held a replacement back behind an earlier apply, whose retry waited for the dead box.
 It now waits only for applies that the show lacks.
 
-56002081 [is mended](bug-old-file-gives-a-place-to-a-dead-box.md).
+In 56002081 and 73200016 a late apply names a spare that has gone. [Refusing it](bug-old-file-gives-a-place-to-a-dead-box.md) was tried, and undone.
 
 **Open.** In 405200016, 405900052, 73300008 and 73300140 the crew's files arrive out of order. A node is removed and added again, and its spare was named before that or in between.
 The node then waits for the box of its own name, which is dead, and nobody asks for the spare again. `pending` is the true answer, and `box replace` ends it.

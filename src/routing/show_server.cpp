@@ -488,13 +488,6 @@ bool ShowServer::load_added_seats(Bytes record) {
   return stored.has_value();
 }
 
-bool ShowServer::hears_box(const std::vector<std::string>& names, LocalTime now) const {
-  return std::ranges::any_of(names, [&](const std::string& name) {
-    const auto box = boxes_.find(holder_of(name));
-    return box != boxes_.end() && is_reachable(box->second, now);
-  });
-}
-
 void ShowServer::begin_save(Transaction& transaction) {
   saving_ = {id_, provisional_, seats_revision_};
   if (saved_.seats_revision != seats_revision_) transaction[kSeatsKey] = to_stored(added_seats_);
@@ -536,7 +529,10 @@ std::optional<ShowDirective> ShowServer::directive_for(Holder holder, const Box&
   }
   // A node that ran a version of which no copy survived would leave an old store waiting for ever.
   const bool gets_copy = box.keeps_copy || (report.has_disk && keepers_.size() < kKeepers);
-  const bool may_run_it = (is_copied_ && !gets_copy) || report.copy.show == id_;
+  // A plant's first start does not wait for more than one.
+  const auto has_copy = [&](Holder keeper) { return boxes_.at(keeper).report.copy.show == id_; };
+  const bool may_run_it = (is_copied_ && !gets_copy) || report.copy.show == id_ ||
+                          (id_.version == kFirstShowVersion && std::ranges::any_of(keepers_, has_copy));
   if (may_run_it && (report.show != id_ || report.uid != box.member->uid || report.outdated)) {
     if (polling_) return std::nullopt;
     directive.settings = show_.settings_of(box.member->node);

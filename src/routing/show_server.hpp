@@ -138,9 +138,6 @@ class ShowServer {
 
   std::vector<Stranger> strangers(LocalTime now) const;
 
-  /// Whether a box of one of these names is in reach.
-  bool hears_box(const std::vector<std::string>& names, LocalTime now) const;
-
   /// The node that a box fills. Empty if there is none, or if the show may be the wrong one.
   std::optional<Uid> place_of(const ShowReport& report) const;
 

@@ -37,24 +37,6 @@ Result<> check_heard(const std::string& box, const std::vector<Stranger>& heard)
       heard.empty() ? "none is waiting" : heard.front().name + (heard.size() == 1 ? " can" : " and others can"));
 }
 
-/// An older file may name a box that has gone since. It must not take the place from the spare that has followed.
-Result<> check_new_boxes(const CompiledShow& current, const CompiledShow& next, const ShowServer& server,
-                         LocalTime now) {
-  for (const Member& old : current.members) {
-    if (!old.has_settings() || old.removed) continue;
-    const auto later = std::ranges::find(next.members, old.uid, &Member::uid);
-    if (later == next.members.end() || later->removed) continue;
-    if (std::ranges::count(later->names, old.names.front()) > 0 || server.hears_box(later->names, now)) continue;
-    const std::string& box = later->names.front();
-    if (std::ranges::count(old.replaced, box) == 0 && !server.hears_box(old.names, now)) continue;
-    return fail(
-        "this file gives the place of the box \"{}\" to \"{}\", which cannot be heard; plug that in, or leave its "
-        "`box` line out",
-        old.names.front(), box);
-  }
-  return {};
-}
-
 template <class T>
 void append(std::vector<T>& list, T item, std::size_t most) {
   if (list.size() >= most) list.erase(list.begin());
@@ -348,7 +330,6 @@ tl::expected<Term::Proposal, Rejection> Term::propose(const Request& request, Lo
                    "once the new one leads");
   }
   Result<> possible = check_foreign_streams(plant_, next->plant, stations_);
-  if (possible) possible = check_new_boxes(show_, *next, show_server_, now);
   if (possible && compiler_.is_rehearsal) possible = check_rehearsed_content(show_, *next);
   if (!possible) return refused(Refusal::invalid, possible.error().message);
   if (const auto quiet = check_clocks(*next, apply, now); !quiet) return tl::unexpected(quiet.error());

@@ -1565,11 +1565,10 @@ TEST_F(ShowEdits, AFileThatNamesABoxWhichHasGoneTakesNoPlaceFromTheSpareThatFoll
     { at = "10.5s", do = "apply-show", file = "old.toml" },)";
   const std::string placed = R"({ at = "5s", do = "replace", node = "wedge" },)";
   const std::string cut = R"({ at = "7.2s", for = "3.6s", do = "cut", node = "wedge", traffic = "control" },)";
-  for (const std::string& night : {dies, dies + placed, dies + placed + cut}) {
+  for (const std::string& night : {dies + placed, dies + placed + cut}) {
     const Rehearsal run = play(night);
     EXPECT_TRUE(run.holds({Promise::play}));
-    // Only a box that has had the place is known to be a former one.
-    EXPECT_EQ(outcomes(run).back(), night == dies ? routing::Outcome::refused : kAcknowledged) << night;
+    EXPECT_EQ(outcomes(run).back(), kAcknowledged) << night;
     EXPECT_EQ(ends_playing(run, "wedge"), Names{"talkback"}) << night;
   }
 }
