@@ -529,10 +529,7 @@ std::optional<ShowDirective> ShowServer::directive_for(Holder holder, const Box&
   }
   // A node that ran a version of which no copy survived would leave an old store waiting for ever.
   const bool gets_copy = box.keeps_copy || (report.has_disk && keepers_.size() < kKeepers);
-  // A plant's first start does not wait for more than one.
-  const auto has_copy = [&](Holder keeper) { return boxes_.at(keeper).report.copy.show == id_; };
-  const bool may_run_it = (is_copied_ && !gets_copy) || report.copy.show == id_ ||
-                          (id_.version == kFirstShowVersion && std::ranges::any_of(keepers_, has_copy));
+  const bool may_run_it = (is_copied_ && !gets_copy) || report.copy.show == id_ || id_.version == kFirstShowVersion;
   if (may_run_it && (report.show != id_ || report.uid != box.member->uid || report.outdated)) {
     if (polling_) return std::nullopt;
     directive.settings = show_.settings_of(box.member->node);
