@@ -24,5 +24,5 @@ In 56002081 and 73200016 a late apply names a spare that has gone. [Refusing it]
 
 **Open.** In 405200016, 405900052, 73300008 and 73300140 the crew's files arrive out of order. A node is removed and added again, and its spare was named before that or in between.
 The node then waits for the box of its own name, which is dead, and nobody asks for the spare again. `pending` is the true answer, and `box replace` ends it.
-Giving such a node its former spare was considered and not built: removing a node is how a stolen box is shut out. Three of those seeds now take another course and pass, which is no fix.
+Giving such a node its former spare was considered and not built: removing a node is how a stolen box is shut out. 73300140 now takes another course and passes, which is no fix.
 The case is `request-stays-pending`.
