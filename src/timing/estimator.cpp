@@ -6,10 +6,11 @@
 namespace corvane::timing {
 
 std::unique_ptr<Estimator> make_estimator(const Profile& profile) {
-  if (profile.servo == ServoKind::pi) return std::make_unique<Pi>(profile.filter != FilterKind::none);
   // Late stamps keep to one side for a while too. A servo that took them for heat would let go for nothing.
   const double loosest_ppb = profile.filter == FilterKind::lucky ? profile.drift_ppb / 4 : 10'000;
-  return std::make_unique<Kalman>(profile.wander_ppb, loosest_ppb);
+  const Kalman kalman(profile.wander_ppb, loosest_ppb);
+  if (profile.servo == ServoKind::pi) return std::make_unique<Pi>(profile.filter != FilterKind::none, kalman);
+  return std::make_unique<Kalman>(kalman);
 }
 
 }  // namespace corvane::timing
