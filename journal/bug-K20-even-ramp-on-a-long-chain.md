@@ -23,3 +23,5 @@ In 104 nights of steps and ramps on towers and the club, no bound fell short and
 **More margin.** A servo that chance had loosened for heat just before the ramp charged ten seconds of that looseness, though the offset then kept its course. Only the stamps' share of it now counts, and never less than half
 the skew that was measured. The errors of offset and rate are no longer taken to be fully correlated. Now 1 of 72 seeds breaks `status`, by 0.2 device-seconds, with no bound short and the locked at most 248 ns apart.
 No test of its own shows this, since a night that is so near the limit changes with every build.
+
+What was left had [another cause](bug-mean-of-two-paths-widens-the-bound.md).

@@ -331,6 +331,7 @@ void Election::keep_course(LocalTime now) {
   offered.uncertainty = estimate_->uncertainty;
   offered.uncertainty.inherited = std::max(inherited, estimate_->uncertainty.inherited);
   source_->second_opinion = {};
+  source_->agreeing.reset();
 }
 
 void Election::enter(const Reign& reign, LocalTime now) {

@@ -36,7 +36,14 @@ double bound_until(const Election& election, const Timeline& clock, const Profil
     return std::max(off_course(clock, from, now), off_course(clock, from, until));
   };
   const Estimate& estimate = *election.estimate();
-  const double by_leader = estimate.bound(until, profile) + stray(estimate);
+  double by_leader = estimate.bound(until, profile) + stray(estimate);
+  // The clock is steered to the mean of two good paths, which is no further out than the mean of their bounds.
+  if (const std::optional<Source>& source = election.source(); source && source->agreeing && by_leader < kAdoptedNs) {
+    Estimate mean = estimate;
+    mean.timeline.reading += from_nanoseconds(apart(estimate, *source->agreeing, now) / 2);
+    const double bounds = estimate.bound(until, profile) + source->agreeing->bound(until, profile);
+    by_leader = std::min(by_leader, (bounds + estimate.uncertainty.dispute) / 2 + stray(mean));
+  }
   const std::optional<Estimate>& former = election.former();
   if (!former) return by_leader;
   // Until it has pledged, this clock's lock is as safe under the old warrant as if it had not heard the new leader.

@@ -137,6 +137,8 @@ Source Selection::cross_check(const Offer& chosen, LocalTime now) const {
     } else if (theirs.distance(now - theirs.linked_at) + theirs.surprise <
                1.5 * (own.distance(now - own.linked_at) + own.surprise)) {
       source.second_opinion = from_nanoseconds(difference / 2);
+      const bool is_noise = square(difference / 5) <= own.offset_variance + theirs.offset_variance;
+      source.agreeing = is_noise ? std::optional(other.estimate) : std::nullopt;
     }
   }
   return source;

@@ -16,6 +16,9 @@ struct Source {
 
   /// What to add to the estimate to get the mean of it and an equally good second path, which has less noise.
   Duration second_opinion{};
+
+  /// That path's estimate, if noise explains the distance between the two.
+  std::optional<Estimate> agreeing{};
 };
 
 /// A reign that this clock has given up for dead and replaced. If it comes back it is ignored for a moment, unless most
