@@ -40,8 +40,7 @@ A claim that comes in a Delay_Req has no room for the sum, so a host that passes
 
 **Test.** `ADelayBothWays.ThatPassesSlowlyOnEveryLinkOfAChainGivesNoFalseLock`. **Cost.** Two bytes in an optional TLV. Twelve seeds of K20's night lost no lock by it.
 
-**Open** (`opposite-delays-pass-as-wander`). Two paths that pass in opposite directions still reached 1.0 to 1.24 µs, in 10 nights of 140 at rates chosen for that.
-Each path alone has the stamps of an even delay with 450 ns of wander, which must lock. We tried a limit of 360 ns: 5 of those nights still broke `time`, and 5 more of 104 nights with even delays broke `status`.
+Two paths that pass in opposite directions [have a page of their own](bug-opposite-delays-pass-as-wander.md).
 
 **Checked.** An independent reader looked for a way to keep the lock beyond 25 s, and found none. The other network cannot tell the two nights apart, since both legs may pass alike, as in the case's own script.
 A delay on one leg alone costs no lock, however long it lasts (`ADelayBothWays.OnOneLegCostsNoLockHoweverLongItLasts`). What the sound leg confirmed meanwhile is not remembered, so the lock goes if that leg then fails.

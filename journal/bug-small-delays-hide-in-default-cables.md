@@ -28,8 +28,7 @@ over their cables', and 573 in their first second. The sim's model has about 230
 
 **Cost.** A host whose kernel is half as slow again as that one widens every bound, and one that is twice as slow will cost the club its lock.
 
-**Open** (`delay-hides-under-kernel-stamps`). What a fast host leaves unused still hides up to 270 ns on each link. In the sim, 1.1 µs in opposite directions leaves two devices locked 1.19 µs apart; 0.9 and 1.3 µs do not.
-A slower kernel and such a delay give the same stamps. The launcher could measure its host's kernel and tell every node, which was not built.
+What a fast host left unused still hid up to 270 ns on each link, and [was mended later](bug-delay-hides-under-kernel-stamps.md).
 
 **Checked.** An independent reader looked for a way to keep a generous default length, and found none. Cables of 100 m on both legs give the same stamps as default ones that are 880 ns slower one way on both legs,
 so the other network cannot tell. Three such cables on one path are 1.3 µs out. The 60 m that still lock are what is left of the 500 ns after noise and heat.

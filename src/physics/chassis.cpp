@@ -24,7 +24,7 @@ Chassis::Chassis(const show::Show& show, const Sources& sources, const ChassisSp
       oscillator_(show.nodes[spec.node].oscillator, draws(spec.seed, Draw::crystal, spec.node),
                   draws_for(spec, Draw::wander), spec.power_up.at),
       gnss_(show.start, draws_for(spec, Draw::gnss)),
-      clock_(oscillator_, gnss_, witness_, show.start + spec.power_up.calendar_error),
+      clock_(oscillator_, gnss_, witness_, show.start + spec.power_up.calendar_error, spec.kernel_lateness),
       ports_(backplane_, spec.node, spec.pcap_ports, oscillator_, draws_for(spec, Draw::stamp_noise)),
       converters_(sources, *this, witness_, spec.listen),
       testimony_(show, sources.numbers(), witness_, ports_),

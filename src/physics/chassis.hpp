@@ -20,6 +20,7 @@ struct ChassisSpec {
   Stamps stamps = Stamps::phy;
   bool listen = false;
   std::vector<PortId> pcap_ports;
+  Duration kernel_lateness{};  ///< see timing::StampQuality
 };
 
 /// A world builds one, seats a node in it, and then repeats: obey() and receive() whatever has come, and turn().

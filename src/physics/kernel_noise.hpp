@@ -12,6 +12,9 @@ namespace corvane::physics {
 /// sender's: a floor, and spells of a second or so in which its core is slow, or in which whole trains are often late.
 class KernelNoise {
  public:
+  /// The median of the draws, as a node of the rig would measure it.
+  static constexpr Duration kUsual = 105ns;
+
   explicit KernelNoise(Random random) : random_(random) {}
 
   Duration draw(TrueTime at) {

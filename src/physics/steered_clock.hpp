@@ -12,16 +12,19 @@ namespace corvane::physics {
 class SteeredClock final : public platform::Clock {
  public:
   /// The calendar reads `calendar_origin` at true time zero.
-  SteeredClock(Oscillator& oscillator, Gnss& gnss, Witness& witness, ShowTime calendar_origin)
+  SteeredClock(Oscillator& oscillator, Gnss& gnss, Witness& witness, ShowTime calendar_origin,
+               Duration kernel_lateness = {})
       : oscillator_(oscillator),
         gnss_(gnss),
         witness_(witness),
         clocks_(witness),
         calendar_origin_(calendar_origin),
+        kernel_lateness_(kernel_lateness),
         now_(oscillator.read(turn())) {}
 
   LocalTime now() const override { return now_; }
   ShowTime calendar() const override { return calendar_origin_ + (turn() - TrueTime{}); }
+  timing::StampQuality stamp_quality(PortId /*port*/) const override { return {.lateness = kernel_lateness_}; }
   std::optional<timing::ReferenceReading> read_reference() override;
   void steer(const Timeline& timeline) override;
   void steer_samples(const std::optional<Timeline>& count, Duration renumbering) override;
@@ -58,6 +61,7 @@ class SteeredClock final : public platform::Clock {
   Witness& witness_;
   ClockPair clocks_;
   ShowTime calendar_origin_;
+  Duration kernel_lateness_;
   LocalTime now_;
   TrueTime reading_due_ = TrueTime::never();
 };

@@ -228,7 +228,7 @@ void write(ByteWriter& out, const Echo& echo) {
 }
 
 void write(ByteWriter& out, const StampQuality& stamps) {
-  if (stamps == StampQuality{}) return;
+  if (stamps == StampQuality{.lateness = stamps.lateness}) return;
   write_ours(out, Tag::stamps, [&] {
     out(static_cast<std::uint32_t>(stamps.noise.count()), static_cast<std::uint32_t>(stamps.bias.count()),
         stamps.far_from_wire);

@@ -40,16 +40,18 @@ constexpr double kWanderShare = 3.0 / 8;
 /// A slower change than that, of about 30 ns a second, takes longer than this to part two clocks by a microsecond.
 constexpr Duration kLongestWitness = 25s;
 
-/// A path may stray as far as wander could take one link in this time. That is about 450 ns, and more after a long
-/// ramp.
-constexpr Duration kUsualWitness = 18s;
+/// Wander may hide more of a passage than a path has strayed. Each of two paths allows for so many deviations of it.
+constexpr double kHiddenStraying = 1.75;
+
+/// Less than this may be the noise of a long path's links together.
+constexpr double kLeastStraying = 300;
 
 /// Where most exchanges are late, only one that is this late says that something is wrong with the link.
 constexpr double kAlarmingNs = 5'000;
 
 /// A transparent clock times a message's stay by its own oscillator, so 1 ms can be 20 ns out however fine its stamps.
 Duration noise_of(const Settings& settings, const PortSettings& port) {
-  const bool has_floor = port.switches_between > 0 && settings.profile.filter == FilterKind::levels;
+  const bool has_floor = port.switches_between > 0 && settings.profile.filter != FilterKind::none;
   return std::max<Duration>(settings.stamp_noise, has_floor ? 20ns : 0ns);
 }
 
@@ -61,11 +63,6 @@ double stamp_error(Duration noise, int switches_between) {
 
 double offset_variance(Duration noise, int switches_between) {
   return (switches_between + 1) * (square(nanoseconds(noise)) + square(kTickError)) / 3;
-}
-
-/// Through a transparent clock, late stamps are so seldom lucky on every link at once that the shortest proves little.
-bool hides_delay(const Profile& profile, const PortSettings& port) {
-  return port.unaware_between || (port.switches_between > 0 && profile.filter == FilterKind::lucky);
 }
 
 /// How late a kernel stamp is when nothing has gone wrong, over the very best, and how much that varies.
@@ -116,16 +113,34 @@ Link::Link(const Settings& settings, const PortSettings& port)
       variance_(declared_variance_),
       calibration_(nanoseconds(port.calibration)),
       uncalibrated_((port.switches_between + 1) * nanoseconds(settings.profile.uncalibrated)),
-      blind_(hides_delay(settings.profile, port)),
+      blind_(port.unaware_between),
       drift_ppb_(settings.profile.drift_ppb),
       wander_ppb_(settings.profile.wander_ppb),
+      profile_(settings.profile),
       estimator_(make_estimator(settings.profile)),
       noise_(declared_variance_, drift_ppb_),
-      delay_(stamp_error_, settings.profile.filter) {}
+      delay_(stamp_error_, settings.profile.filter) {
+  choose_filter();
+}
+
+/// Round trips repeat unless a kernel or an unaware switch holds messages up. `lucky` would then gain nothing, and it
+/// cannot learn that stamps have gone bad.
+void Link::choose_filter() {
+  const bool repeats = !blind_ && stamps_.lateness == 0ns && stamps_.noise < 1us;
+  Profile fitting = profile_;
+  if (fitting.filter == FilterKind::lucky && repeats) fitting.filter = FilterKind::levels;
+  if (fitting.filter == delay_.kind()) return;
+  const RoundTrip known = round_trip();
+  forget_oscillator();
+  estimator_ = make_estimator(fitting);
+  delay_ = DelayFilter(declared_error_, fitting.filter);
+  recall(known);
+}
 
 void Link::reconfigure(const Settings& settings, const PortSettings& port, ClockIdentity neighbour) {
   uncalibrated_ = (port.switches_between + 1) * nanoseconds(settings.profile.uncalibrated);
-  blind_ = hides_delay(settings.profile, port);
+  blind_ = port.unaware_between;
+  choose_filter();
   take_cabling(port, neighbour);
   if (switches_between_ == port.switches_between && show_noise_ == noise_of(settings, port)) return;
   switches_between_ = port.switches_between;
@@ -160,8 +175,9 @@ void Link::forget_everything(const PortSettings& port, ClockIdentity neighbour) 
 
 void Link::set_stamps(const StampQuality& ours, const StampQuality& theirs) {
   const StampQuality both{std::max(ours.noise, theirs.noise), ours.bias + theirs.bias,
-                          ours.far_from_wire || theirs.far_from_wire};
+                          ours.far_from_wire || theirs.far_from_wire, ours.lateness};
   if (std::exchange(stamps_, both).noise != both.noise) declare_noise();
+  choose_filter();
 }
 
 void Link::declare_noise() {
@@ -404,19 +420,23 @@ double Link::unwitnessed_shift() {
   const double before = shift;
   if (departed) shift = std::max(shift, std::abs(now.offset - older.offset_at(now.at)));
   if (expired) shift = std::max(shift, strayed + unseen);
-  if (!departed || expired) uncounted = expired ? 0 : now.offset - first->offset_at(now.at);
+  uncounted = expired ? 0 : (departed ? older : now).offset_at(now.at) - first->offset_at(now.at);
   return shift - before;
 }
 
 /// Delays that pass slowly on several links add up along the path, whereas the wander of each oscillator between them
-/// cancels. So the path as a whole is allowed no more straying than one link.
+/// cancels. So the path's straying is taken for wander only while it could not, as a passage, make a lock false.
 void Link::add_straying(Uncertainty& path) const {
   if (!witness_ || !witness_->first) return;
   const Fit& first = *witness_->first;
   path.strayed += static_cast<float>(witness_->strayed);
-  const auto wander_until = [&](LocalTime time) { return 5 * std::sqrt(coasting_variance(first, time)); };
-  if (std::abs(path.strayed) > wander_until(first.at + kUsualWitness))
-    path.doubt += std::abs(std::exchange(path.strayed, 0.0F)) + wander_until(fit().at);
+  Fit calm = first;
+  calm.rate_variance = std::min(first.rate_variance, calm_rate_variance());
+  const double hidden = kHiddenStraying * std::sqrt(coasting_variance(calm, fit().at));
+  const double wander = 5 * std::sqrt(coasting_variance(first, fit().at));
+  double limit = std::max(wander, kLeastStraying);
+  if (path.doubt < kLockedNs) limit = std::min(limit, kLockedNs - path.doubt - hidden);
+  if (std::abs(path.strayed) > limit) path.doubt += std::abs(std::exchange(path.strayed, 0.0F)) + wander;
 }
 
 void Link::follow_detour(const Sample& sample) {
@@ -563,7 +583,9 @@ double Link::unexplained(double round_trip) const {
   // Under undeclared noise the margin is wide at first. Most of it is no part of any round trip that was measured.
   const double most = std::max(4 * declared_error_, kIdleMargin * delay_.tolerance());
   const double noise = std::clamp(margin, kShortestMargin * declared_error_, most);
-  const double beyond = round_trip - nanoseconds(cabled_->round_trip + cabled_->allowance) - noise;
+  // So could any of the allowance for the kernel that this host does not need.
+  const Duration allowance = std::min(cabled_->allowance, 2 * stamps_.lateness);
+  const double beyond = round_trip - nanoseconds(cabled_->round_trip + allowance) - noise;
   // A declared length is only the most that a cable may be, so beside a plain delay it explains nothing for certain.
   return beyond > 2 * kAdoptedNs ? round_trip : std::max(beyond, grown);
 }

@@ -93,8 +93,9 @@ class Link {
   /// True when the latest round trip alone shows that the link is of no use, even to a sample clock.
   bool is_far_too_long() const { return unexplained(last_.round_trip - last_.slack) > kHoldoverNs; }
 
-  /// True when even the shortest round trip may be all one way.
-  bool is_blind() const { return blind_ || stamps_.far_from_wire; }
+  /// True when even the shortest round trip may be all one way. Through a transparent clock, a kernel's late stamps are
+  /// so seldom lucky on every link at once that the shortest proves little.
+  bool is_blind() const { return blind_ || stamps_.far_from_wire || (switches_between_ > 0 && stamps_.lateness > 0ns); }
 
   /// A model of the link, and in nanoseconds how wrong it is likely to be at `now`. It is the main one, unless bad
   /// stamps have made a simpler one better. Not for a bound.
@@ -122,6 +123,7 @@ class Link {
   };
 
   void take_cabling(const PortSettings& port, ClockIdentity neighbour);
+  void choose_filter();
   void declare_noise();
   void forget_delay(std::uint16_t acceptances);
   bool is_at_shortest(LocalTime now) const;
@@ -170,6 +172,7 @@ class Link {
   std::optional<Cabling> cabled_;  ///< what the show accounts for, if it knows the way to this neighbour
   double drift_ppb_;
   double wander_ppb_;
+  Profile profile_;  ///< for the servo and the filter that the show asks for
   std::unique_ptr<Estimator> estimator_;
   NoiseMeter noise_;
   DelayFilter delay_;

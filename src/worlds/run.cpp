@@ -42,6 +42,7 @@ routing::Keyring keys_given_to(const Boot& node, const routing::Keyring& show_ke
 physics::ChassisSpec chassis_spec(const show::Show& show, const RunOptions& options, NodeId node,
                                   const physics::PowerUp& power_up) {
   physics::ChassisSpec spec{.node = node, .seed = options.seed, .power_up = power_up, .stamps = options.stamps};
+  if (options.stamps == physics::Stamps::modelled_kernel) spec.kernel_lateness = physics::KernelNoise::kUsual;
   spec.listen = std::ranges::count(options.listen, node) > 0;
   for (const LinkId link : options.pcap) {
     for (const show::LinkEnd& end : {show.links[link].upper, show.links[link].lower}) {

@@ -86,6 +86,12 @@ std::unique_ptr<Cables> plug_in(const Briefing& briefing, const std::optional<Ho
   return std::make_unique<SocketCables>(briefing.wiring);
 }
 
+physics::ChassisSpec measured_spec(const show::Show& show, const Briefing& briefing, const physics::PowerUp& power_up) {
+  physics::ChassisSpec spec = worlds::chassis_spec(show, briefing.options, briefing.node, power_up);
+  if (spec.stamps == physics::Stamps::kernel) spec.kernel_lateness = measure_kernel_lateness();
+  return spec;
+}
+
 /// The bulk of a node's memory, touched while it stands by. When a whole machine powers up at once, that takes half a
 /// second.
 struct Kit {
@@ -126,8 +132,7 @@ class Life final : physics::Surroundings, FrameSink {
         disk_(mount_disk(show, briefing, start.power_up)),
         link_disk_(mount_link_disk(show.nodes[briefing.node], briefing, start.power_up)),
         keys_(mount_keys(show.nodes[briefing.node], boot, briefing.options, start.power_up)),
-        chassis_(show, sources, worlds::chassis_spec(show, briefing.options, briefing.node, start.power_up), *this,
-                 evidence_, frames_) {
+        chassis_(show, sources, measured_spec(show, briefing, start.power_up), *this, evidence_, frames_) {
     chassis_.ports().reserve(briefing.frames / chassis_.ports().count());
     const show::Node& node = show.nodes[briefing.node];
     routing::Desk* desk = nullptr;

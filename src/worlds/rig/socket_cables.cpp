@@ -62,6 +62,37 @@ std::size_t CableSocket::backlog_bytes() const {
 
 std::uint32_t CableSocket::overflowed() const { return datagrams_dropped(descriptor()); }
 
+Duration measure_kernel_lateness() {
+  constexpr Duration kUnmeasured = 1us;  // more than any show allows for
+  struct Arrival final : FrameSink {
+    void arrive(PortId /*port*/, Bytes /*frame*/, TrueTime arrival) override { at = arrival; }
+    std::optional<TrueTime> at;
+  };
+  const Result<CableSocket> socket = CableSocket::open(1 << 16);
+  if (!socket || !socket->stamp_arrivals()) return kUnmeasured;
+  WallClock wall([] { return WallTime{}; });  // a step spoils one train, which the median leaves out
+  TrainSender sender(0, wall);
+  TrainReader reader(0, 1);
+  std::array<std::uint8_t, kLongestClosing> datagram{};
+  std::array<Duration, 15> delays{};
+  for (Duration& delay : delays) {
+    const std::optional<TrueTime> left = sender.send(on_loopback(socket->udp_port()), 0, Bytes(datagram).first(1));
+    Arrival arrival;
+    for (std::size_t i = 0; i <= kProbes; ++i) {
+      StampSpace space;
+      iovec buffer{datagram.data(), datagram.size()};
+      msghdr message{.msg_iov = &buffer, .msg_iovlen = 1, .msg_control = &space, .msg_controllen = sizeof space};
+      const ssize_t size = recvmsg(socket->descriptor(), &message, 0);
+      if (size < 0) break;
+      if (const std::optional<WallTime> stamp = stamp_of(message))
+        reader.read(Bytes(datagram).first(static_cast<std::size_t>(size)), wall.translate(*stamp), arrival);
+    }
+    delay = left && arrival.at ? *arrival.at - *left : kUnmeasured;
+  }
+  std::ranges::sort(delays);
+  return std::max(delays[delays.size() / 2], 1ns);
+}
+
 SocketCables::Batch::Batch(std::size_t size) : buffers(size), messages(size), receivers(size) {
   for (std::size_t i = 0; i < size; ++i) {
     messages[i].msg_hdr.msg_iov = &buffers[i];

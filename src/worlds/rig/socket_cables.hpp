@@ -36,6 +36,9 @@ class CableSocket {
   Descriptor socket_;
 };
 
+/// How late the quickest probe of a train usually is on this host, by trains that the caller sends to itself.
+Duration measure_kernel_lateness();
+
 struct FarEnd {
   std::uint16_t udp_port = 0;
   PortId port = 0;

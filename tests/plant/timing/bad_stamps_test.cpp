@@ -115,6 +115,52 @@ TEST(ThePiServo, GivesNoFalseLockAsTheLeadersStampsGoBad) {
   }
 }
 
+const std::string kEastAndWest = R"(
+  name = "East and west"
+  switch = [{ name = "east", zone = "east" }, { name = "west", zone = "west", uplink = "east", link = { length_m = 2000 } }]
+  grandmaster = [{ name = "gm-main", switch = "east", priority1 = 100 }, { name = "gm-backup", switch = "west" }]
+  controller = [{ name = "controller", switch = "west" }]
+  device = [
+    { name = "west-desk", kind = "console", switch = "west", voter = true },
+    { name = "east-{1..2}", kind = "amplifier", switch = "east" },
+    { name = "west-{1..2}", kind = "amplifier", switch = "west" },
+  ])";
+
+TEST(ThePiServo, GivesNoFalseLockUnderWildStampsFromPowerUp) {
+  const show::Show show = load_show("servo = 'pi'" + kEastAndWest, 4ms, show::Voters::few);
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+    const Rehearsal run(show, R"(
+      duration = "9s"
+      event = [
+        { at = "0s", do = "bad-stamps", node = "*", by = "39us", share = 0.06 },
+        { at = "4.77s", for = "0.3s", do = "power-off", node = ["*-1", "*-2"] },
+      ])",
+                        {.seed = seed, .threads = 1});
+    EXPECT_NE(run.report().verdict(audit::Promise::time), audit::Verdict::broken) << seed;
+  }
+}
+
+TEST(TheLuckyFilter, LocksBehindTransparentSwitchesAndALongTrunk) {
+  const Rehearsal run(load_show("delay_filter = 'lucky'\ndefaults.switch.ptp = 'transparent'" + kEastAndWest),
+                      "duration = '20s'");
+  EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 5s, 20s));
+  EXPECT_EQ(run.report().clocks.bounds_exceeded, 0);
+}
+
+TEST(TheLuckyFilter, GivesNoFalseLockWhenStampsGoBad) {
+  for (const std::string kind : {"boundary", "transparent"}) {
+    const show::Show show = load_show("delay_filter = 'lucky'\ndefaults.switch.ptp = '" + kind + "'" + kEastAndWest);
+    for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+      const Rehearsal run(show, R"(
+        duration = "20s"
+        event = [{ at = "5s", do = "bad-stamps", node = "*", by = "300ns" }])",
+                          {.seed = seed, .threads = 1});
+      EXPECT_TRUE(run.holds({audit::Promise::time})) << kind << seed;
+      EXPECT_EQ(run.report().clocks.bounds_exceeded, 0) << kind << seed;
+    }
+  }
+}
+
 TEST(ThePiServo, KeepsItsLockUnderHeat) {
   const Rehearsal run(silenced(load_show("servo = 'pi'\n" + kTwoRooms)), R"(
     duration = "20s"

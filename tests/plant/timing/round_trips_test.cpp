@@ -296,6 +296,23 @@ TEST(ADelayOneWayFromPowerUp, DoesNotHideInTheAllowanceForKernelStamps) {
   EXPECT_TRUE(stayed(run, "far-1", LockState::holdover, 4s, 6s));
 }
 
+TEST(ADelayOneWayFromPowerUp, DoesNotHideInWhatAQuickKernelLeavesOfThatAllowance) {
+  for (const char* by : {"500ns", "1000ns", "1100ns"}) {
+    const Rehearsal run(silenced(load_show(kTwoRooms)),
+                        fmt::format(R"(
+      duration = "12s"
+      event = [
+        {{ at = "0s", do = "delay", node = "near-1", direction = "down", by = "{0}" }},
+        {{ at = "0s", do = "delay", node = "near-2", direction = "up", by = "{0}" }},
+      ])",
+                                    by),
+                        {.stamps = physics::Stamps::kernel});
+    EXPECT_TRUE(run.holds({time})) << by;
+    EXPECT_EQ(run.report().clocks.bounds_exceeded, 0) << by;
+    EXPECT_TRUE(stayed(run, "far-1", LockState::locked, 5s, 12s)) << by;
+  }
+}
+
 TEST(ADelayOneWayFromPowerUp, GivesNoFalseLockUnderAnyFilter) {
   for (const std::string filter : {"lucky", "none"}) {
     const Rehearsal run(silenced(load_show("delay_filter = '" + filter + "'\n" + kTwoRooms)), kThreeMicrosecondsOneWay);
