@@ -18,6 +18,9 @@ constexpr Duration kSameIssue = 20us;
 /// its neighbours at full speed, and later draw some of them after it.
 constexpr Duration kBriefDoubt = 5s;
 
+/// Further than a sample clock slews.
+constexpr Duration kOtherTime = 505us;
+
 /// For proposals to cross the plant.
 constexpr Duration kAgreeing = kInterval * 3 / 4;
 
@@ -32,9 +35,12 @@ double link_error(const Neighbour& neighbour, LocalTime now) {
 
 /// The neighbour's course in terms of our oscillator, if the links that it has crossed are accurate enough.
 std::optional<Course> translated(const Neighbour& from, Course course, LocalTime now) {
-  course.error += static_cast<float>(link_error(from, now));
+  const double added = link_error(from, now);
+  course.error += static_cast<float>(added);
+  // Where a course ends, the nodes on either side go their own ways. So it does not end at a sound link.
+  const double most = added <= kAdoptedNs / 2 ? 2 * kAccurateNs : kAccurateNs;
   const auto reading = static_cast<double>(course.time.reading.ns);
-  if (course.error > kAccurateNs || reading < kEarliestNs || reading > kLatestNs) return std::nullopt;
+  if (course.error > most || reading < kEarliestNs || reading > kLatestNs) return std::nullopt;
   course.time = from.link().translate(course.time, from.link().likeliest(now).fit);
   return course;
 }
@@ -86,6 +92,7 @@ void CommonCourse::hold(const Course& course, ClockIdentity told_by) {
 void CommonCourse::steer(SampleClock& samples, const std::optional<Timeline>& clock, const SampleClock::Target& own,
                          std::span<Port> ports, LocalTime now) {
   heard_ = false;
+  note_estimate(own, now);
   if (course_ && !is_fresh(*course_, now)) course_.reset();
   const Course::Rank rank{grade_of(own.error), false, settings_.identity};
   good_ = rank.grade == 0;
@@ -133,7 +140,23 @@ void CommonCourse::wait(bool asks, std::span<Port> ports, LocalTime now) {
   tell(ports, {.rank = {kNoTime, false, settings_.identity}, .time = {.anchor = now}}, now);
 }
 
+void CommonCourse::note_estimate(const SampleClock::Target& own, LocalTime now) {
+  if (own_ && abs(own.time.show_time(now) - own_->time.show_time(now)) > kOtherTime + own.error + own_->error) {
+    former_time_ = own_->time;
+    moved_at_ = now;
+  }
+  own_ = own;
+}
+
+// A first estimate of a new time is poor. A neighbour that has yet to hear of that time would draw this node back.
+bool CommonCourse::is_of_former_time(const Course& course, LocalTime now) const {
+  if (!moved_at_ || now - *moved_at_ > kLeaderTimeout || course.rank.grade == kNoTime) return false;
+  const ShowTime theirs = course.time.show_time(now);
+  return abs(theirs - former_time_.show_time(now)) < kOtherTime && abs(theirs - own_->time.show_time(now)) > kOtherTime;
+}
+
 bool CommonCourse::is_fresh(const Course& course, LocalTime now) const {
+  if (is_of_former_time(course, now)) return false;
   return abs(now - course.time.anchor) < kLeaderTimeout + settings_.profile.grace;
 }
 

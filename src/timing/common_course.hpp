@@ -25,6 +25,8 @@ class CommonCourse {
   /// Whether a course has come since the last steer().
   bool has_news() const { return heard_; }
 
+  Duration own_error() const { return own_ ? own_->error : Duration::max(); }
+
   /// Steers `samples` by the node's `own` estimate or by the common course, and tells the neighbours.
   void steer(SampleClock& samples, const std::optional<Timeline>& clock, const SampleClock::Target& own,
              std::span<Port> ports, LocalTime now);
@@ -33,6 +35,8 @@ class CommonCourse {
   void wait(bool asks, std::span<Port> ports, LocalTime now);
 
  private:
+  void note_estimate(const SampleClock::Target& own, LocalTime now);
+  bool is_of_former_time(const Course& course, LocalTime now) const;
   bool is_fresh(const Course& course, LocalTime now) const;
   bool is_own() const { return course_ && course_->rank.clock == settings_.identity; }
   bool displaces_ours(const Course& course, ClockIdentity told_by) const;
@@ -57,6 +61,10 @@ class CommonCourse {
   std::optional<LocalTime> asked_at_;
   std::optional<LocalTime> begins_at_;
   std::optional<LocalTime> joined_at_;  ///< when this node last had a poor estimate and an accurate link
+
+  std::optional<SampleClock::Target> own_;  ///< this node's latest estimate
+  std::optional<LocalTime> moved_at_;       ///< when that last left one time for another
+  Timeline former_time_;
 };
 
 }  // namespace corvane::timing

@@ -33,6 +33,60 @@ TEST(CommonCourse, KeepsNeighboursWithinASampleBehindHeavyJitter) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) EXPECT_TRUE(Rehearsal(kFarRoom, jitter_and(""), seed).holds({align}));
 }
 
+TEST(CommonCourse, ThatHasCrossedAPoorLinkDoesNotEndAtASoundOne) {
+  const show::Show show = load_show(R"(
+    name = "x"
+    switch = [{ name = "near" }, { name = "far", uplink = "near" }]
+    grandmaster = [{ name = "gm", switch = "near" }]
+    device = [
+      { name = "near-{1..4}", kind = "amplifier", switch = "near" },
+      { name = "far-{1..3}", kind = "amplifier", switch = "far", error_ppm = [20, -20, 3] },
+    ]
+    stream = [{ name = "main", from = "near-1", channels = 1 }]
+    route = [{ stream = "main", to = "far-{1..3}" }])",
+                                    4ms, show::Voters::few);
+  // The far room's two networks are 100 µs apart. Only far-3 joins them, by a link that a course can just cross.
+  for (const char* by : {"9200ns", "9400ns", "9600ns"}) {
+    const Rehearsal run(show, fmt::format(R"(
+      duration = "6s"
+      event = [
+        {{ at = "0s", do = "cut", link = ["far-1.red", "far-2.red"], traffic = "timing" }},
+        {{ at = "0s", do = "delay", link = "far-red.up", traffic = "timing", direction = "down", by = "100us" }},
+        {{ at = "0s", do = "delay", link = "far-blue.up", traffic = "timing", direction = "up", by = "100us" }},
+        {{ at = "0s", do = "delay", link = "far-3.red", traffic = "timing", direction = "up", by = "{}" }},
+      ])",
+                                          by));
+    EXPECT_NE(run.report().verdict(align), audit::Verdict::broken) << by;
+    EXPECT_FALSE(run.facts<evidence::Played>("far-3").empty()) << by;
+  }
+}
+
+TEST(CommonCourse, DoesNotDrawANodeBackToTheTimeThatItHasJustLeft) {
+  const show::Show show = load_show(R"(
+    name = "x"
+    switch = [{ name = "a" }, { name = "b", uplink = "a" }, { name = "c", uplink = "b" }]
+    grandmaster = [{ name = "gm", red = "b-red", blue = "a-blue" }]
+    device = [
+      { name = "amp-1", kind = "amplifier", switch = "b" },
+      { name = "amp-3", kind = "amplifier", red = "c-red", blue = "a-blue" },
+      { name = "amp-4", kind = "amplifier", switch = "a" },
+      { name = "far-2", kind = "amplifier", red = "a-red", blue = "c-blue" },
+    ])");
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    const Rehearsal run(show, R"(
+      duration = "9s"
+      event = [
+        { at = "5s", for = "150ms", do = "power-off", node = "*", except = "far-2", clock_error = "90ms" },
+        { at = "5s", for = "2s", do = "cut", node = "far-2", traffic = "timing" },
+        { at = "5s", do = "delay", node = "far-2", traffic = "timing", direction = "up", by = "20us" },
+        { at = "6.9s", do = "loss", link = "*", traffic = "timing", share = 0.1 },
+      ])",
+                        {.seed = seed, .threads = 1});
+    for (const char* node : {"amp-1", "amp-3", "amp-4", "a-red", "a-blue", "b-red", "b-blue"})
+      EXPECT_LE(run.facts<evidence::Renumbered>(node).size(), 1) << node << ' ' << seed;
+  }
+}
+
 TEST(ADeviceThatBootsBehindASlowPath, PlaysWithoutWaitingForItsClockToBeSet) {
   const Rehearsal run(kFarRoom, R"(
     duration = "18s"
