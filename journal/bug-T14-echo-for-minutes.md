@@ -28,6 +28,4 @@ of a route that had just ended were booked to its successor. See [the review](te
 too early for its old place, which shows that the sender is not on the old time. Tests: `TwoTimes.ALateOneWhosePacketsAreTooSlowForItsPlaceFallsSilent` and
 `OneWhoseSenderIsStillOnTheOldTimePlaysOn`. It costs that output's sound until the delay ends.
 
-**Open.** If the delay has matched the distance to within the latency ever since the times parted, no packet is ever early (`late-output-behind-a-delay-echoes`).
-The receiver then sees the same packets as from a sender that is still on the old time. Silence in that night breaks `play` for every listener, and sound in this one breaks
-`align` at one. We kept the sound, marked and with the alarm, since the first night needs no coincidence. Only a name for the sender's time in every packet could tell them apart.
+**A delay that had matched the distance ever since the times parted** left no packet early, and [was mended later](bug-late-output-behind-a-delay.md).

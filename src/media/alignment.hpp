@@ -39,8 +39,9 @@ class Alignment {
     if (std::exchange(wanted_, right) != right) wanted_since_ = now;
   }
 
-  /// What to do about that packet. `playable` says if it is in time under the right shift.
-  Move decide(bool playable, ShowTime now);
+  /// What to do about that packet. `playable` says if it is in time under the right shift, which may be out by
+  /// `clock_error`.
+  Move decide(bool playable, Duration clock_error, ShowTime now);
 
   /// Whether a move has been wanted for so long that it may wait no more for a good moment.
   bool is_overdue(ShowTime now) const { return now - wanted_since_ > kAgreement + 100ms; }
@@ -53,6 +54,9 @@ class Alignment {
 
   /// Notes a packet that came before it can have been captured, were its sender on the time of this output's place.
   void note_early_packet() { sender_is_elsewhere_ = true; }
+
+  /// Notes a packet whose sender may be on another time than the receiver.
+  void note_doubt(ShowTime now) { doubted_at_ = now; }
 
   void note_sound(SampleTime stamp, ShowTime now) {
     if (!is_sounding(now)) {
@@ -74,6 +78,7 @@ class Alignment {
   ShowTime last_sound_;
   ShowTime sounding_since_;
   ShowTime wanted_since_;
+  ShowTime doubted_at_;
   SampleTime last_stamp_;
   ShowTime early_since_;
   ShowTime last_early_;

@@ -13,6 +13,9 @@ namespace {
 
 constexpr std::chrono::milliseconds kLongestRenumbering = 24h * 365 * 97;
 
+/// Added to the age of a renumbering that was_at_start. It is the highest bit.
+constexpr Duration kAtStart = 1ms * (1 << 23);
+
 /// In a sender's first packet of video, whose marker has another meaning.
 constexpr wire::RtpElement kFirstPacket{.id = 14, .size = 1};
 
@@ -68,11 +71,14 @@ Packetiser::Blank Packetiser::begin(PacketNumber packet, MutableBytes buffer, co
                                           .ssrc = ssrc_ ^ info.plant_id},
                                          buffer);
   const bool says_first = raster_ && info.is_first && !renumbering.age;  // there may not be room for both
-  if (renumbering.total != 0ns || renumbering.age || says_first || !info.is_plain()) [[unlikely]] {
+  if (renumbering.total != 0ns || renumbering.age || renumbering.is_adrift || says_first || !info.is_plain())
+      [[unlikely]] {
     SenderInfo said = info;
     if (says_first) said.elements.add(kFirstPacket);
-    payload = write_info(said, renumbering, static_cast<std::uint64_t>(packet),
-                         wire::kMaxDatagramPayload - largest_packet(), buffer);
+    Renumbering told = renumbering;
+    if (told.age && told.was_at_start) *told.age += kAtStart;
+    payload = write_info(said, told, static_cast<std::uint64_t>(packet), wire::kMaxDatagramPayload - largest_packet(),
+                         buffer);
   }
   const MutableBytes content = raster_ ? wire::write_raw_video(static_cast<std::uint16_t>(sequence >> 16),
                                                                raster_->segments(place.position), payload)
@@ -87,7 +93,9 @@ std::optional<Packetiser::Opened> Packetiser::open(Bytes packet) const {
   if (!rtp->extension.empty()) [[unlikely]] {
     const std::chrono::milliseconds total = wire::renumbering_of(*rtp);
     if (abs(total) > kLongestRenumbering) return std::nullopt;
-    renumbering = {total, wire::renumbering_age_of(*rtp)};
+    renumbering = {.total = total, .age = wire::renumbering_age_of(*rtp), .is_adrift = says_adrift(rtp->extension)};
+    renumbering.was_at_start = renumbering.age >= kAtStart;
+    if (renumbering.was_at_start) *renumbering.age -= kAtStart;
   }
   if (!raster_) {
     if (rtp->payload.size() != audio_bytes_) return std::nullopt;

@@ -101,8 +101,9 @@ bool Playout::offer_while_astray(const Copy& copy, ShowTime now) {
   const bool is_old = newest_ < 0 ? alignment_.has_passed(kept.stamp) : kept.packet <= newest_;
   if (sounding && (is_old || kept.is_stray(now))) return merge(kept, now);
   if (sounding) alignment_.want(copy.shift, now);
+  if (!copy.shares_time) alignment_.note_doubt(now);
   const bool playable = copy.margin > 0ns && !copy.is_stray(now);
-  const Alignment::Move move = alignment_.decide(playable, now);
+  const Alignment::Move move = alignment_.decide(playable, copy.clock_error, now);
   if (move == Alignment::Move::leave) return false;
   if (sounding && (stopped() || kept.stamp < from_ + samples_in(kHandOver))) return merge(kept, now);
   // A packet that one leg has yet to bring would be lost to the move.

@@ -34,6 +34,8 @@ struct Copy {
   Duration senders_latency{};  ///< zero if the packet does not tell, or is known to agree
   Duration excess{};           ///< by which `stamp` was rounded up to a whole picture
   bool follows_others = true;  ///< unless its sender says that it has sent nothing before
+  bool shares_time = false;    ///< sender and receiver both know show time
+  Duration clock_error{};      ///< how far the receiver's own estimate may be from its leader's time
 
   /// `packet` is in the sender's count.
   static Copy place(const Cadence& cadence, Duration latency, Leg leg, PacketNumber packet, Duration shift,

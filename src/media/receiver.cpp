@@ -191,6 +191,8 @@ Receiver::Verdict Receiver::on_datagram(Leg leg, const wire::Datagram& datagram,
     copy.just_parted = subscription.settled_shift && has_just_parted(opened->renumbering, own);
   copy.senders_latency = senders_latency;
   copy.follows_others = opened->follows_others;
+  copy.clock_error = clock_error_;
+  copy.shares_time = has_the_only_time_ && !opened->renumbering.is_adrift && !opened->renumbering.age;
   offer(subscription, copy, arrived);
   return Verdict::taken;
 }

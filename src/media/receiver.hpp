@@ -82,6 +82,15 @@ class Receiver {
   /// Every time and stamp here is in the count of this sample clock. Show time is later by its `renumbering`.
   void set_clock(const Timeline& clock, LocalTime now, Duration renumbering = {});
 
+  /// Whether that clock `is_known` to be on show time, and whether the election leaves room for only one such time.
+  void note_whether_time_is_known(bool is_known, bool is_only_one) {
+    renumbering_.note_whether_time_is_known(is_known, local_now_);
+    has_the_only_time_ = is_known && is_only_one;
+  }
+
+  /// How far the estimate that the clock follows may be from its leader's time.
+  void note_clock_error(Duration error) { clock_error_ = error; }
+
   /// The same, when there is a clock and it has not been steered.
   void move_to(LocalTime now) {
     local_now_ = now;
@@ -175,6 +184,8 @@ class Receiver {
   ReceiverActions& actions_;
   std::optional<Timeline> clock_;
   RenumberingTracker renumbering_;
+  bool has_the_only_time_ = false;
+  Duration clock_error_{};
   LocalTime local_now_;
   ShowTime now_;
   ShowTime next_prefetch_;

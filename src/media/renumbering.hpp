@@ -18,6 +18,9 @@ inline constexpr Duration kAgreement = 400ms;
 /// By then every output has left its old place or is marked, and what it had handed over has fired.
 inline constexpr Duration kOldPlaceLeft = kAgreement + kMostEarly + 25ms;
 
+/// Longer than a cold start or a takeover, so that the packets of a healthy plant say nothing.
+inline constexpr Duration kAdriftAfter = 800ms;
+
 struct Renumbering {
   Duration total{};
 
@@ -25,15 +28,19 @@ struct Renumbering {
   std::optional<Duration> age;
 
   /// That change came with the device's first show time. The device then knows as little of other outputs as one that
-  /// had started on the new time.
+  /// had started on the new time. A packet says so only if none of its stream was sent before the change.
   bool was_at_start = false;
+
+  /// The device has not known show time for kAdriftAfter, so it may be on another time than the rest.
+  bool is_adrift = false;
 };
 
 /// Whether one end has just been renumbered and the other has not. Outputs on other devices may then still be sounding
 /// the stream in its old place, so an output that began in the new place would echo them.
 /// The same holds if both have been, but by different amounts. `old_shift` is from before either was, if that is known.
 inline bool is_unsettled(const Renumbering& sender, const Renumbering& receiver, std::optional<Duration> old_shift) {
-  if (!sender.age && (!receiver.age || receiver.was_at_start)) return false;
+  if ((!sender.age || sender.was_at_start) && !receiver.age) return false;
+  if (!sender.age && receiver.was_at_start) return false;
   const Duration one = sender.age.value_or(Duration::max());
   const Duration other = receiver.age.value_or(Duration::max());
   const bool has_moved = old_shift && *old_shift != sender.total - receiver.total;
@@ -58,9 +65,13 @@ class RenumberingTracker {
     total_ = total;
   }
 
+  void note_whether_time_is_known(bool is_known, LocalTime now) {
+    adrift_from_ = is_known ? LocalTime::never() : std::min(adrift_from_, now + kAdriftAfter);
+  }
+
   Renumbering at(LocalTime now) const {
-    if (now >= recent_until_) return {total_, std::nullopt};
-    return {total_, kRecent - (recent_until_ - now), was_at_start_};
+    if (now >= recent_until_) return {total_, std::nullopt, false, now >= adrift_from_};
+    return {total_, kRecent - (recent_until_ - now), was_at_start_, now >= adrift_from_};
   }
 
  private:
@@ -71,6 +82,7 @@ class RenumberingTracker {
   std::optional<LocalTime> started_;
   bool was_at_start_ = false;
   Duration total_{};
+  LocalTime adrift_from_ = LocalTime::never();
   LocalTime recent_until_{std::numeric_limits<std::int64_t>::min()};
 };
 

@@ -75,6 +75,13 @@ class Sender {
     return false;
   }
 
+  /// What the next packet says of its device's renumbering.
+  Renumbering tell(Renumbering renumbering) {
+    if (info_.is_first) first_total_ = renumbering.total;
+    renumbering.was_at_start &= renumbering.total == first_total_;
+    return renumbering;
+  }
+
   /// The packet that due() named has gone.
   void sent() {
     info_.is_first = false;
@@ -108,6 +115,7 @@ class Sender {
   Duration latency_;
   SenderInfo info_;
   Naming naming_;
+  Duration first_total_{};  ///< the renumbering of its first packet
   std::optional<PacketNumber> next_;
   ShowTime next_time_;
   ShowTime burst_ends_;  ///< what is due from here on waits for the next burst

@@ -12,10 +12,11 @@ constexpr wire::RtpElement kName{.id = 3, .size = 5};
 constexpr wire::RtpElement kSiblings{.id = 4, .size = 16};
 /// In bits: 52 of the version, 42 of its first millisecond, and 17 each of the latency's samples from and before then.
 constexpr wire::RtpElement kLatency{.id = 5, .size = 16};
+constexpr wire::RtpElement kAdrift{.id = 7, .size = 1};
 
 /// wire::kCompact goes on with these flags, and then a name or a fingerprint.
 constexpr std::size_t kCompactFlags = 6;
-constexpr std::uint8_t kReused = 1, kHasName = 2, kHasFingerprint = 4;
+constexpr std::uint8_t kReused = 1, kHasName = 2, kHasFingerprint = 4, kIsAdrift = 8;
 
 constexpr std::int64_t kLastMillisecond = 24h * 365 * 97 / 1ms;
 
@@ -64,6 +65,7 @@ Additions in_full(const SenderInfo& info, const Renumbering& renumbering, std::u
   }
   if (renumbering.total != 0ns || renumbering.age)
     wire::add_renumbering(floor<std::chrono::milliseconds>(renumbering.total), renumbering.age, full.elements);
+  if (renumbering.is_adrift && !renumbering.age) full.elements.add(kAdrift);  // there may not be room for both
   return full;
 }
 
@@ -82,6 +84,7 @@ Additions compacted(const SenderInfo& info, const Renumbering& renumbering, std:
     bytes[kCompactFlags] = kHasFingerprint;
     store_be(&bytes[kCompactFlags + 1], fingerprint_for(info.fingerprints, packet));
   }
+  if (renumbering.is_adrift) bytes[kCompactFlags] |= kIsAdrift;
   if (renumbering.age) wire::add_renumbering_age(*renumbering.age, compact.elements);
   return compact;
 }
@@ -93,7 +96,8 @@ MutableBytes write_info(const SenderInfo& info, const Renumbering& renumbering, 
   Additions added = in_full(info, renumbering, packet, false);
   if (added.bytes() > room) added = in_full(info, renumbering, packet, true);
   if (added.bytes() > room) added = compacted(info, renumbering, packet);
-  if (added.bytes() > room && renumbering.age) return write_info(info, {renumbering.total}, packet, room, buffer);
+  if (added.bytes() > room && renumbering.age)
+    return write_info(info, {.total = renumbering.total, .is_adrift = renumbering.is_adrift}, packet, room, buffer);
   CORVANE_ASSERT(added.bytes() <= room);
   if (!added.elements.empty()) added.elements.write(buffer);
   std::uint8_t* const at = &buffer[wire::kRtpHeaderSize];
@@ -148,6 +152,11 @@ std::optional<SaidFingerprint> fingerprint_in(Bytes packet, Bytes extension, std
   const std::size_t sources = packet[0] & 0x0f;
   if (has_no_fingerprint(packet) || from_last >= sources) return std::nullopt;
   return read(&packet[wire::kRtpHeaderSize + 4 * (sources - 1 - from_last)]);
+}
+
+bool says_adrift(Bytes extension) {
+  const Bytes compact = wire::find_element(extension, wire::kCompact);
+  return compact.empty() ? !wire::find_element(extension, kAdrift).empty() : (compact[kCompactFlags] & kIsAdrift) != 0;
 }
 
 Naming naming_in(Bytes extension, Uid stream, bool has_controller) {

@@ -75,6 +75,9 @@ std::uint16_t sequence_offset_for(Duration latency);
 SenderInfo sender_info(std::uint16_t sequence_offset, const Naming& naming, const LatencyClaim& claim,
                        bool has_controller, bool is_full = false);
 
+/// A packet that gives the age of a renumbering may leave this out.
+bool says_adrift(Bytes extension);
+
 /// What a packet of `stream` says, or implies by saying nothing.
 Naming naming_in(Bytes extension, Uid stream, bool has_controller);
 std::optional<LatencyClaim> latency_in(Bytes extension, std::uint16_t sequence_offset, bool has_controller);

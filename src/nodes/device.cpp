@@ -275,6 +275,8 @@ LocalTime Device::keep_time() {
   const timing::SampleClock& samples = timekeeper_.samples();
   if (!samples.count()) return time_due_;
   receiver_.set_clock(*samples.count(), *time_kept_, samples.renumbering());
+  receiver_.note_whether_time_is_known(timekeeper_.knows_show_time(), !timekeeper_.follows_stock_clock());
+  receiver_.note_clock_error(timekeeper_.estimate_error());
   const bool muted = mute_when_unlocked_ && timekeeper_.status().state == timing::LockState::unlocked;
   if (std::exchange(muted_, muted) != muted) {
     const ShowTime from = samples.count()->show_time(*time_kept_) + (muted ? receiver_.mute_notice() : 0ns);
@@ -294,7 +296,7 @@ ShowTime Device::send_due(media::Sender& sender, ShowTime now) {
   while (const auto packet = sender.due(now - delay)) {
     if (sender.is_behind(now) && !sender.keeps_up(platform_.converters.read_clock().value_or(now), delay)) continue;
     const media::Packetiser::Blank blank =
-        sender.packetiser().begin(*packet, buffer, receiver_.renumbering(), sender.info());
+        sender.packetiser().begin(*packet, buffer, sender.tell(receiver_.renumbering()), sender.info());
     if (!platform_.converters.capture(stream, *packet, blank.content)) {
       if (!platform_.converters.has_lost_capture()) break;
       sender.leave_out();

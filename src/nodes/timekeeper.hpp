@@ -63,6 +63,10 @@ class Timekeeper : private timing::Transmitter {
   /// As of the last run(), so call that before marking any output in the same turn.
   const timing::ClockStatus& status() const { return protocol_.status(); }
 
+  Duration estimate_error() const { return protocol_.estimate_error(); }
+  bool knows_show_time() const { return protocol_.knows_show_time(); }
+  bool follows_stock_clock() const { return protocol_.follows_stock_clock(); }
+
   timing::ReferenceStatus reference_status() const { return protocol_.reference_status(); }
   Duration untrusted_growth(PortId port) const { return protocol_.untrusted_growth(port, clock_.now()); }
   bool is_answered(PortId port) const { return protocol_.is_answered(port, clock_.now()); }

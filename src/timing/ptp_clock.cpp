@@ -213,6 +213,12 @@ void PtpClock::steer_samples(SampleClock& samples, LocalTime now) {
   common_course_.steer(samples, timeline(), {*best_time_, from_nanoseconds(error)}, ports_, now);
 }
 
+bool PtpClock::knows_show_time() const {
+  constexpr double kSameTimeNs = 250'000;  // two that are this near are never renumbered apart
+  const std::optional<Estimate>& estimate = election_.estimate();
+  return timeline() && estimate && estimate->bound(ran_at_, settings_.profile) < kSameTimeNs;
+}
+
 void PtpClock::list_round_trips(LinkMemory& into) const {
   into.venue = settings_.profile.venue;
   electorate_.list(into);

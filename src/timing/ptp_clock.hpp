@@ -51,6 +51,15 @@ class PtpClock {
   /// The hardware's clock has been set since power-up, and runs along `timeline`. So it is slewed onto show time.
   void inherit(const Timeline& timeline) { inherited_ = timeline; }
 
+  /// How far the estimate that the sample clock was last steered by may be from the leader's time.
+  Duration estimate_error() const { return common_course_.own_error(); }
+
+  /// Whether its estimate is too near to show time to be of another time. The clock may still be slewing to that.
+  bool knows_show_time() const;
+
+  /// Then no quorum rules out a second time.
+  bool follows_stock_clock() const { return election_.claim().reign.is_stock(); }
+
   /// For the disk, and from it.
   void list_round_trips(LinkMemory& into) const;
   void recall_round_trips(const LinkMemory& stored);

@@ -13,7 +13,8 @@ class TwoTimes : public testing::Test {
     for (std::int64_t n = first; n < end; ++n) {
       std::vector<std::uint8_t> bytes(wire::kMaxDatagramPayload);
       const PacketNumber packet = bench.origin + n + ahead / 1ms;
-      const auto blank = Packetiser(bench.route.stream).begin(packet, bytes, {renumbering, age_of(n)});
+      const auto blank =
+          Packetiser(bench.route.stream).begin(packet, bytes, {renumbering, age_of(n), sender_was_at_start});
       store_be<std::int64_t, 3>(blank.content.data(), n);
       bytes.resize(blank.packet.size());
       bench.deliver(bench.sent(n) + kTransit, Leg::red, bench.route.stream, bytes);
@@ -47,6 +48,7 @@ class TwoTimes : public testing::Test {
 
   ReceiverBench bench;
   std::optional<std::int64_t> sender_renumbered;  ///< at this packet, by little
+  bool sender_was_at_start = false;
 };
 
 TEST_F(TwoTimes, NothingIsHeardWhenBothEndsAreRenumberedAlikeThoughNotAtOnce) {
@@ -198,6 +200,24 @@ TEST_F(TwoTimes, ALateOneWhosePacketsAreTooSlowForItsPlaceFallsSilent) {
   bench.run_until(bench.sent(7002));
   EXPECT_GT(lateness().rbegin()->first, 4500);
   EXPECT_LT(lateness().rbegin()->first, 6000);
+}
+
+TEST_F(TwoTimes, OneWhoseOwnClockMayBeFurtherOutThanThatPlaysOn) {
+  send(0, 4000, 0ms, 50ms);
+  send(4000, 7000, 0ms, 40ms);
+  bench.run_until(bench.sent(4500));
+  bench.renumbering = 50ms;
+  bench.receiver.note_clock_error(100ms);
+  bench.run_until(bench.sent(7002));
+  EXPECT_EQ(lateness().rbegin()->first, 6999);
+}
+
+TEST_F(TwoTimes, AnOutputBeginsAtOnceIfItsSenderWasRenumberedBeforeItsFirstPacket) {
+  sender_renumbered = 0;
+  sender_was_at_start = true;
+  send(0, 1000, 1ms, -1ms);
+  bench.run_until(bench.sent(1002));
+  EXPECT_GE(lateness().size(), 990);
 }
 
 TEST_F(TwoTimes, OneWhoseSenderIsStillOnTheOldTimePlaysOn) {

@@ -132,13 +132,17 @@ TEST(Alarms, AnUnlockedReceiverFailsTheShowAtOnceThoughItsAlarmWaitsToBeSure) {
 }
 
 TEST(Alarms, AnOutputThatCannotMoveToItsPlaceFailsTheShowAndIsNamed) {
-  // The bar's amplifier is 50 ms late when its timing returns. Its packets are as slow, like those of a sender that is
-  // still on the old time.
-  const Night night =
-      watch({"do = 'cut', node = 'bar-amp', traffic = 'timing', for = '8s'",
-             "do = 'power-off', node = '*', except = ['bar-amp', 'controller'], clock_error = '50ms', for = '1s'",
-             "do = 'delay', node = 'bar-amp', traffic = 'media', by = '50ms'"},
-            20s);
+  // The bar's amplifier is 50 ms late when its timing returns, and its sender is still on the old time.
+  const Night night = watch(
+      {"do = 'cut', node = 'bar-amp', traffic = 'timing', for = '8s'", "do = 'cut', node = 'desk', traffic = 'timing'",
+       "do = 'power-off', node = '*', except = ['bar-amp', 'desk', 'controller'], clock_error = '50ms', for = '1s'"},
+      20s, load_show(R"(
+        switch = [{ name = "core" }]
+        grandmaster = [{ name = "gm", switch = "core" }]
+        controller = [{ name = "controller", switch = "core" }]
+        device = [{ name = ["desk", "bar-amp", "amp-1", "amp-2", "amp-3"], kind = "amplifier", switch = "core" }]
+        stream = [{ name = ["bar", "other"], from = ["desk", "amp-1"], channels = 1 }]
+        route = [{ stream = "bar", to = "bar-amp" }, { stream = "other", to = "amp-2" }])"));
   const auto& alarms = night.after(19s).alarms;
   const auto alarm = std::ranges::find(alarms, alarms::Cause::out_of_place, &alarms::Alarm::cause);
   ASSERT_NE(alarm, alarms.end());

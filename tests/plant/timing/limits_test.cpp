@@ -116,6 +116,32 @@ TEST(ASurvivorOfAnEarlierFounding, PlaysAgainAsSoonAsItIsRestarted) {
   for (const auto& gap : run.facts<media::Gap>("far-2")) EXPECT_LT(gap.when, TrueTime{} + 22s);
 }
 
+/// far-amp-1 sounds across a new founding, and learns at 12 s that it is 51 ms late.
+Rehearsal with_a_late_output(const char* also) {
+  return {load_show("tests/cases/two-fields.toml", 4ms, show::Voters::few), fmt::format(R"(
+    duration = "18s"
+    event = [
+      {{ at = "4s", for = "8s", do = "cut", node = "far-amp-1", traffic = "timing" }},
+      {}
+    ])",
+                                                                                        also)};
+}
+
+TEST(ALateOutput, FallsSilentIfItsPacketsHaveBeenSlowByJustItsLatenessAllAlong) {
+  const Rehearsal run = with_a_late_output(R"(
+    { at = "5s", for = "1s", do = "power-off", node = "*", except = ["far-amp-1", "controller"], clock_error = "50ms" },
+    { at = "5.5s", do = "delay", node = "far-amp-1", traffic = "media", by = "52ms" },)");
+  EXPECT_TRUE(run.holds({align}));
+}
+
+TEST(ALateOutput, PlaysOnIfItsSenderIsStillOnTheOldTime) {
+  const Rehearsal run = with_a_late_output(R"(
+    { at = "4s", do = "cut", node = "desk", traffic = "timing" },
+    { at = "5s", for = "1s", do = "power-off", node = "*", except = ["far-amp-1", "desk", "controller"], clock_error = "50ms" },)");
+  EXPECT_EQ(status_at(run, "far-amp-1", 17s).reason, Reason::slewing);
+  for (const auto& gap : run.facts<media::Gap>("far-amp-1")) EXPECT_LT(gap.when, TrueTime{} + 12s);
+}
+
 TEST(ADelayBothWays, ThatPassesToOneDirectionUnderASteadyRoundTripCostsTheLock) {
   for (const auto& [half, whole] : {std::pair("25us", "50us"), {"3us", "6us"}}) {
     const Rehearsal run(silenced(load_show(kTwoRooms)), fmt::format(R"(
@@ -165,6 +191,31 @@ TEST(ADelayBothWays, ThatPassesSlowlyOnEveryLinkOfAChainGivesNoFalseLock) {
   EXPECT_TRUE(run.holds({time}));
 }
 
+TEST(ADelayBothWays, ThatPassesToOppositeDirectionsOnTwoChainsGivesNoFalseLock) {
+  const show::Show show = load_show(R"(
+    switch = [
+      { name = "core" },
+      { name = "{a,b}1", uplink = "core" },
+      { name = "a{2..5}", uplink = "a{1..4}" },
+      { name = "b{2..5}", uplink = "b{1..4}" },
+    ]
+    grandmaster = [{ name = "gm-{1,2}", switch = "core" }]
+    device = [{ name = "amp-{a,b}-{1..3}", switch = "{a,b}5", kind = "amplifier" }])");
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    const Rehearsal run(show, R"(
+      duration = "22s"
+      event = [
+        { at = "5s", for = "1s", do = "delay", link = "{a,b}?-*.up", by = "3us" },
+        { at = "6s", do = "delay", link = "a?-*.up", direction = "down", from = "3us", by = "2.4us", ramp = "60s" },
+        { at = "6s", do = "delay", link = "a?-*.up", direction = "up", from = "3us", by = "3.6us", ramp = "60s" },
+        { at = "6s", do = "delay", link = "b?-*.up", direction = "down", from = "3us", by = "3.6us", ramp = "60s" },
+        { at = "6s", do = "delay", link = "b?-*.up", direction = "up", from = "3us", by = "2.4us", ramp = "60s" },
+      ])",
+                        {.seed = seed, .threads = 1});
+    EXPECT_TRUE(run.holds({time})) << seed;
+  }
+}
+
 TEST(ADelayBothWays, OnOneLegCostsNoLockHoweverLongItLasts) {
   const Rehearsal run(silenced(load_show(kTwoRooms)), R"(
     duration = "120s"
@@ -176,6 +227,17 @@ TEST(ADelayBothWays, ThatRampsInOnEveryLinkOfALongChainLeavesItLocked) {
   const Rehearsal run(silenced(load_show("shows/towers.toml")), R"(
     duration = "30s"
     event = [{ at = "8s", do = "delay", link = "*", traffic = "timing", by = "2ms", ramp = "10s" }])");
+  EXPECT_TRUE(run.holds({time, status}));
+  EXPECT_EQ(run.report().clocks.bounds_exceeded, 0);
+}
+
+TEST(ADelayBothWays, ThatLeavesTheTwoLegsOfALongChainALittleApartLeavesItLocked) {
+  const Rehearsal run(silenced(load_show("shows/towers.toml")), R"(
+    duration = "30s"
+    event = [
+      { at = "8s", do = "delay", link = "*", traffic = "timing", by = "2ms", ramp = "10s" },
+    ])",
+                      {.seed = 143});
   EXPECT_TRUE(run.holds({time, status}));
   EXPECT_EQ(run.report().clocks.bounds_exceeded, 0);
 }
