@@ -50,9 +50,12 @@ constexpr double kLeastStraying = 300;
 constexpr double kAlarmingNs = 5'000;
 
 /// A transparent clock times a message's stay by its own oscillator, so 1 ms can be 20 ns out however fine its stamps.
+Duration least_noise(int switches_between, FilterKind filter) {
+  return switches_between > 0 && filter == FilterKind::levels ? 20ns : 0ns;
+}
+
 Duration noise_of(const Settings& settings, const PortSettings& port) {
-  const bool has_floor = port.switches_between > 0 && settings.profile.filter != FilterKind::none;
-  return std::max<Duration>(settings.stamp_noise, has_floor ? 20ns : 0ns);
+  return std::max(settings.stamp_noise, least_noise(port.switches_between, settings.profile.filter));
 }
 
 /// Each switch between stamps a message twice more. Their errors are independent, but no longer stop at a limit.
@@ -135,6 +138,7 @@ void Link::choose_filter() {
   estimator_ = make_estimator(fitting);
   delay_ = DelayFilter(declared_error_, fitting.filter);
   recall(known);
+  declare_noise();
 }
 
 void Link::reconfigure(const Settings& settings, const PortSettings& port, ClockIdentity neighbour) {
@@ -181,8 +185,9 @@ void Link::set_stamps(const StampQuality& ours, const StampQuality& theirs) {
 }
 
 void Link::declare_noise() {
-  stamp_error_ = declared_error_ = stamp_error(std::max(show_noise_, stamps_.noise), switches_between_);
-  variance_ = declared_variance_ = offset_variance(std::max(show_noise_, stamps_.noise), switches_between_);
+  const Duration noise = std::max({show_noise_, stamps_.noise, least_noise(switches_between_, delay_.kind())});
+  stamp_error_ = declared_error_ = stamp_error(noise, switches_between_);
+  variance_ = declared_variance_ = offset_variance(noise, switches_between_);
   noise_ = NoiseMeter(declared_variance_, drift_ppb_);
   const RoundTrip known = round_trip();
   forget_delay(known.acceptances);
