@@ -1,6 +1,6 @@
 # The common course parted neighbours that a sound path joined
 
-**Found by.** The swarm (`--harsh --unseen-delays --asymmetry` 5540177 and 9415075).
+**Found by.** The swarm (`--harsh --unseen-delays --asymmetry` 5540177 and 9415075, and `--harsh --pi` 66100028).
 
 ## A course ended at a sound link
 
@@ -21,3 +21,13 @@
 **Fix.** For 440 ms after its estimate has moved to another time, a node takes no course that is on the former one.
 
 **Test.** `CommonCourse.DoesNotDrawANodeBackToTheTimeThatItHasJustLeft`. **Cost.** None seen.
+
+## Some nodes kept a course from when estimates were good
+
+**Seen.** A whole plant's estimates turned poor in one pulse, and two amplifiers were 52 µs apart for 150 ms.
+
+**Cause.** As that pulse spread, nodes that were still good issued courses, and took them back a moment later. It seems that some neighbours kept one, while the rest slewed at full speed.
+
+**Fix.** For 440 ms after its estimate was good, by when all such courses have lapsed, the node that sets the course slews at only 20 ppm.
+
+**Test.** `TheSwarmFound.NodesWhoseEstimatesTurnPoorTogetherStayTogether`. **Cost.** Such a group begins a long slew up to 440 ms later.

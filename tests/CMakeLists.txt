@@ -89,6 +89,8 @@ add_test(NAME TheSwarmFound.AGrandmasterSucceedsASwitchWhoseOwnTimeIsAGuess
          COMMAND swarm --stock --voters --sick-leaders --first 77400014 --seeds 1)
 add_test(NAME TheSwarmFound.AGrandmasterThatDropsAGuessListensBrieflyToSwitchesOfOurs
          COMMAND swarm --stock --voters --sick-leaders --first 77400073 --seeds 1)
+add_test(NAME TheSwarmFound.NodesWhoseEstimatesTurnPoorTogetherStayTogether
+         COMMAND swarm --harsh --pi --first 66100028 --seeds 1)
 add_test(NAME TheSwarmFound.TwoTimesMeetPromptlyAfterBadStamps COMMAND swarm --harsh --first 102130011 --seeds 1)
 add_test(NAME TheSwarmFound.ARouteThatASceneBeginsReportsItsWaitAtOnce COMMAND swarm --first 5301772 --seeds 1)
 add_test(NAME TheSwarmFound.ABoxThatIsAddedAgainUnderAnUnforeseenUidHasItsRoutesRecorded

@@ -96,6 +96,7 @@ void CommonCourse::steer(SampleClock& samples, const std::optional<Timeline>& cl
   if (course_ && !is_fresh(*course_, now)) course_.reset();
   const Course::Rank rank{grade_of(own.error), false, settings_.identity};
   good_ = rank.grade == 0;
+  if (good_) good_at_ = now;
 
   const auto is_accurate = [&](const Port& port) { return has_accurate_link(port, now); };
   if (!good_ && std::ranges::any_of(ports, is_accurate)) joined_at_ = now;
@@ -107,7 +108,8 @@ void CommonCourse::steer(SampleClock& samples, const std::optional<Timeline>& cl
   if (!good_ && course_ && !is_own() && course_->rank < rank) {
     samples.follow_neighbour(course_->time, own, now);
   } else if (!good_ && joined_at_ && now - *joined_at_ < kBriefDoubt) {
-    samples.lead_neighbours(own, now);
+    // Some neighbours may keep to a course from when estimates were good, until it lapses.
+    samples.lead_neighbours(own, good_at_ && now - *good_at_ < kLeaderTimeout, now);
     issue(rank, *samples.show_time(), now);
   } else {
     samples.follow(clock, own, now);
