@@ -12,7 +12,7 @@ In the other form, an output that was keeping its place slewed by 0.75 ms. Its p
 
 **Cost.** The delays behind which a late output still echoes span a millisecond more. Clocks that drift further apart than that in a long cut can still silence such an output.
 
-**Open** (`rare-nights-lose-sound-or-lock`). The night is chaotic, and now breaks `play` in a third way: an output that is 10 ms late falls silent by that same rule, though its own clock is too poor to know its place.
+The night is chaotic, and now breaks `play` in a third way: an output that is 10 ms late falls silent by that same rule, though its own clock is too poor to know its place. That was [mended later](bug-late-output-behind-a-delay.md#one-whose-own-clock-was-poor-fell-silent).
 
 Three fresh nights of 920 are listed there too, and are not mended. A fourth form [is mended](bug-route-begins-between-two-renumberings.md): in `--meet blackout` 774000181, with the crew's edits 2 ms later, a route begins in the millisecond
 between its receiver's renumbering and its sender's. Its first packet seems to be from another time, and is lost and reported.
