@@ -495,8 +495,14 @@ Spans Intent::enact(const Request& request, Table& table, TrueTime now) const {
     Spans touched = edit(request, table.patch, now);
     if (!head.ahead) return touched;
     // Its own routes have waited through the applies since it was accepted. The rest of the patch may be from a later
-    // one.
-    const auto is_own = [&](const Feed& feed) { return intersects(touched, feed.outputs()); };
+    // one, and so may a route that it only delays.
+    const auto is_own = [&](const Feed& feed) {
+      const auto names_it = [&](const evidence::Edited& each) {
+        const bool has_stream = each.verb == routing::Verb::add || each.verb == routing::Verb::swap;
+        return has_stream && hearing_.versions.original_of(each.stream) == feed.stream;
+      };
+      return intersects(touched, feed.outputs()) && std::ranges::any_of(request.edits.at(receiver_), names_it);
+    };
     Patchwork own{table.patch.feeds, {}};
     own.keep_only(is_own);
     table.patch.keep_only(std::not_fn(is_own));

@@ -1350,6 +1350,18 @@ TEST_F(ShowEdits, AnArmedSwapKeepsTheDelayThatItsOutputIsGivenJustBeforeItsTime)
   EXPECT_EQ(run.facts<evidence::RouteStarted>("amp").back().delay_samples, 48);
 }
 
+TEST_F(ShowEdits, AnArmedDelayActsOnAStreamThatTheShowGainedAfterItWasArmed) {
+  write("clock.toml", kRenamedClock);
+  write("click.toml", {kRenamedClock.front(), kClickFirst.front()});
+  const Rehearsal run = play(R"({ at = "3s", do = "delay-route", node = "amp", output = 1, delay = "1ms", in = "5s" },
+    { at = "4s", do = "apply-show", file = "clock.toml" },
+    { at = "5s", do = "apply-show", file = "click.toml" },
+    { at = "6s", do = "swap-route", node = "amp", stream = "click", output = 1 })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"click"});
+  EXPECT_EQ(run.facts<evidence::RouteStarted>("amp").back().delay_samples, 48);
+}
+
 TEST_F(ShowEdits, AnArmedSwapDoesNotBringBackAStreamThatAnApplyHasRemoved) {
   write("less.toml", kNoTalkback);
   const Rehearsal run = play(
